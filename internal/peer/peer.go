@@ -1,0 +1,89 @@
+// Package peer is the vocabulary that the protocol layers share: who a node is, how it is described
+// to others, and the shape of a layer.
+package peer
+
+import (
+	"hash/fnv"
+	"net/netip"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// Campus stands for a campus's name in gossip, where every byte counts.
+type Campus uint16
+
+// CampusOf abbreviates a name. The authority refuses two names with one abbreviation.
+func CampusOf(name string) Campus {
+	h := fnv.New32a()
+	h.Write([]byte(name))
+	return Campus(h.Sum32()>>16 ^ h.Sum32())
+}
+
+// Contact says where to send something, and to whom. The zero ID stands for whichever member
+// answers at Addr, which is all that a newcomer knows.
+type Contact struct {
+	ID   ring.ID
+	Addr netip.AddrPort
+}
+
+// Identity is the proven sender of a message: what the authority signed, and where it came from.
+type Identity struct {
+	Contact
+	Campus     Campus
+	CampusName string
+	MayPublish bool
+	Cost       int // the IP bytes that the message took, for layers on a budget
+}
+
+// Role is what a node declares about its part in storage. The overlay carries it, and keeps a second
+// ranked view of the nodes that are keepers.
+type Role struct {
+	Keeper bool  // it holds names and durable copies
+	Stable bool  // it has proved to stay up
+	Shed   uint8 // the 256ths of its keys that it passes on, for want of space
+}
+
+// Info describes a member to the layers above the overlay.
+type Info struct {
+	Contact
+	Campus Campus
+	Role
+}
+
+// Write appends 19 bytes, or 31 with IPv6.
+func (i Info) Write(w *wire.Writer) {
+	w.U64(uint64(i.ID))
+	w.Addr(i.Addr)
+	w.U16(uint16(i.Campus))
+	w.Flags(i.Keeper, i.Stable)
+	w.U8(i.Shed)
+}
+
+// ReadInfo takes what Info.Write wrote.
+func ReadInfo(r *wire.Reader) (i Info) {
+	i.ID, i.Addr, i.Campus = ring.ID(r.U64()), r.Addr(), Campus(r.U16())
+	r.Flags(&i.Keeper, &i.Stable)
+	i.Shed = r.U8()
+	return i
+}
+
+// WindowSize is how many keepers after a position share the names that lie there.
+const WindowSize = 24
+
+// Keepers is what one node believes about the keepers around it.
+type Keepers struct {
+	// Arc is the stretch of the ring on which List is thought to be complete. It is whole when the
+	// node knows of no more keepers than its view can hold.
+	Arc ring.Arc
+	// List runs clockwise from Arc.First, and has the node itself if that is a keeper.
+	List []Info
+}
+
+// Found is the outcome of a lookup.
+type Found struct {
+	OK     bool // false: no answer in time
+	Owner  Info // the first live member at or after the target
+	Hops   int
+	Window []Info // if asked for: up to WindowSize keepers, clockwise from the target
+}
