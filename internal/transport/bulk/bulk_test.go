@@ -1,0 +1,134 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/transport/datagram"
+)
+
+type testNode struct {
+	*Transport
+	contact peer.Contact
+}
+
+type unclosed struct{ io.ReaderAt }
+
+func (unclosed) Close() error { return nil }
+
+// startNode serves stored as a body of the given size, whatever the key. With nil it has nothing.
+func startNode(t testing.TB, stored []byte, size int) testNode {
+	open := func(blob.Key) (Body, int64, error) {
+		if stored == nil {
+			return nil, 0, os.ErrNotExist
+		}
+		return unclosed{bytes.NewReader(stored)}, int64(size), nil
+	}
+	for tries := 0; ; tries++ {
+		socket, err := datagram.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { socket.Close() })
+		transport, err := New(Config{Socket: socket, Open: open})
+		if err != nil && tries < 5 {
+			continue // the TCP port of that number was taken
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { transport.Close() })
+		go socket.Serve(func(netip.AddrPort, []byte) {}, transport.Receive)
+		return testNode{transport, peer.Contact{Addr: socket.Addr()}}
+	}
+}
+
+func (n testNode) offer(size int, reader testNode) Source {
+	return Source{Contact: n.contact, Ticket: n.Grant(blob.Key{}, int64(size), reader.contact)}
+}
+
+func request(size int, sources ...Source) Request {
+	arrivals := make(chan Source, len(sources))
+	for _, s := range sources {
+		arrivals <- s
+	}
+	close(arrivals)
+	return Request{Size: int64(size), Sources: arrivals}
+}
+
+func randomBody(size int) []byte {
+	body := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(body)
+	return body
+}
+
+func TestBodiesArriveWhole(t *testing.T) {
+	reader := startNode(t, nil, 0)
+	for _, size := range []int{0, 1, 100_000, 9 << 20} {
+		body := randomBody(size)
+		var got bytes.Buffer
+		_, err := reader.Fetch(t.Context(), request(size, startNode(t, body, size).offer(size, reader)), &got)
+		if err != nil || !bytes.Equal(got.Bytes(), body) {
+			t.Errorf("%d bytes: got %d, error %v", size, got.Len(), err)
+		}
+	}
+}
+
+func TestAnotherSourceTakesOver(t *testing.T) {
+	const size = 1 << 20
+	body, reader := randomBody(size), startNode(t, nil, 0)
+	empty, truncated, sound := startNode(t, nil, 0), startNode(t, body[:size/3], size), startNode(t, body, size)
+	var got bytes.Buffer
+	report, err := reader.Fetch(t.Context(),
+		request(size, empty.offer(size, reader), truncated.offer(size, reader), sound.offer(size, reader)), &got)
+	if err != nil || !bytes.Equal(got.Bytes(), body) {
+		t.Fatalf("got %d bytes, error %v", got.Len(), err)
+	}
+	var total int64
+	for _, share := range report.Shares {
+		total += share.Bytes
+		if share.Contact == empty.contact && share.Bytes > 0 || share.Contact == sound.contact && share.Failed {
+			t.Errorf("wrong share: %+v", share)
+		}
+	}
+	if total != size || report.FirstByte <= 0 {
+		t.Errorf("wrong report: %+v", report)
+	}
+}
+
+func TestAForgedTicketGetsNothing(t *testing.T) {
+	reader, holder := startNode(t, nil, 0), startNode(t, randomBody(1000), 1000)
+	source := holder.offer(1000, reader)
+	source.Ticket[len(source.Ticket)-1]++
+	_, err := reader.Fetch(t.Context(), request(1000, source), io.Discard)
+	if !errors.Is(err, ErrStalled) || holder.Stats().Sent != 0 {
+		t.Errorf("error %v, with %d bytes sent", err, holder.Stats().Sent)
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func TestTheCallersFailuresEndAFetch(t *testing.T) {
+	const size = 9 << 20
+	reader, holder := startNode(t, nil, 0), startNode(t, randomBody(size), size)
+	diskFull := errors.New("disk full")
+	_, err := reader.Fetch(t.Context(), request(size, holder.offer(size, reader)),
+		writerFunc(func([]byte) (int, error) { return 0, diskFull }))
+	if !errors.Is(err, diskFull) {
+		t.Errorf("a failed write gave %v", err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := reader.Fetch(ctx, Request{Size: size}, io.Discard); !errors.Is(err, context.Canceled) {
+		t.Errorf("cancelling gave %v", err)
+	}
+}

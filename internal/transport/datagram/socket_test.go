@@ -1,0 +1,48 @@
+package datagram
+
+import (
+	"net/netip"
+	"testing"
+
+	"driftwood/internal/peer"
+)
+
+type heard struct {
+	by   string
+	from netip.AddrPort
+	body string
+}
+
+func serve(t *testing.T, addr string) (*Socket, <-chan heard) {
+	s, err := Listen(netip.MustParseAddrPort(addr))
+	if err != nil {
+		t.Skip("this machine cannot listen there:", err)
+	}
+	t.Cleanup(func() { s.Close() })
+	log := make(chan heard, 256)
+	as := func(by string) Handler {
+		return func(from netip.AddrPort, datagram []byte) { log <- heard{by, from, string(datagram)} }
+	}
+	go s.Serve(as("link"), as("bulk"))
+	return s, log
+}
+
+func TestFirstByteChoosesTheHandler(t *testing.T) {
+	for _, c := range []struct{ listen, sender string }{
+		{"127.0.0.1:0", "127.0.0.1:0"}, {"[::1]:0", "[::1]:0"}, {"0.0.0.0:0", "127.0.0.1:0"},
+	} {
+		t.Run(c.listen, func(t *testing.T) {
+			receiver, log := serve(t, c.listen)
+			sender, _ := serve(t, c.sender)
+			to := netip.AddrPortFrom(sender.Addr().Addr(), receiver.Addr().Port())
+			sender.Send(to, nil)
+			sender.Send(to, make([]byte, peer.MaxDatagram+1))
+			for _, want := range []heard{{"link", sender.Addr(), "\x7fa"}, {"bulk", sender.Addr(), "\x80b"}} {
+				sender.Send(to, []byte(want.body))
+				if got := <-log; got != want {
+					t.Errorf("got %v, want %v", got, want)
+				}
+			}
+		})
+	}
+}
