@@ -1,0 +1,136 @@
+// Package client talks to a Driftwood node's HTTP API.
+//
+// Each call is one attempt; wrap it in [Retry] to ride out [ErrRetryLater]. A blob's bytes are checked
+// against its key here as well as in the node, so a faulty node or proxy cannot pass off wrong ones.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// DefaultAddr is where a node serves its API unless it is told otherwise.
+const DefaultAddr = "127.0.0.1:7470"
+
+const (
+	// maxAnswer bounds a JSON answer. The largest is a label's notes, at 4 KiB each.
+	maxAnswer = 32 << 20
+	// idleConnections lets parallel transfers reuse their connections; Go's default keeps two.
+	idleConnections = 64
+)
+
+// Client is safe for concurrent use. Set its fields before the first call.
+type Client struct {
+	Token string // needed by a node that is not on loopback
+	HTTP  *http.Client
+
+	base string
+}
+
+var transport = &http.Transport{
+	Proxy:               http.ProxyFromEnvironment,
+	MaxIdleConnsPerHost: idleConnections,
+	IdleConnTimeout:     time.Minute,
+	DisableCompression:  true,
+}
+
+// New returns a client of the node at addr, which is HOST:PORT or a URL.
+func New(addr string) *Client {
+	if !strings.Contains(addr, "://") {
+		addr = "http://" + addr
+	}
+	return &Client{HTTP: &http.Client{Transport: transport}, base: strings.TrimSuffix(addr, "/")}
+}
+
+// URL is the address of a path of the API, such as "/v1/status".
+func (c *Client) URL(path string) string { return c.base + path }
+
+// Status describes the node.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// Ready returns nil once the node can route lookups.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := call[struct{}](ctx, c, http.MethodGet, "/readyz", nil)
+	return err
+}
+
+// Lookup finds the node that owns key's position on the ring. It moves no blob.
+func (c *Client) Lookup(ctx context.Context, key string) (Route, error) {
+	return call[Route](ctx, c, http.MethodGet, "/v1/lookup/"+url.PathEscape(key), nil)
+}
+
+// Where finds the nodes that hold a blob's durable copies.
+func (c *Client) Where(ctx context.Context, key string) (Placement, error) {
+	return call[Placement](ctx, c, http.MethodGet, "/v1/where/"+url.PathEscape(key), nil)
+}
+
+// PostNote files a small text under a label, as durably as a blob.
+func (c *Client) PostNote(ctx context.Context, label string, text []byte) error {
+	_, err := call[Receipt](ctx, c, http.MethodPost, "/v1/notes/"+url.PathEscape(label), bytes.NewReader(text))
+	return err
+}
+
+// Notes returns every text that was filed under a label, in no order. It never returns only some.
+func (c *Client) Notes(ctx context.Context, label string) ([][]byte, error) {
+	notes, err := call[Notes](ctx, c, http.MethodGet, "/v1/notes/"+url.PathEscape(label), nil)
+	return notes.Texts, err
+}
+
+// Do sends a request, for the calls that this package does not wrap. A refusal is returned as an
+// [*Error]. Otherwise the caller closes the answer's body.
+func (c *Client) Do(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.URL(path), body)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	response, err := c.HTTP.Do(request)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.base, errors.Unwrap(err))
+	}
+	if response.StatusCode >= http.StatusBadRequest {
+		defer response.Body.Close()
+		return nil, refusal(response)
+	}
+	return response, nil
+}
+
+func call[Answer any](ctx context.Context, c *Client, method, path string, body io.Reader) (answer Answer, err error) {
+	response, err := c.Do(ctx, method, path, body)
+	if err != nil {
+		return answer, err
+	}
+	defer response.Body.Close()
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(&answer); err != nil {
+		return answer, fmt.Errorf("%s did not answer as a Driftwood node does: %w", c.base, err)
+	}
+	return answer, nil
+}
+
+func refusal(response *http.Response) error {
+	refused := &Error{Status: response.StatusCode}
+	if json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(refused) != nil || refused.Message == "" {
+		// Not a node's word, so its 404 proves nothing about any blob.
+		return fmt.Errorf("%s answered %q, and not as a Driftwood node does", response.Request.URL.Host, response.Status)
+	}
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		refused.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return refused
+}

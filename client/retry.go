@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+)
+
+// shortestPause is the wait between attempts when the node suggests none.
+const shortestPause = 250 * time.Millisecond
+
+// Retry calls attempt again while it fails with [ErrRetryLater], pausing as the node asks. It starts no
+// attempt after patience has run out, and then returns the last one's outcome.
+func Retry[T any](ctx context.Context, patience time.Duration, attempt func() (T, error)) (T, error) {
+	deadline := time.Now().Add(patience)
+	for {
+		result, err := attempt()
+		pause := pauseAfter(err)
+		if !errors.Is(err, ErrRetryLater) || time.Until(deadline) < pause {
+			return result, err
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return result, errors.Join(err, context.Cause(ctx))
+		}
+	}
+}
+
+// pauseAfter adds up to a half at random, so that a class that was refused together does not return together.
+func pauseAfter(err error) time.Duration {
+	pause := shortestPause
+	if refused, ok := errors.AsType[*Error](err); ok {
+		pause = max(pause, refused.RetryAfter)
+	}
+	return pause + rand.N(pause/2)
+}

@@ -1,0 +1,63 @@
+package client
+
+// Peer names a node. Fields that the answering node does not know are left out.
+type Peer struct {
+	ID     string `json:"id"`
+	Addr   string `json:"addr"`
+	Campus string `json:"campus,omitempty"`
+	Keeper bool   `json:"keeper,omitempty"` // it holds durable copies
+	Stable bool   `json:"stable,omitempty"` // it has proved to stay up
+}
+
+// Receipt acknowledges a put.
+type Receipt struct {
+	Key     string   `json:"key"`
+	Size    int64    `json:"size"`
+	Holders []string `json:"holders"` // the ids of three or more nodes that have synced the blob
+}
+
+// Route is the outcome of a lookup.
+type Route struct {
+	Owner Peer `json:"owner"`
+	Hops  int  `json:"hops"`
+}
+
+// Placement says where a blob's durable copies are.
+type Placement struct {
+	Key     string `json:"key"`
+	Size    int64  `json:"size"`
+	Holders []Peer `json:"holders"`
+}
+
+// Status is what a node knows of itself and its surroundings.
+type Status struct {
+	Peer
+	Guest   bool   `json:"guest,omitempty"` // others cannot dial it, so it owns and keeps nothing
+	Ready   bool   `json:"ready"`
+	Round   uint64 `json:"round"` // gossip rounds since it started
+	RoundMS int64  `json:"round_ms"`
+
+	Successors   []Peer `json:"successors"`             // nearest first
+	Predecessors []Peer `json:"predecessors,omitempty"` // nearest first
+	Fingers      []Peer `json:"fingers,omitempty"`
+	Population   int    `json:"population"` // its estimate of the number of members
+
+	Store Usage `json:"store"` // durable copies
+	Cache Usage `json:"cache"` // disposable copies
+
+	Repaired Usage `json:"repaired"` // copies that it has fetched to replace lost ones
+
+	Warnings []string `json:"warnings,omitempty"` // troubles, each a sentence for a person
+}
+
+// Usage counts blobs and their bytes.
+type Usage struct {
+	Blobs int64 `json:"blobs"`
+	Bytes int64 `json:"bytes"`
+	Limit int64 `json:"limit,omitempty"` // the most bytes allowed
+}
+
+// Notes is every text that is filed under one label. JSON carries each in base64.
+type Notes struct {
+	Texts [][]byte `json:"texts"`
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"driftwood/client"
+)
+
+// Scripts rely on these exit codes, which docs/commands.md lists.
+const (
+	exitFailed      = 1
+	exitUsage       = 2
+	exitNotFound    = 3
+	exitRetryLater  = 4
+	exitRefused     = 5
+	exitUnreachable = 6
+	exitInterrupted = 130 // as shells report Ctrl-C
+)
+
+// usageError is a command line that makes no sense.
+type usageError struct{ error }
+
+func (e usageError) Unwrap() error { return e.error }
+
+func exitCodeOf(err error) int {
+	switch {
+	case errors.As(err, &usageError{}), errors.Is(err, client.ErrInvalid):
+		return exitUsage
+	case errors.Is(err, client.ErrNotFound):
+		return exitNotFound
+	case errors.Is(err, client.ErrRetryLater):
+		return exitRetryLater
+	case errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),
+		errors.Is(err, client.ErrTooLarge), errors.Is(err, client.ErrGone):
+		return exitRefused
+	case errors.Is(err, client.ErrUnreachable):
+		return exitUnreachable
+	}
+	return exitFailed
+}
+
+// explain makes one line of err, and adds what to do where only the command line can know that.
+func explain(err error) string {
+	line := strings.ReplaceAll(err.Error(), "\n", "; ")
+	if bad, ok := errors.AsType[*kong.ParseError](err); ok {
+		command := "driftwood"
+		if bad.Context != nil && bad.Context.Selected() != nil {
+			command = bad.Context.Selected().FullPath()
+		}
+		return fmt.Sprintf("%s (see `%s --help`)", line, command)
+	}
+	if errors.Is(err, client.ErrUnreachable) {
+		return line + " (start one with `driftwood dev` or `driftwood node`, or name another with --api)"
+	}
+	return line
+}

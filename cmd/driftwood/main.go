@@ -1,0 +1,78 @@
+// Driftwood stores files by their SHA-256 on machines that keep vanishing.
+//
+// Each command is a file of this package, which holds flags, wiring and output, and no logic.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"driftwood/client"
+)
+
+// commands is the command line. A command's Run method may ask for a context.Context, which ends on
+// Ctrl-C, and its Help method gives the examples.
+type commands struct {
+	Put    putCommand    `cmd:"" group:"blobs" help:"Store a file of up to 64 MiB, and print its key."`
+	Get    getCommand    `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
+	Where  whereCommand  `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`
+	Status statusCommand `cmd:"" group:"network" help:"Show how a node is doing."`
+
+	Version kong.VersionFlag `help:"Print the version."`
+}
+
+const description = `Driftwood stores files by their SHA-256 on machines that keep vanishing.
+
+To see it work, run "driftwood dev".`
+
+func newParser() *kong.Kong {
+	return kong.Must(&commands{},
+		kong.Name("driftwood"),
+		kong.Description(description),
+		kong.Vars{"version": version(), "default_api": client.DefaultAddr},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true, NoExpandSubcommands: true, WrapUpperBound: 100}),
+		kong.ExplicitGroups([]kong.Group{
+			{Key: "courses", Title: "Files and courses:"},
+			{Key: "blobs", Title: "Single blobs:"},
+			{Key: "network", Title: "Running a network:"},
+		}),
+	)
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second Ctrl-C kills at once
+	if err := run(ctx, os.Args[1:]); err != nil {
+		code := exitCodeOf(err)
+		if ctx.Err() != nil {
+			code = exitInterrupted
+		}
+		fmt.Fprintln(os.Stderr, "driftwood:", explain(err))
+		os.Exit(code)
+	}
+}
+
+func run(ctx context.Context, args []string) error {
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := newParser().Parse(args)
+	if err != nil {
+		return usageError{err}
+	}
+	command.BindTo(ctx, (*context.Context)(nil))
+	return command.Run()
+}
+
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return "driftwood " + build.Main.Version
+	}
+	return "driftwood (unknown version)"
+}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"driftwood/client"
+)
+
+type statusCommand struct{ apiFlags }
+
+func (statusCommand) Help() string {
+	return `Examples:
+
+	driftwood status
+	driftwood status --json | jq '.successors[0]'`
+}
+
+func (c statusCommand) Run(ctx context.Context) error {
+	status, err := c.client().Status(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(status)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "node\t%s at %s, on campus %s\n", status.ID, status.Addr, status.Campus)
+	fmt.Fprintf(table, "state\t%s\n", describeState(status))
+	fmt.Fprintf(table, "network\tabout %d nodes, after %d rounds of gossip\n", status.Population, status.Round)
+	if len(status.Successors) > 0 {
+		fmt.Fprintf(table, "successor\t%s at %s\n", status.Successors[0].ID, status.Successors[0].Addr)
+	}
+	fmt.Fprintf(table, "store\t%s\n", describeUsage(status.Store))
+	fmt.Fprintf(table, "cache\t%s\n", describeUsage(status.Cache))
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(table, "warning\t%s\n", warning)
+	}
+	return table.Flush()
+}
+
+func describeState(status client.Status) string {
+	switch {
+	case !status.Ready:
+		return "still looking for its place on the ring"
+	case status.Guest:
+		return "ready, as a guest: others cannot dial it, so it keeps no durable copies"
+	case status.Keeper:
+		return "ready, and keeps durable copies"
+	}
+	return "ready, and leaves durable copies to steadier nodes"
+}
+
+func describeUsage(usage client.Usage) string {
+	return fmt.Sprintf("%d blobs, %v of %v", usage.Blobs, byteSize(usage.Bytes), byteSize(usage.Limit))
+}

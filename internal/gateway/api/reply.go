@@ -1,0 +1,78 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"driftwood/client"
+)
+
+// retryAfterSeconds is about one gossip round: the soonest that a node's view can have improved.
+const retryAfterSeconds = "1"
+
+// Errorf returns an error of one of package client's kinds, whose text is the message alone.
+func Errorf(kind error, format string, args ...any) error {
+	return &kindError{kind: kind, error: fmt.Errorf(format, args...)}
+}
+
+type kindError struct {
+	error
+	kind error
+}
+
+func (e *kindError) Unwrap() []error { return []error{e.kind, e.error} }
+
+// WriteError refuses a request with the status of err's kind, and its text as JSON.
+func WriteError(w http.ResponseWriter, err error) {
+	writeRefusal(w, client.StatusOf(err), err.Error())
+}
+
+func writeRefusal(w http.ResponseWriter, status int, message string) {
+	switch status {
+	case http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", retryAfterSeconds)
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", `Basic realm="Driftwood: any name, and the node's token as the password"`)
+	}
+	_ = WriteJSON(w, status, client.Error{Message: message}) // a string always encodes
+}
+
+// WriteJSON answers with value. If it returns an error, it has written nothing.
+func WriteJSON(w http.ResponseWriter, status int, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_, _ = w.Write(append(body, '\n')) // a client that has left needs no answer
+	return nil
+}
+
+// jsonErrors rewrites the plain-text refusals that net/http makes by itself, such as 405 and 416.
+type jsonErrors struct {
+	http.ResponseWriter
+	advice  string
+	refused bool
+}
+
+func (w *jsonErrors) WriteHeader(status int) {
+	if w.refused = status >= http.StatusBadRequest; w.refused {
+		writeRefusal(w.ResponseWriter, status, http.StatusText(status)+": "+w.advice)
+	} else {
+		w.ResponseWriter.WriteHeader(status)
+	}
+}
+
+func (w *jsonErrors) Write(p []byte) (int, error) {
+	if w.refused {
+		return len(p), nil
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// ReadFrom keeps the way to sendfile open for a body that is a file.
+func (w *jsonErrors) ReadFrom(body io.Reader) (int64, error) { return io.Copy(w.ResponseWriter, body) }

@@ -1,0 +1,125 @@
+// Package api is a node's HTTP front door: the calls of docs/api.md, the guard that keeps foreign web
+// pages and strangers out, and a place to mount further gateways behind that guard.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"driftwood/client"
+)
+
+const (
+	// headerTimeout and idleTimeout free the sockets of clients that have vanished.
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// shutdownGrace lets short requests finish when the node stops, without waiting for a lecture to end.
+	shutdownGrace = 2 * time.Second
+)
+
+// Server answers HTTP requests from a Node.
+type Server struct {
+	node  Node
+	token string
+	mux   *http.ServeMux
+	waits *waits
+}
+
+// New returns the API of node. Clients that are not on loopback must show token; with none, they are refused.
+func New(node Node, token string) *Server {
+	s := &Server{node: node, token: token, mux: http.NewServeMux(), waits: newWaits()}
+	s.Call("GET /v1/blobs/{key}", withKey(s.getBlob))
+	s.Call("PUT /v1/blobs/{key}", withKey(s.putBlob))
+	s.Call("POST /v1/blobs", s.postBlob)
+	s.Call("GET /v1/local/blobs/{key}", withKey(s.getLocal))
+	s.Call("GET /v1/lookup/{key}", withKey(s.lookup))
+	s.Call("GET /v1/where/{key}", withKey(s.where))
+	s.Call("GET /v1/notes/{label}", s.listNotes)
+	s.Call("POST /v1/notes/{label}", s.postNote)
+	s.Call("GET /v1/status", s.status)
+	s.Call("GET /v1/waits", s.recentWaits)
+	s.Call("GET /readyz", s.ready)
+	s.Call("GET /metrics", s.metrics)
+	return s
+}
+
+// A Func answers a request, or returns the error to refuse it with before it has written anything.
+type Func func(http.ResponseWriter, *http.Request) error
+
+// Call adds a call to the API, under a pattern of http.ServeMux. No other site's page can make it.
+func (s *Server) Call(pattern string, answer Func) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		err := refuseEmbedding(r)
+		if err == nil {
+			err = answer(w, r)
+		}
+		if err != nil {
+			WriteError(w, err)
+		}
+	})
+}
+
+// Mount adds a gateway, under a pattern of http.ServeMux. It is guarded as the calls are, except that
+// other pages may embed what it serves: a course's sandboxed page must be able to show its own pictures.
+func (s *Server) Mount(pattern string, gateway http.Handler) { s.mux.Handle(pattern, gateway) }
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if err := s.admit(r); err != nil {
+		WriteError(w, err)
+		return
+	}
+	if _, pattern := s.mux.Handler(r); pattern == "" {
+		w = &jsonErrors{ResponseWriter: w, advice: fmt.Sprintf("the API has no call %s %.100s", r.Method, r.URL.Path)}
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// Serve answers on listener until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("the API stopped: %w", err)
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
+	defer cancel()
+	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}
+
+func (s *Server) status(w http.ResponseWriter, _ *http.Request) error {
+	status := s.node.Status()
+	status.Ready = s.node.Ready()
+	if status.Successors == nil {
+		status.Successors = []client.Peer{}
+	}
+	return WriteJSON(w, http.StatusOK, status)
+}
+
+func (s *Server) ready(w http.ResponseWriter, _ *http.Request) error {
+	if !s.node.Ready() {
+		return Errorf(client.ErrRetryLater, "this node has not found its place on the ring yet: wait, or check its --join addresses")
+	}
+	return WriteJSON(w, http.StatusOK, map[string]bool{"ready": true})
+}
+
+func (s *Server) metrics(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	s.node.WriteMetrics(w)
+	s.waits.writeMetrics(w)
+	return nil
+}
+
+func (s *Server) recentWaits(w http.ResponseWriter, _ *http.Request) error {
+	return WriteJSON(w, http.StatusOK, s.waits.recent())
+}
