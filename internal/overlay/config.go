@@ -1,0 +1,41 @@
+package overlay
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// DefaultRound is the longest that the contract allows. Repairs do not wait for rounds, so a shorter
+// one buys little but traffic (journal/round-length.md).
+const DefaultRound = 2 * time.Second
+
+// Config is what a node starts from. With neither Join nor Remembered it founds a ring.
+//
+// There is no incarnation number: a peer's own word always overrides hearsay, so a restart needs
+// neither a disk nor a right clock.
+type Config struct {
+	ID     ring.ID
+	Campus peer.Campus
+	Role   peer.Role
+
+	// Listen is the address of the node's socket. The node calls itself by it until a peer tells it better.
+	Listen netip.AddrPort
+	// Advertise, if set, is where others should dial the node, wherever its datagrams seem to come from.
+	Advertise netip.AddrPort
+
+	Join       []netip.AddrPort
+	Remembered []peer.Info // what Overlay.Remember returned in an earlier run
+
+	Round time.Duration // zero is DefaultRound
+	Rand  *rand.Rand
+
+	// Sender carries the overlay's messages.
+	Sender peer.Sender
+	// SendProbe sends a datagram, as it is, from a second socket that is used for nothing else.
+	// A firewall that only lets replies in will drop it, which is the point.
+	SendProbe func(to netip.AddrPort, datagram []byte)
+}
