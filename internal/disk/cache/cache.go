@@ -1,0 +1,181 @@
+// Package cache keeps disposable copies of blobs, and forgets those that were least recently read.
+// Nothing is synced, and nothing needs to be: a copy is checked against its key whenever it is read.
+package cache
+
+import (
+	"container/list"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"sync"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/vfs"
+)
+
+const dir = "cache"
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	fs     vfs.FS
+	spool  *spool.Spool
+	limits disk.Limits
+
+	changing sync.Mutex // held across the disk I/O of adding and removing; readers do not wait for it
+
+	mu      sync.Mutex
+	entries map[blob.Key]*list.Element
+	byUse   list.List // of entry, the most recent in front
+	used    int64
+}
+
+type entry struct {
+	key  blob.Key
+	size int64
+}
+
+func (e entry) fileName() string { return path.Join(dir, disk.CopyName(e.key, e.size)) }
+
+// Open keeps as much of an earlier process's cache as the limit allows.
+func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
+	c := &Cache{fs: fsys, spool: spool, limits: limits, entries: map[blob.Key]*list.Element{}}
+	if err := fsys.Mkdir(dir); err != nil {
+		return nil, err
+	}
+	return c, fsys.List(dir, func(name string) {
+		key, size, ok := disk.ParseCopyName(name)
+		if ok && c.entries[key] == nil && c.used+disk.Footprint(size) <= limits.Size {
+			c.index(entry{key, size})
+		} else {
+			_ = fsys.Remove(path.Join(dir, name)) // else at the next start
+		}
+	})
+}
+
+// Size reports whether there is a copy, without touching the disk.
+func (c *Cache) Size(key blob.Key) (int64, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if element := c.entries[key]; element != nil {
+		return element.Value.(entry).size, true
+	}
+	return 0, false
+}
+
+// Usage is how many copies there are, and the bytes that they count against the limit.
+func (c *Cache) Usage() (copies int, bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.entries), c.used
+}
+
+// Get returns a checked copy. The error is fs.ErrNotExist if there is none.
+func (c *Cache) Get(key blob.Key) (body *spool.Body, err error) {
+	e, ok := c.touch(key)
+	if !ok {
+		return nil, fs.ErrNotExist
+	}
+	file, err := c.fs.Open(e.fileName())
+	if err == nil {
+		body, err = c.spool.Load(file, key, e.size)
+	}
+	if err != nil && !errors.Is(err, spool.ErrBusy) {
+		err = errors.Join(err, c.Delete(key))
+	}
+	return body, err
+}
+
+// Add keeps a copy of body at the cost of older ones, or returns disk.ErrFull if it cannot fit.
+func (c *Cache) Add(key blob.Key, body *spool.Body) error {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	if _, ok := c.touch(key); ok {
+		return nil
+	}
+	e := entry{key, body.Size()}
+	if err := c.makeRoom(disk.Footprint(e.size)); err != nil {
+		return err
+	}
+	file, err := c.fs.Create(e.fileName())
+	if err != nil {
+		return err
+	}
+	_, err = body.WriteTo(io.NewOffsetWriter(file, 0))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, c.fs.Remove(e.fileName()))
+	}
+	c.index(e)
+	return nil
+}
+
+// Delete drops a copy, if there is one.
+func (c *Cache) Delete(key blob.Key) error {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	if size, ok := c.Size(key); ok {
+		return c.remove(entry{key, size})
+	}
+	return nil
+}
+
+// makeRoom also shrinks the cache when something else has filled the disk.
+func (c *Cache) makeRoom(bytes int64) error {
+	if bytes > c.limits.Size {
+		return disk.ErrFull
+	}
+	for {
+		err := disk.ErrFull
+		if _, used := c.Usage(); used+bytes <= c.limits.Size {
+			err = c.limits.CheckFloor(c.fs, bytes)
+		}
+		oldest, ok := c.oldest()
+		if !errors.Is(err, disk.ErrFull) || !ok {
+			return err
+		}
+		if err := c.remove(oldest); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Cache) remove(e entry) error {
+	if err := vfs.RemoveIfThere(c.fs, e.fileName()); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byUse.Remove(c.entries[e.key])
+	delete(c.entries, e.key)
+	c.used -= disk.Footprint(e.size)
+	return nil
+}
+
+func (c *Cache) index(e entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries[e.key] = c.byUse.PushFront(e)
+	c.used += disk.Footprint(e.size)
+}
+
+func (c *Cache) touch(key blob.Key) (entry, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	element := c.entries[key]
+	if element == nil {
+		return entry{}, false
+	}
+	c.byUse.MoveToFront(element)
+	return element.Value.(entry), true
+}
+
+func (c *Cache) oldest() (entry, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if element := c.byUse.Back(); element != nil {
+		return element.Value.(entry), true
+	}
+	return entry{}, false
+}

@@ -1,0 +1,102 @@
+package cache
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/vfs"
+)
+
+const size = 4096
+
+func open(t *testing.T, fsys vfs.FS, limits disk.Limits) *Cache {
+	t.Helper()
+	bodies, _ := spool.Open(fsys, 1<<20, disk.Limits{})
+	c, err := Open(fsys, bodies, limits)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// A test's blob is one letter, repeated.
+func bytesOf(letter byte) []byte { return bytes.Repeat([]byte{letter}, size) }
+
+func add(c *Cache, letters string) (err error) {
+	for _, letter := range []byte(letters) {
+		w, _ := c.spool.Create(size)
+		w.Write(bytesOf(letter))
+		body, _ := w.Finish()
+		err = errors.Join(err, c.Add(body.Sum(), body), body.Close())
+	}
+	return err
+}
+
+// read returns those of the letters that the cache serves, and fails the test for wrong bytes.
+func read(t *testing.T, c *Cache, letters string) (found string) {
+	for _, letter := range []byte(letters) {
+		if body, err := c.Get(blob.KeyOf(bytesOf(letter))); err == nil {
+			var data bytes.Buffer
+			if body.WriteTo(&data); !bytes.Equal(data.Bytes(), bytesOf(letter)) {
+				t.Fatalf("wrong bytes for %c", letter)
+			}
+			body.Close()
+			found += string(letter)
+		}
+	}
+	return found
+}
+
+func TestTheLeastRecentlyReadGoesFirst(t *testing.T) {
+	c := open(t, vfs.NewMem(1<<20), disk.Limits{Size: 3 * size})
+	add(c, "abc")
+	read(t, c, "a")
+	add(c, "d")
+	if found := read(t, c, "abcd"); found != "acd" {
+		t.Errorf("kept %q", found)
+	}
+}
+
+func TestACacheTooSmallRefuses(t *testing.T) {
+	if err := add(open(t, vfs.NewMem(1<<20), disk.Limits{}), "a"); !errors.Is(err, disk.ErrFull) {
+		t.Errorf("add = %v", err)
+	}
+}
+
+func TestItShrinksToALowerLimitAndToTheFloor(t *testing.T) {
+	mem := vfs.NewMem(10 * size)
+	add(open(t, mem, disk.Limits{Size: 6 * size}), "abcdef")
+	c := open(t, mem, disk.Limits{Size: 4 * size, Floor: 4 * size})
+	if free, _ := mem.Free(); free != 6*size || len(read(t, c, "abcdef")) != 4 {
+		t.Errorf("under a lower limit it kept %q, with %d bytes free", read(t, c, "abcdef"), free)
+	}
+	vfs.WriteFile(mem, "the owner's", make([]byte, 4*size))
+	add(c, "g")
+	if free, _ := mem.Free(); free != 4*size || read(t, c, "g") != "g" {
+		t.Errorf("on a crowded disk it left %d bytes free", free)
+	}
+}
+
+func TestAFaultAtEveryOperationCostsOnlyCopies(t *testing.T) {
+	for at, reached := 0, true; reached; at++ {
+		mem := vfs.NewMem(1 << 20)
+		c := open(t, mem, disk.Limits{Size: 2 * size})
+		mem.SyncDir(".")
+		reached = false
+		mem.Inject(vfs.FailAt(at, false, &reached))
+		add(c, "abc")
+		read(t, c, "abc")
+		for seed := range uint64(10) {
+			after := open(t, mem.Crash(rand.New(rand.NewPCG(seed, 0))), c.limits)
+			found := read(t, after, "abc")
+			if copies, _ := after.Usage(); copies != len(found) {
+				t.Fatalf("fault at %d: %d copies are listed after reading, but only %q are sound", at, copies, found)
+			}
+		}
+	}
+}

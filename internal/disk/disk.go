@@ -1,0 +1,97 @@
+// Package disk is a node's data folder as a whole: who may use it, its format, and what its parts
+// have in common.
+//
+//	format   the version of this layout
+//	store/   durable copies (package store)
+//	cache/   disposable copies (package cache)
+//	spool/   large bodies in transit (package spool)
+//	journal  names and ledgers (package journal)
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
+)
+
+const (
+	// Format is the version of the layout that this program reads and writes.
+	Format = 1
+
+	formatFile   = "format"
+	formatPrefix = "driftwood data format "
+
+	// blockSize is what common file systems round a file up to.
+	blockSize = 4 << 10
+)
+
+var (
+	// ErrNewerFormat means that a later version of Driftwood has written the folder.
+	ErrNewerFormat = errors.New("written by a newer version of Driftwood")
+	// ErrFull means that a size limit, or the floor of free disk, leaves no room.
+	ErrFull = errors.New("no room on this node's disk")
+)
+
+// Claim takes a folder for this process alone, until the result is closed.
+// It changes nothing in a folder of a newer format.
+func Claim(fsys vfs.FS) (io.Closer, error) {
+	text, err := vfs.ReadFile(fsys, formatFile, blockSize)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	// A version that cannot be read is damage, not news: every part checks its own bytes.
+	version, _ := strconv.Atoi(strings.TrimSpace(strings.TrimPrefix(string(text), formatPrefix)))
+	if version > Format {
+		return nil, fmt.Errorf("%w (format %d, and this one knows %d): upgrade, or use another folder", ErrNewerFormat, version, Format)
+	}
+	lock, err := fsys.Lock()
+	if err != nil {
+		return nil, err
+	}
+	if version != Format {
+		if err := vfs.WriteFile(fsys, formatFile, fmt.Appendln(nil, formatPrefix+strconv.Itoa(Format))); err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
+	}
+	return lock, nil
+}
+
+// Limits bound one part of the folder.
+type Limits struct {
+	Size  int64 // the part never takes more bytes than this
+	Floor int64 // nor grows if that would leave the disk fewer free bytes than this
+}
+
+// CheckFloor returns ErrFull unless the disk can spare that many bytes.
+func (l Limits) CheckFloor(fsys vfs.FS, bytes int64) error {
+	free, err := fsys.Free()
+	if err == nil && free-bytes < l.Floor {
+		return fmt.Errorf("%w: %d bytes are free, and %d are left to the machine's owner", ErrFull, free, l.Floor)
+	}
+	return err
+}
+
+// Footprint is what a file of that size counts against a limit: whole blocks, and at least one,
+// so that the limit holds for small blobs too and bounds their number.
+func Footprint(size int64) int64 { return max(1, (size+blockSize-1)/blockSize) * blockSize }
+
+// CopyName names the file that holds a blob's bare bytes. With the size in the name, the listing of
+// a directory is its whole index: there is no other to keep in step, and no file to stat at a start.
+func CopyName(key blob.Key, size int64) string {
+	return key.String() + "." + strconv.FormatInt(size, 10)
+}
+
+// ParseCopyName reads what CopyName wrote, and nothing else.
+func ParseCopyName(name string) (key blob.Key, size int64, ok bool) {
+	keyText, sizeText, _ := strings.Cut(name, ".")
+	key, keyErr := blob.ParseKey(keyText)
+	size, sizeErr := strconv.ParseInt(sizeText, 10, 64)
+	ok = keyErr == nil && sizeErr == nil && size >= 0 && size <= blob.MaxSize && strconv.FormatInt(size, 10) == sizeText
+	return key, size, ok
+}

@@ -1,0 +1,167 @@
+package journal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+
+	"driftwood/internal/disk/vfs"
+)
+
+const name = "journal"
+
+func open(t *testing.T, fsys vfs.FS) (j *Journal, records []string, damaged int64) {
+	t.Helper()
+	j, damaged, err := Open(fsys, name, func(record []byte) { records = append(records, string(record)) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return j, records, damaged
+}
+
+func written(t *testing.T, records ...string) *vfs.Mem {
+	t.Helper()
+	disk := vfs.NewMem(1 << 30)
+	j, _, _ := open(t, disk)
+	for _, record := range records {
+		j.Append([]byte(record))
+	}
+	if err := j.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	return disk
+}
+
+// count appends the numbers from 1 up, syncing and rewriting now and then. A rewrite stands for all
+// so far with the latest alone. It returns the last number that a Sync covered.
+func count(j *Journal) (synced int) {
+	for n := 1; n <= 12; n++ {
+		record := []byte(strconv.Itoa(n))
+		if j.Append(record); n%5 == 0 {
+			j.Rewrite(slices.Values([][]byte{record}))
+		}
+		if n%2 == 0 && j.Sync() == nil {
+			synced = n
+		}
+	}
+	return synced
+}
+
+func TestSyncedRecordsSurviveAFaultAtEveryOperation(t *testing.T) {
+	for _, lasting := range []bool{true, false} {
+		for at, reached := 0, true; reached; at++ {
+			disk := vfs.NewMem(1 << 20)
+			j, _, _ := open(t, disk)
+			reached = false
+			disk.Inject(vfs.FailAt(at, lasting, &reached))
+			synced := count(j)
+			for seed := range uint64(30) {
+				_, records, damaged := open(t, disk.Crash(rand.New(rand.NewPCG(seed, 0))))
+				last := 0
+				for i, record := range records {
+					n, _ := strconv.Atoi(record)
+					if n != last+1 && (i > 0 || n%5 != 0) {
+						t.Fatalf("fault at %d (lasting: %v): a gap in %v", at, lasting, records)
+					}
+					last = n
+				}
+				if last < synced || damaged > 0 {
+					t.Fatalf("fault at %d (lasting: %v): synced %d, but found %v and %d damaged bytes", at, lasting, synced, records, damaged)
+				}
+			}
+		}
+	}
+}
+
+func TestEveryFlippedByteIsReportedAndCostsOneRecord(t *testing.T) {
+	all := []string{"first", "", "a third, which is longer", "last"}
+	sound := written(t, all...)
+	file, _ := vfs.ReadFile(sound, name, 1<<20)
+	for at := range int64(len(file)) {
+		disk := sound.Crash(nil)
+		disk.Flip(name, at)
+		j, records, damaged := open(t, disk)
+		if damaged == 0 || len(records) != len(all)-1 {
+			t.Fatalf("byte %d flipped: %q with %d damaged bytes", at, records, damaged)
+		}
+		j.Append([]byte("later"))
+		if err := j.Sync(); err != nil {
+			t.Fatal(err)
+		}
+		if _, again, damaged := open(t, disk.Crash(nil)); damaged == 0 || !slices.Equal(again, append(records, "later")) {
+			t.Fatalf("byte %d flipped, then appended to: %q with %d damaged bytes", at, again, damaged)
+		}
+	}
+}
+
+func TestAFrameInsideARecordIsNotSalvaged(t *testing.T) {
+	disk := written(t, string(appendFrame(nil, 0, []byte("forged"))))
+	disk.Flip(name, 0)
+	if _, records, _ := open(t, disk); len(records) > 0 {
+		t.Errorf("salvaged %q", records)
+	}
+}
+
+func TestOpenMakesWhatItReplaysDurable(t *testing.T) {
+	disk := written(t, "synced")
+	file, _ := disk.Open(name)
+	size, _ := file.Size()
+	file.WriteAt(appendFrame(nil, size, []byte("left by a killed process")), size)
+	_, replayed, _ := open(t, disk)
+	if _, durable, _ := open(t, disk.Crash(nil)); len(replayed) != 2 || !slices.Equal(durable, replayed) {
+		t.Errorf("replayed %q, but a power cut left %q", replayed, durable)
+	}
+}
+
+func TestAnOverrunFailsEverySyncUntilARewrite(t *testing.T) {
+	j, _, _ := open(t, vfs.NewMem(1<<30))
+	for range maxBacklog/MaxRecord + 2 {
+		j.Append(make([]byte, MaxRecord))
+	}
+	if err := j.Sync(); !errors.Is(err, ErrOverrun) {
+		t.Fatalf("Sync = %v", err)
+	}
+	j.Rewrite(slices.Values([][]byte{[]byte("all")}))
+	if err := j.Sync(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestConcurrentSyncsEachCoverTheirOwnRecord(t *testing.T) {
+	disk := vfs.NewMem(1 << 20)
+	j, _, _ := open(t, disk)
+	var writers sync.WaitGroup
+	for i := range 50 {
+		writers.Go(func() {
+			record := fmt.Appendf(nil, "<%d>", i)
+			j.Append(record)
+			err := j.Sync()
+			if file, _ := vfs.ReadFile(disk.Crash(nil), name, 1<<20); err != nil || !bytes.Contains(file, record) {
+				t.Errorf("%s is not durable after Sync = %v", record, err)
+			}
+		})
+	}
+	writers.Wait()
+}
+
+func FuzzScan(f *testing.F) {
+	f.Add(appendFrame(appendFrame(nil, 0, []byte("one")), headerSize+3, []byte("two")))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		var sound int64
+		end, damaged := scan(bytes.NewReader(file), int64(len(file)), func(record []byte) { sound += headerSize + int64(len(record)) })
+		if sound+damaged != end || end > int64(len(file)) {
+			t.Fatalf("%d sound and %d damaged bytes end at %d of %d", sound, damaged, end, len(file))
+		}
+		var last string
+		file = appendFrame(file[:end:end], end, []byte("next"))
+		scan(bytes.NewReader(file), int64(len(file)), func(record []byte) { last = string(record) })
+		if last != "next" {
+			t.Fatalf("a record appended after recovery was lost")
+		}
+	})
+}

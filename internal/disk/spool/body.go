@@ -1,0 +1,132 @@
+package spool
+
+import (
+	"cmp"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
+)
+
+// Body is a whole blob that has been hashed. Any number of goroutines may read it, each under a hold
+// of its own: it comes with one, Hold adds one, and Close gives one up.
+type Body struct {
+	spool *Spool
+	size  int64
+	sum   blob.Key
+	holds atomic.Int32
+
+	blocks   [][]byte
+	inMemory int64 // taken from the spool's budget
+
+	file      vfs.File // nil if the body is in memory
+	checksums []uint32
+	ownFile   string // its name, unless it is the store's or the cache's
+	onDisk    int64  // taken from the spool's budget
+}
+
+// Size is the length in bytes.
+func (b *Body) Size() int64 { return b.size }
+
+// Sum is the SHA-256 of the bytes. For a note, that is not its key.
+func (b *Body) Sum() blob.Key { return b.sum }
+
+// Hold keeps the body for one more Close. The caller must have a hold already.
+func (b *Body) Hold() *Body {
+	b.holds.Add(1)
+	return b
+}
+
+// Close gives up one hold, and with the last one the body's room.
+func (b *Body) Close() error {
+	if b.holds.Add(-1) != 0 {
+		return nil
+	}
+	b.freeMemory()
+	b.spool.disk.give(b.onDisk)
+	if b.file == nil {
+		return nil
+	}
+	b.spool.files.give(1)
+	err := b.file.Close()
+	if b.ownFile != "" {
+		err = cmp.Or(b.spool.fs.Remove(b.ownFile), err)
+	}
+	return err
+}
+
+// ReadAt returns ErrCorrupt in place of any byte that has changed since it was hashed.
+// A body in a file is read in blocks of 64 KiB, so smaller reads cost as much.
+func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
+	if offset < 0 {
+		return 0, fs.ErrInvalid
+	}
+	var scratch *[blockSize]byte
+	if b.file != nil {
+		scratch = blockPool.Get().(*[blockSize]byte)
+		defer blockPool.Put(scratch)
+	}
+	for n < len(p) {
+		at := offset + int64(n)
+		if at >= b.size {
+			return n, io.EOF
+		}
+		block, err := b.block(at/blockSize, scratch)
+		if err != nil {
+			return n, err
+		}
+		n += copy(p[n:], block[at%blockSize:])
+	}
+	return n, nil
+}
+
+// WriteTo writes the whole body, straight from its blocks.
+func (b *Body) WriteTo(w io.Writer) (total int64, err error) {
+	scratch := blockPool.Get().(*[blockSize]byte)
+	defer blockPool.Put(scratch)
+	for total < b.size {
+		block, err := b.block(total/blockSize, scratch)
+		if err != nil {
+			return total, err
+		}
+		n, err := w.Write(block)
+		if total += int64(n); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (b *Body) block(index int64, scratch *[blockSize]byte) ([]byte, error) {
+	if b.file == nil {
+		return b.blocks[index], nil
+	}
+	block := scratch[:min(blockSize, b.size-index*blockSize)]
+	n, _ := b.file.ReadAt(block, index*blockSize)
+	if n < len(block) || crc32.Checksum(block, castagnoli) != b.checksums[index] {
+		return nil, ErrCorrupt
+	}
+	return block, nil
+}
+
+func (b *Body) claimMemory(bytes int64) bool {
+	if bytes >= blockSize/4 { // from here up, blocks come whole from the pool
+		bytes = (bytes + blockSize - 1) / blockSize * blockSize
+	}
+	if b.inMemory+bytes > maxInMemory || !b.spool.memory.take(bytes) {
+		return false
+	}
+	b.inMemory += bytes
+	return true
+}
+
+func (b *Body) freeMemory() {
+	for _, block := range b.blocks {
+		recycle(block)
+	}
+	b.spool.memory.give(b.inMemory)
+	b.blocks, b.inMemory = nil, 0
+}

@@ -1,0 +1,149 @@
+// Package spool holds blob bodies while they are in use: between the check of their hash and the last
+// byte that is sent. A Body returns the bytes that were hashed or an error, whatever happens to the
+// disk meanwhile. Memory and disk are both bounded, apart from the store's and the cache's limits.
+//
+// Most bodies stay in memory, which is also the fastest place. One that is large, or comes when memory
+// is spent, lies in a file, and each block is checked against a checksum taken while it was hashed.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/vfs"
+)
+
+const (
+	dir = "spool"
+
+	// blockSize is the unit of pooled memory and of checksums: 1,024 of them for the largest blob.
+	blockSize = 64 << 10
+	// maxInMemory covers the chunks that large files are cut into, and keeps a few 64 MiB bodies
+	// from taking all the memory.
+	maxInMemory = 8 << 20
+	// maxFiles bounds descriptors, and the block of memory that each body in a file needs.
+	maxFiles = 256
+
+	// UnknownSize is for a body whose end will show only when it comes.
+	UnknownSize = -1
+)
+
+var (
+	// ErrBusy means that too many bodies are in transit. It passes.
+	ErrBusy = errors.New("too many transfers at once")
+	// ErrTooLarge means that a body ran past its stated size, or past blob.MaxSize.
+	ErrTooLarge = errors.New("the body is too large")
+	// ErrCorrupt means that bytes are not those of their key, or no longer those that were hashed.
+	ErrCorrupt = errors.New("the bytes do not match their key")
+)
+
+var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
+
+// Spool hands out room for bodies. It is safe for concurrent use.
+type Spool struct {
+	fs                  vfs.FS
+	limits              disk.Limits
+	memory, disk, files budget
+	serial              atomic.Uint64
+}
+
+// Open clears away what an earlier process left.
+func Open(fsys vfs.FS, memory int64, limits disk.Limits) (*Spool, error) {
+	if err := fsys.Mkdir(dir); err != nil {
+		return nil, err
+	}
+	s := &Spool{fs: fsys, limits: limits}
+	s.memory.limit, s.disk.limit, s.files.limit = memory, limits.Size, maxFiles
+	return s, fsys.List(dir, func(name string) { _ = fsys.Remove(path.Join(dir, name)) })
+}
+
+// InUse is the bytes that bodies take now.
+func (s *Spool) InUse() (memory, disk int64) { return s.memory.used.Load(), s.disk.used.Load() }
+
+// Create starts a body of that size, or of UnknownSize.
+func (s *Spool) Create(size int64) (*Writer, error) {
+	if size > blob.MaxSize {
+		return nil, ErrTooLarge
+	}
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	if size == UnknownSize || w.body.claimMemory(size) {
+		return w, nil
+	}
+	if err := w.spill(); err != nil {
+		w.Abort()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Load checks a file of the store or the cache against its key, and takes the file over.
+func (s *Spool) Load(file vfs.File, key blob.Key, size int64) (*Body, error) {
+	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	switch {
+	case w.body.claimMemory(size):
+		defer file.Close()
+	case s.files.take(1):
+		w.body.file = file // the bytes stay where they are, and only checksums are kept
+	default:
+		return nil, errors.Join(ErrBusy, file.Close())
+	}
+	if _, err := w.ReadFrom(io.NewSectionReader(file, 0, size)); err != nil {
+		w.Abort()
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return w.FinishAs(key)
+}
+
+func (s *Spool) newBody() *Body {
+	b := &Body{spool: s}
+	b.holds.Store(1)
+	return b
+}
+
+// createFile gives b a file of its own, with room for size bytes.
+func (s *Spool) createFile(b *Body, size int64) error {
+	if !s.disk.take(size) {
+		return ErrBusy
+	}
+	b.onDisk = size
+	if err := s.limits.CheckFloor(s.fs, size); err != nil {
+		return err
+	}
+	if !s.files.take(1) {
+		return ErrBusy
+	}
+	name := path.Join(dir, strconv.FormatUint(s.serial.Add(1), 10))
+	file, err := s.fs.Create(name)
+	if err != nil {
+		s.files.give(1)
+		return err
+	}
+	b.file, b.ownFile = file, name
+	return nil
+}
+
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func (b *budget) take(n int64) bool {
+	for {
+		used := b.used.Load()
+		if used+n > b.limit {
+			return false
+		}
+		if b.used.CompareAndSwap(used, used+n) {
+			return true
+		}
+	}
+}
+
+func (b *budget) give(n int64) { b.used.Add(-n) }

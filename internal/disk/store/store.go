@@ -1,0 +1,168 @@
+// Package store keeps a node's durable copies: one file of bare bytes for each blob.
+//
+// A copy counts once Commit has returned nil, and from then on survives a power cut. Until then it is
+// invisible. A copy is checked against its key whenever it is read, and dropped if it has gone bad.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"path"
+	"strings"
+	"sync"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/vfs"
+)
+
+const dir = "store"
+
+// Store is safe for concurrent use.
+type Store struct {
+	fs     vfs.FS
+	spool  *spool.Spool
+	limits disk.Limits
+
+	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
+	// it is striped, and apart from mu.
+	naming [64]sync.Mutex
+
+	mu       sync.Mutex
+	sizes    map[blob.Key]uint32
+	used     int64 // by copies
+	reserved int64 // by Writers
+	serial   uint64
+}
+
+// Open finds the copies by their names alone, and clears away unfinished ones.
+func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
+	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}}
+	if err := fsys.Mkdir(dir); err != nil {
+		return nil, err
+	}
+	err := fsys.List(dir, func(name string) {
+		if key, size, ok := disk.ParseCopyName(name); ok {
+			s.index(key, size, 0)
+		} else if strings.HasSuffix(name, vfs.TempSuffix) {
+			_ = fsys.Remove(path.Join(dir, name)) // else at the next start
+		}
+	})
+	// A process that was killed between rename and sync left a name that is visible but not durable.
+	if err := errors.Join(err, fsys.SyncDir("."), fsys.SyncDir(dir)); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Size reports whether there is a copy, without touching the disk.
+func (s *Store) Size(key blob.Key) (int64, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size, ok := s.sizes[key]
+	return int64(size), ok
+}
+
+// Usage is how many copies there are, and the bytes that they and those under way count against the limit.
+func (s *Store) Usage() (copies int, bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.sizes), s.used + s.reserved
+}
+
+// Capacity is how large the store could grow: its limit, or less if the disk is short.
+func (s *Store) Capacity() int64 {
+	_, used := s.Usage()
+	free, err := s.fs.Free()
+	if err != nil {
+		return used
+	}
+	return min(s.limits.Size, used+max(0, free-s.limits.Floor))
+}
+
+// All yields each copy's key and size, in no order. The loop's body must not call the store.
+func (s *Store) All() iter.Seq2[blob.Key, int64] {
+	return func(yield func(blob.Key, int64) bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for key, size := range s.sizes {
+			if !yield(key, int64(size)) {
+				return
+			}
+		}
+	}
+}
+
+// Get returns a checked copy. The error is fs.ErrNotExist if there is none, and spool.ErrCorrupt if
+// there was one until now.
+func (s *Store) Get(key blob.Key) (*spool.Body, error) {
+	body, err := s.load(key)
+	if !errors.Is(err, spool.ErrCorrupt) {
+		return body, err
+	}
+	// Look again with the name held still: a fresh copy may have replaced the bad one meanwhile.
+	defer s.lockName(key)()
+	if body, err = s.load(key); errors.Is(err, spool.ErrCorrupt) {
+		err = errors.Join(err, s.remove(key))
+	}
+	return body, err
+}
+
+func (s *Store) load(key blob.Key) (*spool.Body, error) {
+	size, ok := s.Size(key)
+	if !ok {
+		return nil, fs.ErrNotExist
+	}
+	file, err := s.fs.Open(fileName(key, size))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
+	} else if err != nil {
+		return nil, err // perhaps no descriptor is free, which says nothing against the copy
+	}
+	return s.spool.Load(file, key, size)
+}
+
+// Delete drops a copy, if there is one. A crash may bring it back, which harms nobody.
+func (s *Store) Delete(key blob.Key) error {
+	defer s.lockName(key)()
+	return s.remove(key)
+}
+
+func (s *Store) remove(key blob.Key) error {
+	s.mu.Lock()
+	size, ok := s.sizes[key]
+	delete(s.sizes, key)
+	s.mu.Unlock()
+	if !ok {
+		return nil
+	}
+	if err := vfs.RemoveIfThere(s.fs, fileName(key, int64(size))); err != nil {
+		return err // and the file still counts against the limit
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used -= disk.Footprint(int64(size))
+	return nil
+}
+
+// index counts a copy in place of the room that was reserved for it.
+func (s *Store) index(key blob.Key, size, reserved int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reserved -= reserved
+	if _, known := s.sizes[key]; !known {
+		s.used += disk.Footprint(size)
+	}
+	s.sizes[key] = uint32(size)
+}
+
+func (s *Store) lockName(key blob.Key) (unlock func()) {
+	lock := &s.naming[int(key[len(key)-1])%len(s.naming)] // one node's keys share their first bytes
+	lock.Lock()
+	return lock.Unlock
+}
+
+func fileName(key blob.Key, size int64) string { return path.Join(dir, disk.CopyName(key, size)) }

@@ -1,0 +1,106 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	lockName = "lock"
+	// listBatch trades system calls against memory when a directory has 500,000 names.
+	listBatch = 4096
+)
+
+// OS returns the real folder at dir, which it makes if need be.
+func OS(dir string) (FS, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := mkdirDurably(dir); err != nil {
+		return nil, err
+	}
+	// Files opened through a Root can be removed and renamed while open, on Windows too.
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	return osFS{root}, nil
+}
+
+// mkdirDurably syncs the parent of each directory that it makes: else a power cut could take away
+// the whole data folder, with every copy that was synced inside it.
+func mkdirDurably(dir string) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := mkdirDurably(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+type osFS struct{ root *os.Root }
+
+func (o osFS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
+func (o osFS) Open(name string) (File, error)   { return o.open(name, 0) }
+func (o osFS) Rename(from, to string) error     { return o.root.Rename(from, to) }
+func (o osFS) Remove(name string) error         { return o.root.Remove(name) }
+func (o osFS) Mkdir(dir string) error           { return o.root.MkdirAll(dir, 0o700) }
+func (o osFS) SyncDir(dir string) error         { return syncDir(filepath.Join(o.root.Name(), dir)) }
+func (o osFS) Free() (int64, error)             { return freeBytes(o.root.Name()) }
+
+func (o osFS) open(name string, flags int) (File, error) {
+	file, err := o.root.OpenFile(name, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (o osFS) List(dir string, visit func(string)) error {
+	file, err := o.root.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for {
+		names, err := file.Readdirnames(listBatch)
+		for _, name := range names {
+			visit(name)
+		}
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (o osFS) Lock() (io.Closer, error) {
+	file, err := o.root.OpenFile(lockName, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := lockFile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,102 @@
+// Package vfs is the little of a file system that Driftwood needs, so that everything above it can be
+// tested against one that crashes and fails (Mem) as well as run on a real one (OS).
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+)
+
+// ErrLocked means that another process has the folder.
+var ErrLocked = errors.New("in use by another process")
+
+// FS is a folder and what lies below it. Names are relative and separated by slashes; "." is the folder.
+// A file's bytes survive a power cut only after File.Sync, and its name only after SyncDir.
+type FS interface {
+	// Create makes an empty file, in place of any of that name.
+	Create(name string) (File, error)
+	// Open opens a file that exists, to read and write.
+	Open(name string) (File, error)
+	// Rename replaces to in one step. Both names are in one directory.
+	Rename(from, to string) error
+	Remove(name string) error
+	// Mkdir makes a directory unless it exists.
+	Mkdir(dir string) error
+	// List visits the names in a directory in no order, without holding them all in memory.
+	List(dir string, visit func(name string)) error
+	SyncDir(dir string) error
+	// Free is how many more bytes the disk will take.
+	Free() (int64, error)
+	// Lock claims the folder until the result is closed or the process ends, or returns ErrLocked.
+	Lock() (io.Closer, error)
+}
+
+// File is an open file. It stays readable when its name is removed.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the bytes durable. If it fails, what was written since the last one may be lost
+	// even though a later Sync succeeds.
+	Sync() error
+}
+
+// TempSuffix ends the name of a file that is still being written, and is rubbish after a restart.
+const TempSuffix = ".tmp"
+
+// Replace gives name the bytes that write produces, durably. After a crash or an error the file is
+// either wholly old or wholly new.
+func Replace(fsys FS, name string, write func(io.Writer) error) error {
+	temp := name + TempSuffix
+	file, err := fsys.Create(temp)
+	if err != nil {
+		return err
+	}
+	if err := write(io.NewOffsetWriter(file, 0)); err != nil {
+		return errors.Join(err, file.Close(), fsys.Remove(temp))
+	}
+	return Publish(fsys, file, temp, name)
+}
+
+// Publish closes a file that was written as temp, and makes it durable under name.
+// The order matters: a name that survives a crash must never lead to bytes that did not.
+func Publish(fsys FS, file File, temp, name string) error {
+	err := errors.Join(file.Sync(), file.Close())
+	if err == nil {
+		err = fsys.Rename(temp, name)
+	}
+	if err != nil {
+		return errors.Join(err, fsys.Remove(temp))
+	}
+	return fsys.SyncDir(path.Dir(name))
+}
+
+// WriteFile is Replace for bytes at hand.
+func WriteFile(fsys FS, name string, data []byte) error {
+	return Replace(fsys, name, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// ReadFile returns the first limit bytes of a file, or all if it is shorter.
+func ReadFile(fsys FS, name string, limit int64) ([]byte, error) {
+	file, err := fsys.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, limit))
+}
+
+// RemoveIfThere removes a file that may be gone already.
+func RemoveIfThere(fsys FS, name string) error {
+	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
