@@ -1,0 +1,112 @@
+// Package authority keeps a network's private key and its records in a folder:
+//
+//	authority.key    the key: whoever has it owns the network
+//	campuses/XXXX    the name that each abbreviation stands for
+//	members.log      a line for each certificate, for the operator to search
+//
+// Any number of processes may use one folder at once. They need no lock, since a file is either
+// created whole by exactly one of them, or appended to a line at a time.
+package authority
+
+import (
+	"crypto/ed25519"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/member/keyfile"
+	"driftwood/internal/peer"
+)
+
+const (
+	keyFile = "authority.key"
+	keyType = "DRIFTWOOD AUTHORITY KEY 1"
+)
+
+// Authority admits members to one network.
+type Authority struct {
+	dir    string
+	issuer member.Issuer
+}
+
+// Init founds a network in dir. It never replaces one.
+func Init(dir string) (*Authority, error) {
+	issuer := member.NewIssuer()
+	text := pem.EncodeToMemory(&pem.Block{Type: keyType, Bytes: ed25519.PrivateKey(issuer).Seed()})
+	err := keyfile.Create(filepath.Join(dir, keyFile), text)
+	if errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("%s already holds a network: issue credentials from it, or name another folder", dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot found a network in %s: %w", dir, err)
+	}
+	return &Authority{dir: dir, issuer: issuer}, nil
+}
+
+// Open takes up the network that Init founded in dir.
+func Open(dir string) (*Authority, error) {
+	path := filepath.Join(dir, keyFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no network: found one with `driftwood authority init %s`", dir, dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the authority's key: %w", err)
+	}
+	block, _ := pem.Decode(text)
+	if block == nil || block.Type != keyType || len(block.Bytes) != ed25519.SeedSize {
+		return nil, fmt.Errorf("%s is damaged, or from a newer Driftwood: restore it from a backup, or upgrade", path)
+	}
+	return &Authority{dir: dir, issuer: member.Issuer(ed25519.NewKeyFromSeed(block.Bytes))}, nil
+}
+
+// Network is what members know the authority by.
+func (a *Authority) Network() member.Network { return a.issuer.Network() }
+
+// Issue makes a new member.
+func (a *Authority) Issue(terms member.Terms) (member.Credential, error) {
+	if err := a.registerCampus(terms.Campus); err != nil {
+		return member.Credential{}, err
+	}
+	credential := a.issuer.Issue(terms)
+	return credential, a.log(credential.Certificate, "issued")
+}
+
+// registerCampus makes sure that the name's abbreviation stands for this name alone.
+func (a *Authority) registerCampus(name string) error {
+	if err := member.CheckCampus(name); err != nil {
+		return err
+	}
+	path := filepath.Join(a.dir, "campuses", fmt.Sprintf("%04x", peer.CampusOf(name)))
+	first, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = keyfile.Create(path, []byte(name)); err == nil || errors.Is(err, fs.ErrExist) {
+			first, err = os.ReadFile(path)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("cannot record the campus: %w", err)
+	}
+	if string(first) != name {
+		return fmt.Errorf("nodes could not tell campus %q from campus %q, as the names hash alike: spell it differently", name, first)
+	}
+	return nil
+}
+
+func (a *Authority) log(c member.Certificate, how string) error {
+	file, err := os.OpenFile(filepath.Join(a.dir, "members.log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = fmt.Fprintf(file, "%s node=%s campus=%q publish=%t expires=%s %s\n",
+			time.Now().UTC().Format(time.RFC3339), c.ID, c.Campus, c.MayPublish, c.Expires, how)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("cannot record the member: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package member
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/pem"
+	"errors"
+	"strconv"
+
+	"driftwood/internal/wire"
+)
+
+// Credential is all that makes a node a member. It is a secret.
+type Credential struct {
+	Network Network
+	Certificate
+	PrivateKey ed25519.PrivateKey
+}
+
+const credentialType = "DRIFTWOOD CREDENTIAL 1"
+
+// Marshal returns the text of a credential file. Its headers are for people; nothing reads them.
+func (c Credential) Marshal() []byte {
+	var w wire.Writer
+	w.Raw(c.Network[:])
+	c.Certificate.Write(&w)
+	w.Raw(c.PrivateKey.Seed())
+	return pem.EncodeToMemory(&pem.Block{Type: credentialType, Bytes: w, Headers: map[string]string{
+		"Network":     c.Network.String(),
+		"Node":        c.ID.String(),
+		"Campus":      c.Campus,
+		"May-Publish": strconv.FormatBool(c.MayPublish),
+		"Expires":     c.Expires.String(),
+	}})
+}
+
+// ParseCredential reads what Marshal wrote, and checks all but its expiry.
+func ParseCredential(text []byte) (c Credential, err error) {
+	block, _ := pem.Decode(text)
+	if block == nil || block.Type != credentialType {
+		return Credential{}, errors.New("it is not a credential that this version of Driftwood can read")
+	}
+	r := wire.NewReader(block.Bytes)
+	r.Fill(c.Network[:])
+	c.Certificate = ReadCertificate(r)
+	seed := r.Raw(ed25519.SeedSize)
+	if !r.OK() {
+		return Credential{}, errors.New("it is cut short or damaged")
+	}
+	c.PrivateKey = ed25519.NewKeyFromSeed(seed)
+	if PublicKeyOf(c.PrivateKey) != c.Key || !c.Network.Certified(c.Certificate) {
+		return Credential{}, errors.New("it is damaged: its keys and its signature do not agree")
+	}
+	return c, nil
+}
+
+// PublicKeyOf returns the public half of a key.
+func PublicKeyOf(key ed25519.PrivateKey) PublicKey { return PublicKey(key[ed25519.SeedSize:]) }
+
+// MaxProof is the most that Sign returns.
+const MaxProof = MaxCertificate + len(Signature{})
+
+// ErrForged means that a proof is not a member's, or not for this record.
+var ErrForged = errors.New("it is not signed by a member of this network")
+
+// Sign returns a proof, with the member's certificate in it, that this member wrote record.
+// A proof is good for one purpose only, such as "course edition 1".
+func (c Credential) Sign(purpose string, record []byte) []byte {
+	var proof wire.Writer
+	c.Certificate.Write(&proof)
+	proof.Raw(ed25519.Sign(c.PrivateKey, recordStatement(c.Certificate, purpose, record)))
+	return proof
+}
+
+// Verify checks a proof from Sign and returns who made it. A record outlives its author's
+// certificate, so the rights and the expiry in that are for the caller to judge.
+func (n Network) Verify(purpose string, record, proof []byte) (Certificate, error) {
+	r := wire.NewReader(proof)
+	author := ReadCertificate(r)
+	signature := r.Rest()
+	if !r.OK() || !n.Certified(author) ||
+		!ed25519.Verify(author.Key[:], recordStatement(author, purpose, record), signature) {
+		return Certificate{}, ErrForged
+	}
+	return author, nil
+}
+
+func recordStatement(author Certificate, purpose string, record []byte) []byte {
+	w := wire.Writer("driftwood record 1\x00")
+	author.Write(&w)
+	w.Bytes([]byte(purpose))
+	sum := sha256.Sum256(record)
+	w.Raw(sum[:])
+	return w
+}

@@ -1,0 +1,50 @@
+package member
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+
+	"driftwood/internal/ring"
+)
+
+// Issuer is the private key of a network's authority.
+type Issuer ed25519.PrivateKey
+
+// NewIssuer founds a network.
+func NewIssuer() Issuer { return Issuer(NewKey()) }
+
+// NewKey makes a private key.
+func NewKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// Network is what members know the issuer by.
+func (i Issuer) Network() Network { return Network(PublicKeyOf(ed25519.PrivateKey(i))) }
+
+// Issue makes a new member, key and all.
+func (i Issuer) Issue(terms Terms) Credential {
+	key := NewKey()
+	return Credential{Network: i.Network(), Certificate: i.Certify(NewID(), PublicKeyOf(key), terms), PrivateKey: key}
+}
+
+// Certify signs that key belongs to the member id. The campus must have passed CheckCampus.
+func (i Issuer) Certify(id ring.ID, key PublicKey, terms Terms) Certificate {
+	c := Certificate{ID: id, Key: key, Terms: terms}
+	c.Signature = Signature(ed25519.Sign(ed25519.PrivateKey(i), c.Statement()))
+	return c
+}
+
+// NewID draws a place on the ring. It owes nothing to the member's key, so trying keys cannot steer
+// it. Among a million members, two share an id with a chance of 1 in 37 million.
+func NewID() ring.ID {
+	for {
+		var b [8]byte
+		rand.Read(b[:])
+		if id := ring.ID(binary.BigEndian.Uint64(b[:])); id != 0 {
+			return id
+		}
+	}
+}

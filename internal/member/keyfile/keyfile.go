@@ -1,0 +1,68 @@
+// Package keyfile keeps credentials and other small secrets in files that only their owner can read,
+// and that are either whole or absent.
+package keyfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"driftwood/internal/member"
+)
+
+// Load reads a credential. Its errors are fit to show as they are.
+func Load(path string) (member.Credential, error) {
+	const remedy = "get one with `driftwood authority issue DIR --campus NAME --out FILE`"
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return member.Credential{}, fmt.Errorf("there is no credential at %s: %s", path, remedy)
+	}
+	if err != nil {
+		return member.Credential{}, fmt.Errorf("cannot read the credential: %w: check the path and its permissions", err)
+	}
+	credential, err := member.ParseCredential(text)
+	if err != nil {
+		return member.Credential{}, fmt.Errorf("cannot use %s: %w: %s", path, err, remedy)
+	}
+	return credential, nil
+}
+
+// Save writes a credential, in place of whatever was at path.
+func Save(path string, credential member.Credential) error {
+	if err := Replace(path, credential.Marshal()); err != nil {
+		return fmt.Errorf("cannot write the credential to %s: %w", path, err)
+	}
+	return nil
+}
+
+// Replace writes a file, in place of whatever was at path.
+func Replace(path string, content []byte) error { return write(path, content, os.Rename) }
+
+// Create writes a file, or fails with fs.ErrExist. Of several processes that race, one wins.
+func Create(path string, content []byte) error { return write(path, content, os.Link) }
+
+func write(path string, content []byte, publish func(from, to string) error) error {
+	folder := filepath.Dir(path)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	temp, err := os.CreateTemp(folder, ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temp.Name())
+	_, err = temp.Write(content)
+	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	if err := publish(temp.Name(), path); err != nil {
+		return err
+	}
+	if dir, err := os.Open(folder); err == nil {
+		_ = dir.Sync() // Windows cannot sync a folder.
+		return dir.Close()
+	}
+	return nil
+}
