@@ -1,0 +1,155 @@
+package link
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+const (
+	// callLife is how long hellos to one contact share a secret, and then how long the last of them
+	// waits for its welcome.
+	callLife = 3 * time.Second
+	// maxCalls is far more than a node has open, even when most of its peers have just died.
+	maxCalls = 1024
+	// maxKept bounds the messages that one call keeps. Any more are left to their layer's retries.
+	maxKept = 16
+	// maxChallenges allows for a cookie that went stale, and stops a forger from pumping hellos out of us.
+	maxChallenges = 3
+)
+
+// call is a session that we have asked for and not yet been welcomed to.
+type call struct {
+	to         peer.Contact
+	id         sessionID
+	secret     Secret
+	startedAt  peer.Time
+	next       uint32 // the counter of the next hello; the session carries on from it
+	cookie     []byte
+	challenges int
+
+	sent    []numbered // went in hellos, and go again if we are challenged
+	waiting [][]byte   // must not go in the clear
+}
+
+// numbered keeps a message's counter, so that the callee delivers it once however often it is sent.
+type numbered struct {
+	counter uint32
+	message []byte
+}
+
+func (c *call) over(now peer.Time) bool { return now-c.startedAt > 2*callLife }
+
+func (l *Link) callTo(now peer.Time, to peer.Contact) *call {
+	for _, c := range l.calls {
+		if c.to == to && now-c.startedAt <= callLife {
+			return c
+		}
+	}
+	if len(l.calls) == maxCalls {
+		l.calls = slices.Delete(l.calls, 0, 1)
+	}
+	secret := l.Suite.NewSecret(l.randomKey())
+	c := &call{to: to, id: secret.Share().sessionID(), secret: secret, startedAt: now}
+	l.calls = append(l.calls, c)
+	return c
+}
+
+func (l *Link) callByID(now peer.Time, id sessionID) *call {
+	for _, c := range l.calls {
+		if c.id == id && !c.over(now) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (l *Link) sendAfterHandshake(now peer.Time, to peer.Contact, message []byte, port Port) int {
+	if c := l.callTo(now, to); len(c.waiting) < maxKept {
+		c.waiting = append(c.waiting, bytes.Clone(message))
+	}
+	return l.sendInHello(now, to, nil, port)
+}
+
+func (l *Link) sendInHello(now peer.Time, to peer.Contact, message []byte, port Port) int {
+	c := l.callTo(now, to)
+	m := numbered{c.next, bytes.Clone(message)}
+	c.next++
+	if len(c.sent) < maxKept {
+		c.sent = append(c.sent, m)
+	}
+	return l.sendHello(now, c, m, port)
+}
+
+func (l *Link) sendHello(now peer.Time, c *call, m numbered, port Port) int {
+	h := hello{
+		network: l.network, to: c.to.ID, stamp: l.stamp(now), counter: m.counter,
+		share: c.secret.Share(), caller: l.Credential.Certificate, cookie: c.cookie, message: m.message,
+	}
+	w := l.begin(kindHello, c.id)
+	h.write(w)
+	signature := l.Suite.Sign(l.Credential.PrivateKey, *w)
+	w.Raw(signature[:])
+	return l.transmit(c.to.Addr, port)
+}
+
+func (l *Link) receiveChallenge(in arrival, r *wire.Reader) bool {
+	cookie := r.Raw(cookieSize)
+	c := l.callByID(in.now, in.session)
+	if !r.OK() || c == nil || c.challenges == maxChallenges || bytes.Equal(cookie, c.cookie) {
+		return false
+	}
+	c.challenges++
+	c.cookie = bytes.Clone(cookie)
+	for _, m := range c.sent {
+		l.sendHello(in.now, c, m, in.port)
+	}
+	return true
+}
+
+func (l *Link) receiveWelcome(in arrival, r *wire.Reader) bool {
+	v := readWelcome(r)
+	if !r.OK() {
+		return false
+	}
+	if c := l.callByID(in.now, in.session); c != nil && !l.complete(in, c, v) {
+		return false
+	}
+	return l.receiveSealed(in, r)
+}
+
+// complete turns a call into a session, if the welcome is from the member that we called.
+func (l *Link) complete(in arrival, c *call, v welcome) bool {
+	if c.to.ID != 0 && c.to.ID != v.callee.ID || l.sessions.byID(c.id) != nil || l.judge(in.now, v.callee) != 0 {
+		return false
+	}
+	script := transcript(l.Credential.ID, v.callee.ID, c.secret.Share(), v.share)
+	if !l.signedBy(v.callee, script, v.signature) {
+		return false
+	}
+	key, ok := c.secret.Agree(v.share, script)
+	if !ok {
+		return false
+	}
+	s := l.open(in.now, c.id, key, v.callee)
+	if s == nil {
+		return false
+	}
+	s.weCalled, s.next, s.burstFirst = true, c.next, c.next
+	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
+	l.stats.Refusals, l.stats.Refusal = 0, 0
+	for _, message := range c.waiting {
+		l.sendSealed(in.now, s, c.to.Addr, message, in.port)
+	}
+	return true
+}
+
+// signedBy checks both links of the chain from the authority to a statement.
+func (l *Link) signedBy(signer member.Certificate, statement []byte, signature member.Signature) bool {
+	return l.Suite.Verify(member.PublicKey(l.Credential.Network), signer.Statement(), signer.Signature) &&
+		l.Suite.Verify(signer.Key, statement, signature)
+}

@@ -1,0 +1,130 @@
+package link
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// Every datagram opens with a byte of version and kind, and the session that it is about.
+//
+//	hello      head | network 4 | to 8 | stamp 4 | counter 4 | share 32 | certificate | cookie | message | signature 64
+//	welcome    head | share 32 | certificate | signature 64 | counter 4 | sealed message
+//	data       head | counter 4 | sealed message
+//	bounce     head | counter 4 | sealed message       a data or welcome that its receiver could not open
+//	challenge  head | cookie 20                        say hello again, with this
+//	refusal    head | reason 1                         a hint for the operator
+const (
+	version = 1
+
+	kindHello     = version<<4 | 0
+	kindWelcome   = version<<4 | 1
+	kindData      = version<<4 | 2
+	kindBounce    = version<<4 | 3
+	kindChallenge = version<<4 | 4
+	kindRefusal   = version<<4 | 5
+
+	headSize = 1 + 4
+
+	// Overhead is what a datagram adds to a message once there is a session.
+	Overhead = headSize + 4 + TagSize
+
+	maxHelloOverhead = headSize + 4 + 8 + 4 + 4 + len(Share{}) + member.MaxCertificate +
+		1 + cookieSize + 2 + len(member.Signature{})
+
+	// MaxMessage is the most that Send carries. It leaves room for the largest hello.
+	MaxMessage = peer.MaxDatagram - maxHelloOverhead
+)
+
+// Owns reports whether a datagram is for a link. First bytes from 0x80 are left to other users of the port.
+func Owns(datagram []byte) bool { return len(datagram) > 0 && datagram[0] < 0x80 }
+
+// Cost is the size of a datagram with its UDP and IP headers.
+func Cost(addr netip.AddrPort, datagram []byte) int {
+	if addr.Addr().Unmap().Is4() {
+		return 20 + 8 + len(datagram)
+	}
+	return 40 + 8 + len(datagram)
+}
+
+// sessionID names a session on both sides. It is the start of the caller's share.
+type sessionID uint32
+
+func (s Share) sessionID() sessionID { return sessionID(binary.BigEndian.Uint32(s[:])) }
+
+// hello opens a session, and carries a message that is signed but not secret.
+type hello struct {
+	network [4]byte
+	to      ring.ID // zero: whoever is there
+	stamp   uint32  // the caller's wall clock, in Unix seconds
+	counter uint32
+	share   Share
+	caller  member.Certificate
+	cookie  []byte
+	message []byte
+}
+
+// write appends what lies between the head and the signature.
+func (h *hello) write(w *wire.Writer) {
+	w.Raw(h.network[:])
+	w.U64(uint64(h.to))
+	w.U32(h.stamp)
+	w.U32(h.counter)
+	w.Raw(h.share[:])
+	h.caller.Write(w)
+	w.Bytes(h.cookie)
+	w.Bytes(h.message)
+}
+
+func readHello(r *wire.Reader) (h hello) {
+	r.Fill(h.network[:])
+	h.to, h.stamp, h.counter = ring.ID(r.U64()), r.U32(), r.U32()
+	r.Fill(h.share[:])
+	h.caller = member.ReadCertificate(r)
+	h.cookie, h.message = r.Bytes(), r.Bytes()
+	return h
+}
+
+// welcome is the callee's half of the handshake.
+type welcome struct {
+	share     Share
+	callee    member.Certificate
+	signature member.Signature // of the transcript
+}
+
+func (v *welcome) write(w *wire.Writer) {
+	w.Raw(v.share[:])
+	v.callee.Write(w)
+	w.Raw(v.signature[:])
+}
+
+func readWelcome(r *wire.Reader) (v welcome) {
+	r.Fill(v.share[:])
+	v.callee = member.ReadCertificate(r)
+	r.Fill(v.signature[:])
+	return v
+}
+
+// transcript binds a session's key, and the callee's signature, to both members and both shares.
+// A member's key signs hellos, transcripts and records, and each kind opens with different bytes.
+func transcript(caller, callee ring.ID, callerShare, calleeShare Share) []byte {
+	w := append(make(wire.Writer, 0, 100), "driftwood link 1\x00"...)
+	w.U64(uint64(caller))
+	w.U64(uint64(callee))
+	w.Raw(callerShare[:])
+	w.Raw(calleeShare[:])
+	return w
+}
+
+// nonce keeps the two directions of a session apart, as they share a key.
+func nonce(fromCaller bool, counter uint32) (n Nonce) {
+	if fromCaller {
+		n[0] = 1
+	}
+	binary.BigEndian.PutUint32(n[8:], counter)
+	return n
+}

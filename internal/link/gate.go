@@ -1,0 +1,109 @@
+package link
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+const (
+	// clockTolerance is how many seconds two wall clocks may differ before first contact costs an extra
+	// round trip. It is also how long a node that has just started charges everybody that.
+	clockTolerance = 3
+
+	cookieSize = 4 + TagSize
+	// cookieTick is coarse, so that a burst of hellos draws one cookie and is repeated once.
+	cookieTick = time.Second
+	cookieLife = 3 * cookieTick
+
+	// maxForgeries a second take about 1% of a core to check. Past that, every hello needs a cookie.
+	maxForgeries = 100
+	// maxBlamed bounds the addresses that are ignored for the rest of a second.
+	maxBlamed = 1024
+	// maxAnswers bounds the bounces and refusals in a second, which a spoofer could aim at somebody.
+	maxAnswers = 1000
+)
+
+// gate decides, cheaply, which hellos are new and worth a signature check.
+//
+// A hello is new if its stamp is near our clock and above a floor, or if it has our cookie. While its
+// session lasts, that session's window catches a replay. Afterwards the floor does, so there is no
+// list of hellos seen. A restart loses the sessions, so the floor starts above any stamp that the
+// last process could have taken.
+type gate struct {
+	suite     Suite
+	cookieKey Key
+	floor     uint32
+
+	second    peer.Time // the one that the rest counts
+	answers   int
+	forgeries int
+	forgers   map[netip.AddrPort]bool
+}
+
+func newGate(suite Suite, cookieKey Key, clock uint32) gate {
+	return gate{suite: suite, cookieKey: cookieKey, floor: clock + clockTolerance}
+}
+
+func (g *gate) goodStamp(now peer.Time, stamp, clock uint32) bool {
+	g.advance(now)
+	skew := int64(stamp) - int64(clock)
+	return stamp > g.floor && max(skew, -skew) <= clockTolerance && g.forgeries < maxForgeries
+}
+
+// forget takes over from a session that is being closed.
+func (g *gate) forget(stamp uint32) { g.floor = max(g.floor, stamp) }
+
+func ticksOf(now peer.Time) uint32 { return uint32(now / cookieTick) }
+
+// cookie proves that the caller heard from this process, at this address, a moment ago. It rests on
+// the steady clock alone.
+func (g *gate) cookie(in arrival, ticks uint32) []byte {
+	var w wire.Writer
+	w.U32(ticks)
+	w.U32(uint32(in.session))
+	w.Addr(in.from)
+	mac := g.suite.MAC(g.cookieKey, w)
+	return append(w[:4], mac[:]...)
+}
+
+func (g *gate) goodCookie(in arrival, cookie []byte) bool {
+	if len(cookie) != cookieSize {
+		return false
+	}
+	ticks := binary.BigEndian.Uint32(cookie)
+	return ticksOf(in.now)-ticks < ticksOf(cookieLife) && subtle.ConstantTimeCompare(cookie, g.cookie(in, ticks)) == 1
+}
+
+// noteForgery blames the address only if a cookie has proved it.
+func (g *gate) noteForgery(in arrival, hasCookie bool) {
+	g.advance(in.now)
+	g.forgeries++
+	if hasCookie && len(g.forgers) < maxBlamed {
+		if g.forgers == nil {
+			g.forgers = map[netip.AddrPort]bool{}
+		}
+		g.forgers[in.from] = true
+	}
+}
+
+func (g *gate) blamed(in arrival) bool {
+	g.advance(in.now)
+	return g.forgers[in.from]
+}
+
+func (g *gate) mayAnswer(now peer.Time) bool {
+	g.advance(now)
+	g.answers++
+	return g.answers <= maxAnswers
+}
+
+func (g *gate) advance(now peer.Time) {
+	if second := now.Truncate(time.Second); second != g.second {
+		g.second, g.answers, g.forgeries, g.forgers = second, 0, 0, nil
+	}
+}

@@ -1,0 +1,174 @@
+// Package link turns datagrams into messages between members. Like a peer.Layer it does no I/O, and
+// it needs no timer either.
+//
+// The first message to a peer rides in a signed hello, and the reply in a welcome that completes a
+// key agreement, so first contact costs no extra round trip. Only a hello can be read by others:
+// every reply, and all that follows, is encrypted. Messages may be lost or reordered. A stranger's,
+// a replayed or a malformed datagram is not delivered and draws no reply larger than itself.
+// docs/protocol.md has the exact limits of that.
+package link
+
+import (
+	"io"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+// Config is what a link is made of.
+type Config struct {
+	Credential member.Credential
+	Suite      Suite
+	// Random must never fail, nor repeat itself after a restart.
+	Random io.Reader
+	// Wall reads the calendar clock, which may be wrong and may jump.
+	Wall func(now peer.Time) time.Time
+}
+
+// A Port takes what comes out of a link. It must not keep the bytes that it is given.
+type Port interface {
+	Transmit(to netip.AddrPort, datagram []byte)
+	// Deliver may call Send, but not Receive.
+	Deliver(now peer.Time, from peer.Identity, message []byte)
+}
+
+// Stats counts what a link has done since it was made.
+type Stats struct {
+	Sessions   int    // open now
+	Handshakes uint64 // sessions opened, from either side
+	Challenges uint64 // hellos that had to come again with a cookie: many mean a wrong clock
+	Bounces    uint64 // our datagrams that came back because the peer had lost the session
+	Rejected   uint64 // datagrams that were malformed, forged, replayed or not for us
+
+	// Refusals counts the hellos that were turned down since a peer last welcomed us, and Refusal is
+	// the latest reason. Anyone who can see our hellos can forge these.
+	Refusals int
+	Refusal  Refusal
+}
+
+// Link is one node's end of all its sessions. Calls must not be concurrent.
+type Link struct {
+	Config
+	network  [4]byte
+	sessions table
+	calls    []*call
+	greeting map[sessionID]*welcome // for new sessions, until the caller shows that it has the key
+	gate     gate
+	campuses map[peer.Campus]string
+	stats    Stats
+
+	nextSweep peer.Time
+	out       wire.Writer // the datagram being sent
+	opened    []byte      // the message being delivered
+}
+
+// New returns a link that has no sessions.
+func New(now peer.Time, config Config) *Link {
+	l := &Link{
+		Config:   config,
+		network:  config.Credential.Network.Tag(),
+		sessions: newTable(),
+		greeting: map[sessionID]*welcome{},
+		campuses: map[peer.Campus]string{},
+	}
+	l.gate = newGate(config.Suite, l.randomKey(), l.stamp(now))
+	return l
+}
+
+// Stats returns the counts so far.
+func (l *Link) Stats() Stats {
+	stats := l.stats
+	stats.Sessions = l.sessions.len()
+	return stats
+}
+
+// Send transmits a message of 1 to MaxMessage bytes, which only the member to.ID will accept.
+// It returns the IP bytes that it cost. A link does not deliver to itself.
+func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) int {
+	if len(message) == 0 || len(message) > MaxMessage {
+		panic("link: message size out of range")
+	}
+	l.sweep(now)
+	s, known := l.sessions.toward(now, to.ID)
+	switch {
+	case s != nil:
+		return l.sendSealed(now, s, to.Addr, message, port)
+	case known: // This may be a reply, so it waits for a new key.
+		return l.sendAfterHandshake(now, to, message, port)
+	default:
+		return l.sendInHello(now, to, message, port)
+	}
+}
+
+// arrival is a datagram whose head has been read.
+type arrival struct {
+	now      peer.Time
+	from     netip.AddrPort
+	datagram []byte
+	session  sessionID
+	port     Port
+}
+
+// Receive handles a datagram from anybody.
+func (l *Link) Receive(now peer.Time, from netip.AddrPort, datagram []byte, port Port) {
+	l.sweep(now)
+	r := wire.NewReader(datagram)
+	kind := r.U8()
+	in := arrival{now: now, from: from, datagram: datagram, session: sessionID(r.U32()), port: port}
+	accepted := false
+	if r.OK() && len(datagram) <= peer.MaxDatagram {
+		switch kind {
+		case kindHello:
+			accepted = l.receiveHello(in, r)
+		case kindWelcome:
+			accepted = l.receiveWelcome(in, r)
+		case kindData:
+			accepted = l.receiveSealed(in, r)
+		case kindBounce:
+			accepted = l.receiveBounce(in, r)
+		case kindChallenge:
+			accepted = l.receiveChallenge(in, r)
+		case kindRefusal:
+			accepted = l.receiveRefusal(in, r)
+		}
+	}
+	if !accepted {
+		l.stats.Rejected++
+	}
+}
+
+// begin starts a datagram, and transmit sends it.
+func (l *Link) begin(kind uint8, id sessionID) *wire.Writer {
+	l.out = l.out[:0]
+	l.out.U8(kind)
+	l.out.U32(uint32(id))
+	return &l.out
+}
+
+func (l *Link) transmit(to netip.AddrPort, port Port) int {
+	port.Transmit(to, l.out)
+	return Cost(to, l.out)
+}
+
+func (l *Link) deliver(in arrival, s *session, message []byte) {
+	if len(message) == 0 { // a bare hello or welcome
+		return
+	}
+	in.port.Deliver(in.now, peer.Identity{
+		Contact:    peer.Contact{ID: s.peer, Addr: in.from},
+		Campus:     s.campus,
+		CampusName: l.campuses[s.campus],
+		MayPublish: s.mayPublish,
+		Cost:       Cost(in.from, in.datagram),
+	}, message)
+}
+
+func (l *Link) stamp(now peer.Time) uint32 { return uint32(l.Wall(now).Unix()) }
+
+func (l *Link) randomKey() (key Key) {
+	must(io.ReadFull(l.Random, key[:]))
+	return key
+}

@@ -1,0 +1,53 @@
+package link
+
+import (
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+// Refusal is why a peer turned our hello down. As an error it tells the operator what to do.
+type Refusal uint8
+
+const (
+	Foreign Refusal = 1 + iota
+	Expired
+
+	lastRefusal = Expired
+)
+
+func (r Refusal) Error() string {
+	switch r {
+	case Foreign:
+		return "the peers belong to another network than this credential: check the addresses to join, or get a credential from their authority"
+	case Expired:
+		return "the peers say that this credential has expired: get a new one from the authority"
+	default:
+		return "the peers have not refused this credential"
+	}
+}
+
+// judge says why a certificate is no good even if it is genuine, or returns zero.
+func (l *Link) judge(now peer.Time, c member.Certificate) Refusal {
+	if c.Expires.Passed(l.Wall(now)) {
+		return Expired
+	}
+	return 0
+}
+
+func (l *Link) refuse(in arrival, why Refusal) {
+	if l.gate.mayAnswer(in.now) {
+		l.begin(kindRefusal, in.session).U8(uint8(why))
+		l.transmit(in.from, in.port)
+	}
+}
+
+func (l *Link) receiveRefusal(in arrival, r *wire.Reader) bool {
+	why := Refusal(r.U8())
+	if why == 0 || why > lastRefusal || l.callByID(in.now, in.session) == nil {
+		return false
+	}
+	l.stats.Refusals++
+	l.stats.Refusal = why
+	return true
+}

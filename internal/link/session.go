@@ -1,0 +1,190 @@
+package link
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+const (
+	// idleLimit is how long after hearing from a peer we count on it to have the session. It is five
+	// times the gap between two exchanges with one finger.
+	idleLimit = 120 * time.Second
+	// keepLimit is longer, so that the side that sends always gives up first.
+	keepLimit = idleLimit + 10*time.Second
+	// sweepInterval spreads the cost of looking at every session.
+	sweepInterval = 5 * time.Second
+	// burstLength is longer than any round trip that is of use. A bounce counts for two of these at most.
+	burstLength = 2 * time.Second
+)
+
+// session is a key shared with one process of one member. It holds no pointer, so that the garbage
+// collector need not look at the millions in a simulation.
+type session struct {
+	key  Key
+	peer ring.ID
+	id   sessionID
+
+	expires    member.Expiry // of the peer's certificate
+	campus     peer.Campus
+	mayPublish bool
+	weCalled   bool
+	lost       bool // the peer bounced a datagram, and has not used the session since
+	hasCookie  bool // it was greeted with a cookie, which may still be good
+
+	lastPort uint16 // where we last sent to
+	lastIP   [16]byte
+
+	next       uint32    // the counter of the next datagram out
+	burstFirst uint32    // the first counter that may still come back as a bounce
+	burstAt    peer.Time // when the latest burst of sending began
+
+	stamp     uint32    // of the latest hello, for the gate to remember afterwards
+	greetedAt peer.Time // when that hello came
+	heardAt   peer.Time
+	received  window
+}
+
+func (s *session) lastUsed() peer.Time { return max(s.heardAt, s.burstAt) }
+
+// pinned sessions must stay: they are what stops a replay of the hello that had the cookie.
+func (s *session) pinned(now peer.Time) bool { return s.hasCookie && now-s.greetedAt <= cookieLife }
+
+// window remembers which of the latest 64 counters have been seen, as in RFC 4303.
+type window struct {
+	seen uint64 // bit i: top-i
+	top  uint32
+}
+
+// admit reports whether counter is new, and notes it.
+func (w *window) admit(counter uint32) bool {
+	if counter > w.top {
+		w.seen <<= counter - w.top
+		w.top = counter
+	}
+	bit := uint64(1) << (w.top - counter) // zero if it is too old to tell
+	isNew := bit&^w.seen != 0
+	w.seen |= bit
+	return isNew
+}
+
+// open files a new session, or returns nil if there is no room just now.
+func (l *Link) open(now peer.Time, id sessionID, key Key, with member.Certificate) *session {
+	if victim, needed := l.sessions.victimFor(now, with.ID); needed {
+		if victim == nil {
+			return nil
+		}
+		l.close(victim)
+	}
+	campus := peer.CampusOf(with.Campus)
+	l.campuses[campus] = with.Campus
+	l.stats.Handshakes++
+	return l.sessions.add(session{
+		key: key, peer: with.ID, id: id, expires: with.Expires, campus: campus, mayPublish: with.MayPublish,
+		heardAt: now, burstAt: now,
+	})
+}
+
+func (l *Link) close(s *session) {
+	l.gate.forget(s.stamp)
+	delete(l.greeting, s.id)
+	l.sessions.remove(s)
+}
+
+func (l *Link) sweep(now peer.Time) {
+	if now < l.nextSweep {
+		return
+	}
+	l.nextSweep = now + sweepInterval
+	l.calls = slices.DeleteFunc(l.calls, func(c *call) bool { return c.over(now) })
+	wall := l.Wall(now)
+	for s := range l.sessions.all {
+		if now-s.lastUsed() > keepLimit || s.expires.Passed(wall) && !s.pinned(now) {
+			l.close(s)
+		} else if len(l.greeting) > 0 && now-s.greetedAt > callLife {
+			delete(l.greeting, s.id)
+		}
+	}
+}
+
+// sendSealed sends data. While the caller may still lack the key it sends a welcome instead, since
+// any one of them may be lost or overtaken.
+func (l *Link) sendSealed(now peer.Time, s *session, to netip.AddrPort, message []byte, port Port) int {
+	if now-s.burstAt > burstLength {
+		s.burstAt, s.burstFirst = now, s.next
+	}
+	s.lastIP, s.lastPort = to.Addr().As16(), to.Port()
+	w := l.begin(kindData, s.id)
+	if greeting := l.greeting[s.id]; greeting != nil && now-s.greetedAt <= burstLength {
+		greeting.write(l.begin(kindWelcome, s.id))
+	}
+	w.U32(s.next)
+	*w = l.Suite.Seal(*w, s.key, nonce(s.weCalled, s.next), message)
+	s.next++
+	s.lost = s.lost || s.next == math.MaxUint32
+	return l.transmit(to, port)
+}
+
+// receiveSealed handles data, and the end of a welcome.
+func (l *Link) receiveSealed(in arrival, r *wire.Reader) bool {
+	counter, sealed := r.U32(), r.Rest()
+	if len(sealed) < TagSize {
+		return false
+	}
+	s := l.sessions.byID(in.session)
+	if s == nil || !l.unseal(s, !s.weCalled, counter, sealed) {
+		l.bounce(in, counter, sealed)
+		return false
+	}
+	if !s.received.admit(counter) {
+		return false
+	}
+	delete(l.greeting, s.id)
+	l.sessions.heard(in.now, s)
+	l.deliver(in, s, l.opened)
+	return true
+}
+
+// unseal leaves the message in l.opened.
+func (l *Link) unseal(s *session, fromCaller bool, counter uint32, sealed []byte) bool {
+	message, ok := l.Suite.Open(l.opened[:0], s.key, nonce(fromCaller, counter), sealed)
+	if ok {
+		l.opened = message
+	}
+	return ok
+}
+
+// bounce returns what we cannot open, most likely because we have restarted. The sender can open
+// it, which both proves the bounce and gives the message back, so nobody keeps a copy just in case.
+func (l *Link) bounce(in arrival, counter uint32, sealed []byte) {
+	if !l.gate.mayAnswer(in.now) {
+		return
+	}
+	w := l.begin(kindBounce, in.session)
+	w.U32(counter)
+	w.Raw(sealed)
+	l.transmit(in.from, in.port)
+}
+
+func (l *Link) receiveBounce(in arrival, r *wire.Reader) bool {
+	counter, sealed := r.U32(), r.Rest()
+	s := l.sessions.byID(in.session)
+	if !r.OK() || s == nil || counter < s.burstFirst || in.now-s.burstAt > 2*burstLength ||
+		!l.unseal(s, s.weCalled, counter, sealed) {
+		return false
+	}
+	l.stats.Bounces++
+	s.lost, s.burstFirst = true, counter+1
+	if len(l.opened) > 0 && len(l.opened) <= MaxMessage {
+		// Not to where the bounce came from: anybody on the path could have sent it.
+		addr := netip.AddrPortFrom(netip.AddrFrom16(s.lastIP).Unmap(), s.lastPort)
+		l.Send(in.now, peer.Contact{ID: s.peer, Addr: addr}, l.opened, in.port)
+	}
+	return true
+}
