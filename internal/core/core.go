@@ -1,0 +1,114 @@
+// Package core joins a link to the protocol layers, and is all of a node that talks to other nodes.
+// It does no I/O: a real node and the simulator drive the same Mux with datagrams and time.
+package core
+
+import (
+	"fmt"
+	"net/netip"
+
+	"driftwood/internal/link"
+	"driftwood/internal/peer"
+)
+
+// LayerID is the first byte of a message, and says which layer it is for.
+type LayerID uint8
+
+const (
+	Overlay LayerID = iota
+	Replica
+	Orders
+
+	layerCount
+)
+
+func (id LayerID) String() string { return [layerCount]string{"overlay", "replica", "orders"}[id] }
+
+// This fails to compile if a layer's largest message and its first byte do not fit a datagram.
+const _ = uint(link.MaxMessage - (1 + peer.MaxMessage))
+
+// Meter counts IP bytes, headers and all.
+type Meter struct{ Sent, Received uint64 }
+
+// Mux carries the messages of several layers over one link. Calls must not be concurrent.
+type Mux struct {
+	link     *link.Link
+	transmit func(to netip.AddrPort, datagram []byte)
+	layers   [layerCount]peer.Layer
+	meters   [layerCount]Meter
+	total    Meter
+	message  []byte // the one being sent
+}
+
+// New returns a Mux with no layers. transmit must neither keep the datagram nor call the Mux.
+func New(l *link.Link, transmit func(to netip.AddrPort, datagram []byte)) *Mux {
+	return &Mux{link: l, transmit: transmit}
+}
+
+// Sender is what the layer id is to be made with.
+func (m *Mux) Sender(id LayerID) peer.Sender { return sender{m, id} }
+
+// Attach starts giving a layer its messages and its ticks.
+func (m *Mux) Attach(id LayerID, layer peer.Layer) { m.layers[id] = layer }
+
+// Receive handles a datagram from anybody, and does not keep it.
+func (m *Mux) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
+	m.total.Received += uint64(link.Cost(from, datagram))
+	m.link.Receive(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram, port{m})
+}
+
+// Tick ticks the layers whose deadlines have come, from the bottom up.
+func (m *Mux) Tick(now peer.Time) {
+	for _, layer := range m.layers {
+		if layer != nil && layer.Deadline() <= now {
+			layer.Tick(now)
+		}
+	}
+}
+
+// Deadline is when Tick must next be called. Any call into the Mux or a layer may move it.
+func (m *Mux) Deadline() peer.Time {
+	deadline := peer.Never
+	for _, layer := range m.layers {
+		if layer != nil {
+			deadline = min(deadline, layer.Deadline())
+		}
+	}
+	return deadline
+}
+
+// Meter counts the datagrams that carried one layer's messages.
+func (m *Mux) Meter(id LayerID) Meter { return m.meters[id] }
+
+// Total counts every datagram: the layers', the link's own, and strangers'.
+func (m *Mux) Total() Meter { return m.total }
+
+type sender struct {
+	*Mux
+	id LayerID
+}
+
+func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
+	if len(message) > peer.MaxMessage {
+		panic(fmt.Sprintf("core: the %v layer sent %d bytes at once", s.id, len(message)))
+	}
+	s.message = append(append(s.message[:0], byte(s.id)), message...)
+	cost := s.link.Send(now, to, s.message, port{s.Mux})
+	s.meters[s.id].Sent += uint64(cost)
+	return cost
+}
+
+// port is the Mux as its link sees it.
+type port struct{ *Mux }
+
+func (p port) Transmit(to netip.AddrPort, datagram []byte) {
+	p.total.Sent += uint64(link.Cost(to, datagram))
+	p.transmit(to, datagram)
+}
+
+// Deliver drops messages for layers that we lack, as a later version may have more.
+func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
+	if id := LayerID(message[0]); id < layerCount && p.layers[id] != nil && len(message) <= 1+peer.MaxMessage {
+		p.meters[id].Received += uint64(from.Cost)
+		p.layers[id].Receive(now, from, message[1:])
+	}
+}
