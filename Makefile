@@ -1,0 +1,39 @@
+# Needs only Go and make. `make test` installs whatever else it needs.
+
+# The commands that the tests run, each with the Debian package that has it. The race detector needs gcc.
+NEEDS := gcc:build-essential
+
+TOOL := go tool -modfile=tools/go.mod
+FUZZTIME ?= 10s
+
+.PHONY: build test quick lint cross fuzz needs
+
+build: ## the program, as ./driftwood
+	CGO_ENABLED=0 go build -trimpath -o driftwood ./cmd/driftwood
+
+# Go's test cache cannot see the sources of a program that a test builds, hence -count=1.
+test: needs lint cross ## every check, with the race detector and real processes
+	CGO_ENABLED=1 go test -race -count=1 -timeout=20m ./...
+
+quick: ## the tests that take seconds
+	go test -short ./...
+
+lint: ## gofmt, go.mod, vet and staticcheck
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go mod tidy -diff
+	go vet ./...
+	$(TOOL) staticcheck ./...
+
+cross: ## check that it builds for the systems that students bring
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/driftwood
+	CGO_ENABLED=0 GOOS=windows GOARCH=amd64 go build -o /dev/null ./cmd/driftwood
+
+fuzz: ## every fuzz test, for FUZZTIME each
+	@set -e; for package in $$(go list ./...); do \
+		for target in $$(go test -list '^Fuzz' $$package | grep '^Fuzz'); do \
+			go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) $$package; \
+		done; \
+	done
+
+needs:
+	@tools/install-missing $(NEEDS)

@@ -1,0 +1,176 @@
+// Package localnet runs a network of real nodes on loopback, each a process with its own sockets and
+// folder. It uses only the program's commands and HTTP API. `driftwood dev` and the tests build on it.
+//
+// No node outlives the process that started it, however that ends: each holds the end of a pipe, and
+// exits when the pipe closes.
+package localnet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// joinCount is how many members a newcomer is told of: enough that some survive any test's crashes.
+const joinCount = 3
+
+// Network is safe for concurrent use.
+type Network struct {
+	program, dir string
+
+	issuing sync.Mutex // the authority's folder takes one writer at a time
+
+	mu     sync.Mutex
+	nodes  []*Node // those that were started and have not been killed
+	closed bool
+}
+
+// Spec describes a node to add.
+type Spec struct {
+	Name     string // of its folder, and so unique
+	Campus   string
+	AlwaysOn bool
+	API      string   `json:"-"` // empty for any free port
+	Flags    []string `json:"-"` // more for `driftwood node`
+}
+
+// Open founds a network in dir, or takes up the one that is there. program is the driftwood executable.
+func Open(ctx context.Context, program, dir string) (*Network, error) {
+	n := &Network{program: program, dir: dir}
+	if _, err := os.Stat(n.AuthorityDir()); err == nil {
+		return n, nil
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return n, n.authority(ctx, "init", n.AuthorityDir())
+}
+
+// AuthorityDir is the folder that `driftwood authority` commands take.
+func (n *Network) AuthorityDir() string { return filepath.Join(n.dir, "authority") }
+
+func (n *Network) authority(ctx context.Context, args ...string) error {
+	n.issuing.Lock()
+	defer n.issuing.Unlock()
+	if output, err := exec.CommandContext(ctx, n.program, append([]string{"authority"}, args...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("authority %s: %s", args[0], cmp.Or(lastLine(output), err.Error()))
+	}
+	return nil
+}
+
+// Add starts a node, and returns once it listens, which may be before it is ready. A name that was used
+// before comes back with its credential and its disk, at a new address.
+func (n *Network) Add(ctx context.Context, spec Spec) (*Node, error) {
+	node := &Node{Spec: spec, Dir: filepath.Join(n.dir, "nodes", spec.Name)}
+	if err := n.enrol(ctx, node); err != nil {
+		return nil, err
+	}
+	if err := node.start(ctx, n.program, n.someAddrs()); err != nil {
+		return nil, err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed {
+		node.kill()
+		return nil, errors.New("the network has been closed")
+	}
+	n.nodes = append(n.nodes, node)
+	return node, nil
+}
+
+// enrol gives a node its folder and credential, unless it has them.
+func (n *Network) enrol(ctx context.Context, node *Node) error {
+	if _, err := os.Stat(node.CredentialFile()); err == nil {
+		return nil
+	}
+	if err := os.MkdirAll(node.Dir, 0o700); err != nil {
+		return err
+	}
+	saved, _ := json.Marshal(node.Spec) // strings and flags always encode
+	if err := os.WriteFile(filepath.Join(node.Dir, "spec.json"), saved, 0o600); err != nil {
+		return err
+	}
+	return n.authority(ctx, "issue", n.AuthorityDir(), "--campus", node.Campus, "--out", node.CredentialFile())
+}
+
+// Saved lists the nodes that have a folder, whether they run or not.
+func (n *Network) Saved() ([]Spec, error) {
+	folders, err := os.ReadDir(filepath.Join(n.dir, "nodes"))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	specs := make([]Spec, len(folders))
+	for i, folder := range folders {
+		saved, readErr := os.ReadFile(filepath.Join(n.dir, "nodes", folder.Name(), "spec.json"))
+		if readErr == nil {
+			readErr = json.Unmarshal(saved, &specs[i])
+		}
+		err = cmp.Or(err, readErr)
+	}
+	return specs, err
+}
+
+func (n *Network) someAddrs() (addrs []string) {
+	nodes := n.Nodes()
+	for _, i := range rand.Perm(len(nodes))[:min(joinCount, len(nodes))] {
+		addrs = append(addrs, nodes[i].Addr)
+	}
+	return addrs
+}
+
+// Nodes lists the running nodes in ring order.
+func (n *Network) Nodes() []*Node {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	running := slices.DeleteFunc(slices.Clone(n.nodes), (*Node).HasExited)
+	slices.SortFunc(running, func(a, b *Node) int { return strings.Compare(a.ID, b.ID) })
+	return running
+}
+
+// Node returns the running node with this id, or nil.
+func (n *Network) Node(id string) *Node {
+	for _, node := range n.Nodes() {
+		if node.ID == id {
+			return node
+		}
+	}
+	return nil
+}
+
+// Crashed lists the nodes that have exited although nobody killed them.
+func (n *Network) Crashed() []*Node {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *Node) bool { return !node.HasExited() })
+}
+
+// Kill ends a node without warning, and keeps its folder.
+func (n *Network) Kill(node *Node) {
+	n.mu.Lock()
+	n.nodes = slices.DeleteFunc(n.nodes, func(other *Node) bool { return other == node })
+	n.mu.Unlock()
+	node.kill()
+}
+
+// Close kills every node.
+func (n *Network) Close() {
+	n.mu.Lock()
+	nodes := n.nodes
+	n.nodes, n.closed = nil, true
+	n.mu.Unlock()
+
+	var dying sync.WaitGroup
+	for _, node := range nodes {
+		dying.Go(node.kill)
+	}
+	dying.Wait()
+}
