@@ -19,11 +19,12 @@ import (
 // commands is the command line. A command's Run method may ask for a context.Context, which ends on
 // Ctrl-C, and its Help method gives the examples.
 type commands struct {
-	Put    putCommand    `cmd:"" group:"blobs" help:"Store a file of up to 64 MiB, and print its key."`
-	Get    getCommand    `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
-	Where  whereCommand  `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`
-	Dev    devCommand    `cmd:"" group:"network" help:"Run a whole network on this machine, and watch it work."`
-	Status statusCommand `cmd:"" group:"network" help:"Show how a node is doing."`
+	Put       putCommand       `cmd:"" group:"blobs" help:"Store a file of up to 64 MiB, and print its key."`
+	Get       getCommand       `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
+	Where     whereCommand     `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`
+	Dev       devCommand       `cmd:"" group:"network" help:"Run a whole network on this machine, and watch it work."`
+	Status    statusCommand    `cmd:"" group:"network" help:"Show how a node is doing."`
+	Authority authorityCommand `cmd:"" group:"network" help:"Found a network, and admit its members."`
 
 	Version kong.VersionFlag `help:"Print the version."`
 }
