@@ -13,7 +13,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 		return false
 	}
 	s := l.sessions.byID(in.session)
-	if s != nil && (s.weCalled || s.peer != h.caller.ID) {
+	if s != nil && (s.weCalled || s.peer != h.caller.ID || !s.received.isNew(h.counter)) {
 		return false
 	}
 	hasCookie := l.gate.goodCookie(in, h.cookie)
@@ -32,9 +32,10 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	if s == nil {
 		s = l.answer(in, &h)
 	}
-	if s == nil || !s.received.admit(h.counter) {
+	if s == nil {
 		return false
 	}
+	s.received.note(h.counter)
 	s.greetedAt, s.hasCookie = in.now, s.hasCookie || hasCookie
 	if h.stamp <= l.stamp(in.now)+clockTolerance {
 		s.stamp = max(s.stamp, h.stamp)

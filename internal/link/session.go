@@ -62,16 +62,17 @@ type window struct {
 	top  uint32
 }
 
-// admit reports whether counter is new, and notes it.
-func (w *window) admit(counter uint32) bool {
+// isNew is false also for a counter that is too old to tell.
+func (w *window) isNew(counter uint32) bool {
+	return counter > w.top || 1<<(w.top-counter)&^w.seen != 0
+}
+
+func (w *window) note(counter uint32) {
 	if counter > w.top {
 		w.seen <<= counter - w.top
 		w.top = counter
 	}
-	bit := uint64(1) << (w.top - counter) // zero if it is too old to tell
-	isNew := bit&^w.seen != 0
-	w.seen |= bit
-	return isNew
+	w.seen |= 1 << (w.top - counter)
 }
 
 // open files a new session, or returns nil if there is no room just now.
@@ -142,9 +143,10 @@ func (l *Link) receiveSealed(in arrival, r *wire.Reader) bool {
 		l.bounce(in, counter, sealed)
 		return false
 	}
-	if !s.received.admit(counter) {
+	if !s.received.isNew(counter) {
 		return false
 	}
+	s.received.note(counter)
 	delete(l.greeting, s.id)
 	l.sessions.heard(in.now, s)
 	l.deliver(in, s, l.opened)

@@ -1,0 +1,219 @@
+package link_test
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/link"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+)
+
+var stranger = netip.MustParseAddrPort("[2001:db8::666]:666")
+
+// conversation leaves every kind of datagram but a refusal in w.record.
+func conversation(w *world) (a, b *node) {
+	a, b = w.pair()
+	a.ask(b, direct)
+	b.ask(a, direct)
+	b.restart()
+	a.ask(b, bounced+2)
+	return a, b
+}
+
+func TestReplaysAreHarmless(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		for _, later := range []time.Duration{0, time.Second, 4 * time.Second, time.Minute, time.Hour} {
+			w := newWorld(t)
+			a, b := conversation(w)
+			if restart {
+				a.restart()
+				b.restart()
+			}
+			w.now += later
+			for _, p := range slices.Clone(w.record) {
+				w.expectHarmless(p)
+				w.expectHarmless(packet{stranger, p.to, p.bytes})
+				w.expectHarmless(packet{p.to, p.from, p.bytes})
+			}
+		}
+	}
+}
+
+func TestAHelloFromAFastClockIsNotTakenAgainAfterARestart(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.skew = 3 * time.Second
+	a.ask(b, direct)
+	b.restart()
+	for range 8 {
+		w.expectHarmless(w.record[0])
+		w.now += time.Second
+	}
+}
+
+func TestAHelloIsNotTakenAgainAfterItsSessionIsGone(t *testing.T) {
+	t.Run("pushed out", func(t *testing.T) {
+		w := newWorld(t)
+		a, b := w.pair()
+		for range 3 {
+			a.ask(b, direct)
+			a.restart()
+			w.now += time.Millisecond
+		}
+		w.expectHarmless(w.record[0])
+	})
+	t.Run("pushed out while its cookie is good", func(t *testing.T) {
+		w := newWorld(t)
+		a, b := w.add("north"), w.add("south")
+		for range 3 {
+			a.say(b, "hello")
+			w.settle()
+			a.restart()
+			w.now += time.Millisecond
+		}
+		b.inbox = nil
+		w.expectHarmless(w.record[2])
+	})
+	t.Run("clock set back", func(t *testing.T) {
+		w := newWorld(t)
+		a, b := w.pair()
+		a.ask(b, direct)
+		w.now, b.skew = w.now+time.Hour, -time.Hour
+		w.expectHarmless(w.record[0])
+	})
+}
+
+func TestAHelloToAnybodyIsNoGoodAtAnotherMember(t *testing.T) {
+	w := newWorld(t)
+	c := w.add("east")
+	a, b := w.pair()
+	a.Send(w.now, peer.Contact{Addr: b.addr}, []byte("who?"), a)
+	w.settle()
+	for _, p := range slices.Clone(w.record) {
+		w.expectHarmless(packet{p.from, c.addr, p.bytes})
+	}
+}
+
+func TestNoByteCanBeChangedOrCutOff(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	for range 2 {
+		a.say(b, "question?")
+		for range 2 {
+			genuine := w.take()[0]
+			for i := range genuine.bytes {
+				w.expectHarmless(packet{genuine.from, genuine.to, genuine.bytes[:min(i, 100)]})
+				if i < len(genuine.bytes)-len("question!")-link.TagSize-4 || genuine.to == b.addr {
+					changed := bytes.Clone(genuine.bytes)
+					changed[i] ^= 0x41
+					w.expectHarmless(packet{genuine.from, genuine.to, changed})
+				}
+			}
+			w.now += time.Second // so that the forgeries are forgotten
+			w.bring(genuine)
+			a.inbox, b.inbox = nil, nil
+		}
+	}
+	a.ask(b, direct)
+}
+
+func TestACertificateIsNoGoodWithoutItsKeyOrWithOtherTerms(t *testing.T) {
+	for name, forge := range map[string]func(*member.Credential){
+		"stolen":   func(c *member.Credential) { c.PrivateKey = member.NewKey() },
+		"promoted": func(c *member.Credential) { c.MayPublish = true },
+		"self-made": func(c *member.Credential) {
+			c.Certificate = member.NewIssuer().Certify(c.ID, c.Key, c.Terms)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			honest, forger := w.pair()
+			forge(&forger.credential)
+			forger.restart()
+			w.now += time.Minute
+			forger.say(honest, "hello?")
+			w.expectHarmless(w.take()[0])
+			honest.say(forger, "hello?")
+			w.bring(w.take()...)
+			w.expectHarmless(w.take()[0])
+		})
+	}
+}
+
+func TestAForgedChallengeDeliversNothingTwice(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.say(b, "once")
+	challenge := append(append([]byte{0x14}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
+	w.bring(packet{stranger, a.addr, challenge})
+	if len(w.flying) != 2 {
+		t.Fatal("the challenge was not taken up")
+	}
+	w.settle()
+	b.expect("once")
+}
+
+func TestAnOldDatagramCannotBeBounced(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.ask(b, direct)
+	a.ask(b, direct)
+	bounce := packet{stranger, a.addr, append([]byte{0x13}, w.record[2].bytes[1:]...)}
+	w.now += 5 * time.Second
+	w.expectHarmless(bounce)
+	a.ask(b, direct)
+	w.expectHarmless(bounce)
+}
+
+type countingSuite struct {
+	link.Suite
+	verified int
+}
+
+func (s *countingSuite) Verify(key member.PublicKey, statement []byte, signature member.Signature) bool {
+	s.verified++
+	return s.Suite.Verify(key, statement, signature)
+}
+
+func TestAFloodCostsFewSignatureChecksAndLetsMembersIn(t *testing.T) {
+	w := newFakeWorld(t)
+	suite := &countingSuite{Suite: w.suite}
+	w.suite = suite
+	a, b := w.pair()
+	a.ask(b, direct)
+	replayed := w.record[0]
+	forger := w.add("nowhere")
+	forger.credential.Signature[0]++
+	for range 5000 {
+		w.bring(replayed)
+		forger.restart()
+		forger.say(b, "hello")
+		w.settle()
+	}
+	if suite.verified > 200 {
+		t.Errorf("checked %d signatures", suite.verified)
+	}
+	w.add("east").ask(b, challenged)
+}
+
+// The fuzzer starts from genuine datagrams that have been delivered once. The fake suite makes them
+// the same in every process.
+func FuzzReceive(f *testing.F) {
+	w := newFakeWorld(f)
+	conversation(w)
+	for _, p := range w.record {
+		f.Add(p.bytes)
+	}
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		w := newFakeWorld(t)
+		a, b := conversation(w)
+		w.now += 5 * time.Second
+		w.expectHarmless(packet{a.addr, b.addr, datagram})
+		w.expectHarmless(packet{b.addr, a.addr, datagram})
+		a.ask(b, direct)
+	})
+}
