@@ -1,0 +1,194 @@
+// Package call makes requests and replies out of unreliable messages: it repeats a request until it is
+// answered, cuts long ones into parts, and tells a slow peer from a silent one. It does no I/O.
+package call
+
+import (
+	"bytes"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// Kind tells the caller's requests apart. It is below 64.
+type Kind uint8
+
+// A frame is: type (2 bits) and kind (6), call number (4 bytes), part (1), parts (1), and the part's bytes.
+const (
+	frameRequest = iota << 6
+	frameReply
+	frameWorking // "I have your request, and no answer yet"
+
+	kindMask   = 1<<6 - 1
+	headerSize = 7
+	partSize   = peer.MaxMessage - headerSize
+	maxParts   = 64
+	// MaxBody bounds a request or a reply.
+	MaxBody = maxParts * partSize
+)
+
+const (
+	// firstRetry is well above a round trip between campuses, with full queues at both ends.
+	firstRetry = 200 * time.Millisecond
+	laterRetry = 300 * time.Millisecond
+	// patience is counted in tries and not in time, so that a node that has slept blames nobody for it.
+	patience = 4
+)
+
+// Reply is how a call ended.
+type Reply struct {
+	OK   bool // else the peer was silent, or worked for too long
+	From peer.Identity
+	Body []byte
+	RTT  time.Duration // zero if the request had to be repeated
+}
+
+// Handler answers a request by calling respond once, at once or later. It may keep request.
+type Handler func(now peer.Time, from peer.Identity, kind Kind, request []byte, respond Respond)
+
+// Respond sends a reply.
+type Respond func(now peer.Time, reply []byte)
+
+// Endpoint makes one node's calls, and takes those of others.
+type Endpoint struct {
+	self    peer.Identity
+	sender  peer.Sender
+	alarms  *Alarms
+	handler Handler
+	number  uint32
+	open    map[uint32]*outgoing
+	served  served
+	bytes   [kindMask + 1]int64
+}
+
+type outgoing struct {
+	to         peer.Contact
+	kind       Kind
+	request    []byte
+	began      peer.Time
+	giveUp     peer.Time
+	tries      int
+	unanswered int
+	reply      assembly
+	done       func(peer.Time, Reply)
+}
+
+// NewEndpoint numbers its calls from first, which should be random: a peer may remember those of an
+// earlier process.
+func NewEndpoint(self peer.Identity, sender peer.Sender, alarms *Alarms, first uint32, handler Handler) *Endpoint {
+	return &Endpoint{
+		self: self, sender: sender, alarms: alarms, handler: handler, number: first,
+		open:   map[uint32]*outgoing{},
+		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}},
+	}
+}
+
+// Bytes counts the IP bytes, sent and received, of one kind of call.
+func (e *Endpoint) Bytes(kind Kind) int64 { return e.bytes[kind] }
+
+// Call sends a request, to this node itself if need be. It calls done once and later: with the reply,
+// after about a second of silence, or when the peer has worked for longer than limit.
+func (e *Endpoint) Call(now peer.Time, to peer.Contact, kind Kind, request []byte, limit time.Duration, done func(peer.Time, Reply)) {
+	e.number++
+	c := &outgoing{to: to, kind: kind, request: request, began: now, giveUp: now + limit, done: done}
+	e.open[e.number] = c
+	e.try(now, e.number, c)
+}
+
+func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
+	if e.open[number] != c {
+		return
+	}
+	if c.unanswered == patience || now >= c.giveUp && c.unanswered == 0 && c.tries > 0 {
+		delete(e.open, number)
+		c.done(now, Reply{})
+		return
+	}
+	wait := laterRetry
+	if c.tries == 0 {
+		wait = firstRetry
+	}
+	c.tries++
+	c.unanswered++
+	e.send(now, c.to, frameRequest, c.kind, number, c.request)
+	e.alarms.Set(now+wait, func(now peer.Time) { e.try(now, number, c) })
+}
+
+func (e *Endpoint) send(now peer.Time, to peer.Contact, frame uint8, kind Kind, number uint32, body []byte) {
+	parts := max(1, (len(body)+partSize-1)/partSize)
+	if parts > maxParts {
+		return // to the peer it is as if it were lost
+	}
+	for part := range parts {
+		piece := body[part*partSize : min(len(body), (part+1)*partSize)]
+		w := make(wire.Writer, 0, headerSize+len(piece))
+		w.U8(frame | uint8(kind))
+		w.U32(number)
+		w.U8(uint8(part))
+		w.U8(uint8(parts))
+		w.Raw(piece)
+		if to.ID == e.self.ID {
+			e.alarms.Set(now, func(now peer.Time) { e.Receive(now, e.self, w) })
+		} else {
+			e.bytes[kind] += int64(e.sender.Send(now, to, w))
+		}
+	}
+}
+
+// Receive takes a frame from a member.
+func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
+	r := wire.NewReader(message)
+	head, number := r.U8(), r.U32()
+	p := part{index: int(r.U8()), of: int(r.U8()), bytes: r.Rest()}
+	if !r.OK() || p.index >= p.of || p.of > maxParts || len(p.bytes) > partSize {
+		return
+	}
+	frame, kind := head&^kindMask, Kind(head&kindMask)
+	e.bytes[kind] += int64(from.Cost)
+	if frame == frameRequest {
+		e.receiveRequest(now, from, kind, number, p)
+		return
+	}
+	c := e.open[number]
+	if c == nil || c.to.ID != from.ID || c.kind != kind {
+		return
+	}
+	c.unanswered = 0
+	if frame != frameReply {
+		return
+	}
+	if body, whole := c.reply.add(p); whole {
+		delete(e.open, number)
+		reply := Reply{OK: true, From: from, Body: body}
+		if c.tries == 1 {
+			reply.RTT = now - c.began
+		}
+		c.done(now, reply)
+	}
+}
+
+type part struct {
+	index, of int
+	bytes     []byte
+}
+
+// assembly collects the parts of a body, from as many tries as it takes.
+type assembly struct {
+	parts [][]byte
+	have  int
+}
+
+func (a *assembly) add(p part) (body []byte, whole bool) {
+	if len(a.parts) != p.of {
+		*a = assembly{parts: make([][]byte, p.of)}
+	}
+	if a.parts[p.index] == nil {
+		a.parts[p.index] = append([]byte{}, p.bytes...)
+		a.have++
+	}
+	if a.have < p.of {
+		return nil, false
+	}
+	return bytes.Join(a.parts, nil), true
+}

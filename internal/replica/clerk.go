@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
+)
+
+// A clerk looks after the slices whose first keeper this node is. It keeps their keepers' ledgers
+// merged (here), and their roster close to their window (renew.go). Two clerks do no harm.
+type clerk struct {
+	n      *Node
+	span   placement.Span
+	window []peer.Info
+	roll   []*correspondent // the window in order, then the seats outside it
+
+	reviewAt peer.Time
+	startAt  peer.Time
+	revision uint64 // of the standings that it last reviewed
+	renewal
+
+	refusing, doubting int // slices, for Stats
+}
+
+// A correspondent is a node that the clerk exchanges reports with.
+type correspondent struct {
+	peer.Contact
+	inWindow bool
+	account  *report // its last, merged; nil if it has given none since it was last silent
+	heardAt  peer.Time
+	calling  bool
+	silent   bool
+	tries    int // since it last agreed
+	notUntil peer.Time
+}
+
+const (
+	// settling lets a new clerk's view fill before it acts on it.
+	settling = 400 * time.Millisecond
+	// refresh is how often keepers that agree compare their names anyway.
+	refresh = time.Minute
+	// A review is due on any news, and otherwise this often.
+	reviewGap = 2 * time.Second
+	// Reports cost what the node starts with them. The burst covers two renewals, and the rate is what
+	// the overlay leaves of the maintenance budget when as much arrives from other clerks.
+	upkeepRate  = 1000 // bytes a second
+	upkeepBurst = 120_000
+)
+
+// appointClerks follows a change of the stretches.
+func (n *Node) appointClerks(now peer.Time) {
+	old := n.clerks
+	n.clerks = nil
+	for _, s := range n.duty.stretches {
+		if !n.isSelf(s.Window[0].ID) {
+			continue
+		}
+		c := &clerk{n: n, span: s.Span, startAt: now + settling, renewal: renewal{renewedAt: now, waitedAt: now}}
+		if i := slices.IndexFunc(old, func(c *clerk) bool { return c.span == s.Span }); i >= 0 {
+			c = old[i]
+		}
+		c.window, c.reviewAt = s.Window, 0
+		n.clerks = append(n.clerks, c)
+	}
+}
+
+func (c *clerk) work(now peer.Time) {
+	if now < c.startAt || now < c.reviewAt && c.revision == c.n.revision {
+		return
+	}
+	c.reviewAt = now + reviewGap
+	c.callRoll()
+	if c.allAccountedFor() {
+		c.decide(now)
+	}
+	c.revision = c.n.revision
+	for _, p := range c.roll {
+		if c.agrees(p) {
+			p.tries = 0
+			if now-p.heardAt < refresh && p.heardAt >= c.freshFrom {
+				continue
+			}
+		}
+		if p.calling {
+			continue
+		}
+		if now < p.notUntil || !c.n.upkeep.allows(now) {
+			c.reviewAt = min(c.reviewAt, p.notUntil)
+			continue
+		}
+		c.contact(now, p)
+	}
+}
+
+// callRoll brings the list of correspondents in line with the window and the ledgers.
+func (c *clerk) callRoll() {
+	old := c.roll
+	c.roll = nil
+	enrol := func(contact peer.Contact, inWindow bool) {
+		if c.n.isSelf(contact.ID) || findCorrespondent(c.roll, contact.ID) != nil {
+			return
+		}
+		p := findCorrespondent(old, contact.ID)
+		if p == nil || p.inWindow != inWindow || inWindow && p.Addr != contact.Addr {
+			p = &correspondent{Contact: contact, inWindow: inWindow} // what was known of it is out of date
+		}
+		c.roll = append(c.roll, p)
+	}
+	for _, k := range c.window {
+		enrol(k.Contact, true)
+	}
+	for _, run := range c.n.standings.In(c.span) {
+		for _, seat := range run.Value.Ledger.Sitting() {
+			enrol(peer.Contact{ID: seat.ID}, false)
+		}
+	}
+}
+
+func findCorrespondent(roll []*correspondent, id ring.ID) *correspondent {
+	if i := slices.IndexFunc(roll, func(p *correspondent) bool { return p.ID == id }); i >= 0 {
+		return roll[i]
+	}
+	return nil
+}
+
+// allAccountedFor reports whether everybody has either answered or been found silent.
+func (c *clerk) allAccountedFor() bool {
+	return !slices.ContainsFunc(c.roll, func(p *correspondent) bool { return !p.silent && (p.account == nil || p.calling) })
+}
+
+// agrees reports whether the clerk has nothing pressing to tell a correspondent.
+func (c *clerk) agrees(p *correspondent) bool {
+	if p.account == nil {
+		return false
+	}
+	for _, theirs := range p.account.runs {
+		for _, mine := range c.n.standings.In(theirs.Span) {
+			if !mine.Value.Ledger.AgreesWith(theirs.Value.Ledger) || mine.Value.Warm && !theirs.Value.Warm {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *clerk) contact(now peer.Time, p *correspondent) {
+	p.calling = true
+	heard := func(now peer.Time, account *report) {
+		p.calling, p.account, p.silent, p.heardAt = false, account, account == nil, now
+		p.notUntil = now + min(beatPeriod<<min(p.tries, 8)-beatPeriod, refresh)
+		if p.tries++; p.silent {
+			p.notUntil += reviewGap
+		}
+		if p.silent && p.inWindow {
+			c.n.Overlay.Doubt(now, p.ID)
+		}
+		c.reviewAt = 0
+	}
+	call := func(now peer.Time, at peer.Contact, found bool) {
+		if !found {
+			heard(now, nil)
+			return
+		}
+		p.Contact = at
+		mine := c.n.composeReport(c.span, c.knownTo(p))
+		mine.asClerk = true
+		c.n.exchange(now, at, mine, heard)
+	}
+	if p.inWindow || p.Addr.IsValid() && !p.silent {
+		call(now, p.Contact, true)
+		return
+	}
+	const lookupCost = 1000 // bytes, with its first contacts
+	c.n.upkeep.spend(now, lookupCost)
+	c.n.stats.UpkeepBytes += lookupCost
+	c.n.seek(now, p.ID, call)
+}
+
+// knownTo is the rosters whose seats a correspondent need not be sent. If that is a wrong guess, its
+// reply shows it, and they go with the next report.
+func (c *clerk) knownTo(p *correspondent) ledger.Known {
+	if p.account != nil {
+		return p.account.rostersEverywhere()
+	}
+	known := ledger.Known{}
+	for _, run := range c.n.standings.In(c.span) {
+		for _, r := range run.Value.Ledger.Rosters {
+			known[r.RosterID] = slices.ContainsFunc(r.Seats, func(s ledger.Seat) bool { return s.ID == p.ID })
+		}
+	}
+	return known
+}
+
+// heardFromOutside handles a report that a node sent to its clerk unasked.
+func (n *Node) heardFromOutside(now peer.Time, from peer.Contact, theirs report) {
+	if s := n.duty.stretchAt(theirs.span.First); theirs.hasCopies && (s == nil || !placement.Includes(s.Window, from.ID)) {
+		n.noteStray(now, from, theirs.span)
+	}
+	for _, c := range n.clerks {
+		if p := findCorrespondent(c.roll, from.ID); p != nil && c.span.Overlaps(theirs.span) && !p.calling {
+			if p.account == nil || p.account.life != theirs.life { // it is back
+				*p = correspondent{Contact: from, inWindow: p.inWindow}
+				c.reviewAt = 0
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/placement"
+)
+
+// duty is this node's place among the keepers, as its view of them has it.
+type duty struct {
+	role     peer.Role
+	stable   bool
+	draining bool
+	needed   bool // stable nodes are scarce
+	shed     uint8
+
+	judged     bool
+	scarceFrom peer.Time // since when the view has said so, or zero
+	stayUntil  peer.Time // it will not resign before
+	stay       time.Duration
+
+	version   uint64 // of the view that the stretches come from
+	changedAt peer.Time
+	stretches []stretch // those whose window has this node
+}
+
+type stretch struct {
+	placement.Stretch
+	line placement.Line
+}
+
+const (
+	// scarcePatience keeps a view that is briefly short of stable nodes from drafting a laptop.
+	scarcePatience = 3 * time.Second
+	// A node that is drafted again stays twice as long each time, so a noisy estimate cannot make it flap.
+	firstStay, longestStay = 10 * time.Second, time.Hour
+)
+
+// SetStable says whether this machine has proved to stay up, or was declared always-on.
+func (n *Node) SetStable(stable bool) { n.duty.stable = stable }
+
+// Drain resigns for good, and hands every copy over. It is done when Stats shows no copies.
+func (n *Node) Drain() { n.duty.draining = true }
+
+func (n *Node) reviewDuty(now peer.Time) {
+	d := &n.duty
+	changed := d.version != n.Overlay.KeepersVersion()
+	if n.Overlay.Ready() && (changed || !d.judged || d.scarceFrom != 0 || d.needed && now >= d.stayUntil) {
+		n.judgeScarcity(now)
+	}
+	willing := !d.draining && !n.Overlay.Guest()
+	role := peer.Role{Keeper: willing && (d.stable || d.needed), Stable: willing && d.stable, Shed: d.shed}
+	if role != d.role {
+		d.role, changed = role, true
+		n.Overlay.SetRole(now, role)
+	}
+	if changed {
+		n.redrawStretches(now)
+	}
+}
+
+func (n *Node) judgeScarcity(now peer.Time) {
+	d, first := &n.duty, !n.duty.judged
+	d.judged = true
+	switch scarce := placement.StableScarce(n.Overlay.Keepers(), n.Overlay.Population(), n.Self.Campus, d.needed); {
+	case !scarce:
+		d.scarceFrom = 0
+		d.needed = d.needed && now < d.stayUntil
+	case d.needed:
+	case first:
+		d.needed = true
+	case d.scarceFrom == 0:
+		d.scarceFrom = now
+	case now-d.scarceFrom >= scarcePatience:
+		if now-d.stayUntil > longestStay {
+			d.stay = 0
+		}
+		d.stay = min(max(2*d.stay, firstStay), longestStay)
+		d.needed, d.scarceFrom, d.stayUntil = true, 0, now+d.stay
+	}
+}
+
+func (n *Node) redrawStretches(now peer.Time) {
+	d := &n.duty
+	d.version = n.Overlay.KeepersVersion()
+	var stretches []stretch
+	if d.role.Keeper {
+		for _, s := range placement.StretchesOf(n.Overlay.Keepers(), n.Self.ID) {
+			stretches = append(stretches, stretch{s, placement.LineOf(s.Window)})
+		}
+	}
+	if slices.EqualFunc(stretches, d.stretches, func(a, b stretch) bool { return a.Span == b.Span && slices.Equal(a.Window, b.Window) }) {
+		return
+	}
+	d.stretches, d.changedAt = stretches, now
+	n.appointClerks(now)
+	n.repair.sweepSoon(now)
+}
+
+// stretchAt returns the stretch of a slice whose window has this node, or nil.
+func (d *duty) stretchAt(slice placement.Slice) *stretch {
+	for i := range d.stretches {
+		if d.stretches[i].Contains(slice) {
+			return &d.stretches[i]
+		}
+	}
+	return nil
+}
+
+// shouldHold reports whether this node is one of a key's holders.
+func (n *Node) shouldHold(key blob.Key) bool {
+	s := n.duty.stretchAt(placement.SliceOf(key))
+	return s != nil && placement.Includes(s.line.Holders(key), n.Self.ID) && !n.banned[key]
+}

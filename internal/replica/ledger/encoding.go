@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"math"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// MaxRosters bounds the unsettled rosters of a slice. A cut forty ways makes a few.
+const MaxRosters = 32
+
+// Known is the rosters whose seats the reader of a message has, so that they need not be sent.
+type Known map[RosterID]bool
+
+// Write appends the ledger, without the seats of known rosters.
+func (l Ledger) Write(w *wire.Writer, known Known) {
+	w.Uvarint(uint64(l.Floor))
+	w.Uvarint(uint64(len(l.Rosters)))
+	for _, r := range l.Rosters {
+		r.RosterID.write(w)
+		w.Flags(r.Open)
+		w.Uvarint(uint64(r.SignedOff))
+		w.Uvarint(uint64(r.Waited))
+		if known[r.RosterID] {
+			r.Seats = nil
+		}
+		w.Uvarint(uint64(len(r.Seats)))
+		for _, seat := range r.Seats {
+			w.U64(uint64(seat.ID))
+			w.U32(seat.Tag)
+		}
+	}
+	w.Uvarint(uint64(len(l.Settled)))
+	for _, id := range l.Settled {
+		id.write(w)
+	}
+}
+
+func (id RosterID) write(w *wire.Writer) {
+	w.Uvarint(uint64(id.Generation))
+	w.U64(id.Lot)
+}
+
+// Read takes what Write wrote. The result may not be Complete.
+func Read(r *wire.Reader) Ledger {
+	l := Ledger{Floor: readNumber(r)}
+	for range r.Count(MaxRosters) {
+		roster := Roster{RosterID: RosterID{readNumber(r), r.U64()}}
+		r.Flags(&roster.Open)
+		roster.SignedOff, roster.Waited = readNumber(r), readNumber(r)
+		for range r.Count(peer.WindowSize) {
+			roster.Seats = append(roster.Seats, Seat{ring.ID(r.U64()), r.U32()})
+		}
+		l.Rosters = append(l.Rosters, roster)
+	}
+	for range r.Count(maxSettled) {
+		l.Settled = append(l.Settled, RosterID{readNumber(r), r.U64()})
+	}
+	return l.Merge(Ledger{}) // puts it in order, whatever the sender did
+}
+
+func readNumber(r *wire.Reader) uint32 {
+	n := r.Uvarint()
+	if n > math.MaxInt32 { // leaves room for the next generation
+		r.Fail()
+	}
+	return uint32(n)
+}

@@ -1,0 +1,244 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/call"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/replica/names"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
+)
+
+// merging is the reports that wait for their names. A ledger is merged only after all the names of the
+// node that sent it have been taken over: the safety of not-found rests on that.
+type merging struct {
+	queue   []*merge
+	unpaced allowance
+}
+
+// A merge pulls the names that one node has on a span and this one lacks. Where digests differ it
+// splits the arc, so the cost follows the difference and not the store.
+type merge struct {
+	n       *Node
+	from    peer.Contact
+	report  report
+	done    func(now peer.Time, merged bool)
+	began   peer.Time
+	running bool
+	todo    []difference
+}
+
+type difference struct {
+	extent
+	theirs names.Digest
+}
+
+const (
+	maxMerges, maxMergesPerPeer = 128, 4
+	// listBelow is the count of names that are cheaper to list than to split once more.
+	listBelow = 12
+	// turn is how long one peer may keep others from a span. What it has sent by then is not lost.
+	turn = 20 * time.Second
+	// The first names come at once. A whole store's follow slowly, inside the maintenance budget:
+	// no copy waits for them, and meanwhile the slice's other seats speak for it.
+	unpacedNameBytes = 256 << 10
+	pacedNameRate    = 1200 // bytes a second, for each merge
+)
+
+// composeReport reads this node's standing on a span. The caller sends it durably.
+func (n *Node) composeReport(span placement.Span, known ledger.Known) report {
+	runs := n.standings.In(span)
+	runs = runs[:min(len(runs), maxRuns)]
+	for len(runs) > 1 && len(encode(report{runs: runs, known: known})) > call.MaxBody/2 {
+		runs = runs[:len(runs)/2]
+	}
+	span.Last = runs[len(runs)-1].Last
+	return report{
+		tag: n.tag, life: n.life, span: span, runs: runs, known: known,
+		digest: n.names.Digest(span.Arc()), hasCopies: n.held.Digest(span.Arc()).Count > 0,
+	}
+}
+
+// rostersEverywhere is the rosters that the reporter has in every run, and so needs the seats of in none.
+func (m *report) rostersEverywhere() ledger.Known {
+	known := ledger.Known{}
+	for _, r := range m.runs[0].Value.Ledger.Rosters {
+		known[r.RosterID] = !slices.ContainsFunc(m.runs, func(run placement.Run[ledger.Standing]) bool {
+			return !run.Value.Ledger.Knows(r.RosterID)
+		})
+	}
+	return known
+}
+
+// exchange merges ledgers both ways with another node, and calls done with its report, or with nil.
+func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+	n.durably(now, func(now peer.Time, synced bool) {
+		if !synced {
+			done(now, nil)
+			return
+		}
+		before := n.calls.Bytes(kindReport)
+		request(n, now, to, kindReport, mine, promptly, func(now peer.Time, theirs report, reply call.Reply) {
+			if !reply.OK || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
+				done(now, nil)
+				return
+			}
+			n.merge(now, reply.From.Contact, theirs, func(now peer.Time, merged bool) {
+				if merged {
+					done(now, &theirs)
+				} else {
+					done(now, nil)
+				}
+			})
+		})
+		n.upkeep.spend(now, 2*int(n.calls.Bytes(kindReport)-before)) // the reply is about as large
+	})
+}
+
+func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, reply replier) {
+	n.merge(now, from.Contact, theirs, func(now peer.Time, merged bool) {
+		if !merged {
+			return
+		}
+		if theirs.asClerk {
+			n.heardFromClerk(now, theirs.span)
+		} else {
+			n.heardFromOutside(now, from.Contact, theirs)
+		}
+		mine := n.composeReport(theirs.span, theirs.rostersEverywhere())
+		n.durably(now, func(now peer.Time, synced bool) {
+			if synced {
+				reply(now, mine)
+			}
+		})
+	})
+}
+
+// merge takes over a node's names and then its ledger. It may call done before it returns.
+func (n *Node) merge(now peer.Time, from peer.Contact, theirs report, done func(now peer.Time, merged bool)) {
+	if theirs.digest.Count == 0 || theirs.digest == n.names.Digest(theirs.span.Arc()) {
+		n.adopt(theirs)
+		done(now, true)
+		return
+	}
+	queued := 0
+	for _, m := range n.merging.queue {
+		if m.from.ID == from.ID {
+			queued++
+		}
+	}
+	if queued >= maxMergesPerPeer || len(n.merging.queue) >= maxMerges {
+		done(now, false)
+		return
+	}
+	m := &merge{n: n, from: from, report: theirs, done: done, todo: []difference{{extentOf(theirs.span.Arc()), theirs.digest}}}
+	n.merging.queue = append(n.merging.queue, m)
+	n.startMerges(now)
+}
+
+// adopt merges the ledgers of a node whose names this one has.
+func (n *Node) adopt(theirs report) {
+	for _, run := range theirs.runs {
+		n.amend(run.Span, func(mine ledger.Standing) ledger.Standing {
+			return ledger.Standing{Ledger: mine.Ledger.Merge(run.Value.Ledger), Warm: mine.Warm || run.Value.Warm}
+		})
+	}
+}
+
+// startMerges runs one merge at a time on any slice, or a newcomer would fetch each name from everybody.
+func (n *Node) startMerges(now peer.Time) {
+	for _, m := range n.merging.queue {
+		if !m.running && !m.contested(true) {
+			m.running, m.began = true, now
+			n.alarms.Set(now, m.step)
+		}
+	}
+}
+
+// contested reports whether another merge, running or else waiting, is about some of the same slices.
+func (m *merge) contested(running bool) bool {
+	return slices.ContainsFunc(m.n.merging.queue, func(other *merge) bool {
+		return other != m && other.running == running && other.report.span.Overlaps(m.report.span)
+	})
+}
+
+func (m *merge) step(now peer.Time) {
+	if now-m.began > turn && m.contested(false) {
+		m.end(now, false)
+		return
+	}
+	for len(m.todo) > 0 {
+		d := m.todo[len(m.todo)-1]
+		m.todo = m.todo[:len(m.todo)-1]
+		arc := d.arc()
+		mine := m.n.names.Digest(arc)
+		switch resumed := d.theirs == (names.Digest{}); {
+		case !resumed && mine == d.theirs:
+			continue
+		case resumed || mine.Count == 0 || d.theirs.Count <= listBelow || arc.First == arc.Last:
+			m.pull(now, kindList, d.extent, m.takeKeys)
+		default:
+			m.pull(now, kindSplit, d.extent, m.takeDigests)
+		}
+		return
+	}
+	m.n.adopt(m.report)
+	m.end(now, true)
+}
+
+func (m *merge) pull(now peer.Time, kind call.Kind, e extent, take func(peer.Time, extent, excerpt) bool) {
+	request(m.n, now, m.from, kind, e, promptly, func(now peer.Time, x excerpt, reply call.Reply) {
+		// Another process may have another disk, and lack names that the report stood for.
+		if !reply.OK || x.life != m.report.life || !take(now, e, x) {
+			m.end(now, false)
+			return
+		}
+		const envelopes = 180 // of the request and the reply
+		cost, pause := len(reply.Body)+envelopes, time.Duration(0)
+		if m.n.merging.unpaced.allows(now) {
+			m.n.merging.unpaced.spend(now, cost)
+		} else {
+			pause = time.Duration(cost) * time.Second / pacedNameRate
+		}
+		m.n.alarms.Set(now+pause, m.step)
+	})
+}
+
+func (m *merge) takeDigests(_ peer.Time, e extent, x excerpt) bool {
+	parts := names.Split(e.arc())
+	if len(x.digests) != len(parts) {
+		return false
+	}
+	for i, arc := range parts {
+		if x.digests[i].Count > 0 {
+			m.todo = append(m.todo, difference{extentOf(arc), x.digests[i]})
+		}
+	}
+	return true
+}
+
+func (m *merge) takeKeys(now peer.Time, e extent, x excerpt) bool {
+	if !within(x.keys, e.first, e.last) || !m.n.learnNames(now, x.keys...) {
+		return false
+	}
+	if len(x.keys) == maxKeys {
+		if next := names.After(x.keys[maxKeys-1]); next.Compare(e.first) > 0 && next.Position() <= e.last {
+			m.todo = append(m.todo, difference{extent: extent{next, e.last}})
+		}
+	}
+	return true
+}
+
+func within(keys []blob.Key, first blob.Key, last ring.ID) bool {
+	return !slices.ContainsFunc(keys, func(key blob.Key) bool { return key.Compare(first) < 0 || key.Position() > last })
+}
+
+func (m *merge) end(now peer.Time, merged bool) {
+	m.n.merging.queue = slices.DeleteFunc(m.n.merging.queue, func(other *merge) bool { return other == m })
+	m.done(now, merged)
+	m.n.startMerges(now)
+}

@@ -1,0 +1,128 @@
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+const (
+	// Copies is how many keepers hold a body: one more than a put needs, so that losing a whole campus
+	// leaves three.
+	Copies = 4
+	// AckCopies is how many must have synced it before a put is acknowledged.
+	AckCopies = 3
+)
+
+// Window returns the first keepers from a slice's start, as far as they are known. The first of them
+// is the slice's clerk. It is complete if no better-informed node could add to it.
+func Window(known peer.Keepers, slice Slice) (window []peer.Info, complete bool) {
+	if !known.Arc.Contains(slice.Start()) {
+		return nil, false
+	}
+	from := known.Arc.First
+	i, _ := slices.BinarySearchFunc(known.List, from.DistanceTo(slice.Start()), func(k peer.Info, d uint64) int {
+		return cmp.Compare(from.DistanceTo(k.ID), d)
+	})
+	window = slices.Clone(known.List[i:min(len(known.List), i+peer.WindowSize)])
+	if known.Arc.IsWhole() {
+		window = append(window, known.List[:min(i, peer.WindowSize-len(window))]...)
+	}
+	return window, len(window) == peer.WindowSize || known.Arc.IsWhole() && len(window) > 0
+}
+
+// Stretch is slices that have the same window.
+type Stretch struct {
+	Span
+	Window []peer.Info
+}
+
+// StretchesOf returns, in ring order from zero, the stretches whose window has the keeper id.
+func StretchesOf(known peer.Keepers, id ring.ID) (stretches []Stretch) {
+	for i, clerk := range known.List {
+		arc := ring.Arc{First: known.Arc.First, Last: clerk.ID}
+		if i > 0 || known.Arc.IsWhole() {
+			arc.First = known.List[(i+len(known.List)-1)%len(known.List)].ID + 1
+		}
+		for _, span := range spansStartingOn(arc) {
+			if window, _ := Window(known, span.First); Includes(window, id) {
+				stretches = append(stretches, Stretch{span, window})
+			}
+		}
+	}
+	slices.SortFunc(stretches, func(a, b Stretch) int { return cmp.Compare(a.First, b.First) })
+	return stretches
+}
+
+// Includes reports whether id is one of the keepers.
+func Includes(keepers []peer.Info, id ring.ID) bool {
+	return slices.ContainsFunc(keepers, func(k peer.Info) bool { return k.ID == id })
+}
+
+// Line is a window in the order in which its keepers are asked to hold bodies.
+type Line []peer.Info
+
+// LineOf lets the campuses take turns, so that copies land on different ones. Where stable keepers are
+// enough by themselves, the others are about to resign, and go last.
+func LineOf(window []peer.Info) Line {
+	stable, campuses := stableAmong(window)
+	stableFirst := stable >= fewStable && campuses >= fewCampuses
+	turn, taken := make(map[ring.ID]int, len(window)), map[peer.Campus]int{}
+	for _, k := range window {
+		if stableFirst && !k.Stable {
+			turn[k.ID] = len(window)
+			continue
+		}
+		turn[k.ID] = taken[k.Campus]
+		taken[k.Campus]++
+	}
+	line := slices.Clone(window)
+	slices.SortStableFunc(line, func(a, b peer.Info) int { return turn[a.ID] - turn[b.ID] })
+	return line
+}
+
+// For returns the line for one key: keepers that shed it for want of space go last.
+// The first Copies of the result are the key's holders.
+func (l Line) For(key blob.Key) Line {
+	sheds := func(k peer.Info) bool { return k.Shed > 0 && draw(key, k.ID) < k.Shed }
+	if !slices.ContainsFunc(l, sheds) {
+		return l
+	}
+	var willing, unwilling Line
+	for _, k := range l {
+		if sheds(k) {
+			unwilling = append(unwilling, k)
+		} else {
+			willing = append(willing, k)
+		}
+	}
+	return append(willing, unwilling...)
+}
+
+// Holders returns the keepers that should have a copy of key.
+func (l Line) Holders(key blob.Key) []peer.Info { return l.For(key)[:min(len(l), Copies)] }
+
+// MayHold reports whether id is a holder of any key at all.
+func (l Line) MayHold(id ring.ID) bool {
+	certain := 0
+	for _, k := range l {
+		if k.ID == id {
+			return certain < Copies
+		}
+		if k.Shed == 0 {
+			certain++
+		}
+	}
+	return false
+}
+
+// draw is a lot that differs from keeper to keeper, so that full keepers shed different keys.
+func draw(key blob.Key, id ring.ID) uint8 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	x := (binary.BigEndian.Uint64(key[24:]) ^ uint64(id)) * goldenRatio
+	return uint8((x ^ x>>32) * goldenRatio >> 56)
+}

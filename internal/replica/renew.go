@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/replica/placement"
+)
+
+// renewal is a clerk's memory of its decisions.
+type renewal struct {
+	renewedAt  peer.Time
+	freshFrom  peer.Time     // accounts from before then must be given again
+	waitedAt   peer.Time     // when time was last added to the rosters' waits
+	ledgerless time.Duration // how long some slice has had no ledger at all
+}
+
+const (
+	// A large roster is renewed when this many of its seats are dead, or of the window are not on it,
+	// and for any difference after driftLimit. A small one has no slack, and follows every change.
+	deadSeats, newSeats = 2, 3
+	largeRoster         = 16
+	driftLimit          = 5 * time.Minute
+	// smallestRoster is filled up with old seats if the window is shorter, which may be a passing delusion.
+	smallestRoster = 12
+	// fresh is how recently every seat of a new roster must have answered.
+	fresh = 5 * time.Second
+	// Waits grow in steps, so that the journal is not written for nothing. A longer gap was a sleep.
+	shortestWait, longestWait = 10 * time.Second, time.Minute
+	// orderInForce gives the clerks time to ask everybody once more before they write anybody off.
+	orderInForce = time.Minute
+)
+
+// WriteOff acts on the operator's word that the nodes which are missing now will not come back.
+// If that is wrong, a blob that only they know of is reported as not found until they do.
+func (n *Node) WriteOff(now peer.Time) { n.writeOffUntil = now + orderInForce }
+
+// A docket is slices on which the clerk and all its correspondents each have one standing.
+type docket struct {
+	span      placement.Span
+	ledger    ledger.Ledger
+	witnesses ledger.Witnesses
+}
+
+func (c *clerk) dockets() (dockets []docket) {
+	var starts []placement.Slice
+	for _, run := range c.n.standings.In(c.span) {
+		starts = append(starts, run.First)
+	}
+	for _, p := range c.roll {
+		if p.account != nil {
+			for _, run := range p.account.runs {
+				starts = append(starts, run.First, run.Last+1)
+			}
+		}
+	}
+	for _, span := range placement.Pieces(c.span, starts) {
+		mine := c.n.standings.At(span.First)
+		d := docket{span, mine.Ledger, ledger.Witnesses{c.n.seat(): mine}}
+		for _, p := range c.roll {
+			if p.account == nil {
+				continue
+			}
+			if theirs, covered := p.account.at(span.First); covered {
+				d.witnesses[p.seat()] = theirs
+			}
+		}
+		dockets = append(dockets, d)
+	}
+	return dockets
+}
+
+func (p *correspondent) seat() ledger.Seat { return ledger.Seat{ID: p.ID, Tag: p.account.tag} }
+
+// decide takes the next step for each slice: warm it, open its proposal, propose, or write off.
+func (c *clerk) decide(now peer.Time) {
+	dockets, seats := c.dockets(), c.candidates()
+	waited := c.takeWait(now, dockets)
+	var renewable, hopeless []docket
+	stale, generation := false, uint32(0)
+	c.refusing, c.doubting = 0, 0
+	for _, d := range dockets {
+		newest := d.ledger.Newest()
+		generation = max(generation, newest.Generation)
+		accepts := d.ledger.Accepts(d.witnesses)
+		if !accepts {
+			c.refusing += d.span.Len()
+		}
+		if !d.ledger.Covered(d.witnesses) {
+			c.doubting += d.span.Len()
+		}
+		switch {
+		case !d.witnesses[c.n.seat()].Warm && d.ledger.Recalled(d.witnesses):
+			c.n.amend(d.span, func(s ledger.Standing) ledger.Standing { return ledger.Standing{Ledger: s.Ledger, Warm: true} })
+		case c.waitOut(now, d, waited):
+			hopeless = append(hopeless, d)
+		case !newest.Open && d.ledger.MayOpen(newest.RosterID, d.witnesses):
+			newest.Open = true
+			c.enter(d.span, newest)
+			c.n.stats.Renewals++
+		case newest.Open && accepts:
+			renewable = append(renewable, d)
+			stale = stale || c.outgrown(now, newest, seats)
+		}
+	}
+	if !stale && len(hopeless) == 0 || !c.accountsFresh(now) {
+		return
+	}
+	next := ledger.Roster{RosterID: ledger.RosterID{Generation: generation + 1, Lot: c.n.Rand.Uint64()}, Seats: seats}
+	c.renewedAt = now
+	for _, d := range renewable { // all of them, so that they become one run
+		c.enter(d.span, next)
+	}
+	for _, d := range hopeless {
+		c.n.amend(d.span, func(ledger.Standing) ledger.Standing {
+			return ledger.Standing{Ledger: ledger.Found(next.RosterID, seats), Warm: true}
+		})
+		c.n.stats.WriteOffs++
+	}
+}
+
+func (c *clerk) enter(span placement.Span, r ledger.Roster) {
+	c.n.amend(span, func(s ledger.Standing) ledger.Standing {
+		return ledger.Standing{Ledger: s.Ledger.With(r), Warm: s.Warm}
+	})
+}
+
+// candidates are the seats that a new roster would have.
+func (c *clerk) candidates() []ledger.Seat {
+	seats := []ledger.Seat{c.n.seat()}
+	for _, p := range c.roll {
+		if p.account != nil && (p.inWindow || len(seats) < smallestRoster) {
+			seats = append(seats, p.seat())
+		}
+	}
+	return seats
+}
+
+// outgrown reports whether a roster should make way for one of the given seats.
+func (c *clerk) outgrown(now peer.Time, r ledger.Roster, seats []ledger.Seat) bool {
+	dead, added := 0, 0
+	for _, seat := range r.Seats {
+		if p := findCorrespondent(c.roll, seat.ID); seat != c.n.seat() && (p == nil || p.account == nil || p.seat() != seat) {
+			dead++
+		}
+	}
+	for _, seat := range seats {
+		if !slices.Contains(r.Seats, seat) {
+			added++
+		}
+	}
+	if r.Waited > 0 && dead < r.Quorum() {
+		return true // or separate outages would add up to a write-off
+	}
+	if len(r.Seats) < largeRoster || now-c.renewedAt > driftLimit {
+		return dead+added > 0
+	}
+	return dead >= deadSeats || added >= newSeats
+}
+
+// accountsFresh asks again those who answered too long ago. A node that has just been cut off would
+// otherwise propose a roster on the word of nodes that it can no longer reach.
+func (c *clerk) accountsFresh(now peer.Time) bool {
+	if slices.ContainsFunc(c.roll, func(p *correspondent) bool { return p.account != nil && now-p.heardAt > fresh }) {
+		c.freshFrom = now - fresh/2
+		return false
+	}
+	return true
+}
+
+// takeWait returns the running time to add to the waits now.
+func (c *clerk) takeWait(now peer.Time, dockets []docket) (waited time.Duration) {
+	if now-c.waitedAt >= shortestWait {
+		waited, c.waitedAt = min(now-c.waitedAt, longestWait), now
+	}
+	if c.ledgerless += waited; !slices.ContainsFunc(dockets, func(d docket) bool { return d.ledger.Empty() }) {
+		c.ledgerless = 0
+	}
+	return waited
+}
+
+// waitOut counts the time for which a slice's rosters have lacked seats, and reports whether to give them up.
+func (c *clerk) waitOut(now peer.Time, d docket, waited time.Duration) bool {
+	if len(d.witnesses) < placement.AckCopies {
+		return false // it is more likely this node that is lost
+	}
+	ordered := now < c.n.writeOffUntil
+	if d.ledger.Empty() {
+		return ordered || c.ledgerless >= c.n.WriteOffAfter
+	}
+	missing := d.ledger.Unaccounted(d.witnesses)
+	overdue := len(missing) > 0
+	for _, r := range missing {
+		r.Waited += uint32(waited / time.Second)
+		c.enter(d.span, r)
+		overdue = overdue && (ordered || time.Duration(r.Waited)*time.Second >= c.n.WriteOffAfter)
+	}
+	return overdue
+}

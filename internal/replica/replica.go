@@ -1,0 +1,209 @@
+// Package replica is the storage protocol, without I/O: who holds a blob, how it is put, found and
+// repaired, and when a node may say that it does not exist.
+//
+// Bodies go to four keepers after the key, and names (bare keys) to twenty-four. A body needs no
+// quorum, for its hash is its proof; "not found" does, and package ledger has that rule. There is no
+// consensus: all shared state only grows. In doubt a node takes the put and withholds the not-found.
+//
+// A client's request starts in get.go or put.go, and is answered in serve.go. The upkeep is in
+// clerk.go, report.go and merge.go for names and ledgers, and in repair.go and surplus.go for bodies.
+package replica
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/call"
+	"driftwood/internal/replica/names"
+	"driftwood/internal/ring"
+)
+
+// Config joins a Node to its surroundings.
+type Config struct {
+	Overlay Overlay
+	Sender  peer.Sender
+	Bodies  Bodies
+	Journal Journal
+	Rand    *rand.Rand
+	// Self is this node as others see it in its messages.
+	Self peer.Identity
+	// WriteOffAfter is how long seats may be missing before they are given up for lost. Zero is a day.
+	WriteOffAfter time.Duration
+}
+
+// Node is one machine's part in storage. It is a peer.Layer. Make it with New, give it what the disk
+// holds with Restore and Stored, and then call Start.
+type Node struct {
+	Config
+	calls  *call.Endpoint
+	alarms *call.Alarms
+
+	// What the journal keeps.
+	book
+	held   names.Set // the copies in the store
+	banned map[blob.Key]bool
+
+	// What this node believes of the keepers, and its place among them.
+	duty      duty
+	directory directory
+
+	clerks        []*clerk
+	writeOffUntil peer.Time // the operator's order is in force until then
+	merging       merging
+	reporter      reporter
+	repair        repair
+	surplus       surplus
+	strays        []stray
+	readers       readers
+	strikes       map[ring.ID]strike
+	storing       int // puts that this node is fetching as a holder
+	checking      int // copies that it is hashing because another node asked
+	upkeep        allowance
+	stats         Stats
+}
+
+// New returns a node with nothing on its disk.
+func New(config Config) *Node {
+	if config.WriteOffAfter == 0 {
+		config.WriteOffAfter = 24 * time.Hour
+	}
+	n := &Node{
+		Config:  config,
+		alarms:  new(call.Alarms),
+		banned:  map[blob.Key]bool{},
+		strikes: map[ring.ID]strike{},
+		readers: readers{},
+		upkeep:  allowance{rate: upkeepRate, burst: upkeepBurst},
+	}
+	n.repair.futile = allowance{rate: futileRate, burst: futileBurst}
+	n.repair.underway = map[blob.Key]bool{}
+	n.merging.unpaced = allowance{rate: pacedNameRate, burst: unpacedNameBytes}
+	n.surplus.leaving = map[blob.Key]bool{}
+	n.calls = call.NewEndpoint(config.Self, config.Sender, n.alarms, config.Rand.Uint32(), n.serve)
+	return n
+}
+
+// Stored tells the node, before Start, of a copy in its store.
+func (n *Node) Stored(key blob.Key) { n.held.Add(key) }
+
+// Lost tells the node that the host has dropped a copy from the store, because it was bad.
+func (n *Node) Lost(now peer.Time, key blob.Key) {
+	if n.held.Remove(key) {
+		n.stats.BadCopies++
+		n.wantCopy(now, key)
+	}
+}
+
+// Boot is what the host knows at the start.
+type Boot struct {
+	Founder bool // it has no member to join and remembers none
+	Damaged bool // the journal was damaged, so Restore may have missed synced records
+	Stable  bool // see SetStable
+}
+
+// Start ends the loading and begins the upkeep.
+func (n *Node) Start(now peer.Time, boot Boot) {
+	n.openBook(boot)
+	n.duty.stable, n.duty.needed = boot.Stable, boot.Founder
+	n.beat(now)
+}
+
+// beatPeriod paces the upkeep. Each beat only compares what is with what should be, so that no lost
+// message or odd order of events can leave work undone.
+const beatPeriod = 250 * time.Millisecond
+
+func (n *Node) beat(now peer.Time) {
+	n.alarms.Set(now+beatPeriod, n.beat)
+	n.reviewDuty(now)
+	n.tendJournal(now)
+	if !n.Overlay.Ready() || n.Overlay.Guest() {
+		return
+	}
+	for _, c := range n.clerks {
+		c.work(now)
+	}
+	n.reportToClerks(now)
+	n.repairCopies(now)
+	n.shedSurplus(now)
+	n.scrub(now)
+}
+
+// Receive implements peer.Layer.
+func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) {
+	n.calls.Receive(now, from, message)
+}
+
+// Tick implements peer.Layer.
+func (n *Node) Tick(now peer.Time) { n.alarms.Ring(now) }
+
+// Deadline implements peer.Layer.
+func (n *Node) Deadline() peer.Time { return n.alarms.Next() }
+
+// Ban erases a blob from the store for good, on the authority's order. The host empties its cache.
+// The name stays, so that keepers agree on their names whether or not they have the order yet.
+func (n *Node) Ban(key blob.Key) {
+	n.banned[key] = true
+	if n.held.Remove(key) {
+		n.Bodies.Delete(key)
+	}
+}
+
+// Stats is a snapshot for status pages and metrics.
+type Stats struct {
+	Role         peer.Role
+	StableScarce bool // laptops have to store, for want of stable machines
+	Names        int
+	Copies       int
+	Missing      int // copies that this node should hold and lacked, when it last looked
+
+	// Slices are those that this node is clerk of. Some of them may refuse puts, or withhold not-found.
+	Slices, SlicesRefusingPuts, SlicesInDoubt int
+
+	// Counters.
+	UpkeepBytes    int64 // IP bytes sent and received, other than for clients' requests and repairs
+	NameBytes      int64 // the part of UpkeepBytes that copied names
+	RepairedCopies int64
+	RepairedBytes  int64
+	BadCopies      int64
+	DeletedCopies  int64
+	Renewals       int64 // rosters opened
+	WriteOffs      int64
+}
+
+// Stats takes a snapshot.
+func (n *Node) Stats() Stats {
+	s := n.stats
+	s.Role, s.StableScarce, s.Names, s.Copies = n.duty.role, n.duty.needed, n.names.Len(), n.held.Len()
+	s.NameBytes = n.calls.Bytes(kindSplit) + n.calls.Bytes(kindList)
+	s.UpkeepBytes += s.NameBytes + n.calls.Bytes(kindReport) + n.calls.Bytes(kindVouch)
+	for _, c := range n.clerks {
+		s.Slices += c.span.Len()
+		s.SlicesRefusingPuts += c.refusing
+		s.SlicesInDoubt += c.doubting
+	}
+	return s
+}
+
+// Holds reports whether the node counts a copy of key as its own.
+func (n *Node) Holds(key blob.Key) bool { return n.held.Has(key) }
+
+func (n *Node) isSelf(id ring.ID) bool { return id == n.Self.ID }
+
+// allowance is a token bucket of bytes, which may go into debt.
+type allowance struct {
+	rate, burst float64
+	spent       float64
+	at          peer.Time
+}
+
+func (a *allowance) spend(now peer.Time, bytes int) {
+	a.spent = max(0, a.spent-a.rate*(now-a.at).Seconds()) + float64(bytes)
+	a.at = now
+}
+
+func (a *allowance) allows(now peer.Time) bool {
+	a.spend(now, 0)
+	return a.spent < a.burst
+}

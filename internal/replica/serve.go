@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/call"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/replica/names"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
+)
+
+const (
+	// maxStoring and maxChecking bound the disk work that other nodes can have this one do at once.
+	maxStoring  = 64
+	maxChecking = 4
+)
+
+// replier answers a call. A request that is malformed, or that cannot be answered truthfully, gets no reply.
+type replier func(peer.Time, message)
+
+func (n *Node) serve(now peer.Time, from peer.Identity, kind call.Kind, body []byte, respond call.Respond) {
+	reply := func(now peer.Time, m message) { respond(now, encode(m)) }
+	switch kind {
+	case kindAsk:
+		handle(now, from, body, reply, n.serveAsk)
+	case kindInquire:
+		handle(now, from, body, reply, n.serveInquire)
+	case kindName:
+		handle(now, from, body, reply, n.serveName)
+	case kindNotes:
+		handle(now, from, body, reply, n.serveNotes)
+	case kindLocate:
+		handle(now, from, body, reply, n.serveLocate)
+	case kindStore:
+		handle(now, from, body, reply, n.serveStore)
+	case kindSuspect:
+		handle(now, from, body, reply, n.serveSuspect)
+	case kindReport:
+		handle(now, from, body, reply, n.serveReport)
+	case kindSplit:
+		handle(now, from, body, reply, n.serveSplit)
+	case kindList:
+		handle(now, from, body, reply, n.serveList)
+	case kindCensus:
+		handle(now, from, body, reply, n.serveCensus)
+	case kindVouch:
+		handle(now, from, body, reply, n.serveVouch)
+	}
+}
+
+func handle[M any, P readable[M]](now peer.Time, from peer.Identity, body []byte, reply replier,
+	serve func(peer.Time, peer.Identity, M, replier),
+) {
+	if m, ok := decode[M, P](body); ok {
+		serve(now, from, m, reply)
+	}
+}
+
+func (n *Node) serveAsk(now peer.Time, from peer.Identity, q question, reply replier) {
+	reply(now, n.answer(now, from, q))
+}
+
+func (n *Node) answer(now peer.Time, from peer.Identity, q question) (a answer) {
+	if n.banned[q.key] {
+		return a
+	}
+	a.offer, a.has = n.Bodies.Offer(q.key, from)
+	if a.durable = a.has && n.held.Has(q.key); a.durable {
+		a.readers = n.readers.suggest(now, q.key, from, n.Rand)
+		if q.shares {
+			n.readers.note(now, q.key, from)
+		}
+	}
+	return a
+}
+
+// testify adds this node's standing to t, as it is at the same instant as the names in t.
+func (n *Node) testify(now peer.Time, key blob.Key, t testimony, reply replier) {
+	t.tag, t.standing = n.tag, n.standings.At(placement.SliceOf(key))
+	n.durably(now, func(now peer.Time, synced bool) {
+		if !synced { // its disk is failing: it may still offer a body, but is no witness
+			t.tag, t.standing = 0, ledger.Standing{}
+		}
+		reply(now, t)
+	})
+}
+
+func (n *Node) serveInquire(now peer.Time, from peer.Identity, q question, reply replier) {
+	t := testimony{answer: n.answer(now, from, q), leads: n.leads(now, q.key)}
+	if n.names.Has(q.key) {
+		t.names = []blob.Key{q.key}
+	}
+	n.testify(now, q.key, t, reply)
+}
+
+func (n *Node) serveName(now peer.Time, from peer.Identity, q question, reply replier) {
+	if !from.MayPublish || !n.learnNames(now, q.key) {
+		reply(now, testimony{})
+		return
+	}
+	n.testify(now, q.key, testimony{}, reply)
+}
+
+func (n *Node) serveNotes(now peer.Time, _ peer.Identity, q question, reply replier) {
+	label := q.key.Label()
+	keys := n.names.Page(label.FirstKey(), q.key.Position(), maxKeys)
+	keys = slices.DeleteFunc(keys, func(key blob.Key) bool { return key.Label() != label })
+	n.testify(now, q.key, testimony{names: keys, leads: n.leads(now, q.key)}, reply)
+}
+
+// leads are the other nodes that may know of a key, in case the asker was misled about its window.
+func (n *Node) leads(now peer.Time, key blob.Key) contacts {
+	slice := placement.SliceOf(key)
+	window, _ := placement.Window(n.Overlay.Keepers(), slice)
+	return append(n.straysAt(now, slice), contactsOf(window)...)
+}
+
+// serveLocate aims a little before the key, so that its lookup ends at another node than the asker's did.
+func (n *Node) serveLocate(now peer.Time, _ peer.Identity, q question, reply replier) {
+	const maxLead = 6 // nodes; most of the window is still the key's
+	gap := float64(1<<64) / max(n.Overlay.Population(), peer.WindowSize)
+	target := placement.SliceOf(q.key).Start() - ring.ID(n.Rand.Float64()*maxLead*gap)
+	n.Overlay.Lookup(now, target, true, func(now peer.Time, found peer.Found) {
+		reply(now, contactsOf(found.Window))
+	})
+}
+
+// serveStore is a holder's side of a put.
+func (n *Node) serveStore(now peer.Time, from peer.Identity, o order, reply replier) {
+	switch {
+	case !from.MayPublish:
+		reply(now, refusedNoRight)
+	case n.banned[o.key]:
+		reply(now, refusedBanned)
+	case !n.duty.role.Keeper:
+		reply(now, refusedNotKeeper)
+	case n.storing >= maxStoring:
+		reply(now, refusedBusy)
+	default:
+		n.storing++
+		n.store(now, o, from.Contact, func(now peer.Time, result receipt) {
+			n.storing--
+			reply(now, result)
+		})
+	}
+}
+
+func (n *Node) store(now peer.Time, o order, publisher peer.Contact, done func(peer.Time, receipt)) {
+	if n.held.Has(o.key) {
+		delete(n.surplus.leaving, o.key)
+		n.check(o.key, func(now peer.Time, sound bool) {
+			if sound {
+				done(now, granted)
+			} else {
+				n.store(now, o, publisher, done)
+			}
+		})
+		return
+	}
+	n.fetchCopy(now, o.key, ForPut, append(o.sources, publisher), func(now peer.Time, err error) {
+		switch {
+		case err == nil:
+			done(now, granted)
+		case errors.Is(err, ErrNoRoom):
+			done(now, refusedNoRoom)
+		default:
+			done(now, refusedNoBody)
+		}
+	})
+}
+
+// check hashes a copy again. After an unsound verdict the copy no longer counts as held.
+func (n *Node) check(key blob.Key, done func(now peer.Time, sound bool)) {
+	n.Bodies.Check(key, func(now peer.Time, sound bool) {
+		if !sound {
+			n.Lost(now, key)
+		}
+		done(now, sound && n.held.Has(key))
+	})
+}
+
+// checkForPeer is check, unless too many are running.
+func (n *Node) checkForPeer(now peer.Time, key blob.Key, done func(now peer.Time, sound bool)) {
+	if n.checking >= maxChecking {
+		done(now, false)
+		return
+	}
+	n.checking++
+	n.check(key, func(now peer.Time, sound bool) {
+		n.checking--
+		done(now, sound)
+	})
+}
+
+func (n *Node) serveSuspect(now peer.Time, _ peer.Identity, q question, reply replier) {
+	n.checkForPeer(now, q.key, func(now peer.Time, _ bool) { reply(now, granted) })
+}
+
+func (n *Node) serveSplit(now peer.Time, _ peer.Identity, e extent, reply replier) {
+	parts := excerpt{life: n.life}
+	for _, arc := range names.Split(e.arc()) {
+		parts.digests = append(parts.digests, n.names.Digest(arc))
+	}
+	reply(now, parts)
+}
+
+func (n *Node) serveList(now peer.Time, _ peer.Identity, e extent, reply replier) {
+	reply(now, excerpt{life: n.life, keys: n.names.Page(e.first, e.last, maxKeys)})
+}
+
+func (n *Node) serveCensus(now peer.Time, _ peer.Identity, keys keyList, reply replier) {
+	c := census{held: make([]byte, (len(keys)+7)/8)}
+	for i, key := range keys {
+		if n.held.Has(key) {
+			c.held[i/8] |= 1 << (i % 8)
+		}
+	}
+	if len(keys) > 0 {
+		c.strays = n.straysAt(now, placement.SliceOf(keys[0]))
+	}
+	reply(now, c)
+}
