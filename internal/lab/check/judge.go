@@ -1,0 +1,133 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"driftwood/internal/lab/record"
+)
+
+// The promises, by the names that reports and docs/promises.md use. Those that
+// a phase asks for have its name after them.
+const (
+	RightBytes      = "right bytes"
+	NoFalseNotFound = "no false 404"
+	ThreeCopies     = "three copies"
+	Contract        = "answers in contract"
+	WholeRun        = "whole run"
+	NothingLost     = "nothing lost"
+	Repaired        = "repaired"
+	OneRing         = "one ring"
+	GetsInTime      = "gets in time"
+	PutsTaken       = "puts taken"
+	AbsentNotFound  = "absent keys get 404"
+	RightOwners     = "right owners"
+	FewHops         = "few hops"
+	Maintenance     = "maintenance"
+)
+
+// maxExamples of a violation are kept: enough to see a pattern.
+const maxExamples = 5
+
+// A Verdict is on one promise.
+type Verdict struct {
+	Promise    string   `json:"promise"`
+	Violations int      `json:"violations"`
+	Examples   []string `json:"examples,omitempty"`
+	Evidence   string   `json:"evidence,omitempty"`
+}
+
+func (v *Verdict) fail(format string, args ...any) {
+	if v.Violations++; len(v.Examples) < maxExamples {
+		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// A Report is what a run showed.
+type Report struct {
+	Scenario string     `json:"scenario"`
+	Seed     uint64     `json:"seed"`
+	Start    time.Time  `json:"start"`
+	Phases   []*Figures `json:"phases"`
+	Verdicts []*Verdict `json:"verdicts"`
+
+	judge *judge // for the plot
+}
+
+// Broken lists the promises that did not hold.
+func (r *Report) Broken() []string {
+	var names []string
+	for _, v := range r.Verdicts {
+		if v.Violations > 0 {
+			names = append(names, v.Promise)
+		}
+	}
+	return names
+}
+
+type judge struct {
+	*Run
+	clockSkew time.Duration
+	report    *Report
+	round     time.Duration // the shortest that any node reported
+	rings     []ringState   // for each second
+	steps     map[time.Duration]*Figures
+}
+
+// Judge merges the records and judges them. clockSkew is how far two hosts'
+// clocks may differ: a 404 is false only that long after another host's acknowledgement.
+func (r *Run) Judge(clockSkew time.Duration) *Report {
+	r.merge()
+	j := &judge{Run: r, clockSkew: clockSkew, steps: map[time.Duration]*Figures{}}
+	j.report = &Report{Scenario: r.Name, Seed: r.Seed, Start: r.header.Start, judge: j}
+	j.surveyRing()
+	j.measure()
+	j.whole()
+	j.answers()
+	j.acknowledgements()
+	for i, p := range r.Phases {
+		j.limits(i)
+		if p.Expect.RingRounds > 0 {
+			j.oneRing(i)
+		}
+		if p.Expect.ReadBack > 0 {
+			j.readBack(i)
+		}
+		if p.Expect.MinCopies > 0 {
+			j.copies(i)
+		}
+	}
+	return j.report
+}
+
+func (j *judge) promise(name string) *Verdict {
+	v := &Verdict{Promise: name}
+	j.report.Verdicts = append(j.report.Verdicts, v)
+	return v
+}
+
+// limits holds a phase's figures to what it expects.
+func (j *judge) limits(phase int) {
+	want, f := j.Phases[phase].Expect, j.report.Phases[phase]
+	hold := func(promise string, limit float64, holds bool, evidence string) {
+		if limit == 0 {
+			return
+		}
+		v := j.promise(promise + " (" + f.Name + ")")
+		if v.Evidence = evidence; !holds {
+			v.fail("the limit is %v", limit)
+		}
+	}
+	atLeast := func(promise string, percent float64, s Share) {
+		hold(promise, percent, s.Percent() >= percent, fmt.Sprintf("%.3f%% of %d", s.Percent(), s.Of))
+	}
+	atMost := func(promise string, limit, got float64, m Mean, unmeasured int64) {
+		hold(promise, limit, m.Count > 0 && unmeasured == 0 && got <= limit, fmt.Sprintf("mean %.2f, at most %.0f, of %d", m.Mean, m.Max, m.Count))
+	}
+	atLeast(GetsInTime, want.GetsInTime, f.Gets.Within(record.Deadline))
+	atLeast(PutsTaken, want.PutsAcked, f.Puts.Succeeded())
+	atLeast(AbsentNotFound, want.AbsentNotFound, f.Absent)
+	atLeast(RightOwners, want.LookupsRight, f.Lookups)
+	atMost(FewHops, want.MeanHops, f.LookupHops.Mean, f.LookupHops, 0)
+	atMost(Maintenance, want.Maintenance, f.Maintenance.Max, f.Maintenance, f.Unmetered)
+}

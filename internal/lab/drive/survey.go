@@ -1,0 +1,93 @@
+package drive
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood/internal/lab/call"
+	"driftwood/internal/lab/fleet"
+	"driftwood/internal/lab/record"
+)
+
+const (
+	// surveyors ask at once: enough that a few hung nodes delay no survey.
+	surveyors = 16
+	// statusPatience is how long a node may take to say who follows it, before
+	// it counts as naming nobody.
+	statusPatience = 5 * time.Second
+)
+
+// survey asks every node for its first successor, and records the changes.
+func (d *driver) survey() {
+	var last sync.Map // *call.Client → call.Answer
+	var gauge hostGauge
+	for due := d.begun; d.sleepUntil(due); due = max(due+d.Fleet.Survey.Duration(), d.now()) {
+		cpu, memory := gauge.read()
+		d.log.Add(record.Entry{Kind: record.Beat, At: d.now(), N: cpu, IDs: [3]record.ID{record.ID(memory)}})
+		inParallel(surveyors, d.fleet.Awake(), func(t fleet.Target) {
+			ctx, cancel := context.WithTimeout(d.ctx, statusPatience)
+			defer cancel()
+			asked := d.now()
+			a := t.Status(ctx)
+			a.Text = ""
+			if _, hit := d.fleet.HitSince(t.Node, asked); hit {
+				return
+			}
+			if before, _ := last.Swap(t.Client, a); before != a {
+				e := record.Entry{Kind: record.Status, At: d.now(), Node: t.Index, Outcome: a.Outcome, N: a.N, IDs: [3]record.ID{a.IDs[0]}}
+				if a.Guest {
+					e.Flags = record.Guest
+				}
+				d.log.Add(e)
+			}
+		})
+	}
+}
+
+type meterReading struct {
+	at    time.Duration
+	bytes int64
+}
+
+// meter records each node's maintenance bytes since its last reading, as a phase ends.
+func (d *driver) meter(phase int) {
+	_, end := d.Span(phase)
+	if !d.sleepUntil(end) {
+		return
+	}
+	inParallel(surveyors, d.fleet.Awake(), func(t fleet.Target) {
+		a := t.Maintenance(d.ctx)
+		if _, hit := d.fleet.HitSince(t.Node, end); hit {
+			return
+		}
+		e := record.Entry{Kind: record.Upkeep, At: end, Node: t.Index, Outcome: a.Outcome, Text: a.Text}
+		if a.Outcome == record.OK {
+			before, now := meterReading{at: t.Since}, meterReading{d.now(), a.N}
+			if reading, ok := d.lastMeter.Swap(t.Client, now); ok {
+				before = reading.(meterReading)
+			}
+			e.Wait, e.N = now.at-before.at, now.bytes-before.bytes
+		}
+		d.log.Add(e)
+	})
+}
+
+// census counts a sample of blobs on this host's disks, from halfway through the phase.
+func (d *driver) census(phase int) {
+	from, to := d.Span(phase)
+	if d.Phases[phase].Expect.MinCopies == 0 || !d.sleepUntil((from+to)/2) {
+		return
+	}
+	for _, b := range d.Census(phase) {
+		var copies atomic.Int64
+		key := d.key(b)
+		inParallel(surveyors, d.fleet.Awake(), func(t fleet.Target) {
+			if t.Local(d.ctx, key) == (call.Answer{}) {
+				copies.Add(1)
+			}
+		})
+		d.log.Add(record.Entry{Kind: record.Copies, At: from, Blob: b, N: copies.Load()})
+	}
+}
