@@ -202,7 +202,7 @@ func (j *judge) count(f *Figures, h *host, e record.Entry) {
 // countGet counts a get that was not folded, so was late or failed.
 func (j *judge) countGet(f *Figures, h *host, e record.Entry) {
 	switch {
-	case e.Flags.Has(record.Interrupted) || h.excuses(span{e.At, e.At + record.Deadline}):
+	case e.Flags.Has(record.Interrupted) || h.excuses(span{e.At, e.At + min(e.Wait, record.Deadline)}):
 		f.Excluded++
 	case e.Blob.Absent():
 		f.Absent.add(e.Outcome == record.NotFound, 1)
