@@ -5,19 +5,16 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"sync/atomic"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
 )
 
-// Body is a whole blob that has been hashed. Any number of goroutines may read it, each under a hold
-// of its own: it comes with one, Hold adds one, and Close gives one up.
+// Body is a whole blob that has been hashed. Any number of goroutines may read it until Close.
 type Body struct {
 	spool *Spool
 	size  int64
 	sum   blob.Key
-	holds atomic.Int32
 
 	blocks   [][]byte
 	inMemory int64 // taken from the spool's budget
@@ -34,17 +31,8 @@ func (b *Body) Size() int64 { return b.size }
 // Sum is the SHA-256 of the bytes. For a note, that is not its key.
 func (b *Body) Sum() blob.Key { return b.sum }
 
-// Hold keeps the body for one more Close. The caller must have a hold already.
-func (b *Body) Hold() *Body {
-	b.holds.Add(1)
-	return b
-}
-
-// Close gives up one hold, and with the last one the body's room.
+// Close gives the body's room back. Call it once.
 func (b *Body) Close() error {
-	if b.holds.Add(-1) != 0 {
-		return nil
-	}
 	b.freeMemory()
 	b.spool.disk.give(b.onDisk)
 	if b.file == nil {

@@ -72,7 +72,7 @@ func (s *Spool) Create(size int64) (*Writer, error) {
 	if size > blob.MaxSize {
 		return nil, ErrTooLarge
 	}
-	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size}
 	if size == UnknownSize || w.body.claimMemory(size) {
 		return w, nil
 	}
@@ -85,7 +85,7 @@ func (s *Spool) Create(size int64) (*Writer, error) {
 
 // Load checks a file of the store or the cache against its key, and takes the file over.
 func (s *Spool) Load(file vfs.File, key blob.Key, size int64) (*Body, error) {
-	w := &Writer{body: s.newBody(), hasher: blob.NewHasher(), expected: size}
+	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size}
 	switch {
 	case w.body.claimMemory(size):
 		defer file.Close()
@@ -99,12 +99,6 @@ func (s *Spool) Load(file vfs.File, key blob.Key, size int64) (*Body, error) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return w.FinishAs(key)
-}
-
-func (s *Spool) newBody() *Body {
-	b := &Body{spool: s}
-	b.holds.Store(1)
-	return b
 }
 
 // createFile gives b a file of its own, with room for size bytes.

@@ -96,7 +96,6 @@ func TestOverloadIsBusyAndPasses(t *testing.T) {
 	inMemory, _ := fill(s, blockSize, data)
 	onDisk, _ := fill(s, blockSize, data)
 	defer onDisk.Close()
-	inMemory.Hold().Close()
 	if _, err := fill(s, blockSize, data); !errors.Is(err, ErrBusy) {
 		t.Fatalf("a third body: %v", err)
 	}

@@ -7,6 +7,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"path"
@@ -98,31 +99,51 @@ func (s *Store) All() iter.Seq2[blob.Key, int64] {
 
 // Get returns a checked copy. The error is fs.ErrNotExist if there is none, and spool.ErrCorrupt if
 // there was one until now.
-func (s *Store) Get(key blob.Key) (*spool.Body, error) {
-	body, err := s.load(key)
-	if !errors.Is(err, spool.ErrCorrupt) {
-		return body, err
-	}
-	// Look again with the name held still: a fresh copy may have replaced the bad one meanwhile.
-	defer s.lockName(key)()
-	if body, err = s.load(key); errors.Is(err, spool.ErrCorrupt) {
-		err = errors.Join(err, s.remove(key))
-	}
+func (s *Store) Get(key blob.Key) (body *spool.Body, err error) {
+	err = s.inspect(key, func(file vfs.File, size int64) (err error) {
+		body, err = s.spool.Load(file, key, size)
+		return err
+	})
 	return body, err
 }
 
-func (s *Store) load(key blob.Key) (*spool.Body, error) {
-	size, ok := s.Size(key)
-	if !ok {
-		return nil, fs.ErrNotExist
+// Check is Get without the body. It needs no room in the spool, so a busy node never doubts a sound copy.
+func (s *Store) Check(key blob.Key) error {
+	return s.inspect(key, func(file vfs.File, size int64) error {
+		defer file.Close()
+		hasher := blob.NewHasher()
+		if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, size)); err != nil || !hasher.Matches(key) {
+			return errors.Join(spool.ErrCorrupt, err)
+		}
+		return nil
+	})
+}
+
+// inspect hands a copy's file over to check, and drops the copy if that finds it corrupt.
+func (s *Store) inspect(key blob.Key, check func(file vfs.File, size int64) error) error {
+	look := func() error {
+		size, ok := s.Size(key)
+		if !ok {
+			return fs.ErrNotExist
+		}
+		file, err := s.fs.Open(fileName(key, size))
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
+		} else if err != nil {
+			return err // perhaps no descriptor is free, which says nothing against the copy
+		}
+		return check(file, size)
 	}
-	file, err := s.fs.Open(fileName(key, size))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
-	} else if err != nil {
-		return nil, err // perhaps no descriptor is free, which says nothing against the copy
+	err := look()
+	if !errors.Is(err, spool.ErrCorrupt) {
+		return err
 	}
-	return s.spool.Load(file, key, size)
+	// Look again with the name held still: a fresh copy may have replaced the bad one meanwhile.
+	defer s.lockName(key)()
+	if err = look(); errors.Is(err, spool.ErrCorrupt) {
+		err = errors.Join(err, s.remove(key))
+	}
+	return err
 }
 
 // Delete drops a copy, if there is one. A crash may bring it back, which harms nobody.

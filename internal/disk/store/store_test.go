@@ -163,13 +163,17 @@ func TestABadCopyIsDroppedWhenRead(t *testing.T) {
 			"removed":    func(m *vfs.Mem) { m.Remove(name) },
 			"unreadable": func(m *vfs.Mem) { m.Inject(vfs.FailEvery(vfs.OpRead)) },
 		} {
-			mem := vfs.NewMem(1 << 30)
-			s := open(t, mem, roomy)
-			put(s, data)
-			do(mem)
-			_, err := get(s, key)
-			if _, used := s.Usage(); !errors.Is(err, spool.ErrCorrupt) || used != 0 || files(mem) != 0 {
-				t.Errorf("%d bytes %s: get = %v, leaving %d bytes in %d files", size, harm, err, used, files(mem))
+			for _, read := range []func(*Store, blob.Key) error{(*Store).Check, func(s *Store, key blob.Key) error { _, err := get(s, key); return err }} {
+				mem := vfs.NewMem(1 << 30)
+				s := open(t, mem, roomy)
+				if err := errors.Join(put(s, data), read(s, key)); err != nil {
+					t.Fatal(err)
+				}
+				do(mem)
+				err := read(s, key)
+				if _, used := s.Usage(); !errors.Is(err, spool.ErrCorrupt) || used != 0 || files(mem) != 0 {
+					t.Errorf("%d bytes %s: %v, leaving %d bytes in %d files", size, harm, err, used, files(mem))
+				}
 			}
 		}
 	}

@@ -1,0 +1,17 @@
+//go:build linux || darwin
+
+package host
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Steady reads a clock that never goes back and, unlike Go's own, runs on while the machine sleeps:
+// a laptop that wakes must see that all it knew is hours old.
+func Steady() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(clockThroughSleep, &now) // fails only for a clock that does not exist
+	return time.Duration(now.Nano())
+}

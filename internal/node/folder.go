@@ -1,0 +1,62 @@
+package node
+
+import (
+	"errors"
+	"io"
+
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/cache"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/store"
+	"driftwood/internal/disk/vfs"
+)
+
+const (
+	// The machine is somebody else's, so copies never take the last of its disk. The cache stops first,
+	// and bodies in transit last, so that a crowded disk still serves its user's gets.
+	cacheFloor = 1 << 30
+	storeFloor = 512 << 20
+	spoolFloor = 64 << 20
+
+	// spoolMemory holds 32 usual bodies at once, and spoolDisk 32 of the largest. Beyond that: 503.
+	spoolMemory = 64 << 20
+	spoolDisk   = 2 << 30
+)
+
+// folder is the open data folder.
+type folder struct {
+	fs    vfs.FS
+	claim io.Closer
+	spool *spool.Spool
+	store *store.Store
+	cache *cache.Cache
+}
+
+func openFolder(config Config) (_ *folder, err error) {
+	f := &folder{fs: config.Disk}
+	if f.fs == nil {
+		if f.fs, err = vfs.OS(config.DataDir); err != nil {
+			return nil, err
+		}
+	}
+	if f.claim, err = disk.Claim(f.fs); err != nil {
+		return nil, err
+	}
+	if err := f.openParts(config); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+func (f *folder) openParts(config Config) (err error) {
+	if f.spool, err = spool.Open(f.fs, spoolMemory, disk.Limits{Size: spoolDisk, Floor: spoolFloor}); err != nil {
+		return err
+	}
+	if f.store, err = store.Open(f.fs, f.spool, disk.Limits{Size: config.StoreSize, Floor: storeFloor}); err != nil {
+		return err
+	}
+	f.cache, err = cache.Open(f.fs, f.spool, disk.Limits{Size: config.CacheSize, Floor: cacheFloor})
+	return err
+}
+
+func (f *folder) close() error { return f.claim.Close() }

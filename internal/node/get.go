@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/node/shelf"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+)
+
+// maxFlights bounds the keys that are being looked for at once.
+const maxFlights = 1024
+
+var errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: list the note's label instead")
+
+// Get implements api.Node.
+func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
+	body, fetched, err := n.obtain(ctx, key)
+	if err != nil {
+		return api.Fetched{}, explain(err)
+	}
+	fetched.Body, err = serveAs(key, body.Body, body)
+	return fetched, err
+}
+
+// Local implements api.Node.
+func (n *Node) Local(_ context.Context, key blob.Key) (io.ReadSeekCloser, error) {
+	body, err := n.shelf.OpenDurable(key)
+	if errors.Is(err, spool.ErrBusy) {
+		return nil, explain(err)
+	} else if err != nil {
+		return nil, api.Errorf(client.ErrNotFound, "this node has no durable copy: /v1/blobs/ asks the network")
+	}
+	return serveAs(key, body, body)
+}
+
+// serveAs lets a client read a body only if it hashes to the key, which a note does not.
+func serveAs(key blob.Key, body *spool.Body, closer io.Closer) (io.ReadSeekCloser, error) {
+	if body.Sum() != key {
+		return nil, errors.Join(errNotABlob, closer.Close())
+	}
+	return struct {
+		io.ReadSeeker
+		io.Closer
+	}{io.NewSectionReader(body, 0, body.Size()), closer}, nil
+}
+
+// A flight is one search of the network for a key, which all its concurrent readers share.
+type flight struct {
+	landed  chan struct{}
+	began   peer.Time
+	readers int
+	body    *shelf.Handle // kept in hand until the last reader has its own
+	how     api.Fetched
+	err     error
+}
+
+// obtain finds a blob or a note, on this node or else on the network.
+func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fetched, error) {
+	if body, err := n.shelf.Open(key); err == nil {
+		n.counts.localGets.Add(1)
+		return body, api.Fetched{}, nil
+	}
+	body, how, first, err := n.fly(ctx, key)
+	// A search that began before this get may have missed a put that was acknowledged in between.
+	// Any that we join from now on began later.
+	if !first && errors.Is(err, replica.ErrNotFound) {
+		body, how, _, err = n.fly(ctx, key)
+	}
+	return body, how, err
+}
+
+// fly joins the key's flight, and reports whether it had to start one.
+func (n *Node) fly(ctx context.Context, key blob.Key) (body *shelf.Handle, how api.Fetched, first bool, err error) {
+	var f *flight
+	n.loop.enter(func(now peer.Time) { f, first = n.board(now, key) })
+	if f == nil {
+		return nil, how, first, spool.ErrBusy
+	}
+	defer n.leave(f)
+	if err := n.wait(ctx, f.landed); err != nil {
+		return nil, how, first, err
+	}
+	if f.err != nil {
+		return nil, how, first, f.err
+	}
+	n.counts.networkGets.Add(1)
+	body, err = n.shelf.Open(key)
+	return body, f.how, first, err
+}
+
+func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool) {
+	if f := n.flights[key]; f != nil {
+		f.readers++
+		return f, false
+	}
+	if len(n.flights) >= maxFlights {
+		return nil, false
+	}
+	f = &flight{landed: make(chan struct{}), began: now, readers: 1}
+	n.flights[key] = f
+	n.replica.Get(now, key, func(now peer.Time, got replica.Got) {
+		delete(n.flights, key)
+		if f.err = got.Err; f.err == nil && f.readers > 0 {
+			f.body = n.shelf.InHand(key)
+			f.how = api.Fetched{Hops: got.Hops, Steps: f.steps(now, got)}
+			n.counts.addSteps(f.how.Steps)
+		}
+		close(f.landed)
+	})
+	return f, true
+}
+
+func (n *Node) leave(f *flight) {
+	var last *shelf.Handle
+	n.loop.enter(func(peer.Time) {
+		if f.readers--; f.readers == 0 {
+			last = f.body
+		}
+	})
+	if last != nil {
+		last.Close()
+	}
+}
+
+// stepNames are the stages of a get from the network: finding the window, hearing the first offer,
+// the first byte, and the last one.
+var stepNames = [...]string{"lookup", "ask", "request", "transfer"}
+
+func (f *flight) steps(now peer.Time, got replica.Got) (steps []api.Step) {
+	firstByte := got.Offered
+	if f.body != nil {
+		firstByte += f.body.FirstByte
+	}
+	from := f.began
+	for i, end := range [...]peer.Time{got.Located, got.Offered, firstByte, now} {
+		end = min(max(end, from), now)
+		steps, from = append(steps, api.Step{Name: stepNames[i], Took: end - from}), end
+	}
+	return steps
+}
+
+// explain gives an error the kind that decides its HTTP status. Any other is "retry later".
+func explain(err error) error {
+	switch {
+	case errors.Is(err, replica.ErrNotFound):
+		return api.Errorf(client.ErrNotFound, "%w: check the key", err)
+	case errors.Is(err, replica.ErrGone):
+		return api.Errorf(client.ErrGone, "%w", err)
+	case errors.Is(err, spool.ErrTooLarge):
+		return api.Errorf(client.ErrTooLarge, "%w", err)
+	case errors.Is(err, spool.ErrBusy):
+		return api.Errorf(client.ErrRetryLater, "this node has %w: retry in a moment", err)
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"time"
+
+	"driftwood/internal/host"
+	"driftwood/internal/peer"
+)
+
+const (
+	// chorePeriod is how soon a node notices a full disk, a trouble to log, or that it has slept.
+	chorePeriod = 2 * time.Second
+	// sleepGap is longer than any delay of a busy machine. A gap beyond it was sleep, and not uptime.
+	sleepGap = 15 * time.Second
+	// Memory is saved as soon as there is somebody to remember, and then ever more rarely, up to this.
+	maxSavePeriod = 5 * time.Minute
+)
+
+// housekeeper does the slow chores that need the disk or the host, on a goroutine of its own.
+type housekeeper struct {
+	*Node
+	memory     memory
+	last       peer.Time
+	nextSave   peer.Time
+	savePeriod time.Duration
+	logged     map[string]bool // the troubles of last time
+	wasReady   bool
+}
+
+func (n *Node) keepHouse(remembered memory) {
+	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod}
+	ticker := time.NewTicker(chorePeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			h.doChores()
+		case <-n.stopping.Done():
+			h.save()
+			return
+		}
+	}
+}
+
+func (h *housekeeper) doChores() {
+	h.shelf.MeasureSpace()
+	alone := len(h.memory.Members) == 0
+	var due, ready bool
+	var troubles []trouble
+	h.loop.enter(func(now peer.Time) {
+		h.countUptime(now)
+		if alone || now >= h.nextSave {
+			h.memory.meet(h.overlay.Remember())
+		}
+		due = now >= h.nextSave || alone && len(h.memory.Members) > 0
+		troubles, ready = h.troubles(now), h.overlay.Ready()
+	})
+	if due {
+		h.savePeriod = min(2*h.savePeriod, maxSavePeriod)
+		h.nextSave = h.last + h.savePeriod
+		h.save()
+	}
+	if ready && !h.wasReady {
+		h.wasReady = true
+		h.log.Info("on the ring")
+	}
+	h.logChanges(troubles)
+}
+
+func (h *housekeeper) countUptime(now peer.Time) {
+	gap := now - h.last
+	h.last = now
+	h.memory.Uptime.pass(gap, gap < sleepGap)
+	h.replica.SetStable(h.memory.Uptime.Stable)
+}
+
+func (h *housekeeper) save() {
+	if err := h.memory.save(h.folder.fs, time.Now()); err != nil {
+		h.log.Error("cannot write to the data folder", "err", err)
+	}
+}
+
+// logChanges says once when a trouble begins, and once when it ends.
+func (h *housekeeper) logChanges(troubles []trouble) {
+	current := map[string]bool{}
+	for _, t := range troubles {
+		if current[t.code] = true; !h.logged[t.code] {
+			h.log.Warn(t.advice, "trouble", t.code)
+		}
+	}
+	for code := range h.logged {
+		if !current[code] && h.stopping.Err() == nil {
+			h.log.Info("the trouble is over", "trouble", code)
+		}
+	}
+	h.logged = current
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"encoding/json"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+const (
+	memoryFile    = "memory.json"
+	maxMemoryFile = 1 << 20
+)
+
+// memory is what a node remembers of itself and of others between runs. Losing it costs a restart its
+// head start and no more: what safety depends on is in the journal.
+type memory struct {
+	Saved   time.Time      `json:"saved"`
+	Uptime  uptime         `json:"uptime"`
+	Members []acquaintance `json:"members"`
+}
+
+type acquaintance struct {
+	ID     string         `json:"id"`
+	Addr   netip.AddrPort `json:"addr"`
+	Campus peer.Campus    `json:"campus"`
+	Stable bool           `json:"stable,omitempty"`
+}
+
+// recall counts the time since the last save as time spent down.
+func recall(fsys vfs.FS, alwaysOn bool, now time.Time) (m memory) {
+	if text, err := vfs.ReadFile(fsys, memoryFile, maxMemoryFile); err != nil || json.Unmarshal(text, &m) != nil {
+		m = memory{}
+	}
+	m.Uptime.pass(now.Sub(m.Saved), false)
+	m.Uptime.hint(alwaysOn)
+	return m
+}
+
+func (m memory) save(fsys vfs.FS, now time.Time) error {
+	m.Saved = now
+	text, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(fsys, memoryFile, text)
+}
+
+// meet replaces the members, but never with nobody: a node that is cut off must still find its way back.
+func (m *memory) meet(members []peer.Info) {
+	if len(members) > 0 {
+		m.Members = nil
+	}
+	for _, info := range members {
+		m.Members = append(m.Members, acquaintance{info.ID.String(), info.Addr, info.Campus, info.Stable})
+	}
+}
+
+func (m memory) members() (members []peer.Info) {
+	for _, a := range m.Members {
+		if id, err := ring.ParseID(a.ID); err == nil && a.Addr.IsValid() {
+			members = append(members, peer.Info{Contact: peer.Contact{ID: id, Addr: a.Addr}, Campus: a.Campus, Role: peer.Role{Stable: a.Stable}})
+		}
+	}
+	return members
+}

@@ -1,0 +1,181 @@
+// Package node is the I/O shell of a Driftwood node. The protocols are pure layers (overlay, replica)
+// that only take messages and the time; this package joins them to sockets, a disk and a clock, and
+// turns their callbacks into the blocking calls of api.Node.
+//
+// One lock guards all the layers (see loop), and is never held across disk I/O or a transfer.
+package node
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/core"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/link"
+	"driftwood/internal/member"
+	"driftwood/internal/node/shelf"
+	"driftwood/internal/overlay"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+)
+
+// Config is what a node starts from.
+type Config struct {
+	Credential member.Credential
+	// DataDir is made if need be.
+	DataDir string
+	// Listen may have port 0, and an unspecified address. Advertise is optional.
+	Listen, Advertise netip.AddrPort
+	// Join names members to start from. With none, and none remembered, the node founds a ring.
+	Join []netip.AddrPort
+	// AlwaysOn is the operator's hint that this is a lab machine.
+	AlwaysOn bool
+	// StoreSize and CacheSize are hard limits, in bytes.
+	StoreSize, CacheSize int64
+
+	// Round is the length of a gossip round. Zero is overlay.DefaultRound.
+	Round time.Duration
+	// Disk, if set, stands in for DataDir.
+	Disk vfs.FS
+	// Log hears nothing above Info while all is well. Nil discards it.
+	Log *slog.Logger
+}
+
+// Node is a running member of a network. Its methods may be called from several goroutines.
+type Node struct {
+	config  Config
+	log     *slog.Logger
+	folder  *folder
+	sockets *sockets
+	shelf   *shelf.Shelf
+	journal *syncer
+	loop    *loop
+
+	stopping context.Context
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+	close    func() error
+	counts   counts
+
+	// The rest is only touched inside loop.enter.
+	link     *link.Link
+	mux      *core.Mux
+	overlay  *overlay.Overlay
+	replica  *replica.Node
+	flights  map[blob.Key]*flight
+	campuses campusNames
+	started  peer.Time
+}
+
+// Start opens the data folder and the sockets, and begins to join. It does not wait for that: see Ready.
+func Start(config Config) (*Node, error) {
+	n := &Node{
+		config:   config,
+		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		loop:     new(loop),
+		flights:  map[blob.Key]*flight{},
+		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus},
+	}
+	var err error
+	if n.folder, err = openFolder(config); err != nil {
+		return nil, fmt.Errorf("cannot use the data folder %s: %w", config.DataDir, err)
+	}
+	n.shelf = shelf.New(shelf.Config{
+		Self: config.Credential.ID, Spool: n.folder.spool, Store: n.folder.store, Cache: n.folder.cache, Log: n.log,
+		Enter: n.loop.enter,
+		Lost:  func(now peer.Time, key blob.Key) { n.replica.Lost(now, key) },
+	})
+	if n.sockets, err = listen(config.Listen, n.shelf.Upload); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot listen for other nodes: %w", err), n.folder.close())
+	}
+	n.shelf.Transport = n.sockets.bulk
+
+	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
+	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered) })
+	if err != nil {
+		err = fmt.Errorf("cannot read the journal in %s: %w", config.DataDir, err)
+		return nil, errors.Join(err, n.sockets.close(), n.folder.close())
+	}
+	n.stopping, n.stop = context.WithCancel(context.Background())
+	n.close = sync.OnceValue(n.shutDown)
+	n.workers.Go(func() { n.sockets.serve(n.receive) })
+	n.workers.Go(func() { n.journal.run(n.stopping) })
+	n.workers.Go(func() { n.keepHouse(remembered) })
+	return n, nil
+}
+
+func (n *Node) startLayers(now peer.Time, remembered memory) error {
+	credential, listen := n.config.Credential, n.sockets.main.Addr()
+	self := peer.Identity{
+		Contact: peer.Contact{ID: credential.ID, Addr: cmp.Or(n.config.Advertise, listen)},
+		Campus:  peer.CampusOf(credential.Campus), CampusName: credential.Campus, MayPublish: credential.MayPublish,
+	}
+	n.link = link.New(now, link.Config{
+		Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,
+		Wall: func(peer.Time) time.Time { return time.Now() },
+	})
+	n.mux = core.New(n.link, n.sockets.main.Send)
+	n.overlay = overlay.New(now, overlay.Config{
+		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise,
+		Join: n.config.Join, Remembered: remembered.members(), Round: n.config.Round,
+		Rand: newRand(), Sender: n.mux.Sender(core.Overlay), SendProbe: n.sockets.sendProbe,
+	})
+	n.journal = newSyncer(n.loop, n.log)
+	n.replica = replica.New(replica.Config{
+		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal,
+		Rand: newRand(), Sender: n.mux.Sender(core.Replica),
+	})
+
+	blank, damaged, err := n.journal.open(n.folder.fs, n.replica.Restore)
+	if err != nil {
+		return err
+	}
+	for key := range n.folder.store.All() {
+		n.replica.Stored(key)
+		blank = false
+	}
+	// A founder vouches that nothing was ever put. Any trace of an earlier life forbids that.
+	founder := blank && len(n.config.Join) == 0 && len(remembered.Members) == 0
+	n.replica.Start(now, replica.Boot{Founder: founder, Damaged: damaged, Stable: remembered.Uptime.Stable})
+	n.mux.Attach(core.Overlay, overhearing{n.overlay, n.campuses})
+	n.mux.Attach(core.Replica, n.replica)
+	n.loop.layers, n.started = n.mux, now
+	return nil
+}
+
+func (n *Node) receive(from netip.AddrPort, datagram []byte) {
+	n.loop.enter(func(now peer.Time) {
+		if overlay.IsProbe(datagram) {
+			n.overlay.ReceiveProbe(now, datagram)
+		} else {
+			n.mux.Receive(now, from, datagram)
+		}
+	})
+}
+
+// Close stops the node without a goodbye: to the others, leaving and crashing are the same.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	n.loop.halt()
+	n.stop()
+	err := n.sockets.close()
+	n.shelf.Close()
+	n.workers.Wait()
+	return errors.Join(err, n.journal.Close(), n.folder.close())
+}
+
+func newRand() *rand.Rand {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return rand.New(rand.NewChaCha8(seed))
+}

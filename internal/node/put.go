@@ -1,0 +1,86 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// maxPuts bounds the puts at once, however small. The spool bounds their bytes.
+const maxPuts = 512
+
+var errMayNotPublish = api.Errorf(client.ErrForbidden, "this node's credential may only read: ask the network's operator for a publisher's")
+
+// Put implements api.Node.
+func (n *Node) Put(ctx context.Context, body io.Reader, size int64, want *blob.Key) (client.Receipt, error) {
+	return n.put(ctx, body, size, func(sum blob.Key) (blob.Key, error) {
+		if want != nil && *want != sum {
+			return sum, api.Errorf(client.ErrWrongHash, "the body's SHA-256 is %v, not %v: put it under that key, or send it again", sum, *want)
+		}
+		return sum, nil
+	})
+}
+
+// PostNote implements api.Node.
+func (n *Node) PostNote(ctx context.Context, label blob.Label, text []byte) (client.Receipt, error) {
+	note := blob.NewNote(label, text)
+	if len(note) > blob.MaxNoteSize {
+		return client.Receipt{}, api.Errorf(client.ErrTooLarge, "the note is %d bytes too long: put a blob, and note its key", len(note)-blob.MaxNoteSize)
+	}
+	return n.put(ctx, bytes.NewReader(note), int64(len(note)), func(blob.Key) (blob.Key, error) { return blob.NoteKey(note), nil })
+}
+
+// put stores a body under the key that keyFor gives for its hash.
+func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor func(sum blob.Key) (blob.Key, error)) (client.Receipt, error) {
+	if !n.config.Credential.MayPublish {
+		return client.Receipt{}, errMayNotPublish
+	}
+	defer n.counts.putsUnderWay.Add(-1)
+	if n.counts.putsUnderWay.Add(1) > maxPuts {
+		return client.Receipt{}, explain(spool.ErrBusy)
+	}
+	body, err := n.spoolUpload(source, size)
+	if err != nil {
+		return client.Receipt{}, explain(err)
+	}
+	key, err := keyFor(body.Sum())
+	if err != nil {
+		body.Close()
+		return client.Receipt{}, err
+	}
+	receipt := client.Receipt{Key: key.String(), Size: body.Size()}
+	defer n.shelf.Take(key, body).Close() // the holders fetch it from here
+
+	// A client that hangs up does not end the put, so it must not take the body away either.
+	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
+		n.replica.Put(now, key, receipt.Size, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
+	})
+	if err != nil {
+		n.counts.refusedPuts.Add(1)
+		return client.Receipt{}, explain(err)
+	}
+	n.counts.acknowledgedPuts.Add(1)
+	for _, id := range holders {
+		receipt.Holders = append(receipt.Holders, id.String())
+	}
+	return receipt, nil
+}
+
+func (n *Node) spoolUpload(source io.Reader, size int64) (*spool.Body, error) {
+	w, err := n.folder.spool.Create(size)
+	if err != nil {
+		return nil, err
+	}
+	defer w.Abort()
+	if _, err := w.ReadFrom(source); err != nil {
+		return nil, err
+	}
+	return w.Finish()
+}

@@ -1,0 +1,204 @@
+package shelf
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+	"driftwood/internal/ring"
+	"driftwood/internal/transport/bulk"
+)
+
+const (
+	// maxFetches bounds goroutines and descriptors. The spool bounds the bytes.
+	maxFetches = 512
+	// maxSources is more than a window and its hints can offer for one body.
+	maxSources = 32
+	// maxCaching keeps a slow disk from tying up the memory that gets need: beyond it, bodies go uncached.
+	maxCaching = 8
+
+	// However the transport judges its sources, no fetch holds its room for longer than these allow.
+	fetchGrace  = 30 * time.Second
+	slowestRate = 16 << 10 // bytes a second
+)
+
+var (
+	errNoLocalCopy = errors.New("this node's own copy is gone")
+	errDeleted     = errors.New("the copy was deleted as it arrived")
+)
+
+// fetch is a replica.Transfer.
+type fetch struct {
+	*Shelf
+	key     blob.Key
+	size    int64
+	purpose replica.Purpose
+	sources chan bulk.Source
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	senders   []ring.ID
+	firstByte time.Duration // after the transfer began
+}
+
+// Fetch implements replica.Bodies. A body for a client is in hand while done runs.
+func (s *Shelf) Fetch(key blob.Key, size int64, purpose replica.Purpose, first replica.Source, done func(peer.Time, replica.Fetched)) replica.Transfer {
+	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, sources: make(chan bulk.Source, maxSources)}
+	f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+time.Duration(size/slowestRate)*time.Second)
+	f.Add(first)
+	deleted := s.deletion(key)
+	s.work.Go(func() {
+		defer f.cancel()
+		deleted()
+		if purpose == replica.ForClient {
+			f.forClient(done)
+		} else {
+			f.forStore(done)
+		}
+	})
+	return f
+}
+
+// Add leaves out this node itself, whose own copies every fetch tries first.
+func (f *fetch) Add(source replica.Source) {
+	if source.ID == f.Self {
+		return
+	}
+	select {
+	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, SameCampus: source.Near}:
+	default:
+	}
+}
+
+func (f *fetch) Cancel() { f.cancel() }
+
+// forClient answers before it caches: the client waits for no disk.
+func (f *fetch) forClient(done func(peer.Time, replica.Fetched)) {
+	handle, err := f.Open(f.key)
+	if err == nil {
+		f.senders = []ring.ID{f.Self}
+	} else {
+		handle, err = f.intoHand()
+	}
+	f.Enter(func(now peer.Time) { done(now, f.outcome(err)) })
+	if err != nil {
+		return
+	}
+	defer handle.Close()
+	select {
+	case f.caching <- struct{}{}:
+		defer func() { <-f.caching }()
+	default:
+		return
+	}
+	if !f.keeps(f.key) {
+		if err := f.Cache.Add(f.key, handle.Body); err != nil && !errors.Is(err, disk.ErrFull) {
+			f.Log.Warn("cannot write to the cache", "err", err)
+		}
+	}
+}
+
+func (f *fetch) intoHand() (*Handle, error) {
+	w, err := f.Spool.Create(f.size)
+	if err != nil {
+		return nil, f.blame(err)
+	}
+	defer w.Abort()
+	if err := f.pull(w); err != nil {
+		return nil, err
+	}
+	body, err := w.FinishAs(f.key)
+	if err != nil {
+		return nil, f.blame(err)
+	}
+	return f.take(f.key, body, f.firstByte), nil
+}
+
+func (f *fetch) forStore(done func(peer.Time, replica.Fetched)) {
+	err := f.intoStore()
+	f.Enter(func(now peer.Time) {
+		if err == nil && !f.keeps(f.key) {
+			err = errDeleted
+		}
+		done(now, f.outcome(err))
+	})
+}
+
+func (f *fetch) intoStore() error {
+	if f.hasSoundCopy(f.key) {
+		return nil
+	}
+	if local, err := f.Open(f.key); err == nil {
+		defer local.Close()
+		f.senders = []ring.ID{f.Self}
+		return f.blame(f.Store.Put(f.key, local.Body))
+	}
+	w, err := f.Store.Create(f.key, f.size)
+	if err != nil {
+		return f.blame(err)
+	}
+	defer w.Abort()
+	if err := f.pull(w); err != nil {
+		return err
+	}
+	return f.blame(w.Commit())
+}
+
+// pull runs the transfer.
+func (f *fetch) pull(w io.Writer) error {
+	if len(f.sources) == 0 {
+		return errNoLocalCopy
+	}
+	defer f.fetches.Add(-1)
+	if f.fetches.Add(1) > maxFetches {
+		return f.blame(spool.ErrBusy)
+	}
+
+	sink := &watchedWriter{Writer: w}
+	request := bulk.Request{Key: f.key, Size: f.size, Sources: f.sources, Background: f.purpose == replica.ForRepair}
+	report, err := f.Transport.Fetch(f.ctx, request, sink)
+	f.firstByte = report.FirstByte
+	for _, share := range report.Shares {
+		if share.Bytes > 0 {
+			f.senders = append(f.senders, share.ID)
+		}
+	}
+	return cmp.Or(f.blame(sink.err), err)
+}
+
+// blame sorts an error of the disk's side into the sources' fault and this node's.
+func (f *fetch) blame(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, spool.ErrCorrupt), errors.Is(err, spool.ErrTooLarge):
+		return replica.ErrWrongBytes
+	case !errors.Is(err, disk.ErrFull) && !errors.Is(err, spool.ErrBusy):
+		f.Log.Error("the disk refused a blob: check it", "err", err)
+	}
+	return fmt.Errorf("%w: %w", replica.ErrNoRoom, err)
+}
+
+func (f *fetch) outcome(err error) replica.Fetched {
+	return replica.Fetched{Err: err, Senders: f.senders}
+}
+
+// watchedWriter tells the disk's failures from the transport's.
+type watchedWriter struct {
+	io.Writer
+	err error
+}
+
+func (w *watchedWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	w.err = cmp.Or(w.err, err)
+	return n, err
+}

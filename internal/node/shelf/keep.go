@@ -1,0 +1,97 @@
+package shelf
+
+import (
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+)
+
+// Offer implements replica.Bodies.
+func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (replica.Offer, bool) {
+	size, ok := s.sizeOf(key)
+	if !ok {
+		return replica.Offer{}, false
+	}
+	return replica.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact)}, true
+}
+
+func (s *Shelf) sizeOf(key blob.Key) (int64, bool) {
+	s.mu.Lock()
+	entry, leaving := s.inHand[key], s.deleting[key] != nil
+	s.mu.Unlock()
+	if entry != nil {
+		return entry.body.Size(), true
+	}
+	if size, ok := s.Store.Size(key); ok && !leaving {
+		return size, true
+	}
+	return s.Cache.Size(key)
+}
+
+// Check implements replica.Bodies.
+func (s *Shelf) Check(key blob.Key, done func(now peer.Time, sound bool)) {
+	deleted := s.deletion(key)
+	s.work.Go(func() {
+		deleted()
+		if cached, err := s.Cache.Get(key); err == nil {
+			cached.Close()
+		}
+		sound := s.hasSoundCopy(key)
+		s.Enter(func(now peer.Time) { done(now, sound && s.keeps(key)) })
+	})
+}
+
+func (s *Shelf) hasSoundCopy(key blob.Key) bool {
+	err := s.Store.Check(key)
+	s.noteDamage(key, err)
+	return err == nil
+}
+
+// keeps reports whether the store has a copy that is not on its way out. Work on the disk ends a while
+// before its outcome reaches the layers, so every outcome is checked against this as it does.
+func (s *Shelf) keeps(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, stored := s.Store.Size(key)
+	return stored && s.deleting[key] == nil
+}
+
+// Delete implements replica.Bodies.
+func (s *Shelf) Delete(key blob.Key) {
+	earlier, gone := s.deletion(key), make(chan struct{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deleting[key] = gone
+	s.work.Go(func() {
+		earlier()
+		if err := s.Store.Delete(key); err != nil {
+			s.Log.Error("cannot delete a copy", "err", err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if close(gone); s.deleting[key] == gone {
+			delete(s.deleting, key)
+		}
+	})
+}
+
+// deletion returns a function that waits for the Deletes of key that have been asked for so far.
+func (s *Shelf) deletion(key blob.Key) (wait func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	gone := s.deleting[key]
+	return func() {
+		if gone != nil {
+			<-gone
+		}
+	}
+}
+
+// Space implements replica.Bodies, as of the last MeasureSpace.
+func (s *Shelf) Space() (used, limit int64) {
+	_, used = s.Store.Usage()
+	return used, s.space.Load()
+}
+
+// MeasureSpace asks the disk how much is free, which Space may not wait for.
+func (s *Shelf) MeasureSpace() { s.space.Store(s.Store.Capacity()) }

@@ -1,0 +1,187 @@
+// Package shelf is where a node's blob bodies are, and how they move: it does for package replica, which
+// only decides, the work on the disk and on the wire.
+//
+// A body is in the store, in the cache, or in hand: checked, and in use by a put, a get or an upload.
+// Whoever wants a body that is in hand shares it, so a crowd costs one read and one hash.
+package shelf
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/cache"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/store"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/transport/bulk"
+)
+
+// Transport moves bodies between nodes.
+type Transport interface {
+	Grant(key blob.Key, size int64, reader peer.Contact) []byte
+	Fetch(ctx context.Context, request bulk.Request, w io.Writer) (bulk.Report, error)
+}
+
+// Config is what a Shelf is made of.
+type Config struct {
+	Self      ring.ID
+	Spool     *spool.Spool
+	Store     *store.Store
+	Cache     *cache.Cache
+	Transport Transport
+	Log       *slog.Logger
+	// Enter runs a call into the protocol layers, which are never called concurrently.
+	Enter func(call func(now peer.Time))
+	// Lost is called, inside Enter, for a durable copy that was found bad and dropped.
+	Lost func(now peer.Time, key blob.Key)
+}
+
+// Shelf implements replica.Bodies. It is safe for concurrent use.
+type Shelf struct {
+	Config
+	ctx     context.Context
+	stop    context.CancelFunc
+	work    sync.WaitGroup
+	caching chan struct{} // a token for each body that waits to be written to the cache
+	fetches atomic.Int32
+	space   atomic.Int64
+
+	mu       sync.Mutex
+	inHand   map[blob.Key]*shared
+	deleting map[blob.Key]chan struct{} // closed when the file is gone
+}
+
+// New returns a Shelf that is doing nothing yet.
+func New(config Config) *Shelf {
+	s := &Shelf{
+		Config:   config,
+		caching:  make(chan struct{}, maxCaching),
+		inHand:   map[blob.Key]*shared{},
+		deleting: map[blob.Key]chan struct{}{},
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.MeasureSpace()
+	return s
+}
+
+// Close ends the transfers, and waits for the disk. The layers must have stopped calling.
+func (s *Shelf) Close() {
+	s.stop()
+	s.work.Wait()
+}
+
+type shared struct {
+	body      *spool.Body
+	firstByte time.Duration
+	users     int
+}
+
+// Handle is one use of a body in hand. Others can fetch the body from this node until it is closed.
+type Handle struct {
+	*spool.Body
+	FirstByte time.Duration // how long its transfer waited for the first byte, if it came from another node
+	release   func()
+}
+
+// Close ends the use.
+func (h *Handle) Close() error {
+	h.release()
+	return nil
+}
+
+// Take puts a checked body in hand, and will close it.
+func (s *Shelf) Take(key blob.Key, body *spool.Body) *Handle { return s.take(key, body, 0) }
+
+func (s *Shelf) take(key blob.Key, body *spool.Body, firstByte time.Duration) *Handle {
+	s.mu.Lock()
+	entry, spare := s.inHand[key]
+	if !spare {
+		entry = &shared{body: body, firstByte: firstByte}
+		s.inHand[key] = entry
+	}
+	handle := s.use(key, entry)
+	s.mu.Unlock()
+	if spare {
+		body.Close()
+	}
+	return handle
+}
+
+// InHand shares a body without touching the disk, or returns nil.
+func (s *Shelf) InHand(key blob.Key) *Handle {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if entry := s.inHand[key]; entry != nil {
+		return s.use(key, entry)
+	}
+	return nil
+}
+
+func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
+	entry.users++
+	return &Handle{Body: entry.body, FirstByte: entry.firstByte, release: sync.OnceFunc(func() {
+		s.mu.Lock()
+		entry.users--
+		unused := entry.users == 0
+		if unused {
+			delete(s.inHand, key)
+		}
+		s.mu.Unlock()
+		if unused {
+			entry.body.Close()
+		}
+	})}
+}
+
+// Open returns a sound body from anywhere on this node. The error is spool.ErrBusy if there may be one.
+func (s *Shelf) Open(key blob.Key) (*Handle, error) {
+	if handle := s.InHand(key); handle != nil {
+		return handle, nil
+	}
+	body, err := s.OpenDurable(key)
+	if err != nil && !errors.Is(err, spool.ErrBusy) {
+		body, err = s.Cache.Get(key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Take(key, body), nil
+}
+
+// OpenDurable reads the store's own copy afresh, and has it replaced if it is bad.
+func (s *Shelf) OpenDurable(key blob.Key) (*spool.Body, error) {
+	body, err := s.Store.Get(key)
+	s.noteDamage(key, err)
+	return body, err
+}
+
+func (s *Shelf) noteDamage(key blob.Key, err error) {
+	switch {
+	case errors.Is(err, spool.ErrCorrupt):
+		s.Log.Warn("dropped a bad copy, which will be replaced; if this recurs, check the disk", "key", key, "why", err)
+		s.Enter(func(now peer.Time) {
+			if !s.keeps(key) { // else it has been replaced already
+				s.Lost(now, key)
+			}
+		})
+	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, spool.ErrBusy):
+		s.Log.Error("cannot read the store", "err", err)
+	}
+}
+
+// Upload is bulk.Config.Open.
+func (s *Shelf) Upload(key blob.Key) (bulk.Body, int64, error) {
+	handle, err := s.Open(key)
+	if err != nil {
+		return nil, 0, err
+	}
+	return handle, handle.Size(), nil
+}

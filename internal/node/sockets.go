@@ -1,0 +1,75 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/transport/bulk"
+	"driftwood/internal/transport/datagram"
+)
+
+const (
+	// inboxSize rides out a few thousand handshakes' worth of delay. Beyond it datagrams are dropped,
+	// as the network might have.
+	inboxSize = 2048
+	// portTries is for port 0: the UDP port that the system picks may be taken for TCP.
+	portTries = 10
+)
+
+// sockets is all that a node has open to other nodes.
+type sockets struct {
+	main    *datagram.Socket
+	probe   *net.UDPConn // never read: it only knocks at others' firewalls
+	bulk    *bulk.Transport
+	dropped atomic.Int64
+}
+
+func listen(addr netip.AddrPort, open func(blob.Key) (bulk.Body, int64, error)) (_ *sockets, err error) {
+	s := new(sockets)
+	if s.probe, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr.Addr(), 0))); err != nil {
+		return nil, err
+	}
+	for range portTries {
+		if s.main, err = datagram.Listen(addr); err != nil {
+			break
+		}
+		if s.bulk, err = bulk.New(bulk.Config{Socket: s.main, Open: open}); err == nil {
+			return s, nil
+		}
+		s.main.Close()
+	}
+	return nil, errors.Join(err, s.probe.Close())
+}
+
+func (s *sockets) sendProbe(to netip.AddrPort, datagram []byte) {
+	_, _ = s.probe.WriteToUDPAddrPort(datagram, to) // as good as lost
+}
+
+// serve runs until close. Messages are handled on a goroutine of their own, so that bodies keep
+// flowing while the layers check a signature or wait for their lock.
+func (s *sockets) serve(receive datagram.Handler) {
+	type arrival struct {
+		from     netip.AddrPort
+		datagram []byte
+	}
+	inbox := make(chan *arrival, inboxSize)
+	go func() {
+		defer close(inbox)
+		s.main.Serve(func(from netip.AddrPort, datagram []byte) {
+			select {
+			case inbox <- &arrival{from, bytes.Clone(datagram)}:
+			default:
+				s.dropped.Add(1)
+			}
+		}, s.bulk.Receive)
+	}()
+	for a := range inbox {
+		receive(a.from, a.datagram)
+	}
+}
+
+func (s *sockets) close() error { return errors.Join(s.bulk.Close(), s.main.Close(), s.probe.Close()) }

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/peer"
+)
+
+// joinPatience is how long joining may take before it counts as a trouble.
+const joinPatience = 10 * time.Second
+
+// Ready implements api.Node.
+func (n *Node) Ready() (ready bool) {
+	n.loop.enter(func(peer.Time) { ready = n.overlay.Ready() })
+	return ready
+}
+
+// Status implements api.Node.
+func (n *Node) Status() (status client.Status) {
+	n.loop.enter(func(now peer.Time) {
+		ring, storage := n.overlay.Status(), n.replica.Stats()
+		status = client.Status{
+			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready,
+			Round: ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
+			Successors:   n.describeAll(ring.Successors),
+			Predecessors: n.describeAll(ring.Predecessors),
+			Fingers:      n.describeAll(ring.Fingers),
+			Population:   int(math.Round(ring.Population)),
+			Repaired:     client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
+		}
+		for _, t := range n.troubles(now) {
+			status.Warnings = append(status.Warnings, t.advice)
+		}
+	})
+	copies, bytes := n.folder.store.Usage()
+	status.Store = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.config.StoreSize}
+	copies, bytes = n.folder.cache.Usage()
+	status.Cache = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.config.CacheSize}
+	return status
+}
+
+func (n *Node) describe(info peer.Info) client.Peer {
+	return client.Peer{ID: info.ID.String(), Addr: info.Addr.String(), Campus: n.campuses[info.Campus], Keeper: info.Keeper, Stable: info.Stable}
+}
+
+func (n *Node) describeAll(infos []peer.Info) (peers []client.Peer) {
+	for _, info := range infos {
+		peers = append(peers, n.describe(info))
+	}
+	return peers
+}
+
+// campusNames spells out the abbreviations of gossip. The names come from certificates, so there are
+// no more of them than the authority has issued.
+type campusNames map[peer.Campus]string
+
+// overhearing is a layer whose messages also teach the names of campuses.
+type overhearing struct {
+	peer.Layer
+	names campusNames
+}
+
+func (o overhearing) Receive(now peer.Time, from peer.Identity, message []byte) {
+	o.names[from.Campus] = from.CampusName
+	o.Layer.Receive(now, from, message)
+}
+
+// A trouble is something that a person should know of. It goes to the status, the log and the metrics.
+type trouble struct {
+	code   string
+	advice string // what is wrong, and what to do
+}
+
+// troubles runs inside loop.enter.
+func (n *Node) troubles(now peer.Time) (found []trouble) {
+	add := func(code, format string, args ...any) {
+		found = append(found, trouble{code, fmt.Sprintf(format, args...)})
+	}
+	if link := n.link.Stats(); !n.overlay.Ready() && link.Refusals > 0 {
+		add("refused", "other nodes refuse this one: %v", link.Refusal)
+	} else if !n.overlay.Ready() && now-n.started > joinPatience {
+		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
+	}
+	if n.journal.failure != nil {
+		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)
+	}
+	if used, limit := n.shelf.Space(); n.overlay.Self().Keeper && used >= limit-limit/20 {
+		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")
+	}
+	if n.config.AlwaysOn && n.overlay.Guest() {
+		add("unreachable", "others cannot dial this always-on node, so it keeps no copies: open its port in the firewall, or set --advertise")
+	}
+	return found
+}
