@@ -23,6 +23,7 @@ type commands struct {
 	Get       getCommand       `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
 	Where     whereCommand     `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`
 	Dev       devCommand       `cmd:"" group:"network" help:"Run a whole network on this machine, and watch it work."`
+	Node      nodeCommand      `cmd:"" group:"network" help:"Run a node."`
 	Status    statusCommand    `cmd:"" group:"network" help:"Show how a node is doing."`
 	Authority authorityCommand `cmd:"" group:"network" help:"Found a network, and admit its members."`
 

@@ -14,6 +14,8 @@ const (
 	sleepGap = 15 * time.Second
 	// Memory is saved as soon as there is somebody to remember, and then ever more rarely, up to this.
 	maxSavePeriod = 5 * time.Minute
+	// refusalsToGiveUp is more than one stray answer could account for.
+	refusalsToGiveUp = 3
 )
 
 // housekeeper does the slow chores that need the disk or the host, on a goroutine of its own.
@@ -54,6 +56,9 @@ func (h *housekeeper) doChores() {
 		}
 		due = now >= h.nextSave || alone && len(h.memory.Members) > 0
 		troubles, ready = h.troubles(now), h.overlay.Ready()
+		if link := h.link.Stats(); alone && !ready && link.Refusals >= refusalsToGiveUp && len(h.refused) == 0 {
+			h.refused <- link.Refusal
+		}
 	})
 	if due {
 		h.savePeriod = min(2*h.savePeriod, maxSavePeriod)

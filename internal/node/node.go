@@ -64,6 +64,7 @@ type Node struct {
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
 	close    func() error
+	refused  chan error
 	counts   counts
 
 	// The rest is only touched inside loop.enter.
@@ -82,12 +83,13 @@ func Start(config Config) (*Node, error) {
 		config:   config,
 		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		loop:     new(loop),
+		refused:  make(chan error, 1),
 		flights:  map[blob.Key]*flight{},
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus},
 	}
 	var err error
 	if n.folder, err = openFolder(config); err != nil {
-		return nil, fmt.Errorf("cannot use the data folder %s: %w", config.DataDir, err)
+		return nil, fmt.Errorf("cannot use the data folder %s: %w (put that right, or choose another with --data)", config.DataDir, err)
 	}
 	n.shelf = shelf.New(shelf.Config{
 		Self: config.Credential.ID, Spool: n.folder.spool, Store: n.folder.store, Cache: n.folder.cache, Log: n.log,
@@ -95,7 +97,7 @@ func Start(config Config) (*Node, error) {
 		Lost:  func(now peer.Time, key blob.Key) { n.replica.Lost(now, key) },
 	})
 	if n.sockets, err = listen(config.Listen, n.shelf.Upload); err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot listen for other nodes: %w", err), n.folder.close())
+		return nil, errors.Join(fmt.Errorf("cannot listen for other nodes: %w (stop what has that port, or choose another with --listen)", err), n.folder.close())
 	}
 	n.shelf.Transport = n.sockets.bulk
 
@@ -161,6 +163,10 @@ func (n *Node) receive(from netip.AddrPort, datagram []byte) {
 		}
 	})
 }
+
+// Refused delivers the reason if the members in Config.Join turn away a node that has never been on
+// the ring. One that has keeps trying instead, since a refusal can be forged.
+func (n *Node) Refused() <-chan error { return n.refused }
 
 // Close stops the node without a goodbye: to the others, leaving and crashing are the same.
 func (n *Node) Close() error { return n.close() }

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/localnet"
+	"driftwood/internal/member/keyfile"
+	"driftwood/internal/node"
+)
+
+type nodeCommand struct {
+	Credential string     `required:"" type:"path" placeholder:"FILE" help:"What makes this node a member, from \"driftwood authority issue\"."`
+	Data       string     `required:"" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers."`
+	Listen     addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
+	API        addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
+	Join       []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it founds the ring."`
+	Advertise  addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
+	AlwaysOn   bool       `help:"This is a lab machine, so it should keep durable copies from the start."`
+	StoreSize  byteSize   `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
+	CacheSize  byteSize   `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
+	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
+	JSON       bool       `help:"Once listening, print the id and addresses as JSON."`
+
+	ExitWithStdin bool `hidden:"" help:"Stop when standard input ends, as it does when the parent process dies."`
+}
+
+func (nodeCommand) Help() string {
+	return `It runs until it is interrupted, and logs to standard error. Killing it is as safe as stopping it.
+
+Examples:
+
+	driftwood node --credential first.credential --data first --always-on
+	driftwood node --credential me.credential --data me --join 192.0.2.1:7471,192.0.2.2:7471`
+}
+
+func (c nodeCommand) Run(ctx context.Context) (err error) {
+	config, err := c.config()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", netip.AddrPort(c.API).String())
+	if err != nil {
+		return fmt.Errorf("cannot serve clients: %w (stop what has that port, or choose another with --api)", err)
+	}
+	defer listener.Close()
+	running, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, running.Close()) }()
+	token, err := api.LoadToken(c.Data)
+	if err != nil {
+		return err
+	}
+	server := api.New(running, token)
+
+	status := running.Status()
+	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())
+	if c.JSON {
+		if err := printJSON(localnet.Hello{ID: status.ID, Addr: status.Addr, API: listener.Addr().String()}); err != nil {
+			return err
+		}
+	}
+	return c.serve(ctx, running, server, listener)
+}
+
+func (c nodeCommand) config() (node.Config, error) {
+	credential, err := keyfile.Load(c.Credential)
+	config := node.Config{
+		Credential: credential, DataDir: c.Data, AlwaysOn: c.AlwaysOn,
+		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
+		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize),
+		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+	}
+	for _, addr := range c.Join {
+		config.Join = append(config.Join, netip.AddrPort(addr))
+	}
+	return config, err
+}
+
+// serve answers clients until there is a reason to stop. Only being refused by the network is an error.
+func (c nodeCommand) serve(ctx context.Context, running *node.Node, server *api.Server, listener net.Listener) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if c.ExitWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // a broken pipe has ended too
+			stop()
+		}()
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(ctx, listener) }()
+	select {
+	case err := <-served:
+		return err
+	case refusal := <-running.Refused():
+		stop()
+		return errors.Join(refusal, <-served)
+	}
+}
+
+// addrPort is an address on the command line.
+type addrPort netip.AddrPort
+
+func (a *addrPort) UnmarshalText(text []byte) error {
+	addr, err := netip.ParseAddrPort(string(text))
+	if err != nil {
+		return fmt.Errorf("%q is not IP:PORT, such as 192.0.2.1:7471 or [2001:db8::1]:7471", text)
+	}
+	*a = addrPort(netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port()))
+	return nil
+}
