@@ -1,57 +1,243 @@
-// Package overlay keeps a Chord ring by gossip alone.
+// Package overlay keeps a Chord ring by gossip alone. Its sub-packages are its layers:
+//
+//	sampling   a stream of random members, which feeds
+//	topology   T-Man, which pulls successors, predecessors and fingers toward correct, over which
+//	lookup     routes a key to its owner.
+//	keepers    is a second T-Man view, of the members that store blobs, and
+//	reach      decides whether the node has a place on the ring at all.
+//
+// This package joins them into one peer.Layer, and holds what a round does.
 package overlay
 
 import (
+	"cmp"
+	"net/netip"
+	"slices"
 	"time"
 
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/keepers"
+	"driftwood/internal/overlay/lookup"
+	"driftwood/internal/overlay/reach"
+	"driftwood/internal/overlay/sampling"
+	"driftwood/internal/overlay/topology"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
 
-// Overlay is one node's part in the ring. It is a peer.Layer.
-type Overlay struct{ config Config }
+// sleepGap is how late a tick must be for the node to conclude that it has slept.
+// It is about when neighbours give up on it.
+const sleepGap = 1500 * time.Millisecond
 
-// Status is a snapshot for people and for metrics.
-type Status struct {
-	Self         peer.Info
-	Ready, Guest bool
-	Round        uint64
-	RoundLength  time.Duration
-	Population   float64
-	Successors   []peer.Info // nearest first
-	Predecessors []peer.Info // nearest first
-	Fingers      []peer.Info // clockwise
-	Samples      []peer.Info
-	Traffic      Traffic
+// Overlay is one node's part in the ring. It is a peer.Layer.
+type Overlay struct {
+	port      gossip.Port
+	samples   *sampling.View
+	reservoir sampling.Reservoir
+	topology  *topology.Topology
+	router    *lookup.Router
+	keepers   *keepers.Keepers
+	reach     *reach.Tester
+
+	role      peer.Role // as asked for; a guest cannot keep
+	sendProbe func(netip.AddrPort, []byte)
+	seeds     seeds
+
+	round     uint64
+	roundAt   peer.Time
+	seekAt    peer.Time // when a node that knows nobody next looks
+	now       peer.Time // of the latest call
+	routable  bool
+	readyBy   peer.Time
+	ready     bool
+	lookingUp bool // a guest is looking up the keepers after it
 }
 
-// Traffic counts IP bytes, sent plus received, since the start.
-type Traffic struct{ Sampling, Ring, Fingers, Keepers, Reach, Lookups uint64 }
+// New makes a node that will start to gossip at its first tick.
+func New(now peer.Time, config Config) *Overlay {
+	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, now: now, roundAt: now, seekAt: now}
+	o.port = gossip.Port{
+		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
+		Advertise: config.Advertise, Started: now, Alarm: now,
+		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender,
+	}
+	o.seeds = newSeeds(&config)
+	if o.seeds.none() {
+		o.port.Standing = gossip.Member
+	}
+	wiring := (*wiring)(o)
+	o.samples = sampling.New(&o.port, wiring)
+	o.topology = topology.New(&o.port, wiring, wiring.hint)
+	o.keepers = keepers.New(&o.port, wiring)
+	o.router = lookup.New(&o.port, o.topology, o.keepers.Window)
+	o.reach = reach.New(now, &o.port, wiring)
+	o.recall(now, config.Remembered)
+	if o.seeds.none() {
+		o.topology.Found(now)
+		o.settle(now)
+	}
+	return o
+}
 
-func New(now peer.Time, config Config) *Overlay { return &Overlay{config} }
+// Receive handles a member's message.
+func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
+	var m gossip.Message
+	if !o.port.Open(now, from, message, &m) {
+		return
+	}
+	o.noteTime(now)
+	o.heard(now, &m)
+	switch m.Kind {
+	case gossip.Shuffle, gossip.ShuffleReply:
+		o.samples.Receive(now, &m)
+	case gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply:
+		o.keepers.Receive(now, &m)
+	case gossip.Query, gossip.QueryAck, gossip.Answer, gossip.AnswerAck:
+		o.router.Receive(now, &m)
+	case gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone:
+		o.reach.Receive(now, &m)
+	default:
+		o.topology.Receive(now, &m)
+	}
+	o.settle(now)
+}
+
+// heard lets every table take the sender's own word about itself.
+func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
+	switch m.Standing {
+	case gossip.Member:
+		o.topology.Heard(now, m)
+		if m.Kind == gossip.WalkReply && o.reservoir.Drop(m.From.ID) {
+			o.samples.Add(gossip.Descriptor{Info: m.From, Heard: now})
+		}
+	case gossip.Guest:
+		o.topology.Drop(now, m.From.ID)
+		o.samples.Drop(m.From.ID)
+	case gossip.Untested:
+		o.seeds.caller = m.ReplyTo
+	}
+	o.keepers.Heard(now, m)
+	o.reach.Heard(now, m)
+}
 
 // IsProbe picks out the datagrams that go to ReceiveProbe, and not to the link.
-func IsProbe(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == 0x7f }
+func IsProbe(datagram []byte) bool { return reach.IsProbe(datagram) }
 
-func (o *Overlay) ReceiveProbe(now peer.Time, datagram []byte)               {}
-func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {}
-func (o *Overlay) Tick(now peer.Time)                                        {}
-func (o *Overlay) Deadline() peer.Time                                       { return peer.Never }
-func (o *Overlay) Self() peer.Info {
-	return peer.Info{Contact: peer.Contact{ID: o.config.ID, Addr: o.config.Listen}, Campus: o.config.Campus, Role: o.config.Role}
+// ReceiveProbe handles what another node's Config.SendProbe sent, or what anybody forged.
+func (o *Overlay) ReceiveProbe(now peer.Time, datagram []byte) {
+	o.noteTime(now)
+	o.reach.ReceiveProbe(now, datagram)
+	o.settle(now)
 }
-func (o *Overlay) Ready() bool                           { return false }
-func (o *Overlay) Guest() bool                           { return false }
-func (o *Overlay) SetRole(now peer.Time, role peer.Role) { o.config.Role = role }
-func (o *Overlay) Keepers() peer.Keepers                 { return peer.Keepers{} }
-func (o *Overlay) KeepersVersion() uint64                { return 0 }
-func (o *Overlay) Population() float64                   { return 1 }
-func (o *Overlay) Doubt(now peer.Time, id ring.ID)       {}
-func (o *Overlay) Forget(now peer.Time, id ring.ID)      {}
-func (o *Overlay) NetworkChanged(now peer.Time)          {}
-func (o *Overlay) RandomMember() (peer.Info, bool)       { return peer.Info{}, false }
-func (o *Overlay) Remember() []peer.Info                 { return nil }
-func (o *Overlay) Status() Status                        { return Status{Self: o.Self()} }
+
+// Deadline is when Tick must next be called.
+func (o *Overlay) Deadline() peer.Time { return o.port.Alarm }
+
+// Tick does what has fallen due.
+func (o *Overlay) Tick(now peer.Time) {
+	if now < o.port.Alarm {
+		return
+	}
+	o.noteTime(now)
+	o.port.Alarm = peer.Never
+	o.reach.Tick(now)
+	o.samples.Tick(now)
+	o.topology.Tick(now)
+	o.keepers.Tick(now)
+	if now >= o.roundAt {
+		o.doRound(now)
+	}
+	o.port.WakeAt(o.roundAt)
+	o.router.Tick(now)
+	o.settle(now)
+}
+
+// noteTime notices that the node has slept, before any timeout can blame a neighbour for it.
+func (o *Overlay) noteTime(now peer.Time) {
+	slept := now-max(o.port.Alarm, o.now) > sleepGap
+	o.now = now
+	if slept {
+		o.refresh(now)
+		o.reach.Retest(now)
+	}
+}
+
+func (o *Overlay) refresh(now peer.Time) {
+	o.topology.Refresh()
+	o.keepers.Refresh(now)
+}
+
+// settle follows up every event: it starts the repairs that have become due, and sees if the node is ready.
+func (o *Overlay) settle(now peer.Time) {
+	if o.port.Standing == gossip.Untested {
+		return
+	}
+	o.seek(now)
+	o.topology.Repair(now)
+	if !o.routable && (o.topology.Placed() || o.Guest() && !o.topology.Lonely()) {
+		o.becomeRoutable(now)
+	}
+	if !o.routable {
+		return
+	}
+	o.keepers.Keep(now, o.port.Self.Keeper && o.topology.Placed())
+	o.keepers.Repair(now)
+	if !o.ready {
+		o.ready = now >= o.readyBy || !o.keepers.Busy() && !o.lookingUp
+		o.port.WakeAt(max(o.readyBy, now+time.Millisecond))
+	}
+}
+
+func (o *Overlay) becomeRoutable(now peer.Time) {
+	// keepersWait is how long readiness may wait for a first list of keepers.
+	const keepersWait = time.Second
+	o.routable, o.readyBy, o.roundAt = true, now+keepersWait, now
+	o.port.WakeAt(now)
+	o.findKeepers(now)
+}
+
+// Lookup finds the first live member at or after target, and with withWindow the keepers from there on.
+// It calls done exactly once, within two seconds, and perhaps before it returns.
 func (o *Overlay) Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found)) {
-	done(now, peer.Found{})
+	o.noteTime(now)
+	o.router.Lookup(now, target, withWindow, done)
 }
+
+// SetRole declares the node's part in storage. A guest is no keeper, whatever it declares.
+func (o *Overlay) SetRole(now peer.Time, role peer.Role) {
+	o.noteTime(now)
+	o.role = role
+	o.applyRole()
+	o.settle(now)
+}
+
+func (o *Overlay) applyRole() {
+	role := o.role
+	role.Keeper = role.Keeper && !o.Guest()
+	if role != o.port.Self.Role {
+		o.port.Self.Role = role
+		o.keepers.RoleChanged()
+	}
+}
+
+// Doubt says that a peer was silent. The overlay checks for itself.
+func (o *Overlay) Doubt(now peer.Time, id ring.ID) {
+	o.noteTime(now)
+	o.topology.Doubt(now, id)
+	o.keepers.Doubt(now, id)
+	o.settle(now)
+}
+
+// Forget takes a revoked member out of every table. It cannot come back, since the link refuses its messages.
+func (o *Overlay) Forget(now peer.Time, id ring.ID) {
+	o.noteTime(now)
+	o.samples.Drop(id)
+	o.reservoir.Drop(id)
+	o.topology.Drop(now, id)
+	o.keepers.Drop(now, id)
+	o.seeds.remembered = slices.DeleteFunc(o.seeds.remembered, func(p peer.Contact) bool { return p.ID == id })
+	o.settle(now)
+}
+
+// NetworkChanged has the node test again whether it can be dialled. It would notice by itself, but later.
+func (o *Overlay) NetworkChanged(now peer.Time) { o.reach.Retest(now) }

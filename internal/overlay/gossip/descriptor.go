@@ -1,0 +1,87 @@
+// Package gossip is what the overlay's layers have in common: how a peer is described, the header of
+// every message, and the port through which a node sends, counts bytes and keeps time.
+package gossip
+
+import (
+	"net/netip"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// Descriptor is word of a peer. It proves nothing: only the peer's own messages do.
+type Descriptor struct {
+	peer.Info
+	Heard peer.Time // when somebody last heard from it directly, on our clock
+}
+
+const (
+	// ageUnit is the grain of an age on the wire. Each passing-on adds one, to cover the time in flight,
+	// so that a rumour never grows younger.
+	ageUnit = 100 * time.Millisecond
+	// maxAge is the most units that fit in two bytes: 27 minutes.
+	maxAge = 1<<14 - 1
+)
+
+// WriteDescriptors appends a list. It sends ages, not times, since clocks do not agree.
+func WriteDescriptors(w *wire.Writer, now peer.Time, list []Descriptor) {
+	w.Uvarint(uint64(len(list)))
+	for i := range list {
+		list[i].Info.Write(w)
+		w.Uvarint(uint64(min((now-list[i].Heard)/ageUnit+1, maxAge)))
+	}
+}
+
+// ReadDescriptors takes a list of at most limit, and leaves out those that nobody could dial.
+func ReadDescriptors(r *wire.Reader, now peer.Time, limit int) []Descriptor {
+	count := r.Count(limit)
+	list := make([]Descriptor, 0, count)
+	for range count {
+		info := peer.ReadInfo(r)
+		age := time.Duration(min(r.Uvarint(), maxAge)) * ageUnit
+		if info.ID != 0 && Dialable(info.Addr) {
+			list = append(list, Descriptor{info, now - age})
+		}
+	}
+	return list
+}
+
+// Dialable reports whether addr could be one node's socket.
+func Dialable(addr netip.AddrPort) bool {
+	ip := addr.Addr()
+	return ip.IsValid() && addr.Port() != 0 && !ip.IsUnspecified() && !ip.IsMulticast()
+}
+
+// WriteIDs appends a list.
+func WriteIDs(w *wire.Writer, ids []ring.ID) {
+	w.Uvarint(uint64(len(ids)))
+	for _, id := range ids {
+		w.U64(uint64(id))
+	}
+}
+
+// ReadIDs takes a list of at most limit.
+func ReadIDs(r *wire.Reader, limit int) []ring.ID {
+	ids := make([]ring.ID, r.Count(limit))
+	for i := range ids {
+		ids[i] = ring.ID(r.U64())
+	}
+	return ids
+}
+
+// Source stands for the member that a descriptor came from. Tables count by it, so that no one member can
+// fill them. A member cannot choose its id, and so cannot choose this either.
+type Source uint16
+
+// SourceOf abbreviates an id by its low bits, which neighbours do not share.
+func SourceOf(id ring.ID) Source { return Source(id) }
+
+// Rumours is where a layer passes on what it finds out, for all the others to use.
+type Rumours interface {
+	// Offer brings word of a peer, from the given member.
+	Offer(now peer.Time, d Descriptor, from ring.ID)
+	// Silent says that a peer which used to answer has stopped.
+	Silent(now peer.Time, info peer.Info)
+}

@@ -1,0 +1,124 @@
+package gossip
+
+import (
+	"net/netip"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+// Kind is a message's first byte. A request's is even, and its reply's is the next number.
+type Kind uint8
+
+const (
+	Shuffle Kind = iota
+	ShuffleReply
+	Ring
+	RingReply
+	Finger
+	FingerReply
+	Walk
+	WalkReply
+	Keeper
+	KeeperReply
+	Copy
+	CopyReply
+	Query
+	QueryAck
+	Answer
+	AnswerAck
+
+	// These have no replies.
+	Stranger
+	KeeperNews
+	DialAsk
+	DialRelay
+	DialSent
+	DialDone
+
+	Kinds // how many there are
+)
+
+func (k Kind) isReply() bool  { return k < Stranger && k%2 == 1 }
+func (k Kind) isLookup() bool { return k >= Query && k <= AnswerAck }
+
+// Standing is whether others can dial a node.
+type Standing uint8
+
+const (
+	Untested Standing = iota
+	Member            // it can be dialled, so it has a place on the ring
+	Guest             // it cannot, and is in nobody's view
+)
+
+// Header opens every message, so that every message is also its sender's freshest descriptor.
+type Header struct {
+	Kind     Kind
+	Standing Standing
+	Role     peer.Role
+
+	Old       bool // it is no newcomer
+	Crowded   bool // enough nodes have it as a finger
+	ReplaceMe bool // too many do
+
+	// Stamp is the asker's clock in milliseconds. A reply echoes it, which times the round trip.
+	Stamp uint16
+	// SentTo is a hash of the address that the message went to. It shows a node that it has moved.
+	SentTo uint8
+	// Advertised, if valid, is where to dial the sender instead of the message's source.
+	Advertised netip.AddrPort
+}
+
+func (h *Header) write(w *wire.Writer) {
+	w.U8(uint8(h.Kind))
+	w.Flags(h.Standing == Member, h.Standing == Guest, h.Role.Keeper, h.Role.Stable,
+		h.Old, h.Crowded, h.ReplaceMe, h.Advertised.IsValid())
+	w.U8(h.Role.Shed)
+	w.U16(h.Stamp)
+	w.U8(h.SentTo)
+	if h.Advertised.IsValid() {
+		w.Addr(h.Advertised)
+	}
+}
+
+func (h *Header) read(r *wire.Reader) {
+	var member, guest, advertised bool
+	h.Kind = Kind(r.U8())
+	r.Flags(&member, &guest, &h.Role.Keeper, &h.Role.Stable, &h.Old, &h.Crowded, &h.ReplaceMe, &advertised)
+	h.Role.Shed, h.Stamp, h.SentTo = r.U8(), r.U16(), r.U8()
+	if advertised {
+		h.Advertised = r.Addr()
+	}
+	switch {
+	case h.Kind >= Kinds, member && guest, advertised && !Dialable(h.Advertised):
+		r.Fail()
+	case member:
+		h.Standing = Member
+	case guest:
+		h.Standing = Guest
+	}
+}
+
+// Message is a received message whose header has been read.
+type Message struct {
+	Header
+	From    peer.Info    // the sender, at the address where others should dial it
+	ReplyTo peer.Contact // where the message came from
+	Body    wire.Reader
+}
+
+// AddrHash is what Header.SentTo holds. It is salted, so that no two addresses collide for long.
+func AddrHash(addr netip.AddrPort, salt uint16) uint8 {
+	sum := uint64(addr.Port())<<16 | uint64(salt)
+	for _, b := range addr.Addr().As16() {
+		sum = sum*257 + uint64(b)
+	}
+	return uint8(Mix(sum))
+}
+
+// Mix scatters the bits of x. It is the finaliser of SplitMix64, and no defence against an adversary.
+func Mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,164 @@
+package lookup
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/topology"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+const (
+	// A presumed owner is passed over only after ownerTries misses and ownerTime, since that changes the
+	// answer and not just the way. On a LAN three timeouts are shorter than a busy machine's pause.
+	ownerTries = 3
+	ownerTime  = 250 * time.Millisecond
+	// maxSends bounds what one node spends on one query.
+	maxSends = 12
+	// answerTries is enough at 20% loss, given that the origin also starts again.
+	answerTries = 3
+)
+
+// forwarding is a query that has yet to be acknowledged by a next hop.
+type forwarding struct {
+	query
+	avoid []ring.ID // who has been tried as a step on the way
+
+	hop     topology.Hop
+	tries   int // of this hop
+	sends   int // in all
+	since   peer.Time
+	retryAt peer.Time
+}
+
+// sentTo also takes a late acknowledgement from an earlier choice: that one has the query too.
+func (f *forwarding) sentTo(id ring.ID) bool {
+	return f.hop.To.ID == id || slices.Contains(f.avoid, id)
+}
+
+// forward sends a query to its next hop, or answers it if that is this node.
+func (r *Router) forward(now peer.Time, f *forwarding) (to ring.ID, sent bool) {
+	hop, ok := r.nextHop(f)
+	switch {
+	case !ok:
+		return 0, false
+	case hop.To.ID == r.port.Self.ID:
+		r.own(now, &f.query)
+		return 0, false
+	case f.hops >= maxHops || f.sends >= maxSends:
+		return 0, false
+	}
+	if hop.To.ID != f.hop.To.ID {
+		f.tries, f.since = 0, now
+	}
+	f.hop, f.retryAt = hop, now+r.port.RTT.Timeout(hop.To.Campus)<<max(f.tries-1, 0)
+	f.tries++
+	f.sends++
+	r.forwarding = append(r.forwarding, f)
+	r.port.WakeAt(f.retryAt)
+	onward := f.query
+	onward.hops++
+	r.port.Send(now, hop.To.Contact, gossip.Query, onward.write)
+	return hop.To.ID, true
+}
+
+func (r *Router) nextHop(f *forwarding) (topology.Hop, bool) {
+	if f.relay {
+		to, ok := r.routes.Relay(f.target, f.avoid)
+		return topology.Hop{To: to}, ok
+	}
+	if !r.routes.Placed() {
+		return topology.Hop{}, false
+	}
+	for {
+		hop := r.routes.Route(f.target, f.avoid, f.dead)
+		if !hop.Silent || !f.passOver(hop.To.ID) {
+			return hop, true
+		}
+	}
+}
+
+func (f *forwarding) passOver(id ring.ID) bool {
+	if len(f.dead) == maxDead {
+		return false
+	}
+	f.dead = append(slices.Clip(f.dead), id)
+	return true
+}
+
+func (r *Router) tickForwarding(now peer.Time) {
+	var missed []*forwarding
+	r.forwarding = slices.DeleteFunc(r.forwarding, func(f *forwarding) bool {
+		if now < f.retryAt {
+			r.port.WakeAt(f.retryAt)
+			return false
+		}
+		missed = append(missed, f)
+		return true
+	})
+	for _, f := range missed {
+		id := f.hop.To.ID
+		r.routes.Doubt(now, id)
+		if !f.hop.Owner {
+			f.avoid = append(f.avoid, id)
+		} else if f.tries >= ownerTries && now-f.since >= ownerTime {
+			f.passOver(id)
+		}
+		r.forward(now, f)
+	}
+}
+
+// own answers a query whose target is this node's.
+func (r *Router) own(now peer.Time, q *query) {
+	found := peer.Found{OK: true, Owner: r.port.Self, Hops: int(q.hops)}
+	if q.window {
+		found.Window = r.window(q.target)
+	}
+	if q.origin.ID == r.port.Self.ID {
+		r.finish(now, q.id, found)
+	} else if gossip.Dialable(q.origin.Addr) {
+		r.answer(now, q.origin, q.originCampus, answer{q.id, found})
+	}
+}
+
+// answering is an answer that has yet to be acknowledged.
+type answering struct {
+	answer
+	to      peer.Contact
+	campus  peer.Campus
+	tries   int
+	retryAt peer.Time
+}
+
+func (r *Router) answer(now peer.Time, to peer.Contact, campus peer.Campus, a answer) {
+	pending := &answering{answer: a, to: to, campus: campus}
+	r.sendAnswer(now, pending)
+	if len(r.answering) < maxOpen {
+		r.answering = append(r.answering, pending)
+	}
+}
+
+func (r *Router) sendAnswer(now peer.Time, a *answering) {
+	a.tries++
+	a.retryAt = now + r.port.RTT.Timeout(a.campus)
+	r.port.WakeAt(a.retryAt)
+	r.port.Send(now, a.to, gossip.Answer, a.write)
+}
+
+func (r *Router) tickAnswering(now peer.Time) {
+	for _, a := range r.answering {
+		if now < a.retryAt {
+			r.port.WakeAt(a.retryAt)
+		} else {
+			r.sendAnswer(now, a)
+		}
+	}
+	r.answering = slices.DeleteFunc(r.answering, func(a *answering) bool { return a.tries >= answerTries })
+}
+
+func (r *Router) acknowledge(now peer.Time, m *gossip.Message, id uint64) {
+	r.port.Reply(now, m, func(w *wire.Writer) { w.U64(id) })
+}

@@ -1,0 +1,73 @@
+package lookup
+
+import (
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// maxDead bounds the presumed owners that one lookup may pass over.
+const maxDead = 12
+
+// query is a lookup on its way to the owner.
+type query struct {
+	id      uint64 // random, so that only those on its path can answer it
+	attempt uint8
+	hops    uint8
+	target  ring.ID
+	window  bool // the answer should list the keepers from the target on
+	relay   bool // the sender cannot be dialled, so the receiver must look up on its behalf
+
+	origin       peer.Contact
+	originCampus peer.Campus
+	dead         []ring.ID // presumed owners that have been passed over
+}
+
+func (q *query) write(w *wire.Writer) {
+	w.U64(q.id)
+	w.U8(q.attempt)
+	w.U8(q.hops)
+	w.U64(uint64(q.target))
+	w.Flags(q.window, q.relay)
+	w.U64(uint64(q.origin.ID))
+	w.Addr(q.origin.Addr)
+	w.U16(uint16(q.originCampus))
+	gossip.WriteIDs(w, q.dead)
+}
+
+func readQuery(r *wire.Reader) (q query, ok bool) {
+	q.id, q.attempt, q.hops, q.target = r.U64(), r.U8(), r.U8(), ring.ID(r.U64())
+	r.Flags(&q.window, &q.relay)
+	q.origin = peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}
+	q.originCampus = peer.Campus(r.U16())
+	q.dead = gossip.ReadIDs(r, maxDead)
+	return q, r.OK() && q.origin.ID != 0 && q.hops <= maxHops
+}
+
+// identity is the same for two copies of a query that would be handled alike.
+func (q *query) identity() uint64 { return q.id ^ uint64(q.attempt)<<8 ^ uint64(len(q.dead)) }
+
+// answer goes straight to a query's origin. With 24 keepers on IPv6 it has 785 bytes.
+type answer struct {
+	id uint64
+	peer.Found
+}
+
+func (a *answer) write(w *wire.Writer) {
+	w.U64(a.id)
+	w.U8(uint8(a.Hops))
+	a.Owner.Write(w)
+	w.Uvarint(uint64(len(a.Window)))
+	for _, keeper := range a.Window {
+		keeper.Write(w)
+	}
+}
+
+func readAnswer(r *wire.Reader) (a answer, ok bool) {
+	a.id, a.OK, a.Hops, a.Owner = r.U64(), true, int(r.U8()), peer.ReadInfo(r)
+	for range r.Count(peer.WindowSize) {
+		a.Window = append(a.Window, peer.ReadInfo(r))
+	}
+	return a, r.OK()
+}

@@ -1,0 +1,178 @@
+// Package reach finds out whether others can dial a node, and at which address.
+//
+// The node asks a helper, which has a third member send a probe from a socket that the node has never
+// sent to. One probe that arrives makes it a member. It is a guest only on positive evidence: helpers
+// keep confirming that probes were sent, so the path works, and yet none arrives. Silence proves nothing,
+// and so a cut cannot make a guest of a member.
+package reach
+
+import (
+	"net/netip"
+	"time"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+const (
+	// probeMark is a probe's first byte. The link's datagrams never start with it.
+	probeMark = 0x7f
+	// probeCopies go out for each request.
+	probeCopies = 3
+
+	// How many confirmations without a probe settle the matter. At 20% loss a newcomer is misjudged once in
+	// two million starts, and tests again in a moment; for a member it takes 24 lost probes, and two helpers.
+	newcomerEvidence, guestEvidence, memberEvidence = 3, 1, 8
+
+	// grace is how long after a confirmation its probes may still arrive. They had a shorter way to go.
+	grace = 50 * time.Millisecond
+	// askPatience is how long a helper has to confirm. A request takes two round trips.
+	askPatience = 300 * time.Millisecond
+	// lonelyAfter is how many requests may go unconfirmed before helpers are asked to do without a third member.
+	lonelyAfter = 6
+
+	// A guest tests again at intervals that grow from the first of these to the second, and a member at the last.
+	firstRetest, guestRetest, memberRetest = time.Second, time.Minute, 5 * time.Minute
+	// hintPause limits the tests that peers can set off by claiming to see another address.
+	hintPause = 15 * time.Second
+)
+
+// Host is what the test needs of the rest of the node.
+type Host interface {
+	// Helper picks somebody to ask. It should vary from call to call.
+	Helper() (peer.Contact, bool)
+	// Third picks a live member to send a probe for somebody else.
+	Third() (peer.Contact, bool)
+	// SendProbe sends from the second socket.
+	SendProbe(to netip.AddrPort, datagram []byte)
+	// Judged gives the outcome of each test. For a member, addr is where the probe reached it.
+	Judged(now peer.Time, standing gossip.Standing, addr netip.AddrPort)
+}
+
+// Tester tests its own node, and helps others with theirs.
+type Tester struct {
+	port *gossip.Port
+	host Host
+
+	nextAt      peer.Time // of the next request, or the next test
+	retest      time.Duration
+	hintsFrom   peer.Time
+	currentTest // zero between tests
+}
+
+type currentTest struct {
+	nonce       uint64
+	unconfirmed int // requests since the last confirmation
+	evidence    int
+	witness     ring.ID
+	seconded    bool // the evidence is from more than one helper
+}
+
+// New makes a tester. A node of unknown standing starts its first test at the first tick.
+func New(now peer.Time, port *gossip.Port, host Host) *Tester {
+	t := &Tester{port: port, host: host, nextAt: now, retest: firstRetest, hintsFrom: now}
+	if port.Standing == gossip.Member {
+		t.nextAt += memberRetest
+	}
+	return t
+}
+
+// Retest starts a test now, unless one is running.
+func (t *Tester) Retest(now peer.Time) {
+	if t.nonce == 0 {
+		t.retest, t.nextAt = firstRetest, now
+		t.port.WakeAt(now)
+	}
+}
+
+// Heard looks for a sign that the node's address has changed: a message that was sent to another one.
+func (t *Tester) Heard(now peer.Time, m *gossip.Message) {
+	if t.port.Standing == gossip.Untested || t.port.Advertise.IsValid() || now < t.hintsFrom {
+		return
+	}
+	if m.SentTo != gossip.AddrHash(t.port.Self.Addr, m.Stamp) {
+		t.hintsFrom = now + hintPause
+		if t.nonce == 0 {
+			t.nextAt = now
+			t.port.WakeAt(now)
+		}
+	}
+}
+
+// Tick sends the next request, or gives the verdict.
+func (t *Tester) Tick(now peer.Time) {
+	if now >= t.nextAt {
+		if t.convinced() {
+			t.conclude(now, gossip.Guest, t.port.Self.Addr)
+		} else {
+			t.ask(now)
+		}
+	}
+	t.port.WakeAt(t.nextAt)
+}
+
+func (t *Tester) convinced() bool {
+	switch t.port.Standing {
+	case gossip.Member:
+		return t.evidence >= memberEvidence && t.seconded
+	case gossip.Guest:
+		return t.evidence >= guestEvidence
+	}
+	return t.evidence >= newcomerEvidence
+}
+
+func (t *Tester) ask(now peer.Time) {
+	if t.nonce == 0 {
+		t.nonce = t.port.Rand.Uint64() | 1
+	}
+	t.unconfirmed++
+	t.nextAt = now + min(askPatience*time.Duration(1+t.unconfirmed/lonelyAfter), t.port.Round)
+	if helper, ok := t.host.Helper(); ok {
+		e := errand{nonce: t.nonce, alone: t.unconfirmed > lonelyAfter && t.unconfirmed%2 == 0}
+		t.port.Send(now, helper, gossip.DialAsk, e.write)
+	}
+}
+
+func (t *Tester) conclude(now peer.Time, standing gossip.Standing, addr netip.AddrPort) {
+	t.currentTest = currentTest{}
+	if standing == gossip.Member {
+		t.retest, t.nextAt = firstRetest, now+memberRetest/2+time.Duration(t.port.Rand.Int64N(int64(memberRetest)))
+	} else {
+		t.retest, t.nextAt = min(4*t.retest, guestRetest), now+t.retest
+	}
+	t.port.WakeAt(t.nextAt)
+	t.host.Judged(now, standing, addr)
+}
+
+// IsProbe reports whether a datagram is a probe.
+func IsProbe(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == probeMark }
+
+// ReceiveProbe takes a datagram from anybody. Only one with the test's secret nonce has any effect.
+func (t *Tester) ReceiveProbe(now peer.Time, datagram []byte) {
+	r := wire.NewReader(datagram)
+	mark, nonce, addr := r.U8(), r.U64(), r.Addr()
+	if r.OK() && mark == probeMark && t.nonce != 0 && nonce == t.nonce && gossip.Dialable(addr) {
+		t.conclude(now, gossip.Member, addr)
+	}
+}
+
+func (t *Tester) confirmed(now peer.Time, m *gossip.Message, e *errand) {
+	if t.nonce == 0 || e.nonce != t.nonce || t.unconfirmed == 0 {
+		return
+	}
+	t.seconded = t.seconded || t.evidence > 0 && m.From.ID != t.witness
+	t.unconfirmed, t.witness = 0, m.From.ID
+	t.evidence++
+	t.nextAt = now + grace
+	if t.port.Standing == gossip.Member {
+		t.nextAt = now + askPatience // spread out, so that no one burst of loss can take all the probes
+		if t.evidence > 4*memberEvidence {
+			t.currentTest, t.nextAt = currentTest{}, now+guestRetest // there is nobody to second it
+		}
+	} else if gossip.Dialable(e.dial) {
+		t.port.Self.Addr = e.dial
+	}
+	t.port.WakeAt(t.nextAt)
+}

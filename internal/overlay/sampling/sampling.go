@@ -1,0 +1,205 @@
+// Package sampling gives a node a steady stream of random members, after Jelasity et al., "Gossip-based
+// peer sampling" (2007). Shuffles mostly swap entries, which evens out how often each node is listed,
+// and drop the oldest, which purges the dead.
+package sampling
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+const (
+	// ViewSize keeps the graph connected when four nodes in five die at once.
+	ViewSize = 24
+	// shuffleSize is how many descriptors go each way, counting the asker's own header. It is also all
+	// that any one member may have put into the view.
+	shuffleSize = 6
+	// memberPace and guestPace are the rounds between shuffles. Guests take without giving, so they take less.
+	memberPace, guestPace = 3, 10
+)
+
+// View is a node's random sample of the members. All of it is hearsay.
+type View struct {
+	port    *gossip.Port
+	rumours gossip.Rumours
+	samples []sample
+
+	partner  ring.ID   // whom the shuffle in flight went to, or zero
+	sent     []ring.ID // what it offered
+	deadline peer.Time
+}
+
+type sample struct {
+	gossip.Descriptor
+	source gossip.Source
+}
+
+// New makes an empty view, which tells rumours of each descriptor that arrives.
+func New(port *gossip.Port, rumours gossip.Rumours) *View {
+	return &View{port: port, rumours: rumours, samples: make([]sample, 0, ViewSize+shuffleSize)}
+}
+
+// Len is how many samples there are.
+func (v *View) Len() int { return len(v.samples) }
+
+// At is the i'th sample, in no particular order.
+func (v *View) At(i int) gossip.Descriptor { return v.samples[i].Descriptor }
+
+// Random picks a sample, if there is one.
+func (v *View) Random() (gossip.Descriptor, bool) {
+	if len(v.samples) == 0 {
+		return gossip.Descriptor{}, false
+	}
+	return v.At(v.port.Rand.IntN(len(v.samples))), true
+}
+
+// Add puts in a peer that the node knows of by itself.
+func (v *View) Add(d gossip.Descriptor) {
+	v.insert(d, gossip.SourceOf(d.ID))
+	v.trim(nil)
+}
+
+// Drop takes a peer out.
+func (v *View) Drop(id ring.ID) {
+	if i := v.index(id); i >= 0 {
+		v.samples = slices.Delete(v.samples, i, i+1)
+	}
+}
+
+// Round shuffles when it is time to, and in every round while the view is under half full.
+func (v *View) Round(now peer.Time, round uint64) {
+	pace := uint64(memberPace)
+	if v.port.Standing == gossip.Guest {
+		pace = guestPace
+	}
+	if round%pace == 0 || len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
+		v.shuffleWithOldest(now)
+	}
+}
+
+// Tick goes on to the next partner when one is silent, if there are bytes to spare.
+func (v *View) Tick(now peer.Time) {
+	switch {
+	case v.partner == 0:
+	case now < v.deadline:
+		v.port.WakeAt(v.deadline)
+	case v.port.Budget.Level(now) > 0.5:
+		v.shuffleWithOldest(now)
+	default:
+		v.partner = 0
+	}
+}
+
+func (v *View) shuffleWithOldest(now peer.Time) {
+	v.partner = 0
+	if len(v.samples) == 0 {
+		return
+	}
+	partner := v.oldest()
+	v.Drop(partner.ID)
+	var offer []gossip.Descriptor
+	if v.port.Standing == gossip.Member {
+		offer = v.pick(shuffleSize-1, partner.ID)
+	}
+	v.partner, v.sent, v.deadline = partner.ID, idsOf(offer), now+v.port.Patience(partner.Campus)
+	v.port.WakeAt(v.deadline)
+	v.port.Send(now, partner.Contact, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
+}
+
+// Receive handles a shuffle or its reply.
+func (v *View) Receive(now peer.Time, m *gossip.Message) {
+	received := gossip.ReadDescriptors(&m.Body, now, shuffleSize)
+	if !m.Body.OK() {
+		return
+	}
+	if m.Kind == gossip.ShuffleReply {
+		if m.From.ID == v.partner {
+			v.partner = 0
+			v.merge(now, received, m.From.ID, v.sent)
+		}
+		return
+	}
+	offer := v.pick(shuffleSize, m.From.ID)
+	v.port.Reply(now, m, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
+	if m.Standing == gossip.Member {
+		received = slices.Insert(received, 0, gossip.Descriptor{Info: m.From, Heard: now})
+		v.merge(now, received, m.From.ID, idsOf(offer))
+	}
+}
+
+func (v *View) merge(now peer.Time, received []gossip.Descriptor, from ring.ID, sent []ring.ID) {
+	for _, d := range received {
+		v.insert(d, gossip.SourceOf(from))
+		v.rumours.Offer(now, d, from)
+	}
+	v.trim(sent)
+}
+
+func (v *View) insert(d gossip.Descriptor, source gossip.Source) {
+	if i := v.index(d.ID); i >= 0 {
+		if d.Heard > v.samples[i].Heard && (d.Addr == v.samples[i].Addr || source == gossip.SourceOf(d.ID)) {
+			v.samples[i].Descriptor = d
+		}
+		return
+	}
+	fromSource := 0
+	for i := range v.samples {
+		if v.samples[i].source == source {
+			fromSource++
+		}
+	}
+	if fromSource < shuffleSize && d.ID != v.port.Self.ID {
+		v.samples = append(v.samples, sample{d, source})
+	}
+}
+
+// trim drops the oldest sample once (healing), and then those just given away (swapping).
+func (v *View) trim(sent []ring.ID) {
+	for healed := false; len(v.samples) > ViewSize; healed = true {
+		if healed && len(sent) > 0 {
+			v.Drop(sent[0])
+			sent = sent[1:]
+		} else {
+			v.Drop(v.oldest().ID)
+		}
+	}
+}
+
+// pick draws up to n samples at random.
+func (v *View) pick(n int, except ring.ID) []gossip.Descriptor {
+	picked := make([]gossip.Descriptor, 0, n)
+	for i := 0; i < len(v.samples) && len(picked) < n; i++ {
+		j := i + v.port.Rand.IntN(len(v.samples)-i)
+		v.samples[i], v.samples[j] = v.samples[j], v.samples[i]
+		if v.samples[i].ID != except {
+			picked = append(picked, v.samples[i].Descriptor)
+		}
+	}
+	return picked
+}
+
+func (v *View) oldest() sample {
+	return slices.MinFunc(v.samples, func(a, b sample) int { return cmp.Compare(a.Heard, b.Heard) })
+}
+
+func (v *View) index(id ring.ID) int {
+	for i := range v.samples {
+		if v.samples[i].ID == id {
+			return i
+		}
+	}
+	return -1
+}
+
+func idsOf(list []gossip.Descriptor) []ring.ID {
+	ids := make([]ring.ID, len(list))
+	for i := range list {
+		ids[i] = list[i].ID
+	}
+	return ids
+}

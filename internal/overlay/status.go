@@ -1,0 +1,86 @@
+package overlay
+
+import (
+	"time"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Self describes the node as its peers see it.
+func (o *Overlay) Self() peer.Info { return o.port.Self }
+
+// Ready reports whether the node knows if it is a guest, and can route lookups. It never turns false again.
+func (o *Overlay) Ready() bool { return o.ready }
+
+// Guest reports whether the node has found that others cannot dial it.
+func (o *Overlay) Guest() bool { return o.port.Standing == gossip.Guest }
+
+// Keepers is what the node believes about the keepers around it. It is cheap, and not to be changed.
+// A keeper knows 26 on each side; any other node knows the 27 after it.
+func (o *Overlay) Keepers() peer.Keepers { return o.keepers.Current() }
+
+// KeepersVersion changes whenever Keepers does.
+func (o *Overlay) KeepersVersion() uint64 { return o.keepers.Version() }
+
+// Population estimates the number of members, without guests.
+func (o *Overlay) Population() float64 { return o.topology.Population() }
+
+// Successor is the next member clockwise, or the node itself if it knows none.
+func (o *Overlay) Successor() ring.ID { return o.topology.Successor() }
+
+// RandomMember picks a member that has been heard from lately, for other layers to gossip with.
+// It is a neighbour or a finger, so news spreads over the ring in O(log N) steps.
+func (o *Overlay) RandomMember() (peer.Info, bool) {
+	d, ok := o.topology.Random()
+	return d.Info, ok
+}
+
+// Status is a snapshot for people and for metrics.
+type Status struct {
+	Self         peer.Info
+	Ready, Guest bool
+	Round        uint64
+	RoundLength  time.Duration
+	Population   float64
+	Successors   []peer.Info // nearest first
+	Predecessors []peer.Info // nearest first
+	Fingers      []peer.Info // clockwise
+	Samples      []peer.Info
+	Traffic      Traffic
+}
+
+// Status takes a snapshot.
+func (o *Overlay) Status() Status {
+	s := Status{
+		Self: o.Self(), Ready: o.Ready(), Guest: o.Guest(), Round: o.round, RoundLength: o.port.Round,
+		Population: o.Population(), Fingers: o.topology.Fingers(), Traffic: o.Traffic(),
+	}
+	s.Successors, s.Predecessors = o.topology.Neighbours()
+	for i := range o.samples.Len() {
+		s.Samples = append(s.Samples, o.samples.At(i).Info)
+	}
+	return s
+}
+
+// Traffic counts the IP bytes of messages, sent plus received, since the start. All but Lookups is maintenance.
+type Traffic struct{ Sampling, Ring, Fingers, Keepers, Reach, Lookups uint64 }
+
+// Traffic reads the meters.
+func (o *Overlay) Traffic() Traffic {
+	sum := func(kinds ...gossip.Kind) (bytes uint64) {
+		for _, kind := range kinds {
+			bytes += o.port.Traffic[kind]
+		}
+		return bytes
+	}
+	return Traffic{
+		Sampling: sum(gossip.Shuffle, gossip.ShuffleReply),
+		Ring:     sum(gossip.Ring, gossip.RingReply, gossip.Walk, gossip.WalkReply, gossip.Stranger),
+		Fingers:  sum(gossip.Finger, gossip.FingerReply),
+		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply),
+		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone),
+		Lookups:  sum(gossip.Query, gossip.QueryAck, gossip.Answer, gossip.AnswerAck),
+	}
+}

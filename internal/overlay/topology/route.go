@@ -1,0 +1,79 @@
+package topology
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Hop is where a lookup goes next.
+type Hop struct {
+	To peer.Info // the node itself, if it knows nobody between the target and itself
+	// Owner is set if To is thought to own the target, and is not merely nearer to it.
+	Owner bool
+	// Silent is set if To has already ignored the node's own gossip for most of a second.
+	Silent bool
+}
+
+// silentTries is three timeouts in a row: at 1% loss, one live peer in 100,000.
+const silentTries = 4
+
+// Route is Chord's rule. If the target lies among the node's neighbours, go to the first at or after it;
+// otherwise to the peer nearest before it. Those in avoid are no use as a step on the way, and those in
+// dead are no use at all.
+func (t *Topology) Route(target ring.ID, avoid, dead []ring.ID) Hop {
+	owner := t.firstFrom(target, dead)
+	if owner == nil {
+		return Hop{To: t.port.Self, Owner: true}
+	}
+	if !t.ring.arc.Contains(target) && owner.ID != target {
+		self := t.port.Self.ID
+		if e := t.lastBefore(target, avoid, dead); e != nil && e.ID.DistanceTo(target) < self.DistanceTo(target) {
+			return Hop{To: e.Info}
+		}
+	}
+	return Hop{To: owner.Info, Owner: true, Silent: owner.tries >= silentTries}
+}
+
+// Relay picks a member to look up a target for a node that has no place on the ring.
+func (t *Topology) Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool) {
+	if e := t.lastBefore(target, avoid, nil); e != nil {
+		return e.Info, true
+	}
+	d, ok := t.Random()
+	return d.Info, ok
+}
+
+// firstFrom finds the first peer at or after target, or nil if the node itself comes first.
+func (t *Topology) firstFrom(target ring.ID, dead []ring.ID) (first *entry) {
+	shortest := target.DistanceTo(t.port.Self.ID)
+	for _, peers := range [...]table{t.ring.verified, t.fingers.verified} {
+		i, _ := peers.search(t.port.Self.ID, target)
+		for i < len(peers) && slices.Contains(dead, peers[i].ID) {
+			i++
+		}
+		if i < len(peers) && target.DistanceTo(peers[i].ID) < shortest {
+			first, shortest = &peers[i], target.DistanceTo(peers[i].ID)
+		}
+	}
+	return first
+}
+
+// lastBefore finds the usable peer nearest before target, all the way round if need be.
+func (t *Topology) lastBefore(target ring.ID, avoid, dead []ring.ID) (last *entry) {
+	for _, peers := range [...]table{t.ring.verified, t.fingers.verified} {
+		end, _ := peers.search(t.port.Self.ID, target)
+		for back := 1; back <= len(peers); back++ {
+			e := &peers[(end-back+len(peers))%len(peers)]
+			if e.missed() || slices.Contains(avoid, e.ID) || slices.Contains(dead, e.ID) {
+				continue
+			}
+			if last == nil || e.ID.DistanceTo(target) < last.ID.DistanceTo(target) {
+				last = e
+			}
+			break
+		}
+	}
+	return last
+}
