@@ -1,0 +1,90 @@
+package fleet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+
+	"driftwood/internal/core"
+	"driftwood/internal/link"
+	"driftwood/internal/link/fake"
+	"driftwood/internal/overlay"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/sim/engine"
+)
+
+// Node is a machine with a credential. It runs a real node's link, core and overlay, with no storage.
+type Node struct {
+	ID      ring.ID
+	Role    peer.Role // what it starts with
+	Host    *engine.Host
+	Overlay *overlay.Overlay // nil unless it is running or asleep
+
+	mux   *core.Mux
+	stint *stint // nil unless it is running
+}
+
+// stint is a time for which a node ran, as the judge of lookups needs it.
+type stint struct {
+	id                  ring.ID
+	began, ready, ended peer.Time // peer.Never until they happen
+}
+
+// Running reports whether the node is neither dead nor asleep.
+func (n *Node) Running() bool { return n.stint != nil }
+
+// Dialable reports whether the node ought to be on the ring.
+func (n *Node) Dialable() bool { return n.Host.Firewall == nil }
+
+// Began is when a running node started or woke.
+func (n *Node) Began() peer.Time { return n.stint.began }
+
+// Maintenance is all the IP bytes that the machine has sent and received, other than lookups' messages.
+func (n *Node) Maintenance() uint64 { return n.Host.Bytes - n.Overlay.Traffic().Lookups }
+
+// Info describes the node truly.
+func (n *Node) Info() peer.Info {
+	return peer.Info{Contact: peer.Contact{ID: n.ID, Addr: n.Host.Addr()}, Campus: peer.CampusOf(n.campus()), Role: n.Role}
+}
+
+func (n *Node) campus() string { return fmt.Sprint("campus-", n.Host.Campus) }
+
+func (n *Node) boot(now peer.Time, seed uint64, config overlay.Config) {
+	n.Host.Bytes = 0
+	n.mux = core.New(link.New(now, fake.Config(n.ID, n.campus(), seed)), func(to netip.AddrPort, datagram []byte) {
+		n.Host.Send(to, datagram)
+	})
+	config.ID, config.Campus, config.Role = n.ID, n.Info().Campus, n.Role
+	config.Listen = netip.AddrPortFrom(netip.IPv4Unspecified(), engine.Port) // so it must learn its address
+	config.Rand = rand.New(rand.NewPCG(seed, uint64(n.ID)))
+	config.Sender = n.mux.Sender(core.Overlay)
+	config.SendProbe = func(to netip.AddrPort, datagram []byte) { n.Host.SendFromSpare(to, datagram) }
+	n.Overlay = overlay.New(now, config)
+	n.mux.Attach(core.Overlay, n.Overlay)
+}
+
+// program is a node as its host sees it.
+type program Node
+
+func (p *program) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
+	if overlay.IsProbe(datagram) {
+		p.Overlay.ReceiveProbe(now, datagram)
+	} else {
+		p.mux.Receive(now, from, datagram)
+	}
+	p.noteReady(now)
+}
+
+func (p *program) Tick(now peer.Time) {
+	p.mux.Tick(now)
+	p.noteReady(now)
+}
+
+func (p *program) Deadline() peer.Time { return p.mux.Deadline() }
+
+func (p *program) noteReady(now peer.Time) {
+	if p.stint.ready == peer.Never && p.Overlay.Ready() {
+		p.stint.ready = now
+	}
+}

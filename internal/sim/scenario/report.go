@@ -1,0 +1,129 @@
+package scenario
+
+import (
+	"fmt"
+	"io"
+)
+
+// Never stands for a number of rounds that did not come.
+const Never = -1
+
+// Report is what a run measured.
+type Report struct {
+	Scenario         string
+	Nodes            int
+	Seed             uint64
+	RoundSeconds     float64
+	KeeperShare      float64
+	SimulatedSeconds float64
+
+	// WrongAtFirst is how many nodes had a wrong successor when the last fault ended. RingRounds is how long
+	// from then until none had, for five rounds on end; KeeperRounds is the same for the pictures of keepers.
+	WrongAtFirst             int
+	RingRounds, KeeperRounds float64
+	LinksAcross              int `json:",omitempty"` // table entries that still crossed a cut when it healed
+
+	Churn    *Churn   `json:",omitempty"`
+	Fault    *Traffic `json:",omitempty"` // while the fault lasted
+	Recovery *Traffic // from its end
+}
+
+// Churn is what was measured while nodes came and went.
+type Churn struct {
+	PercentPerMinute float64
+	Lookups          Lookups
+	Traffic          *Traffic
+	Views            Views
+}
+
+// Lookups has times in milliseconds. One that fails counts as wrong, and as taking two seconds.
+type Lookups struct {
+	Count                  int
+	RightPercent, MeanHops float64
+	P50, P99, P999         float64
+}
+
+// Traffic is maintenance in IP bytes a second, sent plus received, for the mean node and the busiest.
+type Traffic struct {
+	Mean, Busiest                    float64
+	Sampling, Ring, Fingers, Keepers float64 // parts of Mean
+}
+
+// Views describes the members' tables at one moment. Shares are in percent.
+type Views struct {
+	WrongSuccessors, WrongKeeperViews, WrongCopies float64
+	DeadRing, DeadFingers, DeadSamples             float64
+	Fingers, OwnCampusFingers                      float64
+	PopulationError                                float64
+
+	// How well the sample views are mixed. The three ratios would be 1 in a uniformly random graph.
+	InDegreeMean, InDegreeSpread         float64
+	InDegreeMax                          int
+	Clustering, CampusBias, NewcomerBias float64
+}
+
+// Driftwood's promises, as far as they rest on the overlay. Those on lookups hold up to designChurn.
+const (
+	designChurn       = 4
+	promisedRight     = 99
+	promisedP99       = 2000
+	promisedBytesPerS = 5000
+)
+
+// Missed lists the promises that the run broke.
+func (r *Report) Missed() (missed []string) {
+	miss := func(broken bool, format string, args ...any) {
+		if broken {
+			missed = append(missed, fmt.Sprintf(format, args...))
+		}
+	}
+	miss(r.RingRounds == Never || r.RingRounds > PromisedRounds, "the ring was not right within %d rounds", PromisedRounds)
+	miss(r.KeeperRounds == Never || r.KeeperRounds > PromisedRounds, "the keepers' views were not right within %d rounds", PromisedRounds)
+	if c := r.Churn; c != nil && c.PercentPerMinute <= designChurn {
+		miss(c.Lookups.RightPercent < promisedRight, "under %d%% of lookups were right", promisedRight)
+		miss(c.Lookups.P99 >= promisedP99, "the slowest 1%% of lookups took %d ms", promisedP99)
+		miss(c.Traffic.Busiest > promisedBytesPerS, "a node's maintenance took over %d B/s", promisedBytesPerS)
+	}
+	return missed
+}
+
+// Print writes the report for a person.
+func (r *Report) Print(w io.Writer) {
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(w, "  %-13s"+format+"\n", append([]any{label}, args...)...)
+	}
+	traffic := func(label string, t *Traffic) {
+		if t != nil {
+			line(label, "%.0f B/s a node, busiest %.0f (ring %.0f, fingers %.0f, sampling %.0f, keepers %.0f)",
+				t.Mean, t.Busiest, t.Ring, t.Fingers, t.Sampling, t.Keepers)
+		}
+	}
+	fmt.Fprintf(w, "%s: %d nodes, %g%% keepers, seed %d, rounds of %g s, %.0f s simulated\n",
+		r.Scenario, r.Nodes, 100*r.KeeperShare, r.Seed, r.RoundSeconds, r.SimulatedSeconds)
+	if c := r.Churn; c != nil {
+		l, v := c.Lookups, c.Views
+		line("lookups", "%.3f%% of %d right at %g%% churn a minute; %.2f hops; p50 %.0f, p99 %.0f, p99.9 %.0f ms",
+			l.RightPercent, l.Count, c.PercentPerMinute, l.MeanHops, l.P50, l.P99, l.P999)
+		traffic("traffic", c.Traffic)
+		line("wrong", "successors %.2f%%, keepers' views %.1f%%, their copies %.1f%%; population off by %.0f%%",
+			v.WrongSuccessors, v.WrongKeeperViews, v.WrongCopies, v.PopulationError)
+		line("dead", "neighbours %.2f%%, fingers %.2f%%, samples %.2f%%", v.DeadRing, v.DeadFingers, v.DeadSamples)
+		line("fingers", "%.1f a node, %.0f%% on its own campus", v.Fingers, v.OwnCampusFingers)
+		line("samples", "in-degree %.1f ± %.1f, at most %d; against a random graph: clustering ×%.2f, own campus ×%.2f, newcomers ×%.2f",
+			v.InDegreeMean, v.InDegreeSpread, v.InDegreeMax, v.Clustering, v.CampusBias, v.NewcomerBias)
+	}
+	traffic("in the fault", r.Fault)
+	if r.LinksAcross > 0 {
+		line("cut", "%d table entries still crossed it when it healed", r.LinksAcross)
+	}
+	line("ring", "%d successors wrong at first; all right %s", r.WrongAtFirst, after(r.RingRounds))
+	line("keepers", "all views right %s", after(r.KeeperRounds))
+	traffic("recovery", r.Recovery)
+}
+
+func after(rounds float64) string {
+	if rounds == Never {
+		return "NEVER"
+	}
+	return fmt.Sprintf("after %g rounds", rounds)
+}

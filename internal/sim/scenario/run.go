@@ -1,0 +1,168 @@
+// Package scenario puts a simulated fleet through the shocks that the ring must survive, and measures it.
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood/internal/overlay/sampling"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/sim/fleet"
+)
+
+// Config is one run.
+type Config struct {
+	fleet.Config
+	Scenario string
+	Churn    float64       // the share of the fleet that leaves each minute, in the churn scenario
+	WarmUp   time.Duration // between the fleet's start and the scenario's
+	Duration time.Duration // of churn
+	Threads  int           // zero is one for each core
+}
+
+const (
+	// beat is how often a scenario acts and a survey is made.
+	beat = 100 * time.Millisecond
+	// PromisedRounds is how long the ring may take to be right again.
+	PromisedRounds = 40
+	// steadyRounds is how long it must then stay right to count.
+	steadyRounds = 5
+)
+
+// Scenario is one kind of shock.
+type Scenario struct {
+	Name, About string
+	// play runs the fleet up to the moment when the last fault ends.
+	play func(*run)
+}
+
+// Run plays a scenario and reports on it.
+func Run(config Config) (*Report, error) {
+	i := slices.IndexFunc(All, func(s Scenario) bool { return s.Name == config.Scenario })
+	if i < 0 {
+		return nil, fmt.Errorf("there is no scenario %q", config.Scenario)
+	}
+	r := &run{config: config, Fleet: fleet.New(config.Config)}
+	if config.Threads > 0 {
+		r.Threads = config.Threads
+	}
+	r.report = &Report{Scenario: config.Scenario, Nodes: config.Nodes, Seed: config.Seed, RoundSeconds: r.Round.Seconds(), KeeperShare: config.KeeperShare}
+	All[i].play(r)
+	r.awaitRing()
+	r.report.SimulatedSeconds = r.Now().Seconds()
+	return r.report, nil
+}
+
+type run struct {
+	*fleet.Fleet
+	config Config
+	report *Report
+}
+
+// newNodes makes the fleet's first nodes. The very first can be dialled.
+func (r *run) newNodes() []*fleet.Node {
+	nodes := []*fleet.Node{r.NewMember()}
+	for len(nodes) < r.config.Nodes {
+		nodes = append(nodes, r.NewNode())
+	}
+	return nodes
+}
+
+// startCold starts all nodes within one round. Each knows only what remembered gives it.
+func (r *run) startCold(nodes []*fleet.Node, remembered func(i int) []peer.Info) {
+	order, beats := r.Rand.Perm(len(nodes)), int(r.Round/beat)
+	for b := range beats {
+		for _, i := range order[len(order)*b/beats : len(order)*(b+1)/beats] {
+			r.Start(nodes[i], nil, remembered(i))
+		}
+		r.Run(beat)
+	}
+}
+
+func (r *run) startFromRandomViews() {
+	nodes := r.newNodes()
+	members := slices.DeleteFunc(slices.Clone(nodes), func(n *fleet.Node) bool { return !n.Dialable() })
+	r.startCold(nodes, func(int) []peer.Info { return r.Strangers(members, sampling.ViewSize) })
+}
+
+// warmUp grows a settled fleet. Nothing is planted: every neighbour and finger is found by gossip.
+func (r *run) warmUp() {
+	r.startFromRandomViews()
+	r.Run(r.config.WarmUp)
+}
+
+// during runs for d, and calls each of the acts before every beat.
+func (r *run) during(d time.Duration, acts ...func()) {
+	for range d / beat {
+		for _, act := range acts {
+			act()
+		}
+		r.Run(beat)
+	}
+}
+
+// atRate makes an act that calls do at the times of a Poisson process.
+func (r *run) atRate(perSecond float64, do func()) func() {
+	next := r.Rand.ExpFloat64()
+	return func() {
+		for next -= perSecond * beat.Seconds(); next < 0; next += r.Rand.ExpFloat64() {
+			do()
+		}
+	}
+}
+
+// churn makes an act that replaces nodes with new ones, silently.
+func (r *run) churn(perMinute float64) func() {
+	return r.atRate(perMinute*float64(r.config.Nodes)/60, func() {
+		newcomer := r.NewNode()
+		join := r.JoinAddrs(newcomer)
+		r.Kill(r.Pick(func(n *fleet.Node) bool { return !slices.Contains(join, n.Host.Addr()) || r.config.Nodes <= len(join) }))
+		r.Start(newcomer, join, nil)
+	})
+}
+
+// lookups makes an act that starts lookups at random ready nodes, and adds their records to a list.
+func (r *run) lookups(records *[]*fleet.Lookup) func() {
+	// perNode is the consortium's load. A large fleet gets less: lookups also refresh fingers, so that is the harder case.
+	const perNode, most = 0.5, 2000
+	return r.atRate(min(perNode*float64(r.config.Nodes), most), func() {
+		if origin := r.Pick(func(n *fleet.Node) bool { return n.Overlay.Ready() }); origin != nil {
+			*records = append(*records, r.Lookup(origin, ring.ID(r.Rand.Uint64()), false))
+		}
+	})
+}
+
+// awaitRing surveys until the ring and the keepers' views have been right for steadyRounds, or the promise is broken.
+func (r *run) awaitRing() {
+	const surveysPerRound, keeperSample = 4, 60_000
+	began, traffic := r.Now(), r.startMeter()
+	r.report.WrongAtFirst = r.WrongSuccessors()
+	ringAt, keepersAt := peer.Never, peer.Never
+	track := func(since *peer.Time, right bool) (steady bool) {
+		if *since != peer.Never && r.Now()-*since >= steadyRounds*r.Round {
+			return true
+		}
+		if *since = min(*since, r.Now()); !right {
+			*since = peer.Never
+		}
+		return false
+	}
+	for r.Now()-began <= (PromisedRounds+steadyRounds)*r.Round {
+		errors := r.CheckKeepers(1 + r.config.Nodes/(keeperSample+1))
+		ringSteady := track(&ringAt, r.WrongSuccessors() == 0)
+		if track(&keepersAt, errors.WrongKeepers+errors.WrongOthers == 0) && ringSteady {
+			break
+		}
+		r.Run(r.Round / surveysPerRound)
+	}
+	rounds := func(at peer.Time) float64 {
+		if at == peer.Never {
+			return Never
+		}
+		return float64(at-began) / float64(r.Round)
+	}
+	r.report.RingRounds, r.report.KeeperRounds = rounds(ringAt), rounds(keepersAt)
+	r.report.Recovery = traffic.read()
+}
