@@ -52,7 +52,6 @@ const (
 	firstRetry, lastRetry = 2 * time.Second, time.Minute
 	// Asking in vain is upkeep, and may go on for as long as a cut lasts.
 	futileRate, futileBurst = 300, 100_000 // bytes a second, and bytes
-	shedGap                 = 10 * time.Minute
 )
 
 func (r *repair) sweepSoon(now peer.Time) { r.sweepAt, r.retry = min(r.sweepAt, now), 0 }
@@ -167,7 +166,7 @@ func (n *Node) adjustShed(now peer.Time, duty int) {
 	need := float64(duty) * float64(used) / float64(max(n.held.Len(), 1))
 	shed := placement.NextShed(n.duty.shed, (need+1)/float64(max(limit, 1)))
 	if shed != n.duty.shed {
-		n.duty.shed, n.repair.shedAt = shed, now+shedGap
+		n.duty.shed, n.repair.shedAt = shed, now+placement.ShedGap
 	}
 }
 

@@ -30,10 +30,9 @@ type surplus struct {
 }
 
 const (
-	crowdedAbove = 0.85 // of the store's limit
-	maxLeaving   = 4
-	vouchers     = placement.Copies + 2 // asked, of the front of the line
-	vouchLimit   = 10 * time.Second
+	maxLeaving = 4
+	vouchers   = placement.Copies + 2 // asked, of the front of the line
+	vouchLimit = 10 * time.Second
 	// surplusRest follows a pass in which nothing could be deleted.
 	surplusRest = 15 * time.Second
 
@@ -47,7 +46,7 @@ func (n *Node) shedSurplus(now peer.Time) {
 	if now < s.lookAt || s.asking >= maxLeaving || n.held.Len() == 0 {
 		return
 	}
-	if used, limit := n.Bodies.Space(); !n.duty.draining && !s.pressed && float64(used) <= crowdedAbove*float64(limit) {
+	if used, limit := n.Bodies.Space(); !n.duty.draining && !s.pressed && float64(used) <= placement.CrowdedAbove*float64(limit) {
 		s.lookAt = now + time.Second
 		return
 	}

@@ -1,6 +1,11 @@
 package placement
 
-import "driftwood/internal/peer"
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+)
 
 // Stable nodes are scarce below the first figure of each pair, and plentiful again from the second.
 // The gap keeps laptops from taking up storage and dropping it by turns.
@@ -16,11 +21,11 @@ const (
 // others' estimates get better. was is the previous verdict.
 func StableScarce(known peer.Keepers, population float64, own peer.Campus, was bool) bool {
 	stable, stableCampuses := stableAmong(known.List)
-	campuses := map[peer.Campus]bool{own: true}
+	campuses := campusCount{own}
 	for _, k := range known.List {
-		campuses[k.Campus] = true
+		campuses.add(k.Campus)
 	}
-	if stable < fewCampuses || stableCampuses < min(fewCampuses, len(campuses)) {
+	if stable < fewCampuses || stableCampuses < len(campuses) {
 		return true
 	}
 	estimate := float64(stable) / known.Arc.Share()
@@ -30,16 +35,32 @@ func StableScarce(known peer.Keepers, population float64, own peer.Campus, was b
 	return estimate < fewStable || estimate < fewStableShare*population
 }
 
+// campusCount is distinct campuses, counted as far as fewCampuses.
+type campusCount []peer.Campus
+
+func (c *campusCount) add(campus peer.Campus) {
+	if len(*c) < fewCampuses && !slices.Contains(*c, campus) {
+		*c = append(*c, campus)
+	}
+}
+
 func stableAmong(keepers []peer.Info) (stable, campuses int) {
-	seen := map[peer.Campus]bool{}
+	var seen campusCount
 	for _, k := range keepers {
 		if k.Stable {
 			stable++
-			seen[k.Campus] = true
+			seen.add(k.Campus)
 		}
 	}
 	return stable, len(seen)
 }
+
+const (
+	// CrowdedAbove is the share of its store from which a node deletes surplus copies.
+	CrowdedAbove = 0.85
+	// ShedGap gives one change of a keeper's shed time to take effect before the next.
+	ShedGap = 10 * time.Minute
+)
 
 // NextShed returns the share of its keys that a keeper should pass on, given how full its store would
 // be with all that it takes now. Between 60% and 90% it leaves things alone, for each change moves copies.

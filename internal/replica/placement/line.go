@@ -71,17 +71,25 @@ type Line []peer.Info
 func LineOf(window []peer.Info) Line {
 	stable, campuses := stableAmong(window)
 	stableFirst := stable >= fewStable && campuses >= fewCampuses
-	turn, taken := make(map[ring.ID]int, len(window)), map[peer.Campus]int{}
-	for _, k := range window {
-		if stableFirst && !k.Stable {
-			turn[k.ID] = len(window)
-			continue
+	turns := make([]int, len(window))
+	for i, k := range window {
+		for _, earlier := range window[:i] {
+			if earlier.Campus == k.Campus && (earlier.Stable || !stableFirst) {
+				turns[i]++
+			}
 		}
-		turn[k.ID] = taken[k.Campus]
-		taken[k.Campus]++
+		if stableFirst && !k.Stable {
+			turns[i] = len(window)
+		}
 	}
-	line := slices.Clone(window)
-	slices.SortStableFunc(line, func(a, b peer.Info) int { return turn[a.ID] - turn[b.ID] })
+	line := make(Line, 0, len(window))
+	for turn := 0; len(line) < len(window); turn++ {
+		for i, k := range window {
+			if turns[i] == turn {
+				line = append(line, k)
+			}
+		}
+	}
 	return line
 }
 
