@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/disk/vfs"
@@ -39,8 +38,6 @@ func (s *syncer) open(fsys vfs.FS, restore func(record []byte)) (blank, damaged 
 	}
 	return s.Size() == 0, lost > 0, nil
 }
-
-func (s *syncer) Rewrite(records [][]byte) { s.Journal.Rewrite(slices.Values(records)) }
 
 func (s *syncer) Sync(done func(peer.Time, error)) {
 	s.waiting = append(s.waiting, done)

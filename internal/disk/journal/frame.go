@@ -21,6 +21,9 @@ const MaxRecord = 1 << 20
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendFrame(frames []byte, offset int64, record []byte) []byte {
+	if len(record) > MaxRecord {
+		panic("journal: record too long")
+	}
 	length := uint32(len(record))
 	frames = binary.BigEndian.AppendUint32(frames, length)
 	frames = binary.BigEndian.AppendUint32(frames, headerSum(offset, length))

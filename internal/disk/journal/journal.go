@@ -5,10 +5,10 @@
 package journal
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"io/fs"
-	"iter"
 	"sync"
 
 	"driftwood/internal/disk/vfs"
@@ -29,10 +29,10 @@ type Journal struct {
 	file    vfs.File   // nil until needed
 
 	mu       sync.Mutex
-	synced   int64  // the length of the file that is known to be durable
-	backlog  []byte // the frames that follow it
-	snapshot int    // how many of those bytes a Rewrite gave
-	replace  bool   // the backlog is a whole new file
+	replace  bool     // the next Sync makes a new file
+	snapshot [][]byte // that begins with these records
+	settled  int64    // the length of those records' frames, or else of the file's durable part
+	backlog  []byte   // the frames that follow
 	overrun  bool
 	rewrites int
 }
@@ -51,9 +51,9 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 	}
 	size, err := file.Size()
 	if err == nil {
-		j.synced, damaged = scan(io.NewSectionReader(file, 0, size), size, replay)
+		j.settled, damaged = scan(io.NewSectionReader(file, 0, size), size, replay)
 		// A killed process may have left records that are readable but not durable, and we will vouch for them.
-		err = errors.Join(file.Truncate(j.synced), file.Sync(), fsys.SyncDir("."))
+		err = errors.Join(file.Truncate(j.settled), file.Sync(), fsys.SyncDir("."))
 	}
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
@@ -66,37 +66,28 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 func (j *Journal) Append(record []byte) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if len(j.backlog)-j.snapshot > maxBacklog {
-		j.overrun = true
-	} else {
-		j.add(record)
+	if j.overrun = j.overrun || len(j.backlog) > maxBacklog; !j.overrun {
+		j.backlog = appendFrame(j.backlog, j.settled+int64(len(j.backlog)), record)
 	}
-}
-
-func (j *Journal) add(record []byte) {
-	if len(record) > MaxRecord {
-		panic("journal: record too long")
-	}
-	j.backlog = appendFrame(j.backlog, j.synced+int64(len(j.backlog)), record)
 }
 
 // Rewrite puts these records in place of all so far. The next Sync swaps the files in one step.
-func (j *Journal) Rewrite(records iter.Seq[[]byte]) {
+// It keeps the records until then, and does not copy them: on a full lab machine they are 100 MB.
+func (j *Journal) Rewrite(records [][]byte) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.synced, j.backlog, j.replace, j.overrun = 0, nil, true, false
+	j.replace, j.snapshot, j.settled, j.backlog, j.overrun = true, records, 0, nil, false
 	j.rewrites++
-	for record := range records {
-		j.add(record)
+	for _, record := range records {
+		j.settled += headerSize + int64(len(record))
 	}
-	j.snapshot = len(j.backlog)
 }
 
 // Size is the journal's length in bytes, synced or not.
 func (j *Journal) Size() int64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.synced + int64(len(j.backlog))
+	return j.settled + int64(len(j.backlog))
 }
 
 // Sync returns nil once everything appended before the call is durable. Calls that overlap share
@@ -106,33 +97,48 @@ func (j *Journal) Sync() error {
 	defer j.syncing.Unlock()
 
 	j.mu.Lock()
-	offset, frames, replace, overrun, rewrites := j.synced, j.backlog, j.replace, j.overrun, j.rewrites
+	replace, snapshot, offset, frames, overrun, rewrites := j.replace, j.snapshot, j.settled, j.backlog, j.overrun, j.rewrites
 	j.mu.Unlock()
-	if overrun {
-		return ErrOverrun
+	var err error
+	switch {
+	case overrun:
+		err = ErrOverrun
+	case replace:
+		err = j.writeAnew(snapshot, frames)
+	case len(frames) > 0:
+		err = j.writeAt(offset, frames)
 	}
-	if err := j.write(offset, frames, replace); err != nil {
+	if err != nil {
 		return err
 	}
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.rewrites == rewrites {
-		j.synced += int64(len(frames))
+		j.settled += int64(len(frames))
 		j.backlog = append([]byte(nil), j.backlog[len(frames):]...)
-		j.replace, j.snapshot = false, 0
+		j.replace, j.snapshot = false, nil
 	}
 	return nil
 }
 
-func (j *Journal) write(offset int64, frames []byte, replace bool) (err error) {
-	if replace {
-		_ = j.closeFile() // nothing in the old file matters any more
-		return vfs.WriteFile(j.fs, j.name, frames)
-	}
-	if len(frames) == 0 {
-		return nil
-	}
+func (j *Journal) writeAnew(snapshot [][]byte, frames []byte) error {
+	_ = j.closeFile() // nothing in the old file matters any more
+	return vfs.Replace(j.fs, j.name, func(file io.Writer) error {
+		w := bufio.NewWriter(file) // which keeps the first error for Flush
+		var frame []byte
+		var offset int64
+		for _, record := range snapshot {
+			frame = appendFrame(frame[:0], offset, record)
+			offset += int64(len(frame))
+			w.Write(frame)
+		}
+		w.Write(frames)
+		return w.Flush()
+	})
+}
+
+func (j *Journal) writeAt(offset int64, frames []byte) (err error) {
 	if j.file == nil {
 		if j.file, err = j.fs.Open(j.name); err != nil {
 			return err

@@ -43,7 +43,7 @@ func count(j *Journal) (synced int) {
 	for n := 1; n <= 12; n++ {
 		record := []byte(strconv.Itoa(n))
 		if j.Append(record); n%5 == 0 {
-			j.Rewrite(slices.Values([][]byte{record}))
+			j.Rewrite([][]byte{record})
 		}
 		if n%2 == 0 && j.Sync() == nil {
 			synced = n
@@ -126,7 +126,7 @@ func TestAnOverrunFailsEverySyncUntilARewrite(t *testing.T) {
 	if err := j.Sync(); !errors.Is(err, ErrOverrun) {
 		t.Fatalf("Sync = %v", err)
 	}
-	j.Rewrite(slices.Values([][]byte{[]byte("all")}))
+	j.Rewrite([][]byte{[]byte("all")})
 	if err := j.Sync(); err != nil {
 		t.Fatal(err)
 	}
