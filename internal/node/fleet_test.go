@@ -31,6 +31,10 @@ type fleet struct {
 
 func newFleet(t *testing.T) *fleet {
 	t.Parallel()
+	return newLoneFleet(t)
+}
+
+func newLoneFleet(t *testing.T) *fleet {
 	return &fleet{T: t, issuer: member.NewIssuer(), ip: netip.MustParseAddr("127.0.0.1")}
 }
 
