@@ -75,7 +75,7 @@ func (h *housekeeper) doChores() {
 func (h *housekeeper) countUptime(now peer.Time) {
 	gap := now - h.last
 	h.last = now
-	h.memory.Uptime.pass(gap, gap < sleepGap)
+	h.memory.Uptime.Pass(gap, gap < sleepGap)
 	h.replica.SetStable(h.memory.Uptime.Stable)
 }
 

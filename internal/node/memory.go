@@ -7,6 +7,7 @@ import (
 
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
 )
 
@@ -18,9 +19,9 @@ const (
 // memory is what a node remembers of itself and of others between runs. Losing it costs a restart its
 // head start and no more: what safety depends on is in the journal.
 type memory struct {
-	Saved   time.Time      `json:"saved"`
-	Uptime  uptime         `json:"uptime"`
-	Members []acquaintance `json:"members"`
+	Saved   time.Time        `json:"saved"`
+	Uptime  placement.Uptime `json:"uptime"`
+	Members []acquaintance   `json:"members"`
 }
 
 type acquaintance struct {
@@ -35,8 +36,8 @@ func recall(fsys vfs.FS, alwaysOn bool, now time.Time) (m memory) {
 	if text, err := vfs.ReadFile(fsys, memoryFile, maxMemoryFile); err != nil || json.Unmarshal(text, &m) != nil {
 		m = memory{}
 	}
-	m.Uptime.pass(now.Sub(m.Saved), false)
-	m.Uptime.hint(alwaysOn)
+	m.Uptime.Pass(now.Sub(m.Saved), false)
+	m.Uptime.Hint(alwaysOn)
 	return m
 }
 

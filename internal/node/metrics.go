@@ -89,6 +89,7 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	s := n.replica.Stats()
 	p.metric("stable_scarce", "Whether laptops have to store, for want of stable machines.").flag(s.StableScarce)
 	p.metric("names", "Keys that this node vouches for the existence of.").value(int64(s.Names))
+	p.metric("name_bytes_total", "The part of storage's maintenance that copied names.").value(s.NameBytes)
 	p.metric("missing_copies", "Copies that this node should hold and lacks.").value(int64(s.Missing))
 	p.metric("slices", "Slices of the ring that this node is clerk of.").value(int64(s.Slices))
 	p.metric("slices_refusing_puts", "Those of its slices that cannot accept a put.").value(int64(s.SlicesRefusingPuts))
