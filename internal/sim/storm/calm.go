@@ -1,0 +1,136 @@
+package storm
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"driftwood/internal/overlay"
+	"driftwood/internal/replica"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/sim/whole"
+)
+
+// Excuses that only a calm needs.
+const (
+	NeededOrder whole.Excuse = "N2: seeds in which disks were lost for good, and doubt lasted until the operator's order"
+	NoRoom      whole.Excuse = "T7: blobs short of a fourth copy, for which a holder had no room"
+)
+
+const (
+	// ringTime is promise T3.
+	ringTime = 40 * overlay.DefaultRound
+	// mendTime is for all else. It is longer than a clerk or a repair ever backs off.
+	mendTime = 150 * time.Second
+	// probes is how many puts and absent keys must work at once.
+	probes = 8
+)
+
+// calm ends every fault, and demands that the fleet recovers.
+func (s *storm) calm() {
+	s.Tell("CALM")
+	for len(s.undo) > 0 {
+		s.end(s.undo[0])
+	}
+	s.Weather = whole.Weather{}
+	s.demand(OneRing, s.Await(ringTime, s.CheckRing))
+	s.restoreService()
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
+}
+
+func (s *storm) demand(promise whole.Promise, complaint error) {
+	if complaint != nil {
+		s.Break(promise, "%v", complaint)
+	}
+	s.Tell("checked: %s", promise)
+}
+
+// restoreService waits for puts and 404s. Only where disks are gone for good may it take an operator.
+func (s *storm) restoreService() {
+	for len(s.Select(func(m *whole.Machine) bool { return member(m) && m.StoreSize == 0 })) < placement.AckCopies {
+		s.Guests, s.Tight = 0, 0
+		s.newcomer()
+	}
+	if s.seatsLost > 0 && s.Await(mendTime/5, s.checkService) != nil {
+		s.Excused[NeededOrder]++
+		s.OrderWriteOff()
+	}
+	s.demand(PutsWork, s.Await(mendTime, s.checkService))
+}
+
+// checkService asks the clerks first, which costs nothing, and then does not take their word for it.
+func (s *storm) checkService() (complaint error) {
+	for _, m := range s.Members() {
+		if stats := m.Process.Replica.Stats(); stats.SlicesInDoubt+stats.SlicesRefusingPuts > 0 {
+			return fmt.Errorf("%v is clerk of %d slices in doubt, and %d that refuse puts", m, stats.SlicesInDoubt, stats.SlicesRefusingPuts)
+		}
+	}
+	waiting := 2 * probes
+	expect := func(want error, b *whole.Blob) func(whole.Answer) {
+		return func(a whole.Answer) {
+			if waiting--; !errors.Is(a.Err, want) {
+				complaint = fmt.Errorf("%v: %w", b, a.Err)
+			}
+		}
+	}
+	for range probes {
+		fresh, absent := s.NewBlob(1<<10), s.NewBlob(1<<10)
+		s.Pick((*whole.Machine).Running).Put(fresh, expect(nil, fresh))
+		s.Pick((*whole.Machine).Running).Get(absent, expect(replica.ErrNotFound, absent))
+	}
+	s.awaitAnswers(&waiting)
+	return complaint
+}
+
+func (s *storm) awaitAnswers(waiting *int) {
+	for *waiting > 0 && s.Broken == nil {
+		s.Run(100 * time.Millisecond)
+	}
+}
+
+func (s *storm) surviving() (blobs []*whole.Blob) {
+	for _, b := range s.Blobs {
+		if b.Acked && b.Sound > 0 {
+			blobs = append(blobs, b)
+		}
+	}
+	return blobs
+}
+
+// checkCopies demands four copies of every blob that has one, or as many as there are keepers with room.
+func (s *storm) checkCopies() error {
+	members := s.Members()
+	for _, b := range s.surviving() {
+		copies, could := 0, 0
+		for _, m := range members {
+			if m.Stores(b) {
+				copies++
+			} else if m.Process.Overlay.Self().Keeper && m.HasRoomFor(b) {
+				could++
+			}
+		}
+		if copies < placement.Copies && could > 0 {
+			return fmt.Errorf("%v has %d copies, and %d more keepers have room", b, copies, could)
+		}
+	}
+	return nil
+}
+
+// checkGets reads every surviving blob, and on later calls those that have yet to be served.
+func (s *storm) checkGets() func() error {
+	unread := s.surviving()
+	return func() (complaint error) {
+		blobs, waiting := unread, len(unread)
+		unread = nil
+		for _, b := range blobs {
+			s.Pick((*whole.Machine).Running).Get(b, func(a whole.Answer) {
+				if waiting--; a.Err != nil {
+					unread, complaint = append(unread, b), fmt.Errorf("%v: %w", b, a.Err)
+				}
+			})
+		}
+		s.awaitAnswers(&waiting)
+		return complaint
+	}
+}

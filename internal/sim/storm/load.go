@@ -1,0 +1,59 @@
+package storm
+
+import (
+	"errors"
+
+	"driftwood/internal/replica"
+	"driftwood/internal/sim/whole"
+)
+
+func (s *storm) put() {
+	m := s.Pick((*whole.Machine).Serving)
+	if m == nil {
+		return
+	}
+	b := s.NewBlob(oneOf[int64](s, smallBlob, smallBlob, largeBlob))
+	if s.Chance(0.1) { // again, whatever became of it
+		b = oneOf(s, s.Blobs...)
+	}
+	m.Put(b, func(a whole.Answer) {
+		if a.Err != nil {
+			s.counts["answer: put refused"]++
+			return
+		}
+		s.counts["answer: put acknowledged"]++
+		s.acked = append(s.acked, b)
+		if strike := s.afterAck; strike != nil {
+			s.afterAck = nil
+			strike(b)
+		}
+		s.read(b)
+	})
+}
+
+// get favours the latest blobs, whose names have had the least time to spread.
+func (s *storm) get() {
+	if len(s.acked) > 0 {
+		recent := oneOf(s, min(5, len(s.acked)), len(s.acked))
+		s.read(oneOf(s, s.acked[len(s.acked)-recent:]...))
+	}
+}
+
+func (s *storm) getAbsent() { s.read(s.NewBlob(smallBlob)) }
+
+func (s *storm) read(b *whole.Blob) {
+	m := s.Pick((*whole.Machine).Serving)
+	if m == nil {
+		return
+	}
+	m.Get(b, func(a whole.Answer) {
+		switch {
+		case a.Err == nil:
+			s.counts["answer: get served"]++
+		case errors.Is(a.Err, replica.ErrNotFound):
+			s.counts["answer: get not found"]++
+		default:
+			s.counts["answer: get in doubt"]++
+		}
+	})
+}

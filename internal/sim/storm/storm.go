@@ -1,0 +1,171 @@
+// Package storm tries to make a simulated fleet give a wrong answer or lose a blob.
+//
+// A seed picks a fleet and a mix of faults. While the storm lasts, clients put and get on every side
+// and only safety is judged. Then all is healed, and the fleet must become whole again by itself.
+package storm
+
+import (
+	"io"
+	"math"
+	"runtime/debug"
+	"time"
+
+	"driftwood/internal/sim/whole"
+)
+
+// Promises that only a storm judges; package whole has the rest.
+const (
+	NoPanic    whole.Promise = "no panic"
+	OneRing    whole.Promise = "one ring"
+	FullCopies whole.Promise = "full copies"
+	GetsWork   whole.Promise = "gets work again"
+	PutsWork   whole.Promise = "puts and 404s work again"
+)
+
+// Outcome is what one seed showed.
+type Outcome struct {
+	Seed uint64
+	whole.Verdict
+	// Counts says how often each fault struck and each answer was given, to show what was tested.
+	Counts map[string]int
+}
+
+type storm struct {
+	*whole.World
+	shape
+	counts map[string]int
+
+	raging    bool
+	undo      []*func() // what ends each fault that still lasts
+	lastFault time.Duration
+	seatsLost int // disks that a roster may be waiting for in vain
+	acked     []*whole.Blob
+	afterAck  func(*whole.Blob) // a fault that waits for the next acknowledgement
+}
+
+// shape is the kind of fleet.
+type shape struct {
+	Size, Campuses          int
+	AlwaysOn, Guests, Tight float64 // shares of the machines
+}
+
+const (
+	// The first machines are those that everybody joins by. They keep their addresses, and come back.
+	landmarks = 2
+	// A tight store holds a handful of blobs.
+	smallBlob, largeBlob, tightStore = 200 << 10, 600 << 10, 2 << 20
+)
+
+// Run plays one seed. It tells the story to trace, which may be nil.
+func Run(seed uint64, trace io.Writer) (outcome Outcome) {
+	s := &storm{World: whole.New(seed), counts: map[string]int{}}
+	s.Trace = trace
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.Break(NoPanic, "%v\n%s", cause, debug.Stack())
+		}
+		outcome = Outcome{seed, s.Verdict, s.counts}
+	}()
+	s.assemble()
+	s.rage()
+	s.calm()
+	return outcome
+}
+
+func oneOf[T any](s *storm, choices ...T) T { return choices[s.Rand.IntN(len(choices))] }
+
+// assemble favours small fleets, which are cheap and have no slack. A window covers one of up to 24
+// keepers, and a view one of up to 53.
+func (s *storm) assemble() {
+	largest := 60.0
+	if s.Chance(0.05) {
+		largest = 150
+	}
+	s.shape = shape{
+		Size:     int(3 * math.Pow((largest+1)/3, s.Rand.Float64())),
+		Campuses: oneOf(s, 1, 2, 3, 5, 8),
+		AlwaysOn: oneOf(s, 0, 0, 0.2, 0.5, 1),
+		Guests:   oneOf(s, 0, 0, 0.2),
+		Tight:    oneOf(s, 0, 0, 0.3, 0.6),
+	}
+	s.WriteOffAfter = oneOf(s, 0, 0, 0, 0, 0, 40*time.Second)
+	s.Weather = whole.Weather{Loss: oneOf(s, 0, 0.01, 0.03), Jitter: oneOf(s, 0, 2*time.Millisecond)}
+	s.Tell("%+v, %+v, write-off after %v", s.shape, s.Weather, s.WriteOffAfter)
+
+	gap := oneOf(s, 10*time.Millisecond, 200*time.Millisecond)
+	for range s.Size {
+		s.newcomer()
+		s.Run(s.Between(0, gap))
+	}
+	if s.Chance(0.7) { // else the founder's service still has no --join
+		s.Machines[0].Join = s.Machines[1:landmarks:landmarks]
+	}
+	s.Run(s.Between(3*time.Second, 15*time.Second))
+}
+
+func (s *storm) newcomer() *whole.Machine {
+	spec := whole.Spec{Campus: s.Rand.IntN(s.Campuses), AlwaysOn: s.Chance(s.AlwaysOn), CacheSize: 2}
+	if len(s.Machines) > landmarks { // three machines can always store
+		spec.Guest = s.Chance(s.Guests)
+		if s.Chance(s.Tight) {
+			spec.StoreSize = tightStore
+		}
+	}
+	count := min(len(s.Machines), landmarks)
+	m := s.Add(spec, s.Machines[:count:count]...)
+	if count == landmarks {
+		if other := s.Pick(member); other != nil {
+			m.Join = append(m.Join, other)
+		}
+	}
+	m.Start()
+	return m
+}
+
+func member(m *whole.Machine) bool { return m.Running() && !m.Guest }
+
+// rage lets a few kinds of fault strike again and again. A few of many find more than all at once,
+// in which one fault hides another (Groce et al., "Swarm Testing").
+func (s *storm) rage() {
+	var mix []fault
+	for range 1 + s.Rand.IntN(5) {
+		mix = append(mix, oneOf(s, faults...))
+	}
+	s.raging = true
+	stops := []func(){
+		s.Poisson(0.6, s.put), s.Poisson(2.5, s.get), s.Poisson(0.3, s.getAbsent),
+		s.Poisson(oneOf(s, 0.03, 0.1, 0.3), func() {
+			f := oneOf(s, mix...)
+			s.Tell("FAULT %s", f.name)
+			s.counts["fault: "+f.name]++
+			s.lastFault = s.Now()
+			f.strike(s)
+		}),
+	}
+	for range 40 + s.Rand.IntN(100) {
+		s.Run(time.Second)
+		if len(s.undo) == 0 && s.Now()-s.lastFault > time.Second && s.Tight == 0 && len(s.Members()) >= 3 {
+			s.NoteQuiet(time.Second)
+		}
+	}
+	s.raging, s.afterAck = false, nil
+	for _, stop := range stops {
+		stop()
+	}
+}
+
+// lasting ends a fault after a while, or when the storm ends.
+func (s *storm) lasting(d time.Duration, end func()) {
+	s.undo = append(s.undo, &end)
+	s.After(d, func() { s.end(&end) })
+}
+
+func (s *storm) end(fault *func()) {
+	for i, undo := range s.undo {
+		if undo == fault {
+			s.undo = append(s.undo[:i], s.undo[i+1:]...)
+			(*fault)()
+			return
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package whole
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+)
+
+// bodies is a process's replica.Bodies. A body is a few real bytes, checked by the real hasher,
+// that take the time and the room of the blob's size.
+type bodies struct {
+	p       *Process
+	spooled []*Blob // being put from here
+	cache   []cached
+	fetched []byte // what the latest Fetch for a client brought
+}
+
+type cached struct {
+	key     blob.Key
+	content []byte
+}
+
+// busyAbove is the backlog on its uplink from which a source says that it is busy.
+const busyAbove = 300 * time.Millisecond
+
+func matches(key blob.Key, content []byte) bool {
+	h := blob.NewHasher()
+	h.Write(content)
+	return h.Matches(key)
+}
+
+func garble(content []byte) []byte {
+	content = bytes.Clone(content)
+	content[0]++
+	return content
+}
+
+// read returns what the node has for a key, unchecked, or nil.
+func (s *bodies) read(key blob.Key) []byte {
+	if i := slices.IndexFunc(s.spooled, func(b *Blob) bool { return b.Key == key }); i >= 0 {
+		return s.spooled[i].body
+	}
+	if content := s.p.m.disk.store[key]; content != nil {
+		return content
+	}
+	if i := slices.IndexFunc(s.cache, func(c cached) bool { return c.key == key }); i >= 0 {
+		return s.cache[i].content
+	}
+	return nil
+}
+
+func (s *bodies) keepInCache(key blob.Key, content []byte) {
+	s.cache = append(s.cache, cached{key, content})
+	s.cache = s.cache[max(0, len(s.cache)-s.p.m.CacheSize):]
+}
+
+func (s *bodies) Offer(key blob.Key, _ peer.Identity) (replica.Offer, bool) {
+	m := s.p.m
+	b := m.w.byKey[key]
+	if b == nil || s.read(key) == nil && !m.Conduct.boasts() {
+		return replica.Offer{}, false
+	}
+	const ticketSize = 32
+	offer := replica.Offer{Size: b.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove}
+	if m.Conduct.boasts() && m.w.Chance(0.25) {
+		offer.Size = blob.MaxSize
+	}
+	return offer, true
+}
+
+func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
+	m := s.p.m
+	s.p.later(m.w.syncTime(), func(now peer.Time) {
+		s.cache = slices.DeleteFunc(s.cache, func(c cached) bool { return c.key == key && !matches(key, c.content) })
+		content := m.disk.store[key]
+		sound := content != nil && matches(key, content)
+		if b := m.w.byKey[key]; sound {
+			b.noteSynced(m)
+		} else if content != nil {
+			m.erase(b)
+		}
+		done(now, sound)
+	})
+}
+
+func (s *bodies) Delete(key blob.Key) {
+	m, b := s.p.m, s.p.m.w.byKey[key]
+	m.w.Tell("%v deletes %v", m, b)
+	m.erase(b)
+	m.w.judgeDeletion(s.p, b)
+}
+
+func (s *bodies) Space() (used, limit int64) { return s.p.m.disk.used, s.p.m.storeLimit() }
+
+func (s *bodies) Fetch(key blob.Key, size int64, purpose replica.Purpose, first replica.Source, done func(peer.Time, replica.Fetched)) replica.Transfer {
+	m, b := s.p.m, s.p.m.w.byKey[key]
+	t := newTransfer(s.p, b, size, func(now peer.Time, content []byte, result replica.Fetched) {
+		switch {
+		case result.Err != nil:
+		case !matches(key, content):
+			result.Err = replica.ErrWrongBytes
+		case purpose == replica.ForClient:
+			s.fetched = content
+			s.keepInCache(key, content)
+		default:
+			s.commit(b, content, result, done)
+			return
+		}
+		done(now, result)
+	})
+	switch own := s.read(key); {
+	case purpose != replica.ForClient && !s.accepts(b):
+		t.end(nil, replica.ErrNoRoom)
+	case own != nil && matches(key, own):
+		t.senders = append(t.senders, m.ID)
+		t.end(own, nil)
+	default:
+		t.begin(first)
+	}
+	return t
+}
+
+func (s *bodies) accepts(b *Blob) bool {
+	m := s.p.m
+	return !m.DiskFails && (m.Stores(b) || m.HasRoomFor(b))
+}
+
+// commit syncs a body. A crash before then leaves nothing of it.
+func (s *bodies) commit(b *Blob, content []byte, result replica.Fetched, done func(peer.Time, replica.Fetched)) {
+	m := s.p.m
+	s.p.later(m.w.syncTime(), func(now peer.Time) {
+		if s.accepts(b) {
+			m.w.Tell("%v stores %v", m, b)
+			m.write(b, content)
+			b.noteSynced(m)
+		} else {
+			result.Err = replica.ErrNoRoom
+		}
+		done(now, result)
+	})
+}

@@ -1,0 +1,114 @@
+package whole
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+	"driftwood/internal/ring"
+)
+
+// Blob is the truth about one blob.
+type Blob struct {
+	Key   blob.Key
+	Size  int64
+	Acked bool
+	Sound int // copies with the right bytes, on the disks of machines up or down
+
+	body      []byte
+	stored    int       // copies, sound or not
+	syncedBy  []ring.ID // all who have ever had a sound copy
+	destroyed []peer.Time
+	neglected time.Duration // for which it has been short of copies while repair could run
+	lost      bool
+}
+
+// NewBlob makes up a blob, which nobody has until it is put.
+func (w *World) NewBlob(size int64) *Blob {
+	body := binary.BigEndian.AppendUint64(nil, w.Rand.Uint64())
+	b := &Blob{Key: blob.KeyOf(body), Size: size, body: body}
+	w.Blobs, w.byKey[b.Key] = append(w.Blobs, b), b
+	return b
+}
+
+func (b *Blob) String() string { return fmt.Sprintf("blob %.6s", b.Key) }
+
+func (b *Blob) count(content []byte, change int) {
+	if b.stored += change; bytes.Equal(content, b.body) {
+		b.Sound += change
+	}
+}
+
+func (b *Blob) noteSynced(m *Machine) {
+	if bytes.Equal(m.disk.store[b.Key], b.body) && !slices.Contains(b.syncedBy, m.ID) {
+		b.syncedBy = append(b.syncedBy, m.ID)
+	}
+}
+
+// Answer is how a client's call ended. A call to a node that dies first gets none.
+type Answer struct {
+	Err  error
+	Wait time.Duration
+	Hops int // of a get; zero if the node had the blob itself
+}
+
+// call times a client's call, which must be answered once, and in time unless the node is paused.
+func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Answer)) {
+	const limit, crawlRate = 10 * time.Second, 512 << 10
+	w, p, began, answered := m.w, m.Process, m.w.now, false
+	w.After(limit+timeFor(b.Size, crawlRate), func() {
+		if !answered && !p.dead && !p.paused && p.resumedAt < began {
+			w.Break(AnswerInTime, "%v has not answered the %s of %v after %v", m, verb, b, w.now-began)
+		}
+	})
+	return func(a Answer) {
+		if answered {
+			w.Break(AnswerInTime, "%v answered the %s of %v twice", m, verb, b)
+		}
+		answered, a.Wait = true, w.now-began
+		w.Tell("%v ends the %s of %v after %.3f s: %v", m, verb, b, a.Wait.Seconds(), a.Err)
+		w.After(0, func() { done(a) })
+	}
+}
+
+// Put has a running node put a blob, and judges its answer.
+func (m *Machine) Put(b *Blob, done func(Answer)) {
+	p, answer := m.Process, m.call("put", b, done)
+	p.bodies.spooled = append(p.bodies.spooled, b)
+	p.Do(func(now peer.Time) {
+		p.Replica.Put(now, b.Key, b.Size, func(_ peer.Time, holders []ring.ID, err error) {
+			i := slices.Index(p.bodies.spooled, b)
+			p.bodies.spooled = slices.Delete(p.bodies.spooled, i, i+1)
+			if err == nil {
+				m.w.judgeAck(m, b, holders)
+			}
+			answer(Answer{Err: err})
+		})
+	})
+}
+
+// Get has a running node get a blob, and judges its answer.
+func (m *Machine) Get(b *Blob, done func(Answer)) {
+	p, answer, acked := m.Process, m.call("get", b, done), b.Acked
+	if bytes.Equal(p.bodies.read(b.Key), b.body) {
+		answer(Answer{})
+		return
+	}
+	p.Do(func(now peer.Time) {
+		p.Replica.Get(now, b.Key, func(_ peer.Time, got replica.Got) {
+			switch {
+			case got.Err == nil && !bytes.Equal(p.bodies.fetched, b.body):
+				m.w.Break(RightBytes, "%v returned wrong bytes for %v", m, b)
+			case errors.Is(got.Err, replica.ErrNotFound) && acked:
+				m.w.judgeFalseNotFound(m, b)
+			}
+			answer(Answer{Err: got.Err, Hops: got.Hops})
+		})
+	})
+}

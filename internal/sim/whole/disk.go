@@ -1,0 +1,193 @@
+package whole
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+)
+
+// disk is what a machine has synced.
+type disk struct {
+	records    [][]byte
+	damaged    bool
+	store      map[blob.Key][]byte
+	used       int64
+	remembered []peer.Info
+}
+
+func newDisk() disk { return disk{store: map[blob.Key][]byte{}} }
+
+func (d *disk) blank() bool {
+	return len(d.records)+len(d.store)+len(d.remembered) == 0 && !d.damaged
+}
+
+func (d *disk) clone() disk {
+	c := *d
+	c.records, c.store = slices.Clone(d.records), maps.Clone(d.store)
+	return c
+}
+
+func (d *disk) knows(key blob.Key) bool {
+	return slices.ContainsFunc(d.records, func(record []byte) bool { return bytes.Contains(record, key[:]) })
+}
+
+func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), blob.Key.Compare) }
+
+// An Image is a disk as it once was.
+type Image struct{ disk disk }
+
+// Backup takes an image of what is synced.
+func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
+
+// RollBack gives a machine that is down its disk of an earlier time.
+func (m *Machine) RollBack(image Image) {
+	m.w.Tell("%v goes back to an old disk", m)
+	m.w.history.noteRollback(m, m.disk, image.disk)
+	m.replaceDisk(image.disk.clone())
+}
+
+// Wipe empties the disk of a machine that is down.
+func (m *Machine) Wipe() {
+	m.w.Tell("%v has its disk emptied", m)
+	m.replaceDisk(newDisk())
+}
+
+// Twin makes a second machine with the same credential, and with an empty disk or a copy of this one's.
+func (m *Machine) Twin(copyDisk bool) *Machine {
+	twin := m.w.Add(m.Spec, append(slices.Clone(m.Join), m)...)
+	twin.ID = m.ID
+	m.w.Tell("%v is the twin of %v, disk copied: %v", twin, m, copyDisk)
+	if copyDisk {
+		twin.replaceDisk(m.disk.clone())
+		m.w.history.clones = append(m.w.history.clones, [2]*Machine{m, twin})
+	}
+	return twin
+}
+
+// DamageJournal spoils a record of a machine that is down, so that it and all after it are lost.
+func (m *Machine) DamageJournal() {
+	m.w.Tell("%v has its journal damaged", m)
+	m.disk.records, m.disk.damaged = m.disk.records[:m.w.Rand.IntN(max(1, len(m.disk.records)))], true
+}
+
+// Rot flips a bit in one of the machine's copies, if it has any.
+func (m *Machine) Rot() {
+	if keys := m.disk.keys(); len(keys) > 0 {
+		b := m.w.byKey[keys[m.w.Rand.IntN(len(keys))]]
+		m.w.Tell("%v has its copy of %v rot", m, b)
+		m.destroyCopy(b)
+		m.write(b, garble(b.body))
+	}
+}
+
+func (m *Machine) replaceDisk(with disk) {
+	keys, old := m.disk.keys(), m.disk
+	m.disk = newDisk()
+	m.disk.records, m.disk.damaged, m.disk.remembered = with.records, with.damaged, with.remembered
+	for key, content := range with.store {
+		m.write(m.w.byKey[key], content)
+	}
+	for _, key := range keys {
+		b := m.w.byKey[key]
+		b.count(old.store[key], -1)
+		m.w.judgeDestruction(b)
+	}
+}
+
+func (m *Machine) destroyCopy(b *Blob) {
+	m.erase(b)
+	m.w.judgeDestruction(b)
+}
+
+func (m *Machine) write(b *Blob, content []byte) {
+	m.erase(b)
+	m.disk.store[b.Key] = content
+	m.disk.used += b.Size
+	b.count(content, +1)
+}
+
+func (m *Machine) erase(b *Blob) {
+	if content, stored := m.disk.store[b.Key]; stored {
+		delete(m.disk.store, b.Key)
+		m.disk.used -= b.Size
+		b.count(content, -1)
+	}
+}
+
+// Stores reports whether the machine has a copy of b that it has not found to be bad.
+func (m *Machine) Stores(b *Blob) bool { return m.disk.store[b.Key] != nil }
+
+// HasRoomFor reports whether b fits the machine's store.
+func (m *Machine) HasRoomFor(b *Blob) bool { return m.disk.used+b.Size <= m.storeLimit() }
+
+func (m *Machine) storeLimit() int64 {
+	if m.StoreSize == 0 {
+		return 1 << 40
+	}
+	return m.StoreSize
+}
+
+// syncTime is mostly a fast disk's, and now and then a busy one's.
+func (w *World) syncTime() time.Duration {
+	if w.Chance(0.02) {
+		return w.Between(50*time.Millisecond, 400*time.Millisecond)
+	}
+	return w.Between(time.Millisecond, 15*time.Millisecond)
+}
+
+var errDisk = errors.New("input/output error")
+
+// journal is a replica.Journal that writes nothing to the disk until it is made to.
+type journal struct {
+	p       *Process
+	pending []journalWrite
+	written int // writes so far that are no longer pending
+	failed  bool
+}
+
+type journalWrite struct {
+	records [][]byte
+	rewrite bool
+}
+
+func (j *journal) Append(record []byte) {
+	j.pending = append(j.pending, journalWrite{records: [][]byte{record}})
+	j.p.noteWriteOffs()
+}
+
+func (j *journal) Rewrite(records [][]byte) {
+	j.pending = append(j.pending, journalWrite{records, true})
+}
+
+func (j *journal) Sync(done func(peer.Time, error)) {
+	upTo := j.written + len(j.pending)
+	j.p.later(j.p.m.w.syncTime(), func(now peer.Time) {
+		if j.flush(max(0, upTo-j.written)); j.failed {
+			done(now, errDisk)
+		} else {
+			done(now, nil)
+		}
+	})
+}
+
+func (j *journal) crash(kept float64) { j.flush(int(kept * float64(len(j.pending)+1))) }
+
+func (j *journal) flush(count int) {
+	m := j.p.m
+	for _, write := range j.pending[:count] {
+		switch {
+		case m.DiskFails:
+			j.failed = true
+		case write.rewrite:
+			m.disk.records, m.disk.damaged, j.failed = write.records, false, false
+		case !j.failed:
+			m.disk.records = append(m.disk.records, write.records...)
+		}
+	}
+	j.pending, j.written = j.pending[count:], j.written+count
+}

@@ -1,0 +1,123 @@
+package whole
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/core"
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Conduct is how a member misbehaves. A hostile one runs the honest code, and tampers with what goes in and out.
+type Conduct int
+
+const (
+	Honest    Conduct = iota
+	Garbles           // offers every blob, sometimes at a false size, and sends wrong bytes
+	Drips             // offers the same, and sends at 2 KB/s
+	Denies            // testifies, as a warm seat, that it has neither the body nor the name
+	Forges            // makes up every node that it names, and floods others with those messages
+	Swallows          // acknowledges lookups and drops them
+	Misroutes         // passes lookups on to a random member
+	Usurps            // answers every lookup itself, with the keepers near itself
+
+	Conducts // how many there are
+)
+
+func (c Conduct) String() string {
+	return [Conducts]string{"honest", "garbles", "drips", "denies", "forges", "swallows", "misroutes", "usurps"}[c]
+}
+
+func (c Conduct) boasts() bool { return c == Garbles || c == Drips }
+
+// serve is what a source sends for a blob, or nil.
+func (s *bodies) serve(b *Blob) []byte {
+	switch s.p.m.Conduct {
+	case Garbles:
+		return garble(b.body)
+	case Drips:
+		return b.body
+	case Denies:
+		return nil
+	}
+	return s.read(b.Key)
+}
+
+// Where the fields lie that a hostile member tampers with (docs/protocol.md).
+const (
+	askFrame, inquireFrame = 1, 2
+	questionKeyEnd         = 7 + len(blob.Key{})
+	queryTarget            = 6 + 10
+	// floodCopies of each forged message go to random members.
+	floodCopies = 4
+)
+
+// tamperer stands between a hostile member's layer and its link. The conduct may change while it runs.
+type tamperer struct {
+	peer.Layer
+	sender peer.Sender
+	id     core.LayerID
+	m      *Machine
+}
+
+func (p *Process) sender(id core.LayerID) peer.Sender {
+	return tamperer{sender: p.mux.Sender(id), id: id, m: p.m}
+}
+
+func (p *Process) attach(id core.LayerID, layer peer.Layer) {
+	p.mux.Attach(id, &tamperer{Layer: layer, id: id, m: p.m})
+}
+
+func (t tamperer) is(message []byte, kind gossip.Kind) bool {
+	return t.id == core.Overlay && gossip.Kind(message[0]) == kind
+}
+
+func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
+	switch conduct := t.m.Conduct; {
+	case conduct == Denies && t.id == core.Replica && (message[0] == askFrame || message[0] == inquireFrame):
+		message[questionKeyEnd-1]++ // it answers about another key of the same slice
+	case conduct == Usurps && t.is(message, gossip.Query):
+		binary.BigEndian.PutUint64(message[queryTarget:], uint64(t.m.ID))
+	}
+	t.Layer.Receive(now, from, message)
+}
+
+func (t tamperer) Send(now peer.Time, to peer.Contact, message []byte) int {
+	switch conduct := t.m.Conduct; {
+	case conduct == Swallows && (t.is(message, gossip.Query) || t.is(message, gossip.Answer)):
+		return 0
+	case conduct == Misroutes && t.is(message, gossip.Query):
+		to = t.victim()
+	case conduct == Forges:
+		forged, any := t.forge(message, to.ID)
+		for i := 0; any && t.id == core.Overlay && i < floodCopies; i++ {
+			victim := t.victim()
+			flood, _ := t.forge(message, victim.ID)
+			t.sender.Send(now, victim, flood)
+		}
+		message = forged
+	}
+	return t.sender.Send(now, to, message)
+}
+
+func (t tamperer) victim() peer.Contact {
+	m := t.m.w.Pick((*Machine).Running)
+	return peer.Contact{ID: m.ID, Addr: m.addr}
+}
+
+// forge finds every id that is followed by an address, in a message of any kind, and makes it one that
+// the victim would want for its nearest neighbour.
+func (t tamperer) forge(message []byte, victim ring.ID) (forged []byte, any bool) {
+	const idSize, addrSize, near = 8, 7, 1 << 32
+	forged = bytes.Clone(message)
+	for i := idSize; i+addrSize <= len(forged); i++ {
+		if forged[i] == 4 && forged[i+1] == 10 && binary.BigEndian.Uint16(forged[i+5:]) == port {
+			binary.BigEndian.PutUint64(forged[i-idSize:], uint64(victim)+t.m.w.Rand.Uint64N(2*near)-near)
+			any = true
+		}
+	}
+	return forged, any
+}

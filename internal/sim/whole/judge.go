@@ -1,0 +1,197 @@
+package whole
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
+)
+
+// A Promise is something that a run can show to be broken.
+type Promise string
+
+const (
+	RightBytes   Promise = "right bytes"
+	NoFalse404   Promise = "no false 404"
+	ThreeCopies  Promise = "three synced copies"
+	SafeDeletion Promise = "safe deletion"
+	NothingLost  Promise = "nothing lost"
+	AnswerInTime Promise = "one answer, in time"
+	NoRashBet    Promise = "no write-off before its time"
+)
+
+// An Excuse is a case in which docs/promises.md says that a promise cannot be kept.
+type Excuse string
+
+const (
+	AllCopiesDestroyed Excuse = "N1: blobs whose every copy was destroyed before repair could run"
+	WrittenOff         Excuse = "N3: false 404s in a slice that was written off"
+	RolledBack         Excuse = "N4: false 404s after keepers went back to old or copied disks"
+	FoundedAgain       Excuse = "N9: false 404s after a second node founded the network"
+)
+
+// Breach is a broken promise.
+type Breach struct {
+	Promise Promise
+	At      time.Duration
+	Detail  string
+}
+
+func (b *Breach) Error() string {
+	return fmt.Sprintf("%q broken at %.3f s: %s", b.Promise, b.At.Seconds(), b.Detail)
+}
+
+// Verdict is what the world has seen so far.
+type Verdict struct {
+	Broken  *Breach // the first, at which the world stops
+	Excused map[Excuse]int
+}
+
+// Break stops the world.
+func (w *World) Break(promise Promise, format string, args ...any) {
+	if w.Broken == nil {
+		w.Broken = &Breach{promise, w.now, fmt.Sprintf(format, args...)}
+		w.Tell("%v", w.Broken)
+	}
+}
+
+// history is the events that can excuse a false 404, or allow a write-off.
+type history struct {
+	ordered, drained bool
+	writeOffs        []writeOff
+	rollbacks        []rollback
+	clones           [][2]*Machine
+	foundings        int
+}
+
+type writeOff struct {
+	clerk ring.ID
+	view  peer.Keepers
+}
+
+type rollback struct {
+	m             *Machine
+	before, after disk
+}
+
+func (h *history) noteRollback(m *Machine, before, after disk) {
+	h.rollbacks = append(h.rollbacks, rollback{m, before, after})
+}
+
+// OrderWriteOff gives every running node the operator's order.
+func (w *World) OrderWriteOff() {
+	w.Tell("the operator orders a write-off")
+	w.history.ordered = true
+	for _, m := range w.Select((*Machine).Running) {
+		m.Process.Do(m.Process.Replica.WriteOff)
+	}
+}
+
+// noteWriteOffs is called with each record that a node journals, since a write-off is one.
+func (p *Process) noteWriteOffs() {
+	w := p.m.w
+	w.After(0, func() {
+		if count := p.Replica.Stats().WriteOffs; count > p.writeOffs {
+			w.Tell("%v writes off", p.m)
+			p.writeOffs = count
+			w.history.writeOffs = append(w.history.writeOffs, writeOff{p.m.ID, p.Overlay.Keepers()})
+			if !w.history.ordered && w.now < p.Replica.WriteOffAfter {
+				w.Break(NoRashBet, "%v wrote seats off with no order", p.m)
+			}
+		}
+	})
+}
+
+func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
+	const promised = 3 // not the code's constant, which may be the bug
+	synced := slices.DeleteFunc(slices.Clone(b.syncedBy), func(id ring.ID) bool { return !slices.Contains(holders, id) })
+	if len(synced) < max(promised, len(holders)) {
+		w.Break(ThreeCopies, "%v acknowledged %v on %v, of which %v had synced it", by, b, holders, synced)
+	}
+	if !slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.disk.knows(b.Key) }) && len(b.destroyed) == 0 {
+		w.Break(ThreeCopies, "%v acknowledged %v, whose name no disk has synced", by, b)
+	}
+	b.Acked = true
+}
+
+func (w *World) judgeFalseNotFound(by *Machine, b *Blob) {
+	switch h := &w.history; {
+	case h.wroteOff(b):
+		w.Excused[WrittenOff]++
+	case h.forgot(b):
+		w.Excused[RolledBack]++
+	case h.foundings > 1:
+		w.Excused[FoundedAgain]++
+	default:
+		w.Break(NoFalse404, "%v said that %v does not exist", by, b)
+	}
+}
+
+func (h *history) wroteOff(b *Blob) bool {
+	return slices.ContainsFunc(h.writeOffs, func(o writeOff) bool {
+		window, _ := placement.Window(o.view, placement.SliceOf(b.Key))
+		return len(window) > 0 && window[0].ID == o.clerk
+	})
+}
+
+// forgot reports whether a seat has had this very name on one disk and lacked it on another.
+func (h *history) forgot(b *Blob) bool {
+	return slices.ContainsFunc(h.rollbacks, func(r rollback) bool { return r.before.knows(b.Key) && !r.after.knows(b.Key) }) ||
+		slices.ContainsFunc(h.clones, func(twins [2]*Machine) bool { return twins[0].disk.knows(b.Key) != twins[1].disk.knows(b.Key) })
+}
+
+// judgeDeletion demands that four copies are left, or three of a node that drains. Those that a fault
+// has destroyed since they may have vouched count too.
+func (w *World) judgeDeletion(by *Process, b *Blob) {
+	const promised, promisedByDrain, longestVouch = 4, 3, 15 * time.Second
+	since := w.now - longestVouch
+	if by.resumedAt > since {
+		since = by.pausedAt - longestVouch
+	}
+	left := b.Sound
+	for _, at := range b.destroyed {
+		if at >= since {
+			left++
+		}
+	}
+	if left < promisedByDrain || left < promised && !w.history.drained {
+		w.Break(SafeDeletion, "%v deleted %v and left %d copies", by.m, b, b.Sound)
+	}
+}
+
+// Drain has a node hand its copies over.
+func (p *Process) Drain() {
+	p.m.w.Tell("%v drains", p.m)
+	p.m.w.history.drained = true
+	p.Do(func(peer.Time) { p.Replica.Drain() })
+}
+
+// RepairTime is how long repair may leave a blob with under three copies, while nothing hinders it.
+const RepairTime = time.Minute
+
+// NoteQuiet is told of each stretch of time in which nothing has hindered repair.
+func (w *World) NoteQuiet(d time.Duration) {
+	for _, b := range w.Blobs {
+		if b.Acked && b.stored < placement.AckCopies && b.Sound > 0 {
+			b.neglected += d
+		} else {
+			b.neglected = 0
+		}
+	}
+}
+
+func (w *World) judgeDestruction(b *Blob) {
+	b.destroyed = append(b.destroyed, w.now)
+	switch {
+	case !b.Acked || b.Sound > 0 || b.lost:
+	case b.neglected > RepairTime:
+		w.Break(NothingLost, "%v is lost, after %v in which it could have been repaired", b, b.neglected)
+	default:
+		w.Tell("%v is lost", b)
+		b.lost = true
+		w.Excused[AllCopiesDestroyed]++
+	}
+}

@@ -1,0 +1,116 @@
+package whole
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Spec is what a machine is made with.
+type Spec struct {
+	Campus    int
+	AlwaysOn  bool
+	Guest     bool  // a firewall lets only replies in
+	StoreSize int64 // zero is ample
+	CacheSize int   // in blobs
+	Conduct   Conduct
+}
+
+// A Machine has a credential, an address and a disk, and may be running a Process.
+type Machine struct {
+	Spec
+	ID        ring.ID
+	Join      []*Machine // whose addresses it starts with
+	Process   *Process   // nil while it is down
+	Destroyed bool
+
+	// ClockError is added to its calendar clock.
+	ClockError time.Duration
+	// DiskFails makes every write fail.
+	DiskFails bool
+	// WireBytes counts the IP bytes of the datagrams that it has sent and received.
+	WireBytes int64
+
+	w                *World
+	number           int
+	addr             netip.AddrPort
+	disk             disk
+	pinholes         map[netip.AddrPort]peer.Time
+	uplink, downlink pipe
+}
+
+// Add makes a machine with an empty disk, and does not start it.
+func (w *World) Add(spec Spec, join ...*Machine) *Machine {
+	m := &Machine{Spec: spec, ID: ring.ID(w.Rand.Uint64()), Join: join, w: w, number: len(w.Machines), disk: newDisk()}
+	if spec.Guest {
+		m.pinholes = map[netip.AddrPort]peer.Time{}
+	}
+	m.Move()
+	w.Machines = append(w.Machines, m)
+	return m
+}
+
+func (m *Machine) String() string { return fmt.Sprintf("n%d/%.4s", m.number, m.ID) }
+
+// Move gives a machine that is down a new address.
+func (m *Machine) Move() {
+	delete(m.w.byAddr, m.addr)
+	m.addr = m.w.newAddr()
+	m.w.byAddr[m.addr] = m
+}
+
+// Running reports whether the machine has a process that is not paused.
+func (m *Machine) Running() bool { return m.Process != nil && !m.Process.paused }
+
+// Serving reports whether a client would send the machine a request.
+func (m *Machine) Serving() bool {
+	return m.Running() && m.Conduct == Honest && m.Process.Overlay.Ready()
+}
+
+// Kill ends the process. Some of what it had not synced may still reach the disk.
+func (m *Machine) Kill() { m.stop("is killed", m.w.Rand.Float64()) }
+
+// CutPower ends the process, and drops all that it had not synced.
+func (m *Machine) CutPower() { m.stop("loses power", 0) }
+
+func (m *Machine) stop(how string, unsyncedKept float64) {
+	if m.Process != nil {
+		m.w.Tell("%v %s", m, how)
+		m.Process.journal.crash(unsyncedKept)
+		m.Process.dead, m.Process = true, nil
+	}
+}
+
+// Destroy ends the machine and its disk for good.
+func (m *Machine) Destroy() {
+	m.stop("is destroyed", 0)
+	m.replaceDisk(newDisk())
+	m.Destroyed = true
+}
+
+// Select returns the machines that pass a test.
+func (w *World) Select(test func(*Machine) bool) (machines []*Machine) {
+	for _, m := range w.Machines {
+		if test(m) {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+// Pick returns a random machine that passes a test, or nil if there is none.
+func (w *World) Pick(test func(*Machine) bool) *Machine {
+	const tries = 8 // a large fleet is not worth listing
+	for range tries {
+		if m := w.Machines[w.Rand.IntN(len(w.Machines))]; test(m) {
+			return m
+		}
+	}
+	if machines := w.Select(test); len(machines) > 0 {
+		return machines[w.Rand.IntN(len(machines))]
+	}
+	return nil
+}

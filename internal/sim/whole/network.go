@@ -1,0 +1,85 @@
+package whole
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"time"
+
+	"driftwood/internal/link"
+	"driftwood/internal/overlay"
+)
+
+// Weather is what happens to any datagram or body on its way.
+type Weather struct {
+	Loss, Duplication float64
+	Jitter            time.Duration // up to this much is added, which reorders
+	Garbling          float64       // of the pieces of bodies
+}
+
+// A Cut reports whether it stops what one machine sends to another.
+type Cut func(from, to *Machine) bool
+
+const (
+	port = 7400
+	// Round trips are 10 to 60 ms between campuses, and 1 ms within one.
+	nearDelay, leastDelay, delaySpread = 500 * time.Microsecond, 5 * time.Millisecond, 25
+	// pinhole is how long a guest's firewall lets replies in.
+	pinhole = 30 * time.Second
+)
+
+// Sever applies a cut until heal is called.
+func (w *World) Sever(cut Cut) (heal func()) {
+	w.cuts = append(w.cuts, &cut)
+	return func() { w.cuts = slices.DeleteFunc(w.cuts, func(c *Cut) bool { return c == &cut }) }
+}
+
+func (w *World) severed(from, to *Machine) bool {
+	return slices.ContainsFunc(w.cuts, func(cut *Cut) bool { return (*cut)(from, to) })
+}
+
+func (w *World) newAddr() netip.AddrPort {
+	w.addresses++
+	n := w.addresses
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), port)
+}
+
+func delay(a, b *Machine) time.Duration {
+	if a.Campus == b.Campus {
+		return nearDelay
+	}
+	return leastDelay + time.Duration((a.Campus+1)*(b.Campus+1)*7%(delaySpread+1))*time.Millisecond
+}
+
+func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
+	from.WireBytes += int64(link.Cost(addr, datagram))
+	if from.Guest {
+		from.pinholes[addr] = w.now
+	}
+	to := w.byAddr[addr]
+	if to == nil || w.severed(from, to) || w.Chance(w.Loss) {
+		return
+	}
+	source, datagram := from.addr, bytes.Clone(datagram)
+	arrive := func() {
+		if to.addr == addr {
+			to.receive(source, datagram)
+		}
+	}
+	w.After(delay(from, to)+w.Between(0, w.Jitter), arrive)
+	if w.Chance(w.Duplication) {
+		w.After(delay(from, to)+w.Between(0, time.Second), arrive)
+	}
+}
+
+func (m *Machine) receive(from netip.AddrPort, datagram []byte) {
+	if m.Guest {
+		if sentAt, open := m.pinholes[from]; !open || m.w.now-sentAt > pinhole || overlay.IsProbe(datagram) {
+			return
+		}
+	}
+	if m.Process != nil {
+		m.WireBytes += int64(link.Cost(from, datagram))
+		m.Process.receive(from, datagram)
+	}
+}

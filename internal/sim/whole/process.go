@@ -1,0 +1,188 @@
+package whole
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/core"
+	"driftwood/internal/link"
+	"driftwood/internal/link/fake"
+	"driftwood/internal/overlay"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+)
+
+// A Process is one run of a node, wired as package node wires it.
+type Process struct {
+	Overlay *overlay.Overlay
+	Replica *replica.Node
+
+	m       *Machine
+	mux     *core.Mux
+	journal *journal
+	bodies  *bodies
+
+	epoch  peer.Time // what its steady clock adds to the world's
+	wakeAt peer.Time
+	wake   func()
+	dead   bool
+
+	paused              bool
+	pausedAt, resumedAt peer.Time
+	backlog             []func(peer.Time)
+
+	writeOffs int64 // that the world has taken note of
+}
+
+const (
+	// socketBuffer is how many datagrams wait for a paused process.
+	socketBuffer = 200
+	// A node saves the members that it knows soon after it starts, and then ever more rarely.
+	firstSave = time.Second
+)
+
+// Start runs a process on a machine that is down.
+func (m *Machine) Start() {
+	if m.Process != nil || m.Destroyed {
+		return
+	}
+	w := m.w
+	p := &Process{m: m, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
+	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
+	m.Process = p
+	founder := len(m.Join) == 0 && m.disk.blank()
+	w.Tell("%v starts: %+v, founder %v", m, m.Spec, founder)
+	if founder {
+		w.history.foundings++
+	}
+	p.Do(func(now peer.Time) {
+		p.build(now)
+		for _, record := range m.disk.records {
+			p.Replica.Restore(record)
+		}
+		for key := range m.disk.store {
+			p.Replica.Stored(key)
+		}
+		p.Replica.Start(now, replica.Boot{Founder: founder, Damaged: m.disk.damaged, Stable: m.AlwaysOn})
+	})
+	p.remember(firstSave)
+}
+
+func (p *Process) build(now peer.Time) {
+	m, w := p.m, p.m.w
+	campus := fmt.Sprint("campus-", m.Campus)
+	self := peer.Identity{Contact: peer.Contact{ID: m.ID, Addr: m.addr}, Campus: peer.CampusOf(campus), CampusName: campus, MayPublish: true}
+	send := func(to netip.AddrPort, datagram []byte) { w.transmit(m, to, datagram) }
+	random := func() *rand.Rand { return rand.New(rand.NewPCG(w.Rand.Uint64(), 0)) }
+	var join []netip.AddrPort
+	for _, other := range m.Join {
+		join = append(join, other.addr)
+	}
+
+	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
+	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
+	p.mux = core.New(link.New(now, linkConfig), send)
+	p.Overlay = overlay.New(now, overlay.Config{
+		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
+		Rand: random(), Sender: p.sender(core.Overlay), SendProbe: send,
+	})
+	p.Replica = replica.New(replica.Config{
+		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
+		Rand: random(), Sender: p.sender(core.Replica), WriteOffAfter: w.WriteOffAfter,
+	})
+	p.attach(core.Overlay, p.Overlay)
+	p.attach(core.Replica, p.Replica)
+}
+
+func (p *Process) remember(after time.Duration) {
+	p.later(after, func(peer.Time) {
+		if members := p.Overlay.Remember(); len(members) > 0 && !p.m.DiskFails {
+			p.m.disk.remembered = members
+		}
+		p.remember(2 * after)
+	})
+}
+
+// Do calls into the node with its own clock's time: at once, or when it resumes, or never if it is dead.
+func (p *Process) Do(call func(now peer.Time)) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.backlog = append(p.backlog, call)
+	default:
+		call(p.clock())
+		p.setAlarm()
+	}
+}
+
+func (p *Process) clock() peer.Time { return p.m.w.now + p.epoch }
+
+func (p *Process) later(delay time.Duration, call func(peer.Time)) {
+	p.m.w.After(delay, func() { p.Do(call) })
+}
+
+func (p *Process) receive(from netip.AddrPort, datagram []byte) {
+	switch {
+	case p.paused:
+		if len(p.backlog) < socketBuffer {
+			p.backlog = append(p.backlog, func(peer.Time) { p.receive(from, datagram) })
+		}
+		return
+	case overlay.IsProbe(datagram):
+		p.Overlay.ReceiveProbe(p.clock(), datagram)
+	default:
+		p.mux.Receive(p.clock(), from, datagram)
+	}
+	p.setAlarm()
+}
+
+func (p *Process) setAlarm() {
+	w := p.m.w
+	if at := max(p.mux.Deadline()-p.epoch, w.now); at < p.wakeAt {
+		p.wakeAt = at
+		w.agenda.push(at, p.wake)
+	}
+}
+
+func (p *Process) tick() {
+	if p.wakeAt != p.m.w.now { // an earlier alarm has overtaken this one
+		return
+	}
+	if p.wakeAt = peer.Never; !p.dead && !p.paused {
+		p.mux.Tick(p.clock())
+		p.setAlarm()
+	}
+}
+
+// Pause freezes the process. Its clock runs on.
+func (p *Process) Pause() {
+	if !p.paused {
+		p.m.w.Tell("%v pauses", p.m)
+		p.paused, p.pausedAt = true, p.m.w.now
+	}
+}
+
+// Resume lets a paused process meet all that it has missed: its timers first, or its datagrams.
+func (p *Process) Resume() {
+	if !p.paused || p.dead {
+		return
+	}
+	w, backlog := p.m.w, p.backlog
+	w.Tell("%v resumes", p.m)
+	p.paused, p.resumedAt, p.backlog = false, w.now, nil
+	if w.Chance(0.5) {
+		p.Do(p.mux.Tick)
+	}
+	for _, call := range backlog {
+		p.Do(call)
+	}
+	p.setAlarm()
+}
+
+// Maintenance is the node's own count of the bytes that promise T4 limits.
+func (p *Process) Maintenance() (overlayBytes, storageBytes int64) {
+	t := p.Overlay.Traffic()
+	return int64(t.Sampling + t.Ring + t.Fingers + t.Keepers + t.Reach), p.Replica.Stats().UpkeepBytes
+}

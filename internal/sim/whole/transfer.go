@@ -1,0 +1,145 @@
+package whole
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+	"driftwood/internal/ring"
+)
+
+// A transfer is the model of a transport: each source sends the next piece of the body as soon as it
+// has sent its last, and at the end doubles a piece that another is slow with. Links are first come,
+// first served. There is no congestion control, and a lost datagram does not slow a body.
+type transfer struct {
+	p    *Process
+	blob *Blob
+	size int64 // as offered, which may be a lie
+	done func(now peer.Time, content []byte, result replica.Fetched)
+
+	pieces  []piece
+	sources int // that are sending
+	senders []ring.ID
+	garbled bool
+	over    bool
+}
+
+type piece struct {
+	asked   int
+	arrived bool
+}
+
+const (
+	linkRate  = 100e6 / 8 // bytes a second, each way
+	dripRate  = 2 << 10
+	pieceSize = 256 << 10
+	// stallTime is how long a source may send nothing before it is given up.
+	stallTime = time.Second
+	// As in the real node, no transfer lasts longer than these allow.
+	transferGrace, slowestRate = 30 * time.Second, 16 << 10
+)
+
+var errStalled, errCancelled = errors.New("no source is sending"), errors.New("cancelled")
+
+// pipe is one direction of a machine's link.
+type pipe struct{ freeAt peer.Time }
+
+// carry queues bytes that are ready at the given time, and returns when they will have passed.
+func (p *pipe) carry(ready peer.Time, size int64) peer.Time {
+	p.freeAt = max(p.freeAt, ready) + timeFor(size, linkRate)
+	return p.freeAt
+}
+
+func timeFor(size, rate int64) time.Duration { return time.Duration(size * int64(time.Second) / rate) }
+
+func newTransfer(p *Process, b *Blob, size int64, done func(peer.Time, []byte, replica.Fetched)) *transfer {
+	return &transfer{p: p, blob: b, size: size, done: done, pieces: make([]piece, max(1, (size+pieceSize-1)/pieceSize))}
+}
+
+func (t *transfer) begin(first replica.Source) {
+	t.p.m.w.After(transferGrace+timeFor(t.size, slowestRate), t.Cancel)
+	t.Add(first)
+}
+
+func (t *transfer) Cancel() { t.end(nil, errCancelled) }
+
+func (t *transfer) Add(source replica.Source) {
+	w := t.p.m.w
+	t.sources++
+	if from := w.byAddr[source.Addr]; from != nil && from.ID == source.ID && from != t.p.m {
+		w.After(2*delay(from, t.p.m), func() { t.pull(from) })
+	} else {
+		w.After(time.Millisecond, t.dropSource)
+	}
+}
+
+func (t *transfer) dropSource() {
+	if t.sources--; t.sources == 0 {
+		t.end(nil, errStalled)
+	}
+}
+
+func (t *transfer) connected(from *Machine) bool {
+	to := t.p.m
+	return from.Running() && !from.w.severed(from, to) && !from.w.severed(to, from)
+}
+
+// pull has a source send the piece that the fewest have been asked for.
+func (t *transfer) pull(from *Machine) {
+	w := from.w
+	if t.over || t.p.dead {
+		return
+	}
+	var content []byte
+	if t.connected(from) {
+		content = from.Process.bodies.serve(t.blob)
+	}
+	if content == nil {
+		w.After(stallTime, t.dropSource)
+		return
+	}
+	var next *piece
+	for i := range t.pieces {
+		if p := &t.pieces[i]; !p.arrived && (next == nil || p.asked < next.asked) {
+			next = p
+		}
+	}
+	next.asked++
+	size := t.size / int64(len(t.pieces))
+	arrival := w.now + timeFor(size, dripRate)
+	if from.Conduct != Drips {
+		arrival = max(from.uplink.carry(w.now, size), t.p.m.downlink.carry(w.now, size))
+	}
+	w.After(arrival-w.now, func() {
+		if t.connected(from) && !next.arrived {
+			t.take(next, from, content)
+		}
+		t.pull(from)
+	})
+}
+
+func (t *transfer) take(p *piece, from *Machine, content []byte) {
+	p.arrived = true
+	t.garbled = t.garbled || !bytes.Equal(content, t.blob.body) || t.size != t.blob.Size || from.w.Chance(from.w.Garbling)
+	if !slices.Contains(t.senders, from.ID) {
+		t.senders = append(t.senders, from.ID)
+	}
+	switch {
+	case slices.ContainsFunc(t.pieces, func(p piece) bool { return !p.arrived }):
+	case t.garbled:
+		t.end(garble(t.blob.body), nil)
+	default:
+		t.end(t.blob.body, nil)
+	}
+}
+
+func (t *transfer) end(content []byte, err error) {
+	if !t.over {
+		t.over = true
+		result := replica.Fetched{Err: err, Senders: slices.Clone(t.senders)}
+		t.p.later(0, func(now peer.Time) { t.done(now, content, result) })
+	}
+}

@@ -1,0 +1,154 @@
+// Package whole simulates fleets of whole nodes, on one thread and from one seed.
+//
+// The link (with checksums for cryptography), the overlay and the storage protocol are the code that
+// ships. What the I/O shell does is modelled: the network, transfers of bodies, and a disk that forgets
+// what was not synced. The world knows the truth about every blob, and judges each answer against it.
+package whole
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+)
+
+// World is a fleet, its network and its clock.
+type World struct {
+	Rand     *rand.Rand
+	Machines []*Machine // in the order of their making, the destroyed too
+	Blobs    []*Blob    // in the order of their making
+	Weather
+	Verdict
+
+	// WriteOffAfter is given to the nodes that start from now on.
+	WriteOffAfter time.Duration
+	// Trace, if set, is told the story.
+	Trace io.Writer
+
+	now       peer.Time
+	agenda    agenda
+	byAddr    map[netip.AddrPort]*Machine
+	byKey     map[blob.Key]*Blob
+	addresses uint32
+	cuts      []*Cut
+	history   history
+}
+
+// New returns a world with no machines.
+func New(seed uint64) *World {
+	return &World{
+		Rand:    rand.New(rand.NewPCG(seed, 0)),
+		Verdict: Verdict{Excused: map[Excuse]int{}},
+		byAddr:  map[netip.AddrPort]*Machine{},
+		byKey:   map[blob.Key]*Blob{},
+	}
+}
+
+// Now is the time since the world began.
+func (w *World) Now() time.Duration { return w.now }
+
+// After has do called when the delay has passed.
+func (w *World) After(delay time.Duration, do func()) { w.agenda.push(w.now+delay, do) }
+
+// Run lets time pass, or less of it if a promise is broken.
+func (w *World) Run(d time.Duration) {
+	end := w.now + d
+	for len(w.agenda.items) > 0 && w.agenda.items[0].at <= end && w.Broken == nil {
+		next := w.agenda.pop()
+		w.now = next.at
+		next.do()
+	}
+	if w.Broken == nil {
+		w.now = end
+	}
+}
+
+// Await runs until check has no complaint, and returns its last one if that takes longer than limit.
+func (w *World) Await(limit time.Duration, check func() error) error {
+	for end := w.now + limit; ; w.Run(time.Second) {
+		if err := check(); err == nil || w.now >= end || w.Broken != nil {
+			return err
+		}
+	}
+}
+
+// Poisson calls do at random moments, so many a second on average, until the function that it returns is called.
+func (w *World) Poisson(perSecond float64, do func()) (stop func()) {
+	stopped := false
+	var next func()
+	next = func() {
+		w.After(time.Duration(w.Rand.ExpFloat64()/perSecond*float64(time.Second)), func() {
+			if !stopped {
+				do()
+				next()
+			}
+		})
+	}
+	next()
+	return func() { stopped = true }
+}
+
+// Between draws a duration evenly.
+func (w *World) Between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.Rand.Int64N(int64(most-least)+1))
+}
+
+// Chance is true with probability p.
+func (w *World) Chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
+
+// Tell adds a line to the trace.
+func (w *World) Tell(format string, args ...any) {
+	if w.Trace != nil {
+		fmt.Fprintf(w.Trace, "%9.3f  %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// agenda is a heap of what is to happen. Things of one instant happen in the order in which they were planned.
+type agenda struct {
+	items []appointment
+	count uint64
+}
+
+type appointment struct {
+	at    peer.Time
+	order uint64
+	do    func()
+}
+
+func (a appointment) before(b appointment) bool {
+	return a.at < b.at || a.at == b.at && a.order < b.order
+}
+
+// push and pop are a fifth of a run, which is why they do not go through container/heap.
+func (a *agenda) push(at peer.Time, do func()) {
+	a.count++
+	item := appointment{at, a.count, do}
+	a.items = append(a.items, item)
+	i := len(a.items) - 1
+	for ; i > 0 && item.before(a.items[(i-1)/2]); i = (i - 1) / 2 {
+		a.items[i] = a.items[(i-1)/2]
+	}
+	a.items[i] = item
+}
+
+func (a *agenda) pop() appointment {
+	end := len(a.items) - 1
+	first, item := a.items[0], a.items[end]
+	i := 0
+	for child := 1; child < end; child = 2*i + 1 {
+		if child+1 < end && a.items[child+1].before(a.items[child]) {
+			child++
+		}
+		if !a.items[child].before(item) {
+			break
+		}
+		a.items[i], i = a.items[child], child
+	}
+	a.items[i] = item
+	a.items[end], a.items = appointment{}, a.items[:end]
+	return first
+}
