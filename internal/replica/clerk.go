@@ -78,22 +78,32 @@ func (c *clerk) work(now peer.Time) {
 		c.decide(now)
 	}
 	c.revision = c.n.revision
+	// A round is paid for whole, even into debt: no decision can rest on answers that trickle in.
+	if c.n.upkeep.allows(now) {
+		c.holdRound(now)
+	}
+}
+
+// holdRound calls every correspondent that has something to learn, or has not been heard for too long.
+func (c *clerk) holdRound(now peer.Time) {
+	mine := c.n.standings.In(c.span)
 	for _, p := range c.roll {
-		if c.agrees(p) {
+		wanted := p.heardAt < c.freshFrom
+		if p.agreesWith(mine) {
 			p.tries = 0
-			if now-p.heardAt < refresh && p.heardAt >= c.freshFrom {
+			if now-p.heardAt < refresh && !wanted {
 				continue
 			}
 		}
-		if p.calling {
-			continue
-		}
-		if now < p.notUntil || !c.n.upkeep.allows(now) {
+		switch {
+		case p.calling:
+		case now < p.notUntil && !(wanted && (!p.silent || c.recount)):
 			c.reviewAt = min(c.reviewAt, p.notUntil)
-			continue
+		default:
+			c.contact(now, p)
 		}
-		c.contact(now, p)
 	}
+	c.recount = false
 }
 
 // callRoll brings the list of correspondents in line with the window and the ledgers.
@@ -132,13 +142,16 @@ func (c *clerk) allAccountedFor() bool {
 	return !slices.ContainsFunc(c.roll, func(p *correspondent) bool { return !p.silent && (p.account == nil || p.calling) })
 }
 
-// agrees reports whether the clerk has nothing pressing to tell a correspondent.
-func (c *clerk) agrees(p *correspondent) bool {
+// agreesWith reports whether a clerk with these standings has nothing pressing to tell the correspondent.
+func (p *correspondent) agreesWith(standings []placement.Run[ledger.Standing]) bool {
 	if p.account == nil {
 		return false
 	}
 	for _, theirs := range p.account.runs {
-		for _, mine := range c.n.standings.In(theirs.Span) {
+		for _, mine := range standings {
+			if !mine.Overlaps(theirs.Span) {
+				continue
+			}
 			if !mine.Value.Ledger.AgreesWith(theirs.Value.Ledger) || mine.Value.Warm && !theirs.Value.Warm {
 				return false
 			}
@@ -152,11 +165,12 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 	heard := func(now peer.Time, account *report) {
 		p.calling, p.account, p.silent, p.heardAt = false, account, account == nil, now
 		p.notUntil = now + min(beatPeriod<<min(p.tries, 8)-beatPeriod, refresh)
-		if p.tries++; p.silent {
+		switch p.tries++; {
+		case p.silent && p.inWindow:
 			p.notUntil += reviewGap
-		}
-		if p.silent && p.inWindow {
 			c.n.Overlay.Doubt(now, p.ID)
+		case p.silent: // looking for it is dear, and it reports by itself if it comes back
+			p.notUntil = now + min(reviewGap<<min(2*p.tries, 8), refresh)
 		}
 		c.reviewAt = 0
 	}
@@ -184,7 +198,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 // reply shows it, and they go with the next report.
 func (c *clerk) knownTo(p *correspondent) ledger.Known {
 	if p.account != nil {
-		return p.account.rostersEverywhere()
+		return p.account.rosters()
 	}
 	known := ledger.Known{}
 	for _, run := range c.n.standings.In(c.span) {

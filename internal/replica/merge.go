@@ -63,13 +63,13 @@ func (n *Node) composeReport(span placement.Span, known ledger.Known) report {
 	}
 }
 
-// rostersEverywhere is the rosters that the reporter has in every run, and so needs the seats of in none.
-func (m *report) rostersEverywhere() ledger.Known {
+// rosters are those that the reporter has in some run, and so does not need the seats of.
+func (m *report) rosters() ledger.Known {
 	known := ledger.Known{}
-	for _, r := range m.runs[0].Value.Ledger.Rosters {
-		known[r.RosterID] = !slices.ContainsFunc(m.runs, func(run placement.Run[ledger.Standing]) bool {
-			return !run.Value.Ledger.Knows(r.RosterID)
-		})
+	for _, run := range m.runs {
+		for _, r := range run.Value.Ledger.Rosters {
+			known[r.RosterID] = true
+		}
 	}
 	return known
 }
@@ -109,7 +109,7 @@ func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, rep
 		} else {
 			n.heardFromOutside(now, from.Contact, theirs)
 		}
-		mine := n.composeReport(theirs.span, theirs.rostersEverywhere())
+		mine := n.composeReport(theirs.span, theirs.rosters())
 		n.durably(now, func(now peer.Time, synced bool) {
 			if synced {
 				reply(now, mine)
@@ -142,9 +142,14 @@ func (n *Node) merge(now peer.Time, from peer.Contact, theirs report, done func(
 
 // adopt merges the ledgers of a node whose names this one has.
 func (n *Node) adopt(theirs report) {
+	var rosters []ledger.Roster
+	for _, run := range append(n.standings.In(theirs.span), theirs.runs...) {
+		rosters = append(rosters, run.Value.Ledger.Rosters...)
+	}
 	for _, run := range theirs.runs {
+		filled := run.Value.Ledger.Filled(rosters)
 		n.amend(run.Span, func(mine ledger.Standing) ledger.Standing {
-			return ledger.Standing{Ledger: mine.Ledger.Merge(run.Value.Ledger), Warm: mine.Warm || run.Value.Warm}
+			return ledger.Standing{Ledger: mine.Ledger.Merge(filled), Warm: mine.Warm || run.Value.Warm}
 		})
 	}
 }

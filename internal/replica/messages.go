@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"time"
 
 	"driftwood/internal/blob"
@@ -130,18 +131,21 @@ type order struct {
 	key     blob.Key
 	size    int64
 	sources contacts // besides the sender
+	standIn bool     // it is no put: the sender is a holder that has no room
 }
 
 func (m order) write(w *wire.Writer) {
 	w.Raw(m.key[:])
 	w.Uvarint(uint64(m.size))
 	m.sources.write(w)
+	w.Flags(m.standIn)
 }
 
 func (m *order) read(r *wire.Reader) {
 	r.Fill(m.key[:])
 	m.size = readSize(r)
 	m.sources.read(r)
+	r.Flags(&m.standIn)
 }
 
 // receipt is yes, or the reason why not.
@@ -187,9 +191,14 @@ func (m report) write(w *wire.Writer) {
 	w.Flags(m.asClerk, m.hasCopies)
 	writeDigest(w, m.digest)
 	w.Uvarint(uint64(len(m.runs)))
+	known := ledger.Known{}
+	maps.Copy(known, m.known)
 	for _, run := range m.runs {
 		writeSpan(w, run.Span)
-		writeStanding(w, run.Value, m.known)
+		writeStanding(w, run.Value, known)
+		for _, r := range run.Value.Ledger.Rosters {
+			known[r.RosterID] = true // the reader finds its seats in this run
+		}
 	}
 }
 

@@ -142,7 +142,7 @@ func (p *put) order(now peer.Time, keeper peer.Info) {
 		p.place(now)
 	})
 	sources := slices.DeleteFunc(slices.Clone(p.holders), func(h peer.Contact) bool { return p.n.isSelf(h.ID) })
-	request(p.n, now, keeper.Contact, kindStore, order{p.key, p.size, sources}, p.limit(), func(now peer.Time, r receipt, reply call.Reply) {
+	request(p.n, now, keeper.Contact, kindStore, order{key: p.key, size: p.size, sources: sources}, p.limit(), func(now peer.Time, r receipt, reply call.Reply) {
 		p.orders = slices.DeleteFunc(p.orders, func(other *placing) bool { return other == o })
 		switch {
 		case r != granted:

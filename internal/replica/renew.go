@@ -13,6 +13,7 @@ import (
 type renewal struct {
 	renewedAt  peer.Time
 	freshFrom  peer.Time     // accounts from before then must be given again
+	recount    bool          // and the silent must be asked again, before they are written off
 	waitedAt   peer.Time     // when time was last added to the rosters' waits
 	ledgerless time.Duration // how long some slice has had no ledger at all
 }
@@ -35,7 +36,10 @@ const (
 
 // WriteOff acts on the operator's word that the nodes which are missing now will not come back.
 // If that is wrong, a blob that only they know of is reported as not found until they do.
-func (n *Node) WriteOff(now peer.Time) { n.writeOffUntil = now + orderInForce }
+func (n *Node) WriteOff(now peer.Time) {
+	n.writeOffUntil = now + orderInForce
+	n.upkeep.spent = 0 // or the order could lapse while the clerks save up for a round
+}
 
 // A docket is slices on which the clerk and all its correspondents each have one standing.
 type docket struct {
@@ -105,7 +109,7 @@ func (c *clerk) decide(now peer.Time) {
 			stale = stale || c.outgrown(now, newest, seats)
 		}
 	}
-	if !stale && len(hopeless) == 0 || !c.accountsFresh(now) {
+	if !stale && len(hopeless) == 0 || !c.accountsFresh(now, len(hopeless) > 0) {
 		return
 	}
 	next := ledger.Roster{RosterID: ledger.RosterID{Generation: generation + 1, Lot: c.n.Rand.Uint64()}, Seats: seats}
@@ -162,9 +166,9 @@ func (c *clerk) outgrown(now peer.Time, r ledger.Roster, seats []ledger.Seat) bo
 
 // accountsFresh asks again those who answered too long ago. A node that has just been cut off would
 // otherwise propose a roster on the word of nodes that it can no longer reach.
-func (c *clerk) accountsFresh(now peer.Time) bool {
-	if slices.ContainsFunc(c.roll, func(p *correspondent) bool { return p.account != nil && now-p.heardAt > fresh }) {
-		c.freshFrom = now - fresh/2
+func (c *clerk) accountsFresh(now peer.Time, silentToo bool) bool {
+	if slices.ContainsFunc(c.roll, func(p *correspondent) bool { return (!p.silent || silentToo) && now-p.heardAt > fresh }) {
+		c.freshFrom, c.recount = now, silentToo
 		return false
 	}
 	return true

@@ -52,6 +52,8 @@ const (
 	firstRetry, lastRetry = 2 * time.Second, time.Minute
 	// Asking in vain is upkeep, and may go on for as long as a cut lasts.
 	futileRate, futileBurst = 300, 100_000 // bytes a second, and bytes
+	// standInLimit lets the largest blob arrive at a repair's pace.
+	standInLimit = time.Minute
 )
 
 func (r *repair) sweepSoon(now peer.Time) { r.sweepAt, r.retry = min(r.sweepAt, now), 0 }
@@ -218,9 +220,7 @@ func (n *Node) queueRepairs(now peer.Time, keys []blob.Key, sources []contacts, 
 		r.sweepAgain(now)
 	}
 	const envelopes = 140 // of a request and its reply
-	wasted := asked * (len(blob.Key{})*len(keys) + envelopes) * futile / len(keys)
-	r.futile.spend(now, wasted)
-	n.stats.UpkeepBytes += int64(wasted)
+	n.askedInVain(now, asked*(len(blob.Key{})*len(keys)+envelopes)*futile/len(keys))
 	slices.SortStableFunc(r.queue, func(a, b shortage) int { return len(a.sources) - len(b.sources) })
 	n.alarms.Set(now, n.repairCopies)
 }
@@ -238,6 +238,7 @@ func (n *Node) repairCopy(now peer.Time, s shortage) {
 		if errors.Is(err, ErrNoRoom) {
 			r.restAt = now + firstRetry
 			n.surplus.pressed = true
+			n.findStandIn(now, s)
 		}
 		if err != nil {
 			r.sweepAgain(now)
@@ -246,4 +247,37 @@ func (n *Node) repairCopy(now peer.Time, s shortage) {
 		}
 		n.alarms.Set(now, n.repairCopies)
 	})
+}
+
+// findStandIn is for a holder with no room. Shedding is slow and goes by averages, so if the blob is short
+// of copies it asks the rest of the line, one by one, to keep it instead.
+func (n *Node) findStandIn(now peer.Time, s shortage) {
+	const censusCost, askCost = peer.WindowSize * len(blob.Key{}), 300 // bytes
+	n.askedInVain(now, censusCost)
+	stretch := n.duty.stretchAt(placement.SliceOf(s.key))
+	if stretch == nil || len(s.sources) >= placement.Copies {
+		return
+	}
+	line := slices.DeleteFunc(contactsOf(stretch.line.For(s.key)), func(k peer.Contact) bool {
+		return n.isSelf(k.ID) || slices.Contains(s.sources, k)
+	})
+	var ask func(now peer.Time, line contacts)
+	ask = func(now peer.Time, line contacts) {
+		if len(line) == 0 || !n.repair.futile.allows(now) {
+			return
+		}
+		o := order{key: s.key, sources: s.sources, standIn: true}
+		request(n, now, line[0], kindStore, o, standInLimit, func(now peer.Time, r receipt, _ call.Reply) {
+			if r != granted {
+				n.askedInVain(now, askCost)
+				ask(now, line[1:])
+			}
+		})
+	}
+	ask(now, line)
+}
+
+func (n *Node) askedInVain(now peer.Time, bytes int) {
+	n.repair.futile.spend(now, bytes)
+	n.stats.UpkeepBytes += int64(bytes)
 }

@@ -132,7 +132,7 @@ func (n *Node) serveLocate(now peer.Time, _ peer.Identity, q question, reply rep
 // serveStore is a holder's side of a put.
 func (n *Node) serveStore(now peer.Time, from peer.Identity, o order, reply replier) {
 	switch {
-	case !from.MayPublish:
+	case o.standIn && !n.names.Has(o.key), !o.standIn && !from.MayPublish:
 		reply(now, refusedNoRight)
 	case n.banned[o.key]:
 		reply(now, refusedBanned)
@@ -161,7 +161,11 @@ func (n *Node) store(now peer.Time, o order, publisher peer.Contact, done func(p
 		})
 		return
 	}
-	n.fetchCopy(now, o.key, ForPut, append(o.sources, publisher), func(now peer.Time, err error) {
+	purpose, sources := ForRepair, o.sources
+	if !o.standIn {
+		purpose, sources = ForPut, append(sources, publisher)
+	}
+	n.fetchCopy(now, o.key, purpose, sources, func(now peer.Time, err error) {
 		switch {
 		case err == nil:
 			done(now, granted)

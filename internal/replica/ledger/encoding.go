@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -13,6 +14,17 @@ const MaxRosters = 32
 
 // Known is the rosters whose seats the reader of a message has, so that they need not be sent.
 type Known map[RosterID]bool
+
+// Filled returns the ledger with the seats that a message left out, as far as others has them.
+func (l Ledger) Filled(others []Roster) Ledger {
+	l.Rosters = slices.Clone(l.Rosters)
+	for i, r := range l.Rosters {
+		if j := slices.IndexFunc(others, func(o Roster) bool { return o.RosterID == r.RosterID && o.Seats != nil }); j >= 0 {
+			l.Rosters[i].Seats = others[j].Seats
+		}
+	}
+	return l
+}
 
 // Write appends the ledger, without the seats of known rosters.
 func (l Ledger) Write(w *wire.Writer, known Known) {

@@ -14,7 +14,6 @@ import (
 // Excuses that only a calm needs.
 const (
 	NeededOrder whole.Excuse = "N2: seeds in which disks were lost for good, and doubt lasted until the operator's order"
-	NoRoom      whole.Excuse = "T7: blobs short of a fourth copy, for which a holder had no room"
 )
 
 const (
@@ -43,7 +42,6 @@ func (s *storm) demand(promise whole.Promise, complaint error) {
 	if complaint != nil {
 		s.Break(promise, "%v", complaint)
 	}
-	s.Tell("checked: %s", promise)
 }
 
 // restoreService waits for puts and 404s. Only where disks are gone for good may it take an operator.
