@@ -19,7 +19,8 @@ import (
 )
 
 type commands struct {
-	Run runCommand `cmd:"" default:"withargs" help:"Play one scenario (the default)."`
+	Run   runCommand   `cmd:"" default:"withargs" help:"Play one scenario (the default)."`
+	Storm stormCommand `cmd:"" help:"Run whole nodes through faults that a seed picks, and judge every answer."`
 }
 
 type runCommand struct {

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"driftwood/internal/sim/storm"
+)
+
+type stormCommand struct {
+	Seed    uint64 `default:"1" help:"The first seed. A seed picks the fleet and its faults."`
+	Seeds   int    `default:"1" help:"How many seeds to play. One alone tells its whole story."`
+	Threads int    `help:"Seeds to play at a time, by default one for each core."`
+}
+
+func (c *stormCommand) Validate() error {
+	if c.Seeds < 1 || c.Threads < 0 {
+		return errors.New("give at least 1 for --seeds and --threads")
+	}
+	return nil
+}
+
+func (c *stormCommand) Run() error {
+	if c.Seeds == 1 {
+		if broken := storm.Run(c.Seed, os.Stdout).Broken; broken != nil {
+			return broken
+		}
+		return nil
+	}
+	debug.SetGCPercent(800) // a seed's heap is a few megabytes, and collecting it took a third of the time
+	summary := storm.Sweep(c.Seed, c.Seeds, cmp.Or(c.Threads, runtime.GOMAXPROCS(0)))
+	summary.Print(os.Stdout)
+	if len(summary.Failures) > 0 {
+		return fmt.Errorf("a promise was broken: replay it with `driftwood-sim storm --seed %d`", summary.Failures[0].Seed)
+	}
+	return nil
+}
