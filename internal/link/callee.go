@@ -36,6 +36,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 		return false
 	}
 	s.received.note(h.counter)
+	l.skew.note(h.caller.ID, l.stamp(in.now), h.stamp)
 	s.greetedAt, s.hasCookie = in.now, s.hasCookie || hasCookie
 	if h.stamp <= l.stamp(in.now)+clockTolerance {
 		s.stamp = max(s.stamp, h.stamp)

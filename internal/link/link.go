@@ -43,6 +43,8 @@ type Stats struct {
 	Bounces    uint64 // our datagrams that came back because the peer had lost the session
 	Rejected   uint64 // datagrams that were malformed, forged, replayed or not for us
 
+	ClockAhead time.Duration // of most recent callers' clocks; negative if behind
+
 	// Refusals counts the hellos that were turned down since a peer last welcomed us, and Refusal is
 	// the latest reason. Anyone who can see our hellos can forge these.
 	Refusals int
@@ -59,6 +61,7 @@ type Link struct {
 	gate     gate
 	campuses map[peer.Campus]string
 	stats    Stats
+	skew     skew
 
 	nextSweep peer.Time
 	out       wire.Writer // the datagram being sent
@@ -81,7 +84,7 @@ func New(now peer.Time, config Config) *Link {
 // Stats returns the counts so far.
 func (l *Link) Stats() Stats {
 	stats := l.stats
-	stats.Sessions = l.sessions.len()
+	stats.Sessions, stats.ClockAhead = l.sessions.len(), l.skew.median()
 	return stats
 }
 

@@ -1,0 +1,34 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/ring"
+)
+
+// skew compares our calendar clock with those of the last few members that called.
+// It is only advice for the operator: the link works with any clock.
+type skew struct {
+	callers [9]ring.ID
+	ahead   [9]int32 // seconds
+	noted   int
+}
+
+func (s *skew) note(caller ring.ID, ours, theirs uint32) {
+	i := slices.Index(s.callers[:], caller)
+	if i < 0 {
+		i = s.noted % len(s.callers)
+		s.noted++
+	}
+	s.callers[i], s.ahead[i] = caller, int32(ours-theirs)
+}
+
+// median is zero until there are three callers, so that one wrong clock cannot accuse ours.
+func (s *skew) median() time.Duration {
+	if s.noted < 3 {
+		return 0
+	}
+	sorted := slices.Sorted(slices.Values(s.ahead[:min(s.noted, len(s.ahead))]))
+	return time.Duration(sorted[len(sorted)/2]) * time.Second
+}
