@@ -87,6 +87,12 @@ func (c *Client) Notes(ctx context.Context, label string) ([][]byte, error) {
 	return notes.Texts, err
 }
 
+// Drain has the node hand its durable copies over. It is done when Status shows an empty store.
+func (c *Client) Drain(ctx context.Context) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/drain", nil)
+	return err
+}
+
 // Do sends a request, for the calls that this package does not wrap. A refusal is returned as an
 // [*Error]. Otherwise the caller closes the answer's body.
 func (c *Client) Do(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {

@@ -32,10 +32,12 @@ type Placement struct {
 // Status is what a node knows of itself and its surroundings.
 type Status struct {
 	Peer
-	Guest   bool   `json:"guest,omitempty"` // others cannot dial it, so it owns and keeps nothing
-	Ready   bool   `json:"ready"`
-	Round   uint64 `json:"round"` // gossip rounds since it started
-	RoundMS int64  `json:"round_ms"`
+	Guest    bool   `json:"guest,omitempty"` // others cannot dial it, so it owns and keeps nothing
+	Ready    bool   `json:"ready"`
+	Resting  string `json:"resting,omitempty"`  // why it spares the machine, such as "on battery"
+	Draining bool   `json:"draining,omitempty"` // it is handing its copies over
+	Round    uint64 `json:"round"`              // gossip rounds since it started
+	RoundMS  int64  `json:"round_ms"`
 
 	Successors   []Peer `json:"successors"`             // nearest first
 	Predecessors []Peer `json:"predecessors,omitempty"` // nearest first
@@ -48,6 +50,7 @@ type Status struct {
 	Repaired Usage `json:"repaired"` // copies that it has fetched to replace lost ones
 
 	Warnings []string `json:"warnings,omitempty"` // troubles, each a sentence for a person
+	Troubles []string `json:"troubles,omitempty"` // a code for each warning, such as "clock"
 }
 
 // Usage counts blobs and their bytes.

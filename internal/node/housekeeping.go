@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/host"
@@ -26,11 +27,13 @@ type housekeeper struct {
 	nextSave   peer.Time
 	savePeriod time.Duration
 	logged     map[string]bool // the troubles of last time
+	addresses  []string
 	wasReady   bool
 }
 
 func (n *Node) keepHouse(remembered memory) {
-	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod}
+	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod, addresses: host.Addresses()}
+	h.mindManners()
 	ticker := time.NewTicker(chorePeriod)
 	defer ticker.Stop()
 	for {
@@ -46,6 +49,8 @@ func (n *Node) keepHouse(remembered memory) {
 
 func (h *housekeeper) doChores() {
 	h.shelf.MeasureSpace()
+	h.mindManners()
+	h.watchNetwork()
 	alone := len(h.memory.Members) == 0
 	var due, ready bool
 	var troubles []trouble
@@ -72,10 +77,38 @@ func (h *housekeeper) doChores() {
 	h.logChanges(troubles)
 }
 
+func (h *housekeeper) mindManners() {
+	if h.config.MustRest == nil {
+		return
+	}
+	why, changed := h.config.MustRest(), false
+	h.shelf.Rest(why != "")
+	h.loop.enter(func(peer.Time) {
+		changed, h.resting = h.resting != why, why
+		h.replica.SetResting(why != "")
+	})
+	if changed && why != "" {
+		h.log.Info("resting: not storing or serving for others", "why", why)
+	} else if changed {
+		h.log.Info("done resting")
+	}
+}
+
+// watchNetwork tells the overlay at once when a laptop has moved, say from the campus to behind a NAT.
+func (h *housekeeper) watchNetwork() {
+	if !h.config.Listen.Addr().IsUnspecified() {
+		return // it is bound to one address, whatever others come and go
+	}
+	if addresses := host.Addresses(); !slices.Equal(addresses, h.addresses) {
+		h.addresses = addresses
+		h.loop.enter(h.overlay.NetworkChanged)
+	}
+}
+
 func (h *housekeeper) countUptime(now peer.Time) {
 	gap := now - h.last
 	h.last = now
-	h.memory.Uptime.Pass(gap, gap < sleepGap)
+	h.memory.Uptime.Pass(gap, gap < sleepGap && h.resting == "") // a machine that often rests is no steady keeper
 	h.replica.SetStable(h.memory.Uptime.Stable)
 }
 

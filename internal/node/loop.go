@@ -41,8 +41,8 @@ func (l *loop) enter(call func(now peer.Time)) {
 	if l.layers == nil {
 		return
 	}
-	// A timer that fires early does no harm. One that is overdue may have stood still during sleep.
-	if deadline := l.layers.Deadline(); l.due <= now || deadline < l.due {
+	// A timer that is overdue may have stood still during sleep.
+	if deadline := l.layers.Deadline(); deadline != l.due || l.due <= now {
 		l.wakeAt(now, deadline)
 	}
 }

@@ -41,6 +41,9 @@ type Config struct {
 	AlwaysOn bool
 	// StoreSize and CacheSize are hard limits, in bytes.
 	StoreSize, CacheSize int64
+	// MustRest, if set, is asked every few seconds. While it gives a reason, such as "on battery",
+	// the node works for its own user and for the ring, but neither stores nor serves for others.
+	MustRest func() (why string)
 
 	// Round is the length of a gossip round. Zero is overlay.DefaultRound.
 	Round time.Duration
@@ -74,6 +77,8 @@ type Node struct {
 	replica  *replica.Node
 	flights  map[blob.Key]*flight
 	campuses campusNames
+	resting  string // why
+	draining bool
 	started  peer.Time
 }
 
@@ -167,6 +172,15 @@ func (n *Node) receive(from netip.AddrPort, datagram []byte) {
 // Refused delivers the reason if the members in Config.Join turn away a node that has never been on
 // the ring. One that has keeps trying instead, since a refusal can be forged.
 func (n *Node) Refused() <-chan error { return n.refused }
+
+// Drain has the node hand its durable copies over, and take no more until it is restarted.
+// It deletes each only once others have proved that they hold it. Status shows how far it is.
+func (n *Node) Drain() {
+	n.loop.enter(func(peer.Time) {
+		n.draining = true
+		n.replica.Drain()
+	})
+}
 
 // Close stops the node without a goodbye: to the others, leaving and crashing are the same.
 func (n *Node) Close() error { return n.close() }

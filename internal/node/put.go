@@ -56,7 +56,7 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 		return client.Receipt{}, err
 	}
 	receipt := client.Receipt{Key: key.String(), Size: body.Size()}
-	defer n.shelf.Take(key, body).Close() // the holders fetch it from here
+	defer n.shelf.Publish(key, body).Close()
 
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {

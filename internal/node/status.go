@@ -9,8 +9,12 @@ import (
 	"driftwood/internal/peer"
 )
 
-// joinPatience is how long joining may take before it counts as a trouble.
-const joinPatience = 10 * time.Second
+const (
+	// joinPatience is how long joining may take before it counts as a trouble.
+	joinPatience = 10 * time.Second
+	// clockSlack is well over the few seconds beyond which each first contact costs an extra round trip.
+	clockSlack = 10 * time.Second
+)
 
 // Ready implements api.Node.
 func (n *Node) Ready() (ready bool) {
@@ -23,7 +27,7 @@ func (n *Node) Status() (status client.Status) {
 	n.loop.enter(func(now peer.Time) {
 		ring, storage := n.overlay.Status(), n.replica.Stats()
 		status = client.Status{
-			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready,
+			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Resting: n.resting, Draining: n.draining,
 			Round: ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:   n.describeAll(ring.Successors),
 			Predecessors: n.describeAll(ring.Predecessors),
@@ -32,7 +36,7 @@ func (n *Node) Status() (status client.Status) {
 			Repaired:     client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
 		}
 		for _, t := range n.troubles(now) {
-			status.Warnings = append(status.Warnings, t.advice)
+			status.Warnings, status.Troubles = append(status.Warnings, t.advice), append(status.Troubles, t.code)
 		}
 	})
 	copies, bytes := n.folder.store.Usage()
@@ -83,6 +87,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("refused", "other nodes refuse this one: %v", link.Refusal)
 	} else if !n.overlay.Ready() && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
+	}
+	if ahead := n.link.Stats().ClockAhead; ahead.Abs() > clockSlack {
+		add("clock", "this machine's clock is %v off the others', which slows gets down: turn on network time", ahead.Abs())
 	}
 	if n.journal.failure != nil {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)

@@ -14,6 +14,7 @@ type duty struct {
 	role     peer.Role
 	stable   bool
 	draining bool
+	resting  bool
 	needed   bool // stable nodes are scarce
 	shed     uint8
 
@@ -42,6 +43,9 @@ const (
 // SetStable says whether this machine has proved to stay up, or was declared always-on.
 func (n *Node) SetStable(stable bool) { n.duty.stable = stable }
 
+// SetResting resigns for a while, as if the machine slept: it keeps its copies, which count again after.
+func (n *Node) SetResting(resting bool) { n.duty.resting = resting }
+
 // Drain resigns for good, and hands every copy over. It is done when Stats shows no copies.
 func (n *Node) Drain() { n.duty.draining = true }
 
@@ -51,7 +55,7 @@ func (n *Node) reviewDuty(now peer.Time) {
 	if n.Overlay.Ready() && (changed || !d.judged || d.scarceFrom != 0 || d.needed && now >= d.stayUntil) {
 		n.judgeScarcity(now)
 	}
-	willing := !d.draining && !n.Overlay.Guest()
+	willing := !d.draining && !d.resting && !n.Overlay.Guest()
 	role := peer.Role{Keeper: willing && (d.stable || d.needed), Stable: willing && d.stable, Shed: d.shed}
 	if role != d.role {
 		d.role, changed = role, true

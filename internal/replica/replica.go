@@ -114,9 +114,16 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 // message or odd order of events can leave work undone.
 const beatPeriod = 250 * time.Millisecond
 
+// idleBeatPeriod spares the battery of a node that keeps nothing, as most do.
+const idleBeatPeriod = time.Second
+
 func (n *Node) beat(now peer.Time) {
-	n.alarms.Set(now+beatPeriod, n.beat)
 	n.reviewDuty(now)
+	if n.duty.judged && !n.duty.role.Keeper && n.duty.scarceFrom == 0 && n.held.Len() == 0 {
+		n.alarms.Set(now+idleBeatPeriod, n.beat)
+	} else {
+		n.alarms.Set(now+beatPeriod, n.beat)
+	}
 	n.tendJournal(now)
 	if !n.Overlay.Ready() || n.Overlay.Guest() {
 		return

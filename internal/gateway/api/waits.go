@@ -57,6 +57,10 @@ func (w *waits) recent() []Wait {
 	return append([]Wait{}, w.latest...)
 }
 
-func (w *waits) writeMetrics(out io.Writer) { w.metrics.WritePrometheus(out) }
+func (w *waits) writeMetrics(out io.Writer) {
+	fmt.Fprint(out, "# HELP driftwood_api_get_seconds How long gets took until their first byte could leave.\n",
+		"# TYPE driftwood_api_get_seconds histogram\n")
+	w.metrics.WritePrometheus(out)
+}
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

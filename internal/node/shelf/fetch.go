@@ -119,7 +119,7 @@ func (f *fetch) intoHand() (*Handle, error) {
 	if err != nil {
 		return nil, f.blame(err)
 	}
-	return f.take(f.key, body, f.firstByte), nil
+	return f.take(f.key, shared{body: body, firstByte: f.firstByte}), nil
 }
 
 func (f *fetch) forStore(done func(peer.Time, replica.Fetched)) {

@@ -6,13 +6,24 @@ import (
 	"driftwood/internal/replica"
 )
 
+// Rest stops offering bodies to others, with two exceptions. The user's own puts must still leave.
+// And a durable copy may be the last within reach, so it is offered to those whom nobody else can help.
+func (s *Shelf) Rest(resting bool) { s.resting.Store(resting) }
+
 // Offer implements replica.Bodies.
 func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (replica.Offer, bool) {
 	size, ok := s.sizeOf(key)
-	if !ok {
+	reluctant := s.resting.Load() && !s.publishing(key)
+	if !ok || reluctant && !s.keeps(key) {
 		return replica.Offer{}, false
 	}
-	return replica.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact)}, true
+	return replica.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant}, true
+}
+
+func (s *Shelf) publishing(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.inHand[key] != nil && s.inHand[key].publishing
 }
 
 func (s *Shelf) sizeOf(key blob.Key) (int64, bool) {

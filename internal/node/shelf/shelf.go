@@ -52,6 +52,7 @@ type Shelf struct {
 	work    sync.WaitGroup
 	caching chan struct{} // a token for each body that waits to be written to the cache
 	fetches atomic.Int32
+	resting atomic.Bool
 	space   atomic.Int64
 
 	mu       sync.Mutex
@@ -79,9 +80,10 @@ func (s *Shelf) Close() {
 }
 
 type shared struct {
-	body      *spool.Body
-	firstByte time.Duration
-	users     int
+	body       *spool.Body
+	firstByte  time.Duration
+	publishing bool // this node's own user is putting it
+	users      int
 }
 
 // Handle is one use of a body in hand. Others can fetch the body from this node until it is closed.
@@ -97,20 +99,23 @@ func (h *Handle) Close() error {
 	return nil
 }
 
-// Take puts a checked body in hand, and will close it.
-func (s *Shelf) Take(key blob.Key, body *spool.Body) *Handle { return s.take(key, body, 0) }
+// Publish puts the body of a client's put in hand, for its holders to fetch, and will close it.
+func (s *Shelf) Publish(key blob.Key, body *spool.Body) *Handle {
+	return s.take(key, shared{body: body, publishing: true})
+}
 
-func (s *Shelf) take(key blob.Key, body *spool.Body, firstByte time.Duration) *Handle {
+func (s *Shelf) take(key blob.Key, fresh shared) *Handle {
 	s.mu.Lock()
 	entry, spare := s.inHand[key]
 	if !spare {
-		entry = &shared{body: body, firstByte: firstByte}
+		entry = &fresh
 		s.inHand[key] = entry
 	}
+	entry.publishing = entry.publishing || fresh.publishing
 	handle := s.use(key, entry)
 	s.mu.Unlock()
 	if spare {
-		body.Close()
+		fresh.body.Close()
 	}
 	return handle
 }
@@ -153,7 +158,7 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Take(key, body), nil
+	return s.take(key, shared{body: body}), nil
 }
 
 // OpenDurable reads the store's own copy afresh, and has it replaced if it is bad.

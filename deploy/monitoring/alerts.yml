@@ -1,0 +1,91 @@
+# Prometheus alert rules for a Driftwood network. Scrape /metrics of the always-on nodes as the job
+# "driftwood". Machines vanish all day by design, so no single node's absence is worth an alert.
+groups:
+  - name: driftwood-promises
+    rules:
+      - alert: DriftwoodGetsAreLate
+        expr: |
+          sum(rate(driftwood_api_get_seconds_bucket{status="200",le=~"2|2.0"}[10m]) or rate(driftwood_api_get_seconds_count[10m]) * 0)
+            / sum(rate(driftwood_api_get_seconds_count{status=~"200|503"}[10m])) < 0.99
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Under 99% of gets succeed within 2 s.
+          action: The dashboard's "Where a get's time goes" says which step is slow.
+      - alert: DriftwoodPutsAreRefused
+        expr: sum(driftwood_slices_refusing_puts) / sum(driftwood_slices) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of the ring cannot take a put.
+          action: Look for a campus that is cut off or down. See docs/operations.md.
+      - alert: DriftwoodCannotSayNotFound
+        expr: sum(driftwood_slices_in_doubt) / sum(driftwood_slices) > 0.01
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 1% of the ring answers 503 for absent keys, because keepers are missing.
+          action: Bring them back. If they are gone for good, write them off or wait a day.
+      - alert: DriftwoodRepairIsStuck
+        expr: driftwood_missing_copies > 0 and increase(driftwood_repaired_copies_total[30m]) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: A keeper lacks copies and fetches none.
+          action: Check its disk, and whether the other holders can be reached.
+      - alert: DriftwoodMaintenanceOverBudget
+        expr: sum without (part) (rate(driftwood_maintenance_bytes_total[15m])) > 5000
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node's upkeep takes over 5 KB/s.
+          action: The label "part" says which protocol. A flapping link is the usual cause.
+
+  - name: driftwood-capacity
+    rules:
+      - alert: DriftwoodShortOfStableMachines
+        expr: avg(driftwood_stable_scarce) > 0.5
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Laptops have to keep durable copies.
+          action: Add always-on machines, on at least three campuses.
+      - alert: DriftwoodStoresAreFilling
+        expr: |
+          sum(driftwood_disk_bytes{in="store"} and on (instance) driftwood_keeper == 1)
+            / sum(driftwood_disk_limit_bytes{in="store"} and on (instance) driftwood_keeper == 1) > 0.55
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The keepers are over 55% full, so the copies of a lost campus may not fit.
+          action: Add machines, or raise --store-size.
+      - alert: DriftwoodManyNodesAreDown
+        expr: avg(up{job="driftwood"}) < 0.8
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Over a fifth of the always-on machines do not answer.
+          action: Look for a campus outage. See docs/operations.md.
+
+  - name: driftwood-machines
+    rules:
+      - alert: DriftwoodNodeInTrouble
+        expr: driftwood_trouble == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node reports the trouble {{ $labels.code }}."
+          action: Run `driftwood doctor` there.
+      - alert: DriftwoodDiskIsRotting
+        expr: increase(driftwood_bad_copies_total[1d]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: A node keeps finding corrupt copies.
+          action: Run `driftwood drain` there, and replace the disk.
+      - alert: DriftwoodCredentialExpiresSoon
+        expr: (driftwood_credential_expiry_timestamp_seconds > 0) - time() < 3 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: A node's credential ends within three days and has not been renewed.
+          action: Check that `driftwood authority serve` runs, and that the node can reach it.

@@ -1,0 +1,40 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy network, with many absent keys and a credential that never ends, is quiet
+    interval: 1m
+    input_series:
+      - {series: 'driftwood_api_get_seconds_bucket{status="200",le="2"}', values: 0+995x120}
+      - {series: 'driftwood_api_get_seconds_count{status="200"}', values: 0+1000x120}
+      - {series: 'driftwood_api_get_seconds_count{status="404"}', values: 0+500x120}
+      - {series: driftwood_credential_expiry_timestamp_seconds, values: 0x120}
+      - {series: driftwood_missing_copies, values: 50x120}
+      - {series: driftwood_repaired_copies_total, values: 0+10x120}
+      - {series: 'driftwood_disk_bytes{instance="laptop",in="store"}', values: 90x120}
+      - {series: 'driftwood_disk_limit_bytes{instance="laptop",in="store"}', values: 100x120}
+      - {series: 'driftwood_keeper{instance="laptop"}', values: 0x120}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2h, exp_samples: []}
+
+  - name: every alert can fire, the one for gets even when none succeeds
+    interval: 1m
+    input_series:
+      - {series: 'driftwood_api_get_seconds_count{status="503"}', values: 0+10x120}
+      - {series: driftwood_slices, values: 100x120}
+      - {series: driftwood_slices_refusing_puts, values: 2x120}
+      - {series: driftwood_slices_in_doubt, values: 2x120}
+      - {series: driftwood_missing_copies, values: 50x120}
+      - {series: driftwood_repaired_copies_total, values: 7x120}
+      - {series: 'driftwood_maintenance_bytes_total{part="ring"}', values: 0+180000x120}
+      - {series: 'driftwood_maintenance_bytes_total{part="storage"}', values: 0+180000x120}
+      - {series: driftwood_stable_scarce, values: 1x120}
+      - {series: 'driftwood_disk_bytes{instance="lab",in="store"}', values: 60x120}
+      - {series: 'driftwood_disk_limit_bytes{instance="lab",in="store"}', values: 100x120}
+      - {series: 'driftwood_keeper{instance="lab"}', values: 1x120}
+      - {series: 'up{job="driftwood"}', values: 0x120}
+      - {series: 'driftwood_trouble{code="disk"}', values: 1x120}
+      - {series: driftwood_bad_copies_total, values: 0+1x120}
+      - {series: driftwood_credential_expiry_timestamp_seconds, values: 86400x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 11}]}
