@@ -6,7 +6,7 @@ NEEDS := gcc:build-essential
 TOOL := go tool -modfile=tools/go.mod
 FUZZTIME ?= 10s
 
-.PHONY: build test quick lint cross fuzz needs
+.PHONY: build test quick lint cross fuzz dist needs
 
 build: ## the program, as ./driftwood
 	CGO_ENABLED=0 go build -trimpath -o driftwood ./cmd/driftwood
@@ -34,6 +34,9 @@ fuzz: ## every fuzz test, for FUZZTIME each
 			go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) $$package; \
 		done; \
 	done
+
+dist: ## programs for every platform and Debian packages, in dist/
+	tools/dist
 
 needs:
 	@tools/install-missing $(NEEDS)

@@ -25,6 +25,9 @@ type commands struct {
 	Dev       devCommand       `cmd:"" group:"network" help:"Run a whole network on this machine, and watch it work."`
 	Node      nodeCommand      `cmd:"" group:"network" help:"Run a node."`
 	Status    statusCommand    `cmd:"" group:"network" help:"Show how a node is doing."`
+	Doctor    doctorCommand    `cmd:"" group:"network" help:"Check this machine and its node, and say what to do."`
+	Service   serviceCommand   `cmd:"" group:"network" help:"Have the system run the node."`
+	Drain     drainCommand     `cmd:"" group:"network" help:"Hand a node's copies over, to retire its machine."`
 	Authority authorityCommand `cmd:"" group:"network" help:"Found a network, and admit its members."`
 
 	Version kong.VersionFlag `help:"Print the version."`
@@ -39,6 +42,7 @@ func newParser() *kong.Kong {
 		kong.Name("driftwood"),
 		kong.Description(description),
 		kong.Vars{"version": version(), "default_api": client.DefaultAddr},
+		folderVars(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true, NoExpandSubcommands: true, WrapUpperBound: 100}),
 		kong.ExplicitGroups([]kong.Group{
 			{Key: "courses", Title: "Files and courses:"},

@@ -7,36 +7,32 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/host"
 	"driftwood/internal/localnet"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/node"
 )
 
 type nodeCommand struct {
-	Credential string     `required:"" type:"path" placeholder:"FILE" help:"What makes this node a member, from \"driftwood authority issue\"."`
-	Data       string     `required:"" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers."`
-	Listen     addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
-	API        addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
-	Join       []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it founds the ring."`
-	Advertise  addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
-	AlwaysOn   bool       `help:"This is a lab machine, so it should keep durable copies from the start."`
-	StoreSize  byteSize   `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
-	CacheSize  byteSize   `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
-	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
-	JSON       bool       `help:"Once listening, print the id and addresses as JSON."`
+	nodeSettings
+	JSON bool `help:"Once listening, print the id and addresses as JSON."`
 
 	ExitWithStdin bool `hidden:"" help:"Stop when standard input ends, as it does when the parent process dies."`
 }
 
 func (nodeCommand) Help() string {
 	return `It runs until it is interrupted, and logs to standard error. Killing it is as safe as stopping it.
+A flag that is not given comes from the environment (DRIFTWOOD_STORE_SIZE), or else the config file
+(store-size = "20GB").
 
 Examples:
 
+	driftwood node
 	driftwood node --credential first.credential --data first --always-on
 	driftwood node --credential me.credential --data me --join 192.0.2.1:7471,192.0.2.2:7471`
 }
@@ -51,6 +47,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("cannot serve clients: %w (stop what has that port, or choose another with --api)", err)
 	}
 	defer listener.Close()
+	host.KeepHeapTight()
 	running, err := node.Start(config)
 	if err != nil {
 		return err
@@ -61,6 +58,10 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	server := api.New(running, token)
+	server.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
+		running.Drain()
+		return api.WriteJSON(w, http.StatusAccepted, struct{}{})
+	})
 
 	status := running.Status()
 	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())
@@ -77,7 +78,7 @@ func (c nodeCommand) config() (node.Config, error) {
 	config := node.Config{
 		Credential: credential, DataDir: c.Data, AlwaysOn: c.AlwaysOn,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
-		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize),
+		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(),
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 	}
 	for _, addr := range c.Join {

@@ -45,6 +45,10 @@ func describeState(status client.Status) string {
 	switch {
 	case !status.Ready:
 		return "still looking for its place on the ring"
+	case status.Draining:
+		return "ready, and handing its durable copies over"
+	case status.Resting != "":
+		return "ready, but " + status.Resting + ", so it neither stores nor serves for others"
 	case status.Guest:
 		return "ready, as a guest: others cannot dial it, so it keeps no durable copies"
 	case status.Keeper:

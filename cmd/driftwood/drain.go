@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+const (
+	drainPoll   = 500 * time.Millisecond
+	drainReport = 10 * time.Second
+)
+
+type drainCommand struct{ apiFlags }
+
+func (drainCommand) Help() string {
+	return `The node stops taking copies, and deletes each of its own once enough other nodes have proved that
+they hold the blob. The command returns when none is left; interrupting it does not stop the node.
+To change your mind, restart the node.
+
+Examples:
+
+	driftwood drain && sudo systemctl disable --now driftwood`
+}
+
+func (c drainCommand) Run(ctx context.Context) error {
+	node := c.client()
+	if err := node.Drain(ctx); err != nil {
+		return err
+	}
+	var reported time.Time
+	var left int64
+	for {
+		status, err := node.Status(ctx)
+		switch {
+		case err != nil:
+			return err
+		case !status.Draining:
+			return errors.New("the node has restarted, and takes copies again: drain it anew")
+		case !status.Keeper && status.Store.Bytes == 0 && c.JSON:
+			return printJSON(status)
+		case !status.Keeper && status.Store.Bytes == 0:
+			fmt.Println("Drained: this machine can go.")
+			return nil
+		case time.Since(reported) >= drainReport:
+			fmt.Fprintf(os.Stderr, "%d copies (%v) to hand over\n", status.Store.Blobs, byteSize(status.Store.Bytes))
+			if status.Store.Blobs == left && !reported.IsZero() {
+				fmt.Fprintln(os.Stderr, "none has left lately: that needs at least three other nodes with room for them")
+			}
+			reported, left = time.Now(), status.Store.Blobs
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(drainPoll):
+		}
+	}
+}

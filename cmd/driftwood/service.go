@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/user"
+	"runtime"
+
+	"driftwood/internal/host/folders"
+	"driftwood/internal/host/service"
+	"driftwood/internal/member/keyfile"
+)
+
+type serviceCommand struct {
+	Install   serviceInstallCommand   `cmd:"" help:"Start the node now, and whenever the machine starts."`
+	Uninstall serviceUninstallCommand `cmd:"" help:"Stop the node for good. Its credential and its data stay."`
+}
+
+func (serviceCommand) Help() string {
+	return `The node takes its settings from config.toml, which "driftwood node --help" shows the place of. It belongs
+to the user who installs it, or with sudo on Linux to the machine. Windows needs an administrator's prompt.
+
+Examples:
+
+	driftwood service install
+	driftwood service install --print`
+}
+
+type serviceInstallCommand struct {
+	Print bool `help:"Only print the file that would be installed."`
+}
+
+func (c serviceInstallCommand) Run(ctx context.Context) error {
+	plan, err := servicePlan()
+	if err != nil {
+		return err
+	}
+	if c.Print {
+		fmt.Print(plan.Content)
+		return nil
+	}
+	if _, err := keyfile.Load(folders.Default().Credential()); err != nil {
+		return err
+	}
+	if err := plan.Install(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("Installed %s and started the node. `driftwood doctor` tells how it is doing.\n", plan.File)
+	return nil
+}
+
+type serviceUninstallCommand struct{}
+
+func (serviceUninstallCommand) Run(ctx context.Context) error {
+	plan, err := servicePlan()
+	if err != nil {
+		return err
+	}
+	return plan.Uninstall(ctx)
+}
+
+func servicePlan() (service.Plan, error) {
+	if os.Getenv(folders.HomeVariable) != "" {
+		return service.Plan{}, fmt.Errorf("a service uses the platform's own folders: unset %s", folders.HomeVariable)
+	}
+	me, err := user.Current()
+	if err != nil {
+		return service.Plan{}, err
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return service.Plan{}, err
+	}
+	return service.For(service.Target{System: runtime.GOOS, Program: program, User: me.Username, UID: me.Uid, Home: me.HomeDir, Folders: folders.Default()})
+}

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/netip"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/alecthomas/kong"
+
+	"driftwood/internal/host/folders"
+	"driftwood/internal/host/power"
+)
+
+// nodeSettings describe this machine's node, to run it or to examine it.
+type nodeSettings struct {
+	Credential string     `default:"${default_credential}" type:"path" placeholder:"FILE" help:"What makes this node a member (default ${default})."`
+	Data       string     `default:"${default_data}" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers (default ${default})."`
+	Listen     addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
+	API        addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
+	Join       []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it founds the ring."`
+	Advertise  addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
+	AlwaysOn   bool       `help:"This is a lab machine, so it should keep durable copies from the start."`
+	StoreSize  byteSize   `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
+	CacheSize  byteSize   `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
+	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
+	OnBattery  bool       `help:"Store and serve for others on battery too."`
+	OnMetered  bool       `help:"Store and serve for others on a metered link too."`
+	Config     string     `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
+}
+
+func folderVars() kong.Vars {
+	f := folders.Default()
+	return kong.Vars{"default_credential": f.Credential(), "default_data": f.Data, "default_config": f.Config()}
+}
+
+// BeforeResolve has kong take the settings that no flag gave from the environment, or else from the file.
+func (nodeSettings) BeforeResolve(line *kong.Context) error {
+	path, file, err := readConfig(line)
+	if err != nil {
+		return err
+	}
+	for name := range file {
+		if !slices.ContainsFunc(line.Flags(), func(flag *kong.Flag) bool { return flag.Name == name && isSetting(flag) }) {
+			return fmt.Errorf("%s has %q, which is no flag of a node", path, name)
+		}
+	}
+	line.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if !isSetting(flag) {
+			return nil, nil
+		}
+		if value := os.Getenv(variableFor(flag.Name)); value != "" {
+			return value, nil
+		}
+		return asFlagValue(file[flag.Name]), nil
+	}))
+	return nil
+}
+
+// readConfig leaves the default file alone if a data folder is named: that is another node than the
+// machine's own, perhaps of a test network, and must not join the real one by accident.
+func readConfig(line *kong.Context) (path string, settings map[string]any, err error) {
+	given := func(name string) string {
+		for _, element := range line.Path {
+			if element.Flag != nil && element.Flag.Name == name {
+				return line.FlagValue(element.Flag).(string)
+			}
+		}
+		return os.Getenv(variableFor(name))
+	}
+	named := given("config")
+	if path = named; path == "" {
+		if given("data") != "" {
+			return "", nil, nil
+		}
+		path = folders.Default().Config()
+	}
+	if _, err := toml.DecodeFile(path, &settings); err != nil && (named != "" || !errors.Is(err, fs.ErrNotExist)) {
+		return path, nil, fmt.Errorf("cannot read %s: %w", path, err)
+	}
+	return path, settings, nil
+}
+
+func isSetting(flag *kong.Flag) bool {
+	_, ok := reflect.TypeFor[nodeSettings]().FieldByNameFunc(func(field string) bool {
+		return strings.EqualFold(field, strings.ReplaceAll(flag.Name, "-", ""))
+	})
+	return ok
+}
+
+func variableFor(flag string) string {
+	return "DRIFTWOOD_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
+// asFlagValue spells a value of the file as the command line would, so that one parser judges both.
+func asFlagValue(value any) any {
+	list, isList := value.([]any)
+	if !isList && value != nil {
+		list = []any{value}
+	}
+	var texts []string
+	for _, item := range list {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	if texts == nil {
+		return nil
+	}
+	return strings.Join(texts, ",")
+}
+
+// manners is node.Config.MustRest. A lab machine needs none, nor a network that never leaves this machine.
+func (s nodeSettings) manners() func() string {
+	if s.AlwaysOn || netip.AddrPort(s.Listen).Addr().IsLoopback() {
+		return nil
+	}
+	var supply power.Watcher
+	return func() string {
+		switch state := supply.State(); {
+		case state.OnBattery && !s.OnBattery:
+			return "on battery"
+		case state.Metered && !s.OnMetered:
+			return "on a metered link"
+		}
+		return ""
+	}
+}

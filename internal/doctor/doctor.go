@@ -1,0 +1,184 @@
+// Package doctor examines a machine and its node, and says in plain words what to do about each trouble.
+// It checks the credential and the disk itself, so it helps most when the node will not start.
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/member"
+	"driftwood/internal/member/keyfile"
+)
+
+// Verdict says how much a finding matters.
+type Verdict string
+
+const (
+	Good    Verdict = "ok"
+	Notice  Verdict = "note" // it works, but could do more
+	Bad     Verdict = "FAIL"
+	Unknown Verdict = "?" // the node would have to run
+)
+
+// Finding is the outcome of one check.
+type Finding struct {
+	Check   string  `json:"check"`
+	Verdict Verdict `json:"verdict"`
+	Text    string  `json:"text"`
+}
+
+// Patient is what to examine.
+type Patient struct {
+	Credential, DataDir string
+	Node                *client.Client
+}
+
+const (
+	// expiryNotice leaves time to act on a credential that is not renewing itself.
+	expiryNotice = 3 * 24 * time.Hour
+	// lowDisk is where the node stops caching.
+	lowDisk = 1 << 30
+	// earliestYear is before this program existed: a clock that says less has been reset.
+	earliestYear = 2026
+	// nodeTimeout is the API's own limit on a call.
+	nodeTimeout = 10 * time.Second
+)
+
+// concerns maps a node's troubles to the checks that they overrule.
+var concerns = map[string]string{
+	"refused": "credential", "clock": "clock", "disk": "disk", "full": "disk", "unreachable": "reachability", "alone": "ring",
+}
+
+// Examine runs every check.
+func Examine(ctx context.Context, p Patient, now time.Time) []Finding {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	findings := []Finding{checkCredential(p.Credential, now), checkClock(now), checkDisk(p.DataDir)}
+	status, err := p.Node.Status(ctx)
+	if err != nil {
+		return append(findings,
+			finding("node", Bad, "%v: start it with `driftwood service install` or `driftwood node`", err),
+			finding("reachability", Unknown, "only a running node can tell"),
+			finding("ring", Unknown, "only a running node can tell"))
+	}
+	findings = append(findings, checkNode(status), checkReach(status), checkRing(ctx, p.Node, status))
+	for i, code := range status.Troubles[:min(len(status.Troubles), len(status.Warnings))] {
+		trouble := finding(cmp.Or(concerns[code], code), Bad, "%s", status.Warnings[i])
+		if at := slices.IndexFunc(findings, func(f Finding) bool { return f.Check == trouble.Check }); at >= 0 {
+			findings[at] = trouble
+		} else {
+			findings = append(findings, trouble)
+		}
+	}
+	return findings
+}
+
+func finding(check string, verdict Verdict, format string, args ...any) Finding {
+	return Finding{check, verdict, fmt.Sprintf(format, args...)}
+}
+
+func checkCredential(path string, now time.Time) Finding {
+	const check = "credential"
+	c, err := keyfile.Load(path)
+	switch {
+	case err != nil:
+		return finding(check, Bad, "%v", err)
+	case c.Expires.Passed(now):
+		return finding(check, Bad, "it expired at %v: if the clock is right, ask the network's operator for a new one", c.Expires)
+	case c.Expires.Passed(now.Add(expiryNotice)):
+		return finding(check, Notice, "it expires at %v: unless it renews itself soon, tell the network's operator", c.Expires)
+	}
+	return finding(check, Good, "member %v on campus %s, may %s", c.ID, c.Campus, rights(c.Terms))
+}
+
+func rights(terms member.Terms) string {
+	if terms.MayPublish {
+		return "read and publish"
+	}
+	return "read"
+}
+
+func checkClock(now time.Time) Finding {
+	if now.Year() < earliestYear {
+		return finding("clock", Bad, "it says %s: set it, and turn on network time", now.Format(time.DateOnly))
+	}
+	return finding("clock", Good, "%s, and no other node is known to disagree", now.UTC().Format("2006-01-02 15:04 MST"))
+}
+
+// checkDisk writes as a put would.
+func checkDisk(dir string) Finding {
+	const check, probe = "disk", "doctor"
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return finding(check, Notice, "%s does not exist yet: the node makes it when it first starts", dir)
+	}
+	var free int64
+	began := time.Now()
+	folder, err := vfs.OS(dir)
+	if err == nil {
+		err = vfs.WriteFile(folder, probe, []byte(probe))
+	}
+	took := time.Since(began)
+	if err == nil {
+		free, err = folder.Free()
+		err = errors.Join(err, folder.Remove(probe))
+	}
+	switch {
+	case err != nil:
+		return finding(check, Bad, "cannot write and sync in %s: %v: check the disk and the folder's owner, or choose another with --data", dir, err)
+	case free < lowDisk:
+		return finding(check, Notice, "only %s is free in %s, so the node keeps little or nothing: free some", humanize.IBytes(uint64(free)), dir)
+	}
+	return finding(check, Good, "%s has %s free, and syncs a file in %v", dir, humanize.IBytes(uint64(free)), took.Round(100*time.Microsecond))
+}
+
+func checkNode(status client.Status) Finding {
+	switch {
+	case status.Draining:
+		return finding("node", Notice, "%s is being drained: restart it to keep copies again", status.ID)
+	case status.Resting != "":
+		return finding("node", Notice, "%s is %s, so it only works for you: see --on-battery and --on-metered", status.ID, status.Resting)
+	}
+	return finding("node", Good, "%s runs, with %d durable copies", status.ID, status.Store.Blobs)
+}
+
+func checkReach(status client.Status) Finding {
+	const check = "reachability"
+	switch {
+	case !status.Ready || isAlone(status):
+		return finding(check, Unknown, "no other node has tried to dial this one yet")
+	case status.Guest:
+		return finding(check, Notice, "others cannot dial this node, so it is a guest: gets and puts work; to keep copies too, open its port in the firewall")
+	}
+	return finding(check, Good, "others can dial it at %s", status.Addr)
+}
+
+func checkRing(ctx context.Context, node *client.Client, status client.Status) Finding {
+	const check = "ring"
+	if !status.Ready {
+		return finding(check, Bad, "it has not found its place yet: wait a few seconds, then check the network and --join")
+	}
+	if isAlone(status) {
+		return finding(check, Notice, "it is alone, and puts need three nodes: unless it is the network's first, check --join")
+	}
+	began := time.Now()
+	route, err := node.Lookup(ctx, blob.KeyOf([]byte(began.String())).String())
+	if err != nil {
+		return finding(check, Bad, "a lookup failed (%v): if that lasts, check whether this campus is cut off", err)
+	}
+	return finding(check, Good, "about %d members; a lookup took %d hops and %v", status.Population, route.Hops, time.Since(began).Round(time.Millisecond))
+}
+
+func isAlone(status client.Status) bool {
+	return !status.Guest && !slices.ContainsFunc(status.Successors, func(p client.Peer) bool { return p.ID != status.ID })
+}
