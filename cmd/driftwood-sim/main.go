@@ -19,18 +19,18 @@ import (
 )
 
 type commands struct {
-	Run   runCommand   `cmd:"" default:"withargs" help:"Play one scenario (the default)."`
+	Run   runCommand   `cmd:"" default:"withargs" help:"Play scenarios (the default)."`
 	Storm stormCommand `cmd:"" help:"Run whole nodes through faults that a seed picks, and judge every answer."`
 }
 
 type runCommand struct {
-	Scenario string `default:"churn" enum:"${scenarios}" help:"One of: ${scenarios}."`
-	Nodes    int    `default:"1000" help:"Size of the fleet."`
-	Seed     uint64 `default:"1" help:"Decides everything that is random."`
+	Scenario []string `default:"churn" enum:"${scenarios}" help:"What to play. Several, with commas between, are played in turn on one fleet."`
+	Nodes    int      `default:"1000" help:"Size of the fleet."`
+	Seed     uint64   `default:"1" help:"Decides everything that is random."`
 
 	Churn    float64       `default:"4" help:"Percent of the fleet that leaves each minute, in the churn scenario."`
 	Duration time.Duration `default:"1m" help:"How long churn is measured for."`
-	WarmUp   time.Duration `default:"90s" help:"How long the fleet runs before the scenario."`
+	WarmUp   time.Duration `default:"30s" help:"How long the fleet runs before the scenario."`
 	Keepers  float64       `default:"10" help:"Percent of the members that are keepers."`
 	Guests   float64       `default:"0" help:"Percent of the nodes that are behind a firewall."`
 	Campuses int           `default:"40" help:"Number of campuses. The first has a fifth of the nodes."`
@@ -76,17 +76,22 @@ func (c *runCommand) Run() error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	began := time.Now()
-	report, err := scenario.Run(c.config())
-	if err != nil {
-		return err
+	trial := scenario.New(c.config())
+	var missed []string
+	for _, name := range c.Scenario {
+		began := time.Now()
+		report, err := trial.Play(name)
+		if err != nil {
+			return err
+		}
+		report.Print(os.Stdout)
+		fmt.Printf("  took %v\n", time.Since(began).Round(100*time.Millisecond))
+		if err := c.record(report); err != nil {
+			return err
+		}
+		missed = append(missed, report.Missed()...)
 	}
-	report.Print(os.Stdout)
-	fmt.Printf("  took %v\n", time.Since(began).Round(100*time.Millisecond))
-	if err := c.record(report); err != nil {
-		return err
-	}
-	if missed := report.Missed(); len(missed) > 0 {
+	if len(missed) > 0 {
 		return fmt.Errorf("%s; the same flags replay it", strings.Join(missed, "; "))
 	}
 	return nil
@@ -100,7 +105,7 @@ func (c *runCommand) config() scenario.Config {
 			Nodes: c.Nodes, Seed: c.Seed, Network: conditions, Round: c.Round,
 			KeeperShare: c.Keepers / 100, GuestShare: c.Guests / 100,
 		},
-		Scenario: c.Scenario, Churn: c.Churn / 100, WarmUp: c.WarmUp, Duration: c.Duration, Threads: c.Threads,
+		Churn: c.Churn / 100, WarmUp: c.WarmUp, Duration: c.Duration, Threads: c.Threads,
 	}
 }
 

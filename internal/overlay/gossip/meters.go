@@ -96,6 +96,8 @@ func (r *RoundTrips) add(campus peer.Campus, sample time.Duration) {
 	seconds := float32(min(sample, maxRoundTrip).Seconds())
 	if i, known := r.find(campus); known {
 		c := &r.campuses[i]
+		// One stalled peer says little about its campus, so a sample counts as twice the mean at most.
+		seconds = min(seconds, 2*c.mean+float32(timeoutSlack.Seconds()))
 		c.spread += (max(seconds-c.mean, c.mean-seconds) - c.spread) / 4
 		c.mean += (seconds - c.mean) / 8
 	} else if len(r.campuses) < maxCampuses {

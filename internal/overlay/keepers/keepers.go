@@ -17,7 +17,7 @@ import (
 
 // shape has two spares a side, so that a keeper still knows all of its windows while it replaces a neighbour.
 // Storage rests on this view, so its repairs do not wait for the budget.
-var shape = topology.Shape{Kind: gossip.Keeper, Side: peer.WindowSize + 2, Batch: 8, Parallel: 6}
+var shape = topology.Shape{Kind: gossip.Keeper, Side: peer.WindowSize + 2, Batch: 8, Parallel: 6, Lean: true}
 
 const (
 	// newsPause spaces announcements, each of which goes to the whole view.
@@ -179,7 +179,9 @@ func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 	switch keeper := m.Standing == gossip.Member && m.Role.Keeper; {
 	case m.Standing == gossip.Untested:
 	case !keeper:
-		k.Drop(now, m.From.ID)
+		if k.view != nil || m.Kind == gossip.CopyReply {
+			k.Drop(now, m.From.ID)
+		}
 	case k.view != nil:
 		k.view.Heard(now, m)
 	default:

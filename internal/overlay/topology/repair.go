@@ -27,7 +27,7 @@ func (v *View) Round(now peer.Time) {
 		v.changed()
 	}
 	if i := slices.IndexFunc(v.verified, func(e entry) bool { return !e.missed() }); i >= 0 && v.verified[i].tries == 0 {
-		v.ask(now, &v.verified[i])
+		v.send(now, &v.verified[i], !v.Lean)
 	}
 	if e, _ := v.nearestDue(now); e != nil {
 		v.ask(now, e)
@@ -145,8 +145,12 @@ func (v *View) Tick(now peer.Time) {
 }
 
 func (v *View) ask(now peer.Time, e *entry) {
+	v.send(now, e, e.tries < fullTries && !(v.Lean && len(v.hearsay) > 2*v.Batch))
+}
+
+func (v *View) send(now peer.Time, e *entry, withBody bool) {
 	var q request
-	if e.tries < fullTries {
+	if withBody {
 		q = v.request(now)
 	}
 	e.asked(now, v.port)

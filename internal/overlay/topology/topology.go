@@ -74,7 +74,7 @@ func (t *Topology) member() bool { return t.port.Standing == gossip.Member }
 
 // Heard takes the word of a member that has sent any message.
 func (t *Topology) Heard(now peer.Time, m *gossip.Message) {
-	if t.member() {
+	if t.member() && t.ring.concerns(m.From.ID) {
 		var former entry
 		if t.ring.Len() > 0 {
 			former = t.ring.verified[0]

@@ -16,6 +16,7 @@ type Shape struct {
 	Side     int         // how many peers it keeps on each side
 	Batch    int         // how many a reply offers on each side
 	Parallel int         // exchanges in flight between rounds
+	Lean     bool        // whether requests that are unlikely to teach us anything leave out their body
 	Thrifty  bool        // whether repairs of the outer entries wait for the byte budget
 }
 
@@ -87,6 +88,9 @@ func (v *View) Changes() uint64 { return v.changes }
 // Heard takes the word of a peer that belongs in this view if it is near enough.
 func (v *View) Heard(now peer.Time, m *gossip.Message) {
 	self := v.port.Self.ID
+	if !v.concerns(m.From.ID) {
+		return
+	}
 	i, known := v.verified.search(self, m.From.ID)
 	if !known {
 		v.hearsay.remove(self, m.From.ID)
@@ -107,6 +111,9 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 		v.changed()
 	}
 }
+
+// concerns is a quick test that most senders fail.
+func (v *View) concerns(id ring.ID) bool { return !v.Full() || v.window.holds(v.port.Self.ID, id) }
 
 // Offer ranks a peer that somebody has spoken of.
 func (v *View) Offer(d gossip.Descriptor, from ring.ID) {

@@ -13,7 +13,7 @@ import (
 
 // meter measures maintenance traffic from one moment on.
 type meter struct {
-	r      *run
+	r      *Trial
 	began  peer.Time
 	before map[*fleet.Node]reading
 }
@@ -23,7 +23,7 @@ type reading struct {
 	parts overlay.Traffic
 }
 
-func (r *run) startMeter() *meter {
+func (r *Trial) startMeter() *meter {
 	m := &meter{r: r, began: r.Now(), before: make(map[*fleet.Node]reading, len(r.Running()))}
 	for _, n := range r.Running() {
 		m.before[n] = reading{n.Maintenance(), n.Overlay.Traffic()}
@@ -31,7 +31,7 @@ func (r *run) startMeter() *meter {
 	return m
 }
 
-// read covers the nodes that are running now. For the busiest, a newcomer's burst is spread over a minute.
+// read covers the nodes that are running now. For the busiest, a burst is spread over at least a minute.
 func (m *meter) read() *Traffic {
 	var t Traffic
 	var seconds float64
@@ -45,7 +45,7 @@ func (m *meter) read() *Traffic {
 		t.Ring += float64(parts.Ring - before.parts.Ring)
 		t.Fingers += float64(parts.Fingers - before.parts.Fingers)
 		t.Keepers += float64(parts.Keepers - before.parts.Keepers)
-		t.Busiest = max(t.Busiest, bytes/max(lived, min(elapsed, time.Minute)).Seconds())
+		t.Busiest = max(t.Busiest, bytes/max(lived, time.Minute).Seconds())
 	}
 	for _, sum := range []*float64{&t.Mean, &t.Sampling, &t.Ring, &t.Fingers, &t.Keepers} {
 		*sum /= seconds
@@ -54,7 +54,7 @@ func (m *meter) read() *Traffic {
 }
 
 // judge sums up the lookups whose origins lived to see the end.
-func (r *run) judge(records []*fleet.Lookup) (l Lookups) {
+func (r *Trial) judge(records []*fleet.Lookup) (l Lookups) {
 	right := r.Judge()
 	var times []float64
 	var answered int
@@ -81,7 +81,7 @@ func (r *run) judge(records []*fleet.Lookup) (l Lookups) {
 }
 
 // surveyViews looks at all the members' tables at one moment.
-func (r *run) surveyViews() (v Views) {
+func (r *Trial) surveyViews() (v Views) {
 	members := r.Members()
 	graph := make(map[ring.ID]*vertex, len(members))
 	campusSize := map[int]float64{}
@@ -126,7 +126,7 @@ func (r *run) surveyViews() (v Views) {
 }
 
 // isNewcomer picks out nodes that came with the churn, in the last minute.
-func (r *run) isNewcomer(n *fleet.Node) bool { return r.Now()-n.Began() < time.Minute }
+func (r *Trial) isNewcomer(n *fleet.Node) bool { return r.Now()-n.Began() < time.Minute }
 
 // vertex is a member in the graph of sample views.
 type vertex struct {

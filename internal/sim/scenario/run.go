@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,7 +16,6 @@ import (
 // Config is one run.
 type Config struct {
 	fleet.Config
-	Scenario string
 	Churn    float64       // the share of the fleet that leaves each minute, in the churn scenario
 	WarmUp   time.Duration // between the fleet's start and the scenario's
 	Duration time.Duration // of churn
@@ -35,34 +35,54 @@ const (
 type Scenario struct {
 	Name, About string
 	// play runs the fleet up to the moment when the last fault ends.
-	play func(*run)
+	play func(*Trial)
+	// first is set if it is about how a fleet starts, and so cannot follow another.
+	first bool
 }
 
-// Run plays a scenario and reports on it.
-func Run(config Config) (*Report, error) {
-	i := slices.IndexFunc(All, func(s Scenario) bool { return s.Name == config.Scenario })
-	if i < 0 {
-		return nil, fmt.Errorf("there is no scenario %q", config.Scenario)
-	}
-	r := &run{config: config, Fleet: fleet.New(config.Config)}
+// Trial is a fleet, to be put through one scenario or several.
+type Trial struct {
+	*fleet.Fleet
+	config Config
+	report *Report // of the scenario being played
+}
+
+// New makes a trial whose fleet has yet to start.
+func New(config Config) *Trial {
+	r := &Trial{config: config, Fleet: fleet.New(config.Config)}
 	if config.Threads > 0 {
 		r.Threads = config.Threads
 	}
-	r.report = &Report{Scenario: config.Scenario, Nodes: config.Nodes, Seed: config.Seed, RoundSeconds: r.Round.Seconds(), KeeperShare: config.KeeperShare}
+	return r
+}
+
+// Play plays a scenario on whatever the earlier ones have left of the fleet, and reports on it.
+func (r *Trial) Play(name string) (*Report, error) {
+	i := slices.IndexFunc(All, func(s Scenario) bool { return s.Name == name })
+	began := r.Now()
+	switch {
+	case i < 0:
+		return nil, fmt.Errorf("there is no scenario %q", name)
+	case All[i].first && began > 0:
+		return nil, fmt.Errorf("%s starts a fleet: put it first", name)
+	case began == 0 && !All[i].first:
+		r.startFromRandomViews()
+	}
+	if !All[i].first {
+		r.Run(r.config.WarmUp - r.Now())
+	}
+	r.report = &Report{
+		Scenario: name, Nodes: cmp.Or(len(r.Running()), r.config.Nodes), Seed: r.config.Seed,
+		RoundSeconds: r.Round.Seconds(), KeeperShare: r.config.KeeperShare,
+	}
 	All[i].play(r)
 	r.awaitRing()
-	r.report.SimulatedSeconds = r.Now().Seconds()
+	r.report.SimulatedSeconds = (r.Now() - began).Seconds()
 	return r.report, nil
 }
 
-type run struct {
-	*fleet.Fleet
-	config Config
-	report *Report
-}
-
 // newNodes makes the fleet's first nodes. The very first can be dialled.
-func (r *run) newNodes() []*fleet.Node {
+func (r *Trial) newNodes() []*fleet.Node {
 	nodes := []*fleet.Node{r.NewMember()}
 	for len(nodes) < r.config.Nodes {
 		nodes = append(nodes, r.NewNode())
@@ -71,7 +91,7 @@ func (r *run) newNodes() []*fleet.Node {
 }
 
 // startCold starts all nodes within one round. Each knows only what remembered gives it.
-func (r *run) startCold(nodes []*fleet.Node, remembered func(i int) []peer.Info) {
+func (r *Trial) startCold(nodes []*fleet.Node, remembered func(i int) []peer.Info) {
 	order, beats := r.Rand.Perm(len(nodes)), int(r.Round/beat)
 	for b := range beats {
 		for _, i := range order[len(order)*b/beats : len(order)*(b+1)/beats] {
@@ -81,20 +101,15 @@ func (r *run) startCold(nodes []*fleet.Node, remembered func(i int) []peer.Info)
 	}
 }
 
-func (r *run) startFromRandomViews() {
+// startFromRandomViews is how every fleet starts. Nothing is planted: gossip finds each neighbour and finger.
+func (r *Trial) startFromRandomViews() {
 	nodes := r.newNodes()
 	members := slices.DeleteFunc(slices.Clone(nodes), func(n *fleet.Node) bool { return !n.Dialable() })
 	r.startCold(nodes, func(int) []peer.Info { return r.Strangers(members, sampling.ViewSize) })
 }
 
-// warmUp grows a settled fleet. Nothing is planted: every neighbour and finger is found by gossip.
-func (r *run) warmUp() {
-	r.startFromRandomViews()
-	r.Run(r.config.WarmUp)
-}
-
 // during runs for d, and calls each of the acts before every beat.
-func (r *run) during(d time.Duration, acts ...func()) {
+func (r *Trial) during(d time.Duration, acts ...func()) {
 	for range d / beat {
 		for _, act := range acts {
 			act()
@@ -104,7 +119,7 @@ func (r *run) during(d time.Duration, acts ...func()) {
 }
 
 // atRate makes an act that calls do at the times of a Poisson process.
-func (r *run) atRate(perSecond float64, do func()) func() {
+func (r *Trial) atRate(perSecond float64, do func()) func() {
 	next := r.Rand.ExpFloat64()
 	return func() {
 		for next -= perSecond * beat.Seconds(); next < 0; next += r.Rand.ExpFloat64() {
@@ -114,17 +129,17 @@ func (r *run) atRate(perSecond float64, do func()) func() {
 }
 
 // churn makes an act that replaces nodes with new ones, silently.
-func (r *run) churn(perMinute float64) func() {
-	return r.atRate(perMinute*float64(r.config.Nodes)/60, func() {
+func (r *Trial) churn(perMinute float64) func() {
+	return r.atRate(perMinute*float64(r.report.Nodes)/60, func() {
 		newcomer := r.NewNode()
 		join := r.JoinAddrs(newcomer)
-		r.Kill(r.Pick(func(n *fleet.Node) bool { return !slices.Contains(join, n.Host.Addr()) || r.config.Nodes <= len(join) }))
+		r.Kill(r.Pick(func(n *fleet.Node) bool { return !slices.Contains(join, n.Host.Addr()) || r.report.Nodes <= len(join) }))
 		r.Start(newcomer, join, nil)
 	})
 }
 
 // lookups makes an act that starts lookups at random ready nodes, and adds their records to a list.
-func (r *run) lookups(records *[]*fleet.Lookup) func() {
+func (r *Trial) lookups(records *[]*fleet.Lookup) func() {
 	// perNode is the consortium's load. A large fleet gets less: lookups also refresh fingers, so that is the harder case.
 	const perNode, most = 0.5, 2000
 	return r.atRate(min(perNode*float64(r.config.Nodes), most), func() {
@@ -135,7 +150,7 @@ func (r *run) lookups(records *[]*fleet.Lookup) func() {
 }
 
 // awaitRing surveys until the ring and the keepers' views have been right for steadyRounds, or the promise is broken.
-func (r *run) awaitRing() {
+func (r *Trial) awaitRing() {
 	const surveysPerRound, keeperSample = 4, 60_000
 	began, traffic := r.Now(), r.startMeter()
 	r.report.WrongAtFirst = r.WrongSuccessors()

@@ -14,26 +14,20 @@ import (
 
 // All is every scenario.
 var All = []Scenario{
-	{"churn", "nodes leave silently and as many arrive, under a load of lookups", churn},
-	{"flash-crowd", "8,000 newcomers for each 60,000 nodes arrive in a minute, through three members", flashCrowd},
-	{"campus-loss", "the largest campus, a fifth of the fleet, dies at once", func(r *run) {
-		r.killAtOnce(func(n *fleet.Node) bool { return n.Host.Campus == 0 })
-	}},
-	{"half-lost", "half of the nodes die at once", func(r *run) {
-		r.killAtOnce(func(*fleet.Node) bool { return r.Rand.IntN(2) == 0 })
-	}},
-	{"split", "the campuses are cut into two sides, until views have forgotten the other", func(r *run) { r.split(2) }},
-	{"split-40", "every campus is cut off from every other, for as long", func(r *run) { r.split(40) }},
-	{"one-way-cut", "half of the campuses can hear the others but not be heard, for a minute", oneWayCut},
-	{"loopy", "the ring winds round twice, and looks right from every node", loopy},
-	{"cold-start", "all nodes start at once, each knowing a few others at random", (*run).startFromRandomViews},
+	{Name: "churn", About: "nodes leave silently and as many arrive, under a load of lookups", play: churn},
+	{Name: "flash-crowd", About: "8,000 newcomers for each 60,000 nodes arrive in a minute, through three members", play: flashCrowd},
+	{Name: "campus-loss", About: "the largest campus, a fifth of the fleet, dies at once", play: campusLoss},
+	{Name: "half-lost", About: "half of the nodes die at once", play: halfLost},
+	{Name: "split", About: "the campuses are cut into two sides, until views have forgotten the other", play: split(2)},
+	{Name: "split-40", About: "every campus is cut off from every other, for as long", play: split(40)},
+	{Name: "one-way-cut", About: "half of the campuses can hear the others but not be heard, for a minute", play: oneWayCut},
+	{Name: "loopy", About: "the ring winds round twice, and looks right from every node", play: loopy, first: true},
+	{Name: "cold-start", About: "all nodes start at once, each knowing a few others at random", play: (*Trial).startFromRandomViews, first: true},
 }
 
-func churn(r *run) {
+func churn(r *Trial) {
 	// leadIn lets the dead build up in the tables, and newcomers in the fleet, before anything is measured.
 	const leadIn = time.Minute
-	r.startFromRandomViews()
-	r.Run(max(r.config.WarmUp-leadIn, 5*r.Round))
 	leave := r.churn(r.config.Churn)
 	r.during(leadIn, leave)
 
@@ -45,17 +39,19 @@ func churn(r *run) {
 	r.report.Churn.Lookups = r.judge(records)
 }
 
-func flashCrowd(r *run) {
+func flashCrowd(r *Trial) {
 	const share, over = 8000.0 / 60000, time.Minute
-	r.warmUp()
 	join := r.JoinAddrs(r.NewMember())
 	traffic := r.startMeter()
 	r.during(over, r.atRate(share*float64(r.config.Nodes)/over.Seconds(), func() { r.Start(r.NewNode(), join, nil) }))
 	r.report.Fault = traffic.read()
 }
 
-func (r *run) killAtOnce(dies func(*fleet.Node) bool) {
-	r.warmUp()
+func campusLoss(r *Trial) { r.killAtOnce(func(n *fleet.Node) bool { return n.Host.Campus == 0 }) }
+
+func halfLost(r *Trial) { r.killAtOnce(func(*fleet.Node) bool { return r.Rand.IntN(2) == 0 }) }
+
+func (r *Trial) killAtOnce(dies func(*fleet.Node) bool) {
 	for _, n := range r.Running() {
 		if dies(n) {
 			r.Kill(n)
@@ -63,8 +59,9 @@ func (r *run) killAtOnce(dies func(*fleet.Node) bool) {
 	}
 }
 
-func (r *run) split(sides int) {
-	r.warmUp()
+func split(sides int) func(*Trial) { return func(r *Trial) { r.split(sides) } }
+
+func (r *Trial) split(sides int) {
 	r.cut(sides, func(from, to *engine.Host) bool { return from.Side != to.Side })
 	traffic := r.startMeter()
 	// Only the reservoirs are to remember. A node alone on its side never forgets its last sample, hence the limit.
@@ -77,8 +74,7 @@ func (r *run) split(sides int) {
 	r.report.Fault, r.Blocked = traffic.read(), nil
 }
 
-func oneWayCut(r *run) {
-	r.warmUp()
+func oneWayCut(r *Trial) {
 	r.cut(2, func(from, to *engine.Host) bool { return from.Side == 1 && to.Side == 0 })
 	traffic := r.startMeter()
 	r.Run(time.Minute)
@@ -86,7 +82,7 @@ func oneWayCut(r *run) {
 }
 
 // cut deals the campuses out to the sides in turn.
-func (r *run) cut(sides int, blocked func(from, to *engine.Host) bool) {
+func (r *Trial) cut(sides int, blocked func(from, to *engine.Host) bool) {
 	for _, n := range r.Running() {
 		n.Host.Side = n.Host.Campus % sides
 	}
@@ -94,7 +90,7 @@ func (r *run) cut(sides int, blocked func(from, to *engine.Host) bool) {
 }
 
 // linksAcross counts the neighbours, fingers and samples that lie on another side.
-func (r *run) linksAcross() (count int) {
+func (r *Trial) linksAcross() (count int) {
 	for _, n := range r.Running() {
 		s := n.Overlay.Status()
 		for _, p := range slices.Concat(s.Successors, s.Predecessors, s.Fingers, s.Samples) {
@@ -109,7 +105,7 @@ func (r *run) linksAcross() (count int) {
 // loopy builds the ring that Chord's stabilisation never repairs: with an odd number of nodes, each one's
 // successor is the next but one. The overlay would not stay in that state by itself, so while it settles,
 // the network hides from each node the peers an odd number of places away.
-func loopy(r *run) {
+func loopy(r *Trial) {
 	nodes := make([]*fleet.Node, r.config.Nodes|1)
 	for i := range nodes {
 		nodes[i] = r.NewMember()
