@@ -61,7 +61,7 @@ func (r *Router) forward(now peer.Time, f *forwarding) (to ring.ID, sent bool) {
 	r.port.WakeAt(f.retryAt)
 	onward := f.query
 	onward.hops++
-	r.port.Send(now, hop.To.Contact, gossip.Query, onward.write)
+	r.send(now, hop.To.Contact, hop.To.Campus, gossip.Query, onward.write)
 	return hop.To.ID, true
 }
 
@@ -145,7 +145,7 @@ func (r *Router) sendAnswer(now peer.Time, a *answering) {
 	a.tries++
 	a.retryAt = now + r.port.RTT.Timeout(a.campus)
 	r.port.WakeAt(a.retryAt)
-	r.port.Send(now, a.to, gossip.Answer, a.write)
+	r.send(now, a.to, a.campus, gossip.Answer, a.write)
 }
 
 func (r *Router) tickAnswering(now peer.Time) {
@@ -157,6 +157,15 @@ func (r *Router) tickAnswering(now peer.Time) {
 		}
 	}
 	r.answering = slices.DeleteFunc(r.answering, func(a *answering) bool { return a.tries >= answerTries })
+}
+
+// send sends twice to another campus. A loss there costs a long timeout, and at 1% loss those timeouts are
+// the slowest 1% of lookups (journal/lookup-tail.md).
+func (r *Router) send(now peer.Time, to peer.Contact, campus peer.Campus, kind gossip.Kind, body func(*wire.Writer)) {
+	r.port.Send(now, to, kind, body)
+	if campus != r.port.Self.Campus {
+		r.port.Send(now, to, kind, body)
+	}
 }
 
 func (r *Router) acknowledge(now peer.Time, m *gossip.Message, id uint64) {
