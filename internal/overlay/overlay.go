@@ -180,7 +180,7 @@ func (o *Overlay) settle(now peer.Time) {
 	if !o.routable {
 		return
 	}
-	o.keepers.Keep(now, o.port.Self.Keeper && o.topology.Placed())
+	o.keepers.Keep(now, o.port.Self.Keeper && o.topology.Placed(), o.topology.Ring)
 	o.keepers.Repair(now)
 	if !o.ready {
 		o.ready = now >= o.readyBy || !o.keepers.Busy() && !o.lookingUp

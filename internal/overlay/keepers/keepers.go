@@ -62,13 +62,16 @@ func New(port *gossip.Port, rumours gossip.Rumours) *Keepers {
 	return k
 }
 
-// Keep starts or stops the node's own view, to follow its role.
-func (k *Keepers) Keep(now peer.Time, keeper bool) {
+// Keep starts or stops the node's own view, to follow its role. A new view starts from the keepers among the ring neighbours.
+func (k *Keepers) Keep(now peer.Time, keeper bool, neighbours func() []peer.Info) {
 	switch {
 	case keeper && k.view == nil:
 		k.view = topology.NewView(shape, k.port, k.rumours, &k.graves)
 		k.filling, k.filledBy = true, now+fillTime
 		k.port.WakeAt(k.filledBy)
+		for _, info := range neighbours() {
+			k.Offer(gossip.Descriptor{Info: info, Heard: now}, info.ID)
+		}
 		for _, d := range k.copier.known() {
 			k.view.Offer(d, d.ID)
 		}

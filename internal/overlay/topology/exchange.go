@@ -17,6 +17,7 @@ const (
 	maxFingerprints = 128
 	maxOffers       = 16
 	maxDeparted     = 8
+	maxAnnounced    = 32
 )
 
 // request says what the asker has, so that the reply holds only what it lacks. Between settled neighbours

@@ -139,13 +139,21 @@ func (v *View) Tick(now peer.Time) {
 		v.Drop(now, e.ID)
 	}
 	for _, e := range v.verified.retry(now, v.port, neighbourTries, v.ask) {
-		v.drop(now, e.ID, !e.reported)
+		v.drop(now, e.ID, !e.reported || v.adjacent(e.ID))
 		v.rumours.Silent(now, e.Info)
 	}
 }
 
+// adjacent reports whether only peers that have missed lie between the node and id.
+// Such a node's view holds nearly all who know id, so it is the best placed to tell them.
+func (v *View) adjacent(id ring.ID) bool {
+	i, _ := v.verified.search(v.port.Self.ID, id)
+	answers := func(e entry) bool { return !e.missed() }
+	return !slices.ContainsFunc(v.verified[:i], answers) || !slices.ContainsFunc(v.verified[i:], answers)
+}
+
 func (v *View) ask(now peer.Time, e *entry) {
-	v.send(now, e, e.tries < fullTries && !(v.Lean && len(v.hearsay) > 2*v.Batch))
+	v.send(now, e, e.tries < fullTries)
 }
 
 func (v *View) send(now peer.Time, e *entry, withBody bool) {
@@ -158,7 +166,7 @@ func (v *View) send(now peer.Time, e *entry, withBody bool) {
 }
 
 func (v *View) request(now peer.Time) request {
-	q := request{window: v.window, departed: v.departedIDs()}
+	q := request{window: v.window, departed: v.departedIDs(maxDeparted)}
 	q.fingerprints = make([]byte, 0, 2*(len(v.verified)+len(v.hearsay)))
 	for _, t := range [...]table{v.verified, v.hearsay} {
 		for i := range t {
@@ -180,8 +188,12 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		}
 	} else if q, ok := readRequest(&m.Body); ok {
 		v.suspect(now, m, q.departed)
-		p := reply{departed: v.departedIDs()}
-		p.offerNeighbours(&q, m, v.Batch, v.verified)
+		p := reply{departed: v.departedIDs(maxDeparted)}
+		batch := v.Batch
+		if !v.arc.Contains(m.From.ID) {
+			batch = 1 // the asker is far away, and needs a direction more than a crowd
+		}
+		p.offerNeighbours(&q, m, batch, v.verified)
 		p.send(now, v.port, m)
 	}
 }
@@ -208,22 +220,23 @@ func (v *View) suspect(now peer.Time, m *gossip.Message, departed []ring.ID) {
 	}
 }
 
-func (v *View) departedIDs() []ring.ID {
-	ids := make([]ring.ID, len(v.departed))
-	for i, d := range v.departed {
+// departedIDs lists the latest departures.
+func (v *View) departedIDs(limit int) []ring.ID {
+	ids := make([]ring.ID, min(len(v.departed), limit))
+	for i, d := range v.departed[len(v.departed)-len(ids):] {
 		ids[i] = d.id
 	}
 	return ids
 }
 
-// HasNews reports whether the node has evicted a peer that nobody had reported to it, since it last announced.
+// HasNews reports whether the node has evicted a peer that others may not know to be gone, since it last announced.
 func (v *View) HasNews() bool {
 	return slices.ContainsFunc(v.departed, func(d departure) bool { return d.news })
 }
 
 // Announce tells every peer in the view of the recent departures, and by the header, of the node's role.
 func (v *View) Announce(now peer.Time, kind gossip.Kind) {
-	ids := v.departedIDs()
+	ids := v.departedIDs(maxAnnounced)
 	for i := range v.departed {
 		v.departed[i].news = false
 	}
@@ -234,7 +247,7 @@ func (v *View) Announce(now peer.Time, kind gossip.Kind) {
 
 // ReceiveNews handles what Announce sent.
 func (v *View) ReceiveNews(now peer.Time, m *gossip.Message) {
-	if departed := gossip.ReadIDs(&m.Body, maxDeparted); m.Body.OK() {
+	if departed := gossip.ReadIDs(&m.Body, maxAnnounced); m.Body.OK() {
 		v.suspect(now, m, departed)
 	}
 }

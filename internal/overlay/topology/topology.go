@@ -195,7 +195,7 @@ func (t *Topology) answer(now peer.Time, m *gossip.Message, q *request) {
 	switch m.Kind {
 	case gossip.Ring:
 		t.ring.suspect(now, m, q.departed)
-		p.departed = t.ring.departedIDs()
+		p.departed = t.ring.departedIDs(maxDeparted)
 		p.offerNeighbours(q, m, t.ring.Batch, near, far)
 		if d, ok := t.hint(m.From.ID); ok {
 			p.offer(d)
@@ -238,6 +238,9 @@ func (t *Topology) Population() float64 {
 	}
 	return max(own/2, min(others, own*2)) // our own view is noisier, but notices a sudden change first
 }
+
+// Ring lists the ring view clockwise.
+func (t *Topology) Ring() []peer.Info { return t.ring.Peers() }
 
 // Neighbours lists the ring view, nearest first on both sides. In a small ring the two lists overlap.
 func (t *Topology) Neighbours() (successors, predecessors []peer.Info) {

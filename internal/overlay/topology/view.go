@@ -16,7 +16,7 @@ type Shape struct {
 	Side     int         // how many peers it keeps on each side
 	Batch    int         // how many a reply offers on each side
 	Parallel int         // exchanges in flight between rounds
-	Lean     bool        // whether requests that are unlikely to teach us anything leave out their body
+	Lean     bool        // whether each round asks the successor only for a sign of life
 	Thrifty  bool        // whether repairs of the outer entries wait for the byte budget
 }
 
@@ -162,7 +162,7 @@ func (v *View) drop(now peer.Time, id ring.ID, news bool) bool {
 	}
 	v.verified = slices.Delete(v.verified, i, i+1)
 	v.graves.Add(id, now)
-	if len(v.departed) == maxDeparted {
+	if len(v.departed) == maxAnnounced {
 		v.departed = slices.Delete(v.departed, 0, 1)
 	}
 	v.departed = append(v.departed, departure{id, now, news})
