@@ -107,6 +107,10 @@ type Message struct {
 	Body    wire.Reader
 }
 
+// Answers reports whether the message shows that its sender can hear us. A request does not:
+// behind a one-way cut, requests keep coming from peers that we cannot reach.
+func (m *Message) Answers() bool { return m.Kind.isReply() || m.Kind == DialDone }
+
 // AddrHash is what Header.SentTo holds. It is salted, so that no two addresses collide for long.
 func AddrHash(addr netip.AddrPort, salt uint16) uint8 {
 	sum := uint64(addr.Port())<<16 | uint64(salt)

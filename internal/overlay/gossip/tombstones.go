@@ -30,6 +30,11 @@ func (t *Tombstones) Add(id ring.ID, at peer.Time) {
 	t.stones = append(t.stones, tombstone{id, at})
 }
 
+// Has reports whether a peer was given up on lately.
+func (t *Tombstones) Has(id ring.ID) bool {
+	return slices.ContainsFunc(t.stones, func(s tombstone) bool { return s.id == id })
+}
+
 // Refuses reports whether d shows no life since its peer was given up on.
 func (t *Tombstones) Refuses(d *Descriptor) bool {
 	for _, s := range t.stones {

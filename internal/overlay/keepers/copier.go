@@ -160,16 +160,17 @@ func (c *copier) pollList(now peer.Time) {
 		c.next = c.port.Rand.IntN(min(len(c.list), peer.WindowSize))
 		c.source = c.list[c.next]
 	}
+	since := now - c.polledAt
 	c.pollAt, c.polledAt = now+c.port.Patience(c.source.Campus), now
 	if len(c.asked) < sourceTries {
 		c.asked = append(c.asked, c.source.ID)
-		c.poll(now, c.source.Contact)
+		c.poll(now, c.source.Contact, min(since, c.pause*5/4))
 		return
 	}
 	for range min(len(c.asked)-1, maxFanOut, len(c.list)) {
 		c.next = (c.next + 1) % len(c.list)
 		c.asked = append(c.asked, c.list[c.next].ID)
-		c.poll(now, c.list[c.next].Contact)
+		c.poll(now, c.list[c.next].Contact, 0)
 	}
 }
 
@@ -180,11 +181,11 @@ func (c *copier) pollLead(now peer.Time) {
 	}
 	c.leadAsked++
 	c.leadAt = now + c.port.Patience(c.lead.Campus)
-	c.poll(now, c.lead.Contact)
+	c.poll(now, c.lead.Contact, 0)
 }
 
-func (c *copier) poll(now peer.Time, to peer.Contact) {
-	p := poll{digest(c.list), c.pause}
+func (c *copier) poll(now peer.Time, to peer.Contact, pause time.Duration) {
+	p := poll{digest(c.list), pause}
 	c.port.Send(now, to, gossip.Copy, p.write)
 }
 

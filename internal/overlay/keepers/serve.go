@@ -25,8 +25,8 @@ const (
 
 // poll asks a keeper for the keepers after the sender.
 type poll struct {
-	digest uint32 // of the list that the sender has
-	pause  time.Duration
+	digest uint32        // of the list that the sender has
+	pause  time.Duration // since it last polled, or zero if it does not mean to follow this keeper
 }
 
 func (p *poll) write(w *wire.Writer) {
@@ -54,7 +54,7 @@ func (l *listing) write(w *wire.Writer) {
 
 func readListing(r *wire.Reader) (l listing, ok bool) {
 	r.Flags(&l.covers, &l.whole, &l.unchanged)
-	l.pause = readPause(r)
+	l.pause = max(readPause(r), minPause)
 	for range r.Count(copySize) {
 		l.list = append(l.list, peer.ReadInfo(r))
 	}
@@ -66,7 +66,7 @@ func writePause(w *wire.Writer, pause time.Duration) {
 }
 
 func readPause(r *wire.Reader) time.Duration {
-	return max(minPause, min(time.Duration(r.U8())*time.Second, maxPause))
+	return min(time.Duration(r.U8())*time.Second, maxPause)
 }
 
 func digest(list []peer.Info) uint32 {

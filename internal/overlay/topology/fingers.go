@@ -123,6 +123,12 @@ func (f *fingers) put(t *table, e entry) *entry {
 func (f *fingers) heard(now peer.Time, m *gossip.Message) {
 	self := f.port.Self.ID
 	e := f.verified.find(self, m.From.ID)
+	if e == nil && !m.Answers() {
+		if !m.Crowded {
+			f.offer(gossip.Descriptor{Info: m.From, Heard: now}, m.From.ID)
+		}
+		return
+	}
 	chosen := f.candidates.remove(self, m.From.ID)
 	if e == nil {
 		_, held := f.holder(f.verified, m.From.ID)

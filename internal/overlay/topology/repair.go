@@ -166,7 +166,7 @@ func (v *View) send(now peer.Time, e *entry, withBody bool) {
 }
 
 func (v *View) request(now peer.Time) request {
-	q := request{window: v.window, departed: v.departedIDs(maxDeparted)}
+	q := request{window: v.window, departed: v.departedIDs()}
 	q.fingerprints = make([]byte, 0, 2*(len(v.verified)+len(v.hearsay)))
 	for _, t := range [...]table{v.verified, v.hearsay} {
 		for i := range t {
@@ -188,7 +188,7 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		}
 	} else if q, ok := readRequest(&m.Body); ok {
 		v.suspect(now, m, q.departed)
-		p := reply{departed: v.departedIDs(maxDeparted)}
+		p := reply{departed: v.departedIDs()}
 		batch := v.Batch
 		if !v.arc.Contains(m.From.ID) {
 			batch = 1 // the asker is far away, and needs a direction more than a crowd
@@ -221,8 +221,8 @@ func (v *View) suspect(now peer.Time, m *gossip.Message, departed []ring.ID) {
 }
 
 // departedIDs lists the latest departures.
-func (v *View) departedIDs(limit int) []ring.ID {
-	ids := make([]ring.ID, min(len(v.departed), limit))
+func (v *View) departedIDs() []ring.ID {
+	ids := make([]ring.ID, min(len(v.departed), maxDeparted))
 	for i, d := range v.departed[len(v.departed)-len(ids):] {
 		ids[i] = d.id
 	}
@@ -234,14 +234,18 @@ func (v *View) HasNews() bool {
 	return slices.ContainsFunc(v.departed, func(d departure) bool { return d.news })
 }
 
-// Announce tells every peer in the view of the recent departures, and by the header, of the node's role.
+// Announce tells every peer in the view of those evictions, and by the header, of the node's role.
 func (v *View) Announce(now peer.Time, kind gossip.Kind) {
-	ids := v.departedIDs(maxAnnounced)
+	var ids []ring.ID
 	for i := range v.departed {
-		v.departed[i].news = false
+		if d := &v.departed[i]; d.news {
+			ids, d.news = append(ids, d.id), false
+		}
 	}
 	for i := range v.verified {
-		v.port.Send(now, v.verified[i].Contact, kind, func(w *wire.Writer) { gossip.WriteIDs(w, ids) })
+		if e := &v.verified[i]; !e.missed() {
+			v.port.Send(now, e.Contact, kind, func(w *wire.Writer) { gossip.WriteIDs(w, ids) })
+		}
 	}
 }
 

@@ -195,7 +195,7 @@ func (t *Topology) answer(now peer.Time, m *gossip.Message, q *request) {
 	switch m.Kind {
 	case gossip.Ring:
 		t.ring.suspect(now, m, q.departed)
-		p.departed = t.ring.departedIDs(maxDeparted)
+		p.departed = t.ring.departedIDs()
 		p.offerNeighbours(q, m, t.ring.Batch, near, far)
 		if d, ok := t.hint(m.From.ID); ok {
 			p.offer(d)

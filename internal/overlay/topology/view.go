@@ -93,6 +93,12 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 	}
 	i, known := v.verified.search(self, m.From.ID)
 	if !known {
+		// A peer that asks as a neighbour is taken at its word, which spares a newcomer half of its exchanges.
+		// Any other must answer first, and so must one that has fallen silent before.
+		if !m.Answers() && (m.Kind != v.Kind || v.graves.Has(m.From.ID)) {
+			v.Offer(gossip.Descriptor{Info: m.From, Heard: now}, m.From.ID)
+			return
+		}
 		v.hearsay.remove(self, m.From.ID)
 		if !v.window.holds(self, m.From.ID) {
 			return
