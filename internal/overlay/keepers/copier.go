@@ -17,9 +17,9 @@ const (
 	// maxFanOut is how many keepers are polled at once when the source has fallen silent.
 	// A whole list is then tried twice in about two seconds.
 	maxFanOut = 9
-	// sourceLife is the mean number of polls before another source is picked, which evens out the
+	// sourceLife is the mean time before another source is picked, which evens out the
 	// keepers' load and bounds how long a liar is believed. A new source costs two certificates.
-	sourceLife = 32
+	sourceLife = 2 * time.Minute
 	// leadTries is as for any hearsay.
 	leadTries = 2
 )
@@ -156,7 +156,7 @@ func (c *copier) pollList(now peer.Time) {
 		c.source, c.asked = peer.Info{}, nil
 		return
 	}
-	if len(c.asked) == 0 && (c.source.ID == 0 || c.port.Rand.IntN(sourceLife) == 0) {
+	if len(c.asked) == 0 && (c.source.ID == 0 || c.port.Rand.Int64N(int64(sourceLife)) < int64(c.pause)) {
 		c.next = c.port.Rand.IntN(min(len(c.list), peer.WindowSize))
 		c.source = c.list[c.next]
 	}
@@ -213,8 +213,9 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) {
 	} else if l.whole != c.whole {
 		c.set(c.list, l.whole)
 	}
-	// A lead is not made the source: all the nodes in a long gap between keepers are led to the same one.
-	if c.source = m.From; fromLead || !c.lists(m.From.ID) {
+	// Nobody is made the source for having answered: many nodes have the same lead, or the same quickest keeper.
+	at := slices.IndexFunc(c.list, func(keeper peer.Info) bool { return keeper.ID == c.source.ID })
+	if at < 0 || at >= peer.WindowSize || !fromLead && m.From.ID != c.source.ID {
 		c.source = peer.Info{}
 	}
 	c.asked, c.pause, c.polledAt = nil, l.pause, now
