@@ -24,6 +24,10 @@ var (
 	ErrForbidden = errors.New("forbidden")
 	// ErrGone means that the authority has taken the blob down.
 	ErrGone = errors.New("taken down")
+	// ErrConflict means that a course's name is another publisher's, or that two publishers claim it.
+	ErrConflict = errors.New("the name is taken")
+	// ErrMalformed means that a manifest breaks its format. Asking again will not help.
+	ErrMalformed = errors.New("malformed manifest")
 	// ErrUnreachable means that no node answered at the API's address.
 	ErrUnreachable = errors.New("no node answers")
 )
@@ -42,6 +46,8 @@ var statuses = []struct {
 	{ErrForbidden, http.StatusForbidden},
 	{ErrUnauthorized, http.StatusUnauthorized},
 	{ErrGone, http.StatusGone},
+	{ErrConflict, http.StatusConflict},
+	{ErrMalformed, http.StatusUnprocessableEntity},
 }
 
 // StatusOf is the HTTP status that reports err. An error of no known kind is a doubt, and so a 503.

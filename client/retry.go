@@ -10,14 +10,19 @@ import (
 // shortestPause is the wait between attempts when the node suggests none.
 const shortestPause = 250 * time.Millisecond
 
+// longestAttempt is the time within which a node answers. An attempt that seems to have taken longer
+// spanned a sleep of this machine, which must not use up the patience.
+const longestAttempt = 10 * time.Second
+
 // Retry calls attempt again while it fails with [ErrRetryLater], pausing as the node asks. It starts no
 // attempt after patience has run out, and then returns the last one's outcome.
 func Retry[T any](ctx context.Context, patience time.Duration, attempt func() (T, error)) (T, error) {
-	deadline := time.Now().Add(patience)
 	for {
+		began := time.Now()
 		result, err := attempt()
 		pause := pauseAfter(err)
-		if !errors.Is(err, ErrRetryLater) || time.Until(deadline) < pause {
+		patience -= min(time.Since(began), longestAttempt) + pause
+		if !errors.Is(err, ErrRetryLater) || patience < 0 {
 			return result, err
 		}
 		select {

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Edition is what a course's name stood for from some time on.
+type Edition struct {
+	Name      string    `json:"name"`
+	Publisher string    `json:"publisher"` // the id of the member that signed it
+	Number    uint32    `json:"number"`    // from 1
+	Key       string    `json:"key"`
+	Time      time.Time `json:"time"` // by the publisher's clock
+}
+
+// Item describes a published file or folder.
+type Item struct {
+	Name        string `json:"name"` // empty for a root
+	Type        string `json:"type"` // "file" or "folder"
+	Key         string `json:"key"`
+	Size        int64  `json:"size"`            // of a folder: of all files beneath it
+	Count       int64  `json:"count,omitempty"` // the files and folders beneath a folder
+	SHA256      string `json:"sha256,omitempty"`
+	ContentType string `json:"content_type,omitempty"` // as far as the name tells
+
+	Entries []Item   `json:"entries,omitzero"`  // of the folder that was asked for
+	Edition *Edition `json:"edition,omitempty"` // if it was asked for by name
+}
+
+// Course returns the newest edition of NAME or NAME@PUBLISHER.
+func (c *Client) Course(ctx context.Context, name string) (Edition, error) {
+	return call[Edition](ctx, c, http.MethodGet, "/v1/courses/"+url.PathEscape(name), nil)
+}
+
+// SetCourse has the node sign that key is the newest edition of a course.
+func (c *Client) SetCourse(ctx context.Context, name, key string) (Edition, error) {
+	body, _ := json.Marshal(map[string]string{"key": key}) // strings always encode
+	return call[Edition](ctx, c, http.MethodPut, "/v1/courses/"+url.PathEscape(name), bytes.NewReader(body))
+}
