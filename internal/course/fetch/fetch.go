@@ -1,0 +1,114 @@
+// Package fetch copies a published file or folder to disk.
+//
+// A file gets its name only when it is whole and verified; until then it is a hidden file beside its
+// place. A fetch keeps no other state. Run again, it hashes what it finds on disk and gets the rest, so
+// there is no record of progress that a crash could leave ahead of the bytes.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/manifest"
+)
+
+// Progress is told how a fetch goes. Its methods are called from many goroutines.
+type Progress interface {
+	// Begin starts the count, or starts it again after a false hint.
+	Begin(total int64)
+	// Advance counts bytes that are now on disk. reused says that they were there already.
+	Advance(bytes int64, reused bool)
+}
+
+// Result is a finished fetch.
+type Result struct {
+	Root     manifest.Entry
+	Path     string // where it is now
+	Received int64  // the bytes of content that had to be got
+}
+
+// Key copies what is at path under key, which may also be a file's sha256sum. It goes to dest; but a
+// file goes inside dest if that is a folder. Files that differ are replaced, and others left alone.
+func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress) (Result, error) {
+	entry, err := library.Root(ctx, key)
+	if errors.Is(err, client.ErrNotFound) && path == "" {
+		// The download is the hint's proof: a false file fails its sum and never gets its name.
+		var result Result
+		_, err = library.TryHints(ctx, key, func(file manifest.Entry) (err error) {
+			result, err = copyEntry(ctx, library, file, dest, progress)
+			return err
+		})
+		return result, err
+	}
+	if err == nil {
+		entry, err = library.Descend(ctx, entry, path)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	return copyEntry(ctx, library, entry, dest, progress)
+}
+
+// job is one fetch. One goroutine walks the manifests while the window gets and writes.
+type job struct {
+	ctx      context.Context
+	library  *course.Library
+	root     *os.Root // confines every write, whatever links lie in wait on the disk
+	window   *course.Window
+	progress Progress
+	received atomic.Int64
+}
+
+func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entry, dest string, progress Progress) (Result, error) {
+	folder, name := place(entry, dest)
+	if err := os.MkdirAll(folder, 0o777); err != nil {
+		return Result{}, err
+	}
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return Result{}, err
+	}
+	defer root.Close()
+
+	j := &job{library: library, root: root, progress: progress}
+	j.window, j.ctx = course.NewWindow(ctx)
+	progress.Begin(entry.Size)
+	err = library.Walk(j.ctx, entry, func(path string, entry manifest.Entry) error {
+		local, err := filepath.Localize(path)
+		if err != nil {
+			return fmt.Errorf("this system cannot have a file named %q", path)
+		}
+		if local = filepath.Join(name, local); entry.IsFolder() {
+			return root.MkdirAll(local, 0o777)
+		}
+		return j.file(local, entry)
+	})
+	if err := j.window.Close(err); err != nil {
+		return Result{}, err
+	}
+	return Result{Root: entry, Path: filepath.Join(folder, name), Received: j.received.Load()}, nil
+}
+
+// place returns the folder that a fetch may write in, and the entry's name there.
+func place(entry manifest.Entry, dest string) (folder, name string) {
+	if entry.IsFolder() {
+		return dest, "."
+	}
+	info, err := os.Stat(dest)
+	intoFolder := err == nil && info.IsDir() || dest != "" && os.IsPathSeparator(dest[len(dest)-1])
+	switch {
+	case !intoFolder:
+		return filepath.Dir(dest), filepath.Base(dest)
+	case entry.Name != "":
+		return dest, entry.Name
+	default:
+		return dest, entry.Sum.String()
+	}
+}

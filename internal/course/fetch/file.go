@@ -1,0 +1,151 @@
+package fetch
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/manifest"
+)
+
+// download is a file on its way. Its parts arrive in any order, and the last to end finishes it.
+type download struct {
+	*job
+	entry         manifest.Entry
+	path, partial string
+	file          *os.File
+	resumable     int64 // the size that an earlier fetch left
+
+	users  atomic.Int64 // the parts under way, and the loop that starts them
+	failed atomic.Bool
+}
+
+// file starts the transfers of a file, and returns without waiting for them.
+func (j *job) file(path string, entry manifest.Entry) error {
+	if j.isInPlace(path, entry) {
+		j.progress.Advance(entry.Size, true)
+		return j.ctx.Err()
+	}
+	d := &download{job: j, entry: entry, path: path, partial: partialName(path)}
+	if err := d.open(); err != nil {
+		return err
+	}
+	d.users.Add(1)
+	return d.release(d.startParts())
+}
+
+// partialName is as short for a long name as for any, and the same at each attempt.
+func partialName(path string) string {
+	folder, name := filepath.Split(path)
+	return fmt.Sprintf("%s%s%.24s.part", folder, manifest.ReservedPrefix, blob.KeyOf([]byte(name)))
+}
+
+func (j *job) isInPlace(path string, entry manifest.Entry) bool {
+	info, err := j.root.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() != entry.Size {
+		return false
+	}
+	f, err := j.root.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return course.CheckSum(f, entry.Sum) == nil
+}
+
+func (d *download) open() (err error) {
+	mode := fs.FileMode(0o666)
+	if d.entry.Kind == manifest.KindProgram {
+		mode = 0o777
+	}
+	if info, err := d.root.Lstat(d.partial); err == nil {
+		if !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is in the way: remove it", d.partial)
+		}
+		d.resumable = info.Size()
+	}
+	d.file, err = d.root.OpenFile(d.partial, os.O_RDWR|os.O_CREATE, mode)
+	return err
+}
+
+func (d *download) startParts() error {
+	for span, err := range d.library.Spans(d.ctx, d.entry, 0) {
+		if err != nil {
+			return err
+		}
+		d.users.Add(1)
+		if err := d.window.Go(span.Size, func() error { return d.release(d.part(span)) }); err != nil {
+			return d.release(err)
+		}
+	}
+	return nil
+}
+
+func (d *download) part(span course.Span) error {
+	if span.End() <= d.resumable && course.CheckSum(io.NewSectionReader(d.file, span.Offset, span.Size), span.Key) == nil {
+		d.progress.Advance(span.Size, true)
+		return nil
+	}
+	body, err := d.library.Read(d.ctx, span)
+	if err != nil {
+		return err
+	}
+	if _, err := d.file.WriteAt(body, span.Offset); err != nil {
+		return err
+	}
+	d.received.Add(span.Size)
+	d.progress.Advance(span.Size, false)
+	return nil
+}
+
+// release ends one use of the download, which err says the outcome of.
+func (d *download) release(err error) error {
+	if err != nil {
+		d.failed.Store(true)
+	}
+	switch {
+	case d.users.Add(-1) > 0:
+	case d.failed.Load():
+		d.abandon()
+	default:
+		err = d.finish()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", d.path, err)
+	}
+	return nil
+}
+
+// abandon keeps the partial file for the next attempt, if there is anything in it.
+func (d *download) abandon() {
+	info, err := d.file.Stat()
+	d.file.Close()
+	if err == nil && info.Size() == 0 {
+		_ = d.root.Remove(d.partial) // at worst an empty file stays
+	}
+}
+
+func (d *download) finish() error {
+	var err error
+	if d.resumable > d.entry.Size {
+		err = d.file.Truncate(d.entry.Size)
+	}
+	// The parts are the manifest's, but that they make the stated sum is only the manifest's word.
+	if err == nil && (d.entry.IsCut() || d.entry.Size == 0) {
+		err = course.CheckSum(io.NewSectionReader(d.file, 0, d.entry.Size), d.entry.Sum)
+	}
+	err = errors.Join(err, d.file.Close())
+	if errors.Is(err, course.ErrWrongSum) {
+		return errors.Join(err, d.root.Remove(d.partial))
+	}
+	if err != nil {
+		return err
+	}
+	return d.root.Rename(d.partial, d.path)
+}

@@ -1,0 +1,248 @@
+package course
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/memo"
+)
+
+const (
+	// remembered is how long manifests are kept. They never change, but one that was taken down
+	// must not be served for long.
+	remembered = time.Minute
+	// rememberedRoots is more courses than the users of one node open in that time.
+	rememberedRoots = 1024
+)
+
+// Library reads published trees. It checks every blob against its key, and every manifest against
+// what its parent says of it, so that the root's key vouches for each byte and each size.
+type Library struct {
+	store     Store
+	roots     *memo.Table[blob.Key, manifest.Entry]
+	folders   *memo.Table[blob.Key, listing]
+	proofs    *proofs
+	readAhead *semaphore.Weighted
+}
+
+// listing is a parsed folder, with what would otherwise be counted at each use.
+type listing struct {
+	entries     manifest.Folder
+	size, count int64
+	encodedSize int
+}
+
+// NewLibrary returns a Library that is safe for concurrent use.
+func NewLibrary(store Store) *Library {
+	return &Library{
+		store:     store,
+		roots:     memo.New[blob.Key, manifest.Entry](rememberedRoots, remembered),
+		folders:   memo.New[blob.Key, listing](manifest.MaxSize, remembered),
+		proofs:    newProofs(),
+		readAhead: semaphore.NewWeighted(readAheadBytes),
+	}
+}
+
+// Root returns what the blob with this key stands for: the tree or file that it is the manifest of,
+// or else a file of its own bytes.
+func (l *Library) Root(ctx context.Context, key blob.Key) (manifest.Entry, error) {
+	if root, ok := l.roots.Get(key); ok {
+		return root, nil
+	}
+	body, err := l.get(ctx, key, blob.MaxSize)
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	root := wholeFile(key, body)
+	if manifest.IsFolder(body) {
+		var folder listing
+		folder, err = l.parseFolder(key, body)
+		root = manifest.Entry{Kind: manifest.KindFolder, Key: key, Size: folder.size, Count: folder.count}
+	} else if manifest.Is(body) {
+		var file manifest.File
+		file, err = manifest.ParseFile(body)
+		root.Sum, root.Size = file.Sum, file.Parts.Size()
+	}
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	l.roots.Put(key, root, 1)
+	return root, nil
+}
+
+func wholeFile(key blob.Key, body []byte) manifest.Entry {
+	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: key, Size: int64(len(body))}
+}
+
+// Descend follows a slash-separated path down from entry.
+func (l *Library) Descend(ctx context.Context, entry manifest.Entry, path string) (manifest.Entry, error) {
+	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
+		folder, err := l.List(ctx, entry)
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+		var found bool
+		if entry, found = folder.Find(name); !found {
+			return manifest.Entry{}, fmt.Errorf("%q: %w in this edition", path, client.ErrNotFound)
+		}
+	}
+	return entry, nil
+}
+
+// List returns the entries of a folder, which the caller must not change. A file has none.
+func (l *Library) List(ctx context.Context, entry manifest.Entry) (manifest.Folder, error) {
+	if !entry.IsFolder() {
+		return nil, nil
+	}
+	folder, err := l.list(ctx, entry, manifest.MaxSize)
+	return folder.entries, err
+}
+
+func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (listing, error) {
+	folder, ok := l.folders.Get(entry.Key)
+	if !ok || folder.encodedSize > limit {
+		body, err := l.get(ctx, entry.Key, int64(limit))
+		if err != nil {
+			return listing{}, err
+		}
+		if folder, err = l.parseFolder(entry.Key, body); err != nil {
+			return listing{}, err
+		}
+	}
+	if folder.size != entry.Size || folder.count != entry.Count {
+		return listing{}, manifest.Malformed("folder %q is not as large as its parent says", entry.Name)
+	}
+	return folder, nil
+}
+
+func (l *Library) parseFolder(key blob.Key, body []byte) (listing, error) {
+	entries, err := manifest.ParseFolder(body)
+	if err != nil {
+		return listing{}, err
+	}
+	folder := listing{entries: entries, encodedSize: len(body)}
+	folder.size, folder.count = entries.Totals()
+	l.folders.Put(key, folder, len(body))
+	return folder, nil
+}
+
+// Walk visits root, whose path is ".", and then all that is beneath it, each folder before its entries.
+func (l *Library) Walk(ctx context.Context, root manifest.Entry, visit func(path string, entry manifest.Entry) error) error {
+	var walk func(at string, entry manifest.Entry, depth, room int) error
+	walk = func(at string, entry manifest.Entry, depth, room int) error {
+		if !entry.IsFolder() {
+			return visit(at, entry)
+		}
+		if depth > manifest.MaxDepth {
+			return manifest.Malformed("folders nest more than %d deep", manifest.MaxDepth)
+		}
+		folder, err := l.list(ctx, entry, room)
+		if err == nil {
+			err = visit(at, entry)
+		}
+		for _, child := range folder.entries {
+			if err != nil {
+				break
+			}
+			err = walk(path.Join(at, child.Name), child, depth+1, room-folder.encodedSize)
+		}
+		return err
+	}
+	return walk(".", root, 1, manifest.MaxSize)
+}
+
+// Span is a part in its place in a file.
+type Span struct {
+	Key          blob.Key
+	Offset, Size int64
+}
+
+// End is the offset of the next span.
+func (s Span) End() int64 { return s.Offset + s.Size }
+
+// Spans yields a file's parts in order, from the one that holds offset. An error is the last yield.
+func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) iter.Seq2[Span, error] {
+	return func(yield func(Span, error) bool) {
+		var each func(parts manifest.List, at int64, err error) bool
+		each = func(parts manifest.List, at int64, err error) bool {
+			if err != nil {
+				yield(Span{}, err)
+				return false
+			}
+			more := true
+			for i := 0; more && i < len(parts); i++ {
+				switch part := parts[i]; {
+				case at+part.Size <= offset:
+				case part.IsList:
+					inner, err := l.innerParts(ctx, part)
+					more = each(inner, at, err)
+				default:
+					more = yield(Span{part.Key, at, part.Size}, nil)
+				}
+				at += parts[i].Size
+			}
+			return more
+		}
+		parts, err := l.outerParts(ctx, file)
+		each(parts, 0, err)
+	}
+}
+
+func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifest.List, error) {
+	if !entry.IsCut() {
+		return manifest.List{{Key: entry.Key, Size: entry.Size}}, nil
+	}
+	body, err := l.get(ctx, entry.Key, manifest.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	file, err := manifest.ParseFile(body)
+	if err == nil && (file.Sum != entry.Sum || file.Parts.Size() != entry.Size) {
+		err = manifest.Malformed("%s is not the file that it was said to be", entry.Key)
+	}
+	return file.Parts, err
+}
+
+func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.List, error) {
+	body, err := l.get(ctx, list.Key, manifest.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := manifest.ParseList(body)
+	if err == nil && parts.Size() != list.Size {
+		err = manifest.Malformed("list %s is not as long as its file says", list.Key)
+	}
+	return parts, err
+}
+
+// Read returns the verified bytes of a span.
+func (l *Library) Read(ctx context.Context, span Span) ([]byte, error) {
+	body, err := l.get(ctx, span.Key, span.Size)
+	if err == nil && int64(len(body)) != span.Size {
+		return nil, manifest.Malformed("part %s has %d bytes, not %d", span.Key, len(body), span.Size)
+	}
+	return body, err
+}
+
+func (l *Library) get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
+	body, err := l.store.Get(ctx, key, limit)
+	switch {
+	case errors.Is(err, client.ErrTooLarge):
+		return nil, manifest.Malformed("%s has more than the %d bytes that it may have here", key, limit)
+	case err != nil:
+		return nil, fmt.Errorf("get %s: %w", key, err)
+	case blob.KeyOf(body) != key:
+		return nil, fmt.Errorf("get %s: the node sent other bytes", key)
+	}
+	return body, nil
+}

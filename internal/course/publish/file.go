@@ -1,0 +1,121 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+
+	"github.com/restic/chunker"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/manifest"
+)
+
+const (
+	// polynomial drives the Rabin fingerprint. Any irreducible one would do, but all publishers
+	// must share it, or equal files would be cut differently.
+	polynomial = chunker.Pol(0x3DA3358B4DC173)
+	// A cut falls, on average, 2^20 bytes after minPartSize: parts are about 2 MB, the size of
+	// blob that the network is tuned for.
+	minPartSize = 1 << 20
+	// listLength keeps the manifest that a seek must read near 300 KB. One list spans 8 GB.
+	listLength = 4096
+)
+
+// Object publishes the bytes of r as a file, provided that their sha256sum is sum. If not, it fails
+// with course.ErrWrongSum, and leaves no manifest or hint behind.
+func Object(ctx context.Context, store course.Store, sum blob.Key, r io.Reader) (Result, error) {
+	return run(ctx, store, Options{}, func(p *publication) (manifest.Entry, error) {
+		file, err := p.file(r, false)
+		if err == nil && file.Sum != sum {
+			err = course.ErrWrongSum
+		}
+		return file, err
+	})
+}
+
+// file adds a file: as one blob if it fits in a part, or else cut by content.
+func (p *publication) file(r io.Reader, isRoot bool) (manifest.Entry, error) {
+	head, err := io.ReadAll(io.LimitReader(r, manifest.MaxPartSize+1))
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	// No folder says what a root is, so one that looks like a manifest needs a manifest around it.
+	if len(head) > manifest.MaxPartSize || isRoot && manifest.Is(head) {
+		return p.cut(io.MultiReader(bytes.NewReader(head), r))
+	}
+	key, err := p.add(head, int64(len(head)))
+	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: key, Size: int64(len(head))}, err
+}
+
+func (p *publication) cut(r io.Reader) (manifest.Entry, error) {
+	source := &strictReader{r: r}
+	sum := sha256.New()
+	cutter := chunker.NewWithBoundaries(io.TeeReader(source, sum), polynomial, minPartSize, manifest.MaxPartSize)
+	parts := partsWriter{p: p, listLength: listLength}
+	buffer := make([]byte, manifest.MaxPartSize)
+	for {
+		chunk, err := cutter.Next(buffer)
+		if source.err != nil {
+			return manifest.Entry{}, source.err
+		}
+		if errors.Is(err, io.EOF) {
+			return parts.finish(blob.Key(sum.Sum(nil)))
+		}
+		if err == nil {
+			err = parts.add(bytes.Clone(chunk.Data))
+		}
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+	}
+}
+
+// strictReader keeps a failure from the chunker, and ends the stream there. The chunker takes
+// io.ErrUnexpectedEOF for a short read and tries again, for ever; yet that is how an HTTP body
+// reports an upload that broke off.
+type strictReader struct {
+	r   io.Reader
+	err error
+}
+
+func (s *strictReader) Read(p []byte) (int, error) {
+	n, err := s.r.Read(p)
+	if err != nil && err != io.EOF {
+		s.err, err = err, io.EOF
+	}
+	return n, err
+}
+
+// partsWriter gathers a file's parts, and moves each full run of them out into a list.
+type partsWriter struct {
+	p           *publication
+	listLength  int
+	lists, tail manifest.List
+}
+
+func (w *partsWriter) add(body []byte) error {
+	if len(w.tail) == w.listLength {
+		key, err := w.p.add(w.tail.Encode(), 0)
+		if err != nil {
+			return err
+		}
+		w.lists, w.tail = append(w.lists, manifest.Part{Key: key, Size: w.tail.Size(), IsList: true}), nil
+	}
+	key, err := w.p.add(body, int64(len(body)))
+	w.tail = append(w.tail, manifest.Part{Key: key, Size: int64(len(body))})
+	return err
+}
+
+func (w *partsWriter) finish(sum blob.Key) (manifest.Entry, error) {
+	file := manifest.File{Sum: sum, Parts: append(w.lists, w.tail...)}
+	key, err := w.p.add(file.Encode(), 0)
+	entry := manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: sum, Size: file.Parts.Size()}
+	if !w.p.knows(key) {
+		w.p.hints = append(w.p.hints, entry)
+	}
+	return entry, err
+}

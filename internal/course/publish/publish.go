@@ -1,0 +1,171 @@
+// Package publish turns files and folders into blobs and manifests. A publication succeeds only once
+// the network has acknowledged every one of them.
+package publish
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/manifest"
+)
+
+// maxKnown bounds the keys remembered so as not to send them: a terabyte of parts, in about 40 MB.
+// Beyond it parts are sent again, which is only slower.
+const maxKnown = 1 << 19
+
+// Options tune a publication. The zero value will do.
+type Options struct {
+	// Earlier are trees whose publication is known to have succeeded. What they hold is not sent again.
+	// That a blob can be read is no such knowledge: a refused put may leave a single copy behind.
+	Earlier []blob.Key
+	// Progress is told of bytes of content as they are acknowledged, or reused from before.
+	// It is called from many goroutines.
+	Progress func(bytes int64, reused bool)
+	// Skipped is told of each thing that is left out, such as a link or a device.
+	Skipped func(path, why string)
+}
+
+// Result is a finished publication.
+type Result struct {
+	Root manifest.Entry
+	Sent int64 // the bytes of all blobs put, manifests included
+}
+
+// publication is the work on one tree. One goroutine reads, cuts and hashes, children before their
+// parents, while the window puts.
+type publication struct {
+	ctx     context.Context
+	store   course.Store
+	options Options
+	window  *course.Window
+
+	known map[blob.Key]struct{} // acknowledged earlier, or in the window
+	hints []manifest.Entry      // the cut files that are new
+	last  *upload               // held back, because the last blob is the root
+	sent  atomic.Int64
+}
+
+type upload struct {
+	key     blob.Key
+	body    []byte
+	content int64 // the bytes of files in it: none for a manifest
+}
+
+// Stream publishes the bytes of r as a file. If name is not empty, the root is a folder that holds the file.
+func Stream(ctx context.Context, store course.Store, name string, r io.Reader, options Options) (Result, error) {
+	return run(ctx, store, options, func(p *publication) (manifest.Entry, error) {
+		if name == "" {
+			return p.file(r, true)
+		}
+		if err := manifest.CheckName(name); err != nil {
+			return manifest.Entry{}, err
+		}
+		file, err := p.file(r, false)
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+		file.Name = name
+		root, _, err := p.folder(manifest.Folder{file}, 0)
+		return root, err
+	})
+}
+
+func run(ctx context.Context, store course.Store, options Options, build func(*publication) (manifest.Entry, error)) (Result, error) {
+	if options.Progress == nil {
+		options.Progress = func(int64, bool) {}
+	}
+	if options.Skipped == nil {
+		options.Skipped = func(string, string) {}
+	}
+	p := &publication{store: store, options: options, known: map[blob.Key]struct{}{}}
+	p.window, p.ctx = course.NewWindow(ctx)
+	p.learnEarlier()
+	root, err := build(p)
+	if err == nil {
+		err = p.finish()
+	}
+	if err := p.window.Close(err); err != nil {
+		return Result{}, err
+	}
+	return Result{Root: root, Sent: p.sent.Load()}, nil
+}
+
+// learnEarlier notes the keys in the earlier trees. A tree that cannot be read is no failure: it may
+// have gone to another network, and its parts are then sent like any others.
+func (p *publication) learnEarlier() {
+	library := course.NewLibrary(p.store)
+	for _, key := range p.options.Earlier {
+		root, err := library.Root(p.ctx, key)
+		if err != nil || p.knows(key) {
+			continue
+		}
+		_ = library.Walk(p.ctx, root, func(_ string, entry manifest.Entry) error {
+			if entry.IsCut() && !p.knows(entry.Key) {
+				for span, err := range library.Spans(p.ctx, entry, 0) {
+					if err != nil {
+						return err
+					}
+					p.learn(span.Key)
+				}
+			}
+			p.learn(entry.Key)
+			return nil
+		})
+	}
+}
+
+func (p *publication) knows(key blob.Key) bool {
+	_, known := p.known[key]
+	return known
+}
+
+func (p *publication) learn(key blob.Key) {
+	if len(p.known) < maxKnown {
+		p.known[key] = struct{}{}
+	}
+}
+
+// add hands over a blob, and sends the one before it.
+func (p *publication) add(body []byte, content int64) (blob.Key, error) {
+	previous := p.last
+	p.last = &upload{blob.KeyOf(body), body, content}
+	if previous == nil {
+		return p.last.key, nil
+	}
+	if p.knows(previous.key) {
+		p.options.Progress(previous.content, true)
+		return p.last.key, nil
+	}
+	p.learn(previous.key)
+	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return p.put(previous) })
+}
+
+func (p *publication) put(u *upload) error {
+	if err := p.store.Put(p.ctx, u.key, u.body); err != nil {
+		return fmt.Errorf("put %s: %w", u.key, err)
+	}
+	p.sent.Add(int64(len(u.body)))
+	p.options.Progress(u.content, false)
+	return nil
+}
+
+// finish puts the root once all else is acknowledged, and then the hints. So neither a root nor a
+// hint ever leads a reader to a part that is missing.
+func (p *publication) finish() error {
+	if err := p.window.Wait(); err != nil {
+		return err
+	}
+	if err := p.put(p.last); err != nil {
+		return err
+	}
+	for _, file := range p.hints {
+		if err := p.window.Go(0, func() error { return course.PostHint(p.ctx, p.store, file) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+// Package course reads files of any size, and folders of them, out of blobs. It is a layer that the
+// rest of Driftwood knows nothing of: all that it asks of the network is Store.
+//
+// Subpackage manifest is the format, publish writes trees, fetch copies them to disk, and names gives
+// them names. docs/courses.md says what each promises.
+package course
+
+import (
+	"context"
+
+	"driftwood/internal/blob"
+)
+
+// Store is the network, as a node offers it in process or over HTTP. Its errors wrap the kinds of
+// package client.
+type Store interface {
+	// Put returns nil only once the network has acknowledged body, whose key is given.
+	Put(ctx context.Context, key blob.Key, body []byte) error
+	// Get returns a blob, or client.ErrTooLarge without reading it if it has more than limit bytes.
+	Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error)
+	// PostNote returns nil only once the network has acknowledged text as a note under label.
+	PostNote(ctx context.Context, label string, text []byte) error
+	// Notes returns the text of every acknowledged note under label, or fails. Any publisher may
+	// post any note, so a note proves nothing by being there.
+	Notes(ctx context.Context, label string) ([][]byte, error)
+}

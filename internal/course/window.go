@@ -1,0 +1,61 @@
+package course
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// windowBytes is eight average parts: enough to fill a link while some of them wait for a
+	// lookup or a dead holder, and a small share of a laptop's memory.
+	windowBytes = 16 << 20
+	// windowCalls bounds small transfers, which cost round trips and syncs instead of bytes.
+	windowCalls = 64
+)
+
+// Window runs transfers side by side: many small ones, or a few large. The first failure stops the rest.
+type Window struct {
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	room    *semaphore.Weighted
+	running sync.WaitGroup
+}
+
+// NewWindow returns an empty window, and a context that ends at the first failure or at Close.
+func NewWindow(ctx context.Context) (*Window, context.Context) {
+	ctx, stop := context.WithCancelCause(ctx)
+	return &Window{ctx: ctx, stop: stop, room: semaphore.NewWeighted(windowBytes)}, ctx
+}
+
+// Go waits for room for size bytes, and then starts transfer. It fails if an earlier one has failed.
+func (w *Window) Go(size int64, transfer func() error) error {
+	weight := min(max(size, windowBytes/windowCalls), windowBytes)
+	if w.room.Acquire(w.ctx, weight) != nil {
+		return context.Cause(w.ctx)
+	}
+	w.running.Go(func() {
+		defer w.room.Release(weight)
+		if err := transfer(); err != nil {
+			w.stop(err)
+		}
+	})
+	return nil
+}
+
+// Wait returns nil once every transfer so far has succeeded.
+func (w *Window) Wait() error {
+	w.running.Wait()
+	return context.Cause(w.ctx)
+}
+
+// Close ends the window. With a nil error it lets the transfers finish; otherwise it stops them.
+// It returns the first failure, be that a transfer's or err.
+func (w *Window) Close(err error) error {
+	if err != nil {
+		w.stop(err)
+	}
+	defer w.stop(nil)
+	return w.Wait()
+}
