@@ -1,0 +1,135 @@
+package files
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/names"
+	"driftwood/internal/course/publish"
+	"driftwood/internal/gateway/api"
+)
+
+// maxRequest is ample for a JSON object with one key in it.
+const maxRequest = 1 << 10
+
+// Register adds /files/, /v1/files and /v1/courses/ to server.
+func Register(server *api.Server, shelf *Shelf) {
+	server.Mount("GET /files/{ref}", http.HandlerFunc(shelf.serve))
+	server.Mount("GET /files/{ref}/{path...}", http.HandlerFunc(shelf.serve))
+	server.Call("GET /v1/files/{ref}", shelf.describe)
+	server.Call("GET /v1/files/{ref}/{path...}", shelf.describe)
+	server.Call("POST /v1/files", shelf.publish)
+	server.Call("GET /v1/courses/{name}", shelf.getCourse)
+	server.Call("PUT /v1/courses/{name}", shelf.putCourse)
+}
+
+// Describe returns an entry as the API shows it, with the entries of a folder.
+func Describe(entry manifest.Entry, entries manifest.Folder) client.Item {
+	item := client.Item{Name: entry.Name, Type: "folder", Key: entry.Key.String(), Size: entry.Size, Count: entry.Count}
+	if !entry.IsFolder() {
+		item.Type, item.SHA256, item.ContentType = "file", entry.Sum.String(), TypeByName(entry.Name)
+	}
+	if entries != nil {
+		item.Entries = make([]client.Item, len(entries))
+	}
+	for i, child := range entries {
+		item.Entries[i] = Describe(child, nil)
+	}
+	return item
+}
+
+func describeEdition(e names.Edition) *client.Edition {
+	return &client.Edition{Name: e.Name.Title, Publisher: e.Name.Publisher.String(), Number: e.Number, Key: e.Key.String(), Time: e.Time.UTC()}
+}
+
+func (s *Shelf) describe(w http.ResponseWriter, r *http.Request) error {
+	found, err := s.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	if err != nil {
+		return err
+	}
+	return s.writeItem(w, r, http.StatusOK, found)
+}
+
+func (s *Shelf) writeItem(w http.ResponseWriter, r *http.Request, status int, found Found) error {
+	entries, err := s.Library.List(r.Context(), found.Entry)
+	if err != nil {
+		return err
+	}
+	if found.IsFolder() && entries == nil {
+		entries = manifest.Folder{} // an empty folder has "entries": []
+	}
+	item := Describe(found.Entry, entries)
+	if found.Edition != nil {
+		item.Edition = describeEdition(*found.Edition)
+	}
+	if !found.IsFolder() && item.ContentType == "" {
+		reader := s.Library.NewReader(r.Context(), found.Entry)
+		defer reader.Close()
+		if item.ContentType, err = sniff(reader); err != nil {
+			return err
+		}
+	}
+	return api.WriteJSON(w, status, item)
+}
+
+func (s *Shelf) publish(w http.ResponseWriter, r *http.Request) error {
+	name := r.URL.Query().Get("filename")
+	if err := manifest.CheckName(name); err != nil && name != "" {
+		return api.Errorf(client.ErrInvalid, "%.300q cannot be a file's name: %w", name, err)
+	}
+	result, err := publish.Stream(r.Context(), s.Store, name, r.Body, publish.Options{})
+	if err != nil {
+		return err
+	}
+	return s.writeItem(w, r, http.StatusCreated, Found{Entry: result.Root})
+}
+
+// getCourse always asks the network, so it shows an edition as soon as its publication has succeeded.
+func (s *Shelf) getCourse(w http.ResponseWriter, r *http.Request) error {
+	name, err := names.Parse(r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	edition, err := s.registry.Resolve(r.Context(), name)
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
+}
+
+func (s *Shelf) putCourse(w http.ResponseWriter, r *http.Request) error {
+	name, err := names.Parse(r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	key, err := readKey(r.Body)
+	if err != nil {
+		return api.Errorf(client.ErrInvalid, `want {"key": "..."}: %w`, err)
+	}
+	// An edition cannot be withdrawn, so a mistyped key is caught first. A sha256sum becomes a manifest's key.
+	root, err := s.Library.Open(r.Context(), key)
+	if err != nil {
+		return err
+	}
+	edition, err := s.registry.Publish(r.Context(), name, root.Key)
+	if err != nil {
+		return err
+	}
+	s.editions.Forget(names.Name{Title: name.Title})
+	s.editions.Forget(edition.Name)
+	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
+}
+
+func readKey(body io.Reader) (blob.Key, error) {
+	var request struct {
+		Key string `json:"key"`
+	}
+	if err := json.NewDecoder(io.LimitReader(body, maxRequest)).Decode(&request); err != nil {
+		return blob.Key{}, err
+	}
+	return blob.ParseKey(request.Key)
+}

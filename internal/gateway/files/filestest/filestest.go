@@ -1,0 +1,63 @@
+// Package filestest runs the course gateways over a network in memory.
+package filestest
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/member"
+)
+
+// Gateway is a running server.
+type Gateway struct {
+	Store  *coursetest.Store
+	Client *client.Client
+	t      *testing.T
+}
+
+// Start serves package files, and whatever else is registered, until the test ends.
+func Start(t *testing.T, registers ...func(*api.Server, *files.Shelf)) Gateway {
+	store, server := coursetest.NewStore(), api.New(nil, "")
+	shelf := files.NewShelf(store, member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true}))
+	for _, register := range append(registers, files.Register) {
+		register(server, shelf)
+	}
+	listener := httptest.NewServer(server)
+	t.Cleanup(listener.Close)
+	return Gateway{store, client.New(listener.URL), t}
+}
+
+// Answer is a response with its body read.
+type Answer struct {
+	*http.Response
+	Text string
+}
+
+// Do sends a request. headers are names and values in turn.
+func (g Gateway) Do(method, path, body string, headers ...string) Answer {
+	g.t.Helper()
+	request, err := http.NewRequestWithContext(g.t.Context(), method, g.Client.URL(path), strings.NewReader(body))
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := g.Client.HTTP.Do(request)
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	return Answer{response, string(text)}
+}

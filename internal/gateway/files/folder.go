@@ -1,0 +1,44 @@
+package files
+
+import (
+	"cmp"
+	"html/template"
+	"net/http"
+	"net/url"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood/internal/gateway/api"
+)
+
+// indexPage is for wget, and for whoever shortens an address. The node's own page is the way to browse.
+var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
+	"escape": url.PathEscape,
+	"size":   func(size int64) string { return humanize.Bytes(uint64(size)) },
+}).Parse(`<!doctype html>
+<html lang="en"><meta name="viewport" content="width=device-width"><meta name="color-scheme" content="light dark">
+<title>{{.Title}}</title>
+<style>body{font:1rem/1.6 system-ui;max-width:48rem;margin:2rem auto;padding:0 1rem;overflow-wrap:anywhere}table{width:100%}td+td{text-align:right;white-space:nowrap}</style>
+<h1>{{.Title}}</h1>
+<table>
+{{range .Entries}}<tr><td><a href="./{{escape .Name}}{{if .IsFolder}}/{{end}}">{{.Name}}{{if .IsFolder}}/{{end}}</a><td>{{size .Size}}
+{{end}}</table>
+`))
+
+// serveFolder answers with a folder's own index.html, or else with a list of its entries.
+func (s *Shelf) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {
+	entries, err := s.Library.List(r.Context(), folder.Entry)
+	if err != nil {
+		api.WriteError(w, err)
+		return
+	}
+	if index, found := entries.Find("index.html"); found && !index.IsFolder() {
+		s.ServeFile(w, r, Found{index, folder.Edition})
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+	w.Header().Set("Cache-Control", "private, no-cache")
+	page := map[string]any{"Title": cmp.Or(folder.Name, r.PathValue("ref")), "Entries": entries}
+	_ = indexPage.Execute(w, page) // it fails only if the client has left
+}

@@ -1,0 +1,58 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/gateway/api"
+)
+
+// InProcess returns the Store of a node in this process.
+func InProcess(node api.Node) course.Store { return inProcess{node} }
+
+type inProcess struct{ node api.Node }
+
+func (s inProcess) Put(ctx context.Context, key blob.Key, body []byte) error {
+	_, err := s.node.Put(ctx, bytes.NewReader(body), int64(len(body)), &key)
+	return withKind(err)
+}
+
+func (s inProcess) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
+	fetched, err := s.node.Get(ctx, key)
+	if err != nil {
+		return nil, withKind(err)
+	}
+	defer fetched.Body.Close()
+	size, err := fetched.Body.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = fetched.Body.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, withKind(err)
+	}
+	return course.ReadBlob(fetched.Body, size, limit)
+}
+
+func (s inProcess) PostNote(ctx context.Context, label string, text []byte) error {
+	_, err := s.node.PostNote(ctx, blob.LabelFor(label), text)
+	return withKind(err)
+}
+
+func (s inProcess) Notes(ctx context.Context, label string) ([][]byte, error) {
+	texts, err := s.node.Notes(ctx, blob.LabelFor(label))
+	return texts, withKind(err)
+}
+
+// withKind reads an error of no kind as "retry later", as the HTTP API does.
+func withKind(err error) error {
+	if err != nil && client.StatusOf(err) == http.StatusServiceUnavailable && !errors.Is(err, client.ErrRetryLater) {
+		return api.Errorf(client.ErrRetryLater, "%w", err)
+	}
+	return err
+}

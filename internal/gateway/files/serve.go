@@ -1,0 +1,90 @@
+package files
+
+import (
+	"cmp"
+	"mime"
+	"net/http"
+	"strings"
+	"time"
+
+	"driftwood/internal/gateway/api"
+)
+
+func (s *Shelf) serve(w http.ResponseWriter, r *http.Request) {
+	found, err := s.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	switch {
+	case err != nil:
+		api.WriteError(w, err)
+	case !found.IsFolder():
+		s.ServeFile(w, r, found)
+	case !strings.HasSuffix(r.URL.Path, "/"): // relative links need the slash
+		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusFound)
+	default:
+		s.serveFolder(w, r, found)
+	}
+}
+
+// ServeFile answers a GET or HEAD with a file, as HTTP says for ranges and conditions.
+func (s *Shelf) ServeFile(w http.ResponseWriter, r *http.Request, file Found) {
+	reader := s.Library.NewReader(r.Context(), file.Entry)
+	defer reader.Close()
+	contentType := TypeByName(file.Name)
+	if contentType == "" {
+		var err error
+		if contentType, err = sniff(reader); err != nil {
+			api.WriteError(w, err)
+			return
+		}
+	}
+	header := w.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("ETag", `"`+file.Key.String()+`"`) // not Sum, which is only the manifest's word
+	header.Set("Cache-Control", "private, max-age=31536000, immutable")
+	if file.Edition != nil {
+		header.Set("Cache-Control", "private, no-cache")
+	}
+	if !isPassive(contentType) {
+		header.Set("Content-Security-Policy", sandbox(r))
+	}
+	if r.URL.Query().Has("download") {
+		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(file.Name, file.Sum.String())}))
+	}
+	// A server may ignore Range. Many ranges of one byte would each cost a whole part.
+	if strings.Contains(r.Header.Get("Range"), ",") {
+		r = r.Clone(r.Context())
+		r.Header.Del("Range")
+	}
+	held := &heldStatus{ResponseWriter: w}
+	http.ServeContent(held, r, "", time.Time{}, reader)
+	held.finish(reader.Err())
+}
+
+// heldStatus keeps the status back until there is a byte to send, so that a first part that cannot be
+// had is a proper refusal. A later failure ends the answer short of its Content-Length.
+type heldStatus struct {
+	http.ResponseWriter
+	status int
+	sent   bool
+}
+
+func (w *heldStatus) WriteHeader(status int) { w.status = status }
+
+func (w *heldStatus) Write(p []byte) (int, error) {
+	w.finish(nil)
+	return w.ResponseWriter.Write(p)
+}
+
+func (w *heldStatus) finish(err error) {
+	if w.sent {
+		return
+	}
+	w.sent = true
+	if err != nil {
+		for _, name := range []string{"Content-Length", "Content-Range", "Content-Disposition", "ETag"} {
+			w.Header().Del(name)
+		}
+		api.WriteError(w.ResponseWriter, err)
+		return
+	}
+	w.ResponseWriter.WriteHeader(cmp.Or(w.status, http.StatusOK))
+}

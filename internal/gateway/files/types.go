@@ -1,0 +1,68 @@
+package files
+
+import (
+	"io"
+	"mime"
+	"net/http"
+	"path"
+	"regexp"
+	"strings"
+)
+
+const plainText = "text/plain; charset=utf-8"
+
+// lectureTypes are those that Go's own table lacks on a machine with no mime.types, or gets wrong for
+// a browser that should show the file rather than save it.
+var lectureTypes = map[string]string{
+	".mp4": "video/mp4", ".m4v": "video/mp4", ".webm": "video/webm", ".mkv": "video/x-matroska",
+	".mov": "video/quicktime", ".ogv": "video/ogg",
+	".mp3": "audio/mpeg", ".m4a": "audio/mp4", ".ogg": "audio/ogg", ".opus": "audio/ogg",
+	".flac": "audio/flac", ".wav": "audio/wav",
+	".vtt": "text/vtt; charset=utf-8", ".csv": "text/csv; charset=utf-8", ".ipynb": "application/json",
+	".txt": plainText, ".md": plainText, ".srt": plainText, ".tex": plainText, ".py": plainText,
+}
+
+// TypeByName returns the content type that a file's name suggests, if any.
+func TypeByName(name string) string {
+	extension := strings.ToLower(path.Ext(name))
+	if contentType, ok := lectureTypes[extension]; ok {
+		return contentType
+	}
+	return mime.TypeByExtension(extension)
+}
+
+// sniff tells a content type from the start of a file, and seeks back there.
+func sniff(file io.ReadSeeker) (string, error) {
+	const sniffed = 512 // all that DetectContentType looks at
+	head, err := io.ReadAll(io.LimitReader(file, sniffed))
+	if err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	return http.DetectContentType(head), err
+}
+
+// isPassive reports whether a browser shows this type without running it as a page. These types need
+// no sandbox, and browsers' own players and PDF viewers do not work inside one.
+func isPassive(contentType string) bool {
+	switch family, subtype, _ := strings.Cut(contentType, "/"); family {
+	case "video", "audio":
+		return !strings.Contains(subtype, "xml")
+	case "application":
+		return subtype == "pdf"
+	}
+	return false
+}
+
+// plainHost matches the hosts that a policy can name. An IPv6 address is not among them.
+var plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
+
+// sandbox returns the policy for published content, which shares its address with the API. It may run
+// scripts, but as a stranger with no origin, whom the API refuses; and it may load only other published files.
+func sandbox(r *http.Request) string {
+	files := "'self'"
+	if plainHost.MatchString(r.Host) {
+		files = r.Host + "/files/"
+	}
+	return "sandbox allow-scripts allow-downloads; default-src " + files + " data: blob: 'unsafe-inline' 'unsafe-eval'; " +
+		"connect-src 'none'; form-action 'none'"
+}

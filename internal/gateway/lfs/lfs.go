@@ -1,0 +1,129 @@
+// Package lfs is a Git LFS server: its batch API with the basic transfer. An object's id is its
+// sha256sum, which is how Driftwood finds a file anyway, so there is no index and no notion of a repository.
+//
+//	git config -f .lfsconfig lfs.url http://127.0.0.1:7470/lfs
+package lfs
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/publish"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+)
+
+const (
+	mediaType = "application/vnd.git-lfs+json"
+	// maxBatch has room for 10,000 objects. git-lfs asks about 100 at a time.
+	maxBatch = 1 << 20
+)
+
+// Register adds /lfs/ to server.
+func Register(server *api.Server, shelf *files.Shelf) {
+	g := gateway{shelf}
+	server.Mount("POST /lfs/objects/batch", answer(batch))
+	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
+	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
+}
+
+type gateway struct{ shelf *files.Shelf }
+
+type batchMessage struct {
+	Operation string   `json:"operation,omitempty"`
+	HashAlgo  string   `json:"hash_algo,omitempty"`
+	Objects   []object `json:"objects"`
+}
+
+type object struct {
+	OID     string            `json:"oid"`
+	Size    int64             `json:"size"`
+	Actions map[string]action `json:"actions,omitempty"`
+	Error   *refusal          `json:"error,omitempty"`
+}
+
+type action struct {
+	Href string `json:"href"`
+}
+
+type refusal struct {
+	Code    int    `json:"code,omitempty"`
+	Message string `json:"message"`
+}
+
+// batch offers the action for every object, without asking the network. For an upload that is
+// needed: "the server has it" would let a push succeed on the strength of an unacknowledged copy.
+func batch(w http.ResponseWriter, r *http.Request) error {
+	var request batchMessage
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxBatch)).Decode(&request); err != nil {
+		return api.Errorf(client.ErrInvalid, "this is no batch request: %w", err)
+	}
+	if request.Operation != "upload" && request.Operation != "download" {
+		return api.Errorf(client.ErrInvalid, "the operation must be upload or download")
+	}
+	if request.HashAlgo != "" && request.HashAlgo != "sha256" {
+		return api.Errorf(client.ErrConflict, "objects are named by sha256 alone")
+	}
+	objects := make([]object, len(request.Objects))
+	for i, asked := range request.Objects {
+		objects[i] = object{OID: asked.OID, Size: asked.Size}
+		if _, err := blob.ParseKey(asked.OID); err != nil {
+			objects[i].Error = &refusal{http.StatusUnprocessableEntity, err.Error()}
+		} else {
+			objects[i].Actions = map[string]action{request.Operation: {"http://" + r.Host + "/lfs/objects/" + asked.OID}}
+		}
+	}
+	write(w, http.StatusOK, batchMessage{HashAlgo: "sha256", Objects: objects})
+	return nil
+}
+
+func (g gateway) upload(_ http.ResponseWriter, r *http.Request) error {
+	oid, err := blob.ParseKey(r.PathValue("oid"))
+	if err != nil {
+		return api.Errorf(client.ErrInvalid, "%w", err)
+	}
+	_, err = publish.Object(r.Context(), g.shelf.Store, oid, r.Body)
+	if errors.Is(err, course.ErrWrongSum) {
+		return api.Errorf(client.ErrWrongHash, "the bytes sent are not the object %s", oid)
+	}
+	return err
+}
+
+func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
+	oid, err := blob.ParseKey(r.PathValue("oid"))
+	if err != nil {
+		return api.Errorf(client.ErrInvalid, "%w", err)
+	}
+	file, err := g.shelf.Library.OpenBytes(r.Context(), oid)
+	if err == nil {
+		g.shelf.ServeFile(w, r, files.Found{Entry: file})
+	}
+	return err
+}
+
+// answer words refusals as git-lfs reads them.
+func answer(call api.Func) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := call(w, r)
+		if err == nil {
+			return
+		}
+		status := client.StatusOf(err)
+		if status == http.StatusServiceUnavailable {
+			status = http.StatusTooManyRequests // the one status on which git-lfs waits and tries again
+			w.Header().Set("Retry-After", "2")
+		}
+		write(w, status, refusal{Message: err.Error()})
+	})
+}
+
+func write(w http.ResponseWriter, status int, message any) {
+	w.Header().Set("Content-Type", mediaType)
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(message) // it fails only if the client has left
+}
