@@ -35,7 +35,7 @@ func exitCodeOf(err error) int {
 	case errors.Is(err, client.ErrRetryLater):
 		return exitRetryLater
 	case errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),
-		errors.Is(err, client.ErrTooLarge), errors.Is(err, client.ErrGone):
+		errors.Is(err, client.ErrTooLarge), errors.Is(err, client.ErrGone), errors.Is(err, client.ErrConflict):
 		return exitRefused
 	case errors.Is(err, client.ErrUnreachable):
 		return exitUnreachable

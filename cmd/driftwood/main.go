@@ -19,6 +19,10 @@ import (
 // commands is the command line. A command's Run method may ask for a context.Context, which ends on
 // Ctrl-C, and its Help method gives the examples.
 type commands struct {
+	Publish publishCommand `cmd:"" group:"courses" help:"Store a file of any size or a folder, and print its key."`
+	Fetch   fetchCommand   `cmd:"" group:"courses" help:"Copy a file, a folder or a course to disk, verified."`
+	Ls      lsCommand      `cmd:"" group:"courses" help:"List a published folder or a course."`
+
 	Put       putCommand       `cmd:"" group:"blobs" help:"Store a file of up to 64 MiB, and print its key."`
 	Get       getCommand       `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
 	Where     whereCommand     `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`

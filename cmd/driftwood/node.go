@@ -62,6 +62,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 		running.Drain()
 		return api.WriteJSON(w, http.StatusAccepted, struct{}{})
 	})
+	mountCourses(server, running, config.Credential)
 
 	status := running.Status()
 	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/names"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/lfs"
+	"driftwood/internal/gateway/webdav"
+	"driftwood/internal/member"
+)
+
+// mountCourses adds the course layer to a node's API. The node itself knows nothing of it.
+func mountCourses(server *api.Server, node api.Node, self member.Credential) {
+	shelf := files.NewShelf(files.InProcess(node), self)
+	files.Register(server, shelf)
+	webdav.Register(server, shelf)
+	lfs.Register(server, shelf)
+}
+
+// courseFlags are embedded by the commands that work on files and courses.
+type courseFlags struct {
+	apiFlags
+	Retry time.Duration `default:"5m" placeholder:"TIME" help:"How long to keep trying for any one part (default ${default})."`
+}
+
+func (f courseFlags) store(node *client.Client) course.Store {
+	return course.Patient(course.Remote(node), f.Retry)
+}
+
+func (f courseFlags) edition(ctx context.Context, node *client.Client, name string) (client.Edition, error) {
+	return client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, name) })
+}
+
+// source is KEY-OR-NAME[/PATH], resolved.
+type source struct {
+	library *course.Library
+	key     blob.Key
+	path    string
+	edition *client.Edition // if it was a name
+}
+
+func (f courseFlags) open(ctx context.Context, text string) (s source, err error) {
+	node := f.client()
+	ref, path, _ := strings.Cut(text, "/")
+	s = source{library: course.NewLibrary(f.store(node)), path: strings.Trim(path, "/")}
+	if s.key, err = blob.ParseKey(ref); err == nil {
+		_, err = node.Status(ctx) // a node that was never there is not worth waiting for
+		return s, err
+	}
+	if _, err := names.Parse(ref); err != nil {
+		return s, err
+	}
+	edition, err := f.edition(ctx, node, ref)
+	if err != nil {
+		return s, err
+	}
+	s.edition = &edition
+	s.key, err = blob.ParseKey(edition.Key)
+	return s, err
+}

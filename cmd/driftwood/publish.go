@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/names"
+	"driftwood/internal/course/publish"
+)
+
+type publishCommand struct {
+	Path string `arg:"" type:"path" help:"The file or folder to publish, or - for standard input."`
+	Name string `placeholder:"COURSE" help:"Make it the newest edition of this course."`
+	courseFlags
+}
+
+func (publishCommand) Help() string {
+	return `The key is the last line of standard output, and is printed only once every part is on three nodes. Publishing again sends only what has changed. A file can also be fetched by its own sha256sum.
+
+A course's name belongs to the node that first published under it, so publish each edition through that node.
+
+Examples:
+
+	driftwood publish lecture-01.mp4
+	driftwood publish ~/teaching/algebra --name algebra-2027
+	tar c dataset | driftwood publish -`
+}
+
+type publication struct {
+	Key     string          `json:"key"`
+	Size    int64           `json:"size"`
+	Sent    int64           `json:"sent"`
+	Edition *client.Edition `json:"edition,omitempty"`
+}
+
+func (c publishCommand) Run(ctx context.Context) error {
+	node := c.client()
+	status, err := node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	history := publish.UserHistory()
+	earlier, err := c.ownEdition(ctx, node, status.ID)
+	if err != nil {
+		return err
+	}
+	result, err := c.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...))
+	if err != nil {
+		return err
+	}
+	if err := history.Record(c.Path, result.Root.Key); err != nil {
+		fmt.Fprintln(os.Stderr, "driftwood: the next edition may be sent in full:", err)
+	}
+	done := publication{Key: result.Root.Key.String(), Size: result.Root.Size, Sent: result.Sent}
+	if c.Name != "" {
+		edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.SetCourse(ctx, c.Name, done.Key) })
+		if err != nil {
+			return fmt.Errorf("it is stored as %s, but not named: %w", done.Key, err)
+		}
+		done.Edition = &edition
+	}
+	if c.JSON {
+		return printJSON(done)
+	}
+	return done.print()
+}
+
+// ownEdition returns the course's present key, if it has one. It refuses another's name before a byte is sent.
+func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, self string) ([]blob.Key, error) {
+	if c.Name == "" {
+		return nil, nil
+	}
+	if _, err := names.Parse(c.Name); err != nil {
+		return nil, err
+	}
+	edition, err := c.edition(ctx, node, c.Name)
+	switch {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConflict): // the node will decide
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case edition.Publisher != self:
+		return nil, fmt.Errorf("%w by the node %s: publish through that node, choose another name, or use --name %s@%s",
+			client.ErrConflict, edition.Publisher, edition.Name, self)
+	}
+	key, err := blob.ParseKey(edition.Key)
+	return []blob.Key{key}, err
+}
+
+func (c publishCommand) send(ctx context.Context, store course.Store, earlier []blob.Key) (publish.Result, error) {
+	bar := newProgressBar("publish")
+	defer bar.End()
+	options := publish.Options{
+		Earlier:  earlier,
+		Progress: bar.Advance,
+		Skipped:  func(path, why string) { bar.Printf("driftwood: left out %q: %s\n", path, why) },
+	}
+	if c.Path == "-" {
+		bar.Begin(0)
+		return publish.Stream(ctx, store, "", os.Stdin, options)
+	}
+	size, err := publish.Measure(c.Path)
+	if err != nil {
+		return publish.Result{}, err
+	}
+	bar.Begin(size)
+	return publish.Path(ctx, store, c.Path, options)
+}
+
+func (p publication) print() error {
+	fmt.Fprintf(os.Stderr, "Published %s, and sent %s to do so.\n", humanize.Bytes(uint64(p.Size)), humanize.Bytes(uint64(p.Sent)))
+	if e := p.Edition; e != nil {
+		fmt.Fprintf(os.Stderr, "It is edition %d of %s, whose full name is %s@%s.\n", e.Number, e.Name, e.Name, e.Publisher)
+	}
+	_, err := fmt.Println(p.Key)
+	return err
+}
