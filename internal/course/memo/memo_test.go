@@ -22,9 +22,9 @@ func TestValuesExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := New[string, bool](1, time.Minute)
 		table.Put("a", true, 1)
-		time.Sleep(time.Minute - 1)
+		time.Sleep(time.Minute - time.Nanosecond)
 		_, before := table.Get("a")
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		if _, after := table.Get("a"); !before || after {
 			t.Errorf("known before its time: %v, and after: %v", before, after)
 		}
