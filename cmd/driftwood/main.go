@@ -34,6 +34,9 @@ type commands struct {
 	Drain     drainCommand     `cmd:"" group:"network" help:"Hand a node's copies over, to retire its machine."`
 	Authority authorityCommand `cmd:"" group:"network" help:"Found a network, and admit its members."`
 
+	Completion completionCommand `cmd:"" help:"Print the script that makes Tab work in your shell."`
+	Complete   completeCommand   `cmd:"" hidden:""`
+
 	Version kong.VersionFlag `help:"Print the version."`
 }
 
