@@ -140,7 +140,7 @@ func TestMistakesGetOneLine(t *testing.T) {
 
 func TestEveryCommandHasExamples(t *testing.T) {
 	for _, command := range newParser().Model.Children {
-		if !strings.Contains(command.Detail, "driftwood "+command.Name) {
+		if !command.Hidden && !strings.Contains(command.Detail, "driftwood "+command.Name) {
 			t.Errorf("`driftwood %s --help` shows no example", command.Name)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 const maxDevNodes = 1000
 
 type devCommand struct {
-	Nodes int     `default:"24" placeholder:"N" help:"How many nodes to run (default ${default})."`
+	Nodes int     `default:"32" placeholder:"N" help:"How many nodes to run (default ${default})."`
 	API   string  `default:"${default_api}" placeholder:"IP:PORT" help:"Where the first node serves clients; it is never killed (default ${default})."`
 	Dir   string  `type:"path" placeholder:"DIR" help:"Keep the network in this folder, and take it up again next time (default: a temporary one)."`
 	Churn float64 `default:"4" placeholder:"PERCENT" help:"The share of nodes that vanishes and is replaced each minute (default ${default})."`

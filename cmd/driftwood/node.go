@@ -9,9 +9,12 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 
+	"driftwood/internal/dev"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/ui"
 	"driftwood/internal/host"
 	"driftwood/internal/localnet"
 	"driftwood/internal/member/keyfile"
@@ -22,7 +25,8 @@ type nodeCommand struct {
 	nodeSettings
 	JSON bool `help:"Once listening, print the id and addresses as JSON."`
 
-	ExitWithStdin bool `hidden:"" help:"Stop when standard input ends, as it does when the parent process dies."`
+	DevControl    *url.URL `hidden:"" help:"Where to forward /v1/dev/, for the page of \"driftwood dev\"."`
+	ExitWithStdin bool     `hidden:"" help:"Stop when standard input ends, as it does when the parent process dies."`
 }
 
 func (nodeCommand) Help() string {
@@ -62,7 +66,11 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 		running.Drain()
 		return api.WriteJSON(w, http.StatusAccepted, struct{}{})
 	})
-	mountCourses(server, running, config.Credential)
+	mountCourses(server, server.Node(), config.Credential)
+	ui.Mount(server)
+	if c.DevControl != nil {
+		dev.Mount(server, c.DevControl)
+	}
 
 	status := running.Status()
 	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/localnet"
 )
 
@@ -45,9 +47,14 @@ type playground struct {
 	network *localnet.Network
 	anchor  *localnet.Node
 	keys    []string // of the blobs that the tour has put
+	waits   api.Waits
 
-	mu    sync.Mutex
-	named int // the number in the last name that was given out
+	control net.Listener
+	secret  string
+
+	// changing keeps the churn and the web page from making and removing folders at once.
+	changing sync.Mutex
+	named    int // the number in the last name that was given out
 }
 
 // Run starts the network and runs it until ctx ends, which is no error.
@@ -72,7 +79,12 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (p *playground) run(ctx context.Context) error {
-	if err := p.found(ctx); err != nil {
+	controlURL, err := p.listenForControl()
+	if err != nil {
+		return err
+	}
+	defer p.control.Close()
+	if err := p.found(ctx, controlURL); err != nil {
 		return err
 	}
 	if err := p.tour(ctx); err != nil {
@@ -83,7 +95,7 @@ func (p *playground) run(ctx context.Context) error {
 }
 
 // found starts the nodes that Dir has from an earlier run, and as many new ones as are missing.
-func (p *playground) found(ctx context.Context) error {
+func (p *playground) found(ctx context.Context, controlURL string) error {
 	specs, err := p.network.Saved()
 	if err != nil {
 		return fmt.Errorf("%s is not as `driftwood dev` left it, so name an empty --dir: %w", p.Dir, err)
@@ -98,7 +110,7 @@ func (p *playground) found(ctx context.Context) error {
 	p.heading("Starting %d nodes, each a process of its own, in %s", len(specs), p.Dir)
 
 	start := time.Now()
-	specs[first].API = p.API
+	specs[first].API, specs[first].Flags = p.API, []string{"--dev-control", controlURL}
 	if p.anchor, err = p.network.Add(ctx, specs[first]); err != nil {
 		return err
 	}
@@ -114,24 +126,24 @@ func (p *playground) found(ctx context.Context) error {
 	return nil
 }
 
-// newSpec describes a node under a name that none of taken has.
+// newSpec describes a node to join taken: a lab machine if they are short, under a name that none has.
 func (p *playground) newSpec(taken []localnet.Spec) localnet.Spec {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for {
-		p.named++
-		spec := localnet.Spec{Name: fmt.Sprint("laptop-", p.named), Campus: campuses[(p.named+p.named/labEvery)%len(campuses)]}
-		if p.named%labEvery == 1 {
-			spec.Name, spec.AlwaysOn = fmt.Sprint("lab-", p.named), true
-		}
-		if !slices.ContainsFunc(taken, func(other localnet.Spec) bool { return other.Name == spec.Name }) {
-			return spec
-		}
+	labs := slices.DeleteFunc(slices.Clone(taken), func(spec localnet.Spec) bool { return !spec.AlwaysOn })
+	kind, spec := "laptop", localnet.Spec{AlwaysOn: len(labs)*labEvery <= len(taken)}
+	if spec.AlwaysOn {
+		kind = "lab"
 	}
+	for spec.Name == "" || slices.ContainsFunc(taken, func(other localnet.Spec) bool { return other.Name == spec.Name }) {
+		p.named++
+		spec.Name, spec.Campus = fmt.Sprint(kind, "-", p.named), campuses[(p.named+p.named/labEvery)%len(campuses)]
+	}
+	return spec
 }
 
 // recruit starts a node that the network has never seen.
 func (p *playground) recruit(ctx context.Context) (*localnet.Node, error) {
+	p.changing.Lock()
+	defer p.changing.Unlock()
 	taken, err := p.network.Saved()
 	if err != nil {
 		return nil, err
@@ -142,9 +154,11 @@ func (p *playground) recruit(ctx context.Context) (*localnet.Node, error) {
 // destroy kills a node for good, disk and all.
 func (p *playground) destroy(node *localnet.Node) error {
 	if node == p.anchor {
-		return fmt.Errorf("%w: %s serves the API, so choose another node", client.ErrForbidden, node.Name)
+		return api.Errorf(client.ErrForbidden, "%s serves the API, so choose another node", node.Name)
 	}
 	p.network.Kill(node)
+	p.changing.Lock()
+	defer p.changing.Unlock()
 	return os.RemoveAll(node.Dir)
 }
 
@@ -160,6 +174,7 @@ func (p *playground) invite() {
 		p.command("curl %s", p.anchor.Client.URL("/v1/blobs/"+p.keys[0]))
 	}
 	p.command("curl --data-binary 'my first blob' %s", p.anchor.Client.URL("/v1/blobs"))
-	p.command("curl %s", p.anchor.Client.URL("/v1/status"))
+	p.heading("Watch the ring, kill nodes and publish files at")
+	p.command("%s", p.anchor.Client.URL("/#/network"))
 	p.line("")
 }

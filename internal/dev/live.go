@@ -22,6 +22,7 @@ func (p *playground) live(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.trickle(ctx) })
 	tasks.Go(func() error { return p.churn(ctx) })
+	go p.serveControl(ctx)
 	return tasks.Wait()
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/localnet"
 )
 
@@ -32,8 +33,12 @@ func (p *playground) readFor(ctx context.Context, count int, gap time.Duration) 
 	for i := 0; i < count && pause(ctx, gap) == nil && len(p.keys) > 0; i++ {
 		reading.Go(func() {
 			node, key, start := p.anyNode(), p.keys[i%len(p.keys)], time.Now()
-			_, err := node.Client.Get(ctx, key)
+			got, err := node.Client.Get(ctx, key)
 			wait := time.Since(start)
+			if err != nil && node.HasExited() {
+				return // a reader whose own machine dies was promised nothing
+			}
+			p.waits.Add(api.NewWait(start, got.Hops, err))
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -41,7 +46,7 @@ func (p *playground) readFor(ctx context.Context, count int, gap time.Duration) 
 				batch.waits = append(batch.waits, wait)
 			case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrWrongHash):
 				broken = fmt.Errorf("%s gave a wrong answer for %s, which is a bug: %v", node.Name, key, err)
-			case !node.HasExited(): // a reader whose own machine dies was promised nothing
+			default:
 				batch.missed++
 			}
 		})

@@ -96,7 +96,7 @@ func (p *playground) watchHealing(ctx context.Context, crash time.Time) error {
 	if err := p.awaitRing(ctx); err != nil {
 		return err
 	}
-	p.done("The ring had closed over the gaps %s after the crash.", since(crash))
+	p.done("%s after the crash, every successor is right again.", since(crash))
 
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errors.New("the lost copies were not replaced"))
 	defer cancel()
@@ -108,7 +108,7 @@ func (p *playground) watchHealing(ctx context.Context, crash time.Time) error {
 		return nil
 	})
 	if err == nil {
-		p.done("After %s, %.8s… is on %s.", since(crash), p.keys[0], names(holders))
+		p.done("%s after the crash, %.8s… is on %s.", since(crash), p.keys[0], names(holders))
 	}
 	return err
 }

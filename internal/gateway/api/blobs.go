@@ -28,12 +28,7 @@ func withKey(answer func(http.ResponseWriter, *http.Request, blob.Key) error) Fu
 }
 
 func (s *Server) getBlob(w http.ResponseWriter, r *http.Request, key blob.Key) error {
-	start := time.Now()
 	fetched, err := s.node.Get(r.Context(), key)
-	total := time.Since(start)
-	if r.Context().Err() == nil { // a client that hung up says nothing about the network
-		s.waits.add(start, total, fetched.Hops, err)
-	}
 	if err != nil {
 		return err
 	}
@@ -41,15 +36,10 @@ func (s *Server) getBlob(w http.ResponseWriter, r *http.Request, key blob.Key) e
 
 	w.Header().Set(client.HopsHeader, strconv.Itoa(fetched.Hops))
 	for _, step := range fetched.Steps {
-		addTiming(w, step)
+		w.Header().Add("Server-Timing", fmt.Sprintf("%s;dur=%.1f", step.Name, milliseconds(step.Took)))
 	}
-	addTiming(w, Step{"total", total})
 	serveBlob(w, r, key, fetched.Body)
 	return nil
-}
-
-func addTiming(w http.ResponseWriter, step Step) {
-	w.Header().Add("Server-Timing", fmt.Sprintf("%s;dur=%.1f", step.Name, milliseconds(step.Took)))
 }
 
 func (s *Server) getLocal(w http.ResponseWriter, r *http.Request, key blob.Key) error {

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/VictoriaMetrics/metrics"
+
 	"driftwood/client"
 )
 
@@ -23,15 +25,14 @@ const (
 
 // Server answers HTTP requests from a Node.
 type Server struct {
-	node  Node
+	node  *timedNode
 	token string
 	mux   *http.ServeMux
-	waits *waits
 }
 
 // New returns the API of node. Clients that are not on loopback must show token; with none, they are refused.
 func New(node Node, token string) *Server {
-	s := &Server{node: node, token: token, mux: http.NewServeMux(), waits: newWaits()}
+	s := &Server{node: &timedNode{Node: node, histograms: metrics.NewSet()}, token: token, mux: http.NewServeMux()}
 	s.Call("GET /v1/blobs/{key}", withKey(s.getBlob))
 	s.Call("PUT /v1/blobs/{key}", withKey(s.putBlob))
 	s.Call("POST /v1/blobs", s.postBlob)
@@ -46,6 +47,9 @@ func New(node Node, token string) *Server {
 	s.Call("GET /metrics", s.metrics)
 	return s
 }
+
+// Node is the node for gateways to read through, so that their gets count among its waits.
+func (s *Server) Node() Node { return s.node }
 
 // A Func answers a request, or returns the error to refuse it with before it has written anything.
 type Func func(http.ResponseWriter, *http.Request) error
@@ -116,10 +120,9 @@ func (s *Server) ready(w http.ResponseWriter, _ *http.Request) error {
 func (s *Server) metrics(w http.ResponseWriter, _ *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	s.node.WriteMetrics(w)
-	s.waits.writeMetrics(w)
 	return nil
 }
 
 func (s *Server) recentWaits(w http.ResponseWriter, _ *http.Request) error {
-	return WriteJSON(w, http.StatusOK, s.waits.recent())
+	return WriteJSON(w, http.StatusOK, s.node.waits.Recent())
 }

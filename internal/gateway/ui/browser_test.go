@@ -1,0 +1,119 @@
+package ui_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+
+	"driftwood/internal/localnet/localtest"
+)
+
+// page is a tab of a real Chromium. An uncaught exception in it fails the test, and so does whatever the
+// content security policy had to block, such as an outside request.
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// need skips a test whose tool is missing, which `make test` rules out.
+func need(t *testing.T, tool string) string {
+	path, err := exec.LookPath(tool)
+	if err != nil {
+		t.Skipf("needs %s: `make test` installs it", tool)
+	}
+	return path
+}
+
+func openPage(t *testing.T, url string) page {
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(need(t, "chromium")), chromedp.NoSandbox, chromedp.WSURLReadTimeout(localtest.Patience),
+		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx, chromedp.WithListener(func(event any) {
+		switch event := event.(type) {
+		case *runtime.EventExceptionThrown:
+			t.Errorf("the page threw %s", event.ExceptionDetails.Exception.Description)
+		case *log.EventEntryAdded:
+			if event.Entry.Source == "security" {
+				t.Errorf("the browser blocked something: %s", event.Entry.Text)
+			}
+		}
+	}))
+	t.Cleanup(closeTab)
+	if err := chromedp.Do(ctx, chromedp.EmulateViewport(1280, 860), chromedp.Navigate(url)); err != nil {
+		t.Fatal(err)
+	}
+	return page{t, ctx}
+}
+
+func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.ctx, localtest.Patience)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+// eval runs JavaScript, in which $ finds an element and $$ lists elements.
+func (p page) eval(script string) (any, error) {
+	const shorthands = "const $ = s => document.querySelector(s), $$ = s => [...document.querySelectorAll(s)];"
+	return chromedp.Run(p.ctx, chromedp.Evaluate[any]("{"+shorthands+script+"}", chromedp.EvalAwaitPromise))
+}
+
+// await repeats script until it is true.
+func (p page) await(script string, args ...any) {
+	p.t.Helper()
+	script = fmt.Sprintf(script, args...)
+	localtest.Eventually(p.t, func() error {
+		got, err := p.eval(script)
+		if got == true {
+			return nil
+		}
+		text, _ := p.eval("document.body.innerText")
+		return fmt.Errorf("%s is %v (%v), and the page says:\n%v", script, got, err, text)
+	})
+}
+
+func (p page) awaitText(text string) {
+	p.t.Helper()
+	p.await("document.body.innerText.includes(%q)", text)
+}
+
+func (p page) click(label string) {
+	p.t.Helper()
+	p.await("$$('a, button').find(e => e.innerText.startsWith(%q) && !e.disabled).click(); true", label)
+}
+
+// look checks that the view fits a phone and a laptop. `go test -artifacts` keeps the pictures.
+func (p page) look(name string) {
+	p.t.Helper()
+	for _, screen := range []struct {
+		name          string
+		width, height int64
+	}{{"light-narrow", 360, 740}, {"dark", 1280, 860}, {"light", 1280, 860}} {
+		scheme := &emulation.MediaFeature{Name: "prefers-color-scheme", Value: strings.TrimSuffix(screen.name, "-narrow")}
+		if _, err := chromedp.Call(p.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{scheme}}); err != nil {
+			p.t.Fatal(err)
+		}
+		p.do(chromedp.EmulateViewport(screen.width, screen.height))
+		p.await("document.documentElement.scrollWidth <= %d", screen.width)
+		picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+		if err == nil {
+			err = os.WriteFile(filepath.Join(p.t.ArtifactDir(), name+"-"+screen.name+".png"), picture, 0o666)
+		}
+		if err != nil {
+			p.t.Fatal(err)
+		}
+	}
+}

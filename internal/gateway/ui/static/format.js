@@ -1,0 +1,16 @@
+// Numbers and names, for people.
+
+export function bytes(count) {
+  const units = ['B', 'kB', 'MB', 'GB', 'TB'];
+  let unit = 0;
+  for (; count >= 999.5 && unit < units.length - 1; unit++) count /= 1000;
+  return `${count.toFixed(unit > 0 && count < 10 ? 1 : 0)} ${units[unit]}`;
+}
+
+export const duration = ms => (ms < 1000 ? `${Math.max(1, Math.round(ms))} ms` : `${(ms / 1000).toFixed(1)} s`);
+
+export const plural = (count, one, many = `${one}s`) => `${count.toLocaleString('en')} ${count === 1 ? one : many}`;
+
+export const isKey = text => /^[0-9a-f]{64}$/.test(text);
+
+export const shorten = text => (isKey(text) ? `${text.slice(0, 10)}…` : text);
