@@ -1,0 +1,127 @@
+package ui_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"driftwood/client"
+	"driftwood/internal/localnet/localtest"
+)
+
+const hostileName = "<img src=x onerror=alert(1)> 50% #1?.txt"
+
+func write(t *testing.T, path, text string) {
+	t.Helper()
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, []byte(text), 0o666); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// makeCourse has a minute of video of several parts, with its index at the end, as a camera leaves it.
+func makeCourse(t *testing.T) string {
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "README.txt"), "Tides and coasts\n\nStart with the first lecture.\n")
+	write(t, filepath.Join(dir, "lectures", hostileName), "harmless words")
+	write(t, filepath.Join(dir, "lectures", "gauges.bin"), "\x00\x01")
+	output, err := exec.Command(need(t, "ffmpeg"), "-f", "lavfi", "-i", "testsrc2=duration=60:size=640x360:rate=12",
+		"-c:v", "libx264", "-preset", "ultrafast", "-g", "24", "-b:v", "1500k", "-pix_fmt", "yuv420p", filepath.Join(dir, "lectures", "01 tides.mp4")).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return dir
+}
+
+// publish goes through the network's first node.
+func publish(t *testing.T, network *localtest.Network, dir, name string) {
+	t.Helper()
+	if result := network.Program.Run(t, "", "publish", dir, "--name", name, "--api", network.Nodes()[0].API); result.Code != 0 {
+		t.Fatalf("%+v", result)
+	}
+}
+
+func TestStudentPlaysALecture(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 5)
+	nodes := network.Nodes()
+	publish(t, network, makeCourse(t), "tides-101")
+	network.Kill(nodes[0]) // the lecturer shuts the laptop
+
+	// From the start page to the lecture by keyboard alone.
+	page := openPage(t, nodes[1].Client.URL("/"))
+	page.await("document.activeElement.tagName == 'INPUT'")
+	page.do(chromedp.KeyEvent("tides-101" + kb.Enter))
+	page.awaitText("Start with the first lecture.")
+	page.look("course")
+	page.do(chromedp.KeyEvent(kb.ArrowUp + kb.Enter))
+	page.awaitText("01 tides.mp4")
+	page.do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.Tab + kb.Tab + kb.Enter))
+
+	page.await("$('video').play().then(() => $('video').currentTime > 0.5)")
+	page.await("$('video').currentTime = 50; true")
+	page.await("$('video').played.length == 2 && $('video').played.start(1) > 49 && $('video').currentTime > 50.5")
+	page.await("$('video').getVideoPlaybackQuality().totalVideoFrames > 10")
+	page.look("lecture")
+
+	page.click(hostileName)
+	page.awaitText("harmless words")
+	page.await("fetch($('a[download]').href).then(r => r.text()).then(text => text == 'harmless words')")
+	page.click("Where is it?")
+	page.await("$$('.node.holder').length >= 2 && $('.key') != null")
+	page.awaitText("a lookup reached")
+	page.await("$$('.waits circle').length > 0") // the lecture's parts were gets too
+	page.look("surroundings")
+
+	page.await("location.hash = '#/course/%s'; true", client.KeyOf([]byte("never published")))
+	page.awaitText("Nothing is published there")
+	page.look("absent")
+}
+
+func TestPublisherDropsAFile(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 4)
+	nodes := network.Nodes()
+	network.Put(nodes[0], nil) // waits until the young network takes puts
+
+	page := openPage(t, nodes[0].Client.URL("/"))
+	page.await(`const dataTransfer = new DataTransfer();
+		dataTransfer.items.add(new File(['Week one: tides.'], 'syllabus.txt'));
+		$('.drop').dispatchEvent(new DragEvent('drop', {dataTransfer, bubbles: true}))`)
+	page.awaitText("Published 16 B")
+	page.look("published")
+	page.do(chromedp.SendKeys(chromedp.CSS(".upload input"), "syllabus"+kb.Enter))
+	page.awaitText("Edition 1")
+	page.click("Courses")
+	page.awaitText("Opened lately")
+	page.look("start")
+
+	page.do(chromedp.Navigate(nodes[1].Client.URL("/#/course/syllabus")))
+	page.awaitText("Week one: tides.")
+}
+
+func TestPublishedPageCannotReachTheAPI(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 3)
+	node, dir := network.Nodes()[0], t.TempDir()
+	write(t, filepath.Join(dir, "quiz.html"), `<link rel="stylesheet" href="quiz.css"><h1>Quiz</h1>`)
+	write(t, filepath.Join(dir, "quiz.css"), "h1 { opacity: 0.5 }")
+	publish(t, network, dir, "quiz")
+
+	page := openPage(t, node.Client.URL("/files/quiz/quiz.html"))
+	page.await("getComputedStyle($('h1')).opacity == '0.5'")
+	page.await("fetch('/v1/status').then(() => false, () => true)")
+	page.await("fetch('/v1/blobs', {method: 'POST', body: 'planted', mode: 'no-cors'}).then(() => true, () => true)")
+	ctx := localtest.Context(t)
+	_, err := client.Retry(ctx, localtest.Patience, func() (client.Blob, error) { return node.Client.Get(ctx, client.KeyOf([]byte("planted"))) })
+	if !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("a get of what the page tried to put gave %v", err)
+	}
+}
