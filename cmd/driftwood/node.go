@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/gateway/ui"
 	"driftwood/internal/host"
 	"driftwood/internal/localnet"
+	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/node"
 )
@@ -61,16 +62,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	server := api.New(running, token)
-	server.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
-		running.Drain()
-		return api.WriteJSON(w, http.StatusAccepted, struct{}{})
-	})
-	mountCourses(server, server.Node(), config.Credential)
-	ui.Mount(server)
-	if c.DevControl != nil {
-		dev.Mount(server, c.DevControl)
-	}
+	server := c.gateways(running, config.Credential, token)
 
 	status := running.Status()
 	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())
@@ -94,6 +86,21 @@ func (c nodeCommand) config() (node.Config, error) {
 		config.Join = append(config.Join, netip.AddrPort(addr))
 	}
 	return config, err
+}
+
+// gateways puts together all that the node serves over HTTP.
+func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) *api.Server {
+	server := api.New(running, token)
+	server.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
+		running.Drain()
+		return api.WriteJSON(w, http.StatusAccepted, struct{}{})
+	})
+	mountCourses(server, server.Node(), self)
+	ui.Mount(server)
+	if c.DevControl != nil {
+		dev.Mount(server, c.DevControl)
+	}
+	return server
 }
 
 // serve answers clients until there is a reason to stop. Only being refused by the network is an error.

@@ -18,7 +18,7 @@ import (
 )
 
 // page is a tab of a real Chromium. An uncaught exception in it fails the test, and so does whatever the
-// content security policy had to block, such as an outside request.
+// browser had to block in our own page, such as an outside request. In a published page, blocking is right.
 type page struct {
 	t   *testing.T
 	ctx context.Context
@@ -44,7 +44,7 @@ func openPage(t *testing.T, url string) page {
 		case *runtime.EventExceptionThrown:
 			t.Errorf("the page threw %s", event.ExceptionDetails.Exception.Description)
 		case *log.EventEntryAdded:
-			if event.Entry.Source == "security" {
+			if event.Entry.Source == "security" && !strings.Contains(url, "/files/") {
 				t.Errorf("the browser blocked something: %s", event.Entry.Text)
 			}
 		}
