@@ -1,0 +1,156 @@
+package shelf
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/cache"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/store"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+	"driftwood/internal/transport/bulk"
+)
+
+var (
+	body = []byte("a blob's body")
+	key  = blob.KeyOf(body)
+)
+
+// bench plays the network and the layers. What the shelf has for the layers waits until the test lets it in.
+type bench struct {
+	*Shelf
+	disk    *vfs.Mem
+	sends   []byte // nil: never a byte
+	waiting chan func(peer.Time)
+	lost    int
+}
+
+func onBench(t *testing.T, test func(*testing.T, *bench)) {
+	synctest.Test(t, func(t *testing.T) {
+		b, roomy := &bench{disk: vfs.NewMem(1 << 30), sends: body, waiting: make(chan func(peer.Time), 10)}, disk.Limits{Size: 1 << 20}
+		config := Config{
+			Self: 1, Transport: b, Log: slog.New(slog.DiscardHandler),
+			Enter: func(call func(peer.Time)) { b.waiting <- call },
+			Lost:  func(peer.Time, blob.Key) { b.lost++ },
+		}
+		config.Spool, _ = spool.Open(b.disk, 1<<20, roomy)
+		config.Store, _ = store.Open(b.disk, config.Spool, roomy)
+		config.Cache, _ = cache.Open(b.disk, config.Spool, roomy)
+		b.Shelf = New(config)
+		defer b.Close()
+		test(t, b)
+	})
+}
+
+func (b *bench) Grant(blob.Key, int64, peer.Contact) []byte { return nil }
+
+func (b *bench) Fetch(ctx context.Context, _ bulk.Request, w io.Writer) (bulk.Report, error) {
+	if b.sends == nil {
+		<-ctx.Done()
+		return bulk.Report{}, ctx.Err()
+	}
+	_, err := w.Write(b.sends)
+	return bulk.Report{}, err
+}
+
+func (b *bench) letIn() {
+	synctest.Wait()
+	for len(b.waiting) > 0 {
+		(<-b.waiting)(0)
+	}
+}
+
+var errUnfinished = errors.New("not done yet")
+
+func (b *bench) fetch(purpose replica.Purpose) (replica.Transfer, *error) {
+	outcome := errUnfinished
+	source := replica.Source{Contact: peer.Contact{ID: 2}}
+	return b.Shelf.Fetch(key, int64(len(body)), purpose, source, func(_ peer.Time, f replica.Fetched) { outcome = f.Err }), &outcome
+}
+
+func (b *bench) mustStore(t *testing.T) {
+	_, outcome := b.fetch(replica.ForPut)
+	if b.letIn(); *outcome != nil {
+		t.Fatal(*outcome)
+	}
+}
+
+func TestNoSuccessIsReportedForACopyDeletedMeanwhile(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		_, outcome := b.fetch(replica.ForPut)
+		synctest.Wait()
+		sound := true
+		b.Check(key, func(_ peer.Time, s bool) { sound = s })
+		synctest.Wait()
+		b.Delete(key)
+		if b.letIn(); *outcome == nil || sound {
+			t.Errorf("the fetch gave %v, and the check %v", *outcome, sound)
+		}
+	})
+}
+
+func TestAFetchAfterADeleteLeavesACopy(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		for range 200 {
+			b.Delete(key)
+			if _, offered := b.Offer(key, peer.Identity{}); offered {
+				t.Fatal("a deleted copy was offered")
+			}
+			if b.mustStore(t); b.Store.Check(key) != nil {
+				t.Fatal("the delete overtook the fetch")
+			}
+		}
+	})
+}
+
+func TestALossIsReportedUnlessTheCopyIsBackAlready(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		rot := func() { b.disk.Flip("store/"+disk.CopyName(key, int64(len(body))), 0) }
+		b.mustStore(t)
+		rot()
+		if b.mustStore(t); b.lost != 0 || b.Store.Check(key) != nil {
+			t.Errorf("a put over a bad copy: %d losses, and the check gives %v", b.lost, b.Store.Check(key))
+		}
+		rot()
+		b.Open(key)
+		if b.letIn(); b.lost != 1 {
+			t.Errorf("a read of a bad copy: %d losses", b.lost)
+		}
+	})
+}
+
+func TestFailuresAreBlamedOnTheRightSideAndLeaveNothing(t *testing.T) {
+	for _, c := range []struct {
+		harm    func(*bench)
+		purpose replica.Purpose
+		want    error
+	}{
+		{func(b *bench) { b.sends = []byte("another body!") }, replica.ForClient, replica.ErrWrongBytes},
+		{func(b *bench) { b.sends = []byte("another body!") }, replica.ForRepair, replica.ErrWrongBytes},
+		{func(b *bench) { b.sends = []byte("a body that is too long") }, replica.ForPut, replica.ErrWrongBytes},
+		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpWrite)) }, replica.ForPut, replica.ErrNoRoom},
+		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpSync)) }, replica.ForPut, replica.ErrNoRoom},
+		{func(b *bench) { b.sends = nil }, replica.ForClient, context.Canceled},
+	} {
+		onBench(t, func(t *testing.T, b *bench) {
+			c.harm(b)
+			transfer, outcome := b.fetch(c.purpose)
+			synctest.Wait()
+			transfer.Cancel()
+			b.letIn()
+			memory, _ := b.Spool.InUse()
+			_, stored := b.Store.Usage()
+			if _, offered := b.Offer(key, peer.Identity{}); !errors.Is(*outcome, c.want) || offered || memory+stored != 0 {
+				t.Errorf("got %v, want %v; offered: %v; %d bytes held", *outcome, c.want, offered, memory+stored)
+			}
+		})
+	}
+}
