@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +13,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica"
+	"driftwood/internal/replica/placement"
 )
 
 // notesAtOnce is how many notes of a label are fetched side by side.
@@ -35,14 +37,25 @@ func (n *Node) Lookup(ctx context.Context, key blob.Key) (client.Route, error) {
 // Where implements api.Node.
 func (n *Node) Where(ctx context.Context, key blob.Key) (client.Placement, error) {
 	return await(ctx, n, func(now peer.Time, answer func(client.Placement, error)) {
-		n.replica.Where(now, key, func(_ peer.Time, holders []peer.Identity, err error) {
-			placement := client.Placement{Key: key.String(), Holders: []client.Peer{}}
-			for _, h := range holders {
-				placement.Holders = append(placement.Holders, client.Peer{ID: h.ID.String(), Addr: h.Addr.String(), Campus: h.CampusName, Keeper: true})
-			}
-			answer(placement, explain(err))
+		// Holders do not tell their roles, but the window has those of all that are still keepers.
+		n.overlay.Lookup(now, placement.SliceOf(key).Start(), true, func(now peer.Time, found peer.Found) {
+			n.replica.Where(now, key, func(_ peer.Time, holders []replica.Holder, err error) {
+				answer(describeHolders(key, holders, found.Window), explain(err))
+			})
 		})
 	})
+}
+
+func describeHolders(key blob.Key, holders []replica.Holder, window []peer.Info) client.Placement {
+	described := client.Placement{Key: key.String(), Holders: []client.Peer{}}
+	for _, h := range holders {
+		holder := client.Peer{ID: h.ID.String(), Addr: h.Addr.String(), Campus: h.CampusName}
+		if i := slices.IndexFunc(window, func(k peer.Info) bool { return k.ID == h.ID }); i >= 0 {
+			holder.Addr, holder.Keeper, holder.Stable = window[i].Addr.String(), true, window[i].Stable
+		}
+		described.Size, described.Holders = h.Size, append(described.Holders, holder)
+	}
+	return described
 }
 
 // Notes implements api.Node.

@@ -212,3 +212,19 @@ func TestAStrangerIsToldWhyItCannotJoin(t *testing.T) {
 		return nil
 	})
 }
+
+func TestWhereTellsTheSizeAndWhichHoldersAreStable(t *testing.T) {
+	f, data := newFleet(t), randomBlob(1234)
+	config := f.config()
+	config.AlwaysOn = true
+	lab := f.start(config)
+	f.put(f.grow(3).nodes[1], data)
+	f.eventually(func() error {
+		where, err := f.nodes[2].Where(t.Context(), blob.KeyOf(data))
+		wrong := func(h client.Peer) bool { return h.Stable != (h.ID == lab.Status().ID) }
+		if where.Size != 1234 || len(where.Holders) != 3 || slices.ContainsFunc(where.Holders, wrong) {
+			return fmt.Errorf("where = %+v, %v", where, err)
+		}
+		return nil
+	})
+}

@@ -138,14 +138,20 @@ func (g *get) failure() error {
 	return fmt.Errorf("cannot tell whether the blob exists: %s", g.poll.doubt())
 }
 
+// Holder is a node that says it has a durable copy.
+type Holder struct {
+	peer.Identity
+	Size int64
+}
+
 // Where finds the nodes that have a durable copy of a blob. It calls done once.
-func (n *Node) Where(now peer.Time, key blob.Key, done func(peer.Time, []peer.Identity, error)) {
-	var holders []peer.Identity
+func (n *Node) Where(now peer.Time, key blob.Key, done func(peer.Time, []Holder, error)) {
+	var holders []Holder
 	named := false
 	n.survey(now, kindInquire, key, func(_ peer.Time, t testimony, reply call.Reply) {
 		named = named || len(t.names) > 0
-		if t.answer.durable && !slices.ContainsFunc(holders, func(h peer.Identity) bool { return h.ID == reply.From.ID }) {
-			holders = append(holders, reply.From)
+		if t.answer.durable && !slices.ContainsFunc(holders, func(h Holder) bool { return h.ID == reply.From.ID }) {
+			holders = append(holders, Holder{reply.From, t.answer.offer.Size})
 		}
 	}, func(now peer.Time, doubt error) {
 		switch {
