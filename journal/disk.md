@@ -55,3 +55,8 @@ damage, and the reader hunts for the next sound header. Keys are chosen by publi
 frame, so the header's checksum includes its offset. The test flips each byte of a journal in turn: each
 flip is reported and costs one record. A file system that leaves zeros after a crash is reported as
 damage, which errs on the safe side.
+
+## The tests can fail
+
+Seven bugs were planted by hand, one at a time, and the packages' tests caught each: no sync of the file, of the directory, of the directory
+at a start, of the data folder itself, or of the journal; no check of the hash; no check of a block's CRC.
