@@ -15,6 +15,7 @@ import (
 
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -60,6 +61,7 @@ type Link struct {
 	greeting map[sessionID]*welcome // for new sessions, until the caller shows that it has the key
 	gate     gate
 	campuses map[peer.Campus]string
+	revoked  map[ring.ID]bool
 	stats    Stats
 	skew     skew
 
@@ -88,6 +90,9 @@ func (l *Link) Stats() Stats {
 	return stats
 }
 
+// Renew makes later handshakes show a newer certificate of the same id and key.
+func (l *Link) Renew(c member.Certificate) { l.Credential.Certificate = c }
+
 // Send transmits a message of 1 to MaxMessage bytes, which only the member to.ID will accept.
 // It returns the IP bytes that it cost. A link does not deliver to itself.
 func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) int {
@@ -97,6 +102,8 @@ func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) i
 	l.sweep(now)
 	s, known := l.sessions.toward(now, to.ID)
 	switch {
+	case l.revoked[to.ID]:
+		return 0
 	case s != nil:
 		return l.sendSealed(now, s, to.Addr, message, port)
 	case known: // This may be a reply, so it waits for a new key.

@@ -277,6 +277,33 @@ func TestASessionEndsWithItsCertificate(t *testing.T) {
 	b.expect()
 }
 
+func TestARenewedMemberCarriesOnPastItsFirstExpiry(t *testing.T) {
+	w, issuer := newWorld(t), member.NewIssuer()
+	w.issue = issuer.Issue
+	a := w.start(w.issue(member.Terms{Campus: "north", Expires: member.ExpiryAt(fake.Wall(90 * time.Second))}))
+	_, b := w.pair()
+	a.ask(b, direct)
+	a.Renew(issuer.Certify(a.credential.ID, a.credential.Key, member.Terms{Campus: "north"}))
+	w.now += 40 * time.Second
+	a.ask(b, bounced)
+}
+
+func TestARevokedMemberIsCutOffAtOnceAndToldWhy(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.ask(b, direct)
+	b.Revoke(a.credential.ID)
+	a.say(b, "still here?")
+	b.say(a, "anything")
+	b.Send(w.now, peer.Contact{Addr: a.addr}, []byte("who?"), b)
+	w.settle()
+	a.expect("who?")
+	b.expect()
+	if why := a.Stats().Refusal; why != link.Revoked {
+		t.Errorf("it was told: %v", why)
+	}
+}
+
 // Whatever loss, reordering, copies, restarts and clock jumps came before, a few retries get through.
 func TestNoStormLeavesAPairStuck(t *testing.T) {
 	for seed := range uint64(2000) {

@@ -3,6 +3,7 @@ package link
 import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -12,8 +13,9 @@ type Refusal uint8
 const (
 	Foreign Refusal = 1 + iota
 	Expired
+	Revoked
 
-	lastRefusal = Expired
+	lastRefusal = Revoked
 )
 
 func (r Refusal) Error() string {
@@ -22,6 +24,8 @@ func (r Refusal) Error() string {
 		return "the peers belong to another network than this credential: check the addresses to join, or get a credential from their authority"
 	case Expired:
 		return "the peers say that this credential has expired: get a new one from the authority"
+	case Revoked:
+		return "the peers say that the authority has revoked this credential: ask the network's operator for a new one"
 	default:
 		return "the peers have not refused this credential"
 	}
@@ -29,10 +33,26 @@ func (r Refusal) Error() string {
 
 // judge says why a certificate is no good even if it is genuine, or returns zero.
 func (l *Link) judge(now peer.Time, c member.Certificate) Refusal {
-	if c.Expires.Passed(l.Wall(now)) {
+	switch {
+	case l.revoked[c.ID]:
+		return Revoked
+	case c.Expires.Passed(l.Wall(now)):
 		return Expired
 	}
 	return 0
+}
+
+// Revoke ends all traffic with a member, for the life of the link.
+func (l *Link) Revoke(id ring.ID) {
+	if l.revoked == nil {
+		l.revoked = map[ring.ID]bool{}
+	}
+	l.revoked[id] = true
+	for _, i := range l.sessions.peers[id] {
+		if s := l.sessions.at(i); s != nil {
+			l.close(s)
+		}
+	}
 }
 
 func (l *Link) refuse(in arrival, why Refusal) {

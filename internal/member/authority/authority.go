@@ -3,6 +3,9 @@
 //	authority.key    the key: whoever has it owns the network
 //	campuses/XXXX    the name that each abbreviation stands for
 //	members.log      a line for each certificate, for the operator to search
+//	invitations/X/   the terms of an invitation, and a file for each time that it was used
+//	members/ID       the invitation that a member came by
+//	orders/          every order that was signed
 //
 // Any number of processes may use one folder at once. They need no lock, since a file is either
 // created whole by exactly one of them, or appended to a line at a time.
@@ -83,12 +86,7 @@ func (a *Authority) registerCampus(name string) error {
 		return err
 	}
 	path := filepath.Join(a.dir, "campuses", fmt.Sprintf("%04x", peer.CampusOf(name)))
-	first, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = keyfile.Create(path, []byte(name)); err == nil || errors.Is(err, fs.ErrExist) {
-			first, err = os.ReadFile(path)
-		}
-	}
+	first, err := createOrRead(path, []byte(name))
 	if err != nil {
 		return fmt.Errorf("cannot record the campus: %w", err)
 	}

@@ -1,0 +1,125 @@
+package member
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// OrderKind is what an order asks for. No order undoes another, so their sequence does not matter
+// and a replay can do nothing.
+type OrderKind uint8
+
+const (
+	// Revoke expels a member for good.
+	Revoke OrderKind = 1 + iota
+	// Takedown erases a blob for good.
+	Takedown
+	// WriteOff says that the nodes that are missing now will not come back.
+	WriteOff
+)
+
+const (
+	maxSubject = len(blob.Key{})
+	// MaxOrder is the most that Order.Write appends.
+	MaxOrder = 1 + 8 + 1 + maxSubject + len(Signature{})
+)
+
+// Order is the authority's word to every node. Kinds that this version does not know have the same
+// shape, so it can pass them on.
+type Order struct {
+	Kind      OrderKind
+	Issued    int64 // Unix milliseconds
+	subject   string
+	Signature Signature
+}
+
+// Revocation is the order, not yet signed, to expel a member.
+func Revocation(id ring.ID) Order {
+	var w wire.Writer
+	w.U64(uint64(id))
+	return Order{Kind: Revoke, subject: string(w)}
+}
+
+// TakedownOf is the order, not yet signed, to erase a blob.
+func TakedownOf(key blob.Key) Order { return Order{Kind: Takedown, subject: string(key[:])} }
+
+// Node is whom a Revoke expels.
+func (o Order) Node() ring.ID { return ring.ID(wire.NewReader([]byte(o.subject)).U64()) }
+
+// Key is what a Takedown erases.
+func (o Order) Key() (key blob.Key) {
+	copy(key[:], o.subject)
+	return key
+}
+
+// Time is when the order was signed, by the authority's clock.
+func (o Order) Time() time.Time { return time.UnixMilli(o.Issued).UTC() }
+
+// String is what the order says, in the words of the command that gives it.
+func (o Order) String() string {
+	switch o.Kind {
+	case Revoke:
+		return "revoke " + o.Node().String()
+	case Takedown:
+		return "takedown " + o.Key().String()
+	case WriteOff:
+		return "write-off " + o.Time().Format("20060102T150405.000Z")
+	default:
+		return fmt.Sprintf("kind-%d %x", o.Kind, o.subject)
+	}
+}
+
+// Write appends 74 bytes and the subject.
+func (o Order) Write(w *wire.Writer) {
+	o.writeClaims(w)
+	w.Raw(o.Signature[:])
+}
+
+// Marshal returns what Write appends.
+func (o Order) Marshal() []byte {
+	var w wire.Writer
+	o.Write(&w)
+	return w
+}
+
+func (o Order) writeClaims(w *wire.Writer) {
+	w.U8(uint8(o.Kind))
+	w.U64(uint64(o.Issued))
+	w.Bytes([]byte(o.subject))
+}
+
+func (o Order) statement() []byte {
+	w := wire.Writer("driftwood order 1\x00")
+	o.writeClaims(&w)
+	return w
+}
+
+// ReadOrder takes what Order.Write wrote. It does not check the signature.
+func ReadOrder(r *wire.Reader) (o Order) {
+	o.Kind, o.Issued = OrderKind(r.U8()), int64(r.U64())
+	o.subject = string(r.Raw(r.Count(maxSubject)))
+	r.Fill(o.Signature[:])
+	return o
+}
+
+// ParseOrder reads what Marshal wrote, if this network's authority signed it.
+func (n Network) ParseOrder(text []byte) (Order, bool) {
+	r := wire.NewReader(text)
+	o := ReadOrder(r)
+	return o, r.OK() && n.Ordered(o)
+}
+
+// Ordered reports whether the network's authority signed o.
+func (n Network) Ordered(o Order) bool { return ed25519.Verify(n[:], o.statement(), o.Signature[:]) }
+
+// Order dates and signs an order.
+func (i Issuer) Order(o Order, now time.Time) Order {
+	o.Issued = now.UnixMilli()
+	o.Signature = Signature(ed25519.Sign(ed25519.PrivateKey(i), o.statement()))
+	return o
+}

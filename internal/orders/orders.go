@@ -1,0 +1,254 @@
+// Package orders brings the authority's signed orders to every node, by anti-entropy with a burst of
+// rumour when there is news (Demers et al., "Epidemic algorithms for replicated database maintenance").
+//
+// The orders are a set that only grows, and each proves itself. So a member can withhold an order
+// from one partner for one exchange, and can neither forge nor undo any. A node that has started,
+// slept or been cut off knows that it may have missed some: see Informed.
+package orders
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+const (
+	// calmPeriod is the time between exchanges when there is no news.
+	calmPeriod = 5 * time.Second
+	// eagerPeriod is the same with news to tell, or while catching up.
+	eagerPeriod = 250 * time.Millisecond
+	// rumourLength is how many partners hear of news at once. That misses about e^-6 of the nodes,
+	// which find out in their next calm exchange.
+	rumourLength = 6
+	// pulse is how often the layer looks at the clock, and oversleep how late it must be to have slept.
+	pulse     = time.Second
+	oversleep = 2 * time.Second
+	// staleAfter is how long without any answer counts as being cut off.
+	staleAfter = 30 * time.Second
+	// settleTime is how long a node looks for an informed partner once it has found one that is not.
+	// After a power cut of everybody, there is none.
+	settleTime = 2 * time.Second
+	// offlineAfter is how long a node tries to catch up before it concludes that it has no network.
+	offlineAfter = 5 * time.Second
+
+	// askLife and maxAsks bound the exchanges under way. A node seldom has more than two.
+	askLife = 2 * time.Second
+	maxAsks = 16
+
+	// writeOffWindow is how near its own date a write-off must arrive. It speaks of the nodes that were
+	// missing then; obeyed during some later partition, it would give up nodes that are alive.
+	writeOffWindow = 5 * time.Minute
+)
+
+// Config joins a Gossip to its surroundings.
+type Config struct {
+	Network member.Network
+	Sender  peer.Sender
+	Rand    *rand.Rand
+	Wall    func(now peer.Time) time.Time
+	// Partner draws a live member. It is cheapest if the link has a session with it.
+	Partner func() (peer.Info, bool)
+	// Founder says that the node starts a new ring, so there is nothing that it can have missed.
+	Founder bool
+
+	// Keep is given each new order, to hand to Restore after a restart. If it is lost it is learnt again.
+	Keep func(member.Order)
+	// Obey is called once for each order that is in force.
+	Obey func(now peer.Time, order member.Order)
+}
+
+// Gossip is one node's set of orders. It is a peer.Layer.
+type Gossip struct {
+	config Config
+	book   book
+	asks   []pendingAsk
+
+	nextPulse peer.Time
+	nextAsk   peer.Time
+	rumours   int // partners yet to be told
+
+	alone       bool // a founder that has never had a partner
+	informed    bool
+	answeredAt  peer.Time // when a partner last gave us something new, or had nothing more
+	behindSince peer.Time
+	settleAt    peer.Time // when to make do with partners that are behind as well
+}
+
+type pendingAsk struct {
+	nonce    uint32
+	to       peer.Contact
+	from     int
+	sentAt   peer.Time
+	fruitful bool // it follows a page that had something new
+}
+
+// New returns a Gossip that knows no orders.
+func New(now peer.Time, config Config) *Gossip {
+	g := &Gossip{config: config, nextPulse: now, alone: config.Founder}
+	g.fallBehind(now)
+	return g
+}
+
+// Restore takes back a genuine order from an earlier run.
+func (g *Gossip) Restore(now peer.Time, order member.Order) {
+	if g.book.add(order) && order.Kind != member.WriteOff {
+		g.config.Obey(now, order)
+	}
+}
+
+// Submit takes an order from anywhere, and reports whether the node now has it.
+func (g *Gossip) Submit(now peer.Time, order member.Order) bool {
+	if g.book.has(order) {
+		return true
+	}
+	if !g.config.Network.Ordered(order) || !g.book.add(order) {
+		return false
+	}
+	g.config.Keep(order)
+	if order.Kind != member.WriteOff || g.config.Wall(now).Sub(order.Time()).Abs() <= writeOffWindow {
+		g.config.Obey(now, order)
+	}
+	if g.informed || g.alone { // What a node learns in catching up is news to nobody else.
+		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, now)
+	}
+	return true
+}
+
+// Orders returns all that the node has, oldest first.
+func (g *Gossip) Orders() []member.Order { return slices.Clone(g.book.orders) }
+
+// Len is how many orders the node has.
+func (g *Gossip) Len() int { return len(g.book.orders) }
+
+// Informed reports whether the node has caught up since it last started, slept or was cut off.
+// Until then it should serve no other node.
+func (g *Gossip) Informed(now peer.Time) bool {
+	g.notice(now)
+	return g.informed || g.alone
+}
+
+// Offline reports that the node has tried for some seconds to catch up, in vain. Its own user may
+// then as well read what it has.
+func (g *Gossip) Offline(now peer.Time) bool {
+	return !g.Informed(now) && now-max(g.behindSince, g.answeredAt) > offlineAfter
+}
+
+// notice comes first in every call, since any of them may be the first after a sleep.
+func (g *Gossip) notice(now peer.Time) {
+	switch {
+	case now > g.nextPulse+oversleep:
+		g.nextPulse, g.asks = now, nil
+		g.fallBehind(now)
+	case g.informed && now-g.answeredAt > staleAfter:
+		g.fallBehind(now)
+	}
+}
+
+func (g *Gossip) fallBehind(now peer.Time) {
+	g.informed, g.behindSince, g.settleAt, g.nextAsk = false, now, peer.Never, now
+}
+
+// Deadline implements peer.Layer.
+func (g *Gossip) Deadline() peer.Time { return min(g.nextPulse, g.nextAsk) }
+
+// Tick implements peer.Layer.
+func (g *Gossip) Tick(now peer.Time) {
+	g.notice(now)
+	g.nextPulse = now + pulse
+	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return now-a.sentAt > askLife })
+	if now < g.nextAsk {
+		return
+	}
+	if partner, ok := g.config.Partner(); ok && !g.downloading(now) {
+		if g.alone {
+			g.alone, g.informed, g.answeredAt = false, true, now
+		}
+		g.rumours = max(0, g.rumours-1)
+		g.ask(now, pendingAsk{to: partner.Contact})
+	}
+	switch {
+	case g.rumours > 0 || !g.informed && !g.Offline(now):
+		g.nextAsk = now + eagerPeriod
+	case now-g.answeredAt > 2*calmPeriod:
+		g.nextAsk = now + pulse
+	default:
+		g.nextAsk = now + calmPeriod
+	}
+}
+
+func (g *Gossip) ask(now peer.Time, a pendingAsk) {
+	if len(g.asks) == maxAsks {
+		g.asks = slices.Delete(g.asks, 0, 1)
+	}
+	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
+	g.asks = append(g.asks, a)
+	g.config.Sender.Send(now, a.to, ask{a.nonce, a.from, g.book.ladder()}.encode())
+}
+
+func (g *Gossip) awaits(id ring.ID) bool {
+	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.to.ID == id })
+}
+
+// downloading reports whether some partner is giving us page after page. No other need do so too.
+func (g *Gossip) downloading(now peer.Time) bool {
+	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.fruitful && now-a.sentAt < eagerPeriod })
+}
+
+// Receive implements peer.Layer.
+func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
+	g.notice(now)
+	switch r := wire.NewReader(message); r.U8() {
+	case kindAsk:
+		if a := readAsk(r); r.OK() {
+			g.answer(now, from.Contact, a)
+		}
+	case kindPage:
+		if p := readPage(r); r.OK() {
+			g.receivePage(now, from.Contact, p)
+		}
+	}
+}
+
+func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
+	shared, all := g.book.shared(a.ladder), g.book.orders
+	start := min(max(shared, a.from), len(all))
+	end := min(start+pageSize, len(all))
+	g.config.Sender.Send(now, asker, page{a.nonce, g.Informed(now), end < len(all), end, all[start:end]}.encode())
+	if shared < a.ladder.length && len(all) < maxOrders && !g.awaits(asker.ID) { // It has one that we lack.
+		g.ask(now, pendingAsk{to: asker})
+	}
+}
+
+func (g *Gossip) receivePage(now peer.Time, from peer.Contact, p page) {
+	i := slices.IndexFunc(g.asks, func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID })
+	if i < 0 {
+		return
+	}
+	asked, before := g.asks[i], g.Len()
+	g.asks = slices.Delete(g.asks, i, i+1)
+	for _, order := range p.orders {
+		if !g.Submit(now, order) {
+			return
+		}
+	}
+	switch {
+	case !p.more:
+		g.caughtUp(now, p.informed)
+	case p.next > asked.from && !g.downloading(now):
+		fruitful := g.Len() > before
+		if fruitful {
+			g.answeredAt = now
+		}
+		g.ask(now, pendingAsk{to: asked.to, from: p.next, fruitful: fruitful})
+	}
+}
+
+func (g *Gossip) caughtUp(now peer.Time, withInformed bool) {
+	g.answeredAt, g.settleAt = now, min(g.settleAt, now+settleTime)
+	g.informed = g.informed || withInformed || now >= g.settleAt
+}

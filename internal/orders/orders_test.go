@@ -1,0 +1,309 @@
+package orders
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/link"
+	"driftwood/internal/link/fake"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// step is the one-way delay, and how finely the fleet keeps time.
+const step = 25 * time.Millisecond
+
+var issuer = member.NewIssuer()
+
+// fleet is nodes that can each draw any other as a partner, dead or alive.
+type fleet struct {
+	now    peer.Time
+	dice   *rand.Rand
+	loss   float64
+	nodes  []*node
+	flying []letter
+}
+
+type letter struct {
+	from, to *node
+	message  []byte
+}
+
+type node struct {
+	*Gossip
+	fleet          *fleet
+	id             ring.ID
+	asleep, cutOff bool
+	kept, obeyed   []member.Order
+	bytes          int // sent and received, with the headers of IPv4 and of a session
+}
+
+func newFleet(size int) *fleet {
+	f := &fleet{dice: rand.New(rand.NewPCG(1, 2))}
+	for range size {
+		f.add()
+	}
+	f.run(10 * time.Second)
+	return f
+}
+
+func (f *fleet) add() *node {
+	n := &node{fleet: f, id: ring.ID(len(f.nodes))}
+	f.nodes = append(f.nodes, n)
+	n.start(false)
+	return n
+}
+
+func (n *node) start(founder bool) {
+	f := n.fleet
+	n.obeyed = nil
+	n.Gossip = New(f.now, Config{
+		Network: issuer.Network(), Sender: n, Rand: f.dice, Wall: fake.Wall, Founder: founder,
+		Partner: func() (peer.Info, bool) {
+			others := len(f.nodes) - 1
+			id := (int(n.id) + 1 + f.dice.IntN(max(others, 1))) % len(f.nodes)
+			return peer.Info{Contact: peer.Contact{ID: ring.ID(id)}}, others > 0
+		},
+		Keep: func(o member.Order) { n.kept = append(n.kept, o) },
+		Obey: func(_ peer.Time, o member.Order) { n.obeyed = append(n.obeyed, o) },
+	})
+	for _, o := range n.kept {
+		n.Restore(f.now, o)
+	}
+}
+
+func (n *node) Send(_ peer.Time, to peer.Contact, message []byte) int {
+	if len(message) > peer.MaxMessage {
+		panic("the message is too long")
+	}
+	receiver, cost := n.fleet.nodes[to.ID], 28+link.Overhead+1+len(message)
+	n.bytes, receiver.bytes = n.bytes+cost, receiver.bytes+cost
+	n.fleet.flying = append(n.fleet.flying, letter{n, receiver, bytes.Clone(message)})
+	return cost
+}
+
+func (f *fleet) step() {
+	f.now += step
+	letters := f.flying
+	f.flying = nil
+	for _, l := range letters {
+		if !l.to.asleep && !l.to.cutOff && !l.from.cutOff && f.dice.Float64() >= f.loss {
+			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id}}, l.message)
+		}
+	}
+	for _, n := range f.nodes {
+		if !n.asleep && n.Deadline() <= f.now {
+			n.Tick(f.now)
+		}
+	}
+}
+
+func (f *fleet) run(d time.Duration) {
+	for range d / step {
+		f.step()
+	}
+}
+
+// await returns how long it took for every node that is awake to meet a condition.
+func (f *fleet) await(t *testing.T, limit time.Duration, met func(*node) bool) time.Duration {
+	t.Helper()
+	start := f.now
+	for slices.ContainsFunc(f.nodes, func(n *node) bool { return !n.asleep && !met(n) }) {
+		if f.step(); f.now-start > limit {
+			t.Fatalf("not within %v", limit)
+		}
+	}
+	return f.now - start
+}
+
+func (f *fleet) informed(n *node) bool { return n.Informed(f.now) }
+
+func obeyed(count int) func(*node) bool { return func(n *node) bool { return len(n.obeyed) == count } }
+
+func (f *fleet) sign(o member.Order) member.Order { return issuer.Order(o, fake.Wall(f.now)) }
+
+// takedowns are dated a millisecond apart, from the given one on.
+func takedowns(first, count int) (orders []member.Order) {
+	for i := first; i < first+count; i++ {
+		orders = append(orders, issuer.Order(member.TakedownOf(blob.Key{byte(i), byte(i >> 8)}), time.UnixMilli(int64(i))))
+	}
+	return orders
+}
+
+func (f *fleet) restoreEverywhere(orders []member.Order) {
+	for _, n := range f.nodes {
+		for _, o := range orders {
+			n.Restore(f.now, o)
+		}
+	}
+}
+
+func TestAnOrderReachesEveryNodeDespiteLossAndDeadPartners(t *testing.T) {
+	f := newFleet(2000)
+	f.loss = 0.05
+	for _, n := range f.nodes[1800:] {
+		n.asleep = true
+	}
+	f.nodes[0].Submit(f.now, f.sign(member.Revocation(7)))
+	t.Log("took", f.await(t, 20*time.Second, obeyed(1)))
+}
+
+func TestAgreementCostsLittleHoweverManyOrdersThereAre(t *testing.T) {
+	const minute = 60
+	f := newFleet(20)
+	f.restoreEverywhere(takedowns(0, 4000))
+	total := 0
+	for _, n := range f.nodes {
+		n.bytes = 0
+	}
+	f.run(minute * time.Second)
+	for _, n := range f.nodes {
+		total += n.bytes
+	}
+	rate := total / len(f.nodes) / minute
+	if t.Log(rate, "B/s"); rate > 100 {
+		t.Error("that is over the budget")
+	}
+}
+
+func TestANodeIsNotInformedUntilItHasWhatItMissed(t *testing.T) {
+	for name, away := range map[string]struct {
+		length      time.Duration
+		leave, back func(*node)
+	}{
+		"short sleep": {4 * time.Second, func(n *node) { n.asleep = true }, func(n *node) { n.asleep = false }},
+		"cut":         {time.Minute, func(n *node) { n.cutOff = true }, func(n *node) { n.cutOff = false }},
+		"restart":     {time.Second, func(n *node) { n.asleep = true }, func(n *node) { n.asleep = false; n.start(false) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(40)
+			absent := f.nodes[20:] // Half of their partners are as much behind as they are.
+			for _, n := range absent {
+				away.leave(n)
+			}
+			for _, o := range takedowns(0, 20) {
+				for _, n := range f.nodes[:20] {
+					n.Submit(f.now, o)
+				}
+			}
+			f.run(away.length)
+			for _, n := range absent {
+				away.back(n)
+			}
+			f.await(t, 5*time.Second, func(n *node) bool {
+				if f.informed(n) && len(n.obeyed) < 20 {
+					t.Fatalf("node %d would serve with %d of 20 orders", n.id, len(n.obeyed))
+				}
+				return f.informed(n)
+			})
+		})
+	}
+}
+
+func TestAfterAPowerCutOfEverybodyTheNodesSettle(t *testing.T) {
+	f := newFleet(10)
+	f.nodes[3].Submit(f.now, f.sign(member.Revocation(7)))
+	for _, n := range f.nodes {
+		n.start(false)
+	}
+	f.await(t, 3*time.Second, f.informed)
+	f.await(t, 0, obeyed(1))
+}
+
+func TestAFounderNeverWaitsAndALonerServesItsOwnUserInTheEnd(t *testing.T) {
+	f := newFleet(1)
+	if loner := f.nodes[0]; f.informed(loner) || !loner.Offline(f.now) {
+		t.Error("a node that has found nobody should be offline")
+	}
+	f.nodes[0].start(true)
+	f.run(time.Minute)
+	f.await(t, 0, f.informed)
+	f.add()
+	f.await(t, 4*step, f.informed)
+}
+
+func TestBooksThatDifferAnywhereBecomeOne(t *testing.T) {
+	all := takedowns(0, 100)
+	for gap := range 20 {
+		f := newFleet(2)
+		for i, o := range all {
+			for j, n := range f.nodes {
+				if i != [2]int{5 * gap, 99 - 3*gap}[j] {
+					n.Restore(f.now, o)
+				}
+			}
+		}
+		f.await(t, 15*time.Second, obeyed(len(all)))
+	}
+}
+
+func TestANewcomerFetchesALongBookAboutOnce(t *testing.T) {
+	const count = 1000
+	f := newFleet(10)
+	f.restoreEverywhere(takedowns(0, count))
+	f.loss = 0.01
+	newcomer := f.add()
+	took := f.await(t, 20*time.Second, f.informed)
+	if t.Log(newcomer.bytes, "bytes in", took); newcomer.Len() != count || newcomer.bytes > 2*count*member.MaxOrder {
+		t.Errorf("it has %d orders", newcomer.Len())
+	}
+}
+
+func TestOnlyTheAuthorityCanGiveAnOrder(t *testing.T) {
+	f := newFleet(5)
+	genuine := f.sign(member.Revocation(7))
+	retargeted, redated := member.Revocation(8), genuine
+	retargeted.Issued, retargeted.Signature = genuine.Issued, genuine.Signature
+	redated.Issued++
+	f.nodes[0].Submit(f.now, genuine)
+	for _, forged := range []member.Order{retargeted, redated, member.NewIssuer().Order(member.Revocation(9), fake.Wall(0))} {
+		if f.nodes[0].Submit(f.now, forged) {
+			t.Errorf("took %v", forged)
+		}
+		f.nodes[4].book.add(forged) // and this member offers it to all
+	}
+	f.run(time.Minute)
+	for _, n := range f.nodes[:4] {
+		if !slices.Equal(n.obeyed, []member.Order{genuine}) {
+			t.Errorf("obeyed %v", n.obeyed)
+		}
+	}
+}
+
+func TestAWriteOffIsObeyedOnceAndOnlyNearItsDate(t *testing.T) {
+	f := newFleet(5)
+	sleeper, restarted := f.nodes[3], f.nodes[4]
+	sleeper.asleep = true
+	order := f.sign(member.Order{Kind: member.WriteOff})
+	f.nodes[0].Submit(f.now, order)
+	f.await(t, 10*time.Second, obeyed(1))
+	restarted.start(false)
+	restarted.Submit(f.now, order)
+	f.run(writeOffWindow)
+	sleeper.asleep = false
+	f.await(t, 10*time.Second, func(n *node) bool { return n.Len() == 1 })
+	if len(sleeper.obeyed)+len(restarted.obeyed) > 0 {
+		t.Errorf("obeyed %v late, and %v again", sleeper.obeyed, restarted.obeyed)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	known := takedowns(0, 12)
+	f.Add(ask{from: 3, ladder: ladder{2, []uint32{1, 2}}}.encode())
+	f.Add(page{more: true, next: 2, orders: known[:2]}.encode())
+	f.Fuzz(func(t *testing.T, message []byte) {
+		fleet := newFleet(2)
+		fleet.restoreEverywhere(known)
+		n := fleet.nodes[0]
+		n.asks = []pendingAsk{{to: peer.Contact{ID: 1}, sentAt: fleet.now}}
+		n.Receive(fleet.now, peer.Identity{Contact: peer.Contact{ID: 1}}, message)
+		if len(n.kept) > 0 || len(fleet.flying) > 4 {
+			t.Errorf("kept %v and sent %d messages", n.kept, len(fleet.flying))
+		}
+	})
+}
