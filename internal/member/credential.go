@@ -15,6 +15,36 @@ type Credential struct {
 	Network Network
 	Certificate
 	PrivateKey ed25519.PrivateKey
+	Enrolment
+}
+
+// Enrolment is what a member that joined by invitation knows besides. It is empty in an issued credential.
+type Enrolment struct {
+	Authority  string   // HOST:PORT of the server that renews the certificate
+	RenewAfter Expiry   // when to start asking it
+	Join       []string // members to start from, each as HOST:PORT
+}
+
+// MaxJoin bounds Enrolment.Join.
+const MaxJoin = 64
+
+// Write appends the enrolment.
+func (e Enrolment) Write(w *wire.Writer) {
+	w.Bytes([]byte(e.Authority))
+	w.U32(uint32(e.RenewAfter))
+	w.Uvarint(uint64(len(e.Join)))
+	for _, addr := range e.Join {
+		w.Bytes([]byte(addr))
+	}
+}
+
+// ReadEnrolment takes what Enrolment.Write wrote.
+func ReadEnrolment(r *wire.Reader) (e Enrolment) {
+	e.Authority, e.RenewAfter = string(r.Bytes()), Expiry(r.U32())
+	for range r.Count(MaxJoin) {
+		e.Join = append(e.Join, string(r.Bytes()))
+	}
+	return e
 }
 
 const credentialType = "DRIFTWOOD CREDENTIAL 1"
@@ -25,6 +55,9 @@ func (c Credential) Marshal() []byte {
 	w.Raw(c.Network[:])
 	c.Certificate.Write(&w)
 	w.Raw(c.PrivateKey.Seed())
+	if c.Authority != "" {
+		c.Enrolment.Write(&w)
+	}
 	return pem.EncodeToMemory(&pem.Block{Type: credentialType, Bytes: w, Headers: map[string]string{
 		"Network":     c.Network.String(),
 		"Node":        c.ID.String(),
@@ -44,6 +77,10 @@ func ParseCredential(text []byte) (c Credential, err error) {
 	r.Fill(c.Network[:])
 	c.Certificate = ReadCertificate(r)
 	seed := r.Raw(ed25519.SeedSize)
+	if rest := r.Rest(); len(rest) > 0 {
+		r = wire.NewReader(rest)
+		c.Enrolment = ReadEnrolment(r)
+	}
 	if !r.OK() {
 		return Credential{}, errors.New("it is cut short or damaged")
 	}

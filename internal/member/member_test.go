@@ -14,9 +14,10 @@ var terms = Terms{Campus: "Lærdal: east", MayPublish: true, Expires: 1_900_000_
 
 func TestACredentialSurvivesItsFile(t *testing.T) {
 	want := NewIssuer().Issue(terms)
-	got, err := ParseCredential(want.Marshal())
-	if err != nil || !reflect.DeepEqual(got, want) {
-		t.Fatalf("got %+v, %v", got, err)
+	for _, want.Enrolment = range []Enrolment{{}, {"example.org:7472", 1_850_000_000, []string{"a:1", "b:2"}}} {
+		if got, err := ParseCredential(want.Marshal()); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, %v", got, err)
+		}
 	}
 }
 
@@ -54,7 +55,7 @@ func TestAProofIsForOneRecordPurposeAndNetwork(t *testing.T) {
 
 func TestTheLargestCertificateHasTheStatedSize(t *testing.T) {
 	var w wire.Writer
-	NewIssuer().Issue(Terms{Campus: strings.Repeat("x", MaxCampusName)}).Write(&w)
+	NewIssuer().Issue(Terms{Campus: strings.Repeat("x", MaxCampusName)}).Certificate.Write(&w)
 	if len(w) != MaxCertificate {
 		t.Errorf("%d bytes, want %d", len(w), MaxCertificate)
 	}

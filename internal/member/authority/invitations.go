@@ -1,0 +1,172 @@
+package authority
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sort"
+	"strconv"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/member/keyfile"
+	"driftwood/internal/ring"
+)
+
+// Secret is what redeems an invitation. The folder keeps only its hash.
+type Secret [16]byte
+
+// Invitation lets people make members of their own machines.
+type Invitation struct {
+	Campus     string    `json:"campus"`
+	MayPublish bool      `json:"may_publish"`
+	Uses       int       `json:"uses"`
+	RedeemBy   time.Time `json:"redeem_by"`
+	// Lease is the life of each certificate. Members renew after a third of it, so the authority may
+	// be down for two thirds.
+	Lease time.Duration `json:"lease_ns"`
+	// Until, if set, is when renewing stops.
+	Until time.Time `json:"until,omitzero"`
+}
+
+// Refusal is an answer that asking again will not change. Its text is for the member.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refuse(why string, args ...any) error {
+	return Refusal(fmt.Sprintf(why, args...) + ": ask the network's operator for a new invitation")
+}
+
+// Grant is a certificate, and when to come back for the next.
+type Grant struct {
+	member.Certificate
+	RenewAfter member.Expiry
+}
+
+// Invite records an invitation.
+func (a *Authority) Invite(invitation Invitation) (secret Secret, err error) {
+	if invitation.Uses < 1 || invitation.Lease < time.Second {
+		return Secret{}, errors.New("an invitation needs at least one use, and a lease of at least a second")
+	}
+	if err := a.registerCampus(invitation.Campus); err != nil {
+		return Secret{}, err
+	}
+	rand.Read(secret[:])
+	return secret, writeJSON(filepath.Join(a.invitationDir(secret), "terms"), invitation)
+}
+
+// Redeem spends one use of an invitation, to make a member of whoever has proved to hold key.
+func (a *Authority) Redeem(secret Secret, key member.PublicKey, now time.Time) (Grant, error) {
+	dir := a.invitationDir(secret)
+	invitation, err := readInvitation(filepath.Join(dir, "terms"), "this token is unknown, or was withdrawn")
+	if err != nil {
+		return Grant{}, err
+	}
+	if now.After(invitation.RedeemBy) {
+		return Grant{}, refuse("this token expired at %s", invitation.RedeemBy.UTC().Format(time.RFC3339))
+	}
+	id := member.NewID()
+	grant, err := a.grant(id, key, invitation, now)
+	if err != nil {
+		return Grant{}, err
+	}
+	if err := spend(dir, invitation.Uses, id); err != nil {
+		return Grant{}, err
+	}
+	if err := writeJSON(a.memberPath(id), invitation); err != nil {
+		return Grant{}, err
+	}
+	return grant, a.log(grant.Certificate, "joined invitation="+filepath.Base(dir))
+}
+
+// Renew extends the certificate of a member that has proved to hold its key. The old one may have
+// expired, as it will on a laptop that spent the summer in a drawer.
+func (a *Authority) Renew(old member.Certificate, now time.Time) (Grant, error) {
+	if !a.Network().Certified(old) {
+		return Grant{}, refuse("this credential belongs to another network")
+	}
+	if _, err := os.Stat(a.orderPath(member.Revocation(old.ID))); err == nil {
+		return Grant{}, refuse("this credential was revoked")
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return Grant{}, err
+	}
+	invitation, err := readInvitation(a.memberPath(old.ID), "the authority has no record of this member")
+	if err != nil {
+		return Grant{}, err
+	}
+	grant, err := a.grant(old.ID, old.Key, invitation, now)
+	if err != nil {
+		return Grant{}, err
+	}
+	return grant, a.log(grant.Certificate, "renewed")
+}
+
+func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitation, now time.Time) (Grant, error) {
+	end := now.Add(invitation.Lease)
+	if until := invitation.Until; !until.IsZero() && until.Before(end) {
+		if !now.Before(until) {
+			return Grant{}, refuse("this membership ended at %s", until.UTC().Format(time.RFC3339))
+		}
+		end = until
+	}
+	terms := member.Terms{Campus: invitation.Campus, MayPublish: invitation.MayPublish, Expires: member.ExpiryAt(end)}
+	return Grant{a.issuer.Certify(id, key, terms), member.ExpiryAt(now.Add(invitation.Lease / 3))}, nil
+}
+
+// spend claims the first free use. Uses are numbered without gaps, so a binary search finds it.
+func spend(dir string, uses int, id ring.ID) error {
+	path := func(use int) string { return filepath.Join(dir, "use-"+strconv.Itoa(use+1)) }
+	isFree := func(use int) bool {
+		_, err := os.Stat(path(use))
+		return err != nil
+	}
+	for use := sort.Search(uses, isFree); use < uses; use++ {
+		if err := keyfile.Create(path(use), []byte(id.String()+"\n")); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return refuse("this token is spent (it was for %d machine(s))", uses)
+}
+
+// Name is the name of the invitation's folder.
+func (s Secret) Name() string {
+	sum := sha256.Sum256(s[:])
+	return hex.EncodeToString(sum[:len(s)])
+}
+
+func (a *Authority) invitationDir(secret Secret) string {
+	return filepath.Join(a.dir, "invitations", secret.Name())
+}
+
+func (a *Authority) memberPath(id ring.ID) string {
+	return filepath.Join(a.dir, "members", id.String())
+}
+
+func readInvitation(path, ifAbsent string) (invitation Invitation, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Invitation{}, refuse("%s", ifAbsent)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &invitation)
+	}
+	return invitation, err
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return keyfile.Create(path, append(text, '\n'))
+}
+
+// Issuer is the authority's key, with which its server proves who it is.
+func (a *Authority) Issuer() member.Issuer { return a.issuer }

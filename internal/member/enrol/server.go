@@ -1,0 +1,97 @@
+package enrol
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
+	"driftwood/internal/wire"
+)
+
+const (
+	// callTimeout bounds a whole call, on either side.
+	callTimeout = 10 * time.Second
+	// maxConnections lets a lecture hall join at once.
+	maxConnections = 1024
+)
+
+// Server redeems invitations and renews certificates.
+type Server struct {
+	Authority *authority.Authority
+	Join      []string // the members that newcomers start from
+	Now       func() time.Time
+	Log       *slog.Logger
+}
+
+// Serve answers on listener until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	config, err := showing(ed25519.PrivateKey(s.Authority.Issuer()))
+	if err != nil {
+		return err
+	}
+	config.ClientAuth = tls.RequireAnyClientCert
+	mux := http.NewServeMux()
+	mux.Handle("POST "+joinPath, s.granting("joined", s.join))
+	mux.Handle("POST "+renewPath, s.granting("renewed", s.renew))
+	server := &http.Server{
+		Handler: mux, ReadTimeout: callTimeout, WriteTimeout: callTimeout, MaxHeaderBytes: maxBody,
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), // port scanners, mostly
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	err = server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), config))
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+func (s *Server) join(key member.PublicKey, r *wire.Reader) (authority.Grant, error) {
+	var secret authority.Secret
+	r.Fill(secret[:])
+	return s.Authority.Redeem(secret, key, s.Now())
+}
+
+func (s *Server) renew(key member.PublicKey, r *wire.Reader) (authority.Grant, error) {
+	old := member.ReadCertificate(r)
+	if !r.OK() || old.Key != key {
+		return authority.Grant{}, authority.Refusal("that is not the certificate of the key that was shown")
+	}
+	return s.Authority.Renew(old, s.Now())
+}
+
+func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Reader) (authority.Grant, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		key, ok := shown(r.TLS)
+		body, err := io.ReadAll(io.LimitReader(r.Body, maxBody))
+		if !ok || err != nil {
+			http.Error(w, "show an Ed25519 key, and send the whole request", http.StatusBadRequest)
+			return
+		}
+		grant, err := decide(key, wire.NewReader(body))
+		if refusal, ok := errors.AsType[authority.Refusal](err); ok {
+			s.Log.Info("refused", "from", r.RemoteAddr, "why", refusal)
+			http.Error(w, refusal.Error(), http.StatusForbidden)
+			return
+		}
+		if err != nil {
+			s.Log.Error("cannot use the authority's folder", "error", err)
+			http.Error(w, "it cannot use its records", http.StatusServiceUnavailable)
+			return
+		}
+		s.Log.Info(event, "node", grant.ID.String(), "campus", grant.Campus, "from", r.RemoteAddr)
+		var answer wire.Writer
+		grant.Write(&answer)
+		member.Enrolment{RenewAfter: grant.RenewAfter, Join: s.Join}.Write(&answer)
+		_, _ = w.Write(answer) // If this fails there is nobody to tell.
+	}
+}

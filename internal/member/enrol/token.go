@@ -1,0 +1,81 @@
+// Package enrol lets a machine become a member with a token, and stay one, without its private key
+// ever leaving it.
+//
+// It is two HTTP calls over TLS 1.3, in which each side shows a bare Ed25519 key: the server the
+// authority's, which the token pins, and the client its own. No certificate authority is involved.
+package enrol
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"hash/crc32"
+	"strings"
+
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
+	"driftwood/internal/wire"
+)
+
+const (
+	tokenPrefix = "dw1_"
+
+	joinPath  = "/v1/join"
+	renewPath = "/v1/renew"
+	// maxBody is far more than any request or answer.
+	maxBody = 32 << 10
+)
+
+// Token is all that a newcomer needs.
+type Token struct {
+	Network member.Network
+	Secret  authority.Secret
+	Server  string // HOST:PORT
+}
+
+// String is one word, that survives a shell and an e-mail.
+func (t Token) String() string {
+	var w wire.Writer
+	w.Raw(t.Network[:])
+	w.Raw(t.Secret[:])
+	w.Bytes([]byte(t.Server))
+	w.U32(crc32.ChecksumIEEE(w))
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(w)
+}
+
+// ParseToken reads what String wrote.
+func ParseToken(text string) (t Token, err error) {
+	text = strings.TrimSpace(text)
+	raw, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, tokenPrefix))
+	r := wire.NewReader(raw)
+	r.Fill(t.Network[:])
+	r.Fill(t.Secret[:])
+	t.Server = string(r.Bytes())
+	if t.String() != text {
+		return Token{}, errors.New("that is not a whole token: copy all of it, from " + tokenPrefix + " to its end")
+	}
+	return t, nil
+}
+
+// showing returns a TLS configuration that proves possession of key. X.509 is only its envelope.
+func showing(key ed25519.PrivateKey) (*tls.Config, error) {
+	var blank x509.Certificate
+	der, err := x509.CreateCertificate(rand.Reader, &blank, &blank, key.Public(), key)
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
+	}, err
+}
+
+// shown returns the key that the other side has proved to hold.
+func shown(state *tls.ConnectionState) (member.PublicKey, bool) {
+	if state != nil && len(state.PeerCertificates) > 0 {
+		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+			return member.PublicKey(key), true
+		}
+	}
+	return member.PublicKey{}, false
+}
