@@ -49,6 +49,10 @@ func (b *book) digest(length int) uint32 {
 	return b.digests[length-1]
 }
 
+func (b *book) startsWith(length int, digest uint32) bool {
+	return length <= len(b.orders) && b.digest(length) == digest
+}
+
 // A ladder describes a book by its length, and by the digests of all of it, of all but the last
 // order, all but the last 3, the last 7, and so on.
 type ladder struct {
@@ -70,7 +74,7 @@ func (b *book) ladder() ladder {
 // book is at most twice what really differs.
 func (b *book) shared(theirs ladder) int {
 	for rung, digest := range theirs.rungs {
-		if n := rungLength(theirs.length, rung); n > 0 && n <= len(b.orders) && b.digest(n) == digest {
+		if n := rungLength(theirs.length, rung); n > 0 && b.startsWith(n, digest) {
 			return n
 		}
 	}

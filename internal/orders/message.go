@@ -12,7 +12,7 @@ const (
 	kindAsk  = 1
 	kindPage = 2
 
-	pageHeader = 1 + 4 + 1 + 3 + 1
+	pageHeader = 1 + 4 + 1 + 3 + 4 + 3 + 1
 	pageSize   = (peer.MaxMessage - pageHeader) / member.MaxOrder
 )
 
@@ -45,16 +45,19 @@ func readAsk(r *wire.Reader) (a ask) {
 // page answers an ask. Between nodes that agree it has no orders.
 type page struct {
 	nonce    uint32
-	informed bool // the answerer is not itself catching up
-	more     bool
-	next     int // where the next page starts
+	informed bool   // the answerer is not itself catching up
+	length   int    // of the answerer's book
+	digest   uint32 // of all of it
+	next     int    // where the next page starts
 	orders   []member.Order
 }
 
 func (p page) encode() []byte {
 	w := wire.Writer{kindPage}
 	w.U32(p.nonce)
-	w.Flags(p.informed, p.more)
+	w.Flags(p.informed)
+	w.Uvarint(uint64(p.length))
+	w.U32(p.digest)
 	w.Uvarint(uint64(p.next))
 	w.Uvarint(uint64(len(p.orders)))
 	for _, o := range p.orders {
@@ -65,8 +68,8 @@ func (p page) encode() []byte {
 
 func readPage(r *wire.Reader) (p page) {
 	p.nonce = r.U32()
-	r.Flags(&p.informed, &p.more)
-	p.next = readIndex(r)
+	r.Flags(&p.informed)
+	p.length, p.digest, p.next = readIndex(r), r.U32(), readIndex(r)
 	for range r.Count(pageSize) {
 		p.orders = append(p.orders, member.ReadOrder(r))
 	}

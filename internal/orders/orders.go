@@ -218,7 +218,10 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 	shared, all := g.book.shared(a.ladder), g.book.orders
 	start := min(max(shared, a.from), len(all))
 	end := min(start+pageSize, len(all))
-	g.config.Sender.Send(now, asker, page{a.nonce, g.Informed(now), end < len(all), end, all[start:end]}.encode())
+	g.config.Sender.Send(now, asker, page{
+		nonce: a.nonce, informed: g.Informed(now), length: len(all), digest: g.book.digest(len(all)),
+		next: end, orders: all[start:end],
+	}.encode())
 	if shared < a.ladder.length && len(all) < maxOrders && !g.awaits(asker.ID) { // It has one that we lack.
 		g.ask(now, pendingAsk{to: asker})
 	}
@@ -237,7 +240,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Contact, p page) {
 		}
 	}
 	switch {
-	case !p.more:
+	case p.next == p.length || g.book.startsWith(p.length, p.digest):
 		g.caughtUp(now, p.informed)
 	case p.next > asked.from && !g.downloading(now):
 		fruitful := g.Len() > before

@@ -295,7 +295,7 @@ func TestAWriteOffIsObeyedOnceAndOnlyNearItsDate(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	known := takedowns(0, 12)
 	f.Add(ask{from: 3, ladder: ladder{2, []uint32{1, 2}}}.encode())
-	f.Add(page{more: true, next: 2, orders: known[:2]}.encode())
+	f.Add(page{length: 20, next: 2, orders: known[:2]}.encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
 		fleet := newFleet(2)
 		fleet.restoreEverywhere(known)
