@@ -19,14 +19,16 @@ import (
 //	challenge  head | cookie 20                        say hello again, with this
 //	refusal    head | reason 1                         a hint for the operator
 const (
-	version = 1
+	kindHello = version<<4 + iota
+	kindWelcome
+	kindData
+	kindBounce
+	kindChallenge
+	kindRefusal
+)
 
-	kindHello     = version<<4 | 0
-	kindWelcome   = version<<4 | 1
-	kindData      = version<<4 | 2
-	kindBounce    = version<<4 | 3
-	kindChallenge = version<<4 | 4
-	kindRefusal   = version<<4 | 5
+const (
+	version = 1
 
 	headSize = 1 + 4
 
