@@ -75,9 +75,17 @@ func (d *driver) inject(e scenario.Timed) error {
 		victims = d.victims(r, e)
 	}
 	d.noteFault(e, len(victims))
-	for _, n := range victims {
+	for turn, n := range victims {
 		own := rand.New(rand.NewPCG(r.Uint64(), r.Uint64()))
-		d.try(func() error { return d.harm(own, n, e.Event) })
+		d.try(func() error {
+			if e.Do != scenario.Roll {
+				return d.harm(own, n, e.Event)
+			}
+			if !d.sleepUntil(e.Due + time.Duration(turn)*e.For.Duration()) {
+				return nil
+			}
+			return d.crash(own, n, scenario.Event{For: e.For / 2})
+		})
 	}
 	return nil
 }

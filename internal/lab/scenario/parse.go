@@ -85,7 +85,7 @@ func (p Phase) validate() error {
 	}
 	for _, e := range p.Events {
 		switch {
-		case !slices.Contains([]Action{Join, Crash, Pause, Corrupt, KillHolders}, e.Do):
+		case !slices.Contains([]Action{Join, Crash, Roll, Pause, Corrupt, KillHolders}, e.Do):
 			return fmt.Errorf("unknown action %q", e.Do)
 		case !slices.Contains([]Disk{Kept, Empty, Old}, e.Disk):
 			return fmt.Errorf("unknown disk %q", e.Disk)
@@ -95,7 +95,7 @@ func (p Phase) validate() error {
 			return fmt.Errorf("%s needs either a count or a share", e.Do)
 		case e.Do == KillHolders && (e.Count == 0 || l.Puts == 0):
 			return errors.New("kill_holders needs a count, and puts")
-		case e.For <= 0 && (e.Do == Pause || e.Disk != Kept || e.NewAddress):
+		case e.For <= 0 && (e.Do == Pause || e.Do == Roll || e.Disk != Kept || e.NewAddress):
 			return fmt.Errorf("this %s needs for_s", e.Do)
 		}
 	}

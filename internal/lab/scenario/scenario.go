@@ -81,6 +81,7 @@ type Action string
 const (
 	Join        Action = "join"         // a crowd arrives over For, all through the same three members
 	Crash       Action = "crash"        // killed; back after For, or never if that is zero
+	Roll        Action = "roll"         // killed in turn, one every For, and each back after half of that
 	Pause       Action = "pause"        // frozen for For
 	Corrupt     Action = "corrupt"      // bytes flip under the data folder
 	KillHolders Action = "kill_holders" // Count holders of the next acknowledged blob die for good
