@@ -10,8 +10,13 @@ import (
 )
 
 type authorityCommand struct {
-	Init  authorityInitCommand  `cmd:"" help:"Found a network."`
-	Issue authorityIssueCommand `cmd:"" help:"Write the one file that makes one node a member."`
+	Init     authorityInitCommand  `cmd:"" help:"Found a network."`
+	Issue    authorityIssueCommand `cmd:"" help:"Write the one file that makes one node a member."`
+	Invite   inviteCommand         `cmd:"" help:"Make a token with which people can join."`
+	Serve    serveCommand          `cmd:"" help:"Redeem tokens and renew credentials."`
+	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
+	Takedown takedownCommand       `cmd:"" help:"Erase a blob from every node."`
+	WriteOff writeOffCommand       `cmd:"" help:"Declare that the nodes which are missing will not come back."`
 }
 
 func (authorityCommand) Help() string {

@@ -8,6 +8,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"driftwood/client"
+	"driftwood/internal/member/authority"
 )
 
 // Scripts rely on these exit codes, which docs/commands.md lists.
@@ -34,7 +35,7 @@ func exitCodeOf(err error) int {
 		return exitNotFound
 	case errors.Is(err, client.ErrRetryLater):
 		return exitRetryLater
-	case errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),
+	case errors.As(err, new(authority.Refusal)), errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthorized),
 		errors.Is(err, client.ErrTooLarge), errors.Is(err, client.ErrGone), errors.Is(err, client.ErrConflict):
 		return exitRefused
 	case errors.Is(err, client.ErrUnreachable):

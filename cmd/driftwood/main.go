@@ -27,6 +27,7 @@ type commands struct {
 	Get       getCommand       `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
 	Where     whereCommand     `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`
 	Dev       devCommand       `cmd:"" group:"network" help:"Run a whole network on this machine, and watch it work."`
+	Join      joinCommand      `cmd:"" group:"network" help:"Become a member with a token, and run a node."`
 	Node      nodeCommand      `cmd:"" group:"network" help:"Run a node."`
 	Status    statusCommand    `cmd:"" group:"network" help:"Show how a node is doing."`
 	Doctor    doctorCommand    `cmd:"" group:"network" help:"Check this machine and its node, and say what to do."`

@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/host"
 	"driftwood/internal/localnet"
 	"driftwood/internal/member"
+	"driftwood/internal/member/enrol"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/node"
 )
@@ -63,6 +64,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	server := c.gateways(running, config.Credential, token)
+	go enrol.KeepRenewed(ctx, c.Credential, config.Credential, config.Log, running.Renew)
 
 	status := running.Status()
 	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())
@@ -85,12 +87,16 @@ func (c nodeCommand) config() (node.Config, error) {
 	for _, addr := range c.Join {
 		config.Join = append(config.Join, netip.AddrPort(addr))
 	}
+	if len(c.Join) == 0 {
+		config.Join = credential.Join
+	}
 	return config, err
 }
 
 // gateways puts together all that the node serves over HTTP.
 func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) *api.Server {
 	server := api.New(running, token)
+	server.ServeOrders(running)
 	server.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
 		running.Drain()
 		return api.WriteJSON(w, http.StatusAccepted, struct{}{})

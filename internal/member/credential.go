@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/pem"
 	"errors"
+	"net/netip"
 	"strconv"
 
 	"driftwood/internal/wire"
@@ -20,9 +21,9 @@ type Credential struct {
 
 // Enrolment is what a member that joined by invitation knows besides. It is empty in an issued credential.
 type Enrolment struct {
-	Authority  string   // HOST:PORT of the server that renews the certificate
-	RenewAfter Expiry   // when to start asking it
-	Join       []string // members to start from, each as HOST:PORT
+	Authority  string           // HOST:PORT of the server that renews the certificate
+	RenewAfter Expiry           // when to start asking it
+	Join       []netip.AddrPort // members to start from
 }
 
 // MaxJoin bounds Enrolment.Join.
@@ -34,7 +35,7 @@ func (e Enrolment) Write(w *wire.Writer) {
 	w.U32(uint32(e.RenewAfter))
 	w.Uvarint(uint64(len(e.Join)))
 	for _, addr := range e.Join {
-		w.Bytes([]byte(addr))
+		w.Addr(addr)
 	}
 }
 
@@ -42,7 +43,7 @@ func (e Enrolment) Write(w *wire.Writer) {
 func ReadEnrolment(r *wire.Reader) (e Enrolment) {
 	e.Authority, e.RenewAfter = string(r.Bytes()), Expiry(r.U32())
 	for range r.Count(MaxJoin) {
-		e.Join = append(e.Join, string(r.Bytes()))
+		e.Join = append(e.Join, r.Addr())
 	}
 	return e
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"net/netip"
 	"reflect"
 	"strings"
 	"testing"
@@ -14,7 +15,7 @@ var terms = Terms{Campus: "Lærdal: east", MayPublish: true, Expires: 1_900_000_
 
 func TestACredentialSurvivesItsFile(t *testing.T) {
 	want := NewIssuer().Issue(terms)
-	for _, want.Enrolment = range []Enrolment{{}, {"example.org:7472", 1_850_000_000, []string{"a:1", "b:2"}}} {
+	for _, want.Enrolment = range []Enrolment{{}, {"example.org:7472", 1_850_000_000, []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7471")}}} {
 		if got, err := ParseCredential(want.Marshal()); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v, %v", got, err)
 		}

@@ -63,6 +63,9 @@ type flight struct {
 
 // obtain finds a blob or a note, on this node or else on the network.
 func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fetched, error) {
+	if err := n.catchUp(ctx); err != nil {
+		return nil, api.Fetched{}, err
+	}
 	if body, err := n.shelf.Open(key); err == nil {
 		n.counts.localGets.Add(1)
 		return body, api.Fetched{}, nil

@@ -50,7 +50,8 @@ func (n *Node) ringMetrics(p *metricsPage, now peer.Time) {
 	p.metric("population", "The node's estimate of the number of members.").value(int64(ring.Population + 0.5))
 	p.metric("successors", "Successors in the node's view.").value(int64(len(ring.Successors)))
 	p.metric("rounds_total", "Gossip rounds.").value(int64(ring.Round))
-	p.metric("credential_expiry_timestamp_seconds", "When the credential ends, or 0 for never.").value(int64(n.config.Credential.Expires))
+	p.metric("credential_expiry_timestamp_seconds", "When the credential ends, or 0 for never.").value(int64(n.link.Credential.Expires))
+	p.metric("orders", "Orders of the authority that the node has. All nodes should agree.").value(int64(n.orders.Len()))
 	p.metric("trouble", "Troubles that the node's status spells out.")
 	for _, t := range n.troubles(now) {
 		p.value(1, "code", t.code)

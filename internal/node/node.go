@@ -23,6 +23,7 @@ import (
 	"driftwood/internal/link"
 	"driftwood/internal/member"
 	"driftwood/internal/node/shelf"
+	"driftwood/internal/orders"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica"
@@ -55,13 +56,14 @@ type Config struct {
 
 // Node is a running member of a network. Its methods may be called from several goroutines.
 type Node struct {
-	config  Config
-	log     *slog.Logger
-	folder  *folder
-	sockets *sockets
-	shelf   *shelf.Shelf
-	journal *syncer
-	loop    *loop
+	config    Config
+	log       *slog.Logger
+	folder    *folder
+	sockets   *sockets
+	shelf     *shelf.Shelf
+	journal   *syncer
+	orderFile *orderFile
+	loop      *loop
 
 	stopping context.Context
 	stop     context.CancelFunc
@@ -75,11 +77,13 @@ type Node struct {
 	mux      *core.Mux
 	overlay  *overlay.Overlay
 	replica  *replica.Node
+	orders   *orders.Gossip
 	flights  map[blob.Key]*flight
 	campuses campusNames
 	resting  string // why
 	draining bool
 	started  peer.Time
+	revoked  bool // it has seen the order that expels it
 }
 
 // Start opens the data folder and the sockets, and begins to join. It does not wait for that: see Ready.
@@ -116,6 +120,7 @@ func Start(config Config) (*Node, error) {
 	n.close = sync.OnceValue(n.shutDown)
 	n.workers.Go(func() { n.sockets.serve(n.receive) })
 	n.workers.Go(func() { n.journal.run(n.stopping) })
+	n.workers.Go(func() { n.orderFile.run(n.stopping) })
 	n.workers.Go(func() { n.keepHouse(remembered) })
 	return n, nil
 }
@@ -154,7 +159,11 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	founder := blank && len(n.config.Join) == 0 && len(remembered.Members) == 0
 	n.replica.Start(now, replica.Boot{Founder: founder, Damaged: damaged, Stable: remembered.Uptime.Stable})
 	n.mux.Attach(core.Overlay, overhearing{n.overlay, n.campuses})
-	n.mux.Attach(core.Replica, n.replica)
+	if err := n.startOrders(now, founder); err != nil {
+		return err
+	}
+	n.mux.Attach(core.Replica, n.orders.Guard(n.replica))
+	n.mux.Attach(core.Orders, n.orders)
 	n.loop.layers, n.started = n.mux, now
 	return nil
 }
@@ -191,7 +200,7 @@ func (n *Node) shutDown() error {
 	err := n.sockets.close()
 	n.shelf.Close()
 	n.workers.Wait()
-	return errors.Join(err, n.journal.Close(), n.folder.close())
+	return errors.Join(err, n.journal.Close(), n.orderFile.Close(), n.folder.close())
 }
 
 func newRand() *rand.Rand {

@@ -83,7 +83,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	add := func(code, format string, args ...any) {
 		found = append(found, trouble{code, fmt.Sprintf(format, args...)})
 	}
-	if link := n.link.Stats(); !n.overlay.Ready() && link.Refusals > 0 {
+	if n.revoked {
+		add("revoked", "the authority has revoked this node: ask the network's operator for a new credential")
+	} else if link := n.link.Stats(); !n.overlay.Ready() && link.Refusals > 0 {
 		add("refused", "other nodes refuse this one: %v", link.Refusal)
 	} else if !n.overlay.Ready() && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")

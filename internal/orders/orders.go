@@ -34,7 +34,7 @@ const (
 	// After a power cut of everybody, there is none.
 	settleTime = 2 * time.Second
 	// offlineAfter is how long a node tries to catch up before it concludes that it has no network.
-	offlineAfter = 5 * time.Second
+	offlineAfter = 3 * time.Second
 
 	// askLife and maxAsks bound the exchanges under way. A node seldom has more than two.
 	askLife = 2 * time.Second
@@ -72,11 +72,11 @@ type Gossip struct {
 	nextAsk   peer.Time
 	rumours   int // partners yet to be told
 
-	alone       bool // a founder that has never had a partner
-	informed    bool
-	answeredAt  peer.Time // when a partner last gave us something new, or had nothing more
-	behindSince peer.Time
-	settleAt    peer.Time // when to make do with partners that are behind as well
+	alone      bool // a founder that has never had a partner
+	informed   bool
+	answeredAt peer.Time // when a partner last gave us something new, or had nothing more
+	awakeSince peer.Time
+	settleAt   peer.Time // when to make do with partners that are behind as well
 }
 
 type pendingAsk struct {
@@ -89,7 +89,7 @@ type pendingAsk struct {
 
 // New returns a Gossip that knows no orders.
 func New(now peer.Time, config Config) *Gossip {
-	g := &Gossip{config: config, nextPulse: now, alone: config.Founder}
+	g := &Gossip{config: config, nextPulse: now, awakeSince: now, alone: config.Founder}
 	g.fallBehind(now)
 	return g
 }
@@ -132,17 +132,34 @@ func (g *Gossip) Informed(now peer.Time) bool {
 	return g.informed || g.alone
 }
 
+// Guard returns a layer that hears nothing while the node is not informed. To others it is still asleep,
+// which is always safe. Whoever speaks to it meanwhile is asked for the news.
+func (g *Gossip) Guard(layer peer.Layer) peer.Layer { return guarded{layer, g} }
+
+type guarded struct {
+	peer.Layer
+	gossip *Gossip
+}
+
+func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
+	if g := l.gossip; g.Informed(now) {
+		l.Layer.Receive(now, from, message)
+	} else if !g.awaits(from.ID) && len(g.asks) < maxAsks/2 {
+		g.ask(now, pendingAsk{to: from.Contact})
+	}
+}
+
 // Offline reports that the node has tried for some seconds to catch up, in vain. Its own user may
 // then as well read what it has.
 func (g *Gossip) Offline(now peer.Time) bool {
-	return !g.Informed(now) && now-max(g.behindSince, g.answeredAt) > offlineAfter
+	return !g.Informed(now) && now-max(g.awakeSince, g.answeredAt) > offlineAfter
 }
 
 // notice comes first in every call, since any of them may be the first after a sleep.
 func (g *Gossip) notice(now peer.Time) {
 	switch {
 	case now > g.nextPulse+oversleep:
-		g.nextPulse, g.asks = now, nil
+		g.nextPulse, g.awakeSince, g.asks = now, now, nil
 		g.fallBehind(now)
 	case g.informed && now-g.answeredAt > staleAfter:
 		g.fallBehind(now)
@@ -150,7 +167,7 @@ func (g *Gossip) notice(now peer.Time) {
 }
 
 func (g *Gossip) fallBehind(now peer.Time) {
-	g.informed, g.behindSince, g.settleAt, g.nextAsk = false, now, peer.Never, now
+	g.informed, g.settleAt, g.nextAsk = false, peer.Never, now
 }
 
 // Deadline implements peer.Layer.

@@ -205,6 +205,27 @@ func TestANodeIsNotInformedUntilItHasWhatItMissed(t *testing.T) {
 	}
 }
 
+type listener struct {
+	peer.Layer
+	heard int
+}
+
+func (l *listener) Receive(peer.Time, peer.Identity, []byte) { l.heard++ }
+
+func TestAGuardedLayerHearsNothingUntilTheSpeakerHasGivenTheNews(t *testing.T) {
+	f := newFleet(2)
+	n, speaker := f.nodes[0], peer.Identity{Contact: peer.Contact{ID: 1}}
+	n.start(false)
+	n.config.Partner = func() (peer.Info, bool) { return peer.Info{}, false }
+	var layer listener
+	for want := range 2 {
+		if n.Guard(&layer).Receive(f.now, speaker, nil); layer.heard != want {
+			t.Fatalf("heard %d messages, want %d", layer.heard, want)
+		}
+		f.run(2 * step)
+	}
+}
+
 func TestAfterAPowerCutOfEverybodyTheNodesSettle(t *testing.T) {
 	f := newFleet(10)
 	f.nodes[3].Submit(f.now, f.sign(member.Revocation(7)))

@@ -91,12 +91,12 @@ func Start(t testing.TB, size int) *Network {
 	return n
 }
 
-// Grow adds count nodes, each on a campus of its own, and waits for the ring to take them in.
+// Grow adds count nodes, on 40 campuses in turn, and waits for the ring to take them in.
 func (n *Network) Grow(count int, flags ...string) (added []*localnet.Node) {
 	n.t.Helper()
 	for range count {
 		n.added++
-		node, err := n.Add(Context(n.t), localnet.Spec{Name: fmt.Sprint("node-", n.added), Campus: fmt.Sprint("campus-", n.added), Flags: flags})
+		node, err := n.Add(Context(n.t), localnet.Spec{Name: fmt.Sprint("node-", n.added), Campus: fmt.Sprint("campus-", n.added%40), Flags: flags})
 		if err != nil {
 			n.t.Fatal(err)
 		}

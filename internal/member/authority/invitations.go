@@ -59,12 +59,12 @@ func (a *Authority) Invite(invitation Invitation) (secret Secret, err error) {
 		return Secret{}, err
 	}
 	rand.Read(secret[:])
-	return secret, writeJSON(filepath.Join(a.invitationDir(secret), "terms"), invitation)
+	return secret, writeJSON(filepath.Join(a.InvitationDir(secret), "terms"), invitation)
 }
 
 // Redeem spends one use of an invitation, to make a member of whoever has proved to hold key.
 func (a *Authority) Redeem(secret Secret, key member.PublicKey, now time.Time) (Grant, error) {
-	dir := a.invitationDir(secret)
+	dir := a.InvitationDir(secret)
 	invitation, err := readInvitation(filepath.Join(dir, "terms"), "this token is unknown, or was withdrawn")
 	if err != nil {
 		return Grant{}, err
@@ -135,14 +135,10 @@ func spend(dir string, uses int, id ring.ID) error {
 	return refuse("this token is spent (it was for %d machine(s))", uses)
 }
 
-// Name is the name of the invitation's folder.
-func (s Secret) Name() string {
-	sum := sha256.Sum256(s[:])
-	return hex.EncodeToString(sum[:len(s)])
-}
-
-func (a *Authority) invitationDir(secret Secret) string {
-	return filepath.Join(a.dir, "invitations", secret.Name())
+// InvitationDir is the folder to delete to withdraw an invitation. Those who joined by it stay.
+func (a *Authority) InvitationDir(secret Secret) string {
+	sum := sha256.Sum256(secret[:])
+	return filepath.Join(a.dir, "invitations", hex.EncodeToString(sum[:len(secret)]))
 }
 
 func (a *Authority) memberPath(id ring.ID) string {

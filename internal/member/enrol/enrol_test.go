@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -40,7 +41,7 @@ func openOffice(t *testing.T) *office {
 		t.Fatal(err)
 	}
 	o := &office{t: t, addr: listener.Addr().String()}
-	o.Server = Server{Authority: a, Join: []string{"lab.example:7471"}, Log: quiet, Now: func() time.Time {
+	o.Server = Server{Authority: a, Join: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7471")}, Log: quiet, Now: func() time.Time {
 		return time.Now().Add(time.Duration(o.ahead.Load()))
 	}}
 	var serving sync.WaitGroup

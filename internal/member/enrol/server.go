@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -28,7 +29,7 @@ const (
 // Server redeems invitations and renews certificates.
 type Server struct {
 	Authority *authority.Authority
-	Join      []string // the members that newcomers start from
+	Join      []netip.AddrPort // the members that newcomers start from
 	Now       func() time.Time
 	Log       *slog.Logger
 }

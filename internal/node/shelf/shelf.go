@@ -58,6 +58,7 @@ type Shelf struct {
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
+	banned   map[blob.Key]bool
 }
 
 // New returns a Shelf that is doing nothing yet.
@@ -67,6 +68,7 @@ func New(config Config) *Shelf {
 		caching:  make(chan struct{}, maxCaching),
 		inHand:   map[blob.Key]*shared{},
 		deleting: map[blob.Key]chan struct{}{},
+		banned:   map[blob.Key]bool{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.MeasureSpace()
@@ -148,6 +150,9 @@ func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
 
 // Open returns a sound body from anywhere on this node. The error is spool.ErrBusy if there may be one.
 func (s *Shelf) Open(key blob.Key) (*Handle, error) {
+	if s.isBanned(key) {
+		return nil, fs.ErrNotExist
+	}
 	if handle := s.InHand(key); handle != nil {
 		return handle, nil
 	}

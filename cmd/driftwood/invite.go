@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
+	"driftwood/internal/member/enrol"
+)
+
+type inviteCommand struct {
+	authorityDir
+	Campus     string        `required:"" placeholder:"NAME" help:"Where the invited machines are."`
+	Server     string        `required:"" placeholder:"HOST:PORT" help:"Where they can reach \"driftwood authority serve\", now and for renewals."`
+	Publisher  bool          `help:"Let them publish as well as read."`
+	Uses       int           `default:"1" placeholder:"N" help:"How many machines may join with it (default ${default})."`
+	Expires    time.Duration `default:"168h" placeholder:"TIME" help:"How long the token can be used (default ${default})."`
+	Lease      time.Duration `default:"2160h" placeholder:"TIME" help:"The life of a credential. It renews itself after a third of this (default ${default}, which is 90 days)."`
+	Membership time.Duration `placeholder:"TIME" help:"Stop renewing this long from now. By default members stay until revoked."`
+}
+
+func (inviteCommand) Help() string {
+	return `Prints a token for "driftwood join". Whoever has it can join, so send it as you would a password.
+
+Example:
+
+	driftwood authority invite ./authority --campus north --uses 300 --server driftwood.example.edu:7472`
+}
+
+func (c inviteCommand) Run() error {
+	if _, _, err := net.SplitHostPort(c.Server); err != nil {
+		return usageError{fmt.Errorf("--server: %q is not HOST:PORT, such as driftwood.example.edu:7472", c.Server)}
+	}
+	issuer, err := authority.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	invitation := authority.Invitation{Campus: c.Campus, MayPublish: c.Publisher, Uses: c.Uses, RedeemBy: now.Add(c.Expires), Lease: c.Lease}
+	if c.Membership != 0 {
+		invitation.Until = now.Add(c.Membership)
+	}
+	secret, err := issuer.Invite(invitation)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "To withdraw this invitation, delete %s.\n", issuer.InvitationDir(secret))
+	_, err = fmt.Println(enrol.Token{Network: issuer.Network(), Secret: secret, Server: c.Server})
+	return err
+}
+
+type serveCommand struct {
+	authorityDir
+	Listen string     `default:":7472" placeholder:"IP:PORT" help:"The TCP port for joining and renewing (default ${default})."`
+	Join   []addrPort `required:"" placeholder:"IP:PORT" help:"The members that newcomers start from. Name always-on machines on several campuses."`
+}
+
+func (serveCommand) Help() string {
+	return "The network runs on while this is down. Only joining and renewing wait for it."
+}
+
+func (c serveCommand) Run(ctx context.Context) error {
+	if len(c.Join) > member.MaxJoin {
+		return usageError{fmt.Errorf("--join: name %d members at most", member.MaxJoin)}
+	}
+	issuer, err := authority.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w (stop what has that port, or choose another with --listen)", err)
+	}
+	server := enrol.Server{Authority: issuer, Now: time.Now, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	for _, addr := range c.Join {
+		server.Join = append(server.Join, netip.AddrPort(addr))
+	}
+	server.Log.Info("listening", "network", issuer.Network().String(), "addr", listener.Addr())
+	return server.Serve(ctx, listener)
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"driftwood/internal/host/folders"
+	"driftwood/internal/member/enrol"
+	"driftwood/internal/member/keyfile"
+)
+
+type joinCommand struct {
+	Token   string `arg:"" help:"The token from the network's operator."`
+	NoStart bool   `help:"Only get the credential, and do not run the node."`
+	Replace bool   `help:"Give up this machine's present membership for the new one."`
+}
+
+func (joinCommand) Help() string {
+	return `Makes this machine a member, and runs its node. Its private key is made here and never leaves.
+From then on "driftwood node" needs no flags, and "driftwood service install" starts it at every login.
+
+Example:
+
+	driftwood join dw1_cbyhmlUjXX...`
+}
+
+func (c joinCommand) Run(ctx context.Context) error {
+	token, err := enrol.ParseToken(c.Token)
+	if err != nil {
+		return usageError{err}
+	}
+	path := folders.Default().Credential()
+	if err := c.checkPlace(path); err != nil {
+		return err
+	}
+	credential, err := enrol.Join(ctx, token)
+	if err != nil {
+		return err
+	}
+	if err := keyfile.Save(path, credential); err != nil {
+		return err
+	}
+	role := "reader"
+	if credential.MayPublish {
+		role = "publisher"
+	}
+	fmt.Printf("Joined network %s as node %s, a %s on campus %s.\n", credential.Network, credential.ID, role, credential.Campus)
+	if c.NoStart {
+		return nil
+	}
+	fmt.Println("Running the node until Ctrl-C. To keep it running in the background: driftwood service install")
+	return run(ctx, []string{"node"})
+}
+
+// checkPlace finds out, before the token is spent, whether the credential could be kept.
+func (c joinCommand) checkPlace(path string) error {
+	if _, err := os.Stat(path); err == nil && !c.Replace {
+		return fmt.Errorf("this machine has joined already (%s): run `driftwood node`, or add --replace to become a new member", path)
+	}
+	if err := keyfile.Replace(path+".trial", nil); err != nil {
+		return fmt.Errorf("cannot keep a credential: %w (put that right, or name another folder in %s)", err, folders.HomeVariable)
+	}
+	return os.Remove(path + ".trial")
+}

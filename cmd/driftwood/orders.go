@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
+	"driftwood/internal/ring"
+)
+
+type revokeCommand struct {
+	authorityDir
+	NodeID string `arg:"" name:"node-id" help:"The member to expel, as \"driftwood status\" and DIR/members.log show it."`
+	apiFlags
+}
+
+func (revokeCommand) Help() string {
+	return "No node talks to it again, and the copies that it held are made anew elsewhere. This cannot be undone."
+}
+
+func (c revokeCommand) Run(ctx context.Context) error {
+	id, err := ring.ParseID(c.NodeID)
+	if err != nil {
+		return usageError{err}
+	}
+	return giveOrder(ctx, c.Dir, c.apiFlags, member.Revocation(id))
+}
+
+type takedownCommand struct {
+	authorityDir
+	Key keyArg `arg:"" help:"The blob to erase."`
+	apiFlags
+}
+
+func (takedownCommand) Help() string {
+	return "Every node erases the blob, answers 410 for it, and refuses to store it again. This cannot be undone."
+}
+
+func (c takedownCommand) Run(ctx context.Context) error {
+	key, err := blob.ParseKey(string(c.Key))
+	if err != nil {
+		return usageError{err}
+	}
+	return giveOrder(ctx, c.Dir, c.apiFlags, member.TakedownOf(key))
+}
+
+type writeOffCommand struct {
+	authorityDir
+	TheyAreGone bool `required:"" help:"Confirm that the missing nodes are gone for good, and not merely cut off."`
+	apiFlags
+}
+
+func (writeOffCommand) Help() string {
+	return `After losing many nodes at once, the rest cannot be sure that a key is absent, and answer 503 in
+place of 404 for a day. This ends that doubt now. If the missing nodes were only cut off, a blob that
+they alone know of will wrongly be "not found" until they are back.`
+}
+
+func (c writeOffCommand) Run(ctx context.Context) error {
+	return giveOrder(ctx, c.Dir, c.apiFlags, member.Order{Kind: member.WriteOff})
+}
+
+func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Order) error {
+	issuer, err := authority.Open(dir)
+	if err != nil {
+		return err
+	}
+	node := flags.client()
+	status, err := node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if order.Kind == member.Revoke && status.ID == order.Node().String() {
+		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", flags.API)}
+	}
+	if order, err = issuer.Order(order, time.Now()); err != nil {
+		return err
+	}
+	if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
+		return err
+	}
+	if flags.JSON {
+		return printJSON(map[string]string{"order": order.String(), "node": status.ID})
+	}
+	_, err = fmt.Printf("Node %s has the order %q, and is passing it on.\n", status.ID, order)
+	return err
+}

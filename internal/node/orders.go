@@ -1,0 +1,139 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/core"
+	"driftwood/internal/disk/journal"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/member"
+	"driftwood/internal/orders"
+	"driftwood/internal/peer"
+)
+
+const (
+	ordersFile = "orders"
+
+	// A get waits this long at most for the node to catch up with the orders. That usually takes one
+	// round trip, and with no network the node gives up sooner than this.
+	catchUpPatience = 4 * time.Second
+	catchUpPoll     = 10 * time.Millisecond
+)
+
+var (
+	errCatchingUp = errors.New("this node is still fetching the authority's orders: retry in a moment")
+	errNotAnOrder = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
+)
+
+// startOrders runs inside loop.enter, once the layers that obey are there.
+func (n *Node) startOrders(now peer.Time, founder bool) error {
+	network := n.config.Credential.Network
+	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
+	n.orders = orders.New(now, orders.Config{
+		Network: network, Sender: n.mux.Sender(core.Orders), Rand: newRand(), Wall: n.link.Wall,
+		Partner: n.overlay.RandomMember, Founder: founder, Keep: n.orderFile.keep, Obey: n.obey,
+	})
+	var sound [][]byte
+	file, damaged, err := journal.Open(n.folder.fs, ordersFile, func(record []byte) {
+		if order, ok := network.ParseOrder(record); ok {
+			n.orders.Restore(now, order)
+			sound = append(sound, order.Marshal())
+		}
+	})
+	if err == nil && damaged > 0 { // Other nodes have the rest.
+		file.Rewrite(sound)
+	}
+	n.orderFile.Journal = file
+	return err
+}
+
+func (n *Node) obey(now peer.Time, order member.Order) {
+	switch order.Kind {
+	case member.Revoke:
+		n.revoked = n.revoked || order.Node() == n.config.Credential.ID
+		n.link.Revoke(order.Node())
+		n.overlay.Forget(now, order.Node())
+	case member.Takedown:
+		n.shelf.Ban(order.Key())
+		n.replica.Ban(order.Key())
+	case member.WriteOff:
+		n.log.Info("giving up the missing nodes for lost, on the authority's order")
+		n.replica.WriteOff(now)
+	}
+}
+
+// catchUp holds a client back while the node may be missing a takedown.
+func (n *Node) catchUp(ctx context.Context) error {
+	for waited := time.Duration(0); waited < catchUpPatience; waited += catchUpPoll {
+		mayServe := false
+		n.loop.enter(func(now peer.Time) { mayServe = n.orders.Informed(now) || n.orders.Offline(now) })
+		if mayServe {
+			return nil
+		}
+		select {
+		case <-time.After(catchUpPoll):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.stopping.Done():
+			return errStopping
+		}
+	}
+	return errCatchingUp
+}
+
+// Submit implements api.Orders.
+func (n *Node) Submit(signed []byte) error {
+	order, taken := n.config.Credential.Network.ParseOrder(signed)
+	if taken {
+		n.loop.enter(func(now peer.Time) { taken = n.orders.Submit(now, order) })
+	}
+	if !taken {
+		return errNotAnOrder
+	}
+	return n.orderFile.Sync()
+}
+
+// Orders implements api.Orders.
+func (n *Node) Orders() []client.Order {
+	var known []member.Order
+	n.loop.enter(func(peer.Time) { known = n.orders.Orders() })
+	list := make([]client.Order, len(known))
+	for i, order := range known {
+		list[i] = client.Order{Issued: order.Time(), Text: order.String()}
+	}
+	return list
+}
+
+// Renew puts a newer certificate of the node's id and key to use.
+func (n *Node) Renew(c member.Certificate) { n.loop.enter(func(peer.Time) { n.link.Renew(c) }) }
+
+// orderFile keeps the orders across a restart, without making the layers wait for the disk.
+type orderFile struct {
+	*journal.Journal
+	log  *slog.Logger
+	wake chan struct{}
+}
+
+func (f *orderFile) keep(order member.Order) {
+	f.Append(order.Marshal())
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (f *orderFile) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-f.wake:
+			if err := f.Sync(); err != nil {
+				f.log.Error("cannot write the authority's orders to the data folder", "err", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+)
+
+func (f *fleet) order(order member.Order) {
+	f.Helper()
+	if err := f.nodes[0].Submit(f.issuer.Order(order, time.Now()).Marshal()); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fleet) expectGet(n *Node, data []byte, want error) {
+	f.Helper()
+	if err := f.retry(func() error { return getOnce(n, blob.KeyOf(data)) }); !errors.Is(err, want) {
+		f.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+func TestATakedownSurvivesAPowerCutOfEverybodyAndEmptiesStoresAndCaches(t *testing.T) {
+	f, data := newFleet(t).grow(6), randomBlob(1000)
+	f.put(f.nodes[0], data)
+	f.awaitCopies(data, 4)
+	for _, n := range f.nodes {
+		f.get(n, data)
+	}
+	witness := f.nodes[0]
+	var configs []Config
+	for _, n := range f.nodes[1:] {
+		configs = append(configs, f.cutPower(n))
+	}
+	f.order(member.TakedownOf(blob.KeyOf(data)))
+	f.start(f.cutPower(witness))
+	for _, config := range configs {
+		f.start(config)
+	}
+	f.eventually(func() error {
+		for _, n := range f.nodes {
+			if status := n.Status(); status.Store.Blobs+status.Cache.Blobs > 0 {
+				return fmt.Errorf("a node keeps %+v and %+v", status.Store, status.Cache)
+			}
+		}
+		return nil
+	})
+	for _, n := range f.nodes {
+		f.expectGet(n, data, client.ErrGone)
+	}
+}
+
+func TestAWriteOffEndsTheDoubtAboutAbsentKeys(t *testing.T) {
+	f, absent := newFleet(t).grow(8), randomBlob(10)
+	f.expectGet(f.nodes[0], absent, client.ErrNotFound)
+	f.put(f.nodes[0], randomBlob(10))
+	for _, n := range slices.Clone(f.nodes[:5]) { // the founder too, so no roster is left whole
+		f.cutPower(n)
+	}
+	f.eventually(f.checkRing)
+	if err := getOnce(f.nodes[0], blob.KeyOf(absent)); !isRetryLater(err) {
+		t.Fatalf("before the order: %v", err)
+	}
+	f.order(member.Order{Kind: member.WriteOff})
+	f.expectGet(f.nodes[0], absent, client.ErrNotFound)
+}
+
+func TestHoldersRefuseAReaderWhoseOwnNodeDoesNot(t *testing.T) {
+	f, data := newFleet(t).grow(5), randomBlob(1000)
+	config := f.config()
+	config.Credential = f.issuer.Issue(member.Terms{Campus: "north"})
+	cheat := f.start(config)
+	f.eventually(f.checkRing)
+	f.put(f.nodes[0], randomBlob(10))
+	cheat.loop.enter(func(peer.Time) { cheat.config.Credential.MayPublish, cheat.replica.Self.MayPublish = true, true })
+
+	_, err := putOnce(cheat, data)
+	if f.nodes = f.nodes[:5]; err == nil || f.copies(data) > 0 {
+		t.Errorf("the put ended in %v, with %d copies on other nodes", err, f.copies(data))
+	}
+	t.Log(err)
+}

@@ -1,0 +1,26 @@
+package shelf
+
+import "driftwood/internal/blob"
+
+// Ban makes a body unreadable at once, and erases it from the cache. The store's copy is for Delete.
+// It does not block.
+func (s *Shelf) Ban(key blob.Key) {
+	s.mu.Lock()
+	s.banned[key] = true
+	s.mu.Unlock()
+	if _, cached := s.Cache.Size(key); cached {
+		s.work.Go(func() { s.uncache(key) })
+	}
+}
+
+func (s *Shelf) isBanned(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.banned[key]
+}
+
+func (s *Shelf) uncache(key blob.Key) {
+	if err := s.Cache.Delete(key); err != nil {
+		s.Log.Error("cannot erase a blob that was taken down: check the disk", "key", key, "err", err)
+	}
+}
