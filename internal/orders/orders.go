@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/wire"
 )
 
 const (
@@ -30,6 +29,11 @@ const (
 	oversleep = 2 * time.Second
 	// staleAfter is how long without any answer counts as being cut off.
 	staleAfter = 30 * time.Second
+	// witnesses is how many informed partners must have nothing more before a node has caught up. One is
+	// not enough: it may be the very member that the missing order expels.
+	witnesses = 3
+	// witnessTime is how long a node looks for the others after the first, as there may be none.
+	witnessTime = 2 * eagerPeriod
 	// settleTime is how long a node looks for an informed partner once it has found one that is not.
 	// After a power cut of everybody, there is none.
 	settleTime = 2 * time.Second
@@ -76,15 +80,8 @@ type Gossip struct {
 	informed   bool
 	answeredAt peer.Time // when a partner last gave us something new, or had nothing more
 	awakeSince peer.Time
-	settleAt   peer.Time // when to make do with partners that are behind as well
-}
-
-type pendingAsk struct {
-	nonce    uint32
-	to       peer.Contact
-	from     int
-	sentAt   peer.Time
-	fruitful bool // it follows a page that had something new
+	witnessed  []ring.ID // the informed partners that had nothing more, while it was behind
+	settleAt   peer.Time // when to make do with the answers so far
 }
 
 // New returns a Gossip that knows no orders.
@@ -167,7 +164,7 @@ func (g *Gossip) notice(now peer.Time) {
 }
 
 func (g *Gossip) fallBehind(now peer.Time) {
-	g.informed, g.settleAt, g.nextAsk = false, peer.Never, now
+	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
 }
 
 // Deadline implements peer.Layer.
@@ -181,12 +178,12 @@ func (g *Gossip) Tick(now peer.Time) {
 	if now < g.nextAsk {
 		return
 	}
-	if partner, ok := g.config.Partner(); ok && !g.downloading(now) {
-		if g.alone {
-			g.alone, g.informed, g.answeredAt = false, true, now
-		}
-		g.rumours = max(0, g.rumours-1)
-		g.ask(now, pendingAsk{to: partner.Contact})
+	partners := 1
+	if !g.Informed(now) && !g.Offline(now) {
+		partners = witnesses + 1 // one to spare
+	}
+	for range partners {
+		g.askAnybody(now)
 	}
 	switch {
 	case g.rumours > 0 || !g.informed && !g.Offline(now):
@@ -198,77 +195,23 @@ func (g *Gossip) Tick(now peer.Time) {
 	}
 }
 
-func (g *Gossip) ask(now peer.Time, a pendingAsk) {
-	if len(g.asks) == maxAsks {
-		g.asks = slices.Delete(g.asks, 0, 1)
-	}
-	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
-	g.asks = append(g.asks, a)
-	g.config.Sender.Send(now, a.to, ask{a.nonce, a.from, g.book.ladder()}.encode())
-}
-
-func (g *Gossip) awaits(id ring.ID) bool {
-	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.to.ID == id })
-}
-
-// downloading reports whether some partner is giving us page after page. No other need do so too.
-func (g *Gossip) downloading(now peer.Time) bool {
-	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.fruitful && now-a.sentAt < eagerPeriod })
-}
-
-// Receive implements peer.Layer.
-func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
-	g.notice(now)
-	switch r := wire.NewReader(message); r.U8() {
-	case kindAsk:
-		if a := readAsk(r); r.OK() {
-			g.answer(now, from.Contact, a)
-		}
-	case kindPage:
-		if p := readPage(r); r.OK() {
-			g.receivePage(now, from.Contact, p)
-		}
-	}
-}
-
-func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
-	shared, all := g.book.shared(a.ladder), g.book.orders
-	start := min(max(shared, a.from), len(all))
-	end := min(start+pageSize, len(all))
-	g.config.Sender.Send(now, asker, page{
-		nonce: a.nonce, informed: g.Informed(now), length: len(all), digest: g.book.digest(len(all)),
-		next: end, orders: all[start:end],
-	}.encode())
-	if shared < a.ladder.length && len(all) < maxOrders && !g.awaits(asker.ID) { // It has one that we lack.
-		g.ask(now, pendingAsk{to: asker})
-	}
-}
-
-func (g *Gossip) receivePage(now peer.Time, from peer.Contact, p page) {
-	i := slices.IndexFunc(g.asks, func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID })
-	if i < 0 {
+func (g *Gossip) askAnybody(now peer.Time) {
+	partner, ok := g.config.Partner()
+	if !ok || g.downloading(now) {
 		return
 	}
-	asked, before := g.asks[i], g.Len()
-	g.asks = slices.Delete(g.asks, i, i+1)
-	for _, order := range p.orders {
-		if !g.Submit(now, order) {
-			return
-		}
+	if g.alone {
+		g.alone, g.informed, g.answeredAt = false, true, now
 	}
-	switch {
-	case p.next == p.length || g.book.startsWith(p.length, p.digest):
-		g.caughtUp(now, p.informed)
-	case p.next > asked.from && !g.downloading(now):
-		fruitful := g.Len() > before
-		if fruitful {
-			g.answeredAt = now
-		}
-		g.ask(now, pendingAsk{to: asked.to, from: p.next, fruitful: fruitful})
-	}
+	g.rumours = max(0, g.rumours-1)
+	g.ask(now, pendingAsk{to: partner.Contact})
 }
 
-func (g *Gossip) caughtUp(now peer.Time, withInformed bool) {
+// caughtUp notes that a partner has nothing more for us.
+func (g *Gossip) caughtUp(now peer.Time, with ring.ID, isInformed bool) {
 	g.answeredAt, g.settleAt = now, min(g.settleAt, now+settleTime)
-	g.informed = g.informed || withInformed || now >= g.settleAt
+	if isInformed && len(g.witnessed) < witnesses && !slices.Contains(g.witnessed, with) {
+		g.witnessed, g.settleAt = append(g.witnessed, with), min(g.settleAt, now+witnessTime)
+	}
+	g.informed = g.informed || !g.downloading(now) && (len(g.witnessed) == witnesses || now >= g.settleAt)
 }

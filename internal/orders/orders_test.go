@@ -205,6 +205,26 @@ func TestANodeIsNotInformedUntilItHasWhatItMissed(t *testing.T) {
 	}
 }
 
+// A member that was expelled hears no more orders, yet believes itself informed, and a sleeper does not
+// know to shun it.
+func TestOnePartnerThatWithholdsOrdersCannotFoolASleeper(t *testing.T) {
+	f := newFleet(5)
+	sleeper, withholder := f.nodes[0], f.nodes[1]
+	withholder.config.Network = member.Network{1}
+	for i, order := range takedowns(0, 50) {
+		sleeper.asleep = true
+		for _, n := range f.nodes[2:] {
+			n.Submit(f.now, order)
+		}
+		f.run(4 * time.Second)
+		sleeper.asleep, withholder.informed, withholder.answeredAt = false, true, f.now
+		f.await(t, 5*time.Second, func(n *node) bool { return n != sleeper || f.informed(n) })
+		if sleeper.Len() <= i {
+			t.Fatalf("it would serve without order %d", i)
+		}
+	}
+}
+
 type listener struct {
 	peer.Layer
 	heard int
@@ -212,14 +232,17 @@ type listener struct {
 
 func (l *listener) Receive(peer.Time, peer.Identity, []byte) { l.heard++ }
 
-func TestAGuardedLayerHearsNothingUntilTheSpeakerHasGivenTheNews(t *testing.T) {
-	f := newFleet(2)
-	n, speaker := f.nodes[0], peer.Identity{Contact: peer.Contact{ID: 1}}
+func TestAGuardedLayerHearsNothingUntilTheSpeakersHaveGivenTheNews(t *testing.T) {
+	f := newFleet(1 + witnesses)
+	n := f.nodes[0]
 	n.start(false)
 	n.config.Partner = func() (peer.Info, bool) { return peer.Info{}, false }
 	var layer listener
-	for want := range 2 {
-		if n.Guard(&layer).Receive(f.now, speaker, nil); layer.heard != want {
+	for _, want := range []int{0, witnesses} {
+		for _, speaker := range f.nodes[1:] {
+			n.Guard(&layer).Receive(f.now, peer.Identity{Contact: peer.Contact{ID: speaker.id}}, nil)
+		}
+		if layer.heard != want {
 			t.Fatalf("heard %d messages, want %d", layer.heard, want)
 		}
 		f.run(2 * step)
@@ -245,7 +268,7 @@ func TestAFounderNeverWaitsAndALonerServesItsOwnUserInTheEnd(t *testing.T) {
 	f.run(time.Minute)
 	f.await(t, 0, f.informed)
 	f.add()
-	f.await(t, 4*step, f.informed)
+	f.await(t, time.Second, f.informed)
 }
 
 func TestBooksThatDifferAnywhereBecomeOne(t *testing.T) {

@@ -1,0 +1,87 @@
+package orders
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+type pendingAsk struct {
+	nonce    uint32
+	to       peer.Contact
+	from     int
+	sentAt   peer.Time
+	fruitful bool // it follows a page that had something new
+}
+
+func (g *Gossip) ask(now peer.Time, a pendingAsk) {
+	if len(g.asks) == maxAsks {
+		g.asks = slices.Delete(g.asks, 0, 1)
+	}
+	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
+	g.asks = append(g.asks, a)
+	g.config.Sender.Send(now, a.to, ask{a.nonce, a.from, g.book.ladder()}.encode())
+}
+
+func (g *Gossip) awaits(id ring.ID) bool {
+	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.to.ID == id })
+}
+
+// downloading reports whether some partner is giving us page after page. No other need do so too.
+func (g *Gossip) downloading(now peer.Time) bool {
+	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.fruitful && now-a.sentAt < eagerPeriod })
+}
+
+// Receive implements peer.Layer.
+func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
+	g.notice(now)
+	switch r := wire.NewReader(message); r.U8() {
+	case kindAsk:
+		if a := readAsk(r); r.OK() {
+			g.answer(now, from.Contact, a)
+		}
+	case kindPage:
+		if p := readPage(r); r.OK() {
+			g.receivePage(now, from.Contact, p)
+		}
+	}
+}
+
+func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
+	shared, all := g.book.shared(a.ladder), g.book.orders
+	start := min(max(shared, a.from), len(all))
+	end := min(start+pageSize, len(all))
+	g.config.Sender.Send(now, asker, page{
+		nonce: a.nonce, informed: g.Informed(now), length: len(all), digest: g.book.digest(len(all)),
+		next: end, orders: all[start:end],
+	}.encode())
+	if shared < a.ladder.length && len(all) < maxOrders && !g.awaits(asker.ID) { // It has one that we lack.
+		g.ask(now, pendingAsk{to: asker})
+	}
+}
+
+func (g *Gossip) receivePage(now peer.Time, from peer.Contact, p page) {
+	i := slices.IndexFunc(g.asks, func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID })
+	if i < 0 {
+		return
+	}
+	asked, before := g.asks[i], g.Len()
+	g.asks = slices.Delete(g.asks, i, i+1)
+	for _, order := range p.orders {
+		if !g.Submit(now, order) {
+			return
+		}
+	}
+	switch {
+	case p.next == p.length || g.book.startsWith(p.length, p.digest):
+		g.caughtUp(now, from.ID, p.informed)
+	case p.next > asked.from && !g.downloading(now):
+		fruitful := g.Len() > before
+		if fruitful {
+			g.answeredAt = now
+		}
+		g.ask(now, pendingAsk{to: asked.to, from: p.next, fruitful: fruitful})
+	}
+}
