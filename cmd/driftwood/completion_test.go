@@ -18,7 +18,7 @@ func TestBashCompletes(t *testing.T) {
 		"wh":                    "where",
 		"compl":                 "completion", // and not the hidden command
 		"completion ":           "bash zsh fish",
-		"authority in":          "init",
+		"authority ini":         "init",
 		"authority issue --cam": "--campus",
 		"get --json --ou":       "--output",
 		"put ":                  "", // leaves file names to the shell
