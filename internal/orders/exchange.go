@@ -80,7 +80,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Contact, p page) {
 	case p.next > asked.from && !g.downloading(now):
 		fruitful := g.Len() > before
 		if fruitful {
-			g.answeredAt = now
+			g.heardAt, g.settleAt = now, now+settleTime
 		}
 		g.ask(now, pendingAsk{to: asked.to, from: p.next, fruitful: fruitful})
 	}

@@ -27,15 +27,15 @@ const (
 	// pulse is how often the layer looks at the clock, and oversleep how late it must be to have slept.
 	pulse     = time.Second
 	oversleep = 2 * time.Second
-	// staleAfter is how long without any answer counts as being cut off.
+	// staleAfter is how long without a word from anybody counts as being cut off.
 	staleAfter = 30 * time.Second
 	// witnesses is how many informed partners must have nothing more before a node has caught up. One is
 	// not enough: it may be the very member that the missing order expels.
 	witnesses = 3
 	// witnessTime is how long a node looks for the others after the first, as there may be none.
 	witnessTime = 2 * eagerPeriod
-	// settleTime is how long a node looks for an informed partner once it has found one that is not.
-	// After a power cut of everybody, there is none.
+	// settleTime is how long a node looks for an informed partner once it hears anybody at all.
+	// There is none after a power cut of everybody, or among nodes of a version without orders.
 	settleTime = 2 * time.Second
 	// offlineAfter is how long a node tries to catch up before it concludes that it has no network.
 	offlineAfter = 3 * time.Second
@@ -78,7 +78,7 @@ type Gossip struct {
 
 	alone      bool // a founder that has never had a partner
 	informed   bool
-	answeredAt peer.Time // when a partner last gave us something new, or had nothing more
+	heardAt    peer.Time // when it last had a sign that it is not cut off
 	awakeSince peer.Time
 	witnessed  []ring.ID // the informed partners that had nothing more, while it was behind
 	settleAt   peer.Time // when to make do with the answers so far
@@ -139,7 +139,10 @@ type guarded struct {
 }
 
 func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
-	if g := l.gossip; g.Informed(now) {
+	g := l.gossip
+	informed := g.Informed(now)
+	g.heard(now)
+	if informed {
 		l.Layer.Receive(now, from, message)
 	} else if !g.awaits(from.ID) && len(g.asks) < maxAsks/2 {
 		g.ask(now, pendingAsk{to: from.Contact})
@@ -149,7 +152,7 @@ func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
 // Offline reports that the node has tried for some seconds to catch up, in vain. Its own user may
 // then as well read what it has.
 func (g *Gossip) Offline(now peer.Time) bool {
-	return !g.Informed(now) && now-max(g.awakeSince, g.answeredAt) > offlineAfter
+	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > offlineAfter
 }
 
 // notice comes first in every call, since any of them may be the first after a sleep.
@@ -158,10 +161,15 @@ func (g *Gossip) notice(now peer.Time) {
 	case now > g.nextPulse+oversleep:
 		g.nextPulse, g.awakeSince, g.asks = now, now, nil
 		g.fallBehind(now)
-	case g.informed && now-g.answeredAt > staleAfter:
+	case g.informed && now-g.heardAt > staleAfter:
 		g.fallBehind(now)
+	case now >= g.settleAt && !g.downloading(now):
+		g.informed = true
 	}
 }
+
+// heard notes that there is a network to ask.
+func (g *Gossip) heard(now peer.Time) { g.heardAt, g.settleAt = now, min(g.settleAt, now+settleTime) }
 
 func (g *Gossip) fallBehind(now peer.Time) {
 	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
@@ -188,7 +196,7 @@ func (g *Gossip) Tick(now peer.Time) {
 	switch {
 	case g.rumours > 0 || !g.informed && !g.Offline(now):
 		g.nextAsk = now + eagerPeriod
-	case now-g.answeredAt > 2*calmPeriod:
+	case now-g.heardAt > 2*calmPeriod:
 		g.nextAsk = now + pulse
 	default:
 		g.nextAsk = now + calmPeriod
@@ -201,7 +209,7 @@ func (g *Gossip) askAnybody(now peer.Time) {
 		return
 	}
 	if g.alone {
-		g.alone, g.informed, g.answeredAt = false, true, now
+		g.alone, g.informed, g.heardAt = false, true, now
 	}
 	g.rumours = max(0, g.rumours-1)
 	g.ask(now, pendingAsk{to: partner.Contact})
@@ -209,9 +217,9 @@ func (g *Gossip) askAnybody(now peer.Time) {
 
 // caughtUp notes that a partner has nothing more for us.
 func (g *Gossip) caughtUp(now peer.Time, with ring.ID, isInformed bool) {
-	g.answeredAt, g.settleAt = now, min(g.settleAt, now+settleTime)
+	g.heard(now)
 	if isInformed && len(g.witnessed) < witnesses && !slices.Contains(g.witnessed, with) {
 		g.witnessed, g.settleAt = append(g.witnessed, with), min(g.settleAt, now+witnessTime)
 	}
-	g.informed = g.informed || !g.downloading(now) && (len(g.witnessed) == witnesses || now >= g.settleAt)
+	g.informed = g.informed || len(g.witnessed) == witnesses && !g.downloading(now)
 }

@@ -217,7 +217,7 @@ func TestOnePartnerThatWithholdsOrdersCannotFoolASleeper(t *testing.T) {
 			n.Submit(f.now, order)
 		}
 		f.run(4 * time.Second)
-		sleeper.asleep, withholder.informed, withholder.answeredAt = false, true, f.now
+		sleeper.asleep, withholder.informed, withholder.heardAt = false, true, f.now
 		f.await(t, 5*time.Second, func(n *node) bool { return n != sleeper || f.informed(n) })
 		if sleeper.Len() <= i {
 			t.Fatalf("it would serve without order %d", i)
@@ -246,6 +246,21 @@ func TestAGuardedLayerHearsNothingUntilTheSpeakersHaveGivenTheNews(t *testing.T)
 			t.Fatalf("heard %d messages, want %d", layer.heard, want)
 		}
 		f.run(2 * step)
+	}
+}
+
+func TestTheFirstNodeToBeUpgradedIsNotDeafToPeersThatKnowNoOrders(t *testing.T) {
+	f := newFleet(5)
+	n := f.nodes[0]
+	n.start(false)
+	n.cutOff = true // as far as orders go
+	var layer listener
+	for range 100 {
+		n.Guard(&layer).Receive(f.now, peer.Identity{Contact: peer.Contact{ID: 1}}, nil)
+		f.run(time.Second)
+	}
+	if layer.heard < 97 {
+		t.Errorf("heard %d of 100 messages", layer.heard)
 	}
 }
 
