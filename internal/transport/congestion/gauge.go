@@ -1,0 +1,123 @@
+package congestion
+
+import (
+	"time"
+
+	"driftwood/internal/peer"
+)
+
+const (
+	// firstPeak is 16 Mbit/s. With full headroom a node's first transfer starts at twice that.
+	firstPeak = 1600
+	// leastPeak is 1 Mbit/s. On a slower link the windows do the limiting.
+	leastPeak = 100
+	// A sample is long enough to average out timers and jitter, and large enough to be more than luck.
+	sampleTime, sampleSize = 20 * time.Millisecond, 16
+	// gaugeQueue is the queue at which a gauge paces at exactly its peak: enough to ride out jitter,
+	// and too little to hold up a lookup.
+	gaugeQueue = 6 * time.Millisecond
+	// Headroom is how far above the peak an empty queue lets the pace go. The least builds under 10 ms
+	// of queue in a round trip of 60; the most doubles the pace, as slow start does.
+	leastHeadroom, mostHeadroom = 0.125, 1.0
+	// drainGain is the lowest pace, as a share of the peak. Yielding further is up to the windows.
+	drainGain = 0.875
+	// drainTime is enough to drain a queue of the node's own making. One that outlasts it is somebody
+	// else's, and to go on yielding to it would be to starve.
+	drainTime = time.Second
+	// bloatedQueue is as bad as overflow, on a link whose buffer is too deep to overflow.
+	bloatedQueue = 100 * time.Millisecond
+	// feedbackTime is how long the effects of a pace may take to show.
+	feedbackTime = 250 * time.Millisecond
+)
+
+// Gauge paces all transfers in one direction of a node's link.
+type Gauge struct {
+	Pacer
+	limit    float64 // the operator's, or zero
+	peak     float64 // the best rate that two samples in a row have shown
+	headroom float64
+	queue    time.Duration // the mean of the last sample
+
+	sample      tally
+	queueSum    time.Duration
+	heardAt     peer.Time
+	lastRate    float64
+	lastSwamped bool
+	bindsUntil  peer.Time // before this, what is observed may be the pace's doing
+	drainedAt   peer.Time // when the queue was last short
+	loweredAt   peer.Time
+}
+
+// NewGauge knows nothing of its link yet. A limit of zero is none.
+func NewGauge(limit float64) *Gauge {
+	return &Gauge{limit: limit, peak: firstPeak, headroom: mostHeadroom, heardAt: -feedbackTime}
+}
+
+// Rate is the pace: above the peak while the queue is short, and below it to drain a long one.
+func (g *Gauge) Rate(now peer.Time) float64 {
+	gain := 1 + g.headroom
+	if now-g.heardAt < feedbackTime && now-g.drainedAt < drainTime {
+		gain = max(1+g.headroom*(1-float64(g.queue)/float64(gaugeQueue)), drainGain)
+	}
+	if g.limit > 0 {
+		return min(g.peak*gain, g.limit)
+	}
+	return g.peak * gain
+}
+
+// Standing is the queue that a transfer starting now is likely to meet, and would mistake for distance.
+// It is counted a little short, lest a wrong guess be handed from one transfer to the next for ever.
+func (g *Gauge) Standing(now peer.Time) time.Duration {
+	if now-g.heardAt > feedbackTime {
+		return 0
+	}
+	return g.queue * 3 / 4
+}
+
+// Take pays for n datagrams.
+func (g *Gauge) Take(now peer.Time, n int) {
+	if g.Spend(now, n, g.Rate(now)); !g.Ready(now) {
+		g.bindsUntil = now + feedbackTime
+	}
+}
+
+// Observe notes datagrams that have crossed the link or been lost, and the queue that they met.
+func (g *Gauge) Observe(now peer.Time, arrived, lost int, queue time.Duration) {
+	idle := now-g.heardAt > 2*sampleTime
+	g.heardAt = now
+	if idle {
+		g.sample, g.queueSum, g.queue, g.lastRate, g.lastSwamped = tally{began: now}, 0, 0, 0, false
+		g.drainedAt = now
+		return
+	}
+	g.sample.arrived += arrived
+	g.sample.lost += lost
+	g.queueSum += queue * time.Duration(arrived)
+	if now-g.sample.began >= sampleTime && g.sample.arrived >= sampleSize {
+		g.learn(now)
+		g.sample, g.queueSum = tally{began: now}, 0
+	}
+}
+
+// learn trusts only what two samples in a row agree on: a process that was held up for a moment sees
+// one that is both too fast and too late.
+func (g *Gauge) learn(now peer.Time) {
+	g.queue = g.queueSum / time.Duration(g.sample.arrived)
+	rate, binds := g.sample.rate(now), now < g.bindsUntil
+	swamped := g.queue > bloatedQueue && rate < g.peak/2 || g.queue > gaugeQueue && g.sample.overflowed()
+	proven := min(rate, g.lastRate)
+	if g.queue < 2*gaugeQueue {
+		g.drainedAt = now
+	}
+	switch {
+	case binds && g.queue > gaugeQueue:
+		g.headroom = leastHeadroom
+	case proven > g.peak*(1+g.headroom*2/3):
+		g.headroom = min(2*g.headroom, mostHeadroom)
+	}
+	g.peak = max(g.peak, proven)
+	if binds && swamped && g.lastSwamped && now-g.loweredAt > feedbackTime {
+		g.peak, g.loweredAt = max(min(g.peak, max(rate, g.lastRate)), g.peak/4, leastPeak), now
+	}
+	g.lastRate, g.lastSwamped = rate, swamped
+}

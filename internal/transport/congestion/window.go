@@ -1,0 +1,118 @@
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"driftwood/internal/peer"
+)
+
+const (
+	// allowedQueue is the queue that a window may build without answering to loss. Below it a loss is
+	// taken for noise on the line, which is how 1% of it comes to cost 1%.
+	allowedQueue = 8 * time.Millisecond
+	// leastRound keeps a LAN's rounds long enough to measure a rate in.
+	leastRound = 10 * time.Millisecond
+	// leastWindow keeps enough in flight for a later datagram to reveal a loss.
+	leastWindow = 4
+	// MaxWindow fills 1 Gbit/s at 80 ms.
+	MaxWindow = 8192
+	// idleGain is the growth in a round that met no queue at all.
+	idleGain = 1.5
+	// waryRounds is how long a window that overflowed a buffer keeps to CUBIC, queue or none.
+	waryRounds = 16
+	// CUBIC's constants: the cut, the curve's scale, and the growth per round that matches Reno.
+	cubicBeta, cubicC, renoGrowth = 0.7, 0.4, 0.53
+)
+
+// Window bounds what is asked of one source and has not yet arrived. It changes once a round trip.
+type Window struct {
+	size      float64
+	base      time.Duration // the least round trip seen; until one is, a guess
+	measured  bool
+	queue     time.Duration // the least of the last round
+	scavenger bool
+
+	round      tally
+	roundLeast time.Duration
+	filled     bool // the window held something back in this round
+	recovering bool // this round's losses date from before the last cut
+	wary       int
+
+	plateau   float64 // CUBIC's W_max
+	plateauAt peer.Time
+}
+
+// NewWindow starts at a rate that both ends' links are known to carry. A scavenger never competes for a queue.
+func NewWindow(rate float64, rtt time.Duration, scavenger bool) Window {
+	w := Window{base: rtt, scavenger: scavenger}
+	w.resize(rate * (rtt + allowedQueue).Seconds())
+	return w
+}
+
+// Base is the path's round trip without queues.
+func (w *Window) Base() time.Duration { return w.base }
+
+// RTT is the path's round trip as it is now.
+func (w *Window) RTT() time.Duration { return w.base + w.queue }
+
+// Admits reports whether there is room for one more, and notes when there is not.
+func (w *Window) Admits(outstanding int) bool {
+	room := float64(outstanding) < w.size
+	w.filled = w.filled || !room
+	return room
+}
+
+// Lost notes one datagram's loss.
+func (w *Window) Lost() { w.round.lost++ }
+
+// Arrived notes one datagram and its round trip. The node's windows, so many of them, may well share a
+// bottleneck, so together they take one CUBIC flow's part: for that, growth is divided by the square of
+// their number, since a loss cuts only one of them.
+func (w *Window) Arrived(now peer.Time, rtt time.Duration, windows int) {
+	if !w.measured {
+		w.base, w.measured = rtt, true
+		w.round, w.roundLeast, w.plateau, w.plateauAt = tally{began: now}, rtt, w.size, now
+	}
+	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
+	w.round.arrived++
+	if now-w.round.began >= max(w.roundLeast, leastRound) {
+		w.queue = w.roundLeast - w.base
+		w.endRound(now, windows)
+		w.round, w.roundLeast, w.filled = tally{began: now}, rtt, false
+	}
+}
+
+func (w *Window) endRound(now peer.Time, windows int) {
+	// This much keeps up the round's rate, with no more than the allowed queue.
+	harmless := w.round.rate(now) * (w.base + allowedQueue).Seconds()
+	recovering := w.recovering
+	w.recovering, w.wary = false, max(w.wary-1, 0)
+	switch {
+	case recovering:
+	case w.round.overflowed():
+		w.cut(now, min(cubicBeta*w.size, harmless))
+		w.wary = waryRounds
+	case w.queue <= allowedQueue && w.wary == 0:
+		if w.filled {
+			gain := idleGain - (idleGain-1)*float64(w.queue)/float64(allowedQueue)
+			w.resize(max(gain*harmless+leastWindow, cubicBeta*w.size))
+		}
+		w.plateau, w.plateauAt = w.size, now
+	case w.scavenger:
+		w.resize(min(w.size, harmless+1))
+	case w.round.lost > 0:
+		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
+	case w.filled:
+		curve := w.plateau + cubicC*math.Pow((now-w.plateauAt).Seconds(), 3)
+		w.resize(w.size + min(max(curve-w.size, renoGrowth), w.size/2)/float64(windows*windows))
+	}
+}
+
+func (w *Window) cut(now peer.Time, size float64) {
+	w.plateau, w.recovering = w.size, true
+	w.resize(size)
+	w.plateauAt = now + time.Duration(math.Cbrt((w.plateau-w.size)/cubicC)*float64(time.Second))
+}
+
+func (w *Window) resize(size float64) { w.size = min(max(size, leastWindow), MaxWindow) }

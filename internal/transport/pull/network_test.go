@@ -1,0 +1,266 @@
+package pull
+
+import (
+	"bytes"
+	"container/heap"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+)
+
+const (
+	ms       = time.Millisecond
+	ipHeader = 28
+	laptop   = 100e6 // bits a second
+	lab      = 1000e6
+)
+
+// content is the start of every body.
+var content = func() []byte {
+	b := make([]byte, blob.MaxSize)
+	rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}()
+
+type event struct {
+	at    peer.Time
+	order int
+	do    func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
+}
+func (e *events) Push(x any) { *e = append(*e, x.(event)) }
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+// A network joins simulated nodes in a star, under a simulated clock.
+type network struct {
+	now    peer.Time
+	events events
+	order  int
+	random *rand.Rand
+	nodes  map[netip.AddrPort]*node
+	loss   float64
+	// tamper, if set, sees each datagram and says how many copies of it go on.
+	tamper func(from, to *node, datagram []byte) int
+	bytes  int
+}
+
+func newNetwork(seed uint64) *network {
+	return &network{random: rand.New(rand.NewPCG(seed, 0)), nodes: map[netip.AddrPort]*node{}}
+}
+
+func (n *network) after(d time.Duration, do func()) {
+	n.order++
+	heap.Push(&n.events, event{n.now + max(d, 0), n.order, do})
+}
+
+func (n *network) runUntil(done func() bool) {
+	for len(n.events) > 0 && !done() {
+		e := heap.Pop(&n.events).(event)
+		n.now = e.at
+		e.do()
+	}
+}
+
+func (n *network) runFor(d time.Duration) {
+	over := false
+	n.after(d, func() { over = true })
+	n.runUntil(func() bool { return over })
+}
+
+// A queue is a drop-tail buffer in front of a rate.
+type queue struct {
+	rate    float64
+	depth   time.Duration
+	emptyAt peer.Time
+	drops   int
+	longest time.Duration
+}
+
+func (q *queue) pass(n *network, size int, then func()) {
+	wait := max(q.emptyAt-n.now, 0)
+	if wait > q.depth {
+		q.drops++
+		return
+	}
+	q.longest = max(q.longest, wait)
+	q.emptyAt = n.now + wait + wireTime(size, q.rate)
+	n.after(q.emptyAt-n.now, then)
+}
+
+func wireTime(size int, rate float64) time.Duration {
+	return time.Duration(float64(size) * 8 / rate * float64(time.Second))
+}
+
+type node struct {
+	*network
+	addr     netip.AddrPort
+	rtt      time.Duration // to the middle of the star
+	up, down queue
+	arrival  map[*node]peer.Time
+	reader   *Reader
+	server   *Server
+	timer    peer.Time
+	gone     bool
+	diskTime time.Duration // for each batch
+	diskBad  bool
+}
+
+func (n *network) add(rate float64, rtt time.Duration) *node {
+	addr := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(n.nodes)+1))
+	link := queue{rate: rate, depth: 50 * ms}
+	h := &node{network: n, addr: addr, rtt: rtt, up: link, down: link, arrival: map[*node]peer.Time{}, timer: peer.Never}
+	h.reader = NewReader(h.Send, 0)
+	h.server = NewServer(h, rand.NewChaCha8([32]byte{byte(len(n.nodes))}), 0)
+	n.nodes[addr] = h
+	return h
+}
+
+// warm adds a node that has learnt its link's rate both ways.
+func (n *network) warm(rate float64, rtt time.Duration) *node {
+	h, partner := n.add(rate, 0), n.add(lab, ms)
+	for _, pair := range [][2]*node{{h, partner}, {partner, h}} {
+		pair[0].get(int(rate/25), pair[1]).wait()
+		n.runFor(time.Second)
+	}
+	h.rtt, h.up.drops, h.up.longest, h.down.drops, h.down.longest, n.bytes = rtt, 0, 0, 0, 0, 0
+	return h
+}
+
+func (h *node) Send(addr netip.AddrPort, datagram []byte) {
+	to, copies := h.nodes[addr], 1
+	datagram = bytes.Clone(datagram)
+	if h.tamper != nil {
+		copies = h.tamper(h, to, datagram)
+	}
+	for range copies {
+		h.carry(to, len(datagram)+ipHeader, func() { to.receive(datagram) })
+	}
+}
+
+// carry takes a packet through both ends' queues, with a little jitter that never reorders.
+func (h *node) carry(to *node, size int, deliver func()) {
+	if h.gone {
+		return
+	}
+	h.up.pass(h.network, size, func() {
+		if h.bytes += size; h.random.Float64() < h.loss {
+			return
+		}
+		h.arrival[to] = max(h.arrival[to], h.now+(h.rtt+to.rtt)/2+time.Duration(h.random.Int64N(int64(ms/2))))
+		h.after(h.arrival[to]-h.now, func() { to.down.pass(h.network, size, deliver) })
+	})
+}
+
+func (h *node) receive(datagram []byte) {
+	if IsPull(datagram) {
+		h.server.Receive(h.now, datagram)
+	} else {
+		h.reader.Receive(h.now, datagram)
+	}
+	h.arm()
+}
+
+// arm sets a timer that fires up to a millisecond late, as real ones do.
+func (h *node) arm() {
+	at := min(h.reader.Deadline(), h.server.Deadline())
+	if at >= h.timer {
+		return
+	}
+	h.timer = at
+	h.after(at-h.now+time.Duration(h.random.Int64N(int64(ms))), func() {
+		if h.timer != at {
+			return
+		}
+		if h.timer = peer.Never; h.reader.Deadline() <= h.now {
+			h.reader.Tick(h.now)
+		}
+		h.server.Tick(h.now)
+		h.arm()
+	})
+}
+
+var sealBuffer [MaxBatch * peer.MaxDatagram]byte
+
+func (h *node) Transmit(u *Upload, batch Batch) {
+	h.after(h.diskTime, func() {
+		defer h.arm()
+		if h.diskBad {
+			h.server.Fail(u)
+			return
+		}
+		for rest := u.Seal(h.now, &sealBuffer, batch, content[batch.Offset:][:batch.Size]); len(rest) > 0; {
+			size := min(len(rest), peer.MaxDatagram)
+			h.Send(u.Reader, rest[:size])
+			rest = rest[size:]
+		}
+		h.server.Sent(h.now, u)
+	})
+}
+
+func (h *node) End(*Upload) {}
+
+// A transfer is a fetch and its caller, who checks every byte.
+type transfer struct {
+	*Fetch
+	at     *node
+	got    int
+	paused bool
+	over   bool
+	took   time.Duration
+}
+
+func (h *node) get(size int, sources ...*node) *transfer { return h.start(size, false, sources...) }
+
+func (h *node) start(size int, background bool, sources ...*node) *transfer {
+	t := &transfer{at: h}
+	t.Fetch = h.reader.Start(h.now, int64(size), background, func() { h.after(0, t.drain) })
+	t.add(sources...)
+	return t
+}
+
+func (t *transfer) add(sources ...*node) {
+	h := t.at
+	for _, s := range sources {
+		h.reader.AddSource(h.now, t.Fetch, s.addr, s.server.Grant(h.now, blob.Key{}, t.size, h.addr), h.rtt+s.rtt+ms)
+	}
+	h.reader.Tick(h.now)
+	h.arm()
+}
+
+func (t *transfer) drain() {
+	if t.over || t.paused {
+		return
+	}
+	for block := t.Take(); block != nil; block = t.Take() {
+		if !bytes.HasPrefix(content[t.got:], block.Bytes()) {
+			panic("wrong bytes were delivered")
+		}
+		t.got += len(block.Bytes())
+		block.Release()
+	}
+	if t.whole() || t.Stalled() {
+		t.over, t.took = true, t.at.now-t.began
+		t.at.reader.Stop(t.at.now, t.Fetch)
+	}
+}
+
+func (t *transfer) whole() bool { return int64(t.got) == t.size }
+
+func (t *transfer) wait() *transfer {
+	t.at.runUntil(func() bool { return t.over })
+	return t
+}

@@ -1,0 +1,165 @@
+// Package pull is the protocol that moves bodies, without its I/O: time and datagrams go in, and
+// datagrams come out. Calls are never concurrent, except where a method says so.
+//
+// A Reader asks for a body's chunks, and a Server sends each at most once for each ask. All the
+// decisions are the reader's (whom to ask, how fast, what was lost), for only it sees all its sources
+// and its own link. There is no handshake: the ticket holds the key. docs/protocol.md has the bytes.
+package pull
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+const (
+	kindPull    = 0x80 // reader to source
+	kindData    = 0x81
+	kindRefusal = 0x82
+
+	headerSize = 1 + 4 + 4
+	dataFields = 2 + 2
+	tagSize    = 16
+
+	// ChunkSize is how much of a body one datagram carries.
+	ChunkSize = peer.MaxDatagram - headerSize - dataFields - tagSize
+	// maxRuns is how many runs fit a pull.
+	maxRuns = 240
+	// delayUnit lets 16 bits hold three seconds.
+	delayUnit = 50 * time.Microsecond
+
+	_ = uint16(blob.MaxSize/ChunkSize + 1) // a chunk's index takes 16 bits
+)
+
+func chunksIn(size int64) int { return int((size + ChunkSize - 1) / ChunkSize) }
+
+// A header starts every datagram, in the clear, and is its nonce. None is used twice under one key:
+// a reader never repeats a stream or a pull's number, and a server never answers an ask twice.
+type header struct {
+	kind   uint8
+	stream uint32 // one reader's use of one ticket
+	number uint32 // of the pull, or of the ask that is answered
+}
+
+func (h header) append(datagram []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(datagram, h.kind), h.stream), h.number)
+}
+
+func readHeader(r *wire.Reader) header { return header{r.U8(), r.U32(), r.U32()} }
+
+// IsPull reports whether a datagram is for a Server. Any other is for a Reader.
+func IsPull(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == kindPull }
+
+// A sealer encrypts and authenticates under a ticket's secret. Each goroutine needs its own copy.
+type sealer struct {
+	aead  cipher.AEAD
+	nonce [12]byte
+}
+
+func newSealer(secret [16]byte) sealer {
+	block, _ := aes.NewCipher(secret[:]) // fails only on a key of the wrong size
+	aead, _ := cipher.NewGCM(block)      // and this only on a block of the wrong size
+	return sealer{aead: aead}
+}
+
+// seal encrypts, in place, what follows the first clear bytes of a datagram, and appends the tag.
+func (s *sealer) seal(datagram []byte, clear int) []byte {
+	copy(s.nonce[:], datagram[:headerSize])
+	return s.aead.Seal(datagram[:clear], s.nonce[:], datagram[clear:], nil)
+}
+
+// open undoes seal, into scratch.
+func (s *sealer) open(scratch, datagram []byte, clear int) ([]byte, bool) {
+	copy(s.nonce[:], datagram[:headerSize])
+	plain, err := s.aead.Open(scratch[:0], s.nonce[:], datagram[clear:], nil)
+	return plain, err == nil
+}
+
+// A ticket lets one reader fetch one body.
+type ticket struct {
+	name   uint64 // sent in the clear, to say which grant is meant
+	secret [16]byte
+	rate   uint32 // the datagrams a second that the source could spare when it granted this
+}
+
+func (t ticket) bytes() []byte {
+	var w wire.Writer
+	w.U64(t.name)
+	w.Raw(t.secret[:])
+	w.U32(t.rate)
+	return w
+}
+
+func parseTicket(b []byte) (t ticket, ok bool) {
+	r := wire.NewReader(b)
+	t.name = r.U64()
+	r.Fill(t.secret[:])
+	t.rate = r.U32()
+	return t, r.OK() && t.rate > 0
+}
+
+// A run is consecutive asks for consecutive chunks.
+type run struct{ chunk, count int }
+
+// A pull carries new asks, repeats recent ones in case their pull was lost, and reports on the path.
+type pull struct {
+	background, done bool
+	arrived, lost    uint32 // totals for the stream
+	queue            time.Duration
+	firstAsk         uint32 // the number of the first run's first ask; the rest follow on
+	runs             []run
+}
+
+// pullClear is the header and the ticket's name.
+const pullClear = headerSize + 8
+
+func (p pull) write(w *wire.Writer) {
+	w.Flags(p.background, p.done)
+	w.Uvarint(uint64(p.arrived))
+	w.Uvarint(uint64(p.lost))
+	w.U16(packDelay(p.queue))
+	w.Uvarint(uint64(p.firstAsk))
+	w.Uvarint(uint64(len(p.runs)))
+	for _, r := range p.runs {
+		w.U16(uint16(r.chunk))
+		w.U16(uint16(r.count))
+	}
+}
+
+func parsePull(plain []byte) (p pull, ok bool) {
+	r := wire.NewReader(plain)
+	r.Flags(&p.background, &p.done)
+	p.arrived, p.lost, p.queue = uint32(r.Uvarint()), uint32(r.Uvarint()), unpackDelay(r.U16())
+	p.firstAsk = uint32(r.Uvarint())
+	p.runs = make([]run, r.Count(maxRuns))
+	for i := range p.runs {
+		p.runs[i] = run{int(r.U16()), int(r.U16())}
+	}
+	return p, r.OK()
+}
+
+// data answers one ask.
+type data struct {
+	chunk int
+	held  time.Duration // how long the ask waited at the source, which is no part of the round trip
+	bytes []byte
+}
+
+func (d data) append(datagram []byte) []byte {
+	datagram = binary.BigEndian.AppendUint16(datagram, uint16(d.chunk))
+	return append(binary.BigEndian.AppendUint16(datagram, packDelay(d.held)), d.bytes...)
+}
+
+func parseData(plain []byte) (data, bool) {
+	r := wire.NewReader(plain)
+	return data{int(r.U16()), unpackDelay(r.U16()), r.Rest()}, r.OK()
+}
+
+func packDelay(d time.Duration) uint16   { return uint16(min(max(d/delayUnit, 0), math.MaxUint16)) }
+func unpackDelay(v uint16) time.Duration { return time.Duration(v) * delayUnit }

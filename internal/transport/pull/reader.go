@@ -1,0 +1,191 @@
+package pull
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/transport/congestion"
+	"driftwood/internal/wire"
+)
+
+const (
+	// tickEvery is how often a busy reader asks: for some twenty chunks at 100 Mbit/s, which keeps the
+	// pulls under 0.5% of the bytes.
+	tickEvery = 2 * time.Millisecond
+	// tickArrivals brings the next tick forward on a link so fast that a window would drain meanwhile.
+	tickArrivals = 4 * MaxBatch
+	// sharedLookahead is the 32 MB that all fetches together may run ahead of their callers, though each
+	// may have leastLookahead.
+	sharedLookahead, leastLookahead = (32 << 20) / ChunkSize, 4 * blockChunks
+	// backgroundShare of the downlink is the most that repair takes, even when it is idle.
+	backgroundShare = 0.5
+	// starvedAfter gives a fetch one tick out of turn, so that none waits for ever.
+	starvedAfter = 200 * time.Millisecond
+)
+
+// Reader runs all of a node's fetches, which share its downlink.
+type Reader struct {
+	send       func(to netip.AddrPort, datagram []byte)
+	downlink   *congestion.Gauge
+	background congestion.Pacer
+	fetches    []*Fetch // clients' before repairs, and then by when they are due
+	streams    map[uint32]*stream
+	lastStream uint32
+	busy       int // streams with asks outstanding, at the last tick
+	tickedAt   peer.Time
+	arrivals   int // since the last tick
+	received   int64
+	scratch    [peer.MaxDatagram]byte
+}
+
+// NewReader sends with a function that does not keep the datagram. The limit is in bytes a second, and zero is none.
+func NewReader(send func(to netip.AddrPort, datagram []byte), limit int64) *Reader {
+	return &Reader{send: send, downlink: newGauge(limit), streams: map[uint32]*stream{}}
+}
+
+// BytesReceived counts bodies' bytes, repeats included.
+func (r *Reader) BytesReceived() int64 { return r.received }
+
+// Rate is the downlink's pace, in bytes a second.
+func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) * ChunkSize) }
+
+// Start begins a fetch of at most blob.MaxSize bytes, which Stop must end. The reader calls wake when
+// there is a block to take, or the fetch has stalled.
+//
+// The link goes to the fetch that would end first if each had it alone. A small blob thus overtakes a
+// large one that has far to go, but not one that is nearly done, whose reader has waited longest.
+func (r *Reader) Start(now peer.Time, size int64, background bool, wake func()) *Fetch {
+	f := &Fetch{assembly: newAssembly(size), background: background, wake: wake, began: now, askedAt: now, movedAt: now}
+	f.due = now + time.Duration(float64(f.chunks)/r.downlink.Rate(now)*float64(time.Second))
+	if background {
+		f.due = peer.Never
+	}
+	r.fetches = append(r.fetches, f)
+	slices.SortStableFunc(r.fetches, func(a, b *Fetch) int { return cmp.Compare(a.due, b.due) })
+	return f
+}
+
+// AddSource reports false for a malformed ticket, one that the fetch has already, or one too many.
+func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket []byte, rtt time.Duration) bool {
+	t, ok := parseTicket(ticket)
+	if !ok || len(f.streams) >= MaxSources || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.name == t.name }) {
+		return false
+	}
+	r.lastStream++
+	rate := min(float64(t.rate), r.downlink.Rate(now))
+	s := &stream{
+		fetch: f, id: r.lastStream, addr: addr, name: t.name, sealer: newSealer(t.secret),
+		window: congestion.NewWindow(rate, rtt, f.background),
+		gap:    time.Duration(float64(time.Second) / rate),
+	}
+	r.streams[s.id] = s
+	f.streams, f.movedAt = append(f.streams, s), now
+	return true
+}
+
+// Stop forgets a fetch, and tells its sources to.
+func (r *Reader) Stop(now peer.Time, f *Fetch) {
+	for _, s := range f.streams {
+		if s.pulls > 0 && !s.refused {
+			r.send(s.addr, s.pull(now, r.scratch[:], true))
+		}
+		delete(r.streams, s.id)
+	}
+	r.fetches = slices.DeleteFunc(r.fetches, func(other *Fetch) bool { return other == f })
+}
+
+// Receive handles a source's datagram.
+func (r *Reader) Receive(now peer.Time, datagram []byte) {
+	fields := wire.NewReader(datagram)
+	h := readHeader(fields)
+	s := r.streams[h.stream]
+	if !fields.OK() || s == nil {
+		return
+	}
+	plain, ok := s.sealer.open(r.scratch[:], datagram, headerSize)
+	if !ok {
+		return
+	}
+	if d, ok := parseData(plain); ok && h.kind == kindData && d.chunk < s.fetch.fresh {
+		r.accept(now, s, h.number, d)
+	} else if h.kind == kindRefusal {
+		s.refused = true
+	}
+	if r.arrivals++; r.arrivals >= tickArrivals {
+		r.Tick(now)
+	}
+}
+
+func (r *Reader) accept(now peer.Time, s *stream, number uint32, d data) {
+	f := s.fetch
+	r.received += int64(len(d.bytes))
+	if f.put(d.chunk, d.bytes) {
+		s.bytes += int64(len(d.bytes))
+		f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
+		if f.ready() {
+			f.wake()
+		}
+	}
+	// A source that answers with another chunk than it was asked for must not settle the ask.
+	if i := number - s.firstAsk; i < uint32(len(s.asks)) && f.has(s.asks[i].chunk) {
+		if queue, ok := s.answered(now, number, d.held, max(r.busy, 1)); ok {
+			r.downlink.Observe(now, 1, 0, queue)
+		}
+	}
+}
+
+// Tick finds what was lost, asks for as much as the downlink has room for, and sends the pulls.
+func (r *Reader) Tick(now peer.Time) {
+	r.tickedAt, r.arrivals, r.busy = now, 0, 0
+	for _, f := range r.fetches {
+		if f.active() {
+			r.review(now, f)
+		}
+	}
+	for _, f := range r.fetches {
+		if now-f.askedAt > starvedAfter {
+			r.fill(now, f)
+		}
+	}
+	for _, f := range r.fetches {
+		r.fill(now, f)
+		for _, s := range f.streams {
+			if f.active() && s.hasNews(now) {
+				r.send(s.addr, s.pull(now, r.scratch[:], false))
+			}
+		}
+	}
+}
+
+func (r *Reader) review(now peer.Time, f *Fetch) {
+	for _, s := range f.streams {
+		if lost := s.findLosses(now); lost > 0 {
+			r.downlink.Observe(now, 0, lost, 0)
+		}
+		if s.probeIfLate(now); s.outstanding > 0 {
+			r.busy++
+		}
+	}
+	f.checkProgress(now)
+}
+
+func (r *Reader) fill(now peer.Time, f *Fetch) {
+	lookahead := max(sharedLookahead/len(r.fetches), leastLookahead)
+	for f.active() && r.downlink.Ready(now) && (!f.background || r.background.Ready(now)) && f.askOne(now, lookahead) {
+		f.askedAt = now
+		if r.downlink.Take(now, 1); f.background {
+			r.background.Spend(now, 1, backgroundShare*r.downlink.Rate(now))
+		}
+	}
+}
+
+// Deadline is when Tick must next be called. Tick should also follow AddSource at once.
+func (r *Reader) Deadline() peer.Time {
+	if slices.ContainsFunc(r.fetches, (*Fetch).active) {
+		return r.tickedAt + tickEvery
+	}
+	return peer.Never
+}

@@ -1,0 +1,276 @@
+package pull
+
+import (
+	"encoding/binary"
+	"io"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/transport/congestion"
+	"driftwood/internal/wire"
+)
+
+const (
+	// ticketLife leaves a reader time to try its sources one by one. Use extends it.
+	ticketLife = 2 * time.Minute
+	// maxGrants bounds the table at about 3 MB. Beyond it the oldest unused tickets lapse early.
+	maxGrants = 16384
+	// maxUploads bounds the open files. Further readers are refused, and turn elsewhere.
+	maxUploads = 512
+	// uploadIdle ends an upload whose reader's last word was lost. Another pull would resume it.
+	uploadIdle = 2 * time.Second
+	// MaxBatch is as many datagrams as Linux takes in one call.
+	MaxBatch = 54
+	// batchTime is the longest that one upload keeps the link from the others.
+	batchTime = time.Millisecond
+	// backgroundCost makes a repair's datagram count as so many of a client's when turns are dealt.
+	backgroundCost = 16
+)
+
+// Host does a Server's I/O. It must not call the server from within these methods.
+type Host interface {
+	// Send does not keep datagram.
+	Send(to netip.AddrPort, datagram []byte)
+	// Transmit starts to read a batch's bytes and send what Upload.Seal makes of them. Server.Sent or
+	// Server.Fail must follow; until then the upload gets no other batch.
+	Transmit(*Upload, Batch)
+	// End says that an upload will get no more batches.
+	End(*Upload)
+}
+
+// A grant outlives its uploads, and remembers enough to know a replayed pull.
+type grant struct {
+	ticket
+	key     blob.Key
+	size    int64
+	reader  netip.AddrPort
+	expires peer.Time
+
+	stream, lastPull uint32
+	nextAsk          uint64
+	arrived, lost    uint32
+	closed           bool // the stream is over: done or refused
+	upload           *Upload
+	unseenQueue      time.Duration // stood on the uplink before the stream began
+}
+
+// Server answers pulls. It shares the uplink evenly among readers, and keeps their asks waiting
+// here, in order not to overflow a queue that gossip and lookups must pass as well.
+type Server struct {
+	host    Host
+	random  io.Reader
+	uplink  *congestion.Gauge
+	grants  map[uint64]*grant
+	byAge   []*grant
+	uploads []*Upload
+	turn    int64 // of the upload that was served last
+	sent    int64
+	scratch [peer.MaxDatagram]byte
+}
+
+// NewServer takes its secrets from random. The limit is in bytes a second, and zero is none.
+func NewServer(host Host, random io.Reader, limit int64) *Server {
+	return &Server{host: host, random: random, uplink: newGauge(limit), grants: map[uint64]*grant{}}
+}
+
+func newGauge(limit int64) *congestion.Gauge {
+	return congestion.NewGauge(float64(limit) / peer.MaxDatagram)
+}
+
+// Grant makes a ticket. The body will go to reader's address and to no other, and only once the
+// ticket, which is sent there, has been used: nobody can aim a body at a stranger.
+func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader netip.AddrPort) []byte {
+	s.forgetOldGrants(now)
+	var random [24]byte
+	if _, err := io.ReadFull(s.random, random[:]); err != nil {
+		panic(err) // neither crypto/rand nor a seeded generator fails
+	}
+	g := &grant{key: key, size: size, reader: reader, expires: now + ticketLife}
+	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
+	g.rate = uint32(max(s.uplink.Rate(now)/float64(1+s.clients(now)), 1))
+	s.grants[g.name] = g
+	s.byAge = append(s.byAge, g)
+	return g.bytes()
+}
+
+func (s *Server) forgetOldGrants(now peer.Time) {
+	for range len(s.byAge) {
+		g := s.byAge[0]
+		if len(s.byAge) < maxGrants && now < g.expires {
+			return
+		}
+		if s.byAge = s.byAge[1:]; g.upload != nil {
+			s.byAge = append(s.byAge, g)
+		} else {
+			delete(s.grants, g.name)
+		}
+	}
+}
+
+// clients counts the uploads that a new one would have to share the uplink with.
+func (s *Server) clients(now peer.Time) (n int) {
+	for _, u := range s.uploads {
+		if !u.background && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery) {
+			n++
+		}
+	}
+	return n
+}
+
+// Backlog is how long the uplink needs for what clients have asked for and are waiting for.
+func (s *Server) Backlog(now peer.Time) time.Duration {
+	chunks := 0
+	for _, u := range s.uploads {
+		if !u.background {
+			chunks += u.chunksWaiting
+		}
+	}
+	return time.Duration(float64(chunks) / s.uplink.Rate(now) * float64(time.Second))
+}
+
+// BytesSent counts bodies' bytes, repeats included.
+func (s *Server) BytesSent() int64 { return s.sent }
+
+// Rate is the uplink's pace, in bytes a second.
+func (s *Server) Rate(now peer.Time) int64 { return int64(s.uplink.Rate(now) * ChunkSize) }
+
+// Receive handles a pull.
+func (s *Server) Receive(now peer.Time, datagram []byte) {
+	g, h, p, ok := s.authenticate(now, datagram)
+	if !ok {
+		return
+	}
+	if h.stream != g.stream {
+		s.end(g.upload)
+		g.stream, g.nextAsk, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, false
+	}
+	g.lastPull, g.expires = h.number, now+ticketLife
+	s.observe(now, g, p)
+	switch {
+	case p.done:
+		g.closed = true
+		s.end(g.upload)
+	case g.closed || g.upload == nil && len(s.uploads) >= maxUploads:
+		s.refuse(g)
+	default:
+		if g.upload == nil {
+			g.upload = newUpload(g)
+			g.unseenQueue = s.uplink.Standing(now)
+			s.uploads = append(s.uploads, g.upload)
+		}
+		g.upload.turn = max(g.upload.turn, s.turn) // idleness earns no credit
+		g.upload.enqueue(now, p)
+		s.Tick(now)
+	}
+}
+
+// authenticate accepts only a pull that is newer than all before it. One that was overtaken is no
+// loss, for the next has repeated it.
+func (s *Server) authenticate(now peer.Time, datagram []byte) (g *grant, h header, p pull, ok bool) {
+	r := wire.NewReader(datagram)
+	h, g = readHeader(r), s.grants[r.U64()]
+	if !r.OK() || h.kind != kindPull || g == nil || now >= g.expires ||
+		h.stream < g.stream || h.stream == g.stream && h.number <= g.lastPull {
+		return g, h, p, false
+	}
+	plain, ok := g.sealer().open(s.scratch[:], datagram, pullClear)
+	if ok {
+		p, ok = parsePull(plain)
+	}
+	return g, h, p, ok
+}
+
+func (g *grant) sealer() *sealer {
+	if g.upload != nil {
+		return &g.upload.opener
+	}
+	return new(newSealer(g.secret))
+}
+
+// observe feeds a reader's report to the gauge, unless it tells of more than was ever asked for.
+func (s *Server) observe(now peer.Time, g *grant, p pull) {
+	if p.arrived <= g.arrived || p.lost < g.lost || uint64(max(p.arrived, p.lost)) > g.nextAsk {
+		return
+	}
+	s.uplink.Observe(now, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
+	g.arrived, g.lost = p.arrived, p.lost
+}
+
+// Sent says that an upload's batch has left.
+func (s *Server) Sent(now peer.Time, u *Upload) {
+	u.busy = false
+	s.Tick(now)
+}
+
+// Fail says that an upload's body cannot be read.
+func (s *Server) Fail(u *Upload) {
+	if u.grant.upload == u {
+		s.refuse(u.grant)
+	}
+}
+
+// RefuseAll ends every upload, so that the readers turn elsewhere at once.
+func (s *Server) RefuseAll() {
+	for len(s.uploads) > 0 {
+		s.refuse(s.uploads[0].grant)
+	}
+}
+
+func (s *Server) refuse(g *grant) {
+	g.closed = true
+	refusal := header{kind: kindRefusal, stream: g.stream}.append(s.scratch[:0])
+	s.host.Send(g.reader, g.sealer().seal(refusal, headerSize))
+	s.end(g.upload)
+}
+
+func (s *Server) end(u *Upload) {
+	if u != nil {
+		u.grant.upload = nil
+		s.uploads = slices.DeleteFunc(s.uploads, func(other *Upload) bool { return other == u })
+		s.host.End(u)
+	}
+}
+
+// Tick deals out batches, each to the upload that has had least, for as long as the pace allows.
+func (s *Server) Tick(now peer.Time) {
+	for _, u := range slices.Backward(s.uploads) {
+		if now-u.heardAt >= uploadIdle {
+			s.end(u)
+		}
+	}
+	for u := s.next(); u != nil && s.uplink.Ready(now); u = s.next() {
+		batch := u.dequeue(min(int(math.Ceil(s.uplink.Rate(now)*batchTime.Seconds())), MaxBatch))
+		s.uplink.Take(now, batch.count)
+		s.sent += int64(batch.Size)
+		s.turn, u.busy = u.turn, true
+		if u.turn += int64(batch.count); u.background {
+			u.turn += int64(batch.count) * (backgroundCost - 1)
+		}
+		s.host.Transmit(u, batch)
+	}
+}
+
+func (s *Server) next() (next *Upload) {
+	for _, u := range s.uploads {
+		if !u.busy && len(u.waiting) > 0 && (next == nil || u.turn < next.turn) {
+			next = u
+		}
+	}
+	return next
+}
+
+// Deadline is when Tick must next be called.
+func (s *Server) Deadline() peer.Time {
+	if s.next() != nil {
+		return s.uplink.ReadyAt()
+	}
+	deadline := peer.Never
+	for _, u := range s.uploads {
+		deadline = min(deadline, u.heardAt+uploadIdle)
+	}
+	return deadline
+}

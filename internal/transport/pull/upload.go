@@ -1,0 +1,94 @@
+package pull
+
+import (
+	"math"
+	"net/netip"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/transport/congestion"
+)
+
+// maxWaitingRuns bounds an upload's queue at 48 KB. An honest reader's runs are some twenty chunks long.
+const maxWaitingRuns = 1024
+
+// Upload is one stream at its source. The exported fields never change.
+type Upload struct {
+	Key    blob.Key
+	Size   int64
+	Reader netip.AddrPort
+
+	stream         uint32
+	opener, sealer sealer // the server's and Seal's
+
+	grant            *grant
+	waiting          []Batch
+	chunksWaiting    int
+	background, busy bool
+	turn             int64
+	heardAt, askedAt peer.Time
+}
+
+// Batch is a stretch of a body to be sent.
+type Batch struct {
+	Offset int64
+	Size   int
+
+	run
+	firstAsk uint32
+	askedAt  peer.Time
+}
+
+func newUpload(g *grant) *Upload {
+	s := newSealer(g.secret)
+	return &Upload{Key: g.key, Size: g.size, Reader: g.reader, stream: g.stream, opener: s, sealer: s, grant: g}
+}
+
+// enqueue takes the asks that it has not seen before. One that makes no sense or finds no room is
+// passed over, and to the reader it is lost.
+func (u *Upload) enqueue(now peer.Time, p pull) {
+	u.heardAt, u.background = now, p.background
+	end := uint64(p.firstAsk)
+	for _, r := range p.runs {
+		end += uint64(r.count)
+		if end <= u.grant.nextAsk || end > math.MaxUint32 {
+			continue
+		}
+		fresh := int(min(uint64(r.count), end-u.grant.nextAsk))
+		r = run{r.chunk + r.count - fresh, fresh}
+		u.grant.nextAsk, u.askedAt = end, now
+		if fresh > 0 && r.chunk+fresh <= chunksIn(u.Size) &&
+			len(u.waiting) < maxWaitingRuns && u.chunksWaiting+fresh <= 2*congestion.MaxWindow {
+			u.waiting = append(u.waiting, Batch{run: r, firstAsk: uint32(end) - uint32(fresh), askedAt: now})
+			u.chunksWaiting += fresh
+		}
+	}
+}
+
+func (u *Upload) dequeue(limit int) Batch {
+	head := &u.waiting[0]
+	batch := *head
+	batch.count = min(batch.count, limit)
+	batch.Offset = int64(batch.chunk) * ChunkSize
+	batch.Size = int(min(int64(batch.count)*ChunkSize, u.Size-batch.Offset))
+
+	head.run = run{head.chunk + batch.count, head.count - batch.count}
+	head.firstAsk += uint32(batch.count)
+	if u.chunksWaiting -= batch.count; head.count == 0 {
+		u.waiting = u.waiting[1:]
+	}
+	return batch
+}
+
+// Seal turns a batch's bytes into datagrams, laid end to end in buffer. All but the last are
+// peer.MaxDatagram long. It must be called once for a batch, and may run beside the server's methods.
+func (u *Upload) Seal(now peer.Time, buffer *[MaxBatch * peer.MaxDatagram]byte, batch Batch, bytes []byte) []byte {
+	end := 0
+	for i := range batch.count {
+		datagram := header{kindData, u.stream, batch.firstAsk + uint32(i)}.append(buffer[end:end])
+		chunk := bytes[i*ChunkSize : min((i+1)*ChunkSize, len(bytes))]
+		datagram = data{batch.chunk + i, now - batch.askedAt, chunk}.append(datagram)
+		end += len(u.sealer.seal(datagram, headerSize))
+	}
+	return buffer[:end]
+}
