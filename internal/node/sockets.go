@@ -12,13 +12,9 @@ import (
 	"driftwood/internal/transport/datagram"
 )
 
-const (
-	// inboxSize rides out a few thousand handshakes' worth of delay. Beyond it datagrams are dropped,
-	// as the network might have.
-	inboxSize = 2048
-	// portTries is for port 0: the UDP port that the system picks may be taken for TCP.
-	portTries = 10
-)
+// inboxSize rides out a few thousand handshakes' worth of delay. Beyond it datagrams are dropped,
+// as the network might have.
+const inboxSize = 2048
 
 // sockets is all that a node has open to other nodes.
 type sockets struct {
@@ -33,16 +29,11 @@ func listen(addr netip.AddrPort, open func(blob.Key) (bulk.Body, int64, error)) 
 	if s.probe, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr.Addr(), 0))); err != nil {
 		return nil, err
 	}
-	for range portTries {
-		if s.main, err = datagram.Listen(addr); err != nil {
-			break
-		}
-		if s.bulk, err = bulk.New(bulk.Config{Socket: s.main, Open: open}); err == nil {
-			return s, nil
-		}
-		s.main.Close()
+	if s.main, err = datagram.Listen(addr); err != nil {
+		return nil, errors.Join(err, s.probe.Close())
 	}
-	return nil, errors.Join(err, s.probe.Close())
+	s.bulk = bulk.New(bulk.Config{Socket: s.main, Open: open})
+	return s, nil
 }
 
 func (s *sockets) sendProbe(to netip.AddrPort, datagram []byte) {
@@ -72,4 +63,7 @@ func (s *sockets) serve(receive datagram.Handler) {
 	}
 }
 
-func (s *sockets) close() error { return errors.Join(s.bulk.Close(), s.main.Close(), s.probe.Close()) }
+func (s *sockets) close() error {
+	s.bulk.Close()
+	return errors.Join(s.main.Close(), s.probe.Close())
+}

@@ -17,7 +17,7 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (replica.Offer, bool) 
 	if !ok || reluctant && !s.keeps(key) {
 		return replica.Offer{}, false
 	}
-	return replica.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant}, true
+	return replica.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant || s.Transport.Busy()}, true
 }
 
 func (s *Shelf) publishing(key blob.Key) bool {

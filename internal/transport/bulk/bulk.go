@@ -1,16 +1,20 @@
 // Package bulk moves blobs' bodies between members, always by pull. A source grants a ticket, which
 // reaches the reader over the authenticated link; the ticket then authenticates both ends of the
 // transfer. Bodies are not checked here: whoever calls Fetch hashes what it delivers.
+//
+// The protocol is package pull's. This package gives it a socket, a clock and files.
 package bulk
 
 import (
 	"errors"
 	"io"
+	"net/netip"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/transport/datagram"
+	"driftwood/internal/transport/pull"
 )
 
 // Body is an open blob.
@@ -26,6 +30,8 @@ type Config struct {
 	// Open finds the body that a ticket was granted for, and its size. It may block, and may be
 	// called from several goroutines.
 	Open func(blob.Key) (Body, int64, error)
+	// UploadLimit and DownloadLimit cap all bodies together, in bytes a second. Zero is no cap.
+	UploadLimit, DownloadLimit int64
 }
 
 // Source is a member that has granted a ticket for a body.
@@ -40,8 +46,7 @@ type Source struct {
 type Request struct {
 	Key  blob.Key
 	Size int64
-	// Sources may go on arriving while the fetch runs. Closing the channel says that no more will,
-	// which lets a hopeless fetch fail sooner. It is not read after Fetch returns, so buffer it.
+	// Sources may go on arriving while the fetch runs. The channel is not read after that, so buffer it.
 	Sources <-chan Source
 	// Background marks a fetch that no client waits for.
 	Background bool
@@ -60,8 +65,36 @@ type Share struct {
 	Failed bool  // it refused, or fell silent
 }
 
-// Stats counts the bytes of bodies since the start.
-type Stats struct{ Sent, Received int64 }
+// Stats describes the node's traffic in bodies.
+type Stats struct {
+	Sent, Received   int64 // bytes since the start
+	Uplink, Downlink int64 // the pace that each direction has been found to bear, in bytes a second
+}
 
 // ErrStalled ends a fetch that no source moves forward.
 var ErrStalled = errors.New("no source is sending the body")
+
+// Transport serves and fetches bodies. Its methods may be called from several goroutines.
+type Transport struct {
+	*uploads
+	*downloads
+}
+
+// New returns a transport that is idle until datagrams or calls reach it.
+func New(config Config) *Transport { return &Transport{newUploads(config), newDownloads(config)} }
+
+// Receive takes the socket's bulk datagrams. Where one came from says nothing: its key does.
+func (t *Transport) Receive(_ netip.AddrPort, datagram []byte) {
+	if pull.IsPull(datagram) {
+		t.uploads.receive(datagram)
+	} else {
+		t.downloads.receive(datagram)
+	}
+}
+
+// Stats returns the present figures.
+func (t *Transport) Stats() (s Stats) {
+	t.uploads.do(func(now peer.Time) { s.Sent, s.Uplink = t.server.BytesSent(), t.server.Rate(now) })
+	t.downloads.do(func(now peer.Time) { s.Received, s.Downlink = t.reader.BytesReceived(), t.reader.Rate(now) })
+	return s
+}

@@ -26,28 +26,27 @@ func (unclosed) Close() error { return nil }
 
 // startNode serves stored as a body of the given size, whatever the key. With nil it has nothing.
 func startNode(t testing.TB, stored []byte, size int) testNode {
-	open := func(blob.Key) (Body, int64, error) {
+	return startNodeAt(t, netip.MustParseAddr("127.0.0.1"), stored, size)
+}
+
+func startNodeAt(t testing.TB, ip netip.Addr, stored []byte, size int) testNode {
+	return startNodeWith(t, ip, func(blob.Key) (Body, int64, error) {
 		if stored == nil {
 			return nil, 0, os.ErrNotExist
 		}
 		return unclosed{bytes.NewReader(stored)}, int64(size), nil
+	})
+}
+
+func startNodeWith(t testing.TB, ip netip.Addr, open func(blob.Key) (Body, int64, error)) testNode {
+	socket, err := datagram.Listen(netip.AddrPortFrom(ip, 0))
+	if err != nil {
+		t.Fatal(err)
 	}
-	for tries := 0; ; tries++ {
-		socket, err := datagram.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { socket.Close() })
-		transport, err := New(Config{Socket: socket, Open: open})
-		if err != nil && tries < 5 {
-			continue // the TCP port of that number was taken
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { transport.Close() })
-		go socket.Serve(func(netip.AddrPort, []byte) {}, transport.Receive)
-		return testNode{transport, peer.Contact{Addr: socket.Addr()}}
-	}
+	transport := New(Config{Socket: socket, Open: open})
+	t.Cleanup(func() { socket.Close(); transport.Close() })
+	go socket.Serve(func(netip.AddrPort, []byte) {}, transport.Receive)
+	return testNode{transport, peer.Contact{Addr: socket.Addr()}}
 }
 
 func (n testNode) offer(size int, reader testNode) Source {
@@ -106,7 +105,7 @@ func TestAnotherSourceTakesOver(t *testing.T) {
 func TestAForgedTicketGetsNothing(t *testing.T) {
 	reader, holder := startNode(t, nil, 0), startNode(t, randomBody(1000), 1000)
 	source := holder.offer(1000, reader)
-	source.Ticket[len(source.Ticket)-1]++
+	source.Ticket[len(source.Ticket)/2]++ // in the secret
 	_, err := reader.Fetch(t.Context(), request(1000, source), io.Discard)
 	if !errors.Is(err, ErrStalled) || holder.Stats().Sent != 0 {
 		t.Errorf("error %v, with %d bytes sent", err, holder.Stats().Sent)

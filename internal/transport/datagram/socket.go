@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
+	"sync/atomic"
 
 	"driftwood/internal/peer"
 )
@@ -22,7 +24,10 @@ const (
 type Handler func(from netip.AddrPort, datagram []byte)
 
 // Socket may be used from several goroutines.
-type Socket struct{ conn *net.UDPConn }
+type Socket struct {
+	conn      *net.UDPConn
+	noOffload atomic.Bool // the system has refused to cut up a batch
+}
 
 // Listen binds addr. An unspecified address takes both IPv4 and IPv6, and port 0 takes any.
 func Listen(addr netip.AddrPort) (*Socket, error) {
@@ -33,6 +38,7 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	// Smaller buffers cost speed, not correctness.
 	_ = conn.SetReadBuffer(kernelBuffer)
 	_ = conn.SetWriteBuffer(kernelBuffer)
+	acceptBatches(conn)
 	return &Socket{conn: conn}, nil
 }
 
@@ -44,21 +50,39 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 	_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
 }
 
+// SendBatch sends datagrams that lie end to end, all but the last of them peer.MaxDatagram long.
+// On Linux that is one system call.
+func (s *Socket) SendBatch(to netip.AddrPort, batch []byte) {
+	if !s.noOffload.Load() {
+		if sendOffloaded(s.conn, to, batch) {
+			return
+		}
+		s.noOffload.Store(true)
+	}
+	for datagram := range slices.Chunk(batch, peer.MaxDatagram) {
+		s.Send(to, datagram)
+	}
+}
+
 // Serve hands each datagram to link if its first byte is under 0x80, and else to bulk.
 // It returns once the socket is closed.
 func (s *Socket) Serve(link, bulk Handler) {
-	buffer := make([]byte, peer.MaxDatagram+1)
+	buffer, control := make([]byte, 1<<16), make([]byte, 64)
 	for {
-		n, from, err := s.conn.ReadFromUDPAddrPort(buffer)
-		switch {
-		case errors.Is(err, net.ErrClosed):
+		n, size, from, err := readBatch(s.conn, buffer, control)
+		if errors.Is(err, net.ErrClosed) {
 			return
-		case err != nil: // Windows reports here what became of an earlier datagram
-		case n == 0 || n > peer.MaxDatagram:
-		case buffer[0] < firstBulkKind:
-			link(unmap(from), buffer[:n])
-		default:
-			bulk(unmap(from), buffer[:n])
+		}
+		// Windows reports here what became of an earlier datagram, which is no reason to stop.
+		if err != nil || size == 0 || size > peer.MaxDatagram {
+			continue
+		}
+		for datagram := range slices.Chunk(buffer[:n], size) {
+			if datagram[0] < firstBulkKind {
+				link(unmap(from), datagram)
+			} else {
+				bulk(unmap(from), datagram)
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
 	"driftwood/internal/peer"
@@ -44,5 +45,20 @@ func TestFirstByteChoosesTheHandler(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestABatchArrivesAsItsDatagrams(t *testing.T) {
+	datagrams := []string{strings.Repeat("\x81", peer.MaxDatagram), strings.Repeat("\x82", peer.MaxDatagram), "\x83"}
+	for _, offload := range []bool{true, false} {
+		receiver, log := serve(t, "127.0.0.1:0")
+		sender, _ := serve(t, "127.0.0.1:0")
+		sender.noOffload.Store(!offload)
+		sender.SendBatch(receiver.Addr(), []byte(strings.Join(datagrams, "")))
+		for i, want := range datagrams {
+			if got := <-log; got.body != want {
+				t.Fatalf("offload %v: datagram %d has %d bytes, or the wrong ones", offload, i, len(got.body))
+			}
+		}
 	}
 }

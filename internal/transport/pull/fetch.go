@@ -12,6 +12,10 @@ const (
 	MaxSources = 16
 	// stallTime, plus some round trips, is how long a fetch goes on without a new chunk.
 	stallTime = time.Second
+	// refusedTime is how long it waits for another source when all have refused: a distant offer's way.
+	refusedTime = 100 * time.Millisecond
+	// openTime is what a source may need, for each chunk, to read and check a body before it sends any: 40 MB/s.
+	openTime = 30 * time.Microsecond
 	// stealMargin is how much sooner a second source must promise a chunk, to be worth its bytes.
 	stealMargin = 10 * time.Millisecond
 )
@@ -23,7 +27,6 @@ type Fetch struct {
 	wake       func()
 
 	streams   []*stream
-	sealed    bool  // no more sources will come
 	fresh     int   // the first chunk that was never asked for
 	again     []int // chunks that were lost
 	began     peer.Time
@@ -45,9 +48,6 @@ func (f *Fetch) Stalled() bool { return f.stalled }
 
 // FirstByte is how long the first chunk took, or zero.
 func (f *Fetch) FirstByte() time.Duration { return f.firstByte }
-
-// NoMoreSources lets the fetch fail as soon as those that it has have refused.
-func (f *Fetch) NoMoreSources() { f.sealed = true }
 
 // Shares has an entry for each source that was accepted, in order.
 func (f *Fetch) Shares() []Share {
@@ -73,7 +73,13 @@ func (f *Fetch) checkProgress(now peer.Time) {
 	if alive && !owed {
 		f.movedAt = now
 	}
-	if !alive && f.sealed || now-f.movedAt > stallTime+2*rtt {
+	limit := stallTime + 2*rtt
+	if !alive && len(f.streams) > 0 {
+		limit = refusedTime
+	} else if f.missing == f.chunks {
+		limit += time.Duration(f.chunks) * openTime
+	}
+	if now-f.movedAt > limit {
 		f.stalled = true
 		f.wake()
 	}

@@ -77,13 +77,13 @@ func TestAHopelessFetchFailsPromptly(t *testing.T) {
 		limit time.Duration
 	}{
 		"silence": {func(h *node) { h.gone = true }, 1300 * ms},
-		"refusal": {func(h *node) { h.diskBad = true }, 200 * ms},
+		"refusal": {func(h *node) { h.diskBad = true }, 250 * ms},
 	} {
 		n := newNetwork(1)
 		reader, source := n.add(laptop, 0), n.add(laptop, 40*ms)
 		n.after(100*ms, func() { c.spoil(source) })
 		tr := reader.get(twoMB, source)
-		if tr.NoMoreSources(); !tr.wait().Stalled() || tr.took > c.limit || !tr.Shares()[0].Failed {
+		if !tr.wait().Stalled() || tr.took > c.limit || !tr.Shares()[0].Failed {
 			t.Errorf("%s: stalled %v after %v, shares %v", name, tr.Stalled(), tr.took, tr.Shares())
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	MaxBatch = 54
 	// batchTime is the longest that one upload keeps the link from the others.
 	batchTime = time.Millisecond
+	// busyRate is 20 Mbit/s, at which an ordinary blob takes half of its two seconds.
+	busyRate = 2000
 	// backgroundCost makes a repair's datagram count as so many of a client's when turns are dealt.
 	backgroundCost = 16
 )
@@ -121,15 +123,10 @@ func (s *Server) clients(now peer.Time) (n int) {
 	return n
 }
 
-// Backlog is how long the uplink needs for what clients have asked for and are waiting for.
-func (s *Server) Backlog(now peer.Time) time.Duration {
-	chunks := 0
-	for _, u := range s.uploads {
-		if !u.background {
-			chunks += u.chunksWaiting
-		}
-	}
-	return time.Duration(float64(chunks) / s.uplink.Rate(now) * float64(time.Second))
+// Busy reports that a crowd has left so little of the uplink that a reader had better look elsewhere.
+func (s *Server) Busy(now peer.Time) bool {
+	clients := s.clients(now)
+	return clients > 1 && s.uplink.Rate(now)/float64(1+clients) < busyRate
 }
 
 // BytesSent counts bodies' bytes, repeats included.

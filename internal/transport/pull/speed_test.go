@@ -156,8 +156,8 @@ func TestACrowdDoesNotOverflowASource(t *testing.T) {
 		transfers = append(transfers, reader.get(twoMB, source))
 		n.runFor(120 * ms)
 	}
-	if backlog := source.server.Backlog(n.now); backlog < 10*ms {
-		t.Errorf("the source owns up to a backlog of only %v", backlog)
+	if !source.server.Busy(n.now) || crowd[0].server.Busy(n.now) {
+		t.Error("the source, and it alone, should say that it is busy")
 	}
 	for _, tr := range transfers {
 		endsWithin(t, tr, floor(readers*twoMB, 0)/2)

@@ -1,0 +1,48 @@
+package bulk
+
+import (
+	"sync"
+	"time"
+
+	"driftwood/internal/peer"
+)
+
+// A machine is one half of the protocol.
+type machine interface {
+	Tick(peer.Time)
+	Deadline() peer.Time
+}
+
+// A driver gives a machine a clock and a timer, and lets one goroutine at a time at it.
+type driver struct {
+	epoch time.Time
+
+	mu      sync.Mutex
+	machine machine
+	timer   *time.Timer
+	alarm   peer.Time
+}
+
+func (d *driver) start(m machine) {
+	d.epoch, d.machine, d.alarm = time.Now(), m, peer.Never
+	d.timer = time.AfterFunc(peer.Never, func() {
+		d.do(func(now peer.Time) {
+			d.alarm = peer.Never
+			m.Tick(now)
+		})
+	})
+}
+
+func (d *driver) now() peer.Time { return time.Since(d.epoch) }
+
+// do runs step, and brings the timer forward if the machine now wants it sooner.
+func (d *driver) do(step func(now peer.Time)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.now()
+	step(now)
+	if deadline := d.machine.Deadline(); deadline < d.alarm {
+		d.alarm = deadline
+		d.timer.Reset(deadline - now)
+	}
+}

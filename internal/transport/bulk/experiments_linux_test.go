@@ -1,0 +1,165 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"driftwood/internal/blob"
+)
+
+// These print measurements and assert nothing. docs/benchmarks.md has their results.
+
+const ms = time.Millisecond
+
+type counter struct{ atomic.Int64 }
+
+func (c *counter) Write(p []byte) (int, error) {
+	c.Add(int64(len(p)))
+	return len(p), nil
+}
+
+// pullOver returns a function that fetches a body of that size across the cable.
+func pullOver(t *testing.T, c *cable, size, sources int) func(context.Context, io.Writer) {
+	var reader testNode
+	c.near.do(func() { reader = startNodeAt(t, c.near.ip, nil, 0) })
+	holders, body := make([]testNode, sources), randomBody(size)
+	for i := range holders {
+		c.far.do(func() { holders[i] = startNodeAt(t, c.far.ip, body, size) })
+	}
+	return func(ctx context.Context, w io.Writer) {
+		var offers []Source
+		for _, holder := range holders {
+			offer := holder.offer(size, reader)
+			offer.RTT = c.rtt
+			offers = append(offers, offer)
+		}
+		if _, err := reader.Fetch(ctx, request(size, offers...), w); err != nil && ctx.Err() == nil {
+			t.Error(err)
+		}
+	}
+}
+
+// tcpOver is pullOver for plain TCP, without TLS, on new connections that each carry an equal part.
+func tcpOver(t *testing.T, c *cable, size, connections int, algorithm string) func(context.Context, io.Writer) {
+	var listener net.Listener
+	c.far.do(func() { listener = value(net.Listen("tcp", c.far.ip.String()+":0")) })
+	t.Cleanup(func() { listener.Close() })
+	part := make([]byte, size/connections)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			must(value(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+				must(unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm))
+			}))
+			go func() { conn.Write(part); conn.Close() }()
+		}
+	}()
+	address := &unix.SockaddrInet4{Addr: c.far.ip.As4(), Port: listener.Addr().(*net.TCPAddr).Port}
+	return func(ctx context.Context, w io.Writer) {
+		var group sync.WaitGroup
+		defer group.Wait()
+		for range connections {
+			var fd int
+			c.near.do(func() { fd = value(unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)) })
+			group.Go(func() {
+				defer unix.Close(fd)
+				must(unix.Connect(fd, address))
+				for buffer := make([]byte, 64<<10); ctx.Err() == nil; {
+					n, _ := unix.Read(fd, buffer)
+					if n <= 0 {
+						return
+					}
+					w.Write(buffer[:n])
+				}
+			})
+		}
+	}
+}
+
+// TestExperimentLatency times 2 MB at 60 ms, each try after a pause.
+func TestExperimentLatency(t *testing.T) {
+	const size, tries = 2_000_000, 30
+	for _, loss := range []float64{0, 0.001, 0.01, 0.05} {
+		for _, way := range []struct {
+			name  string
+			count int
+		}{{"pull", 1}, {"cubic", 1}, {"cubic", 6}, {"bbr", 1}, {"bbr", 3}} {
+			t.Run(fmt.Sprintf("loss=%v/%s×%d", loss, way.name, way.count), func(t *testing.T) {
+				t.Parallel()
+				c := (&cable{rtt: 60 * ms, buffer: 50 * ms, loss: loss}).lay(t)
+				fetch := pullOver(t, c, size, way.count)
+				if way.name != "pull" {
+					fetch = tcpOver(t, c, size, way.count, way.name)
+				}
+				var times []time.Duration
+				var got counter
+				for range tries {
+					ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+					began := time.Now()
+					fetch(ctx, &got)
+					times = append(times, time.Since(began).Round(ms))
+					cancel()
+					time.Sleep(300 * ms)
+				}
+				first := times[0]
+				slices.Sort(times)
+				fmt.Printf("%-50s first %v, median %v, worst %v, %.3f B/B\n",
+					t.Name(), first, times[tries/2], times[tries-1], float64(c.carried.Load())/float64(got.Load()))
+			})
+		}
+	}
+}
+
+// TestExperimentFairness runs bodies back to back beside one Cubic download, which starts first.
+func TestExperimentFairness(t *testing.T) {
+	const headStart, warmUp, measured = 5 * time.Second, 10 * time.Second, 45 * time.Second
+	for _, path := range []struct{ rtt, buffer time.Duration }{
+		{10 * ms, 50 * ms}, {40 * ms, 50 * ms}, {40 * ms, 200 * ms}, {40 * ms, 5 * ms},
+	} {
+		for _, rival := range []struct {
+			name          string
+			size, sources int
+		}{
+			{"cubic 64MB", blob.MaxSize, 0}, {"pull 64MB", blob.MaxSize, 1}, {"pull 64MB×3", blob.MaxSize, 3},
+			{"cubic 2MB", 2_000_000, 0}, {"pull 2MB", 2_000_000, 1}, {"pull 2MB×3", 2_000_000, 3},
+		} {
+			t.Run(fmt.Sprintf("rtt=%v,buffer=%v/%s", path.rtt, path.buffer, rival.name), func(t *testing.T) {
+				t.Parallel()
+				c := (&cable{rtt: path.rtt, buffer: path.buffer}).lay(t)
+				download, fetch := tcpOver(t, c, 1<<30, 1, "cubic"), tcpOver(t, c, rival.size, 1, "cubic")
+				if rival.sources > 0 {
+					fetch = pullOver(t, c, rival.size, rival.sources)
+					fetch(t.Context(), io.Discard) // to learn the idle link's rate, the worst case for TCP
+				}
+				ctx, cancel := context.WithCancel(t.Context())
+				var group sync.WaitGroup
+				var tcp, other counter
+				group.Go(func() { download(ctx, &tcp) })
+				time.Sleep(headStart)
+				group.Go(func() {
+					for ctx.Err() == nil {
+						fetch(ctx, &other)
+					}
+				})
+				time.Sleep(warmUp)
+				for _, n := range []*atomic.Int64{&tcp.Int64, &other.Int64, &c.carried, &c.dropped} {
+					n.Store(0)
+				}
+				time.Sleep(measured)
+				mbit := func(c *counter) float64 { return float64(c.Load()) * 8 / measured.Seconds() / 1e6 }
+				fmt.Printf("%-55s Cubic %4.1f Mbit/s, the rival %4.1f, dropped %.2f%%\n",
+					t.Name(), mbit(&tcp), mbit(&other), 100*float64(c.dropped.Load())/float64(c.carried.Load()))
+				cancel()
+				group.Wait()
+			})
+		}
+	}
+}
