@@ -8,7 +8,6 @@ package bulk
 import (
 	"errors"
 	"io"
-	"net/netip"
 	"time"
 
 	"driftwood/internal/blob"
@@ -84,11 +83,11 @@ type Transport struct {
 func New(config Config) *Transport { return &Transport{newUploads(config), newDownloads(config)} }
 
 // Receive takes the socket's bulk datagrams. Where one came from says nothing: its key does.
-func (t *Transport) Receive(_ netip.AddrPort, datagram []byte) {
+func (t *Transport) Receive(waited time.Duration, datagram []byte) {
 	if pull.IsPull(datagram) {
-		t.uploads.receive(datagram)
+		t.uploads.receive(waited, datagram)
 	} else {
-		t.downloads.receive(datagram)
+		t.downloads.receive(waited, datagram)
 	}
 }
 

@@ -27,8 +27,8 @@ func newDownloads(config Config) *downloads {
 	return d
 }
 
-func (d *downloads) receive(datagram []byte) {
-	d.do(func(now peer.Time) { d.reader.Receive(now, datagram) })
+func (d *downloads) receive(waited time.Duration, datagram []byte) {
+	d.do(func(now peer.Time) { d.reader.Receive(now, waited, datagram) })
 }
 
 // Fetch writes the body to w, in order, from as many sources as it takes to fill the downlink.

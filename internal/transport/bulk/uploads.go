@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"net/netip"
 	"sync"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -57,10 +58,10 @@ func (u *uploads) Close() {
 	u.workers.Wait()
 }
 
-func (u *uploads) receive(datagram []byte) {
+func (u *uploads) receive(waited time.Duration, datagram []byte) {
 	u.do(func(now peer.Time) {
 		if !u.closed {
-			u.server.Receive(now, datagram)
+			u.server.Receive(now, waited, datagram)
 		}
 	})
 }

@@ -36,6 +36,7 @@ type Gauge struct {
 	limit    float64 // the operator's, or zero
 	peak     float64 // the best rate that two samples in a row have shown
 	headroom float64
+	mark     float64       // the peak when the headroom was last set
 	queue    time.Duration // the mean of the last sample
 
 	sample      tally
@@ -81,8 +82,11 @@ func (g *Gauge) Take(now peer.Time, n int) {
 	}
 }
 
-// Observe notes datagrams that have crossed the link or been lost, and the queue that they met.
-func (g *Gauge) Observe(now peer.Time, arrived, lost int, queue time.Duration) {
+// Lost notes datagrams that never arrived.
+func (g *Gauge) Lost(n int) { g.sample.lost += n }
+
+// Arrived notes datagrams that have crossed the link, and the queue that they met.
+func (g *Gauge) Arrived(now peer.Time, arrived int, queue time.Duration) {
 	idle := now-g.heardAt > 2*sampleTime
 	g.heardAt = now
 	if idle {
@@ -91,7 +95,6 @@ func (g *Gauge) Observe(now peer.Time, arrived, lost int, queue time.Duration) {
 		return
 	}
 	g.sample.arrived += arrived
-	g.sample.lost += lost
 	g.queueSum += queue * time.Duration(arrived)
 	if now-g.sample.began >= sampleTime && g.sample.arrived >= sampleSize {
 		g.learn(now)
@@ -105,19 +108,19 @@ func (g *Gauge) learn(now peer.Time) {
 	g.queue = g.queueSum / time.Duration(g.sample.arrived)
 	rate, binds := g.sample.rate(now), now < g.bindsUntil
 	swamped := g.queue > bloatedQueue && rate < g.peak/2 || g.queue > gaugeQueue && g.sample.overflowed()
-	proven := min(rate, g.lastRate)
+	g.peak = max(g.peak, min(rate, g.lastRate, g.peak*(1+g.headroom)))
 	if g.queue < 2*gaugeQueue {
 		g.drainedAt = now
 	}
 	switch {
 	case binds && g.queue > gaugeQueue:
-		g.headroom = leastHeadroom
-	case proven > g.peak*(1+g.headroom*2/3):
-		g.headroom = min(2*g.headroom, mostHeadroom)
+		g.headroom, g.mark = leastHeadroom, g.peak
+	case g.peak > g.mark*(1+g.headroom*2/3):
+		g.headroom, g.mark = min(2*g.headroom, mostHeadroom), g.peak
 	}
-	g.peak = max(g.peak, proven)
 	if binds && swamped && g.lastSwamped && now-g.loweredAt > feedbackTime {
 		g.peak, g.loweredAt = max(min(g.peak, max(rate, g.lastRate)), g.peak/4, leastPeak), now
+		g.mark = g.peak
 	}
 	g.lastRate, g.lastSwamped = rate, swamped
 }

@@ -14,8 +14,12 @@ import (
 	"driftwood/internal/peer"
 )
 
-// burstTime is how much unused time a pacer saves up. It covers a timer that fires late.
-const burstTime = 4 * time.Millisecond
+const (
+	// catchUp is how much unused time a pacer makes good, as when its process had to wait for a core.
+	catchUp = 20 * time.Millisecond
+	// After idleAfter the time was not missed but not wanted, and a pacer starts with just firstBurst.
+	idleAfter, firstBurst = 100 * time.Millisecond, 4 * time.Millisecond
+)
 
 // Pacer is a token bucket that may go into debt, so that a batch need not fit it. Its zero is ready.
 type Pacer struct{ paidUntil peer.Time }
@@ -28,7 +32,10 @@ func (p *Pacer) ReadyAt() peer.Time { return p.paidUntil }
 
 // Spend pays for n datagrams at a rate.
 func (p *Pacer) Spend(now peer.Time, n int, rate float64) {
-	p.paidUntil = max(p.paidUntil, now-burstTime) + time.Duration(float64(n)/rate*float64(time.Second))
+	if now-p.paidUntil > idleAfter {
+		p.paidUntil = now - firstBurst
+	}
+	p.paidUntil = max(p.paidUntil, now-catchUp) + time.Duration(float64(n)/rate*float64(time.Second))
 }
 
 // A tally counts the datagrams of one stretch of time.

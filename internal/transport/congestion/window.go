@@ -11,14 +11,18 @@ const (
 	// allowedQueue is the queue that a window may build without answering to loss. Below it a loss is
 	// taken for noise on the line, which is how 1% of it comes to cost 1%.
 	allowedQueue = 8 * time.Millisecond
+	// maxHostDelay is how long asks may wait inside the two machines, for a core or their turn, without
+	// starving the path. Such waiting fills no buffer on the way.
+	maxHostDelay = 40 * time.Millisecond
 	// leastRound keeps a LAN's rounds long enough to measure a rate in.
 	leastRound = 10 * time.Millisecond
 	// leastWindow keeps enough in flight for a later datagram to reveal a loss.
 	leastWindow = 4
 	// MaxWindow fills 1 Gbit/s at 80 ms.
 	MaxWindow = 8192
-	// idleGain is the growth in a round that met no queue at all.
-	idleGain = 1.5
+	// idleGain is the growth in a round that met no queue at all. A window that is larger than its source
+	// has use for shrinks only by idleShrink, for one slow round may be chance.
+	idleGain, idleShrink = 1.5, 0.9
 	// waryRounds is how long a window that overflowed a buffer keeps to CUBIC, queue or none.
 	waryRounds = 16
 	// CUBIC's constants: the cut, the curve's scale, and the growth per round that matches Reno.
@@ -35,8 +39,9 @@ type Window struct {
 
 	round      tally
 	roundLeast time.Duration
-	filled     bool // the window held something back in this round
-	recovering bool // this round's losses date from before the last cut
+	hostDelay  time.Duration // the most of this round
+	filled     bool          // the window held something back in this round
+	recovering bool          // this round's losses date from before the last cut
 	wary       int
 
 	plateau   float64 // CUBIC's W_max
@@ -66,26 +71,28 @@ func (w *Window) Admits(outstanding int) bool {
 // Lost notes one datagram's loss.
 func (w *Window) Lost() { w.round.lost++ }
 
-// Arrived notes one datagram and its round trip. The node's windows, so many of them, may well share a
-// bottleneck, so together they take one CUBIC flow's part: for that, growth is divided by the square of
+// Arrived notes one datagram with its time on the network and in the two machines.
+// The node's windows, so many of them, may well share a bottleneck, so together they take one CUBIC flow's part: for that, growth is divided by the square of
 // their number, since a loss cuts only one of them.
-func (w *Window) Arrived(now peer.Time, rtt time.Duration, windows int) {
+func (w *Window) Arrived(now peer.Time, rtt, hostDelay time.Duration, windows int) {
 	if !w.measured {
 		w.base, w.measured = rtt, true
 		w.round, w.roundLeast, w.plateau, w.plateauAt = tally{began: now}, rtt, w.size, now
 	}
 	w.base, w.roundLeast = min(w.base, rtt), min(w.roundLeast, rtt)
 	w.round.arrived++
+	w.hostDelay = max(w.hostDelay, hostDelay)
 	if now-w.round.began >= max(w.roundLeast, leastRound) {
 		w.queue = w.roundLeast - w.base
 		w.endRound(now, windows)
-		w.round, w.roundLeast, w.filled = tally{began: now}, rtt, false
+		w.round, w.roundLeast, w.hostDelay, w.filled = tally{began: now}, rtt, 0, false
 	}
 }
 
 func (w *Window) endRound(now peer.Time, windows int) {
 	// This much keeps up the round's rate, with no more than the allowed queue.
-	harmless := w.round.rate(now) * (w.base + allowedQueue).Seconds()
+	rate := w.round.rate(now)
+	harmless := rate * (w.base + allowedQueue).Seconds()
 	recovering := w.recovering
 	w.recovering, w.wary = false, max(w.wary-1, 0)
 	switch {
@@ -96,7 +103,8 @@ func (w *Window) endRound(now peer.Time, windows int) {
 	case w.queue <= allowedQueue && w.wary == 0:
 		if w.filled {
 			gain := idleGain - (idleGain-1)*float64(w.queue)/float64(allowedQueue)
-			w.resize(max(gain*harmless+leastWindow, cubicBeta*w.size))
+			enough := gain*harmless + rate*min(2*w.hostDelay, maxHostDelay).Seconds() + leastWindow
+			w.resize(min(max(enough, idleShrink*w.size), gain*w.size))
 		}
 		w.plateau, w.plateauAt = w.size, now
 	case w.scavenger:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,24 +23,41 @@ var cutUp = func() []byte {
 	return message
 }()
 
-// acceptBatches lets the kernel join one sender's datagrams. An old kernel refuses, and joins none.
-func acceptBatches(conn *net.UDPConn) {
+// prepare has the kernel join one sender's datagrams, and stamp their arrival. An old one may refuse.
+func prepare(conn *net.UDPConn) {
 	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) })
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
+		})
 	}
 }
 
 // sendOffloaded reports false if the kernel or the device cannot cut batches up.
-func sendOffloaded(conn *net.UDPConn, to netip.AddrPort, batch []byte) bool {
-	_, _, err := conn.WriteMsgUDPAddrPort(batch, cutUp, to)
+func sendOffloaded(conn *net.UDPConn, to netip.AddrPort, datagrams []byte) bool {
+	_, _, err := conn.WriteMsgUDPAddrPort(datagrams, cutUp, to)
 	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL)
 }
 
-// readBatch reads n bytes of datagrams, all but the last of one size.
-func readBatch(conn *net.UDPConn, buffer, control []byte) (n, size int, from netip.AddrPort, err error) {
+func readBatch(conn *net.UDPConn, buffer, control []byte) (batch, error) {
 	n, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(buffer, control)
-	if controlSize >= unix.CmsgLen(4) { // UDP_GRO is the only kind that was asked for
-		return n, int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])), from, err
+	if err != nil {
+		return batch{}, err
 	}
-	return n, n, from, err
+	b := batch{bytes: buffer[:n], size: n, from: from}
+	for control = control[:controlSize]; len(control) >= unix.CmsgLen(0); {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch {
+		case err != nil:
+			return batch{}, err
+		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
+			b.size = int(binary.NativeEndian.Uint32(data))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMPNS_NEW && len(data) >= 16:
+			// The stamp is by the wall clock, which may have been set since.
+			stamp := time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
+			b.waited = min(max(time.Since(stamp), 0), time.Second)
+		}
+		control = rest
+	}
+	return b, nil
 }

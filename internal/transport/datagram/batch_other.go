@@ -7,13 +7,13 @@ import (
 	"net/netip"
 )
 
-// Other systems take a call for each datagram.
+// Other systems take a call for each datagram, and do not say when it came.
 
-func acceptBatches(*net.UDPConn) {}
+func prepare(*net.UDPConn) {}
 
 func sendOffloaded(*net.UDPConn, netip.AddrPort, []byte) bool { return false }
 
-func readBatch(conn *net.UDPConn, buffer, _ []byte) (n, size int, from netip.AddrPort, err error) {
-	n, from, err = conn.ReadFromUDPAddrPort(buffer)
-	return n, n, from, err
+func readBatch(conn *net.UDPConn, buffer, _ []byte) (batch, error) {
+	n, from, err := conn.ReadFromUDPAddrPort(buffer)
+	return batch{bytes: buffer[:max(n, 0)], size: n, from: from}, err
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"driftwood/internal/peer"
 )
@@ -22,6 +23,18 @@ const (
 // A Handler takes a datagram, which is only valid during the call. It must not block for long:
 // nothing else is read meanwhile.
 type Handler func(from netip.AddrPort, datagram []byte)
+
+// A TimedHandler is also told how long the datagram waited in this machine, or zero if the system does not say.
+// Congestion control needs that, to tell a busy machine from a busy network.
+type TimedHandler func(waited time.Duration, datagram []byte)
+
+// A batch is what one read brings: datagrams from one sender, all but the last of one size.
+type batch struct {
+	bytes  []byte
+	size   int
+	from   netip.AddrPort
+	waited time.Duration
+}
 
 // Socket may be used from several goroutines.
 type Socket struct {
@@ -38,7 +51,7 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	// Smaller buffers cost speed, not correctness.
 	_ = conn.SetReadBuffer(kernelBuffer)
 	_ = conn.SetWriteBuffer(kernelBuffer)
-	acceptBatches(conn)
+	prepare(conn)
 	return &Socket{conn: conn}, nil
 }
 
@@ -52,36 +65,36 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 
 // SendBatch sends datagrams that lie end to end, all but the last of them peer.MaxDatagram long.
 // On Linux that is one system call.
-func (s *Socket) SendBatch(to netip.AddrPort, batch []byte) {
+func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
 	if !s.noOffload.Load() {
-		if sendOffloaded(s.conn, to, batch) {
+		if sendOffloaded(s.conn, to, datagrams) {
 			return
 		}
 		s.noOffload.Store(true)
 	}
-	for datagram := range slices.Chunk(batch, peer.MaxDatagram) {
+	for datagram := range slices.Chunk(datagrams, peer.MaxDatagram) {
 		s.Send(to, datagram)
 	}
 }
 
 // Serve hands each datagram to link if its first byte is under 0x80, and else to bulk.
 // It returns once the socket is closed.
-func (s *Socket) Serve(link, bulk Handler) {
-	buffer, control := make([]byte, 1<<16), make([]byte, 64)
+func (s *Socket) Serve(link Handler, bulk TimedHandler) {
+	buffer, control := make([]byte, 1<<16), make([]byte, 128)
 	for {
-		n, size, from, err := readBatch(s.conn, buffer, control)
+		b, err := readBatch(s.conn, buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		// Windows reports here what became of an earlier datagram, which is no reason to stop.
-		if err != nil || size == 0 || size > peer.MaxDatagram {
+		if err != nil || b.size == 0 || b.size > peer.MaxDatagram {
 			continue
 		}
-		for datagram := range slices.Chunk(buffer[:n], size) {
+		for datagram := range slices.Chunk(b.bytes, b.size) {
 			if datagram[0] < firstBulkKind {
-				link(unmap(from), datagram)
+				link(unmap(b.from), datagram)
 			} else {
-				bulk(unmap(from), datagram)
+				bulk(b.waited, datagram)
 			}
 		}
 	}

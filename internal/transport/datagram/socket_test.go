@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"driftwood/internal/peer"
 )
@@ -21,10 +22,8 @@ func serve(t *testing.T, addr string) (*Socket, <-chan heard) {
 	}
 	t.Cleanup(func() { s.Close() })
 	log := make(chan heard, 256)
-	as := func(by string) Handler {
-		return func(from netip.AddrPort, datagram []byte) { log <- heard{by, from, string(datagram)} }
-	}
-	go s.Serve(as("link"), as("bulk"))
+	go s.Serve(func(from netip.AddrPort, datagram []byte) { log <- heard{"link", from, string(datagram)} },
+		func(_ time.Duration, datagram []byte) { log <- heard{by: "bulk", body: string(datagram)} })
 	return s, log
 }
 
@@ -38,7 +37,7 @@ func TestFirstByteChoosesTheHandler(t *testing.T) {
 			to := netip.AddrPortFrom(sender.Addr().Addr(), receiver.Addr().Port())
 			sender.Send(to, nil)
 			sender.Send(to, make([]byte, peer.MaxDatagram+1))
-			for _, want := range []heard{{"link", sender.Addr(), "\x7fa"}, {"bulk", sender.Addr(), "\x80b"}} {
+			for _, want := range []heard{{"link", sender.Addr(), "\x7fa"}, {by: "bulk", body: "\x80b"}} {
 				sender.Send(to, []byte(want.body))
 				if got := <-log; got != want {
 					t.Errorf("got %v, want %v", got, want)

@@ -117,6 +117,9 @@ type node struct {
 	gone     bool
 	diskTime time.Duration // for each batch
 	diskBad  bool
+
+	starved            time.Duration // the mean wait for a core, which the process then has for a millisecond
+	wakesAt, runsUntil peer.Time
 }
 
 func (n *network) add(rate float64, rtt time.Duration) *node {
@@ -166,12 +169,24 @@ func (h *node) carry(to *node, size int, deliver func()) {
 }
 
 func (h *node) receive(datagram []byte) {
-	if IsPull(datagram) {
-		h.server.Receive(h.now, datagram)
-	} else {
-		h.reader.Receive(h.now, datagram)
+	arrived := h.now
+	h.schedule(func() {
+		if IsPull(datagram) {
+			h.server.Receive(h.now, h.now-arrived, datagram)
+		} else {
+			h.reader.Receive(h.now, h.now-arrived, datagram)
+		}
+		h.arm()
+	})
+}
+
+// schedule runs a step of the node's process once that has a core.
+func (h *node) schedule(step func()) {
+	if h.now > h.runsUntil && h.starved > 0 {
+		h.wakesAt = h.now + time.Duration(h.random.ExpFloat64()*float64(h.starved))
+		h.runsUntil = h.wakesAt + ms
 	}
-	h.arm()
+	h.after(h.wakesAt-h.now, step)
 }
 
 // arm sets a timer that fires up to a millisecond late, as real ones do.
@@ -181,7 +196,7 @@ func (h *node) arm() {
 		return
 	}
 	h.timer = at
-	h.after(at-h.now+time.Duration(h.random.Int64N(int64(ms))), func() {
+	tick := func() {
 		if h.timer != at {
 			return
 		}
@@ -190,7 +205,8 @@ func (h *node) arm() {
 		}
 		h.server.Tick(h.now)
 		h.arm()
-	})
+	}
+	h.after(at-h.now+time.Duration(h.random.Int64N(int64(ms))), func() { h.schedule(tick) })
 }
 
 var sealBuffer [MaxBatch * peer.MaxDatagram]byte

@@ -15,13 +15,15 @@ const (
 	// tickEvery is how often a busy reader asks: for some twenty chunks at 100 Mbit/s, which keeps the
 	// pulls under 0.5% of the bytes.
 	tickEvery = 2 * time.Millisecond
-	// tickArrivals brings the next tick forward on a link so fast that a window would drain meanwhile.
-	tickArrivals = 4 * MaxBatch
+	// tickArrivals brings the next tick forward on a faster link, or while a backlog is being read.
+	tickArrivals = MaxBatch
 	// sharedLookahead is the 32 MB that all fetches together may run ahead of their callers, though each
 	// may have leastLookahead.
 	sharedLookahead, leastLookahead = (32 << 20) / ChunkSize, 4 * blockChunks
 	// backgroundShare of the downlink is the most that repair takes, even when it is idle.
 	backgroundShare = 0.5
+	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
+	pausedAfter = 250 * time.Millisecond
 	// starvedAfter gives a fetch one tick out of turn, so that none waits for ever.
 	starvedAfter = 200 * time.Millisecond
 )
@@ -97,8 +99,8 @@ func (r *Reader) Stop(now peer.Time, f *Fetch) {
 	r.fetches = slices.DeleteFunc(r.fetches, func(other *Fetch) bool { return other == f })
 }
 
-// Receive handles a source's datagram.
-func (r *Reader) Receive(now peer.Time, datagram []byte) {
+// Receive handles a source's datagram, which has waited so long since it reached this machine.
+func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	fields := wire.NewReader(datagram)
 	h := readHeader(fields)
 	s := r.streams[h.stream]
@@ -110,7 +112,7 @@ func (r *Reader) Receive(now peer.Time, datagram []byte) {
 		return
 	}
 	if d, ok := parseData(plain); ok && h.kind == kindData && d.chunk < s.fetch.fresh {
-		r.accept(now, s, h.number, d)
+		r.accept(now, waited, s, h.number, d)
 	} else if h.kind == kindRefusal {
 		s.refused = true
 	}
@@ -119,7 +121,7 @@ func (r *Reader) Receive(now peer.Time, datagram []byte) {
 	}
 }
 
-func (r *Reader) accept(now peer.Time, s *stream, number uint32, d data) {
+func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number uint32, d data) {
 	f := s.fetch
 	r.received += int64(len(d.bytes))
 	if f.put(d.chunk, d.bytes) {
@@ -131,16 +133,20 @@ func (r *Reader) accept(now peer.Time, s *stream, number uint32, d data) {
 	}
 	// A source that answers with another chunk than it was asked for must not settle the ask.
 	if i := number - s.firstAsk; i < uint32(len(s.asks)) && f.has(s.asks[i].chunk) {
-		if queue, ok := s.answered(now, number, d.held, max(r.busy, 1)); ok {
-			r.downlink.Observe(now, 1, 0, queue)
+		if queue, ok := s.answered(now-waited, number, d.held, waited, max(r.busy, 1)); ok {
+			r.downlink.Arrived(now-waited, 1, queue)
 		}
 	}
 }
 
 // Tick finds what was lost, asks for as much as the downlink has room for, and sends the pulls.
 func (r *Reader) Tick(now peer.Time) {
+	paused := now-r.tickedAt > pausedAfter
 	r.tickedAt, r.arrivals, r.busy = now, 0, 0
 	for _, f := range r.fetches {
+		if paused {
+			f.movedAt = now
+		}
 		if f.active() {
 			r.review(now, f)
 		}
@@ -162,9 +168,7 @@ func (r *Reader) Tick(now peer.Time) {
 
 func (r *Reader) review(now peer.Time, f *Fetch) {
 	for _, s := range f.streams {
-		if lost := s.findLosses(now); lost > 0 {
-			r.downlink.Observe(now, 0, lost, 0)
-		}
+		r.downlink.Lost(s.findLosses(now))
 		if s.probeIfLate(now); s.outstanding > 0 {
 			r.busy++
 		}

@@ -149,7 +149,7 @@ func TestTheServersTablesAreBounded(t *testing.T) {
 	reader, source := n.add(laptop, 0), n.add(laptop, 0)
 	for range maxUploads + 10 {
 		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, blob.MaxSize, reader.addr))
-		source.server.Receive(0, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 9000}, {0, 9000}}})))
+		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 9000}, {0, 9000}}})))
 	}
 	for range 2 * maxGrants {
 		source.server.Grant(0, blob.Key{}, 1, reader.addr)
@@ -205,8 +205,8 @@ func FuzzReader(f *testing.F) {
 		r.AddSource(0, fetch, netip.AddrPort{}, granted.bytes(), ms)
 		r.AddSource(0, fetch, netip.AddrPort{}, plain, ms)
 		r.Tick(0)
-		r.Receive(ms, plain)
-		r.Receive(ms, new(newSealer(granted.secret)).seal(append(header{kind, 1, number}.append(nil), plain...), headerSize))
+		r.Receive(ms, 0, plain)
+		r.Receive(ms, 0, new(newSealer(granted.secret)).seal(append(header{kind, 1, number}.append(nil), plain...), headerSize))
 		for now := ms; r.Deadline() != peer.Never; now += 50 * ms {
 			if r.Tick(now); now > 5*time.Second {
 				t.Fatal("the fetch neither ends nor stalls")

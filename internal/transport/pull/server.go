@@ -135,8 +135,8 @@ func (s *Server) BytesSent() int64 { return s.sent }
 // Rate is the uplink's pace, in bytes a second.
 func (s *Server) Rate(now peer.Time) int64 { return int64(s.uplink.Rate(now) * ChunkSize) }
 
-// Receive handles a pull.
-func (s *Server) Receive(now peer.Time, datagram []byte) {
+// Receive handles a pull, which has waited so long since it reached this machine.
+func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	g, h, p, ok := s.authenticate(now, datagram)
 	if !ok {
 		return
@@ -146,7 +146,7 @@ func (s *Server) Receive(now peer.Time, datagram []byte) {
 		g.stream, g.nextAsk, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, false
 	}
 	g.lastPull, g.expires = h.number, now+ticketLife
-	s.observe(now, g, p)
+	s.observe(now-waited, g, p)
 	switch {
 	case p.done:
 		g.closed = true
@@ -160,7 +160,7 @@ func (s *Server) Receive(now peer.Time, datagram []byte) {
 			s.uploads = append(s.uploads, g.upload)
 		}
 		g.upload.turn = max(g.upload.turn, s.turn) // idleness earns no credit
-		g.upload.enqueue(now, p)
+		g.upload.enqueue(now-waited, p)
 		s.Tick(now)
 	}
 }
@@ -193,7 +193,8 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	if p.arrived <= g.arrived || p.lost < g.lost || uint64(max(p.arrived, p.lost)) > g.nextAsk {
 		return
 	}
-	s.uplink.Observe(now, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
+	s.uplink.Lost(int(p.lost - g.lost))
+	s.uplink.Arrived(now, int(p.arrived-g.arrived), p.queue+g.unseenQueue)
 	g.arrived, g.lost = p.arrived, p.lost
 }
 

@@ -197,3 +197,23 @@ func TestLimitsAreKept(t *testing.T) {
 		}
 	}
 }
+
+// TestWaitingForACoreIsNotCongestion has both ends on machines that are busy with something else.
+func TestWaitingForACoreIsNotCongestion(t *testing.T) {
+	for _, rtt := range []time.Duration{2 * ms, 40 * ms} {
+		const tries = 20
+		n := newNetwork(1)
+		reader, source := n.warm(laptop, 0), n.warm(lab, rtt)
+		reader.starved, source.starved, n.loss = 10*ms, 10*ms, 0.001
+		var total time.Duration
+		for range tries {
+			total += reader.get(twoMB, source).wait().took
+			n.runFor(time.Second)
+		}
+		t.Logf("at %v: mean %v, %d drops", rtt, total/tries, reader.down.drops)
+		if total/tries > floor(twoMB, rtt)*5/2 {
+			t.Errorf("at %v the mean was %v", rtt, total/tries)
+		}
+		costsAtMost(t, n, tries*twoMB, 1.15)
+	}
+}

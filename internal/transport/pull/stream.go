@@ -85,7 +85,7 @@ func (s *stream) ask(now peer.Time, chunk int) {
 }
 
 // answered settles an ask and returns the queue that its answer met, or false if it was settled before.
-func (s *stream) answered(now peer.Time, number uint32, held time.Duration, windows int) (time.Duration, bool) {
+func (s *stream) answered(now peer.Time, number uint32, held, waited time.Duration, windows int) (time.Duration, bool) {
 	i := int64(number) - int64(s.firstAsk)
 	if i < 0 || i >= int64(len(s.asks)) || s.asks[i].settled {
 		return 0, false
@@ -97,7 +97,7 @@ func (s *stream) answered(now peer.Time, number uint32, held time.Duration, wind
 		s.asks[s.passed].overtaken = now
 	}
 	rtt := max(now-a.at-held, 0)
-	s.window.Arrived(now, rtt, windows)
+	s.window.Arrived(now, rtt, held+waited, windows)
 	queue := rtt - s.window.Base()
 	s.gap += (now - max(s.heardAt, a.at+s.window.Base()) - s.gap) / gapMemory
 	s.heardAt, s.probes = now, 0
