@@ -43,6 +43,7 @@ type Window struct {
 	filled     bool          // the window held something back in this round
 	recovering bool          // this round's losses date from before the last cut
 	wary       int
+	doubtful   bool // it has met a full buffer, which its base may include
 
 	plateau   float64 // CUBIC's W_max
 	plateauAt peer.Time
@@ -99,7 +100,7 @@ func (w *Window) endRound(now peer.Time, windows int) {
 	case recovering:
 	case w.round.overflowed():
 		w.cut(now, min(cubicBeta*w.size, harmless))
-		w.wary = waryRounds
+		w.wary, w.doubtful = waryRounds, true
 	case w.queue <= allowedQueue && w.wary == 0:
 		if w.filled {
 			gain := idleGain - (idleGain-1)*float64(w.queue)/float64(allowedQueue)
@@ -109,6 +110,8 @@ func (w *Window) endRound(now peer.Time, windows int) {
 		w.plateau, w.plateauAt = w.size, now
 	case w.scavenger:
 		w.resize(min(w.size, harmless+1))
+	case w.round.lost > 0 && w.doubtful && w.queue > allowedQueue:
+		w.cut(now, cubicBeta*w.size)
 	case w.round.lost > 0:
 		w.cut(now, min(w.size, max(cubicBeta*w.size, harmless)))
 	case w.filled:
