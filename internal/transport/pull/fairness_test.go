@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -40,29 +41,33 @@ func (c *cubic) ack(number int) {
 }
 
 func TestACubicDownloadKeepsAFairShare(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		rtt, buffer time.Duration
 		sources     int
 	}{{10 * ms, 50 * ms, 1}, {40 * ms, 50 * ms, 1}, {40 * ms, 50 * ms, 3}, {40 * ms, 200 * ms, 1}} {
-		n := newNetwork(1)
-		reader := n.warm(laptop, 0)
-		var sources []*node
-		for range c.sources {
-			sources = append(sources, n.warm(laptop, c.rtt))
-		}
-		reader.down.depth = c.buffer
-		tcp := &cubic{from: n.add(lab, c.rtt), to: reader, window: 10, cutAt: n.now}
-		tcp.send()
-		n.runFor(20 * time.Second)
-		tcp.bytes = 0
-		for range 2 {
-			reader.get(blob.MaxSize, sources...).wait()
-		}
-		share := float64(tcp.bytes) / float64(tcp.bytes+2*blob.MaxSize)
-		t.Logf("%+v: TCP had %.2f", c, share)
-		// Each source may count for as much as a connection of its own, and a little more.
-		if share < 0.8/float64(1+c.sources) || share > 0.8 {
-			t.Errorf("%+v: TCP had %.2f of the link", c, share)
-		}
+		t.Run(fmt.Sprint(c.rtt, c.buffer, c.sources), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(1)
+			reader := n.warm(laptop, 0)
+			var sources []*node
+			for range c.sources {
+				sources = append(sources, n.warm(laptop, c.rtt))
+			}
+			reader.down.depth = c.buffer
+			tcp := &cubic{from: n.add(lab, c.rtt), to: reader, window: 10, cutAt: n.now}
+			tcp.send()
+			n.runFor(20 * time.Second)
+			tcp.bytes = 0
+			for range 2 {
+				reader.get(blob.MaxSize, sources...).wait()
+			}
+			share := float64(tcp.bytes) / float64(tcp.bytes+2*blob.MaxSize)
+			t.Logf("TCP had %.2f", share)
+			// Each source may count for as much as a connection of its own, and a little more.
+			if share < 0.8/float64(1+c.sources) || share > 0.8 {
+				t.Errorf("TCP had %.2f of the link", share)
+			}
+		})
 	}
 }

@@ -56,6 +56,7 @@ type network struct {
 	// tamper, if set, sees each datagram and says how many copies of it go on.
 	tamper func(from, to *node, datagram []byte) int
 	bytes  int
+	sealed [MaxBatch * peer.MaxDatagram]byte
 }
 
 func newNetwork(seed uint64) *network {
@@ -209,8 +210,6 @@ func (h *node) arm() {
 	h.after(at-h.now+time.Duration(h.random.Int64N(int64(ms))), func() { h.schedule(tick) })
 }
 
-var sealBuffer [MaxBatch * peer.MaxDatagram]byte
-
 func (h *node) Transmit(u *Upload, batch Batch) {
 	h.after(h.diskTime, func() {
 		defer h.arm()
@@ -218,7 +217,7 @@ func (h *node) Transmit(u *Upload, batch Batch) {
 			h.server.Fail(u)
 			return
 		}
-		for rest := u.Seal(h.now, &sealBuffer, batch, content[batch.Offset:][:batch.Size]); len(rest) > 0; {
+		for rest := u.Seal(h.now, &h.sealed, batch, content[batch.Offset:][:batch.Size]); len(rest) > 0; {
 			size := min(len(rest), peer.MaxDatagram)
 			h.Send(u.Reader, rest[:size])
 			rest = rest[size:]

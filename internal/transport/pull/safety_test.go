@@ -15,6 +15,7 @@ import (
 // TestBodiesSurviveAHostileNetwork loses, repeats, delays and damages datagrams. Every byte that is
 // delivered is compared, and no nonce may stand for two different datagrams.
 func TestBodiesSurviveAHostileNetwork(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		n := newNetwork(seed)
 		reader, a, b := n.add(laptop, 0), n.add(laptop, 5*ms), n.add(laptop/4, 30*ms)
@@ -56,6 +57,7 @@ func TestBodiesSurviveAHostileNetwork(t *testing.T) {
 }
 
 func TestAnySingleLossCostsAtMostOneMoreTrip(t *testing.T) {
+	t.Parallel()
 	const size = 5 * ChunkSize
 	for victim := range 8 {
 		n := newNetwork(1)
@@ -72,6 +74,7 @@ func TestAnySingleLossCostsAtMostOneMoreTrip(t *testing.T) {
 }
 
 func TestAHopelessFetchFailsPromptly(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		spoil func(*node)
 		limit time.Duration
@@ -90,6 +93,7 @@ func TestAHopelessFetchFailsPromptly(t *testing.T) {
 }
 
 func TestASlowCallerHoldsTheFetchBackWithoutFailingIt(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, source := n.add(lab, 0), n.add(lab, 2*ms)
 	tr := reader.get(blob.MaxSize, source)
@@ -105,6 +109,7 @@ func TestASlowCallerHoldsTheFetchBackWithoutFailingIt(t *testing.T) {
 }
 
 func TestReplayedPullsSendNothing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, source := n.add(laptop, 0), n.add(laptop, 10*ms)
 	var pulls [][]byte
@@ -131,6 +136,7 @@ func TestReplayedPullsSendNothing(t *testing.T) {
 }
 
 func TestATicketServesOnlyItsReadersAddressAndOnlyForAWhile(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, thief, source := n.add(laptop, 0), n.add(laptop, 0), n.add(laptop, 10*ms)
 	ticket := source.server.Grant(n.now, blob.Key{}, 1000, reader.addr)
@@ -145,6 +151,7 @@ func TestATicketServesOnlyItsReadersAddressAndOnlyForAWhile(t *testing.T) {
 }
 
 func TestTheServersTablesAreBounded(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, source := n.add(laptop, 0), n.add(laptop, 0)
 	for range maxUploads + 10 {

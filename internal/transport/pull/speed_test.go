@@ -33,6 +33,7 @@ func costsAtMost(t *testing.T, n *network, delivered int, limit float64) {
 }
 
 func TestRandomLossCostsLittle(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		loss        float64
 		worst, cost float64 // times the floor, and times the body
@@ -62,6 +63,7 @@ func TestRandomLossCostsLittle(t *testing.T) {
 }
 
 func TestTheFirstTransferRampsUp(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		rate  float64
 		limit time.Duration
@@ -75,6 +77,7 @@ func TestTheFirstTransferRampsUp(t *testing.T) {
 }
 
 func TestALinkThatSlowsDownIsLearntAnew(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, source := n.warm(laptop, 0), n.warm(laptop, 40*ms)
 	reader.down.rate = laptop / 10
@@ -88,6 +91,7 @@ func TestALinkThatSlowsDownIsLearntAnew(t *testing.T) {
 }
 
 func TestTheNearestSourceDoesTheWork(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, far, near := n.warm(laptop, 0), n.warm(laptop, 60*ms), n.warm(laptop, 2*ms)
 	tr := reader.get(twoMB, far, near)
@@ -98,6 +102,7 @@ func TestTheNearestSourceDoesTheWork(t *testing.T) {
 }
 
 func TestSlowSourcesAddUp(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader := n.warm(laptop, 0)
 	tr := reader.get(4*twoMB, n.warm(laptop/4, 10*ms), n.warm(laptop/4, 30*ms), n.warm(laptop/4, 60*ms))
@@ -105,6 +110,7 @@ func TestSlowSourcesAddUp(t *testing.T) {
 }
 
 func TestABadSourceIsPassedOver(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*node){
 		"vanishes":   func(h *node) { h.gone = true },
 		"drips":      func(h *node) { h.diskTime = 8 * ms },
@@ -124,6 +130,7 @@ func TestABadSourceIsPassedOver(t *testing.T) {
 }
 
 func TestASourceMayJoinLate(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, slow, fast := n.warm(laptop, 0), n.warm(laptop/20, 20*ms), n.warm(laptop, 40*ms)
 	tr := reader.get(twoMB, slow)
@@ -132,6 +139,7 @@ func TestASourceMayJoinLate(t *testing.T) {
 }
 
 func TestASmallFetchOvertakesALargeOne(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	reader, a, b := n.warm(laptop, 0), n.warm(laptop, 40*ms), n.warm(laptop, 20*ms)
 	large := reader.get(4*twoMB, a)
@@ -144,6 +152,7 @@ func TestASmallFetchOvertakesALargeOne(t *testing.T) {
 }
 
 func TestACrowdDoesNotOverflowASource(t *testing.T) {
+	t.Parallel()
 	const readers = 12
 	n := newNetwork(1)
 	source := n.warm(laptop, 0)
@@ -169,6 +178,7 @@ func TestACrowdDoesNotOverflowASource(t *testing.T) {
 }
 
 func TestRepairYieldsAtBothEnds(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(1)
 	a, b, c := n.warm(laptop, 10*ms), n.warm(laptop, 10*ms), n.warm(laptop, 10*ms)
 	repair := a.start(10*twoMB, true, b)
@@ -182,6 +192,7 @@ func TestRepairYieldsAtBothEnds(t *testing.T) {
 }
 
 func TestLimitsAreKept(t *testing.T) {
+	t.Parallel()
 	const limit = 1_000_000
 	for _, atReader := range []bool{true, false} {
 		n := newNetwork(1)
@@ -200,6 +211,7 @@ func TestLimitsAreKept(t *testing.T) {
 
 // TestWaitingForACoreIsNotCongestion has both ends on machines that are busy with something else.
 func TestWaitingForACoreIsNotCongestion(t *testing.T) {
+	t.Parallel()
 	for _, rtt := range []time.Duration{2 * ms, 40 * ms} {
 		const tries = 20
 		n := newNetwork(1)
