@@ -50,6 +50,8 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 	})
 }
 
+func (b *bench) Busy() bool { return false }
+
 func (b *bench) Grant(blob.Key, int64, peer.Contact) []byte { return nil }
 
 func (b *bench) Fetch(ctx context.Context, _ bulk.Request, w io.Writer) (bulk.Report, error) {
