@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
 
 	"golang.org/x/term"
@@ -14,10 +15,10 @@ import (
 const maxDevNodes = 1000
 
 type devCommand struct {
-	Nodes int     `default:"32" placeholder:"N" help:"How many nodes to run (default ${default})."`
-	API   string  `default:"${default_api}" placeholder:"IP:PORT" help:"Where the first node serves clients; it is never killed (default ${default})."`
-	Dir   string  `type:"path" placeholder:"DIR" help:"Keep the network in this folder, and take it up again next time (default: a temporary one)."`
-	Churn float64 `default:"4" placeholder:"PERCENT" help:"The share of nodes that vanishes and is replaced each minute (default ${default})."`
+	Nodes int      `default:"32" placeholder:"N" help:"How many nodes to run (default ${default})."`
+	API   addrPort `default:"${default_api}" placeholder:"IP:PORT" help:"Where the first node serves clients; it is never killed (default ${default})."`
+	Dir   string   `type:"path" placeholder:"DIR" help:"Keep the network in this folder, and take it up again next time (default: a temporary one)."`
+	Churn float64  `default:"4" placeholder:"PERCENT" help:"The share of nodes that vanishes and is replaced each minute (default ${default})."`
 }
 
 func (devCommand) Help() string {
@@ -46,7 +47,7 @@ func (c devCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return dev.Run(ctx, dev.Config{
-		Program: program, Nodes: c.Nodes, API: c.API, Dir: c.Dir, Churn: c.Churn,
+		Program: program, Nodes: c.Nodes, API: netip.AddrPort(c.API).String(), Dir: c.Dir, Churn: c.Churn,
 		Out: os.Stdout, Colour: term.IsTerminal(int(os.Stdout.Fd())) && os.Getenv("NO_COLOR") == "",
 	})
 }
