@@ -115,7 +115,7 @@ func answer(call api.Func) http.Handler {
 		}
 		status := client.StatusOf(err)
 		if status == http.StatusServiceUnavailable {
-			status = http.StatusTooManyRequests // the one status on which git-lfs waits and tries again
+			status = http.StatusTooManyRequests // the status for which git-lfs heeds Retry-After
 			w.Header().Set("Retry-After", "2")
 		}
 		write(w, status, refusal{Message: err.Error()})
