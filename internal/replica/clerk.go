@@ -78,6 +78,9 @@ func (c *clerk) work(now peer.Time) {
 		c.decide(now)
 	}
 	c.revision = c.n.revision
+	if now < c.n.writeOffUntil {
+		c.n.upkeep.spent = 0 // or the order could lapse while the clerk saves up for a round
+	}
 	// A round is paid for whole, even into debt: no decision can rest on answers that trickle in.
 	if c.n.upkeep.allows(now) {
 		c.holdRound(now)
@@ -170,7 +173,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 			p.notUntil += reviewGap
 			c.n.Overlay.Doubt(now, p.ID)
 		case p.silent: // looking for it is dear, and it reports by itself if it comes back
-			p.notUntil = now + min(reviewGap<<min(2*p.tries, 8), refresh)
+			p.notUntil = now + min(reviewGap<<min(2*p.tries, 8), lastReportGap)
 		}
 		c.reviewAt = 0
 	}

@@ -36,10 +36,7 @@ const (
 
 // WriteOff acts on the operator's word that the nodes which are missing now will not come back.
 // If that is wrong, a blob that only they know of is reported as not found until they do.
-func (n *Node) WriteOff(now peer.Time) {
-	n.writeOffUntil = now + orderInForce
-	n.upkeep.spent = 0 // or the order could lapse while the clerks save up for a round
-}
+func (n *Node) WriteOff(now peer.Time) { n.writeOffUntil = now + orderInForce }
 
 // A docket is slices on which the clerk and all its correspondents each have one standing.
 type docket struct {

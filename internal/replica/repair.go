@@ -250,31 +250,35 @@ func (n *Node) repairCopy(now peer.Time, s shortage) {
 }
 
 // findStandIn is for a holder with no room. Shedding is slow and goes by averages, so if the blob is short
-// of copies it asks the rest of the line, one by one, to keep it instead.
+// of copies it asks the other keepers, the least crowded first, until one keeps it instead.
 func (n *Node) findStandIn(now peer.Time, s shortage) {
-	const censusCost, askCost = peer.WindowSize * len(blob.Key{}), 300 // bytes
-	n.askedInVain(now, censusCost)
 	stretch := n.duty.stretchAt(placement.SliceOf(s.key))
-	if stretch == nil || len(s.sources) >= placement.Copies {
+	if stretch == nil {
 		return
 	}
-	line := slices.DeleteFunc(contactsOf(stretch.line.For(s.key)), func(k peer.Contact) bool {
-		return n.isSelf(k.ID) || slices.Contains(s.sources, k)
+	n.askedInVain(now, len(stretch.Window)*len(s.key)) // its part of the census
+	if len(s.sources) >= placement.Copies {
+		return
+	}
+	line := slices.DeleteFunc(slices.Clone(stretch.line), func(k peer.Info) bool {
+		return n.isSelf(k.ID) || slices.Contains(s.sources, k.Contact)
 	})
+	slices.SortStableFunc(line, func(a, b peer.Info) int { return int(a.Shed) - int(b.Shed) })
 	var ask func(now peer.Time, line contacts)
 	ask = func(now peer.Time, line contacts) {
-		if len(line) == 0 || !n.repair.futile.allows(now) {
+		if len(line) == 0 {
 			return
 		}
 		o := order{key: s.key, sources: s.sources, standIn: true}
 		request(n, now, line[0], kindStore, o, standInLimit, func(now peer.Time, r receipt, _ call.Reply) {
 			if r != granted {
+				const askCost = 250 // bytes
 				n.askedInVain(now, askCost)
 				ask(now, line[1:])
 			}
 		})
 	}
-	ask(now, line)
+	ask(now, contactsOf(line))
 }
 
 func (n *Node) askedInVain(now peer.Time, bytes int) {

@@ -88,6 +88,7 @@ func (s *storm) assemble() {
 		Guests:   oneOf(s, 0, 0, 0.2),
 		Tight:    oneOf(s, 0, 0, 0.3, 0.6),
 	}
+	s.Punctual = true
 	s.WriteOffAfter = oneOf(s, 0, 0, 0, 0, 0, 40*time.Second)
 	s.Weather = whole.Weather{Loss: oneOf(s, 0, 0.01, 0.03), Jitter: oneOf(s, 0, 2*time.Millisecond)}
 	s.Tell("%+v, %+v, write-off after %v", s.shape, s.Weather, s.WriteOffAfter)

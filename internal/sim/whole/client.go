@@ -63,7 +63,7 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 	const limit, crawlRate = 10 * time.Second, 512 << 10
 	w, p, began, answered := m.w, m.Process, m.w.now, false
 	w.After(limit+timeFor(b.Size, crawlRate), func() {
-		if !answered && !p.dead && !p.paused && p.resumedAt < began {
+		if !answered && w.Punctual && !p.dead && !p.paused && p.resumedAt < began {
 			w.Break(AnswerInTime, "%v has not answered the %s of %v after %v", m, verb, b, w.now-began)
 		}
 	})
@@ -80,6 +80,9 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 // Put has a running node put a blob, and judges its answer.
 func (m *Machine) Put(b *Blob, done func(Answer)) {
 	p, answer := m.Process, m.call("put", b, done)
+	if len(b.syncedBy) == 0 && !slices.Contains(m.w.unnamed, b) {
+		m.w.unnamed = append(m.w.unnamed, b)
+	}
 	p.bodies.spooled = append(p.bodies.spooled, b)
 	p.Do(func(now peer.Time) {
 		p.Replica.Put(now, b.Key, b.Size, func(_ peer.Time, holders []ring.ID, err error) {
@@ -93,10 +96,13 @@ func (m *Machine) Put(b *Blob, done func(Answer)) {
 	})
 }
 
+// Has reports whether a running node could serve b without asking anybody.
+func (m *Machine) Has(b *Blob) bool { return bytes.Equal(m.Process.bodies.read(b.Key), b.body) }
+
 // Get has a running node get a blob, and judges its answer.
 func (m *Machine) Get(b *Blob, done func(Answer)) {
 	p, answer, acked := m.Process, m.call("get", b, done), b.Acked
-	if bytes.Equal(p.bodies.read(b.Key), b.body) {
+	if m.Has(b) {
 		answer(Answer{})
 		return
 	}

@@ -32,8 +32,10 @@ func (d *disk) clone() disk {
 	return c
 }
 
-func (d *disk) knows(key blob.Key) bool {
-	return slices.ContainsFunc(d.records, func(record []byte) bool { return bytes.Contains(record, key[:]) })
+func (d *disk) knows(key blob.Key) bool { return mentions(d.records, key) }
+
+func mentions(records [][]byte, key blob.Key) bool {
+	return slices.ContainsFunc(records, func(record []byte) bool { return bytes.Contains(record, key[:]) })
 }
 
 func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), blob.Key.Compare) }
@@ -187,6 +189,9 @@ func (j *journal) flush(count int) {
 			m.disk.records, m.disk.damaged, j.failed = write.records, false, false
 		case !j.failed:
 			m.disk.records = append(m.disk.records, write.records...)
+		}
+		if !j.failed {
+			m.w.unnamed = slices.DeleteFunc(m.w.unnamed, func(b *Blob) bool { return mentions(write.records, b.Key) })
 		}
 	}
 	j.pending, j.written = j.pending[count:], j.written+count

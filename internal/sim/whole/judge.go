@@ -111,7 +111,7 @@ func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
 	if len(synced) < max(promised, len(holders)) {
 		w.Break(ThreeCopies, "%v acknowledged %v on %v, of which %v had synced it", by, b, holders, synced)
 	}
-	if !slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.disk.knows(b.Key) }) && len(b.destroyed) == 0 {
+	if slices.Contains(w.unnamed, b) {
 		w.Break(ThreeCopies, "%v acknowledged %v, whose name no disk has synced", by, b)
 	}
 	b.Acked = true

@@ -45,6 +45,10 @@ type Machine struct {
 // Add makes a machine with an empty disk, and does not start it.
 func (w *World) Add(spec Spec, join ...*Machine) *Machine {
 	m := &Machine{Spec: spec, ID: ring.ID(w.Rand.Uint64()), Join: join, w: w, number: len(w.Machines), disk: newDisk()}
+	if m.uplink.rate = laptopRate; spec.AlwaysOn {
+		m.uplink.rate = labRate
+	}
+	m.downlink = m.uplink
 	if spec.Guest {
 		m.pinholes = map[netip.AddrPort]peer.Time{}
 	}

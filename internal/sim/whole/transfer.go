@@ -33,9 +33,9 @@ type piece struct {
 }
 
 const (
-	linkRate  = 100e6 / 8 // bytes a second, each way
-	dripRate  = 2 << 10
-	pieceSize = 256 << 10
+	laptopRate, labRate = 100e6 / 8, 1e9 / 8 // bytes a second, each way
+	dripRate            = 2 << 10
+	pieceSize           = 256 << 10
 	// stallTime is how long a source may send nothing before it is given up.
 	stallTime = time.Second
 	// As in the real node, no transfer lasts longer than these allow.
@@ -45,11 +45,14 @@ const (
 var errStalled, errCancelled = errors.New("no source is sending"), errors.New("cancelled")
 
 // pipe is one direction of a machine's link.
-type pipe struct{ freeAt peer.Time }
+type pipe struct {
+	rate   int64
+	freeAt peer.Time
+}
 
 // carry queues bytes that are ready at the given time, and returns when they will have passed.
 func (p *pipe) carry(ready peer.Time, size int64) peer.Time {
-	p.freeAt = max(p.freeAt, ready) + timeFor(size, linkRate)
+	p.freeAt = max(p.freeAt, ready) + timeFor(size, p.rate)
 	return p.freeAt
 }
 

@@ -26,6 +26,8 @@ type World struct {
 
 	// WriteOffAfter is given to the nodes that start from now on.
 	WriteOffAfter time.Duration
+	// Punctual makes a late answer a breach. It is for fleets in which no link is overloaded or hostile.
+	Punctual bool
 	// Trace, if set, is told the story.
 	Trace io.Writer
 
@@ -35,6 +37,7 @@ type World struct {
 	byKey     map[blob.Key]*Blob
 	addresses uint32
 	cuts      []*Cut
+	unnamed   []*Blob // that have been put, and whose names no journal has yet on its disk
 	history   history
 }
 

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"driftwood/internal/sim/trial"
+)
+
+type trialCommand struct {
+	Name     string  `arg:"" help:"Which trial."`
+	Nodes    int     `default:"200" help:"Size of the fleet."`
+	AlwaysOn float64 `default:"20" help:"Percent of the nodes that are always on."`
+	Blobs    int     `default:"1000" help:"Blobs of 2 MB to put first."`
+	Seed     uint64  `default:"1" help:"Decides everything that is random."`
+}
+
+func (c *trialCommand) Help() string {
+	var lines []string
+	for _, t := range trial.All {
+		lines = append(lines, fmt.Sprintf("  %-16s %s", t.Name, t.About))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (c *trialCommand) Validate() error {
+	if c.Nodes < 10 || c.Blobs < 2 || c.AlwaysOn < 0 || c.AlwaysOn > 100 {
+		return errors.New("give at least 10 --nodes and 2 --blobs, and a percentage for --always-on")
+	}
+	return nil
+}
+
+func (c *trialCommand) Run() error {
+	for _, t := range trial.All {
+		if t.Name == c.Name {
+			return t.Run(trial.Config{Nodes: c.Nodes, AlwaysOn: c.AlwaysOn / 100, Blobs: c.Blobs, Seed: c.Seed}, os.Stdout)
+		}
+	}
+	return fmt.Errorf("there is no trial %q; choose one of:\n%s", c.Name, c.Help())
+}

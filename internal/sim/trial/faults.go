@@ -1,0 +1,61 @@
+package trial
+
+import (
+	"time"
+
+	"driftwood/internal/sim/whole"
+)
+
+// half checks promise T6.
+func (f *fleet) half(operator bool) {
+	const shortenedDay = 5 * time.Minute
+	if !operator {
+		f.WriteOffAfter = shortenedDay
+	}
+	f.assemble()
+	for _, i := range f.Rand.Perm(f.Nodes)[:f.Nodes/2] {
+		f.Machines[i].Destroy()
+	}
+	lostAt := f.Now()
+	measure := func(at, d time.Duration) (puts, gets, absent *tally) {
+		f.Run(max(0, lostAt+at-f.Now()))
+		puts, gets, absent = new(tally), new(tally), new(tally)
+		f.load(d, 50, f.put(puts), f.get(gets, f.stored), f.getAbsent(absent))
+		f.say("  from %3.0f s for %.0f s: puts %.1f%%, gets %.1f%%, 404s %.1f%% (about %d of each)",
+			at.Seconds(), d.Seconds(), puts.percent(forEver), gets.percent(forEver), absent.percent(forEver), len(puts.waits))
+		return puts, gets, absent
+	}
+	measure(0, 10*time.Second)
+	puts, gets, _ := measure(40*time.Second, 20*time.Second)
+	f.require(puts.percent(forEver) >= 99, "99% of puts work within a minute")
+	f.require(gets.percent(forEver) >= 99, "99% of gets of surviving blobs work within a minute")
+
+	ended := shortenedDay + time.Minute
+	if operator {
+		f.say("  at %.0f s the operator orders a write-off", (f.Now() - lostAt).Seconds())
+		f.OrderWriteOff()
+		ended = f.Now() - lostAt + 10*time.Second
+	} else {
+		measure(shortenedDay-time.Minute, 10*time.Second)
+	}
+	puts, _, absent := measure(ended, 10*time.Second)
+	f.require(puts.percent(forEver) == 100 && absent.percent(forEver) == 100, "the write-off ends all doubt")
+}
+
+// hostile has members turn once they hold their share of blobs, seats and fingers.
+func (f *fleet) hostile() {
+	const takeHold = time.Minute
+	f.assemble()
+	measure := func(when string) *tally {
+		var puts, gets, absent tally
+		f.load(time.Minute, 20, f.put(&puts), f.getAbsent(&absent), f.get(&gets, f.stored), f.get(&gets, f.stored), f.get(&gets, f.stored))
+		f.say("  %s\n    gets %v\n    puts %v\n    404s %v", when, &gets, &puts, &absent)
+		return &gets
+	}
+	measure("all honest")
+	for turn, i := range f.Rand.Perm(f.Nodes)[:f.Nodes/10] {
+		f.Machines[i].Conduct = 1 + whole.Conduct(turn)%(whole.Conducts-1)
+	}
+	f.Run(takeHold)
+	f.require(measure("a tenth hostile").percent(forEver) >= 99, "99% of gets succeed")
+}

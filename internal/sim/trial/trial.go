@@ -1,0 +1,185 @@
+// Package trial measures fleets of whole nodes in set situations, where package storm draws them by lot.
+// Every answer is still judged for safety, by package whole.
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"driftwood/internal/replica"
+	"driftwood/internal/sim/whole"
+)
+
+// Config sizes a trial.
+type Config struct {
+	Nodes    int
+	AlwaysOn float64 // share of the nodes
+	Blobs    int     // put before the trial begins
+	Seed     uint64
+}
+
+// A Trial is a situation, and what must hold in it.
+type Trial struct {
+	Name, About string
+	play        func(*fleet)
+}
+
+// All lists the trials.
+var All = []Trial{
+	{"half", "half of the nodes vanish for good, and the operator writes them off", func(f *fleet) { f.half(true) }},
+	{"half-unattended", "the same with no operator, and five minutes in place of the day's wait", func(f *fleet) { f.half(false) }},
+	{"hostile", "a tenth of the members lie, drip, forge, flood and misroute", (*fleet).hostile},
+	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
+	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
+}
+
+const (
+	campuses = 40
+	blobSize = 2_000_000
+	// inTime is the wait that promise T1 allows a get.
+	inTime = 2 * time.Second
+	// lastAnswer is when every call must have been answered.
+	lastAnswer = 15 * time.Second
+)
+
+type fleet struct {
+	*whole.World
+	Config
+	out    io.Writer
+	stored []*whole.Blob
+	missed []error
+}
+
+// Run plays the trial and prints its figures. The error lists the promises that were missed.
+func (t Trial) Run(config Config, out io.Writer) error {
+	f := &fleet{World: whole.New(config.Seed), Config: config, out: out}
+	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
+	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
+	t.play(f)
+	for excuse, count := range f.Excused {
+		f.say("  %d excused, %s", count, excuse)
+		f.require(excuse == whole.AllCopiesDestroyed, "no false 404 is excusable here")
+	}
+	if f.Broken != nil {
+		return f.Broken
+	}
+	return errors.Join(f.missed...)
+}
+
+func (f *fleet) say(format string, args ...any) { fmt.Fprintf(f.out, format+"\n", args...) }
+
+func (f *fleet) require(met bool, promise string) {
+	if !met {
+		f.missed = append(f.missed, errors.New("missed: "+promise))
+	}
+}
+
+// assemble grows the fleet from one node, by a twentieth each second, and fills its stores.
+func (f *fleet) assemble() {
+	const leastJoins, growth, settling = 10, 0.05, 90 * time.Second
+	for i := range f.Nodes {
+		f.newcomer(math.Ceil(float64(i+1)*f.AlwaysOn) > math.Ceil(float64(i)*f.AlwaysOn))
+		f.Run(time.Duration(float64(time.Second) / max(leastJoins, growth*float64(i))))
+	}
+	f.Run(settling)
+	gap := time.Minute / time.Duration(max(f.Config.Blobs, 600))
+	for range f.Config.Blobs {
+		b := f.NewBlob(blobSize)
+		f.Pick((*whole.Machine).Serving).Put(b, func(a whole.Answer) {
+			if a.Err == nil {
+				f.stored = append(f.stored, b)
+			}
+		})
+		f.Run(gap)
+	}
+	f.Run(lastAnswer)
+	f.require(len(f.stored) == f.Config.Blobs, fmt.Sprintf("a quiet fleet takes every put (it took %d)", len(f.stored)))
+}
+
+func (f *fleet) newcomer(alwaysOn bool) {
+	spec := whole.Spec{Campus: f.Rand.IntN(min(campuses, max(3, f.Nodes/15))), AlwaysOn: alwaysOn}
+	var join []*whole.Machine
+	for range min(3, len(f.Machines)) {
+		join = append(join, f.Pick((*whole.Machine).Running))
+	}
+	f.Add(spec, join...).Start()
+}
+
+// churn replaces 4% of the fleet a minute. Those that leave are never always on, and never come back.
+func (f *fleet) churn() (stop func()) {
+	return f.Poisson(0.04*float64(f.Nodes)/60, func() {
+		if m := f.Pick(func(m *whole.Machine) bool { return m.Running() && !m.AlwaysOn }); m != nil {
+			m.Destroy()
+			f.newcomer(false)
+		}
+	})
+}
+
+// tally is the answers to one kind of call.
+type tally struct {
+	waits []time.Duration // a failure's is for ever
+	good  int
+	hops  int
+}
+
+const forEver = time.Duration(math.MaxInt64)
+
+func (t *tally) expect(want error) func(whole.Answer) {
+	return func(a whole.Answer) {
+		if errors.Is(a.Err, want) {
+			t.good, t.hops = t.good+1, t.hops+a.Hops
+		} else {
+			a.Wait = forEver
+		}
+		t.waits = append(t.waits, a.Wait)
+	}
+}
+
+// percent is the share of calls that succeeded within a limit.
+func (t *tally) percent(limit time.Duration) float64 {
+	slices.Sort(t.waits)
+	within, _ := slices.BinarySearch(t.waits, limit)
+	return 100 * float64(within) / float64(max(1, len(t.waits)))
+}
+
+func (t *tally) String() string {
+	text := fmt.Sprintf("%.2f%% of %d, and %.2f%% within %v", t.percent(forEver), len(t.waits), t.percent(inTime), inTime)
+	for _, percentile := range []int{50, 99} {
+		if i := len(t.waits) * percentile / 100; i < t.good {
+			text += fmt.Sprintf("; p%d %d ms", percentile, t.waits[i].Milliseconds())
+		}
+	}
+	return text
+}
+
+// The three kinds of call, each at a random node.
+
+func (f *fleet) put(t *tally) func() {
+	return func() { f.Pick((*whole.Machine).Serving).Put(f.NewBlob(blobSize/10), t.expect(nil)) }
+}
+
+func (f *fleet) getAbsent(t *tally) func() {
+	return func() { f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), t.expect(replica.ErrNotFound)) }
+}
+
+// get makes first reads, of blobs that still have a copy.
+func (f *fleet) get(t *tally, blobs []*whole.Blob) func() {
+	return func() {
+		b := blobs[f.Rand.IntN(len(blobs))]
+		if m := f.Pick(func(m *whole.Machine) bool { return m.Serving() && !m.Has(b) }); m != nil && b.Sound > 0 {
+			m.Get(b, t.expect(nil))
+		}
+	}
+}
+
+// load makes each kind of call so many times a second, whatever the answers, and waits for the last.
+func (f *fleet) load(d time.Duration, perSecond float64, calls ...func()) {
+	for _, call := range calls {
+		f.After(d, f.Poisson(perSecond, call))
+	}
+	f.Run(d + lastAnswer)
+}
