@@ -21,6 +21,7 @@ type clerk struct {
 	reviewAt peer.Time
 	startAt  peer.Time
 	revision uint64 // of the standings that it last reviewed
+	roundDue bool   // it could not pay for its last
 	renewal
 
 	refusing, doubting int // slices, for Stats
@@ -45,6 +46,8 @@ const (
 	refresh = time.Minute
 	// A review is due on any news, and otherwise this often.
 	reviewGap = 2 * time.Second
+	// seekGap paces the search for seats that have gone, to a third of the allowance however many they are.
+	seekGap = 3 * time.Second
 	// Reports cost what the node starts with them. The burst covers two renewals, and the rate is what
 	// the overlay leaves of the maintenance budget when as much arrives from other clerks.
 	upkeepRate  = 1000 // bytes a second
@@ -68,8 +71,20 @@ func (n *Node) appointClerks(now peer.Time) {
 	}
 }
 
-func (c *clerk) work(now peer.Time) {
-	if now < c.startAt || now < c.reviewAt && c.revision == c.n.revision {
+// runClerks pays for rounds whole, even into debt, for no decision can rest on answers that trickle in.
+// A node whose slices straddle zero is two clerks, and they hold their rounds together.
+func (n *Node) runClerks(now peer.Time) {
+	if now < n.writeOffUntil {
+		n.upkeep.spent = 0 // or the order could lapse while the clerks save up
+	}
+	broke := !n.upkeep.allows(now)
+	for _, c := range n.clerks {
+		c.work(now, broke)
+	}
+}
+
+func (c *clerk) work(now peer.Time, broke bool) {
+	if due := c.roundDue && !broke; now < c.startAt || !due && now < c.reviewAt && c.revision == c.n.revision {
 		return
 	}
 	c.reviewAt = now + reviewGap
@@ -78,11 +93,7 @@ func (c *clerk) work(now peer.Time) {
 		c.decide(now)
 	}
 	c.revision = c.n.revision
-	if now < c.n.writeOffUntil {
-		c.n.upkeep.spent = 0 // or the order could lapse while the clerk saves up for a round
-	}
-	// A round is paid for whole, even into debt: no decision can rest on answers that trickle in.
-	if c.n.upkeep.allows(now) {
+	if c.roundDue = broke; !broke {
 		c.holdRound(now)
 	}
 }
@@ -173,7 +184,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 			p.notUntil += reviewGap
 			c.n.Overlay.Doubt(now, p.ID)
 		case p.silent: // looking for it is dear, and it reports by itself if it comes back
-			p.notUntil = now + min(reviewGap<<min(2*p.tries, 8), lastReportGap)
+			p.notUntil = now + min(reviewGap<<min(2*p.tries, 8), max(refresh, time.Duration(len(c.roll)-len(c.window))*seekGap))
 		}
 		c.reviewAt = 0
 	}
@@ -185,7 +196,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		p.Contact = at
 		mine := c.n.composeReport(c.span, c.knownTo(p))
 		mine.asClerk = true
-		c.n.exchange(now, at, mine, heard)
+		c.n.exchange(now, at, mine, &c.n.upkeep, heard)
 	}
 	if p.inWindow || p.Addr.IsValid() && !p.silent {
 		call(now, p.Contact, true)

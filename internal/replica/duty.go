@@ -74,7 +74,7 @@ func (n *Node) judgeScarcity(now peer.Time) {
 		d.scarceFrom = 0
 		d.needed = d.needed && now < d.stayUntil
 	case d.needed:
-	case first:
+	case first && len(n.Overlay.Keepers().List) > 0: // an empty view may only be late
 		d.needed = true
 	case d.scarceFrom == 0:
 		d.scarceFrom = now

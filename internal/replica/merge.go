@@ -47,6 +47,8 @@ const (
 	// no copy waits for them, and meanwhile the slice's other seats speak for it.
 	unpacedNameBytes = 256 << 10
 	pacedNameRate    = 1200 // bytes a second, for each merge
+	// envelopes is what a request and its reply cost beyond their bodies.
+	envelopes = 180
 )
 
 // composeReport reads this node's standing on a span. The caller sends it durably.
@@ -75,7 +77,8 @@ func (m *report) rosters() ledger.Known {
 }
 
 // exchange merges ledgers both ways with another node, and calls done with its report, or with nil.
-func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+// The bytes of both reports come out of budget.
+func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *allowance, done func(peer.Time, *report)) {
 	n.durably(now, func(now peer.Time, synced bool) {
 		if !synced {
 			done(now, nil)
@@ -83,6 +86,7 @@ func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, done func(p
 		}
 		before := n.calls.Bytes(kindReport)
 		request(n, now, to, kindReport, mine, promptly, func(now peer.Time, theirs report, reply call.Reply) {
+			budget.spend(now, len(reply.Body)+envelopes/2)
 			if !reply.OK || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
 				done(now, nil)
 				return
@@ -95,7 +99,7 @@ func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, done func(p
 				}
 			})
 		})
-		n.upkeep.spend(now, 2*int(n.calls.Bytes(kindReport)-before)) // the reply is about as large
+		budget.spend(now, int(n.calls.Bytes(kindReport)-before))
 	})
 }
 
@@ -202,7 +206,6 @@ func (m *merge) pull(now peer.Time, kind call.Kind, e extent, take func(peer.Tim
 			m.end(now, false)
 			return
 		}
-		const envelopes = 180 // of the request and the reply
 		cost, pause := len(reply.Body)+envelopes, time.Duration(0)
 		if m.n.merging.unpaced.allows(now) {
 			m.n.merging.unpaced.spend(now, cost)

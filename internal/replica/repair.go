@@ -219,7 +219,6 @@ func (n *Node) queueRepairs(now peer.Time, keys []blob.Key, sources []contacts, 
 		delete(r.underway, key)
 		r.sweepAgain(now)
 	}
-	const envelopes = 140 // of a request and its reply
 	n.askedInVain(now, asked*(len(blob.Key{})*len(keys)+envelopes)*futile/len(keys))
 	slices.SortStableFunc(r.queue, func(a, b shortage) int { return len(a.sources) - len(b.sources) })
 	n.alarms.Set(now, n.repairCopies)

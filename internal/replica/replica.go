@@ -80,6 +80,8 @@ func New(config Config) *Node {
 	n.repair.futile = allowance{rate: futileRate, burst: futileBurst}
 	n.repair.underway = map[blob.Key]bool{}
 	n.merging.unpaced = allowance{rate: pacedNameRate, burst: unpacedNameBytes}
+	n.reporter.budget = allowance{rate: reportRate, burst: reportBurst}
+	n.surplus.futile = allowance{rate: vouchRate, burst: vouchBurst}
 	n.surplus.leaving = map[blob.Key]bool{}
 	n.calls = call.NewEndpoint(config.Self, config.Sender, n.alarms, config.Rand.Uint32(), n.serve)
 	return n
@@ -128,9 +130,7 @@ func (n *Node) beat(now peer.Time) {
 	if !n.Overlay.Ready() || n.Overlay.Guest() {
 		return
 	}
-	for _, c := range n.clerks {
-		c.work(now)
-	}
+	n.runClerks(now)
 	n.reportToClerks(now)
 	n.repairCopies(now)
 	n.shedSurplus(now)

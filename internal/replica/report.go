@@ -15,6 +15,7 @@ type reporter struct {
 	lookAt   peer.Time
 	locating bool
 	underway int
+	budget   allowance
 }
 
 // cadence is when this node last spoke with a slice's clerk, and how soon it would again.
@@ -34,6 +35,9 @@ const (
 	// neglect is when a keeper stops waiting for its clerk's refresh.
 	neglect    = refresh * 5 / 2
 	maxReports = 8
+	// The burst is a report to every clerk of a keeper, twice. It is not the clerks' own allowance,
+	// or a node with much to report would never save up for a round.
+	reportRate, reportBurst = 300, 50_000 // bytes a second, and bytes
 )
 
 func (n *Node) heardFromClerk(now peer.Time, span placement.Span) {
@@ -50,7 +54,7 @@ func (r *reporter) spoke(now peer.Time, span placement.Span) {
 
 func (n *Node) reportToClerks(now peer.Time) {
 	r := &n.reporter
-	if r.locating || r.underway >= maxReports || now < r.lookAt || !n.upkeep.allows(now) {
+	if r.locating || r.underway >= maxReports || now < r.lookAt || !r.budget.allows(now) {
 		return
 	}
 	first, due := n.dueReport(now)
@@ -63,7 +67,7 @@ func (n *Node) reportToClerks(now peer.Time) {
 		r.locating = false
 		if !found.firstHand {
 			const lookupCost = 1500 // bytes, with its window and first contacts
-			n.upkeep.spend(now, lookupCost)
+			r.budget.spend(now, lookupCost)
 			n.stats.UpkeepBytes += lookupCost
 		}
 		if len(found.window) == 0 {
@@ -78,7 +82,7 @@ func (n *Node) reportToClerks(now peer.Time) {
 		r.spoke(now, mine.span)
 		if !n.isSelf(clerk.ID) {
 			r.underway++
-			n.exchange(now, clerk.Contact, mine, func(peer.Time, *report) { r.underway-- })
+			n.exchange(now, clerk.Contact, mine, &r.budget, func(peer.Time, *report) { r.underway-- })
 		}
 		n.alarms.Set(now, n.reportToClerks)
 	})

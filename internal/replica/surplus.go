@@ -19,6 +19,7 @@ import (
 // so no race, cut or stale view can take a blob below four copies.
 type surplus struct {
 	leaving map[blob.Key]bool
+	futile  allowance
 	asking  int
 	next    blob.Key
 	lookAt  peer.Time
@@ -33,6 +34,8 @@ const (
 	maxLeaving = 4
 	vouchers   = placement.Copies + 2 // asked, of the front of the line
 	vouchLimit = 10 * time.Second
+	// These pace the asking for vouches that are not given.
+	vouchRate, vouchBurst = 200, 30_000 // bytes a second, and bytes
 	// surplusRest follows a pass in which nothing could be deleted.
 	surplusRest = 15 * time.Second
 
@@ -50,7 +53,7 @@ func (n *Node) shedSurplus(now peer.Time) {
 		s.lookAt = now + time.Second
 		return
 	}
-	if !n.duty.draining && !n.upkeep.allows(now) {
+	if !n.duty.draining && !s.futile.allows(now) {
 		return
 	}
 	keys := n.held.Page(s.next, ring.Whole.Last, maxKeys)
@@ -87,7 +90,7 @@ func (n *Node) tryToDelete(now peer.Time, key blob.Key) {
 				n.stats.DeletedCopies++
 				s.freed, s.pressed = true, false
 			} else {
-				n.upkeep.spend(now, vouchers*200) // asking in vain must not go on at full speed
+				s.futile.spend(now, vouchers*envelopes) // asking in vain must not go on at full speed
 			}
 			delete(s.leaving, key)
 			n.alarms.Set(now, n.shedSurplus)
