@@ -24,6 +24,9 @@ const (
 	deadSeats, newSeats = 2, 3
 	largeRoster         = 16
 	driftLimit          = 5 * time.Minute
+	// Within renewalGap of the last, it takes twice as many. One death reaches 24 clerks at once, and each
+	// such wave costs a keeper a fifth of a minute's maintenance.
+	renewalGap = 45 * time.Second
 	// smallestRoster is filled up with old seats if the window is shorter, which may be a passing delusion.
 	smallestRoster = 12
 	// fresh is how recently every seat of a new roster must have answered.
@@ -157,6 +160,9 @@ func (c *clerk) outgrown(now peer.Time, r ledger.Roster, seats []ledger.Seat) bo
 	}
 	if len(r.Seats) < largeRoster || now-c.renewedAt > driftLimit {
 		return dead+added > 0
+	}
+	if now-c.renewedAt < renewalGap {
+		return dead >= 2*deadSeats || added >= 2*newSeats
 	}
 	return dead >= deadSeats || added >= newSeats
 }

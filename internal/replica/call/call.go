@@ -19,6 +19,7 @@ const (
 	frameRequest = iota << 6
 	frameReply
 	frameWorking // "I have your request, and no answer yet"
+	frameWaiting // "I still want that answer", in place of a repeat of the whole request
 
 	kindMask   = 1<<6 - 1
 	headerSize = 7
@@ -109,9 +110,13 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	if c.tries == 0 {
 		wait = firstRetry
 	}
+	if c.tries > 0 && c.unanswered == 0 { // the peer has just shown that it has the request
+		e.send(now, c.to, frameWaiting, c.kind, number, nil)
+	} else {
+		e.send(now, c.to, frameRequest, c.kind, number, c.request)
+	}
 	c.tries++
 	c.unanswered++
-	e.send(now, c.to, frameRequest, c.kind, number, c.request)
 	e.alarms.Set(now+wait, func(now peer.Time) { e.try(now, number, c) })
 }
 
@@ -146,12 +151,12 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 	}
 	frame, kind := head&^kindMask, Kind(head&kindMask)
 	e.bytes[kind] += int64(from.Cost)
-	if frame == frameRequest {
+	if frame == frameRequest || frame == frameWaiting && e.served.handled(from, number) {
 		e.receiveRequest(now, from, kind, number, p)
 		return
 	}
 	c := e.open[number]
-	if c == nil || c.to.ID != from.ID || c.kind != kind {
+	if c == nil || frame == frameWaiting || c.to.ID != from.ID || c.kind != kind {
 		return
 	}
 	c.unanswered = 0

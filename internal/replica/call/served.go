@@ -47,6 +47,11 @@ func (s *served) charge(id callID, c *incoming, parts int) {
 	}
 }
 
+func (s *served) handled(from peer.Identity, number uint32) bool {
+	c := s.calls[callID{from.Contact, number}]
+	return c != nil && c.handled
+}
+
 func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, kind Kind, number uint32, p part) {
 	s, id := &e.served, callID{from.Contact, number}
 	c := s.calls[id]
