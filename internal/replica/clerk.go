@@ -48,10 +48,11 @@ const (
 	reviewGap = 2 * time.Second
 	// seekGap paces the search for seats that have gone, to a third of the allowance however many they are.
 	seekGap = 3 * time.Second
-	// Reports cost what the node starts with them. The burst covers two renewals, and the rate is what
-	// the overlay leaves of the maintenance budget when as much arrives from other clerks.
+	// Reports cost what the node starts with them. The rate is what the overlay leaves of the maintenance
+	// budget when as much arrives from other clerks. The burst is for a boot or a mass failure: work that is
+	// put off then only grows, and puts and 404s wait for it.
 	upkeepRate  = 1000 // bytes a second
-	upkeepBurst = 120_000
+	upkeepBurst = 1_000_000
 )
 
 // appointClerks follows a change of the stretches.
@@ -102,15 +103,8 @@ func (c *clerk) work(now peer.Time, broke bool) {
 func (c *clerk) holdRound(now peer.Time) {
 	mine := c.n.standings.In(c.span)
 	for _, p := range c.roll {
-		wanted := p.heardAt < c.freshFrom
-		if p.agreesWith(mine) {
-			p.tries = 0
-			if now-p.heardAt < refresh && !wanted {
-				continue
-			}
-		}
-		switch {
-		case p.calling:
+		switch wanted := p.heardAt < c.freshFrom; {
+		case p.calling, !wanted && now-p.heardAt < refresh && p.agreesWith(mine):
 		case now < p.notUntil && !(wanted && (!p.silent || c.recount)):
 			c.reviewAt = min(c.reviewAt, p.notUntil)
 		default:
@@ -166,7 +160,7 @@ func (p *correspondent) agreesWith(standings []placement.Run[ledger.Standing]) b
 			if !mine.Overlaps(theirs.Span) {
 				continue
 			}
-			if !mine.Value.Ledger.AgreesWith(theirs.Value.Ledger) || mine.Value.Warm && !theirs.Value.Warm {
+			if mine.Value.Ledger.HasNewsFor(theirs.Value.Ledger) || mine.Value.Warm && !theirs.Value.Warm {
 				return false
 			}
 		}
@@ -178,6 +172,9 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 	p.calling = true
 	heard := func(now peer.Time, account *report) {
 		p.calling, p.account, p.silent, p.heardAt = false, account, account == nil, now
+		if p.agreesWith(c.n.standings.In(c.span)) {
+			p.tries = 0
+		}
 		p.notUntil = now + min(beatPeriod<<min(p.tries, 8)-beatPeriod, refresh)
 		switch p.tries++; {
 		case p.silent && p.inWindow:

@@ -121,10 +121,11 @@ func (l Ledger) Equal(other Ledger) bool {
 		})
 }
 
-// AgreesWith reports whether both have the same rosters, open or not. Other news can wait.
-func (l Ledger) AgreesWith(other Ledger) bool {
-	return slices.EqualFunc(l.Rosters, other.Rosters, func(a, b Roster) bool {
-		return a.RosterID == b.RosterID && a.Open == b.Open
+// HasNewsFor reports whether other lacks a roster, or has yet to hear that one is open. Other news can wait:
+// whoever merges the seats' ledgers finds out by itself that a roster is settled.
+func (l Ledger) HasNewsFor(other Ledger) bool {
+	return slices.ContainsFunc(l.Rosters, func(r Roster) bool {
+		return !slices.ContainsFunc(other.Rosters, func(o Roster) bool { return o.RosterID == r.RosterID && o.Open == r.Open })
 	})
 }
 

@@ -19,8 +19,9 @@ const (
 const (
 	// ringTime is promise T3.
 	ringTime = 40 * overlay.DefaultRound
-	// mendTime is for all else. It is longer than a clerk or a repair ever backs off.
-	mendTime = 150 * time.Second
+	// A clerk asks a silent seat again after a minute at most, and a repair is repeated as often.
+	serviceTime = 75 * time.Second
+	mendTime    = 150 * time.Second
 	// probes is how many puts and absent keys must work at once.
 	probes = 8
 )
@@ -50,11 +51,18 @@ func (s *storm) restoreService() {
 		s.Guests, s.Tight = 0, 0
 		s.newcomer()
 	}
-	if s.seatsLost > 0 && s.Await(mendTime/5, s.checkService) != nil {
+	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
+	if complaint != nil && s.seatsLost > 0 {
+		if s.seatsLost < 3 {
+			s.Excused["FEW"]++
+			println("few", s.seed, s.Size, s.seatsLost)
+		}
 		s.Excused[NeededOrder]++
 		s.OrderWriteOff()
+		began, complaint = s.Now(), s.Await(serviceTime, s.checkService)
 	}
-	s.demand(PutsWork, s.Await(mendTime, s.checkService))
+	s.demand(PutsWork, complaint)
+	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
 }
 
 // checkService asks the clerks first, which costs nothing, and then does not take their word for it.

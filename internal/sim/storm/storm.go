@@ -33,6 +33,7 @@ type Outcome struct {
 type storm struct {
 	*whole.World
 	shape
+	seed   uint64
 	counts map[string]int
 
 	raging    bool
@@ -58,7 +59,7 @@ const (
 
 // Run plays one seed. It tells the story to trace, which may be nil.
 func Run(seed uint64, trace io.Writer) (outcome Outcome) {
-	s := &storm{World: whole.New(seed), counts: map[string]int{}}
+	s := &storm{seed: seed, World: whole.New(seed), counts: map[string]int{}}
 	s.Trace = trace
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -34,6 +34,7 @@ var All = []Trial{
 	{"half-unattended", "the same with no operator, and five minutes in place of the day's wait", func(f *fleet) { f.half(false) }},
 	{"hostile", "a tenth of the members lie, drip, forge, flood and misroute", (*fleet).hostile},
 	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
+	{"boot", "maintenance traffic after the whole fleet has started within three seconds", (*fleet).boot},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
 }
 
@@ -82,10 +83,15 @@ func (f *fleet) require(met bool, promise string) {
 func (f *fleet) assemble() {
 	const leastJoins, growth, settling = 10, 0.05, 90 * time.Second
 	for i := range f.Nodes {
-		f.newcomer(math.Ceil(float64(i+1)*f.AlwaysOn) > math.Ceil(float64(i)*f.AlwaysOn))
+		f.newcomer(f.isLab(i))
 		f.Run(time.Duration(float64(time.Second) / max(leastJoins, growth*float64(i))))
 	}
 	f.Run(settling)
+	f.fill()
+}
+
+// fill puts the blobs, within a minute.
+func (f *fleet) fill() {
 	gap := time.Minute / time.Duration(max(f.Config.Blobs, 600))
 	for range f.Config.Blobs {
 		b := f.NewBlob(blobSize)
@@ -98,6 +104,11 @@ func (f *fleet) assemble() {
 	}
 	f.Run(lastAnswer)
 	f.require(len(f.stored) == f.Config.Blobs, fmt.Sprintf("a quiet fleet takes every put (it took %d)", len(f.stored)))
+}
+
+// isLab spreads the always-on machines evenly over the order of joining.
+func (f *fleet) isLab(i int) bool {
+	return math.Floor(float64(i+1)*f.AlwaysOn) > math.Floor(float64(i)*f.AlwaysOn)
 }
 
 func (f *fleet) newcomer(alwaysOn bool) {

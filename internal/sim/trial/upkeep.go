@@ -12,19 +12,27 @@ type usage struct{ overlay, storage, wire float64 }
 
 func (u usage) counted() float64 { return u.overlay + u.storage }
 
-// upkeep checks promise T4. The first minutes are shown but not judged: a fleet that has grown a
-// hundredfold within seconds is still handing its rosters on.
+// upkeep checks promise T4.
 func (f *fleet) upkeep() {
 	f.assemble()
 	f.churn()
-	f.say("  just after the fleet was made")
+	f.meter(8 * time.Minute)
+}
+
+// boot starts everybody at once. Laptops store until enough labs have arrived, so rosters are made and
+// given up by the hundred, and all that must be over soon.
+func (f *fleet) boot() {
+	const within, grace = 3 * time.Second, 10 * time.Second
+	for i := range f.Nodes {
+		f.newcomer(f.isLab(i))
+		f.Run(within / time.Duration(f.Nodes))
+	}
+	f.Run(grace)
 	f.meter(3 * time.Minute)
-	f.say("  in steady churn")
-	f.require(f.meter(5*time.Minute), "maintenance stays under 5,000 B/s on every node")
 }
 
 // meter reads every node, over every minute that starts on a multiple of ten seconds.
-func (f *fleet) meter(length time.Duration) (withinBudget bool) {
+func (f *fleet) meter(length time.Duration) {
 	const step, window, budget = 10 * time.Second, time.Minute, 5000
 	var sum, busiest, busiestWire usage
 	minutes, over := 0.0, 0
@@ -58,11 +66,11 @@ func (f *fleet) meter(length time.Duration) (withinBudget bool) {
 		f.Run(step)
 	}
 	show := func(who string, u usage) {
-		f.say("    %-20s %5.0f B/s (overlay %4.0f, storage %4.0f); on its wire %5.0f", who, u.counted(), u.overlay, u.storage, u.wire)
+		f.say("  %-20s %5.0f B/s (overlay %4.0f, storage %4.0f); on its wire %5.0f", who, u.counted(), u.overlay, u.storage, u.wire)
 	}
 	show("mean", usage{sum.overlay / minutes, sum.storage / minutes, sum.wire / minutes})
 	show("busiest minute", busiest)
 	show("busiest by the wire", busiestWire)
-	f.say("    %d of %.0f node-minutes were over %d B/s", over, minutes, budget)
-	return over == 0
+	f.say("  %d of %.0f node-minutes were over %d B/s", over, minutes, budget)
+	f.require(over == 0, "maintenance stays under 5,000 B/s on every node")
 }
