@@ -20,8 +20,8 @@ type clerk struct {
 
 	reviewAt peer.Time
 	startAt  peer.Time
-	revision uint64 // of the standings that it last reviewed
-	roundDue bool   // it could not pay for its last
+	revision uint64    // of the standings that it last reviewed
+	budget   allowance // its own, so that the debts of a passing view end with it
 	renewal
 
 	refusing, doubting int // slices, for Stats
@@ -64,6 +64,7 @@ func (n *Node) appointClerks(now peer.Time) {
 			continue
 		}
 		c := &clerk{n: n, span: s.Span, startAt: now + settling, renewal: renewal{renewedAt: now, waitedAt: now}}
+		c.budget = allowance{rate: upkeepRate, burst: upkeepBurst}
 		if i := slices.IndexFunc(old, func(c *clerk) bool { return c.span == s.Span }); i >= 0 {
 			c = old[i]
 		}
@@ -72,20 +73,8 @@ func (n *Node) appointClerks(now peer.Time) {
 	}
 }
 
-// runClerks pays for rounds whole, even into debt, for no decision can rest on answers that trickle in.
-// A node whose slices straddle zero is two clerks, and they hold their rounds together.
-func (n *Node) runClerks(now peer.Time) {
-	if now < n.writeOffUntil {
-		n.upkeep.spent = 0 // or the order could lapse while the clerks save up
-	}
-	broke := !n.upkeep.allows(now)
-	for _, c := range n.clerks {
-		c.work(now, broke)
-	}
-}
-
-func (c *clerk) work(now peer.Time, broke bool) {
-	if due := c.roundDue && !broke; now < c.startAt || !due && now < c.reviewAt && c.revision == c.n.revision {
+func (c *clerk) work(now peer.Time) {
+	if now < c.startAt || now < c.reviewAt && c.revision == c.n.revision {
 		return
 	}
 	c.reviewAt = now + reviewGap
@@ -94,7 +83,10 @@ func (c *clerk) work(now peer.Time, broke bool) {
 		c.decide(now)
 	}
 	c.revision = c.n.revision
-	if c.roundDue = broke; !broke {
+	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
+	// The operator's order does not wait, or it could lapse.
+	c.budget.spent = min(c.budget.spent, upkeepBurst+upkeepRate*refresh.Seconds())
+	if c.budget.allows(now) || now < c.n.writeOffUntil {
 		c.holdRound(now)
 	}
 }
@@ -193,14 +185,14 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		p.Contact = at
 		mine := c.n.composeReport(c.span, c.knownTo(p))
 		mine.asClerk = true
-		c.n.exchange(now, at, mine, &c.n.upkeep, heard)
+		c.n.exchange(now, at, mine, &c.budget, heard)
 	}
 	if p.inWindow || p.Addr.IsValid() && !p.silent {
 		call(now, p.Contact, true)
 		return
 	}
 	const lookupCost = 1000 // bytes, with its first contacts
-	c.n.upkeep.spend(now, lookupCost)
+	c.budget.spend(now, lookupCost)
 	c.n.stats.UpkeepBytes += lookupCost
 	c.n.seek(now, p.ID, call)
 }

@@ -60,7 +60,6 @@ type Node struct {
 	strikes       map[ring.ID]strike
 	storing       int // puts that this node is fetching as a holder
 	checking      int // copies that it is hashing because another node asked
-	upkeep        allowance
 	stats         Stats
 }
 
@@ -75,7 +74,6 @@ func New(config Config) *Node {
 		banned:  map[blob.Key]bool{},
 		strikes: map[ring.ID]strike{},
 		readers: readers{},
-		upkeep:  allowance{rate: upkeepRate, burst: upkeepBurst},
 	}
 	n.repair.futile = allowance{rate: futileRate, burst: futileBurst}
 	n.repair.underway = map[blob.Key]bool{}
@@ -130,7 +128,9 @@ func (n *Node) beat(now peer.Time) {
 	if !n.Overlay.Ready() || n.Overlay.Guest() {
 		return
 	}
-	n.runClerks(now)
+	for _, c := range n.clerks {
+		c.work(now)
+	}
 	n.reportToClerks(now)
 	n.repairCopies(now)
 	n.shedSurplus(now)

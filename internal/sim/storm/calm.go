@@ -52,11 +52,7 @@ func (s *storm) restoreService() {
 		s.newcomer()
 	}
 	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
-	if complaint != nil && s.seatsLost > 0 {
-		if s.seatsLost < 3 {
-			s.Excused["FEW"]++
-			println("few", s.seed, s.Size, s.seatsLost)
-		}
+	if complaint != nil && s.mayLackQuorum() {
 		s.Excused[NeededOrder]++
 		s.OrderWriteOff()
 		began, complaint = s.Now(), s.Await(serviceTime, s.checkService)
@@ -64,6 +60,10 @@ func (s *storm) restoreService() {
 	s.demand(PutsWork, complaint)
 	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
 }
+
+// mayLackQuorum reports whether enough disks are gone for good to leave a roster in doubt: three, or one
+// if some keeper has seen fewer than five.
+func (s *storm) mayLackQuorum() bool { return s.seatsLost >= 3 || s.seatsLost > 0 && s.fewKeepers }
 
 // checkService asks the clerks first, which costs nothing, and then does not take their word for it.
 func (s *storm) checkService() (complaint error) {

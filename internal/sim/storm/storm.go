@@ -33,15 +33,15 @@ type Outcome struct {
 type storm struct {
 	*whole.World
 	shape
-	seed   uint64
 	counts map[string]int
 
-	raging    bool
-	undo      []*func() // what ends each fault that still lasts
-	lastFault time.Duration
-	seatsLost int // disks that a roster may be waiting for in vain
-	acked     []*whole.Blob
-	afterAck  func(*whole.Blob) // a fault that waits for the next acknowledgement
+	raging     bool
+	undo       []*func() // what ends each fault that still lasts
+	lastFault  time.Duration
+	seatsLost  int  // disks that a roster may be waiting for in vain
+	fewKeepers bool // some roster may have had under five seats
+	acked      []*whole.Blob
+	afterAck   func(*whole.Blob) // a fault that waits for the next acknowledgement
 }
 
 // shape is the kind of fleet.
@@ -59,7 +59,7 @@ const (
 
 // Run plays one seed. It tells the story to trace, which may be nil.
 func Run(seed uint64, trace io.Writer) (outcome Outcome) {
-	s := &storm{seed: seed, World: whole.New(seed), counts: map[string]int{}}
+	s := &storm{World: whole.New(seed), counts: map[string]int{}}
 	s.Trace = trace
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -145,6 +145,9 @@ func (s *storm) rage() {
 		}),
 	}
 	for range 40 + s.Rand.IntN(100) {
+		for _, m := range s.Select((*whole.Machine).Serving) {
+			s.fewKeepers = s.fewKeepers || m.Process.Overlay.Self().Keeper && len(m.Process.Overlay.Keepers().List) < 5
+		}
 		s.Run(time.Second)
 		if len(s.undo) == 0 && s.Now()-s.lastFault > time.Second && s.Tight == 0 && len(s.Members()) >= 3 {
 			s.NoteQuiet(time.Second)

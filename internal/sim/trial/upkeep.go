@@ -27,7 +27,12 @@ func (f *fleet) boot() {
 		f.newcomer(f.isLab(i))
 		f.Run(within / time.Duration(f.Nodes))
 	}
+	var puts, absent tally
+	for _, call := range []func(){f.put(&puts), f.getAbsent(&absent)} {
+		f.After(grace/2, f.Poisson(40, call))
+	}
 	f.Run(grace)
+	f.say("  in the first %v: puts %v\n    404s %v", grace/2, &puts, &absent)
 	f.meter(3 * time.Minute)
 }
 
