@@ -14,6 +14,7 @@ build: ## the program, as ./driftwood
 # Go's test cache cannot see the sources of a program that a test builds, hence -count=1.
 test: needs lint cross ## every check, with the race detector and real processes
 	CGO_ENABLED=1 go test -race -count=1 -timeout=20m ./...
+	go run ./cmd/driftwood-sim storm --seeds 300
 
 quick: ## the tests that take seconds
 	go test -short ./...

@@ -21,7 +21,8 @@ const (
 	ringTime = 40 * overlay.DefaultRound
 	// A clerk asks a silent seat again after a minute at most, and a repair is repeated as often.
 	serviceTime = 75 * time.Second
-	mendTime    = 150 * time.Second
+	// A stray reports every two minutes, and then a repair must come round again.
+	mendTime = 200 * time.Second
 	// probes is how many puts and absent keys must work at once.
 	probes = 8
 )
@@ -36,6 +37,11 @@ func (s *storm) calm() {
 	s.demand(OneRing, s.Await(ringTime, s.CheckRing))
 	s.restoreService()
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	for _, b := range s.acked {
+		if b.Sound == 0 {
+			s.read(b) // it is lost, but must not be called absent
+		}
+	}
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
 }
 

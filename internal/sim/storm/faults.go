@@ -36,6 +36,7 @@ var faults = []fault{
 	{"empty disks", (*storm).wipe},
 	{"damaged journals", (*storm).damageJournals},
 	{"failing disks", (*storm).failDisks},
+	{"full disks", (*storm).fillDisks},
 	{"rotting copies", (*storm).rot},
 	{"stability changes", (*storm).changeStability},
 	{"write-off by order", func(s *storm) { s.OrderWriteOff() }},
@@ -280,6 +281,16 @@ func (s *storm) failDisks() {
 	for _, m := range s.some() {
 		m.DiskFails = true
 		s.lasting(s.aWhile(), func() { m.DiskFails = false })
+	}
+}
+
+// fillDisks leaves no room anywhere, so that all surplus copies are deleted at once.
+func (s *storm) fillDisks() {
+	d := s.aWhile()
+	for _, m := range s.Select(func(m *whole.Machine) bool { return m.StoreSize != 1 }) {
+		size := m.StoreSize
+		m.StoreSize = 1
+		s.lasting(d, func() { m.StoreSize = size })
 	}
 }
 

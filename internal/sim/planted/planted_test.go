@@ -1,0 +1,112 @@
+// Package planted shows that the checks can fail. Each bug is planted in a copy of one source file, which
+// the compiler is given in place of the real one, so the code that ships has no switches.
+package planted
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"driftwood/internal/sim/storm"
+	"driftwood/internal/sim/whole"
+)
+
+const root = "../../.."
+
+type bug struct{ file, right, wrong string }
+
+func TestStormsCatchPlantedBugs(t *testing.T) {
+	for name, c := range map[string]struct {
+		bug
+		breaks whole.Promise
+	}{
+		"acknowledge at two copies": {
+			bug{"replica/put.go", "if len(p.holders) >= placement.AckCopies {", "if len(p.holders) >= 2 {"}, whole.ThreeCopies},
+		"skip the sync": {
+			bug{"replica/book.go", "if n.synced == upTo {", "if true {"}, whole.ThreeCopies},
+		"404 in doubt": {
+			bug{"replica/poll.go", "grace) && p.merged.Covered(p.witnesses)", "grace)"}, whole.NoFalse404},
+		"skip the hash": {
+			bug{"blob/blob.go", "if sum == key {", "if true {"}, whole.RightBytes},
+		"never merge rings": {
+			bug{"overlay/round.go", "o.lookForOtherRings(now)", ""}, storm.OneRing},
+		"take a ledger without its names": {
+			bug{"replica/merge.go", "if theirs.digest.Count == 0 ||", "if true ||"}, storm.FullCopies},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simulator := filepath.Join(t.TempDir(), "sim.exe")
+			if out, err := goCommand("build", "-overlay", c.plant(t), "-o", simulator, "./cmd/driftwood-sim"); err != nil {
+				t.Fatalf("%v\n%s", err, out)
+			}
+			const batch, seeds = 8, 200
+			caught := regexp.MustCompile(fmt.Sprintf(`seed \d+: "%s" broken.*`, c.breaks))
+			for first := 1; first <= seeds; first += batch {
+				out, _ := exec.Command(simulator, "storm", fmt.Sprint("--seed=", first), fmt.Sprint("--seeds=", batch)).Output()
+				if line := caught.Find(out); line != nil {
+					t.Logf("%s", line)
+					return
+				}
+			}
+			t.Errorf("none of %d seeds broke %q", seeds, c.breaks)
+		})
+	}
+}
+
+// Storms model the store, so its syncs are for its own crash test to guard. And they catch the race of two
+// deletions only once in some hundred seeds, so a story sets it up.
+func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
+	const crashes = "TestAcknowledgedCopiesSurviveAFaultAtEveryOperation"
+	for name, c := range map[string]struct {
+		bug
+		in, test, says string
+	}{
+		"skip the sync of a file": {
+			bug{"disk/vfs/vfs.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"}, "disk/store", crashes, ""},
+		"skip the sync of a folder": {
+			bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
+		"delete the last surplus copies together": {
+			bug{"replica/surplus.go", "sound && !n.surplus.leaving[q.key]", "sound"},
+			"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out, _ := goCommand("test", "-overlay", c.plant(t), "-vet=off", "-count=1", "-run", c.test, "./internal/"+c.in)
+			if !strings.Contains(string(out), "--- FAIL: "+c.test) || !strings.Contains(string(out), c.says) {
+				t.Errorf("it was not caught:\n%s", out)
+			}
+		})
+	}
+}
+
+// plant returns the name of a file for the go command's -overlay.
+func (b bug) plant(t *testing.T) string {
+	if testing.Short() {
+		t.Skip("it builds a program for each bug")
+	}
+	original, pathErr := filepath.Abs(filepath.Join(root, "internal", b.file))
+	source, readErr := os.ReadFile(original)
+	if count := strings.Count(string(source), b.right); count != 1 {
+		t.Fatalf("%s has %q %d times: plant the bug anew (%v)", b.file, b.right, count, readErr)
+	}
+	spoilt, overlay := filepath.Join(t.TempDir(), "spoilt.go"), filepath.Join(t.TempDir(), "overlay.json")
+	text, jsonErr := json.Marshal(map[string]any{"Replace": map[string]string{original: spoilt}})
+	err := errors.Join(pathErr, jsonErr, os.WriteFile(overlay, text, 0o600),
+		os.WriteFile(spoilt, []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return overlay
+}
+
+func goCommand(args ...string) ([]byte, error) {
+	cmd := exec.Command("go", args...)
+	cmd.Dir = root
+	return cmd.CombinedOutput()
+}

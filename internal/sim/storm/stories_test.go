@@ -1,0 +1,110 @@
+package storm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+)
+
+// Any change to a protocol gives every seed another story. So each bug that a seed found is kept here as a
+// script, which sets its situation up on purpose.
+
+func story(t *testing.T, fleet shape) *storm {
+	t.Parallel()
+	s := &storm{World: whole.New(1), shape: fleet, counts: map[string]int{}}
+	for range fleet.Size {
+		s.newcomer()
+		s.Run(20 * time.Millisecond)
+	}
+	s.Run(15 * time.Second)
+	t.Cleanup(func() {
+		if s.Broken != nil {
+			t.Error(s.Broken)
+		}
+	})
+	return s
+}
+
+func (s *storm) putSome(count int) {
+	for range count {
+		s.put()
+		s.Run(100 * time.Millisecond)
+	}
+}
+
+func TestOthersStandInForFullHolders(t *testing.T) {
+	s := story(t, shape{Size: 10, Campuses: 3})
+	for _, m := range s.Machines[5:] {
+		m.StoreSize = tightStore
+	}
+	s.putSome(80)
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
+
+func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
+	s := story(t, shape{Size: 60, Campuses: 5})
+	for _, m := range s.Machines {
+		m.CutPower()
+		s.After(s.Between(0, 5*time.Second), m.Start)
+	}
+	s.Run(5 * time.Second)
+	s.demand(PutsWork, s.Await(20*time.Second, s.checkService))
+}
+
+func TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance(t *testing.T) {
+	s := story(t, shape{Size: 40, Campuses: 3})
+	for range 8 { // faster than rosters can follow
+		for range 8 {
+			s.Pick(func(m *whole.Machine) bool { return m.Running() && !s.isLandmark(m) }).Destroy()
+			s.newcomer()
+		}
+		s.Run(2 * time.Second)
+	}
+	s.Run(20 * time.Second)
+	if s.checkService() == nil {
+		t.Fatal("the story no longer leaves any doubt")
+	}
+	s.OrderWriteOff()
+	s.demand(PutsWork, s.Await(20*time.Second, s.checkService))
+}
+
+func TestLaptopsThatJoinEnoughLabsNeverStore(t *testing.T) {
+	s := story(t, shape{Size: 24, Campuses: 5, AlwaysOn: 1})
+	s.AlwaysOn = 0
+	for range 60 {
+		s.newcomer()
+	}
+	for range 50 {
+		s.Run(100 * time.Millisecond)
+		for _, m := range s.Machines[s.Size:] {
+			if m.Process.Replica.Stats().Role.Keeper {
+				t.Fatalf("%v became a keeper", m)
+			}
+		}
+	}
+}
+
+// Five nodes have every blob, and a sixth should have some but cannot. Of those, two copies are surplus
+// and only one may go.
+func TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord(t *testing.T) {
+	s := story(t, shape{Size: 5, Campuses: 5})
+	s.putSome(60)
+	five := s.Machines
+	for _, m := range five {
+		m.Process.Pause()
+		s.Run(20 * time.Second)
+		m.Process.Resume()
+	}
+	s.newcomer().DiskFails = true
+	s.Run(20 * time.Second)
+	s.Jitter = 200 * time.Millisecond // a long time between asking and deleting
+	for _, m := range five {
+		m.StoreSize = 1
+	}
+	s.Run(time.Minute)
+	if !slices.ContainsFunc(five, func(m *whole.Machine) bool { return m.Process.Replica.Stats().DeletedCopies > 0 }) {
+		t.Error("nothing was deleted")
+	}
+}

@@ -1,0 +1,30 @@
+package storm
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+)
+
+// The race detector makes a seed ten times dearer and has nothing to find in one, so `make test` plays
+// its hundreds of seeds apart from these.
+func TestAFewSeedsKeepEveryPromise(t *testing.T) {
+	summary := Sweep(1, 8, runtime.GOMAXPROCS(0))
+	for _, failure := range summary.Failures {
+		t.Errorf("seed %d: %v", failure.Seed, failure.Broken)
+	}
+	for _, answer := range []string{"put acknowledged", "get served", "get not found"} {
+		if summary.Counts["answer: "+answer] == 0 {
+			t.Errorf("there was no %s", answer)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	var first, again bytes.Buffer
+	Run(4, &first)
+	Run(4, &again)
+	if first.Len() == 0 || !bytes.Equal(first.Bytes(), again.Bytes()) {
+		t.Errorf("the stories differ: %d bytes, and then %d", first.Len(), again.Len())
+	}
+}
