@@ -78,8 +78,7 @@ func ParseCredential(text []byte) (c Credential, err error) {
 	r.Fill(c.Network[:])
 	c.Certificate = ReadCertificate(r)
 	seed := r.Raw(ed25519.SeedSize)
-	if rest := r.Rest(); len(rest) > 0 {
-		r = wire.NewReader(rest)
+	if r.More() {
 		c.Enrolment = ReadEnrolment(r)
 	}
 	if !r.OK() {

@@ -145,7 +145,9 @@ func (m *order) read(r *wire.Reader) {
 	r.Fill(m.key[:])
 	m.size = readSize(r)
 	m.sources.read(r)
-	r.Flags(&m.standIn)
+	if r.More() {
+		r.Flags(&m.standIn)
+	}
 }
 
 // receipt is yes, or the reason why not.
