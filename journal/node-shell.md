@@ -62,6 +62,19 @@ Memory was the surprise. The keys fit easily, but Go lets a heap double before i
 
 A fixed `GOMEMLIMIT` would collect without pause once the names outgrew it, and a fixed low `GOGC` would make every small node collect all the time.
 
+## The caps, from outside
+
+Five processes in a network namespace, 20 s of back-to-back gets through HTTP, by one reader or eight. For the upload, the capped node was the only live holder.
+The figure is the blobs' bytes that clients received, as a share of the cap. No get failed.
+
+| Cap | Download | Upload |
+|---|---|---|
+| 250 KB/s | 97.4%, 97.4% | 97.4%, 97.4% |
+| 2 MB/s | 97.2%, 97.4% | 97.3%, 97.3% |
+| 20 MB/s | 96.7%, 97.0% | 95.3%, 96.6% |
+
+All else that crossed the loopback, both ways and with five nodes' gossip, brought that to 98 to 109% of the higher caps, and 111 to 123% of the lowest.
+
 ## Resting
 
 "No serving on battery" and "never lose access to an acknowledged blob" meet when laptops are keepers. A resting node resigns as if it

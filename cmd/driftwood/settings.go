@@ -20,19 +20,21 @@ import (
 
 // nodeSettings describe this machine's node, to run it or to examine it.
 type nodeSettings struct {
-	Credential string     `default:"${default_credential}" type:"path" placeholder:"FILE" help:"What makes this node a member (default ${default})."`
-	Data       string     `default:"${default_data}" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers (default ${default})."`
-	Listen     addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
-	API        addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
-	Join       []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it founds the ring."`
-	Advertise  addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
-	AlwaysOn   bool       `help:"This is a lab machine, so it should keep durable copies from the start."`
-	StoreSize  byteSize   `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
-	CacheSize  byteSize   `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
-	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
-	OnBattery  bool       `help:"Store and serve for others on battery too."`
-	OnMetered  bool       `help:"Store and serve for others on a metered link too."`
-	Config     string     `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
+	Credential    string     `default:"${default_credential}" type:"path" placeholder:"FILE" help:"What makes this node a member (default ${default})."`
+	Data          string     `default:"${default_data}" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers (default ${default})."`
+	Listen        addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
+	API           addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
+	Join          []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it founds the ring."`
+	Advertise     addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
+	AlwaysOn      bool       `help:"This is a lab machine, so it should keep durable copies from the start."`
+	StoreSize     byteSize   `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
+	CacheSize     byteSize   `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
+	UploadLimit   byteSize   `placeholder:"BYTES" help:"The most to send of blobs in a second (default no limit)."`
+	DownloadLimit byteSize   `placeholder:"BYTES" help:"The most to receive of blobs in a second (default no limit)."`
+	LogLevel      slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
+	OnBattery     bool       `help:"Store and serve for others on battery too."`
+	OnMetered     bool       `help:"Store and serve for others on a metered link too."`
+	Config        string     `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
 }
 
 func folderVars() kong.Vars {

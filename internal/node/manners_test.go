@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -52,6 +53,25 @@ func TestARestingNodeWorksOnlyForItsOwnUser(t *testing.T) {
 	awaitStatus(false, true)
 	if !offers() {
 		t.Error("it does not offer that once it is plugged in")
+	}
+}
+
+// Only a lower bound on the time is asserted, which a slow machine cannot break.
+func TestTheCapsSlowTransfersDown(t *testing.T) {
+	const limit, size = 500_000, 1_000_000
+	f := newFleet(t).grow(3)
+	config := f.config()
+	config.StoreSize, config.CacheSize, config.UploadLimit, config.DownloadLimit = 0, 0, limit, limit
+	capped, theirs := f.start(config), randomBlob(size)
+	f.grow(4).put(f.nodes[0], theirs)
+	for name, transfer := range map[string]func(){
+		"put": func() { f.put(capped, randomBlob(size)) },
+		"get": func() { f.get(capped, theirs) },
+	} {
+		began := time.Now()
+		if transfer(); time.Since(began) < size*time.Second/limit*3/4 {
+			t.Errorf("a %s of %d bytes took only %v", name, size, time.Since(began))
+		}
 	}
 }
 

@@ -27,6 +27,7 @@ import (
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica"
+	"driftwood/internal/transport/bulk"
 )
 
 // Config is what a node starts from.
@@ -42,6 +43,8 @@ type Config struct {
 	AlwaysOn bool
 	// StoreSize and CacheSize are hard limits, in bytes.
 	StoreSize, CacheSize int64
+	// UploadLimit and DownloadLimit cap the traffic of blobs, in bytes a second. Zero is no cap.
+	UploadLimit, DownloadLimit int64
 	// MustRest, if set, is asked every few seconds. While it gives a reason, such as "on battery",
 	// the node works for its own user and for the ring, but neither stores nor serves for others.
 	MustRest func() (why string)
@@ -105,7 +108,8 @@ func Start(config Config) (*Node, error) {
 		Enter: n.loop.enter,
 		Lost:  func(now peer.Time, key blob.Key) { n.replica.Lost(now, key) },
 	})
-	if n.sockets, err = listen(config.Listen, n.shelf.Upload); err != nil {
+	transfers := bulk.Config{Open: n.shelf.Upload, UploadLimit: config.UploadLimit, DownloadLimit: config.DownloadLimit}
+	if n.sockets, err = listen(config.Listen, transfers); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot listen for other nodes: %w (stop what has that port, or choose another with --listen)", err), n.folder.close())
 	}
 	n.shelf.Transport = n.sockets.bulk

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"driftwood/internal/blob"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/datagram"
 )
@@ -24,7 +23,7 @@ type sockets struct {
 	dropped atomic.Int64
 }
 
-func listen(addr netip.AddrPort, open func(blob.Key) (bulk.Body, int64, error)) (_ *sockets, err error) {
+func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) {
 	s := new(sockets)
 	if s.probe, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr.Addr(), 0))); err != nil {
 		return nil, err
@@ -32,7 +31,8 @@ func listen(addr netip.AddrPort, open func(blob.Key) (bulk.Body, int64, error)) 
 	if s.main, err = datagram.Listen(addr); err != nil {
 		return nil, errors.Join(err, s.probe.Close())
 	}
-	s.bulk = bulk.New(bulk.Config{Socket: s.main, Open: open})
+	transfers.Socket = s.main
+	s.bulk = bulk.New(transfers)
 	return s, nil
 }
 
