@@ -77,7 +77,9 @@ func (k *Keepers) Keep(now peer.Time, keeper bool, neighbours func() []peer.Info
 		}
 	case !keeper && k.view != nil:
 		known := k.Current()
-		k.view.Announce(now, gossip.KeeperNews)
+		for range 2 { // whoever misses this has no other reason to ask, and finds out a round later
+			k.view.Announce(now, gossip.KeeperNews)
+		}
 		k.view, k.filling, k.roleNews = nil, false, false
 		k.copier.restart(now, known)
 	}

@@ -17,7 +17,7 @@ const (
 	maxFingerprints = 128
 	maxOffers       = 16
 	maxDeparted     = 8
-	maxAnnounced    = 32
+	maxAnnounced    = 64
 )
 
 // request says what the asker has, so that the reply holds only what it lacks. Between settled neighbours
@@ -47,17 +47,17 @@ func readRequest(r *wire.Reader) (q request, ok bool) {
 
 // fingerprint covers the role too, so that a change of role which the asker missed is offered again.
 // The salt is new with each request, so a collision hides a peer only once.
-func fingerprint(info *peer.Info, salt uint16) (high, low byte) {
-	role := uint64(info.Shed)
-	if info.Stable {
-		role |= 1 << 8
+func fingerprint(id ring.ID, role peer.Role, salt uint16) (high, low byte) {
+	extra := uint64(role.Shed)<<16 | uint64(salt)
+	if role.Stable {
+		extra |= 1 << 24
 	}
-	sum := gossip.Mix(uint64(info.ID) ^ (role<<16 | uint64(salt)))
+	sum := gossip.Mix(uint64(id) ^ extra)
 	return byte(sum >> 8), byte(sum)
 }
 
-func (q *request) lists(info *peer.Info, salt uint16) bool {
-	high, low := fingerprint(info, salt)
+func (q *request) lists(id ring.ID, role peer.Role, salt uint16) bool {
+	high, low := fingerprint(id, role, salt)
 	for i := 0; i+1 < len(q.fingerprints); i += 2 {
 		if q.fingerprints[i] == high && q.fingerprints[i+1] == low {
 			return true
@@ -127,7 +127,7 @@ func (p *reply) offerNeighbours(q *request, m *gossip.Message, perSide int, tabl
 	var lacking []*entry
 	for _, t := range tables {
 		for i := range t {
-			if e := &t[i]; q.window.holds(asker, e.ID) && e.ID != asker && e.trusted() && !q.lists(&e.Info, m.Stamp) {
+			if e := &t[i]; q.window.holds(asker, e.ID) && e.ID != asker && e.trusted() && !q.lists(e.ID, e.Role, m.Stamp) {
 				lacking = append(lacking, e)
 			}
 		}

@@ -166,11 +166,11 @@ func (v *View) send(now peer.Time, e *entry, withBody bool) {
 }
 
 func (v *View) request(now peer.Time) request {
-	q := request{window: v.window, departed: v.departedIDs()}
+	q := request{window: v.window, departed: v.departedIDs(func(d departure) bool { return now-d.at <= departureFresh })}
 	q.fingerprints = make([]byte, 0, 2*(len(v.verified)+len(v.hearsay)))
 	for _, t := range [...]table{v.verified, v.hearsay} {
 		for i := range t {
-			high, low := fingerprint(&t[i].Info, gossip.Stamp(now))
+			high, low := fingerprint(t[i].ID, t[i].Role, gossip.Stamp(now))
 			q.fingerprints = append(q.fingerprints, high, low)
 		}
 	}
@@ -188,7 +188,7 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		}
 	} else if q, ok := readRequest(&m.Body); ok {
 		v.suspect(now, m, q.departed)
-		p := reply{departed: v.departedIDs()}
+		p := reply{departed: v.listedBy(&q, m)}
 		batch := v.Batch
 		if !v.arc.Contains(m.From.ID) {
 			batch = 1 // the asker is far away, and needs a direction more than a crowd
@@ -220,13 +220,19 @@ func (v *View) suspect(now peer.Time, m *gossip.Message, departed []ring.ID) {
 	}
 }
 
-// departedIDs lists the latest departures.
-func (v *View) departedIDs() []ring.ID {
-	ids := make([]ring.ID, min(len(v.departed), maxDeparted))
-	for i, d := range v.departed[len(v.departed)-len(ids):] {
-		ids[i] = d.id
+// departedIDs lists the latest departures that suit.
+func (v *View) departedIDs(suits func(departure) bool) (ids []ring.ID) {
+	for _, d := range slices.Backward(v.departed) {
+		if len(ids) < maxDeparted && suits(d) {
+			ids = append(ids, d.id)
+		}
 	}
 	return ids
+}
+
+// listedBy lists the departures that an asker has missed.
+func (v *View) listedBy(q *request, m *gossip.Message) []ring.ID {
+	return v.departedIDs(func(d departure) bool { return q.lists(d.id, d.role, m.Stamp) })
 }
 
 // HasNews reports whether the node has evicted a peer that others may not know to be gone, since it last announced.

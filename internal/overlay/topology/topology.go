@@ -195,7 +195,7 @@ func (t *Topology) answer(now peer.Time, m *gossip.Message, q *request) {
 	switch m.Kind {
 	case gossip.Ring:
 		t.ring.suspect(now, m, q.departed)
-		p.departed = t.ring.departedIDs()
+		p.departed = t.ring.listedBy(q, m)
 		p.offerNeighbours(q, m, t.ring.Batch, near, far)
 		if d, ok := t.hint(m.From.ID); ok {
 			p.offer(d)
@@ -216,14 +216,14 @@ func (t *Topology) answer(now peer.Time, m *gossip.Message, q *request) {
 }
 
 // notePopulation averages in a finger's estimate. One view of 24 is off by a fifth; fingers see other
-// parts of the ring. No one report moves the mean by more than a tenth.
+// parts of the ring. No one report moves the mean by more than a fifth.
 func (t *Topology) notePopulation(estimate float64) {
 	switch {
 	case estimate == 0:
 	case t.logPopulation == 0:
 		t.logPopulation = math.Log2(estimate)
 	default:
-		t.logPopulation += max(-1, min(1, math.Log2(estimate)-t.logPopulation)) / 8
+		t.logPopulation += max(-1, min(1, math.Log2(estimate)-t.logPopulation)) / 4
 	}
 }
 
@@ -236,7 +236,8 @@ func (t *Topology) Population() float64 {
 	case t.ring.arc.IsWhole() || t.logPopulation == 0:
 		return own
 	}
-	return max(own/2, min(others, own*2)) // our own view is noisier, but notices a sudden change first
+	// Our own view is noisier, but notices a sudden change first.
+	return max(float64(t.ring.Len()+1), own/2, min(others, own*2))
 }
 
 // Ring lists the ring view clockwise.

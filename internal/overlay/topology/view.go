@@ -47,15 +47,17 @@ type View struct {
 
 // departure is a recent eviction, which exchanges mention so that others check for themselves.
 type departure struct {
-	id ring.ID
-	at peer.Time
+	id   ring.ID
+	role peer.Role
+	at   peer.Time
 	// news is set until it has been announced, if we found it out by ourselves.
 	news bool
 }
 
 const (
-	// departureLife is long enough for word to cross a view.
-	departureLife = 8 * time.Second
+	// Requests mention a departure for as long as word takes to cross a view. It is kept for longer,
+	// to tell any asker that still lists the peer.
+	departureFresh, departureLife = 8 * time.Second, time.Minute
 	// freshEnough is how recently a peer must have spoken for us to ignore a report that it is gone.
 	freshEnough = time.Second
 	// reachSpans bounds the window while a place is vacant, in spans of the view's inner half.
@@ -166,12 +168,13 @@ func (v *View) drop(now peer.Time, id ring.ID, news bool) bool {
 	if !known {
 		return false
 	}
+	role := v.verified[i].Role
 	v.verified = slices.Delete(v.verified, i, i+1)
 	v.graves.Add(id, now)
 	if len(v.departed) == maxAnnounced {
 		v.departed = slices.Delete(v.departed, 0, 1)
 	}
-	v.departed = append(v.departed, departure{id, now, news})
+	v.departed = append(v.departed, departure{id, role, now, news})
 	if n := len(v.verified); n > v.Side {
 		// A peer halfway out on that side knows who comes next.
 		if i < v.Side {

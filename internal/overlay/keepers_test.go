@@ -1,0 +1,69 @@
+package overlay_test
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/sim/fleet"
+)
+
+func (w world) keepersOwnViewsRight() bool { return w.CheckKeepers(1).WrongKeepers == 0 }
+
+func TestMostKeepersResignAfterABoot(t *testing.T) {
+	w := grown(t, 120, 1, 0)
+	for _, n := range w.Running() {
+		stays := w.Rand.IntN(5) == 0
+		w.SetRole(n, peer.Role{Keeper: stays, Stable: stays})
+		w.Run(10 * time.Millisecond)
+	}
+	w.within(2*time.Second, "the keepers know each other", w.keepersOwnViewsRight)
+	w.within(6*time.Second, "everybody knows the keepers", w.keepersRight)
+	w.lookUpFromEverywhere()
+}
+
+func TestAChangeOfRoleReachesTheOtherKeepersWithinASecond(t *testing.T) {
+	w := grown(t, 120, 0.7, 0)
+	w.Engine.Network.Loss = 0
+	n := w.Pick(func(n *fleet.Node) bool { return !n.Role.Keeper })
+	for _, role := range []peer.Role{{Keeper: true}, {Keeper: true, Stable: true}, {Keeper: true, Shed: 40}, {}} {
+		w.SetRole(n, role)
+		w.within(time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(5*time.Second, "everybody knows", w.keepersRight)
+		w.Run(time.Second)
+	}
+}
+
+func TestASilentKeeperIsMissedWithinTenSeconds(t *testing.T) {
+	w := grown(t, 120, 0.7, 0)
+	for range 5 {
+		w.Kill(w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper }))
+		w.within(10*time.Second, "the keepers know", w.keepersOwnViewsRight)
+	}
+}
+
+func TestWhenAllKeepersDieTheListsEmptyAndFillAgain(t *testing.T) {
+	w := grown(t, 120, 0.2, 0.3)
+	for _, n := range w.Running() {
+		if n.Role.Keeper {
+			w.Kill(n)
+		}
+	}
+	w.within(10*time.Second, "no list has anybody", w.keepersRight)
+	for _, n := range w.Members() {
+		w.SetRole(n, peer.Role{Keeper: true})
+	}
+	w.within(10*time.Second, "everybody knows the new keepers", w.keepersRight)
+}
+
+func TestTheVersionChangesWithThePictureAlone(t *testing.T) {
+	w := grown(t, 30, 0.5, 0)
+	w.Run(5 * time.Second)
+	versions := map[*fleet.Node]uint64{}
+	for _, n := range w.Running() {
+		versions[n] = n.Overlay.KeepersVersion()
+	}
+	w.throughout(20*time.Second, "no version changes", w.all(func(n *fleet.Node) bool { return n.Overlay.KeepersVersion() == versions[n] }))
+	w.Kill(w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper }))
+	w.within(15*time.Second, "every version changes", w.all(func(n *fleet.Node) bool { return n.Overlay.KeepersVersion() != versions[n] }))
+}

@@ -1,0 +1,128 @@
+package overlay_test
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/sim/fleet"
+	"driftwood/internal/sim/network"
+)
+
+// world is a simulated fleet on eight campuses, with 1% loss.
+type world struct {
+	*fleet.Fleet
+	t *testing.T
+}
+
+const beat = 50 * time.Millisecond
+
+func newWorld(t *testing.T, keeperShare, guestShare float64) world {
+	t.Parallel()
+	conditions := network.Consortium
+	conditions.Campuses, conditions.StallEvery = 8, 0
+	return world{fleet.New(fleet.Config{Nodes: 100, Seed: 1, Network: conditions, KeeperShare: keeperShare, GuestShare: guestShare}), t}
+}
+
+// grown starts a founder, has the others join one after another, and lets them settle.
+func grown(t *testing.T, nodes int, keeperShare, guestShare float64) world {
+	w := newWorld(t, keeperShare, guestShare)
+	w.Start(w.NewMember(), nil, nil)
+	for range nodes - 1 {
+		w.Run(beat)
+		w.join(w.NewNode())
+	}
+	w.within(15*time.Second, "the fleet is right", w.right)
+	return w
+}
+
+func (w world) join(n *fleet.Node) *fleet.Node {
+	w.Start(n, w.JoinAddrs(n), nil)
+	return n
+}
+
+func (w world) ringRight() bool { return w.WrongSuccessors() == 0 }
+
+func (w world) keepersRight() bool {
+	e := w.CheckKeepers(1)
+	return e.WrongKeepers+e.WrongOthers == 0
+}
+
+func (w world) right() bool { return w.ringRight() && w.keepersRight() }
+
+// within runs the simulation until a condition holds.
+func (w world) within(limit time.Duration, what string, holds func() bool) {
+	w.t.Helper()
+	began := w.Now()
+	for ; !holds(); w.Run(beat) {
+		if w.Now()-began >= limit {
+			w.t.Fatalf("not within %v: %s (%d successors wrong, keepers %+v)", limit, what, w.WrongSuccessors(), w.CheckKeepers(1))
+		}
+	}
+	w.t.Logf("after %v: %s", w.Now()-began, what)
+}
+
+// throughout runs the simulation, and fails as soon as a condition does not hold.
+func (w world) throughout(d time.Duration, what string, holds func() bool) {
+	w.t.Helper()
+	for began := w.Now(); w.Now()-began < d; w.Run(beat) {
+		if !holds() {
+			w.t.Fatalf("no longer after %v: %s", w.Now()-began, what)
+		}
+	}
+}
+
+func (w world) all(holds func(*fleet.Node) bool) func() bool {
+	return func() bool {
+		for _, n := range w.Running() {
+			if !holds(n) {
+				return false
+			}
+		}
+		return true
+	}
+}
+
+// listedByNobody reports whether id is in no node's ring view or list of keepers.
+func (w world) listedByNobody(id ring.ID) func() bool {
+	return w.all(func(n *fleet.Node) bool {
+		s := n.Overlay.Status()
+		return n.ID == id || !lists(id, s.Successors, s.Predecessors, n.Overlay.Keepers().List)
+	})
+}
+
+func lists(id ring.ID, tables ...[]peer.Info) bool {
+	for _, table := range tables {
+		for _, info := range table {
+			if info.ID == id {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lookUpFromEverywhere checks the owner and the window that each node finds for a random key.
+func (w world) lookUpFromEverywhere() {
+	w.t.Helper()
+	var records []*fleet.Lookup
+	for _, n := range w.Running() {
+		records = append(records, w.Lookup(n, ring.ID(w.Rand.Uint64()), true))
+	}
+	w.Run(2 * time.Second)
+	right, keepers := w.Judge(), w.Keepers()
+	for _, l := range records {
+		if !right(l) {
+			w.t.Errorf("%v found %+v for %v", l.Origin.ID, l.Found, l.Target)
+		}
+		if len(l.Found.Window) != min(len(keepers), peer.WindowSize) {
+			w.t.Fatalf("a window has %d of %d keepers", len(l.Found.Window), len(keepers))
+		}
+		for i, keeper := range l.Found.Window {
+			if want := keepers[(fleet.FirstFrom(keepers, l.Target)+i)%len(keepers)]; keeper != want {
+				w.t.Fatalf("the window of %v has %v in place %d, want %v", l.Target, keeper, i, want)
+			}
+		}
+	}
+}
