@@ -1,0 +1,177 @@
+package overlay_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"driftwood/internal/overlay"
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+type senderFunc func(to peer.Contact, message []byte)
+
+func (f senderFunc) Send(_ peer.Time, to peer.Contact, message []byte) int {
+	f(to, message)
+	return len(message)
+}
+
+func TestALiarNeitherFillsViewsNorEvicts(t *testing.T) {
+	w := grown(t, 60, 1, 0)
+	victim, liar := w.Running()[10], w.Running()[11]
+	port := gossip.Port{Standing: gossip.Member, Self: liar.Info(), Rand: w.Rand}
+	port.Sender = senderFunc(func(_ peer.Contact, message []byte) {
+		victim.Overlay.Receive(w.Now(), peer.Identity{Contact: port.Self.Contact, Campus: port.Self.Campus}, message)
+		victim.Host.Poke()
+	})
+	nowhere := w.AddHost(0).Addr()
+	inventions := func(count int) (list []gossip.Descriptor) {
+		for range count {
+			contact := peer.Contact{ID: victim.ID + ring.ID(w.Rand.Int64N(1<<20)-1<<19), Addr: nowhere}
+			list = append(list, gossip.Descriptor{Info: peer.Info{Contact: contact, Role: peer.Role{Keeper: true}}, Heard: w.Now()})
+		}
+		return list
+	}
+	slandered := []ring.ID{w.Running()[8].ID, w.Running()[9].ID, w.Running()[12].ID}
+	lie := func() {
+		to := victim.Info().Contact
+		port.Send(w.Now(), to, gossip.Shuffle, func(m *wire.Writer) { gossip.WriteDescriptors(m, w.Now(), inventions(5)) })
+		port.Send(w.Now(), to, gossip.KeeperNews, func(m *wire.Writer) { gossip.WriteIDs(m, slandered) })
+		for _, kind := range []gossip.Kind{gossip.RingReply, gossip.KeeperReply, gossip.FingerReply} {
+			port.Send(w.Now(), to, kind, func(m *wire.Writer) {
+				gossip.WriteDescriptors(m, w.Now(), inventions(16))
+				gossip.WriteIDs(m, slandered)
+				m.U8(0)
+			})
+		}
+	}
+	mostInvented := 0
+	w.throughout(20*time.Second, "the ring and the keepers are right", func() bool {
+		lie()
+		invented := 0
+		for _, sample := range victim.Overlay.Status().Samples {
+			if sample.Addr == nowhere {
+				invented++
+			}
+		}
+		mostInvented = max(mostInvented, invented)
+		return w.right()
+	})
+	// The liar has a share of six, and honest peers may hand back some that they got from the victim.
+	if mostInvented == 0 || mostInvented > 12 {
+		t.Errorf("up to %d of the victim's 24 samples were invented", mostInvented)
+	}
+	newcomer := w.NewMember()
+	newcomer.ID = victim.ID + 1<<30
+	w.join(newcomer)
+	w.within(2*time.Second, "a true neighbour still gets in", func() bool { lie(); return w.ringRight() })
+}
+
+// bare is a fleet with no link, loss or delay, on IPv6 and with advertised addresses: its messages are the largest.
+type bare struct {
+	now    peer.Time
+	nodes  []*overlay.Overlay
+	queue  []func()
+	onSend func(message []byte)
+}
+
+func bareAddr(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0: 0x20, 1: 1, 15: byte(i)}), 7471)
+}
+
+func newBare(nodes int, onSend func([]byte)) *bare {
+	b, random := &bare{onSend: onSend}, rand.New(rand.NewPCG(1, 2))
+	for i := range nodes {
+		self := peer.Contact{ID: ring.ID(random.Uint64()), Addr: bareAddr(i)}
+		at := func(addr netip.AddrPort, do func(*overlay.Overlay)) {
+			if j := int(addr.Addr().As16()[15]); j < len(b.nodes) && addr == bareAddr(j) {
+				b.queue = append(b.queue, func() { do(b.nodes[j]) })
+			}
+		}
+		b.nodes = append(b.nodes, overlay.New(b.now, overlay.Config{
+			ID: self.ID, Role: peer.Role{Keeper: i%4 != 1}, Advertise: self.Addr, Join: []netip.AddrPort{bareAddr(0)}, Rand: random,
+			Sender: senderFunc(func(to peer.Contact, message []byte) {
+				b.onSend(message)
+				message = bytes.Clone(message)
+				at(to.Addr, func(o *overlay.Overlay) { o.Receive(b.now, peer.Identity{Contact: self}, message) })
+			}),
+			SendProbe: func(to netip.AddrPort, datagram []byte) {
+				at(to, func(o *overlay.Overlay) { o.ReceiveProbe(b.now, datagram) })
+			},
+		}))
+		b.run(beat)
+	}
+	for _, o := range b.nodes {
+		o.Lookup(b.now, ring.ID(random.Uint64()), true, func(peer.Time, peer.Found) {})
+	}
+	b.nodes[0].SetRole(b.now, peer.Role{Keeper: true, Stable: true})
+	b.run(7 * time.Second)
+	return b
+}
+
+func (b *bare) run(d time.Duration) {
+	for range d / beat {
+		b.now += beat
+		for _, o := range b.nodes {
+			o.Tick(b.now)
+		}
+		for ; len(b.queue) > 0; b.queue = b.queue[1:] {
+			b.queue[0]()
+		}
+	}
+}
+
+func TestTheLargestMessagesFit(t *testing.T) {
+	largest := map[gossip.Kind]int{}
+	newBare(80, func(message []byte) {
+		largest[gossip.Kind(message[0])] = max(largest[gossip.Kind(message[0])], len(message))
+	})
+	const keeperOnIPv6 = 31
+	if largest[gossip.Answer] < 24*keeperOnIPv6 || largest[gossip.CopyReply] < 27*keeperOnIPv6 {
+		t.Errorf("no full window or copy was sent: %v", largest)
+	}
+	for kind, size := range largest {
+		if size > peer.MaxMessage {
+			t.Errorf("a message of kind %d had %d bytes", kind, size)
+		}
+	}
+}
+
+// FuzzReceive gives any bytes, as a member's message and as a probe, to a keeper and to a node that is none.
+// Once that member falls silent, the ring must be as it was.
+func FuzzReceive(f *testing.F) {
+	const nodes = 4
+	seeded := map[[2]int]bool{}
+	newBare(nodes, func(message []byte) {
+		if shape := [2]int{int(message[0]), len(message) / 64}; !seeded[shape] {
+			seeded[shape] = true
+			f.Add(bytes.Clone(message))
+		}
+	})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		b := newBare(nodes, func(sent []byte) {
+			if len(sent) > peer.MaxMessage {
+				t.Fatalf("sent %d bytes", len(sent))
+			}
+		})
+		var successors []ring.ID
+		for _, o := range b.nodes {
+			successors = append(successors, o.Successor())
+		}
+		for _, o := range b.nodes[:2] {
+			o.Receive(b.now, peer.Identity{Contact: peer.Contact{ID: o.Self().ID + 1, Addr: bareAddr(99)}}, message)
+			o.ReceiveProbe(b.now, message)
+		}
+		b.run(10 * time.Second)
+		for i, o := range b.nodes {
+			if s := o.Status(); !s.Ready || s.Guest || s.Successors[0].ID != successors[i] {
+				t.Fatalf("node %d is left as %+v", i, s)
+			}
+		}
+	})
+}
