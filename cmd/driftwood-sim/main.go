@@ -20,6 +20,7 @@ import (
 
 type commands struct {
 	Run   runCommand   `cmd:"" default:"withargs" help:"Play scenarios (the default)."`
+	Plot  plotCommand  `cmd:"" help:"Draw recorded scenarios as SVG, on standard output."`
 	Storm stormCommand `cmd:"" help:"Run whole nodes through faults that a seed picks, and judge every answer."`
 	Trial trialCommand `cmd:"" help:"Measure whole nodes in one set situation."`
 }

@@ -11,7 +11,8 @@ const Never = -1
 // Report is what a run measured.
 type Report struct {
 	Scenario         string
-	Nodes            int
+	Nodes            int // when this scenario began
+	StartedWith      int // when the first did
 	Seed             uint64
 	RoundSeconds     float64
 	KeeperShare      float64

@@ -72,7 +72,7 @@ func (r *Trial) Play(name string) (*Report, error) {
 		r.Run(r.config.WarmUp - r.Now())
 	}
 	r.report = &Report{
-		Scenario: name, Nodes: cmp.Or(len(r.Running()), r.config.Nodes), Seed: r.config.Seed,
+		Scenario: name, Nodes: cmp.Or(len(r.Running()), r.config.Nodes), StartedWith: r.config.Nodes, Seed: r.config.Seed,
 		RoundSeconds: r.Round.Seconds(), KeeperShare: r.config.KeeperShare,
 	}
 	All[i].play(r)
