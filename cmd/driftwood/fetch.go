@@ -48,8 +48,11 @@ func (c fetchCommand) Run(ctx context.Context) error {
 		return printJSON(map[string]any{"key": result.Root.Key.String(), "path": result.Path, "size": result.Root.Size, "received": result.Received})
 	}
 	if bar.Visible() {
-		fmt.Fprintf(os.Stderr, "Fetched %s into %s; %s of it was there already.\n",
-			humanize.Bytes(uint64(result.Root.Size)), result.Path, humanize.Bytes(uint64(result.Root.Size-result.Received)))
+		summary := fmt.Sprintf("Fetched %s into %s", humanize.Bytes(uint64(result.Root.Size)), result.Path)
+		if reused := result.Root.Size - result.Received; reused > 0 {
+			summary += fmt.Sprintf("; %s of it was there already", humanize.Bytes(uint64(reused)))
+		}
+		fmt.Fprintln(os.Stderr, summary+".")
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func NewLibrary(store Store) *Library {
 	return &Library{
 		store:     store,
 		roots:     memo.New[blob.Key, manifest.Entry](rememberedRoots, remembered),
-		folders:   memo.New[blob.Key, listing](manifest.MaxSize, remembered),
+		folders:   memo.New[blob.Key, listing](manifest.MaxFolderSize, remembered),
 		proofs:    newProofs(),
 		readAhead: semaphore.NewWeighted(readAheadBytes),
 	}
@@ -104,7 +104,7 @@ func (l *Library) List(ctx context.Context, entry manifest.Entry) (manifest.Fold
 	if !entry.IsFolder() {
 		return nil, nil
 	}
-	folder, err := l.list(ctx, entry, manifest.MaxSize)
+	folder, err := l.list(ctx, entry, manifest.MaxFolderSize)
 	return folder.entries, err
 }
 
@@ -158,7 +158,7 @@ func (l *Library) Walk(ctx context.Context, root manifest.Entry, visit func(path
 		}
 		return err
 	}
-	return walk(".", root, 1, manifest.MaxSize)
+	return walk(".", root, 1, manifest.MaxFolderSize)
 }
 
 // Span is a part in its place in a file.
@@ -202,7 +202,7 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 	if !entry.IsCut() {
 		return manifest.List{{Key: entry.Key, Size: entry.Size}}, nil
 	}
-	body, err := l.get(ctx, entry.Key, manifest.MaxSize)
+	body, err := l.get(ctx, entry.Key, manifest.MaxPartsSize)
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +214,7 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 }
 
 func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.List, error) {
-	body, err := l.get(ctx, list.Key, manifest.MaxSize)
+	body, err := l.get(ctx, list.Key, manifest.MaxPartsSize)
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ func ParseFile(body []byte) (File, error) {
 	var file File
 	var parts partsParser
 	first := true
-	err := eachLine(body, fileHeader, func(l *line) {
+	err := eachLine(body, fileHeader, MaxPartsSize, func(l *line) {
 		if !first {
 			parts.add(l)
 			return
@@ -77,7 +77,7 @@ func ParseFile(body []byte) (File, error) {
 // ParseList reads what List.Encode wrote.
 func ParseList(body []byte) (List, error) {
 	var parts partsParser
-	return parts.finish(eachLine(body, listHeader, func(l *line) {
+	return parts.finish(eachLine(body, listHeader, MaxPartsSize, func(l *line) {
 		l.require(!parts.add(l).IsList, "a list may not hold lists")
 	}))
 }

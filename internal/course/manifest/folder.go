@@ -89,7 +89,7 @@ func (f Folder) Encode() []byte {
 func ParseFolder(body []byte) (Folder, error) {
 	var folder Folder
 	var size, count int64
-	err := eachLine(body, folderHeader, func(l *line) {
+	err := eachLine(body, folderHeader, MaxFolderSize, func(l *line) {
 		entry := parseEntry(l)
 		size, count = size+entry.Size, count+entry.Count+1
 		l.require(size <= maxTotal && count <= MaxCount, "the folder is too large")

@@ -18,9 +18,11 @@ import (
 const (
 	// MaxPartSize bounds what a reader must hold to verify any byte of a file.
 	MaxPartSize = 4 << 20
-	// MaxSize bounds a manifest, and also the manifests of a folder and all its ancestors together,
-	// which is what a walk holds in memory. It allows about 150,000 entries in one folder.
-	MaxSize = 16 << 20
+	// MaxFolderSize bounds the manifests of a folder and all its ancestors together, which is what
+	// a walk holds in memory. It allows about 150,000 entries in one folder.
+	MaxFolderSize = 16 << 20
+	// MaxPartsSize bounds the manifest of a file or a list. It allows a file of about 70 TB.
+	MaxPartsSize = 1 << 20
 	// MaxDepth bounds the nesting of folders, and so the recursion of a walk.
 	MaxDepth = 64
 	// MaxCount bounds the entries beneath a folder. Without it, 64 tiny manifests that each name
@@ -43,9 +45,9 @@ func Is(body []byte) bool { return IsFolder(body) || bytes.HasPrefix(body, []byt
 func IsFolder(body []byte) bool { return bytes.HasPrefix(body, []byte(folderHeader)) }
 
 // eachLine calls parse with a scanner for each line that follows header.
-func eachLine(body []byte, header string, parse func(*line)) error {
-	if len(body) > MaxSize {
-		return Malformed("%d bytes is over the limit of %d", len(body), MaxSize)
+func eachLine(body []byte, header string, limit int, parse func(*line)) error {
+	if len(body) > limit {
+		return Malformed("%d bytes is over the limit of %d", len(body), limit)
 	}
 	rest, ok := bytes.CutPrefix(body, []byte(header))
 	if !ok {

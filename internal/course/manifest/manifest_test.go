@@ -75,6 +75,7 @@ func TestHostileManifestsAreRefused(t *testing.T) {
 		"empty part":         fileHeader + "sha256 A\npart A 0\n",
 		"huge part":          fileHeader + "sha256 A\npart A 4194305\n",
 		"part sizes too big": fileHeader + "sha256 A\nlist A 1125899906842624\npart A 1\n",
+		"too many parts":     listHeader + strings.Repeat("part A 1\n", 15_000),
 		"list in a list":     listHeader + "list A 1\n",
 	} {
 		if _, err := reencode([]byte(expand(text))); !errors.Is(err, client.ErrMalformed) {

@@ -112,7 +112,11 @@ func (w *partsWriter) add(body []byte) error {
 
 func (w *partsWriter) finish(sum blob.Key) (manifest.Entry, error) {
 	file := manifest.File{Sum: sum, Parts: append(w.lists, w.tail...)}
-	key, err := w.p.add(file.Encode(), 0)
+	body := file.Encode()
+	if len(body) > manifest.MaxPartsSize {
+		return manifest.Entry{}, errors.New("the file has too many parts for one manifest: divide it")
+	}
+	key, err := w.p.add(body, 0)
 	entry := manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: sum, Size: file.Parts.Size()}
 	if !w.p.knows(key) {
 		w.p.hints = append(w.p.hints, entry)

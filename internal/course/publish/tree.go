@@ -126,7 +126,7 @@ func (p *publication) folder(folder manifest.Folder, heldBelow int) (entry manif
 	body := folder.Encode()
 	entry.Kind, held = manifest.KindFolder, heldBelow+len(body)
 	entry.Size, entry.Count = folder.Totals()
-	if held > manifest.MaxSize || entry.Count > manifest.MaxCount {
+	if held > manifest.MaxFolderSize || entry.Count > manifest.MaxCount {
 		return entry, 0, fmt.Errorf("too many entries (%d here, %d in all): divide the folder, or publish an archive of it", len(folder), entry.Count)
 	}
 	entry.Key, err = p.add(body, 0)
