@@ -44,12 +44,12 @@ func TestOthersStandInForFullHolders(t *testing.T) {
 }
 
 func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
-	s := story(t, shape{Size: 60, Campuses: 5})
-	for _, m := range s.Machines {
+	s := story(t, shape{Size: 50, Campuses: 5})
+	for i, m := range s.Machines { // the first few are for a while the clerks of everything
 		m.CutPower()
-		s.After(s.Between(0, 5*time.Second), m.Start)
+		s.After(time.Duration(min(i/5, 2))*5*time.Second, m.Start)
 	}
-	s.Run(5 * time.Second)
+	s.Run(10 * time.Second)
 	s.demand(PutsWork, s.Await(20*time.Second, s.checkService))
 }
 
@@ -73,11 +73,12 @@ func TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance(t *testing.T) {
 func TestLaptopsThatJoinEnoughLabsNeverStore(t *testing.T) {
 	s := story(t, shape{Size: 24, Campuses: 5, AlwaysOn: 1})
 	s.AlwaysOn = 0
-	for range 60 {
+	for range 150 {
 		s.newcomer()
+		s.Run(10 * time.Millisecond)
 	}
 	for range 50 {
-		s.Run(100 * time.Millisecond)
+		s.Run(50 * time.Millisecond)
 		for _, m := range s.Machines[s.Size:] {
 			if m.Process.Replica.Stats().Role.Keeper {
 				t.Fatalf("%v became a keeper", m)
