@@ -181,7 +181,7 @@ func (n *Node) takeCensus(now peer.Time, keys []blob.Key) {
 	var ask func(now peer.Time, list contacts)
 	ask = func(now peer.Time, list contacts) {
 		for _, to := range list {
-			if asked[to] || n.isSelf(to.ID) || len(asked) == 2*peer.WindowSize {
+			if asked[to] || n.isSelf(to.ID) || len(asked) == peer.WindowSize+maxContacts {
 				continue
 			}
 			asked[to] = true
@@ -200,7 +200,7 @@ func (n *Node) takeCensus(now peer.Time, keys []blob.Key) {
 		}
 	}
 	slice := placement.SliceOf(keys[0])
-	ask(now, append(contactsOf(n.duty.stretchAt(slice).Window), n.straysAt(now, slice)...))
+	ask(now, append(contactsOf(n.duty.stretchAt(slice).Window), n.straysAt(now, slice, maxContacts)...))
 	if waiting == 0 {
 		n.queueRepairs(now, keys, sources, 0)
 	}

@@ -137,23 +137,29 @@ type stray struct {
 }
 
 const (
-	strayMemory    = 2*lastReportGap + time.Minute
+	strayMemory    = lastReportGap + time.Minute
 	maxStrays      = 64
 	maxStraysNamed = 8
 )
 
 func (n *Node) noteStray(now peer.Time, from peer.Contact, span placement.Span) {
-	n.strays = slices.DeleteFunc(n.strays, func(s stray) bool { return s.ID == from.ID && s.span.Overlaps(span) })
+	n.strays = slices.DeleteFunc(n.strays, func(s stray) bool {
+		same := s.ID == from.ID && s.span.Overlaps(span)
+		if same { // a report may be on only a part of what it holds
+			span.First = min(span.First, s.span.First)
+		}
+		return same
+	})
 	n.strays = append(n.strays[max(0, len(n.strays)+1-maxStrays):], stray{from, span, now})
 }
 
-// straysAt names a few of a slice's strays, at random, so that repeated searches find them all.
-func (n *Node) straysAt(now peer.Time, slice placement.Slice) (list contacts) {
+// straysAt names some of a slice's strays, at random, so that repeated searches find them all.
+func (n *Node) straysAt(now peer.Time, slice placement.Slice, limit int) (list contacts) {
 	for _, s := range n.strays {
 		if s.span.Contains(slice) && now-s.at < strayMemory {
 			list = append(list, s.Contact)
 		}
 	}
 	n.Rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
-	return list[:min(len(list), maxStraysNamed)]
+	return list[:min(len(list), limit)]
 }

@@ -116,7 +116,7 @@ func (n *Node) serveNotes(now peer.Time, _ peer.Identity, q question, reply repl
 func (n *Node) leads(now peer.Time, key blob.Key) contacts {
 	slice := placement.SliceOf(key)
 	window, _ := placement.Window(n.Overlay.Keepers(), slice)
-	return append(n.straysAt(now, slice), contactsOf(window)...)
+	return append(n.straysAt(now, slice, maxStraysNamed), contactsOf(window)...)
 }
 
 // serveLocate aims a little before the key, so that its lookup ends at another node than the asker's did.
@@ -224,7 +224,7 @@ func (n *Node) serveCensus(now peer.Time, _ peer.Identity, keys keyList, reply r
 		}
 	}
 	if len(keys) > 0 {
-		c.strays = n.straysAt(now, placement.SliceOf(keys[0]))
+		c.strays = n.straysAt(now, placement.SliceOf(keys[0]), maxContacts)
 	}
 	reply(now, c)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"driftwood/internal/sim/whole"
@@ -145,9 +146,7 @@ func (s *storm) rage() {
 		}),
 	}
 	for range 40 + s.Rand.IntN(100) {
-		for _, m := range s.Select((*whole.Machine).Serving) {
-			s.fewKeepers = s.fewKeepers || m.Process.Overlay.Self().Keeper && len(m.Process.Overlay.Keepers().List) < 5
-		}
+		s.fewKeepers = s.fewKeepers || s.seesFewKeepers()
 		s.Run(time.Second)
 		if len(s.undo) == 0 && s.Now()-s.lastFault > time.Second && s.Tight == 0 && len(s.Members()) >= 3 {
 			s.NoteQuiet(time.Second)
@@ -159,6 +158,14 @@ func (s *storm) rage() {
 	}
 }
 
+// seesFewKeepers reports whether some keeper could only form a roster of under five seats now.
+func (s *storm) seesFewKeepers() bool {
+	failing := len(s.Select(func(m *whole.Machine) bool { return m.DiskFails }))
+	return slices.ContainsFunc(s.Select((*whole.Machine).Serving), func(m *whole.Machine) bool {
+		return m.Process.Overlay.Self().Keeper && len(m.Process.Overlay.Keepers().List)-failing < 5
+	})
+}
+
 // lasting ends a fault after a while, or when the storm ends.
 func (s *storm) lasting(d time.Duration, end func()) {
 	s.undo = append(s.undo, &end)
@@ -166,11 +173,8 @@ func (s *storm) lasting(d time.Duration, end func()) {
 }
 
 func (s *storm) end(fault *func()) {
-	for i, undo := range s.undo {
-		if undo == fault {
-			s.undo = append(s.undo[:i], s.undo[i+1:]...)
-			(*fault)()
-			return
-		}
+	if i := slices.Index(s.undo, fault); i >= 0 {
+		s.undo = slices.Delete(s.undo, i, i+1)
+		(*fault)()
 	}
 }
