@@ -113,7 +113,8 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	case gossip.Guest:
 		o.topology.Drop(now, m.From.ID)
 		o.samples.Drop(m.From.ID)
-	case gossip.Untested:
+	}
+	if m.Standing == gossip.Untested || m.Standing == gossip.Member && !o.routable {
 		o.seeds.caller = m.ReplyTo
 	}
 	o.keepers.Heard(now, m)

@@ -21,7 +21,7 @@ type seeds struct {
 	join       []netip.AddrPort
 	remembered []peer.Contact
 	// caller is the latest node to call that is itself still starting. When a whole fleet restarts, it may be
-	// the only one that is up.
+	// the only one that is up. While this node is starting, a member will do too: its seeds may all be stale.
 	caller peer.Contact
 	turn   int
 }

@@ -44,13 +44,13 @@ func TestOthersStandInForFullHolders(t *testing.T) {
 }
 
 func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
-	s := story(t, shape{Size: 50, Campuses: 5})
-	for i, m := range s.Machines { // the first few are for a while the clerks of everything
+	s := story(t, shape{Size: 100, Campuses: 8, AlwaysOn: 0.3})
+	for _, m := range s.Machines { // the first are for a while the clerks of everything
 		m.CutPower()
-		s.After(time.Duration(min(i/5, 2))*5*time.Second, m.Start)
+		s.After(s.Between(0, 5*time.Second), m.Start)
 	}
-	s.Run(10 * time.Second)
-	s.demand(PutsWork, s.Await(20*time.Second, s.checkService))
+	s.Run(5 * time.Second)
+	s.demand(PutsWork, s.Await(10*time.Second, s.checkService))
 }
 
 func TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance(t *testing.T) {
@@ -68,23 +68,6 @@ func TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance(t *testing.T) {
 	}
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(20*time.Second, s.checkService))
-}
-
-func TestLaptopsThatJoinEnoughLabsNeverStore(t *testing.T) {
-	s := story(t, shape{Size: 24, Campuses: 5, AlwaysOn: 1})
-	s.AlwaysOn = 0
-	for range 150 {
-		s.newcomer()
-		s.Run(10 * time.Millisecond)
-	}
-	for range 50 {
-		s.Run(50 * time.Millisecond)
-		for _, m := range s.Machines[s.Size:] {
-			if m.Process.Replica.Stats().Role.Keeper {
-				t.Fatalf("%v became a keeper", m)
-			}
-		}
-	}
 }
 
 // Five nodes have every blob, and a sixth should have some but cannot. Of those, two copies are surplus
@@ -108,4 +91,22 @@ func TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord(t *testing.T) {
 	if !slices.ContainsFunc(five, func(m *whole.Machine) bool { return m.Process.Replica.Stats().DeletedCopies > 0 }) {
 		t.Error("nothing was deleted")
 	}
+}
+
+func TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock(t *testing.T) {
+	s := story(t, shape{Size: 3, Campuses: 3})
+	for _, m := range s.Machines {
+		m.Kill()
+	}
+	founder, others := s.Machines[0], s.Machines[1:]
+	for i, m := range others {
+		m.Move()
+		m.Join = []*whole.Machine{founder, others[1-i]}
+	}
+	for _, m := range others {
+		m.Start()
+	}
+	s.Run(10 * time.Second)
+	founder.Start()
+	s.demand(OneRing, s.Await(ringTime, s.CheckRing))
 }

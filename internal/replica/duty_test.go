@@ -1,0 +1,18 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALaptopWithNoViewYetWaitsBeforeItStores(t *testing.T) {
+	b := newBench(nil)
+	b.keepers = nil
+	b.node.Start(0, Boot{})
+	if b.run(scarcePatience - time.Second); b.node.Stats().Role.Keeper {
+		t.Error("it became a keeper before it could know of any other")
+	}
+	if b.run(2 * time.Second); !b.node.Stats().Role.Keeper {
+		t.Error("it did not become a keeper, though there is none")
+	}
+}
