@@ -12,7 +12,7 @@ func TestALaptopWithNoViewYetWaitsBeforeItStores(t *testing.T) {
 	if b.run(scarcePatience - time.Second); b.node.Stats().Role.Keeper {
 		t.Error("it became a keeper before it could know of any other")
 	}
-	if b.run(2 * time.Second); !b.node.Stats().Role.Keeper {
+	if b.run(scarcePatience + idleBeatPeriod); !b.node.Stats().Role.Keeper {
 		t.Error("it did not become a keeper, though there is none")
 	}
 }

@@ -45,6 +45,11 @@ func TestOthersStandInForFullHolders(t *testing.T) {
 
 func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
 	s := story(t, shape{Size: 100, Campuses: 8, AlwaysOn: 0.3})
+	s.Loss, s.AlwaysOn = 0.01, 0
+	for range 60 {
+		s.newcomer()
+	}
+	s.Run(4 * time.Second)
 	for _, m := range s.Machines { // the first are for a while the clerks of everything
 		m.CutPower()
 		s.After(s.Between(0, 5*time.Second), m.Start)
