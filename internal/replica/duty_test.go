@@ -7,8 +7,8 @@ import (
 
 func TestALaptopWithNoViewYetWaitsBeforeItStores(t *testing.T) {
 	b := newBench(nil)
-	b.keepers = nil
-	b.node.Start(0, Boot{})
+	b.keepers, b.now = nil, time.Minute
+	b.node.Start(b.now, Boot{})
 	if b.run(scarcePatience - time.Second); b.node.Stats().Role.Keeper {
 		t.Error("it became a keeper before it could know of any other")
 	}
