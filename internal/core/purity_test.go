@@ -15,10 +15,12 @@ import (
 
 // The simulator can replay a failure only if these packages, with all below them, take the time and
 // their randomness as arguments and touch nothing outside.
-var purePackages = []string{"blob", "core", "link", "orders", "overlay", "peer", "replica", "ring", "wire"}
+var purePackages = []string{
+	"blob", "core", "link", "orders", "overlay", "peer", "replica", "ring", "transport/congestion", "transport/pull", "wire",
+}
 
 // impureImports are refused, and so is whatever lies below them. net/netip is only a type.
-var impureImports = []string{"context", "crypto/rand", "hash/maphash", "io/fs", "log", "net", "os", "runtime", "sync", "syscall"}
+var impureImports = []string{"context", "crypto/rand", "hash/maphash", "io/fs", "log", "net", "os", "runtime", "sync/atomic", "syscall"}
 
 var clockCalls = []string{"After", "AfterFunc", "NewTicker", "NewTimer", "Now", "Since", "Sleep", "Tick", "Until"}
 
@@ -51,8 +53,7 @@ func TestImpuritiesAreFound(t *testing.T) {
 }
 
 func isPure(name string) bool {
-	top, _, _ := strings.Cut(name, "/")
-	return slices.Contains(purePackages, top)
+	return slices.ContainsFunc(purePackages, func(pure string) bool { return strings.HasPrefix(name+"/", pure+"/") })
 }
 
 func impurities(t *testing.T, name string, source any) (faults []string) {
@@ -77,6 +78,10 @@ func impurity(node ast.Node) string {
 	case *ast.ImportSpec:
 		if imported := strings.Trim(node.Path.Value, `"`); !mayImport(imported) {
 			return "imports " + imported
+		}
+	case *ast.SelectorExpr:
+		if fmt.Sprint(node.X) == "sync" && node.Sel.Name != "Pool" { // spare buffers decide nothing
+			return "takes a lock"
 		}
 	case *ast.CallExpr:
 		if call, ok := node.Fun.(*ast.SelectorExpr); ok {
