@@ -73,8 +73,8 @@ func (w *Window) Admits(outstanding int) bool {
 func (w *Window) Lost() { w.round.lost++ }
 
 // Arrived notes one datagram with its time on the network and in the two machines.
-// The node's windows, so many of them, may well share a bottleneck, so together they take one CUBIC flow's part: for that, growth is divided by the square of
-// their number, since a loss cuts only one of them.
+// The node's windows may well share a bottleneck, where a loss cuts only one of them. So in a queue
+// each one's growth is divided by the square of their number.
 func (w *Window) Arrived(now peer.Time, rtt, hostDelay time.Duration, windows int) {
 	if !w.measured {
 		w.base, w.measured = rtt, true

@@ -68,9 +68,9 @@ func (s *stream) delay(before int) time.Duration {
 // silent reports that the source has missed its time, and not been heard since.
 func (s *stream) silent() bool { return s.probes > 0 }
 
-// usable reports whether the stream can take another ask.
+// usable reports whether the stream can take another ask, or two for one chunk.
 func (s *stream) usable() bool {
-	return !s.refused && !s.silent() && s.repeated[0] < maxRuns/repeats && s.window.Admits(s.outstanding)
+	return !s.refused && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding)
 }
 
 func (s *stream) ask(now peer.Time, chunk int) {
