@@ -7,3 +7,7 @@
 | course: a request that arrived just as a file's proof ended hashed the whole file again | `synctest`, which found the second proof still running | `TestAProofOutlivesAnImpatientClient` |
 | api: gets through `/files/` were missing from the waits and their histogram | A screenshot after a lecture had played | `TestStudentPlaysALecture` |
 | `where` called every holder unstable, and gave every size as 0 | Trying the Debian package by hand | `TestWhereTellsTheSizeAndWhichHoldersAreStable` |
+| orders: nodes with all the orders fetched a newcomer's part of them back from it, doubling its traffic | A test's bound on the bytes | `TestANewcomerFetchesALongBookAboutOnce` |
+| orders: a node that came back could take one partner's word that it had missed nothing, and serve a blob that was taken down | Real processes, in 1 run of 18 | `TestOnePartnerThatWithholdsOrdersCannotFoolASleeper` |
+| orders: the first node to be upgraded ignored storage messages, waiting for answers that older nodes never give | Reading the code after a rolling upgrade from v0.1.0 had failed | `TestTheFirstNodeToBeUpgradedIsNotDeafToPeersThatKnowNoOrders` |
+| replica: one added byte made older nodes' store orders malformed, and 14% of puts failed | The same upgrade, in the lab | `TestAStoreOrderOfTheFirstReleaseIsStillUnderstood` |
