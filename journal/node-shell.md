@@ -75,6 +75,27 @@ The figure is the blobs' bytes that clients received, as a share of the cap. No 
 
 All else that crossed the loopback, both ways and with five nodes' gossip, brought that to 98 to 109% of the higher caps, and 111 to 123% of the lowest.
 
+## A rolling upgrade
+
+`BenchmarkRollingUpgrade` kills and replaces 30 processes one by one, under 50 gets and 2 puts a second of 2 MB, on loopback and without caches.
+Every run is listed. The machine and its one disk were heavily loaded by other work. No run lost a blob or gave a wrong answer.
+
+| From | To | Gets within 2 s | Puts acknowledged | Slowest `fsync`, by a probe beside it |
+|---|---|---|---|---|
+| v0.1.0 | a later build, also with TLS | 3,588 of 3,588; 3,471 of 3,471 | 114 of 144; 115 of 139 | not probed |
+| a build with the UDP transfer | itself | 3,500 of 3,500 | 140 of 140 | not probed |
+| 9d1f425, the first with UDP | 9450d91 | 3,645 of 3,645 | 143 of 146 | not probed |
+| | | 3,601 of 3,601 | 144 of 145 | 0.5 s |
+| | | 8,918 of 8,918 | 188 of 357 | 3.6 s |
+| v0.1.0 | 9450d91 | **2,763 of 3,662** | 123 of 149 | not probed |
+
+The last row is a miss: v0.1.0 moves bodies over TLS, which later versions have dropped, so the two kinds share a ring but no blobs.
+A network on v0.1.0 must be upgraded all at once.
+
+We first took the refused puts for a bug in the protocol. In the two runs with a probe they followed the disk: a put waits for at least three syncs in a
+row, so at two seconds each it runs out of time, while gets wait for none. The refusals blamed the network, which is why
+there is now a metric and an alert for slow syncs. For the first row that cause is likely and not proved.
+
 ## Resting
 
 "No serving on battery" and "never lose access to an acknowledged blob" meet when laptops are keepers. A resting node resigns as if it

@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: A node keeps finding corrupt copies.
           action: Run `driftwood drain` there, and replace the disk.
+      - alert: DriftwoodDiskIsSlow
+        expr: rate(driftwood_journal_sync_seconds_total[10m]) / rate(driftwood_journal_syncs_total[10m]) > 0.5
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node's syncs take so long that puts pass it over.
+          action: Find what else is writing to its disk.
       - alert: DriftwoodCredentialExpiresSoon
         expr: (driftwood_credential_expiry_timestamp_seconds > 0) - time() < 3 * 86400
         for: 1h

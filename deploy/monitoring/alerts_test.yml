@@ -34,7 +34,9 @@ tests:
       - {series: 'driftwood_keeper{instance="lab"}', values: 1x120}
       - {series: 'up{job="driftwood"}', values: 0x120}
       - {series: 'driftwood_trouble{code="disk"}', values: 1x120}
+      - {series: driftwood_journal_syncs_total, values: 0+10x120}
+      - {series: driftwood_journal_sync_seconds_total, values: 0+10x120}
       - {series: driftwood_bad_copies_total, values: 0+1x120}
       - {series: driftwood_credential_expiry_timestamp_seconds, values: 86400x120}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 11}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 12}]}

@@ -91,6 +91,8 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	p.metric("stable_scarce", "Whether laptops have to store, for want of stable machines.").flag(s.StableScarce)
 	p.metric("names", "Keys that this node vouches for the existence of.").value(int64(s.Names))
 	p.metric("name_bytes_total", "The part of storage's maintenance that copied names.").value(s.NameBytes)
+	p.metric("journal_syncs_total", "Syncs of the journal.").value(n.journal.syncs)
+	p.metric("journal_sync_seconds_total", "The time that they took. At over a second each, puts are refused.").seconds(n.journal.waited)
 	p.metric("missing_copies", "Copies that this node should hold and lacks.").value(int64(s.Missing))
 	p.metric("slices", "Slices of the ring that this node is clerk of.").value(int64(s.Slices))
 	p.metric("slices_refusing_puts", "Those of its slices that cannot accept a put.").value(int64(s.SlicesRefusingPuts))
@@ -129,7 +131,7 @@ func (n *Node) requestMetrics(p *metricsPage) {
 	p.value(c.networkGets.Load(), "from", "network")
 	p.metric("get_step_seconds_total", "Where the time of gets from the network went.")
 	for i, step := range stepNames {
-		p.sample(strconv.FormatFloat(time.Duration(c.stepNanos[i].Load()).Seconds(), 'f', -1, 64), "step", step)
+		p.seconds(time.Duration(c.stepNanos[i].Load()), "step", step)
 	}
 	p.metric("puts_total", "Puts that were passed to the network.")
 	p.value(c.acknowledgedPuts.Load(), "outcome", "acknowledged")
@@ -154,6 +156,10 @@ func (p *metricsPage) metric(name, help string) *metricsPage {
 }
 
 func (p *metricsPage) value(v int64, labels ...string) { p.sample(strconv.FormatInt(v, 10), labels...) }
+
+func (p *metricsPage) seconds(d time.Duration, labels ...string) {
+	p.sample(strconv.FormatFloat(d.Seconds(), 'f', -1, 64), labels...)
+}
 
 func (p *metricsPage) flag(set bool) {
 	if set {

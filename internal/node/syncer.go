@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/disk/vfs"
@@ -22,6 +23,8 @@ type syncer struct {
 	// These are only touched inside loop.enter.
 	waiting []func(peer.Time, error)
 	failure error // of the latest sync
+	syncs   int64
+	waited  time.Duration // for all of them
 }
 
 func newSyncer(loop *loop, log *slog.Logger) *syncer {
@@ -55,10 +58,11 @@ func (s *syncer) run(ctx context.Context) {
 		case <-s.wake:
 		}
 		var batch []func(peer.Time, error)
-		s.loop.enter(func(peer.Time) { batch, s.waiting = s.waiting, nil })
+		var began peer.Time
+		s.loop.enter(func(now peer.Time) { batch, s.waiting, began = s.waiting, nil, now })
 		err := s.Journal.Sync()
 		s.loop.enter(func(now peer.Time) {
-			s.failure = err
+			s.failure, s.syncs, s.waited = err, s.syncs+1, s.waited+now-began
 			for _, done := range batch {
 				done(now, err)
 			}
