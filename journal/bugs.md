@@ -11,3 +11,4 @@
 | orders: a node that came back could take one partner's word that it had missed nothing, and serve a blob that was taken down | Real processes, in 1 run of 18 | `TestOnePartnerThatWithholdsOrdersCannotFoolASleeper` |
 | orders: the first node to be upgraded ignored storage messages, waiting for answers that older nodes never give | Reading the code after a rolling upgrade from v0.1.0 had failed | `TestTheFirstNodeToBeUpgradedIsNotDeafToPeersThatKnowNoOrders` |
 | replica: one added byte made older nodes' store orders malformed, and 14% of puts failed | The same upgrade, in the lab | `TestAStoreOrderOfTheFirstReleaseIsStillUnderstood` |
+| A client that asked for two ranges of a blob and hung up crashed the node, since `http.ServeContent` reads on after its handler has closed the body | An independent review | `TestAReadMayOutliveTheBody` |

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"sync"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
@@ -15,6 +16,10 @@ type Body struct {
 	spool *Spool
 	size  int64
 	sum   blob.Key
+
+	// A ReadAt may outlive its caller's use of the body: http.ServeContent leaves one behind.
+	closing sync.RWMutex
+	closed  bool
 
 	blocks   [][]byte
 	inMemory int64 // taken from the spool's budget
@@ -33,6 +38,9 @@ func (b *Body) Sum() blob.Key { return b.sum }
 
 // Close gives the body's room back. Call it once.
 func (b *Body) Close() error {
+	b.closing.Lock()
+	defer b.closing.Unlock()
+	b.closed = true
 	b.freeMemory()
 	b.spool.disk.give(b.onDisk)
 	if b.file == nil {
@@ -51,6 +59,11 @@ func (b *Body) Close() error {
 func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < 0 {
 		return 0, fs.ErrInvalid
+	}
+	b.closing.RLock()
+	defer b.closing.RUnlock()
+	if b.closed {
+		return 0, fs.ErrClosed
 	}
 	var scratch *[blockSize]byte
 	if b.file != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"testing"
 	"testing/iotest"
@@ -124,5 +125,29 @@ func TestAFailingDiskLeaksNothing(t *testing.T) {
 	mem.Inject(vfs.FailEvery(vfs.OpWrite))
 	if _, err := fill(s, UnknownSize, random(3*blockSize)); err == nil {
 		t.Error("a body that the disk refused was finished")
+	}
+}
+
+// http.ServeContent reads several ranges on a goroutine that it does not wait for.
+func TestAReadMayOutliveTheBody(t *testing.T) {
+	for _, memory := range []int64{0, 1 << 20} {
+		s, _ := open(t, memory, 1<<20)
+		body, err := fill(s, 3*blockSize, random(3*blockSize))
+		if err != nil {
+			t.Fatal(err)
+		}
+		ended := make(chan error)
+		go func() {
+			for {
+				if _, err := body.ReadAt(make([]byte, 2*blockSize), 1); err != nil {
+					ended <- err
+					return
+				}
+			}
+		}()
+		body.Close()
+		if err := <-ended; !errors.Is(err, fs.ErrClosed) {
+			t.Errorf("with %d bytes of memory: %v", memory, err)
+		}
 	}
 }
