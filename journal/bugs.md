@@ -12,3 +12,4 @@
 | orders: the first node to be upgraded ignored storage messages, waiting for answers that older nodes never give | Reading the code after a rolling upgrade from v0.1.0 had failed | `TestTheFirstNodeToBeUpgradedIsNotDeafToPeersThatKnowNoOrders` |
 | replica: one added byte made older nodes' store orders malformed, and 14% of puts failed | The same upgrade, in the lab | `TestAStoreOrderOfTheFirstReleaseIsStillUnderstood` |
 | A client that asked for two ranges of a blob and hung up crashed the node, since `http.ServeContent` reads on after its handler has closed the body | An independent review | `TestAReadMayOutliveTheBody` |
+| pull: a source that sent one datagram a second kept a get waiting for 30 s, or for 68 minutes if it claimed 64 MiB | An independent review | `TestADripDoesNotKeepAFetchAlive` |

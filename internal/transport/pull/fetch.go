@@ -16,6 +16,9 @@ const (
 	refusedTime = 100 * time.Millisecond
 	// openTime is what a source may need, for each chunk, to read and check a body before it sends any: 40 MB/s.
 	openTime = 30 * time.Microsecond
+	// A client's fetch also fails once its sources have fallen dripTime behind a chunk every dripGap, which
+	// is 16 KB/s. dripTime covers the opening of the largest body.
+	dripTime, dripGap = 3 * time.Second, 70 * time.Millisecond
 	// stealMargin is how much sooner a second source must promise a chunk, to be worth its bytes.
 	stealMargin = 10 * time.Millisecond
 )
@@ -33,6 +36,7 @@ type Fetch struct {
 	due       peer.Time // when it would end with the link to itself
 	askedAt   peer.Time
 	movedAt   peer.Time
+	behind    time.Duration // the slowest pace that is put up with
 	firstByte time.Duration
 	stalled   bool
 }
@@ -79,9 +83,16 @@ func (f *Fetch) checkProgress(now peer.Time) {
 	} else if f.missing == f.chunks {
 		limit += time.Duration(f.chunks) * openTime
 	}
-	if now-f.movedAt > limit {
+	if now-f.movedAt > limit || f.behind > dripTime {
 		f.stalled = true
 		f.wake()
+	}
+}
+
+// chargeSources counts time in which the downlink had room to spare, if they owed anything.
+func (f *Fetch) chargeSources(elapsed time.Duration) {
+	if !f.background && slices.ContainsFunc(f.streams, func(s *stream) bool { return !s.refused && s.outstanding > 0 }) {
+		f.behind += elapsed
 	}
 }
 

@@ -84,7 +84,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket 
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
-	f.streams, f.movedAt = append(f.streams, s), now
+	f.streams, f.movedAt, f.behind = append(f.streams, s), now, 0
 	return true
 }
 
@@ -127,6 +127,7 @@ func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number u
 	if f.put(d.chunk, d.bytes) {
 		s.bytes += int64(len(d.bytes))
 		f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
+		f.behind = max(f.behind-dripGap, 0)
 		if f.ready() {
 			f.wake()
 		}
@@ -141,7 +142,8 @@ func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number u
 
 // Tick finds what was lost, asks for as much as the downlink has room for, and sends the pulls.
 func (r *Reader) Tick(now peer.Time) {
-	paused := now-r.tickedAt > pausedAfter
+	elapsed := now - r.tickedAt
+	paused := elapsed > pausedAfter
 	r.tickedAt, r.arrivals, r.busy = now, 0, 0
 	for _, f := range r.fetches {
 		if paused {
@@ -157,7 +159,9 @@ func (r *Reader) Tick(now peer.Time) {
 		}
 	}
 	for _, f := range r.fetches {
-		r.fill(now, f)
+		if r.fill(now, f); !paused && r.downlink.Ready(now) {
+			f.chargeSources(min(elapsed, now-f.began))
+		}
 		for _, s := range f.streams {
 			if f.active() && s.hasNews(now) {
 				r.send(s.addr, s.pull(now, r.scratch[:], false))

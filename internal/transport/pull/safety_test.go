@@ -224,3 +224,40 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestADripDoesNotKeepAFetchAlive(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{200 * ms, 900 * ms} {
+		n := newNetwork(1)
+		reader, source := n.add(laptop, 0), n.add(laptop, 40*ms)
+		var next peer.Time
+		n.tamper = func(from, to *node, datagram []byte) int {
+			if from != source {
+				return 1
+			}
+			next = max(next+gap, n.now)
+			n.after(next-n.now, func() { to.receive(datagram) })
+			return 0
+		}
+		tr := reader.get(twoMB, source)
+		if n.runFor(6 * time.Second); !tr.Stalled() {
+			t.Errorf("at a datagram every %v, the fetch still runs with %d chunks missing", gap, tr.missing)
+		}
+	}
+}
+
+func TestACrowdOnTheReadersOwnSlowLinkIsNoDrip(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, source := n.add(laptop, 0), n.add(laptop, 60*ms)
+	reader.reader = NewReader(reader.Send, 100_000)
+	var transfers []*transfer
+	for range 16 {
+		transfers = append(transfers, reader.get(200_000, source))
+	}
+	for i, tr := range transfers {
+		if !tr.wait().whole() {
+			t.Errorf("fetch %d was given up after %v", i, tr.took)
+		}
+	}
+}
