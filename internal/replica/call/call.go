@@ -69,6 +69,7 @@ type outgoing struct {
 	request    []byte
 	began      peer.Time
 	giveUp     peer.Time
+	triedAt    peer.Time
 	tries      int
 	unanswered int
 	reply      assembly
@@ -92,7 +93,7 @@ func (e *Endpoint) Bytes(kind Kind) int64 { return e.bytes[kind] }
 // after about a second of silence, or when the peer has worked for longer than limit.
 func (e *Endpoint) Call(now peer.Time, to peer.Contact, kind Kind, request []byte, limit time.Duration, done func(peer.Time, Reply)) {
 	e.number++
-	c := &outgoing{to: to, kind: kind, request: request, began: now, giveUp: now + limit, done: done}
+	c := &outgoing{to: to, kind: kind, request: request, began: now, triedAt: now, giveUp: now + limit, done: done}
 	e.open[e.number] = c
 	e.try(now, e.number, c)
 }
@@ -110,14 +111,28 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	if c.tries == 0 {
 		wait = firstRetry
 	}
-	if c.tries > 0 && c.unanswered == 0 { // the peer has just shown that it has the request
+	// The peer has shown that it has the request: just now, or with a part of its reply.
+	if c.tries > 0 && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1 {
 		e.send(now, c.to, frameWaiting, c.kind, number, nil)
 	} else {
+		if c.reply.have > 0 || now-c.triedAt > linger/2 {
+			number = e.renumber(number, c)
+		}
 		e.send(now, c.to, frameRequest, c.kind, number, c.request)
 	}
+	c.triedAt = now
 	c.tries++
 	c.unanswered++
 	e.alarms.Set(now+wait, func(now peer.Time) { e.try(now, number, c) })
+}
+
+// renumber starts a call afresh. A peer that has restarted, or has forgotten the call while this node
+// slept, answers anew, and the parts of that answer must not be joined to those of its first.
+func (e *Endpoint) renumber(old uint32, c *outgoing) uint32 {
+	delete(e.open, old)
+	e.number++
+	e.open[e.number], c.reply = c, assembly{}
+	return e.number
 }
 
 func (e *Endpoint) send(now peer.Time, to peer.Contact, frame uint8, kind Kind, number uint32, body []byte) {

@@ -3,6 +3,7 @@ package call
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,4 +124,33 @@ func FuzzReceive(f *testing.F) {
 		}
 		p.call(t, calleeID, nil, time.Second)
 	})
+}
+
+// A callee that has restarted, or has forgotten the call while the caller slept, answers it afresh.
+func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*pair)
+		sleep     time.Duration
+	}{
+		"restart": {meanwhile: func(p *pair) { p.callee = NewEndpoint(calleeID, p, &p.alarms, 0, p.callee.handler) }},
+		"sleep":   {meanwhile: func(p *pair) { clear(p.callee.served.calls) }, sleep: 2 * linger},
+	} {
+		var answers byte
+		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) {
+			answers++
+			respond(now, bytes.Repeat([]byte{answers}, 2*partSize))
+		})
+		sent := 0
+		p.lose = func() bool { sent++; return sent == 2 } // the first part of the first answer
+		var reply Reply
+		p.caller.Call(0, calleeID.Contact, 1, nil, time.Minute, func(_ peer.Time, r Reply) { reply = r })
+		p.alarms.Ring(10 * time.Millisecond)
+		c.meanwhile(p)
+		for now := c.sleep; p.alarms.Next() != peer.Never; p.alarms.Ring(now) {
+			now = max(now, p.alarms.Next())
+		}
+		if !bytes.Equal(reply.Body, bytes.Repeat([]byte{2}, 2*partSize)) {
+			t.Errorf("%s: the reply is made of the answers %v", name, slices.Compact(reply.Body))
+		}
+	}
 }
