@@ -14,3 +14,4 @@
 | A client that asked for two ranges of a blob and hung up crashed the node, since `http.ServeContent` reads on after its handler has closed the body | An independent review | `TestAReadMayOutliveTheBody` |
 | pull: a source that sent one datagram a second kept a get waiting for 30 s, or for 68 minutes if it claimed 64 MiB | An independent review | `TestADripDoesNotKeepAFetchAlive` |
 | call: after the callee's restart or the caller's sleep, parts of two answers were joined into one that nobody gave, be it a ledger or a list of names | An independent review | `TestPartsOfTwoAnswersAreNeverJoined` |
+| shelf: readers who came at once each read and hashed the body, and each took room in the spool | An independent review | `TestACrowdThatComesAtOnceCostsOneRead` |

@@ -58,6 +58,7 @@ type Shelf struct {
 
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
+	opening  map[blob.Key]*opening
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	banned   map[blob.Key]bool
 }
@@ -68,6 +69,7 @@ func New(config Config) *Shelf {
 		Config:   config,
 		caching:  make(chan struct{}, maxCaching),
 		inHand:   map[blob.Key]*shared{},
+		opening:  map[blob.Key]*opening{},
 		deleting: map[blob.Key]chan struct{}{},
 		banned:   map[blob.Key]bool{},
 	}
@@ -157,6 +159,42 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 	if handle := s.InHand(key); handle != nil {
 		return handle, nil
 	}
+	s.mu.Lock()
+	o, underWay := s.opening[key]
+	if !underWay {
+		o = &opening{handles: make(chan *Handle)}
+		s.opening[key] = o
+	}
+	o.users++
+	s.mu.Unlock()
+	if underWay {
+		handle := <-o.handles
+		return handle, o.err
+	}
+	handle, err := s.load(key)
+	s.share(key, o, err)
+	return handle, err
+}
+
+// An opening is a read of the disk that all who ask meanwhile wait for.
+type opening struct {
+	users   int
+	handles chan *Handle // closed after an error
+	err     error
+}
+
+// share ends an opening, whose first user still has the body in hand.
+func (s *Shelf) share(key blob.Key, o *opening, err error) {
+	s.mu.Lock()
+	delete(s.opening, key)
+	s.mu.Unlock()
+	defer close(o.handles)
+	for o.err = err; err == nil && o.users > 1; o.users-- {
+		o.handles <- s.InHand(key)
+	}
+}
+
+func (s *Shelf) load(key blob.Key) (*Handle, error) {
 	body, err := s.OpenDurable(key)
 	if err != nil && !errors.Is(err, spool.ErrBusy) {
 		body, err = s.Cache.Get(key)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -155,4 +156,41 @@ func TestFailuresAreBlamedOnTheRightSideAndLeaveNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// gatedDisk holds each Open back until the gate is closed.
+type gatedDisk struct {
+	vfs.FS
+	gate  chan struct{}
+	opens atomic.Int32
+}
+
+func (d *gatedDisk) Open(name string) (vfs.File, error) {
+	d.opens.Add(1)
+	<-d.gate
+	return d.FS.Open(name)
+}
+
+func TestACrowdThatComesAtOnceCostsOneRead(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		const crowd = 100
+		b.mustStore(t)
+		slow := &gatedDisk{FS: b.disk, gate: make(chan struct{})}
+		b.Store, _ = store.Open(slow, b.Spool, disk.Limits{Size: 1 << 20})
+		handles := make(chan *Handle, crowd)
+		for range crowd {
+			go func() {
+				handle, _ := b.Open(key)
+				handles <- handle
+			}()
+		}
+		synctest.Wait()
+		close(slow.gate)
+		for range crowd {
+			defer (<-handles).Close()
+		}
+		if reads := slow.opens.Load(); reads != 1 {
+			t.Errorf("%d reads", reads)
+		}
+	})
 }
