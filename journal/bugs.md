@@ -15,3 +15,6 @@
 | pull: a source that sent one datagram a second kept a get waiting for 30 s, or for 68 minutes if it claimed 64 MiB | An independent review | `TestADripDoesNotKeepAFetchAlive` |
 | call: after the callee's restart or the caller's sleep, parts of two answers were joined into one that nobody gave, be it a ledger or a list of names | An independent review | `TestPartsOfTwoAnswersAreNeverJoined` |
 | shelf: readers who came at once each read and hashed the body, and each took room in the spool | An independent review | `TestACrowdThatComesAtOnceCostsOneRead` |
+| replica: a member with no right to publish could fill all of a keeper's places for puts with stand-in orders | An independent review | `TestStandInOrdersLeaveRoomForPuts` |
+| replica: one liar about a blob's size held up its repair for an hour when only one true copy was left | An independent review | `TestOneLiarAboutTheSizeCannotHoldUpTheLastCopy` |
+| replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | `TestVouchesFromBeforeASleepDeleteNothing` |

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -32,6 +33,7 @@ type fetch struct {
 
 	transfer Transfer
 	sources  []candidate // of the transfer
+	yielding bool        // it was cancelled for a smaller offer, through no known fault of theirs
 	attempts int
 	over     bool
 }
@@ -141,7 +143,9 @@ func (f *fetch) advance(now peer.Time) {
 			f.dry(now)
 		}
 	default:
-		slices.SortStableFunc(f.offers, func(a, b candidate) int { return f.rank(now, a) - f.rank(now, b) })
+		slices.SortStableFunc(f.offers, func(a, b candidate) int {
+			return cmp.Or(f.rank(now, a)-f.rank(now, b), cmp.Compare(a.size, b.size))
+		})
 		if wait := f.firstOffer + choosiness; f.rank(now, f.offers[0]) > 0 && f.waiting > 0 && now < wait {
 			f.n.alarms.Set(wait, f.advance)
 			return
@@ -157,7 +161,7 @@ func (f *fetch) advance(now peer.Time) {
 // reinforce adds the offers that are as good as the first. A suspect only ever sends alone, so that the
 // hash clears or convicts it.
 func (f *fetch) reinforce(now peer.Time) {
-	first, dissenters := f.sources[0], 0
+	first, dissenters, smaller := f.sources[0], 0, false
 	if f.n.strikesOf(now, first.ID) == 0 {
 		f.offers = slices.DeleteFunc(f.offers, func(c candidate) bool {
 			if c.size != f.size || f.rank(now, c) > f.rank(now, first) {
@@ -171,9 +175,12 @@ func (f *fetch) reinforce(now peer.Time) {
 	for _, c := range f.offers {
 		if c.size != f.size {
 			dissenters++
+			smaller = smaller || c.size < f.size && f.rank(now, c) <= f.rank(now, first)
 		}
 	}
-	if dissenters > len(f.sources) { // one side lies about the size, and could keep us for ever
+	// One side lies about the size, and could keep us for ever. In a tie, the smaller is the sooner tested.
+	f.yielding = dissenters == len(f.sources) && smaller
+	if dissenters > len(f.sources) || f.yielding {
 		f.transfer.Cancel()
 	}
 }
@@ -191,9 +198,12 @@ func (f *fetch) transferred(now peer.Time, result Fetched) {
 		return
 	}
 	for _, source := range sources {
-		if errors.Is(result.Err, ErrWrongBytes) {
+		switch {
+		case errors.Is(result.Err, ErrWrongBytes):
 			f.blame(now, source.Contact, result.Senders)
-		} else {
+		case f.yielding:
+			f.offers = append(f.offers, source)
+		default:
 			f.n.strike(now, source.ID, 1)
 		}
 	}

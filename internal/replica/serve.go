@@ -17,6 +17,9 @@ const (
 	// maxStoring and maxChecking bound the disk work that other nodes can have this one do at once.
 	maxStoring  = 64
 	maxChecking = 4
+	// maxStandingIn is the part of maxStoring that goes to orders which any member may give, and which
+	// run at a repair's pace. The rest is kept for puts.
+	maxStandingIn = 8
 )
 
 // replier answers a call. A request that is malformed, or that cannot be answered truthfully, gets no reply.
@@ -138,7 +141,7 @@ func (n *Node) serveStore(now peer.Time, from peer.Identity, o order, reply repl
 		reply(now, refusedBanned)
 	case !n.duty.role.Keeper:
 		reply(now, refusedNotKeeper)
-	case n.storing >= maxStoring:
+	case n.storing >= maxStoring, o.standIn && n.storing >= maxStandingIn:
 		reply(now, refusedBusy)
 	default:
 		n.storing++

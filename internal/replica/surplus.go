@@ -77,6 +77,7 @@ func (n *Node) tryToDelete(now peer.Time, key blob.Key) {
 	s := &n.surplus
 	s.asking++
 	s.leaving[key] = true
+	stale := now + 2*vouchLimit // only a sleep takes so long, and those who vouched may be gone by then
 	n.locate(now, placement.SliceOf(key), func(now peer.Time, found located) {
 		line := placement.LineOf(found.window).For(key)
 		needed := placement.Copies
@@ -85,7 +86,7 @@ func (n *Node) tryToDelete(now peer.Time, key blob.Key) {
 		}
 		n.gatherVouches(now, key, line[:min(len(line), vouchers)], func(now peer.Time, vouches int) {
 			s.asking--
-			if s.leaving[key] && vouches >= needed && !n.shouldHold(key) && n.held.Remove(key) {
+			if s.leaving[key] && now < stale && vouches >= needed && !n.shouldHold(key) && n.held.Remove(key) {
 				n.Bodies.Delete(key)
 				n.stats.DeletedCopies++
 				s.freed, s.pressed = true, false
