@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"runtime"
@@ -30,31 +31,39 @@ func TestMemoryStaysBoundedUnderManyOfTheLargestTransfers(t *testing.T) {
 	outsider := f.grow(4).nodes[3]
 	peak := watchHeap(t)
 
+	// One blob crosses the network. Others are only offered to a node, which hashes and refuses them.
 	var clients sync.WaitGroup
-	for seed := range byte(3) {
+	for seed := range byte(6) {
 		clients.Go(func() {
-			var receipt client.Receipt
-			f.eventually(func() (err error) {
-				body := io.LimitReader(rand.NewChaCha8([32]byte{seed}), blob.MaxSize)
-				receipt, err = f.nodes[seed].Put(t.Context(), body, []int64{blob.MaxSize, -1}[seed%2], nil)
-				return err
-			})
-			key, _ := blob.ParseKey(receipt.Key)
-			for _, n := range []*Node{outsider, outsider, f.nodes[0], f.nodes[1]} {
-				clients.Go(func() {
-					if err := f.retry(func() error { return getOnce(n, key) }); err != nil {
-						t.Error(err)
-					}
-				})
+			_, err := outsider.Put(t.Context(), largest(seed), []int64{blob.MaxSize, -1}[seed%2], new(blob.Key))
+			if !errors.Is(err, client.ErrWrongHash) {
+				t.Error(err)
+			}
+		})
+	}
+	var receipt client.Receipt
+	f.eventually(func() (err error) {
+		receipt, err = f.nodes[0].Put(t.Context(), largest(9), blob.MaxSize, nil)
+		return err
+	})
+	key, _ := blob.ParseKey(receipt.Key)
+	for i := range 12 {
+		clients.Go(func() {
+			if err := f.retry(func() error { return getOnce(f.nodes[i%4], key) }); err != nil {
+				t.Error(err)
 			}
 		})
 	}
 	clients.Wait()
-	if heap := peak(); heap > 2*blob.MaxSize {
+	if heap := peak(); heap >= blob.MaxSize {
 		t.Errorf("four nodes had %d MiB of live heap", heap>>20)
 	} else {
 		t.Logf("peak of live heap: %d MiB", heap>>20)
 	}
+}
+
+func largest(seed byte) io.Reader {
+	return io.LimitReader(rand.NewChaCha8([32]byte{seed}), blob.MaxSize)
 }
 
 // watchHeap returns a function that gives the most bytes that have been live since.
@@ -71,7 +80,7 @@ func watchHeap(t *testing.T) (peak func() uint64) {
 				return
 			case <-t.Context().Done():
 				return
-			case <-time.After(100 * time.Millisecond):
+			case <-time.After(250 * time.Millisecond):
 			}
 		}
 	}()
