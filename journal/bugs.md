@@ -18,3 +18,4 @@
 | replica: a member with no right to publish could fill all of a keeper's places for puts with stand-in orders | An independent review | `TestStandInOrdersLeaveRoomForPuts` |
 | replica: one liar about a blob's size held up its repair for an hour when only one true copy was left | An independent review | `TestOneLiarAboutTheSizeCannotHoldUpTheLastCopy` |
 | replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | `TestVouchesFromBeforeASleepDeleteNothing` |
+| node: the steps of a get, or of listing notes, each had a limit, but together could pass the API's ten seconds | An independent review | `TestAGetIsAnsweredHoweverLongItsSearchesTake` |

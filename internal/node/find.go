@@ -60,6 +60,8 @@ func describeHolders(key blob.Key, holders []replica.Holder, window []peer.Info)
 
 // Notes implements api.Node.
 func (n *Node) Notes(ctx context.Context, label blob.Label) ([][]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
+	defer cancel()
 	keys, err := await(ctx, n, func(now peer.Time, answer func([]blob.Key, error)) {
 		n.replica.Notes(now, label, func(_ peer.Time, keys []blob.Key, err error) { answer(keys, err) })
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -14,10 +15,17 @@ import (
 	"driftwood/internal/replica"
 )
 
-// maxFlights bounds the keys that are being looked for at once.
-const maxFlights = 1024
+const (
+	// maxFlights bounds the keys that are being looked for at once.
+	maxFlights = 1024
+	// answerLimit keeps a call of several steps, each with a limit of its own, within the API's ten seconds.
+	answerLimit = 9 * time.Second
+)
 
-var errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: list the note's label instead")
+var (
+	errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: list the note's label instead")
+	errTooSlow  = errors.New("the search is taking too long: retry in a moment")
+)
 
 // Get implements api.Node.
 func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
@@ -63,6 +71,7 @@ type flight struct {
 
 // obtain finds a blob or a note, on this node or else on the network.
 func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fetched, error) {
+	deadline := time.Now().Add(answerLimit)
 	if err := n.catchUp(ctx); err != nil {
 		return nil, api.Fetched{}, err
 	}
@@ -70,24 +79,24 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 		n.counts.localGets.Add(1)
 		return body, api.Fetched{}, nil
 	}
-	body, how, first, err := n.fly(ctx, key)
+	body, how, first, err := n.fly(ctx, key, deadline)
 	// A search that began before this get may have missed a put that was acknowledged in between.
 	// Any that we join from now on began later.
 	if !first && errors.Is(err, replica.ErrNotFound) {
-		body, how, _, err = n.fly(ctx, key)
+		body, how, _, err = n.fly(ctx, key, deadline)
 	}
 	return body, how, err
 }
 
 // fly joins the key's flight, and reports whether it had to start one.
-func (n *Node) fly(ctx context.Context, key blob.Key) (body *shelf.Handle, how api.Fetched, first bool, err error) {
+func (n *Node) fly(ctx context.Context, key blob.Key, deadline time.Time) (body *shelf.Handle, how api.Fetched, first bool, err error) {
 	var f *flight
 	n.loop.enter(func(now peer.Time) { f, first = n.board(now, key) })
 	if f == nil {
 		return nil, how, first, spool.ErrBusy
 	}
 	defer n.leave(f)
-	if err := n.wait(ctx, f.landed); err != nil {
+	if err := n.awaitLanding(ctx, key, f, deadline); err != nil {
 		return nil, how, first, err
 	}
 	if f.err != nil {
@@ -96,6 +105,19 @@ func (n *Node) fly(ctx context.Context, key blob.Key) (body *shelf.Handle, how a
 	n.counts.networkGets.Add(1)
 	body, err = n.shelf.Open(key)
 	return body, f.how, first, err
+}
+
+// awaitLanding outstays the deadline only while the body is on the wire.
+func (n *Node) awaitLanding(ctx context.Context, key blob.Key, f *flight, deadline time.Time) error {
+	const lookAgain = 500 * time.Millisecond
+	for {
+		limited, cancel := context.WithDeadlineCause(ctx, deadline, errTooSlow)
+		err := n.wait(limited, f.landed)
+		if cancel(); err != errTooSlow || ctx.Err() != nil || !n.shelf.Arriving(key) {
+			return err
+		}
+		deadline = time.Now().Add(lookAgain)
+	}
 }
 
 func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool) {

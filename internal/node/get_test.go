@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -33,5 +34,17 @@ func TestANotFoundFromBeforeThePutIsNotPassedOn(t *testing.T) {
 	})
 	if err := <-outcome; err != nil && !isRetryLater(err) {
 		t.Errorf("a get after the acknowledgement: %v", err)
+	}
+}
+
+// Waiting for the orders, for an earlier search and for its own, a get could add up to 18 s.
+func TestAGetIsAnsweredHoweverLongItsSearchesTake(t *testing.T) {
+	f := newFleet(t).grow(1)
+	reader, key := f.nodes[0], blob.KeyOf(nil)
+	reader.loop.enter(func(peer.Time) { reader.flights[key] = &flight{landed: make(chan struct{})} })
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	if _, err := reader.Get(ctx, key); !isRetryLater(err) || ctx.Err() != nil {
+		t.Errorf("got %v", err)
 	}
 }

@@ -94,7 +94,7 @@ func (n *Node) wait(ctx context.Context, done <-chan struct{}) error {
 	case <-done:
 		return nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	case <-n.stopping.Done():
 		return errStopping
 	}

@@ -109,7 +109,24 @@ func (f *fetch) forClient(done func(peer.Time, replica.Fetched)) {
 	}
 }
 
+// Arriving reports whether a body is on its way for a client.
+func (s *Shelf) Arriving(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.arriving[key] > 0
+}
+
+func (s *Shelf) countArriving(key blob.Key, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.arriving[key] += change; s.arriving[key] == 0 {
+		delete(s.arriving, key)
+	}
+}
+
 func (f *fetch) intoHand() (*Handle, error) {
+	f.countArriving(f.key, 1)
+	defer f.countArriving(f.key, -1)
 	w, err := f.Spool.Create(f.size)
 	if err != nil {
 		return nil, f.blame(err)

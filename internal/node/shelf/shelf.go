@@ -59,6 +59,7 @@ type Shelf struct {
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
 	opening  map[blob.Key]*opening
+	arriving map[blob.Key]int           // fetches for clients
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	banned   map[blob.Key]bool
 }
@@ -70,6 +71,7 @@ func New(config Config) *Shelf {
 		caching:  make(chan struct{}, maxCaching),
 		inHand:   map[blob.Key]*shared{},
 		opening:  map[blob.Key]*opening{},
+		arriving: map[blob.Key]int{},
 		deleting: map[blob.Key]chan struct{}{},
 		banned:   map[blob.Key]bool{},
 	}
