@@ -19,3 +19,4 @@
 | replica: one liar about a blob's size held up its repair for an hour when only one true copy was left | An independent review | `TestOneLiarAboutTheSizeCannotHoldUpTheLastCopy` |
 | replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | `TestVouchesFromBeforeASleepDeleteNothing` |
 | node: the steps of a get, or of listing notes, each had a limit, but together could pass the API's ten seconds | An independent review | `TestAGetIsAnsweredHoweverLongItsSearchesTake` |
+| pull: one member could keep all of a source's 512 uploads open for nothing, and so have every other reader refused | An independent review | `TestOneMemberCannotTakeAllOfASourcesUploads` |

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 const (
@@ -144,6 +145,8 @@ func (n *network) warm(rate float64, rtt time.Duration) *node {
 	return h
 }
 
+func (h *node) contact() peer.Contact { return peer.Contact{ID: ring.ID(h.addr.Port()), Addr: h.addr} }
+
 func (h *node) Send(addr netip.AddrPort, datagram []byte) {
 	to, copies := h.nodes[addr], 1
 	datagram = bytes.Clone(datagram)
@@ -250,7 +253,7 @@ func (h *node) start(size int, background bool, sources ...*node) *transfer {
 func (t *transfer) add(sources ...*node) {
 	h := t.at
 	for _, s := range sources {
-		h.reader.AddSource(h.now, t.Fetch, s.addr, s.server.Grant(h.now, blob.Key{}, t.size, h.addr), h.rtt+s.rtt+ms)
+		h.reader.AddSource(h.now, t.Fetch, s.addr, s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), h.rtt+s.rtt+ms)
 	}
 	h.reader.Tick(h.now)
 	h.arm()

@@ -119,7 +119,7 @@ func TestReplayedPullsSendNothing(t *testing.T) {
 		}
 		return 1
 	}
-	ticket := source.server.Grant(n.now, blob.Key{}, twoMB, reader.addr)
+	ticket := source.server.Grant(n.now, blob.Key{}, twoMB, reader.contact())
 	for range 2 { // a ticket may be used again
 		tr := reader.get(twoMB)
 		reader.reader.AddSource(n.now, tr.Fetch, source.addr, ticket, 10*ms)
@@ -139,7 +139,7 @@ func TestATicketServesOnlyItsReadersAddressAndOnlyForAWhile(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(1)
 	reader, thief, source := n.add(laptop, 0), n.add(laptop, 0), n.add(laptop, 10*ms)
-	ticket := source.server.Grant(n.now, blob.Key{}, 1000, reader.addr)
+	ticket := source.server.Grant(n.now, blob.Key{}, 1000, reader.contact())
 	for _, h := range []*node{thief, reader} {
 		tr := h.get(1000)
 		h.reader.AddSource(n.now, tr.Fetch, source.addr, ticket, 10*ms)
@@ -155,11 +155,11 @@ func TestTheServersTablesAreBounded(t *testing.T) {
 	n := newNetwork(1)
 	reader, source := n.add(laptop, 0), n.add(laptop, 0)
 	for range maxUploads + 10 {
-		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, blob.MaxSize, reader.addr))
+		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, blob.MaxSize, n.add(laptop, 0).contact()))
 		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 9000}, {0, 9000}}})))
 	}
 	for range 2 * maxGrants {
-		source.server.Grant(0, blob.Key{}, 1, reader.addr)
+		source.server.Grant(0, blob.Key{}, 1, reader.contact())
 	}
 	s := source.server
 	if len(s.grants) > maxGrants || len(s.uploads) != maxUploads || s.uploads[0].chunksWaiting > 2*congestion.MaxWindow {
@@ -195,7 +195,7 @@ func FuzzServer(f *testing.F) {
 			answered[string(datagram[:headerSize])] = true
 			return 0
 		}
-		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, 20*ChunkSize+1, reader.addr))
+		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, 20*ChunkSize+1, reader.contact()))
 		source.receive(first)
 		source.receive(sealedPull(ticket, 1, first))
 		source.receive(sealedPull(ticket, 2, second))
@@ -259,5 +259,19 @@ func TestACrowdOnTheReadersOwnSlowLinkIsNoDrip(t *testing.T) {
 		if !tr.wait().whole() {
 			t.Errorf("fetch %d was given up after %v", i, tr.took)
 		}
+	}
+}
+
+func TestOneMemberCannotTakeAllOfASourcesUploads(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	greedy, reader, source := n.add(laptop, 0), n.add(laptop, 0), n.add(laptop, 0)
+	for range maxUploads {
+		atAnyPort := peer.Contact{ID: greedy.contact().ID, Addr: n.add(laptop, 0).addr}
+		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, 1, atAnyPort))
+		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{})))
+	}
+	if !reader.get(1000, source).wait().whole() {
+		t.Error("another member was refused")
 	}
 }

@@ -21,6 +21,8 @@ const (
 	maxGrants = 16384
 	// maxUploads bounds the open files. Further readers are refused, and turn elsewhere.
 	maxUploads = 512
+	// maxUploadsEach keeps one member from taking them all. A holder fetches 64 puts at once at most.
+	maxUploadsEach = maxUploads / 4
 	// uploadIdle ends an upload whose reader's last word was lost. Another pull would resume it.
 	uploadIdle = 2 * time.Second
 	// MaxBatch is as many datagrams as Linux takes in one call.
@@ -49,7 +51,7 @@ type grant struct {
 	ticket
 	key     blob.Key
 	size    int64
-	reader  netip.AddrPort
+	reader  peer.Contact
 	expires peer.Time
 
 	stream, lastPull uint32
@@ -85,7 +87,7 @@ func newGauge(limit int64) *congestion.Gauge {
 
 // Grant makes a ticket. The body will go to reader's address and to no other, and only once the
 // ticket, which is sent there, has been used: nobody can aim a body at a stranger.
-func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader netip.AddrPort) []byte {
+func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Contact) []byte {
 	s.forgetOldGrants(now)
 	var random [24]byte
 	if _, err := io.ReadFull(s.random, random[:]); err != nil {
@@ -151,7 +153,7 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	case p.done:
 		g.closed = true
 		s.end(g.upload)
-	case g.closed || g.upload == nil && len(s.uploads) >= maxUploads:
+	case g.closed || g.upload == nil && !s.hasRoomFor(g.reader):
 		s.refuse(g)
 	default:
 		if g.upload == nil {
@@ -163,6 +165,16 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		g.upload.enqueue(now-waited, p)
 		s.Tick(now)
 	}
+}
+
+func (s *Server) hasRoomFor(reader peer.Contact) bool {
+	its := 0
+	for _, u := range s.uploads {
+		if u.grant.reader.ID == reader.ID {
+			its++
+		}
+	}
+	return len(s.uploads) < maxUploads && its < maxUploadsEach
 }
 
 // authenticate accepts only a pull that is newer than all before it. One that was overtaken is no
@@ -221,7 +233,7 @@ func (s *Server) RefuseAll() {
 func (s *Server) refuse(g *grant) {
 	g.closed = true
 	refusal := header{kind: kindRefusal, stream: g.stream}.append(s.scratch[:0])
-	s.host.Send(g.reader, g.sealer().seal(refusal, headerSize))
+	s.host.Send(g.reader.Addr, g.sealer().seal(refusal, headerSize))
 	s.end(g.upload)
 }
 

@@ -41,7 +41,7 @@ type Batch struct {
 
 func newUpload(g *grant) *Upload {
 	s := newSealer(g.secret)
-	return &Upload{Key: g.key, Size: g.size, Reader: g.reader, stream: g.stream, opener: s, sealer: s, grant: g}
+	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g}
 }
 
 // enqueue takes the asks that it has not seen before. One that makes no sense or finds no room is
