@@ -3,6 +3,7 @@ package topology
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -19,6 +20,9 @@ const (
 
 	// fingersOffered is how many better fingers one reply may offer.
 	fingersOffered = 4
+	// farWeight is how much more often a finger on another campus is checked. When dead it costs a lookup
+	// five times the timeout; any more, and the near ones would be silent for long enough to lose their sessions.
+	farWeight = 3
 	// extraCandidates is how many more a round may try while the budget allows, as a newcomer's does.
 	extraCandidates = 6
 )
@@ -184,8 +188,14 @@ func (f *fingers) round(now peer.Time) {
 	if f.askCandidates(now, candidates) {
 		exchanges--
 	}
+	staleness := func(e *entry) time.Duration {
+		if e.Campus != f.port.Self.Campus {
+			return farWeight * (now - e.Heard)
+		}
+		return now - e.Heard
+	}
 	for range exchanges {
-		if e := f.verified.longestSilent(); e != nil {
+		if e := f.verified.stalest(staleness); e != nil {
 			f.ask(now, e)
 		}
 	}

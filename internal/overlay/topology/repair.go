@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -31,7 +32,7 @@ func (v *View) Round(now peer.Time) {
 	}
 	if e, _ := v.nearestDue(now); e != nil {
 		v.ask(now, e)
-	} else if e := v.verified.longestSilent(); e != nil {
+	} else if e := v.verified.stalest(func(e *entry) time.Duration { return now - e.Heard }); e != nil {
 		v.ask(now, e)
 	}
 }

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -98,15 +99,14 @@ func (t table) retry(now peer.Time, port *gossip.Port, tries uint8, ask func(pee
 	return silent
 }
 
-// longestSilent finds the entry heard from least recently, of those not being asked.
-func (t table) longestSilent() *entry {
-	var longest *entry
+// stalest finds the entry with the most staleness, of those not being asked.
+func (t table) stalest(staleness func(*entry) time.Duration) (found *entry) {
 	for i := range t {
-		if e := &t[i]; e.tries == 0 && (longest == nil || e.Heard < longest.Heard) {
-			longest = e
+		if e := &t[i]; e.tries == 0 && (found == nil || staleness(e) > staleness(found)) {
+			found = e
 		}
 	}
-	return longest
+	return found
 }
 
 // fullOf reports whether one member has had its share of a table of hearsay.
