@@ -20,3 +20,4 @@
 | replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | `TestVouchesFromBeforeASleepDeleteNothing` |
 | node: the steps of a get, or of listing notes, each had a limit, but together could pass the API's ten seconds | An independent review | `TestAGetIsAnsweredHoweverLongItsSearchesTake` |
 | pull: one member could keep all of a source's 512 uploads open for nothing, and so have every other reader refused | An independent review | `TestOneMemberCannotTakeAllOfASourcesUploads` |
+| replica: names were paced from one allowance for the whole node. After a split under many puts it ran dry, every small merge took seconds, and clerks never had fresh answers from all: 404s stayed at 47%, even after a write-off | Power cuts and a split on 12 machines | The trial `busy-split` (53 to 79% before, 100% after) |

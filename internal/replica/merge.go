@@ -13,15 +13,9 @@ import (
 	"driftwood/internal/ring"
 )
 
-// merging is the reports that wait for their names. A ledger is merged only after all the names of the
-// node that sent it have been taken over: the safety of not-found rests on that.
-type merging struct {
-	queue   []*merge
-	unpaced allowance
-}
-
-// A merge pulls the names that one node has on a span and this one lacks. Where digests differ it
-// splits the arc, so the cost follows the difference and not the store.
+// A merge is a report that waits for its names. A ledger is merged only after all the names of the node
+// that sent it have been taken over: the safety of not-found rests on that. Where digests differ the
+// merge splits the arc, so its cost follows the difference and not the store.
 type merge struct {
 	n       *Node
 	from    peer.Contact
@@ -30,6 +24,7 @@ type merge struct {
 	began   peer.Time
 	running bool
 	todo    []difference
+	spent   int // bytes
 }
 
 type difference struct {
@@ -43,10 +38,11 @@ const (
 	listBelow = 12
 	// turn is how long one peer may keep others from a span. What it has sent by then is not lost.
 	turn = 20 * time.Second
-	// The first names come at once. A whole store's follow slowly, inside the maintenance budget:
-	// no copy waits for them, and meanwhile the slice's other seats speak for it.
-	unpacedNameBytes = 256 << 10
-	pacedNameRate    = 1200 // bytes a second, for each merge
+	// A merge runs at full speed for long enough to mend what a cut leaves, because renewals wait for it.
+	// A whole store's names follow slowly, inside the maintenance budget: no copy waits for them, and
+	// meanwhile the slice's other seats speak for it.
+	unpacedNameBytes = 64 << 10
+	pacedNameRate    = 1200 // bytes a second
 	// envelopes is what a request and its reply cost beyond their bodies.
 	envelopes = 180
 )
@@ -130,17 +126,17 @@ func (n *Node) merge(now peer.Time, from peer.Contact, theirs report, done func(
 		return
 	}
 	queued := 0
-	for _, m := range n.merging.queue {
+	for _, m := range n.merges {
 		if m.from.ID == from.ID {
 			queued++
 		}
 	}
-	if queued >= maxMergesPerPeer || len(n.merging.queue) >= maxMerges {
+	if queued >= maxMergesPerPeer || len(n.merges) >= maxMerges {
 		done(now, false)
 		return
 	}
 	m := &merge{n: n, from: from, report: theirs, done: done, todo: []difference{{extentOf(theirs.span.Arc()), theirs.digest}}}
-	n.merging.queue = append(n.merging.queue, m)
+	n.merges = append(n.merges, m)
 	n.startMerges(now)
 }
 
@@ -160,7 +156,7 @@ func (n *Node) adopt(theirs report) {
 
 // startMerges runs one merge at a time on any slice, or a newcomer would fetch each name from everybody.
 func (n *Node) startMerges(now peer.Time) {
-	for _, m := range n.merging.queue {
+	for _, m := range n.merges {
 		if !m.running && !m.contested(true) {
 			m.running, m.began = true, now
 			n.alarms.Set(now, m.step)
@@ -170,7 +166,7 @@ func (n *Node) startMerges(now peer.Time) {
 
 // contested reports whether another merge, running or else waiting, is about some of the same slices.
 func (m *merge) contested(running bool) bool {
-	return slices.ContainsFunc(m.n.merging.queue, func(other *merge) bool {
+	return slices.ContainsFunc(m.n.merges, func(other *merge) bool {
 		return other != m && other.running == running && other.report.span.Overlaps(m.report.span)
 	})
 }
@@ -188,7 +184,7 @@ func (m *merge) step(now peer.Time) {
 		switch resumed := d.theirs == (names.Digest{}); {
 		case !resumed && mine == d.theirs:
 			continue
-		case resumed || mine.Count == 0 || d.theirs.Count <= listBelow || arc.First == arc.Last:
+		case resumed || arc.First == arc.Last || cheaperToList(mine, d.theirs):
 			m.pull(now, kindList, d.extent, m.takeKeys)
 		default:
 			m.pull(now, kindSplit, d.extent, m.takeDigests)
@@ -199,6 +195,12 @@ func (m *merge) step(now peer.Time) {
 	m.end(now, true)
 }
 
+// cheaperToList reports whether so much differs that splitting would end in listing nearly all of it.
+func cheaperToList(mine, theirs names.Digest) bool {
+	gap := max(mine.Count, theirs.Count) - min(mine.Count, theirs.Count)
+	return mine.Count == 0 || theirs.Count <= listBelow || theirs.Count <= 4*maxKeys && gap*listBelow >= theirs.Count
+}
+
 func (m *merge) pull(now peer.Time, kind call.Kind, e extent, take func(peer.Time, extent, excerpt) bool) {
 	request(m.n, now, m.from, kind, e, promptly, func(now peer.Time, x excerpt, reply call.Reply) {
 		// Another process may have another disk, and lack names that the report stood for.
@@ -207,9 +209,7 @@ func (m *merge) pull(now peer.Time, kind call.Kind, e extent, take func(peer.Tim
 			return
 		}
 		cost, pause := len(reply.Body)+envelopes, time.Duration(0)
-		if m.n.merging.unpaced.allows(now) {
-			m.n.merging.unpaced.spend(now, cost)
-		} else {
+		if m.spent += cost; m.spent > unpacedNameBytes {
 			pause = time.Duration(cost) * time.Second / pacedNameRate
 		}
 		m.n.alarms.Set(now+pause, m.step)
@@ -246,7 +246,7 @@ func within(keys []blob.Key, first blob.Key, last ring.ID) bool {
 }
 
 func (m *merge) end(now peer.Time, merged bool) {
-	m.n.merging.queue = slices.DeleteFunc(m.n.merging.queue, func(other *merge) bool { return other == m })
+	m.n.merges = slices.DeleteFunc(m.n.merges, func(other *merge) bool { return other == m })
 	m.done(now, merged)
 	m.n.startMerges(now)
 }

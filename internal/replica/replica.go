@@ -51,7 +51,7 @@ type Node struct {
 
 	clerks        []*clerk
 	writeOffUntil peer.Time // the operator's order is in force until then
-	merging       merging
+	merges        []*merge
 	reporter      reporter
 	repair        repair
 	surplus       surplus
@@ -77,7 +77,6 @@ func New(config Config) *Node {
 	}
 	n.repair.futile = allowance{rate: futileRate, burst: futileBurst}
 	n.repair.underway = map[blob.Key]bool{}
-	n.merging.unpaced = allowance{rate: pacedNameRate, burst: unpacedNameBytes}
 	n.reporter.budget = allowance{rate: reportRate, burst: reportBurst}
 	n.surplus.futile = allowance{rate: vouchRate, burst: vouchBurst}
 	n.surplus.leaving = map[blob.Key]bool{}

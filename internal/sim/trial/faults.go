@@ -59,3 +59,30 @@ func (f *fleet) hostile() {
 	f.Run(takeHold)
 	f.require(measure("a tenth hostile").percent(forEver) >= 99, "99% of gets succeed")
 }
+
+// busySplit is a fault that real machines found. While puts pour in, keepers' names never quite agree,
+// and the clerks must get through their rounds all the same.
+func (f *fleet) busySplit() {
+	const putsPerSecond, cutFor, lostShare = 24, 50 * time.Second, 6
+	f.assemble()
+	defer f.Poisson(putsPerSecond, func() { f.Pick((*whole.Machine).Serving).Put(f.NewBlob(32_000), func(whole.Answer) {}) })()
+	f.Run(2 * time.Minute)
+	west := map[*whole.Machine]bool{}
+	for _, m := range f.Machines[:f.Nodes/2] {
+		west[m] = true
+	}
+	heal := f.Sever(func(from, to *whole.Machine) bool { return west[from] != west[to] })
+	f.Run(cutFor)
+	heal()
+	f.Run(2 * time.Second)
+	for _, m := range f.Machines[f.Nodes-f.Nodes/lostShare:] {
+		m.Destroy()
+	}
+	f.Run(40 * time.Second)
+	f.OrderWriteOff()
+	f.Run(70 * time.Second)
+	var puts, absent tally
+	f.load(10*time.Second, 50, f.put(&puts), f.getAbsent(&absent))
+	f.say("  after the write-off\n    puts %v\n    404s %v", &puts, &absent)
+	f.require(puts.percent(forEver) == 100 && absent.percent(forEver) == 100, "the write-off ends all doubt")
+}
