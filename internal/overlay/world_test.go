@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"flag"
 	"testing"
 	"time"
 
@@ -18,11 +19,13 @@ type world struct {
 
 const beat = 50 * time.Millisecond
 
+var seed = flag.Uint64("seed", 1, "the seed of every simulated world")
+
 func newWorld(t *testing.T, keeperShare, guestShare float64) world {
 	t.Parallel()
 	conditions := network.Consortium
 	conditions.Campuses, conditions.StallEvery = 8, 0
-	return world{fleet.New(fleet.Config{Nodes: 100, Seed: 1, Network: conditions, KeeperShare: keeperShare, GuestShare: guestShare}), t}
+	return world{fleet.New(fleet.Config{Nodes: 100, Seed: *seed, Network: conditions, KeeperShare: keeperShare, GuestShare: guestShare}), t}
 }
 
 // grown starts a founder, has the others join one after another, and lets them settle.

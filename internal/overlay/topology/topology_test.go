@@ -150,3 +150,15 @@ func TestAVacancyDoesNotMakeALargeRingLookWhole(t *testing.T) {
 		t.Errorf("the arc is %v, want %v", r.Arc(), want)
 	}
 }
+
+func TestOneMemberCannotCrowdOutTheHearsayOfOthers(t *testing.T) {
+	r := newRig(full...)
+	const liar, honest = 1010, 1020
+	for _, id := range []ring.ID{1001, 1002, 1003, 1004, 996, 997, 998, 999} {
+		r.Offer(gossip.Descriptor{Info: info(id)}, liar)
+	}
+	r.Offer(gossip.Descriptor{Info: info(1025)}, honest)
+	if r.run(100 * time.Millisecond); r.asked[1025] != 1 {
+		t.Errorf("asked %v", r.asked)
+	}
+}
