@@ -16,8 +16,9 @@ import (
 )
 
 // shape has two spares a side, so that a keeper still knows all of its windows while it replaces a neighbour.
-// Storage rests on this view, so its repairs do not wait for the budget.
-var shape = topology.Shape{Kind: gossip.Keeper, Side: peer.WindowSize + 2, Batch: 8, Parallel: 6, Lean: true}
+// Storage rests on this view, so its repairs do not wait for the budget, and hearsay gets a third try:
+// a live keeper that is wrongly dropped leaves a hole until somebody has newer word of it.
+var shape = topology.Shape{Kind: gossip.Keeper, Side: peer.WindowSize + 2, Batch: 8, Parallel: 6, Tries: 3}
 
 const (
 	// newsPause spaces announcements, each of which goes to the whole view.

@@ -28,7 +28,7 @@ func (v *View) Round(now peer.Time) {
 		v.changed()
 	}
 	if i := slices.IndexFunc(v.verified, func(e entry) bool { return !e.missed() }); i >= 0 && v.verified[i].tries == 0 {
-		v.send(now, &v.verified[i], !v.Lean)
+		v.ask(now, &v.verified[i])
 	}
 	if e, _ := v.nearestDue(now); e != nil {
 		v.ask(now, e)
@@ -136,7 +136,7 @@ func (v *View) Complete() bool {
 
 // Tick retries requests, and evicts the peers that have had all their tries.
 func (v *View) Tick(now peer.Time) {
-	for _, e := range v.hearsay.retry(now, v.port, hearsayTries, v.ask) {
+	for _, e := range v.hearsay.retry(now, v.port, v.Tries, v.ask) {
 		v.Drop(now, e.ID)
 	}
 	for _, e := range v.verified.retry(now, v.port, neighbourTries, v.ask) {
@@ -154,12 +154,8 @@ func (v *View) adjacent(id ring.ID) bool {
 }
 
 func (v *View) ask(now peer.Time, e *entry) {
-	v.send(now, e, e.tries < fullTries)
-}
-
-func (v *View) send(now peer.Time, e *entry, withBody bool) {
 	var q request
-	if withBody {
+	if e.tries < fullTries {
 		q = v.request(now)
 	}
 	e.asked(now, v.port)

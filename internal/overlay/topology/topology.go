@@ -15,7 +15,7 @@ import (
 )
 
 // ringShape has twelve a side, so that when half of 60,000 nodes die only a handful lose a whole side.
-var ringShape = Shape{Kind: gossip.Ring, Side: 12, Batch: 4, Parallel: 2, Thrifty: true}
+var ringShape = Shape{Kind: gossip.Ring, Side: 12, Batch: 4, Parallel: 2, Tries: hearsayTries, Thrifty: true}
 
 // Topology is a member's ring view and fingers. A guest has only fingers.
 type Topology struct {

@@ -16,7 +16,7 @@ type Shape struct {
 	Side     int         // how many peers it keeps on each side
 	Batch    int         // how many a reply offers on each side
 	Parallel int         // exchanges in flight between rounds
-	Lean     bool        // whether each round asks the successor only for a sign of life
+	Tries    uint8       // how often hearsay is asked before it is dropped
 	Thrifty  bool        // whether repairs of the outer entries wait for the byte budget
 }
 
