@@ -21,3 +21,10 @@
 | node: the steps of a get, or of listing notes, each had a limit, but together could pass the API's ten seconds | An independent review | `TestAGetIsAnsweredHoweverLongItsSearchesTake` |
 | pull: one member could keep all of a source's 512 uploads open for nothing, and so have every other reader refused | An independent review | `TestOneMemberCannotTakeAllOfASourcesUploads` |
 | replica: names were paced from one allowance for the whole node. After a split under many puts it ran dry, every small merge took seconds, and clerks never had fresh answers from all: 404s stayed at 47%, even after a write-off | Power cuts and a split on 12 machines | The trial `busy-split` (53 to 79% before, 100% after) |
+| replica: a holder with no room left blobs at two or three copies, though other keepers had room | Storm seeds, 13 of the first 100 | `TestOthersStandInForFullHolders` |
+| replica: a clerk short of allowance asked its window one at a time, so its answers were never fresh together and it never renewed; the operator's order lapsed meanwhile | Storm seeds, 8 of the first 100 | `TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance`, trial `half` |
+| replica: a node's own reports used up the allowance that its clerk was saving | A storm seed, with growth and old disks | Storms: puts and 404s work again (no story) |
+| replica: after everybody restarted, a clerk whose view had briefly been partial stayed in debt, and refused puts, for minutes | A storm seed, and the lab's `faults` | `TestServiceReturnsSoonAfterEverybodyRestarts` |
+| replica: a new laptop took its still empty view for a lack of stable nodes, and stored for half a second | Tracing the trial `upkeep` | `TestALaptopWithNoViewYetWaitsBeforeItStores` |
+| replica: a last copy on a stray stayed unknown for over 150 s, behind a restarted clerk or a crowd of other strays | Storm seeds, 3 of 4,000 | Storms: full copies (no story) |
+| overlay: a founder whose remembered addresses were all stale never joined, though the whole fleet knocked at it | A storm seed, 1 of 2,500 | `TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock` |
