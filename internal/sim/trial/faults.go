@@ -1,8 +1,11 @@
 package trial
 
 import (
+	"slices"
 	"time"
 
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 )
 
@@ -13,9 +16,11 @@ func (f *fleet) half(operator bool) {
 		f.WriteOffAfter = shortenedDay
 	}
 	f.assemble()
+	keepers := slices.DeleteFunc(f.Members(), func(m *whole.Machine) bool { return !m.Process.Overlay.Self().Keeper })
 	for _, i := range f.Rand.Perm(f.Nodes)[:f.Nodes/2] {
 		f.Machines[i].Destroy()
 	}
+	f.say("  %.1f%% of the ring has lost all but five or fewer of its window, and so cannot take puts", 100*wipedOut(keepers))
 	lostAt := f.Now()
 	measure := func(at, d time.Duration) (puts, gets, absent *tally) {
 		f.Run(max(0, lostAt+at-f.Now()))
@@ -40,6 +45,24 @@ func (f *fleet) half(operator bool) {
 	}
 	puts, _, absent := measure(ended, 10*time.Second)
 	f.require(puts.percent(forEver) == 100 && absent.percent(forEver) == 100, "the write-off ends all doubt")
+}
+
+// wipedOut is the share of the ring whose window has fewer survivors than a full roster's quorum.
+func wipedOut(keepers []*whole.Machine) (share float64) {
+	const quorum = 6
+	at := func(i int) *whole.Machine { return keepers[i%len(keepers)] }
+	for i, before := range keepers {
+		survivors := 0
+		for j := range min(peer.WindowSize, len(keepers)) {
+			if !at(i + 1 + j).Destroyed {
+				survivors++
+			}
+		}
+		if survivors < quorum {
+			share += ring.Arc{First: before.ID + 1, Last: at(i + 1).ID}.Share()
+		}
+	}
+	return share
 }
 
 // hostile has members turn once they hold their share of blobs, seats and fingers.
