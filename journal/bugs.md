@@ -28,3 +28,5 @@
 | replica: a new laptop took its still empty view for a lack of stable nodes, and stored for half a second | Tracing the trial `upkeep` | `TestALaptopWithNoViewYetWaitsBeforeItStores` |
 | replica: a last copy on a stray stayed unknown for over 150 s, behind a restarted clerk or a crowd of other strays | Storm seeds, 3 of 4,000 | Storms: full copies (no story) |
 | overlay: a founder whose remembered addresses were all stale never joined, though the whole fleet knocked at it | A storm seed, 1 of 2,500 | `TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock` |
+| replica: the founder of a large fleet that started at once took minutes to hand its slices over, a new allowance being too small | Storm seeds, 2 of 1,500 | `TestTheFounderSoonHandsOverToALargeFleet` |
+| replica: after a saving of ours, only the founder and the clerk knew of the founder's sign-off for a minute; losing both left a day of doubt | A storm seed, 1 of 1,500 | `TestTheFoundersSignOffOutlivesItAndAClerk` |

@@ -35,9 +35,9 @@ const (
 	// neglect is when a keeper stops waiting for its clerk's refresh.
 	neglect    = refresh * 5 / 2
 	maxReports = 8
-	// The burst is a report to every clerk of a keeper, twice. It is not the clerks' own allowance,
+	// The burst lets a founder hand over to 500 clerks that start at once. It is not a clerk's own allowance,
 	// or a node with much to report would never save up for a round.
-	reportRate, reportBurst = 300, 50_000 // bytes a second, and bytes
+	reportRate, reportBurst = 300, 1_000_000 // bytes a second, and bytes
 )
 
 func (n *Node) heardFromClerk(now peer.Time, span placement.Span) {

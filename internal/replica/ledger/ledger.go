@@ -121,12 +121,13 @@ func (l Ledger) Equal(other Ledger) bool {
 		})
 }
 
-// HasNewsFor reports whether other lacks a roster, or has yet to hear that one is open. Other news can wait:
-// whoever merges the seats' ledgers finds out by itself that a roster is settled.
+// HasNewsFor reports whether other lacks a roster, has yet to hear that one is open, or knows of no sign-off
+// from one that is settled. The rest can wait: whoever asks the seats hears each one's own sign-off. But those
+// who had no seat must be told, or the news could die with a few nodes.
 func (l Ledger) HasNewsFor(other Ledger) bool {
 	return slices.ContainsFunc(l.Rosters, func(r Roster) bool {
 		return !slices.ContainsFunc(other.Rosters, func(o Roster) bool { return o.RosterID == r.RosterID && o.Open == r.Open })
-	})
+	}) || slices.ContainsFunc(other.Rosters, func(o Roster) bool { return o.SignedOff == 0 && !l.Knows(o.RosterID) })
 }
 
 // Merge returns all that either ledger knows.

@@ -115,3 +115,26 @@ func TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock(t *testing.T) {
 	founder.Start()
 	s.demand(OneRing, s.Await(ringTime, s.CheckRing))
 }
+
+// together starts a fleet at one instant, so that the founder hands every slice over by itself.
+func together(t *testing.T, size int) *storm {
+	s := story(t, shape{Size: 1, Campuses: 5, AlwaysOn: 1})
+	for range size - 1 {
+		s.newcomer()
+	}
+	s.Run(20 * time.Second)
+	return s
+}
+
+func TestTheFounderSoonHandsOverToALargeFleet(t *testing.T) {
+	s := together(t, 150)
+	s.demand(PutsWork, s.Await(10*time.Second, s.checkService))
+}
+
+func TestTheFoundersSignOffOutlivesItAndAClerk(t *testing.T) {
+	s := together(t, 9)
+	s.Machines[0].Destroy()
+	s.Machines[1].Destroy()
+	s.Run(10 * time.Second)
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+}
