@@ -30,3 +30,6 @@
 | overlay: a founder whose remembered addresses were all stale never joined, though the whole fleet knocked at it | A storm seed, 1 of 2,500 | `TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock` |
 | replica: the founder of a large fleet that started at once took minutes to hand its slices over, a new allowance being too small | Storm seeds, 2 of 1,500 | `TestTheFounderSoonHandsOverToALargeFleet` |
 | replica: after a saving of ours, only the founder and the clerk knew of the founder's sign-off for a minute; losing both left a day of doubt | A storm seed, 1 of 1,500 | `TestTheFoundersSignOffOutlivesItAndAClerk` |
+| overlay: behind a one-way cut, an evicted peer's requests put it back in the view | The busiest node's traffic in the `one-way-cut` scenario | `TestAnEvictedPeerMustAnswerToComeBack` |
+| overlay: a keeper whose resignation was lost stayed listed for 12 s | A simulated boot of 120 nodes, at 1% loss | `TestMostKeepersResignAfterABoot` |
+| overlay: a hole in a keeper's view could last over 10 s | The overlay's own tests, run on 24 more seeds | `TestASilentKeeperIsMissedWithinTenSeconds` with `-seed 5` or `-seed 10` |

@@ -1,0 +1,23 @@
+# Simulating 600,000 real nodes
+
+**Problem.** The design's figures came from a throwaway model. We wanted them from the node's own link and overlay, with real bytes, at 600,000 nodes, and replayable from a seed.
+
+| Option | Why, or why not |
+|---|---|
+| One event queue | Deterministic, but one core: a run at 60,000 is 1,000 core-seconds |
+| A thread for each campus, in windows of 5 ms | Fewer barriers, but one campus has a fifth of the nodes, so five cores at best |
+| **Shards of 4,000 nodes, in steps of 1 ms** | Chosen. No datagram takes less, so a step's events are independent |
+
+The number of shards depends on the fleet and not on the threads. The same seed gave the same figures, to the last digit, on 3 threads of one machine and 8 of another.
+Only the cryptography is fake, with the real sizes. Every fleet starts cold, from random views: planting ideal fingers would have been quicker, and would have flattered the hops.
+
+**It is bound by memory, not by arithmetic.** A node-second costs 80 to 160 µs on a shared machine, and the profile is flat: each event finds another node's tables out of the cache.
+We guessed page-table misses, and had the heap advised into huge pages: 28.0 s became 25.5 s, which did not pay for the trick, and it was not kept. What helped was playing several scenarios in turn on one fleet.
+
+**The twice-wound ring would not hold still.** A starting node's first walk would find its true neighbours. So the scenario has the network hide peers an odd number of places away while the
+fleet settles, and counts from when that ends, with every successor wrong.
+
+**What it leaves out.** Queues and bandwidth, bursts of loss, and CPU: three `--join` nodes take a crowd of 8,000 for free. A stall is a pause of up to 0.5 s, once in five minutes.
+
+**Where the ring breaks.** At 1,024% churn a minute (a node lives 6 s) 55% of successors were wrong, and the ring did not recover in 40 rounds after it stopped. We think that newcomers
+were stranded, every address they knew being dead, as in the design's model; we did not confirm it. At 512% it recovered in 2.5 rounds.
