@@ -170,6 +170,25 @@ func TestTheServersTablesAreBounded(t *testing.T) {
 	}
 }
 
+func TestEndingUploadsAtOnceDoesNotLiftTheirLimit(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, source := n.add(laptop, 0), n.add(laptop, 0)
+	source.diskTime = time.Minute
+	for range 2 * maxUploadsEach {
+		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, 1, peer.Contact{Addr: reader.addr}))
+		source.receive(sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
+		source.receive(sealedPull(ticket, 2, encode(pull{done: true})))
+		n.runFor(10 * ms)
+	}
+	if opened := source.server.BytesSent(); opened != maxUploadsEach {
+		t.Errorf("%d bodies are being opened, want %d", opened, maxUploadsEach)
+	}
+	if n.runFor(2 * time.Minute); len(source.server.uploads) > 0 {
+		t.Errorf("%d uploads were left behind", len(source.server.uploads))
+	}
+}
+
 func encode(p pull) (w wire.Writer) {
 	p.write(&w)
 	return w

@@ -213,20 +213,25 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 // Sent says that an upload's batch has left.
 func (s *Server) Sent(now peer.Time, u *Upload) {
 	u.busy = false
+	s.forgetIfOver(u)
 	s.Tick(now)
 }
 
 // Fail says that an upload's body cannot be read.
 func (s *Server) Fail(u *Upload) {
-	if u.grant.upload == u {
+	u.busy = false
+	if !u.ended() {
 		s.refuse(u.grant)
 	}
+	s.forgetIfOver(u)
 }
 
 // RefuseAll ends every upload, so that the readers turn elsewhere at once.
 func (s *Server) RefuseAll() {
-	for len(s.uploads) > 0 {
-		s.refuse(s.uploads[0].grant)
+	for _, u := range slices.Backward(s.uploads) {
+		if !u.ended() {
+			s.refuse(u.grant)
+		}
 	}
 }
 
@@ -238,10 +243,18 @@ func (s *Server) refuse(g *grant) {
 }
 
 func (s *Server) end(u *Upload) {
-	if u != nil {
-		u.grant.upload = nil
-		s.uploads = slices.DeleteFunc(s.uploads, func(other *Upload) bool { return other == u })
+	if u != nil && !u.ended() {
+		u.grant.upload, u.waiting = nil, nil
 		s.host.End(u)
+		s.forgetIfOver(u)
+	}
+}
+
+// forgetIfOver lets an upload count against the limits for as long as the host works on it. Else a
+// reader could have any number of bodies opened, by ending each upload at once.
+func (s *Server) forgetIfOver(u *Upload) {
+	if u.ended() && !u.busy {
+		s.uploads = slices.DeleteFunc(s.uploads, func(other *Upload) bool { return other == u })
 	}
 }
 
@@ -280,7 +293,9 @@ func (s *Server) Deadline() peer.Time {
 	}
 	deadline := peer.Never
 	for _, u := range s.uploads {
-		deadline = min(deadline, u.heardAt+uploadIdle)
+		if !u.ended() {
+			deadline = min(deadline, u.heardAt+uploadIdle)
+		}
 	}
 	return deadline
 }

@@ -44,6 +44,8 @@ func newUpload(g *grant) *Upload {
 	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g}
 }
 
+func (u *Upload) ended() bool { return u.grant.upload != u }
+
 // enqueue takes the asks that it has not seen before. One that makes no sense or finds no room is
 // passed over, and to the reader it is lost.
 func (u *Upload) enqueue(now peer.Time, p pull) {
