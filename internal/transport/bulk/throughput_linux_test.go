@@ -26,12 +26,6 @@ const (
 	serveFromEnv      = "BULK_SERVE_FROM"
 )
 
-// What the serving process tells the readers.
-type offers struct {
-	URL     string
-	Sources []Source
-}
-
 // TestExperimentThroughput has a process on one core serve a 2 MB file to eight readers on loopback,
 // first as a node does and then as http.FileServer does over TLS, on connections that stay open.
 func TestExperimentThroughput(t *testing.T) {
@@ -45,44 +39,45 @@ func TestExperimentThroughput(t *testing.T) {
 	dir := t.TempDir()
 	must(os.WriteFile(filepath.Join(dir, "body"), randomBody(throughputSize), 0o600))
 	var readers []testNode
-	var contacts []peer.Contact
-	for i := range throughputReaders {
+	for range throughputReaders {
 		readers = append(readers, startNode(t, nil, 0))
-		contacts = append(contacts, readers[i].contact)
 	}
 	client := &http.Client{Transport: &http.Transport{
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, MaxIdleConnsPerHost: throughputReaders,
 	}}
 	for range 3 {
-		measureServer(t, "pull", dir, contacts, func(o offers, i int, w io.Writer) {
-			value(readers[i].Fetch(t.Context(), request(throughputSize, o.Sources[i]), w))
+		measureServer(t, "pull", dir, func(url string, i int, w io.Writer) {
+			body := value(client.Get(url + "/offer?to=" + readers[i].contact.Addr.String())).Body
+			defer body.Close()
+			var source Source
+			must(json.Unmarshal(value(io.ReadAll(body)), &source))
+			value(readers[i].Fetch(t.Context(), request(throughputSize, source), w))
 		})
-		measureServer(t, "https", dir, contacts, func(o offers, _ int, w io.Writer) {
-			body := value(client.Get(o.URL + "/body")).Body
+		measureServer(t, "https", dir, func(url string, _ int, w io.Writer) {
+			body := value(client.Get(url + "/body")).Body
 			value(io.Copy(w, body))
 			body.Close()
 		})
 	}
 }
 
-func measureServer(t *testing.T, name, dir string, readers []peer.Contact, get func(offers, int, io.Writer)) {
+func measureServer(t *testing.T, name, dir string, get func(string, int, io.Writer)) {
 	server := exec.Command("taskset", "-c", "0", os.Args[0], "-test.run", t.Name())
 	server.Env = append(os.Environ(), serveFromEnv+"="+dir)
 	in, out := value(server.StdinPipe()), value(server.StdoutPipe())
 	must(server.Start())
-	must(json.NewEncoder(in).Encode(readers))
-	var o offers
-	must(json.NewDecoder(out).Decode(&o))
+	var url string
+	value(fmt.Fscanln(out, &url))
 
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	var got counter
 	var group sync.WaitGroup
-	for i := range readers {
+	for i := range throughputReaders {
 		group.Go(func() {
 			for ctx.Err() == nil {
-				get(o, i, &got)
+				get(url, i, &got)
 			}
 		})
 	}
@@ -99,16 +94,15 @@ func serveBothWays(t *testing.T, dir string) {
 		file, err := os.Open(filepath.Join(dir, "body"))
 		return file, throughputSize, err
 	})
-	web := httptest.NewTLSServer(http.FileServer(http.Dir(dir)))
-	defer web.Close()
-	var readers []peer.Contact
-	must(json.NewDecoder(os.Stdin).Decode(&readers))
-	o := offers{URL: web.URL}
-	for _, reader := range readers {
-		source := node.offer(throughputSize, testNode{contact: reader})
+	mux := http.NewServeMux()
+	mux.Handle("/", http.FileServer(http.Dir(dir)))
+	mux.HandleFunc("/offer", func(w http.ResponseWriter, r *http.Request) { // in place of the link
+		source := node.offer(throughputSize, testNode{contact: peer.Contact{Addr: netip.MustParseAddrPort(r.FormValue("to"))}})
 		source.SameCampus = true
-		o.Sources = append(o.Sources, source)
-	}
-	must(json.NewEncoder(os.Stdout).Encode(o))
+		must(json.NewEncoder(w).Encode(source))
+	})
+	web := httptest.NewTLSServer(mux)
+	defer web.Close()
+	fmt.Println(web.URL)
 	io.Copy(io.Discard, os.Stdin)
 }
