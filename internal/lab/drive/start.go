@@ -13,10 +13,11 @@ import (
 
 // Hosts cannot tell each other which of their nodes live. So each host's first
 // node is a door: churn spares it, and any host can work out its address. With
-// fewer than three hosts, the next nodes are doors too.
-const minDoors = 3
+// fewer than three hosts, the next nodes are doors too; on hosts with very few
+// nodes only some are, or nobody would be left to churn.
+const minDoors, nodesPerDoor = 3, 4
 
-func (d *driver) doors() int { return max(minDoors, d.Hosts) }
+func (d *driver) doors() int { return max(minDoors, min(d.Hosts, d.Fleet.Nodes/nodesPerDoor)) }
 
 func (d *driver) door(k int) netip.AddrPort { return fleet.Address(d.hosts[k%d.Hosts], k/d.Hosts) }
 
