@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -16,8 +17,6 @@ import (
 const (
 	// readyPoll is short beside a gossip round, so load meets a node as soon as it claims to be ready.
 	readyPoll = 200 * time.Millisecond
-	// logTail bytes of a node's log go into the record when it exits by itself.
-	logTail = 280
 )
 
 type process struct {
@@ -139,8 +138,19 @@ func (f *Fleet) awaitExit(n *Node, p *process, cmd *exec.Cmd) {
 	f.hit(n)
 	n.process = nil
 	log, _ := os.ReadFile(f.path(n, "log")) // evidence, if there is any
-	text := cmd.ProcessState.String() + ": " + string(log[max(0, len(log)-logTail):])
+	text := cmd.ProcessState.String() + ": " + lastWords(log)
 	f.Record(record.Entry{Kind: record.Exited, At: f.Now(), Node: n.Index, Text: text})
+}
+
+// goCrash begins the runtime's report of a crash, which ends in pages of stacks.
+var goCrash = regexp.MustCompile(`(?m)^(panic|fatal error|runtime(/cgo)?): .*`)
+
+func lastWords(log []byte) string {
+	if cause := goCrash.Find(log); cause != nil {
+		return string(cause)
+	}
+	text := strings.TrimSpace(string(log))
+	return text[strings.LastIndexByte(text, '\n')+1:]
 }
 
 func (f *Fleet) hit(n *Node) {

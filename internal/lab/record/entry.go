@@ -62,7 +62,7 @@ const (
 	Woken
 	Killed
 	Wiped  // its disk was destroyed, emptied, rolled back or corrupted
-	Exited // by itself; Text: the end of its log
+	Exited // by itself; Text: its last words
 
 	Status // its first successor changed. IDs[0]: to whom; N: round_ms
 	Upkeep // N: maintenance bytes in the Wait before At
