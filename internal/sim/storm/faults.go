@@ -255,7 +255,9 @@ func (s *storm) rollBack() {
 		s.After(after, func() {
 			if s.raging && !m.Destroyed {
 				s.takeDown(m)
-				m.RollBack(image)
+				if m.RollBack(image); image.Blank() {
+					s.seatsLost++
+				}
 			}
 		})
 	}

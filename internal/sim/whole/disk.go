@@ -43,6 +43,9 @@ func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), 
 // An Image is a disk as it once was.
 type Image struct{ disk disk }
 
+// Blank reports whether the image is from before the node's first sync, and so as good as an empty disk.
+func (i Image) Blank() bool { return len(i.disk.records) == 0 || i.disk.damaged }
+
 // Backup takes an image of what is synced.
 func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
 
