@@ -148,7 +148,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.journal = newSyncer(n.loop, n.log)
 	n.replica = replica.New(replica.Config{
 		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal,
-		Rand: newRand(), Sender: n.mux.Sender(core.Replica),
+		Rand: newRand(), Sender: n.mux.Sender(core.Replica), Wall: n.link.Wall,
 	})
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.replica.Restore)

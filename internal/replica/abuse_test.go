@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/ring"
 )
 
 // answerWith has one of the three other keepers answer each kind of call in its own way, or not at all.
@@ -93,5 +96,24 @@ func TestVouchesFromBeforeASleepDeleteNothing(t *testing.T) {
 		if b.run(time.Second); b.node.Holds(key) != wantKept {
 			t.Errorf("after a sleep of %v, the copy is kept: %v", sleep, !wantKept)
 		}
+	}
+}
+
+func TestOneForgedTestimonyCannotBlockAPut(t *testing.T) {
+	b := newBench(nil)
+	var seats []ledger.Seat
+	for _, k := range b.keepers {
+		seats = append(seats, ledger.Seat{ID: k.ID, Tag: 7})
+	}
+	honest := ledger.Found(ledger.RosterID{Generation: 1}, seats)
+	forged := ledger.Found(ledger.RosterID{Generation: 9}, []ledger.Seat{{ID: 9, Tag: 9}})
+	for i, l := range []ledger.Ledger{forged, honest, honest} { // the liar answers first
+		b.answerWith(i, map[call.Kind]message{kindStore: granted, kindName: testimony{tag: 7, standing: ledger.Standing{Ledger: l, Warm: true}}})
+	}
+	b.node.Start(0, Boot{Stable: true})
+	result := errors.New("no answer")
+	b.node.Put(0, blob.KeyOf(nil), 1, func(_ peer.Time, _ []ring.ID, err error) { result = err })
+	if b.run(10 * time.Second); result != nil {
+		t.Error(result)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
 	"driftwood/internal/replica/ledger"
@@ -33,7 +34,7 @@ func newBench(reply []byte) *bench {
 		self := peer.Identity{Contact: contact, MayPublish: true}
 		b.keepers = append(b.keepers, peer.Info{Contact: contact, Role: peer.Role{Keeper: true}})
 		if i == 0 {
-			b.node = New(Config{Overlay: b, Sender: post{b, self}, Bodies: b, Journal: b, Rand: rand.New(rand.NewPCG(1, 2)), Self: self})
+			b.node = New(Config{Overlay: b, Sender: post{b, self}, Bodies: b, Journal: b, Rand: rand.New(rand.NewPCG(1, 2)), Wall: fake.Wall, Self: self})
 			continue
 		}
 		b.others = append(b.others, call.NewEndpoint(self, post{b, self}, &b.alarms, 0,
@@ -121,7 +122,7 @@ func sampleLedger(generation uint32) ledger.Ledger {
 }
 
 func FuzzReceive(f *testing.F) {
-	const lastGeneration = 1<<31 - 1
+	const lastGeneration = 1<<32 - 1
 	key := blob.KeyOf(nil)
 	somebody := contacts{{ID: 1<<62 + 1, Addr: netip.MustParseAddrPort("10.0.0.1:1")}}
 	reportOf := func(generation uint32) report {

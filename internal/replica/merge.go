@@ -100,14 +100,15 @@ func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *all
 }
 
 func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, reply replier) {
-	n.merge(now, from.Contact, theirs, func(now peer.Time, merged bool) {
+	heeded := n.heed(from.ID, theirs)
+	n.merge(now, from.Contact, heeded, func(now peer.Time, merged bool) {
 		if !merged {
 			return
 		}
-		if theirs.asClerk {
-			n.heardFromClerk(now, theirs.span)
-		} else {
+		if !theirs.asClerk {
 			n.heardFromOutside(now, from.Contact, theirs)
+		} else if len(heeded.runs) > 0 {
+			n.heardFromClerk(now, theirs.span)
 		}
 		mine := n.composeReport(theirs.span, theirs.rosters())
 		n.durably(now, func(now peer.Time, synced bool) {
@@ -120,6 +121,10 @@ func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, rep
 
 // merge takes over a node's names and then its ledger. It may call done before it returns.
 func (n *Node) merge(now peer.Time, from peer.Contact, theirs report, done func(now peer.Time, merged bool)) {
+	if slices.ContainsFunc(theirs.runs, func(run placement.Run[ledger.Standing]) bool { return n.premature(now, run.Value.Ledger) }) {
+		done(now, false)
+		return
+	}
 	if theirs.digest.Count == 0 || theirs.digest == n.names.Digest(theirs.span.Arc()) {
 		n.adopt(theirs)
 		done(now, true)

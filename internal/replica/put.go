@@ -159,7 +159,7 @@ func (p *put) name(now peer.Time) {
 	poll := p.n.newPoll(kindName, question{key: p.key})
 	poll.progress = func(now peer.Time) {
 		switch {
-		case poll.merged.Accepts(poll.witnesses):
+		case poll.merged.Accepts(poll.witnesses), poll.exhausted() && poll.witnesses.AcceptButForOne():
 			p.finish(now, nil)
 		case poll.exhausted():
 			poll.closed = true

@@ -27,6 +27,8 @@ type Config struct {
 	Bodies  Bodies
 	Journal Journal
 	Rand    *rand.Rand
+	// Wall is the calendar clock. It only bounds the generations that others may claim.
+	Wall func(peer.Time) time.Time
 	// Self is this node as others see it in its messages.
 	Self peer.Identity
 	// WriteOffAfter is how long seats may be missing before they are given up for lost. Zero is a day.

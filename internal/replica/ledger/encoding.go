@@ -55,7 +55,7 @@ func (id RosterID) write(w *wire.Writer) {
 	w.U64(id.Lot)
 }
 
-// Read takes what Write wrote. The result may not be Complete.
+// Read takes what Write wrote, if an honest node could have. The result may not be Complete.
 func Read(r *wire.Reader) Ledger {
 	l := Ledger{Floor: readNumber(r)}
 	for range r.Count(MaxRosters) {
@@ -70,12 +70,15 @@ func Read(r *wire.Reader) Ledger {
 	for range r.Count(maxSettled) {
 		l.Settled = append(l.Settled, RosterID{readNumber(r), r.U64()})
 	}
-	return l.Merge(Ledger{}) // puts it in order, whatever the sender did
+	if l = l.Merge(Ledger{}); !l.possible() { // merging puts it in order, whatever the sender did
+		r.Fail()
+	}
+	return l
 }
 
 func readNumber(r *wire.Reader) uint32 {
 	n := r.Uvarint()
-	if n > math.MaxInt32 { // leaves room for the next generation
+	if n > math.MaxUint32 {
 		r.Fail()
 	}
 	return uint32(n)

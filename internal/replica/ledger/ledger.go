@@ -121,6 +121,18 @@ func (l Ledger) Equal(other Ledger) bool {
 		})
 }
 
+// possible reports whether an honest node could have the ledger. A roster is only ever left for a newer
+// open one, so the newest open one is untouched. Merging keeps that so, and with it a way forward:
+// either that roster accepts names, or so many of its seats are missing that it can be written off.
+func (l Ledger) possible() bool {
+	open := l.NewestOpen()
+	if !open.Open {
+		return l.Equal(Ledger{})
+	}
+	return !slices.ContainsFunc(l.Rosters, func(r Roster) bool { return r.SignedOff != 0 && r.Compare(open.RosterID) >= 0 }) &&
+		!slices.ContainsFunc(l.Settled, func(id RosterID) bool { return id.Compare(open.RosterID) >= 0 })
+}
+
 // HasNewsFor reports whether other lacks a roster, has yet to hear that one is open, or knows of no sign-off
 // from one that is settled. The rest can wait: whoever asks the seats hears each one's own sign-off. But those
 // who had no seat must be told, or the news could die with a few nodes.

@@ -180,6 +180,38 @@ func TestMergeIgnoresOrderAndSurvivesTheWire(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatAnHonestNodeCouldHaveIsRead(t *testing.T) {
+	readable := func(l Ledger) bool {
+		var w wire.Writer
+		l.Write(&w, nil)
+		r := wire.NewReader(w)
+		Read(r)
+		return r.OK()
+	}
+	for seed := range uint64(200) {
+		w := newWorld(seed)
+		for range 100 {
+			w.step()
+			if merged, _ := poll(w.some()); !readable(merged) {
+				t.Fatalf("seed %d: %+v was refused", seed, merged)
+			}
+		}
+	}
+	seats := []Seat{{1, 1}, {2, 1}, {3, 1}}
+	open := Roster{RosterID: RosterID{5, 0}, Seats: seats, Open: true}
+	for name, l := range map[string]Ledger{
+		"a floor alone":                  {Floor: 9},
+		"a floor above its rosters":      {Floor: 9, Rosters: []Roster{open}},
+		"a proposal alone":               {Rosters: []Roster{{RosterID: RosterID{9, 0}, Seats: seats}}},
+		"a roster left for nothing":      {Rosters: []Roster{{RosterID: RosterID{9, 0}, Seats: seats, Open: true, SignedOff: 1}}},
+		"a roster settled by no new one": {Rosters: []Roster{open}, Settled: []RosterID{{6, 0}}},
+	} {
+		if readable(l) {
+			t.Errorf("%s was read", name)
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	var seed wire.Writer
 	Found(RosterID{1, 2}, []Seat{{3, 4}}).Write(&seed, nil)

@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Standing is a node's own account of a slice.
 type Standing struct {
@@ -25,6 +28,22 @@ func (l Ledger) Accepts(witnesses Witnesses) bool {
 	return slices.ContainsFunc(l.Rosters, func(r Roster) bool {
 		return r.backedBy(witnesses, func(Standing) bool { return true })
 	})
+}
+
+// AcceptButForOne reports whether the witnesses would accept a name if one of them had not answered.
+// That is as safe as the loss of its reply, and so no one forged ledger can overrule the rest.
+func (w Witnesses) AcceptButForOne() bool {
+	for doubted := range w {
+		others, merged := maps.Clone(w), Ledger{}
+		delete(others, doubted)
+		for _, s := range others {
+			merged = merged.Merge(s.Ledger)
+		}
+		if merged.Accepts(others) {
+			return true
+		}
+	}
+	return false
 }
 
 // MayOpen reports whether an older roster has accepted a proposal as it would a name. Whoever then

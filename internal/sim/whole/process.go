@@ -90,7 +90,7 @@ func (p *Process) build(now peer.Time) {
 	})
 	p.Replica = replica.New(replica.Config{
 		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
-		Rand: random(), Sender: p.sender(core.Replica), WriteOffAfter: w.WriteOffAfter,
+		Rand: random(), Sender: p.sender(core.Replica), Wall: linkConfig.Wall, WriteOffAfter: w.WriteOffAfter,
 	})
 	p.attach(core.Overlay, p.Overlay)
 	p.attach(core.Replica, p.Replica)
