@@ -45,21 +45,33 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	// A version that cannot be read is damage, not news: every part checks its own bytes.
-	version, _ := strconv.Atoi(strings.TrimSpace(strings.TrimPrefix(string(text), formatPrefix)))
-	if version > Format {
+	if version := formatOf(string(text)); version > Format {
 		return nil, fmt.Errorf("%w (format %d, and this one knows %d): upgrade, or use another folder", ErrNewerFormat, version, Format)
 	}
 	lock, err := fsys.Lock()
 	if err != nil {
 		return nil, err
 	}
-	if version != Format {
-		if err := vfs.WriteFile(fsys, formatFile, fmt.Appendln(nil, formatPrefix+strconv.Itoa(Format))); err != nil {
+	// The version is written twice, because one flipped bit turns a 1 into a 3.
+	if sound := strings.Repeat(fmt.Sprintln(formatPrefix+strconv.Itoa(Format)), 2); string(text) != sound {
+		// A full disk may keep the file as it is, if that still says the right thing.
+		if err := vfs.WriteFile(fsys, formatFile, []byte(sound)); err != nil && formatOf(string(text)) != Format {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}
 	return lock, nil
+}
+
+// formatOf is the lowest version that a format file states, or zero. One that cannot be read, or that
+// is contradicted, is damage and not news: every part checks its own bytes.
+func formatOf(text string) (lowest int) {
+	for line := range strings.Lines(text) {
+		number, stated := strings.CutPrefix(strings.TrimSpace(line), formatPrefix)
+		if version, err := strconv.Atoi(number); stated && err == nil && version > 0 && (lowest == 0 || version < lowest) {
+			lowest = version
+		}
+	}
+	return lowest
 }
 
 // Limits bound one part of the folder.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"driftwood/internal/blob"
@@ -42,6 +43,33 @@ func TestADamagedFormatFileDoesNotStopAStart(t *testing.T) {
 	vfs.WriteFile(mem, formatFile, []byte("drift\xffood"))
 	if _, err := Claim(mem); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestNoFlippedBitPassesForANewerFormat(t *testing.T) {
+	mem := vfs.NewMem(1 << 20)
+	vfs.WriteFile(mem, formatFile, []byte("driftwood data format 1\n")) // as v0.1.0 wrote it
+	claim := func() []byte {
+		lock, err := Claim(mem)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lock.Close()
+		text, _ := vfs.ReadFile(mem, formatFile, blockSize)
+		return text
+	}
+	sound := string(claim())
+	for bit := range 8 * len(sound) {
+		damaged := []byte(sound)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		vfs.WriteFile(mem, formatFile, damaged)
+		if got := string(claim()); got != sound {
+			t.Fatalf("%q was mended to %q", damaged, got)
+		}
+	}
+	vfs.WriteFile(mem, formatFile, []byte(strings.ReplaceAll(sound, "1", "3")))
+	if _, err := Claim(mem); !errors.Is(err, ErrNewerFormat) {
+		t.Errorf("a newer format: %v", err)
 	}
 }
 
