@@ -1,0 +1,55 @@
+package api_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftwood/internal/gateway/api"
+)
+
+// pipes is a listener whose connections have no buffers, and follow a test's clock.
+type pipes chan net.Conn
+
+type fromLoopback struct{ net.Conn }
+
+var loopback = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 50000}
+
+func (fromLoopback) RemoteAddr() net.Addr { return loopback }
+func (p pipes) Addr() net.Addr            { return loopback }
+func (p pipes) Close() error              { close(p); return nil }
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, ok := <-p; ok {
+		return fromLoopback{conn}, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, listener, released := api.New(nil, ""), make(pipes), make(chan bool, 1)
+		server.Mount("GET /large", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Write(make([]byte, 1<<20))
+			released <- true
+		}))
+		go server.Serve(t.Context(), listener)
+		client, conn := net.Pipe()
+		defer client.Close()
+		listener <- conn
+		fmt.Fprint(client, "GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		for range 100 {
+			time.Sleep(20 * time.Second)
+			if _, err := io.ReadFull(client, make([]byte, 100)); err != nil {
+				t.Fatal("a slow client was dropped:", err)
+			}
+		}
+		if time.Sleep(10 * time.Minute); len(released) == 0 {
+			t.Error("the answer still waits for a client that reads nothing")
+		}
+	})
+}
