@@ -117,3 +117,29 @@ func TestOneForgedTestimonyCannotBlockAPut(t *testing.T) {
 		t.Error(result)
 	}
 }
+
+// hungJournal never ends a sync.
+type hungJournal struct {
+	*bench
+	waiting int
+}
+
+func (j *hungJournal) Sync(func(peer.Time, error)) { j.waiting++ }
+
+func TestAHungDiskDoesNotGatherWaitersWithoutBound(t *testing.T) {
+	const asked = 100_000
+	b, refused := newBench(nil), 0
+	journal := &hungJournal{bench: b}
+	b.node.Journal = journal
+	b.node.Start(0, Boot{})
+	for range asked {
+		b.node.durably(0, func(_ peer.Time, synced bool) {
+			if !synced {
+				refused++
+			}
+		})
+	}
+	if journal.waiting > asked/10 || journal.waiting+refused != asked {
+		t.Errorf("of %d, %d wait and %d were told that nothing is synced", asked, journal.waiting, refused)
+	}
+}

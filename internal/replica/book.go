@@ -23,6 +23,7 @@ type book struct {
 
 	restoredBadly    bool
 	appended, synced uint64 // records
+	awaitingSync     int    // callers
 	journalBytes     int
 	rewriteAt        peer.Time // when to try again after a failure, or zero
 }
@@ -41,6 +42,8 @@ const (
 	// journalSlack is how far the journal may outgrow twice its content before it is rewritten.
 	journalSlack = 1 << 20
 	rewriteRetry = 5 * time.Second
+	// maxAwaitingSync is seconds of the busiest keeper's calls. A disk that is further behind has hung.
+	maxAwaitingSync = 8192
 )
 
 // Restore takes back one of the journal's records, before Start.
@@ -138,7 +141,13 @@ func (n *Node) durably(now peer.Time, then func(now peer.Time, synced bool)) {
 		then(now, true)
 		return
 	}
+	if n.awaitingSync >= maxAwaitingSync {
+		then(now, false)
+		return
+	}
+	n.awaitingSync++
 	n.Journal.Sync(func(now peer.Time, err error) {
+		n.awaitingSync--
 		if err == nil {
 			n.synced = max(n.synced, upTo)
 		} else if n.rewriteAt == 0 {
