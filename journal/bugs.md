@@ -37,3 +37,8 @@
 | congestion: a process that waited for a core took that for a queue, and a LAN transfer ran at a sixth of its speed | The audit on an overloaded machine | `TestWaitingForACoreIsNotCongestion` |
 | congestion: beside a Cubic download in a deep buffer, the pace yielded until 1 Mbit/s was left | The experiment beside the kernel's TCP | `TestAGaugeDrainsAQueueButDoesNotYieldForEver` |
 | congestion: each reader of a crowded source took the queue that it found for distance, and so added to it | The simulated crowd | `TestACrowdDoesNotOverflowASource` |
+| replica: one report with the highest floor or generation, from any member, stopped puts for good: no write-off could overrule it | An independent review | `TestAnImpossibleLedgerDoesNoHarm`, `TestAWriteOffEndsAForgeryOfTheHighestGenerationThatIsBelieved` |
+| replica: one forged testimony overruled all the others, and had a put refused | Following up that review | `TestOneForgedTestimonyCannotBlockAPut` |
+| api: a client that stopped reading kept its body's room in the spool for ever | An independent review | `TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot` |
+| disk: one flipped bit made format 1 read as 3, and the node refused to start | An independent review | `TestNoFlippedBitPassesForANewerFormat` |
+| replica: callers waited for a hung disk's sync in a list with no bound | An independent review | `TestAHungDiskDoesNotGatherWaitersWithoutBound` |

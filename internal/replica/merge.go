@@ -100,15 +100,14 @@ func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *all
 }
 
 func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, reply replier) {
-	heeded := n.heed(from.ID, theirs)
-	n.merge(now, from.Contact, heeded, func(now peer.Time, merged bool) {
+	n.merge(now, from.Contact, theirs, func(now peer.Time, merged bool) {
 		if !merged {
 			return
 		}
-		if !theirs.asClerk {
-			n.heardFromOutside(now, from.Contact, theirs)
-		} else if len(heeded.runs) > 0 {
+		if theirs.asClerk {
 			n.heardFromClerk(now, theirs.span)
+		} else {
+			n.heardFromOutside(now, from.Contact, theirs)
 		}
 		mine := n.composeReport(theirs.span, theirs.rosters())
 		n.durably(now, func(now peer.Time, synced bool) {
@@ -143,6 +142,16 @@ func (n *Node) merge(now peer.Time, from peer.Contact, theirs report, done func(
 	m := &merge{n: n, from: from, report: theirs, done: done, todo: []difference{{extentOf(theirs.span.Arc()), theirs.digest}}}
 	n.merges = append(n.merges, m)
 	n.startMerges(now)
+}
+
+// believableGeneration is beyond any honest ledger's, and is allowed even by a clock that has been reset.
+const believableGeneration = 1 << 30
+
+// premature reports whether a ledger has more generations than there have been seconds since 1970.
+// A fixed limit could be claimed, leaving no number for the roster that overrules the claim.
+func (n *Node) premature(now peer.Time, l ledger.Ledger) bool {
+	generation := int64(l.Newest().Generation)
+	return generation > believableGeneration && generation > n.Wall(now).Unix()
 }
 
 // adopt merges the ledgers of a node whose names this one has.

@@ -24,7 +24,7 @@ func (s *storm) forge(forger *whole.Machine, l ledger.Ledger) {
 	s.Run(20 * time.Second)
 }
 
-func TestAKeepersImpossibleLedgerDoesNoHarm(t *testing.T) {
+func TestAnImpossibleLedgerDoesNoHarm(t *testing.T) {
 	for name, forged := range map[string]ledger.Ledger{
 		"a floor and no roster": {Floor: math.MaxInt32},
 		"the last generation":   ghosts(math.MaxInt32),
@@ -37,26 +37,11 @@ func TestAKeepersImpossibleLedgerDoesNoHarm(t *testing.T) {
 	}
 }
 
-func TestAMemberThatKeepsNothingCannotForgeALedger(t *testing.T) {
-	s := story(t, shape{Size: 30, Campuses: 3, AlwaysOn: 1})
-	s.AlwaysOn = 0
-	laptop := s.newcomer()
-	s.Run(5 * time.Second)
-	s.forge(laptop, ghosts(1000))
-	s.demand(PutsWork, s.checkService())
-}
-
-func TestAKeepersForgeryStaysOnItsArcsUntilAWriteOffEndsIt(t *testing.T) {
-	const size, slices = 100, 1 << 16
-	s := story(t, shape{Size: size, Campuses: 3, AlwaysOn: 1})
-	s.Run(time.Minute) // until the rosters of the boot, on which everybody sat, are settled
-	s.forge(s.Machines[size-1], ghosts(uint32(s.Calendar().Unix())))
-	harmed := 0
-	for _, m := range s.Members() {
-		harmed += m.Process.Replica.Stats().SlicesRefusingPuts
-	}
-	if t.Logf("%d%% of the slices refuse puts", 100*harmed/slices); harmed == 0 || harmed > slices/2 {
-		t.Error("the forger kept about a quarter")
+func TestAWriteOffEndsAForgeryOfTheHighestGenerationThatIsBelieved(t *testing.T) {
+	s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
+	s.forge(s.Machines[39], ghosts(uint32(s.Calendar().Unix())))
+	if s.checkService() == nil {
+		t.Fatal("the forgery no longer does any harm")
 	}
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(time.Minute, s.checkService))
