@@ -30,7 +30,9 @@ from just those strangers. All figures are simulated; the fleets of the trials h
 | **Anybody, with the three rules above** | 0 | 100% | 93, 100, 86% |
 | Seats and the window | 3 | 96.2% | 68% |
 | Also any keeper in view, and anybody while in doubt | 0 | 100% | 71, 55, 63% |
+| Also anybody in a process's first 30 s | 1 | 100% | 93, 100, 86% |
 
-Each exception that wins liveness back is also a moment at which a patient forger gets in. The strict rule is in the commit
+One storm in 300 may be chance, but each exception that wins liveness back is also a moment at which a patient forger gets in.
+The strict rule is in the commit
 "replica: keep a forged ledger to its sender's arcs, and let a write-off undo it", and was removed by "replica: heed every member's
 report again, since strangers bring honest news too". So a forgery can be undone, but is not contained: see [security.md](../docs/security.md).
