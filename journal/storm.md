@@ -1,0 +1,123 @@
+# Storms: simulating the whole node
+
+The storage protocol was written in one go, and its rule for *not found* had only been tested bare. We wanted its first
+test to be a hostile one, with a checker that knows the truth. [docs/storms.md](../docs/storms.md) says what was built.
+Every figure here is simulated. The trials were run before the last two rows of fixes below, or between them.
+
+## Choices
+
+- **One thread a seed, and many seeds at a time.** The ring's simulator splits one huge fleet over threads. A storm's
+  judge must see every disk at the instant of an acknowledgement, so it has a plain event heap of its own. A seed costs
+  about 0.8 core-seconds. The price is size: the largest trial, 10,000 nodes, took 15 minutes.
+- **A few kinds of fault a seed**, one to five of 26, and mostly small fleets. With all at once nothing gets acknowledged.
+- **Stories, not seeds, as regression tests.** Any change to a protocol gives every seed another history, so a named seed
+  soon tests nothing. Each story was run against the code from before its fix. Two of our first four passed there, and were
+  rewritten until they failed.
+- **Bugs are planted with `go build -overlay`**, so no switch ships. Storms catch six of the planted bugs within three seeds.
+  The race of two deletions took 335, so a story sets it up.
+
+## What it found
+
+We expected wrong 404s, and found none outside the excused cases. What gave way was liveness: 21 of the first 100 seeds never
+mended. [bugs.md](bugs.md) lists them. Most were one mistake, **a byte budget applied call by call**. A clerk decides only
+on answers that are all under 5 s old. Short of allowance, it asked one node every 5 s, for ever.
+
+| Step | Seeds that broke a promise |
+|---|---|
+| First run | 21 of 100 |
+| Pay for a round whole; send a roster's seats once a report; stand-ins for full holders | 4 of 200 |
+| The operator's order does not wait for the allowance | 3 of 1,000 |
+| Charge real bytes; reports and deletions get allowances of their own | 2 of 1,500 |
+| A burst of 1 MB for each clerk, whose debt ends with it; recovery must take 75 s, not 150 | 4 of 2,500 |
+| Name more strays; a starting node joins a member that knocks | 3 of 1,500 |
+| A founder hands over at once, and its sign-off is told | 2 of 5,000 |
+
+Our wrong guesses:
+
+- That a small burst (120 KB) protects the budget. It stretched a boot's work over minutes, in which puts made it dearer:
+  one lab sent 13,500 B/s three minutes after the start. With 1 MB it is over within 10 s.
+- That nobody need be told of a settled roster. Those who had no seat on it must be, or the news dies with two nodes.
+- That dead seats can be sought ever more rarely, up to five minutes. A healed cut then took that long to end its doubt. It is
+  now a minute, or 3 s for each seat outside the window if that is longer.
+- One of the failures in 2,500 was the test's. Failing disks had shrunk a roster of seven to four seats, and two of those were
+  destroyed, which the design says needs a write-off. The excuse for "under five keepers" now leaves out failing disks.
+
+## The full run
+
+Seeds 1 to 2,000 and 7,001 to 10,000, at "replica: let a founder hand over at once" (f27a4f8): 198,110 acknowledged puts
+and 1,370,285 gets. **No verdict of safety was broken.** Two seeds did not mend in time:
+
+- Seed 1981 had a blob still at two copies after 200 s. It is open.
+- Seed 8690 was the test's fault. Disks that went back to before their first sync are empty, and were not counted as lost.
+
+Service was back within 15 s of the ring, or of the operator's order, in 4,739 of the 5,000.
+
+| Excused | Seeds | Cases |
+|---|---|---|
+| N1, lost blobs | 614 | 4,412 |
+| N2, doubt until the operator's order | 1,199 | |
+| N3, false 404s after a write-off | 282 | 3,504 |
+| N4, false 404s after old or cloned disks | 12 | 105 |
+| N9, false 404s after a second founding | 49 | 668 |
+
+These are many because storms destroy up to four fifths of a fleet at once, and order write-offs in the middle of cuts.
+
+## Half of 200 nodes vanish
+
+| Always on | Seed | Puts, 40 to 60 s later | Gets of surviving blobs | 404s before; 10 s after the order | Blobs lost of 1,000 |
+|---|---|---|---|---|---|
+| 20% | 1 | 100% | 100% | 0%; 100% | 33 |
+| none | 1 | **97.5%** | 100% | 0%; 100% | 57 |
+| none | 2, 3, 4 | 100% | 100% | 0%; 100% | 58, 72, 45 |
+
+With no order, and the day's wait cut to five minutes, 404s were 0% at four minutes and 100% at six.
+
+The miss is the rule's own: 1.8% of the ring had lost 19 or more of its 24 keepers, and nothing can tell that from a cut.
+A model with nothing but positions on a ring gives 0.2% on average, and over 1% in one such loss of eighteen.
+
+## A tenth of 1,000 members hostile
+
+They hold their share of copies and seats, and then garble, drip, deny, forge and flood descriptors, or swallow, misroute or
+usurp lookups: a seventh each. There was no wrong answer.
+
+| Always on | Gets | Within 2 s | p99 (all honest) | Puts | Absent keys given 404 |
+|---|---|---|---|---|---|
+| 10% | 100% of 3,691 | 99.89% | 828 ms (334) | 95.3% | 32% |
+| none | 100% of 3,613 | 99.70% | 1,148 ms (341) | 96.3% | 42% |
+
+One liar in a window who offers an absent key turns its 404 into 503. We left that: he could as well claim the name, and one
+honest node's word for a name must always count. We did not trace the refused puts. Nobody here forges a ledger.
+
+## Maintenance
+
+Eight minutes of 4% churn a minute, with about eight blobs a node and no clients. Every node is read over every minute that
+starts on a multiple of 10 s. "Counted" is the two layers' own meters; the wire has every datagram.
+
+| Nodes | Always on | Mean B/s: counted; wire | Busiest minute: counted (overlay + storage) | Minutes over 5,000 | Busiest on the wire |
+|---|---|---|---|---|---|
+| 120 | 20% | 1,200; 1,206 | 2,644 (1,672 + 972) | 0 of 4,896 | 2,651 |
+| 1,200 | 10% | 1,265; 1,269 | **5,754** (2,689 + 3,065) | 1 of 48,670 | 6,016 |
+| 120, four seeds | none | 2,108; 2,250 | 4,412 to **5,407** (3,440 + 1,966) | 3 of 19,546 | 7,740 |
+| 1,200 | none | 2,349; 2,500 | **5,237** (3,478 + 1,758) | 2 of 48,654 | 7,892 |
+
+So the mean is under half of the budget and nearly flat in the size, but **the busiest node goes over in a rare minute**, by up
+to 15%. Where laptops keep, the wire also carries the censuses and offers that arrange repairs, which we do not count as
+maintenance. Counted so, the busiest minute is nearly 8,000. Stores here are small; names of a full lab machine are paced, and were not simulated.
+
+Two changes got it this far. Clerks no longer tell a roster's own seats that it is settled. And a large roster is renewed
+within 45 s of the last only for twice the usual cause: without that, 14 minutes were over in place of 3, and storage's mean was 698 B/s, not 597.
+From 10 s after 120 nodes boot together, the busiest minute is 1,874 B/s with labs and 2,581 without.
+
+## A crowd
+
+10,000 nodes, a tenth always on, under churn; first reads of 2 MB. The transport is a model that is kinder than any real one,
+so compare the rows and not the milliseconds.
+
+| Gets | Within 2 s | p50 | p99 |
+|---|---|---|---|
+| Cold blobs, 200 a second | 100% of 6,072 | 247 ms | 346 ms |
+| One blob, 515 a second for 9.7 s, holders alone | 8.3% of 4,976 | 11,753 ms | 15,181 ms |
+| The same, with readers as sources | 99.92% of 4,950 | 348 ms | 1,009 ms |
+
+A cold get took 4.67 hops, the one to the holder included; at 1,000 nodes it took 2.31. There a node's own view and its
+recent lookups often spare the lookup, a gain that fades with size.
