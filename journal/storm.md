@@ -47,7 +47,8 @@ Our wrong guesses:
 Seeds 1 to 2,000 and 7,001 to 10,000, at "replica: let a founder hand over at once" (f27a4f8): 198,110 acknowledged puts
 and 1,370,285 gets. **No verdict of safety was broken.** Two seeds did not mend in time:
 
-- Seed 1981 had a blob still at two copies after 200 s. It is open.
+- Seed 1981 had a blob still at two copies after 200 s. Its holders had used up their allowance for asking in vain (disks had
+  been full), and that allowance also holds back the sweep that finds real repairs. This is not fixed.
 - Seed 8690 was the test's fault. Disks that went back to before their first sync are empty, and were not counted as lost.
 
 Service was back within 15 s of the ring, or of the operator's order, in 4,739 of the 5,000.
