@@ -48,8 +48,11 @@ Seeds 1 to 2,000 and 7,001 to 10,000, at "replica: let a founder hand over at on
 and 1,370,285 gets. **No verdict of safety was broken.** Two seeds did not mend in time:
 
 - Seed 1981 had a blob still at two copies after 200 s. Its holders had used up their allowance for asking in vain (disks had
-  been full), and that allowance also holds back the sweep that finds real repairs. This is not fixed.
+  been full), and that allowance also holds back the sweep that finds real repairs. Now only blobs that have failed before wait for it.
 - Seed 8690 was the test's fault. Disks that went back to before their first sync are empty, and were not counted as lost.
+
+The 200 s was itself a mistake: the deadline had been raised from 150 s after seeds missed it. It is 150 s again, and strays
+report every minute in place of every two.
 
 Service was back within 15 s of the ring, or of the operator's order, in 4,739 of the 5,000.
 

@@ -15,13 +15,15 @@ import (
 // repair pulls every blob whose name this node knows, whose holder it is, and which it lacks.
 // Keys are found by a sweep or as their names arrive, counted in a census, and fetched rarest first.
 type repair struct {
-	fresh    []blob.Key
-	counting bool
-	queue    []shortage        // fewest copies first
-	underway map[blob.Key]bool // in a census, in the queue or being fetched
-	fetching int
-	futile   allowance // for asking about blobs that nobody has
-	restAt   peer.Time // the store had no room; nothing is fetched until then
+	fresh     []blob.Key
+	counting  bool
+	queue     []shortage        // fewest copies first
+	underway  map[blob.Key]bool // in a census, in the queue or being fetched
+	fetching  int
+	futile    allowance // for asking again about the blobs in thwarted
+	thwarted  names.Set // blobs that nobody had, or that found no room, when last tried
+	againFrom blob.Key  // the first of those whose turn it is
+	restAt    peer.Time // the store had no room; nothing is fetched until then
 
 	sweep   *sweep
 	sweepAt peer.Time
@@ -38,10 +40,11 @@ type shortage struct {
 type sweep struct {
 	next          blob.Key
 	duty, missing int
+	putOff        bool // some blob that was thwarted before had to wait for the allowance
 }
 
 const (
-	maxRepairs = 4 // at once; the transport holds them below clients' traffic
+	maxRepairs = 8 // at once, for small blobs wait on round trips; the transport holds them below clients' traffic
 	// The queue is how far ahead the rarest blobs are picked.
 	maxRepairQueue = 1024
 	maxFresh       = 1024
@@ -89,7 +92,7 @@ func (n *Node) repairCopies(now peer.Time) {
 		return
 	}
 	keys := n.takeFresh()
-	if len(keys) == 0 && r.futile.allows(now) {
+	if len(keys) == 0 {
 		keys = n.sweepOn(now)
 	}
 	if len(keys) > 0 {
@@ -144,7 +147,7 @@ func (n *Node) sweepOn(now peer.Time) (keys []blob.Key) {
 				continue
 			}
 			if w.duty++; !n.held.Has(key) {
-				if w.missing++; !r.underway[key] {
+				if w.missing++; !r.underway[key] && r.mayTry(now, key) {
 					keys, r.underway[key] = append(keys, key), true
 				}
 			}
@@ -154,9 +157,30 @@ func (n *Node) sweepOn(now peer.Time) (keys []blob.Key) {
 			return keys
 		}
 	}
-	r.sweep, n.stats.Missing = nil, w.missing
+	if r.sweep, n.stats.Missing = nil, w.missing; !w.putOff {
+		r.againFrom = blob.Key{}
+	}
+	if w.missing == 0 {
+		r.thwarted = names.Set{}
+	}
 	n.adjustShed(now, w.duty)
 	return keys
+}
+
+// mayTry lets a first attempt go at once. Only those that have failed before wait, in turn, for the
+// allowance, so that blobs which cannot be had never hold up those that can.
+func (r *repair) mayTry(now peer.Time, key blob.Key) bool {
+	if !r.thwarted.Has(key) {
+		return true
+	}
+	r.sweepAgain(now)
+	if key.Compare(r.againFrom) < 0 {
+		return false
+	}
+	if r.sweep.putOff = r.sweep.putOff || !r.futile.allows(now); !r.sweep.putOff {
+		r.againFrom = names.After(key)
+	}
+	return !r.sweep.putOff
 }
 
 // adjustShed has a keeper whose duty outgrows its store pass some keys on to the next in line.
@@ -216,6 +240,7 @@ func (n *Node) queueRepairs(now peer.Time, keys []blob.Key, sources []contacts, 
 			continue
 		}
 		futile++
+		r.thwarted.Add(key)
 		delete(r.underway, key)
 		r.sweepAgain(now)
 	}
@@ -237,11 +262,13 @@ func (n *Node) repairCopy(now peer.Time, s shortage) {
 		if errors.Is(err, ErrNoRoom) {
 			r.restAt = now + firstRetry
 			n.surplus.pressed = true
+			r.thwarted.Add(s.key)
 			n.findStandIn(now, s)
 		}
 		if err != nil {
 			r.sweepAgain(now)
 		} else {
+			r.thwarted.Remove(s.key)
 			n.stats.Missing = max(0, n.stats.Missing-1)
 		}
 		n.alarms.Set(now, n.repairCopies)

@@ -31,7 +31,7 @@ const (
 	// nobody with a ledger.
 	firstReportGap = 2 * time.Second
 	coldReportGap  = 10 * time.Second
-	lastReportGap  = 2 * time.Minute // a clerk that has restarted knows of no strays for so long
+	lastReportGap  = time.Minute // a clerk that has restarted knows of no strays for so long
 	// neglect is when a keeper stops waiting for its clerk's refresh.
 	neglect    = refresh * 5 / 2
 	maxReports = 8

@@ -21,8 +21,8 @@ const (
 	ringTime = 40 * overlay.DefaultRound
 	// A clerk asks a silent seat again after a minute at most, and a repair is repeated as often.
 	serviceTime = 75 * time.Second
-	// A stray reports every two minutes, and then a repair must come round again.
-	mendTime = 200 * time.Second
+	// A stray reports every minute, and then a repair must come round again.
+	mendTime = 150 * time.Second
 	// probes is how many puts and absent keys must work at once.
 	probes = 8
 )

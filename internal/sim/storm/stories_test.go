@@ -138,3 +138,18 @@ func TestTheFoundersSignOffOutlivesItAndAClerk(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
+
+func TestLostBlobsDoNotHoldUpTheRepairOfOthers(t *testing.T) {
+	s := story(t, shape{Size: 40, Campuses: 3})
+	for range 4000 {
+		s.Pick((*whole.Machine).Running).Put(s.NewBlob(1<<10), func(whole.Answer) {})
+		s.Run(5 * time.Millisecond)
+	}
+	s.Run(10 * time.Second)
+	for _, m := range s.Machines[12:] { // a quarter of the blobs go with them, and are asked for in vain
+		m.Destroy()
+	}
+	s.demand(FullCopies, s.Await(time.Minute, s.checkCopies))
+	s.Machines[11].Destroy()
+	s.demand(FullCopies, s.Await(time.Minute, s.checkCopies))
+}
