@@ -39,8 +39,13 @@ type campus struct {
 
 func startCampus(t *testing.T) campus {
 	network := localtest.Start(t, sized(7, 20))
-	nodes := network.Nodes()
-	c := campus{network, nodes[0], nodes[len(nodes)/2]}
+	named := func(name string) *localnet.Node {
+		nodes := network.Nodes()
+		return nodes[slices.IndexFunc(nodes, func(n *localnet.Node) bool { return n.Name == name })]
+	}
+	// The lecturer's node is the founder. To lose that in a network's first seconds is a fault of its
+	// own, which leaves "not found" in doubt: see journal/courses.md.
+	c := campus{network, named("node-1"), named("node-2")}
 	network.Put(c.lecturer, []byte("the network takes puts"))
 
 	ctx, stop := context.WithCancel(context.Background())

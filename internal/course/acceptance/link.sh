@@ -44,9 +44,11 @@ key=$(ip netns exec $campus ./driftwood publish data --api 127.0.0.1:8000)
 node $home 10.9.0.2 99 --join 10.9.0.1:7000 --store-size 1 --cache-size 1
 await $home 99
 
+carried() { tc -s -n $campus qdisc show dev wire | awk '/Sent/ { print $2 }'; }
+
 victim=1
 measure() { # WHAT COMMAND...
-	local began=$EPOCHREALTIME due=$((SECONDS + 10)) transfer
+	local began=$EPOCHREALTIME due=$((SECONDS + 10)) before=$(carried) transfer
 	(ip netns exec $home "${@:2}" && echo "$EPOCHREALTIME" >ended) &
 	transfer=$!
 	while kill -0 $transfer 2>/dev/null; do
@@ -60,8 +62,8 @@ measure() { # WHAT COMMAND...
 		sleep 1
 	done
 	cmp data copy
-	awk -v what="$1" -v mb="$megabytes" -v began="$began" -v ended="$(cat ended)" \
-		'BEGIN { printf "%s: %d MB in %.1f s is %.1f Mbit/s\n", what, mb, ended - began, mb * 8 / (ended - began) }'
+	awk -v what="$1" -v mb="$megabytes" -v began="$began" -v ended="$(cat ended)" -v wire=$(($(carried) - before)) \
+		'BEGIN { printf "%s: %d MB in %.1f s is %.1f Mbit/s; the link carried %d MB\n", what, mb, ended - began, mb * 8 / (ended - began), wire / 1e6 }'
 	rm copy ended
 }
 measure "fetch" ./driftwood fetch "$key" -o copy --api 127.0.0.1:8099
