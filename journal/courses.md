@@ -63,9 +63,34 @@ We first allowed 16 MiB for every manifest. The worst tree that we could build (
 
 ## The whole of it
 
-RESULTS
+`go test ./internal/course/acceptance -v -full` uses 20 nodes, and replaces one every 20 s (15% a minute). Everything came back byte for byte.
+
+| | Bodies over TCP, load average 100 | Over UDP, load average 50 to 1,200 | Peak memory |
+|---|---|---|---|
+| 2 GB: publish / again after a 1% edit | 10.7 / 6.7 s | 25.1 / 11.9 s | 79 MB |
+| 2 GB: fetch by its `sha256sum` | 11.8 s | 19.3 s | 61 MB |
+| 10,000 files: publish / fetch | 37.0 / 8.3 s | 68.3 / 5.4 s | 34 MB |
+| `rclone check --download` of them (rclone paces its calls) | 126 s | 126 s | |
+| 200 MB: `git lfs push` / `git clone` through another node | 1.5 / 2.4 s | 2.7 / 5.6 s | |
+| `ffmpeg` seeks to 45 s of 60, and decodes the same frames as from disk | 0.3 s | 0.5 s | |
+
+The columns do not compare transports, since the load differs so. In the UDP run the tree first took 339 s to publish, while other work had
+tasks waiting on the disk half the time, and the run met its eight-minute limit. The row is from a second run of the tree alone.
+
+[link.sh](../internal/course/acceptance/link.sh) fetches 1 GB over a 100 Mbit/s token bucket with 1,500-byte packets, no cache and no added
+delay, while one of eight holders is replaced every 20 s. The aim is 85%.
+
+| Load average | `fetch` | `GET /files/` |
+|---|---|---|
+| 50 to 57 | **90.3%** | **92.1%** |
+| 510 to 980, a few commits earlier | 83.4% | 81.3% |
+
+In the first row the link carried 1,094 MB in the 88.6 s of the fetch, so it was 99% busy. We put the second down to nodes waiting for a
+core, but did not count the link's bytes then. This measurement needs root and a quiet machine, so `make test` leaves it out.
 
 ## What it found below
 
-Two of seven nodes killed within three seconds of the ring's forming left some names at 503 for the two minutes that we waited. That ended
-with "replica: pay for a clerk's round whole…" (stuck in 3 of 6 runs before, 0 of 3 after). FOUNDER
+Two of seven nodes killed within three seconds of the ring's forming left some names at 503 for the two minutes that we waited. With
+806b3d1, "replica: pay for a clerk's round whole…", such doubt went from 3 of 6 runs to 0 of 3. Killing the *founder* within about a second of the
+first put still left it, in 5 of 6 runs. [docs/promises.md](../docs/promises.md) states that limit, and f27a4f8 has since shortened the founder's
+hand-over; we did not measure again. The tests here keep the founder alive.
