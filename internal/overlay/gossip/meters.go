@@ -86,6 +86,15 @@ func (r *RoundTrips) Timeout(campus peer.Campus) time.Duration {
 	return min(time.Duration(seconds*float32(time.Second)), maxRoundTrip) + timeoutSlack
 }
 
+// OneWay is how long a message to that campus usually takes, or zero if that is not known.
+func (r *RoundTrips) OneWay(campus peer.Campus) time.Duration {
+	i, known := r.find(campus)
+	if !known {
+		return 0
+	}
+	return time.Duration(r.campuses[i].mean / 2 * float32(time.Second))
+}
+
 func (r *RoundTrips) find(campus peer.Campus) (int, bool) {
 	return slices.BinarySearchFunc(r.campuses, campus, func(c roundTrip, campus peer.Campus) int {
 		return int(c.campus) - int(campus)

@@ -25,6 +25,7 @@ const (
 // forwarding is a query that has yet to be acknowledged by a next hop.
 type forwarding struct {
 	query
+	began peer.Time // when the lookup did, by this node's clock
 	avoid []ring.ID // who has been tried as a step on the way
 
 	hop     topology.Hop
@@ -49,6 +50,11 @@ func (r *Router) forward(now peer.Time, f *forwarding) (to ring.ID, sent bool) {
 		r.own(now, &f.query)
 		return 0, false
 	case f.hops >= maxHops || f.sends >= maxSends:
+		return 0, false
+	}
+	// A hop that was only late has the query too, so each retry may fork it. The copies must not outlive
+	// the lookup, or they go on multiplying in the very queues that they fill (journal/overload.md).
+	if f.age = now - f.began + r.port.RTT.OneWay(hop.To.Campus); f.age >= Patience {
 		return 0, false
 	}
 	if hop.To.ID != f.hop.To.ID {

@@ -76,7 +76,7 @@ func (r *Router) attempt(now peer.Time, s *started) {
 	s.origin, s.originCampus, s.relay = r.port.Self.Contact, r.port.Self.Campus, !r.routes.Placed()
 	s.retryAt = min(now+attemptTime, s.expiry)
 	r.port.WakeAt(s.retryAt)
-	if to, sent := r.forward(now, &forwarding{query: s.query, avoid: slices.Clone(s.firstHops)}); sent {
+	if to, sent := r.forward(now, &forwarding{query: s.query, began: s.expiry - Patience, avoid: slices.Clone(s.firstHops)}); sent {
 		s.firstHops = append(s.firstHops, to)
 	}
 }
@@ -147,7 +147,7 @@ func (r *Router) receiveQuery(now peer.Time, m *gossip.Message, q query) {
 		q.origin = m.From.Contact // a founder may not know its own address yet
 	}
 	if !q.relay {
-		r.forward(now, &forwarding{query: q})
+		r.forward(now, &forwarding{query: q, began: now - q.age})
 		return
 	}
 	// A guest's firewall would drop an answer from the owner, to whom it has sent nothing.

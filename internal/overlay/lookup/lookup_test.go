@@ -152,3 +152,27 @@ func TestAFloodOfQueriesIsBounded(t *testing.T) {
 		t.Errorf("%d queries are held, want %d", len(r.forwarding), maxOpen)
 	}
 }
+
+// Acknowledgements come too late, so every retry is a copy, which its receiver retries in turn.
+func TestCopiesOfAQueryDieWithTheirLookup(t *testing.T) {
+	const age = Patience - 250*time.Millisecond
+	first := newRig()
+	q := query{id: 1, origin: info(50).Contact, age: age}
+	first.receive(50, gossip.Query, q.write)
+	first.run(2 * Patience)
+	first.expectSentTo(t, 1, 2, 3) // one for each timeout that it had left
+
+	second := newRig()
+	second.receive(50, gossip.Query, first.queries[2].write)
+	second.run(2 * Patience)
+	second.expectSentTo(t, 1)
+}
+
+func TestAQueryFromAVersionWithoutAgesIsForwarded(t *testing.T) {
+	r := newRig()
+	r.receive(50, gossip.Query, func(w *wire.Writer) {
+		(&query{id: 1, origin: info(50).Contact}).write(w)
+		*w = (*w)[:len(*w)-1]
+	})
+	r.expectSentTo(t, 1)
+}

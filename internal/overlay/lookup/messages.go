@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"time"
+
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -9,6 +11,9 @@ import (
 
 // maxDead bounds the presumed owners that one lookup may pass over.
 const maxDead = 12
+
+// ageUnit fits Patience into a byte.
+const ageUnit = 10 * time.Millisecond
 
 // query is a lookup on its way to the owner.
 type query struct {
@@ -22,6 +27,9 @@ type query struct {
 	origin       peer.Contact
 	originCampus peer.Campus
 	dead         []ring.ID // presumed owners that have been passed over
+
+	// age is about how long ago the lookup began. Clocks differ, so each hop adds its own share.
+	age time.Duration
 }
 
 func (q *query) write(w *wire.Writer) {
@@ -34,6 +42,7 @@ func (q *query) write(w *wire.Writer) {
 	w.Addr(q.origin.Addr)
 	w.U16(uint16(q.originCampus))
 	gossip.WriteIDs(w, q.dead)
+	w.U8(uint8(q.age / ageUnit))
 }
 
 func readQuery(r *wire.Reader) (q query, ok bool) {
@@ -42,6 +51,9 @@ func readQuery(r *wire.Reader) (q query, ok bool) {
 	q.origin = peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}
 	q.originCampus = peer.Campus(r.U16())
 	q.dead = gossip.ReadIDs(r, maxDead)
+	if r.More() { // older versions send none
+		q.age = time.Duration(r.U8()) * ageUnit
+	}
 	return q, r.OK() && q.origin.ID != 0 && q.hops <= maxHops
 }
 
