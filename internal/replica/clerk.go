@@ -194,7 +194,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 	const lookupCost = 1000 // bytes, with its first contacts
 	c.budget.spend(now, lookupCost)
 	c.n.stats.UpkeepBytes += lookupCost
-	c.n.seek(now, p.ID, call)
+	c.n.seeker.seek(now, p.ID, call)
 }
 
 // knownTo is the rosters whose seats a correspondent need not be sent. If that is a wrong guess, its

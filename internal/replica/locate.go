@@ -28,13 +28,6 @@ func (n *Node) locate(now peer.Time, slice placement.Slice, done func(peer.Time,
 	})
 }
 
-// seek finds the address of a node that is known only by its id. It may call done before it returns.
-func (n *Node) seek(now peer.Time, id ring.ID, done func(now peer.Time, at peer.Contact, found bool)) {
-	n.Overlay.Lookup(now, id, false, func(now peer.Time, found peer.Found) {
-		done(now, found.Owner.Contact, found.OK && found.Owner.ID == id)
-	})
-}
-
 // directory remembers the windows that lookups brought, the latest last. A body proves itself, so a
 // get may try a stale window first, and save the lookup.
 type directory []learntWindow

@@ -142,7 +142,7 @@ func (p *poll) seekSeats(now peer.Time) {
 		}
 		p.sought[seat.ID] = true
 		p.waiting++
-		p.n.seek(now, seat.ID, func(now peer.Time, at peer.Contact, found bool) {
+		p.n.seeker.seek(now, seat.ID, func(now peer.Time, at peer.Contact, found bool) {
 			if found {
 				p.askAll(now, contacts{at}, 1)
 			}

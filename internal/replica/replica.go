@@ -50,6 +50,7 @@ type Node struct {
 	// What this node believes of the keepers, and its place among them.
 	duty      duty
 	directory directory
+	seeker    seeker
 
 	clerks        []*clerk
 	writeOffUntil peer.Time // the operator's order is in force until then
@@ -76,6 +77,7 @@ func New(config Config) *Node {
 		banned:  map[blob.Key]bool{},
 		strikes: map[ring.ID]strike{},
 		readers: readers{},
+		seeker:  seeker{overlay: config.Overlay},
 	}
 	n.repair.futile = allowance{rate: futileRate, burst: futileBurst}
 	n.repair.underway = map[blob.Key]bool{}
