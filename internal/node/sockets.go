@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/datagram"
@@ -14,6 +15,10 @@ import (
 // inboxSize rides out a few thousand handshakes' worth of delay. Beyond it datagrams are dropped,
 // as the network might have.
 const inboxSize = 2048
+
+// staleAfter is how long a message may wait in the inbox. A caller gives up after about a second, for both
+// ways, so a node that works through an older backlog is busy and of use to nobody (journal/overload.md).
+const staleAfter = 500 * time.Millisecond
 
 // sockets is all that a node has open to other nodes.
 type sockets struct {
@@ -43,23 +48,34 @@ func (s *sockets) sendProbe(to netip.AddrPort, datagram []byte) {
 // serve runs until close. Messages are handled on a goroutine of their own, so that bodies keep
 // flowing while the layers check a signature or wait for their lock.
 func (s *sockets) serve(receive datagram.Handler) {
-	type arrival struct {
-		from     netip.AddrPort
-		datagram []byte
-	}
 	inbox := make(chan *arrival, inboxSize)
 	go func() {
 		defer close(inbox)
 		s.main.Serve(func(from netip.AddrPort, datagram []byte) {
 			select {
-			case inbox <- &arrival{from, bytes.Clone(datagram)}:
+			case inbox <- &arrival{from, bytes.Clone(datagram), time.Now()}:
 			default:
 				s.dropped.Add(1)
 			}
 		}, s.bulk.Receive)
 	}()
+	s.drain(inbox, time.Since, receive)
+}
+
+type arrival struct {
+	from     netip.AddrPort
+	datagram []byte
+	at       time.Time
+}
+
+// drain hands on what is still fresh, until the inbox is closed.
+func (s *sockets) drain(inbox <-chan *arrival, since func(time.Time) time.Duration, receive datagram.Handler) {
 	for a := range inbox {
-		receive(a.from, a.datagram)
+		if since(a.at) > staleAfter {
+			s.dropped.Add(1)
+		} else {
+			receive(a.from, a.datagram)
+		}
 	}
 }
 
