@@ -113,7 +113,9 @@ func (r *Router) tickForwarding(now peer.Time) {
 		} else if f.tries >= ownerTries && now-f.since >= ownerTime {
 			f.passOver(id)
 		}
-		r.forward(now, f)
+		if r.retries.take(now) {
+			r.forward(now, f)
+		}
 	}
 }
 
@@ -158,8 +160,10 @@ func (r *Router) tickAnswering(now peer.Time) {
 	for _, a := range r.answering {
 		if now < a.retryAt {
 			r.port.WakeAt(a.retryAt)
-		} else {
+		} else if r.retries.take(now) {
 			r.sendAnswer(now, a)
+		} else {
+			a.tries = answerTries
 		}
 	}
 	r.answering = slices.DeleteFunc(r.answering, func(a *answering) bool { return a.tries >= answerTries })
@@ -169,7 +173,7 @@ func (r *Router) tickAnswering(now peer.Time) {
 // the slowest 1% of lookups (journal/lookup-tail.md).
 func (r *Router) send(now peer.Time, to peer.Contact, campus peer.Campus, kind gossip.Kind, body func(*wire.Writer)) {
 	r.port.Send(now, to, kind, body)
-	if campus != r.port.Self.Campus {
+	if campus != r.port.Self.Campus && r.retries.ample(now) {
 		r.port.Send(now, to, kind, body)
 	}
 }

@@ -21,7 +21,7 @@ const (
 	// attemptTime is when the origin starts again. Under churn 99.9% of lookups are answered sooner.
 	attemptTime = 400 * time.Millisecond
 	// maxHops ends a lookup that goes round in circles while two rings merge.
-	maxHops = 32
+	maxHops = 20
 	// maxOpen bounds each table of lookups in progress. It allows 30,000 a second.
 	maxOpen = 2048
 )
@@ -45,6 +45,7 @@ type Router struct {
 	answering  []*answering
 	seen       [32]uint64 // the latest queries: a lost acknowledgement must not make two of one
 	seenNext   int
+	retries    retryBudget
 }
 
 // started is a lookup whose origin is this node.
@@ -101,8 +102,11 @@ func (r *Router) Tick(now peer.Time) {
 		switch {
 		case now >= s.expiry:
 			r.finish(now, s.id, peer.Found{})
-		case now >= s.retryAt:
+		case now >= s.retryAt && r.retries.take(now):
 			r.attempt(now, s)
+		case now >= s.retryAt:
+			s.retryAt = s.expiry
+			r.port.WakeAt(s.expiry)
 		default:
 			r.port.WakeAt(s.retryAt)
 		}
@@ -126,6 +130,7 @@ func (r *Router) Receive(now peer.Time, m *gossip.Message) {
 		}
 	case gossip.QueryAck:
 		id := m.Body.U64()
+		r.retries.earn()
 		r.forwarding = slices.DeleteFunc(r.forwarding, func(f *forwarding) bool { return f.id == id && f.sentTo(m.From.ID) })
 	case gossip.AnswerAck:
 		id := m.Body.U64()

@@ -176,3 +176,15 @@ func TestAQueryFromAVersionWithoutAgesIsForwarded(t *testing.T) {
 	})
 	r.expectSentTo(t, 1)
 }
+
+func TestRetriesAreBoundedWhenNobodyAcknowledges(t *testing.T) {
+	const lookups = 200
+	r := newRig()
+	for id := range uint64(lookups) {
+		r.receive(50, gossip.Query, (&query{id: id + 1, origin: info(50).Contact}).write)
+	}
+	r.run(2 * Patience)
+	if most := lookups + retryBurst + int(Patience/retryGap); len(r.queries) > most {
+		t.Errorf("%d queries were sent for %d lookups, want at most %d", len(r.queries), lookups, most)
+	}
+}
