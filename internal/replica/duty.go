@@ -34,8 +34,9 @@ type stretch struct {
 }
 
 const (
-	// scarcePatience keeps a view that is briefly short of stable nodes from drafting a laptop.
-	scarcePatience = 3 * time.Second
+	// A view must be short of stable nodes for a while before it drafts a laptop. The larger the fleet, the
+	// likelier that it is the view which has failed, and the dearer the mistake.
+	leastPatience, patiencePerNode, mostPatience = 3 * time.Second, 20 * time.Millisecond, 5 * time.Minute
 	// A node that is drafted again stays twice as long each time, so a noisy estimate cannot make it flap.
 	firstStay, longestStay = 10 * time.Second, time.Hour
 )
@@ -78,13 +79,17 @@ func (n *Node) judgeScarcity(now peer.Time) {
 		d.needed = true
 	case d.scarceFrom == 0:
 		d.scarceFrom = now
-	case now-d.scarceFrom >= scarcePatience:
+	case now-d.scarceFrom >= n.scarcePatience():
 		if now-d.stayUntil > longestStay {
 			d.stay = 0
 		}
 		d.stay = min(max(2*d.stay, firstStay), longestStay)
 		d.needed, d.scarceFrom, d.stayUntil = true, 0, now+d.stay
 	}
+}
+
+func (n *Node) scarcePatience() time.Duration {
+	return min(max(time.Duration(n.Overlay.Population())*patiencePerNode, leastPatience), mostPatience)
 }
 
 func (n *Node) redrawStretches(now peer.Time) {

@@ -30,6 +30,8 @@ const (
 	// A search that fails is repeated, for views mend within a second or two.
 	maxPolls = 3
 	pollGap  = 400 * time.Millisecond
+	// A poll costs ten times what a get does. These bound those that are repeated, or made under strain.
+	repollRate, repollBurst = 0.03, 6 // a second, and at once
 )
 
 // A get asks the key's holders, and polls the slice only if they do not deliver.
@@ -65,7 +67,7 @@ func (n *Node) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 	}
 	n.alarms.Set(now+lookupPatience, func(now peer.Time) {
 		if g.result.Located == 0 {
-			g.widen(now)
+			g.hedge(now)
 		}
 	})
 	n.locate(now, placement.SliceOf(key), g.askHolders)
@@ -76,8 +78,15 @@ func (g *get) askHolders(now peer.Time, found located) {
 	for _, holder := range placement.LineOf(found.window).Holders(g.key) {
 		g.ask(now, holder.Contact)
 	}
-	g.n.alarms.Set(now+widenAfter, g.widen)
+	g.n.alarms.Set(now+widenAfter, g.hedge)
 	g.advance(now)
+}
+
+// hedge stops waiting for the usual way, unless everything is slow.
+func (g *get) hedge(now peer.Time) {
+	if !g.n.calls.Strained(now) {
+		g.widen(now)
+	}
 }
 
 // widen starts a poll, unless bytes are flowing or a poll is running.
@@ -88,6 +97,13 @@ func (g *get) widen(now peer.Time) {
 	if now-g.began >= searchLimit {
 		g.expire(now)
 		return
+	}
+	if g.polls == 0 && g.n.calls.Strained(now) {
+		if !g.n.repolls.allows(now) {
+			g.finish(now, errors.New("most machines are answering late or not at all"))
+			return
+		}
+		g.n.repolls.spend(now, 1)
 	}
 	p := g.n.newPoll(kindInquire, g.question())
 	p.heard = func(now peer.Time, t testimony, reply call.Reply) {
@@ -109,10 +125,11 @@ func (g *get) judge(now peer.Time) {
 	case !g.named && g.firstOffer == 0 && p.conclusive(now):
 		g.finish(now, ErrNotFound)
 	case !p.exhausted():
-	case g.polls >= maxPolls && g.transfer == nil && len(g.offers) == 0:
+	case (g.polls >= maxPolls || !g.n.repolls.allows(now)) && g.transfer == nil && len(g.offers) == 0:
 		g.finish(now, g.failure())
 	default:
 		p.closed = true
+		g.n.repolls.spend(now, 1)
 		g.n.alarms.Set(now+pollGap, func(now peer.Time) {
 			g.poll = nil
 			g.widen(now)

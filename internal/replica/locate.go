@@ -23,6 +23,9 @@ func (n *Node) locate(now peer.Time, slice placement.Slice, done func(peer.Time,
 		return
 	}
 	n.Overlay.Lookup(now, slice.Start(), true, func(now peer.Time, found peer.Found) {
+		if !found.OK {
+			n.calls.NoteSilence(now, placement.Copies)
+		}
 		n.directory.learn(now, slice, found.Window)
 		done(now, located{window: found.Window, hops: found.Hops})
 	})

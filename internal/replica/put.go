@@ -138,7 +138,7 @@ func (p *put) order(now peer.Time, keeper peer.Info) {
 	o := &placing{to: keeper.ID}
 	p.orders = append(p.orders, o)
 	p.n.alarms.Set(now+slowHolder+p.timeAt(slowRate), func(now peer.Time) {
-		o.overdue = true
+		o.overdue = !p.n.calls.Strained(now)
 		p.place(now)
 	})
 	sources := slices.DeleteFunc(slices.Clone(p.holders), func(h peer.Contact) bool { return p.n.isSelf(h.ID) })

@@ -51,6 +51,7 @@ type Node struct {
 	duty      duty
 	directory directory
 	seeker    seeker
+	repolls   allowance
 
 	clerks        []*clerk
 	writeOffUntil peer.Time // the operator's order is in force until then
@@ -77,6 +78,7 @@ func New(config Config) *Node {
 		banned:  map[blob.Key]bool{},
 		strikes: map[ring.ID]strike{},
 		readers: readers{},
+		repolls: allowance{rate: repollRate, burst: repollBurst},
 		seeker:  seeker{overlay: config.Overlay},
 	}
 	n.repair.futile = allowance{rate: futileRate, burst: futileBurst}
@@ -128,7 +130,7 @@ func (n *Node) beat(now peer.Time) {
 		n.alarms.Set(now+beatPeriod, n.beat)
 	}
 	n.tendJournal(now)
-	if !n.Overlay.Ready() || n.Overlay.Guest() {
+	if !n.Overlay.Ready() || n.Overlay.Guest() || n.calls.Strained(now) {
 		return
 	}
 	for _, c := range n.clerks {
@@ -201,7 +203,7 @@ func (n *Node) Holds(key blob.Key) bool { return n.held.Has(key) }
 
 func (n *Node) isSelf(id ring.ID) bool { return id == n.Self.ID }
 
-// allowance is a token bucket of bytes, which may go into debt.
+// allowance is a token bucket, mostly of bytes, which may go into debt.
 type allowance struct {
 	rate, burst float64
 	spent       float64

@@ -60,6 +60,7 @@ type Endpoint struct {
 	number  uint32
 	open    map[uint32]*outgoing
 	served  served
+	strain  strain
 	bytes   [kindMask + 1]int64
 }
 
@@ -72,6 +73,7 @@ type outgoing struct {
 	triedAt    peer.Time
 	tries      int
 	unanswered int
+	gauged     bool // it has been counted as late or as timely
 	reply      assembly
 	done       func(peer.Time, Reply)
 }
@@ -111,6 +113,12 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	if c.tries == 0 {
 		wait = firstRetry
 	}
+	if e.Strained(now) {
+		wait *= strainedStretch
+	}
+	if c.unanswered == lateAfterTries {
+		e.gauge(now, c, true)
+	}
 	// The peer has shown that it has the request: just now, or with a part of its reply.
 	if c.tries > 0 && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1 {
 		e.send(now, c.to, frameWaiting, c.kind, number, nil)
@@ -124,6 +132,13 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	c.tries++
 	c.unanswered++
 	e.alarms.Set(now+wait, func(now peer.Time) { e.try(now, number, c) })
+}
+
+func (e *Endpoint) gauge(now peer.Time, c *outgoing, late bool) {
+	if !c.gauged && c.to.ID != e.self.ID {
+		c.gauged = true
+		e.strain.note(now, late)
+	}
 }
 
 // renumber starts a call afresh. A peer that has restarted, or has forgotten the call while this node
@@ -175,6 +190,7 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	c.unanswered = 0
+	e.gauge(now, c, now-c.began > firstRetry+laterRetry)
 	if frame != frameReply {
 		return
 	}

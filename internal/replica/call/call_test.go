@@ -154,3 +154,35 @@ func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers(t *testing.T) {
+	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+	var now peer.Time
+	calls := func(count int) (last time.Duration) {
+		for range count {
+			began, over := now, false
+			p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) { over = true })
+			for !over {
+				now = p.alarms.Next()
+				p.alarms.Ring(now)
+			}
+			last = now - began
+		}
+		return last
+	}
+	p.lose = func() bool { return true }
+	usual := calls(1)
+	if p.caller.Strained(now) {
+		t.Fatal("one dead peer is no overload")
+	}
+	for range 40 {
+		p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) {})
+	}
+	if took := calls(2); !p.caller.Strained(now) || took < 2*usual {
+		t.Errorf("with nobody answering, a call still gives up after %v", took)
+	}
+	p.lose = func() bool { return false }
+	if calls(8); p.caller.Strained(now) {
+		t.Error("it is still strained though peers answer")
+	}
+}
