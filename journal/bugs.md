@@ -43,3 +43,4 @@
 | disk: one flipped bit made format 1 read as 3, and the node refused to start | An independent review | `TestNoFlippedBitPassesForANewerFormat` |
 | replica: callers waited for a hung disk's sync in a list with no bound | An independent review | `TestAHungDiskDoesNotGatherWaitersWithoutBound` |
 | replica: once the allowance for asking about lost blobs was spent, the whole sweep waited for it, and so did the repair of blobs that could be had | Storm seed 1981 | `TestLostBlobsDoNotHoldUpTheRepairOfOthers` |
+| lookup, replica, node: late hops forked queries that outlived their lookups, and polls fed them, so overload sustained itself (eased, not cured: [overload.md](overload.md)) | An independent check, starving 100 nodes of CPU | `TestCopiesOfAQueryDieWithTheirLookup`, `TestPollsOfLateSeatsShareAFewLookups`, `TestANodeThatFallsBehindSkipsItsBacklog` |

@@ -1,0 +1,79 @@
+# Overload that outlasts its cause
+
+An independent check ([lab.md](lab.md)) pinned 100 real nodes, at 100 gets and 10 puts a second, to one core
+for 55 s, and then gave them four. They never recovered. We found the loop that kept them down, and broke it.
+**Recovery is still slow, and the check still fails:** see the end.
+
+All runs were on one shared machine, mostly 60 to 95% busy, and pinning does not keep other work off a core.
+Runs of one build differ widely, so every one is listed.
+
+## The loop
+
+Four cores are enough: a fleet given four without being starved answered every get in time. So we summed the
+nodes' own meters, in the calm and about a minute after the four cores came.
+
+| The whole fleet, each second | Calm | Collapsed |
+|---|---|---|
+| Overlay, sent | 0.07 MB | 20.8 MB |
+| Overlay's upkeep, sent and received | 0.10 MB | 0.62 MB |
+| Replica, sent | 0.33 MB | 2.3 MB |
+| Bodies | 8.5 MB | 0 |
+| Datagrams dropped at full inboxes | 0 | 136,000 |
+| Handshakes | 24 | 1 |
+| Keepers (a count) | 30 | 78 |
+
+At least 97% of what the overlay sent was lookups. We had suspected handshakes that never complete, and upkeep.
+Handshakes had no part. Laptops were drafted as keepers, and upkeep grew tenfold, but that is small beside the lookups.
+
+1. **Queries multiplied.** A hop that is not acknowledged in time is tried elsewhere. If it was only late, there
+   are now two queries, and each may fork at every further hop. Nothing told a copy that its origin had given up.
+   A node remembers only its last 32 queries, which in a backlog stops few.
+2. **Polls fed them.** A get that has no offer after 150 ms polls the window, and 250 ms later looks up every seat
+   that has not answered, in case it has moved. When all are late, that is up to 24 lookups a poll, three polls a get.
+3. **What got through was stale.** A node worked through an inbox of 2,048 messages in order, however old.
+
+## What we changed
+
+- **Age.** A query carries its age in one more byte, and is not forwarded past the lookup's two seconds. Clocks differ,
+  so each hop adds the time that it held it, and half its usual round trip. An older version drops the byte, which resets the age.
+- **Seeks.** A node looks for four seats at a time, with one lookup for all the polls that want the same seat.
+  So a slow network gets fewer lookups, not more.
+- **Stale.** A message that has waited 500 ms in the inbox is dropped, and counted as `overload`.
+
+No timeout changed. To the protocols each of these is a loss or a delay, which they must bear anyway.
+
+## What it bought
+
+The last minute, which begins 30 s after the four cores come. The check asks for 99% of gets and of puts.
+
+| Build | Data on | Gets in 2 s | Puts taken | Lookups right |
+|---|---|---|---|---|
+| Before, never starved | disk | 100% | 100% | 100% |
+| Before | disk | 17.5% | 0% | 1.0% |
+| Seeks | swamped disk | 21.4% | 0% | 0.8% |
+| Age | memory | 33.8% | 0% | 18.3% |
+| Age, seeks | disk | 99.9% | 100% | 100% |
+| Age, seeks | memory | 58.5% | 1.5% | 69.7% |
+| Age, seeks (first draft) | swamped disk | 99.9% | 0.2% | 100% |
+| All three (first draft) | swamped disk | 99.8% | 1.2% | 100% |
+| **All three** | disk, three runs | 100%, 99.8%, 95.2% | 100%, 88.2%, 51.3% | 100%, 100%, 98.2% |
+| **All three** | memory, three runs | 71.7%, 70.2%, 65.4% | 13.2%, 21.8%, 10.0% | 74.3%, 68.8%, 67.3% |
+
+Neither age nor seeks is enough alone. The evidence for dropping stale messages is thin: in the one pair of
+runs made side by side, it raised the gets of the first 30 s after starvation from 83% to 98.5%.
+
+We swamped the disk ourselves, with too many fleets at once, and the puts of those rows say nothing. Two more runs are
+void, because their fleets had not booted in time. We moved data into memory to spare the disk, and do not know why those runs
+were the worse ones; we have no such run of the old build. The first draft charged a hop half a timeout, not half a round trip.
+
+Before starvation, the three runs on disk had gets at a median of 8, 8 and 37 ms and a p99 of 210, 229 and 545 ms,
+against 11 ms, and 229 and 250 ms, for the old build. The slow one shared the machine with the three in memory, whose p99 was 1.8 to 3.7 s.
+No run gave wrong bytes or a false 404, and 100 seeds of the storm broke no promise.
+
+## What is left
+
+- Only one run in six of the final build met both limits. Puts come back last. Storage's upkeep is high for a minute or more
+  after the overload (1.8 MB/s for the fleet in two samples), and may now be the largest load.
+- Every starved run breaks the check's "answers in contract". In the first, answers took over ten seconds.
+- Polls still widen, and calls still repeat at a fixed pace, however late everybody is. A budget for those is the next thing to try.
+- The three regression tests each pin one mechanism. The simulators do not model a shortage of CPU, so none tests the collapse itself.
