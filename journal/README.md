@@ -1,0 +1,31 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, what was chosen, what failed, and what we guessed wrong.
+Start with the first three.
+
+| | |
+|---|---|
+| [target.md](target.md) | The job, the number that matters, and what it assumes. |
+| [transport.md](transport.md) | Why bodies move over our own UDP protocol, and not TCP. |
+| [not-found.md](not-found.md) | When a node may say that a blob does not exist. |
+| **The ring** | |
+| [round-length.md](round-length.md) | Rounds of two seconds, and the byte budget. |
+| [lookup-tail.md](lookup-tail.md) | The slowest 1% of lookups. |
+| [keeper-view.md](keeper-view.md) | Knowing the nodes that store. |
+| [guests.md](guests.md) | Finding out that one is behind NAT. |
+| [link.md](link.md) | Authenticating every datagram inside 5 KB/s. |
+| **Storage** | |
+| [placement.md](placement.md) | Why not three successors. |
+| [capacity.md](capacity.md) | Whether 400 TB fits, and survives. |
+| [disk.md](disk.md), [node-shell.md](node-shell.md) | The store, and the shell around the protocols. |
+| [forged-ledgers.md](forged-ledgers.md) | What a lying member can still do. |
+| **Breaking it** | |
+| [bugs.md](bugs.md) | Every bug, what found it, and its test. |
+| [simulator.md](simulator.md), [storm.md](storm.md) | Simulating the ring, and whole nodes under faults. |
+| [lab.md](lab.md), [final-check.md](final-check.md) | Independent checks, on real processes. |
+| [scale.md](scale.md) | On real machines, and what gave way there. |
+| [overload.md](overload.md) | An overload that outlasted its cause. |
+| **Using and running it** | |
+| [front-door.md](front-door.md), [dev-and-page.md](dev-and-page.md) | Who may call the API; `driftwood dev` and the web page. |
+| [courses.md](courses.md) | Large files, folders and names, out of blobs. |
+| [orders.md](orders.md), [upgrade.md](upgrade.md) | Revocation and takedown; rolling upgrades. |
