@@ -52,7 +52,7 @@ N2, too few surviving seats. The overload before the loss may have left the rost
 | Store and cache limits; a safe drain; copies on different campuses | `disk`, `node`, `placement` |
 | A rolling upgrade under load | By hand: the scenario `upgrade` |
 | 6 MB idle, 300 MB when full; a fetch in 200 MB | Measured by hand; only memory for transfers has a test in `make test` |
-| Every copy is hashed again within a fortnight | **No test that we could find** |
+| Every copy is hashed again within a fortnight | No test that we could find; since added, `TestTheScrubFindsACopyThatNobodyReads` |
 | macOS, Windows and arm64 work | Only compiled, as the documents say |
 
 Of the listed ones, T1, T2 and T4 are judged under churn only by lab scenarios that `make test` does not run, and `faults` and `half` do not judge

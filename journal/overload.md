@@ -2,7 +2,8 @@
 
 An independent check ([lab.md](lab.md)) pinned 100 real nodes, at 100 gets and 10 puts a second, to one core
 for 55 s, and then gave them four. They never recovered. We found the loop that kept them down, and broke it.
-**Recovery is still slow, and the check still fails:** see the end.
+The same then befell 6,000 nodes on real machines, and took two more changes. **A fleet now recovers, but slowly, and an overloaded
+one answers late:** see the end.
 
 All runs were on one shared machine, mostly 60 to 95% busy, and pinning does not keep other work off a core.
 Runs of one build differ widely, so every one is listed.
@@ -70,10 +71,36 @@ Before starvation, the three runs on disk had gets at a median of 8, 8 and 37 ms
 against 11 ms, and 229 and 250 ms, for the old build. The slow one shared the machine with the three in memory, whose p99 was 1.8 to 3.7 s.
 No run gave wrong bytes or a false 404, and 100 seeds of the storm broke no promise.
 
+## At 6,000 nodes
+
+On 15 eight-core VMs, about 35% busy, a split under load tipped 6,800 nodes into the same state, and the heal did not end it
+([scale.md](scale.md)). One laptop had sent 44 MB of overlay messages, against under 3 MB of upkeep.
+
+We then made a shorter and harsher test: more puts than the machines can take, straight into a split of 70 s. These figures are for
+the minute after it, one run each.
+
+| Build | Gets in 2 s | Puts taken | One ring | Blobs read back |
+|---|---|---|---|---|
+| Age and seeks, and **one budget for all of a node's lookup retries** | 5.4% | 0% | never | 704 of 26,373 |
+| The same, and **strain** (the cut lasted 6 s into this minute) | 93.4% | 94.8% | 16 rounds | all |
+
+So bounding lookups was not enough, which we had expected it to be. The nodes' meters showed why. Storage's upkeep had risen to about
+15 KB/s a node, for laptops whose view of the keepers had timed out drafted themselves, and pulled names. And each failing get polled
+24 keepers, four times each, which costs about ten times what a get that succeeds does: at 35% busy, that alone keeps the machines full.
+
+*Strain* is the share of a node's recent calls that were late. Above two thirds the node stops blaming its peers. It waits three times
+as long, does not hedge, polls for few of its gets, and puts off its upkeep. Separately, a laptop now waits longer before it drafts
+itself the larger the fleet is. We did not measure these apart. With 6,000 nodes and a fill that the machines could take, the minute
+after the split had 99.985% of gets in time.
+
 ## What is left
+
+The first two points are from the pinned 100 nodes, which were not run again with the budget and strain.
 
 - Only one run in six of the final build met both limits. Puts come back last. Storage's upkeep is high for a minute or more
   after the overload (1.8 MB/s for the fleet in two samples), and may now be the largest load.
 - Every starved run breaks the check's "answers in contract". In the first, answers took over ten seconds.
-- Polls still widen, and calls still repeat at a fixed pace, however late everybody is. A budget for those is the next thing to try.
-- The three regression tests each pin one mechanism. The simulators do not model a shortage of CPU, so none tests the collapse itself.
+- Nothing turns work away at the door. A node takes on every get and put, however many it is already failing. That is the next thing to try.
+- With strain, `term-start` on a machine that other work kept 85 to 94% busy fell to 50% of gets in time after its cut, and stayed there.
+  The run counts as invalid, but shows that a fleet with no CPU to spare does not dig itself out.
+- The regression tests each pin one mechanism. The simulators do not model a shortage of CPU, so none tests the collapse itself.

@@ -153,3 +153,15 @@ func TestLostBlobsDoNotHoldUpTheRepairOfOthers(t *testing.T) {
 	s.Machines[11].Destroy()
 	s.demand(FullCopies, s.Await(time.Minute, s.checkCopies))
 }
+
+func TestTheScrubFindsACopyThatNobodyReads(t *testing.T) {
+	s := story(t, shape{Size: 4, Campuses: 3})
+	s.putSome(3)
+	s.Run(10 * time.Second)
+	rotten := s.Machines[1]
+	rotten.Rot()
+	s.Run(3 * time.Minute)
+	if stats := rotten.Process.Replica.Stats(); stats.BadCopies != 1 || stats.Copies != 3 {
+		t.Errorf("it found %d bad copies and has %d, want 1 and 3", stats.BadCopies, stats.Copies)
+	}
+}
