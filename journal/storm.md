@@ -66,6 +66,18 @@ Service was back within 15 s of the ring, or of the operator's order, in 4,739 o
 
 These are many because storms destroy up to four fifths of a fleet at once, and order write-offs in the middle of cuts.
 
+## Ten thousand seeds
+
+Seeds 1 to 10,000 at 99476b3, with the deadline back at 150 s. **None gave wrong bytes, a false 404 outside the excused cases, an
+acknowledgement short of three synced copies, or a loss outside them.** Six missed a deadline, and none of these has been traced:
+
+| Seeds | Missed |
+|---|---|
+| 421, 3602, 4108 | A blob had three copies, not four, 150 s into the calm. |
+| 8612 | A blob still had one copy. This is the one to look at first. |
+| 4716 | One node was not ready after 40 rounds. |
+| 9264 | A get was unanswered after 11 s. |
+
 ## Half of 200 nodes vanish
 
 | Always on | Seed | Puts, 40 to 60 s later | Gets of surviving blobs | 404s before; 10 s after the order | Blobs lost of 1,000 |
