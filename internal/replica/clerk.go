@@ -20,8 +20,8 @@ type clerk struct {
 
 	reviewAt peer.Time
 	startAt  peer.Time
-	revision uint64    // of the standings that it last reviewed
-	budget   allowance // its own, so that the debts of a passing view end with it
+	revision uint64         // of the standings that it last reviewed
+	budget   peer.Allowance // its own, so that the debts of a passing view end with it
 	renewal
 
 	refusing, doubting int // slices, for Stats
@@ -64,7 +64,7 @@ func (n *Node) appointClerks(now peer.Time) {
 			continue
 		}
 		c := &clerk{n: n, span: s.Span, startAt: now + settling, renewal: renewal{renewedAt: now, waitedAt: now}}
-		c.budget = allowance{rate: upkeepRate, burst: upkeepBurst}
+		c.budget = peer.Allowance{Rate: upkeepRate, Burst: upkeepBurst}
 		if i := slices.IndexFunc(old, func(c *clerk) bool { return c.span == s.Span }); i >= 0 {
 			c = old[i]
 		}
@@ -85,8 +85,8 @@ func (c *clerk) work(now peer.Time) {
 	c.revision = c.n.revision
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
 	// The operator's order does not wait, or it could lapse.
-	c.budget.spent = min(c.budget.spent, upkeepBurst+upkeepRate*refresh.Seconds())
-	if c.budget.allows(now) || now < c.n.writeOffUntil {
+	c.budget.ForgiveBeyond(refresh)
+	if c.budget.Allows(now) || now < c.n.writeOffUntil {
 		c.holdRound(now)
 	}
 }
@@ -192,7 +192,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		return
 	}
 	const lookupCost = 1000 // bytes, with its first contacts
-	c.budget.spend(now, lookupCost)
+	c.budget.Spend(now, lookupCost)
 	c.n.stats.UpkeepBytes += lookupCost
 	c.n.seeker.seek(now, p.ID, call)
 }

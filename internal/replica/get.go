@@ -99,11 +99,11 @@ func (g *get) widen(now peer.Time) {
 		return
 	}
 	if g.polls == 0 && g.n.calls.Strained(now) {
-		if !g.n.repolls.allows(now) {
+		if !g.n.repolls.Allows(now) {
 			g.finish(now, errors.New("most machines are answering late or not at all"))
 			return
 		}
-		g.n.repolls.spend(now, 1)
+		g.n.repolls.Spend(now, 1)
 	}
 	p := g.n.newPoll(kindInquire, g.question())
 	p.heard = func(now peer.Time, t testimony, reply call.Reply) {
@@ -125,11 +125,11 @@ func (g *get) judge(now peer.Time) {
 	case !g.named && g.firstOffer == 0 && p.conclusive(now):
 		g.finish(now, ErrNotFound)
 	case !p.exhausted():
-	case (g.polls >= maxPolls || !g.n.repolls.allows(now)) && g.transfer == nil && len(g.offers) == 0:
+	case (g.polls >= maxPolls || !g.n.repolls.Allows(now)) && g.transfer == nil && len(g.offers) == 0:
 		g.finish(now, g.failure())
 	default:
 		p.closed = true
-		g.n.repolls.spend(now, 1)
+		g.n.repolls.Spend(now, 1)
 		g.n.alarms.Set(now+pollGap, func(now peer.Time) {
 			g.poll = nil
 			g.widen(now)

@@ -74,7 +74,7 @@ func (m *report) rosters() ledger.Known {
 
 // exchange merges ledgers both ways with another node, and calls done with its report, or with nil.
 // The bytes of both reports come out of budget.
-func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *allowance, done func(peer.Time, *report)) {
+func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *peer.Allowance, done func(peer.Time, *report)) {
 	n.durably(now, func(now peer.Time, synced bool) {
 		if !synced {
 			done(now, nil)
@@ -82,7 +82,7 @@ func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *all
 		}
 		before := n.calls.Bytes(kindReport)
 		request(n, now, to, kindReport, mine, promptly, func(now peer.Time, theirs report, reply call.Reply) {
-			budget.spend(now, len(reply.Body)+envelopes/2)
+			budget.Spend(now, len(reply.Body)+envelopes/2)
 			if !reply.OK || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
 				done(now, nil)
 				return
@@ -95,7 +95,7 @@ func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *all
 				}
 			})
 		})
-		budget.spend(now, int(n.calls.Bytes(kindReport)-before))
+		budget.Spend(now, int(n.calls.Bytes(kindReport)-before))
 	})
 }
 

@@ -20,10 +20,10 @@ type repair struct {
 	queue     []shortage        // fewest copies first
 	underway  map[blob.Key]bool // in a census, in the queue or being fetched
 	fetching  int
-	futile    allowance // for asking again about the blobs in thwarted
-	thwarted  names.Set // blobs that nobody had, or that found no room, when last tried
-	againFrom blob.Key  // the first of those whose turn it is
-	restAt    peer.Time // the store had no room; nothing is fetched until then
+	futile    peer.Allowance // for asking again about the blobs in thwarted
+	thwarted  names.Set      // blobs that nobody had, or that found no room, when last tried
+	againFrom blob.Key       // the first of those whose turn it is
+	restAt    peer.Time      // the store had no room; nothing is fetched until then
 
 	sweep   *sweep
 	sweepAt peer.Time
@@ -177,7 +177,7 @@ func (r *repair) mayTry(now peer.Time, key blob.Key) bool {
 	if key.Compare(r.againFrom) < 0 {
 		return false
 	}
-	if r.sweep.putOff = r.sweep.putOff || !r.futile.allows(now); !r.sweep.putOff {
+	if r.sweep.putOff = r.sweep.putOff || !r.futile.Allows(now); !r.sweep.putOff {
 		r.againFrom = names.After(key)
 	}
 	return !r.sweep.putOff
@@ -308,6 +308,6 @@ func (n *Node) findStandIn(now peer.Time, s shortage) {
 }
 
 func (n *Node) askedInVain(now peer.Time, bytes int) {
-	n.repair.futile.spend(now, bytes)
+	n.repair.futile.Spend(now, bytes)
 	n.stats.UpkeepBytes += int64(bytes)
 }

@@ -51,7 +51,7 @@ type Node struct {
 	duty      duty
 	directory directory
 	seeker    seeker
-	repolls   allowance
+	repolls   peer.Allowance
 
 	clerks        []*clerk
 	writeOffUntil peer.Time // the operator's order is in force until then
@@ -78,13 +78,13 @@ func New(config Config) *Node {
 		banned:  map[blob.Key]bool{},
 		strikes: map[ring.ID]strike{},
 		readers: readers{},
-		repolls: allowance{rate: repollRate, burst: repollBurst},
+		repolls: peer.Allowance{Rate: repollRate, Burst: repollBurst},
 		seeker:  seeker{overlay: config.Overlay},
 	}
-	n.repair.futile = allowance{rate: futileRate, burst: futileBurst}
+	n.repair.futile = peer.Allowance{Rate: futileRate, Burst: futileBurst}
 	n.repair.underway = map[blob.Key]bool{}
-	n.reporter.budget = allowance{rate: reportRate, burst: reportBurst}
-	n.surplus.futile = allowance{rate: vouchRate, burst: vouchBurst}
+	n.reporter.budget = peer.Allowance{Rate: reportRate, Burst: reportBurst}
+	n.surplus.futile = peer.Allowance{Rate: vouchRate, Burst: vouchBurst}
 	n.surplus.leaving = map[blob.Key]bool{}
 	n.calls = call.NewEndpoint(config.Self, config.Sender, n.alarms, config.Rand.Uint32(), n.serve)
 	return n
@@ -202,20 +202,3 @@ func (n *Node) Stats() Stats {
 func (n *Node) Holds(key blob.Key) bool { return n.held.Has(key) }
 
 func (n *Node) isSelf(id ring.ID) bool { return id == n.Self.ID }
-
-// allowance is a token bucket, mostly of bytes, which may go into debt.
-type allowance struct {
-	rate, burst float64
-	spent       float64
-	at          peer.Time
-}
-
-func (a *allowance) spend(now peer.Time, bytes int) {
-	a.spent = max(0, a.spent-a.rate*(now-a.at).Seconds()) + float64(bytes)
-	a.at = now
-}
-
-func (a *allowance) allows(now peer.Time) bool {
-	a.spend(now, 0)
-	return a.spent < a.burst
-}

@@ -15,7 +15,7 @@ type reporter struct {
 	lookAt   peer.Time
 	locating bool
 	underway int
-	budget   allowance
+	budget   peer.Allowance
 }
 
 // cadence is when this node last spoke with a slice's clerk, and how soon it would again.
@@ -54,7 +54,7 @@ func (r *reporter) spoke(now peer.Time, span placement.Span) {
 
 func (n *Node) reportToClerks(now peer.Time) {
 	r := &n.reporter
-	if r.locating || r.underway >= maxReports || now < r.lookAt || !r.budget.allows(now) {
+	if r.locating || r.underway >= maxReports || now < r.lookAt || !r.budget.Allows(now) {
 		return
 	}
 	first, due := n.dueReport(now)
@@ -67,7 +67,7 @@ func (n *Node) reportToClerks(now peer.Time) {
 		r.locating = false
 		if !found.firstHand {
 			const lookupCost = 1500 // bytes, with its window and first contacts
-			r.budget.spend(now, lookupCost)
+			r.budget.Spend(now, lookupCost)
 			n.stats.UpkeepBytes += lookupCost
 		}
 		if len(found.window) == 0 {

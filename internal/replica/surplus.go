@@ -19,7 +19,7 @@ import (
 // so no race, cut or stale view can take a blob below four copies.
 type surplus struct {
 	leaving map[blob.Key]bool
-	futile  allowance
+	futile  peer.Allowance
 	asking  int
 	next    blob.Key
 	lookAt  peer.Time
@@ -53,7 +53,7 @@ func (n *Node) shedSurplus(now peer.Time) {
 		s.lookAt = now + time.Second
 		return
 	}
-	if !n.duty.draining && !s.futile.allows(now) {
+	if !n.duty.draining && !s.futile.Allows(now) {
 		return
 	}
 	keys := n.held.Page(s.next, ring.Whole.Last, maxKeys)
@@ -91,7 +91,7 @@ func (n *Node) tryToDelete(now peer.Time, key blob.Key) {
 				n.stats.DeletedCopies++
 				s.freed, s.pressed = true, false
 			} else {
-				s.futile.spend(now, vouchers*envelopes) // asking in vain must not go on at full speed
+				s.futile.Spend(now, vouchers*envelopes) // asking in vain must not go on at full speed
 			}
 			delete(s.leaving, key)
 			n.alarms.Set(now, n.shedSurplus)

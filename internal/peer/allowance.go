@@ -1,0 +1,29 @@
+package peer
+
+import "time"
+
+// Allowance is a token bucket, mostly of bytes, which starts full and may go into debt.
+type Allowance struct {
+	Rate  float64 // a second
+	Burst float64
+
+	spent float64
+	at    Time
+}
+
+// Spend takes an amount, whether or not there is as much.
+func (a *Allowance) Spend(now Time, amount int) {
+	a.spent = max(0, a.spent-a.Rate*(now-a.at).Seconds()) + float64(amount)
+	a.at = now
+}
+
+// Allows reports whether anything is left.
+func (a *Allowance) Allows(now Time) bool {
+	a.Spend(now, 0)
+	return a.spent < a.Burst
+}
+
+// ForgiveBeyond drops the part of a debt that would take longer than d to pay.
+func (a *Allowance) ForgiveBeyond(d time.Duration) {
+	a.spent = min(a.spent, a.Burst+a.Rate*d.Seconds())
+}
