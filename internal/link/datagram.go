@@ -42,9 +42,6 @@ const (
 	MaxMessage = peer.MaxDatagram - maxHelloOverhead
 )
 
-// Owns reports whether a datagram is for a link. First bytes from 0x80 are left to other users of the port.
-func Owns(datagram []byte) bool { return len(datagram) > 0 && datagram[0] < 0x80 }
-
 // Cost is the size of a datagram with its UDP and IP headers.
 func Cost(addr netip.AddrPort, datagram []byte) int {
 	if addr.Addr().Unmap().Is4() {

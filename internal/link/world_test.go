@@ -88,7 +88,8 @@ func (n *node) say(to *node, text string) int {
 }
 
 func (n *node) Transmit(to netip.AddrPort, datagram []byte) {
-	if len(datagram) > peer.MaxDatagram || !link.Owns(datagram) {
+	const firstBulkKind = 0x80 // the socket gives datagrams that start with this or more to the transport
+	if len(datagram) > peer.MaxDatagram || datagram[0] >= firstBulkKind {
 		n.world.t.Fatalf("sent %d bytes that start with %#x", len(datagram), datagram[0])
 	}
 	p := packet{n.addr, to, bytes.Clone(datagram)}

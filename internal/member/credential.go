@@ -94,9 +94,6 @@ func ParseCredential(text []byte) (c Credential, err error) {
 // PublicKeyOf returns the public half of a key.
 func PublicKeyOf(key ed25519.PrivateKey) PublicKey { return PublicKey(key[ed25519.SeedSize:]) }
 
-// MaxProof is the most that Sign returns.
-const MaxProof = MaxCertificate + len(Signature{})
-
 // ErrForged means that a proof is not a member's, or not for this record.
 var ErrForged = errors.New("it is not signed by a member of this network")
 

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"driftwood/internal/core"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 )
 
@@ -60,11 +60,11 @@ func (n *Node) ringMetrics(p *metricsPage, now peer.Time) {
 
 func (n *Node) trafficMetrics(p *metricsPage) {
 	p.metric("message_bytes_total", "IP bytes of the protocols' messages.")
-	for _, layer := range []core.LayerID{core.Overlay, core.Replica, core.Orders} {
+	for _, layer := range []mux.LayerID{mux.Overlay, mux.Replica, mux.Orders} {
 		p.value(int64(n.mux.Meter(layer).Sent), "layer", layer.String(), "direction", "sent")
 		p.value(int64(n.mux.Meter(layer).Received), "layer", layer.String(), "direction", "received")
 	}
-	ring, orders := n.overlay.Status().Traffic, n.mux.Meter(core.Orders)
+	ring, orders := n.overlay.Status().Traffic, n.mux.Meter(mux.Orders)
 	p.metric("maintenance_bytes_total", "IP bytes sent and received, other than for clients' requests and repairs.")
 	p.value(int64(ring.Sampling), "part", "sampling")
 	p.value(int64(ring.Ring), "part", "ring")

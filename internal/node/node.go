@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/core"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/link"
 	"driftwood/internal/member"
+	"driftwood/internal/mux"
 	"driftwood/internal/node/shelf"
 	"driftwood/internal/orders"
 	"driftwood/internal/overlay"
@@ -77,7 +77,7 @@ type Node struct {
 
 	// The rest is only touched inside loop.enter.
 	link     *link.Link
-	mux      *core.Mux
+	mux      *mux.Mux
 	overlay  *overlay.Overlay
 	replica  *replica.Node
 	orders   *orders.Gossip
@@ -139,16 +139,16 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,
 		Wall: func(peer.Time) time.Time { return time.Now() },
 	})
-	n.mux = core.New(n.link, n.sockets.main.Send)
+	n.mux = mux.New(n.link, n.sockets.main.Send)
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise,
 		Join: n.config.Join, Remembered: remembered.members(), Round: n.config.Round,
-		Rand: newRand(), Sender: n.mux.Sender(core.Overlay), SendProbe: n.sockets.sendProbe,
+		Rand: newRand(), Sender: n.mux.Sender(mux.Overlay), SendProbe: n.sockets.sendProbe,
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.replica = replica.New(replica.Config{
 		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal,
-		Rand: newRand(), Sender: n.mux.Sender(core.Replica), Wall: n.link.Wall,
+		Rand: newRand(), Sender: n.mux.Sender(mux.Replica), Wall: n.link.Wall,
 	})
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.replica.Restore)
@@ -162,12 +162,12 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	// A founder vouches that nothing was ever put. Any trace of an earlier life forbids that.
 	founder := blank && len(n.config.Join) == 0 && len(remembered.Members) == 0
 	n.replica.Start(now, replica.Boot{Founder: founder, Damaged: damaged, Stable: remembered.Uptime.Stable})
-	n.mux.Attach(core.Overlay, overhearing{n.overlay, n.campuses})
+	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses})
 	if err := n.startOrders(now, founder); err != nil {
 		return err
 	}
-	n.mux.Attach(core.Replica, n.orders.Guard(n.replica))
-	n.mux.Attach(core.Orders, n.orders)
+	n.mux.Attach(mux.Replica, n.orders.Guard(n.replica))
+	n.mux.Attach(mux.Orders, n.orders)
 	n.loop.layers, n.started = n.mux, now
 	return nil
 }

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"driftwood/client"
-	"driftwood/internal/core"
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/member"
+	"driftwood/internal/mux"
 	"driftwood/internal/orders"
 	"driftwood/internal/peer"
 )
@@ -34,7 +34,7 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 	network := n.config.Credential.Network
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.orders = orders.New(now, orders.Config{
-		Network: network, Sender: n.mux.Sender(core.Orders), Rand: newRand(), Wall: n.link.Wall,
+		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(), Wall: n.link.Wall,
 		Partner: n.overlay.RandomMember, Founder: founder, Keep: n.orderFile.keep, Obey: n.obey,
 	})
 	var sound [][]byte

@@ -18,7 +18,7 @@ const (
 	headerBytes = 28
 )
 
-// A Program is what runs on a host. core.Mux is one.
+// A Program is what runs on a host. mux.Mux is one.
 type Program interface {
 	Receive(now peer.Time, from netip.AddrPort, datagram []byte)
 	Tick(now peer.Time)

@@ -5,23 +5,23 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
-	"driftwood/internal/core"
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
+	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/engine"
 )
 
-// Node is a machine with a credential. It runs a real node's link, core and overlay, with no storage.
+// Node is a machine with a credential. It runs a real node's link, mux and overlay, with no storage.
 type Node struct {
 	ID      ring.ID
 	Role    peer.Role // what it starts with
 	Host    *engine.Host
 	Overlay *overlay.Overlay // nil unless it is running or asleep
 
-	mux   *core.Mux
+	mux   *mux.Mux
 	stint *stint // nil unless it is running
 }
 
@@ -52,16 +52,16 @@ func (n *Node) campus() string { return fmt.Sprint("campus-", n.Host.Campus) }
 
 func (n *Node) boot(now peer.Time, seed uint64, config overlay.Config) {
 	n.Host.Bytes = 0
-	n.mux = core.New(link.New(now, fake.Config(n.ID, n.campus(), seed)), func(to netip.AddrPort, datagram []byte) {
+	n.mux = mux.New(link.New(now, fake.Config(n.ID, n.campus(), seed)), func(to netip.AddrPort, datagram []byte) {
 		n.Host.Send(to, datagram)
 	})
 	config.ID, config.Campus, config.Role = n.ID, n.Info().Campus, n.Role
 	config.Listen = netip.AddrPortFrom(netip.IPv4Unspecified(), engine.Port) // so it must learn its address
 	config.Rand = rand.New(rand.NewPCG(seed, uint64(n.ID)))
-	config.Sender = n.mux.Sender(core.Overlay)
+	config.Sender = n.mux.Sender(mux.Overlay)
 	config.SendProbe = func(to netip.AddrPort, datagram []byte) { n.Host.SendFromSpare(to, datagram) }
 	n.Overlay = overlay.New(now, config)
-	n.mux.Attach(core.Overlay, n.Overlay)
+	n.mux.Attach(mux.Overlay, n.Overlay)
 }
 
 // program is a node as its host sees it.

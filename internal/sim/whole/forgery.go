@@ -3,8 +3,8 @@ package whole
 import (
 	"time"
 
-	"driftwood/internal/core"
 	"driftwood/internal/link/fake"
+	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
 	"driftwood/internal/replica/ledger"
@@ -29,7 +29,7 @@ func (p *Process) ForgeReport(victim *Machine, forged ledger.Ledger) {
 	forged.Write(&w, nil)
 	p.Do(func(now peer.Time) {
 		self := peer.Identity{Contact: peer.Contact{ID: p.m.ID}}
-		calls := call.NewEndpoint(self, p.mux.Sender(core.Replica), new(call.Alarms), p.m.w.Rand.Uint32(), nil)
+		calls := call.NewEndpoint(self, p.mux.Sender(mux.Replica), new(call.Alarms), p.m.w.Rand.Uint32(), nil)
 		calls.Call(now, peer.Contact{ID: victim.ID, Addr: victim.addr}, reportCall, w, time.Second, func(peer.Time, call.Reply) {})
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/core"
+	"driftwood/internal/mux"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -59,25 +59,25 @@ const (
 type tamperer struct {
 	peer.Layer
 	sender peer.Sender
-	id     core.LayerID
+	id     mux.LayerID
 	m      *Machine
 }
 
-func (p *Process) sender(id core.LayerID) peer.Sender {
+func (p *Process) sender(id mux.LayerID) peer.Sender {
 	return tamperer{sender: p.mux.Sender(id), id: id, m: p.m}
 }
 
-func (p *Process) attach(id core.LayerID, layer peer.Layer) {
+func (p *Process) attach(id mux.LayerID, layer peer.Layer) {
 	p.mux.Attach(id, &tamperer{Layer: layer, id: id, m: p.m})
 }
 
 func (t tamperer) is(message []byte, kind gossip.Kind) bool {
-	return t.id == core.Overlay && gossip.Kind(message[0]) == kind
+	return t.id == mux.Overlay && gossip.Kind(message[0]) == kind
 }
 
 func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 	switch conduct := t.m.Conduct; {
-	case conduct == Denies && t.id == core.Replica && (message[0] == askFrame || message[0] == inquireFrame):
+	case conduct == Denies && t.id == mux.Replica && (message[0] == askFrame || message[0] == inquireFrame):
 		message[questionKeyEnd-1]++ // it answers about another key of the same slice
 	case conduct == Usurps && t.is(message, gossip.Query):
 		binary.BigEndian.PutUint64(message[queryTarget:], uint64(t.m.ID))
@@ -93,7 +93,7 @@ func (t tamperer) Send(now peer.Time, to peer.Contact, message []byte) int {
 		to = t.victim()
 	case conduct == Forges:
 		forged, any := t.forge(message, to.ID)
-		for i := 0; any && t.id == core.Overlay && i < floodCopies; i++ {
+		for i := 0; any && t.id == mux.Overlay && i < floodCopies; i++ {
 			victim := t.victim()
 			flood, _ := t.forge(message, victim.ID)
 			t.sender.Send(now, victim, flood)

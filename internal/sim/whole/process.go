@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"time"
 
-	"driftwood/internal/core"
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
+	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica"
@@ -20,7 +20,7 @@ type Process struct {
 	Replica *replica.Node
 
 	m       *Machine
-	mux     *core.Mux
+	mux     *mux.Mux
 	journal *journal
 	bodies  *bodies
 
@@ -83,17 +83,17 @@ func (p *Process) build(now peer.Time) {
 
 	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
-	p.mux = core.New(link.New(now, linkConfig), send)
+	p.mux = mux.New(link.New(now, linkConfig), send)
 	p.Overlay = overlay.New(now, overlay.Config{
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
-		Rand: random(), Sender: p.sender(core.Overlay), SendProbe: send,
+		Rand: random(), Sender: p.sender(mux.Overlay), SendProbe: send,
 	})
 	p.Replica = replica.New(replica.Config{
 		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
-		Rand: random(), Sender: p.sender(core.Replica), Wall: linkConfig.Wall, WriteOffAfter: w.WriteOffAfter,
+		Rand: random(), Sender: p.sender(mux.Replica), Wall: linkConfig.Wall, WriteOffAfter: w.WriteOffAfter,
 	})
-	p.attach(core.Overlay, p.Overlay)
-	p.attach(core.Replica, p.Replica)
+	p.attach(mux.Overlay, p.Overlay)
+	p.attach(mux.Replica, p.Replica)
 }
 
 func (p *Process) remember(after time.Duration) {

@@ -1,6 +1,6 @@
-// Package core joins a link to the protocol layers, and is all of a node that talks to other nodes.
+// Package mux carries the protocol layers over one link: a first byte says which layer a message is for.
 // It does no I/O: a real node and the simulator drive the same Mux with datagrams and time.
-package core
+package mux
 
 import (
 	"fmt"
@@ -35,7 +35,6 @@ type Mux struct {
 	transmit func(to netip.AddrPort, datagram []byte)
 	layers   [layerCount]peer.Layer
 	meters   [layerCount]Meter
-	total    Meter
 	message  []byte // the one being sent
 }
 
@@ -52,7 +51,6 @@ func (m *Mux) Attach(id LayerID, layer peer.Layer) { m.layers[id] = layer }
 
 // Receive handles a datagram from anybody, and does not keep it.
 func (m *Mux) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
-	m.total.Received += uint64(link.Cost(from, datagram))
 	m.link.Receive(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram, port{m})
 }
 
@@ -79,9 +77,6 @@ func (m *Mux) Deadline() peer.Time {
 // Meter counts the datagrams that carried one layer's messages.
 func (m *Mux) Meter(id LayerID) Meter { return m.meters[id] }
 
-// Total counts every datagram: the layers', the link's own, and strangers'.
-func (m *Mux) Total() Meter { return m.total }
-
 type sender struct {
 	*Mux
 	id LayerID
@@ -89,7 +84,7 @@ type sender struct {
 
 func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
 	if len(message) > peer.MaxMessage {
-		panic(fmt.Sprintf("core: the %v layer sent %d bytes at once", s.id, len(message)))
+		panic(fmt.Sprintf("mux: the %v layer sent %d bytes at once", s.id, len(message)))
 	}
 	s.message = append(append(s.message[:0], byte(s.id)), message...)
 	cost := s.link.Send(now, to, s.message, port{s.Mux})
@@ -100,10 +95,7 @@ func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
 // port is the Mux as its link sees it.
 type port struct{ *Mux }
 
-func (p port) Transmit(to netip.AddrPort, datagram []byte) {
-	p.total.Sent += uint64(link.Cost(to, datagram))
-	p.transmit(to, datagram)
-}
+func (p port) Transmit(to netip.AddrPort, datagram []byte) { p.transmit(to, datagram) }
 
 // Deliver drops messages for layers that we lack, as a later version may have more.
 func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {

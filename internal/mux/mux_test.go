@@ -1,4 +1,4 @@
-package core
+package mux
 
 import (
 	"bytes"
@@ -46,9 +46,6 @@ func TestEachLayerGetsAndPaysForItsOwnMessages(t *testing.T) {
 	}
 	if want := uint64(28 + len(sent[0])); uint64(cost) != want || a.Meter(Overlay).Sent != want || b.Meter(Overlay).Received != want {
 		t.Errorf("%d bytes were counted as %d, %+v and %+v", want, cost, a.Meter(Overlay), b.Meter(Overlay))
-	}
-	if a.Total().Sent != b.Total().Received || b.Total().Sent == 0 {
-		t.Errorf("totals are %+v and %+v", a.Total(), b.Total())
 	}
 }
 
