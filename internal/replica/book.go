@@ -99,7 +99,7 @@ func (n *Node) learnNames(now peer.Time, keys ...blob.Key) bool {
 	for _, key := range keys {
 		if n.names.Add(key) {
 			fresh = append(fresh, key)
-			n.wantCopy(now, key)
+			n.repair.Want(now, key)
 		}
 	}
 	writeNames(fresh, n.record)

@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
-	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/placement"
 )
@@ -16,7 +14,6 @@ type duty struct {
 	draining bool
 	resting  bool
 	needed   bool // stable nodes are scarce
-	shed     uint8
 
 	judged     bool
 	scarceFrom peer.Time // since when the view has said so, or zero
@@ -25,12 +22,7 @@ type duty struct {
 
 	version   uint64 // of the view that the stretches come from
 	changedAt peer.Time
-	stretches []stretch // those whose window has this node
-}
-
-type stretch struct {
-	placement.Stretch
-	line placement.Line
+	stretches placement.Stretches // those whose window has this node
 }
 
 const (
@@ -48,7 +40,10 @@ func (n *Node) SetStable(stable bool) { n.duty.stable = stable }
 func (n *Node) SetResting(resting bool) { n.duty.resting = resting }
 
 // Drain resigns for good, and hands every copy over. It is done when Stats shows no copies.
-func (n *Node) Drain() { n.duty.draining = true }
+func (n *Node) Drain() {
+	n.duty.draining = true
+	n.repair.Drain()
+}
 
 func (n *Node) reviewDuty(now peer.Time) {
 	d := &n.duty
@@ -57,7 +52,7 @@ func (n *Node) reviewDuty(now peer.Time) {
 		n.judgeScarcity(now)
 	}
 	willing := !d.draining && !d.resting && !n.Overlay.Guest()
-	role := peer.Role{Keeper: willing && (d.stable || d.needed), Stable: willing && d.stable, Shed: d.shed}
+	role := peer.Role{Keeper: willing && (d.stable || d.needed), Stable: willing && d.stable, Shed: n.repair.Shed()}
 	if role != d.role {
 		d.role, changed = role, true
 		n.Overlay.SetRole(now, role)
@@ -95,32 +90,17 @@ func (n *Node) scarcePatience() time.Duration {
 func (n *Node) redrawStretches(now peer.Time) {
 	d := &n.duty
 	d.version = n.Overlay.KeepersVersion()
-	var stretches []stretch
+	var stretches placement.Stretches
 	if d.role.Keeper {
-		for _, s := range placement.StretchesOf(n.Overlay.Keepers(), n.Self.ID) {
-			stretches = append(stretches, stretch{s, placement.LineOf(s.Window)})
-		}
+		stretches = placement.StretchesOf(n.Overlay.Keepers(), n.Self.ID)
 	}
-	if slices.EqualFunc(stretches, d.stretches, func(a, b stretch) bool { return a.Span == b.Span && slices.Equal(a.Window, b.Window) }) {
+	if stretches.Equal(d.stretches) {
 		return
 	}
 	d.stretches, d.changedAt = stretches, now
 	n.appointClerks(now)
-	n.repair.sweepSoon(now)
+	n.repair.Assign(now, stretches)
 }
 
 // stretchAt returns the stretch of a slice whose window has this node, or nil.
-func (d *duty) stretchAt(slice placement.Slice) *stretch {
-	for i := range d.stretches {
-		if d.stretches[i].Contains(slice) {
-			return &d.stretches[i]
-		}
-	}
-	return nil
-}
-
-// shouldHold reports whether this node is one of a key's holders.
-func (n *Node) shouldHold(key blob.Key) bool {
-	s := n.duty.stretchAt(placement.SliceOf(key))
-	return s != nil && placement.Includes(s.line.Holders(key), n.Self.ID) && !n.banned[key]
-}
+func (d *duty) stretchAt(slice placement.Slice) *placement.Stretch { return d.stretches.At(slice) }

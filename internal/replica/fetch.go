@@ -70,7 +70,7 @@ func (n *Node) fetchCopy(now peer.Time, key blob.Key, purpose Purpose, from cont
 			n.Bodies.Delete(key)
 			err = ErrGone
 		default:
-			delete(n.surplus.leaving, key)
+			n.repair.Keep(key)
 			if n.held.Add(key) && purpose == ForRepair {
 				n.stats.RepairedCopies++
 				n.stats.RepairedBytes += f.size

@@ -6,7 +6,7 @@
 // consensus: all shared state only grows. In doubt a node takes the put and withholds the not-found.
 //
 // A client's request starts in get.go or put.go, and is answered in serve.go. The upkeep is in
-// clerk.go, report.go and merge.go for names and ledgers, and in repair.go and surplus.go for bodies.
+// clerk.go, report.go and merge.go for names and ledgers, and in package repair for bodies.
 package replica
 
 import (
@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
 	"driftwood/internal/replica/names"
+	"driftwood/internal/replica/repair"
 	"driftwood/internal/ring"
 )
 
@@ -57,8 +58,8 @@ type Node struct {
 	writeOffUntil peer.Time // the operator's order is in force until then
 	merges        []*merge
 	reporter      reporter
-	repair        repair
-	surplus       surplus
+	repair        *repair.Keeper
+	scrubber      scrubber
 	strays        []stray
 	readers       readers
 	strikes       map[ring.ID]strike
@@ -81,11 +82,8 @@ func New(config Config) *Node {
 		repolls: peer.Allowance{Rate: repollRate, Burst: repollBurst},
 		seeker:  seeker{overlay: config.Overlay},
 	}
-	n.repair.futile = peer.Allowance{Rate: futileRate, Burst: futileBurst}
-	n.repair.underway = map[blob.Key]bool{}
+	n.repair = repair.New(repair.Config{Self: config.Self.ID, Host: repairHost{n}, Names: &n.names, Held: &n.held, Pace: repair.NodePace()})
 	n.reporter.budget = peer.Allowance{Rate: reportRate, Burst: reportBurst}
-	n.surplus.futile = peer.Allowance{Rate: vouchRate, Burst: vouchBurst}
-	n.surplus.leaving = map[blob.Key]bool{}
 	n.calls = call.NewEndpoint(config.Self, config.Sender, n.alarms, config.Rand.Uint32(), n.serve)
 	return n
 }
@@ -97,7 +95,7 @@ func (n *Node) Stored(key blob.Key) { n.held.Add(key) }
 func (n *Node) Lost(now peer.Time, key blob.Key) {
 	if n.held.Remove(key) {
 		n.stats.BadCopies++
-		n.wantCopy(now, key)
+		n.repair.Want(now, key)
 	}
 }
 
@@ -137,8 +135,7 @@ func (n *Node) beat(now peer.Time) {
 		c.work(now)
 	}
 	n.reportToClerks(now)
-	n.repairCopies(now)
-	n.shedSurplus(now)
+	n.repair.Beat(now)
 	n.scrub(now)
 }
 
@@ -186,10 +183,11 @@ type Stats struct {
 
 // Stats takes a snapshot.
 func (n *Node) Stats() Stats {
-	s := n.stats
+	s, repairs := n.stats, n.repair.Stats()
+	s.Missing, s.DeletedCopies = repairs.Missing, repairs.Deleted
 	s.Role, s.StableScarce, s.Names, s.Copies = n.duty.role, n.duty.needed, n.names.Len(), n.held.Len()
 	s.NameBytes = n.calls.Bytes(kindSplit) + n.calls.Bytes(kindList)
-	s.UpkeepBytes += s.NameBytes + n.calls.Bytes(kindReport) + n.calls.Bytes(kindVouch)
+	s.UpkeepBytes += s.NameBytes + repairs.VainBytes + n.calls.Bytes(kindReport) + n.calls.Bytes(kindVouch)
 	for _, c := range n.clerks {
 		s.Slices += c.span.Len()
 		s.SlicesRefusingPuts += c.refusing

@@ -154,7 +154,7 @@ func (n *Node) serveStore(now peer.Time, from peer.Identity, o order, reply repl
 
 func (n *Node) store(now peer.Time, o order, publisher peer.Contact, done func(peer.Time, receipt)) {
 	if n.held.Has(o.key) {
-		delete(n.surplus.leaving, o.key)
+		n.repair.Keep(o.key)
 		n.check(o.key, func(now peer.Time, sound bool) {
 			if sound {
 				done(now, granted)
@@ -217,17 +217,4 @@ func (n *Node) serveSplit(now peer.Time, _ peer.Identity, e extent, reply replie
 
 func (n *Node) serveList(now peer.Time, _ peer.Identity, e extent, reply replier) {
 	reply(now, excerpt{life: n.life, keys: n.names.Page(e.first, e.last, maxKeys)})
-}
-
-func (n *Node) serveCensus(now peer.Time, _ peer.Identity, keys keyList, reply replier) {
-	c := census{held: make([]byte, (len(keys)+7)/8)}
-	for i, key := range keys {
-		if n.held.Has(key) {
-			c.held[i/8] |= 1 << (i % 8)
-		}
-	}
-	if len(keys) > 0 {
-		c.strays = n.straysAt(now, placement.SliceOf(keys[0]), maxContacts)
-	}
-	reply(now, c)
 }

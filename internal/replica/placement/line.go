@@ -39,10 +39,29 @@ func Window(known peer.Keepers, slice Slice) (window []peer.Info, complete bool)
 type Stretch struct {
 	Span
 	Window []peer.Info
+	Line   Line
 }
 
-// StretchesOf returns, in ring order from zero, the stretches whose window has the keeper id.
-func StretchesOf(known peer.Keepers, id ring.ID) (stretches []Stretch) {
+// Stretches is those of one keeper, in ring order from zero.
+type Stretches []Stretch
+
+// At returns the stretch that a slice is in, or nil.
+func (list Stretches) At(slice Slice) *Stretch {
+	for i := range list {
+		if list[i].Contains(slice) {
+			return &list[i]
+		}
+	}
+	return nil
+}
+
+// Equal reports whether both give the same slices the same windows.
+func (list Stretches) Equal(other Stretches) bool {
+	return slices.EqualFunc(list, other, func(a, b Stretch) bool { return a.Span == b.Span && slices.Equal(a.Window, b.Window) })
+}
+
+// StretchesOf returns the stretches whose window has the keeper id.
+func StretchesOf(known peer.Keepers, id ring.ID) (stretches Stretches) {
 	for i, clerk := range known.List {
 		arc := ring.Arc{First: known.Arc.First, Last: clerk.ID}
 		if i > 0 || known.Arc.IsWhole() {
@@ -50,7 +69,7 @@ func StretchesOf(known peer.Keepers, id ring.ID) (stretches []Stretch) {
 		}
 		for _, span := range spansStartingOn(arc) {
 			if window, _ := Window(known, span.First); Includes(window, id) {
-				stretches = append(stretches, Stretch{span, window})
+				stretches = append(stretches, Stretch{span, window, LineOf(window)})
 			}
 		}
 	}

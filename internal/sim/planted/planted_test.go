@@ -72,7 +72,7 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 		"skip the sync of a folder": {
 			bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
 		"delete the last surplus copies together": {
-			bug{"replica/surplus.go", "sound && !n.surplus.leaving[q.key]", "sound"},
+			bug{"replica/repair/surplus.go", "return !k.leaving[key] && ", "return "},
 			"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
 	} {
 		t.Run(name, func(t *testing.T) {

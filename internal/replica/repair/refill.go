@@ -1,0 +1,160 @@
+package repair
+
+import (
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/placement"
+)
+
+// refill fetches every blob whose name this node knows, whose holder it is, and which it lacks.
+type refill struct {
+	fresh    []blob.Key // wanted since the last census; they go before the sweep's
+	counting bool
+	queue    []shortage        // fewest copies first
+	underway map[blob.Key]bool // in a census, in the queue or being fetched
+	fetching int
+	restAt   peer.Time // the store had no room; nothing is fetched until then
+}
+
+type shortage struct {
+	key     blob.Key
+	sources []peer.Contact
+}
+
+const (
+	maxFresh = 1024 // the sweep finds the rest
+	// refusalCost is the bytes of asking a keeper to stand in, and being told no.
+	refusalCost = 250
+)
+
+// Want is to be told of each new name, and of each copy that is lost.
+func (k *Keeper) Want(now peer.Time, key blob.Key) {
+	switch {
+	case !k.lacks(key):
+	case len(k.fresh) < maxFresh:
+		k.fresh = append(k.fresh, key)
+	default:
+		k.sweepSoon(now)
+	}
+}
+
+func (k *Keeper) fetchMissing(now peer.Time) {
+	for k.fetching < k.Pace.Fetches && len(k.queue) > 0 && now >= k.restAt {
+		next := k.queue[0]
+		k.queue = k.queue[1:]
+		k.fetch(now, next)
+	}
+	if k.counting || len(k.queue) >= k.Pace.Lookahead {
+		return
+	}
+	keys := k.takeFresh()
+	if len(keys) == 0 {
+		keys = k.sweepOn(now)
+	}
+	if len(keys) > 0 {
+		k.takeCensus(now, keys)
+	}
+}
+
+// takeFresh returns newly wanted keys of one stretch.
+func (k *Keeper) takeFresh() (keys []blob.Key) {
+	var of *placement.Stretch
+	k.fresh = slices.DeleteFunc(k.fresh, func(key blob.Key) bool {
+		if k.underway[key] || !k.lacks(key) {
+			return true
+		}
+		if of == nil {
+			of = k.stretches.At(placement.SliceOf(key))
+		}
+		if len(keys) == k.Pace.Census || !of.Contains(placement.SliceOf(key)) {
+			return false
+		}
+		keys, k.underway[key] = append(keys, key), true
+		return true
+	})
+	return keys
+}
+
+// takeCensus queues those of the keys, all of one stretch, that can be had.
+func (k *Keeper) takeCensus(now peer.Time, keys []blob.Key) {
+	k.counting = true
+	window := k.stretches.At(placement.SliceOf(keys[0])).Window
+	k.Host.Census(now, keys, window, func(now peer.Time, holders [][]peer.Contact, bytes int) {
+		k.counting = false
+		futile := 0
+		for i, key := range keys {
+			if len(holders[i]) > 0 {
+				k.queue = append(k.queue, shortage{key, holders[i]})
+				continue
+			}
+			futile++
+			k.thwarted.Add(key)
+			delete(k.underway, key)
+			k.sweepAgain(now)
+		}
+		k.askedInVain(now, bytes*futile/len(keys))
+		slices.SortStableFunc(k.queue, func(a, b shortage) int { return len(a.sources) - len(b.sources) })
+		k.Host.Soon(now, k.fetchMissing)
+	})
+}
+
+func (k *Keeper) fetch(now peer.Time, s shortage) {
+	if !k.lacks(s.key) {
+		delete(k.underway, s.key)
+		return
+	}
+	k.fetching++
+	k.Host.Fetch(now, s.key, s.sources, func(now peer.Time, outcome Outcome) {
+		k.fetching--
+		delete(k.underway, s.key)
+		if outcome == NoRoom {
+			k.restAt, k.pressed = now+k.Pace.Rest, true
+			k.thwarted.Add(s.key)
+			k.findStandIn(now, s)
+		}
+		if outcome == Stored {
+			k.thwarted.Remove(s.key)
+			k.stats.Missing = max(0, k.stats.Missing-1)
+		} else {
+			k.sweepAgain(now)
+		}
+		k.Host.Soon(now, k.fetchMissing)
+	})
+}
+
+// findStandIn is for a holder with no room. Shedding is slow and goes by averages, so if the blob is short
+// of copies it asks the other keepers, the least crowded first, until one keeps it instead.
+func (k *Keeper) findStandIn(now peer.Time, s shortage) {
+	stretch := k.stretches.At(placement.SliceOf(s.key))
+	if stretch == nil {
+		return
+	}
+	k.askedInVain(now, len(stretch.Window)*len(s.key)) // its part of the census
+	if len(s.sources) >= placement.Copies {
+		return
+	}
+	line := slices.DeleteFunc(slices.Clone(stretch.Line), func(other peer.Info) bool {
+		return other.ID == k.Self || slices.Contains(s.sources, other.Contact)
+	})
+	slices.SortStableFunc(line, func(a, b peer.Info) int { return int(a.Shed) - int(b.Shed) })
+	k.askInTurn(now, s, line)
+}
+
+func (k *Keeper) askInTurn(now peer.Time, s shortage, line placement.Line) {
+	if len(line) == 0 {
+		return
+	}
+	k.Host.AskToStandIn(now, line[0].Contact, s.key, s.sources, func(now peer.Time, stored bool) {
+		if !stored {
+			k.askedInVain(now, refusalCost)
+			k.askInTurn(now, s, line[1:])
+		}
+	})
+}
+
+func (k *Keeper) askedInVain(now peer.Time, bytes int) {
+	k.Pace.Retries.Spend(now, bytes)
+	k.stats.VainBytes += int64(bytes)
+}
