@@ -121,13 +121,14 @@ func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitatio
 }
 
 // spend claims the first free use. Uses are numbered without gaps, so a binary search finds it.
+// It searches anew after each race that it loses, since every try costs a sync.
 func spend(dir string, uses int, id ring.ID) error {
 	path := func(use int) string { return filepath.Join(dir, "use-"+strconv.Itoa(use+1)) }
 	isFree := func(use int) bool {
 		_, err := os.Stat(path(use))
 		return err != nil
 	}
-	for use := sort.Search(uses, isFree); use < uses; use++ {
+	for use := sort.Search(uses, isFree); use < uses; use = max(use+1, sort.Search(uses, isFree)) {
 		if err := keyfile.Create(path(use), []byte(id.String()+"\n")); !errors.Is(err, fs.ErrExist) {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -60,7 +61,8 @@ func post(ctx context.Context, c member.Credential, path string, body []byte) ([
 		}
 		return nil
 	}
-	client := http.Client{Timeout: callTimeout, Transport: &http.Transport{
+	client := http.Client{Timeout: answerPatience, Transport: &http.Transport{
+		DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext, TLSHandshakeTimeout: requestTimeout,
 		TLSClientConfig: config, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true,
 	}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.Authority+path, bytes.NewReader(body))

@@ -28,7 +28,9 @@ type office struct {
 	Server
 	t     *testing.T
 	addr  string
+	stop  context.CancelFunc
 	ahead atomic.Int64
+	stall atomic.Pointer[func()] // called whenever the server reads the clock
 }
 
 func openOffice(t *testing.T) *office {
@@ -40,12 +42,16 @@ func openOffice(t *testing.T) *office {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := &office{t: t, addr: listener.Addr().String()}
+	ctx, stop := context.WithCancel(t.Context())
+	o := &office{t: t, addr: listener.Addr().String(), stop: stop}
 	o.Server = Server{Authority: a, Join: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7471")}, Log: quiet, Now: func() time.Time {
+		if stall := o.stall.Load(); stall != nil {
+			(*stall)()
+		}
 		return time.Now().Add(time.Duration(o.ahead.Load()))
 	}}
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = o.Serve(t.Context(), listener) })
+	serving.Go(func() { _ = o.Serve(ctx, listener) })
 	t.Cleanup(serving.Wait)
 	return o
 }
@@ -108,6 +114,48 @@ func TestATokenIsUsedNoMoreOftenThanItSaysEvenInARace(t *testing.T) {
 	racers.Wait()
 	if n := joined.Load(); n != 5 {
 		t.Errorf("%d joined", n)
+	}
+}
+
+// slowOffice holds its first call up until release is closed, as a stalled disk would.
+func slowOffice(t *testing.T) (o *office, token Token, begun, release chan struct{}) {
+	o, begun, release = openOffice(t), make(chan struct{}), make(chan struct{})
+	token = o.invite(1)
+	o.stall.Store(new(sync.OnceFunc(func() { close(begun); <-release })))
+	return o, token, begun, release
+}
+
+func TestASlowDiskDoesNotWasteAToken(t *testing.T) {
+	if testing.Short() {
+		t.Skip("outwaits a timeout")
+	}
+	_, token, begun, release := slowOffice(t)
+	go func() {
+		<-begun
+		time.Sleep(requestTimeout + time.Second)
+		close(release)
+	}()
+	if _, err := Join(t.Context(), token); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStoppingTheServerDoesNotWasteAToken(t *testing.T) {
+	o, token, begun, release := slowOffice(t)
+	go func() {
+		<-begun
+		o.stop()
+		for { // until it has stopped listening
+			conn, err := net.Dial("tcp", o.addr)
+			if err != nil {
+				break
+			}
+			conn.Close()
+		}
+		close(release)
+	}()
+	if _, err := Join(t.Context(), token); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -20,8 +20,11 @@ import (
 )
 
 const (
-	// callTimeout bounds a whole call, on either side.
-	callTimeout = 10 * time.Second
+	// requestTimeout bounds the way to the authority: connecting, the handshake and the request.
+	requestTimeout = 10 * time.Second
+	// answerPatience is how long the authority may then take over its disk. It is long because a use of
+	// the token is spent by then, and whoever hangs up has lost it.
+	answerPatience = 5 * time.Minute
 	// maxConnections lets a lecture hall join at once.
 	maxConnections = 1024
 )
@@ -34,7 +37,7 @@ type Server struct {
 	Log       *slog.Logger
 }
 
-// Serve answers on listener until ctx ends.
+// Serve answers on listener until ctx ends, and then finishes the calls that it has begun.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	config, err := showing(ed25519.PrivateKey(s.Authority.Issuer()))
 	if err != nil {
@@ -45,15 +48,19 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.Handle("POST "+joinPath, s.granting("joined", s.join))
 	mux.Handle("POST "+renewPath, s.granting("renewed", s.renew))
 	server := &http.Server{
-		Handler: mux, ReadTimeout: callTimeout, WriteTimeout: callTimeout, MaxHeaderBytes: maxBody,
+		Handler: mux, ReadTimeout: requestTimeout, WriteTimeout: answerPatience, MaxHeaderBytes: maxBody,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), // port scanners, mostly
 	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	err = server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), config))
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
+	failed := make(chan error, 1)
+	go func() {
+		failed <- server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), config))
+	}()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		return server.Shutdown(context.WithoutCancel(ctx))
 	}
-	return err
 }
 
 func (s *Server) join(key member.PublicKey, r *wire.Reader) (authority.Grant, error) {
