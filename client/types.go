@@ -53,6 +53,13 @@ type Status struct {
 	Troubles []string `json:"troubles,omitempty"` // a code for each warning, such as "clock"
 }
 
+// Listening is the line that `driftwood node --json` prints once it listens.
+type Listening struct {
+	ID   string `json:"id"`
+	Addr string `json:"addr"`
+	API  string `json:"api"`
+}
+
 // Usage counts blobs and their bytes.
 type Usage struct {
 	Blobs int64 `json:"blobs"`

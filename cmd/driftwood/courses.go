@@ -9,20 +9,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/names"
-	"driftwood/internal/gateway/api"
-	"driftwood/internal/gateway/files"
-	"driftwood/internal/gateway/lfs"
-	"driftwood/internal/gateway/webdav"
-	"driftwood/internal/member"
 )
-
-// mountCourses adds the course layer to a node's API. The node itself knows nothing of it.
-func mountCourses(server *api.Server, node api.Node, self member.Credential) {
-	shelf := files.NewShelf(files.InProcess(node), self)
-	files.Register(server, shelf)
-	webdav.Register(server, shelf)
-	lfs.Register(server, shelf)
-}
 
 // courseFlags are embedded by the commands that work on files and courses.
 type courseFlags struct {

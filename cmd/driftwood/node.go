@@ -7,16 +7,18 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
 
+	"driftwood/client"
 	"driftwood/internal/dev"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/lfs"
 	"driftwood/internal/gateway/ui"
+	"driftwood/internal/gateway/webdav"
 	"driftwood/internal/host"
-	"driftwood/internal/localnet"
 	"driftwood/internal/member"
 	"driftwood/internal/member/enrol"
 	"driftwood/internal/member/keyfile"
@@ -69,7 +71,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	status := running.Status()
 	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())
 	if c.JSON {
-		if err := printJSON(localnet.Hello{ID: status.ID, Addr: status.Addr, API: listener.Addr().String()}); err != nil {
+		if err := printJSON(client.Listening{ID: status.ID, Addr: status.Addr, API: listener.Addr().String()}); err != nil {
 			return err
 		}
 	}
@@ -97,15 +99,14 @@ func (c nodeCommand) config() (node.Config, error) {
 // gateways puts together all that the node serves over HTTP.
 func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) *api.Server {
 	server := api.New(running, token)
-	server.ServeOrders(running)
-	server.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
-		running.Drain()
-		return api.WriteJSON(w, http.StatusAccepted, struct{}{})
-	})
-	mountCourses(server, server.Node(), self)
-	ui.Mount(server)
+	api.RegisterOperator(server, running)
+	courses := files.NewCourses(files.InProcess(server.Node()), self)
+	files.Register(server, courses)
+	webdav.Register(server, courses)
+	lfs.Register(server, courses)
+	ui.Register(server)
 	if c.DevControl != nil {
-		dev.Mount(server, c.DevControl)
+		dev.Register(server, c.DevControl)
 	}
 	return server
 }

@@ -18,8 +18,8 @@ import (
 // that node forwards /v1/dev/ here, from behind its guard. The way in is a secret path, which keeps
 // foreign web pages from going round that guard.
 
-// Mount makes a node's API forward /v1/dev/ to control, the URL that it was started with.
-func Mount(server *api.Server, control *url.URL) {
+// Register makes a node's API forward /v1/dev/ to control, the URL that it was started with.
+func Register(server *api.Server, control *url.URL) {
 	proxy := httputil.NewSingleHostReverseProxy(control)
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, err error) {
 		api.WriteError(w, fmt.Errorf("`driftwood dev` does not answer: %w", err))

@@ -17,13 +17,6 @@ import (
 // anyPort lets the system choose, since a port that was free a moment ago may not be now.
 const anyPort = "127.0.0.1:0"
 
-// Hello is the line that `driftwood node --json` prints once it listens.
-type Hello struct {
-	ID   string `json:"id"`
-	Addr string `json:"addr"`
-	API  string `json:"api"`
-}
-
 // Node is one run of a node's process.
 type Node struct {
 	Spec
@@ -85,9 +78,9 @@ func (n *Node) start(ctx context.Context, program string, join []string) error {
 	}
 	n.Process, n.exited = command.Process, make(chan struct{})
 
-	var hello Hello
+	var listening client.Listening
 	settled := context.AfterFunc(ctx, func() { _ = command.Process.Kill() })
-	err = json.NewDecoder(output).Decode(&hello)
+	err = json.NewDecoder(output).Decode(&listening)
 	go func() {
 		_ = command.Wait() // the log says why
 		close(n.exited)
@@ -97,7 +90,7 @@ func (n *Node) start(ctx context.Context, program string, join []string) error {
 		text, _ := os.ReadFile(n.LogFile())
 		return cmp.Or(context.Cause(ctx), fmt.Errorf("%s did not start: %s", n.Name, lastLine(text)))
 	}
-	n.ID, n.Addr, n.API, n.Client = hello.ID, hello.Addr, hello.API, client.New(hello.API)
+	n.ID, n.Addr, n.API, n.Client = listening.ID, listening.Addr, listening.API, client.New(listening.API)
 	return nil
 }
 

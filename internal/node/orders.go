@@ -85,7 +85,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 	return errCatchingUp
 }
 
-// Submit implements api.Orders.
+// Submit implements api.Operated.
 func (n *Node) Submit(signed []byte) error {
 	order, taken := n.config.Credential.Network.ParseOrder(signed)
 	if taken {
@@ -97,7 +97,7 @@ func (n *Node) Submit(signed []byte) error {
 	return n.orderFile.Sync()
 }
 
-// Orders implements api.Orders.
+// Orders implements api.Operated.
 func (n *Node) Orders() []client.Order {
 	var known []member.Order
 	n.loop.enter(func(peer.Time) { known = n.orders.Orders() })

@@ -27,7 +27,7 @@ func TestChromiumConfinesAPublishedPage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
 	}
-	g := filestest.Start(t, func(server *api.Server, _ *files.Shelf) {
+	g := filestest.Start(t, func(server *api.Server, _ *files.Courses) {
 		server.Mount("/private", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the page reached %s", r.URL) }))
 	})
 	site := g.Store.AddFolder("",

@@ -17,14 +17,14 @@ import (
 const maxRequest = 1 << 10
 
 // Register adds /files/, /v1/files and /v1/courses/ to server.
-func Register(server *api.Server, shelf *Shelf) {
-	server.Mount("GET /files/{ref}", http.HandlerFunc(shelf.serve))
-	server.Mount("GET /files/{ref}/{path...}", http.HandlerFunc(shelf.serve))
-	server.Call("GET /v1/files/{ref}", shelf.describe)
-	server.Call("GET /v1/files/{ref}/{path...}", shelf.describe)
-	server.Call("POST /v1/files", shelf.publish)
-	server.Call("GET /v1/courses/{name}", shelf.getCourse)
-	server.Call("PUT /v1/courses/{name}", shelf.putCourse)
+func Register(server *api.Server, courses *Courses) {
+	server.Mount("GET /files/{ref}", http.HandlerFunc(courses.serve))
+	server.Mount("GET /files/{ref}/{path...}", http.HandlerFunc(courses.serve))
+	server.Call("GET /v1/files/{ref}", courses.describe)
+	server.Call("GET /v1/files/{ref}/{path...}", courses.describe)
+	server.Call("POST /v1/files", courses.publish)
+	server.Call("GET /v1/courses/{name}", courses.getCourse)
+	server.Call("PUT /v1/courses/{name}", courses.putCourse)
 }
 
 // Describe returns an entry as the API shows it, with the entries of a folder.
@@ -46,16 +46,16 @@ func describeEdition(e names.Edition) *client.Edition {
 	return &client.Edition{Name: e.Name.Title, Publisher: e.Name.Publisher.String(), Number: e.Number, Key: e.Key.String(), Time: e.Time.UTC()}
 }
 
-func (s *Shelf) describe(w http.ResponseWriter, r *http.Request) error {
-	found, err := s.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+func (c *Courses) describe(w http.ResponseWriter, r *http.Request) error {
+	found, err := c.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
 	if err != nil {
 		return err
 	}
-	return s.writeItem(w, r, http.StatusOK, found)
+	return c.writeItem(w, r, http.StatusOK, found)
 }
 
-func (s *Shelf) writeItem(w http.ResponseWriter, r *http.Request, status int, found Found) error {
-	entries, err := s.Library.List(r.Context(), found.Entry)
+func (c *Courses) writeItem(w http.ResponseWriter, r *http.Request, status int, found Found) error {
+	entries, err := c.Library.List(r.Context(), found.Entry)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (s *Shelf) writeItem(w http.ResponseWriter, r *http.Request, status int, fo
 		item.Edition = describeEdition(*found.Edition)
 	}
 	if !found.IsFolder() && item.ContentType == "" {
-		reader := s.Library.NewReader(r.Context(), found.Entry)
+		reader := c.Library.NewReader(r.Context(), found.Entry)
 		defer reader.Close()
 		if item.ContentType, err = sniff(reader); err != nil {
 			return err
@@ -76,32 +76,32 @@ func (s *Shelf) writeItem(w http.ResponseWriter, r *http.Request, status int, fo
 	return api.WriteJSON(w, status, item)
 }
 
-func (s *Shelf) publish(w http.ResponseWriter, r *http.Request) error {
+func (c *Courses) publish(w http.ResponseWriter, r *http.Request) error {
 	name := r.URL.Query().Get("filename")
 	if err := manifest.CheckName(name); err != nil && name != "" {
 		return api.Errorf(client.ErrInvalid, "%.300q cannot be a file's name: %w", name, err)
 	}
-	result, err := publish.Stream(r.Context(), s.Store, name, r.Body, publish.Options{})
+	result, err := publish.Stream(r.Context(), c.Store, name, r.Body, publish.Options{})
 	if err != nil {
 		return err
 	}
-	return s.writeItem(w, r, http.StatusCreated, Found{Entry: result.Root})
+	return c.writeItem(w, r, http.StatusCreated, Found{Entry: result.Root})
 }
 
 // getCourse always asks the network, so it shows an edition as soon as its publication has succeeded.
-func (s *Shelf) getCourse(w http.ResponseWriter, r *http.Request) error {
+func (c *Courses) getCourse(w http.ResponseWriter, r *http.Request) error {
 	name, err := names.Parse(r.PathValue("name"))
 	if err != nil {
 		return err
 	}
-	edition, err := s.registry.Resolve(r.Context(), name)
+	edition, err := c.registry.Resolve(r.Context(), name)
 	if err != nil {
 		return err
 	}
 	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
 }
 
-func (s *Shelf) putCourse(w http.ResponseWriter, r *http.Request) error {
+func (c *Courses) putCourse(w http.ResponseWriter, r *http.Request) error {
 	name, err := names.Parse(r.PathValue("name"))
 	if err != nil {
 		return err
@@ -111,16 +111,16 @@ func (s *Shelf) putCourse(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(client.ErrInvalid, `want {"key": "..."}: %w`, err)
 	}
 	// An edition cannot be withdrawn, so a mistyped key is caught first. A sha256sum becomes a manifest's key.
-	root, err := s.Library.Open(r.Context(), key)
+	root, err := c.Library.Open(r.Context(), key)
 	if err != nil {
 		return err
 	}
-	edition, err := s.registry.Publish(r.Context(), name, root.Key)
+	edition, err := c.registry.Publish(r.Context(), name, root.Key)
 	if err != nil {
 		return err
 	}
-	s.editions.Forget(names.Name{Title: name.Title})
-	s.editions.Forget(edition.Name)
+	c.editions.Forget(names.Name{Title: name.Title})
+	c.editions.Forget(edition.Name)
 	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
 }
 

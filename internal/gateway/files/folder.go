@@ -26,14 +26,14 @@ var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
 `))
 
 // serveFolder answers with a folder's own index.html, or else with a list of its entries.
-func (s *Shelf) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {
-	entries, err := s.Library.List(r.Context(), folder.Entry)
+func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {
+	entries, err := c.Library.List(r.Context(), folder.Entry)
 	if err != nil {
 		api.WriteError(w, err)
 		return
 	}
 	if index, found := entries.Find("index.html"); found && !index.IsFolder() {
-		s.ServeFile(w, r, Found{index, folder.Edition})
+		c.ServeFile(w, r, Found{index, folder.Edition})
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")

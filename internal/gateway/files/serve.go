@@ -10,23 +10,23 @@ import (
 	"driftwood/internal/gateway/api"
 )
 
-func (s *Shelf) serve(w http.ResponseWriter, r *http.Request) {
-	found, err := s.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
+	found, err := c.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
 	switch {
 	case err != nil:
 		api.WriteError(w, err)
 	case !found.IsFolder():
-		s.ServeFile(w, r, found)
+		c.ServeFile(w, r, found)
 	case !strings.HasSuffix(r.URL.Path, "/"): // relative links need the slash
 		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusFound)
 	default:
-		s.serveFolder(w, r, found)
+		c.serveFolder(w, r, found)
 	}
 }
 
 // ServeFile answers a GET or HEAD with a file, as HTTP says for ranges and conditions.
-func (s *Shelf) ServeFile(w http.ResponseWriter, r *http.Request, file Found) {
-	reader := s.Library.NewReader(r.Context(), file.Entry)
+func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) {
+	reader := c.Library.NewReader(r.Context(), file.Entry)
 	defer reader.Close()
 	contentType := TypeByName(file.Name)
 	if contentType == "" {

@@ -25,14 +25,14 @@ const (
 )
 
 // Register adds /lfs/ to server.
-func Register(server *api.Server, shelf *files.Shelf) {
-	g := gateway{shelf}
+func Register(server *api.Server, courses *files.Courses) {
+	g := gateway{courses}
 	server.Mount("POST /lfs/objects/batch", answer(batch))
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
 }
 
-type gateway struct{ shelf *files.Shelf }
+type gateway struct{ courses *files.Courses }
 
 type batchMessage struct {
 	Operation string   `json:"operation,omitempty"`
@@ -87,7 +87,7 @@ func (g gateway) upload(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
-	_, err = publish.Object(r.Context(), g.shelf.Store, oid, r.Body)
+	_, err = publish.Object(r.Context(), g.courses.Store, oid, r.Body)
 	if errors.Is(err, course.ErrWrongSum) {
 		return api.Errorf(client.ErrWrongHash, "the bytes sent are not the object %s", oid)
 	}
@@ -99,9 +99,9 @@ func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
-	file, err := g.shelf.Library.OpenBytes(r.Context(), oid)
+	file, err := g.courses.Library.OpenBytes(r.Context(), oid)
 	if err == nil {
-		g.shelf.ServeFile(w, r, files.Found{Entry: file})
+		g.courses.ServeFile(w, r, files.Found{Entry: file})
 	}
 	return err
 }

@@ -19,8 +19,8 @@ var files embed.FS
 // code. No other page may frame it, since a click in it can publish.
 const policy = "default-src 'self'; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// Mount adds the page to server, at "/".
-func Mount(server *api.Server) {
+// Register adds the page to server, at "/".
+func Register(server *api.Server) {
 	server.Call("GET /{$}", func(w http.ResponseWriter, _ *http.Request) error { return serve(w, "index.html") })
 	server.Call("GET /ui/{name}", func(w http.ResponseWriter, r *http.Request) error { return serve(w, r.PathValue("name")) })
 }

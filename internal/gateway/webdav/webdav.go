@@ -24,13 +24,13 @@ const (
 var timeless = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Register adds /dav/ to server.
-func Register(server *api.Server, shelf *files.Shelf) {
-	g := gateway{shelf}
+func Register(server *api.Server, courses *files.Courses) {
+	g := gateway{courses}
 	server.Mount("/dav/{ref}", g)
 	server.Mount("/dav/{ref}/{path...}", g)
 }
 
-type gateway struct{ shelf *files.Shelf }
+type gateway struct{ courses *files.Courses }
 
 func (g gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var err error
@@ -52,14 +52,14 @@ func (g gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g gateway) get(w http.ResponseWriter, r *http.Request) error {
-	found, err := g.shelf.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	found, err := g.courses.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
 	if err != nil {
 		return err
 	}
 	if found.IsFolder() {
 		http.Redirect(w, r, "/files"+r.URL.EscapedPath()[len("/dav"):], http.StatusFound)
 	} else {
-		g.shelf.ServeFile(w, r, found)
+		g.courses.ServeFile(w, r, found)
 	}
 	return nil
 }
@@ -71,7 +71,7 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	if depth != "0" && depth != "1" {
 		return api.Errorf(client.ErrForbidden, "list one folder at a time: send Depth 0 or 1")
 	}
-	found, err := g.shelf.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	found, err := g.courses.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 		view.modified = found.Edition.Time
 	}
 	if depth == "1" {
-		if view.entries, err = g.shelf.Library.List(r.Context(), found.Entry); err != nil {
+		if view.entries, err = g.courses.Library.List(r.Context(), found.Entry); err != nil {
 			return err
 		}
 	}

@@ -23,11 +23,11 @@ type Gateway struct {
 }
 
 // Start serves package files, and whatever else is registered, until the test ends.
-func Start(t *testing.T, registers ...func(*api.Server, *files.Shelf)) Gateway {
+func Start(t *testing.T, registers ...func(*api.Server, *files.Courses)) Gateway {
 	store, server := coursetest.NewStore(), api.New(nil, "")
-	shelf := files.NewShelf(store, member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true}))
+	courses := files.NewCourses(store, member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true}))
 	for _, register := range append(registers, files.Register) {
-		register(server, shelf)
+		register(server, courses)
 	}
 	listener := httptest.NewServer(server)
 	t.Cleanup(listener.Close)

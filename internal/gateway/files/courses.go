@@ -1,5 +1,5 @@
 // Package files serves published courses over HTTP: their bytes at /files/, and calls under /v1/ to
-// list, publish and name them. Its Shelf is also what the WebDAV and Git LFS gateways read from.
+// list, publish and name them. Its type Courses is also what the WebDAV and Git LFS gateways read from.
 package files
 
 import (
@@ -24,8 +24,8 @@ const (
 	rememberedEditions = 1024
 )
 
-// Shelf finds published things by key or name, and path.
-type Shelf struct {
+// Courses finds published things by key or name, and path.
+type Courses struct {
 	Store   course.Store
 	Library *course.Library
 
@@ -33,10 +33,10 @@ type Shelf struct {
 	editions *memo.Table[names.Name, names.Edition]
 }
 
-// NewShelf returns a Shelf that signs editions as self.
-func NewShelf(store course.Store, self member.Credential) *Shelf {
+// NewCourses reads from store, and signs editions as self.
+func NewCourses(store course.Store, self member.Credential) *Courses {
 	store = course.Patient(store, patience)
-	return &Shelf{
+	return &Courses{
 		Store:    store,
 		Library:  course.NewLibrary(store),
 		registry: names.New(store, self),
@@ -51,34 +51,34 @@ type Found struct {
 }
 
 // Find returns what is at path under ref, which is a key, a file's sha256sum, or a course's name.
-func (s *Shelf) Find(ctx context.Context, ref, path string) (found Found, err error) {
+func (c *Courses) Find(ctx context.Context, ref, path string) (found Found, err error) {
 	key, err := blob.ParseKey(ref)
 	if err != nil {
-		edition, err := s.recentEdition(ctx, ref)
+		edition, err := c.recentEdition(ctx, ref)
 		if err != nil {
 			return Found{}, err
 		}
 		key, found.Edition = edition.Key, &edition
 	}
-	root, err := s.Library.Open(ctx, key)
+	root, err := c.Library.Open(ctx, key)
 	if err != nil {
 		return Found{}, err
 	}
-	found.Entry, err = s.Library.Descend(ctx, root, path)
+	found.Entry, err = c.Library.Descend(ctx, root, path)
 	return found, err
 }
 
-func (s *Shelf) recentEdition(ctx context.Context, text string) (names.Edition, error) {
+func (c *Courses) recentEdition(ctx context.Context, text string) (names.Edition, error) {
 	name, err := names.Parse(text)
 	if err != nil {
 		return names.Edition{}, err
 	}
-	if edition, ok := s.editions.Get(name); ok {
+	if edition, ok := c.editions.Get(name); ok {
 		return edition, nil
 	}
-	edition, err := s.registry.Resolve(ctx, name)
+	edition, err := c.registry.Resolve(ctx, name)
 	if err == nil {
-		s.editions.Put(name, edition, 1)
+		c.editions.Put(name, edition, 1)
 	}
 	return edition, err
 }

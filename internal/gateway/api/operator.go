@@ -8,26 +8,32 @@ import (
 	"driftwood/internal/member"
 )
 
-// Orders is a node's set of the authority's orders.
-type Orders interface {
+// Operated is what the calls of a network's operator need of a node.
+type Operated interface {
 	// Submit checks a signed order, obeys it, and returns once it is on this node's disk.
 	Submit(signed []byte) error
-	// Orders lists them, oldest first.
+	// Orders lists those that the node has, oldest first.
 	Orders() []client.Order
+	// Drain has the node hand its durable copies over.
+	Drain()
 }
 
 var errOrderTooLarge = Errorf(client.ErrTooLarge, "that is no order: give one with `driftwood authority`")
 
-// ServeOrders adds the calls that hand a node an order and list those that it has. Any client may
-// hand one in, since only the authority can sign it.
-func (s *Server) ServeOrders(orders Orders) {
+// RegisterOperator adds /v1/drain and /v1/orders to s. Any client may hand an order in, since only the
+// authority can sign it.
+func RegisterOperator(s *Server, node Operated) {
+	s.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
+		node.Drain()
+		return WriteJSON(w, http.StatusAccepted, struct{}{})
+	})
 	s.Call("GET /v1/orders", func(w http.ResponseWriter, _ *http.Request) error {
-		return WriteJSON(w, http.StatusOK, orders.Orders())
+		return WriteJSON(w, http.StatusOK, node.Orders())
 	})
 	s.Call("POST /v1/orders", func(w http.ResponseWriter, r *http.Request) error {
 		signed, err := io.ReadAll(newUpload(w, r, int64(member.MaxOrder), errOrderTooLarge))
 		if err == nil {
-			err = orders.Submit(signed)
+			err = node.Submit(signed)
 		}
 		if err != nil {
 			return err
