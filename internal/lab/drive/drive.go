@@ -28,6 +28,9 @@ type Config struct {
 	Host     int              // which of them this is
 	Out      string           // the folder for the record
 	Fleet    fleet.Config     // Run fills in Base, Now and Record
+
+	// Clock, if set, tells the time since Start. It may fall behind the real one, but not gain on it.
+	Clock func() time.Duration
 }
 
 type driver struct {
@@ -76,15 +79,22 @@ func Run(ctx context.Context, c Config) error {
 	return errors.Join(err, log.Close())
 }
 
-func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
-	// The wall clock is read once, to agree with the other hosts; it may jump later.
+// realClock reads the wall clock once, to agree with the other hosts; it may jump later.
+func realClock(start time.Time) func() time.Duration {
 	launch := time.Now()
-	offset := launch.Round(0).Sub(c.Start)
+	offset := launch.Round(0).Sub(start)
+	return func() time.Duration { return offset + time.Since(launch) }
+}
+
+func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
+	if c.Clock == nil {
+		c.Clock = realClock(c.Start)
+	}
 	d := &driver{
 		Share:    scenario.Share{Scenario: c.Scenario, Host: c.Host, Hosts: len(c.Hosts)},
 		hosts:    c.Hosts,
 		log:      log,
-		now:      func() time.Duration { return offset + time.Since(launch) },
+		now:      c.Clock,
 		clients:  newClients(),
 		ambushes: make(chan scenario.Timed, len(c.Scenario.Events())),
 	}
@@ -131,12 +141,13 @@ func (d *driver) sleepUntil(t time.Duration) bool {
 	if t > d.End() {
 		return false
 	}
-	select {
-	case <-time.After(t - d.now()):
-		return d.ctx.Err() == nil
-	case <-d.ctx.Done():
-		return false
+	for wait := t - d.now(); wait > 0 && d.ctx.Err() == nil; wait = t - d.now() {
+		select {
+		case <-time.After(wait):
+		case <-d.ctx.Done():
+		}
 	}
+	return d.ctx.Err() == nil
 }
 
 // poisson starts work at random times during a phase, at a rate a second.

@@ -19,7 +19,7 @@ import (
 	"driftwood/internal/lab/scenario"
 )
 
-// The phases are far longer than their work, and no limit on speed is judged.
+// The phases are far longer than their work, by a pacedClock, and no limit on speed is judged.
 const script = `{"name": "stand-in", "seed": 1,
 	"fleet": {"nodes": 6, "campuses": 2, "survey_s": 0.5}, "blobs": {"small_bytes": 100, "large_bytes": 100000, "large_share": 0.1},
 	"phases": [
@@ -33,6 +33,7 @@ const script = `{"name": "stand-in", "seed": 1,
 const (
 	powerCut     = 12 * time.Second
 	portsPerHost = 16
+	quickExit    = "GORACE=atexit_sleep_ms=0" // or a process lingers for a second
 )
 
 // freePorts finds a run of ports below those that the system hands out, and
@@ -54,15 +55,19 @@ func playTwoHosts(t *testing.T, defect string) []string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := drive.Config{Scenario: s, Start: time.Now(), Hosts: []netip.AddrPort{freePorts(t), freePorts(t)}, Out: t.TempDir()}
-	c.Fleet = fleet.Config{Program: os.Args[0], Args: []string{"--shared", t.TempDir(), "--defect", defect}, Env: []string{"GORACE=atexit_sleep_ms=0"}}
+	clock := startPacedClock(t)
+	c := drive.Config{Scenario: s, Start: time.Now(), Clock: clock.now, Hosts: []netip.AddrPort{freePorts(t), freePorts(t)}, Out: t.TempDir()}
+	c.Fleet = fleet.Config{Program: os.Args[0], Args: []string{"--shared", t.TempDir(), "--defect", defect}, Env: []string{quickExit}}
 	var hosts sync.WaitGroup
 	for host := range c.Hosts {
 		c := c
 		c.Host, c.Fleet.Dir = host, t.TempDir()
 		hosts.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), powerCut)
-			defer cancel()
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() {
+				defer cancel()
+				clock.sleepUntil(powerCut)
+			}()
 			if err := drive.Run(ctx, c); err == nil {
 				t.Error("the first run was not cut short")
 			}
