@@ -46,3 +46,4 @@
 | lookup, replica, node: late hops forked queries that outlived their lookups, and polls fed them, so overload sustained itself (eased, not cured: [overload.md](overload.md)) | An independent check, starving 100 nodes of CPU | `TestCopiesOfAQueryDieWithTheirLookup`, `TestPollsOfLateSeatsShareAFewLookups`, `TestANodeThatFallsBehindSkipsItsBacklog` |
 | replica, lookup: a split under load left 6,000 nodes overloaded for good, by retries, polls and laptops that drafted themselves ([overload.md](overload.md)) | 6,000 nodes on 15 machines | `TestRetriesAreBoundedWhenNobodyAcknowledges`, `TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers` |
 | enrol: when the authority's disk took over 10 s, or the server was stopped, both ends hung up on a call that had already spent a use of the token; and every loser of a race synced a file for each use that it lost | `TestATokenIsUsedNoMoreOftenThanItSaysEvenInARace`, on a swamped machine: 3 of 5 joined | `TestASlowDiskDoesNotWasteAToken`, `TestStoppingTheServerDoesNotWasteAToken` |
+| files, lfs: an upload that stalled kept its connection and some megabytes of parts for ever; only blobs had the limit on silence | Reading the gateways side by side | `TestAnUploadThatStallsIsRefusedByEveryGateway` |

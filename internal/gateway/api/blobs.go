@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,9 +10,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 )
-
-// uploadSilence is how long an upload may send nothing before it loses its place in the node.
-const uploadSilence = 30 * time.Second
 
 var errBlobTooLarge = Errorf(client.ErrTooLarge, "a blob is 64 MiB at most: store a larger file with `driftwood publish`")
 
@@ -92,31 +88,4 @@ func (s *Server) where(w http.ResponseWriter, r *http.Request, key blob.Key) err
 		return err
 	}
 	return WriteJSON(w, http.StatusOK, placement)
-}
-
-// upload is a request's body, bounded in size and in how long it may stall.
-type upload struct {
-	body       io.Reader
-	connection *http.ResponseController
-	tooLarge   error
-}
-
-func newUpload(w http.ResponseWriter, r *http.Request, limit int64, tooLarge error) *upload {
-	return &upload{http.MaxBytesReader(w, r.Body, limit), http.NewResponseController(w), tooLarge}
-}
-
-func (u *upload) Read(p []byte) (int, error) {
-	// Deadlines fail only on a connection that has none, such as a test's recorder.
-	_ = u.connection.SetReadDeadline(time.Now().Add(uploadSilence))
-	n, err := u.body.Read(p)
-	switch _, overLimit := errors.AsType[*http.MaxBytesError](err); {
-	case err == nil:
-	case err == io.EOF: // from here on the client is rightly silent, however long the put takes
-		_ = u.connection.SetReadDeadline(time.Time{})
-	case overLimit:
-		err = u.tooLarge
-	default:
-		err = Errorf(client.ErrInvalid, "the upload broke off, so send it again: %w", err)
-	}
-	return n, err
 }

@@ -74,5 +74,5 @@ func (w *jsonErrors) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-// ReadFrom keeps the way to sendfile open for a body that is a file.
+// ReadFrom lets net/http copy a body with its own pooled buffer.
 func (w *jsonErrors) ReadFrom(body io.Reader) (int64, error) { return io.Copy(w.ResponseWriter, body) }

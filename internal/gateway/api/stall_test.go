@@ -1,15 +1,21 @@
 package api_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/lfs"
+	"driftwood/internal/member"
 )
 
 // pipes is a listener whose connections have no buffers, and follow a test's clock.
@@ -52,4 +58,24 @@ func TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot(t *testing.T) {
 			t.Error("the answer still waits for a client that reads nothing")
 		}
 	})
+}
+
+func TestAnUploadThatStallsIsRefusedByEveryGateway(t *testing.T) {
+	for _, call := range []string{"POST /v1/blobs", "POST /v1/files", "PUT /lfs/objects/" + strings.Repeat("0", 64)} {
+		synctest.Test(t, func(t *testing.T) {
+			server, listener := api.New(newFakeNode(), ""), make(pipes)
+			courses := files.NewCourses(coursetest.NewStore(), member.Credential{})
+			files.Register(server, courses)
+			lfs.Register(server, courses)
+			go server.Serve(t.Context(), listener)
+			client, conn := net.Pipe()
+			defer client.Close()
+			listener <- conn
+			fmt.Fprint(client, call, " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000\r\n\r\nthe start")
+			client.SetReadDeadline(time.Now().Add(10 * time.Minute))
+			if answer, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || answer.StatusCode < http.StatusBadRequest {
+				t.Errorf("%s: got %+v, %v", call, answer, err)
+			}
+		})
+	}
 }

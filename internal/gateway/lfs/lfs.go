@@ -82,12 +82,12 @@ func batch(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (g gateway) upload(_ http.ResponseWriter, r *http.Request) error {
+func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	oid, err := blob.ParseKey(r.PathValue("oid"))
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
-	_, err = publish.Object(r.Context(), g.courses.Store, oid, r.Body)
+	_, err = publish.Object(r.Context(), g.courses.Store, oid, api.Upload(w, r))
 	if errors.Is(err, course.ErrWrongSum) {
 		return api.Errorf(client.ErrWrongHash, "the bytes sent are not the object %s", oid)
 	}

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"time"
+
+	"driftwood/client"
+)
+
+// uploadSilence is how long an upload may send nothing before it loses its place in the node.
+const uploadSilence = 30 * time.Second
+
+// upload is a request's body, bounded in size and in how long it may stall.
+type upload struct {
+	body       io.Reader
+	connection *http.ResponseController
+	tooLarge   error
+}
+
+// Upload returns a request's body, of any size. Reading it fails if the client falls silent.
+func Upload(w http.ResponseWriter, r *http.Request) io.Reader {
+	return newUpload(w, r, math.MaxInt64, nil)
+}
+
+func newUpload(w http.ResponseWriter, r *http.Request, limit int64, tooLarge error) *upload {
+	return &upload{http.MaxBytesReader(w, r.Body, limit), http.NewResponseController(w), tooLarge}
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	// Deadlines fail only on a connection that has none, such as a test's recorder.
+	_ = u.connection.SetReadDeadline(time.Now().Add(uploadSilence))
+	n, err := u.body.Read(p)
+	switch _, overLimit := errors.AsType[*http.MaxBytesError](err); {
+	case err == nil:
+	case err == io.EOF: // from here on the client is rightly silent, however long the put takes
+		_ = u.connection.SetReadDeadline(time.Time{})
+	case overLimit:
+		err = u.tooLarge
+	default:
+		err = Errorf(client.ErrInvalid, "the upload broke off, so send it again: %w", err)
+	}
+	return n, err
+}
