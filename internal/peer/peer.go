@@ -3,8 +3,10 @@
 package peer
 
 import (
+	"cmp"
 	"hash/fnv"
 	"net/netip"
+	"slices"
 
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
@@ -78,6 +80,24 @@ type Keepers struct {
 	Arc ring.Arc
 	// List runs clockwise from Arc.First, and has the node itself if that is a keeper.
 	List []Info
+}
+
+// Index is the place in List of the first keeper at or after a position in Arc. It may be one past the end.
+func (k Keepers) Index(position ring.ID) int {
+	i, _ := slices.BinarySearchFunc(k.List, k.Arc.First.DistanceTo(position), func(keeper Info, distance uint64) int {
+		return cmp.Compare(k.Arc.First.DistanceTo(keeper.ID), distance)
+	})
+	return i
+}
+
+// From returns a new list of up to limit keepers, clockwise from a position in Arc.
+func (k Keepers) From(position ring.ID, limit int) []Info {
+	i := k.Index(position)
+	list := slices.Clone(k.List[i:min(len(k.List), i+limit)])
+	if k.Arc.IsWhole() {
+		list = append(list, k.List[:min(i, limit-len(list))]...)
+	}
+	return list
 }
 
 // Found is the outcome of a lookup.

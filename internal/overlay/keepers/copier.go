@@ -85,7 +85,7 @@ func (c *copier) set(list []peer.Info, whole bool) {
 
 // restart carries on from what the node knew as a keeper.
 func (c *copier) restart(now peer.Time, known peer.Keepers) {
-	list := from(known, c.port.Self.ID+1, len(known.List))
+	list := known.From(c.port.Self.ID+1, len(known.List))
 	c.set(list[:min(len(list), copySize)], known.Arc.IsWhole() && len(list) <= copySize)
 	c.list = c.others()
 	c.source, c.lead, c.leadAsked = peer.Info{}, gossip.Descriptor{}, 0

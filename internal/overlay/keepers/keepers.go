@@ -136,23 +136,6 @@ func sortFrom(first ring.ID, list []peer.Info) {
 	slices.SortFunc(list, func(a, b peer.Info) int { return cmp.Compare(first.DistanceTo(a.ID), first.DistanceTo(b.ID)) })
 }
 
-// from lists up to limit keepers, clockwise from a position in the picture's arc.
-func from(picture peer.Keepers, position ring.ID, limit int) []peer.Info {
-	list := slices.Concat(picture.List[firstFrom(picture, position):])
-	if picture.Arc.IsWhole() {
-		list = append(list, picture.List[:len(picture.List)-len(list)]...)
-	}
-	return list[:min(len(list), limit)]
-}
-
-func firstFrom(picture peer.Keepers, position ring.ID) int {
-	first := picture.Arc.First
-	i, _ := slices.BinarySearchFunc(picture.List, first.DistanceTo(position), func(keeper peer.Info, distance uint64) int {
-		return cmp.Compare(first.DistanceTo(keeper.ID), distance)
-	})
-	return i
-}
-
 // Window lists the keepers from a target that the node owns. There is no member, and so no keeper,
 // between the two, which is why the owner can answer without another hop.
 func (k *Keepers) Window(target ring.ID) []peer.Info {
@@ -160,7 +143,7 @@ func (k *Keepers) Window(target ring.ID) []peer.Info {
 	if !picture.Arc.Contains(target) {
 		target = k.port.Self.ID
 	}
-	return from(picture, target, peer.WindowSize)
+	return picture.From(target, peer.WindowSize)
 }
 
 // Hint names the first keeper after a ring neighbour. Hints lead newcomers to a keeper, however few those
@@ -170,7 +153,7 @@ func (k *Keepers) Hint(now peer.Time, neighbour ring.ID) (gossip.Descriptor, boo
 	if !picture.Arc.Contains(neighbour + 1) {
 		neighbour = k.port.Self.ID
 	}
-	i := firstFrom(picture, neighbour+1)
+	i := picture.Index(neighbour+1)
 	if i == len(picture.List) && picture.Arc.IsWhole() {
 		i = 0
 	}

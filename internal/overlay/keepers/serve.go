@@ -89,7 +89,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	case k.view == nil || !picture.Arc.Contains(asker):
 		l.list = []peer.Info{picture.List[0], picture.List[len(picture.List)-1]}
 	default:
-		l.covers, l.list = true, from(picture, asker, copySize)
+		l.covers, l.list = true, picture.From(asker, copySize)
 		l.whole = picture.Arc.IsWhole() && len(l.list) == len(picture.List)
 		if digest(l.list) == p.digest {
 			l.unchanged, l.list = true, nil

@@ -24,14 +24,7 @@ func Window(known peer.Keepers, slice Slice) (window []peer.Info, complete bool)
 	if !known.Arc.Contains(slice.Start()) {
 		return nil, false
 	}
-	from := known.Arc.First
-	i, _ := slices.BinarySearchFunc(known.List, from.DistanceTo(slice.Start()), func(k peer.Info, d uint64) int {
-		return cmp.Compare(from.DistanceTo(k.ID), d)
-	})
-	window = slices.Clone(known.List[i:min(len(known.List), i+peer.WindowSize)])
-	if known.Arc.IsWhole() {
-		window = append(window, known.List[:min(i, peer.WindowSize-len(window))]...)
-	}
+	window = known.From(slice.Start(), peer.WindowSize)
 	return window, len(window) == peer.WindowSize || known.Arc.IsWhole() && len(window) > 0
 }
 
