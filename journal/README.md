@@ -1,7 +1,8 @@
 # The journal
 
 One file for each key decision: the problem, the options with their numbers, what was chosen, what failed, and what we guessed wrong.
-Start with the first three.
+Start with the first three. "The design's model" in them is a calculation or a rough simulation from before any code was written,
+and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchmarks.md#the-main-job)). Neither is in this repository.
 
 | | |
 |---|---|

@@ -48,7 +48,7 @@ network, for it can withhold the file's name.
 | **The only claimant; with two, an error that names both** | Chosen. It can be denied, but not stolen. |
 
 Our first sketch counted as owners those with an intent and an edition. But the loser of a race is told to publish under its full name, and would
-thereby have become a second owner. Hence a separate claim. Editions go 16 to a label because a listing holds 256 notes at most, and then a replay
+thereby have become a second owner. Hence a separate claim. Editions go 16 to a label because a listing holds 255 notes at most, and then a replay
 of an old edition onto a late page would be a rollback, so a record counts only under its own label.
 
 ## Resuming

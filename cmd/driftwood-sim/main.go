@@ -1,4 +1,4 @@
-// Command driftwood-sim runs the overlay's real code on a simulated network, and checks its promises.
+// Driftwood-sim runs the protocols' real code on a simulated network, and checks their promises.
 // The same flags give the same run on any computer.
 package main
 
@@ -50,7 +50,7 @@ func main() {
 		names, about = append(names, s.Name), append(about, fmt.Sprintf("  %-12s %s", s.Name, s.About))
 	}
 	ctx := kong.Parse(&commands{}, kong.Vars{"scenarios": strings.Join(names, ", ")},
-		kong.Description("Simulate Driftwood's overlay. The exit code is 1 if a promise is missed.\n\n"+strings.Join(about, "\n")))
+		kong.Description("Simulate Driftwood. The exit code is 1 if a promise is missed. The overlay's scenarios are:\n\n"+strings.Join(about, "\n")))
 	ctx.FatalIfErrorf(ctx.Run())
 }
 

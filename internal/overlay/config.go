@@ -9,7 +9,7 @@ import (
 	"driftwood/internal/ring"
 )
 
-// DefaultRound is the longest that the contract allows. Repairs do not wait for rounds, so a shorter
+// DefaultRound is the longest that promise T3 allows. Repairs do not wait for rounds, so a shorter
 // one buys little but traffic (journal/round-length.md).
 const DefaultRound = 2 * time.Second
 
