@@ -94,7 +94,10 @@ func (o *Overlay) seek(now peer.Time) {
 
 // anybody picks a peer that is known to be live, or else takes turns among all that might be.
 func (o *Overlay) anybody() (peer.Contact, bool) {
-	if d, ok := o.topology.Random(); ok {
+	// A node that has yet to find its place does not check on its fingers. Its one acquaintance may die, and
+	// nothing would tell it: so it also keeps trying the others.
+	checked := o.topology.Placed() || o.Guest()
+	if d, ok := o.topology.Random(); ok && (checked || o.port.Rand.IntN(2) == 0) {
 		return d.Contact, true
 	}
 	if o.routable {

@@ -25,13 +25,7 @@ func (w *wiring) Silent(now peer.Time, info peer.Info) {
 
 func (w *wiring) hint(asker ring.ID) (gossip.Descriptor, bool) { return w.keepers.Hint(w.now, asker) }
 
-func (w *wiring) Helper() (peer.Contact, bool) {
-	// A newcomer's one acquaintance may die, and nothing would tell it: so it also keeps trying its seeds.
-	if w.port.Standing == gossip.Untested && w.port.Rand.IntN(4) == 0 {
-		return w.seeds.next()
-	}
-	return (*Overlay)(w).anybody()
-}
+func (w *wiring) Helper() (peer.Contact, bool) { return (*Overlay)(w).anybody() }
 
 func (w *wiring) Third() (peer.Contact, bool) {
 	d, ok := w.topology.Random()
