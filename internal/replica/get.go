@@ -91,11 +91,10 @@ func (g *get) hedge(now peer.Time) {
 
 // widen starts a poll, unless bytes are flowing or a poll is running.
 func (g *get) widen(now peer.Time) {
-	if g.over || g.transfer != nil || g.poll != nil {
-		return
-	}
-	if now-g.began >= searchLimit {
+	if now-g.began >= searchLimit { // a transfer that was let run on has failed
 		g.expire(now)
+	}
+	if g.over || g.transfer != nil || g.poll != nil {
 		return
 	}
 	if g.polls == 0 && g.n.calls.Strained(now) {
