@@ -47,3 +47,8 @@
 | replica, lookup: a split under load left 6,000 nodes overloaded for good, by retries, polls and laptops that drafted themselves ([overload.md](overload.md)) | 6,000 nodes on 15 machines | `TestRetriesAreBoundedWhenNobodyAcknowledges`, `TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers` |
 | enrol: when the authority's disk took over 10 s, or the server was stopped, both ends hung up on a call that had already spent a use of the token; and every loser of a race synced a file for each use that it lost | `TestATokenIsUsedNoMoreOftenThanItSaysEvenInARace`, on a swamped machine: 3 of 5 joined | `TestASlowDiskDoesNotWasteAToken`, `TestStoppingTheServerDoesNotWasteAToken` |
 | files, lfs: an upload that stalled kept its connection and some megabytes of parts for ever; only blobs had the limit on silence | Reading the gateways side by side | `TestAnUploadThatStallsIsRefusedByEveryGateway` |
+| replica: a census named only the strays of its first key, so a last copy on a stray was never repaired if a lost blob came just before it | Storm seed 8612 | `TestAStrayIsAskedForABlobThatIsCountedWithALostOne` |
+| replica: a stray that answered a clerk's call took that for its report, but the clerk noted only those that called | Storm seed 4108 | `TestAStrayIsKnownToAClerkThatCallsItFirst` |
+| replica: full disks ran the allowance for asking in vain into minutes of debt, and repair waited for it after they had room | Storm seeds 421 and 3602 | `TestRepairResumesAsSoonAsFullDisksHaveRoom` |
+| replica: a get whose transfer failed after the search's limit waited for its poll to end, past the 10 s | Storm seed 9264 | `TestAGetEndsWhenItsLastTransferFails` |
+| overlay: a newcomer whose one finger died before it had found its place asked that finger for ever | Storm seed 4716 | `TestANewcomerOutlivesItsOnlyAcquaintance` |

@@ -164,6 +164,9 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 	p.calling = true
 	heard := func(now peer.Time, account *report) {
 		p.calling, p.account, p.silent, p.heardAt = false, account, account == nil, now
+		if account != nil {
+			c.n.noteStray(now, p.Contact, *account)
+		}
 		if p.agreesWith(c.n.standings.In(c.span)) {
 			p.tries = 0
 		}
@@ -214,9 +217,7 @@ func (c *clerk) knownTo(p *correspondent) ledger.Known {
 
 // heardFromOutside handles a report that a node sent to its clerk unasked.
 func (n *Node) heardFromOutside(now peer.Time, from peer.Contact, theirs report) {
-	if s := n.duty.stretchAt(theirs.span.First); theirs.hasCopies && (s == nil || !placement.Includes(s.Window, from.ID)) {
-		n.noteStray(now, from, theirs.span)
-	}
+	n.noteStray(now, from, theirs)
 	for _, c := range n.clerks {
 		if p := findCorrespondent(c.roll, from.ID); p != nil && c.span.Overlaps(theirs.span) && !p.calling {
 			if p.account == nil || p.account.life != theirs.life { // it is back

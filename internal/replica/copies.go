@@ -43,7 +43,7 @@ func (h repairHost) Census(now peer.Time, keys []blob.Key, window []peer.Info, d
 			})
 		}
 	}
-	ask(now, append(contactsOf(window), n.straysAt(now, placement.SliceOf(keys[0]), maxContacts)...))
+	ask(now, append(contactsOf(window), n.straysFor(now, maxContacts, keys...)...))
 	if waiting == 0 {
 		done(now, holders, 0)
 	}
@@ -82,14 +82,11 @@ func (h repairHost) Banned(key blob.Key) bool               { return h.n.banned[
 func (h repairHost) Soon(now peer.Time, do func(peer.Time)) { h.n.alarms.Set(now, do) }
 
 func (n *Node) serveCensus(now peer.Time, _ peer.Identity, keys keyList, reply replier) {
-	c := census{held: make([]byte, (len(keys)+7)/8)}
+	c := census{held: make([]byte, (len(keys)+7)/8), strays: n.straysFor(now, maxContacts, keys...)}
 	for i, key := range keys {
 		if n.held.Has(key) {
 			c.held[i/8] |= 1 << (i % 8)
 		}
-	}
-	if len(keys) > 0 {
-		c.strays = n.straysAt(now, placement.SliceOf(keys[0]), maxContacts)
 	}
 	reply(now, c)
 }

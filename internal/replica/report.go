@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/placement"
 )
@@ -142,21 +143,27 @@ const (
 	maxStraysNamed = 8
 )
 
-func (n *Node) noteStray(now peer.Time, from peer.Contact, span placement.Span) {
+// noteStray looks at each report that reaches a clerk, asked for or not: a node that has answered will not call.
+func (n *Node) noteStray(now peer.Time, from peer.Contact, theirs report) {
+	span := theirs.span
+	if s := n.duty.stretchAt(span.First); !theirs.hasCopies || s != nil && placement.Includes(s.Window, from.ID) {
+		return
+	}
 	n.strays = slices.DeleteFunc(n.strays, func(s stray) bool {
 		same := s.ID == from.ID && s.span.Overlaps(span)
 		if same { // a report may be on only a part of what it holds
-			span.First = min(span.First, s.span.First)
+			span = placement.Span{First: min(span.First, s.span.First), Last: max(span.Last, s.span.Last)}
 		}
 		return same
 	})
 	n.strays = append(n.strays[max(0, len(n.strays)+1-maxStrays):], stray{from, span, now})
 }
 
-// straysAt names some of a slice's strays, at random, so that repeated searches find them all.
-func (n *Node) straysAt(now peer.Time, slice placement.Slice, limit int) (list contacts) {
+// straysFor names some strays that may have any of the keys, at random, so that repeated searches find them all.
+func (n *Node) straysFor(now peer.Time, limit int, keys ...blob.Key) (list contacts) {
 	for _, s := range n.strays {
-		if s.span.Contains(slice) && now-s.at < strayMemory {
+		covered := func(key blob.Key) bool { return s.span.Contains(placement.SliceOf(key)) }
+		if now-s.at < strayMemory && slices.ContainsFunc(keys, covered) {
 			list = append(list, s.Contact)
 		}
 	}

@@ -119,7 +119,7 @@ func (n *Node) serveNotes(now peer.Time, _ peer.Identity, q question, reply repl
 func (n *Node) leads(now peer.Time, key blob.Key) contacts {
 	slice := placement.SliceOf(key)
 	window, _ := placement.Window(n.Overlay.Keepers(), slice)
-	return append(n.straysAt(now, slice, maxStraysNamed), contactsOf(window)...)
+	return append(n.straysFor(now, maxStraysNamed, key), contactsOf(window)...)
 }
 
 // serveLocate aims a little before the key, so that its lookup ends at another node than the asker's did.

@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/names"
 	"driftwood/internal/replica/placement"
 )
 
@@ -16,6 +17,8 @@ type refill struct {
 	underway map[blob.Key]bool // in a census, in the queue or being fetched
 	fetching int
 	restAt   peer.Time // the store had no room; nothing is fetched until then
+	cramped  bool
+	roomThen int64 // if cramped, the bytes that were free when it last had no room
 }
 
 type shortage struct {
@@ -41,6 +44,7 @@ func (k *Keeper) Want(now peer.Time, key blob.Key) {
 }
 
 func (k *Keeper) fetchMissing(now peer.Time) {
+	k.noticeRoom(now)
 	for k.fetching < k.Pace.Fetches && len(k.queue) > 0 && now >= k.restAt {
 		next := k.queue[0]
 		k.queue = k.queue[1:]
@@ -55,6 +59,18 @@ func (k *Keeper) fetchMissing(now peer.Time) {
 	}
 	if len(keys) > 0 {
 		k.takeCensus(now, keys)
+	}
+}
+
+// noticeRoom tries every blob afresh once a store that was full has gained much room. They would otherwise
+// wait for the allowance, which they have run into debt.
+func (k *Keeper) noticeRoom(now peer.Time) {
+	if !k.cramped {
+		return
+	}
+	if used, limit := k.Host.Space(); float64(limit-used-k.roomThen) > (1-placement.CrowdedAbove)*float64(limit) {
+		k.cramped, k.thwarted = false, names.Set{}
+		k.sweepSoon(now)
 	}
 }
 
@@ -111,6 +127,8 @@ func (k *Keeper) fetch(now peer.Time, s shortage) {
 		delete(k.underway, s.key)
 		if outcome == NoRoom {
 			k.restAt, k.pressed = now+k.Pace.Rest, true
+			used, limit := k.Host.Space()
+			k.cramped, k.roomThen = true, limit-used
 			k.thwarted.Add(s.key)
 			k.findStandIn(now, s)
 		}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 )
 
@@ -163,5 +165,56 @@ func TestTheScrubFindsACopyThatNobodyReads(t *testing.T) {
 	s.Run(3 * time.Minute)
 	if stats := rotten.Process.Replica.Stats(); stats.BadCopies != 1 || stats.Copies != 3 {
 		t.Errorf("it found %d bad copies and has %d, want 1 and 3", stats.BadCopies, stats.Copies)
+	}
+}
+
+// Each newcomer misses its first probes, and so has made a finger of its helper when it becomes a member.
+// It loses that one acquaintance at another moment of joining, and can reach nobody else for a while.
+func TestANewcomerOutlivesItsOnlyAcquaintance(t *testing.T) {
+	s := story(t, shape{Size: 6, Campuses: 1})
+	landmark, helper := s.Machines[0], s.Machines[5]
+	for known := time.Duration(0); known < 400*time.Millisecond; known += 20 * time.Millisecond {
+		m, metAt := s.Add(whole.Spec{Campus: 1}, helper, landmark), peer.Never
+		heal := s.Sever(func(from, to *whole.Machine) bool {
+			if from == helper && to == m {
+				metAt = min(metAt, s.Now())
+			}
+			switch age := s.Now() - metAt; {
+			case from == m && to == helper, from == helper && to == m:
+				return age > known
+			case from == m:
+				return age < 5*time.Second
+			default:
+				return to == m && age < 100*time.Millisecond
+			}
+		})
+		m.Start()
+		if s.Run(ringTime); !m.Serving() {
+			t.Fatalf("a newcomer that knew a member for %v is not ready", known)
+		}
+		m.Destroy()
+		heal()
+	}
+}
+
+// The reader hears from one busy holder alone, so that its poll is still seeking the other seats when the
+// search's time is up and the transfer then fails.
+func TestAGetEndsWhenItsLastTransferFails(t *testing.T) {
+	s := story(t, shape{Size: 24, Campuses: 3})
+	b := s.NewBlob(blob.MaxSize)
+	s.Machines[0].Put(b, func(whole.Answer) {})
+	s.Run(time.Minute)
+	holder := s.Pick(func(m *whole.Machine) bool { return m.Stores(b) })
+	readers := s.Select(func(m *whole.Machine) bool { return !m.Has(b) })[:2]
+	began := s.Now()
+	s.Sever(func(from, to *whole.Machine) bool {
+		age := s.Now() - began
+		return slices.Contains(readers, to) && (from != holder || age < 300*time.Millisecond || age > 6500*time.Millisecond)
+	})
+	var answer whole.Answer
+	readers[0].Get(b, func(a whole.Answer) { answer = a })
+	readers[1].Get(b, func(whole.Answer) {})
+	if s.Run(time.Minute); answer.Err == nil || answer.Wait <= 7*time.Second || answer.Wait > 8*time.Second {
+		t.Errorf("the get ended after %v with %v, want a failure in its eighth second", answer.Wait, answer.Err)
 	}
 }

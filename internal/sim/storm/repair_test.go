@@ -1,0 +1,77 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/sim/whole"
+)
+
+// Stories of copies that repair was slow to make, or never made.
+
+// putAfter has m put a blob whose slice is so many after m's own id. Every other node comes before m in its line.
+func (s *storm) putAfter(m *whole.Machine, slices placement.Slice) *whole.Blob {
+	for {
+		if b := s.NewBlob(1 << 10); placement.SliceOf(b.Key) == placement.SliceAt(m.ID)+slices {
+			m.Put(b, func(whole.Answer) {})
+			s.Run(5 * time.Second)
+			return b
+		}
+		s.Blobs = s.Blobs[:len(s.Blobs)-1]
+	}
+}
+
+func (s *storm) addMachines(count int) {
+	for range count {
+		s.newcomer()
+	}
+}
+
+// destroyCopies leaves a blob to one machine at most.
+func (s *storm) destroyCopies(b *whole.Blob, but *whole.Machine) {
+	for _, m := range s.Select(func(m *whole.Machine) bool { return m != but && m.Stores(b) }) {
+		m.Destroy()
+	}
+}
+
+func TestAStrayIsAskedForABlobThatIsCountedWithALostOne(t *testing.T) {
+	s := story(t, shape{Size: 4, Campuses: 1, AlwaysOn: 1})
+	stray := s.Machines[0]
+	b := s.putAfter(stray, 2)
+	s.addMachines(36)
+	s.Run(3 * time.Minute)
+	s.putAfter(stray, 1) // it has the same holders, and none of them is the stray
+	s.destroyCopies(b, stray)
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
+
+// The stray keeps its seat, for too many of the others die at once for the roster to be renewed.
+func TestAStrayIsKnownToAClerkThatCallsItFirst(t *testing.T) {
+	s := story(t, shape{Size: 4, Campuses: 1, AlwaysOn: 1})
+	stray := s.Machines[0]
+	b := s.putAfter(stray, 1)
+	s.destroyCopies(b, stray)
+	s.addMachines(36)
+	s.Run(3 * time.Minute)
+	for range 2 { // whenever its own report is due
+		s.destroyCopies(b, stray)
+		s.demand(FullCopies, s.Await(20*time.Second, s.checkCopies))
+	}
+}
+
+func TestRepairResumesAsSoonAsFullDisksHaveRoom(t *testing.T) {
+	s := story(t, shape{Size: 15, Campuses: 5, AlwaysOn: 1})
+	s.putSome(200)
+	s.Run(10 * time.Second)
+	for _, m := range s.Machines {
+		m.StoreSize = 1
+	}
+	s.Machines[13].Destroy()
+	s.Machines[14].Destroy()
+	s.Run(time.Minute) // the new holders ask everybody to stand in, in vain
+	for _, m := range s.Machines {
+		m.StoreSize = 0
+	}
+	s.demand(FullCopies, s.Await(15*time.Second, s.checkCopies))
+}
