@@ -52,3 +52,4 @@
 | replica: full disks ran the allowance for asking in vain into minutes of debt, and repair waited for it after they had room | Storm seeds 421 and 3602 | `TestRepairResumesAsSoonAsFullDisksHaveRoom` |
 | replica: a get whose transfer failed after the search's limit waited for its poll to end, past the 10 s | Storm seed 9264 | `TestAGetEndsWhenItsLastTransferFails` |
 | overlay: a newcomer whose one finger died before it had found its place asked that finger for ever | Storm seed 4716 | `TestANewcomerOutlivesItsOnlyAcquaintance` |
+| overlay: in a rush of resignations a keeper ignored word of one that had spoken a moment before, and listed it for another round | `TestMostKeepersResignAfterABoot`, which failed on 9 of 30 other seeds | The same, which passes on seeds 1 to 40 |

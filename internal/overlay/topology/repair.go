@@ -210,8 +210,10 @@ func (v *View) suspect(now peer.Time, m *gossip.Message, departed []ring.ID) {
 	if m.Standing != gossip.Member {
 		return
 	}
+	// While peers are leaving in a rush, one that spoke a moment ago may be gone too, and may not have known of us.
+	rush := m.Answers() && len(v.departed) > 0 && now-v.departed[len(v.departed)-1].at < freshEnough
 	for _, id := range departed {
-		if e := v.verified.find(v.port.Self.ID, id); e != nil && now-e.Heard > freshEnough {
+		if e := v.verified.find(v.port.Self.ID, id); e != nil && (rush || now-e.Heard > freshEnough) {
 			e.reported, e.due = true, e.tries == 0
 		}
 	}
