@@ -58,9 +58,13 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	receipt := client.Receipt{Key: key.String(), Size: body.Size()}
 	defer n.shelf.Publish(key, body).Close()
 
+	put := n.replica.Put
+	if key != body.Sum() {
+		put = n.replica.PutNote
+	}
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		n.replica.Put(now, key, receipt.Size, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
+		put(now, key, receipt.Size, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
 	})
 	if err != nil {
 		n.counts.refusedPuts.Add(1)

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
 )
 
@@ -104,3 +107,22 @@ func (n *Node) redrawStretches(now peer.Time) {
 
 // stretchAt returns the stretch of a slice whose window has this node, or nil.
 func (d *duty) stretchAt(slice placement.Slice) *placement.Stretch { return d.stretches.At(slice) }
+
+// handoverLimit is about twice what it takes new keepers to relieve the first few.
+const handoverLimit = 3 * time.Second
+
+// handingOver reports whether this node's windows have just changed, and one of them still has no ledger, or a
+// roster that bears fewer crashes than the fleet could. At worst that is the founder's roster of one.
+func (n *Node) handingOver(now peer.Time) bool {
+	d := &n.duty
+	if !d.judged || d.role.Keeper && len(d.stretches) == 0 {
+		return true
+	}
+	enough := min(int(math.Round(n.Overlay.Population())), ledger.SeatsForTwoCrashes)
+	fragile := func(run placement.Run[ledger.Standing]) bool {
+		l := run.Value.Ledger
+		return l.Empty() || slices.ContainsFunc(l.Rosters, func(r ledger.Roster) bool { return len(r.Seats) < enough })
+	}
+	return now-d.changedAt < handoverLimit &&
+		slices.ContainsFunc(d.stretches, func(s placement.Stretch) bool { return slices.ContainsFunc(n.standings.In(s.Span), fragile) })
+}

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -43,6 +42,10 @@ type get struct {
 	polls  int
 	named  bool // somebody knows the name, so the answer is never not-found
 }
+
+var errNoHolder = errors.New("no machine that holds the blob can be reached")
+
+func undecided(why string) error { return fmt.Errorf("cannot tell whether the blob exists: %s", why) }
 
 // Get finds a blob and has the host fetch it ForClient. It calls done once.
 func (n *Node) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
@@ -122,18 +125,38 @@ func (g *get) judge(now peer.Time) {
 	switch {
 	case g.over:
 	case !g.named && g.firstOffer == 0 && p.conclusive(now):
-		g.finish(now, ErrNotFound)
-	case !p.exhausted():
-	case (g.polls >= maxPolls || !g.n.repolls.Allows(now)) && g.transfer == nil && len(g.offers) == 0:
-		g.finish(now, g.failure())
-	default:
 		p.closed = true
-		g.n.repolls.Spend(now, 1)
-		g.n.alarms.Set(now+pollGap, func(now peer.Time) {
-			g.poll = nil
-			g.widen(now)
-		})
+		g.n.consultAnnex(now, g.began+searchLimit, g.key, g.conclude)
+	case p.exhausted():
+		g.again(now, g.failure())
 	}
+}
+
+// conclude takes the annex's verdict on a key that its own slice does not know.
+func (g *get) conclude(now peer.Time, verdict error) {
+	switch {
+	case g.over:
+	case !errors.Is(verdict, ErrNotFound):
+		g.again(now, verdict)
+	case g.firstOffer != 0: // a holder has answered meanwhile
+		g.again(now, errNoHolder)
+	default:
+		g.finish(now, verdict)
+	}
+}
+
+// again polls once more after a pause, or gives up with err.
+func (g *get) again(now peer.Time, err error) {
+	if (g.polls >= maxPolls || !g.n.repolls.Allows(now)) && g.transfer == nil && len(g.offers) == 0 {
+		g.finish(now, err)
+		return
+	}
+	g.poll.closed = true
+	g.n.repolls.Spend(now, 1)
+	g.n.alarms.Set(now+pollGap, func(now peer.Time) {
+		g.poll = nil
+		g.widen(now)
+	})
 }
 
 // expire ends the search, but lets a transfer take the time that its bytes need.
@@ -146,80 +169,10 @@ func (g *get) expire(now peer.Time) {
 
 func (g *get) failure() error {
 	if g.named || g.firstOffer != 0 {
-		return errors.New("no machine that holds the blob can be reached")
+		return errNoHolder
 	}
 	if g.poll == nil {
 		return errors.New("the search for the blob took too long")
 	}
-	return fmt.Errorf("cannot tell whether the blob exists: %s", g.poll.doubt())
-}
-
-// Holder is a node that says it has a durable copy.
-type Holder struct {
-	peer.Identity
-	Size int64
-}
-
-// Where finds the nodes that have a durable copy of a blob. It calls done once.
-func (n *Node) Where(now peer.Time, key blob.Key, done func(peer.Time, []Holder, error)) {
-	var holders []Holder
-	named := false
-	n.survey(now, kindInquire, key, func(_ peer.Time, t testimony, reply call.Reply) {
-		named = named || len(t.names) > 0
-		if t.answer.durable && !slices.ContainsFunc(holders, func(h Holder) bool { return h.ID == reply.From.ID }) {
-			holders = append(holders, Holder{reply.From, t.answer.offer.Size})
-		}
-	}, func(now peer.Time, doubt error) {
-		switch {
-		case n.banned[key]:
-			done(now, nil, ErrGone)
-		case named || len(holders) > 0:
-			done(now, holders, nil)
-		case doubt == nil:
-			done(now, nil, ErrNotFound)
-		default:
-			done(now, nil, doubt)
-		}
-	})
-}
-
-// Notes finds the key of every note that was acknowledged under a label, or fails. It calls done once.
-func (n *Node) Notes(now peer.Time, label blob.Label, done func(peer.Time, []blob.Key, error)) {
-	var keys []blob.Key
-	n.survey(now, kindNotes, label.FirstKey(), func(_ peer.Time, t testimony, _ call.Reply) {
-		keys = append(keys, t.names...)
-	}, func(now peer.Time, doubt error) {
-		slices.SortFunc(keys, blob.Key.Compare)
-		keys = slices.DeleteFunc(slices.Compact(keys), func(key blob.Key) bool { return key.Label() != label })
-		if doubt == nil && len(keys) > MaxNotes {
-			doubt = fmt.Errorf("the label has more than %d notes", MaxNotes)
-		}
-		if doubt != nil {
-			keys = nil
-		}
-		done(now, slices.DeleteFunc(keys, func(key blob.Key) bool { return n.banned[key] }), doubt)
-	})
-}
-
-// survey runs one poll to its end. The error says why it may have missed something.
-func (n *Node) survey(now peer.Time, kind call.Kind, key blob.Key, heard func(peer.Time, testimony, call.Reply), done func(peer.Time, error)) {
-	p := n.newPoll(kind, question{key: key})
-	end := func(now peer.Time) {
-		if p.closed {
-			return
-		}
-		if p.closed = true; p.conclusive(now) {
-			done(now, nil)
-		} else {
-			done(now, errors.New(p.doubt()))
-		}
-	}
-	p.heard = heard
-	p.progress = func(now peer.Time) {
-		if p.exhausted() || p.conclusive(now) {
-			end(now)
-		}
-	}
-	n.alarms.Set(now+searchLimit, end)
-	p.start(now)
+	return undecided(g.poll.doubt())
 }

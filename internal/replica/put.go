@@ -28,6 +28,8 @@ const (
 	// putPatience is how long a put tries again when there is nobody left to ask.
 	putPatience = 5 * time.Second
 	putGap      = 400 * time.Millisecond
+	// annexAfter is how long a key's own roster has to accept its name before the annex is tried as well.
+	annexAfter, annexAfterUnderStrain = time.Second, 3 * time.Second
 )
 
 // A put has three holders sync the body, and then has a roster accept the name.
@@ -35,6 +37,7 @@ type put struct {
 	n     *Node
 	key   blob.Key
 	size  int64
+	note  bool
 	began peer.Time
 	done  func(peer.Time, []ring.ID, error)
 	over  bool
@@ -46,6 +49,7 @@ type put struct {
 	refusals []receipt
 	looking  bool // for the window, or waiting to
 	naming   *poll
+	aliasing *poll // in the annex
 }
 
 type placing struct {
@@ -56,12 +60,29 @@ type placing struct {
 // Put stores a blob that the host can Offer until done is called, which happens once.
 // Without an error, the holders are at least three, and each has synced it.
 func (n *Node) Put(now peer.Time, key blob.Key, size int64, done func(peer.Time, []ring.ID, error)) {
-	if n.banned[key] {
-		done(now, nil, ErrGone)
+	(&put{n: n, key: key, size: size, began: now, done: done}).start(now)
+}
+
+// PutNote is Put for a blob that Notes must list. Its name cannot go to the annex, where a listing does not look.
+func (n *Node) PutNote(now peer.Time, key blob.Key, size int64, done func(peer.Time, []ring.ID, error)) {
+	(&put{n: n, key: key, size: size, note: true, began: now, done: done}).start(now)
+}
+
+func (p *put) start(now peer.Time) {
+	if p.n.banned[p.key] {
+		p.finish(now, ErrGone)
 		return
 	}
-	p := &put{n: n, key: key, size: size, began: now, done: done}
-	n.alarms.Set(now+p.limit(), p.fail)
+	p.n.alarms.Set(now+p.limit(), p.fail)
+	p.awaitHandover(now)
+}
+
+// awaitHandover holds a young network's first puts back until the founder is no more needed than any other node.
+func (p *put) awaitHandover(now peer.Time) {
+	if now-p.began < handoverLimit && p.n.handingOver(now) {
+		p.n.alarms.Set(now+beatPeriod/2, p.awaitHandover)
+		return
+	}
 	p.findLine(now)
 }
 
@@ -156,22 +177,45 @@ func (p *put) order(now peer.Time, keeper peer.Info) {
 
 // name comes after the bodies, so that a refused put does not leave a name that no get can satisfy.
 func (p *put) name(now peer.Time) {
-	poll := p.n.newPoll(kindName, question{key: p.key})
+	retry := p.naming != nil
+	p.naming = p.register(p.key, func(now peer.Time) {
+		p.alias(now)
+		p.again(now, p.name)
+	})
+	if retry {
+		p.naming.start(now)
+		return
+	}
+	wait := annexAfter
+	if p.n.calls.Strained(now) {
+		wait = annexAfterUnderStrain
+	}
+	p.n.alarms.Set(now+wait, p.alias)
+	p.naming.startWith(now, p.window)
+}
+
+// alias tries the annex. Whatever has cost one roster its quorum has seldom done so to both.
+func (p *put) alias(now peer.Time) {
+	if p.over || p.note || p.aliasing != nil && !p.aliasing.closed {
+		return
+	}
+	p.aliasing = p.register(placement.Alias(p.key), func(peer.Time) {})
+	p.aliasing.start(now)
+}
+
+// register prepares a poll that ends the put if a roster accepts the name.
+func (p *put) register(name blob.Key, refused func(peer.Time)) *poll {
+	poll := p.n.newPoll(kindName, question{key: name})
 	poll.progress = func(now peer.Time) {
 		switch {
 		case poll.merged.Accepts(poll.witnesses), poll.exhausted() && poll.witnesses.AcceptButForOne():
 			p.finish(now, nil)
 		case poll.exhausted():
 			poll.closed = true
-			p.again(now, p.name)
+			refused(now)
 		}
 	}
-	retry := p.naming != nil
-	if p.naming = poll; retry {
-		poll.start(now)
-	} else {
-		poll.startWith(now, p.window)
-	}
+	return poll
 }
 
 func (p *put) again(now peer.Time, try func(peer.Time)) {
@@ -219,8 +263,11 @@ func (p *put) finish(now peer.Time, err error) {
 	if p.over {
 		return
 	}
-	if p.over = true; p.naming != nil {
-		p.naming.closed = true
+	p.over = true
+	for _, poll := range []*poll{p.naming, p.aliasing} {
+		if poll != nil {
+			poll.closed = true
+		}
 	}
 	var ids []ring.ID
 	if err == nil {

@@ -46,8 +46,11 @@ type Roster struct {
 	Waited    uint32 // seconds in which too many of its seats were missing
 }
 
+// SeatsForTwoCrashes is the smallest roster that still accepts names, and proves absence, with two seats gone.
+const SeatsForTwoCrashes = 5
+
 // Quorum is a third of the seats, so that puts go on after most have vanished, while not-found still
-// tolerates five that are silent. Small rosters leave a put possible after two crashes.
+// tolerates six that are silent. Small rosters leave a put possible after two crashes.
 func (r Roster) Quorum() int {
 	switch n := len(r.Seats); {
 	case n < 4:
@@ -55,7 +58,7 @@ func (r Roster) Quorum() int {
 	case n == 4:
 		return 2
 	default:
-		return min(max((n+1)/3, 3), 6)
+		return min(max((n+1)/3, 3), 7)
 	}
 }
 

@@ -132,7 +132,7 @@ func (k *Keeper) Stats() Stats { return k.stats }
 // shouldHold reports whether this node is one of a key's holders.
 func (k *Keeper) shouldHold(key blob.Key) bool {
 	s := k.stretches.At(placement.SliceOf(key))
-	return s != nil && placement.Includes(s.Line.Holders(key), k.Self) && !k.Host.Banned(key)
+	return s != nil && placement.Includes(s.Line.Holders(key), k.Self) && !k.Host.Banned(key) && !placement.IsAlias(key)
 }
 
 func (k *Keeper) lacks(key blob.Key) bool { return !k.Held.Has(key) && k.shouldHold(key) }

@@ -71,6 +71,9 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 			bug{"disk/vfs/vfs.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"}, "disk/store", crashes, ""},
 		"skip the sync of a folder": {
 			bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
+		"404 without asking the annex": {
+			bug{"replica/survey.go", "case named:", "case false:"},
+			"sim/storm", "TestAKeyThatOnlyItsAnnexKnowsIsNotDenied", string(whole.NoFalse404)},
 		"delete the last surplus copies together": {
 			bug{"replica/repair/surplus.go", "return !k.leaving[key] && ", "return "},
 			"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},

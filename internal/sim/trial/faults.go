@@ -20,7 +20,7 @@ func (f *fleet) half(operator bool) {
 	for _, i := range f.Rand.Perm(f.Nodes)[:f.Nodes/2] {
 		f.Machines[i].Destroy()
 	}
-	f.say("  %.1f%% of the ring has lost all but five or fewer of its window, and so cannot take puts", 100*wipedOut(keepers))
+	f.say("  %.1f%% of the ring has lost all but six or fewer of its window, and so depends on its annex", 100*wipedOut(keepers))
 	lostAt := f.Now()
 	measure := func(at, d time.Duration) (puts, gets, absent *tally) {
 		f.Run(max(0, lostAt+at-f.Now()))
@@ -49,7 +49,7 @@ func (f *fleet) half(operator bool) {
 
 // wipedOut is the share of the ring whose window has fewer survivors than a full roster's quorum.
 func wipedOut(keepers []*whole.Machine) (share float64) {
-	const quorum = 6
+	const quorum = 7
 	at := func(i int) *whole.Machine { return keepers[i%len(keepers)] }
 	for i, before := range keepers {
 		survivors := 0

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/placement"
 )
 
 // disk is what a machine has synced.
@@ -194,8 +195,13 @@ func (j *journal) flush(count int) {
 			m.disk.records = append(m.disk.records, write.records...)
 		}
 		if !j.failed {
-			m.w.unnamed = slices.DeleteFunc(m.w.unnamed, func(b *Blob) bool { return mentions(write.records, b.Key) })
+			m.w.unnamed = slices.DeleteFunc(m.w.unnamed, func(b *Blob) bool {
+				return mentions(write.records, b.Key) || mentions(write.records, placement.Alias(b.Key))
+			})
 		}
 	}
 	j.pending, j.written = j.pending[count:], j.written+count
 }
+
+// Knows reports whether the machine's disk has b's name or body.
+func (m *Machine) Knows(b *Blob) bool { return m.disk.knows(b.Key) }

@@ -1,0 +1,88 @@
+package storm
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/replica"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/sim/whole"
+)
+
+// windowOf is a blob's window in a fleet of nothing but keepers.
+func (s *storm) windowOf(b *whole.Blob) []*whole.Machine {
+	members := s.Members()
+	first := max(0, slices.IndexFunc(members, func(m *whole.Machine) bool { return m.ID >= placement.SliceOf(b.Key).Start() }))
+	return slices.Concat(members[first:], members[:first])[:peer.WindowSize]
+}
+
+func (s *storm) answerOf(call func(*whole.Blob, func(whole.Answer)), b *whole.Blob) (err error) {
+	waiting := 1
+	call(b, func(a whole.Answer) { waiting, err = 0, a.Err })
+	s.awaitAnswers(&waiting)
+	return err
+}
+
+func TestAPutOutlivesMostOfItsWindow(t *testing.T) {
+	s := story(t, shape{Size: 100, Campuses: 5})
+	s.Run(time.Minute)
+	b := s.NewBlob(smallBlob)
+	for _, m := range s.windowOf(b)[3:] {
+		m.Destroy()
+	}
+	s.Run(30 * time.Second)
+	if err := s.answerOf(s.Pick(member).Put, b); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.answerOf(s.Pick(member).Get, b); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nearly all of a key's window is cut off, and misses a put. When it is back, whoever learnt the name is away.
+func TestAKeyThatOnlyItsAnnexKnowsIsNotDenied(t *testing.T) {
+	s := story(t, shape{Size: 100, Campuses: 5})
+	s.Run(time.Minute)
+	b := s.NewBlob(smallBlob)
+	window := s.windowOf(b)
+	apart := window[3:]
+	heal := s.Sever(func(from, to *whole.Machine) bool { return slices.Contains(apart, from) != slices.Contains(apart, to) })
+	s.Run(30 * time.Second)
+	if err := s.answerOf(window[0].Put, b); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range s.Select(func(m *whole.Machine) bool { return m.Knows(b) }) {
+		m.Kill()
+	}
+	heal()
+	s.Run(time.Minute)
+	if err := s.answerOf(apart[0].Get, b); err == nil || errors.Is(err, replica.ErrNotFound) {
+		t.Errorf("with every holder away, the get ended with: %v", err)
+	}
+}
+
+func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := &storm{World: whole.New(seed), shape: shape{Campuses: 3}, counts: map[string]int{}}
+		for range 7 {
+			s.newcomer()
+		}
+		for slices.ContainsFunc(s.Machines, func(m *whole.Machine) bool { return !m.Serving() }) {
+			s.Run(10 * time.Millisecond)
+		}
+		s.Pick(member).Put(s.NewBlob(smallBlob), func(a whole.Answer) {
+			if a.Err != nil {
+				t.Errorf("seed %d: %v", seed, a.Err)
+			}
+			s.Machines[0].Destroy()
+		})
+		s.Run(10 * time.Second)
+		if err := s.Await(serviceTime, s.checkService); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
