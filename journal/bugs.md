@@ -53,3 +53,5 @@
 | replica: a get whose transfer failed after the search's limit waited for its poll to end, past the 10 s | Storm seed 9264 | `TestAGetEndsWhenItsLastTransferFails` |
 | overlay: a newcomer whose one finger died before it had found its place asked that finger for ever | Storm seed 4716 | `TestANewcomerOutlivesItsOnlyAcquaintance` |
 | overlay: in a rush of resignations a keeper ignored word of one that had spoken a moment before, and listed it for another round | `TestMostKeepersResignAfterABoot`, which failed on 9 of 30 other seeds | The same, which passes on seeds 1 to 40 |
+| replica: after half the fleet was lost, arcs with too few seats left refused puts for a day | An independent check on 200 real nodes | `TestAPutOutlivesMostOfItsWindow` |
+| replica: a founder that died at the first acknowledgement stopped every later put | The course test under churn, and an independent check | `TestTheFounderMayDieAtTheFirstAcknowledgement` |
