@@ -108,23 +108,37 @@ func LineOf(window []peer.Info) Line {
 // For returns the line for one key: keepers that shed it for want of space go last.
 // The first Copies of the result are the key's holders.
 func (l Line) For(key blob.Key) Line {
-	sheds := func(k peer.Info) bool { return k.Shed > 0 && draw(key, k.ID) < k.Shed }
-	if !slices.ContainsFunc(l, sheds) {
-		return l
-	}
-	var willing, unwilling Line
-	for _, k := range l {
-		if sheds(k) {
-			unwilling = append(unwilling, k)
-		} else {
-			willing = append(willing, k)
+	line := make(Line, 0, len(l))
+	for _, shedders := range []bool{false, true} {
+		for _, k := range l {
+			if sheds(k, key) == shedders {
+				line = append(line, k)
+			}
 		}
 	}
-	return append(willing, unwilling...)
+	return line
 }
 
-// Holders returns the keepers that should have a copy of key.
-func (l Line) Holders(key blob.Key) []peer.Info { return l.For(key)[:min(len(l), Copies)] }
+// Holders returns the keepers that should have a copy of key. A sweep asks this of every name, and
+// mostly they are the front of the line as it is.
+func (l Line) Holders(key blob.Key) []peer.Info {
+	front := l[:min(len(l), Copies)]
+	if !slices.ContainsFunc(front, func(k peer.Info) bool { return sheds(k, key) }) {
+		return front
+	}
+	willing := make([]peer.Info, 0, Copies)
+	for _, k := range l {
+		if sheds(k, key) {
+			continue
+		}
+		if willing = append(willing, k); len(willing) == Copies {
+			return willing
+		}
+	}
+	return l.For(key)[:len(front)]
+}
+
+func sheds(k peer.Info, key blob.Key) bool { return k.Shed > 0 && draw(key, k.ID) < k.Shed }
 
 // MayHold reports whether id is a holder of any key at all.
 func (l Line) MayHold(id ring.ID) bool {
