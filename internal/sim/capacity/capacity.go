@@ -1,10 +1,10 @@
 // Package capacity simulates days in the life of a whole consortium's storage, to see whether a
 // catalogue fits a fleet and survives it.
 //
-// Who is stable, who keeps, who holds and who sheds is decided by the shipped package placement. The
-// rest is coarse, so that days take minutes: a sample of blobs stands for the catalogue, views are
-// exact but a step late, and repair is a flow of bytes, rarest first, limited only at the receiver.
-// Package storm runs the real messages, on fewer nodes.
+// Who is stable, who keeps and who holds is decided by the shipped package placement. What each keeper
+// fetches, sheds and deletes, and when, is decided by the shipped package repair. The rest is a model, so
+// that days take minutes: a sample of keys stands for the catalogue, views are exact but a step late, and
+// there are no messages (process.go). Package whole runs those too, on fewer nodes; a test compares the two.
 package capacity
 
 import (
@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// step is the simulation's tick, and so also how late a departure is noticed.
+// step is how often machines come and go, and so also how late a departure is noticed. A node takes seconds.
 const step = time.Minute
 
 // Config is a fleet, a catalogue, and what befalls them.
@@ -55,7 +55,7 @@ type Result struct {
 	RepairPerDay   float64 // bytes
 	RepairAcross   float64 // the share of them that had no source on the same campus
 	ReadsAcross    float64 // the share of first reads that would find no copy on the reader's campus
-	MeanDisk       float64 // bytes on a stable keeper, at the end
+	MeanDisk       float64 // bytes on a lab machine, at the end
 	FullestDisk    float64
 	Shedding       int // keepers, at the end
 	Keepers, Live  int // at the daily peak
@@ -72,39 +72,40 @@ func (r Result) Print(w io.Writer) {
 		100*r.Available, 100*r.WorstAvailable, 100*r.WorstUnder3, r.Lost)
 	fmt.Fprintf(w, "repair:       %.0f TB a day, %.0f%% of it across campuses\n", r.RepairPerDay/1e12, 100*r.RepairAcross)
 	fmt.Fprintf(w, "first reads:  %.0f%% across campuses\n", 100*r.ReadsAcross)
-	fmt.Fprintf(w, "stable disks: %.0f GB on average, %.0f GB at most; %d keepers shed keys\n", r.MeanDisk/1e9, r.FullestDisk/1e9, r.Shedding)
+	fmt.Fprintf(w, "lab disks:    %.0f GB on average, %.0f GB at most; %d keepers shed keys\n", r.MeanDisk/1e9, r.FullestDisk/1e9, r.Shedding)
 }
 
 // Run simulates one configuration.
 func Run(config Config) Result {
-	random := rand.New(rand.NewPCG(config.Seed, 0))
-	f := newFleet(config, random)
+	f := newFleet(config, rand.New(rand.NewPCG(config.Seed, 0)))
 	f.chooseRoles(true)
-	s := newStorage(config, f, random)
+	s := newStorage(f, int64(config.Catalogue)/int64(config.Sample))
+	s.fill(config.Sample)
 	const warmUp = 24 * time.Hour
 	result, steps := Result{WorstAvailable: 1}, 0.0
 	for ; f.now < warmUp+time.Duration(config.Days)*24*time.Hour; f.now += step {
 		if f.now == warmUp {
 			s.repaired, s.repairedAcross = 0, 0
 		}
-		s.assign(f.keepers())
+		s.review()
 		if f.now == warmUp+peakHour {
-			result.Keepers, result.Live, result.ReadsAcross = len(s.keepers), f.live, s.readsAcross()
+			result.Keepers, result.Live, result.ReadsAcross = len(f.view.List), f.live, s.readsAcross()
 			result.LeavingPerMin = float64(f.left) / float64(f.live)
 			f.befall(config.Event)
 		}
 		f.advance()
-		s.repair()
+		s.work()
 		f.chooseRoles(false)
 		if f.now >= warmUp {
-			available, under3 := s.census()
+			available, under3 := s.shares()
 			result.Available += available
 			result.WorstAvailable, result.WorstUnder3 = min(result.WorstAvailable, available), max(result.WorstUnder3, under3)
 			steps++
 		}
 	}
 	result.Available /= steps
-	result.RepairPerDay, result.RepairAcross = s.repaired/float64(config.Days), s.repairedAcross/max(s.repaired, 1)
+	result.RepairPerDay = float64(s.repaired) * float64(s.weight) / float64(config.Days)
+	result.RepairAcross = float64(s.repairedAcross) / float64(max(s.repaired, 1))
 	s.sumUp(&result)
 	return result
 }

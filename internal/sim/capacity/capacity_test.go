@@ -19,7 +19,7 @@ func TestLabsKeepTheCatalogueThroughTheLossOfACampus(t *testing.T) {
 
 func TestLaptopsAloneCannot(t *testing.T) {
 	c := small()
-	c.LabShare, c.Nodes, c.Catalogue, c.Sample = 0, 60, 0.4e12, 150
+	c.LabShare, c.Nodes, c.Catalogue, c.Sample = 0, 30, 0.2e12, 75
 	if r := Run(c); r.Holds() || r.Keepers < r.Live/2 {
 		t.Errorf("%+v", r)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/names"
 	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
 )
@@ -37,11 +38,10 @@ type machine struct {
 	changeAt             time.Duration // when it next leaves, or considers coming back
 	scarce               bool
 
-	disk   float64
-	copies []int32 // blobs
-	wants  []int32
-	duty   int
-	credit float64 // bytes of repair
+	disk                     int64
+	held                     names.Set
+	running                  *process // nil while it is down, or has nothing to do with storage
+	uplinkFree, downlinkFree peer.Time
 }
 
 type fleet struct {
@@ -76,10 +76,10 @@ func (f *fleet) anyCampus() peer.Campus {
 }
 
 func (f *fleet) add(lab bool, campus peer.Campus) *machine {
-	m := &machine{lab: lab, accounted: f.now, changeAt: f.now, disk: f.config.LaptopDisk}
+	m := &machine{lab: lab, accounted: f.now, changeAt: f.now, disk: int64(f.config.LaptopDisk)}
 	m.ID, m.Campus = ring.ID(f.random.Uint64()), campus
 	if m.uptime.Hint(lab); lab {
-		m.disk = f.config.LabDisk
+		m.disk = int64(f.config.LabDisk)
 	}
 	f.machines = append(f.machines, m)
 	return m
@@ -114,7 +114,7 @@ func (f *fleet) arrive(m *machine) {
 
 func (f *fleet) leave(m *machine, until time.Duration) {
 	if f.account(m); m.live {
-		m.live = false
+		m.live, m.running, m.Shed, m.uplinkFree, m.downlinkFree = false, nil, 0, 0, 0
 		f.live--
 		f.left++
 	}
@@ -123,7 +123,7 @@ func (f *fleet) leave(m *machine, until time.Duration) {
 
 func (f *fleet) destroy(m *machine) {
 	f.leave(m, peer.Never)
-	m.destroyed, m.copies, m.wants = true, nil, nil
+	m.destroyed, m.held = true, names.Set{}
 }
 
 // advance lets machines come, go and die for one step.
@@ -169,19 +169,15 @@ func (f *fleet) befall(event Event) {
 	}
 }
 
-// keepers returns the live ones in ring order, and makes them everybody's view.
-func (f *fleet) keepers() (keepers []*machine) {
+// listKeepers makes the live ones, in ring order, everybody's view.
+func (f *fleet) listKeepers() {
+	f.view.List = f.view.List[:0]
 	for _, m := range f.machines {
 		if m.live && m.Keeper {
-			keepers = append(keepers, m)
+			f.view.List = append(f.view.List, m.Info)
 		}
 	}
-	slices.SortFunc(keepers, func(a, b *machine) int { return cmp.Compare(a.ID, b.ID) })
-	f.view.List = f.view.List[:0]
-	for _, m := range keepers {
-		f.view.List = append(f.view.List, m.Info)
-	}
-	return keepers
+	slices.SortFunc(f.view.List, func(a, b peer.Info) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // chooseRoles has some of the nodes look at their role again. At the start all do, with the stable
@@ -191,7 +187,7 @@ func (f *fleet) chooseRoles(atStart bool) {
 		for _, m := range f.machines {
 			m.Keeper, m.scarce = m.Stable, false
 		}
-		f.keepers()
+		f.listKeepers()
 	}
 	for i, m := range f.machines {
 		if m.live && (atStart || i%roleGap == int(f.now/step)%roleGap) {
@@ -203,20 +199,20 @@ func (f *fleet) chooseRoles(atStart bool) {
 
 func (f *fleet) chooseRole(m *machine) {
 	if m.Stable = m.uptime.Stable; !m.Stable {
-		m.scarce = placement.StableScarce(f.viewFrom(m), float64(f.live), m.Campus, m.scarce)
+		m.scarce = placement.StableScarce(f.viewFrom(m, m.scarce), float64(f.live), m.Campus, m.scarce)
 	}
 	m.Keeper = m.Stable || m.scarce
 }
 
 // viewFrom is the keepers that a node sees: a window after it, and for a keeper one before it too.
-func (f *fleet) viewFrom(m *machine) peer.Keepers {
+func (f *fleet) viewFrom(m *machine, keeper bool) peer.Keepers {
 	all := f.view.List
 	if len(all) <= 2*peer.WindowSize {
 		return f.view
 	}
 	at, _ := slices.BinarySearchFunc(all, m.ID, func(k peer.Info, id ring.ID) int { return cmp.Compare(k.ID, id) })
 	first, seen := at, peer.Keepers{Arc: ring.Arc{First: m.ID}}
-	if m.scarce {
+	if keeper {
 		first -= peer.WindowSize
 		seen.Arc.First = all[(first+len(all))%len(all)].ID
 	}

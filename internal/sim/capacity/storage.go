@@ -2,170 +2,157 @@ package capacity
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/call"
+	"driftwood/internal/replica/names"
 	"driftwood/internal/replica/placement"
+	"driftwood/internal/replica/repair"
 	"driftwood/internal/ring"
 )
 
-// Repair's rates, in bytes a second: half of a laptop's link, and a fifth of a lab machine's.
-const laptopRepair, labRepair = 50e6 / 8, 200e6 / 8
+const (
+	meanBlob = 2_000_000 // bytes
+	// beatPeriod is twenty of a node's. A beat only starts work: what follows comes at its own time.
+	beatPeriod = 5 * time.Second
+)
 
+// A sample is one key, which stands for many blobs with the same fate.
 type sample struct {
-	key     blob.Key
-	copies  []*machine
-	holders []*machine
+	key    blob.Key
+	copies []*machine // live or not
 }
 
-func (b *sample) liveCopies() (n int) {
-	for _, m := range b.copies {
-		if m.live {
-			n++
-		}
-	}
-	return n
-}
-
+// storage is the catalogue, and the processes that look after it.
 type storage struct {
-	fleet   *fleet
-	random  *rand.Rand
-	blobs   []sample // in key order
-	weight  float64  // bytes that each stands for
-	keepers []*machine
-	arcs    map[ring.ID]arc // by clerk
+	fleet     *fleet
+	samples   []*sample
+	byKey     map[blob.Key]*sample
+	names     names.Set // a keeper knows those of its windows from the moment that it enters them
+	weight    int64     // the bytes that a sample stands for
+	blobsEach int
 
-	repaired, repairedAcross float64
+	processes []*process
+	byID      map[ring.ID]*process
+	alarms    call.Alarms
+
+	repaired, repairedAcross int // samples
 }
 
-// arc remembers a window's line, since most do not change from one step to the next.
-type arc struct {
-	window []peer.Info
-	line   placement.Line
+func newStorage(f *fleet, weight int64) *storage {
+	return &storage{
+		fleet: f, weight: weight, blobsEach: int(max(1, weight/meanBlob)),
+		byKey: map[blob.Key]*sample{}, byID: map[ring.ID]*process{},
+	}
 }
 
-func newStorage(config Config, f *fleet, random *rand.Rand) *storage {
-	s := &storage{fleet: f, random: random, blobs: make([]sample, config.Sample), weight: config.Catalogue / float64(config.Sample)}
-	for i := range s.blobs {
-		s.blobs[i].key = blob.KeyOf(binary.BigEndian.AppendUint64(nil, random.Uint64()))
-	}
-	slices.SortFunc(s.blobs, func(a, b sample) int { return a.key.Compare(b.key) })
-	for range 5 { // a catalogue grows slowly, so full keepers have had time to shed
-		s.assign(f.keepers())
-		s.adjustSheds()
-	}
-	s.assign(f.keepers())
-	for i := range s.blobs {
-		for _, m := range s.blobs[i].holders {
-			if s.hasRoom(m) {
-				s.store(m, int32(i))
-			}
-		}
-	}
-	return s
+func (s *storage) add(key blob.Key) *sample {
+	b := &sample{key: key}
+	s.samples, s.byKey[key] = append(s.samples, b), b
+	s.names.Add(key)
+	return b
 }
 
-func (s *storage) hasRoom(m *machine) bool { return float64(len(m.copies)+1)*s.weight <= m.disk }
-
-func (s *storage) store(m *machine, i int32) {
-	m.copies, s.blobs[i].copies = append(m.copies, i), append(s.blobs[i].copies, m)
-}
-
-// assign works out every blob's holders, and what each of them lacks.
-func (s *storage) assign(keepers []*machine) {
-	s.keepers = keepers
-	byID := make(map[ring.ID]*machine, len(keepers))
-	for _, m := range keepers {
-		byID[m.ID], m.wants, m.duty = m, m.wants[:0], 0
-	}
-	old, view := s.arcs, s.fleet.view
-	s.arcs = make(map[ring.ID]arc, len(keepers))
-	var current arc
-	var from ring.ID
-	for i := range s.blobs {
-		b := &s.blobs[i]
-		slice := placement.SliceOf(b.key)
-		if current.window == nil || !(ring.Arc{First: from, Last: current.window[0].ID}).Contains(slice.Start()) {
-			window, _ := placement.Window(view, slice)
-			if current, from = old[window[0].ID], slice.Start(); !slices.Equal(current.window, window) {
-				current = arc{window, placement.LineOf(window)}
-			}
-			s.arcs[window[0].ID] = current
-		}
-		b.holders = b.holders[:0]
-		for _, holder := range current.line.Holders(b.key) {
-			m := byID[holder.ID]
-			b.holders = append(b.holders, m)
-			if m.duty++; !slices.Contains(b.copies, m) {
-				m.wants = append(m.wants, int32(i))
+// fill puts the catalogue as puts would: on the first in each line that have room.
+func (s *storage) fill(count int) {
+	s.review()
+	for range count {
+		b := s.add(blob.KeyOf(binary.BigEndian.AppendUint64(nil, s.fleet.random.Uint64())))
+		for _, k := range s.lineFor(b) {
+			if m := s.byID[k.ID].machine; len(b.copies) < placement.Copies && s.hasRoom(m) {
+				m.store(b)
 			}
 		}
 	}
 }
 
-func (s *storage) adjustSheds() {
-	for _, m := range s.keepers {
-		m.Shed = placement.NextShed(m.Shed, float64(m.duty)*s.weight/m.disk)
+func (s *storage) lineFor(b *sample) placement.Line {
+	window, _ := placement.Window(s.fleet.view, placement.SliceOf(b.key))
+	return placement.LineOf(window).For(b.key)
+}
+
+func (s *storage) used(m *machine) int64   { return int64(m.held.Len()) * s.weight }
+func (s *storage) hasRoom(m *machine) bool { return s.used(m)+s.weight <= m.disk }
+
+func (m *machine) store(b *sample) {
+	if m.held.Add(b.key) {
+		b.copies = append(b.copies, m)
 	}
 }
 
-func (s *storage) repair() {
-	if s.fleet.now%placement.ShedGap == 0 {
-		s.adjustSheds()
+func (s *storage) noteRepair(near bool) {
+	if s.repaired++; !near {
+		s.repairedAcross++
 	}
-	for _, m := range s.keepers {
-		if !m.live {
-			continue
+}
+
+// processOf returns nil for a node that is down.
+func (s *storage) processOf(c peer.Contact) *process {
+	if p := s.byID[c.ID]; p != nil && p.running == p {
+		return p
+	}
+	return nil
+}
+
+// review gives every node an exact view, which it then keeps for a step, whoever leaves.
+func (s *storage) review() {
+	f := s.fleet
+	for _, p := range s.processes {
+		if p.running == p {
+			p.Shed = p.keeper.Shed()
+		} else {
+			delete(s.byID, p.ID)
 		}
-		if float64(len(m.copies))*s.weight > placement.CrowdedAbove*m.disk || !s.hasRoom(m) {
-			s.deleteSurplus(m)
+	}
+	f.listKeepers()
+	s.processes = s.processes[:0]
+	for _, m := range f.machines {
+		if m.running == nil && m.live && (m.Keeper || m.held.Len() > 0) {
+			s.start(m)
 		}
-		wants := slices.DeleteFunc(m.wants, func(i int32) bool { return s.blobs[i].liveCopies() == 0 })
-		slices.SortStableFunc(wants, func(a, b int32) int { return s.blobs[a].liveCopies() - s.blobs[b].liveCopies() })
-		rate := laptopRepair
-		if m.lab {
-			rate = labRepair
-		}
-		m.credit += rate * float64(step/time.Second)
-		for ; len(wants) > 0 && m.credit >= s.weight && s.hasRoom(m); wants = wants[1:] {
-			m.credit -= s.weight
-			s.repaired += s.weight
-			if !s.blobs[wants[0]].liveOn(m.Campus) {
-				s.repairedAcross += s.weight
+		if p := m.running; p != nil {
+			var view peer.Keepers
+			if m.Keeper {
+				view = f.viewFrom(m, true)
 			}
-			s.store(m, wants[0])
-		}
-		if len(wants) == 0 || !s.hasRoom(m) {
-			m.credit = 0
+			p.look(f.now, view)
+			s.processes = append(s.processes, p)
 		}
 	}
 }
 
-func (b *sample) liveOn(campus peer.Campus) bool {
-	return slices.ContainsFunc(b.copies, func(m *machine) bool { return m.live && m.Campus == campus })
+func (s *storage) start(m *machine) {
+	p := &process{machine: m, s: s}
+	p.keeper = repair.New(repair.Config{Self: m.ID, Host: p, Names: &s.names, Held: &m.held, Pace: scaled(repair.NodePace(), s.blobsEach)})
+	m.running, s.byID[m.ID] = p, p
 }
 
-// deleteSurplus frees space down to the mark, of copies that all four holders have.
-func (s *storage) deleteSurplus(m *machine) {
-	left := len(m.copies)
-	m.copies = slices.DeleteFunc(m.copies, func(i int32) bool {
-		b := &s.blobs[i]
-		roomy := float64(left)*s.weight <= placement.CrowdedAbove*m.disk && float64(left+1)*s.weight <= m.disk
-		if roomy || slices.ContainsFunc(b.holders, func(h *machine) bool { return h == m || !h.live || !slices.Contains(b.copies, h) }) {
-			return false
+// work lets the processes run for one step.
+func (s *storage) work() {
+	for now := s.fleet.now; now < s.fleet.now+step; now += beatPeriod {
+		for _, p := range s.processes {
+			if p.running == p {
+				p.keeper.Beat(now)
+			}
 		}
-		b.copies = slices.DeleteFunc(b.copies, func(other *machine) bool { return other == m })
-		left--
-		return true
-	})
+		for s.alarms.Next() < now+beatPeriod {
+			s.alarms.Ring(s.alarms.Next())
+		}
+	}
 }
 
-func (s *storage) census() (available, under3 float64) {
-	for i := range s.blobs {
-		live := s.blobs[i].liveCopies()
+// shares returns the share of the blobs that have a live copy, and of those with under three.
+func (s *storage) shares() (available, under3 float64) {
+	for _, b := range s.samples {
+		live := 0
+		for _, m := range b.copies {
+			if m.live {
+				live++
+			}
+		}
 		if live > 0 {
 			available++
 		}
@@ -173,34 +160,34 @@ func (s *storage) census() (available, under3 float64) {
 			under3++
 		}
 	}
-	return available / float64(len(s.blobs)), under3 / float64(len(s.blobs))
+	return available / float64(len(s.samples)), under3 / float64(len(s.samples))
 }
 
 // readsAcross is the share of first reads whose four holders are all on other campuses than the reader.
 func (s *storage) readsAcross() (share float64) {
-	for i := range s.blobs {
+	for _, b := range s.samples {
 		campus := s.fleet.anyCampus()
-		if !slices.ContainsFunc(s.blobs[i].holders, func(m *machine) bool { return m.Campus == campus }) {
+		if !slices.ContainsFunc(s.lineFor(b).Holders(b.key), func(k peer.Info) bool { return k.Campus == campus }) {
 			share++
 		}
 	}
-	return share / float64(len(s.blobs))
+	return share / float64(len(s.samples))
 }
 
 func (s *storage) sumUp(r *Result) {
-	for i := range s.blobs {
-		if !slices.ContainsFunc(s.blobs[i].copies, func(m *machine) bool { return !m.destroyed }) {
+	for _, b := range s.samples {
+		if !slices.ContainsFunc(b.copies, func(m *machine) bool { return !m.destroyed }) {
 			r.Lost++
 		}
 	}
-	stable := 0.0
-	for _, m := range s.keepers {
-		if m.Shed > 0 {
+	labs := 0.0
+	for _, p := range s.processes {
+		if p.Shed > 0 {
 			r.Shedding++
 		}
-		if used := float64(len(m.copies)) * s.weight; m.Stable {
-			r.MeanDisk, r.FullestDisk, stable = r.MeanDisk+used, max(r.FullestDisk, used), stable+1
+		if used := float64(s.used(p.machine)); p.lab {
+			r.MeanDisk, r.FullestDisk, labs = r.MeanDisk+used, max(r.FullestDisk, used), labs+1
 		}
 	}
-	r.MeanDisk /= max(stable, 1)
+	r.MeanDisk /= max(labs, 1)
 }
