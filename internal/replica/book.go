@@ -90,6 +90,11 @@ func (n *Node) openBook(boot Boot) {
 
 func (n *Node) seat() ledger.Seat { return ledger.Seat{ID: n.Self.ID, Tag: n.tag} }
 
+// Ledgers returns this node's seat, and its standing on every slice, for a checker to read.
+func (n *Node) Ledgers() (ledger.Seat, []placement.Run[ledger.Standing]) {
+	return n.seat(), n.standings.In(placement.Everything)
+}
+
 // learnNames reports false if there was no room for them all.
 func (n *Node) learnNames(now peer.Time, keys ...blob.Key) bool {
 	if n.names.Len()+len(keys) > maxNames {

@@ -58,7 +58,7 @@ func (s *storm) restoreService() {
 		s.newcomer()
 	}
 	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
-	if complaint != nil && s.mayLackQuorum() {
+	if complaint != nil && s.mayLackQuorum() && s.DoubtIsFinal() {
 		s.Excused[NeededOrder]++
 		s.OrderWriteOff()
 		began, complaint = s.Now(), s.Await(serviceTime, s.checkService)

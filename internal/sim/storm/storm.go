@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
 )
 
@@ -159,10 +160,18 @@ func (s *storm) rage() {
 }
 
 // seesFewKeepers reports whether some keeper could only form a roster of under five seats now.
+// A keeper whose disk is failing cannot take a seat.
 func (s *storm) seesFewKeepers() bool {
-	failing := len(s.Select(func(m *whole.Machine) bool { return m.DiskFails }))
+	failing := s.Select(func(m *whole.Machine) bool { return m.DiskFails })
 	return slices.ContainsFunc(s.Select((*whole.Machine).Serving), func(m *whole.Machine) bool {
-		return m.Process.Overlay.Self().Keeper && len(m.Process.Overlay.Keepers().List)-failing < 5
+		keepers := m.Process.Overlay.Keepers().List
+		able := len(keepers)
+		for _, f := range failing {
+			if placement.Includes(keepers, f.ID) {
+				able--
+			}
+		}
+		return m.Process.Overlay.Self().Keeper && able < 5
 	})
 }
 

@@ -53,13 +53,14 @@ func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
 // RollBack gives a machine that is down its disk of an earlier time.
 func (m *Machine) RollBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
-	m.w.history.noteRollback(m, m.disk, image.disk)
+	m.w.history.rollbacks = append(m.w.history.rollbacks, rollback{m.disk, image.disk})
 	m.replaceDisk(image.disk.clone())
 }
 
 // Wipe empties the disk of a machine that is down.
 func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
+	m.w.history.endClones(m)
 	m.replaceDisk(newDisk())
 }
 
@@ -163,7 +164,7 @@ type journalWrite struct {
 
 func (j *journal) Append(record []byte) {
 	j.pending = append(j.pending, journalWrite{records: [][]byte{record}})
-	j.p.noteWriteOffs()
+	j.p.watchLedgers()
 }
 
 func (j *journal) Rewrite(records [][]byte) {

@@ -58,53 +58,6 @@ func (w *World) Break(promise Promise, format string, args ...any) {
 	}
 }
 
-// history is the events that can excuse a false 404, or allow a write-off.
-type history struct {
-	ordered, drained bool
-	writeOffs        []writeOff
-	rollbacks        []rollback
-	clones           [][2]*Machine
-	foundings        int
-}
-
-type writeOff struct {
-	clerk ring.ID
-	view  peer.Keepers
-}
-
-type rollback struct {
-	m             *Machine
-	before, after disk
-}
-
-func (h *history) noteRollback(m *Machine, before, after disk) {
-	h.rollbacks = append(h.rollbacks, rollback{m, before, after})
-}
-
-// OrderWriteOff gives every running node the operator's order.
-func (w *World) OrderWriteOff() {
-	w.Tell("the operator orders a write-off")
-	w.history.ordered = true
-	for _, m := range w.Select((*Machine).Running) {
-		m.Process.Do(m.Process.Replica.WriteOff)
-	}
-}
-
-// noteWriteOffs is called with each record that a node journals, since a write-off is one.
-func (p *Process) noteWriteOffs() {
-	w := p.m.w
-	w.After(0, func() {
-		if count := p.Replica.Stats().WriteOffs; count > p.writeOffs {
-			w.Tell("%v writes off", p.m)
-			p.writeOffs = count
-			w.history.writeOffs = append(w.history.writeOffs, writeOff{p.m.ID, p.Overlay.Keepers()})
-			if !w.history.ordered && w.now < p.Replica.WriteOffAfter {
-				w.Break(NoRashBet, "%v wrote seats off with no order", p.m)
-			}
-		}
-	})
-}
-
 func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
 	const promised = 3 // not the code's constant, which may be the bug
 	synced := slices.DeleteFunc(slices.Clone(b.syncedBy), func(id ring.ID) bool { return !slices.Contains(holders, id) })
@@ -123,24 +76,11 @@ func (w *World) judgeFalseNotFound(by *Machine, b *Blob) {
 		w.Excused[WrittenOff]++
 	case h.forgot(b):
 		w.Excused[RolledBack]++
-	case h.foundings > 1:
+	case h.foundedApart(b):
 		w.Excused[FoundedAgain]++
 	default:
 		w.Break(NoFalse404, "%v said that %v does not exist", by, b)
 	}
-}
-
-func (h *history) wroteOff(b *Blob) bool {
-	return slices.ContainsFunc(h.writeOffs, func(o writeOff) bool {
-		window, _ := placement.Window(o.view, placement.SliceOf(b.Key))
-		return len(window) > 0 && window[0].ID == o.clerk
-	})
-}
-
-// forgot reports whether a seat has had this very name on one disk and lacked it on another.
-func (h *history) forgot(b *Blob) bool {
-	return slices.ContainsFunc(h.rollbacks, func(r rollback) bool { return r.before.knows(b.Key) && !r.after.knows(b.Key) }) ||
-		slices.ContainsFunc(h.clones, func(twins [2]*Machine) bool { return twins[0].disk.knows(b.Key) != twins[1].disk.knows(b.Key) })
 }
 
 // judgeDeletion demands that four copies are left, or three of a node that drains. Those that a fault

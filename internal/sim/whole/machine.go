@@ -91,6 +91,7 @@ func (m *Machine) stop(how string, unsyncedKept float64) {
 // Destroy ends the machine and its disk for good.
 func (m *Machine) Destroy() {
 	m.stop("is destroyed", 0)
+	m.w.history.endClones(m)
 	m.replaceDisk(newDisk())
 	m.Destroyed = true
 }

@@ -34,6 +34,7 @@ type Process struct {
 	backlog             []func(peer.Time)
 
 	writeOffs int64 // that the world has taken note of
+	watching  bool  // its ledgers are about to be looked at
 }
 
 const (
@@ -54,9 +55,6 @@ func (m *Machine) Start() {
 	m.Process = p
 	founder := len(m.Join) == 0 && m.disk.blank()
 	w.Tell("%v starts: %+v, founder %v", m, m.Spec, founder)
-	if founder {
-		w.history.foundings++
-	}
 	p.Do(func(now peer.Time) {
 		p.build(now)
 		for _, record := range m.disk.records {
@@ -66,6 +64,9 @@ func (m *Machine) Start() {
 			p.Replica.Stored(key)
 		}
 		p.Replica.Start(now, replica.Boot{Founder: founder, Damaged: m.disk.damaged, Stable: m.AlwaysOn})
+		if founder {
+			w.history.noteFounding(p)
+		}
 	})
 	p.remember(firstSave)
 }

@@ -14,6 +14,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
 )
 
 // World is a fleet, its network and its clock.
@@ -46,6 +47,7 @@ func New(seed uint64) *World {
 	return &World{
 		Rand:    rand.New(rand.NewPCG(seed, 0)),
 		Verdict: Verdict{Excused: map[Excuse]int{}},
+		history: history{lineage: map[ledger.RosterID]int{}, converts: map[convert]bool{}},
 		byAddr:  map[netip.AddrPort]*Machine{},
 		byKey:   map[blob.Key]*Blob{},
 	}

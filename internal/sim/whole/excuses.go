@@ -1,0 +1,172 @@
+package whole
+
+import (
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
+)
+
+// history is the events that can excuse a false 404, or allow a write-off.
+type history struct {
+	ordered, drained bool
+	writeOffs        []writeOff
+	rollbacks        []rollback
+	clones           [][2]*Machine
+
+	foundings int
+	lineage   map[ledger.RosterID]int // the earliest founding that each roster descends from, counted from 1
+	converts  map[convert]bool
+}
+
+type writeOff struct {
+	clerk ring.ID
+	view  peer.Keepers
+}
+
+type rollback struct{ before, after disk }
+
+// A convert is a node that, on some slices, has known of a later founding alone.
+type convert struct {
+	id   ring.ID
+	span placement.Span
+}
+
+// OrderWriteOff gives every running node the operator's order.
+func (w *World) OrderWriteOff() {
+	w.Tell("the operator orders a write-off")
+	w.history.ordered = true
+	for _, m := range w.Select((*Machine).Running) {
+		m.Process.Do(m.Process.Replica.WriteOff)
+	}
+}
+
+// watchLedgers is called with each record that a node journals, since every change of a ledger is one.
+func (p *Process) watchLedgers() {
+	if !p.watching {
+		p.watching = true
+		p.m.w.After(0, func() {
+			p.watching = false
+			p.noteWriteOffs()
+			p.m.w.history.traceLineage(p)
+		})
+	}
+}
+
+func (p *Process) noteWriteOffs() {
+	w := p.m.w
+	if count := p.Replica.Stats().WriteOffs; count > p.writeOffs {
+		w.Tell("%v writes off", p.m)
+		p.writeOffs = count
+		w.history.writeOffs = append(w.history.writeOffs, writeOff{p.m.ID, p.Overlay.Keepers()})
+		if !w.history.ordered && w.now < p.Replica.WriteOffAfter {
+			w.Break(NoRashBet, "%v wrote seats off with no order", p.m)
+		}
+	}
+}
+
+// names are all under which a blob may have been accepted.
+func (b *Blob) names() []blob.Key { return []blob.Key{b.Key, placement.Alias(b.Key)} }
+
+// wroteOff reports whether the clerk of the key's own slice, or of its annex, has written seats off.
+func (h *history) wroteOff(b *Blob) bool {
+	return slices.ContainsFunc(h.writeOffs, func(o writeOff) bool {
+		return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
+			window, _ := placement.Window(o.view, placement.SliceOf(name))
+			return len(window) > 0 && window[0].ID == o.clerk
+		})
+	})
+}
+
+// forgot reports whether a seat has had this very name on one disk and lacked it on another.
+func (h *history) forgot(b *Blob) bool {
+	return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
+		return slices.ContainsFunc(h.rollbacks, func(r rollback) bool { return r.before.knows(name) && !r.after.knows(name) }) ||
+			slices.ContainsFunc(h.clones, func(twins [2]*Machine) bool { return twins[0].disk.knows(name) != twins[1].disk.knows(name) })
+	})
+}
+
+// endClones is told of a disk that is about to be emptied. It and its clone excuse only the names that they differ on now.
+func (h *history) endClones(m *Machine) {
+	h.clones = slices.DeleteFunc(h.clones, func(twins [2]*Machine) bool {
+		if twins[0] != m && twins[1] != m {
+			return false
+		}
+		h.rollbacks = append(h.rollbacks, rollback{twins[0].disk, twins[1].disk}, rollback{twins[1].disk, twins[0].disk})
+		return true
+	})
+}
+
+func (h *history) noteFounding(p *Process) {
+	_, runs := p.Replica.Ledgers()
+	h.foundings++
+	h.lineage[runs[0].Value.Ledger.Newest().RosterID] = h.foundings
+}
+
+// traceLineage has each new roster descend from those beside it. One that stands alone is a write-off's,
+// which has an excuse of its own.
+func (h *history) traceLineage(p *Process) {
+	_, runs := p.Replica.Ledgers()
+	for _, run := range runs {
+		founding := 0
+		for _, r := range run.Value.Ledger.Rosters {
+			if known := h.lineage[r.RosterID]; known != 0 && (founding == 0 || known < founding) {
+				founding = known
+			}
+		}
+		for _, r := range run.Value.Ledger.Rosters {
+			if h.lineage[r.RosterID] == 0 {
+				h.lineage[r.RosterID] = founding
+			}
+		}
+		if founding > 1 {
+			h.converts[convert{p.m.ID, run.Span}] = true
+		}
+	}
+}
+
+// foundedApart reports whether three nodes have taken a later founding for all there is to the key's slice.
+func (h *history) foundedApart(b *Blob) bool {
+	return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
+		nodes := map[ring.ID]bool{}
+		for c := range h.converts {
+			if c.span.Contains(placement.SliceOf(name)) {
+				nodes[c.id] = true
+			}
+		}
+		return len(nodes) >= 3
+	})
+}
+
+// DoubtIsFinal reports whether some clerks are in doubt, and each of them for a reason that only a write-off
+// can end: it finds no ledger, or a quorum of some roster has lost its disks. Every machine that is left must be running.
+func (w *World) DoubtIsFinal() bool {
+	alive, doubters := ledger.Witnesses{}, 0
+	for _, m := range w.Members() {
+		seat, _ := m.Process.Replica.Ledgers()
+		alive[seat] = ledger.Standing{Warm: true}
+	}
+	for _, m := range w.Members() {
+		if stats := m.Process.Replica.Stats(); stats.SlicesInDoubt+stats.SlicesRefusingPuts > 0 {
+			if doubters++; !m.Process.clerksForTheDead(alive) {
+				return false
+			}
+		}
+	}
+	return doubters > 0
+}
+
+func (p *Process) clerksForTheDead(alive ledger.Witnesses) bool {
+	_, runs := p.Replica.Ledgers()
+	for _, s := range placement.StretchesOf(p.Overlay.Keepers(), p.m.ID) {
+		for _, run := range runs {
+			if l := run.Value.Ledger; s.Window[0].ID == p.m.ID && s.Overlaps(run.Span) && (l.Empty() || len(l.Unaccounted(alive)) > 0) {
+				return true
+			}
+		}
+	}
+	return false
+}
