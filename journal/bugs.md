@@ -55,3 +55,4 @@
 | overlay: in a rush of resignations a keeper ignored word of one that had spoken a moment before, and listed it for another round | `TestMostKeepersResignAfterABoot`, which failed on 9 of 30 other seeds | The same, which passes on seeds 1 to 40 |
 | replica: after half the fleet was lost, arcs with too few seats left refused puts for a day | An independent check on 200 real nodes | `TestAPutOutlivesMostOfItsWindow` |
 | replica: a founder that died at the first acknowledgement stopped every later put | The course test under churn, and an independent check | `TestTheFounderMayDieAtTheFirstAcknowledgement` |
+| replica: all aliases ended alike, so digests told sets of them apart only by their count, and a ledger could be merged without them | Reading the code | `TestDigestsTellAliasesApart` |

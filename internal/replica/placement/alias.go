@@ -6,16 +6,20 @@ import (
 	"driftwood/internal/blob"
 )
 
-// aliasMark ends every alias. At 96 bits, no hash will be found that does.
-const aliasMark = "is an alias."
+// aliasMark is in every alias. At 96 bits, no hash will be found that has it. It follows the key's position and
+// spares its end, by which digests tell one name from another.
+const (
+	aliasMark   = "is an alias."
+	aliasMarkAt = 8
+)
 
 // Alias is the name that stands for a key in its annex, the slice on the far side of the ring.
 // A put registers it there when too few of the key's own keepers are left. It has no body.
 func Alias(key blob.Key) blob.Key {
 	key[0] ^= 0x80
-	copy(key[len(key)-len(aliasMark):], aliasMark)
+	copy(key[aliasMarkAt:], aliasMark)
 	return key
 }
 
 // IsAlias reports whether a name came from Alias.
-func IsAlias(name blob.Key) bool { return bytes.HasSuffix(name[:], []byte(aliasMark)) }
+func IsAlias(name blob.Key) bool { return bytes.HasPrefix(name[aliasMarkAt:], []byte(aliasMark)) }
