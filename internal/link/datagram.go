@@ -28,7 +28,8 @@ const (
 )
 
 const (
-	version = 1
+	// version rises when a mixed network could give a wrong answer. Nodes of version 1 say not-found without asking the annex.
+	version = 2
 
 	headSize = 1 + 4
 
