@@ -7,7 +7,6 @@ import (
 )
 
 // Alarms runs functions when their time has come, those of one time in the order in which they were set.
-// An alarm cannot be cancelled: its function checks whether there is still anything to do.
 type Alarms struct {
 	queue alarmQueue
 	count uint64
@@ -17,16 +16,24 @@ type alarm struct {
 	at    peer.Time
 	order uint64
 	ring  func(peer.Time)
+	moot  func() bool // may be nil
 }
 
 // Set has ring called at or after the given time, and never before Set returns.
-func (a *Alarms) Set(at peer.Time, ring func(now peer.Time)) {
+func (a *Alarms) Set(at peer.Time, ring func(now peer.Time)) { a.SetUnless(at, nil, ring) }
+
+// SetUnless is Set for a timeout, most of which are never needed. Once moot reports true it must stay so,
+// and the process is not woken for the alarm.
+func (a *Alarms) SetUnless(at peer.Time, moot func() bool, ring func(now peer.Time)) {
 	a.count++
-	heap.Push(&a.queue, alarm{at, a.count, ring})
+	heap.Push(&a.queue, alarm{at, a.count, ring, moot})
 }
 
 // Next is the time of the first alarm.
 func (a *Alarms) Next() peer.Time {
+	for len(a.queue) > 0 && a.queue[0].moot != nil && a.queue[0].moot() {
+		heap.Pop(&a.queue)
+	}
 	if len(a.queue) == 0 {
 		return peer.Never
 	}

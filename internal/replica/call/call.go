@@ -101,9 +101,6 @@ func (e *Endpoint) Call(now peer.Time, to peer.Contact, kind Kind, request []byt
 }
 
 func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
-	if e.open[number] != c {
-		return
-	}
 	if c.unanswered == patience || now >= c.giveUp && c.unanswered == 0 && c.tries > 0 {
 		delete(e.open, number)
 		c.done(now, Reply{})
@@ -131,7 +128,7 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	c.triedAt = now
 	c.tries++
 	c.unanswered++
-	e.alarms.Set(now+wait, func(now peer.Time) { e.try(now, number, c) })
+	e.alarms.SetUnless(now+wait, func() bool { return e.open[number] != c }, func(now peer.Time) { e.try(now, number, c) })
 }
 
 func (e *Endpoint) gauge(now peer.Time, c *outgoing, late bool) {

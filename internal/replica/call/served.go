@@ -88,7 +88,8 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, kind Kind, 
 }
 
 func (e *Endpoint) forgetLater(now peer.Time, id callID, c *incoming) {
-	e.alarms.Set(now+linger, func(now peer.Time) {
+	const step = linger / 4 // so that one wake-up forgets many
+	e.alarms.Set((now + linger + step).Truncate(step), func(now peer.Time) {
 		if now-c.heard < linger/2 && now-c.began < maxLife {
 			e.forgetLater(now, id, c)
 			return

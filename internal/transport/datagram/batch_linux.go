@@ -1,10 +1,12 @@
 package datagram
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -23,29 +25,84 @@ var cutUp = func() []byte {
 	return message
 }()
 
-// prepare has the kernel join one sender's datagrams, and stamp their arrival. An old one may refuse.
-func prepare(conn *net.UDPConn) {
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
-		})
-	}
+// system makes raw system calls, which Go's scheduler is not told of. They never block, and each ordinary
+// one wakes the scheduler's monitor thread, which costs an idle node more than its datagrams do (journal/cost.md).
+type system struct {
+	raw     syscall.RawConn
+	family  uint16
+	buffer  [maxBatch]byte
+	control [128]byte
 }
 
+// newSystem has the kernel join one sender's datagrams, and stamp their arrival. An old one may refuse.
+func newSystem(conn *net.UDPConn) (*system, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &system{raw: raw, family: unix.AF_INET6}
+	if conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4() {
+		s.family = unix.AF_INET
+	}
+	return s, raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
+	})
+}
+
+func (s *system) send(to netip.AddrPort, datagram []byte) { _ = s.write(to, datagram, nil) }
+
 // sendOffloaded reports false if the kernel or the device cannot cut batches up.
-func sendOffloaded(conn *net.UDPConn, to netip.AddrPort, datagrams []byte) bool {
-	_, _, err := conn.WriteMsgUDPAddrPort(datagrams, cutUp, to)
+func (s *system) sendOffloaded(to netip.AddrPort, datagrams []byte) bool {
+	err := s.write(to, datagrams, cutUp)
 	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL)
 }
 
-func readBatch(conn *net.UDPConn, buffer, control []byte) (batch, error) {
-	n, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(buffer, control)
-	if err != nil {
-		return batch{}, err
+func (s *system) write(to netip.AddrPort, bytes, control []byte) error {
+	m := newMessage(bytes, control)
+	if !m.addr.set(s.family, to) {
+		return unix.EAFNOSUPPORT
 	}
-	b := batch{bytes: buffer[:n], size: n, from: from}
-	for control = control[:controlSize]; len(control) >= unix.CmsgLen(0); {
+	err := s.raw.Write(func(fd uintptr) bool { return m.call(unix.SYS_SENDMSG, fd) })
+	return cmp.Or(err, m.err)
+}
+
+// message is what sendmsg and recvmsg take, and what came of it.
+type message struct {
+	header unix.Msghdr
+	data   unix.Iovec
+	addr   sockaddr
+	size   int
+	err    error
+}
+
+func newMessage(bytes, control []byte) *message {
+	m := &message{data: unix.Iovec{Base: unsafe.SliceData(bytes)}}
+	m.data.SetLen(len(bytes))
+	m.header = unix.Msghdr{Name: &m.addr[0], Namelen: uint32(len(m.addr)), Iov: &m.data, Iovlen: 1, Control: unsafe.SliceData(control)}
+	m.header.SetControllen(len(control))
+	return m
+}
+
+// call reports false if the socket is not ready.
+func (m *message) call(number, fd uintptr) bool {
+	size, _, errno := unix.RawSyscall(number, fd, uintptr(unsafe.Pointer(&m.header)), 0)
+	if errno == 0 {
+		m.size = int(size)
+	} else if errno != unix.EAGAIN {
+		m.err = errno
+	}
+	return errno != unix.EAGAIN
+}
+
+// read's bytes are valid until the next.
+func (s *system) read() (batch, error) {
+	m := newMessage(s.buffer[:], s.control[:])
+	if err := s.raw.Read(func(fd uintptr) bool { return m.call(unix.SYS_RECVMSG, fd) }); err != nil || m.err != nil {
+		return batch{}, cmp.Or(err, m.err)
+	}
+	b := batch{bytes: s.buffer[:m.size], size: m.size, from: m.addr.get()}
+	for control := s.control[:m.header.Controllen]; len(control) >= unix.CmsgLen(0); {
 		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
 		switch {
 		case err != nil:

@@ -7,13 +7,21 @@ import (
 	"net/netip"
 )
 
-// Other systems take a call for each datagram, and do not say when it came.
+// system makes a call for each datagram, and does not say when it came.
+type system struct {
+	conn   *net.UDPConn
+	buffer [maxBatch]byte
+}
 
-func prepare(*net.UDPConn) {}
+func newSystem(conn *net.UDPConn) (*system, error) { return &system{conn: conn}, nil }
 
-func sendOffloaded(*net.UDPConn, netip.AddrPort, []byte) bool { return false }
+func (s *system) send(to netip.AddrPort, datagram []byte) {
+	_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
+}
 
-func readBatch(conn *net.UDPConn, buffer, _ []byte) (batch, error) {
-	n, from, err := conn.ReadFromUDPAddrPort(buffer)
-	return batch{bytes: buffer[:max(n, 0)], size: n, from: from}, err
+func (s *system) sendOffloaded(netip.AddrPort, []byte) bool { return false }
+
+func (s *system) read() (batch, error) {
+	n, from, err := s.conn.ReadFromUDPAddrPort(s.buffer[:])
+	return batch{bytes: s.buffer[:max(n, 0)], size: n, from: from}, err
 }

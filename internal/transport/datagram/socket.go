@@ -18,6 +18,8 @@ const (
 	firstBulkKind = 0x80
 	// kernelBuffer rides out a 30 ms pause of the process at 1 Gbit/s. The system may grant less.
 	kernelBuffer = 4 << 20
+	// maxBatch is the most that one read can bring.
+	maxBatch = 1 << 16
 )
 
 // A Handler takes a datagram, which is only valid during the call. It must not block for long:
@@ -39,6 +41,7 @@ type batch struct {
 // Socket may be used from several goroutines.
 type Socket struct {
 	conn      *net.UDPConn
+	system    *system
 	noOffload atomic.Bool // the system has refused to cut up a batch
 }
 
@@ -51,23 +54,24 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	// Smaller buffers cost speed, not correctness.
 	_ = conn.SetReadBuffer(kernelBuffer)
 	_ = conn.SetWriteBuffer(kernelBuffer)
-	prepare(conn)
-	return &Socket{conn: conn}, nil
+	system, err := newSystem(conn)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return &Socket{conn: conn, system: system}, nil
 }
 
 // Addr is the address that was bound.
 func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 
 // Send reports no error: to the protocols, a datagram that could not leave is one more that was lost.
-func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
-	_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
-}
+func (s *Socket) Send(to netip.AddrPort, datagram []byte) { s.system.send(to, datagram) }
 
 // SendBatch sends datagrams that lie end to end, all but the last of them peer.MaxDatagram long.
 // On Linux that is one system call.
 func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
 	if !s.noOffload.Load() {
-		if sendOffloaded(s.conn, to, datagrams) {
+		if s.system.sendOffloaded(to, datagrams) {
 			return
 		}
 		s.noOffload.Store(true)
@@ -80,9 +84,8 @@ func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
 // Serve hands each datagram to link if its first byte is under 0x80, and else to bulk.
 // It returns once the socket is closed.
 func (s *Socket) Serve(link Handler, bulk TimedHandler) {
-	buffer, control := make([]byte, 1<<16), make([]byte, 128)
 	for {
-		b, err := readBatch(s.conn, buffer, control)
+		b, err := s.system.read()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
