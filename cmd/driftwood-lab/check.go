@@ -61,7 +61,7 @@ type markCommand struct {
 	Out   string        `required:"" help:"A folder that check will be given."`
 	At    float64       `help:"When it began, in Unix seconds. Default: now."`
 	For   time.Duration `help:"How long it lasted."`
-	Hosts []int         `help:"The hosts that were paused or destroyed."`
+	Hosts []int         `help:"The hosts that were paused or destroyed, or on one side of a cut."`
 }
 
 func (c *markCommand) Run() error {

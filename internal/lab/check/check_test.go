@@ -210,6 +210,14 @@ var cases = []struct {
 		y.follows(1, 71*s, 2)
 		y.mark(record.MarkCut, 5*s, 55*s)
 	}, ""},
+	{"a split that ends too soon", func(y *story) { y.mark(record.MarkCut, 20*s, 30*s, 0) }, OwnRings},
+	{"a split into two rings", func(y *story) {
+		for i := range ids {
+			y.follows(i, 30*s, (i+2)%4)
+			y.follows(i, 60*s, (i+1)%4)
+		}
+		y.mark(record.MarkCut, 20*s, 30*s, 0)
+	}, ""},
 	{"a ring that falls apart", func(y *story) { y.follows(1, 90*s, 0) }, OneRing + " (load)"},
 	{"a dead successor", func(y *story) { y.node(2, record.Entry{Kind: record.Killed, At: 40 * s}) }, OneRing + " (load)"},
 	{"a node that never joins", func(y *story) { y.node(4, record.Entry{Kind: record.Started, At: 40 * s}) }, OneRing + " (load)"},

@@ -110,6 +110,7 @@ type Figures struct {
 	LookupHops  Mean   `json:"lookup_hops"`
 	UntilReady  Waits  `json:"until_ready"` // from a start or a waking
 	Maintenance Mean   `json:"maintenance_bytes_s"`
+	Named       Mean   `json:"named_in_join_bytes_s"` // the maintenance of the three through which crowds join
 	Unmetered   int64  `json:"nodes_unmetered"`
 	CPU         Mean   `json:"host_cpu_percent"`
 	Memory      Mean   `json:"host_memory_percent"`
@@ -221,7 +222,11 @@ func (j *judge) countUpkeep(h *host, e record.Entry) {
 	f := j.report.Phases[phase]
 	switch {
 	case e.Outcome == record.OK:
-		f.Maintenance.add(float64(e.N)/max(e.Wait, min(meterFloor, j.Phases[phase].Length.Duration())).Seconds(), 1)
+		rate := float64(e.N) / max(e.Wait, min(meterFloor, j.Phases[phase].Length.Duration())).Seconds()
+		f.Maintenance.add(rate, 1)
+		if e.Flags.Has(record.Named) {
+			f.Named.add(rate, 1)
+		}
 	case !h.excuses(span{e.At, e.At}) && h.node(e.Node).readyThrough(span{e.At, e.At}):
 		f.Unmetered++
 		f.trouble("metrics", e)

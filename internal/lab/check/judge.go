@@ -18,6 +18,7 @@ const (
 	NothingLost     = "nothing lost"
 	Repaired        = "repaired"
 	OneRing         = "one ring"
+	OwnRings        = "a ring on each side"
 	GetsInTime      = "gets in time"
 	PutsTaken       = "puts taken"
 	AbsentNotFound  = "absent keys get 404"
@@ -71,6 +72,7 @@ type judge struct {
 	report    *Report
 	round     time.Duration // the shortest that any node reported
 	rings     []ringState   // for each second
+	splits    []split
 	steps     map[time.Duration]*Figures
 }
 
@@ -85,6 +87,7 @@ func (r *Run) Judge(clockSkew time.Duration) *Report {
 	j.whole()
 	j.answers()
 	j.acknowledgements()
+	j.ownRings()
 	for i, p := range r.Phases {
 		j.limits(i)
 		if p.Expect.RingRounds > 0 {

@@ -43,17 +43,25 @@ func (j *judge) surveyRing() {
 		changes = append(changes, c)
 	}, record.Started, record.Status)
 	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	for _, m := range j.marks {
+		if m.What == record.MarkCut && len(m.Hosts) > 0 {
+			j.splits = append(j.splits, split{Mark: m, span: j.spanOf(m), formed: forever})
+		}
+	}
 
 	for t := time.Duration(0); t <= j.End(); t += time.Second {
 		for ; len(changes) > 0 && changes[0].at <= t; changes = changes[1:] {
 			changes[0].node.successor = changes[0].successor
 		}
-		j.rings = append(j.rings, j.ringAt(t))
+		live := slices.DeleteFunc(slices.Clone(j.ring), func(n *node) bool { return !n.liveIn(span{t, t}) })
+		j.rings = append(j.rings, ringOf(live))
+		for i := range j.splits {
+			j.splits[i].look(t, live)
+		}
 	}
 }
 
-func (j *judge) ringAt(t time.Duration) ringState {
-	live := slices.DeleteFunc(slices.Clone(j.ring), func(n *node) bool { return !n.liveIn(span{t, t}) })
+func ringOf(live []*node) ringState {
 	state := ringState{live: len(live)}
 	for i, n := range live {
 		if n.id == 0 || n.successor != live[(i+1)%len(live)].id {
@@ -62,6 +70,38 @@ func (j *judge) ringAt(t time.Duration) ringState {
 		}
 	}
 	return state
+}
+
+// A split is a cut whose mark names the hosts of one side.
+type split struct {
+	record.Mark
+	span
+	formed time.Duration // when each side first was a ring of its own
+	sides  [2]ringState  // then, or else at the end
+}
+
+func (s *split) look(t time.Duration, live []*node) {
+	if s.formed != forever || !s.overlaps(span{t, t}) {
+		return
+	}
+	for i := range s.sides {
+		s.sides[i] = ringOf(slices.DeleteFunc(slices.Clone(live), func(n *node) bool { return slices.Contains(s.Hosts, n.host.number) == (i == 1) }))
+	}
+	if s.sides[0].wrong+s.sides[1].wrong == 0 {
+		s.formed = t
+	}
+}
+
+// ownRings judges that a split lasted until its sides were two rings, without which its healing proves little.
+func (j *judge) ownRings() {
+	for _, s := range j.splits {
+		v, a, b := j.promise(OwnRings), s.sides[0], s.sides[1]
+		if s.formed == forever {
+			v.fail("%d of %d and %d of %d successors are wrong as the cut ends", a.wrong, a.live, b.wrong, b.live)
+		} else {
+			v.Evidence = fmt.Sprintf("%d and %d nodes, %.1f rounds after the cut", a.live, b.live, float64(s.formed-s.from)/float64(j.round))
+		}
+	}
 }
 
 // lastDisturbance returns the latest join, departure, cut or healing before t.

@@ -24,10 +24,10 @@ func (r *Report) String() string {
 			f.LargeGets.Succeeded().Of, f.LargeGets.Within(record.Deadline), f.LargeGets, f.GetHops.text(2), f.Excluded,
 		}
 	})
-	r.table(&b, "phase\tputs\ttaken\tp50/p99/p99.9 ms\tabsent: 404\towners right\thops\tms until ready\tupkeep B/s\tcpu %\tmemory %", func(f *Figures) []any {
+	r.table(&b, "phase\tputs\ttaken\tp50/p99/p99.9 ms\tabsent: 404\towners right\thops\tms until ready\tupkeep B/s\tof --join nodes\tcpu %\tmemory %", func(f *Figures) []any {
 		return []any{
 			f.Puts.Succeeded().Of, f.Puts.Succeeded(), f.Puts, f.Absent, f.Lookups,
-			f.LookupHops.text(2), f.UntilReady, f.Maintenance.text(0), f.CPU.text(0), f.Memory.text(0),
+			f.LookupHops.text(2), f.UntilReady, f.Maintenance.text(0), f.Named.text(0), f.CPU.text(0), f.Memory.text(0),
 		}
 	})
 	b.WriteString("Waits are rounded up, by 9% at most. A mean has its largest term in brackets.\n\n")

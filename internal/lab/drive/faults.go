@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -156,11 +155,9 @@ func (d *driver) crash(r *rand.Rand, n *fleet.Node, e scenario.Event) error {
 	return d.start(r, n)
 }
 
-// crowd brings in laptops that were all given the same three members: the last
-// doors, which are not on the campus that scenarios like to lose.
+// crowd brings in laptops that were all given the same three members.
 func (d *driver) crowd(r *rand.Rand, e scenario.Timed) {
-	last := d.doors() - 1
-	join := []netip.AddrPort{d.door(last), d.door(last - 1), d.door(last - 2)}
+	join := d.crowdDoors()
 	count := d.Part(e.Count+int(math.Round(e.Share*float64(d.Fleet.Nodes))), e.Number)
 	d.noteFault(e, count)
 	for range count {

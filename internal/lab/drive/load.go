@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -30,7 +31,10 @@ type clients struct {
 	inFlight  chan struct{}
 	largeKeys *sync.Map // scenario.Blob → call.Key; small ones are cheaper to hash again
 	touched   *sync.Map // touch → nothing
+	forgone   *atomic.Pointer[blobRange]
 }
+
+type blobRange struct{ first, end scenario.Blob }
 
 type touch struct {
 	node int
@@ -38,7 +42,7 @@ type touch struct {
 }
 
 func newClients() clients {
-	return clients{make(chan struct{}, maxInFlight), new(sync.Map), new(sync.Map)}
+	return clients{make(chan struct{}, maxInFlight), new(sync.Map), new(sync.Map), new(atomic.Pointer[blobRange])}
 }
 
 func (d *driver) key(b scenario.Blob) call.Key {
@@ -106,6 +110,9 @@ func (d *driver) gets(phase int) {
 	r := d.Rand("gets", phase)
 	d.poisson(r, phase, d.Rate(d.Phases[phase].Load.Gets), func(due time.Duration) func() {
 		b, draw := d.Choose(r, due), r.Uint32()
+		if d.likelyForgone(b) {
+			b %= max(1, d.clients.forgone.Load().first)
+		}
 		return func() { d.get(record.Get, due, b, draw) }
 	})
 }
@@ -124,6 +131,7 @@ func (d *driver) lookups(phase int) {
 
 func (d *driver) puts(phase int) {
 	from, to := d.Span(phase)
+	turns := make(chan struct{}, int(math.Ceil(d.Rate(d.Phases[phase].Load.PutsInFlight))))
 	for b, end := d.Due(max(from, d.begun)), d.Due(to); b < end; b++ {
 		if int(b)%d.Hosts != d.Host {
 			continue
@@ -132,8 +140,27 @@ func (d *driver) puts(phase int) {
 		if !d.sleepUntil(due) {
 			return
 		}
-		d.tasks.Go(func() { d.put(due, b) })
+		if cap(turns) == 0 {
+			d.tasks.Go(func() { d.put(due, b) })
+			continue
+		}
+		select {
+		case turns <- struct{}{}:
+		case <-time.After(to - d.now()):
+			d.clients.forgone.Store(&blobRange{b, end})
+			return
+		}
+		d.tasks.Go(func() {
+			d.put(d.now(), b)
+			<-turns
+		})
 	}
+}
+
+// likelyForgone says whether b is as late in a bounded fill as those that this host did not get round to.
+func (d *driver) likelyForgone(b scenario.Blob) bool {
+	r := d.clients.forgone.Load()
+	return r != nil && r.first <= b && b < r.end
 }
 
 func (d *driver) put(due time.Duration, b scenario.Blob) {
@@ -174,15 +201,16 @@ func (d *driver) probe(ack record.Entry, key call.Key) {
 // readBack reads this host's part of all earlier blobs, until each has had a
 // final answer or the phase ends. It cannot know which were acknowledged.
 func (d *driver) readBack(phase int) {
-	from, to := d.Span(phase)
-	hosts := d.Phases[phase].Expect.ReadBack
-	var left []scenario.Blob
-	for b, end := scenario.Blob(0), d.Due(from); hosts > 0 && b < end; b++ {
-		if d.ReadsBack(b, hosts) {
-			left = append(left, b)
+	var likely, unlikely []scenario.Blob // a 404 is dear, and must not take the time of the others
+	for _, b := range d.ReadBack(phase) {
+		if d.likelyForgone(b) {
+			unlikely = append(unlikely, b)
+		} else {
+			likely = append(likely, b)
 		}
 	}
-	d.readUntil(to, left)
+	_, to := d.Span(phase)
+	d.readUntil(to, append(likely, unlikely...))
 }
 
 // readUntil reads blobs, again and again while the answer is not final.

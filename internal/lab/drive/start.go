@@ -23,6 +23,12 @@ func (d *driver) door(k int) netip.AddrPort { return fleet.Address(d.hosts[k%d.H
 
 func (d *driver) isDoor(n *fleet.Node) bool { return n.Index*d.Hosts+d.Host < d.doors() }
 
+// crowdDoors are the last doors, which are not on the campus that scenarios like to lose.
+func (d *driver) crowdDoors() []netip.AddrPort {
+	last := d.doors() - 1
+	return []netip.AddrPort{d.door(last), d.door(last - 1), d.door(last - 2)}
+}
+
 // members returns whom n is to join: two ready nodes of this host, if it has
 // any, and two doors.
 func (d *driver) members(r *rand.Rand, n *fleet.Node) []netip.AddrPort {

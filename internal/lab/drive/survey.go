@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,9 @@ func (d *driver) meter(phase int) {
 			return
 		}
 		e := record.Entry{Kind: record.Upkeep, At: end, Node: t.Index, Outcome: a.Outcome, Text: a.Text}
+		if slices.Contains(d.crowdDoors(), d.fleet.AddressOf(t.Node)) {
+			e.Flags = record.Named
+		}
 		if a.Outcome == record.OK {
 			before, now := meterReading{at: t.Since}, meterReading{d.now(), a.N}
 			if reading, ok := d.lastMeter.Swap(t.Client, now); ok {

@@ -117,6 +117,7 @@ const (
 	AlwaysOn                      // Started with the hint
 	ForGood                       // Killed never to return
 	Guest                         // Status says so
+	Named                         // Upkeep of a node through which a crowd joins
 )
 
 // Has says whether all of g are set.

@@ -78,7 +78,7 @@ func (p Phase) validate() error {
 	switch {
 	case p.Length.Duration() <= 0:
 		return errors.New("seconds must be positive")
-	case min(l.Gets, l.Puts, l.Lookups, l.Zipf, c.PercentPerMin) < 0:
+	case min(l.Gets, l.Puts, l.PutsInFlight, l.Lookups, l.Zipf, c.PercentPerMin) < 0:
 		return errors.New("a rate is negative")
 	case !shares(l.AbsentShare+l.RecentShare, c.SleepShare+c.RestartShare):
 		return errors.New("shares add up to 1 at most")

@@ -54,7 +54,7 @@ type Phase struct {
 	Expect Expect  `json:"expect"`
 }
 
-// Load is open-loop. Rates are for each node of the fleet as it started.
+// Load is open-loop, but for PutsInFlight. Rates are for each node of the fleet as it started.
 type Load struct {
 	Gets        float64 `json:"gets_per_node_s"`
 	Puts        float64 `json:"puts_per_node_s"`
@@ -62,6 +62,9 @@ type Load struct {
 	Zipf        float64 `json:"zipf"`         // 0 is uniform; earlier blobs are more popular
 	AbsentShare float64 `json:"absent_share"` // gets for keys that nobody puts
 	RecentShare float64 `json:"recent_share"` // gets that race the latest puts
+	// PutsInFlight makes Puts a ceiling, for a fill that takes what the machines can give. A put
+	// waits for its turn, and those that have had none when the phase ends are never made.
+	PutsInFlight float64 `json:"puts_in_flight_per_node"`
 }
 
 // Churn removes nodes silently. Those that neither sleep nor restart are gone

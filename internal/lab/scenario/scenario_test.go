@@ -32,7 +32,7 @@ func TestEveryBlobIsPutInItsPhaseAndInOrder(t *testing.T) {
 func TestHostsShareTheFleetAndTheReadingBack(t *testing.T) {
 	s := open(t, "consortium")
 	const hosts = 253
-	campuses, alwaysOn, readers := map[int]int{}, 0, 0
+	campuses, alwaysOn := map[int]int{}, 0
 	for h := range hosts {
 		share := Share{s, h, hosts}
 		for i := range share.Nodes() {
@@ -41,14 +41,9 @@ func TestHostsShareTheFleetAndTheReadingBack(t *testing.T) {
 				alwaysOn++
 			}
 		}
-		if share.ReadsBack(hosts+5, 3) {
-			if readers++; h == 5 {
-				t.Error("a host reads back its own blob")
-			}
-		}
 	}
-	if len(campuses) != 40 || campuses[0] != 12000 || alwaysOn != 6000 || readers != 3 {
-		t.Errorf("%d campuses, the largest of %d; %d always on; %d readers", len(campuses), campuses[0], alwaysOn, readers)
+	if len(campuses) != 40 || campuses[0] != 12000 || alwaysOn != 6000 {
+		t.Errorf("%d campuses, the largest of %d; %d always on", len(campuses), campuses[0], alwaysOn)
 	}
 }
 
@@ -114,4 +109,30 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestHostsWithNodesShareTheWholeReadBack(t *testing.T) {
+	s, err := Parse([]byte(`{"fleet": {"nodes": 100, "campuses": 5, "survey_s": 1}, "blobs": {"small_bytes": 100, "large_bytes": 100},
+		"phases": [{"seconds": 10, "load": {"puts_per_node_s": 0.1}},
+			{"seconds": 10, "events": [{"at_s": 5, "do": "crash", "campus": 0, "share": 1}], "expect": {"read_back_by_hosts": 3}},
+			{"seconds": 10, "expect": {"read_back_by_hosts": 3}}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const hosts, before, after = 10, 1, 2
+	for _, phase := range []int{before, after} {
+		readers := map[Blob]int{}
+		for h := range hosts {
+			for _, b := range (Share{s, h, hosts}).ReadBack(phase) {
+				if readers[b]++; phase == before && int(b)%hosts == h || phase == after && h < 2 {
+					t.Errorf("in phase %d, host %d reads back blob %d", phase, h, b)
+				}
+			}
+		}
+		for b := range s.Due(s.End()) {
+			if readers[b] != 3 {
+				t.Errorf("in phase %d, blob %d has %d readers", phase, b, readers[b])
+			}
+		}
+	}
 }

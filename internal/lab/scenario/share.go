@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"time"
 )
 
 // A Share is one host's part of a scenario.
@@ -48,13 +50,34 @@ func (s Share) Place(i int) (campus int, alwaysOn bool) {
 	return 1 + (n-largest)*(f.Campuses-1)/(f.Nodes-largest), alwaysOn
 }
 
-// ReadsBack says whether this host is among those that read blob b back. They
-// start after the host that put it, and are spread evenly round the hosts.
-func (s Share) ReadsBack(b Blob, readers int) bool {
-	for k := range readers {
-		if (int(b)+1+k*s.Hosts/readers)%s.Hosts == s.Host {
-			return true
+// ReadBack returns this host's part of the blobs that a phase reads back. Their readers start after
+// the host that put them, and are spread evenly round the hosts that have nodes left.
+func (s Share) ReadBack(phase int) (blobs []Blob) {
+	from, _ := s.Span(phase)
+	var manned []int
+	for host := range s.Hosts {
+		if !(Share{s.Scenario, host, s.Hosts}).desertedAt(from) {
+			manned = append(manned, host)
 		}
 	}
-	return false
+	readers := s.Phases[phase].Expect.ReadBack
+	for b, end := Blob(0), s.Due(from); b < end; b++ {
+		for k := range min(readers, len(manned)) {
+			if manned[(int(b)+1+k*len(manned)/readers)%len(manned)] == s.Host {
+				blobs = append(blobs, b)
+				break
+			}
+		}
+	}
+	return blobs
+}
+
+// desertedAt says whether an event has all of this host's nodes down at t, with the whole of their campus.
+func (s Share) desertedAt(t time.Duration) bool {
+	first, _ := s.Place(0)
+	last, _ := s.Place(s.Nodes() - 1)
+	return first == last && slices.ContainsFunc(s.Events(), func(e Timed) bool {
+		down := e.Due <= t && (e.For == 0 || t < e.Due+e.For.Duration())
+		return down && e.Do == Crash && e.Share == 1 && e.Campus != nil && *e.Campus == first
+	})
 }
