@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -19,33 +20,57 @@ type repairHost struct{ n *Node }
 // standInLimit lets the largest blob arrive at a repair's pace.
 const standInLimit = time.Minute
 
+// Census asks the other holders first, which is enough for the fourth copy of every put. A store that may have
+// to find a stand-in needs the whole count.
 func (h repairHost) Census(now peer.Time, keys []blob.Key, window []peer.Info, done func(peer.Time, [][]peer.Contact, int)) {
-	n, holders := h.n, make([][]peer.Contact, len(keys))
-	asked, waiting := map[peer.Contact]bool{}, 0
-	var ask func(now peer.Time, list contacts)
-	ask = func(now peer.Time, list contacts) {
-		for _, to := range list {
-			if asked[to] || n.isSelf(to.ID) || len(asked) == peer.WindowSize+maxContacts {
-				continue
-			}
-			asked[to] = true
-			waiting++
-			request(n, now, to, kindCensus, keyList(keys), promptly, func(now peer.Time, c census, _ call.Reply) {
-				for i := range keys {
-					if c.has(i) {
-						holders[i] = append(holders[i], to)
-					}
-				}
-				ask(now, c.strays)
-				if waiting--; waiting == 0 {
-					done(now, holders, len(asked)*(len(blob.Key{})*len(keys)+envelopes))
-				}
-			})
-		}
+	c := &count{n: h.n, keys: keys, holders: make([][]peer.Contact, len(keys)), asked: map[peer.Contact]bool{}, done: done}
+	c.reserve = append(contactsOf(window), h.n.straysFor(now, maxContacts, keys...)...)
+	if used, limit := h.Space(); float64(used) < placement.CrowdedAbove*float64(limit) {
+		c.ask(now, contactsOf(placement.LineOf(window).Holders(keys[0])))
 	}
-	ask(now, append(contactsOf(window), n.straysFor(now, maxContacts, keys...)...))
-	if waiting == 0 {
-		done(now, holders, 0)
+	c.step(now)
+}
+
+// A count is a census under way.
+type count struct {
+	n       *Node
+	keys    []blob.Key
+	holders [][]peer.Contact
+	done    func(peer.Time, [][]peer.Contact, int)
+	asked   map[peer.Contact]bool
+	reserve contacts // to be asked if some key is still short of copies
+	waiting int
+}
+
+func (c *count) ask(now peer.Time, list contacts) {
+	for _, to := range list {
+		if c.asked[to] || c.n.isSelf(to.ID) || len(c.asked) == peer.WindowSize+maxContacts {
+			continue
+		}
+		c.asked[to] = true
+		c.waiting++
+		request(c.n, now, to, kindCensus, keyList(c.keys), promptly, func(now peer.Time, theirs census, _ call.Reply) {
+			for i := range c.keys {
+				if theirs.has(i) {
+					c.holders[i] = append(c.holders[i], to)
+				}
+			}
+			c.reserve = append(c.reserve, theirs.strays...)
+			c.waiting--
+			c.step(now)
+		})
+	}
+}
+
+func (c *count) step(now peer.Time) {
+	short := func(holders []peer.Contact) bool { return len(holders) < placement.AckCopies }
+	whole := len(c.asked) > placement.Copies // once the window is asked, so is every stray
+	if whole || c.waiting == 0 && slices.ContainsFunc(c.holders, short) {
+		c.ask(now, c.reserve)
+		c.reserve = nil
+	}
+	if c.waiting == 0 {
+		c.done(now, c.holders, len(c.asked)*(len(blob.Key{})*len(c.keys)+envelopes))
 	}
 }
 

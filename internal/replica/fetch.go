@@ -85,6 +85,8 @@ func (n *Node) fetchCopy(now peer.Time, key blob.Key, purpose Purpose, from cont
 	f.advance(now)
 }
 
+func (f *fetch) isOver() bool { return f.over }
+
 func (f *fetch) question() question {
 	return question{key: f.key, shares: f.purpose == ForClient && !f.n.Overlay.Guest()}
 }

@@ -132,7 +132,7 @@ func FuzzReceive(f *testing.F) {
 	named := reportOf(2)
 	named.digest = names.Digest{Count: 100}
 	offer := answer{has: true, offer: Offer{Size: 1}, readers: somebody}
-	for kind := kindAsk; kind <= kindVouch; kind++ {
+	for kind := kindAsk; kind <= kindRelay; kind++ {
 		f.Add(uint8(kind), encode(question{key: key}), encode(offer))
 	}
 	f.Add(uint8(kindName), encode(question{key: key}), encode(census{held: []byte{1}, strays: somebody}))

@@ -30,7 +30,10 @@ const (
 	maxPolls = 3
 	pollGap  = 400 * time.Millisecond
 	// A poll costs ten times what a get does. These bound those that are repeated, or made under strain.
-	repollRate, repollBurst = 0.03, 6 // a second, and at once
+	repollRate, repollBurst = 0.03, 4 // a second, and at once
+	// If every get that is a little slow polled, they would all be. So gets pay for the hedges, and time does too.
+	getsPerHedge          = 20
+	hedgeRate, hedgeBurst = 0.5, 3 * getsPerHedge
 )
 
 // A get asks the key's holders, and polls the slice only if they do not deliver.
@@ -63,16 +66,13 @@ func (n *Node) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 		g.result.Hops++ // from the lookup's end to the holder
 		done(now, g.result)
 	}
-	n.alarms.Set(now+searchLimit, g.expire)
+	n.alarms.SetUnless(now+searchLimit, g.isOver, g.expire)
+	n.hedges.Spend(now, -1)
 	if window := n.guess(now, placement.SliceOf(key)); window != nil {
 		g.askHolders(now, located{window: window})
 		return
 	}
-	n.alarms.Set(now+lookupPatience, func(now peer.Time) {
-		if g.result.Located == 0 {
-			g.hedge(now)
-		}
-	})
+	n.alarms.SetUnless(now+lookupPatience, func() bool { return g.result.Located != 0 }, g.hedge)
 	n.locate(now, placement.SliceOf(key), g.askHolders)
 }
 
@@ -81,13 +81,14 @@ func (g *get) askHolders(now peer.Time, found located) {
 	for _, holder := range placement.LineOf(found.window).Holders(g.key) {
 		g.ask(now, holder.Contact)
 	}
-	g.n.alarms.Set(now+widenAfter, g.hedge)
+	g.n.alarms.SetUnless(now+widenAfter, g.isOver, g.hedge)
 	g.advance(now)
 }
 
-// hedge stops waiting for the usual way, unless everything is slow.
+// hedge stops waiting for the usual way, unless that is slow for most gets.
 func (g *get) hedge(now peer.Time) {
-	if !g.n.calls.Strained(now) {
+	if !g.over && g.transfer == nil && g.poll == nil && !g.n.calls.Troubled(now) && g.n.hedges.Allows(now) {
+		g.n.hedges.Spend(now, getsPerHedge)
 		g.widen(now)
 	}
 }
@@ -100,7 +101,7 @@ func (g *get) widen(now peer.Time) {
 	if g.over || g.transfer != nil || g.poll != nil {
 		return
 	}
-	if g.polls == 0 && g.n.calls.Strained(now) {
+	if g.polls == 0 && g.n.calls.Troubled(now) {
 		if !g.n.repolls.Allows(now) {
 			g.finish(now, errors.New("most machines are answering late or not at all"))
 			return

@@ -28,6 +28,7 @@ const (
 	kindList                         // extent -> its names
 	kindCensus                       // keyList -> census: "which of these do you hold?"
 	kindVouch                        // question -> receipt: "is your copy sound, and staying?"
+	kindRelay                        // keyList, with no reply: "these names were just put"
 )
 
 const (

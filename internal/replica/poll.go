@@ -26,6 +26,7 @@ type poll struct {
 	hops      int
 	closed    bool
 
+	reserve  contacts // asked only if the others are slow, or do not suffice
 	asked    map[peer.Contact]bool
 	answered map[ring.ID]bool
 	sought   map[ring.ID]bool
@@ -44,6 +45,8 @@ const (
 	// No witness can use up the poll with leads of its own.
 	maxPolled          = 256
 	maxLeadsPerWitness = 8
+	// Each seat beyond a cut costs a lookup, in every poll. This bounds those that find nobody.
+	vainSeekRate, vainSeekBurst = 0.2, peer.WindowSize // a second, and at once
 )
 
 func (n *Node) newPoll(kind call.Kind, q question) *poll {
@@ -65,16 +68,19 @@ func (p *poll) start(now peer.Time) {
 	p.n.locate(now, slice, func(now peer.Time, found located) {
 		p.waiting--
 		p.hops = found.hops
-		p.startWith(now, found.window)
+		p.startWith(now, contactsOf(found.window), nil)
 	})
 }
 
 // startWith asks a window that the caller has just found.
-func (p *poll) startWith(now peer.Time, window []peer.Info) {
-	p.askAll(now, contactsOf(window), len(window))
-	p.n.alarms.Set(now+stall, p.nudge)
+func (p *poll) startWith(now peer.Time, first, reserve contacts) {
+	p.reserve = reserve
+	p.askAll(now, first, len(first))
+	p.n.alarms.SetUnless(now+stall, p.isClosed, p.nudge)
 	p.step(now)
 }
+
+func (p *poll) isClosed() bool { return p.closed }
 
 func (p *poll) askOthersToLocate(now peer.Time) {
 	known := p.n.Overlay.Keepers().List
@@ -115,22 +121,33 @@ func (p *poll) hear(now peer.Time, t testimony, reply call.Reply) {
 }
 
 func (p *poll) nudge(now peer.Time) {
-	if p.closed || p.exhausted() {
+	if p.exhausted() {
 		return
 	}
-	p.n.alarms.Set(now+stall/2, p.nudge)
-	if !p.merged.Covered(p.witnesses) {
-		p.seekSeats(now)
+	p.n.alarms.SetUnless(now+stall/2, p.isClosed, p.nudge)
+	if !p.n.calls.Congested(now) {
+		p.widen(now)
 	}
 	p.step(now)
 }
 
 func (p *poll) step(now peer.Time) {
-	if !p.closed && p.exhausted() && !p.merged.Covered(p.witnesses) {
-		p.seekSeats(now)
+	if !p.closed && p.exhausted() {
+		p.widen(now)
 	}
 	if !p.closed {
 		p.progress(now)
+	}
+}
+
+// widen turns to the reserve, and after that to the seats.
+func (p *poll) widen(now peer.Time) {
+	switch {
+	case len(p.reserve) > 0:
+		p.askAll(now, p.reserve, len(p.reserve))
+		p.reserve = nil
+	case !p.merged.Covered(p.witnesses) && p.n.vainSeeks.Allows(now):
+		p.seekSeats(now)
 	}
 }
 
@@ -145,6 +162,8 @@ func (p *poll) seekSeats(now peer.Time) {
 		p.n.seeker.seek(now, seat.ID, func(now peer.Time, at peer.Contact, found bool) {
 			if found {
 				p.askAll(now, contacts{at}, 1)
+			} else {
+				p.n.vainSeeks.Spend(now, 1)
 			}
 			p.n.alarms.Set(now, func(now peer.Time) { // not from inside this loop
 				p.waiting--

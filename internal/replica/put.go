@@ -73,7 +73,7 @@ func (p *put) start(now peer.Time) {
 		p.finish(now, ErrGone)
 		return
 	}
-	p.n.alarms.Set(now+p.limit(), p.fail)
+	p.n.alarms.SetUnless(now+p.limit(), p.isOver, p.fail)
 	p.awaitHandover(now)
 }
 
@@ -85,6 +85,8 @@ func (p *put) awaitHandover(now peer.Time) {
 	}
 	p.findLine(now)
 }
+
+func (p *put) isOver() bool { return p.over }
 
 func (p *put) limit() time.Duration { return putLimit + p.timeAt(crawlRate) }
 
@@ -158,8 +160,8 @@ func (p *put) next(among int) peer.Info {
 func (p *put) order(now peer.Time, keeper peer.Info) {
 	o := &placing{to: keeper.ID}
 	p.orders = append(p.orders, o)
-	p.n.alarms.Set(now+slowHolder+p.timeAt(slowRate), func(now peer.Time) {
-		o.overdue = !p.n.calls.Strained(now)
+	p.n.alarms.SetUnless(now+slowHolder+p.timeAt(slowRate), p.isOver, func(now peer.Time) {
+		o.overdue = !p.n.calls.Troubled(now)
 		p.place(now)
 	})
 	sources := slices.DeleteFunc(slices.Clone(p.holders), func(h peer.Contact) bool { return p.n.isSelf(h.ID) })
@@ -187,11 +189,12 @@ func (p *put) name(now peer.Time) {
 		return
 	}
 	wait := annexAfter
-	if p.n.calls.Strained(now) {
+	if p.n.calls.Troubled(now) {
 		wait = annexAfterUnderStrain
 	}
-	p.n.alarms.Set(now+wait, p.alias)
-	p.naming.startWith(now, p.window)
+	p.n.alarms.SetUnless(now+wait, p.isOver, p.alias)
+	front, back := splitLine(placement.LineOf(p.window))
+	p.naming.startWith(now, front, back)
 }
 
 // alias tries the annex. Whatever has cost one roster its quorum has seldom done so to both.

@@ -53,11 +53,14 @@ type Node struct {
 	directory directory
 	seeker    seeker
 	repolls   peer.Allowance
+	hedges    peer.Allowance
+	vainSeeks peer.Allowance
 
 	clerks        []*clerk
 	writeOffUntil peer.Time // the operator's order is in force until then
 	merges        []*merge
 	reporter      reporter
+	relay         relay
 	repair        *repair.Keeper
 	scrubber      scrubber
 	strays        []stray
@@ -74,13 +77,15 @@ func New(config Config) *Node {
 		config.WriteOffAfter = 24 * time.Hour
 	}
 	n := &Node{
-		Config:  config,
-		alarms:  new(call.Alarms),
-		banned:  map[blob.Key]bool{},
-		strikes: map[ring.ID]strike{},
-		readers: readers{},
-		repolls: peer.Allowance{Rate: repollRate, Burst: repollBurst},
-		seeker:  seeker{overlay: config.Overlay},
+		Config:    config,
+		alarms:    new(call.Alarms),
+		banned:    map[blob.Key]bool{},
+		strikes:   map[ring.ID]strike{},
+		readers:   readers{},
+		repolls:   peer.Allowance{Rate: repollRate, Burst: repollBurst},
+		hedges:    peer.Allowance{Rate: hedgeRate, Burst: hedgeBurst},
+		vainSeeks: peer.Allowance{Rate: vainSeekRate, Burst: vainSeekBurst},
+		seeker:    seeker{overlay: config.Overlay},
 	}
 	n.repair = repair.New(repair.Config{Self: config.Self.ID, Host: repairHost{n}, Names: &n.names, Held: &n.held, Pace: repair.NodePace()})
 	n.reporter.budget = peer.Allowance{Rate: reportRate, Burst: reportBurst}
@@ -128,6 +133,7 @@ func (n *Node) beat(now peer.Time) {
 		n.alarms.Set(now+beatPeriod, n.beat)
 	}
 	n.tendJournal(now)
+	n.relayNames(now)
 	if !n.Overlay.Ready() || n.Overlay.Guest() || n.calls.Strained(now) {
 		return
 	}
@@ -135,9 +141,13 @@ func (n *Node) beat(now peer.Time) {
 		c.work(now)
 	}
 	n.reportToClerks(now)
+	n.repair.Yield(n.calls.Congested(now))
 	n.repair.Beat(now)
 	n.scrub(now)
 }
+
+// Overloaded reports whether most calls are late, and not just because their peers are gone or cut off.
+func (n *Node) Overloaded(now peer.Time) bool { return n.calls.Strained(now) && n.calls.Congested(now) }
 
 // Receive implements peer.Layer.
 func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) {

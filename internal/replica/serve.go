@@ -52,6 +52,8 @@ func (n *Node) serve(now peer.Time, from peer.Identity, kind call.Kind, body []b
 		handle(now, from, body, reply, n.serveCensus)
 	case kindVouch:
 		handle(now, from, body, reply, n.serveVouch)
+	case kindRelay:
+		handle(now, from, body, reply, n.serveRelay)
 	}
 }
 
@@ -105,6 +107,7 @@ func (n *Node) serveName(now peer.Time, from peer.Identity, q question, reply re
 		reply(now, testimony{})
 		return
 	}
+	n.relayLater(q.key)
 	n.testify(now, q.key, testimony{}, reply)
 }
 

@@ -153,7 +153,7 @@ func (k *Keepers) Hint(now peer.Time, neighbour ring.ID) (gossip.Descriptor, boo
 	if !picture.Arc.Contains(neighbour + 1) {
 		neighbour = k.port.Self.ID
 	}
-	i := picture.Index(neighbour+1)
+	i := picture.Index(neighbour + 1)
 	if i == len(picture.List) && picture.Arc.IsWhole() {
 		i = 0
 	}

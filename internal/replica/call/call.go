@@ -60,7 +60,8 @@ type Endpoint struct {
 	number  uint32
 	open    map[uint32]*outgoing
 	served  served
-	strain  strain
+	late    share // of all calls
+	slow    share // of the replies
 	bytes   [kindMask + 1]int64
 }
 
@@ -74,6 +75,7 @@ type outgoing struct {
 	tries      int
 	unanswered int
 	gauged     bool // it has been counted as late or as timely
+	heard      bool
 	reply      assembly
 	done       func(peer.Time, Reply)
 }
@@ -100,6 +102,12 @@ func (e *Endpoint) Call(now peer.Time, to peer.Contact, kind Kind, request []byt
 	e.try(now, e.number, c)
 }
 
+// Tell sends a request once, and expects no reply.
+func (e *Endpoint) Tell(now peer.Time, to peer.Contact, kind Kind, request []byte) {
+	e.number++
+	e.send(now, to, frameRequest, kind, e.number, request)
+}
+
 func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	if c.unanswered == patience || now >= c.giveUp && c.unanswered == 0 && c.tries > 0 {
 		delete(e.open, number)
@@ -110,8 +118,8 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	if c.tries == 0 {
 		wait = firstRetry
 	}
-	if e.Strained(now) {
-		wait *= strainedStretch
+	if e.Troubled(now) {
+		wait *= stretch
 	}
 	if c.unanswered == lateAfterTries {
 		e.gauge(now, c, true)
@@ -134,7 +142,7 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 func (e *Endpoint) gauge(now peer.Time, c *outgoing, late bool) {
 	if !c.gauged && c.to.ID != e.self.ID {
 		c.gauged = true
-		e.strain.note(now, late)
+		e.late.note(now, late)
 	}
 }
 
@@ -186,7 +194,11 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 	if c == nil || frame == frameWaiting || c.to.ID != from.ID || c.kind != kind {
 		return
 	}
-	c.unanswered = 0
+	// After a sign that the peer is at work, the time is the work's and not the network's.
+	if frame == frameReply && !c.heard && c.to.ID != e.self.ID {
+		e.slow.note(now, now-c.began > firstRetry)
+	}
+	c.unanswered, c.heard = 0, true
 	e.gauge(now, c, now-c.began > firstRetry+laterRetry)
 	if frame != frameReply {
 		return

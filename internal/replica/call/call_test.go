@@ -186,3 +186,37 @@ func TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers(t *testing.T) {
 		t.Error("it is still strained though peers answer")
 	}
 }
+
+func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost      func(call, datagram int) bool
+		congested bool
+	}{
+		"most peers are cut off":  {func(call, _ int) bool { return call%4 != 0 }, false},
+		"first tries are dropped": {func(_, datagram int) bool { return datagram == 1 }, true},
+	} {
+		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+		var now peer.Time
+		for call := range 40 {
+			datagrams, over := 0, false
+			p.lose = func() bool { datagrams++; return c.lost(call, datagrams) }
+			p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) { over = true })
+			for !over {
+				now = p.alarms.Next()
+				p.alarms.Ring(now)
+			}
+		}
+		if p.caller.Congested(now) != c.congested {
+			t.Errorf("%s: congested is %v", name, !c.congested)
+		}
+	}
+}
+
+func TestAnAnsweredCallWakesNobody(t *testing.T) {
+	var own Alarms
+	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+	p.caller = NewEndpoint(callerID, p, &own, 0, nil)
+	if p.call(t, calleeID, nil, time.Second); own.Next() != peer.Never {
+		t.Errorf("the caller is to be woken at %v", own.Next())
+	}
+}

@@ -10,40 +10,49 @@ import (
 const (
 	// A call is late once its second try has gone unanswered too.
 	lateAfterTries = 2
-	// strainWeight makes the gauge follow the last twenty calls or so, and strainHalfLife lets it forget
+	// shareWeight makes a share follow the last twenty calls or so, and shareHalfLife lets it forget
 	// when there are none.
-	strainWeight   = 1.0 / 16
-	strainHalfLife = 20 * time.Second
+	shareWeight   = 1.0 / 16
+	shareHalfLife = 20 * time.Second
 	// strainedAbove is more than the loss of half of all nodes explains.
 	strainedAbove = 0.65
-	// strainedStretch is how much longer a strained node waits for everything.
-	strainedStretch = 3
+	// congestedAbove is more than a tenth of all packets lost explains, or a few slow peers.
+	congestedAbove = 0.4
+	// stretch is how much longer a node waits for everything while it is strained or congested.
+	stretch = 3
 )
 
-// strain is the share of recent calls that were late. When most are, it is not the peers that have failed:
-// the network or this machine is overloaded, and asking again, or asking others, only keeps it so.
-type strain struct {
-	share float64
+// share is the part of recent calls of which something was true.
+type share struct {
+	value float64
 	at    peer.Time
 }
 
-func (s *strain) level(now peer.Time) float64 {
-	return s.share * math.Exp2(-float64(now-s.at)/float64(strainHalfLife))
+func (s *share) level(now peer.Time) float64 {
+	return s.value * math.Exp2(-float64(now-s.at)/float64(shareHalfLife))
 }
 
-func (s *strain) note(now peer.Time, late bool) {
-	s.share, s.at = s.level(now)*(1-strainWeight), now
-	if late {
-		s.share += strainWeight
+func (s *share) note(now peer.Time, yes bool) {
+	s.value, s.at = s.level(now)*(1-shareWeight), now
+	if yes {
+		s.value += shareWeight
 	}
 }
 
-// Strained reports whether most calls have been late of late. Work that can wait should.
-func (e *Endpoint) Strained(now peer.Time) bool { return e.strain.level(now) > strainedAbove }
+// Strained reports whether most recent calls were late or got no answer. Then it is hardly the peers that have
+// failed: this node is cut off from them, or there is an overload. Work that can wait should.
+func (e *Endpoint) Strained(now peer.Time) bool { return e.late.level(now) > strainedAbove }
+
+// Congested reports whether many of the replies that did come were slow. Crashes and cuts silence some peers and
+// leave the rest as quick as ever, so this tells of queues, which asking again or asking others only lengthens.
+func (e *Endpoint) Congested(now peer.Time) bool { return e.slow.level(now) > congestedAbove }
+
+// Troubled is Strained or Congested: either way, a reply that is overdue says little about its sender.
+func (e *Endpoint) Troubled(now peer.Time) bool { return e.Strained(now) || e.Congested(now) }
 
 // NoteSilence counts a failure that kept some calls from being made at all.
 func (e *Endpoint) NoteSilence(now peer.Time, calls int) {
 	for range calls {
-		e.strain.note(now, true)
+		e.late.note(now, true)
 	}
 }

@@ -85,6 +85,7 @@ type Keeper struct {
 	Config
 	stretches placement.Stretches
 	draining  bool
+	yielding  bool
 	shed      uint8
 	shedAt    peer.Time // it stays as it is until then
 
@@ -122,6 +123,9 @@ func (k *Keeper) Assign(now peer.Time, stretches placement.Stretches) {
 
 // Drain has it delete its surplus however much room there is, and vouch for no copy.
 func (k *Keeper) Drain() { k.draining = true }
+
+// Yield has it fetch one copy at a time, or as many as its Pace again.
+func (k *Keeper) Yield(yielding bool) { k.yielding = yielding }
 
 // Shed is the share of its keys that the node should tell the others that it passes on.
 func (k *Keeper) Shed() uint8 { return k.shed }

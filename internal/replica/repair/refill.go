@@ -45,7 +45,7 @@ func (k *Keeper) Want(now peer.Time, key blob.Key) {
 
 func (k *Keeper) fetchMissing(now peer.Time) {
 	k.noticeRoom(now)
-	for k.fetching < k.Pace.Fetches && len(k.queue) > 0 && now >= k.restAt {
+	for k.fetching < k.Pace.Fetches && (k.fetching == 0 || !k.yielding) && len(k.queue) > 0 && now >= k.restAt {
 		next := k.queue[0]
 		k.queue = k.queue[1:]
 		k.fetch(now, next)
