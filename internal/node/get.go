@@ -91,9 +91,10 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 // fly joins the key's flight, and reports whether it had to start one.
 func (n *Node) fly(ctx context.Context, key blob.Key, deadline time.Time) (body *shelf.Handle, how api.Fetched, first bool, err error) {
 	var f *flight
-	n.loop.enter(func(now peer.Time) { f, first = n.board(now, key) })
-	if f == nil {
-		return nil, how, first, spool.ErrBusy
+	err = errStopping
+	n.loop.enter(func(now peer.Time) { f, first, err = n.board(now, key) })
+	if err != nil {
+		return nil, how, first, err
 	}
 	defer n.leave(f)
 	if err := n.awaitLanding(ctx, key, f, deadline); err != nil {
@@ -107,31 +108,37 @@ func (n *Node) fly(ctx context.Context, key blob.Key, deadline time.Time) (body 
 	return body, f.how, first, err
 }
 
-// awaitLanding outstays the deadline only while the body is on the wire.
+// awaitLanding outstays the deadline only for as long as a body that is on the wire may need.
 func (n *Node) awaitLanding(ctx context.Context, key blob.Key, f *flight, deadline time.Time) error {
 	const lookAgain = 500 * time.Millisecond
-	for {
-		limited, cancel := context.WithDeadlineCause(ctx, deadline, errTooSlow)
+	for until := deadline; ; {
+		limited, cancel := context.WithDeadlineCause(ctx, until, errTooSlow)
 		err := n.wait(limited, f.landed)
-		if cancel(); err != errTooSlow || ctx.Err() != nil || !n.shelf.Arriving(key) {
+		cancel()
+		left := time.Until(deadline.Add(n.shelf.WireTime(key)))
+		if err != errTooSlow || ctx.Err() != nil || left <= 0 {
 			return err
 		}
-		deadline = time.Now().Add(lookAgain)
+		until = time.Now().Add(min(left, lookAgain))
 	}
 }
 
-func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool) {
+func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err error) {
 	if f := n.flights[key]; f != nil {
 		f.readers++
-		return f, false
+		return f, false, nil
 	}
 	if len(n.flights) >= maxFlights {
-		return nil, false
+		return nil, false, spool.ErrBusy
+	}
+	if !n.door.admitSearch(n.replica.Overloaded(now)) {
+		return nil, false, errOverloaded
 	}
 	f = &flight{landed: make(chan struct{}), began: now, readers: 1}
 	n.flights[key] = f
 	n.replica.Get(now, key, func(now peer.Time, got replica.Got) {
 		delete(n.flights, key)
+		n.door.endSearch()
 		if f.err = got.Err; f.err == nil && f.readers > 0 {
 			f.body = n.shelf.InHand(key)
 			f.how = api.Fetched{Hops: got.Hops, Steps: f.steps(now, got)}
@@ -139,7 +146,7 @@ func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool) {
 		}
 		close(f.landed)
 	})
-	return f, true
+	return f, true, nil
 }
 
 func (n *Node) leave(f *flight) {

@@ -82,6 +82,7 @@ type Node struct {
 	replica  *replica.Node
 	orders   *orders.Gossip
 	flights  map[blob.Key]*flight
+	door     door
 	campuses campusNames
 	resting  string // why
 	draining bool

@@ -64,7 +64,14 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	}
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		put(now, key, receipt.Size, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
+		if !n.door.admitPut(now, n.replica.Overloaded(now)) {
+			answer(nil, errOverloaded)
+			return
+		}
+		put(now, key, receipt.Size, func(now peer.Time, holders []ring.ID, err error) {
+			n.door.endPut(now, err != nil)
+			answer(holders, err)
+		})
 	})
 	if err != nil {
 		n.counts.refusedPuts.Add(1)

@@ -52,7 +52,7 @@ type fetch struct {
 // Fetch implements replica.Bodies. A body for a client is in hand while done runs.
 func (s *Shelf) Fetch(key blob.Key, size int64, purpose replica.Purpose, first replica.Source, done func(peer.Time, replica.Fetched)) replica.Transfer {
 	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, sources: make(chan bulk.Source, maxSources)}
-	f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+time.Duration(size/slowestRate)*time.Second)
+	f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
 	f.Add(first)
 	deleted := s.deletion(key)
 	s.work.Go(func() {
@@ -109,24 +109,34 @@ func (f *fetch) forClient(done func(peer.Time, replica.Fetched)) {
 	}
 }
 
-// Arriving reports whether a body is on its way for a client.
-func (s *Shelf) Arriving(key blob.Key) bool {
+// WireTime is the most that the bytes of a body on its way for a client may need, and zero if none is.
+func (s *Shelf) WireTime(key blob.Key) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.arriving[key] > 0
+	return wireTime(s.arriving[key].size)
 }
 
-func (s *Shelf) countArriving(key blob.Key, change int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.arriving[key] += change; s.arriving[key] == 0 {
-		delete(s.arriving, key)
+func wireTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowestRate }
+
+// arrival is the fetches of one key for clients.
+type arrival struct {
+	fetches int
+	size    int64
+}
+
+func (f *fetch) countArriving(change int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if a := f.arriving[f.key]; a.fetches+change > 0 {
+		f.arriving[f.key] = arrival{a.fetches + change, max(a.size, f.size)}
+	} else {
+		delete(f.arriving, f.key)
 	}
 }
 
 func (f *fetch) intoHand() (*Handle, error) {
-	f.countArriving(f.key, 1)
-	defer f.countArriving(f.key, -1)
+	f.countArriving(1)
+	defer f.countArriving(-1)
 	w, err := f.Spool.Create(f.size)
 	if err != nil {
 		return nil, f.blame(err)

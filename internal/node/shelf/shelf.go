@@ -59,7 +59,7 @@ type Shelf struct {
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
 	opening  map[blob.Key]*opening
-	arriving map[blob.Key]int           // fetches for clients
+	arriving map[blob.Key]arrival
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	banned   map[blob.Key]bool
 }
@@ -71,7 +71,7 @@ func New(config Config) *Shelf {
 		caching:  make(chan struct{}, maxCaching),
 		inHand:   map[blob.Key]*shared{},
 		opening:  map[blob.Key]*opening{},
-		arriving: map[blob.Key]int{},
+		arriving: map[blob.Key]arrival{},
 		deleting: map[blob.Key]chan struct{}{},
 		banned:   map[blob.Key]bool{},
 	}
