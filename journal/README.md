@@ -26,6 +26,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [simulator.md](simulator.md), [storm.md](storm.md) | Simulating the ring, and whole nodes under faults. |
 | [lab.md](lab.md), [final-check.md](final-check.md) | Independent checks, on real processes. |
 | [scale.md](scale.md) | On real machines, and what gave way there. |
+| [cost.md](cost.md) | The profile: what a get and a put cost. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |
 | **Using and running it** | |
 | [front-door.md](front-door.md), [dev-and-page.md](dev-and-page.md) | Who may call the API; `driftwood dev` and the web page. |
