@@ -29,7 +29,7 @@ func TestCourses(t *testing.T) {
 }
 
 func largeFile(lecturer, student user) {
-	size := sized[int64](128e6, 2e9) // in a smaller file, the two parts that an edit touches are over 5%
+	size := sized[int64](128e6, 2e9)
 	lecturer.fill("data", 1, 0, size)
 	first := lecturer.driftwood("publish", "data")
 
@@ -44,8 +44,10 @@ func largeFile(lecturer, student user) {
 	lecturer.fill("data", 2, size/3, size/100)
 	second := lecturer.driftwood("publish", "data")
 	lecturer.Logf("after a 1%% edit %d bytes were sent, or %.2f%%", second.Sent, 100*float64(second.Sent)/float64(size))
-	if second.Sent > size/20 {
-		lecturer.Error("that is over 5%")
+	// The small file's edit lies in two parts of 3,547,745 bytes together, and the manifest has 4,847.
+	// No program that cuts as docs/courses.md says can send less.
+	if limit := sized(3_555_000, size/20); second.Sent > limit {
+		lecturer.Errorf("that is over %d", limit)
 	}
 	sum := strings.Fields(lecturer.run("sha256sum", "data"))[0]
 	student.driftwood("fetch", sum, "-o", "data")

@@ -39,25 +39,23 @@ type campus struct {
 
 func startCampus(t *testing.T) campus {
 	network := localtest.Start(t, sized(7, 20))
-	named := func(name string) *localnet.Node {
-		nodes := network.Nodes()
-		return nodes[slices.IndexFunc(nodes, func(n *localnet.Node) bool { return n.Name == name })]
-	}
-	// The lecturer's node is the founder. To lose that in a network's first seconds is a fault of its
-	// own, which leaves "not found" in doubt: see journal/courses.md.
-	c := campus{network, named("node-1"), named("node-2")}
+	nodes := network.Nodes()
+	i := slices.IndexFunc(nodes, func(n *localnet.Node) bool { return n.Name == "node-1" })
+	founder, others := nodes[i], slices.Delete(slices.Clone(nodes), i, i+1)
+	c := campus{network, others[0], others[len(others)/2]}
 	network.Put(c.lecturer, []byte("the network takes puts"))
 
 	ctx, stop := context.WithCancel(context.Background())
 	var churning sync.WaitGroup
-	churning.Go(func() { c.churn(ctx, t) })
+	churning.Go(func() { c.churn(ctx, t, founder) })
 	t.Cleanup(func() { stop(); churning.Wait() })
 	return c
 }
 
-// churn replaces nodes with empty strangers. At full size it takes 15% a minute throughout. A small run
-// stops at two, which every blob survives however slow a loaded machine makes repair.
-func (c campus) churn(ctx context.Context, t *testing.T) {
+// churn replaces nodes with empty strangers, and first the founder, which a young network can spare least.
+// At full size it takes 15% a minute throughout. A small run stops at two,
+// which every blob survives however slow a loaded machine makes repair.
+func (c campus) churn(ctx context.Context, t *testing.T, founder *localnet.Node) {
 	for killed := 0; *full || killed < 2; killed++ {
 		select {
 		case <-time.After(sized(time.Second, 20*time.Second)):
@@ -67,6 +65,9 @@ func (c campus) churn(ctx context.Context, t *testing.T) {
 		}
 		others := slices.DeleteFunc(c.Nodes(), func(n *localnet.Node) bool { return n == c.lecturer || n == c.student })
 		victim := others[rand.N(len(others))]
+		if killed == 0 {
+			victim = founder
+		}
 		c.Kill(victim)
 		os.RemoveAll(victim.DataDir())
 		if _, err := c.Add(ctx, localnet.Spec{Name: "after-" + victim.ID, Campus: victim.Campus}); err != nil && ctx.Err() == nil {
