@@ -93,4 +93,4 @@ core, but did not count the link's bytes then. This measurement needs root and a
 Two of seven nodes killed within three seconds of the ring's forming left some names at 503 for the two minutes that we waited. With
 806b3d1, "replica: pay for a clerk's round whole…", such doubt went from 3 of 6 runs to 0 of 3. Killing the *founder* within about a second of the
 first put still left it, in 5 of 6 runs. [docs/promises.md](../docs/promises.md) states that limit, and f27a4f8 has since shortened the founder's
-hand-over; we did not measure again. The tests here keep the founder alive.
+hand-over; we did not measure again. The tests here kept the founder alive for a while, and [now kill it first](shape.md#two-tests-that-had-been-loosened).

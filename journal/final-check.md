@@ -77,3 +77,5 @@ the second that the test waits, and the founder could probably go back into the 
 With the documented cutter on the test's data, the edit costs 7.1% of 64 MiB and 2.8% of 128 MB. Of 30 other offsets, 17 and 1 are over 5%. So the
 old test failed a correct program. But it was changed after it failed, and now allows 6.4 MB in place of 3.4. It still catches a resend of three
 more parts. A bound in bytes would say more. The 64 MiB version was never committed, so we know it only from [courses.md](courses.md).
+
+Both have since been [made strict again](shape.md#two-tests-that-had-been-loosened).
