@@ -56,3 +56,4 @@
 | replica: after half the fleet was lost, arcs with too few seats left refused puts for a day | An independent check on 200 real nodes | `TestAPutOutlivesMostOfItsWindow` |
 | replica: a founder that died at the first acknowledgement stopped every later put | The course test under churn, and an independent check | `TestTheFounderMayDieAtTheFirstAcknowledgement` |
 | replica: all aliases ended alike, so digests told sets of them apart only by their count, and a ledger could be merged without them | Reading the code | `TestDigestsTellAliasesApart` |
+| replica: a founder that came back with an empty disk acknowledged a put by its roster of one, beside two old nodes that knew nothing of the slice; the rest said 404 | Storm seed 3003, once the excuse N9 had been narrowed | `TestAFounderDoesNotAcknowledgeOnItsOwnWord` |

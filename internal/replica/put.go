@@ -211,7 +211,7 @@ func (p *put) register(name blob.Key, refused func(peer.Time)) *poll {
 	poll := p.n.newPoll(kindName, question{key: name})
 	poll.progress = func(now peer.Time) {
 		switch {
-		case poll.merged.Accepts(poll.witnesses), poll.exhausted() && poll.witnesses.AcceptButForOne():
+		case poll.merged.Acknowledges(poll.witnesses), poll.exhausted() && poll.witnesses.AcceptButForOne():
 			p.finish(now, nil)
 		case poll.exhausted():
 			poll.closed = true

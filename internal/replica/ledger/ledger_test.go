@@ -158,6 +158,18 @@ func TestColdSeatsCountForNothing(t *testing.T) {
 	}
 }
 
+func TestAFounderDoesNotAcknowledgeOnItsOwnWord(t *testing.T) {
+	l := Found(RosterID{Generation: 1}, []Seat{{1, 1}})
+	witnesses := Witnesses{{1, 1}: {l, true}, {2, 1}: {}, {3, 1}: {}}
+	if l.Acknowledges(witnesses) || witnesses.AcceptButForOne() {
+		t.Error("it acknowledged beside two nodes that may belong to an older network")
+	}
+	witnesses[Seat{2, 1}], witnesses[Seat{3, 1}] = Standing{l, true}, Standing{l, true}
+	if !l.Acknowledges(witnesses) {
+		t.Error("it did not acknowledge once two had joined it")
+	}
+}
+
 func TestMergeIgnoresOrderAndSurvivesTheWire(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(seed)

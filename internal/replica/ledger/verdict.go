@@ -30,6 +30,12 @@ func (l Ledger) Accepts(witnesses Witnesses) bool {
 	})
 }
 
+// Acknowledges is Accepts for a put. A roster of one or two must not speak alone, for it may be that of
+// a founder that has come back with an empty disk.
+func (l Ledger) Acknowledges(witnesses Witnesses) bool {
+	return l.Accepts(witnesses) && (len(l.NewestOpen().Seats) >= minWitnesses || witnesses.enough())
+}
+
 // AcceptButForOne reports whether the witnesses would accept a name if one of them had not answered.
 // That is as safe as the loss of its reply, and so no one forged ledger can overrule the rest.
 func (w Witnesses) AcceptButForOne() bool {
@@ -39,7 +45,7 @@ func (w Witnesses) AcceptButForOne() bool {
 		for _, s := range others {
 			merged = merged.Merge(s.Ledger)
 		}
-		if merged.Accepts(others) {
+		if merged.Acknowledges(others) {
 			return true
 		}
 	}
@@ -71,16 +77,20 @@ func (r Roster) backedBy(witnesses Witnesses, counts func(Standing) bool) bool {
 // with an empty disk, or a liar with a ledger of its own making.
 const minWitnesses = 3
 
-// Covered reports whether every name that was accepted before the witnesses were asked is known to
-// one of them. Only then does their not knowing a name mean "not found".
-func (l Ledger) Covered(witnesses Witnesses) bool {
+func (w Witnesses) enough() bool {
 	warm := 0
-	for _, s := range witnesses {
+	for _, s := range w {
 		if s.Warm {
 			warm++
 		}
 	}
-	return warm >= minWitnesses && l.NewestOpen().Open && l.Complete() && len(l.Unaccounted(witnesses)) == 0
+	return warm >= minWitnesses
+}
+
+// Covered reports whether every name that was accepted before the witnesses were asked is known to
+// one of them. Only then does their not knowing a name mean "not found".
+func (l Ledger) Covered(witnesses Witnesses) bool {
+	return witnesses.enough() && l.NewestOpen().Open && l.Complete() && len(l.Unaccounted(witnesses)) == 0
 }
 
 // Unaccounted returns the rosters in which a whole quorum has neither answered nor signed off.
