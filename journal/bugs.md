@@ -57,3 +57,4 @@
 | replica: a founder that died at the first acknowledgement stopped every later put | The course test under churn, and an independent check | `TestTheFounderMayDieAtTheFirstAcknowledgement` |
 | replica: all aliases ended alike, so digests told sets of them apart only by their count, and a ledger could be merged without them | Reading the code | `TestDigestsTellAliasesApart` |
 | replica: a founder that came back with an empty disk acknowledged a put by its roster of one, beside two old nodes that knew nothing of the slice; the rest said 404 | Storm seed 3003, once the excuse N9 had been narrowed | `TestAFounderDoesNotAcknowledgeOnItsOwnWord` |
+| repair: full holders that had sought stand-ins in vain were minutes in debt, and did not ask a keeper that had come by room | Storm seed 2364, at a later commit | `TestFullHoldersSoonFindAKeeperThatHasComeByRoom` |

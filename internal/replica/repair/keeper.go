@@ -91,6 +91,7 @@ type Keeper struct {
 
 	sweeper
 	refill
+	standIns
 	surplus
 	stats Stats
 }
@@ -112,6 +113,7 @@ func New(config Config) *Keeper {
 // Beat does what is due. It is to be called every few seconds, or more often.
 func (k *Keeper) Beat(now peer.Time) {
 	k.fetchMissing(now)
+	k.offerAgain(now)
 	k.deleteSurplus(now)
 }
 

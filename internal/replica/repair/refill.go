@@ -26,11 +26,7 @@ type shortage struct {
 	sources []peer.Contact
 }
 
-const (
-	maxFresh = 1024 // the sweep finds the rest
-	// refusalCost is the bytes of asking a keeper to stand in, and being told no.
-	refusalCost = 250
-)
+const maxFresh = 1024 // the sweep finds the rest
 
 // Want is to be told of each new name, and of each copy that is lost.
 func (k *Keeper) Want(now peer.Time, key blob.Key) {
@@ -139,36 +135,6 @@ func (k *Keeper) fetch(now peer.Time, s shortage) {
 			k.sweepAgain(now)
 		}
 		k.Host.Soon(now, k.fetchMissing)
-	})
-}
-
-// findStandIn is for a holder with no room. Shedding is slow and goes by averages, so if the blob is short
-// of copies it asks the other keepers, the least crowded first, until one keeps it instead.
-func (k *Keeper) findStandIn(now peer.Time, s shortage) {
-	stretch := k.stretches.At(placement.SliceOf(s.key))
-	if stretch == nil {
-		return
-	}
-	k.askedInVain(now, len(stretch.Window)*len(s.key)) // its part of the census
-	if len(s.sources) >= placement.Copies {
-		return
-	}
-	line := slices.DeleteFunc(slices.Clone(stretch.Line), func(other peer.Info) bool {
-		return other.ID == k.Self || slices.Contains(s.sources, other.Contact)
-	})
-	slices.SortStableFunc(line, func(a, b peer.Info) int { return int(a.Shed) - int(b.Shed) })
-	k.askInTurn(now, s, line)
-}
-
-func (k *Keeper) askInTurn(now peer.Time, s shortage, line placement.Line) {
-	if len(line) == 0 {
-		return
-	}
-	k.Host.AskToStandIn(now, line[0].Contact, s.key, s.sources, func(now peer.Time, stored bool) {
-		if !stored {
-			k.askedInVain(now, refusalCost)
-			k.askInTurn(now, s, line[1:])
-		}
 	})
 }
 

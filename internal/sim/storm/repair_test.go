@@ -75,3 +75,15 @@ func TestRepairResumesAsSoonAsFullDisksHaveRoom(t *testing.T) {
 	}
 	s.demand(FullCopies, s.Await(15*time.Second, s.checkCopies))
 }
+
+// Only three keepers have room, so the holders of most blobs seek a fourth in vain.
+func TestFullHoldersSoonFindAKeeperThatHasComeByRoom(t *testing.T) {
+	s := story(t, shape{Size: 16, Campuses: 2})
+	for _, m := range s.Machines[3:] {
+		m.StoreSize = 1
+	}
+	s.putSome(100)
+	s.Run(2 * time.Minute)
+	s.Machines[3].StoreSize = 0
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}

@@ -1,0 +1,70 @@
+package repair
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/placement"
+)
+
+// standIns finds other keepers for the blobs that this node has no room for. Shedding is slow and goes by averages.
+type standIns struct {
+	homeless []shortage // refused by everybody, the longest ago first; the sweep comes back to those that do not fit here
+	offerAt  peer.Time
+}
+
+// refusalCost is the bytes of asking a keeper to stand in, and being told no.
+const refusalCost = 250
+
+// findStandIn is for a blob that has just found no room.
+func (k *Keeper) findStandIn(now peer.Time, s shortage) {
+	stretch := k.stretches.At(placement.SliceOf(s.key))
+	if stretch == nil {
+		return
+	}
+	k.askedInVain(now, len(stretch.Window)*len(s.key)) // its part of the census
+	k.homeless = slices.DeleteFunc(k.homeless, func(h shortage) bool { return h.key == s.key })
+	if len(s.sources) < placement.Copies {
+		k.askInTurn(now, s, k.candidates(s), func() {})
+	}
+}
+
+// offerAgain tries one homeless blob a minute, and the next at once if that was taken. Trying them all, as the
+// sweep does, runs the allowance into minutes of debt, in which some keeper may have come by room.
+func (k *Keeper) offerAgain(now peer.Time) {
+	if now < k.offerAt {
+		return
+	}
+	k.homeless = slices.DeleteFunc(k.homeless, func(h shortage) bool { return !k.lacks(h.key) })
+	if len(k.homeless) > 0 {
+		s := k.homeless[0]
+		k.homeless, k.offerAt = k.homeless[1:], now+lastRetry
+		k.askInTurn(now, s, k.candidates(s), func() { k.offerAt = now })
+	}
+}
+
+// candidates are the keepers that lack one of this node's blobs, the least crowded first.
+func (k *Keeper) candidates(s shortage) placement.Line {
+	line := slices.DeleteFunc(slices.Clone(k.stretches.At(placement.SliceOf(s.key)).Line), func(other peer.Info) bool {
+		return other.ID == k.Self || slices.Contains(s.sources, other.Contact)
+	})
+	slices.SortStableFunc(line, func(a, b peer.Info) int { return int(a.Shed) - int(b.Shed) })
+	return line
+}
+
+func (k *Keeper) askInTurn(now peer.Time, s shortage, line placement.Line, taken func()) {
+	if len(line) == 0 {
+		if len(k.homeless) < k.Pace.Census {
+			k.homeless = append(k.homeless, s)
+		}
+		return
+	}
+	k.Host.AskToStandIn(now, line[0].Contact, s.key, s.sources, func(now peer.Time, stored bool) {
+		if stored {
+			taken()
+			return
+		}
+		k.askedInVain(now, refusalCost)
+		k.askInTurn(now, s, line[1:], taken)
+	})
+}
