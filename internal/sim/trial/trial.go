@@ -36,12 +36,13 @@ var All = []Trial{
 	{"hostile", "a tenth of the members lie, drip, forge, flood and misroute", (*fleet).hostile},
 	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
 	{"boot", "maintenance traffic after the whole fleet has started within three seconds", (*fleet).boot},
+	{"consortium", "maintenance traffic through churn, a crowd of newcomers, a lost site, a split and its heal", (*fleet).consortium},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
 }
 
 const (
-	campuses = 40
-	blobSize = 2_000_000
+	campuses      = 40
+	usualBlobSize = 2_000_000
 	// inTime is the wait that promise T1 allows a get.
 	inTime = 2 * time.Second
 	// lastAnswer is when every call must have been answered.
@@ -51,14 +52,15 @@ const (
 type fleet struct {
 	*whole.World
 	Config
-	out    io.Writer
-	stored []*whole.Blob
-	missed []error
+	out      io.Writer
+	blobSize int64
+	stored   []*whole.Blob
+	missed   []error
 }
 
 // Run plays the trial and prints its figures. The error lists the promises that were missed.
 func (t Trial) Run(config Config, out io.Writer) error {
-	f := &fleet{World: whole.New(config.Seed), Config: config, out: out}
+	f := &fleet{World: whole.New(config.Seed), Config: config, out: out, blobSize: usualBlobSize}
 	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
 	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
 	t.play(f)
@@ -95,7 +97,7 @@ func (f *fleet) assemble() {
 func (f *fleet) fill() {
 	gap := time.Minute / time.Duration(max(f.Config.Blobs, 600))
 	for range f.Config.Blobs {
-		b := f.NewBlob(blobSize)
+		b := f.NewBlob(f.blobSize)
 		f.Pick((*whole.Machine).Serving).Put(b, func(a whole.Answer) {
 			if a.Err == nil {
 				f.stored = append(f.stored, b)
@@ -171,7 +173,7 @@ func (t *tally) String() string {
 // The three kinds of call, each at a random node.
 
 func (f *fleet) put(t *tally) func() {
-	return func() { f.Pick((*whole.Machine).Serving).Put(f.NewBlob(blobSize/10), t.expect(nil)) }
+	return func() { f.Pick((*whole.Machine).Serving).Put(f.NewBlob(f.blobSize/10), t.expect(nil)) }
 }
 
 func (f *fleet) getAbsent(t *tally) func() {

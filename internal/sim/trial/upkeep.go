@@ -6,17 +6,11 @@ import (
 	"driftwood/internal/sim/whole"
 )
 
-// usage is bytes of maintenance: as the node's two layers count them, and all that crossed its wire.
-// No client is active, so the wire adds only the messages that arrange repairs, and the link's own.
-type usage struct{ overlay, storage, wire float64 }
-
-func (u usage) counted() float64 { return u.overlay + u.storage }
-
 // upkeep checks promise T4.
 func (f *fleet) upkeep() {
 	f.assemble()
 	f.churn()
-	f.meter(8 * time.Minute)
+	f.requireBudget(f.meter(8 * time.Minute))
 }
 
 // boot starts everybody at once. Laptops store until enough labs have arrived, so rosters are made and
@@ -33,49 +27,46 @@ func (f *fleet) boot() {
 	}
 	f.Run(grace)
 	f.say("  in the first %v: puts %v\n    404s %v", grace/2, &puts, &absent)
-	f.meter(3 * time.Minute)
+	f.requireBudget(f.meter(3 * time.Minute))
 }
 
-// meter reads every node, over every minute that starts on a multiple of ten seconds.
-func (f *fleet) meter(length time.Duration) {
-	const step, window, budget = 10 * time.Second, time.Minute, 5000
-	var sum, busiest, busiestWire usage
-	minutes, over := 0.0, 0
-	readings := make(map[*whole.Machine][]usage)
-	for range length / step {
-		for _, m := range f.Machines {
-			if m.Destroyed {
-				continue
-			}
-			if readings[m] == nil && len(readings) >= f.Nodes {
-				readings[m] = []usage{{}} // a newcomer's first minute has its joining too
-			}
-			overlay, storage := m.Process.Maintenance()
-			list := append(readings[m], usage{float64(overlay), float64(storage), float64(m.WireBytes)})
-			if readings[m] = list; len(list) <= int(window/step) {
-				continue
-			}
-			from, to, s := list[len(list)-1-int(window/step)], list[len(list)-1], window.Seconds()
-			rate := usage{(to.overlay - from.overlay) / s, (to.storage - from.storage) / s, (to.wire - from.wire) / s}
-			sum, minutes = usage{sum.overlay + rate.overlay, sum.storage + rate.storage, sum.wire + rate.wire}, minutes+1
-			if rate.counted() > busiest.counted() {
-				busiest = rate
-			}
-			if rate.wire > busiestWire.wire {
-				busiestWire = rate
-			}
-			if rate.counted() > budget {
-				over++
-			}
+// consortium is the run on real machines in small: tiny blobs, a trickle of puts, and its events one after another.
+// The budget must hold under churn and in the crowd. Through the faults it is only measured.
+func (f *fleet) consortium() {
+	const (
+		sites, crowdShare = 5, 0.13
+		callsPerNode      = 0.005 // a second, of each kind
+	)
+	site := func(m *whole.Machine) int { return m.Campus % sites }
+	f.blobSize = 1000
+	f.assemble()
+	phase := func(name string, length time.Duration) (over int) {
+		var puts, absent tally
+		for _, call := range []func(){f.put(&puts), f.getAbsent(&absent)} {
+			f.After(length, f.Poisson(callsPerNode*float64(f.Nodes), call))
 		}
-		f.Run(step)
+		f.say(" %s", name)
+		over = f.meter(length)
+		f.say("  puts %.1f%%, 404s %.1f%%", puts.percent(forEver), absent.percent(forEver))
+		return over
 	}
-	show := func(who string, u usage) {
-		f.say("  %-20s %5.0f B/s (overlay %4.0f, storage %4.0f); on its wire %5.0f", who, u.counted(), u.overlay, u.storage, u.wire)
+
+	stop := f.churn()
+	f.requireBudget(phase("churn", 2*time.Minute))
+	stop()
+
+	f.After(time.Minute, f.Poisson(crowdShare*float64(f.Nodes)/60, func() { f.newcomer(f.isLab(len(f.Machines))) }))
+	f.requireBudget(phase("a crowd joins", 100*time.Second))
+
+	for _, m := range f.Select(func(m *whole.Machine) bool { return site(m) == 0 }) {
+		m.Destroy()
 	}
-	show("mean", usage{sum.overlay / minutes, sum.storage / minutes, sum.wire / minutes})
-	show("busiest minute", busiest)
-	show("busiest by the wire", busiestWire)
-	f.say("  %d of %.0f node-minutes were over %d B/s", over, minutes, budget)
-	f.require(over == 0, "maintenance stays under 5,000 B/s on every node")
+	phase("a site is lost", 80*time.Second)
+	f.OrderWriteOff()
+	phase("it is written off", 70*time.Second)
+
+	heal := f.Sever(func(from, to *whole.Machine) bool { return site(from)%2 != site(to)%2 })
+	phase("a split", 90*time.Second)
+	heal()
+	phase("healed", 100*time.Second)
 }
