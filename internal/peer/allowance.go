@@ -23,6 +23,12 @@ func (a *Allowance) Allows(now Time) bool {
 	return a.spent < a.Burst
 }
 
+// Wait is how long it takes to pay off the debt, if there is one.
+func (a *Allowance) Wait(now Time) time.Duration {
+	a.Spend(now, 0)
+	return time.Duration(max(0, a.spent-a.Burst) / a.Rate * float64(time.Second))
+}
+
 // ForgiveBeyond drops the part of a debt that would take longer than d to pay.
 func (a *Allowance) ForgiveBeyond(d time.Duration) {
 	a.spent = min(a.spent, a.Burst+a.Rate*d.Seconds())

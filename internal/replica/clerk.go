@@ -35,7 +35,8 @@ type correspondent struct {
 	heardAt  peer.Time
 	calling  bool
 	silent   bool
-	tries    int // since it last agreed
+	behind   ledger.Seat // its seat, if it is silent only because it is still copying names
+	tries    int         // since it last agreed
 	notUntil peer.Time
 }
 
@@ -164,6 +165,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 	p.calling = true
 	heard := func(now peer.Time, account *report) {
 		p.calling, p.account, p.silent, p.heardAt = false, account, account == nil, now
+		p.behind = ledger.Seat{}
 		if account != nil {
 			c.n.noteStray(now, p.Contact, *account)
 		}
@@ -188,7 +190,22 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		p.Contact = at
 		mine := c.n.composeReport(c.span, c.knownTo(p))
 		mine.asClerk = true
-		c.n.exchange(now, at, mine, &c.budget, heard)
+		c.n.exchange(now, at, mine, &c.budget, func(now peer.Time, theirs *report) {
+			switch {
+			case theirs == nil:
+				heard(now, nil)
+			case theirs.behind:
+				p.calling, p.account, p.silent, p.heardAt = false, nil, true, now
+				p.behind, p.notUntil, c.reviewAt = ledger.Seat{ID: p.ID, Tag: theirs.tag}, now+refresh, 0
+			default:
+				c.n.merge(now, &merge{from: at, report: *theirs}, func(now peer.Time, merged bool) {
+					if !merged {
+						theirs = nil
+					}
+					heard(now, theirs)
+				})
+			}
+		})
 	}
 	if p.inWindow || p.Addr.IsValid() && !p.silent {
 		call(now, p.Contact, true)
@@ -216,8 +233,7 @@ func (c *clerk) knownTo(p *correspondent) ledger.Known {
 }
 
 // heardFromOutside handles a report that a node sent to its clerk unasked.
-func (n *Node) heardFromOutside(now peer.Time, from peer.Contact, theirs report) {
-	n.noteStray(now, from, theirs)
+func (n *Node) heardFromOutside(from peer.Contact, theirs report) {
 	for _, c := range n.clerks {
 		if p := findCorrespondent(c.roll, from.ID); p != nil && c.span.Overlaps(theirs.span) && !p.calling {
 			if p.account == nil || p.account.life != theirs.life { // it is back

@@ -73,7 +73,7 @@ func (n *Node) judgeScarcity(now peer.Time) {
 		d.scarceFrom = 0
 		d.needed = d.needed && now < d.stayUntil
 	case d.needed:
-	case first && len(n.Overlay.Keepers().List) > 0: // an empty view may only be late
+	case first && n.scarcityIsPlain():
 		d.needed = true
 	case d.scarceFrom == 0:
 		d.scarceFrom = now
@@ -84,6 +84,13 @@ func (n *Node) judgeScarcity(now peer.Time) {
 		d.stay = min(max(2*d.stay, firstStay), longestStay)
 		d.needed, d.scarceFrom, d.stayUntil = true, 0, now+d.stay
 	}
+}
+
+// scarcityIsPlain reports whether a node that has just started may believe its first view, which may be only
+// a part of the truth: other laptops store already, or the fleet is too small for a mistake to cost much.
+func (n *Node) scarcityIsPlain() bool {
+	keepers := n.Overlay.Keepers().List
+	return slices.ContainsFunc(keepers, func(k peer.Info) bool { return !k.Stable }) || len(keepers) > 0 && n.scarcePatience() == leastPatience
 }
 
 func (n *Node) scarcePatience() time.Duration {

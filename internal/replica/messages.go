@@ -25,7 +25,7 @@ const (
 	kindSuspect                      // question -> receipt: "your copy may be bad"
 	kindReport                       // report -> report: "let us merge ledgers"
 	kindSplit                        // extent -> digests of its parts
-	kindList                         // extent -> its names
+	kindList                         // listing -> its names
 	kindCensus                       // keyList -> census: "which of these do you hold?"
 	kindVouch                        // question -> receipt: "is your copy sound, and staying?"
 	kindRelay                        // keyList, with no reply: "these names were just put"
@@ -178,6 +178,7 @@ type report struct {
 	tag, life uint32
 	asClerk   bool
 	hasCopies bool
+	behind    bool // in a reply with no runs: the caller's names will take a while, and a report will follow
 	span      placement.Span
 	digest    names.Digest
 	runs      []placement.Run[ledger.Standing]
@@ -191,7 +192,7 @@ const maxRuns = 48
 func (m report) write(w *wire.Writer) {
 	w.U32(m.tag)
 	w.U32(m.life)
-	w.Flags(m.asClerk, m.hasCopies)
+	w.Flags(m.asClerk, m.hasCopies, m.behind)
 	writeDigest(w, m.digest)
 	w.Uvarint(uint64(len(m.runs)))
 	known := ledger.Known{}
@@ -207,7 +208,7 @@ func (m report) write(w *wire.Writer) {
 
 func (m *report) read(r *wire.Reader) {
 	m.tag, m.life = r.U32(), r.U32()
-	r.Flags(&m.asClerk, &m.hasCopies)
+	r.Flags(&m.asClerk, &m.hasCopies, &m.behind)
 	m.digest = readDigest(r)
 	for i := range r.Count(maxRuns) {
 		run := placement.Run[ledger.Standing]{Span: readSpan(r), Value: readStanding(r)}
@@ -218,7 +219,7 @@ func (m *report) read(r *wire.Reader) {
 		}
 		m.span.Last, m.runs = run.Last, append(m.runs, run)
 	}
-	if len(m.runs) == 0 {
+	if m.behind != (len(m.runs) == 0) {
 		r.Fail()
 	}
 }
@@ -231,48 +232,6 @@ func (m *report) at(slice placement.Slice) (ledger.Standing, bool) {
 		}
 	}
 	return ledger.Standing{}, false
-}
-
-// extent is the keys from first up to the position last.
-type extent struct {
-	first blob.Key
-	last  ring.ID
-}
-
-func extentOf(arc ring.Arc) extent { return extent{names.FirstAt(arc.First), arc.Last} }
-func (m extent) arc() ring.Arc     { return ring.Arc{First: m.first.Position(), Last: m.last} }
-
-func (m extent) write(w *wire.Writer) { w.Raw(m.first[:]); w.U64(uint64(m.last)) }
-
-func (m *extent) read(r *wire.Reader) {
-	r.Fill(m.first[:])
-	if m.last = ring.ID(r.U64()); m.last < m.first.Position() {
-		r.Fail()
-	}
-}
-
-// excerpt is part of a node's names: either digests or keys.
-type excerpt struct {
-	life    uint32
-	digests []names.Digest
-	keys    []blob.Key
-}
-
-func (m excerpt) write(w *wire.Writer) {
-	w.U32(m.life)
-	w.Uvarint(uint64(len(m.digests)))
-	for _, d := range m.digests {
-		writeDigest(w, d)
-	}
-	writeKeys(w, m.keys)
-}
-
-func (m *excerpt) read(r *wire.Reader) {
-	m.life = r.U32()
-	for range r.Count(names.Fanout) {
-		m.digests = append(m.digests, readDigest(r))
-	}
-	m.keys = readKeys(r, maxKeys)
 }
 
 type keyList []blob.Key

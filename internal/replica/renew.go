@@ -78,6 +78,11 @@ func (c *clerk) dockets() (dockets []docket) {
 
 func (p *correspondent) seat() ledger.Seat { return ledger.Seat{ID: p.ID, Tag: p.account.tag} }
 
+// sitsIn reports whether a seat is the correspondent's, and it is alive.
+func (p *correspondent) sitsIn(seat ledger.Seat) bool {
+	return p.behind == seat || p.account != nil && p.seat() == seat
+}
+
 // decide takes the next step for each slice: warm it, open its proposal, propose, or write off.
 func (c *clerk) decide(now peer.Time) {
 	dockets, seats := c.dockets(), c.candidates()
@@ -146,7 +151,7 @@ func (c *clerk) candidates() []ledger.Seat {
 func (c *clerk) outgrown(now peer.Time, r ledger.Roster, seats []ledger.Seat) bool {
 	dead, added := 0, 0
 	for _, seat := range r.Seats {
-		if p := findCorrespondent(c.roll, seat.ID); seat != c.n.seat() && (p == nil || p.account == nil || p.seat() != seat) {
+		if p := findCorrespondent(c.roll, seat.ID); seat != c.n.seat() && (p == nil || !p.sitsIn(seat)) {
 			dead++
 		}
 	}
@@ -154,6 +159,9 @@ func (c *clerk) outgrown(now peer.Time, r ledger.Roster, seats []ledger.Seat) bo
 		if !slices.Contains(r.Seats, seat) {
 			added++
 		}
+	}
+	if now-c.renewedAt < renewalGap && slices.ContainsFunc(c.roll, func(p *correspondent) bool { return p.behind.ID != 0 }) {
+		added = 0 // more are coming
 	}
 	if r.Waited > 0 && dead < r.Quorum() {
 		return true // or separate outages would add up to a write-off
@@ -192,6 +200,9 @@ func (c *clerk) takeWait(now peer.Time, dockets []docket) (waited time.Duration)
 func (c *clerk) waitOut(now peer.Time, d docket, waited time.Duration) bool {
 	if len(d.witnesses) < placement.AckCopies {
 		return false // it is more likely this node that is lost
+	}
+	if slices.ContainsFunc(c.roll, func(p *correspondent) bool { return d.ledger.Seats(p.behind) }) {
+		return false // a seat that is alive must be heard first
 	}
 	ordered := now < c.n.writeOffUntil
 	if d.ledger.Empty() {

@@ -6,7 +6,7 @@
 // consensus: all shared state only grows. In doubt a node takes the put and withholds the not-found.
 //
 // A client's request starts in get.go or put.go, and is answered in serve.go. The upkeep is in
-// clerk.go, report.go and merge.go for names and ledgers, and in package repair for bodies.
+// clerk.go, report.go, exchange.go and merge.go for names and ledgers, and in package repair for bodies.
 package replica
 
 import (
@@ -59,6 +59,7 @@ type Node struct {
 	clerks        []*clerk
 	writeOffUntil peer.Time // the operator's order is in force until then
 	merges        []*merge
+	pace          pace
 	reporter      reporter
 	relay         relay
 	repair        *repair.Keeper
@@ -88,6 +89,7 @@ func New(config Config) *Node {
 		seeker:    seeker{overlay: config.Overlay},
 	}
 	n.repair = repair.New(repair.Config{Self: config.Self.ID, Host: repairHost{n}, Names: &n.names, Held: &n.held, Pace: repair.NodePace()})
+	n.pace.left = peer.Allowance{Rate: spareRate, Burst: spareBurst}
 	n.reporter.budget = peer.Allowance{Rate: reportRate, Burst: reportBurst}
 	n.calls = call.NewEndpoint(config.Self, config.Sender, n.alarms, config.Rand.Uint32(), n.serve)
 	return n
@@ -137,6 +139,8 @@ func (n *Node) beat(now peer.Time) {
 	if !n.Overlay.Ready() || n.Overlay.Guest() || n.calls.Strained(now) {
 		return
 	}
+	n.debt(now, 0)
+	n.advanceMerges(now)
 	for _, c := range n.clerks {
 		c.work(now)
 	}
@@ -197,13 +201,22 @@ func (n *Node) Stats() Stats {
 	s.Missing, s.DeletedCopies = repairs.Missing, repairs.Deleted
 	s.Role, s.StableScarce, s.Names, s.Copies = n.duty.role, n.duty.needed, n.names.Len(), n.held.Len()
 	s.NameBytes = n.calls.Bytes(kindSplit) + n.calls.Bytes(kindList)
-	s.UpkeepBytes += s.NameBytes + repairs.VainBytes + n.calls.Bytes(kindReport) + n.calls.Bytes(kindVouch)
+	s.UpkeepBytes = n.upkeepBytes() + repairs.VainBytes
 	for _, c := range n.clerks {
 		s.Slices += c.span.Len()
 		s.SlicesRefusingPuts += c.refusing
 		s.SlicesInDoubt += c.doubting
 	}
 	return s
+}
+
+// upkeepBytes is all but those of package repair, which has an allowance of its own.
+func (n *Node) upkeepBytes() int64 {
+	total := n.stats.UpkeepBytes
+	for _, kind := range []call.Kind{kindReport, kindSplit, kindList, kindVouch} {
+		total += n.calls.Bytes(kind)
+	}
+	return total
 }
 
 // Holds reports whether the node counts a copy of key as its own.

@@ -82,10 +82,19 @@ func (n *Node) reportToClerks(now peer.Time) {
 		mine := n.composeReport(span, nil)
 		r.spoke(now, mine.span)
 		if !n.isSelf(clerk.ID) {
-			r.underway++
-			n.exchange(now, clerk.Contact, mine, &r.budget, func(peer.Time, *report) { r.underway-- })
+			n.tellClerk(now, clerk.Contact, mine)
 		}
 		n.alarms.Set(now, n.reportToClerks)
+	})
+}
+
+func (n *Node) tellClerk(now peer.Time, clerk peer.Contact, mine report) {
+	n.reporter.underway++
+	n.exchange(now, clerk, mine, &n.reporter.budget, func(now peer.Time, theirs *report) {
+		n.reporter.underway--
+		if theirs != nil && !theirs.behind && !n.isBehindOn(theirs.span, clerk.ID) {
+			n.merge(now, &merge{from: clerk, report: *theirs}, func(peer.Time, bool) {})
+		}
 	})
 }
 
@@ -115,6 +124,8 @@ func (n *Node) reportTime(span placement.Span) (placement.Slice, peer.Time) {
 	standing, last := n.standings.At(span.First), n.reporter.cadence.At(span.First)
 	inWindow := n.duty.stretchAt(span.First) != nil
 	switch {
+	case inWindow && n.isBehindOn(span, 0): // it reports when it has caught up
+		return 0, peer.Never
 	case inWindow && standing.Warm:
 		return span.First, last.spokeAt + neglect
 	case inWindow && standing.Ledger.Empty() && last.gap == 0: // a newcomer: the clerk is about to call

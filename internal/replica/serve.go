@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
 	"driftwood/internal/replica/ledger"
-	"driftwood/internal/replica/names"
 	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
 )
@@ -208,16 +207,4 @@ func (n *Node) checkForPeer(now peer.Time, key blob.Key, done func(now peer.Time
 
 func (n *Node) serveSuspect(now peer.Time, _ peer.Identity, q question, reply replier) {
 	n.checkForPeer(now, q.key, func(now peer.Time, _ bool) { reply(now, granted) })
-}
-
-func (n *Node) serveSplit(now peer.Time, _ peer.Identity, e extent, reply replier) {
-	parts := excerpt{life: n.life}
-	for _, arc := range names.Split(e.arc()) {
-		parts.digests = append(parts.digests, n.names.Digest(arc))
-	}
-	reply(now, parts)
-}
-
-func (n *Node) serveList(now peer.Time, _ peer.Identity, e extent, reply replier) {
-	reply(now, excerpt{life: n.life, keys: n.names.Page(e.first, e.last, maxKeys)})
 }

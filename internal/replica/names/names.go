@@ -33,6 +33,9 @@ type Digest struct {
 	Sum   uint64
 }
 
+// With is the digest of one more key.
+func (d Digest) With(key blob.Key) Digest { return Digest{d.Count + 1, d.Sum + weight(key)} }
+
 // weight is already random, for a key is a hash; its last bytes are so for a note too.
 func weight(key blob.Key) uint64 { return binary.BigEndian.Uint64(key[24:]) }
 
@@ -134,7 +137,7 @@ func (s *Set) Digest(arc ring.Arc) (d Digest) {
 			if key.Position() > arc.Last {
 				return d
 			}
-			d.Count, d.Sum = d.Count+1, d.Sum+weight(key)
+			d = d.With(key)
 		}
 		i = 0
 	}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
+)
+
+// pace keeps the copying of names inside the maintenance budget. A long merge gets only what all other
+// upkeep leaves of one allowance, at both of its ends. Clients do not wait for it: until a keeper has the
+// names it is given no seat, and the slice's other seats speak for it.
+type pace struct {
+	left     peer.Allowance
+	charged  int64 // of the node's upkeep bytes
+	pulledAt peer.Time
+}
+
+const (
+	// spareRate and a minute's share of spareBurst are what a busy keeper's overlay leaves of the budget.
+	spareRate, spareBurst = 1200, 16_000 // bytes a second, and bytes
+	// A merge is short, and never waits, while it lacks few names and has cost little. So puts that are
+	// in flight, and what a brief cut leaves, do not hold up a clerk's round.
+	fewNames, littleCost = 32, 16_000
+	// Renewals and write-offs wait for the clerk and the seats, and repairs for the holders, so these may lack
+	// more. A holder that has just arrived is no such case: the one that it displaces still has the bodies.
+	fewNamesInOffice = 1024
+	// However busy the node or its peer, a long merge gets a page this often.
+	longestWaitForPage, longestPause = 30 * time.Second, time.Minute
+)
+
+// debt brings the allowance up to date, as if some more bytes had been spent, and says how long it takes to clear.
+func (n *Node) debt(now peer.Time, more int) time.Duration {
+	p, total := &n.pace, n.upkeepBytes()+int64(more)
+	p.left.Spend(now, int(total-p.charged))
+	p.left.ForgiveBeyond(longestPause)
+	p.charged = total
+	return p.left.Wait(now)
+}
+
+func (m *merge) long() bool {
+	few := fewNames
+	if m.n.isClerkIn(m.report.span) || m.n.isSeatedIn(m.report) || !m.newcomer && m.n.isHolderIn(m.report.span) {
+		few = fewNamesInOffice
+	}
+	lacks := int(m.report.digest.Count) - int(m.n.names.Digest(m.report.span.Arc()).Count)
+	return lacks > few || m.spent > littleCost+few*len(blob.Key{})
+}
+
+// distance is how far before this node the slices lie. It is the clerk of the nearest, and holds the bodies of the next.
+func (m *merge) distance() placement.Slice {
+	if m.n.isClerkIn(m.report.span) {
+		return 0
+	}
+	return placement.SliceAt(m.n.Self.ID) - m.report.span.Last
+}
+
+func (n *Node) isClerkIn(span placement.Span) bool {
+	return slices.ContainsFunc(n.clerks, func(c *clerk) bool { return c.span.Overlaps(span) })
+}
+
+func (n *Node) isHolderIn(span placement.Span) bool {
+	return slices.ContainsFunc(n.duty.stretches, func(s placement.Stretch) bool { return s.Overlaps(span) && s.Line.MayHold(n.Self.ID) })
+}
+
+func (n *Node) isSeatedIn(theirs report) bool {
+	return slices.ContainsFunc(append(n.standings.In(theirs.span), theirs.runs...), func(run placement.Run[ledger.Standing]) bool {
+		return run.Value.Ledger.Seats(n.seat())
+	})
+}
+
+// advanceMerges lets each merge go on that may, the nearest first. One at a time asks about any slice,
+// or a newcomer would fetch each name from everybody.
+func (n *Node) advanceMerges(now peer.Time) {
+	nearestFirst := func(a, b *merge) int { return cmp.Compare(a.distance(), b.distance()) }
+	for _, m := range slices.SortedStableFunc(slices.Values(n.merges), nearestFirst) {
+		switch {
+		case m.pulling || m.hasRival(func(other *merge) bool { return other.pulling }):
+		case m.complete():
+			m.end(now, true)
+		case !m.long():
+			m.step(now)
+		case !n.hasStakeIn(m.report):
+			m.end(now, false)
+		case now < m.notBefore || n.debt(now, 0) > 0 && now < n.pace.pulledAt+longestWaitForPage:
+			m.hold(now)
+		case !slices.ContainsFunc(n.merges, func(other *merge) bool { return other.pulling && other.long() }):
+			n.pace.pulledAt = now
+			m.step(now)
+		}
+	}
+}
+
+func (m *merge) hold(now peer.Time) {
+	if !m.held && m.onHold != nil {
+		m.onHold(now)
+	}
+	m.held = true
+}
+
+// hasStakeIn reports whether a report's slices still concern this node, as a keeper, a seat or a stray.
+func (n *Node) hasStakeIn(theirs report) bool {
+	return slices.ContainsFunc(n.duty.stretches, func(s placement.Stretch) bool { return s.Overlaps(theirs.span) }) ||
+		n.isSeatedIn(theirs) || n.held.Digest(theirs.span.Arc()).Count > 0
+}
+
+// isBehindOn reports whether a long merge of some of a span's slices is under way, with one node or with any if from is zero.
+func (n *Node) isBehindOn(span placement.Span, from ring.ID) bool {
+	return slices.ContainsFunc(n.merges, func(m *merge) bool {
+		return m.held && m.report.span.Overlaps(span) && (from == 0 || m.from.ID == from)
+	})
+}
