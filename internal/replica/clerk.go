@@ -47,6 +47,8 @@ const (
 	refresh = time.Minute
 	// A review is due on any news, and otherwise this often.
 	reviewGap = 2 * time.Second
+	// firstSeekGap outlasts the renewal that makes most searches for a silent seat needless.
+	firstSeekGap = 16 * time.Second
 	// seekGap paces the search for seats that have gone, to a third of the allowance however many they are.
 	seekGap = 3 * time.Second
 	// Reports cost what the node starts with them. The rate is what the overlay leaves of the maintenance
@@ -66,10 +68,13 @@ func (n *Node) appointClerks(now peer.Time) {
 		}
 		c := &clerk{n: n, span: s.Span, startAt: now + settling, renewal: renewal{renewedAt: now, waitedAt: now}}
 		c.budget = peer.Allowance{Rate: upkeepRate, Burst: upkeepBurst}
-		if i := slices.IndexFunc(old, func(c *clerk) bool { return c.span == s.Span }); i >= 0 {
-			c = old[i]
+		if i := slices.IndexFunc(old, func(c *clerk) bool { return c.span.Last == s.Last && c.span.First <= s.First }); i >= 0 {
+			c = old[i] // its accounts cover what is left of its slices
 		}
-		c.window, c.reviewAt = s.Window, 0
+		if !slices.Equal(c.window, s.Window) {
+			c.movedAt = now
+		}
+		c.span, c.window, c.reviewAt = s.Span, s.Window, 0
 		n.clerks = append(n.clerks, c)
 	}
 }
@@ -116,9 +121,13 @@ func (c *clerk) callRoll() {
 			return
 		}
 		p := findCorrespondent(old, contact.ID)
-		if p == nil || p.inWindow != inWindow || inWindow && p.Addr != contact.Addr {
+		switch {
+		case p == nil || inWindow && (!p.inWindow || p.Addr != contact.Addr):
 			p = &correspondent{Contact: contact, inWindow: inWindow} // what was known of it is out of date
+		case p.inWindow && !inWindow && !p.silent: // it has died, or has only been pushed out: a call is cheaper than a search
+			p = &correspondent{Contact: p.Contact}
 		}
+		p.inWindow = inWindow
 		c.roll = append(c.roll, p)
 	}
 	for _, k := range c.window {
@@ -178,7 +187,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 			p.notUntil += reviewGap
 			c.n.Overlay.Doubt(now, p.ID)
 		case p.silent: // looking for it is dear, and it reports by itself if it comes back
-			p.notUntil = now + min(reviewGap<<min(2*p.tries, 8), max(refresh, time.Duration(len(c.roll)-len(c.window))*seekGap))
+			p.notUntil = now + min(firstSeekGap<<min(2*(p.tries-1), 8), max(refresh, time.Duration(len(c.roll)-len(c.window))*seekGap))
 		}
 		c.reviewAt = 0
 	}
@@ -223,10 +232,11 @@ func (c *clerk) knownTo(p *correspondent) ledger.Known {
 	if p.account != nil {
 		return p.account.rosters()
 	}
-	known := ledger.Known{}
+	// A stranger that has many names to copy first is sent the rosters when it has them.
+	known, slow := ledger.Known{}, c.n.names.Digest(c.span.Arc()).Count > fewNames
 	for _, run := range c.n.standings.In(c.span) {
 		for _, r := range run.Value.Ledger.Rosters {
-			known[r.RosterID] = slices.ContainsFunc(r.Seats, func(s ledger.Seat) bool { return s.ID == p.ID })
+			known[r.RosterID] = slow || slices.ContainsFunc(r.Seats, func(s ledger.Seat) bool { return s.ID == p.ID })
 		}
 	}
 	return known

@@ -40,6 +40,7 @@ type count struct {
 	asked   map[peer.Contact]bool
 	reserve contacts // to be asked if some key is still short of copies
 	waiting int
+	bytes   int
 }
 
 func (c *count) ask(now peer.Time, list contacts) {
@@ -49,14 +50,14 @@ func (c *count) ask(now peer.Time, list contacts) {
 		}
 		c.asked[to] = true
 		c.waiting++
-		request(c.n, now, to, kindCensus, keyList(c.keys), promptly, func(now peer.Time, theirs census, _ call.Reply) {
+		c.n.askHolder(now, to, c.keys, func(now peer.Time, theirs census, bytes int) {
 			for i := range c.keys {
 				if theirs.has(i) {
 					c.holders[i] = append(c.holders[i], to)
 				}
 			}
 			c.reserve = append(c.reserve, theirs.strays...)
-			c.waiting--
+			c.waiting, c.bytes = c.waiting-1, c.bytes+bytes
 			c.step(now)
 		})
 	}
@@ -70,8 +71,35 @@ func (c *count) step(now peer.Time) {
 		c.reserve = nil
 	}
 	if c.waiting == 0 {
-		c.done(now, c.holders, len(c.asked)*(len(blob.Key{})*len(c.keys)+envelopes))
+		c.done(now, c.holders, c.bytes)
 	}
+}
+
+// askHolder asks one node which of the keys it holds, and says what that cost. Most of a window hold none,
+// so a long list goes only to those that have something between its ends.
+func (n *Node) askHolder(now peer.Time, to peer.Contact, keys keyList, done func(now peer.Time, c census, bytes int)) {
+	const shortList = 12 // keys, which cost as much as two calls' envelopes
+	costOf := func(keys keyList) int { return len(keys)*len(blob.Key{}) + envelopes }
+	askAll := func(now peer.Time, spent int) {
+		request(n, now, to, kindCensus, keys, promptly, func(now peer.Time, c census, _ call.Reply) { done(now, c, spent+costOf(keys)) })
+	}
+	if len(keys) <= shortList {
+		askAll(now, 0)
+		return
+	}
+	ends := keys.ends()
+	request(n, now, to, kindCensus, ends, promptly, func(now peer.Time, c census, reply call.Reply) {
+		if reply.OK && !c.barren {
+			askAll(now, costOf(ends))
+		} else {
+			done(now, census{strays: c.strays}, costOf(ends))
+		}
+	})
+}
+
+// ends are the least and the greatest of some keys.
+func (m keyList) ends() keyList {
+	return keyList{slices.MinFunc(m, blob.Key.Compare), slices.MaxFunc(m, blob.Key.Compare)}
 }
 
 func (h repairHost) Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, repair.Outcome)) {
@@ -112,6 +140,10 @@ func (n *Node) serveCensus(now peer.Time, _ peer.Identity, keys keyList, reply r
 		if n.held.Has(key) {
 			c.held[i/8] |= 1 << (i % 8)
 		}
+	}
+	if len(keys) > 0 {
+		ends := keys.ends()
+		c.barren = len(n.held.Page(ends[0], ends[1].Position(), 1)) == 0
 	}
 	reply(now, c)
 }

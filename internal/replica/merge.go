@@ -20,13 +20,15 @@ type merge struct {
 	report report
 	onHold func(peer.Time) // if set, is called the first time that it has to wait for an allowance
 
-	n    *Node
-	done func(now peer.Time, merged bool)
-	todo []difference
+	n     *Node
+	began peer.Time
+	done  func(now peer.Time, merged bool)
+	todo  []difference
 
 	newcomer      bool // this node had no copy at all when the report came
 	pulling, held bool
 	notBefore     peer.Time     // as the other node has asked
+	helpAt        peer.Time     // when it may next turn to another
 	spent         int           // bytes
 	took          time.Duration // in calls
 }
@@ -70,7 +72,7 @@ func (n *Node) merge(now peer.Time, m *merge, done func(now peer.Time, merged bo
 		return
 	}
 	m.n, m.done, m.todo = n, done, []difference{{extent: extentOf(theirs.span.Arc()), theirs: theirs.digest}}
-	m.newcomer = n.held.Len() == 0
+	m.began, m.newcomer = now, n.held.Len() == 0
 	n.merges = append(n.merges, m)
 	n.alarms.Set(now, n.advanceMerges)
 }

@@ -242,11 +242,19 @@ func (m *keyList) read(r *wire.Reader) { *m = readKeys(r, maxKeys) }
 type census struct {
 	held   []byte // a bit for each key
 	strays contacts
+	barren bool // it holds nothing at all from the least of the keys to the greatest
 }
 
-func (m census) write(w *wire.Writer) { w.Bytes(m.held); m.strays.write(w) }
-func (m *census) read(r *wire.Reader) { m.held = r.Bytes(); m.strays.read(r) }
-func (m census) has(i int) bool       { return i/8 < len(m.held) && m.held[i/8]&(1<<(i%8)) != 0 }
+func (m census) write(w *wire.Writer) { w.Bytes(m.held); m.strays.write(w); w.Flags(m.barren) }
+
+func (m *census) read(r *wire.Reader) {
+	m.held = r.Bytes()
+	if m.strays.read(r); r.More() {
+		r.Flags(&m.barren)
+	}
+}
+
+func (m census) has(i int) bool { return i/8 < len(m.held) && m.held[i/8]&(1<<(i%8)) != 0 }
 
 type contacts []peer.Contact
 

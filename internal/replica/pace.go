@@ -30,6 +30,8 @@ const (
 	// Renewals and write-offs wait for the clerk and the seats, and repairs for the holders, so these may lack
 	// more. A holder that has just arrived is no such case: the one that it displaces still has the bodies.
 	fewNamesInOffice = 1024
+	// helpGap is about the time between two pages.
+	helpGap = 5 * time.Second
 	// However busy the node or its peer, a long merge gets a page this often.
 	longestWaitForPage, longestPause = 30 * time.Second, time.Minute
 )
@@ -85,10 +87,13 @@ func (n *Node) advanceMerges(now peer.Time) {
 			m.end(now, true)
 		case !m.long():
 			m.step(now)
-		case !n.hasStakeIn(m.report):
+		case now > m.began+turn && !n.hasStakeIn(m.report):
 			m.end(now, false)
-		case now < m.notBefore || n.debt(now, 0) > 0 && now < n.pace.pulledAt+longestWaitForPage:
+		case n.debt(now, 0) > 0 && now < n.pace.pulledAt+longestWaitForPage:
 			m.hold(now)
+		case now < m.notBefore:
+			m.hold(now)
+			m.findHelp(now)
 		case !slices.ContainsFunc(n.merges, func(other *merge) bool { return other.pulling && other.long() }):
 			n.pace.pulledAt = now
 			m.step(now)
@@ -101,6 +106,20 @@ func (m *merge) hold(now peer.Time) {
 		m.onHold(now)
 	}
 	m.held = true
+}
+
+// findHelp turns to another keeper of the window while the clerk wants a pause, for every newcomer begins with
+// the clerk. An empty report draws that keeper's own, and whatever merging it brings is spared the clerk.
+func (m *merge) findHelp(now peer.Time) {
+	n, span := m.n, m.report.span
+	stretch := n.duty.stretchAt(span.First)
+	if !m.report.asClerk || stretch == nil || now < m.helpAt || m.hasRival(func(other *merge) bool { return now >= other.notBefore }) {
+		return
+	}
+	m.helpAt = now + helpGap
+	if helper := stretch.Window[n.Rand.IntN(len(stretch.Window))]; !n.isSelf(helper.ID) && !n.isBehindOn(span, helper.ID) {
+		n.tell(now, helper.Contact, report{tag: n.tag, life: n.life, span: span, runs: []placement.Run[ledger.Standing]{{Span: span}}})
+	}
 }
 
 // hasStakeIn reports whether a report's slices still concern this node, as a keeper, a seat or a stray.

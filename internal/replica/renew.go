@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 // renewal is a clerk's memory of its decisions.
 type renewal struct {
 	renewedAt  peer.Time
+	movedAt    peer.Time     // when the window last changed
+	outgrownAt peer.Time     // since when a roster has been due for renewal, or zero
 	freshFrom  peer.Time     // accounts from before then must be given again
 	recount    bool          // and the silent must be asked again, before they are written off
 	waitedAt   peer.Time     // when time was last added to the rosters' waits
@@ -27,6 +30,8 @@ const (
 	// Within renewalGap of the last, it takes twice as many. One death reaches 24 clerks at once, and each
 	// such wave costs a keeper a fifth of a minute's maintenance.
 	renewalGap = 45 * time.Second
+	// stillFor is about how far apart a view notices deaths of the same instant.
+	stillFor = 3 * time.Second
 	// smallestRoster is filled up with old seats if the window is shorter, which may be a passing delusion.
 	smallestRoster = 12
 	// fresh is how recently every seat of a new roster must have answered.
@@ -114,11 +119,11 @@ func (c *clerk) decide(now peer.Time) {
 			stale = stale || c.outgrown(now, newest, seats)
 		}
 	}
-	if !stale && len(hopeless) == 0 || !c.accountsFresh(now, len(hopeless) > 0) {
+	if !c.ripe(now, stale, renewable) && len(hopeless) == 0 || !c.accountsFresh(now, len(hopeless) > 0) {
 		return
 	}
 	next := ledger.Roster{RosterID: ledger.RosterID{Generation: generation + 1, Lot: c.n.Rand.Uint64()}, Seats: seats}
-	c.renewedAt = now
+	c.renewedAt, c.outgrownAt = now, 0
 	for _, d := range renewable { // all of them, so that they become one run
 		c.enter(d.span, next)
 	}
@@ -173,6 +178,18 @@ func (c *clerk) outgrown(now peer.Time, r ledger.Roster, seats []ledger.Seat) bo
 		return dead >= 2*deadSeats || added >= 2*newSeats
 	}
 	return dead >= deadSeats || added >= newSeats
+}
+
+// ripe lets the renewal of large rosters wait while the window is still moving, as it is for some seconds
+// after many have died. Each wave of renewals costs a keeper as much, whatever it changes.
+func (c *clerk) ripe(now peer.Time, stale bool, dockets []docket) bool {
+	if !stale {
+		c.outgrownAt = 0
+		return false
+	}
+	c.outgrownAt = cmp.Or(c.outgrownAt, now)
+	small := func(d docket) bool { return len(d.ledger.Newest().Seats) < largeRoster }
+	return slices.ContainsFunc(dockets, small) || now-c.movedAt >= stillFor || now-c.outgrownAt >= 2*stillFor
 }
 
 // accountsFresh asks again those who answered too long ago. A node that has just been cut off would

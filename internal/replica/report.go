@@ -82,18 +82,19 @@ func (n *Node) reportToClerks(now peer.Time) {
 		mine := n.composeReport(span, nil)
 		r.spoke(now, mine.span)
 		if !n.isSelf(clerk.ID) {
-			n.tellClerk(now, clerk.Contact, mine)
+			n.tell(now, clerk.Contact, mine)
 		}
 		n.alarms.Set(now, n.reportToClerks)
 	})
 }
 
-func (n *Node) tellClerk(now peer.Time, clerk peer.Contact, mine report) {
+// tell sends a report unasked, and merges the one that comes back.
+func (n *Node) tell(now peer.Time, to peer.Contact, mine report) {
 	n.reporter.underway++
-	n.exchange(now, clerk, mine, &n.reporter.budget, func(now peer.Time, theirs *report) {
+	n.exchange(now, to, mine, &n.reporter.budget, func(now peer.Time, theirs *report) {
 		n.reporter.underway--
-		if theirs != nil && !theirs.behind && !n.isBehindOn(theirs.span, clerk.ID) {
-			n.merge(now, &merge{from: clerk, report: *theirs}, func(peer.Time, bool) {})
+		if theirs != nil && !theirs.behind && !n.isBehindOn(theirs.span, to.ID) {
+			n.merge(now, &merge{from: to, report: *theirs}, func(peer.Time, bool) {})
 		}
 	})
 }
@@ -170,11 +171,12 @@ func (n *Node) noteStray(now peer.Time, from peer.Contact, theirs report) {
 	n.strays = append(n.strays[max(0, len(n.strays)+1-maxStrays):], stray{from, span, now})
 }
 
-// straysFor names some strays that may have any of the keys, at random, so that repeated searches find them all.
+// straysFor names some strays that may have any of the keys or any between them, at random, so that repeated searches find them all.
 func (n *Node) straysFor(now peer.Time, limit int, keys ...blob.Key) (list contacts) {
 	for _, s := range n.strays {
-		covered := func(key blob.Key) bool { return s.span.Contains(placement.SliceOf(key)) }
-		if now-s.at < strayMemory && slices.ContainsFunc(keys, covered) {
+		notAbove := func(key blob.Key) bool { return placement.SliceOf(key) <= s.span.Last }
+		notBelow := func(key blob.Key) bool { return placement.SliceOf(key) >= s.span.First }
+		if now-s.at < strayMemory && slices.ContainsFunc(keys, notAbove) && slices.ContainsFunc(keys, notBelow) {
 			list = append(list, s.Contact)
 		}
 	}

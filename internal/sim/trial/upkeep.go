@@ -34,17 +34,16 @@ func (f *fleet) boot() {
 // The budget must hold under churn and in the crowd. Through the faults it is only measured.
 func (f *fleet) consortium() {
 	const (
-		sites, crowdShare = 5, 0.13
-		callsPerNode      = 0.005 // a second, of each kind
+		sites, crowdShare       = 5, 0.13
+		putsPerNode, absentGets = 0.005, 10 // a second
 	)
 	site := func(m *whole.Machine) int { return m.Campus % sites }
 	f.blobSize = 1000
 	f.assemble()
 	phase := func(name string, length time.Duration) (over int) {
 		var puts, absent tally
-		for _, call := range []func(){f.put(&puts), f.getAbsent(&absent)} {
-			f.After(length, f.Poisson(callsPerNode*float64(f.Nodes), call))
-		}
+		f.After(length, f.Poisson(putsPerNode*float64(f.Nodes), f.put(&puts)))
+		f.After(length, f.Poisson(absentGets, f.getAbsent(&absent)))
 		f.say(" %s", name)
 		over = f.meter(length)
 		f.say("  puts %.1f%%, 404s %.1f%%", puts.percent(forEver), absent.percent(forEver))
