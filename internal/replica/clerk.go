@@ -100,7 +100,7 @@ func (c *clerk) work(now peer.Time) {
 // holdRound calls every correspondent that has something to learn, or has not been heard for too long.
 func (c *clerk) holdRound(now peer.Time) {
 	mine := c.n.standings.In(c.span)
-	for _, p := range c.roll {
+	for _, p := range c.audience(now) {
 		switch wanted := p.heardAt < c.freshFrom; {
 		case p.calling, !wanted && now-p.heardAt < refresh && p.agreesWith(mine):
 		case now < p.notUntil && !(wanted && (!p.silent || c.recount)):
@@ -110,6 +110,17 @@ func (c *clerk) holdRound(now peer.Time) {
 		}
 	}
 	c.recount = false
+}
+
+// audience is those that a round is for. A new proposal goes at first only to enough to accept it, and
+// the others hear of it once it is open.
+func (c *clerk) audience(now peer.Time) []*correspondent {
+	const enough = 10 // a quorum, and some to spare for newcomers and the dead
+	if now >= c.canvassUntil {
+		return c.roll
+	}
+	c.reviewAt = min(c.reviewAt, c.canvassUntil)
+	return c.roll[:min(len(c.roll), enough)]
 }
 
 // callRoll brings the list of correspondents in line with the window and the ledgers.
@@ -199,6 +210,9 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		p.Contact = at
 		mine := c.n.composeReport(c.span, c.knownTo(p))
 		mine.asClerk = true
+		if p.tries <= 1 { // else it may have failed to use a patch
+			mine.patch()
+		}
 		c.n.exchange(now, at, mine, &c.budget, func(now peer.Time, theirs *report) {
 			switch {
 			case theirs == nil:

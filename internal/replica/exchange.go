@@ -35,6 +35,26 @@ func (m *report) rosters() ledger.Known {
 	return known
 }
 
+// patch puts patches in place of the seats that the report would give in full. It changes m.known.
+func (m *report) patch() {
+	var bases, unknown []ledger.Roster
+	for _, run := range m.runs {
+		for _, r := range run.Value.Ledger.Rosters {
+			if m.known[r.RosterID] {
+				bases = append(bases, r)
+			} else {
+				unknown = append(unknown, r)
+			}
+		}
+	}
+	for _, r := range unknown {
+		if p, saves := ledger.PatchFor(r, bases); saves && !m.known[r.RosterID] && len(m.patches) < maxRuns {
+			m.patches, m.known[r.RosterID] = append(m.patches, p), true
+		}
+		bases = append(bases, r)
+	}
+}
+
 // exchange has another node merge a report, and calls done with that node's own, which the caller is to
 // merge in turn, or with nil. The bytes of both come out of budget.
 func (n *Node) exchange(now peer.Time, to peer.Contact, mine report, budget *peer.Allowance, done func(peer.Time, *report)) {
@@ -107,6 +127,9 @@ func (n *Node) adopt(theirs report) {
 	var rosters []ledger.Roster
 	for _, run := range append(n.standings.In(theirs.span), theirs.runs...) {
 		rosters = append(rosters, run.Value.Ledger.Rosters...)
+	}
+	for _, p := range theirs.patches {
+		rosters = append(rosters, p.Apply(rosters))
 	}
 	for _, run := range theirs.runs {
 		filled := run.Value.Ledger.Filled(rosters)

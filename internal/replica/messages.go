@@ -182,7 +182,8 @@ type report struct {
 	span      placement.Span
 	digest    names.Digest
 	runs      []placement.Run[ledger.Standing]
-	known     ledger.Known // not sent: the rosters whose seats to leave out
+	patches   []ledger.Patch // for some of the rosters whose seats are left out
+	known     ledger.Known   // not sent: the rosters whose seats to leave out
 }
 
 // maxRuns keeps a report within a call's size. One that would be longer is cut short, and the rest
@@ -204,6 +205,10 @@ func (m report) write(w *wire.Writer) {
 			known[r.RosterID] = true // the reader finds its seats in this run
 		}
 	}
+	w.Uvarint(uint64(len(m.patches)))
+	for _, p := range m.patches {
+		p.Write(w)
+	}
 }
 
 func (m *report) read(r *wire.Reader) {
@@ -218,6 +223,11 @@ func (m *report) read(r *wire.Reader) {
 			r.Fail()
 		}
 		m.span.Last, m.runs = run.Last, append(m.runs, run)
+	}
+	if r.More() {
+		for range r.Count(maxRuns) {
+			m.patches = append(m.patches, ledger.ReadPatch(r))
+		}
 	}
 	if m.behind != (len(m.runs) == 0) {
 		r.Fail()

@@ -12,13 +12,14 @@ import (
 
 // renewal is a clerk's memory of its decisions.
 type renewal struct {
-	renewedAt  peer.Time
-	movedAt    peer.Time     // when the window last changed
-	outgrownAt peer.Time     // since when a roster has been due for renewal, or zero
-	freshFrom  peer.Time     // accounts from before then must be given again
-	recount    bool          // and the silent must be asked again, before they are written off
-	waitedAt   peer.Time     // when time was last added to the rosters' waits
-	ledgerless time.Duration // how long some slice has had no ledger at all
+	renewedAt    peer.Time
+	movedAt      peer.Time     // when the window last changed
+	outgrownAt   peer.Time     // since when a roster has been due for renewal, or zero
+	canvassUntil peer.Time     // a proposal is being put to a few seats
+	freshFrom    peer.Time     // accounts from before then must be given again
+	recount      bool          // and the silent must be asked again, before they are written off
+	waitedAt     peer.Time     // when time was last added to the rosters' waits
+	ledgerless   time.Duration // how long some slice has had no ledger at all
 }
 
 const (
@@ -34,7 +35,9 @@ const (
 	stillFor = 3 * time.Second
 	// smallestRoster is filled up with old seats if the window is shorter, which may be a passing delusion.
 	smallestRoster = 12
-	// fresh is how recently every seat of a new roster must have answered.
+	// canvass is a call, a sync and a beat, twice over.
+	canvass = time.Second
+	// fresh is how recently every seat of a new roster must have answered, unless the renewal is routine.
 	fresh = 5 * time.Second
 	// Waits grow in steps, so that the journal is not written for nothing. A longer gap was a sleep.
 	shortestWait, longestWait = 10 * time.Second, time.Minute
@@ -111,7 +114,7 @@ func (c *clerk) decide(now peer.Time) {
 		case c.waitOut(now, d, waited):
 			hopeless = append(hopeless, d)
 		case !newest.Open && d.ledger.MayOpen(newest.RosterID, d.witnesses):
-			newest.Open = true
+			newest.Open, c.canvassUntil = true, 0
 			c.enter(d.span, newest)
 			c.n.stats.Renewals++
 		case newest.Open && accepts:
@@ -119,7 +122,12 @@ func (c *clerk) decide(now peer.Time) {
 			stale = stale || c.outgrown(now, newest, seats)
 		}
 	}
-	if !c.ripe(now, stale, renewable) && len(hopeless) == 0 || !c.accountsFresh(now, len(hopeless) > 0) {
+	if !c.ripe(now, stale, renewable) && len(hopeless) == 0 {
+		return
+	}
+	if routine := len(hopeless) == 0 && keepsMost(seats, renewable); routine {
+		c.canvassUntil = now + canvass
+	} else if !c.accountsFresh(now, len(hopeless) > 0) {
 		return
 	}
 	next := ledger.Roster{RosterID: ledger.RosterID{Generation: generation + 1, Lot: c.n.Rand.Uint64()}, Seats: seats}
@@ -190,6 +198,16 @@ func (c *clerk) ripe(now peer.Time, stale bool, dockets []docket) bool {
 	c.outgrownAt = cmp.Or(c.outgrownAt, now)
 	small := func(d docket) bool { return len(d.ledger.Newest().Seats) < largeRoster }
 	return slices.ContainsFunc(dockets, small) || now-c.movedAt >= stillFor || now-c.outgrownAt >= 2*stillFor
+}
+
+// keepsMost reports whether new seats differ so little from large rosters that a proposal made on old
+// accounts is harmless: whatever leaves it in doubt would nearly have left them so.
+func keepsMost(seats []ledger.Seat, dockets []docket) bool {
+	const least = 19 // of 24
+	return !slices.ContainsFunc(dockets, func(d docket) bool {
+		gone := func(seat ledger.Seat) bool { return !slices.Contains(seats, seat) }
+		return len(slices.DeleteFunc(slices.Clone(d.ledger.Newest().Seats), gone)) < least
+	})
 }
 
 // accountsFresh asks again those who answered too long ago. A node that has just been cut off would

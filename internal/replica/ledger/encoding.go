@@ -19,11 +19,18 @@ type Known map[RosterID]bool
 func (l Ledger) Filled(others []Roster) Ledger {
 	l.Rosters = slices.Clone(l.Rosters)
 	for i, r := range l.Rosters {
-		if j := slices.IndexFunc(others, func(o Roster) bool { return o.RosterID == r.RosterID && o.Seats != nil }); j >= 0 {
-			l.Rosters[i].Seats = others[j].Seats
+		if seats := seatsOf(r.RosterID, others); seats != nil {
+			l.Rosters[i].Seats = seats
 		}
 	}
 	return l
+}
+
+func seatsOf(id RosterID, rosters []Roster) []Seat {
+	if i := slices.IndexFunc(rosters, func(r Roster) bool { return r.RosterID == id && r.Seats != nil }); i >= 0 {
+		return rosters[i].Seats
+	}
+	return nil
 }
 
 // Write appends the ledger, without the seats of known rosters.
@@ -40,8 +47,7 @@ func (l Ledger) Write(w *wire.Writer, known Known) {
 		}
 		w.Uvarint(uint64(len(r.Seats)))
 		for _, seat := range r.Seats {
-			w.U64(uint64(seat.ID))
-			w.U32(seat.Tag)
+			seat.write(w)
 		}
 	}
 	w.Uvarint(uint64(len(l.Settled)))
@@ -55,20 +61,25 @@ func (id RosterID) write(w *wire.Writer) {
 	w.U64(id.Lot)
 }
 
+func readID(r *wire.Reader) RosterID { return RosterID{readNumber(r), r.U64()} }
+
+func (s Seat) write(w *wire.Writer) { w.U64(uint64(s.ID)); w.U32(s.Tag) }
+func readSeat(r *wire.Reader) Seat  { return Seat{ring.ID(r.U64()), r.U32()} }
+
 // Read takes what Write wrote, if an honest node could have. The result may not be Complete.
 func Read(r *wire.Reader) Ledger {
 	l := Ledger{Floor: readNumber(r)}
 	for range r.Count(MaxRosters) {
-		roster := Roster{RosterID: RosterID{readNumber(r), r.U64()}}
+		roster := Roster{RosterID: readID(r)}
 		r.Flags(&roster.Open)
 		roster.SignedOff, roster.Waited = readNumber(r), readNumber(r)
 		for range r.Count(peer.WindowSize) {
-			roster.Seats = append(roster.Seats, Seat{ring.ID(r.U64()), r.U32()})
+			roster.Seats = append(roster.Seats, readSeat(r))
 		}
 		l.Rosters = append(l.Rosters, roster)
 	}
 	for range r.Count(maxSettled) {
-		l.Settled = append(l.Settled, RosterID{readNumber(r), r.U64()})
+		l.Settled = append(l.Settled, readID(r))
 	}
 	if l = l.Merge(Ledger{}); !l.possible() { // merging puts it in order, whatever the sender did
 		r.Fail()

@@ -1,8 +1,10 @@
 package trial
 
 import (
+	"errors"
 	"time"
 
+	"driftwood/internal/replica"
 	"driftwood/internal/sim/whole"
 )
 
@@ -43,10 +45,18 @@ func (f *fleet) consortium() {
 	phase := func(name string, length time.Duration) (over int) {
 		var puts, absent tally
 		f.After(length, f.Poisson(putsPerNode*float64(f.Nodes), f.put(&puts)))
-		f.After(length, f.Poisson(absentGets, f.getAbsent(&absent)))
+		began, doubtedAt := f.Now(), f.Now()
+		f.After(length, f.Poisson(absentGets, func() {
+			askedAt := f.Now()
+			f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), func(a whole.Answer) {
+				if absent.expect(replica.ErrNotFound)(a); !errors.Is(a.Err, replica.ErrNotFound) {
+					doubtedAt = max(doubtedAt, askedAt)
+				}
+			})
+		}))
 		f.say(" %s", name)
 		over = f.meter(length)
-		f.say("  puts %.1f%%, 404s %.1f%%", puts.percent(forEver), absent.percent(forEver))
+		f.say("  puts %.1f%%, 404s %.1f%%, and all of those from %.0f s on", puts.percent(forEver), absent.percent(forEver), (doubtedAt - began).Seconds())
 		return over
 	}
 
