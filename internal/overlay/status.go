@@ -84,3 +84,9 @@ func (o *Overlay) Traffic() Traffic {
 		Lookups:  sum(gossip.Query, gossip.QueryAck, gossip.Answer, gossip.AnswerAck),
 	}
 }
+
+// MaintenanceBytes is all of Traffic but the lookups.
+func (o *Overlay) MaintenanceBytes() int64 {
+	t := o.Traffic()
+	return int64(t.Sampling + t.Ring + t.Fingers + t.Keepers + t.Reach)
+}

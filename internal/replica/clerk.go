@@ -102,7 +102,7 @@ func (c *clerk) holdRound(now peer.Time) {
 	mine := c.n.standings.In(c.span)
 	for _, p := range c.audience(now) {
 		switch wanted := p.heardAt < c.freshFrom; {
-		case p.calling, !wanted && now-p.heardAt < refresh && p.agreesWith(mine):
+		case p.calling, !wanted && now-p.heardAt < refresh && c.agreesWith(p, mine):
 		case now < p.notUntil && !(wanted && (!p.silent || c.recount)):
 			c.reviewAt = min(c.reviewAt, p.notUntil)
 		default:
@@ -163,8 +163,8 @@ func (c *clerk) allAccountedFor() bool {
 	return !slices.ContainsFunc(c.roll, func(p *correspondent) bool { return !p.silent && (p.account == nil || p.calling) })
 }
 
-// agreesWith reports whether a clerk with these standings has nothing pressing to tell the correspondent.
-func (p *correspondent) agreesWith(standings []placement.Run[ledger.Standing]) bool {
+// agreesWith reports whether the clerk, with these standings, has nothing pressing to tell the correspondent.
+func (c *clerk) agreesWith(p *correspondent, standings []placement.Run[ledger.Standing]) bool {
 	if p.account == nil {
 		return false
 	}
@@ -173,7 +173,8 @@ func (p *correspondent) agreesWith(standings []placement.Run[ledger.Standing]) b
 			if !mine.Overlaps(theirs.Span) {
 				continue
 			}
-			if mine.Value.Ledger.HasNewsFor(theirs.Value.Ledger) || mine.Value.Warm && !theirs.Value.Warm {
+			l, other := mine.Value.Ledger, theirs.Value.Ledger
+			if l.HasNewsFor(other) || c.leftFewSeats && l.HasSettledSomeOf(other) || mine.Value.Warm && !theirs.Value.Warm {
 				return false
 			}
 		}
@@ -189,7 +190,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		if account != nil {
 			c.n.noteStray(now, p.Contact, *account)
 		}
-		if p.agreesWith(c.n.standings.In(c.span)) {
+		if c.agreesWith(p, c.n.standings.In(c.span)) {
 			p.tries = 0
 		}
 		p.notUntil = now + min(beatPeriod<<min(p.tries, 8)-beatPeriod, refresh)
@@ -210,9 +211,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		p.Contact = at
 		mine := c.n.composeReport(c.span, c.knownTo(p))
 		mine.asClerk = true
-		if p.tries <= 1 { // else it may have failed to use a patch
-			mine.patch()
-		}
+		mine.patch()
 		c.n.exchange(now, at, mine, &c.budget, func(now peer.Time, theirs *report) {
 			switch {
 			case theirs == nil:

@@ -40,8 +40,12 @@ type listing struct {
 	have []uint32 // fingerprints
 }
 
-// maxFingerprints take up three datagrams.
-const maxFingerprints = 512
+const (
+	// maxFingerprints take up three datagrams.
+	maxFingerprints = 512
+	// namesPerPage take up four. A node gives a page to whoever asks, and only then asks for a pause.
+	namesPerPage = 108
+)
 
 // fingerprint is an eighth of a key. It only guesses that two keys are the same: see excerpt.withheld.
 func fingerprint(key blob.Key) uint32 { return binary.BigEndian.Uint32(key[20:]) }
@@ -55,10 +59,9 @@ func (m listing) write(w *wire.Writer) {
 }
 
 func (m *listing) read(r *wire.Reader) {
-	if m.extent.read(r); r.More() {
-		for range r.Count(maxFingerprints) {
-			m.have = append(m.have, r.U32())
-		}
+	m.extent.read(r)
+	for range r.Count(maxFingerprints) {
+		m.have = append(m.have, r.U32())
 	}
 }
 
@@ -91,9 +94,7 @@ func (m *excerpt) read(r *wire.Reader) {
 	for range r.Count(names.Fanout) {
 		m.digests = append(m.digests, readDigest(r))
 	}
-	if m.keys = readKeys(r, maxKeys); !r.More() {
-		return
-	}
+	m.keys = readKeys(r, namesPerPage)
 	m.pause = min(time.Duration(r.U8())*time.Second, longestPause)
 	if m.matched = r.Bytes(); len(m.matched) > 0 {
 		m.withheld = readDigest(r)
@@ -112,7 +113,7 @@ func (m excerpt) withheldOnly(have []blob.Key) bool {
 }
 
 func (n *Node) serveSplit(now peer.Time, _ peer.Identity, e extent, reply replier) {
-	parts := excerpt{life: n.life, pause: n.debt(now, 0)}
+	parts := excerpt{life: n.life, pause: n.pause(now, 0)}
 	for _, arc := range names.Split(e.arc()) {
 		parts.digests = append(parts.digests, n.names.Digest(arc))
 	}
@@ -130,10 +131,10 @@ func (n *Node) serveList(now peer.Time, _ peer.Identity, l listing, reply replie
 			delete(unmatched, fingerprint(key))
 			x.matched[i/8] |= 1 << (i % 8)
 			x.withheld = x.withheld.With(key)
-		} else if x.keys = append(x.keys, key); len(x.keys) == maxKeys {
+		} else if x.keys = append(x.keys, key); len(x.keys) == namesPerPage {
 			break
 		}
 	}
-	x.pause = n.debt(now, len(x.keys)*len(blob.Key{}))
+	x.pause = n.pause(now, len(x.keys)*len(blob.Key{}))
 	reply(now, x)
 }

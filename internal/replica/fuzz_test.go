@@ -74,6 +74,7 @@ func (b *bench) SetRole(peer.Time, peer.Role) {}
 func (b *bench) Keepers() peer.Keepers        { return peer.Keepers{Arc: ring.Whole, List: b.keepers} }
 func (b *bench) KeepersVersion() uint64       { return 1 }
 func (b *bench) Population() float64          { return 4 }
+func (b *bench) MaintenanceBytes() int64      { return 0 }
 func (b *bench) Doubt(peer.Time, ring.ID)     {}
 func (b *bench) Lookup(now peer.Time, _ ring.ID, _ bool, done func(peer.Time, peer.Found)) {
 	done(now, peer.Found{})

@@ -18,6 +18,7 @@ type Overlay interface {
 	Keepers() peer.Keepers
 	KeepersVersion() uint64
 	Population() float64
+	MaintenanceBytes() int64
 	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
 	Doubt(now peer.Time, id ring.ID)
 }

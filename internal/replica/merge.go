@@ -153,8 +153,8 @@ func (m *merge) takeKeys(now peer.Time, d difference, have []blob.Key, x excerpt
 	case !x.withheldOnly(have):
 		m.todo = append(m.todo, difference{extent: d.extent, whole: true})
 		return !d.whole // else it withheld what nobody claimed to have
-	case len(x.keys) == maxKeys:
-		if next := names.After(x.keys[maxKeys-1]); next.Compare(d.first) > 0 && next.Position() <= d.last {
+	case len(x.keys) == namesPerPage:
+		if next := names.After(x.keys[namesPerPage-1]); next.Compare(d.first) > 0 && next.Position() <= d.last {
 			m.todo = append(m.todo, difference{extent: extent{next, d.last}, whole: d.whole})
 		}
 	}

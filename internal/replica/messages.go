@@ -224,10 +224,8 @@ func (m *report) read(r *wire.Reader) {
 		}
 		m.span.Last, m.runs = run.Last, append(m.runs, run)
 	}
-	if r.More() {
-		for range r.Count(maxRuns) {
-			m.patches = append(m.patches, ledger.ReadPatch(r))
-		}
+	for range r.Count(maxRuns) {
+		m.patches = append(m.patches, ledger.ReadPatch(r))
 	}
 	if m.behind != (len(m.runs) == 0) {
 		r.Fail()
@@ -259,9 +257,8 @@ func (m census) write(w *wire.Writer) { w.Bytes(m.held); m.strays.write(w); w.Fl
 
 func (m *census) read(r *wire.Reader) {
 	m.held = r.Bytes()
-	if m.strays.read(r); r.More() {
-		r.Flags(&m.barren)
-	}
+	m.strays.read(r)
+	r.Flags(&m.barren)
 }
 
 func (m census) has(i int) bool { return i/8 < len(m.held) && m.held[i/8]&(1<<(i%8)) != 0 }

@@ -13,41 +13,49 @@ import (
 )
 
 // pace keeps the copying of names inside the maintenance budget. A long merge gets only what all other
-// upkeep leaves of one allowance, at both of its ends. Clients do not wait for it: until a keeper has the
+// maintenance leaves of one allowance, at both of its ends. Clients do not wait for it: until a keeper has the
 // names it is given no seat, and the slice's other seats speak for it.
 type pace struct {
 	left     peer.Allowance
-	charged  int64 // of the node's upkeep bytes
+	charged  int64 // of the node's maintenance bytes
 	pulledAt peer.Time
 }
 
 const (
-	// spareRate and a minute's share of spareBurst are what a busy keeper's overlay leaves of the budget.
-	spareRate, spareBurst = 1200, 16_000 // bytes a second, and bytes
+	// The rest of the budget of 5,000 is for what cannot wait, and comes after the names have had their share.
+	paceRate, paceBurst = 3400, 16_000 // bytes a second, and bytes
 	// A merge is short, and never waits, while it lacks few names and has cost little. So puts that are
 	// in flight, and what a brief cut leaves, do not hold up a clerk's round.
 	fewNames, littleCost = 32, 16_000
 	// Renewals and write-offs wait for the clerk and the seats, and repairs for the holders, so these may lack
 	// more. A holder that has just arrived is no such case: the one that it displaces still has the bodies.
 	fewNamesInOffice = 1024
+	// baseLoad is how much slower than the rate a debt is paid off, for the overlay goes on meanwhile.
+	baseLoad = 3
 	// helpGap is about the time between two pages.
 	helpGap = 5 * time.Second
 	// However busy the node or its peer, a long merge gets a page this often.
-	longestWaitForPage, longestPause = 30 * time.Second, time.Minute
+	longestWaitForPage, longestPause = 20 * time.Second, time.Minute
 )
 
 // debt brings the allowance up to date, as if some more bytes had been spent, and says how long it takes to clear.
 func (n *Node) debt(now peer.Time, more int) time.Duration {
-	p, total := &n.pace, n.upkeepBytes()+int64(more)
+	p, total := &n.pace, n.Overlay.MaintenanceBytes()+n.upkeepBytes()+int64(more)
 	p.left.Spend(now, int(total-p.charged))
-	p.left.ForgiveBeyond(longestPause)
+	p.left.ForgiveBeyond(longestPause / baseLoad)
 	p.charged = total
 	return p.left.Wait(now)
 }
 
-func (m *merge) long() bool {
+// pause is how long a peer should wait before it asks for more, once it has been sent so many bytes.
+func (n *Node) pause(now peer.Time, bytes int) time.Duration { return baseLoad * n.debt(now, bytes) }
+
+func (m *merge) long(now peer.Time) bool {
 	few := fewNames
-	if m.n.isClerkIn(m.report.span) || m.n.isSeatedIn(m.report) || !m.newcomer && m.n.isHolderIn(m.report.span) {
+	switch decides := m.n.isClerkIn(m.report.span) || m.n.isSeatedIn(m.report); {
+	case decides && now < m.n.writeOffUntil: // or the order could lapse
+		return false
+	case decides, !m.newcomer && m.n.isHolderIn(m.report.span):
 		few = fewNamesInOffice
 	}
 	lacks := int(m.report.digest.Count) - int(m.n.names.Digest(m.report.span.Arc()).Count)
@@ -85,7 +93,7 @@ func (n *Node) advanceMerges(now peer.Time) {
 		case m.pulling || m.hasRival(func(other *merge) bool { return other.pulling }):
 		case m.complete():
 			m.end(now, true)
-		case !m.long():
+		case !m.long(now):
 			m.step(now)
 		case now > m.began+turn && !n.hasStakeIn(m.report):
 			m.end(now, false)
@@ -94,7 +102,7 @@ func (n *Node) advanceMerges(now peer.Time) {
 		case now < m.notBefore:
 			m.hold(now)
 			m.findHelp(now)
-		case !slices.ContainsFunc(n.merges, func(other *merge) bool { return other.pulling && other.long() }):
+		case !slices.ContainsFunc(n.merges, func(other *merge) bool { return other.pulling && other.long(now) }):
 			n.pace.pulledAt = now
 			m.step(now)
 		}

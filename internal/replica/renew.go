@@ -13,12 +13,15 @@ import (
 // renewal is a clerk's memory of its decisions.
 type renewal struct {
 	renewedAt    peer.Time
-	movedAt      peer.Time     // when the window last changed
-	outgrownAt   peer.Time     // since when a roster has been due for renewal, or zero
-	canvassUntil peer.Time     // a proposal is being put to a few seats
-	freshFrom    peer.Time     // accounts from before then must be given again
-	recount      bool          // and the silent must be asked again, before they are written off
-	waitedAt     peer.Time     // when time was last added to the rosters' waits
+	movedAt      peer.Time // when the window last changed
+	outgrownAt   peer.Time // since when a roster has been due for renewal, or zero
+	canvassUntil peer.Time // a proposal is being put to a few seats
+	freshFrom    peer.Time // accounts from before then must be given again
+	recount      bool      // and the silent must be asked again, before they are written off
+	waitedAt     peer.Time // when time was last added to the rosters' waits
+	// leftFewSeats says that the last roster to be opened replaced a tiny one. Everybody must hear when that is
+	// settled, for two crashes could take a sign-off that it cannot do without.
+	leftFewSeats bool
 	ledgerless   time.Duration // how long some slice has had no ledger at all
 }
 
@@ -54,6 +57,10 @@ type docket struct {
 	span      placement.Span
 	ledger    ledger.Ledger
 	witnesses ledger.Witnesses
+}
+
+func (d docket) hasFewSeats() bool {
+	return slices.ContainsFunc(d.ledger.Rosters, func(r ledger.Roster) bool { return len(r.Seats) < ledger.SeatsForTwoCrashes })
 }
 
 func (c *clerk) dockets() (dockets []docket) {
@@ -115,6 +122,7 @@ func (c *clerk) decide(now peer.Time) {
 			hopeless = append(hopeless, d)
 		case !newest.Open && d.ledger.MayOpen(newest.RosterID, d.witnesses):
 			newest.Open, c.canvassUntil = true, 0
+			c.leftFewSeats = slices.ContainsFunc(dockets, docket.hasFewSeats)
 			c.enter(d.span, newest)
 			c.n.stats.Renewals++
 		case newest.Open && accepts:

@@ -89,7 +89,7 @@ func New(config Config) *Node {
 		seeker:    seeker{overlay: config.Overlay},
 	}
 	n.repair = repair.New(repair.Config{Self: config.Self.ID, Host: repairHost{n}, Names: &n.names, Held: &n.held, Pace: repair.NodePace()})
-	n.pace.left = peer.Allowance{Rate: spareRate, Burst: spareBurst}
+	n.pace.left = peer.Allowance{Rate: paceRate, Burst: paceBurst}
 	n.reporter.budget = peer.Allowance{Rate: reportRate, Burst: reportBurst}
 	n.calls = call.NewEndpoint(config.Self, config.Sender, n.alarms, config.Rand.Uint32(), n.serve)
 	return n

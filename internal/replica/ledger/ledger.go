@@ -145,6 +145,11 @@ func (l Ledger) HasNewsFor(other Ledger) bool {
 	}) || slices.ContainsFunc(other.Rosters, func(o Roster) bool { return o.SignedOff == 0 && !l.Knows(o.RosterID) })
 }
 
+// HasSettledSomeOf reports whether other still has a roster that this ledger, which has merged it, is done with.
+func (l Ledger) HasSettledSomeOf(other Ledger) bool {
+	return slices.ContainsFunc(other.Rosters, func(o Roster) bool { return !l.Knows(o.RosterID) })
+}
+
 // Merge returns all that either ledger knows.
 func (l Ledger) Merge(other Ledger) Ledger {
 	merged := Ledger{Floor: max(l.Floor, other.Floor), Settled: slices.Concat(l.Settled, other.Settled)}

@@ -27,6 +27,7 @@ func (p *Process) ForgeReport(victim *Machine, forged ledger.Ledger) {
 	w.U16(uint16(placement.Everything.Last))
 	w.Flags(true) // warm
 	forged.Write(&w, nil)
+	w.Uvarint(0) // no patches
 	p.Do(func(now peer.Time) {
 		self := peer.Identity{Contact: peer.Contact{ID: p.m.ID}}
 		calls := call.NewEndpoint(self, p.mux.Sender(mux.Replica), new(call.Alarms), p.m.w.Rand.Uint32(), nil)

@@ -184,6 +184,5 @@ func (p *Process) Resume() {
 
 // Maintenance is the node's own count of the bytes that promise T4 limits.
 func (p *Process) Maintenance() (overlayBytes, storageBytes int64) {
-	t := p.Overlay.Traffic()
-	return int64(t.Sampling + t.Ring + t.Fingers + t.Keepers + t.Reach), p.Replica.Stats().UpkeepBytes
+	return p.Overlay.MaintenanceBytes(), p.Replica.Stats().UpkeepBytes
 }
