@@ -78,7 +78,10 @@ func (c *runCommand) Run() error {
 		}
 		defer pprof.StopCPUProfile()
 	}
+	const heapPerNode = 130_000 // with its garbage
+	preferHugePages(c.Nodes * heapPerNode)
 	trial := scenario.New(c.config())
+	trial.EachSecond = append(trial.EachSecond, showProgress(os.Stderr, trial.Now))
 	var missed []string
 	for _, name := range c.Scenario {
 		began := time.Now()

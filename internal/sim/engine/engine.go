@@ -35,6 +35,8 @@ type Engine struct {
 	Blocked func(from, to *Host) bool
 	// Threads is how many may run at once. It has no effect on the outcome.
 	Threads int
+	// EachSecond are called between steps, at each whole second of simulated time.
+	EachSecond []func()
 
 	step   int64
 	hosts  []*Host
@@ -90,6 +92,11 @@ func (e *Engine) Run(d time.Duration) {
 		}
 		work()
 		helpers.Wait()
+		if e.Now()%time.Second == 0 {
+			for _, call := range e.EachSecond {
+				call()
+			}
+		}
 	}
 }
 
