@@ -27,6 +27,13 @@ type Report struct {
 	Churn    *Churn   `json:",omitempty"`
 	Fault    *Traffic `json:",omitempty"` // while the fault lasted
 	Recovery *Traffic // from its end
+	Minutes  Minutes  // from the scenario's start until a minute after that end, or later
+}
+
+// Minutes is the worst of all nodes' maintenance over any minute, in IP bytes a second.
+type Minutes struct {
+	Keeper, Other float64
+	Door          float64 `json:",omitempty"` // a member that a whole crowd joins through
 }
 
 // Churn is what was measured while nodes came and went.
@@ -83,7 +90,7 @@ func (r *Report) Missed() (missed []string) {
 	if c := r.Churn; c != nil && c.PercentPerMinute <= designChurn {
 		miss(c.Lookups.RightPercent < promisedRight, "under %d%% of lookups were right", promisedRight)
 		miss(c.Lookups.P99 >= promisedP99, "the slowest 1%% of lookups took %d ms", promisedP99)
-		miss(c.Traffic.Busiest > promisedBytesPerS, "a node's maintenance took over %d B/s", promisedBytesPerS)
+		miss(max(r.Minutes.Keeper, r.Minutes.Other) > promisedBytesPerS, "a node's maintenance took over %d B/s", promisedBytesPerS)
 	}
 	return missed
 }
@@ -120,6 +127,10 @@ func (r *Report) Print(w io.Writer) {
 	line("ring", "%d successors wrong at first; all right %s", r.WrongAtFirst, after(r.RingRounds))
 	line("keepers", "all views right %s", after(r.KeeperRounds))
 	traffic("recovery", r.Recovery)
+	line("worst minute", "%.0f B/s on a keeper, %.0f on another node", r.Minutes.Keeper, r.Minutes.Other)
+	if r.Minutes.Door > 0 {
+		line("", "%.0f B/s on a member that the crowd joined through", r.Minutes.Door)
+	}
 }
 
 func after(rounds float64) string {

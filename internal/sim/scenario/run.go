@@ -45,6 +45,7 @@ type Trial struct {
 	*fleet.Fleet
 	config Config
 	report *Report // of the scenario being played
+	watch  *watch  // likewise
 }
 
 // New makes a trial whose fleet has yet to start.
@@ -53,6 +54,11 @@ func New(config Config) *Trial {
 	if config.Threads > 0 {
 		r.Threads = config.Threads
 	}
+	r.EachSecond = append(r.EachSecond, func() {
+		if r.watch != nil && r.Now()%watchStep == 0 {
+			r.watch.read(r.Running())
+		}
+	})
 	return r
 }
 
@@ -75,8 +81,12 @@ func (r *Trial) Play(name string) (*Report, error) {
 		Scenario: name, Nodes: cmp.Or(len(r.Running()), r.config.Nodes), StartedWith: r.config.Nodes, Seed: r.config.Seed,
 		RoundSeconds: r.Round.Seconds(), KeeperShare: r.config.KeeperShare,
 	}
+	r.watch = newWatch(r.Running())
 	All[i].play(r)
+	faultEnded := r.Now()
 	r.awaitRing()
+	r.Run((faultEnded + time.Minute).Truncate(watchStep) + watchStep - r.Now())
+	r.report.Minutes = r.watch.Minutes
 	r.report.SimulatedSeconds = (r.Now() - began).Seconds()
 	return r.report, nil
 }

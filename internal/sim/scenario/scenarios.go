@@ -42,6 +42,7 @@ func churn(r *Trial) {
 func flashCrowd(r *Trial) {
 	const share, over = 8000.0 / 60000, time.Minute
 	join := r.JoinAddrs(r.NewMember())
+	r.watch.doors = join
 	traffic := r.startMeter()
 	r.during(over, r.atRate(share*float64(r.config.Nodes)/over.Seconds(), func() { r.Start(r.NewNode(), join, nil) }))
 	r.report.Fault = traffic.read()
