@@ -11,6 +11,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [not-found.md](not-found.md) | When a node may say that a blob does not exist. |
 | **The ring** | |
 | [round-length.md](round-length.md) | Rounds of two seconds, and the byte budget. |
+| [bursts.md](bursts.md) | What a crowd costs the members that it joins through, and a shock the keepers. |
 | [lookup-tail.md](lookup-tail.md) | The slowest 1% of lookups. |
 | [keeper-view.md](keeper-view.md) | Knowing the nodes that store. |
 | [guests.md](guests.md) | Finding out that one is behind NAT. |

@@ -86,6 +86,11 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	o.noteTime(now)
+	if m.Kind == gossip.ShuffleReply && !o.routable {
+		o.takeReferrals(now, &m)
+		o.settle(now)
+		return
+	}
 	o.heard(now, &m)
 	switch m.Kind {
 	case gossip.Shuffle, gossip.ShuffleReply:

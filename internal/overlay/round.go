@@ -112,7 +112,7 @@ func (o *Overlay) anybody() (peer.Contact, bool) {
 			}
 		}
 	}
-	return o.seeds.next()
+	return o.nextSeed()
 }
 
 // findKeepers gives a guest its first keepers. It has no ring neighbours to bring it a hint.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/sampling"
 	"driftwood/internal/peer"
 )
 
@@ -24,6 +25,10 @@ type seeds struct {
 	// the only one that is up. While this node is starting, a member will do too: its seeds may all be stale.
 	caller peer.Contact
 	turn   int
+
+	// referrals stand in for the join addresses, until each has been tried.
+	referrals []peer.Contact
+	enquiring bool // a join address has been asked for some
 }
 
 func newSeeds(config *Config) seeds {
@@ -49,6 +54,10 @@ func (s *seeds) next() (peer.Contact, bool) {
 		kind, i := s.turn%3, s.turn/3
 		s.turn++
 		switch {
+		case kind == 0 && len(s.referrals) > 0:
+			referral := s.referrals[0]
+			s.referrals = s.referrals[1:]
+			return referral, true
 		case kind == 0 && len(s.join) > 0:
 			return peer.Contact{Addr: s.join[i%len(s.join)]}, true
 		case kind == 1 && len(s.remembered) > 0:
@@ -58,6 +67,36 @@ func (s *seeds) next() (peer.Contact, bool) {
 		}
 	}
 	return peer.Contact{}, false
+}
+
+// nextSeed picks a seed to ask for help. A whole crowd may have been given the same join address, so all that
+// a newcomer asks of one is whom to ask instead: a few of its samples, which are ever new (journal/bursts.md).
+func (o *Overlay) nextSeed() (peer.Contact, bool) {
+	seed, ok := o.seeds.next()
+	if ok && seed.ID == 0 && !o.routable {
+		o.seeds.enquiring = true
+		o.samples.Enquire(o.now, seed)
+		return peer.Contact{}, false
+	}
+	return seed, ok
+}
+
+// takeReferrals handles the reply. Its sender goes into no table, and is asked again only if the others fail.
+func (o *Overlay) takeReferrals(now peer.Time, m *gossip.Message) {
+	named, ok := sampling.Read(now, m)
+	if !ok || !o.seeds.enquiring {
+		return
+	}
+	o.seeds.enquiring, o.seeds.referrals = false, nil
+	for _, d := range named {
+		if d.ID != o.port.Self.ID {
+			o.seeds.referrals = append(o.seeds.referrals, d.Contact)
+		}
+	}
+	o.seeds.referrals = append(o.seeds.referrals, m.ReplyTo)
+	o.seeds.turn += (3 - o.seeds.turn%3) % 3 // they are next
+	o.seekAt = now
+	o.reach.Hurry(now)
 }
 
 // recall treats the peers of an earlier run as rumours.

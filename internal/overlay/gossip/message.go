@@ -58,7 +58,7 @@ type Header struct {
 	Role     peer.Role
 
 	Old       bool // it is no newcomer
-	Crowded   bool // enough nodes have it as a finger
+	Crowded   bool // it wants no more nodes to have it as a finger
 	ReplaceMe bool // too many do
 
 	// Stamp is the asker's clock in milliseconds. A reply echoes it, which times the round trip.

@@ -13,13 +13,17 @@ const (
 	budgetDepth = 30_000
 	// budgetFloor forgives debt, so that a node that was flooded with requests soon repairs its own view again.
 	budgetFloor = -3000
+
+	// Strain counts the same bytes, but remembers a burst for the minute or two that it takes to make up for it.
+	// It starts to tell at minStrain, which is more than replacing a dead neighbour costs.
+	minStrain, maxStrain = 12_000, 60_000
 )
 
 // Budget is a token bucket of bytes. Everything sent or received is charged, whoever began the exchange,
 // but only optional work waits for it. The zero Budget is full.
 type Budget struct {
-	spent float64
-	at    peer.Time
+	spent, strain float64
+	at            peer.Time
 }
 
 // Level is how full the bucket is, up to 1. It is a little below 0 in debt.
@@ -32,7 +36,15 @@ func (b *Budget) spentAt(now peer.Time) float64 {
 	return max(0, b.spent-budgetRate*(now-b.at).Seconds())
 }
 
+func (b *Budget) strainAt(now peer.Time) float64 {
+	if b.strain == 0 {
+		return 0
+	}
+	return max(0, b.strain-budgetRate*(now-b.at).Seconds())
+}
+
 func (b *Budget) spend(now peer.Time, bytes int) {
+	b.strain = min(b.strainAt(now)+float64(bytes), maxStrain)
 	b.spent, b.at = min(b.spentAt(now)+float64(bytes), budgetDepth-budgetFloor), now
 }
 

@@ -45,6 +45,17 @@ func (p *Port) Patience(campus peer.Campus) time.Duration {
 	return max(minPatience, p.RTT.Timeout(campus))
 }
 
+// strained reports whether the node is a keeper that has lately spent more than its share. A keeper's view
+// cannot wait for the budget, and storage's upkeep comes on top, so it turns away those who want a finger.
+func (p *Port) strained(now peer.Time) bool {
+	return p.Self.Keeper && p.Budget.strainAt(now) > minStrain
+}
+
+// Saving reports whether the node should make up for a burst by asking less. A newcomer has tables to fill first.
+func (p *Port) Saving(now peer.Time) bool { return p.old(now) && p.strained(now) }
+
+func (p *Port) old(now peer.Time) bool { return now-p.Started > oldAfter }
+
 // Stamp is what the header of a message sent now will carry.
 func Stamp(now peer.Time) uint16 { return uint16(now / time.Millisecond) }
 
@@ -61,8 +72,8 @@ func (p *Port) Reply(now peer.Time, request *Message, body func(*wire.Writer)) {
 func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, body func(*wire.Writer)) {
 	header := Header{
 		Kind: kind, Standing: p.Standing, Role: p.Self.Role,
-		Old:     now-p.Started > oldAfter,
-		Crowded: p.Crowding.crowded(),
+		Old:     p.old(now),
+		Crowded: p.Crowding.crowded() || p.strained(now),
 		// Only half of the messages ask, or all who point here would leave at once.
 		ReplaceMe: p.Crowding.overrun() && p.Rand.IntN(2) == 0,
 		Stamp:     stamp, SentTo: AddrHash(to.Addr, stamp), Advertised: p.Advertise,

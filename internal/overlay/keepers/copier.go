@@ -99,6 +99,10 @@ func (c *copier) offer(d gossip.Descriptor) {
 	wanted := len(c.list) < peer.WindowSize || c.arc().Contains(d.ID)
 	nearest := c.lead.ID == 0 || c.leadAsked == 0 && self.DistanceTo(d.ID) < self.DistanceTo(c.lead.ID)
 	if wanted && nearest && d.ID != self && !c.lists(d.ID) && !c.graves.Refuses(&d) {
+		if c.lead.ID == 0 && len(c.list) >= peer.WindowSize {
+			// All who hear of a new keeper would ask it at once, and the source has probably heard of it too.
+			c.leadAt = max(c.leadAt, c.pollAt+hurry)
+		}
 		c.lead = d
 	}
 }

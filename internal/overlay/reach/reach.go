@@ -87,6 +87,14 @@ func (t *Tester) Retest(now peer.Time) {
 	}
 }
 
+// Hurry has a newcomer that is waiting for a helper ask the next one now.
+func (t *Tester) Hurry(now peer.Time) {
+	if t.port.Standing == gossip.Untested && t.unconfirmed > 0 {
+		t.nextAt = now
+		t.port.WakeAt(now)
+	}
+}
+
 // Heard looks for a sign that the node's address has changed: a message that was sent to another one.
 func (t *Tester) Heard(now peer.Time, m *gossip.Message) {
 	if t.port.Standing == gossip.Untested || t.port.Advertise.IsValid() || now < t.hintsFrom {

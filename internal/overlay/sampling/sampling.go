@@ -19,6 +19,10 @@ const (
 	// shuffleSize is how many descriptors go each way, counting the asker's own header. It is also all
 	// that any one member may have put into the view.
 	shuffleSize = 6
+	// referralSize is what a newcomer gets: a member to test it, one to walk from, and two in case those fail.
+	referralSize = 4
+	// referralsPerShuffle renews the view as fast as a crowd draws on it, or the crowd would fall on 24 members.
+	referralsPerShuffle = 32
 	// memberPace and guestPace are the rounds between shuffles. Guests take without giving, so they take less.
 	memberPace, guestPace = 3, 10
 )
@@ -32,6 +36,7 @@ type View struct {
 	partner  ring.ID   // whom the shuffle in flight went to, or zero
 	sent     []ring.ID // what it offered
 	deadline peer.Time
+	referred int // newcomers since the last shuffle
 }
 
 type sample struct {
@@ -96,7 +101,7 @@ func (v *View) Tick(now peer.Time) {
 }
 
 func (v *View) shuffleWithOldest(now peer.Time) {
-	v.partner = 0
+	v.partner, v.referred = 0, 0
 	if len(v.samples) == 0 {
 		return
 	}
@@ -111,10 +116,21 @@ func (v *View) shuffleWithOldest(now peer.Time) {
 	v.port.Send(now, partner.Contact, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
 }
 
+// Enquire asks a peer for samples and offers none. The caller reads the reply, with Read.
+func (v *View) Enquire(now peer.Time, to peer.Contact) {
+	v.port.Send(now, to, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, nil) })
+}
+
+// Read takes the samples out of a shuffle or its reply.
+func Read(now peer.Time, m *gossip.Message) (samples []gossip.Descriptor, ok bool) {
+	samples = gossip.ReadDescriptors(&m.Body, now, shuffleSize)
+	return samples, m.Body.OK()
+}
+
 // Receive handles a shuffle or its reply.
 func (v *View) Receive(now peer.Time, m *gossip.Message) {
-	received := gossip.ReadDescriptors(&m.Body, now, shuffleSize)
-	if !m.Body.OK() {
+	received, ok := Read(now, m)
+	if !ok {
 		return
 	}
 	if m.Kind == gossip.ShuffleReply {
@@ -124,11 +140,23 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		}
 		return
 	}
+	if m.Standing == gossip.Untested {
+		v.refer(now, m)
+		return
+	}
 	offer := v.pick(shuffleSize, m.From.ID)
 	v.port.Reply(now, m, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
 	if m.Standing == gossip.Member {
 		received = slices.Insert(received, 0, gossip.Descriptor{Info: m.From, Heard: now})
 		v.merge(now, received, m.From.ID, idsOf(offer))
+	}
+}
+
+// refer names a few samples to a newcomer.
+func (v *View) refer(now peer.Time, m *gossip.Message) {
+	v.port.Reply(now, m, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, v.pick(referralSize, m.From.ID)) })
+	if v.referred++; v.referred >= referralsPerShuffle && v.partner == 0 && v.port.Standing == gossip.Member {
+		v.shuffleWithOldest(now)
 	}
 }
 

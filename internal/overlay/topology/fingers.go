@@ -166,7 +166,7 @@ func (f *fingers) doubt(now peer.Time, id ring.ID) {
 }
 
 // round exchanges with two fingers: a candidate if there is one, and the longest silent.
-// A guest, which gives nothing back, and a node with no budget make do with one.
+// A guest, which gives nothing back, and a node that is short of bytes make do with one.
 func (f *fingers) round(now peer.Time) {
 	unwanted := func(e entry) bool { return !f.wanted(f.slot(e.ID)) }
 	f.verified = slices.DeleteFunc(f.verified, unwanted)
@@ -174,7 +174,7 @@ func (f *fingers) round(now peer.Time) {
 
 	exchanges, candidates := 2, 1
 	switch level := f.port.Budget.Level(now); {
-	case level <= 0:
+	case level <= 0 || f.port.Saving(now):
 		exchanges, f.thrift = 1, !f.thrift
 		if !f.thrift {
 			candidates = 0

@@ -15,13 +15,16 @@ import (
 const (
 	// emptyAllowance is how often a round a node with no budget may still ask its very nearest.
 	emptyAllowance = 8
-	// fullTries is how many tries carry the whole request. After that the peer is probably dead.
+	// fullTries is how many tries carry the whole request. After that, or after a report, the peer is probably dead.
 	fullTries = 2
+	// restRounds without a change is longer than the gaps between the evictions of one shock.
+	restRounds = 3
 )
 
 // Round exchanges with the nearest successor, and with whoever else needs it most.
 func (v *View) Round(now peer.Time) {
 	v.allowance = emptyAllowance
+	v.calmRounds++
 	v.departed = slices.DeleteFunc(v.departed, func(d departure) bool { return now-d.at > departureLife })
 	if v.roundsFull > 0 && !v.Full() {
 		v.roundsFull--
@@ -32,7 +35,12 @@ func (v *View) Round(now peer.Time) {
 	}
 	if e, _ := v.nearestDue(now); e != nil {
 		v.ask(now, e)
-	} else if e := v.verified.stalest(func(e *entry) time.Duration { return now - e.Heard }); e != nil {
+		return
+	}
+	if atRest := v.calmRounds >= restRounds && len(v.hearsay) == 0; atRest && !v.Thrifty && v.port.Saving(now) {
+		return // repairs that did not wait are paid for now; each entry is still watched by its own neighbours
+	}
+	if e := v.verified.stalest(func(e *entry) time.Duration { return now - e.Heard }); e != nil {
 		v.ask(now, e)
 	}
 }
@@ -155,7 +163,7 @@ func (v *View) adjacent(id ring.ID) bool {
 
 func (v *View) ask(now peer.Time, e *entry) {
 	var q request
-	if e.tries < fullTries {
+	if e.tries < fullTries && !e.reported {
 		q = v.request(now)
 	}
 	e.asked(now, v.port)

@@ -39,6 +39,7 @@ type View struct {
 	changes uint64
 
 	roundsFull int // it counts down once the view is no longer full
+	calmRounds int // begun since it last changed
 	allowance  int // repairs left in this round on an empty budget
 
 	// fingerRanks, if set, lets requests ask for fingers too.
@@ -199,6 +200,7 @@ func (v *View) Refresh() {
 
 func (v *View) changed() {
 	v.changes++
+	v.calmRounds = 0
 	if v.Full() {
 		v.roundsFull = 2
 	}

@@ -1,0 +1,36 @@
+package overlay_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/engine"
+)
+
+func TestAMemberThatACrowdJoinsThroughOnlyRefersIt(t *testing.T) {
+	// A handshake with its cookie is over 900 B. Testing the newcomer as well would double that.
+	const crowd, bytesEach = 300, 1200
+	w := grown(t, 200, 0, 0)
+	w.Run(30 * time.Second)
+	door := w.Running()[7]
+	others := func() uint64 { t := door.Overlay.Traffic(); return t.Ring + t.Fingers }
+	before := door.Maintenance() - others()
+	for range crowd {
+		w.Start(w.NewMember(), []netip.AddrPort{door.Host.Addr()}, nil)
+		w.Run(20 * time.Millisecond)
+	}
+	w.within(5*time.Second, "all have joined", w.ringRight)
+	if each := (door.Maintenance() - others() - before) / crowd; each > bytesEach {
+		t.Errorf("a newcomer cost it %d bytes", each)
+	}
+}
+
+func TestANewcomerFallsBackOnTheMemberThatReferredIt(t *testing.T) {
+	w := grown(t, 30, 0, 0)
+	w.Run(10 * time.Second)
+	door, n := w.Running()[7], w.NewMember()
+	w.Blocked = func(from, to *engine.Host) bool { return from == n.Host && to != door.Host }
+	w.Start(n, []netip.AddrPort{door.Host.Addr()}, nil)
+	w.within(10*time.Second, "the member helps it itself", func() bool { return n.Overlay.Successor() == door.ID })
+}

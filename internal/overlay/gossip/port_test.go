@@ -1,0 +1,32 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAKeeperSavesUntilItHasMadeUpForABurst(t *testing.T) {
+	const burstAt = 2 * oldAfter
+	for _, c := range []struct {
+		keeper    bool
+		bytes     int
+		savingFor time.Duration
+	}{
+		{false, maxStrain, 0},
+		{true, minStrain, 0},
+		{true, minStrain + 10*budgetRate, 10 * time.Second},
+		{true, 100 * maxStrain, 22 * time.Second}, // a flood is not held against it for ever
+	} {
+		var p Port
+		p.Self.Keeper = c.keeper
+		p.charge(burstAt, Keeper, c.bytes)
+		p.charge(burstAt, Query, maxStrain) // not maintenance
+		var saved time.Duration
+		for p.Saving(burstAt + saved) {
+			saved += time.Second
+		}
+		if saved != c.savingFor {
+			t.Errorf("%+v: it saved for %v", c, saved)
+		}
+	}
+}
