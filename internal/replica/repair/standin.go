@@ -25,7 +25,7 @@ func (k *Keeper) findStandIn(now peer.Time, s shortage) {
 	k.askedInVain(now, len(stretch.Window)*len(s.key)) // its part of the census
 	k.homeless = slices.DeleteFunc(k.homeless, func(h shortage) bool { return h.key == s.key })
 	if len(s.sources) < placement.Copies {
-		k.askInTurn(now, s, k.candidates(s), func() {})
+		k.offer(now, s, func() {})
 	}
 }
 
@@ -39,7 +39,7 @@ func (k *Keeper) offerAgain(now peer.Time) {
 	if len(k.homeless) > 0 {
 		s := k.homeless[0]
 		k.homeless, k.offerAt = k.homeless[1:], now+lastRetry
-		k.askInTurn(now, s, k.candidates(s), func() { k.offerAt = now })
+		k.offer(now, s, func() { k.offerAt = now })
 	}
 }
 
@@ -52,19 +52,25 @@ func (k *Keeper) candidates(s shortage) placement.Line {
 	return line
 }
 
-func (k *Keeper) askInTurn(now peer.Time, s shortage, line placement.Line, taken func()) {
-	if len(line) == 0 {
-		if len(k.homeless) < k.Pace.Census {
-			k.homeless = append(k.homeless, s)
-		}
-		return
-	}
-	k.Host.AskToStandIn(now, line[0].Contact, s.key, s.sources, func(now peer.Time, stored bool) {
-		if stored {
-			taken()
+// offer asks the candidates in turn. Refusals on the way to one that takes the blob were not in vain.
+func (k *Keeper) offer(now peer.Time, s shortage, taken func()) {
+	line := k.candidates(s)
+	var ask func(now peer.Time, refusals int)
+	ask = func(now peer.Time, refusals int) {
+		if refusals == len(line) {
+			k.askedInVain(now, refusals*refusalCost)
+			if len(k.homeless) < k.Pace.Census {
+				k.homeless = append(k.homeless, s)
+			}
 			return
 		}
-		k.askedInVain(now, refusalCost)
-		k.askInTurn(now, s, line[1:], taken)
-	})
+		k.Host.AskToStandIn(now, line[refusals].Contact, s.key, s.sources, func(now peer.Time, stored bool) {
+			if stored {
+				taken()
+			} else {
+				ask(now, refusals+1)
+			}
+		})
+	}
+	ask(now, 0)
 }

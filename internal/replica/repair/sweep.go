@@ -17,12 +17,14 @@ type sweeper struct {
 
 	thwarted  names.Set // blobs that nobody had, or that found no room, when last tried
 	againFrom blob.Key  // the first of those whose turn it is
+	behind    bool      // the last sweep did not try them all, so the next need only wait for the allowance
 }
 
 // A sweep goes once through the names of this node's stretches.
 type sweep struct {
 	next          blob.Key
 	duty, missing int
+	resumed       bool // it passes over those that an earlier one has tried
 	putOff        bool // some blob that was thwarted before had to wait for the allowance
 }
 
@@ -45,10 +47,10 @@ func (s *sweeper) sweepAgain(now peer.Time) {
 // sweepOn continues the sweep, and returns the next missing keys of one stretch.
 func (k *Keeper) sweepOn(now peer.Time) (keys []blob.Key) {
 	if k.sweep == nil {
-		if now < k.sweepAt {
+		if now < k.sweepAt && !(k.behind && k.Pace.Retries.Allows(now)) {
 			return nil
 		}
-		k.sweep, k.sweepAt = &sweep{}, now+sweepGap
+		k.sweep, k.sweepAt = &sweep{resumed: k.againFrom != blob.Key{}}, now+sweepGap
 	}
 	w, steps := k.sweep, 0
 	for _, s := range k.stretches {
@@ -107,6 +109,7 @@ func (k *Keeper) mayTry(now peer.Time, key blob.Key) bool {
 
 func (k *Keeper) endSweep(now peer.Time) {
 	w := k.sweep
+	k.behind = w.putOff || w.resumed
 	if k.sweep, k.stats.Missing = nil, w.missing; !w.putOff {
 		k.againFrom = blob.Key{}
 	}

@@ -87,3 +87,17 @@ func TestFullHoldersSoonFindAKeeperThatHasComeByRoom(t *testing.T) {
 	s.Machines[3].StoreSize = 0
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
 }
+
+// Most holders are full, without having shed, and are refused several times for each blob that they place.
+func TestFullHoldersSoonReplaceAStandInThatDies(t *testing.T) {
+	s := story(t, shape{Size: 12, Campuses: 1})
+	for _, m := range s.Machines[6:] {
+		m.StoreSize = 1
+	}
+	s.putSome(200)
+	for _, m := range s.Machines[4:6] {
+		s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+		m.Destroy()
+	}
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
