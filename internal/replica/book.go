@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -16,10 +17,11 @@ import (
 // in which they were learnt, so that no crash can leave a ledger ahead of its names.
 type book struct {
 	tag       uint32 // of this node's seats
-	life      uint32 // of this process
+	life      uint32 // of this process, since it last forgot any names
 	names     names.Set
 	standings placement.Map[ledger.Standing]
-	revision  uint64 // of standings
+	revision  uint64                      // of standings
+	fences    placement.Map[ledger.Fence] // where it has forgotten them
 
 	restoredBadly    bool
 	appended, synced uint64 // records
@@ -33,6 +35,7 @@ const (
 	recordTag    = iota + 1 // tag
 	recordNames             // keys
 	recordLedger            // span, ledger
+	recordFence             // span, fence: all that came before about the span is forgotten
 )
 
 const (
@@ -61,6 +64,10 @@ func (n *Node) Restore(record []byte) {
 		if span, l := readSpan(r), ledger.Read(r); r.OK() && l.Complete() {
 			n.standings.Set(span, ledger.Standing{Ledger: l})
 		}
+	case recordFence:
+		if span, fence := readSpan(r), ledger.Fence(r.U32()); r.OK() {
+			n.fenceOff(span, fence)
+		}
 	default:
 		r.Fail()
 	}
@@ -72,7 +79,7 @@ func (n *Node) openBook(boot Boot) {
 	damaged := boot.Damaged || n.restoredBadly
 	if newcomer := n.tag == 0; newcomer || damaged {
 		// A ledger that may have lost names is worse than none: give up the seats, and keep the names.
-		n.tag, n.standings = n.Rand.Uint32()|1, placement.Map[ledger.Standing]{}
+		n.tag, n.standings, n.fences = n.Rand.Uint32()|1, placement.Map[ledger.Standing]{}, placement.Map[ledger.Fence]{}
 		if boot.Founder && newcomer && !damaged && n.held.Len() == 0 {
 			first := ledger.Found(ledger.RosterID{Generation: 1, Lot: n.Rand.Uint64()}, []ledger.Seat{n.seat()})
 			n.standings.Set(placement.Everything, ledger.Standing{Ledger: first, Warm: true})
@@ -118,7 +125,7 @@ func (n *Node) amend(span placement.Span, change func(ledger.Standing) ledger.St
 		if !s.Ledger.Complete() || len(s.Ledger.Rosters) > ledger.MaxRosters {
 			continue
 		}
-		if s.Warm {
+		if s.Warm = s.Warm && n.mayWarm(run.Span, s.Ledger); s.Warm {
 			s.Ledger = s.Ledger.SignOff(n.seat())
 		}
 		if s.Equal(run.Value) {
@@ -130,6 +137,11 @@ func (n *Node) amend(span placement.Span, change func(ledger.Standing) ledger.St
 		n.standings.Set(run.Span, s)
 		n.revision++
 	}
+}
+
+// mayWarm reports whether a ledger is past all that this node has forgotten of a span.
+func (n *Node) mayWarm(span placement.Span, l ledger.Ledger) bool {
+	return !slices.ContainsFunc(n.fences.In(span), func(run placement.Run[ledger.Fence]) bool { return !run.Value.Admits(l) })
 }
 
 func (n *Node) record(record []byte) {
@@ -164,7 +176,7 @@ func (n *Node) durably(now peer.Time, then func(now peer.Time, synced bool)) {
 
 func (n *Node) tendJournal(now peer.Time) {
 	const ledgerBytes = 400
-	content := n.names.Len()*len(blob.Key{}) + n.standings.Len()*ledgerBytes
+	content := n.names.Len()*len(blob.Key{}) + (n.standings.Len()+n.fences.Len())*ledgerBytes
 	if n.rewriteAt != 0 && now >= n.rewriteAt || n.rewriteAt == 0 && n.journalBytes > 2*content+journalSlack {
 		n.rewriteJournal()
 	}
@@ -174,6 +186,11 @@ func (n *Node) rewriteJournal() {
 	tag := wire.Writer{recordTag}
 	tag.U32(n.tag)
 	records := [][]byte{tag}
+	for _, run := range n.fences.In(placement.Everything) {
+		if run.Value != 0 {
+			records = append(records, fenceRecord(run.Span, run.Value))
+		}
+	}
 	for keys := n.names.Page(blob.Key{}, ring.Whole.Last, namesPerRecord); len(keys) > 0; {
 		writeNames(keys, func(record []byte) { records = append(records, record) })
 		next := names.After(keys[len(keys)-1])
@@ -201,6 +218,13 @@ func writeNames(keys []blob.Key, emit func(record []byte)) {
 		emit(w)
 		keys = keys[count:]
 	}
+}
+
+func fenceRecord(span placement.Span, fence ledger.Fence) []byte {
+	w := wire.Writer{recordFence}
+	writeSpan(&w, span)
+	w.U32(uint32(fence))
+	return w
 }
 
 func ledgerRecord(span placement.Span, l ledger.Ledger) []byte {

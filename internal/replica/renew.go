@@ -116,7 +116,7 @@ func (c *clerk) decide(now peer.Time) {
 			c.doubting += d.span.Len()
 		}
 		switch {
-		case !d.witnesses[c.n.seat()].Warm && d.ledger.Recalled(d.witnesses):
+		case !d.witnesses[c.n.seat()].Warm && d.ledger.Recalled(d.witnesses) && c.n.mayWarm(d.span, d.ledger):
 			c.n.amend(d.span, func(s ledger.Standing) ledger.Standing { return ledger.Standing{Ledger: s.Ledger, Warm: true} })
 		case c.waitOut(now, d, waited):
 			hopeless = append(hopeless, d)

@@ -64,6 +64,7 @@ type Node struct {
 	relay         relay
 	repair        *repair.Keeper
 	scrubber      scrubber
+	forgetter     forgetter
 	strays        []stray
 	readers       readers
 	strikes       map[ring.ID]strike
@@ -148,6 +149,7 @@ func (n *Node) beat(now peer.Time) {
 	n.repair.Yield(n.calls.Congested(now))
 	n.repair.Beat(now)
 	n.scrub(now)
+	n.forgetIdleSlices(now)
 }
 
 // Overloaded reports whether most calls are late, and not just because their peers are gone or cut off.

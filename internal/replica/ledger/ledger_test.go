@@ -17,14 +17,37 @@ type world struct {
 	accepted map[int]bool
 	names    int
 
+	forgetful bool // nodes drop their ledgers and names as soon as they may
+	forgotten int
+
 	// Ways to break the rule, to show that the test would notice.
-	mergeWithoutNames, openAtOnce bool
+	mergeWithoutNames, openAtOnce, noFence bool
 }
 
 type node struct {
 	seat   Seat
 	ledger Ledger
 	names  map[int]bool
+	fence  Fence
+}
+
+func (n *node) warm() bool { return !n.ledger.Empty() && n.fence.Admits(n.ledger) }
+
+func (n *node) learn(l Ledger) {
+	if n.ledger = n.ledger.Merge(l); n.warm() {
+		n.ledger = n.ledger.SignOff(n.seat)
+	}
+}
+
+func (w *world) forget(n *node) {
+	fence, free := n.ledger.Release(n.seat)
+	if !free || len(n.names) == 0 {
+		return
+	}
+	n.ledger, n.names = Ledger{}, map[int]bool{}
+	if w.forgotten++; !w.noFence {
+		n.fence = max(n.fence, fence)
+	}
 }
 
 func newWorld(seed uint64) *world {
@@ -47,13 +70,13 @@ func (w *world) merge(into, from *node) {
 	if !w.mergeWithoutNames {
 		maps.Copy(into.names, from.names)
 	}
-	into.ledger = into.ledger.Merge(from.ledger).SignOff(into.seat)
+	into.learn(from.ledger)
 }
 
 func poll(group []*node) (merged Ledger, witnesses Witnesses) {
 	witnesses = Witnesses{}
 	for _, n := range group {
-		merged, witnesses[n.seat] = merged.Merge(n.ledger), Standing{n.ledger, !n.ledger.Empty()}
+		merged, witnesses[n.seat] = merged.Merge(n.ledger), Standing{n.ledger, n.warm()}
 	}
 	return merged, witnesses
 }
@@ -62,6 +85,9 @@ func poll(group []*node) (merged Ledger, witnesses Witnesses) {
 func (w *world) step() (conclusive, wrong bool) {
 	group := w.some()
 	clerk := group[0]
+	if w.forgetful {
+		w.forget(w.nodes[w.random.IntN(len(w.nodes))])
+	}
 	switch w.random.IntN(5) {
 	case 0: // a put
 		w.names++
@@ -77,7 +103,7 @@ func (w *world) step() (conclusive, wrong bool) {
 			for _, n := range w.some() {
 				r.Seats = append(r.Seats, n.seat)
 			}
-			clerk.ledger = clerk.ledger.With(r).SignOff(clerk.seat)
+			clerk.learn(Ledger{Rosters: []Roster{r}})
 		}
 	case 2, 3: // a clerk's round
 		for _, n := range group[1:] {
@@ -87,7 +113,7 @@ func (w *world) step() (conclusive, wrong bool) {
 		_, witnesses := poll(group)
 		if r := clerk.ledger.Newest(); !r.Open && clerk.ledger.MayOpen(r.RosterID, witnesses) {
 			r.Open = true
-			clerk.ledger = clerk.ledger.With(r).SignOff(clerk.seat)
+			clerk.learn(Ledger{Rosters: []Roster{r}})
 		}
 	case 4: // a get, of every key at once
 		if merged, witnesses := poll(group); merged.Covered(witnesses) {
@@ -127,6 +153,31 @@ func TestNotFoundNeverMissesAnAcceptedName(t *testing.T) {
 	}
 	if conclusive < 1000 || generations < 1000 {
 		t.Error("the histories were too tame to show anything")
+	}
+}
+
+func TestForgettingIsSafeOnlyBehindAFence(t *testing.T) {
+	var worlds []*world
+	conclusive, wrong, _ := explore(func(w *world) { w.forgetful, worlds = true, append(worlds, w) })
+	forgotten := 0
+	for _, w := range worlds {
+		forgotten += w.forgotten
+	}
+	t.Logf("%d conclusive polls, with names forgotten %d times", conclusive, forgotten)
+	if wrong > 0 || conclusive < 1000 || forgotten < 1000 {
+		t.Errorf("%d missed an accepted name, or the histories were too tame", wrong)
+	}
+	if _, wrong, _ := explore(func(w *world) { w.forgetful, w.noFence = true, true }); wrong == 0 {
+		t.Error("forgetting with no fence went unnoticed")
+	}
+}
+
+func TestASeatCountsOnlyForARosterThatItKnows(t *testing.T) {
+	seat := Seat{2, 1}
+	old := Found(RosterID{Generation: 1}, []Seat{{1, 1}})
+	renewed := old.With(Roster{RosterID: RosterID{Generation: 2}, Seats: []Seat{seat}, Open: true})
+	if renewed.Accepts(Witnesses{seat: {old, true}}) || !renewed.Accepts(Witnesses{seat: {renewed, true}}) {
+		t.Error("a seat must back a roster once it has heard of it, and not before, when it is free to forget")
 	}
 }
 

@@ -64,9 +64,10 @@ func (r Roster) backedBy(witnesses Witnesses, counts func(Standing) bool) bool {
 	backers := 0
 	for i, seat := range r.Seats {
 		s := witnesses[seat]
-		// A seat that has forgotten this roster shows that it left by knowing a newer open one.
+		// A seat that knows a newer open roster has left this one. One that has never heard of it could
+		// not know, later, that it must keep the name (see Fence).
 		left := r.signed(i) || s.Ledger.NewestOpen().Compare(r.RosterID) > 0
-		if s.Warm && !left && counts(s) {
+		if s.Warm && !left && s.Ledger.Knows(r.RosterID) && counts(s) {
 			backers++
 		}
 	}

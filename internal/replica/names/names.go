@@ -100,6 +100,19 @@ func (s *Set) Remove(key blob.Key) bool {
 	return true
 }
 
+// RemoveArc removes all the keys on an arc.
+func (s *Set) RemoveArc(arc ring.Arc) {
+	on := func(key blob.Key) bool { return arc.Contains(key.Position()) }
+	s.pages = slices.DeleteFunc(s.pages, func(p *page) bool {
+		if p.last().Position() >= arc.First && p.keys[0].Position() <= arc.Last {
+			s.size -= len(p.keys)
+			*p = *pageOf(slices.DeleteFunc(p.keys, on))
+			s.size += len(p.keys)
+		}
+		return len(p.keys) == 0
+	})
+}
+
 // From yields the keys from first on, up to the position last. The set must not change meanwhile.
 func (s *Set) From(first blob.Key, last ring.ID) iter.Seq[blob.Key] {
 	return func(yield func(blob.Key) bool) {

@@ -41,6 +41,10 @@ func TestSetAgreesWithAMap(t *testing.T) {
 		if got := set.Digest(arc); got != (Digest{uint32(len(want)), pageOf(want).sum}) || set.Len() != len(twin) {
 			t.Fatalf("step %d: digest %v for %d keys", step, got, len(want))
 		}
+		if step%1000 == 0 {
+			set.RemoveArc(arc)
+			maps.DeleteFunc(twin, func(k blob.Key, _ bool) bool { return arc.Contains(k.Position()) })
+		}
 	}
 }
 
