@@ -1,0 +1,147 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/replica/call"
+	"driftwood/internal/replica/names"
+	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
+)
+
+// rig is a Host in one window of six keepers, 1 to 6, so that the first four are the holders of every key.
+type rig struct {
+	*Keeper
+	window      []peer.Info
+	elsewhere   map[blob.Key]int // how many of the others have each blob, from the first on
+	room        int
+	now         peer.Time
+	alarms      call.Alarms
+	fetched     []blob.Key
+	askedToKeep []ring.ID
+}
+
+func newRig(self ring.ID, room int) *rig {
+	r := &rig{elsewhere: map[blob.Key]int{}, room: room}
+	for id := range ring.ID(6) {
+		r.window = append(r.window, peer.Info{Contact: peer.Contact{ID: id + 1}})
+	}
+	r.Keeper = New(Config{Self: self, Host: r, Names: new(names.Set), Held: new(names.Set), Pace: NodePace()})
+	r.Assign(0, placement.Stretches{{Span: placement.Everything, Window: r.window, Line: r.window}})
+	return r
+}
+
+func (r *rig) blob(copiesElsewhere int) blob.Key {
+	key := blob.KeyOf([]byte{byte(len(r.elsewhere)), byte(len(r.elsewhere) >> 8)})
+	r.Names.Add(key)
+	r.elsewhere[key] = copiesElsewhere
+	return key
+}
+
+func (r *rig) run(d time.Duration) {
+	for end := r.now + d; r.now < end; r.now += time.Second {
+		r.Beat(r.now)
+		r.alarms.Ring(r.now)
+	}
+}
+
+func (r *rig) holders(key blob.Key) (list []peer.Contact) {
+	for _, k := range r.window {
+		if k.ID != r.Self && len(list) < r.elsewhere[key] {
+			list = append(list, k.Contact)
+		}
+	}
+	return list
+}
+
+func (r *rig) Census(now peer.Time, keys []blob.Key, _ []peer.Info, done func(peer.Time, [][]peer.Contact, int)) {
+	var holders [][]peer.Contact
+	for _, key := range keys {
+		holders = append(holders, r.holders(key))
+	}
+	done(now, holders, 1000*len(keys))
+}
+
+func (r *rig) Fetch(now peer.Time, key blob.Key, _ []peer.Contact, done func(peer.Time, Outcome)) {
+	if r.Held.Len() >= r.room {
+		done(now, NoRoom)
+		return
+	}
+	r.fetched = append(r.fetched, key)
+	r.Held.Add(key)
+	done(now, Stored)
+}
+
+func (r *rig) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, _ []peer.Contact, done func(peer.Time, bool)) {
+	r.askedToKeep = append(r.askedToKeep, keeper.ID)
+	r.elsewhere[key]++
+	done(now, true)
+}
+
+func (r *rig) AskToVouch(now peer.Time, keeper peer.Contact, key blob.Key, done func(peer.Time, bool)) {
+	done(now, keeper.ID == r.Self || slices.Contains(r.holders(key), keeper))
+}
+
+func (r *rig) Locate(now peer.Time, _ placement.Slice, done func(peer.Time, []peer.Info)) {
+	done(now, r.window)
+}
+
+func (r *rig) Delete(blob.Key)                        {}
+func (r *rig) Space() (used, limit int64)             { return int64(r.Held.Len()) << 20, int64(r.room) << 20 }
+func (r *rig) Banned(blob.Key) bool                   { return false }
+func (r *rig) Soon(now peer.Time, do func(peer.Time)) { r.alarms.Set(now, do) }
+
+func TestTheRarestBlobsAreFetchedFirst(t *testing.T) {
+	r := newRig(1, 1000)
+	for i := range 90 {
+		r.blob(1 + i%3)
+	}
+	r.run(2 * time.Second)
+	if len(r.fetched) != 90 || !slices.IsSortedFunc(r.fetched, func(a, b blob.Key) int { return r.elsewhere[a] - r.elsewhere[b] }) {
+		t.Errorf("%d of 90 were fetched, or not in order", len(r.fetched))
+	}
+}
+
+func TestLostBlobsAreAskedForWithinTheAllowanceAndHoldNothingUp(t *testing.T) {
+	r := newRig(1, 1000)
+	for range 500 {
+		r.blob(0)
+	}
+	r.run(time.Hour)
+	before, fresh := r.Stats().VainBytes, r.blob(3)
+	r.Want(r.now, fresh)
+	if r.run(2 * time.Second); !r.Held.Has(fresh) {
+		t.Error("a blob that could be had was kept waiting")
+	}
+	const period = 10 * time.Hour
+	r.run(period)
+	if rate := float64(r.Stats().VainBytes-before) / period.Seconds(); rate == 0 || rate > 1.1*NodePace().Retries.Rate {
+		t.Errorf("it spent %.0f B/s on blobs that nobody has", rate)
+	}
+}
+
+func TestAHolderWithNoRoomFindsOneStandInAndSheds(t *testing.T) {
+	r := newRig(1, 1)
+	r.Held.Add(r.blob(3))
+	r.blob(3)
+	if r.run(time.Minute); !slices.Equal(r.askedToKeep, []ring.ID{5}) || r.Shed() == 0 {
+		t.Errorf("it asked %v, and sheds %d", r.askedToKeep, r.Shed())
+	}
+}
+
+func TestSurplusGoesOnlyWhenCrowdedAndVouchedForByFourOthers(t *testing.T) {
+	for _, c := range []struct {
+		room, elsewhere int
+		goes            bool
+	}{{1, 4, true}, {1, 3, false}, {2, 5, false}} {
+		r := newRig(6, c.room)
+		r.Held.Add(r.blob(c.elsewhere))
+		if r.run(time.Minute); (r.Held.Len() == 0) != c.goes {
+			t.Errorf("%+v: it holds %d", c, r.Held.Len())
+		}
+	}
+}
