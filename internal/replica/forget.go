@@ -2,8 +2,8 @@ package replica
 
 import (
 	"slices"
+	"time"
 
-	"driftwood/internal/peer"
 	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
 )
@@ -15,26 +15,26 @@ import (
 //   - A fence stays behind: the node is cold there until its ledger is past every roster that it has sat in.
 //   - The node takes a new life, so whoever was still copying the names does not adopt the ledger.
 type forgetter struct {
-	idle   placement.Map[idleness] // at the last look
-	lookAt peer.Time
+	idle placement.Map[idleness] // at the last look
+	ran  time.Duration           // since then, in beats: a sleep gives nobody a chance to ask
 }
 
 type idleness bool
 
 func (i idleness) Equal(other idleness) bool { return i == other }
 
-// looksPerWriteOff makes a slice go 6 to 12 hours after it was left. Windows swing back for as long as a
-// neighbour reboots or a campus is cut off, and the names would then have to be fetched again.
+// looksPerWriteOff makes a slice go six hours or more after it was left. Until then the window may swing back.
+// And the clerk must hear this node's sign-offs first, or to those rosters it is as good as a lost disk.
 const looksPerWriteOff = 4
 
 // forgetIdleSlices forgets those that were idle at the last look, and are so now.
-func (n *Node) forgetIdleSlices(now peer.Time) {
+func (n *Node) forgetIdleSlices() {
 	f := &n.forgetter
-	if now < f.lookAt {
+	if f.ran += beatPeriod; f.ran < n.WriteOffAfter/looksPerWriteOff {
 		return
 	}
 	before := f.idle
-	f.idle, f.lookAt = placement.Map[idleness]{}, now+n.WriteOffAfter/looksPerWriteOff
+	f.idle, f.ran = placement.Map[idleness]{}, 0
 	for _, span := range n.piecesAlike() {
 		fence, idle := n.idleOn(span)
 		if !idle {

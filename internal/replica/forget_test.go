@@ -13,7 +13,7 @@ import (
 // leftBehind is a node that keeps no more. It knows a name, and a ledger of generation 5 in which it has no seat.
 func leftBehind() (*bench, blob.Key) {
 	b, key := newBench(nil), blob.KeyOf(nil)
-	b.node.WriteOffAfter = looksPerWriteOff * time.Minute
+	b.node.WriteOffAfter = looksPerWriteOff * time.Minute / (idleBeatPeriod / beatPeriod) // a look a minute
 	b.node.SetResting(true)
 	b.node.Start(0, Boot{})
 	b.node.learnNames(0, key)
