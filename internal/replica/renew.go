@@ -148,6 +148,7 @@ func (c *clerk) decide(now peer.Time) {
 			return ledger.Standing{Ledger: ledger.Found(next.RosterID, seats), Warm: true}
 		})
 		c.n.stats.WriteOffs++
+		c.budget.ForgiveBeyond(0) // the new roster takes no put until its seats have heard of it
 	}
 }
 
