@@ -34,6 +34,7 @@ Safety does not depend on the delay, but recovery does. With two seconds in plac
 were left in doubt. There a clerk of a passing view had collected the sign-offs, and then it and the signers all forgot before the true clerk asked. To that roster they were lost disks, and
 only a write-off would have ended it. So the delay counts running time alone, and is hundreds of times the minute in which a clerk finds a seat.
 
-STORMS
+And a roster now takes no put until its seats have heard of it. One storm showed a clerk that wrote seats off while its allowance was in debt, and for 35 s told nobody.
+A write-off now cancels the debt.
 
 A surplus copy keeps its arc's names for as long as it stays. So the table is bounded by the windows and the store, and no longer by the node's age.

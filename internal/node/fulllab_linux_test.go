@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"math/rand/v2"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,7 +22,6 @@ import (
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
-	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica"
 	"driftwood/internal/replica/placement"
@@ -40,7 +37,7 @@ var copiesEach = flag.Int("copies", 500_000, "for BenchmarkFullLabMachines: the 
 func BenchmarkFullLabMachines(b *testing.B) {
 	lab := &lab{B: b, Network: localtest.Start(b, 0)}
 	lab.Grow(peer.WindowSize, "--always-on")
-	probes := make([]string, 400)
+	probes := make([]string, 600)
 	for i := range probes {
 		probes[i] = lab.Put(lab.Nodes()[0], fmt.Append(nil, "probe ", i)).Key
 	}
@@ -66,13 +63,16 @@ func BenchmarkFullLabMachines(b *testing.B) {
 		lab.metric(typical, `copies{in="store"}`), lab.metric(typical, "names"), took)
 
 	time.Sleep(30 * time.Second)
-	lab.measureUpkeep("at rest", time.Minute)
-	lab.timeAnswers("full", typical, probes[200:])
+	lab.measureUpkeep("at rest", typical)
+	lab.timeAnswers("full", typical, probes[200:400])
 	lab.Kill(lab.Nodes()[(slices.Index(lab.Nodes(), typical)+1)%len(nodes)])
+	survivors := lab.Nodes()
 	lab.Grow(1, "--always-on")
-	for minute := range 3 {
-		lab.measureUpkeep(fmt.Sprint("minute ", minute+1, " after a neighbour's replacement"), time.Minute)
+	replacement := slices.DeleteFunc(lab.Nodes(), func(n *localnet.Node) bool { return slices.Contains(survivors, n) })[0]
+	for minute := range 5 {
+		lab.measureUpkeep(fmt.Sprint("minute ", minute+1, " after a neighbour's replacement"), replacement)
 	}
+	lab.timeAnswers("beside the replacement", typical, probes[400:])
 	b.Logf("its memory: %s", memoryOf(typical))
 	for _, node := range lab.Nodes() {
 		b.Logf("%.0f copies, %.0f names: %s", lab.metric(node, `copies{in="store"}`), lab.metric(node, "names"), memoryOf(node))
@@ -136,34 +136,18 @@ func (l *lab) fill(nodes []*localnet.Node, count int) {
 	l.must(group.Wait())
 }
 
-// addNames has storage write the records itself, as it does for copies that it finds at a start.
 func addNames(dataDir string, keys []blob.Key) error {
 	folder, err := vfs.OS(dataDir)
 	if err != nil {
 		return err
 	}
-	neverAnswers := []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")} // so it never becomes ready, and starts no upkeep
-	random, log := rand.New(rand.NewPCG(1, 1)), new(eagerJournal)
-	storage := replica.New(replica.Config{Overlay: overlay.New(0, overlay.Config{Rand: random, Join: neverAnswers}), Journal: log, Rand: random})
-	if log.Journal, _, err = journal.Open(folder, "journal", storage.Restore); err != nil {
+	log, _, err := journal.Open(folder, "journal", func([]byte) {})
+	if err != nil {
 		return err
 	}
 	defer log.Close()
-	for _, key := range keys {
-		storage.Stored(key)
-	}
-	storage.Start(0, replica.Boot{})
-	return log.Journal.Sync()
-}
-
-type eagerJournal struct{ *journal.Journal }
-
-func (j *eagerJournal) Sync(func(peer.Time, error)) {}
-
-func (j *eagerJournal) Append(record []byte) {
-	if j.Journal.Append(record); rand.N(100) == 0 {
-		_ = j.Journal.Sync() // the last one reports
-	}
+	replica.WriteNames(keys, log.Append)
+	return log.Sync()
 }
 
 func (l *lab) timeAnswers(state string, node *localnet.Node, probes []string) {
@@ -196,10 +180,16 @@ func (l *lab) timeAnswers(state string, node *localnet.Node, probes []string) {
 	}
 }
 
-func (l *lab) measureUpkeep(when string, period time.Duration) {
-	for name, rates := range l.rates(period, "maintenance_bytes_total", "name_bytes_total", "repaired_copies_total") {
-		slices.Sort(rates)
-		l.Logf("%s, %s a second: median %.0f, second highest %.0f, highest %.0f", when, name, rates[len(rates)/2], rates[len(rates)-2], rates[len(rates)-1])
+// measureUpkeep reads one minute, and tells one node from the rest. Messages are all that is not a body, so they include
+// the censuses and offers that arrange repairs, which the node does not count as maintenance.
+func (l *lab) measureUpkeep(when string, apart *localnet.Node) {
+	names := []string{"maintenance_bytes_total", "name_bytes_total", "message_bytes_total", "repaired_copies_total"}
+	rates := l.rates(time.Minute, names...)
+	i := slices.Index(l.Nodes(), apart)
+	for _, name := range names {
+		own, others := rates[name][i], slices.Delete(rates[name], i, i+1)
+		slices.Sort(others)
+		l.Logf("%s, %s a second: %.0f on the one; on the others, median %.0f and highest %.0f", when, name, own, others[len(others)/2], slices.Max(others))
 	}
 }
 

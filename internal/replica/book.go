@@ -92,7 +92,7 @@ func (n *Node) openBook(boot Boot) {
 			unnamed = append(unnamed, key)
 		}
 	}
-	writeNames(unnamed, n.record)
+	WriteNames(unnamed, n.record)
 }
 
 func (n *Node) seat() ledger.Seat { return ledger.Seat{ID: n.Self.ID, Tag: n.tag} }
@@ -114,7 +114,7 @@ func (n *Node) learnNames(now peer.Time, keys ...blob.Key) bool {
 			n.repair.Want(now, key)
 		}
 	}
-	writeNames(fresh, n.record)
+	WriteNames(fresh, n.record)
 	return true
 }
 
@@ -192,7 +192,7 @@ func (n *Node) rewriteJournal() {
 		}
 	}
 	for keys := n.names.Page(blob.Key{}, ring.Whole.Last, namesPerRecord); len(keys) > 0; {
-		writeNames(keys, func(record []byte) { records = append(records, record) })
+		WriteNames(keys, func(record []byte) { records = append(records, record) })
 		next := names.After(keys[len(keys)-1])
 		if next == (blob.Key{}) {
 			break
@@ -210,7 +210,8 @@ func (n *Node) rewriteJournal() {
 	n.Journal.Rewrite(records)
 }
 
-func writeNames(keys []blob.Key, emit func(record []byte)) {
+// WriteNames makes the journal's records for some names.
+func WriteNames(keys []blob.Key, emit func(record []byte)) {
 	for len(keys) > 0 {
 		count := min(len(keys), namesPerRecord)
 		w := append(make(wire.Writer, 0, 3+count*len(blob.Key{})), recordNames)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/peer"
 	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
 )
@@ -66,7 +65,7 @@ func TestANodeForgetsNothingThatIsInUse(t *testing.T) {
 		"a window": func(b *bench, _ blob.Key) { b.node.SetResting(false); b.node.SetStable(true) },
 		"a copy":   func(b *bench, key blob.Key) { b.node.Stored(key) },
 		"a merge": func(b *bench, _ blob.Key) {
-			b.node.merges = []*merge{{n: b.node, report: report{span: placement.Everything}, done: func(peer.Time, bool) {}}}
+			b.node.merges = []*merge{{n: b.node, report: report{span: placement.Everything}, pulling: true}}
 		},
 	} {
 		b, key := leftBehind()

@@ -156,7 +156,7 @@ func FuzzReceive(f *testing.F) {
 func FuzzRestore(f *testing.F) {
 	tag := []byte{recordTag, 0, 0, 0, 7}
 	f.Add(tag, ledgerRecord(placement.Everything, sampleLedger(2)))
-	writeNames([]blob.Key{{1}, {2}}, func(record []byte) { f.Add(tag, record) })
+	WriteNames([]blob.Key{{1}, {2}}, func(record []byte) { f.Add(tag, record) })
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		b := newBench(nil)
 		b.records = [][]byte{first, second}
