@@ -16,3 +16,20 @@ func TestALaptopWithNoViewYetWaitsBeforeItStores(t *testing.T) {
 		t.Error("it did not become a keeper, though there is none")
 	}
 }
+
+// largeFleet is an overlay whose first view of the keepers has only two of them.
+type largeFleet struct{ *bench }
+
+func (largeFleet) Population() float64 { return 60_000 }
+
+func TestANewcomerToALargeFleetStoresAtOnceOnlyIfOtherLaptopsDo(t *testing.T) {
+	for _, stable := range []bool{true, false} {
+		b := newBench(nil)
+		b.node.Overlay, b.keepers = largeFleet{b}, b.keepers[1:3]
+		b.keepers[0].Stable, b.keepers[1].Stable = true, stable
+		b.node.Start(0, Boot{})
+		if b.run(time.Second); b.node.Stats().Role.Keeper == stable {
+			t.Errorf("beside keepers that are all stable: %t, it is a keeper: %t", stable, stable)
+		}
+	}
+}

@@ -49,6 +49,7 @@ type post struct {
 }
 
 func (p post) Send(_ peer.Time, to peer.Contact, message []byte) int {
+	p.from.Cost = len(message)
 	p.later(func(now peer.Time) {
 		if i := int(to.ID >> 62); i == 0 {
 			p.node.Receive(now, p.from, message)

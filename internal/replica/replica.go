@@ -203,7 +203,7 @@ func (n *Node) Stats() Stats {
 	s.Missing, s.DeletedCopies = repairs.Missing, repairs.Deleted
 	s.Role, s.StableScarce, s.Names, s.Copies = n.duty.role, n.duty.needed, n.names.Len(), n.held.Len()
 	s.NameBytes = n.calls.Bytes(kindSplit) + n.calls.Bytes(kindList)
-	s.UpkeepBytes = n.upkeepBytes() + repairs.VainBytes
+	s.UpkeepBytes = n.upkeepBytes()
 	for _, c := range n.clerks {
 		s.Slices += c.span.Len()
 		s.SlicesRefusingPuts += c.refusing
@@ -212,9 +212,8 @@ func (n *Node) Stats() Stats {
 	return s
 }
 
-// upkeepBytes is all but those of package repair, which has an allowance of its own.
 func (n *Node) upkeepBytes() int64 {
-	total := n.stats.UpkeepBytes
+	total := n.stats.UpkeepBytes + n.repair.Stats().VainBytes
 	for _, kind := range []call.Kind{kindReport, kindSplit, kindList, kindVouch} {
 		total += n.calls.Bytes(kind)
 	}

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -216,5 +217,20 @@ func TestAGetEndsWhenItsLastTransferFails(t *testing.T) {
 	readers[1].Get(b, func(whole.Answer) {})
 	if s.Run(time.Minute); answer.Err == nil || answer.Wait <= 7*time.Second || answer.Wait > 8*time.Second {
 		t.Errorf("the get ended after %v with %v, want a failure in its eighth second", answer.Wait, answer.Err)
+	}
+}
+
+func TestTwoCrashesDoNotBringBackATinyRoster(t *testing.T) {
+	for victim := 1; victim < 6; victim++ {
+		t.Run(fmt.Sprint(victim), func(t *testing.T) {
+			s := story(t, shape{Size: 3, Campuses: 3})
+			for range 5 {
+				s.newcomer()
+			}
+			s.Run(10 * time.Second)
+			s.Machines[0].Destroy()
+			s.Machines[victim].Destroy()
+			s.demand(PutsWork, s.Await(30*time.Second, s.checkService))
+		})
 	}
 }
