@@ -59,3 +59,5 @@
 | replica: a founder that came back with an empty disk acknowledged a put by its roster of one, beside two old nodes that knew nothing of the slice; the rest said 404 | Storm seed 3003, once the excuse N9 had been narrowed | `TestAFounderDoesNotAcknowledgeOnItsOwnWord` |
 | repair: full holders that had sought stand-ins in vain were minutes in debt, and did not ask a keeper that had come by room | Storm seed 2364, at a later commit | `TestFullHoldersSoonFindAKeeperThatHasComeByRoom` |
 | repair: refusals on the way to a stand-in were charged as asking in vain, and a sweep that had waited for the allowance waited a minute more, so full holders were slow to replace a stand-in that died | Storm seed 5715, at a later commit | `TestFullHoldersSoonReplaceAStandInThatDies` |
+| replica: a new roster that lay over two runs and resembled no other was sent as a patch on itself, and so never arrived | `trial consortium`: one clerk at 16,340 B/s under plain churn | `TestAPatchedReportGivesEverySeat` |
+| replica: the last sign-off of a roster of three was known only to its seat and the clerk, so two crashes left doubt | Storm seed 246 | `TestTwoCrashesDoNotBringBackATinyRoster` |

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
 	"driftwood/internal/replica/ledger"
@@ -42,13 +44,13 @@ func (m *report) patch() {
 		for _, r := range run.Value.Ledger.Rosters {
 			if m.known[r.RosterID] {
 				bases = append(bases, r)
-			} else {
+			} else if !slices.ContainsFunc(unknown, func(u ledger.Roster) bool { return u.RosterID == r.RosterID }) {
 				unknown = append(unknown, r)
 			}
 		}
 	}
 	for _, r := range unknown {
-		if p, saves := ledger.PatchFor(r, bases); saves && !m.known[r.RosterID] && len(m.patches) < maxRuns {
+		if p, saves := ledger.PatchFor(r, bases); saves && len(m.patches) < maxRuns {
 			m.patches, m.known[r.RosterID] = append(m.patches, p), true
 		}
 		bases = append(bases, r)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"driftwood/internal/replica/call"
 	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
 )
 
 // nextSpan is the slices whose clerk is the keeper after the bench's node.
@@ -97,5 +99,34 @@ func TestALongMergeKeepsToTheBudgetAndTakesTheLedgerLast(t *testing.T) {
 	}
 	if b.run(4 * time.Minute); b.node.names.Len() != count || !b.isWarm() || len(m.unasked) == 0 {
 		t.Errorf("in the end: %d names, warm %t, %d reports", b.node.names.Len(), b.isWarm(), len(m.unasked))
+	}
+}
+
+func TestAPatchedReportGivesEverySeat(t *testing.T) {
+	seats := func(first, count int) (list []ledger.Seat) {
+		for i := range count {
+			list = append(list, ledger.Seat{ID: ring.ID(first + i), Tag: 1})
+		}
+		return list
+	}
+	// One proposal lies over two runs, and resembles both, one or neither of their rosters.
+	for _, first := range []int{108, 115, 500} {
+		clerk, reader := newBench(nil).node, newBench(nil).node
+		for i, span := range []placement.Span{{First: 0, Last: 9}, {First: 10, Last: 19}} {
+			old := ledger.Found(ledger.RosterID{Generation: 1, Lot: uint64(i)}, seats(100+5*i, 16))
+			reader.standings.Set(span, ledger.Standing{Ledger: old})
+			clerk.standings.Set(span, ledger.Standing{Ledger: old.With(ledger.Roster{RosterID: ledger.RosterID{Generation: 2}, Seats: seats(first, 16)})})
+		}
+		both := placement.Span{First: 0, Last: 19}
+		theirs := reader.composeReport(both, nil)
+		sent := clerk.composeReport(both, theirs.rosters())
+		sent.patch()
+		got, _ := decode[report](encode(sent))
+		reader.adopt(got)
+		for _, run := range reader.standings.In(both) {
+			if !slices.Equal(run.Value.Ledger.Newest().Seats, seats(first, 16)) {
+				t.Errorf("of the proposal from seat %d on, the reader has %v", first, run.Value.Ledger.Newest())
+			}
+		}
 	}
 }
