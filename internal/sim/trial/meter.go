@@ -61,6 +61,10 @@ func (f *fleet) meter(length time.Duration) (over int) {
 			f.Run(step)
 		}
 		for _, m := range f.Select(func(m *whole.Machine) bool { return !m.Destroyed }) {
+			if m.Process == nil { // the next one counts from zero
+				readings[m] = []usage{{wire: float64(m.WireBytes)}}
+				continue
+			}
 			if readings[m] == nil && at > 0 {
 				readings[m] = []usage{{}} // a newcomer's first minute has its joining too
 			}
