@@ -25,6 +25,13 @@ const (
 	farWeight = 3
 	// extraCandidates is how many more a round may try while the budget allows, as a newcomer's does.
 	extraCandidates = 6
+	// Trying a better finger for a slot that has one costs a handshake, and the larger the ring, the longer there
+	// are better ones to try. So that traffic does not grow with it, a node may try upgradeBurst at once, and
+	// then one in each upgradePace rounds (journal/simulator.md).
+	upgradeBurst, upgradePace = 64, 3
+	// keepAlive is when a near finger goes before the far ones. Its session would lapse at two minutes, and the
+	// 60 fingers of a very large ring take nearly that long to go round.
+	keepAlive = 100 * time.Second
 )
 
 // slotOf is the slot for a distance, or slotCount if it is too short for any.
@@ -77,13 +84,14 @@ func (r slotRanks) raise(slot int, to rank) {
 
 // fingers are a node's long links: for each slot at most one verified finger, and one candidate.
 type fingers struct {
-	port       *gossip.Port
-	rumours    gossip.Rumours
-	graves     *gossip.Tombstones
-	verified   table
-	candidates table
-	floor      uint64 // slots that end at or below this distance are left to the successors
-	thrift     bool   // on an empty budget: whether it is a candidate's turn
+	port        *gossip.Port
+	rumours     gossip.Rumours
+	graves      *gossip.Tombstones
+	verified    table
+	candidates  table
+	floor       uint64 // slots that end at or below this distance are left to the successors
+	thrift      bool   // on an empty budget: whether it is a candidate's turn
+	upgradeDebt int    // in rounds
 }
 
 func (f *fingers) slot(id ring.ID) int { return slotOf(f.port.Self.ID.DistanceTo(id)) }
@@ -172,6 +180,7 @@ func (f *fingers) round(now peer.Time) {
 	f.verified = slices.DeleteFunc(f.verified, unwanted)
 	f.candidates = slices.DeleteFunc(f.candidates, func(e entry) bool { return unwanted(e) || !f.beats(&e.Info, f.verified) })
 
+	f.upgradeDebt = max(0, f.upgradeDebt-1)
 	exchanges, candidates := 2, 1
 	switch level := f.port.Budget.Level(now); {
 	case level <= 0 || f.port.Saving(now):
@@ -189,7 +198,7 @@ func (f *fingers) round(now peer.Time) {
 		exchanges--
 	}
 	staleness := func(e *entry) time.Duration {
-		if e.Campus != f.port.Self.Campus {
+		if e.Campus != f.port.Self.Campus || now-e.Heard > keepAlive {
 			return farWeight * (now - e.Heard)
 		}
 		return now - e.Heard
@@ -207,13 +216,21 @@ func (f *fingers) askCandidates(now peer.Time, limit int) bool {
 	for _, wantHeld := range [...]bool{false, true} {
 		for i := len(f.candidates) - 1; i >= 0 && asked < limit; i-- { // far slots serve the most lookups
 			e := &f.candidates[i]
-			if _, held := f.holder(f.verified, e.ID); held == wantHeld && e.tries == 0 {
+			if _, held := f.holder(f.verified, e.ID); held == wantHeld && e.tries == 0 && (!held || f.affordUpgrade()) {
 				f.ask(now, e)
 				asked++
 			}
 		}
 	}
 	return asked > 0
+}
+
+func (f *fingers) affordUpgrade() bool {
+	if f.upgradeDebt >= upgradeBurst*upgradePace {
+		return false
+	}
+	f.upgradeDebt += upgradePace
+	return true
 }
 
 func (f *fingers) tick(now peer.Time) {
