@@ -31,6 +31,7 @@ type runCommand struct {
 	Seed      uint64   `help:"In place of the scenario's."`
 	NodeArg   []string `sep:"none" help:"An argument for every node, as --node-arg=--cache-size=8MiB."`
 	NodeEnv   []string `sep:"none" help:"A variable for every node, as GOMAXPROCS=2."`
+	Nice      bool     `help:"Run the nodes under nice, so that a busy machine still sends and times their load."`
 
 	Hosts     []string `group:"Many hosts" default:"127.0.0.1" help:"Every host, as NAME or NAME:FIRST-PORT. Each node that ever starts takes two ports."`
 	Host      int      `group:"Many hosts" help:"Which of them this is, from 0."`
@@ -64,7 +65,7 @@ func (c *runCommand) config() (config drive.Config, err error) {
 	if config.Hosts, err = resolve(c.Hosts); err != nil {
 		return config, err
 	}
-	config.Fleet = fleet.Config{Program: c.Driftwood, Dir: c.Data, Args: c.NodeArg, Env: c.NodeEnv}
+	config.Fleet = fleet.Config{Program: c.Driftwood, Dir: c.Data, Args: c.NodeArg, Env: c.NodeEnv, Nice: c.Nice}
 	config.Fleet.Authority, err = c.authority()
 	return config, err
 }

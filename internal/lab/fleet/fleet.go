@@ -25,6 +25,7 @@ type Config struct {
 	Dir       string         // for credentials, data folders and logs
 	Base      netip.AddrPort // this host's address and first port
 	Args, Env []string       // added to each node's
+	Nice      bool           // nodes yield the processors to the lab
 	Now       func() time.Duration
 	Record    func(record.Entry)
 }

@@ -81,7 +81,11 @@ func (f *Fleet) command(n *Node, addr netip.AddrPort, join []netip.AddrPort) (cm
 	if n.AlwaysOn {
 		args = append(args, "--always-on")
 	}
-	cmd = exec.Command(f.Program, append(args, f.Args...)...)
+	line := slices.Concat([]string{f.Program}, args, f.Args)
+	if f.Nice {
+		line = slices.Concat([]string{"nice", "-n", "15"}, line)
+	}
+	cmd = exec.Command(line[0], line[1:]...)
 	cmd.Env = append(os.Environ(), f.Env...)
 	dieWithLab(cmd)
 	return cmd, api
