@@ -1,9 +1,12 @@
 package node
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAnOverloadedNodeTakesOneThingAtATimeAndPutsLast(t *testing.T) {
-	const calm, overloaded = false, true
+	calm, lagging, overloaded := pressure{}, pressure{lag: lagForSearches}, pressure{overloaded: true}
 	var d door
 	expect := func(what string, admitted, want bool) {
 		t.Helper()
@@ -18,11 +21,31 @@ func TestAnOverloadedNodeTakesOneThingAtATimeAndPutsLast(t *testing.T) {
 	expect("a put alone", d.admitPut(0, overloaded), true)
 	expect("a search beside a put", d.admitSearch(overloaded), true)
 	d.endSearch()
-	d.endPut(0, true)
-	expect("a put just after a failure", d.admitPut(putRest-1, overloaded), false)
-	expect("a put after the rest", d.admitPut(putRest, overloaded), true)
+	d.endPut(0, 3*time.Second)
+	expect("a put soon after a slow one", d.admitPut(14*time.Second, overloaded), false)
+	expect("a put after the rest", d.admitPut(15*time.Second, overloaded), true)
 	for range 3 {
 		expect("a put in the calm", d.admitPut(0, calm), true)
-		expect("a search in the calm", d.admitSearch(calm), true)
+		expect("a put with some lag", d.admitPut(0, lagging), false)
+		expect("a search with some lag", d.admitSearch(lagging), true)
+	}
+}
+
+func TestOnePauseIsNoLagButAStandingQueueIs(t *testing.T) {
+	var g lagGauge
+	now := time.Now()
+	for range 1000 { // what arrived while the lid was closed
+		now = now.Add(time.Microsecond)
+		g.note(now, time.Minute)
+	}
+	if g.recent() > lagForPuts {
+		t.Errorf("one pause left a lag of %v", g.recent())
+	}
+	for range 20 {
+		now = now.Add(time.Second)
+		g.note(now, 2*lagForSearches)
+	}
+	if g.recent() <= lagForSearches {
+		t.Errorf("a standing queue shows as %v", g.recent())
 	}
 }

@@ -131,7 +131,7 @@ func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err er
 	if len(n.flights) >= maxFlights {
 		return nil, false, spool.ErrBusy
 	}
-	if !n.door.admitSearch(n.replica.Overloaded(now)) {
+	if !n.door.admitSearch(n.pressure(now)) {
 		return nil, false, errOverloaded
 	}
 	f = &flight{landed: make(chan struct{}), began: now, readers: 1}

@@ -64,12 +64,12 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	}
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		if !n.door.admitPut(now, n.replica.Overloaded(now)) {
+		if !n.door.admitPut(now, n.pressure(now)) {
 			answer(nil, errOverloaded)
 			return
 		}
-		put(now, key, receipt.Size, func(now peer.Time, holders []ring.ID, err error) {
-			n.door.endPut(now, err != nil)
+		put(now, key, receipt.Size, func(end peer.Time, holders []ring.ID, err error) {
+			n.door.endPut(now, end)
 			answer(holders, err)
 		})
 	})

@@ -16,7 +16,7 @@ import (
 // as the network might have.
 const inboxSize = 2048
 
-// staleAfter is how long a message may wait in the inbox. A caller gives up after about a second, for both
+// staleAfter is how long a message may wait in this machine. A caller gives up after about a second, for both
 // ways, so a node that works through an older backlog is busy and of use to nobody (journal/overload.md).
 const staleAfter = 500 * time.Millisecond
 
@@ -26,6 +26,7 @@ type sockets struct {
 	probe   *net.UDPConn // never read: it only knocks at others' firewalls
 	bulk    *bulk.Transport
 	dropped atomic.Int64
+	lag     lagGauge
 }
 
 func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) {
@@ -47,13 +48,13 @@ func (s *sockets) sendProbe(to netip.AddrPort, datagram []byte) {
 
 // serve runs until close. Messages are handled on a goroutine of their own, so that bodies keep
 // flowing while the layers check a signature or wait for their lock.
-func (s *sockets) serve(receive datagram.Handler) {
+func (s *sockets) serve(receive receiver) {
 	inbox := make(chan *arrival, inboxSize)
 	go func() {
 		defer close(inbox)
-		s.main.Serve(func(from netip.AddrPort, datagram []byte) {
+		s.main.Serve(func(from netip.AddrPort, waited time.Duration, datagram []byte) {
 			select {
-			case inbox <- &arrival{from, bytes.Clone(datagram), time.Now()}:
+			case inbox <- &arrival{from, bytes.Clone(datagram), time.Now().Add(-waited)}:
 			default:
 				s.dropped.Add(1)
 			}
@@ -62,6 +63,8 @@ func (s *sockets) serve(receive datagram.Handler) {
 	s.drain(inbox, time.Since, receive)
 }
 
+type receiver func(from netip.AddrPort, datagram []byte)
+
 type arrival struct {
 	from     netip.AddrPort
 	datagram []byte
@@ -69,9 +72,10 @@ type arrival struct {
 }
 
 // drain hands on what is still fresh, until the inbox is closed.
-func (s *sockets) drain(inbox <-chan *arrival, since func(time.Time) time.Duration, receive datagram.Handler) {
+func (s *sockets) drain(inbox <-chan *arrival, since func(time.Time) time.Duration, receive receiver) {
 	for a := range inbox {
-		if since(a.at) > staleAfter {
+		waited := since(a.at)
+		if s.lag.note(a.at.Add(waited), waited); waited > staleAfter {
 			s.dropped.Add(1)
 		} else {
 			receive(a.from, a.datagram)
@@ -83,3 +87,20 @@ func (s *sockets) close() error {
 	s.bulk.Close()
 	return errors.Join(s.main.Close(), s.probe.Close())
 }
+
+// lagGauge averages how long messages wait for this process. One goroutine notes, and any may read.
+type lagGauge struct {
+	mean    atomic.Int64
+	sampled time.Time
+}
+
+// note takes few samples and caps them, so that the backlog of one pause does not pass for an overload.
+func (g *lagGauge) note(now time.Time, waited time.Duration) {
+	const gap, ceiling, samples = 100 * time.Millisecond, 250 * time.Millisecond, 8
+	if now.Sub(g.sampled) >= gap {
+		g.sampled = now
+		g.mean.Add(int64(min(waited, ceiling)-g.recent()) / samples)
+	}
+}
+
+func (g *lagGauge) recent() time.Duration { return time.Duration(g.mean.Load()) }

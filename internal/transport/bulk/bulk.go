@@ -8,6 +8,7 @@ package bulk
 import (
 	"errors"
 	"io"
+	"net/netip"
 	"time"
 
 	"driftwood/internal/blob"
@@ -83,7 +84,7 @@ type Transport struct {
 func New(config Config) *Transport { return &Transport{newUploads(config), newDownloads(config)} }
 
 // Receive takes the socket's bulk datagrams. Where one came from says nothing: its key does.
-func (t *Transport) Receive(waited time.Duration, datagram []byte) {
+func (t *Transport) Receive(_ netip.AddrPort, waited time.Duration, datagram []byte) {
 	if pull.IsPull(datagram) {
 		t.uploads.receive(waited, datagram)
 	} else {

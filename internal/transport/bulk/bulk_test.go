@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"testing"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -45,7 +46,7 @@ func startNodeWith(t testing.TB, ip netip.Addr, open func(blob.Key) (Body, int64
 	}
 	transport := New(Config{Socket: socket, Open: open})
 	t.Cleanup(func() { socket.Close(); transport.Close() })
-	go socket.Serve(func(netip.AddrPort, []byte) {}, transport.Receive)
+	go socket.Serve(func(netip.AddrPort, time.Duration, []byte) {}, transport.Receive)
 	return testNode{transport, peer.Contact{Addr: socket.Addr()}}
 }
 

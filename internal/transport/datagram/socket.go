@@ -22,13 +22,10 @@ const (
 	maxBatch = 1 << 16
 )
 
-// A Handler takes a datagram, which is only valid during the call. It must not block for long:
-// nothing else is read meanwhile.
-type Handler func(from netip.AddrPort, datagram []byte)
-
-// A TimedHandler is also told how long the datagram waited in this machine, or zero if the system does not say.
-// Congestion control needs that, to tell a busy machine from a busy network.
-type TimedHandler func(waited time.Duration, datagram []byte)
+// A Handler takes a datagram, which is only valid during the call. It must not block for long: nothing else is
+// read meanwhile. It is told how long the datagram waited in this machine, or zero if the system does not say,
+// which tells a busy machine from a busy network.
+type Handler func(from netip.AddrPort, waited time.Duration, datagram []byte)
 
 // A batch is what one read brings: datagrams from one sender, all but the last of one size.
 type batch struct {
@@ -83,7 +80,7 @@ func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
 
 // Serve hands each datagram to link if its first byte is under 0x80, and else to bulk.
 // It returns once the socket is closed.
-func (s *Socket) Serve(link Handler, bulk TimedHandler) {
+func (s *Socket) Serve(link, bulk Handler) {
 	for {
 		b, err := s.system.read()
 		if errors.Is(err, net.ErrClosed) {
@@ -95,9 +92,9 @@ func (s *Socket) Serve(link Handler, bulk TimedHandler) {
 		}
 		for datagram := range slices.Chunk(b.bytes, b.size) {
 			if datagram[0] < firstBulkKind {
-				link(unmap(b.from), datagram)
+				link(unmap(b.from), b.waited, datagram)
 			} else {
-				bulk(b.waited, datagram)
+				bulk(unmap(b.from), b.waited, datagram)
 			}
 		}
 	}

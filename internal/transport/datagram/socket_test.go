@@ -22,8 +22,12 @@ func serve(t *testing.T, addr string) (*Socket, <-chan heard) {
 	}
 	t.Cleanup(func() { s.Close() })
 	log := make(chan heard, 256)
-	go s.Serve(func(from netip.AddrPort, datagram []byte) { log <- heard{"link", from, string(datagram)} },
-		func(_ time.Duration, datagram []byte) { log <- heard{by: "bulk", body: string(datagram)} })
+	go s.Serve(func(from netip.AddrPort, _ time.Duration, datagram []byte) {
+		log <- heard{"link", from, string(datagram)}
+	},
+		func(_ netip.AddrPort, _ time.Duration, datagram []byte) {
+			log <- heard{by: "bulk", body: string(datagram)}
+		})
 	return s, log
 }
 
