@@ -13,10 +13,11 @@ import (
 // A clerk looks after the slices whose first keeper this node is. It keeps their keepers' ledgers
 // merged (here), and their roster close to their window (renew.go). Two clerks do no harm.
 type clerk struct {
-	n      *Node
-	span   placement.Span
-	window []peer.Info
-	roll   []*correspondent // the window in order, then the seats outside it
+	n       *Node
+	span    placement.Span
+	window  []peer.Info
+	sitting []ledger.Seat    // on any roster of the span
+	roll    []*correspondent // the window in order, then the seats outside it
 
 	reviewAt peer.Time
 	startAt  peer.Time
@@ -126,7 +127,7 @@ func (c *clerk) audience(now peer.Time) []*correspondent {
 // callRoll brings the list of correspondents in line with the window and the ledgers.
 func (c *clerk) callRoll() {
 	old := c.roll
-	c.roll = nil
+	c.roll, c.sitting = nil, nil
 	enrol := func(contact peer.Contact, inWindow bool) {
 		if c.n.isSelf(contact.ID) || findCorrespondent(c.roll, contact.ID) != nil {
 			return
@@ -145,9 +146,10 @@ func (c *clerk) callRoll() {
 		enrol(k.Contact, true)
 	}
 	for _, run := range c.n.standings.In(c.span) {
-		for _, seat := range run.Value.Ledger.Sitting() {
-			enrol(peer.Contact{ID: seat.ID}, false)
-		}
+		c.sitting = append(c.sitting, run.Value.Ledger.Sitting()...)
+	}
+	for _, seat := range c.sitting {
+		enrol(peer.Contact{ID: seat.ID}, false)
 	}
 }
 
@@ -210,7 +212,7 @@ func (c *clerk) contact(now peer.Time, p *correspondent) {
 		}
 		p.Contact = at
 		mine := c.n.composeReport(c.span, c.knownTo(p))
-		mine.asClerk = true
+		mine.asClerk, mine.youSit = true, slices.ContainsFunc(c.sitting, func(s ledger.Seat) bool { return s.ID == p.ID })
 		mine.patch()
 		c.n.exchange(now, at, mine, &c.budget, func(now peer.Time, theirs *report) {
 			switch {

@@ -178,6 +178,7 @@ type report struct {
 	tag, life uint32
 	asClerk   bool
 	hasCopies bool
+	youSit    bool // the clerk has the reader on a roster, of which it may not know yet
 	behind    bool // in a reply with no runs: the caller's names will take a while, and a report will follow
 	span      placement.Span
 	digest    names.Digest
@@ -193,7 +194,7 @@ const maxRuns = 48
 func (m report) write(w *wire.Writer) {
 	w.U32(m.tag)
 	w.U32(m.life)
-	w.Flags(m.asClerk, m.hasCopies, m.behind)
+	w.Flags(m.asClerk, m.hasCopies, m.behind, m.youSit)
 	writeDigest(w, m.digest)
 	w.Uvarint(uint64(len(m.runs)))
 	known := ledger.Known{}
@@ -213,7 +214,7 @@ func (m report) write(w *wire.Writer) {
 
 func (m *report) read(r *wire.Reader) {
 	m.tag, m.life = r.U32(), r.U32()
-	r.Flags(&m.asClerk, &m.hasCopies, &m.behind)
+	r.Flags(&m.asClerk, &m.hasCopies, &m.behind, &m.youSit)
 	m.digest = readDigest(r)
 	for i := range r.Count(maxRuns) {
 		run := placement.Run[ledger.Standing]{Span: readSpan(r), Value: readStanding(r)}

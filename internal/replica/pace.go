@@ -79,7 +79,7 @@ func (n *Node) isHolderIn(span placement.Span) bool {
 }
 
 func (n *Node) isSeatedIn(theirs report) bool {
-	return slices.ContainsFunc(append(n.standings.In(theirs.span), theirs.runs...), func(run placement.Run[ledger.Standing]) bool {
+	return theirs.youSit || slices.ContainsFunc(n.standings.In(theirs.span), func(run placement.Run[ledger.Standing]) bool {
 		return run.Value.Ledger.Seats(n.seat())
 	})
 }
