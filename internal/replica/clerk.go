@@ -184,61 +184,68 @@ func (c *clerk) agreesWith(p *correspondent, standings []placement.Run[ledger.St
 	return true
 }
 
+// contact exchanges reports with a correspondent, and first looks for it if its address is in doubt.
 func (c *clerk) contact(now peer.Time, p *correspondent) {
 	p.calling = true
-	heard := func(now peer.Time, account *report) {
-		p.calling, p.account, p.silent, p.heardAt = false, account, account == nil, now
-		p.behind = ledger.Seat{}
-		if account != nil {
-			c.n.noteStray(now, p.Contact, *account)
-		}
-		if c.agreesWith(p, c.n.standings.In(c.span)) {
-			p.tries = 0
-		}
-		p.notUntil = now + min(beatPeriod<<min(p.tries, 8)-beatPeriod, refresh)
-		switch p.tries++; {
-		case p.silent && p.inWindow:
-			p.notUntil += reviewGap
-			c.n.Overlay.Doubt(now, p.ID)
-		case p.silent: // looking for it is dear, and it reports by itself if it comes back
-			p.notUntil = now + min(firstSeekGap<<min(2*(p.tries-1), 8), max(refresh, time.Duration(len(c.roll)-len(c.window))*seekGap))
-		}
-		c.reviewAt = 0
-	}
-	call := func(now peer.Time, at peer.Contact, found bool) {
-		if !found {
-			heard(now, nil)
-			return
-		}
-		p.Contact = at
-		mine := c.n.composeReport(c.span, c.knownTo(p))
-		mine.asClerk, mine.youSit = true, slices.ContainsFunc(c.sitting, func(s ledger.Seat) bool { return s.ID == p.ID })
-		mine.patch()
-		c.n.exchange(now, at, mine, &c.budget, func(now peer.Time, theirs *report) {
-			switch {
-			case theirs == nil:
-				heard(now, nil)
-			case theirs.behind:
-				p.calling, p.account, p.silent, p.heardAt = false, nil, true, now
-				p.behind, p.notUntil, c.reviewAt = ledger.Seat{ID: p.ID, Tag: theirs.tag}, now+refresh, 0
-			default:
-				c.n.merge(now, &merge{from: at, report: *theirs}, func(now peer.Time, merged bool) {
-					if !merged {
-						theirs = nil
-					}
-					heard(now, theirs)
-				})
-			}
-		})
-	}
 	if p.inWindow || p.Addr.IsValid() && !p.silent {
-		call(now, p.Contact, true)
+		c.call(now, p)
 		return
 	}
 	const lookupCost = 1000 // bytes, with its first contacts
 	c.budget.Spend(now, lookupCost)
 	c.n.stats.UpkeepBytes += lookupCost
-	c.n.seeker.seek(now, p.ID, call)
+	c.n.seeker.seek(now, p.ID, func(now peer.Time, at peer.Contact, found bool) {
+		if !found {
+			c.heard(now, p, nil)
+			return
+		}
+		p.Contact = at
+		c.call(now, p)
+	})
+}
+
+func (c *clerk) call(now peer.Time, p *correspondent) {
+	mine := c.n.composeReport(c.span, c.knownTo(p))
+	mine.asClerk, mine.youSit = true, slices.ContainsFunc(c.sitting, func(s ledger.Seat) bool { return s.ID == p.ID })
+	mine.patch()
+	c.n.exchange(now, p.Contact, mine, &c.budget, func(now peer.Time, theirs *report) {
+		if theirs == nil || theirs.behind {
+			c.heard(now, p, theirs)
+			return
+		}
+		c.n.merge(now, &merge{from: p.Contact, report: *theirs}, func(now peer.Time, merged bool) {
+			if !merged {
+				theirs = nil
+			}
+			c.heard(now, p, theirs)
+		})
+	})
+}
+
+// heard ends a contact: with a report that has been merged, with one that says "behind", or with none.
+func (c *clerk) heard(now peer.Time, p *correspondent, theirs *report) {
+	p.calling, p.account, p.silent, p.behind, p.heardAt, c.reviewAt = false, nil, true, ledger.Seat{}, now, 0
+	switch {
+	case theirs == nil && p.inWindow:
+		p.notUntil = now + p.backOff() + reviewGap
+		c.n.Overlay.Doubt(now, p.ID)
+	case theirs == nil: // looking for it is dear, and it reports by itself if it comes back
+		p.notUntil = now + min(firstSeekGap<<min(2*p.tries, 8), max(refresh, time.Duration(len(c.roll)-len(c.window))*seekGap))
+	case theirs.behind:
+		p.behind, p.notUntil = ledger.Seat{ID: p.ID, Tag: theirs.tag}, now+refresh
+	default:
+		p.account, p.silent = theirs, false
+		c.n.noteStray(now, p.Contact, *theirs)
+		if c.agreesWith(p, c.n.standings.In(c.span)) {
+			p.tries = 0
+		}
+		p.notUntil = now + p.backOff()
+	}
+	p.tries++
+}
+
+func (p *correspondent) backOff() time.Duration {
+	return min(beatPeriod<<min(p.tries, 8)-beatPeriod, refresh)
 }
 
 // knownTo is the rosters whose seats a correspondent need not be sent. If that is a wrong guess, its
