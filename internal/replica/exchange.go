@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"driftwood/internal/peer"
@@ -37,8 +38,11 @@ func (m *report) rosters() ledger.Known {
 	return known
 }
 
-// patch puts patches in place of the seats that the report would give in full. It changes m.known.
+// patch puts patches in place of the seats that the report would give in full.
 func (m *report) patch() {
+	known := ledger.Known{}
+	maps.Copy(known, m.known)
+	m.known = known
 	var bases, unknown []ledger.Roster
 	for _, run := range m.runs {
 		for _, r := range run.Value.Ledger.Rosters {
@@ -88,7 +92,7 @@ func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, rep
 	}
 	m := &merge{from: from.Contact, report: theirs}
 	m.onHold = func(now peer.Time) { reply(now, report{tag: n.tag, life: n.life, behind: true}) }
-	if n.isBehindOn(theirs.span, from.ID) {
+	if n.isBehindOn(theirs.span, from.ID) || theirs.forHelp && n.debt(now, 0) > 0 {
 		m.onHold(now)
 		return
 	}

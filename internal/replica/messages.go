@@ -178,8 +178,9 @@ type report struct {
 	tag, life uint32
 	asClerk   bool
 	hasCopies bool
+	forHelp   bool // it only wants names, which it can as well get elsewhere
 	youSit    bool // the clerk has the reader on a roster, of which it may not know yet
-	behind    bool // in a reply with no runs: the caller's names will take a while, and a report will follow
+	behind    bool // in a reply with no runs: this must wait for the allowance, and a clerk will get a report then
 	span      placement.Span
 	digest    names.Digest
 	runs      []placement.Run[ledger.Standing]
@@ -194,7 +195,7 @@ const maxRuns = 48
 func (m report) write(w *wire.Writer) {
 	w.U32(m.tag)
 	w.U32(m.life)
-	w.Flags(m.asClerk, m.hasCopies, m.behind, m.youSit)
+	w.Flags(m.asClerk, m.hasCopies, m.behind, m.youSit, m.forHelp)
 	writeDigest(w, m.digest)
 	w.Uvarint(uint64(len(m.runs)))
 	known := ledger.Known{}
@@ -214,7 +215,7 @@ func (m report) write(w *wire.Writer) {
 
 func (m *report) read(r *wire.Reader) {
 	m.tag, m.life = r.U32(), r.U32()
-	r.Flags(&m.asClerk, &m.hasCopies, &m.behind, &m.youSit)
+	r.Flags(&m.asClerk, &m.hasCopies, &m.behind, &m.youSit, &m.forHelp)
 	m.digest = readDigest(r)
 	for i := range r.Count(maxRuns) {
 		run := placement.Run[ledger.Standing]{Span: readSpan(r), Value: readStanding(r)}

@@ -31,8 +31,8 @@ const (
 	deadSeats, newSeats = 2, 3
 	largeRoster         = 16
 	driftLimit          = 5 * time.Minute
-	// Within renewalGap of the last, it takes twice as many. One death reaches 24 clerks at once, and each
-	// such wave costs a keeper a fifth of a minute's maintenance.
+	// Within renewalGap of the last, it takes one more dead, or twice as many new. One death reaches 24 clerks
+	// at once, and each such wave costs a keeper a tenth of a minute's maintenance.
 	renewalGap = 45 * time.Second
 	// stillFor is about how far apart a view notices deaths of the same instant.
 	stillFor = 3 * time.Second
@@ -192,7 +192,7 @@ func (c *clerk) outgrown(now peer.Time, r ledger.Roster, seats []ledger.Seat) bo
 		return dead+added > 0
 	}
 	if now-c.renewedAt < renewalGap {
-		return dead >= 2*deadSeats || added >= 2*newSeats
+		return dead > deadSeats || added >= 2*newSeats
 	}
 	return dead >= deadSeats || added >= newSeats
 }

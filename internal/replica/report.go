@@ -90,6 +90,7 @@ func (n *Node) reportToClerks(now peer.Time) {
 
 // tell sends a report unasked, and merges the one that comes back.
 func (n *Node) tell(now peer.Time, to peer.Contact, mine report) {
+	mine.patch()
 	n.reporter.underway++
 	n.exchange(now, to, mine, &n.reporter.budget, func(now peer.Time, theirs *report) {
 		n.reporter.underway--
