@@ -20,6 +20,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [placement.md](placement.md) | Why not three successors. |
 | [annex.md](annex.md) | Puts after half the fleet vanishes, and after the founder does. |
 | [forgetting.md](forgetting.md) | Dropping the names of arcs that a keeper has left. |
+| [upkeep.md](upkeep.md) | The busiest node's maintenance: what it is made of, and what is left. |
 | [capacity.md](capacity.md) | Whether 400 TB fits, and survives. |
 | [disk.md](disk.md), [node-shell.md](node-shell.md) | The store, and the shell around the protocols. |
 | [forged-ledgers.md](forged-ledgers.md) | What a lying member can still do. |
