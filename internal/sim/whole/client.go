@@ -27,6 +27,7 @@ type Blob struct {
 	destroyed []peer.Time
 	neglected time.Duration // for which it has been short of copies while repair could run
 	lost      bool
+	haunted   bool // see history.haunts
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.

@@ -16,6 +16,7 @@ type history struct {
 	writeOffs        []writeOff
 	rollbacks        []rollback
 	clones           [][2]*Machine
+	ghosts           []ghost
 
 	foundings int
 	lineage   map[ledger.RosterID]int // the earliest founding that each roster descends from, counted from 1
@@ -28,6 +29,12 @@ type writeOff struct {
 }
 
 type rollback struct{ before, after disk }
+
+// A ghost is the last ledgers of a clone that is gone. Its sign-offs live on, in the name of a seat that may never have made them.
+type ghost struct {
+	of      *Machine
+	ledgers []placement.Run[ledger.Standing]
+}
 
 // A convert is a node that, on some slices, has known of a later founding alone.
 type convert struct {
@@ -51,7 +58,8 @@ func (p *Process) watchLedgers() {
 		p.m.w.After(0, func() {
 			p.watching = false
 			p.noteWriteOffs()
-			p.m.w.history.traceLineage(p)
+			_, p.m.ledgers = p.Replica.Ledgers()
+			p.m.w.history.traceLineage(p.m)
 		})
 	}
 }
@@ -96,8 +104,28 @@ func (h *history) endClones(m *Machine) {
 			return false
 		}
 		h.rollbacks = append(h.rollbacks, rollback{twins[0].disk, twins[1].disk}, rollback{twins[1].disk, twins[0].disk})
+		survivor := twins[1-slices.Index(twins[:], m)]
+		h.ghosts = append(h.ghosts, ghost{survivor, m.ledgers})
 		return true
 	})
+}
+
+// haunts reports, at an acknowledgement, whether a seat has taken the name for a roster that its clone had left.
+func (h *history) haunts(b *Blob) bool {
+	return slices.ContainsFunc(h.ghosts, func(g ghost) bool {
+		return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
+			return g.of.disk.knows(name) && newestOpen(g.of.ledgers, name).Compare(newestOpen(g.ledgers, name)) < 0
+		})
+	})
+}
+
+func newestOpen(ledgers []placement.Run[ledger.Standing], name blob.Key) ledger.RosterID {
+	for _, run := range ledgers {
+		if run.Contains(placement.SliceOf(name)) {
+			return run.Value.Ledger.NewestOpen().RosterID
+		}
+	}
+	return ledger.RosterID{}
 }
 
 func (h *history) noteFounding(p *Process) {
@@ -108,9 +136,8 @@ func (h *history) noteFounding(p *Process) {
 
 // traceLineage has each new roster descend from those beside it. One that stands alone is a write-off's,
 // which has an excuse of its own.
-func (h *history) traceLineage(p *Process) {
-	_, runs := p.Replica.Ledgers()
-	for _, run := range runs {
+func (h *history) traceLineage(m *Machine) {
+	for _, run := range m.ledgers {
 		founding := 0
 		for _, r := range run.Value.Ledger.Rosters {
 			if known := h.lineage[r.RosterID]; known != 0 && (founding == 0 || known < founding) {
@@ -123,7 +150,7 @@ func (h *history) traceLineage(p *Process) {
 			}
 		}
 		if founding > 1 {
-			h.converts[convert{p.m.ID, run.Span}] = true
+			h.converts[convert{m.ID, run.Span}] = true
 		}
 	}
 }

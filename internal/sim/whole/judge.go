@@ -67,14 +67,14 @@ func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
 	if slices.Contains(w.unnamed, b) {
 		w.Break(ThreeCopies, "%v acknowledged %v, whose name no disk has synced", by, b)
 	}
-	b.Acked = true
+	b.Acked, b.haunted = true, b.haunted || w.history.haunts(b)
 }
 
 func (w *World) judgeFalseNotFound(by *Machine, b *Blob) {
 	switch h := &w.history; {
 	case h.wroteOff(b):
 		w.Excused[WrittenOff]++
-	case h.forgot(b):
+	case h.forgot(b), b.haunted:
 		w.Excused[RolledBack]++
 	case h.foundedApart(b):
 		w.Excused[FoundedAgain]++

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
+	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
 )
 
@@ -38,6 +40,7 @@ type Machine struct {
 	number           int
 	addr             netip.AddrPort
 	disk             disk
+	ledgers          []placement.Run[ledger.Standing] // as last seen
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
 }
