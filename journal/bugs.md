@@ -61,3 +61,4 @@
 | repair: refusals on the way to a stand-in were charged as asking in vain, and a sweep that had waited for the allowance waited a minute more, so full holders were slow to replace a stand-in that died | Storm seed 5715, at a later commit | `TestFullHoldersSoonReplaceAStandInThatDies` |
 | replica: a new roster that lay over two runs and resembled no other was sent as a patch on itself, and so never arrived | `trial consortium`: one clerk at 16,340 B/s under plain churn | `TestAPatchedReportGivesEverySeat` |
 | replica: the last sign-off of a roster of three was known only to its seat and the clerk, so two crashes left doubt | Storm seed 246 | `TestTwoCrashesDoNotBringBackATinyRoster` |
+| replica: after a dozen overlapping cuts, clerks waited a minute for their allowance at each step of ending the doubt, and polls minutes for theirs | Storm seed 9736, at a later commit | `TestAClerkInDebtStillCallsSeatsThatItHasJustHeardOf`, `TestPollsSeekSeatsAgainSoonAfterManyWereSoughtInVain` |

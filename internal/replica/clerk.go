@@ -91,10 +91,23 @@ func (c *clerk) work(now peer.Time) {
 	}
 	c.revision = c.n.revision
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
-	// The operator's order does not wait, or it could lapse.
+	// The operator's order does not wait, or it could lapse; nor does doubt that everybody is there to end.
 	c.budget.ForgiveBeyond(refresh)
-	if c.budget.Allows(now) || now < c.n.writeOffUntil {
+	healed := c.doubting > 0 && !slices.ContainsFunc(c.roll, func(p *correspondent) bool { return p.silent })
+	if c.budget.Allows(now) || now < c.n.writeOffUntil || healed {
 		c.holdRound(now)
+	} else if c.doubting > 0 {
+		c.followLeads(now)
+	}
+}
+
+// followLeads calls the seats that a round's answers have named for the first time. After a long cut each
+// may name more, and a wait for the allowance at every step would add up to minutes of doubt.
+func (c *clerk) followLeads(now peer.Time) {
+	for _, p := range c.roll {
+		if !p.inWindow && !p.calling && !p.silent && p.account == nil {
+			c.contact(now, p)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ const (
 	maxLeadsPerWitness = 8
 	// Each seat beyond a cut costs a lookup, in every poll. This bounds those that find nobody.
 	vainSeekRate, vainSeekBurst = 0.2, peer.WindowSize // a second, and at once
+	// vainSeekDebt is how long that may keep up the doubt once the cut has healed.
+	vainSeekDebt = 30 * time.Second
 )
 
 func (n *Node) newPoll(kind call.Kind, q question) *poll {
@@ -164,6 +166,7 @@ func (p *poll) seekSeats(now peer.Time) {
 				p.askAll(now, contacts{at}, 1)
 			} else {
 				p.n.vainSeeks.Spend(now, 1)
+				p.n.vainSeeks.ForgiveBeyond(vainSeekDebt)
 			}
 			p.n.alarms.Set(now, func(now peer.Time) { // not from inside this loop
 				p.waiting--
