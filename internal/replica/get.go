@@ -106,7 +106,9 @@ func (g *get) widen(now peer.Time) {
 			g.finish(now, errors.New("most machines are answering late or not at all"))
 			return
 		}
-		g.n.repolls.Spend(now, 1)
+		if g.n.calls.Strained(now) { // else it pays only if it fails
+			g.n.repolls.Spend(now, 1)
+		}
 	}
 	p := g.n.newPoll(kindInquire, g.question())
 	p.heard = func(now peer.Time, t testimony, reply call.Reply) {

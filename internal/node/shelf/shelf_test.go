@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -191,6 +192,17 @@ func TestACrowdThatComesAtOnceCostsOneRead(t *testing.T) {
 		}
 		if reads := slow.opens.Load(); reads != 1 {
 			t.Errorf("%d reads", reads)
+		}
+	})
+}
+
+func TestAStalledSmallBodyEarnsNoMoreTime(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.sends = nil
+		b.fetch(replica.ForClient)
+		synctest.Wait()
+		if extra := b.WireTime(key); extra <= 0 || extra > time.Second {
+			t.Errorf("%d bytes may take %v", len(body), extra)
 		}
 	})
 }

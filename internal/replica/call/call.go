@@ -62,6 +62,7 @@ type Endpoint struct {
 	served  served
 	late    share // of all calls
 	slow    share // of the replies
+	usual   usual
 	bytes   [kindMask + 1]int64
 }
 
@@ -196,7 +197,7 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 	}
 	// After a sign that the peer is at work, the time is the work's and not the network's.
 	if frame == frameReply && !c.heard && c.to.ID != e.self.ID {
-		e.slow.note(now, now-c.began > firstRetry)
+		e.slow.note(now, e.usual.note(now, now-c.began))
 	}
 	c.unanswered, c.heard = 0, true
 	e.gauge(now, c, now-c.began > firstRetry+laterRetry)

@@ -192,8 +192,9 @@ func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
 		lost      func(call, datagram int) bool
 		congested bool
 	}{
-		"most peers are cut off":  {func(call, _ int) bool { return call%4 != 0 }, false},
-		"first tries are dropped": {func(_, datagram int) bool { return datagram == 1 }, true},
+		"most peers are cut off": {func(call, _ int) bool { return call%4 != 0 }, false},
+		"it has become slow":     {func(call, datagram int) bool { return call >= 20 && datagram == 1 }, true},
+		"it was always slow":     {func(_, datagram int) bool { return datagram == 1 }, false},
 	} {
 		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
 		var now peer.Time

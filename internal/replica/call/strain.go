@@ -39,12 +39,36 @@ func (s *share) note(now peer.Time, yes bool) {
 	}
 }
 
+// usual is how long replies take at this node over minutes, so that being far from everybody is not congestion.
+type usual struct {
+	mean    time.Duration
+	samples int
+	at      peer.Time
+}
+
+// note reports whether a reply was slow.
+func (u *usual) note(now peer.Time, took time.Duration) (slow bool) {
+	const (
+		memory  = 2 * time.Minute
+		ceiling = 500 * time.Millisecond // no overload, however long, becomes usual
+		factor  = 2
+	)
+	weight := min(float64(now-u.at)/float64(memory), shareWeight)
+	if u.samples < 1/shareWeight {
+		u.samples++
+		weight = 1 / float64(u.samples)
+	}
+	u.mean += time.Duration(weight * float64(min(took, ceiling)-u.mean))
+	u.at = now
+	return took > max(firstRetry, factor*u.mean)
+}
+
 // Strained reports whether most recent calls were late or got no answer. Then it is hardly the peers that have
 // failed: this node is cut off from them, or there is an overload. Work that can wait should.
 func (e *Endpoint) Strained(now peer.Time) bool { return e.late.level(now) > strainedAbove }
 
-// Congested reports whether many of the replies that did come were slow. Crashes and cuts silence some peers and
-// leave the rest as quick as ever, so this tells of queues, which asking again or asking others only lengthens.
+// Congested reports whether many of the replies that did come were unusually slow. Crashes and cuts silence some
+// peers and leave the rest as quick as ever, so this tells of queues, which asking again or asking others only lengthens.
 func (e *Endpoint) Congested(now peer.Time) bool { return e.slow.level(now) > congestedAbove }
 
 // Troubled is Strained or Congested: either way, a reply that is overdue says little about its sender.
