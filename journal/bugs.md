@@ -62,3 +62,6 @@
 | replica: a new roster that lay over two runs and resembled no other was sent as a patch on itself, and so never arrived | `trial consortium`: one clerk at 16,340 B/s under plain churn | `TestAPatchedReportGivesEverySeat` |
 | replica: the last sign-off of a roster of three was known only to its seat and the clerk, so two crashes left doubt | Storm seed 246 | `TestTwoCrashesDoNotBringBackATinyRoster` |
 | replica: after a dozen overlapping cuts, clerks waited a minute for their allowance at each step of ending the doubt, and polls minutes for theirs | Storm seed 9736, at a later commit | `TestAClerkInDebtStillCallsSeatsThatItHasJustHeardOf`, `TestPollsSeekSeatsAgainSoonAfterManyWereSoughtInVain` |
+| node: a get whose small body kept stalling could outstay the 10 s by its transfer's whole grace | Reading for the cause of late answers in a split of 6,000 nodes | `TestAStalledSmallBodyEarnsNoMoreTime` |
+| lab: hosts whose nodes were all down skipped their share of the read-back | The second run on 60,000 nodes | `TestHostsWithNodesShareTheWholeReadBack` |
+| call: a node that was merely far from the others counted as congested, and rationed its polls | The audit, with round trips of 180 to 320 ms | `TestSlowRepliesAreCongestionAndSilenceIsNot` |

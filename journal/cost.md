@@ -38,3 +38,26 @@ a surprise: the fourth holder, seeing the name, took a census of the whole windo
 | **Count the other three holders first** | Chosen. The window is asked only if they have under three copies. |
 | Tiny bodies inside the offer | Not built. It would save the pull, which is a few percent, and have four holders read their disks where one does. |
 | Ask fewer than four holders | Not built. It would save handshakes, but the size is not known beforehand, and large blobs' slowest 1% rests on it. |
+
+With both, 3,160 nodes on ten VMs took 79 puts a second for each VM at 51% busy, which is about **28 ms a put**, against 65. That fleet is larger than the first,
+so its puts meet more strangers. It also had the timer slack, and its data on the VMs' own disks and not on a loop device, so the gain is not the code's alone.
+A get is only a little cheaper than it was.
+
+## A split
+
+The same fleet, at one and a half times the consortium's rate of gets, was 46% busy under churn, and 74 to 85% for the first 20 s of a split.
+A profile of the smaller side showed lookups and polls at first, and then repair, which was over a quarter of the nodes' time: each side restores four
+copies of all that it can reach. Then it fell back to 45%, with the cut still there. [overload.md](overload.md) has what bounds the polls.
+Repair yields only to congestion, so a split of a fuller network would stay busy for longer.
+
+## Wrong guesses
+
+- *The disk and the garbage collector.* Syncs were under a tenth of the nodes' time in a fill, and collection about 2%.
+- *The lab itself.* It took 2% of a VM under gets. But it had no more claim on a full machine than any one node, so overloaded runs partly measured the lab. Hence `--nice`.
+- *Raw calls would remove the monitor thread.* It fell from 16% to 10%: timers, files and HTTP still wake it.
+
+## 2,000 processes on one machine
+
+On one eight-core VM, which is five times as dense, the lab's `churn` is too much: at 99% busy, 10.7% of gets were in time. It recovered in the calm, and lost nothing.
+With a fifth of the gets and of the fill (200 gets a second) it was 73% busy and held every promise: 99.993% of gets in time, at a p50 / p99 of 12 / 297 ms.
+The second run also had `--nice`, and the door that goes by lag.

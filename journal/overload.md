@@ -2,10 +2,10 @@
 
 An independent check ([lab.md](lab.md)) pinned 100 real nodes, at 100 gets and 10 puts a second, to one core
 for 55 s, and then gave them four. They never recovered. We found the loop that kept them down, and broke it.
-The same then befell 6,000 nodes on real machines, and took two more changes. **A fleet now recovers, but slowly, and an overloaded
-one answers late:** see the end.
+The same then befell 6,000 nodes on real machines, and took two more changes, and then [a door](#a-door). **A fleet now recovers within half a minute, but
+on a machine with no processor to spare a few answers still take over ten seconds:** see the end.
 
-All runs were on one shared machine, mostly 60 to 95% busy, and pinning does not keep other work off a core.
+The first runs were on one shared machine, mostly 60 to 95% busy, and pinning does not keep other work off a core.
 Runs of one build differ widely, so every one is listed.
 
 ## The loop
@@ -93,14 +93,38 @@ as long, does not hedge, polls for few of its gets, and puts off its upkeep. Sep
 itself the larger the fleet is. We did not measure these apart. With 6,000 nodes and a fill that the machines could take, the minute
 after the split had 99.985% of gets in time.
 
+## A door
+
+Strain has two faults. It cannot tell a cut from an overload, so it must not refuse anybody. And it sets in only when most calls take half a second, whereas a get
+polls after 150 ms: between the two, every get costs ten. So a node now has two more signs, and [rations](../docs/storage.md#under-strain) what multiplies work.
+
+- **Congestion** is the share of the replies that do come which are slow. A cut leaves those quick, so neither of its sides is turned away.
+  At first slow meant over 200 ms. With round trips of 180 to 320 ms every node was then congested for ever, and 30% of 404s became 503s. Now it also means twice the usual.
+- **Lag** is how long messages wait in this machine, by the kernel's stamp. Before, a starved node took a backlog in its socket for fresh.
+- **The door.** With strain and congestion together, or with lag, a node runs one search at a time, and takes a put only when idle and rested. The rest get 503 at once.
+- **Rations.** About one get in twenty may poll early, and seeks that find nobody are paid for.
+
+`driftwood-lab run flood` puts 3,160 nodes on ten six-core VMs. For 45 s it offers 4,740 puts a second, each tried up to four times, and later
+15,800 gets a second. The usual 1,580 gets go on between. Each row is one run, on the same VMs.
+
+| Gets in 2 s | Under the puts | The next 30 s | The next 20 s | Under the gets | The next 30 s | Puts taken in their flood | Answers over 11 s |
+|---|---|---|---|---|---|---|---|
+| Before | 6.6% | 27% | 74% | 3.2% | 90% | 2.7% | 71,330 |
+| [Cheaper puts](cost.md), rations, a door that goes by calls | 7.5% | 37% | 95.6% | 7.4% | 98.7% | 11.8% | 35,087 |
+| And by lag; the nodes under `nice` | 32% | 80% | 99.5% | 47% | 98.7% | 1.6% | 389 |
+| **And a longer rest between puts** | 32% | 80% | 99.8% | 48% | 98.7% | 2.1% | **222** |
+
+In the first two rows the lab was starved too, and could not send most of the load, so they are not quite the same test, and their late answers are partly its own.
+We did not measure lag and `nice` apart. The longer rest made no clear difference. No run gave wrong bytes or a false 404.
+
+After the flood of gets the fleet is well in 5 s. After the puts it takes 25 s: they are still being retried, and a third of the gets then ask for
+blobs that were refused, each at the price of a 404. That is probably also what kept [the 60,000](scale.md) down after their fill, of which three quarters was refused.
+
 ## What is left
 
-The first two points are from the pinned 100 nodes, which were not run again with the budget and strain.
-
-- Only one run in six of the final build met both limits. Puts come back last. Storage's upkeep is high for a minute or more
-  after the overload (1.8 MB/s for the fleet in two samples), and may now be the largest load.
-- Every starved run breaks the check's "answers in contract". In the first, answers took over ten seconds.
-- Nothing turns work away at the door. A node takes on every get and put, however many it is already failing. That is the next thing to try.
-- With strain, `term-start` on a machine that other work kept 85 to 94% busy fell to 50% of gets in time after its cut, and stayed there.
-  The run counts as invalid, but shows that a fleet with no CPU to spare does not dig itself out.
-- The regression tests each pin one mechanism. The simulators do not model a shortage of CPU, so none tests the collapse itself.
+- **`flood` still fails.** 222 answers of over a million took over 11 s: a process that gets no processor cannot even refuse in time.
+  And the last run took 98.7% of puts half a minute after their flood, where it asks for 99%.
+- Under a flood of puts hardly any succeed, and most gets are late. A publisher that bounds its puts in flight, as the lab's fill does, never gets there.
+- Only Linux stamps datagrams. Elsewhere lag is the wait in the inbox alone.
+- The pinned 100 nodes were not run again. Only one run in six had met both limits, before the budget, strain and the door.
+- The regression tests each pin one mechanism, and none the rations. The simulators do not model a shortage of CPU, so none tests the collapse itself.
