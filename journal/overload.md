@@ -102,6 +102,7 @@ polls after 150 ms: between the two, every get costs ten. So a node now has two 
   At first slow meant over 200 ms. With round trips of 180 to 320 ms every node was then congested for ever, and 30% of 404s became 503s. Now it also means twice the usual.
 - **Lag** is how long messages wait in this machine, by the kernel's stamp. Before, a starved node took a backlog in its socket for fresh.
 - **The door.** With strain and congestion together, or with lag, a node runs one search at a time, and takes a put only when idle and rested. The rest get 503 at once.
+  It does so only if a get or put has just failed: without that, an audit on a machine 94% busy had 2% of its puts refused.
 - **Rations.** About one get in twenty may poll early, and seeks that find nobody are paid for.
 
 `driftwood-lab run flood` puts 3,160 nodes on ten six-core VMs. For 45 s it offers 4,740 puts a second, each tried up to four times, and later

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 	"time"
+
+	"driftwood/internal/replica"
 )
 
 func TestAnOverloadedNodeTakesOneThingAtATimeAndPutsLast(t *testing.T) {
@@ -14,21 +16,27 @@ func TestAnOverloadedNodeTakesOneThingAtATimeAndPutsLast(t *testing.T) {
 			t.Fatalf("%s: admitted is %v", what, admitted)
 		}
 	}
-	expect("the first search", d.admitSearch(overloaded), true)
-	expect("a second", d.admitSearch(overloaded), false)
+	for range 2 {
+		expect("a search while none has failed", d.admitSearch(0, overloaded), true)
+		d.endSearch(0, 0, replica.Got{Err: replica.ErrNotFound})
+		expect("a search after a 404", d.admitSearch(0, overloaded), true)
+	}
+	d.endSearch(0, 0, replica.Got{Err: errTooSlow})
+	expect("a second search", d.admitSearch(0, overloaded), false)
 	expect("a put beside a search", d.admitPut(0, overloaded), false)
-	d.endSearch()
+	d.endSearch(0, 0, replica.Got{})
 	expect("a put alone", d.admitPut(0, overloaded), true)
-	expect("a search beside a put", d.admitSearch(overloaded), true)
-	d.endSearch()
-	d.endPut(0, 3*time.Second)
+	expect("a search beside a put", d.admitSearch(0, overloaded), true)
+	d.endSearch(0, 0, replica.Got{})
+	d.endPut(0, 3*time.Second, nil)
 	expect("a put soon after a slow one", d.admitPut(14*time.Second, overloaded), false)
 	expect("a put after the rest", d.admitPut(15*time.Second, overloaded), true)
 	for range 3 {
 		expect("a put in the calm", d.admitPut(0, calm), true)
 		expect("a put with some lag", d.admitPut(0, lagging), false)
-		expect("a search with some lag", d.admitSearch(lagging), true)
+		expect("a search with some lag", d.admitSearch(0, lagging), true)
 	}
+	expect("a put long after the last failure", d.admitPut(failureMemory, overloaded), true)
 }
 
 func TestOnePauseIsNoLagButAStandingQueueIs(t *testing.T) {

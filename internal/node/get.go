@@ -131,14 +131,14 @@ func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err er
 	if len(n.flights) >= maxFlights {
 		return nil, false, spool.ErrBusy
 	}
-	if !n.door.admitSearch(n.pressure(now)) {
+	if !n.door.admitSearch(now, n.pressure(now)) {
 		return nil, false, errOverloaded
 	}
 	f = &flight{landed: make(chan struct{}), began: now, readers: 1}
 	n.flights[key] = f
 	n.replica.Get(now, key, func(now peer.Time, got replica.Got) {
 		delete(n.flights, key)
-		n.door.endSearch()
+		n.door.endSearch(f.began, now, got)
 		if f.err = got.Err; f.err == nil && f.readers > 0 {
 			f.body = n.shelf.InHand(key)
 			f.how = api.Fetched{Hops: got.Hops, Steps: f.steps(now, got)}

@@ -69,7 +69,7 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 			return
 		}
 		put(now, key, receipt.Size, func(end peer.Time, holders []ring.ID, err error) {
-			n.door.endPut(now, end)
+			n.door.endPut(now, end, err)
 			answer(holders, err)
 		})
 	})
