@@ -146,8 +146,11 @@ func addNames(dataDir string, keys []blob.Key) error {
 		return err
 	}
 	defer log.Close()
-	replica.WriteNames(keys, log.Append)
-	return log.Sync()
+	for batch := range slices.Chunk(keys, 100_000) { // a journal bounds what waits for a sync
+		replica.WriteNames(batch, log.Append)
+		err = cmp.Or(err, log.Sync())
+	}
+	return err
 }
 
 func (l *lab) timeAnswers(state string, node *localnet.Node, probes []string) {
