@@ -41,8 +41,12 @@ The busiest minute, step by step, in one run each. Every change gives a seed ano
 | Short renewals | 2,483 | 5,758 | 7,674 | 10,903 | 9,644 |
 | 3,400 B/s with the overlay; pages of 108 names, not 256 | 2,607 | 5,246 | 6,990 | 9,759 | 8,937 |
 | **At 3196321, seed 1** | 3,418 | **5,273** | **7,697** | **13,460** | **7,015** |
+| Seed 2 | 3,475 | 4,738 | **7,745** | **12,041** | **8,168** |
+| Seed 3 | 3,822 | 4,660 | **5,892** | **10,276** | **6,812** |
 
-The last rows also have the overlay's own changes, and relayed names. Storage's mean over all nodes fell from about 490 to 160 B/s in the split, and from 160 to 90 after it.
+The last rows also have the overlay's own changes, and relayed names. The churn follows a fill of 600 puts a second; we think that lost relays raised it, but did not trace that.
+The members that a crowd joins through are drawn at random here, and [are over the budget](bursts.md) if they are few.
+Storage's mean over all nodes fell from about 490 to 160 B/s in the split, and from 160 to 90 after it.
 
     driftwood-sim trial consortium --nodes 1200 --always-on 10 --blobs 36000 --seed 1
 
@@ -55,16 +59,20 @@ With no always-on machines, under 4% churn (`trial upkeep`, 200 nodes, three see
 | **And three dead seats renew within 45 s, not four** | 337 to 438 | 3,782 to 4,425 | 0.55 to 0.65; 0.03 to 0.07% |
 
 At 1,200 such nodes the busiest of 49,867 minutes took 4,373, of which 3,029 was the overlay's. It had been 5,237.
+With a tenth always on, the busiest of 49,941 took 2,540. With 400,000 names on 50 keepers (`full-stores`), it took 4,011, while one was being replaced.
+Storm seeds 1 to 1,000 broke no promise at 3196321.
 
 ## What it costs
 
-A keeper with 7,200 names to learn is seated after some minutes, and not seconds. So after a lost site, rosters stay a fifth short for longer. Before help and the annex,
+A keeper with 7,200 names to learn is seated after some minutes, and not seconds; at some 55 names a second, a full lab machine's three million would take 15 hours.
+So after a lost site, rosters stay a fifth short for longer. Before help and the annex,
 a split 150 s later had 94 to 99% of puts taken, against 100%; now it is 100% in every run. In the first 5 s of a boot, absent keys got 404 in 93 to 100% of tries over six runs,
 against 49 to 100%. Doubt ends as soon as it did after a heal and after a write-off.
 
 ## What failed
 
 - *Pacing everybody alike.* Seats that were behind after a heal let the operator's order lapse (`busy-split`), and holders could not repair what they had no names for.
+  Two later runs still had 3 to 5% of absent keys refused after the order. Now a seat is told that it sits, and while an order is in force neither it nor a clerk waits.
 - *Dropping a merge for slices that are not ours,* at once: a new keeper's view is still empty then, so all 24 clerks timed out. It now gets 20 s.
 - *Patches* shipped with [a bug](bugs.md) that 600 storms missed. The new trial showed it as one clerk at 16,340 B/s.
 
@@ -72,5 +80,5 @@ against 49 to 100%. Doubt ends as soon as it did after a heal and after a write-
 
 - Batching the reports of adjacent clerks. Each pair of keepers shares just one clerk's slices, so there is nothing to batch without fewer clerks.
 - Pacing a new clerk's own names, about 500 B/s of the crowd's busiest minute. It would renew nothing meanwhile, and rosters would be staler.
-- Pacing reports. In a split the overlay alone takes 4,300 B/s on the busiest keeper, and puts wait for the renewals.
+- Pacing reports. In a split the overlay alone takes 4,000 B/s or more on the busiest keeper, and puts wait for the renewals.
 - Set reconciliation by sketches. After a heal a clerk still pays for fingerprints with each of 23 keepers, which is most of that column.
