@@ -65,3 +65,4 @@
 | node: a get whose small body kept stalling could outstay the 10 s by its transfer's whole grace | Reading for the cause of late answers in a split of 6,000 nodes | `TestAStalledSmallBodyEarnsNoMoreTime` |
 | lab: hosts whose nodes were all down skipped their share of the read-back | The second run on 60,000 nodes | `TestHostsWithNodesShareTheWholeReadBack` |
 | call: a node that was merely far from the others counted as congested, and rationed its polls | The audit, with round trips of 180 to 320 ms | `TestSlowRepliesAreCongestionAndSilenceIsNot` |
+| lab: a survey that began as a campus was lost waited for each of its nodes, and saw no other for a minute | A run on 6,000 nodes, whose ring seemed not to mend | None |

@@ -114,6 +114,9 @@ type Figures struct {
 	Unmetered   int64  `json:"nodes_unmetered"`
 	CPU         Mean   `json:"host_cpu_percent"`
 	Memory      Mean   `json:"host_memory_percent"`
+	// A bound on the puts in flight held some back, and kept others from being made at all.
+	PutsHeldBack int64 `json:"puts_held_back"`
+	PutsForgone  int64 `json:"puts_forgone"`
 	// Troubles counts the failed requests by kind and outcome.
 	Troubles map[string]int64 `json:"troubles"`
 }
@@ -156,6 +159,11 @@ func (j *judge) measure() {
 			}
 		}
 	}
+	for i, p := range j.Phases {
+		if p.Load.PutsInFlight > 0 {
+			j.countHeldBack(i)
+		}
+	}
 	for _, n := range j.ring {
 		for _, l := range n.lives {
 			if f := j.report.Phases[j.PhaseAt(l.from)]; l.ready != forever {
@@ -165,6 +173,20 @@ func (j *judge) measure() {
 			}
 		}
 	}
+}
+
+func (j *judge) countHeldBack(phase int) {
+	const slack = 100 * time.Millisecond // for the lab's own timers
+	from, to := j.Span(phase)
+	f, first, end := j.report.Phases[phase], j.Due(from), j.Due(to)
+	f.PutsForgone = int64(end - first)
+	j.each(func(_ *host, e record.Entry) {
+		if first <= e.Blob && e.Blob < end && !e.Flags.Has(record.Again) {
+			if f.PutsForgone--; e.At > j.PutTime(phase, e.Blob)+slack {
+				f.PutsHeldBack++
+			}
+		}
+	}, record.Put)
 }
 
 func (j *judge) step(t time.Duration) *Figures {

@@ -31,7 +31,10 @@ func (r *Report) String() string {
 		}
 	})
 	b.WriteString("Waits are rounded up, by 9% at most. A mean has its largest term in brackets.\n\n")
-	for _, f := range r.Phases {
+	for i, f := range r.Phases {
+		if r.judge.Phases[i].Load.PutsInFlight > 0 {
+			fmt.Fprintf(&b, "%s: the bound in flight held %d puts back for over 0.1 s, and %d more were never made\n", f.Name, f.PutsHeldBack, f.PutsForgone)
+		}
 		troubles := slices.SortedFunc(maps.Keys(f.Troubles), func(a, b string) int {
 			return cmp.Or(cmp.Compare(f.Troubles[b], f.Troubles[a]), cmp.Compare(a, b))
 		})

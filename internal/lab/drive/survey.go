@@ -27,7 +27,7 @@ func (d *driver) survey() {
 	for due := d.begun; d.sleepUntil(due); due = max(due+d.Fleet.Survey.Duration(), d.now()) {
 		cpu, memory := gauge.read()
 		d.log.Add(record.Entry{Kind: record.Beat, At: d.now(), N: cpu, IDs: [3]record.ID{record.ID(memory)}})
-		inParallel(surveyors, d.fleet.Awake(), func(t fleet.Target) {
+		d.askAwake(func(t fleet.Target) {
 			ctx, cancel := context.WithTimeout(d.ctx, statusPatience)
 			defer cancel()
 			asked := d.now()
@@ -47,6 +47,17 @@ func (d *driver) survey() {
 	}
 }
 
+// askAwake passes over the nodes that are hit before their turn. Waiting for each of a lost campus would
+// keep the others' answers out of the record for a minute.
+func (d *driver) askAwake(ask func(fleet.Target)) {
+	listed := d.now()
+	inParallel(surveyors, d.fleet.Awake(), func(t fleet.Target) {
+		if _, hit := d.fleet.HitSince(t.Node, listed); !hit {
+			ask(t)
+		}
+	})
+}
+
 type meterReading struct {
 	at    time.Duration
 	bytes int64
@@ -58,7 +69,7 @@ func (d *driver) meter(phase int) {
 	if !d.sleepUntil(end) {
 		return
 	}
-	inParallel(surveyors, d.fleet.Awake(), func(t fleet.Target) {
+	d.askAwake(func(t fleet.Target) {
 		a := t.Maintenance(d.ctx)
 		if _, hit := d.fleet.HitSince(t.Node, end); hit {
 			return
