@@ -113,7 +113,7 @@ polls after 150 ms: between the two, every get costs ten. So a node now has two 
 | Before | 6.6% | 27% | 74% | 3.2% | 90% | 2.7% | 71,330 |
 | [Cheaper puts](cost.md), rations, a door that goes by calls | 7.5% | 37% | 95.6% | 7.4% | 98.7% | 11.8% | 35,087 |
 | And by lag; the nodes under `nice` | 32% | 80% | 99.5% | 47% | 98.7% | 1.6% | 389 |
-| **And a longer rest between puts** | 32% | 80% | 99.8% | 48% | 98.7% | 2.1% | **222** |
+| And a longer rest between puts | 32% | 80% | 99.8% | 48% | 98.7% | 2.1% | 222 |
 
 In the first two rows the lab was starved too, and could not send most of the load, so they are not quite the same test, and their late answers are partly its own.
 We did not measure lag and `nice` apart. The longer rest made no clear difference. No run gave wrong bytes or a false 404.
@@ -125,6 +125,7 @@ blobs that were refused, each at the price of a 404. That is probably also what 
 
 - **`flood` still fails.** 222 answers of over a million took over 11 s: a process that gets no processor cannot even refuse in time.
   And the last run took 98.7% of puts half a minute after their flood, where it asks for 99%.
+- It was not run again after congestion became relative and the door began to wait for a failure. Both let more in as a flood begins.
 - Under a flood of puts hardly any succeed, and most gets are late. A publisher that bounds its puts in flight, as the lab's fill does, never gets there.
 - Only Linux stamps datagrams. Elsewhere lag is the wait in the inbox alone.
 - The pinned 100 nodes were not run again. Only one run in six had met both limits, before the budget, strain and the door.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -325,5 +326,21 @@ func TestThePlotAndTheJSONAreWellFormed(t *testing.T) {
 		} else if err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestABoundedFillSaysWhatItHeldBack(t *testing.T) {
+	y := soundStory(t)
+	y.header.Scenario.Phases[0].Load = scenario.Load{Puts: 0.1, PutsInFlight: 1} // four are due, 2.5 s apart
+	run := new(Run)
+	for host, entries := range y.hosts {
+		var file bytes.Buffer
+		y.header.Host = host
+		if err := errors.Join(record.Write(&file, y.header, entries), run.Add(&file)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if fill := run.Judge(0).Phases[0]; fill.PutsHeldBack != 1 || fill.PutsForgone != 2 {
+		t.Errorf("%d held back and %d never made, want 1 and 2", fill.PutsHeldBack, fill.PutsForgone)
 	}
 }
