@@ -91,30 +91,22 @@ func (c *clerk) work(now peer.Time) {
 	}
 	c.revision = c.n.revision
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
-	// The operator's order does not wait, or it could lapse; nor does doubt that everybody is there to end.
+	// The operator's order does not wait, or it could lapse; nor does doubt, which may take many rounds to end.
+	// Each correspondent's own back-off still paces those.
 	c.budget.ForgiveBeyond(refresh)
-	healed := c.doubting > 0 && !slices.ContainsFunc(c.roll, func(p *correspondent) bool { return p.silent })
-	if c.budget.Allows(now) || now < c.n.writeOffUntil || healed {
+	if c.budget.Allows(now) || now < c.n.writeOffUntil || c.doubting > 0 {
 		c.holdRound(now)
-	} else if c.doubting > 0 {
-		c.followLeads(now)
-	}
-}
-
-// followLeads calls the seats that a round's answers have named for the first time. After a long cut each
-// may name more, and a wait for the allowance at every step would add up to minutes of doubt.
-func (c *clerk) followLeads(now peer.Time) {
-	for _, p := range c.roll {
-		if !p.inWindow && !p.calling && !p.silent && p.account == nil {
-			c.contact(now, p)
-		}
 	}
 }
 
 // holdRound calls every correspondent that has something to learn, or has not been heard for too long.
 func (c *clerk) holdRound(now peer.Time) {
 	mine := c.n.standings.In(c.span)
+	longest := c.longestSeekGap()
 	for _, p := range c.audience(now) {
+		if !p.inWindow { // as seats come back, the rest are sought sooner
+			p.notUntil = min(p.notUntil, p.heardAt+longest)
+		}
 		switch wanted := p.heardAt < c.freshFrom; {
 		case p.calling, !wanted && now-p.heardAt < refresh && c.agreesWith(p, mine):
 		case now < p.notUntil && !(wanted && (!p.silent || c.recount)):
@@ -243,7 +235,7 @@ func (c *clerk) heard(now peer.Time, p *correspondent, theirs *report) {
 		p.notUntil = now + p.backOff() + reviewGap
 		c.n.Overlay.Doubt(now, p.ID)
 	case theirs == nil: // looking for it is dear, and it reports by itself if it comes back
-		p.notUntil = now + min(firstSeekGap<<min(2*p.tries, 8), max(refresh, time.Duration(len(c.roll)-len(c.window))*seekGap))
+		p.notUntil = now + min(firstSeekGap<<min(2*p.tries, 8), c.longestSeekGap())
 	case theirs.behind:
 		p.behind, p.notUntil = ledger.Seat{ID: p.ID, Tag: theirs.tag}, now+refresh
 	default:
@@ -255,6 +247,17 @@ func (c *clerk) heard(now peer.Time, p *correspondent, theirs *report) {
 		p.notUntil = now + p.backOff()
 	}
 	p.tries++
+}
+
+// longestSeekGap grows with the seats that are being sought in vain.
+func (c *clerk) longestSeekGap() time.Duration {
+	var gap time.Duration
+	for _, p := range c.roll {
+		if p.silent && !p.inWindow {
+			gap += seekGap
+		}
+	}
+	return max(refresh, gap)
 }
 
 func (p *correspondent) backOff() time.Duration {

@@ -69,3 +69,22 @@ func TestPollsSeekSeatsAgainSoonAfterManyWereSoughtInVain(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastMissingSeatsAreSoughtWithinAMinute(t *testing.T) {
+	l := newLoggedBench()
+	for i := range ring.ID(4) {
+		l.learnRoster(100 * (i + 1))
+	}
+	l.run(100 * time.Second) // each has been sought three times, and is not due for minutes
+	for _, c := range l.node.clerks {
+		for _, p := range c.roll {
+			if !p.inWindow && p.ID != 100 {
+				p.silent, p.calling = false, true // it has been found
+			}
+		}
+	}
+	before := l.sought[100]
+	if l.run(refresh); l.sought[100] == before {
+		t.Error("it waits as long as when a hundred were missing")
+	}
+}
