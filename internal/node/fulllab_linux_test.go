@@ -49,9 +49,15 @@ func BenchmarkFullLabMachines(b *testing.B) {
 		lab.Kill(node)
 	}
 	lab.fill(nodes, *copiesEach*peer.WindowSize/placement.Copies)
-	for _, node := range nodes {
-		lab.restart(node)
+	lab.restart(nodes[0])
+	var starting errgroup.Group // together, or the first few would take themselves for the holders of everything
+	for _, node := range nodes[1:] {
+		starting.Go(func() error {
+			_, err := lab.Add(b.Context(), node.Spec)
+			return err
+		})
 	}
+	lab.must(starting.Wait())
 	lab.must(lab.AwaitRing(localtest.Context(b)))
 	typical := lab.typical()
 	lab.Kill(typical)
@@ -190,7 +196,7 @@ func (l *lab) measureUpkeep(when string, apart *localnet.Node) {
 	rates := l.rates(time.Minute, names...)
 	i := slices.Index(l.Nodes(), apart)
 	for _, name := range names {
-		own, others := rates[name][i], slices.Delete(rates[name], i, i+1)
+		own, others := rates[name][i], slices.Concat(rates[name][:i], rates[name][i+1:])
 		slices.Sort(others)
 		l.Logf("%s, %s a second: %.0f on the one; on the others, median %.0f and highest %.0f", when, name, own, others[len(others)/2], slices.Max(others))
 	}
