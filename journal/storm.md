@@ -69,14 +69,50 @@ These are many because storms destroy up to four fifths of a fleet at once, and 
 ## Ten thousand seeds
 
 Seeds 1 to 10,000 at 99476b3, with the deadline back at 150 s. **None gave wrong bytes, a false 404 outside the excused cases, an
-acknowledgement short of three synced copies, or a loss outside them.** Six missed a deadline, and none of these has been traced:
+acknowledgement short of three synced copies, or a loss outside them.** Six missed a deadline:
 
-| Seeds | Missed |
+| Seeds | Missed | Cause |
+|---|---|---|
+| 8612 | A blob stayed at one copy. | A census named the strays of its first key alone. Behind a lost blob, the stray with the last copy was **never** asked. |
+| 4108 | Three copies, not four, after 150 s. | A stray that had answered its clerk did not report, and the clerk noted only those that reported. |
+| 421, 3602 | The same. | Full disks had run the allowance for asking in vain into debt, which outlasted them. |
+| 4716 | One node was never ready. | Its one finger had died, and a node does not check fingers until it is placed. |
+| 9264 | A get was unanswered after 11 s. | Its transfer failed after the search's limit, and it then waited for its poll. |
+
+So two of the six were not slowness: nothing would have ended them. Each has a story that fails on the old code.
+
+## A second reading of the excuses
+
+Three excuses were wider than [the promises](../docs/promises.md), and were narrowed.
+
+| Excuse | It was | It is |
+|---|---|---|
+| N2 | Any three lost disks, in a fleet of any size. | That, and each clerk in doubt must have no ledger, or a roster with a quorum that is really gone. |
+| N2, failing disks | Every failing disk in the world counted against every keeper's view. | Only those in that view. The case itself is sound: a keeper that cannot sync gets no seat. |
+| N4, clones | Once a clone was destroyed its empty disk differed on every name, for ever. | The names that the two differed on while both existed. |
+| N9 | Any false 404 after a second founding. | Three nodes must have followed the second founding alone, on this key's slice or its annex. |
+
+Narrowing N9 found a **false 404** (seed 3003 at 61d4276). A founder that was back with an empty disk acknowledged a put by its
+roster of one, on an island with old nodes that knew nothing of the slice. A roster of one or two now needs three warm witnesses.
+
+Our first rule for clones was wrong, and seed 8609 at 4642865 failed it. A clone signed a roster off and was destroyed; its original,
+on an island, then took a name as the last of that roster's quorum. Nobody can know of that, so it is N4. The excuse now also
+covers a name that a seat took for a roster which its clone had left (0f192a5).
+
+Left as they were: N3 is narrowed to the slice and not in time, and "nothing lost" is not judged where stores are tight.
+
+## Sweeps while the protocol changed
+
+12,500 more seeds, in five parts at five commits, broke seven verdicts: the two above, and these. [bugs.md](bugs.md) has the fixes.
+
+| Seed, at | Cause |
 |---|---|
-| 421, 3602, 4108 | A blob had three copies, not four, 150 s into the calm. |
-| 8612 | A blob still had one copy. This is the one to look at first. |
-| 4716 | One node was not ready after 40 rounds. |
-| 9264 | A get was unanswered after 11 s. |
+| 2364, 61d4276; 5715, 8e7d2e1 | A full holder's allowance was in debt when a keeper came by room, or a stand-in died. |
+| 9736, 4642865 | A dozen overlapping cuts left up to 42 rosters on a slice, and every clerk in debt. |
+| 12242, e794751 | A seat that was missed just after a heal was next sought 92 s later. |
+| 10617, e794751 | With the write-off cut to 40 s, nodes forgot slices after 10 s, before any clerk had their sign-offs. |
+
+Most are the old mistake again: **a debt from a fault that is paid after the fault has ended.**
 
 ## Half of 200 nodes vanish
 
@@ -100,6 +136,14 @@ usurp lookups: a seventh each. There was no wrong answer.
 |---|---|---|---|---|---|
 | 10% | 100% of 3,691 | 99.89% | 828 ms (334) | 95.3% | 32% |
 | none | 100% of 3,613 | 99.70% | 1,148 ms (341) | 96.3% | 42% |
+
+Again at f268c20, with a tenth always on. There was no wrong answer.
+
+| Seed | Gets | Within 2 s | p99 (all honest) | Puts | Absent keys given 404 |
+|---|---|---|---|---|---|
+| 1 | 100% of 3,661 | 99.81% | 669 ms (322) | 97.2% | 75% |
+| 2 | 100% of 3,668 | 99.78% | 813 ms (326) | 98.7% | 33% |
+| 3 | 100% of 3,531 | 99.52% | 720 ms (315) | 97.0% | 75% |
 
 One liar in a window who offers an absent key turns its 404 into 503. We left that: he could as well claim the name, and one
 honest node's word for a name must always count. We did not trace the refused puts. Nobody here forges a ledger.
