@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
 )
@@ -15,8 +16,9 @@ import (
 //   - A fence stays behind: the node is cold there until its ledger is past every roster that it has sat in.
 //   - The node takes a new life, so whoever was still copying the names does not adopt the ledger.
 type forgetter struct {
-	idle placement.Map[idleness] // at the last look
-	ran  time.Duration           // since then, in beats: a sleep gives nobody a chance to ask
+	idle     placement.Map[idleness] // at the last look
+	ran      time.Duration           // since then, in beats: a sleep gives nobody a chance to ask
+	lookedAt peer.Time               // however short the write-off, a clerk needs a refresh to come round
 }
 
 type idleness bool
@@ -28,13 +30,13 @@ func (i idleness) Equal(other idleness) bool { return i == other }
 const looksPerWriteOff = 4
 
 // forgetIdleSlices forgets those that were idle at the last look, and are so now.
-func (n *Node) forgetIdleSlices() {
+func (n *Node) forgetIdleSlices(now peer.Time) {
 	f := &n.forgetter
-	if f.ran += beatPeriod; f.ran < n.WriteOffAfter/looksPerWriteOff {
+	if f.ran += beatPeriod; f.ran < n.WriteOffAfter/looksPerWriteOff || now < f.lookedAt+refresh {
 		return
 	}
 	before := f.idle
-	f.idle, f.ran = placement.Map[idleness]{}, 0
+	f.idle, f.ran, f.lookedAt = placement.Map[idleness]{}, 0, now
 	for _, span := range n.piecesAlike() {
 		fence, idle := n.idleOn(span)
 		if !idle {

@@ -75,3 +75,11 @@ func TestANodeForgetsNothingThatIsInUse(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeGivesItsClerkTimeHoweverShortTheWriteOff(t *testing.T) {
+	b, key := leftBehind()
+	b.node.WriteOffAfter = time.Second
+	if b.run(refresh); !b.node.names.Has(key) {
+		t.Error("it forgot before a clerk could have asked for its sign-offs")
+	}
+}

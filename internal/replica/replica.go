@@ -149,7 +149,7 @@ func (n *Node) beat(now peer.Time) {
 	n.repair.Yield(n.calls.Congested(now))
 	n.repair.Beat(now)
 	n.scrub(now)
-	n.forgetIdleSlices()
+	n.forgetIdleSlices(now)
 }
 
 // Overloaded reports whether most calls are late, and not just because their peers are gone or cut off.
