@@ -67,3 +67,4 @@
 | call: a node that was merely far from the others counted as congested, and rationed its polls | The audit, with round trips of 180 to 320 ms | `TestSlowRepliesAreCongestionAndSilenceIsNot` |
 | lab: a survey that began as a campus was lost waited for each of its nodes, and saw no other for a minute | A run on 6,000 nodes, whose ring seemed not to mend | None |
 | replica: a clerk that had missed many seats during a cut waited 90 s to seek the last one again, though the rest were back | Storm seed 12242, at a later commit | `TestTheLastMissingSeatsAreSoughtWithinAMinute` |
+| replica: with a short write-off, nodes forgot a slice before its clerk had asked for their sign-offs, and their fences kept up the doubt | Storm seed 10617, at a later commit | `TestANodeGivesItsClerkTimeHoweverShortTheWriteOff` |

@@ -110,9 +110,13 @@ Left as they were: N3 is narrowed to the slice and not in time, and "nothing los
 | 2364, 61d4276; 5715, 8e7d2e1 | A full holder's allowance was in debt when a keeper came by room, or a stand-in died. |
 | 9736, 4642865 | A dozen overlapping cuts left up to 42 rosters on a slice, and every clerk in debt. |
 | 12242, e794751 | A seat that was missed just after a heal was next sought 92 s later. |
-| 10617, e794751 | With the write-off cut to 40 s, nodes forgot slices after 10 s, before any clerk had their sign-offs. |
+| 10617, e794751 | With the write-off cut to 40 s, nodes forgot slices after 10 s, before any clerk had their sign-offs. Looks are now a minute apart or more, so storms forget less often. |
 
 Most are the old mistake again: **a debt from a fault that is paid after the fault has ended.**
+
+**One is not fixed.** In seed 504 at f268c20 a blob has three copies, not four, after 150 s. Its fourth holder is full and has 59 blobs
+to try again, at 300 bytes a second; in 230 s the turn had not come round. A cure must spend more maintenance, and was not tried.
+Nor is it proved that a slice always recovers once it has more than the 32 unsettled rosters that a ledger holds.
 
 ## Half of 200 nodes vanish
 
