@@ -37,6 +37,13 @@ Its checker reports three things. The busiest of 59,291 nodes had 5,693 B/s of u
 ended 1 s after the last sleeper woke, with 5 successors wrong. And 22,609 blobs were never asked for at the end: that is a fifth, and we take it to be the share
 of the hosts whose nodes had all been crashed. The other 95,926 were read back with that site still down.
 
-## Next
+## 6,000 again
 
-Turn puts away at the door when a node is strained. Send a name to a quorum first, and leave the rest of the window to the clerk. Then run the whole scenario again, at 6,000 and at 60,000.
+After [a profile](cost.md) and [a door](overload.md#a-door), `consortium` ran unchanged at 6,000 nodes on 9ea38bb, and **held every verdict**. The VMs were 19 of six cores,
+and not 15 of eight; the nodes had `--nice`, a timer slack, and the VMs' own disks. The fill took them to 41% and churn to 30%. The split took them to about 80% for 10 s,
+and 95.5% of gets were in time during it. Its sides were two rings after 8.3 rounds, and one again 1.8 rounds after the heal. No answer took over 11 s.
+
+An earlier run, of `consortium-full` on e28afdf, failed on the ring after the campus was lost. That was [the lab's survey](bugs.md), which saw nothing on one host for that minute.
+
+No limit judges these, but they are misses all the same. The busiest node's upkeep was 5,286 B/s in the fill, 6,078 with the campus lost, 7,569 on its return,
+14,444 in the split and 7,951 after it. The crowd's upkeep is of 5,456 nodes, because the rest were crashed as their meters were being read.
