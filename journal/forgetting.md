@@ -37,4 +37,11 @@ only a write-off would have ended it. So the delay counts running time alone, an
 And a roster now takes no put until its seats have heard of it. One storm showed a clerk that wrote seats off while its allowance was in debt, and for 35 s told nobody.
 A write-off now cancels the debt.
 
+| Storms, at e28afdf | Forgettings | Wrong answers | Not mended in time |
+|---|---|---|---|
+| 1,500 with a look every 2 s | 482,396 | 0 | 21 in doubt or refusing puts, and 2 with a blob at three copies |
+| 1,500 with a look every 20 s | 175,157 | 0 | 3 in doubt |
+
+We traced none of these 24 doubts, and take them for the same cause. In one of the other two, every keeper had the name. Looks are now never less than a minute apart.
+
 A surplus copy keeps its arc's names for as long as it stays. So the table is bounded by the windows and the store, and no longer by the node's age.

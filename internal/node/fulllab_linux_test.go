@@ -31,9 +31,9 @@ import (
 var copiesEach = flag.Int("copies", 500_000, "for BenchmarkFullLabMachines: the mean number of copies on a node")
 
 // BenchmarkFullLabMachines runs one window of always-on processes, first empty and then as full as the
-// consortium's: each has the names of all the blobs, and a sixth of their bodies. It takes 14 GB of disk.
+// consortium's: each has the names of all the blobs, and a sixth of their bodies. It takes 14 GB of disk, and long to delete.
 //
-//	go test -run - -bench FullLab -benchtime 1x -timeout 1h -v ./internal/node
+//	go test -run - -bench FullLab -benchtime 1x -timeout 2h -v ./internal/node
 func BenchmarkFullLabMachines(b *testing.B) {
 	lab := &lab{B: b, Network: localtest.Start(b, 0)}
 	lab.Grow(peer.WindowSize, "--always-on")
