@@ -1,45 +1,65 @@
 # The final check
 
-An independent check of 1d0c320, made from the documents without reading the node. Each scenario ran once, unchanged. The 32-core
-machine was running other fleets, and was 64 to 96% busy; our own small probes overlapped too. The waits mean little.
+An independent check, made from the documents without reading the node. Every run is here, and none was repeated on the same code.
 
-## Verdicts
+## On a starved machine, at 408b2eb
 
-    PASS faults, seed 2
-    FAIL half, seed 3: puts taken (fill), puts taken (before), puts taken (after)
+The 32-core machine was running large simulations, and its host withheld 14 to 51% of its time. The load was 46 at the start, after three
+minutes' wait for it to fall, and 80 to 720 later. **Both of the lab's scenarios failed.** None of the three gave wrong bytes or a false 404.
 
-Safety held in both. Puts did not in `half`, and nothing has been fixed since.
+| | `half` | `faults` | Aimed faults |
+|---|---|---|---|
+| Right bytes, no false 404 | held, 16,051 gets | held, 28,241 | held, 70,665 |
+| Three copies | held, 3,727 blobs | held, 3,050 | held, 9,230 |
+| Nothing lost | held; 7 lost with all three holders (N1) | **BROKEN**: 36 not read back in time; each had 4 to 7 sound copies on disk | 3 lost with all three holders (N1) |
+| An answer in 10 s | **BROKEN** once, 14 s | **BROKEN** five times, up to 15 s | held |
+| Gets in 2 s | **BROKEN**: 93.9% before the loss | 99.3% or more under churn; **BROKEN**: 97.6% at the end | 99.9% at the end |
+| Puts | **BROKEN**: 52% and 18% before the loss, 94.1% after | 99.7% under churn; **BROKEN**: 63.5% at the end | 100% at the end |
+| Absent keys get 404 | none after the loss (T6) | **BROKEN**: 41% at the end | 100% at the end |
+| One ring | held, 4.8 rounds | held, 7.8 | held, 2.8 |
+| Busiest node's upkeep, B/s | **missed**: 11,758 in the loss, 15,348 in the boot | **missed**: 33,652 after everybody's restart | not measured |
 
-| Promise | `faults` | `half` |
+In `half` all 1,296 puts from 30 to 90 s after the loss were taken, so no arc refused. The later refusals lay all round the ring, and most were
+a node's own "overloaded". In `faults` all went well until everybody was restarted; then 4% of puts were taken for 50 s. So a starved host costs
+Driftwood its timeliness. These runs cannot say whether the door made that better or worse: the earlier check's `faults` passed, on a machine that was also busy.
+
+## The aimed faults
+
+Sixty nodes hold 6,000 blobs, and take some 230 calls a second, also before they are ready. Eight keys are mined into one slice and put; the fault
+strikes at the last answer, and then everybody reads them. Cuts are silent, and caches hold one block.
+
+| Aimed at | The fault |
+|---|---|
+| Names relayed late | The publisher, the holders and the first 6, 9 or 12 keepers are cut off or frozen. Or the whole window is killed, and two holders return empty. |
+| The annex | 21 of the 24 keepers are cut off for the put. They return, knowing nothing, as the other three go, once with half of the annex. The journals show that these puts did use aliases. |
+| Old disks | Two holders and four more keepers go back to disks from before the put. Being neighbours, they can be all the holders of another new blob: a flaw of the scenario, which we left. |
+| Paced names | Thirty empty keepers join, and are twice cut off by themselves and asked for old blobs. |
+| The door | Four nodes are flooded while two thirds of the fleet freeze and thaw. |
+| The founder | In eight networks of seven it dies at the first acknowledgement. 40 s later come 32 puts and 32 absent keys. |
+
+At 408b2eb the founder's test ran twice, and in all 16 networks every put and every 404 worked. The door refused the puts that were meant for the freeze.
+
+A checker of our own, of sixty lines, judged these records and the lab's too, and hashed the copies on the disks. It caught four faults that we planted in a record.
+It agreed with the lab on safety. It knows no excuse for a loss, nor for a large blob's time, so we traced each loss by hand. The scenario and this checker are not in the repository.
+
+**Not tried on real nodes:** forgetting, which takes six hours; power cuts; delay and loss; a tenfold growth. Nor does any of these runs judge T1, T2 or T4 under churn.
+
+## Tests that were changed
+
+| Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
-| S1, S2, S6, S7: right bytes, no false 404 | held | held |
-| S3, S5: three copies | held, 3,550 blobs | held, 3,936 blobs |
-| S4: nothing lost | held, 3,150 read back (not the last phase's 400) | held, 3,930 read back; 6 lost with all three holders (N1) |
-| S8: answers in contract | held | held; but 11 large puts took 11 to 13 s, which only the lab's allowance for bytes excuses |
-| T1: gets in 2 s | held, 100% of 3,758; 100% under churn, 99.2% in the crowd | held, 100% of 1,761; 99.4% after the loss |
-| T2: right owners | held, 100%, at most 4 hops | no verdict; 99.65% at worst, at most 5 hops |
-| T3: one ring in 40 rounds | held, 1.6 | held, 15.4 |
-| T4: upkeep under 5,000 B/s | no verdict; **missed**: busiest 12,244 in the crashes, 50,444 in the crowd; 3,003 when calm | no verdict; **missed**: busiest 43,187; 2,252 when calm |
-| T5: puts, and 404s | held, 100% and 100%; 404s were 69% during the mass crashes | **BROKEN**: 46.7% of 1,500 puts, then 0.6% of 334 |
-| T6: puts after half vanish | | **BROKEN**: 96.2% of 1,200 |
-| T7: repaired | held, 4 to 8 copies | held, 4 to 13 |
+| The lab driver's test, paced by syncs (81b00f7) | Yes: it gave real syncs a fixed time, and was not meant to judge speed. We did not see it fail. | Yes. The script and the exact lists of verdicts are the same, and real runs keep the real clock. |
+| The courses' founder (2e4c997) | Yes: it avoided a real bug. | Stricter than either before: the founder always dies first. |
+| The small edit (2e4c997) | Yes, loose. | Yes: 3,555,000 bytes, where 3,552,592 are sent. |
+| The storms' excuses for doubt, clones and a second founding (61d4276) | Yes, too wide. | Stricter. |
+| The excuse for a clone's sign-off (0f192a5) | Yes: seed 8609 failed on a cloned disk, which N4 gives up. | Wider than 61d4276, but not than 66976be, whose rule also passes that seed. No test pins its edge. |
+| N3, N4 and N9 also look at the annex | Yes, once a name may be only there. | **A little looser than need be:** they do so for blobs that have no alias, too. |
+| A synced alias counts as the name | By the design, yes. | **A little looser,** and so far not needed: every blob had its own name on some disk. The planted bugs are all still caught. |
+| The lab's checker and driver | A survey could wait a minute on frozen nodes, and so fail a sound ring. Hosts with no nodes were given blobs to read back. | Yes. A node that is passed over is judged by its last known successor, and every blob must still be read. There is one more verdict. |
+| `consortium-full` beside `consortium` | No, and `consortium` is unchanged. | **No; it is no stand-in.** Its fill is 40% slower and waits for the nodes, and puts that are never made are counted but fail nothing. That the ring stays right is judged for a second only. Its shorter phases are stricter on healing. |
 
-**The failures are of two kinds.** The first two came before any fault, while the machine had no idle time, a load average of up to 1,300 and
-over 400 tasks blocked. Holders answered "busy". That is overload, though we cannot say how much of it the fleet's own retries made.
-
-The third is not explained by the load at the time: the machine was then 30 to 48% idle, but for the first seconds. All 46 refused puts lie in three arcs
-(`a584`–`a5d6`, `b594`–`bb53`, `ce97`–`cfc2`). No put in them was taken, and they still refused nearly two minutes after the loss. That looks like
-N2, too few surviving seats. The overload before the loss may have left the rosters stale; the record cannot tell.
-
-## By hand
-
-`go run ./cmd/driftwood dev`, in a fresh clone with empty build and module caches, had its ring in about 40 s, and then put, crashed, got
-(100 of 100) and healed. An interrupt left no process and no folder. On that network these all did as documented:
-
-- The README's `put`, `get`, `where`, `publish` and `fetch`, and its addresses (by `curl`; no browser or player).
-- Blobs of 0 bytes and 64 MiB, 413 for one byte more, 400 for a wrong body or key, `HEAD`, `Range`, `ETag`, notes and their limit, read-only WebDAV, exit codes 2, 3, 5 and 6.
-- 403 for a foreign `Host`, a foreign `Origin` and a false order. A second publisher of a name was refused.
-- 5 s after a takedown all 32 nodes said 410. 6 s after a revocation nobody listed the member. A drain left four copies elsewhere.
+In storm seeds 1 to 1,000 at ce61e6a, 33 of 47,777 acknowledgements fell under the clone's excuse, and none used it. All 483 excused 404s had their excuse in the key's
+own slice. Seed 504 fails *full copies*, and [is not fixed](storm.md). We found no other assertion loosened since 66976be; `TestLaptopsAloneCannot` has half the fleet that it had.
 
 ## Promises that docs/promises.md does not list
 
@@ -50,32 +70,16 @@ N2, too few surviving seats. The overload before the loss may have left the rost
 | A listing of notes is complete or fails; a name is not stolen or rolled back | `course/names`, `TestNotesAreListedByLabelAndAreNoBlobs`; the lab sends no notes |
 | Courses round-trip, resume, and send little after an edit | `course/acceptance` |
 | Store and cache limits; a safe drain; copies on different campuses | `disk`, `node`, `placement` |
+| An overloaded node says 503 at once, to puts first, and an overload ends with its cause | `node/door_test.go`; by hand, the scenario `flood` |
+| Forgetting a slice never causes a false 404 | `replica/forget_test.go`, the ledger's tests, storms |
 | A rolling upgrade under load | By hand: the scenario `upgrade` |
-| 6 MB idle, 300 MB when full; a fetch in 200 MB | Measured by hand; only memory for transfers has a test in `make test` |
-| Every copy is hashed again within a fortnight | No test that we could find; since added, `TestTheScrubFindsACopyThatNobodyReads` |
+| 6 MB idle, 300 MB when full; a fetch in 200 MB | Measured by hand |
+| Every copy is hashed again within a fortnight | `TestTheScrubFindsACopyThatNobodyReads` |
 | macOS, Windows and arm64 work | Only compiled, as the documents say |
 
-Of the listed ones, T1, T2 and T4 are judged under churn only by lab scenarios that `make test` does not run, and `faults` and `half` do not judge
-them there. Neither of these two cuts the network or drops unsynced writes. N3, N4 and N9 are exceptions to the README's plain "never *not found*".
+## The earlier check, at 1d0c320
 
-## Two tests that their author changed
-
-**The founder kept out of the churn (600a1cd): disclosed, but not as strict.** Before, the two spared nodes were chosen by id, so the founder was
-often a victim. The test had found a real weakness, and the change avoids it, also under `-full`, whose first kill comes only after 20 s.
-Its assertions on courses are untouched. We killed the founder of seven nodes, and 40 s later tried 32 puts and 32 absent keys:
-
-| Killed, after the first put | Networks | Puts taken, and 404s |
-|---|---|---|
-| At once | 5 | **None**; in the two that we kept, none at 70 s either |
-| 1 s | 3 | All |
-| 10 s | 3 | All |
-
-The acknowledged blob stayed readable. A write-off cured one network, and the founder's return another. So the gap remains, but is now shorter than
-the second that the test waits, and the founder could probably go back into the churn. N2 named the case; it now says that one crash stops the whole ring.
-
-**The small edit, from 64 MiB to 128 MB: a fair correction, but looser.** The aim, under 5% after a 1% edit, is for 2 GB, where it is unchanged.
-With the documented cutter on the test's data, the edit costs 7.1% of 64 MiB and 2.8% of 128 MB. Of 30 other offsets, 17 and 1 are over 5%. So the
-old test failed a correct program. But it was changed after it failed, and now allows 6.4 MB in place of 3.4. It still catches a resend of three
-more parts. A bound in bytes would say more. The 64 MiB version was never committed, so we know it only from [courses.md](courses.md).
-
-Both have since been [made strict again](shape.md#two-tests-that-had-been-loosened).
+`faults` passed and **`half` failed**, on a busy machine. Safety held in both. `half` took 47% and 0.6% of puts before the loss, from overload, and 96.2% after
+it, because three arcs refused every put for good. Killing the founder at the first acknowledgement stopped all puts and 404s in five networks of five.
+[annex.md](annex.md) has both cures. The busiest node's upkeep reached 50,444 B/s. The README's commands and the API did as documented, by hand; that was not repeated.
+It also found two tests that their author had loosened, which were [made strict again](shape.md#two-tests-that-had-been-loosened).
