@@ -113,7 +113,7 @@ func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, rep
 				}
 			})
 		case theirs.asClerk:
-			n.tell(now, from.Contact, mine)
+			n.tell(now, from.Contact, mine, &n.reporter.budget)
 		}
 	})
 }

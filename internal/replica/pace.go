@@ -126,7 +126,7 @@ func (m *merge) findHelp(now peer.Time) {
 	}
 	m.helpAt = now + helpGap
 	if helper := stretch.Window[n.Rand.IntN(len(stretch.Window))]; !n.isSelf(helper.ID) && !n.isBehindOn(span, helper.ID) {
-		n.tell(now, helper.Contact, report{tag: n.tag, life: n.life, forHelp: true, span: span, runs: []placement.Run[ledger.Standing]{{Span: span}}})
+		n.tell(now, helper.Contact, report{tag: n.tag, life: n.life, forHelp: true, span: span, runs: []placement.Run[ledger.Standing]{{Span: span}}}, &n.reporter.budget)
 	}
 }
 

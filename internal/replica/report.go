@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
 )
 
@@ -49,8 +50,11 @@ func (n *Node) heardFromClerk(now peer.Time, span placement.Span) {
 	}
 }
 
+// spoke doubles the gap, but not for each of a rush of calls: those come from clerks that will not last.
 func (r *reporter) spoke(now peer.Time, span placement.Span) {
-	r.cadence.Set(span, cadence{now, min(max(2*r.cadence.At(span.First).gap, firstReportGap), lastReportGap)})
+	last := r.cadence.At(span.First)
+	gap := max(last.gap, min(2*last.gap, 2*(now-last.spokeAt)))
+	r.cadence.Set(span, cadence{now, min(max(gap, firstReportGap), lastReportGap)})
 }
 
 func (n *Node) reportToClerks(now peer.Time) {
@@ -66,9 +70,13 @@ func (n *Node) reportToClerks(now peer.Time) {
 	r.locating = true
 	n.locate(now, first, func(now peer.Time, found located) {
 		r.locating = false
+		budget := &r.budget
+		if n.carries(n.standings.At(first).Ledger) {
+			budget = new(peer.Allowance) // not charged: every put there waits for this report
+		}
 		if !found.firstHand {
 			const lookupCost = 1500 // bytes, with its window and first contacts
-			r.budget.Spend(now, lookupCost)
+			budget.Spend(now, lookupCost)
 			n.stats.UpkeepBytes += lookupCost
 		}
 		if len(found.window) == 0 {
@@ -82,17 +90,23 @@ func (n *Node) reportToClerks(now peer.Time) {
 		mine := n.composeReport(span, nil)
 		r.spoke(now, mine.span)
 		if !n.isSelf(clerk.ID) {
-			n.tell(now, clerk.Contact, mine)
+			n.tell(now, clerk.Contact, mine, budget)
 		}
 		n.alarms.Set(now, n.reportToClerks)
 	})
 }
 
+// carries reports whether a ledger has got no further than a network's first few nodes, this one among them.
+// In a network that grows fast, the slice's keepers may have no other way to learn of it.
+func (n *Node) carries(l ledger.Ledger) bool {
+	return len(l.NewestOpen().Seats) < ledger.SeatsForTwoCrashes && l.Seats(n.seat())
+}
+
 // tell sends a report unasked, and merges the one that comes back.
-func (n *Node) tell(now peer.Time, to peer.Contact, mine report) {
+func (n *Node) tell(now peer.Time, to peer.Contact, mine report, budget *peer.Allowance) {
 	mine.patch()
 	n.reporter.underway++
-	n.exchange(now, to, mine, &n.reporter.budget, func(now peer.Time, theirs *report) {
+	n.exchange(now, to, mine, budget, func(now peer.Time, theirs *report) {
 		n.reporter.underway--
 		if theirs != nil && !theirs.behind && !n.isBehindOn(theirs.span, to.ID) {
 			n.merge(now, &merge{from: to, report: *theirs}, func(peer.Time, bool) {})
@@ -132,7 +146,7 @@ func (n *Node) reportTime(span placement.Span) (placement.Slice, peer.Time) {
 		return span.First, last.spokeAt + neglect
 	case inWindow && standing.Ledger.Empty() && last.gap == 0: // a newcomer: the clerk is about to call
 		return span.First, n.duty.changedAt + firstReportGap
-	case inWindow || !standing.Warm && standing.Ledger.Seats(n.seat()):
+	case inWindow || !standing.Warm && standing.Ledger.Seats(n.seat()) || n.carries(standing.Ledger):
 		return span.First, last.spokeAt + min(last.gap, coldReportGap)
 	case standing.Ledger.Seats(n.seat()):
 		return span.First, last.spokeAt + last.gap

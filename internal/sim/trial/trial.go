@@ -36,6 +36,7 @@ var All = []Trial{
 	{"hostile", "a tenth of the members lie, drip, forge, flood and misroute", (*fleet).hostile},
 	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
 	{"boot", "maintenance traffic after the whole fleet has started within three seconds", (*fleet).boot},
+	{"rush", "the ledger's way to thousands of keepers that start within half a minute", (*fleet).rush},
 	{"consortium", "maintenance traffic through churn, a crowd of newcomers, a lost site, a split and its heal", (*fleet).consortium},
 	{"full-stores", "maintenance traffic with --blobs already on the disks, as lab machines reboot and are replaced", (*fleet).fullStores},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},

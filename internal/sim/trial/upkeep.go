@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/replica"
+	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
 )
 
@@ -78,4 +79,32 @@ func (f *fleet) consortium() {
 	phase("a split", 90*time.Second)
 	heal()
 	phase("healed", 100*time.Second)
+}
+
+// rush is how 60,000 real nodes started, without most of their laptops: so fast that whole windows are new
+// before they have heard of the ledger that the founder made.
+func (f *fleet) rush() {
+	const waves, laptopWaves, waveGap, patience = 12, 2, 3 * time.Second, 30 * time.Second
+	for wave := range waves {
+		for range f.Nodes / waves {
+			f.newcomer(wave >= laptopWaves)
+		}
+		if wave < laptopWaves {
+			f.Run(waveGap / 10)
+		} else {
+			f.Run(waveGap)
+		}
+	}
+	refusing, doubting := 0, 0
+	for waited := time.Duration(0); waited <= 2*patience && (waited == 0 || refusing+doubting > 0); waited += patience / 3 {
+		f.Run(patience / 3)
+		refusing, doubting = 0, 0
+		for _, m := range f.Members() {
+			stats := m.Process.Replica.Stats()
+			refusing, doubting = refusing+stats.SlicesRefusingPuts, doubting+stats.SlicesInDoubt
+		}
+		all := float64(placement.Everything.Len())
+		f.say("  %2.0f s after the last: %.1f%% of the slices refuse puts, and %.1f%% are in doubt", (waited + patience/3).Seconds(), 100*float64(refusing)/all, 100*float64(doubting)/all)
+	}
+	f.require(refusing+doubting == 0, "the ledger reaches every slice")
 }
