@@ -162,3 +162,25 @@ func TestOneMemberCannotCrowdOutTheHearsayOfOthers(t *testing.T) {
 		t.Errorf("asked %v", r.asked)
 	}
 }
+
+func TestBetterFingersAreTriedAtAPaceButVacanciesAtOnce(t *testing.T) {
+	const rounds = 600
+	for _, held := range []bool{true, false} {
+		r := newRig()
+		f := fingers{port: r.port, graves: r.graves}
+		for round := range ring.ID(rounds) {
+			f.verified, f.candidates = nil, nil
+			if held {
+				far := info(1 << 63)
+				far.Campus = 1
+				f.put(&f.verified, entry{Descriptor: gossip.Descriptor{Info: far}})
+			}
+			f.offer(gossip.Descriptor{Info: info(1<<63 - 1 - round)}, 1)
+			f.round(r.now)
+		}
+		delete(r.asked, 1<<63)
+		if want := map[bool]int{true: upgradeBurst + rounds/upgradePace, false: rounds}[held]; len(r.asked) != want {
+			t.Errorf("with the slot held: %v, it tried %d, want %d", held, len(r.asked), want)
+		}
+	}
+}
