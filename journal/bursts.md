@@ -11,7 +11,7 @@ first step (a second handshake, since the newcomer had not noted who answered), 
 | Option | Bytes a newcomer | B/s on each of three | |
 |---|---|---|---|
 | As it was | 3,150 | 140,000 | |
-| **The member only names four of its samples** | about 1,050 | about 47,000 | Chosen. It is an empty shuffle, so older versions answer it |
+| **The member only names four of its samples** | 1,050 | 47,806 | Chosen. It is an empty shuffle, so older versions answer it |
 | The same, and a short first datagram to fetch the cookie | 790, by sum | 35,000 | A new kind of datagram, and still seven times the promise |
 | The floor with any handshake: no cookie, one name | 620, by sum | 27,000 | A hello to "whoever is there" could be replayed at every member |
 | A referral in the clear, to whoever asks | 90, by sum | 4,000 | Strangers could map the network, and forge referrals |

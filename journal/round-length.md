@@ -24,4 +24,4 @@ costs 474 B before anything is said. The token bucket cannot help with most of t
 took 4,900 B/s. Slowing a new keeper's view would meet the figure and lengthen the time in which it holds names without knowing its windows; we left it.
 
 Shocks are bursts too. In the minute of a one-way cut the busiest of 60,000 took 10,800 B/s, and three `--join` nodes took 140 KB/s each
-from a crowd of 8,000 (the model said 50: it had no cookie, dial-back or signatures). Only a longer `--join` list helps there.
+from a crowd of 8,000 (the model said 50: it had no cookie, dial-back or signatures). [bursts.md](bursts.md) tells what was done about both.
