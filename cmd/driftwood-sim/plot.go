@@ -71,11 +71,15 @@ func churnLines(reports []scenario.Report, x func(scenario.Report) float64) func
 	}
 }
 
-func trafficPanel(xLabel string, line func(string, func(*scenario.Churn) float64) plot.Series) plot.Panel {
-	return plot.Panel{Title: "Maintenance under churn, B/s", XLabel: xLabel, Series: []plot.Series{
-		line("mean node", func(c *scenario.Churn) float64 { return c.Traffic.Mean }),
-		line("busiest node", func(c *scenario.Churn) float64 { return c.Traffic.Busiest }),
-	}}
+func trafficPanel(reports []scenario.Report, xLabel string, x func(scenario.Report) float64) plot.Panel {
+	busiest := worst{}
+	for _, r := range reports {
+		if y := max(r.Minutes.Keeper, r.Minutes.Other); r.Churn != nil && x(r) > 0 && y > 0 {
+			busiest.add(x(r), y)
+		}
+	}
+	mean := churnLines(reports, x)("mean node", func(c *scenario.Churn) float64 { return c.Traffic.Mean })
+	return plot.Panel{Title: "Maintenance under churn, B/s", XLabel: xLabel, Series: []plot.Series{mean, busiest.series("busiest minute")}}
 }
 
 func sizePanels(reports []scenario.Report) []plot.Panel {
@@ -95,12 +99,13 @@ func sizePanels(reports []scenario.Report) []plot.Panel {
 		rounds.Series = append(rounds.Series, points.series(s.Name))
 	}
 	hops := line("mean", func(c *scenario.Churn) float64 { return c.Lookups.MeanHops })
-	return []plot.Panel{{Title: "Hops of a lookup", XLabel: xLabel, Series: []plot.Series{hops}}, trafficPanel(xLabel, line), rounds}
+	return []plot.Panel{{Title: "Hops of a lookup", XLabel: xLabel, Series: []plot.Series{hops}}, trafficPanel(reports, xLabel, size), rounds}
 }
 
 func churnPanels(reports []scenario.Report) []plot.Panel {
 	const xLabel = "percent of the nodes leaving each minute (simulated)"
-	line := churnLines(reports, func(r scenario.Report) float64 { return r.Churn.PercentPerMinute })
+	rate := func(r scenario.Report) float64 { return r.Churn.PercentPerMinute }
+	line := churnLines(reports, rate)
 	return []plot.Panel{
 		{Title: "Lookups wrong or failed, percent", XLabel: xLabel, Series: []plot.Series{
 			line("", func(c *scenario.Churn) float64 { return 100 - c.Lookups.RightPercent }),
@@ -109,6 +114,6 @@ func churnPanels(reports []scenario.Report) []plot.Panel {
 			line("median", func(c *scenario.Churn) float64 { return c.Lookups.P50 }),
 			line("slowest 1%", func(c *scenario.Churn) float64 { return c.Lookups.P99 }),
 		}},
-		trafficPanel(xLabel, line),
+		trafficPanel(reports, xLabel, rate),
 	}
 }
