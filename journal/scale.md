@@ -1,7 +1,7 @@
 # On real machines
 
 A few hundred nodes flatter everything, so we ran 1,000, 6,000 and 60,000 real processes on VMs in five sites.
-[docs/benchmarks.md](../docs/benchmarks.md) has the tables. The aim, 30,000 gets a second on 60,000 nodes, was **missed**.
+[docs/benchmarks.md](../docs/benchmarks.md) has the tables. The aim, 30,000 gets a second on 60,000 nodes under churn, was **missed** twice: [the last run](#60000-again) came nearer.
 
 ## What held
 
@@ -47,3 +47,34 @@ An earlier run, of `consortium-full` on e28afdf, failed on the ring after the ca
 
 No limit judges these, but they are misses all the same. The busiest node's upkeep was 5,286 B/s in the fill, 6,078 with the campus lost, 7,569 on its return,
 14,444 in the split and 7,951 after it. The crowd's upkeep is of 5,456 nodes, because the rest were crashed as their meters were being read.
+
+## 60,000 again
+
+We ran the scenario that had failed, unchanged, on d229cb5 and as many VMs. Only the nodes' settings were those of the last run at 6,000. **It failed again, for a reason that no smaller run had shown.**
+Safety held: no wrong bytes or false 404 in 22 million gets, and all 1,871,088 blobs that were due were read back, after a site's loss and a split.
+
+**The ledger had not reached a third of the ring.** Five minutes after the start, 14 of one VM's 32 clerks still refused puts, with "no machine in reach knows who keeps this key".
+A slice's ledger comes from the founder, or from a keeper that had the slice before. Here 190 keepers arrived every three seconds, so whole windows were new at once, and only the founder could tell them.
+But it reports ever less often, doubling the gap at each word with a clerk; and while the ring formed, it had had a word with many clerks in one second. So it waited a minute, and by then
+had thousands to tell, on an allowance meant for 500. The first run at this size may have had the same bug. We had blamed its fill on handshakes alone.
+
+Each refused put polled 48 keepers, again and again for five seconds. The fill took the VMs to 90%, and the tunnel between them, which has one core, to its limit. 53% of the puts were taken at the first try.
+
+**We stepped in,** so as to learn something from the other fifteen minutes. The operator's write-off gives a ledger to a slice that has none. One order at 336 s cured about half of those clerks, and another at 450 s the rest.
+So this is not a run of the system left to itself. The gets began at 360 s, and over 99% of those that missed under churn did so before 435 s.
+
+| `trial rush`, simulated: slices that refuse puts 10 s after the last keeper started | 2,280 nodes | 6,000 nodes |
+|---|---|---|
+| As it was | 8.7% and 27.6%; the second still 1.6% a minute later | not run |
+| The gap doubles only as time passes | none, in three seeds | not run |
+| **The same, and a founder that alone has a ledger reports it every 10 s, outside its allowance** | none, in four seeds | none |
+
+The second rule showed no gain in these runs. We kept it because a real ring forms more slowly than a simulated one, and the allowance is what made a late start so long.
+
+**What else gave way.** Calm and in the crowd, every get was in time at 30,000 a second, with a p99 of 162 ms and the VMs 52% busy. At 6,000 nodes the same rate a node takes 29%: a get has twice the hops,
+and fewer of them stay on one VM. That left too little room. The site's loss, its return and the split overloaded the VMs, a quarter of the gets missed, and the ring was late.
+Unlike the first time, the fleet recovered by itself. We took no profile there. The failing polls and the repair of a fifth of two million blobs are our guesses.
+
+**Wrong guess:** that a clean run at 6,000, as dense, was a rehearsal. It had a tenth of the hosts, so its keepers arrived a tenth as fast. And we could have seen the bug for nothing, by simulating the boot at its real pace.
+
+**Next:** the same scenario on 55fa771, with half as many nodes to a VM. And a put should not poll again when nobody has a ledger.
