@@ -1,6 +1,33 @@
 # The final check
 
-An independent check, made from the documents without reading the node. Every run is here, and none was repeated on the same code.
+An independent check, made from the documents without reading the node. Every run is here but two short rehearsals of our own scenario,
+and none was repeated to make it pass. **No run gave wrong bytes or a false 404, or lost a blob to two crashes.**
+
+## On idle machines
+
+Each scenario had an eight-core VM to itself. The node changed after the first round and again after the second, so there were three; the starved one is further down.
+**At 55fa771, the last code, `faults` and the aimed faults passed. `half` was not run on it;** it passed at d229cb5, which differs in one file of the node.
+
+| | `half`, d229cb5 | `faults`, d229cb5 | `faults`, 55fa771 | Aimed, d229cb5 | Aimed, 55fa771 |
+|---|---|---|---|---|---|
+| Verdict | PASS | PASS | PASS | FAIL: one blob, below | PASS |
+| Highest load | 12 | 13 | 21 | 26 | 26 |
+| Gets of acknowledged blobs, none with wrong bytes or 404 | 20,954 | 29,829 | 29,803 | 72,015 | 71,808 |
+| Blobs acknowledged, each by three | 4,300 | 3,550 | 3,550 | 10,972 | 11,027 |
+| Left with no copy, all three holders destroyed (N1) | 134 | 0 | 0 | 1 | 0 |
+| Lost otherwise | 0 | 0 | 0 | 0 | 0 |
+| Slowest answer, s | 7.0 | 5.4 | 5.6 | 7.4 | 7.6 |
+| Gets in 2 s: worst phase; at the end | 95.6%; 96.3% | 99.2%; 100% | 99.5%; 100% | 70%; 100% | 60%; 100% |
+| Puts taken: worst phase; at the end | 99.8%; 100% | 100% | 100% | 83%; 100% | 76%; 100% |
+| Absent keys get 404: worst phase; at the end | 0%, as T6 says | 78%; 100% | 97%; 100% | 1%; 100% | 4%; 100% |
+| Rounds until one ring | 3.0 | 1.2 | 1.1 | under 1 | under 1 |
+| Busiest node's upkeep, B/s: at the end; worst phase | 2,424; **13,594** | 2,318; **36,180** | 2,532; **11,841** | not measured | not measured |
+
+- **T4 is missed** in boots, crowds and mass crashes. No verdict of these scenarios judges it.
+- **`half` loses blobs,** as N1 says: 134 of the 1,901 that it had by the loss, and gets of those are its misses. The lab reports only 118, for it could still read
+  the other 16, presumably from caches. So *nothing lost* can be flattered by a cache; we hashed the disks.
+- **The aimed run's one blob** was put 2 s before our scenario rolled back all three of its holders. It got 503. The next run passed by luck, and not by a fix.
+- The aimed runs' worst phases are cuts, counted on both sides, and leave out the aimed gets. Of those, up to two thirds got 503, and none 404.
 
 ## On a starved machine, at 408b2eb
 
@@ -37,9 +64,9 @@ strikes at the last answer, and then everybody reads them. Cuts are silent, and 
 | The door | Four nodes are flooded while two thirds of the fleet freeze and thaw. |
 | The founder | In eight networks of seven it dies at the first acknowledgement. 40 s later come 32 puts and 32 absent keys. |
 
-At 408b2eb the founder's test ran twice, and in all 16 networks every put and every 404 worked. The door refused the puts that were meant for the freeze.
+The founder's test ran twice at 408b2eb and once in each later round, and in all 32 networks every put and every 404 worked. At 408b2eb the door refused the puts that were meant for the freeze.
 
-A checker of our own, of sixty lines, judged these records and the lab's too, and hashed the copies on the disks. It caught four faults that we planted in a record.
+A checker of our own, of fifty lines, judged these records and the lab's too, and hashed the copies on the disks. It caught four faults that we planted in a record.
 It agreed with the lab on safety. It knows no excuse for a loss, nor for a large blob's time, so we traced each loss by hand. The scenario and this checker are not in the repository.
 
 **Not tried on real nodes:** forgetting, which takes six hours; power cuts; delay and loss; a tenfold growth. Nor does any of these runs judge T1, T2 or T4 under churn.
@@ -56,7 +83,7 @@ It agreed with the lab on safety. It knows no excuse for a loss, nor for a large
 | N3, N4 and N9 also look at the annex | Yes, once a name may be only there. | **A little looser than need be:** they do so for blobs that have no alias, too. |
 | A synced alias counts as the name | By the design, yes. | **A little looser,** and so far not needed: every blob had its own name on some disk. The planted bugs are all still caught. |
 | The lab's checker and driver | A survey could wait a minute on frozen nodes, and so fail a sound ring. Hosts with no nodes were given blobs to read back. | Yes. A node that is passed over is judged by its last known successor, and every blob must still be read. There is one more verdict. |
-| `consortium-full` beside `consortium` | No, and `consortium` is unchanged. | **No; it is no stand-in.** Its fill is 40% slower and waits for the nodes, and puts that are never made are counted but fail nothing. That the ring stays right is judged for a second only. Its shorter phases are stricter on healing. |
+| `consortium-full`, of 18 minutes | No, and `consortium` is unchanged. | **No.** Its fill was 40% slower and waited for the nodes, and puts that were never made failed nothing. That the ring stays right was judged for a second only. It was removed in 80c4551. |
 
 In storm seeds 1 to 1,000 at ce61e6a, 33 of 47,777 acknowledgements fell under the clone's excuse, and none used it. All 483 excused 404s had their excuse in the key's
 own slice. Seed 504 fails *full copies*, and [is not fixed](storm.md). We found no other assertion loosened since 66976be; `TestLaptopsAloneCannot` has half the fleet that it had.
