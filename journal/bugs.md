@@ -68,4 +68,4 @@
 | lab: a survey that began as a campus was lost waited for each of its nodes, and saw no other for a minute | A run on 6,000 nodes, whose ring seemed not to mend | None |
 | replica: a clerk that had missed many seats during a cut waited 90 s to seek the last one again, though the rest were back | Storm seed 12242, at a later commit | `TestTheLastMissingSeatsAreSoughtWithinAMinute` |
 | replica: with a short write-off, nodes forgot a slice before its clerk had asked for their sign-offs, and their fences kept up the doubt | Storm seed 10617, at a later commit | `TestANodeGivesItsClerkTimeHoweverShortTheWriteOff` |
-| replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | `TestARushOfCallsDoesNotPutOffTheNextReport`, `TestAFounderThatAloneHasTheLedgerReportsSoon`; `trial rush` at 2,280 nodes |
+| replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | `TestAFounderThatAloneHasTheLedgerReportsSoon`; `trial rush` at 2,280 nodes |

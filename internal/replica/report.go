@@ -50,11 +50,8 @@ func (n *Node) heardFromClerk(now peer.Time, span placement.Span) {
 	}
 }
 
-// spoke doubles the gap, but not for each of a rush of calls: those come from clerks that will not last.
 func (r *reporter) spoke(now peer.Time, span placement.Span) {
-	last := r.cadence.At(span.First)
-	gap := max(last.gap, min(2*last.gap, 2*(now-last.spokeAt)))
-	r.cadence.Set(span, cadence{now, min(max(gap, firstReportGap), lastReportGap)})
+	r.cadence.Set(span, cadence{now, min(max(2*r.cadence.At(span.First).gap, firstReportGap), lastReportGap)})
 }
 
 func (n *Node) reportToClerks(now peer.Time) {
