@@ -6,7 +6,8 @@ and none was repeated to make it pass. **No run gave wrong bytes or a false 404,
 ## On idle machines
 
 Each scenario had an eight-core VM to itself. The node changed after the first round and again after the second, so there were three; the starved one is further down.
-**At 55fa771, the last code, all three passed.** `half` was started there a second time, on another VM; that run's result was not collected.
+**At 55fa771 all three passed. The node has changed once more since, and this check does not cover that.**
+`half` was started at 55fa771 a second time, on another VM; that run's result was not collected.
 
 | | `half`, d229cb5 | `half`, 55fa771 | `faults`, d229cb5 | `faults`, 55fa771 | Aimed, d229cb5 | Aimed, 55fa771 |
 |---|---|---|---|---|---|---|
