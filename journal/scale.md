@@ -66,10 +66,12 @@ So this is not a run of the system left to itself. The gets began at 360 s, and 
 | `trial rush`, simulated: slices that refuse puts 10 s after the last keeper started | 2,280 nodes | 6,000 nodes |
 |---|---|---|
 | As it was | 8.7% and 27.6%; the second still 1.6% a minute later | not run |
-| The gap doubles only as time passes | none, in three seeds | not run |
-| **The same, and a founder that alone has a ledger reports it every 10 s, outside its allowance** | none, in four seeds | none |
+| 1. The gap doubles only as time passes | none, in three seeds | not run |
+| 1 and 2 (55fa771) | none, in four seeds | none |
+| **2. A node that alone has a ledger reports it every 10 s, outside its allowance** (f5fa135) | 0, 1.7 and 3.5%; none after 40 s | 3.5%; none after 50 s |
 
-The second rule showed no gain in these runs. We kept it because a real ring forms more slowly than a simulated one, and the allowance is what made a late start so long.
+We shipped both rules at first, and the audit's `ring` then **failed**: one of 200 nodes spent 5,032 B/s in the minute after the boot. We repeated that minute nine times for each of four builds. Without the first rule the busiest node
+never passed 2,861. With it, 5 of 27 runs had one between 3,200 and 4,449, for it also hurries every early keeper that has nothing urgent to say. So f5fa135 removed it. The evidence is a tail, and thin. The price is in the table: a few slices in a hundred now wait up to 50 s after such a start.
 
 **What else gave way.** Calm and in the crowd, every get was in time at 30,000 a second, with a p99 of 162 ms and the VMs 52% busy. At 6,000 nodes the same rate a node takes 29%: a get has twice the hops,
 and fewer of them stay on one VM. That left too little room. The site's loss, its return and the split overloaded the VMs, a quarter of the gets missed, and the ring was late.
@@ -77,4 +79,4 @@ Unlike the first time, the fleet recovered by itself. We took no profile there. 
 
 **Wrong guess:** that a clean run at 6,000, as dense, was a rehearsal. It had a tenth of the hosts, so its keepers arrived a tenth as fast. And we could have seen the bug for nothing, by simulating the boot at its real pace.
 
-**Next:** the same scenario on 55fa771, with half as many nodes to a VM. And a put should not poll again when nobody has a ledger.
+**Next:** the same scenario on the fixed code, with half as many nodes to a VM. And a put should not poll again when nobody has a ledger.
