@@ -6,7 +6,7 @@ and none was repeated to make it pass. **No run gave wrong bytes or a false 404,
 ## On idle machines
 
 Each scenario had an eight-core VM to itself. The node changed after the first round and again after the second, so there were three; the starved one is further down.
-**At 55fa771 all three passed.** The node then changed once more, in f5fa135. Its author ran the same scripts on that: `half` and `faults` passed, by the lab's checker alone.
+**At 55fa771 all three passed.** The node then changed once more, in f5fa135. Its author ran the same scripts on that: all three passed, `half` with 225 blobs lost under N1. Those records had no second reader.
 `half` was started at 55fa771 a second time, on another VM; that run's result was not collected.
 
 | | `half`, d229cb5 | `half`, 55fa771 | `faults`, d229cb5 | `faults`, 55fa771 | Aimed, d229cb5 | Aimed, 55fa771 |
