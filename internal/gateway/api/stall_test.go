@@ -36,17 +36,30 @@ func (p pipes) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
+// connect serves one client until the test ends, and then waits for the server to stop. A stopping server
+// polls its connections on a timer, and a bubble's clock stands still once its test has returned.
+func connect(t *testing.T, server *api.Server) net.Conn {
+	listener, stopped := make(pipes), make(chan error)
+	go func() { stopped <- server.Serve(t.Context(), listener) }()
+	client, conn := net.Pipe()
+	listener <- conn
+	t.Cleanup(func() {
+		client.Close()
+		if err := <-stopped; err != nil {
+			t.Error("stopping the server:", err)
+		}
+	})
+	return client
+}
+
 func TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server, listener, released := api.New(nil, ""), make(pipes), make(chan bool, 1)
+		server, released := api.New(nil, ""), make(chan bool, 1)
 		server.Mount("GET /large", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.Write(make([]byte, 1<<20))
 			released <- true
 		}))
-		go server.Serve(t.Context(), listener)
-		client, conn := net.Pipe()
-		defer client.Close()
-		listener <- conn
+		client := connect(t, server)
 		fmt.Fprint(client, "GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		for range 100 {
 			time.Sleep(20 * time.Second)
@@ -63,14 +76,11 @@ func TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot(t *testing.T) {
 func TestAnUploadThatStallsIsRefusedByEveryGateway(t *testing.T) {
 	for _, call := range []string{"POST /v1/blobs", "POST /v1/files", "PUT /lfs/objects/" + strings.Repeat("0", 64)} {
 		synctest.Test(t, func(t *testing.T) {
-			server, listener := api.New(newFakeNode(), ""), make(pipes)
+			server := api.New(newFakeNode(), "")
 			courses := files.NewCourses(coursetest.NewStore(), member.Credential{})
 			files.Register(server, courses)
 			lfs.Register(server, courses)
-			go server.Serve(t.Context(), listener)
-			client, conn := net.Pipe()
-			defer client.Close()
-			listener <- conn
+			client := connect(t, server)
 			fmt.Fprint(client, call, " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000\r\n\r\nthe start")
 			client.SetReadDeadline(time.Now().Add(10 * time.Minute))
 			if answer, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || answer.StatusCode < http.StatusBadRequest {
