@@ -69,3 +69,4 @@
 | replica: a clerk that had missed many seats during a cut waited 90 s to seek the last one again, though the rest were back | Storm seed 12242, at a later commit | `TestTheLastMissingSeatsAreSoughtWithinAMinute` |
 | replica: with a short write-off, nodes forgot a slice before its clerk had asked for their sign-offs, and their fences kept up the doubt | Storm seed 10617, at a later commit | `TestANodeGivesItsClerkTimeHoweverShortTheWriteOff` |
 | replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | `TestAFounderThatAloneHasTheLedgerReportsSoon`; `trial rush` at 2,280 nodes |
+| names: digests summed only a name's end, which a key shares with its alias. Where one clerk had half of the ring, a node with either took a ledger without the other, and never learnt it | Storm seed 9014, which we had first put down to full disks | `TestDigestsTellAKeyFromItsAlias`, `TestAnAliasDoesNotPassForItsKeyInAMerge` |

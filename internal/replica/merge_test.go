@@ -66,6 +66,21 @@ func TestAMatchingFingerprintHidesNoName(t *testing.T) {
 	}
 }
 
+func TestAnAliasDoesNotPassForItsKeyInAMerge(t *testing.T) {
+	key := keyInNextSpan(0)
+	for _, theirs := range [][]blob.Key{{key}, {key, placement.Alias(key)}} {
+		b, mentor := newBench(nil), newBench(nil).node
+		b.node.names.Add(placement.Alias(key))
+		mentor.learnNames(0, theirs...)
+		self, merged := peer.Identity{Contact: b.keepers[1].Contact}, false
+		b.others[0] = call.NewEndpoint(self, post{b, self}, &b.alarms, 0, mentor.serve)
+		b.node.merge(0, &merge{from: self.Contact, report: mentor.composeReport(placement.Everything, nil)}, func(_ peer.Time, ok bool) { merged = ok })
+		if b.run(time.Second); !merged || !b.node.names.Has(key) {
+			t.Errorf("from a node with %d names: merged %t, and has the name %t", len(theirs), merged, b.node.names.Has(key))
+		}
+	}
+}
+
 func TestNamesThatBothHaveAreNotSent(t *testing.T) {
 	const shared, lacking = 400, 40
 	b := newBench(nil)

@@ -36,8 +36,14 @@ type Digest struct {
 // With is the digest of one more key.
 func (d Digest) With(key blob.Key) Digest { return Digest{d.Count + 1, d.Sum + weight(key)} }
 
-// weight is already random, for a key is a hash; its last bytes are so for a note too.
-func weight(key blob.Key) uint64 { return binary.BigEndian.Uint64(key[24:]) }
+// weight needs no hashing, for most of a name is a hash. All of it counts, since names share parts: the
+// notes of a label begin alike, and a key ends as its alias does.
+func weight(key blob.Key) (sum uint64) {
+	for at := 0; at < len(key); at += 8 {
+		sum += binary.BigEndian.Uint64(key[at:])
+	}
+	return sum
+}
 
 // Len counts the keys.
 func (s *Set) Len() int { return s.size }

@@ -6,8 +6,7 @@ import (
 	"driftwood/internal/blob"
 )
 
-// aliasMark is in every alias. At 96 bits, no hash will be found that has it. It follows the key's position and
-// spares its end, by which digests tell one name from another.
+// aliasMark is in every alias. At 96 bits, no hash will be found that has it. It follows the key's position.
 const (
 	aliasMark   = "is an alias."
 	aliasMarkAt = 8
