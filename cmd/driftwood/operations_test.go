@@ -55,8 +55,8 @@ func withFreePorts(t *testing.T, script string) string {
 	free := map[string]string{}
 	var held []net.Listener
 	script = regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(script, func(addr string) string {
-		// Below the range that the system hands out, so that other tests do not take them meanwhile.
-		for port := 10_000 + os.Getpid()%1000*20; free[addr] == ""; port++ {
+		// Below the range that the system hands out, and the lab's tests' too, so that nobody takes them meanwhile.
+		for port := 10_000 + os.Getpid()%500*20; free[addr] == ""; port++ {
 			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 				free[addr], held = listener.Addr().String(), append(held, listener)
 			} else if port == 65535 {

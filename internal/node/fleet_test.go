@@ -72,14 +72,22 @@ func (f *fleet) grow(size int) *fleet {
 	return f
 }
 
-// cutPower returns what the node would start from again: at its old address, with what it had synced.
+// cutPower returns what the node would start from again: what it had synced.
 func (f *fleet) cutPower(n *Node) Config {
 	config := n.config
 	n.loop.halt()
-	config.Listen, config.Disk = n.sockets.main.Addr(), config.Disk.(*vfs.Mem).Crash(nil)
+	config.Disk = config.Disk.(*vfs.Mem).Crash(nil)
 	n.Close()
 	f.nodes = slices.DeleteFunc(slices.Clone(f.nodes), func(other *Node) bool { return other == n })
 	return config
+}
+
+// restart brings a node back at a new port, since any socket on this machine may have taken its old one.
+// It joins through all that run.
+func (f *fleet) restart(config Config) *Node {
+	f.Helper()
+	config.Join = f.config().Join
+	return f.start(config)
 }
 
 func (f *fleet) node(id string) *Node {

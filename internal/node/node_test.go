@@ -81,8 +81,7 @@ func TestAPowerCutOfEverybodyJustAfterAnAcknowledgement(t *testing.T) {
 		configs = append(configs, f.cutPower(n))
 	}
 	for _, config := range configs {
-		config.Listen, config.Join = f.config().Listen, f.config().Join // other tests may have taken the old ports
-		f.start(config)
+		f.restart(config)
 	}
 	if f.copies(data) < 3 {
 		t.Fatalf("%d copies were on disk", f.copies(data))
@@ -95,6 +94,7 @@ func TestAPowerCutOfEverybodyJustAfterAnAcknowledgement(t *testing.T) {
 func TestAFounderThatRestartsFindsTheMembersItRemembers(t *testing.T) {
 	f, data := newFleet(t).grow(4), randomBlob(100)
 	founder := f.nodes[0]
+	f.put(founder, randomBlob(10)) // before its first acknowledgement a network cannot spare its founder
 	f.eventually(func() error {
 		if len(recall(founder.folder.fs, false, time.Now()).Members) == 0 {
 			return errors.New("the founder remembers nobody")
@@ -123,7 +123,6 @@ func TestADamagedJournalDoesNotStopAStart(t *testing.T) {
 	f.put(f.nodes[0], data)
 	f.awaitCopies(data, 4)
 	config := f.cutPower(f.nodes[1])
-	config.Listen = f.config().Listen
 	mem := config.Disk.(*vfs.Mem)
 	mem.Flip(journalFile, 1)
 	vfs.WriteFile(mem, memoryFile, []byte(`{"memb`))

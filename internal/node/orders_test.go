@@ -40,9 +40,9 @@ func TestATakedownSurvivesAPowerCutOfEverybodyAndEmptiesStoresAndCaches(t *testi
 		configs = append(configs, f.cutPower(n))
 	}
 	f.order(member.TakedownOf(blob.KeyOf(data)))
-	f.start(f.cutPower(witness))
+	f.restart(f.cutPower(witness))
 	for _, config := range configs {
-		f.start(config)
+		f.restart(config)
 	}
 	f.eventually(func() error {
 		for _, n := range f.nodes {
