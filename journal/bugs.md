@@ -70,3 +70,5 @@
 | replica: with a short write-off, nodes forgot a slice before its clerk had asked for their sign-offs, and their fences kept up the doubt | Storm seed 10617, at a later commit | `TestANodeGivesItsClerkTimeHoweverShortTheWriteOff` |
 | replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | `TestAFounderThatAloneHasTheLedgerReportsSoon`; `trial rush` at 2,280 nodes |
 | names: digests summed only a name's end, which a key shares with its alias. Where one clerk had half of the ring, a node with either took a ledger without the other, and never learnt it | Storm seed 9014, which we had first put down to full disks | `TestDigestsTellAKeyFromItsAlias`, `TestAnAliasDoesNotPassForItsKeyInAMerge` |
+| repair: a full holder found one stand-in for a blob that needed two, and came back to it only minutes later | Storm seed 504, at f5fa135 | `TestAHolderWithNoRoomAndNoAllowanceFindsAllTheStandInsThatABlobNeeds` |
+| repair: a blob stayed at three copies for good when the rest of its window was full, though keepers beyond it had room | Storm seed 2047, at f5fa135 | `TestAKeeperBeyondAFullWindowStandsIn` |

@@ -69,6 +69,29 @@ func TestStandInOrdersLeaveRoomForPuts(t *testing.T) {
 	}
 }
 
+func TestAStandInTakesAnUnknownNameOnlyOnAnotherKeepersWord(t *testing.T) {
+	const asker, another = 0, 1
+	for witness, want := range map[int]receipt{asker: refusedNoRight, another: granted} {
+		b, key := newBench(nil), blob.KeyOf(nil)
+		b.node.Bodies = trickle{b, 1}
+		for _, i := range []int{asker, another} {
+			answers := map[call.Kind]message{kindAsk: answer{has: true, offer: Offer{Size: 1}}, kindInquire: testimony{}}
+			if i == witness {
+				answers[kindInquire] = testimony{names: []blob.Key{key}}
+			}
+			b.answerWith(i, answers)
+		}
+		b.node.Start(0, Boot{Stable: true})
+		var got receipt
+		o := order{key: key, sources: contacts{b.keepers[2].Contact}, standIn: true}
+		b.others[asker].Call(0, b.keepers[0].Contact, kindStore, encode(o), time.Minute,
+			func(_ peer.Time, reply call.Reply) { got, _ = decode[receipt](reply.Body) })
+		if b.run(10 * time.Second); got != want {
+			t.Errorf("with witness %d the order was answered %q", witness, got)
+		}
+	}
+}
+
 func TestOneLiarAboutTheSizeCannotHoldUpTheLastCopy(t *testing.T) {
 	for _, liar := range []int{0, 1} { // the first to answer, and the second
 		b, key := newBench(nil), blob.KeyOf(nil)

@@ -25,10 +25,15 @@ const standInLimit = time.Minute
 func (h repairHost) Census(now peer.Time, keys []blob.Key, window []peer.Info, done func(peer.Time, [][]peer.Contact, int)) {
 	c := &count{n: h.n, keys: keys, holders: make([][]peer.Contact, len(keys)), asked: map[peer.Contact]bool{}, done: done}
 	c.reserve = append(contactsOf(window), h.n.straysFor(now, maxContacts, keys...)...)
-	if used, limit := h.Space(); float64(used) < placement.CrowdedAbove*float64(limit) {
+	if !h.n.crowded() {
 		c.ask(now, contactsOf(placement.LineOf(window).Holders(keys[0])))
 	}
 	c.step(now)
+}
+
+func (n *Node) crowded() bool {
+	used, limit := n.Bodies.Space()
+	return float64(used) >= placement.CrowdedAbove*float64(limit)
 }
 
 // A count is a census under way.
@@ -129,6 +134,7 @@ func (h repairHost) Locate(now peer.Time, slice placement.Slice, done func(peer.
 	h.n.locate(now, slice, func(now peer.Time, found located) { done(now, found.window) })
 }
 
+func (h repairHost) Keepers() []peer.Info                   { return h.n.Overlay.Keepers().List }
 func (h repairHost) Delete(key blob.Key)                    { h.n.Bodies.Delete(key) }
 func (h repairHost) Space() (used, limit int64)             { return h.n.Bodies.Space() }
 func (h repairHost) Banned(key blob.Key) bool               { return h.n.banned[key] }

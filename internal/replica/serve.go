@@ -137,7 +137,7 @@ func (n *Node) serveLocate(now peer.Time, _ peer.Identity, q question, reply rep
 // serveStore is a holder's side of a put.
 func (n *Node) serveStore(now peer.Time, from peer.Identity, o order, reply replier) {
 	switch {
-	case o.standIn && !n.names.Has(o.key), !o.standIn && !from.MayPublish:
+	case !o.standIn && !from.MayPublish:
 		reply(now, refusedNoRight)
 	case n.banned[o.key]:
 		reply(now, refusedBanned)
@@ -146,12 +146,34 @@ func (n *Node) serveStore(now peer.Time, from peer.Identity, o order, reply repl
 	case n.storing >= maxStoring, o.standIn && n.storing >= maxStandingIn:
 		reply(now, refusedBusy)
 	default:
+		store := n.store
+		if o.standIn && !n.names.Has(o.key) {
+			store = n.storeIfNamed
+		}
 		n.storing++
-		n.store(now, o, from.Contact, func(now peer.Time, result receipt) {
+		store(now, o, from.Contact, func(now peer.Time, result receipt) {
 			n.storing--
 			reply(now, result)
 		})
 	}
+}
+
+// storeIfNamed stands in from beyond a blob's window. Any member may ask that, so another must know the name.
+func (n *Node) storeIfNamed(now peer.Time, o order, asker peer.Contact, done func(peer.Time, receipt)) {
+	if n.crowded() { // its room is for its own windows
+		done(now, refusedNoRoom)
+		return
+	}
+	named := false
+	n.survey(now, now+searchLimit, kindInquire, o.key, func(_ peer.Time, t testimony, reply call.Reply) {
+		named = named || len(t.names) > 0 && reply.From.ID != asker.ID
+	}, func(now peer.Time, _ error) {
+		if named {
+			n.store(now, o, asker, done)
+		} else {
+			done(now, refusedNoRight)
+		}
+	})
 }
 
 func (n *Node) store(now peer.Time, o order, publisher peer.Contact, done func(peer.Time, receipt)) {

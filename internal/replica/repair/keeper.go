@@ -28,6 +28,8 @@ type Host interface {
 	// Locate finds a slice's window, or none.
 	Locate(now peer.Time, slice placement.Slice, done func(now peer.Time, window []peer.Info))
 
+	// Keepers are those in this node's view.
+	Keepers() []peer.Info
 	// Delete removes from the store a body that has just left Held.
 	Delete(key blob.Key)
 	// Space is how many bytes the store holds, and how many it could.

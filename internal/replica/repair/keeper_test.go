@@ -90,6 +90,7 @@ func (r *rig) Locate(now peer.Time, _ placement.Slice, done func(peer.Time, []pe
 	done(now, r.window)
 }
 
+func (r *rig) Keepers() []peer.Info                   { return r.window }
 func (r *rig) Delete(blob.Key)                        {}
 func (r *rig) Space() (used, limit int64)             { return int64(r.Held.Len()) << 20, int64(r.room) << 20 }
 func (r *rig) Banned(blob.Key) bool                   { return false }
@@ -130,6 +131,15 @@ func TestAHolderWithNoRoomFindsOneStandInAndSheds(t *testing.T) {
 	r.blob(3)
 	if r.run(time.Minute); !slices.Equal(r.askedToKeep, []ring.ID{5}) || r.Shed() == 0 {
 		t.Errorf("it asked %v, and sheds %d", r.askedToKeep, r.Shed())
+	}
+}
+
+func TestAHolderWithNoRoomAndNoAllowanceFindsAllTheStandInsThatABlobNeeds(t *testing.T) {
+	r := newRig(1, 0)
+	r.Pace.Retries = peer.Allowance{}
+	r.blob(1)
+	if r.run(time.Minute); !slices.Equal(r.askedToKeep, []ring.ID{3, 4, 5}) {
+		t.Errorf("it asked %v", r.askedToKeep)
 	}
 }
 

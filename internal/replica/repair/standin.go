@@ -9,7 +9,7 @@ import (
 
 // standIns finds other keepers for the blobs that this node has no room for. Shedding is slow and goes by averages.
 type standIns struct {
-	homeless []shortage // refused by everybody, the longest ago first; the sweep comes back to those that do not fit here
+	homeless []shortage // still short when all had been asked, the longest ago first; the sweep comes back to those that do not fit here
 	offerAt  peer.Time
 }
 
@@ -43,34 +43,44 @@ func (k *Keeper) offerAgain(now peer.Time) {
 	}
 }
 
-// candidates are the keepers that lack one of this node's blobs, the least crowded first.
+// candidates are the keepers that lack one of this node's blobs: its window, the least crowded first, and then
+// any others in view that shed nothing. A copy out there is found as a stray's is.
 func (k *Keeper) candidates(s shortage) placement.Line {
-	line := slices.DeleteFunc(slices.Clone(k.stretches.At(placement.SliceOf(s.key)).Line), func(other peer.Info) bool {
+	window := k.stretches.At(placement.SliceOf(s.key)).Line
+	line := slices.Clone(window)
+	slices.SortStableFunc(line, func(a, b peer.Info) int { return int(a.Shed) - int(b.Shed) })
+	for _, other := range k.Host.Keepers() {
+		if other.Shed == 0 && !placement.Includes(window, other.ID) {
+			line = append(line, other)
+		}
+	}
+	return slices.DeleteFunc(line, func(other peer.Info) bool {
 		return other.ID == k.Self || slices.Contains(s.sources, other.Contact)
 	})
-	slices.SortStableFunc(line, func(a, b peer.Info) int { return int(a.Shed) - int(b.Shed) })
-	return line
 }
 
-// offer asks the candidates in turn. Refusals on the way to one that takes the blob were not in vain.
+// offer asks the candidates in turn until the blob has all its copies, for the sweep's next visit may be minutes
+// away. Refusals on the way to one that takes the blob were not in vain.
 func (k *Keeper) offer(now peer.Time, s shortage, taken func()) {
-	line := k.candidates(s)
-	var ask func(now peer.Time, refusals int)
-	ask = func(now peer.Time, refusals int) {
-		if refusals == len(line) {
+	var ask func(now peer.Time, line placement.Line, refusals int)
+	ask = func(now peer.Time, line placement.Line, refusals int) {
+		if len(line) == 0 {
 			k.askedInVain(now, refusals*refusalCost)
 			if len(k.homeless) < k.Pace.Census {
 				k.homeless = append(k.homeless, s)
 			}
 			return
 		}
-		k.Host.AskToStandIn(now, line[refusals].Contact, s.key, s.sources, func(now peer.Time, stored bool) {
-			if stored {
-				taken()
-			} else {
-				ask(now, refusals+1)
+		k.Host.AskToStandIn(now, line[0].Contact, s.key, s.sources, func(now peer.Time, stored bool) {
+			if !stored {
+				ask(now, line[1:], refusals+1)
+				return
+			}
+			taken()
+			if s.sources = append(slices.Clip(s.sources), line[0].Contact); len(s.sources) < placement.Copies {
+				ask(now, line[1:], 0)
 			}
 		})
 	}
-	ask(now, 0)
+	ask(now, k.candidates(s), 0)
 }

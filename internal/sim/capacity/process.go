@@ -145,6 +145,8 @@ func (p *process) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key,
 	}
 }
 
+func (p *process) Keepers() []peer.Info { return p.seen }
+
 // AskToVouch takes as long as the node's deletions would, of all the blobs that the key stands for.
 func (p *process) AskToVouch(now peer.Time, keeper peer.Contact, key blob.Key, done func(peer.Time, bool)) {
 	takes := roundTrip * time.Duration(max(1, p.s.blobsEach/repair.NodePace().Deletions))

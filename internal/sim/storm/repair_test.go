@@ -1,9 +1,12 @@
 package storm
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
 )
@@ -11,9 +14,9 @@ import (
 // Stories of copies that repair was slow to make, or never made.
 
 // putAfter has m put a blob whose slice is so many after m's own id. Every other node comes before m in its line.
-func (s *storm) putAfter(m *whole.Machine, slices placement.Slice) *whole.Blob {
+func (s *storm) putAfter(m *whole.Machine, offset placement.Slice) *whole.Blob {
 	for {
-		if b := s.NewBlob(1 << 10); placement.SliceOf(b.Key) == placement.SliceAt(m.ID)+slices {
+		if b := s.NewBlob(1 << 10); placement.SliceOf(b.Key) == placement.SliceAt(m.ID)+offset {
 			m.Put(b, func(whole.Answer) {})
 			s.Run(5 * time.Second)
 			return b
@@ -100,4 +103,26 @@ func TestFullHoldersSoonReplaceAStandInThatDies(t *testing.T) {
 		m.Destroy()
 	}
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
+
+func TestAKeeperBeyondAFullWindowStandsIn(t *testing.T) {
+	s := story(t, shape{Size: peer.WindowSize + 4, Campuses: 1, AlwaysOn: 1})
+	b := s.NewBlob(1 << 10)
+	start, keepers := placement.SliceOf(b.Key).Start(), slices.Clone(s.Machines)
+	slices.SortFunc(keepers, func(x, y *whole.Machine) int { return cmp.Compare(start.DistanceTo(x.ID), start.DistanceTo(y.ID)) })
+	for _, m := range keepers[placement.AckCopies:peer.WindowSize] {
+		m.StoreSize = 1
+	}
+	keepers[0].Put(b, func(whole.Answer) {})
+	s.Run(5 * time.Second)
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+
+	s.Run(5 * time.Second)
+	for _, m := range keepers[:placement.AckCopies] {
+		m.Destroy()
+	}
+	if len(s.surviving()) != 1 {
+		t.Fatal("the blob was refused, or had no copy beyond its window")
+	}
+	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
 }
