@@ -72,3 +72,5 @@
 | names: digests summed only a name's end, which a key shares with its alias. Where one clerk had half of the ring, a node with either took a ledger without the other, and never learnt it | Storm seed 9014, which we had first put down to full disks | `TestDigestsTellAKeyFromItsAlias`, `TestAnAliasDoesNotPassForItsKeyInAMerge` |
 | repair: a full holder found one stand-in for a blob that needed two, and came back to it only minutes later | Storm seed 504, at f5fa135 | `TestAHolderWithNoRoomAndNoAllowanceFindsAllTheStandInsThatABlobNeeds` |
 | repair: a blob stayed at three copies for good when the rest of its window was full, though keepers beyond it had room | Storm seed 2047, at f5fa135 | `TestAKeeperBeyondAFullWindowStandsIn` |
+| replica: a forged roster with a seat of all zeros looked like a live seat that was catching up, and could never be written off | An independent reading | `TestAWriteOffEndsAForgeryWithASeatOfZeros` |
+| replica: once every ledger of a slice was lost, a write-off began again at generation 1, below the fences of keepers that had forgotten it, and they stayed cold | An independent reading | `TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten` |

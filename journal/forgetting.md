@@ -44,4 +44,8 @@ A write-off now cancels the debt.
 
 We traced none of these 24 doubts, and take them for the same cause. In one of the other two, every keeper had the name. Looks are now never less than a minute apart.
 
+We had also assumed that generations only rise. They do not when every ledger of a slice is lost: a write-off then began at 1, and each further one added 1, so
+laptops that were drafted again after their servers had gone stayed behind their fences. A report now carries the fence that keeps its sender cold, and the clerk numbers
+its next roster above it. We did not number write-offs by the calendar, which needs no message, because any three nodes that wrote the rest off would then overrule them.
+
 A surplus copy keeps its arc's names for as long as it stays. So the table is bounded by the windows and the store, and no longer by the node's age.

@@ -22,7 +22,7 @@ func (n *Node) composeReport(span placement.Span, known ledger.Known) report {
 	}
 	span.Last = runs[len(runs)-1].Last
 	return report{
-		tag: n.tag, life: n.life, span: span, runs: runs, known: known,
+		tag: n.tag, life: n.life, span: span, runs: runs, known: known, fence: n.fenceAgainst(runs),
 		digest: n.names.Digest(span.Arc()), hasCopies: n.held.Digest(span.Arc()).Count > 0,
 	}
 }
@@ -121,11 +121,10 @@ func (n *Node) serveReport(now peer.Time, from peer.Identity, theirs report, rep
 // believableGeneration is beyond any honest ledger's, and is allowed even by a clock that has been reset.
 const believableGeneration = 1 << 30
 
-// premature reports whether a ledger has more generations than there have been seconds since 1970.
+// premature reports whether there would be more generations than there have been seconds since 1970.
 // A fixed limit could be claimed, leaving no number for the roster that overrules the claim.
-func (n *Node) premature(now peer.Time, l ledger.Ledger) bool {
-	generation := int64(l.Newest().Generation)
-	return generation > believableGeneration && generation > n.Wall(now).Unix()
+func (n *Node) premature(now peer.Time, generation uint32) bool {
+	return generation > believableGeneration && int64(generation) > n.Wall(now).Unix()
 }
 
 // adopt merges the ledgers of a node whose names this one has.

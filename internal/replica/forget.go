@@ -83,6 +83,18 @@ func (n *Node) forget(span placement.Span, fence ledger.Fence) {
 	n.revision++
 }
 
+// fenceAgainst is the highest fence that keeps the node cold on any of its runs, or zero.
+func (b *book) fenceAgainst(runs []placement.Run[ledger.Standing]) (highest ledger.Fence) {
+	for _, run := range runs {
+		for _, fence := range b.fences.In(run.Span) {
+			if !fence.Value.Admits(run.Value.Ledger) {
+				highest = max(highest, fence.Value)
+			}
+		}
+	}
+	return highest
+}
+
 func (b *book) fenceOff(span placement.Span, fence ledger.Fence) {
 	b.names.RemoveArc(span.Arc())
 	b.standings.Set(span, ledger.Standing{})

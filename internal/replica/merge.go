@@ -7,9 +7,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
-	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/names"
-	"driftwood/internal/replica/placement"
 )
 
 // A merge is a report that waits for its names. A ledger is merged only after all the names of the node
@@ -52,7 +50,7 @@ const (
 // merge takes over a node's names and then its ledger. It may call done before it returns.
 func (n *Node) merge(now peer.Time, m *merge, done func(now peer.Time, merged bool)) {
 	theirs := m.report
-	if slices.ContainsFunc(theirs.runs, func(run placement.Run[ledger.Standing]) bool { return n.premature(now, run.Value.Ledger) }) {
+	if n.premature(now, theirs.generation()) {
 		done(now, false)
 		return
 	}

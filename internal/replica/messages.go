@@ -185,6 +185,7 @@ type report struct {
 	digest    names.Digest
 	runs      []placement.Run[ledger.Standing]
 	patches   []ledger.Patch // for some of the rosters whose seats are left out
+	fence     ledger.Fence   // the highest that keeps it cold here, or zero
 	known     ledger.Known   // not sent: the rosters whose seats to leave out
 }
 
@@ -211,6 +212,9 @@ func (m report) write(w *wire.Writer) {
 	for _, p := range m.patches {
 		p.Write(w)
 	}
+	if m.fence != 0 {
+		w.U32(uint32(m.fence))
+	}
 }
 
 func (m *report) read(r *wire.Reader) {
@@ -229,9 +233,21 @@ func (m *report) read(r *wire.Reader) {
 	for range r.Count(maxRuns) {
 		m.patches = append(m.patches, ledger.ReadPatch(r))
 	}
+	if r.More() {
+		m.fence = ledger.Fence(r.U32())
+	}
 	if m.behind != (len(m.runs) == 0) {
 		r.Fail()
 	}
+}
+
+// generation is the highest that the report speaks of.
+func (m *report) generation() uint32 {
+	highest := uint32(m.fence)
+	for _, run := range m.runs {
+		highest = max(highest, run.Value.Ledger.Newest().Generation)
+	}
+	return highest
 }
 
 // at is the reporter's standing on a slice, if the report covers it.

@@ -110,7 +110,7 @@ func (p *poll) askAll(now peer.Time, list contacts, limit int) {
 
 func (p *poll) hear(now peer.Time, t testimony, reply call.Reply) {
 	p.waiting--
-	if reply.OK && !p.closed && !p.n.premature(now, t.standing.Ledger) {
+	if reply.OK && !p.closed && !p.n.premature(now, t.standing.Ledger.Newest().Generation) {
 		p.merged = p.merged.Merge(t.standing.Ledger)
 		if !p.answered[reply.From.ID] { // one node is one witness, at however many addresses
 			p.witnesses[ledger.Seat{ID: reply.From.ID, Tag: t.tag}] = t.standing

@@ -103,7 +103,7 @@ func (c *clerk) decide(now peer.Time) {
 	dockets, seats := c.dockets(), c.candidates()
 	waited := c.takeWait(now, dockets)
 	var renewable, hopeless []docket
-	stale, generation := false, uint32(0)
+	stale, generation := false, uint32(c.highestFence())
 	c.refusing, c.doubting = 0, 0
 	for _, d := range dockets {
 		newest := d.ledger.Newest()
@@ -150,6 +150,18 @@ func (c *clerk) decide(now peer.Time) {
 		c.n.stats.WriteOffs++
 		c.budget.ForgiveBeyond(0) // the new roster takes no put until its seats have heard of it
 	}
+}
+
+// highestFence is what a new roster must be above, or keepers that have forgotten these slices could never
+// warm up on it. It matters once the ledgers that were past their fences have been lost.
+func (c *clerk) highestFence() ledger.Fence {
+	fence := c.n.fenceAgainst(c.n.standings.In(c.span))
+	for _, p := range c.roll {
+		if p.account != nil {
+			fence = max(fence, p.account.fence)
+		}
+	}
+	return fence
 }
 
 func (c *clerk) enter(span placement.Span, r ledger.Roster) {
@@ -245,7 +257,7 @@ func (c *clerk) waitOut(now peer.Time, d docket, waited time.Duration) bool {
 	if len(d.witnesses) < placement.AckCopies {
 		return false // it is more likely this node that is lost
 	}
-	if slices.ContainsFunc(c.roll, func(p *correspondent) bool { return d.ledger.Seats(p.behind) }) {
+	if slices.ContainsFunc(c.roll, func(p *correspondent) bool { return p.behind.ID != 0 && d.ledger.Seats(p.behind) }) {
 		return false // a seat that is alive must be heard first
 	}
 	ordered := now < c.n.writeOffUntil

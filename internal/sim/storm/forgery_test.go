@@ -46,3 +46,12 @@ func TestAWriteOffEndsAForgeryOfTheHighestGenerationThatIsBelieved(t *testing.T)
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(time.Minute, s.checkService))
 }
+
+func TestAWriteOffEndsAForgeryWithASeatOfZeros(t *testing.T) {
+	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+	forged := ghosts(1000)
+	forged.Rosters[0].Seats[0] = ledger.Seat{}
+	s.forge(s.Machines[11], forged)
+	s.OrderWriteOff()
+	s.demand(PutsWork, s.Await(time.Minute, s.checkService))
+}

@@ -86,3 +86,30 @@ func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
 		}
 	}
 }
+
+// Laptops are relieved by servers, and forget the ledger. When the servers are lost, nobody knows its generation.
+func TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten(t *testing.T) {
+	const laptops, servers, generationsOfAYear = 8, 16, 50_000
+	s := story(t, shape{Campuses: 4})
+	s.WriteOffAfter = time.Minute // and so they forget within minutes
+	for i := range laptops + 1 + servers {
+		if i == laptops+1 {
+			s.Run(15 * time.Second)
+			s.forge(s.Machines[laptops], ghosts(generationsOfAYear))
+			s.Run(2 * time.Minute)
+			s.AlwaysOn = 1
+		}
+		s.newcomer()
+	}
+	s.Run(10 * time.Minute)
+	for _, m := range s.Machines[laptops+1:] {
+		m.Destroy()
+	}
+	s.AlwaysOn = 0
+	s.newcomer() // a clerk with no fence of its own
+	if s.Run(30 * time.Second); s.checkService() == nil {
+		t.Fatal("the story no longer leaves any doubt")
+	}
+	s.OrderWriteOff()
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+}
