@@ -102,6 +102,9 @@ func (n *Node) Ledgers() (ledger.Seat, []placement.Run[ledger.Standing]) {
 	return n.seat(), n.standings.In(placement.Everything)
 }
 
+// Knows reports whether this node has a name, for a checker likewise.
+func (n *Node) Knows(name blob.Key) bool { return n.names.Has(name) }
+
 // learnNames reports false if there was no room for them all.
 func (n *Node) learnNames(now peer.Time, keys ...blob.Key) bool {
 	if n.names.Len()+len(keys) > maxNames {

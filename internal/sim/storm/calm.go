@@ -1,11 +1,15 @@
 package storm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/overlay"
+	"driftwood/internal/peer"
 	"driftwood/internal/replica"
 	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
@@ -43,6 +47,7 @@ func (s *storm) calm() {
 		}
 	}
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
+	s.demand(SameNames, s.Await(mendTime, s.checkNames))
 }
 
 func (s *storm) demand(promise whole.Promise, complaint error) {
@@ -145,4 +150,28 @@ func (s *storm) checkGets() func() error {
 		s.awaitAnswers(&waiting)
 		return complaint
 	}
+}
+
+// keepersFrom lists the running keepers in the order of a name's true window, and on round the ring.
+func (s *storm) keepersFrom(name blob.Key) []*whole.Machine {
+	keepers := slices.DeleteFunc(s.Members(), func(m *whole.Machine) bool { return !m.Process.Overlay.Self().Keeper })
+	start := placement.SliceOf(name).Start()
+	slices.SortFunc(keepers, func(a, b *whole.Machine) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
+	return keepers
+}
+
+// checkNames demands that a name is known to all of its window or to none. A merge that drops one shows here
+// at once, whereas a false 404 also needs just the right keepers to fail.
+func (s *storm) checkNames() error {
+	for _, b := range s.Blobs {
+		for _, name := range []blob.Key{b.Key, placement.Alias(b.Key)} {
+			window := s.keepersFrom(name)
+			window = window[:min(len(window), peer.WindowSize)]
+			knows := func(m *whole.Machine) bool { return m.Process.Replica.Knows(name) }
+			if unaware := slices.DeleteFunc(slices.Clone(window), knows); len(unaware) > 0 && len(unaware) < len(window) {
+				return fmt.Errorf("%v lack the name %.6s of %v, which the rest of its window have", unaware, name, b)
+			}
+		}
+	}
+	return nil
 }

@@ -1,8 +1,6 @@
 package storm
 
 import (
-	"cmp"
-	"slices"
 	"testing"
 	"time"
 
@@ -108,8 +106,7 @@ func TestFullHoldersSoonReplaceAStandInThatDies(t *testing.T) {
 func TestAKeeperBeyondAFullWindowStandsIn(t *testing.T) {
 	s := story(t, shape{Size: peer.WindowSize + 4, Campuses: 1, AlwaysOn: 1})
 	b := s.NewBlob(1 << 10)
-	start, keepers := placement.SliceOf(b.Key).Start(), slices.Clone(s.Machines)
-	slices.SortFunc(keepers, func(x, y *whole.Machine) int { return cmp.Compare(start.DistanceTo(x.ID), start.DistanceTo(y.ID)) })
+	keepers := s.keepersFrom(b.Key)
 	for _, m := range keepers[placement.AckCopies:peer.WindowSize] {
 		m.StoreSize = 1
 	}

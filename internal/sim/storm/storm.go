@@ -21,6 +21,7 @@ const (
 	OneRing    whole.Promise = "one ring"
 	FullCopies whole.Promise = "full copies"
 	GetsWork   whole.Promise = "gets work again"
+	SameNames  whole.Promise = "same names"
 	PutsWork   whole.Promise = "puts and 404s work again"
 )
 
