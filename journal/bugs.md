@@ -74,3 +74,4 @@
 | repair: a blob stayed at three copies for good when the rest of its window was full, though keepers beyond it had room | Storm seed 2047, at f5fa135 | `TestAKeeperBeyondAFullWindowStandsIn` |
 | replica: a forged roster with a seat of all zeros looked like a live seat that was catching up, and could never be written off | An independent reading | `TestAWriteOffEndsAForgeryWithASeatOfZeros` |
 | replica: once every ledger of a slice was lost, a write-off began again at generation 1, below the fences of keepers that had forgotten it, and they stayed cold | An independent reading | `TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten` |
+| repair: a deletion that was called off, and begun again while its vouches were awaited, went ahead on the old ones | An independent reading | `TestACopyThatWasPromisedMeanwhileIsNotDeletedOnEarlierVouches` |

@@ -155,3 +155,30 @@ func TestSurplusGoesOnlyWhenCrowdedAndVouchedForByFourOthers(t *testing.T) {
 		}
 	}
 }
+
+// slowVouches holds back the answers to requests to vouch.
+type slowVouches struct {
+	*rig
+	answers []func(peer.Time, bool)
+}
+
+func (s *slowVouches) AskToVouch(_ peer.Time, _ peer.Contact, _ blob.Key, done func(peer.Time, bool)) {
+	s.answers = append(s.answers, done)
+}
+
+func TestACopyThatWasPromisedMeanwhileIsNotDeletedOnEarlierVouches(t *testing.T) {
+	r := newRig(6, 1)
+	host, key := &slowVouches{rig: r}, r.blob(4)
+	r.Host = host
+	r.Held.Add(key)
+	r.run(time.Second)
+	earlier := host.answers
+	r.Keep(key)
+	r.run(surplusRest + 2*time.Second) // it comes round to the copy again
+	for _, answer := range earlier {
+		answer(r.now, true)
+	}
+	if len(earlier) == 0 || !r.Held.Has(key) {
+		t.Errorf("after %d vouches it holds the copy: %t", len(earlier), r.Held.Has(key))
+	}
+}

@@ -17,7 +17,7 @@ import (
 // that it is not. Of any that delete at once, the last to mark was answered by four that had not marked,
 // so no race, cut or stale view can take a blob below four copies.
 type surplus struct {
-	leaving  map[blob.Key]bool
+	leaving  map[blob.Key]bool // deletions under way; false once called off
 	deleting int
 	lookFrom blob.Key
 	lookAt   peer.Time
@@ -40,7 +40,11 @@ const (
 func (k *Keeper) Staying(key blob.Key) bool { return !k.leaving[key] && !k.draining }
 
 // Keep calls off the deletion of a copy that another node has just been promised.
-func (k *Keeper) Keep(key blob.Key) { delete(k.leaving, key) }
+func (k *Keeper) Keep(key blob.Key) {
+	if k.leaving[key] {
+		k.leaving[key] = false
+	}
+}
 
 func (k *Keeper) deleteSurplus(now peer.Time) {
 	if now < k.lookAt || k.deleting >= k.Pace.Deletions || k.Held.Len() == 0 {
@@ -56,7 +60,7 @@ func (k *Keeper) deleteSurplus(now peer.Time) {
 	keys := k.Held.Page(k.lookFrom, ring.Whole.Last, surplusStep)
 	for _, key := range keys {
 		k.lookFrom = names.After(key)
-		if !k.shouldHold(key) && !k.leaving[key] {
+		if _, underway := k.leaving[key]; !underway && !k.shouldHold(key) {
 			k.tryToDelete(now, key)
 			k.Host.Soon(now, k.deleteSurplus)
 			return
