@@ -82,13 +82,17 @@ It agreed with the lab on safety. It knows no excuse for a loss, nor for a large
 | The small edit (2e4c997) | Yes, loose. | Yes: 3,555,000 bytes, where 3,552,592 are sent. |
 | The storms' excuses for doubt, clones and a second founding (61d4276) | Yes, too wide. | Stricter. |
 | The excuse for a clone's sign-off (0f192a5) | Yes: seed 8609 failed on a cloned disk, which N4 gives up. | Wider than 61d4276, but not than 66976be, whose rule also passes that seed. No test pins its edge. |
-| N3, N4 and N9 also look at the annex | Yes, once a name may be only there. | **A little looser than need be:** they do so for blobs that have no alias, too. |
-| A synced alias counts as the name | By the design, yes. | **A little looser,** and so far not needed: every blob had its own name on some disk. The planted bugs are all still caught. |
+| N3, N4 and N9 also look at the annex | Yes, once a name may be only there. | **A little looser than need be:** they did so for blobs that have no alias, too. Since tightened (below). |
+| A synced alias counts as the name | By the design, yes. | **A little looser,** and so far not needed: every blob had its own name on some disk. The planted bugs are all still caught. Since tightened (below). |
 | The lab's checker and driver | A survey could wait a minute on frozen nodes, and so fail a sound ring. Hosts with no nodes were given blobs to read back. | Yes. A node that is passed over is judged by its last known successor, and every blob must still be read. There is one more verdict. |
 | `consortium-full`, of 18 minutes | No, and `consortium` is unchanged. | **No.** Its fill was 40% slower and waited for the nodes, and puts that were never made failed nothing. That the ring stays right was judged for a second only. It was removed in 80c4551. |
 
 In storm seeds 1 to 1,000 at ce61e6a, 33 of 47,777 acknowledgements fell under the clone's excuse, and none used it. All 483 excused 404s had their excuse in the key's
 own slice. Seed 504 fails *full copies*, and [is not fixed](storm.md). We found no other assertion loosened since 66976be; `TestLaptopsAloneCannot` has half the fleet that it had.
+
+The two loose rules were then tightened. An alias now counts, as a name or for an excuse, only once a quorum of a roster of its annex has synced it, and
+`TestAMishapInTheAnnexExcusesOnlyWhatTheAnnexMayHaveAccepted` and `TestAnAliasStandsForTheNameOnlyOnAQuorumOfSeats` pin the edges. Storm seeds 1 to 300 gave the same counts before and after.
+Where both slices may have accepted a put, a mishap in either still excuses it: the world cannot see which one the publisher heard first.
 
 ## Promises that docs/promises.md does not list
 

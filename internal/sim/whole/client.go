@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica"
+	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
 )
 
@@ -27,7 +28,8 @@ type Blob struct {
 	destroyed []peer.Time
 	neglected time.Duration // for which it has been short of copies while repair could run
 	lost      bool
-	haunted   bool // see history.haunts
+	haunted   []blob.Key // see history.haunts
+	naming
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
@@ -81,9 +83,7 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 // Put has a running node put a blob, and judges its answer.
 func (m *Machine) Put(b *Blob, done func(Answer)) {
 	p, answer := m.Process, m.call("put", b, done)
-	if len(b.syncedBy) == 0 && !slices.Contains(m.w.unnamed, b) {
-		m.w.unnamed = append(m.w.unnamed, b)
-	}
+	m.w.byAlias[placement.Alias(b.Key)] = b
 	p.bodies.spooled = append(p.bodies.spooled, b)
 	p.Do(func(now peer.Time) {
 		p.Replica.Put(now, b.Key, b.Size, func(_ peer.Time, holders []ring.ID, err error) {

@@ -9,7 +9,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica/placement"
 )
 
 // disk is what a machine has synced.
@@ -33,10 +32,8 @@ func (d *disk) clone() disk {
 	return c
 }
 
-func (d *disk) knows(key blob.Key) bool { return mentions(d.records, key) }
-
-func mentions(records [][]byte, key blob.Key) bool {
-	return slices.ContainsFunc(records, func(record []byte) bool { return bytes.Contains(record, key[:]) })
+func (d *disk) knows(key blob.Key) bool {
+	return slices.ContainsFunc(d.records, func(record []byte) bool { return bytes.Contains(record, key[:]) })
 }
 
 func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), blob.Key.Compare) }
@@ -196,9 +193,9 @@ func (j *journal) flush(count int) {
 			m.disk.records = append(m.disk.records, write.records...)
 		}
 		if !j.failed {
-			m.w.unnamed = slices.DeleteFunc(m.w.unnamed, func(b *Blob) bool {
-				return mentions(write.records, b.Key) || mentions(write.records, placement.Alias(b.Key))
-			})
+			for _, record := range write.records {
+				m.noteNames(record)
+			}
 		}
 	}
 	j.pending, j.written = j.pending[count:], j.written+count

@@ -76,10 +76,7 @@ func (p *Process) noteWriteOffs() {
 	}
 }
 
-// names are all under which a blob may have been accepted.
-func (b *Blob) names() []blob.Key { return []blob.Key{b.Key, placement.Alias(b.Key)} }
-
-// wroteOff reports whether the clerk of the key's own slice, or of its annex, has written seats off.
+// wroteOff reports whether the clerk of a slice that may have accepted the blob has written seats off.
 func (h *history) wroteOff(b *Blob) bool {
 	return slices.ContainsFunc(h.writeOffs, func(o writeOff) bool {
 		return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
@@ -89,10 +86,11 @@ func (h *history) wroteOff(b *Blob) bool {
 	})
 }
 
-// forgot reports whether a seat has had this very name on one disk and lacked it on another.
+// forgot reports whether a seat has had this very name on one disk and lacked it on another, or was haunted when it took it.
 func (h *history) forgot(b *Blob) bool {
 	return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
-		return slices.ContainsFunc(h.rollbacks, func(r rollback) bool { return r.before.knows(name) && !r.after.knows(name) }) ||
+		return slices.Contains(b.haunted, name) ||
+			slices.ContainsFunc(h.rollbacks, func(r rollback) bool { return r.before.knows(name) && !r.after.knows(name) }) ||
 			slices.ContainsFunc(h.clones, func(twins [2]*Machine) bool { return twins[0].disk.knows(name) != twins[1].disk.knows(name) })
 	})
 }
@@ -111,21 +109,11 @@ func (h *history) endClones(m *Machine) {
 }
 
 // haunts reports, at an acknowledgement, whether a seat has taken the name for a roster that its clone had left.
-func (h *history) haunts(b *Blob) bool {
+func (h *history) haunts(name blob.Key) bool {
 	return slices.ContainsFunc(h.ghosts, func(g ghost) bool {
-		return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
-			return g.of.disk.knows(name) && newestOpen(g.of.ledgers, name).Compare(newestOpen(g.ledgers, name)) < 0
-		})
+		taken, left := ledgerFor(name, g.of.ledgers).NewestOpen(), ledgerFor(name, g.ledgers).NewestOpen()
+		return g.of.disk.knows(name) && taken.Compare(left.RosterID) < 0
 	})
-}
-
-func newestOpen(ledgers []placement.Run[ledger.Standing], name blob.Key) ledger.RosterID {
-	for _, run := range ledgers {
-		if run.Contains(placement.SliceOf(name)) {
-			return run.Value.Ledger.NewestOpen().RosterID
-		}
-	}
-	return ledger.RosterID{}
 }
 
 func (h *history) noteFounding(p *Process) {
@@ -155,7 +143,7 @@ func (h *history) traceLineage(m *Machine) {
 	}
 }
 
-// foundedApart reports whether three nodes have taken a later founding for all there is to the key's slice.
+// foundedApart reports whether three nodes have taken a later founding for all there is to a slice that may have accepted the blob.
 func (h *history) foundedApart(b *Blob) bool {
 	return slices.ContainsFunc(b.names(), func(name blob.Key) bool {
 		nodes := map[ring.ID]bool{}

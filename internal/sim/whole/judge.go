@@ -64,17 +64,22 @@ func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
 	if len(synced) < max(promised, len(holders)) {
 		w.Break(ThreeCopies, "%v acknowledged %v on %v, of which %v had synced it", by, b, holders, synced)
 	}
-	if slices.Contains(w.unnamed, b) {
-		w.Break(ThreeCopies, "%v acknowledged %v, whose name no disk has synced", by, b)
+	b.Acked, b.byOwnSlice = true, b.byOwnSlice || !b.annexCouldAccept()
+	if b.byOwnSlice && !b.named {
+		w.Break(ThreeCopies, "%v acknowledged %v, whose name no disk has synced, nor a quorum its alias", by, b)
 	}
-	b.Acked, b.haunted = true, b.haunted || w.history.haunts(b)
+	for _, name := range b.names() {
+		if w.history.haunts(name) {
+			b.haunted = append(b.haunted, name)
+		}
+	}
 }
 
 func (w *World) judgeFalseNotFound(by *Machine, b *Blob) {
 	switch h := &w.history; {
 	case h.wroteOff(b):
 		w.Excused[WrittenOff]++
-	case h.forgot(b), b.haunted:
+	case h.forgot(b):
 		w.Excused[RolledBack]++
 	case h.foundedApart(b):
 		w.Excused[FoundedAgain]++

@@ -20,7 +20,7 @@ func (w *World) Stock(count int, size int64) (blobs []*Blob) {
 	}
 	for range count {
 		b := w.NewBlob(size)
-		b.Acked, blobs = true, append(blobs, b)
+		b.Acked, b.naming, blobs = true, naming{named: true, byOwnSlice: true}, append(blobs, b)
 	}
 	for _, m := range keepers {
 		m.Kill()

@@ -36,9 +36,9 @@ type World struct {
 	agenda    agenda
 	byAddr    map[netip.AddrPort]*Machine
 	byKey     map[blob.Key]*Blob
+	byAlias   map[blob.Key]*Blob // those that have been put
 	addresses uint32
 	cuts      []*Cut
-	unnamed   []*Blob // that have been put, and whose names no journal has yet on its disk
 	history   history
 }
 
@@ -50,6 +50,7 @@ func New(seed uint64) *World {
 		history: history{lineage: map[ledger.RosterID]int{}, converts: map[convert]bool{}},
 		byAddr:  map[netip.AddrPort]*Machine{},
 		byKey:   map[blob.Key]*Blob{},
+		byAlias: map[blob.Key]*Blob{},
 	}
 }
 
