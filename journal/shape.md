@@ -28,6 +28,22 @@ cases of one switch, and two commands that give an order. None was logic to shar
 - **Words with two meanings**, such as *name* and *window*. They are in the protocol's documents and the metrics too, so the architecture lists them.
 - **Map order** in the pure packages is not checked by reading the source. Only the simulators' tests that a seed replays would catch it.
 
+## A second reading
+
+Another reader went through storage and all that had lately changed in the node, looking for wrong answers. That gave two [bugs](bugs.md) that no storm had reached, both in the write-off:
+one needs a forger, and the other more generations than a storm has. The same reader then read the simulators, the lab and their commands in full, but not their tests.
+
+| Found | Done |
+|---|---|
+| `scenario.Trial` had nothing to do with package `trial`. | It is `scenario.Rig`. |
+| The lab's `folder` folded a record, and was no folder. `members` returned addresses to join. | `folding`, `joinAddrs`. |
+| Three copies of "the members that are keepers", and six of a timer that stops a stream of calls. | `World.Keepers`, `fleet.repeat`. |
+| A trial printed its excuses in map order. | Sorted. |
+| The documents put trials under every verdict of a storm, though they judge neither lateness nor neglect, and named only half of the simulators' packages. | Corrected. |
+
+Thirty storms, and a small run of every trial and of four scenarios, printed the same before and after. A search for names that are used only once found no dead code.
+We left the ring's simulator and the whole node's with a network each: one is shared out among threads, and the other lets any fault reach into any node at any instant.
+
 ## Two tests that failed on a swamped machine
 
 Both were waiting for the disk, on which a sync took seconds.

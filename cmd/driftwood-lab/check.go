@@ -57,7 +57,7 @@ func (c *digestCommand) Run() error {
 }
 
 type markCommand struct {
-	What  string        `arg:"" enum:"cut,pause,destroy,note" help:"One of: ${enum}. A power cut needs no mark."`
+	What  string        `arg:"" enum:"${marks}" help:"One of: ${enum}. A power cut needs no mark."`
 	Out   string        `required:"" help:"A folder that check will be given."`
 	At    float64       `help:"When it began, in Unix seconds. Default: now."`
 	For   time.Duration `help:"How long it lasted."`

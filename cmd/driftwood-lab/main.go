@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"driftwood/internal/lab/record"
 	"driftwood/internal/lab/scenario"
 )
 
@@ -32,7 +33,10 @@ func main() {
 	err := kong.Parse(new(commands),
 		kong.Name("driftwood-lab"),
 		kong.Description("Load, faults and an independent check for a fleet of Driftwood nodes."),
-		kong.Vars{"scenarios": strings.Join(scenario.Names(), ", ")},
+		kong.Vars{
+			"scenarios": strings.Join(scenario.Names(), ", "),
+			"marks":     strings.Join([]string{record.MarkCut, record.MarkPause, record.MarkDestroy, record.MarkNote}, ","),
+		},
 		kong.Exit(func(code int) { os.Exit(min(code, 1) * exitTrouble) }),
 	).Run()
 	switch {

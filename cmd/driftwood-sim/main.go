@@ -19,7 +19,7 @@ import (
 )
 
 type commands struct {
-	Run   runCommand   `cmd:"" default:"withargs" help:"Play scenarios (the default)."`
+	Run   runCommand   `cmd:"" default:"withargs" help:"Play scenarios on the overlay alone (the default)."`
 	Plot  plotCommand  `cmd:"" help:"Draw recorded scenarios as SVG, on standard output."`
 	Storm stormCommand `cmd:"" help:"Run whole nodes through faults that a seed picks, and judge every answer."`
 	Trial trialCommand `cmd:"" help:"Measure whole nodes in one set situation."`
@@ -80,12 +80,12 @@ func (c *runCommand) Run() error {
 	}
 	const heapPerNode = 130_000 // with its garbage
 	preferHugePages(c.Nodes * heapPerNode)
-	trial := scenario.New(c.config())
-	trial.EachSecond = append(trial.EachSecond, showProgress(os.Stderr, trial.Now))
+	rig := scenario.New(c.config())
+	rig.EachSecond = append(rig.EachSecond, showProgress(os.Stderr, rig.Now))
 	var missed []string
 	for _, name := range c.Scenario {
 		began := time.Now()
-		report, err := trial.Play(name)
+		report, err := rig.Play(name)
 		if err != nil {
 			return err
 		}

@@ -20,10 +20,10 @@ const (
 	leastWait       = time.Millisecond
 )
 
-// A folder shrinks one host's record by counting the gets that no other host's
+// A folding shrinks one host's record by counting the gets that no other host's
 // record can show to be wrong: the right bytes in time, or 404 in time for a key
 // that is never put. All else is kept, for the merged record to decide.
-type folder struct {
+type folding struct {
 	s        *scenario.Scenario
 	kept     []record.Entry
 	tallies  map[record.Entry]int64
@@ -34,7 +34,7 @@ type folder struct {
 // readFolded reads a record or a digest.
 func readFolded(r io.Reader) (record.Header, []record.Entry, error) {
 	var header record.Header
-	f := folder{tallies: map[record.Entry]int64{}}
+	f := folding{tallies: map[record.Entry]int64{}}
 	_, err := record.Read(r, func(h record.Header) func(record.Entry) {
 		header, f.s = h, h.Scenario
 		if h.Digest {
@@ -58,9 +58,9 @@ func byTally(a, b record.Entry) int {
 		cmp.Compare(a.Flags, b.Flags), cmp.Compare(a.Wait, b.Wait), cmp.Compare(a.Node, b.Node))
 }
 
-func (f *folder) keep(e record.Entry) { f.kept = append(f.kept, e) }
+func (f *folding) keep(e record.Entry) { f.kept = append(f.kept, e) }
 
-func (f *folder) add(e record.Entry) {
+func (f *folding) add(e record.Entry) {
 	switch e.Kind {
 	case record.Resumed:
 		f.keep(record.Entry{Kind: record.Died, At: f.last})
@@ -121,8 +121,13 @@ func Digest(w io.Writer, r io.Reader) error {
 	return record.Write(w, header, entries)
 }
 
+// isOfLife says whether entries of this kind tell when a node or its host ran, so that their order matters.
+func isOfLife(k record.Kind) bool {
+	return k >= record.Started && k <= record.Exited || k == record.Died || k == record.Resumed
+}
+
 func group(k record.Kind) record.Kind {
-	if k >= record.Started && k <= record.Exited || k == record.Died || k == record.Resumed {
+	if isOfLife(k) {
 		return record.Started
 	}
 	return k

@@ -84,7 +84,7 @@ func (r *Run) Judge(clockSkew time.Duration) *Report {
 	j.report = &Report{Scenario: r.Name, Seed: r.Seed, Start: r.header.Start, judge: j}
 	j.surveyRing()
 	j.measure()
-	j.whole()
+	j.wholeRun()
 	j.answers()
 	j.acknowledgements()
 	j.ownRings()

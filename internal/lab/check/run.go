@@ -71,12 +71,12 @@ type ack struct {
 
 // A Run is the records of one run, to be judged.
 type Run struct {
+	*scenario.Scenario
 	header record.Header
 	hosts  []*host
 	marks  []record.Mark
 
 	// These are filled in by merge.
-	*scenario.Scenario
 	acks map[scenario.Blob]ack // the first of each blob
 	ring []*node               // by id
 	byID map[record.ID]*node
@@ -201,7 +201,7 @@ func (r *Run) replay(h *host) {
 			outage := &h.outages[len(h.outages)-1]
 			outage.to, h.deaths = e.At, append(h.deaths, outage.from)
 			h.endLives(outage.from)
-		case group(e.Kind) == record.Started:
+		case isOfLife(e.Kind):
 			h.node(e.Node).apply(e)
 		}
 	}

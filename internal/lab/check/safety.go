@@ -202,8 +202,8 @@ func (j *judge) copies(phase int) {
 	v.Evidence = fmt.Sprintf("%d blobs, with %d to %d copies", len(counts), slices.Min(counts), slices.Max(counts))
 }
 
-// whole judges the run itself: a fault that never came proves nothing.
-func (j *judge) whole() {
+// wholeRun judges the run itself: a fault that never came proves nothing.
+func (j *judge) wholeRun() {
 	v := j.promise(WholeRun)
 	if missing := j.header.Hosts - len(j.hosts); missing > 0 {
 		v.fail("%d of %d hosts have no record", missing, j.header.Hosts)

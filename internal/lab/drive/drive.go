@@ -95,7 +95,7 @@ func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
 		hosts:    c.Hosts,
 		log:      log,
 		now:      c.Clock,
-		clients:  newClients(),
+		clients:  clients{inFlight: make(chan struct{}, maxInFlight)},
 		ambushes: make(chan scenario.Timed, len(c.Scenario.Events())),
 	}
 	d.ctx, d.abort = context.WithCancelCause(ctx)

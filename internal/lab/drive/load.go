@@ -29,9 +29,9 @@ const (
 // clients is what the load remembers. It grows with the run, by a few bytes a get.
 type clients struct {
 	inFlight  chan struct{}
-	largeKeys *sync.Map // scenario.Blob → call.Key; small ones are cheaper to hash again
-	touched   *sync.Map // touch → nothing
-	forgone   *atomic.Pointer[blobRange]
+	largeKeys sync.Map                  // scenario.Blob → call.Key; small ones are cheaper to hash again
+	touched   sync.Map                  // touch → nothing
+	forgone   atomic.Pointer[blobRange] // the puts that a bounded fill did not get round to
 }
 
 type blobRange struct{ first, end scenario.Blob }
@@ -39,10 +39,6 @@ type blobRange struct{ first, end scenario.Blob }
 type touch struct {
 	node int
 	blob scenario.Blob
-}
-
-func newClients() clients {
-	return clients{make(chan struct{}, maxInFlight), new(sync.Map), new(sync.Map), new(atomic.Pointer[blobRange])}
 }
 
 func (d *driver) key(b scenario.Blob) call.Key {

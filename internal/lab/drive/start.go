@@ -29,9 +29,9 @@ func (d *driver) crowdDoors() []netip.AddrPort {
 	return []netip.AddrPort{d.door(last), d.door(last - 1), d.door(last - 2)}
 }
 
-// members returns whom n is to join: two ready nodes of this host, if it has
+// joinAddrs returns whom n is to join: two ready nodes of this host, if it has
 // any, and two doors.
-func (d *driver) members(r *rand.Rand, n *fleet.Node) []netip.AddrPort {
+func (d *driver) joinAddrs(r *rand.Rand, n *fleet.Node) []netip.AddrPort {
 	k := r.IntN(d.doors())
 	join := []netip.AddrPort{d.door(k), d.door((k + 1) % d.doors())}
 	for range 2 {
@@ -44,7 +44,7 @@ func (d *driver) members(r *rand.Rand, n *fleet.Node) []netip.AddrPort {
 }
 
 func (d *driver) start(r *rand.Rand, n *fleet.Node) error {
-	return d.fleet.Start(d.ctx, n, d.members(r, n))
+	return d.fleet.Start(d.ctx, n, d.joinAddrs(r, n))
 }
 
 // boot starts this host's first nodes, evenly over the scenario's boot time.

@@ -14,10 +14,8 @@ import (
 	"driftwood/internal/lab/record"
 )
 
-const (
-	// readyPoll is short beside a gossip round, so load meets a node as soon as it claims to be ready.
-	readyPoll = 200 * time.Millisecond
-)
+// readyPoll is short beside a gossip round, so load meets a node as soon as it claims to be ready.
+const readyPoll = 200 * time.Millisecond
 
 type process struct {
 	os     *os.Process

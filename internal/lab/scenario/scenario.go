@@ -6,9 +6,7 @@
 // never talk to each other.
 package scenario
 
-import (
-	"time"
-)
+import "time"
 
 // Seconds is a time as scenario files write it.
 type Seconds float64

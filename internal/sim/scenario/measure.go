@@ -13,7 +13,7 @@ import (
 
 // meter measures maintenance traffic from one moment on.
 type meter struct {
-	r      *Trial
+	r      *Rig
 	began  peer.Time
 	before map[*fleet.Node]reading
 }
@@ -23,7 +23,7 @@ type reading struct {
 	parts overlay.Traffic
 }
 
-func (r *Trial) startMeter() *meter {
+func (r *Rig) startMeter() *meter {
 	m := &meter{r: r, began: r.Now(), before: make(map[*fleet.Node]reading, len(r.Running()))}
 	for _, n := range r.Running() {
 		m.before[n] = reading{n.Maintenance(), n.Overlay.Traffic()}
@@ -54,7 +54,7 @@ func (m *meter) read() *Traffic {
 }
 
 // judge sums up the lookups whose origins lived to see the end.
-func (r *Trial) judge(records []*fleet.Lookup) (l Lookups) {
+func (r *Rig) judge(records []*fleet.Lookup) (l Lookups) {
 	right := r.Judge()
 	var times []float64
 	var answered int
@@ -81,7 +81,7 @@ func (r *Trial) judge(records []*fleet.Lookup) (l Lookups) {
 }
 
 // surveyViews looks at all the members' tables at one moment.
-func (r *Trial) surveyViews() (v Views) {
+func (r *Rig) surveyViews() (v Views) {
 	members := r.Members()
 	graph := make(map[ring.ID]*vertex, len(members))
 	campusSize := map[int]float64{}
@@ -126,7 +126,7 @@ func (r *Trial) surveyViews() (v Views) {
 }
 
 // isNewcomer picks out nodes that came with the churn, in the last minute.
-func (r *Trial) isNewcomer(n *fleet.Node) bool { return r.Now()-n.Began() < time.Minute }
+func (r *Rig) isNewcomer(n *fleet.Node) bool { return r.Now()-n.Began() < time.Minute }
 
 // vertex is a member in the graph of sample views.
 type vertex struct {

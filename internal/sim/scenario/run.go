@@ -35,22 +35,22 @@ const (
 type Scenario struct {
 	Name, About string
 	// play runs the fleet up to the moment when the last fault ends.
-	play func(*Trial)
+	play func(*Rig)
 	// first is set if it is about how a fleet starts, and so cannot follow another.
 	first bool
 }
 
-// Trial is a fleet, to be put through one scenario or several.
-type Trial struct {
+// A Rig is a fleet and its instruments, to be put through one scenario or several.
+type Rig struct {
 	*fleet.Fleet
 	config Config
 	report *Report // of the scenario being played
 	watch  *watch  // likewise
 }
 
-// New makes a trial whose fleet has yet to start.
-func New(config Config) *Trial {
-	r := &Trial{config: config, Fleet: fleet.New(config.Config)}
+// New makes a rig whose fleet has yet to start.
+func New(config Config) *Rig {
+	r := &Rig{config: config, Fleet: fleet.New(config.Config)}
 	if config.Threads > 0 {
 		r.Threads = config.Threads
 	}
@@ -63,7 +63,7 @@ func New(config Config) *Trial {
 }
 
 // Play plays a scenario on whatever the earlier ones have left of the fleet, and reports on it.
-func (r *Trial) Play(name string) (*Report, error) {
+func (r *Rig) Play(name string) (*Report, error) {
 	i := slices.IndexFunc(All, func(s Scenario) bool { return s.Name == name })
 	began := r.Now()
 	switch {
@@ -92,7 +92,7 @@ func (r *Trial) Play(name string) (*Report, error) {
 }
 
 // newNodes makes the fleet's first nodes. The very first can be dialled.
-func (r *Trial) newNodes() []*fleet.Node {
+func (r *Rig) newNodes() []*fleet.Node {
 	nodes := []*fleet.Node{r.NewMember()}
 	for len(nodes) < r.config.Nodes {
 		nodes = append(nodes, r.NewNode())
@@ -101,7 +101,7 @@ func (r *Trial) newNodes() []*fleet.Node {
 }
 
 // startCold starts all nodes within one round. Each knows only what remembered gives it.
-func (r *Trial) startCold(nodes []*fleet.Node, remembered func(i int) []peer.Info) {
+func (r *Rig) startCold(nodes []*fleet.Node, remembered func(i int) []peer.Info) {
 	order, beats := r.Rand.Perm(len(nodes)), int(r.Round/beat)
 	for b := range beats {
 		for _, i := range order[len(order)*b/beats : len(order)*(b+1)/beats] {
@@ -112,14 +112,14 @@ func (r *Trial) startCold(nodes []*fleet.Node, remembered func(i int) []peer.Inf
 }
 
 // startFromRandomViews is how every fleet starts. Nothing is planted: gossip finds each neighbour and finger.
-func (r *Trial) startFromRandomViews() {
+func (r *Rig) startFromRandomViews() {
 	nodes := r.newNodes()
 	members := slices.DeleteFunc(slices.Clone(nodes), func(n *fleet.Node) bool { return !n.Dialable() })
 	r.startCold(nodes, func(int) []peer.Info { return r.Strangers(members, sampling.ViewSize) })
 }
 
 // during runs for d, and calls each of the acts before every beat.
-func (r *Trial) during(d time.Duration, acts ...func()) {
+func (r *Rig) during(d time.Duration, acts ...func()) {
 	for range d / beat {
 		for _, act := range acts {
 			act()
@@ -129,7 +129,7 @@ func (r *Trial) during(d time.Duration, acts ...func()) {
 }
 
 // atRate makes an act that calls do at the times of a Poisson process.
-func (r *Trial) atRate(perSecond float64, do func()) func() {
+func (r *Rig) atRate(perSecond float64, do func()) func() {
 	next := r.Rand.ExpFloat64()
 	return func() {
 		for next -= perSecond * beat.Seconds(); next < 0; next += r.Rand.ExpFloat64() {
@@ -139,7 +139,7 @@ func (r *Trial) atRate(perSecond float64, do func()) func() {
 }
 
 // churn makes an act that replaces nodes with new ones, silently.
-func (r *Trial) churn(perMinute float64) func() {
+func (r *Rig) churn(perMinute float64) func() {
 	return r.atRate(perMinute*float64(r.report.Nodes)/60, func() {
 		newcomer := r.NewNode()
 		join := r.JoinAddrs(newcomer)
@@ -149,7 +149,7 @@ func (r *Trial) churn(perMinute float64) func() {
 }
 
 // lookups makes an act that starts lookups at random ready nodes, and adds their records to a list.
-func (r *Trial) lookups(records *[]*fleet.Lookup) func() {
+func (r *Rig) lookups(records *[]*fleet.Lookup) func() {
 	// perNode is the consortium's load. A large fleet gets less: lookups also refresh fingers, so that is the harder case.
 	const perNode, most = 0.5, 2000
 	return r.atRate(min(perNode*float64(r.config.Nodes), most), func() {
@@ -160,7 +160,7 @@ func (r *Trial) lookups(records *[]*fleet.Lookup) func() {
 }
 
 // awaitRing surveys until the ring and the keepers' views have been right for steadyRounds, or the promise is broken.
-func (r *Trial) awaitRing() {
+func (r *Rig) awaitRing() {
 	const surveysPerRound, keeperSample = 4, 60_000
 	began, traffic := r.Now(), r.startMeter()
 	r.report.WrongAtFirst = r.WrongSuccessors()
@@ -175,9 +175,9 @@ func (r *Trial) awaitRing() {
 		return false
 	}
 	for r.Now()-began <= (PromisedRounds+steadyRounds)*r.Round {
-		errors := r.CheckKeepers(1 + r.config.Nodes/(keeperSample+1))
+		views := r.CheckKeepers(1 + r.config.Nodes/(keeperSample+1))
 		ringSteady := track(&ringAt, r.WrongSuccessors() == 0)
-		if track(&keepersAt, errors.WrongKeepers+errors.WrongOthers == 0) && ringSteady {
+		if track(&keepersAt, views.WrongKeepers+views.WrongOthers == 0) && ringSteady {
 			break
 		}
 		r.Run(r.Round / surveysPerRound)

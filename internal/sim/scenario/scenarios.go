@@ -22,10 +22,10 @@ var All = []Scenario{
 	{Name: "split-40", About: "every campus is cut off from every other, for as long", play: split(40)},
 	{Name: "one-way-cut", About: "half of the campuses can hear the others but not be heard, for a minute", play: oneWayCut},
 	{Name: "loopy", About: "the ring winds round twice, and looks right from every node", play: loopy, first: true},
-	{Name: "cold-start", About: "all nodes start at once, each knowing a few others at random", play: (*Trial).startFromRandomViews, first: true},
+	{Name: "cold-start", About: "all nodes start at once, each knowing a few others at random", play: (*Rig).startFromRandomViews, first: true},
 }
 
-func churn(r *Trial) {
+func churn(r *Rig) {
 	// leadIn lets the dead build up in the tables, and newcomers in the fleet, before anything is measured.
 	const leadIn = time.Minute
 	leave := r.churn(r.config.Churn)
@@ -39,7 +39,7 @@ func churn(r *Trial) {
 	r.report.Churn.Lookups = r.judge(records)
 }
 
-func flashCrowd(r *Trial) {
+func flashCrowd(r *Rig) {
 	const share, over = 8000.0 / 60000, time.Minute
 	join := r.JoinAddrs(r.NewMember())
 	r.watch.doors = join
@@ -48,11 +48,11 @@ func flashCrowd(r *Trial) {
 	r.report.Fault = traffic.read()
 }
 
-func campusLoss(r *Trial) { r.killAtOnce(func(n *fleet.Node) bool { return n.Host.Campus == 0 }) }
+func campusLoss(r *Rig) { r.killAtOnce(func(n *fleet.Node) bool { return n.Host.Campus == 0 }) }
 
-func halfLost(r *Trial) { r.killAtOnce(func(*fleet.Node) bool { return r.Rand.IntN(2) == 0 }) }
+func halfLost(r *Rig) { r.killAtOnce(func(*fleet.Node) bool { return r.Rand.IntN(2) == 0 }) }
 
-func (r *Trial) killAtOnce(dies func(*fleet.Node) bool) {
+func (r *Rig) killAtOnce(dies func(*fleet.Node) bool) {
 	for _, n := range r.Running() {
 		if dies(n) {
 			r.Kill(n)
@@ -60,9 +60,9 @@ func (r *Trial) killAtOnce(dies func(*fleet.Node) bool) {
 	}
 }
 
-func split(sides int) func(*Trial) { return func(r *Trial) { r.split(sides) } }
+func split(sides int) func(*Rig) { return func(r *Rig) { r.split(sides) } }
 
-func (r *Trial) split(sides int) {
+func (r *Rig) split(sides int) {
 	r.cut(sides, func(from, to *engine.Host) bool { return from.Side != to.Side })
 	traffic := r.startMeter()
 	// Only the reservoirs are to remember. A node alone on its side never forgets its last sample, hence the limit.
@@ -75,7 +75,7 @@ func (r *Trial) split(sides int) {
 	r.report.Fault, r.Blocked = traffic.read(), nil
 }
 
-func oneWayCut(r *Trial) {
+func oneWayCut(r *Rig) {
 	r.cut(2, func(from, to *engine.Host) bool { return from.Side == 1 && to.Side == 0 })
 	traffic := r.startMeter()
 	r.Run(time.Minute)
@@ -83,7 +83,7 @@ func oneWayCut(r *Trial) {
 }
 
 // cut deals the campuses out to the sides in turn.
-func (r *Trial) cut(sides int, blocked func(from, to *engine.Host) bool) {
+func (r *Rig) cut(sides int, blocked func(from, to *engine.Host) bool) {
 	for _, n := range r.Running() {
 		n.Host.Side = n.Host.Campus % sides
 	}
@@ -91,7 +91,7 @@ func (r *Trial) cut(sides int, blocked func(from, to *engine.Host) bool) {
 }
 
 // linksAcross counts the neighbours, fingers and samples that lie on another side.
-func (r *Trial) linksAcross() (count int) {
+func (r *Rig) linksAcross() (count int) {
 	for _, n := range r.Running() {
 		s := n.Overlay.Status()
 		for _, p := range slices.Concat(s.Successors, s.Predecessors, s.Fingers, s.Samples) {
@@ -106,7 +106,7 @@ func (r *Trial) linksAcross() (count int) {
 // loopy builds the ring that Chord's stabilisation never repairs: with an odd number of nodes, each one's
 // successor is the next but one. The overlay would not stay in that state by itself, so while it settles,
 // the network hides from each node the peers an odd number of places away.
-func loopy(r *Trial) {
+func loopy(r *Rig) {
 	nodes := make([]*fleet.Node, r.config.Nodes|1)
 	for i := range nodes {
 		nodes[i] = r.NewMember()

@@ -15,10 +15,8 @@ import (
 	"driftwood/internal/sim/whole"
 )
 
-// Excuses that only a calm needs.
-const (
-	NeededOrder whole.Excuse = "N2: seeds in which disks were lost for good, and doubt lasted until the operator's order"
-)
+// NeededOrder is the one excuse that only a calm needs.
+const NeededOrder whole.Excuse = "N2: seeds in which disks were lost for good, and doubt lasted until the operator's order"
 
 const (
 	// ringTime is promise T3.
@@ -154,7 +152,7 @@ func (s *storm) checkGets() func() error {
 
 // keepersFrom lists the running keepers in the order of a name's true window, and on round the ring.
 func (s *storm) keepersFrom(name blob.Key) []*whole.Machine {
-	keepers := slices.DeleteFunc(s.Members(), func(m *whole.Machine) bool { return !m.Process.Overlay.Self().Keeper })
+	keepers := s.Keepers()
 	start := placement.SliceOf(name).Start()
 	slices.SortFunc(keepers, func(a, b *whole.Machine) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
 	return keepers

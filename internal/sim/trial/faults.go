@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -16,7 +15,7 @@ func (f *fleet) half(operator bool) {
 		f.WriteOffAfter = shortenedDay
 	}
 	f.assemble()
-	keepers := slices.DeleteFunc(f.Members(), func(m *whole.Machine) bool { return !m.Process.Overlay.Self().Keeper })
+	keepers := f.Keepers()
 	for _, i := range f.Rand.Perm(f.Nodes)[:f.Nodes/2] {
 		f.Machines[i].Destroy()
 	}
@@ -71,7 +70,8 @@ func (f *fleet) hostile() {
 	f.assemble()
 	measure := func(when string) *tally {
 		var puts, gets, absent tally
-		f.load(time.Minute, 20, f.put(&puts), f.getAbsent(&absent), f.get(&gets, f.stored), f.get(&gets, f.stored), f.get(&gets, f.stored))
+		get := f.get(&gets, f.stored)
+		f.load(time.Minute, 20, f.put(&puts), f.getAbsent(&absent), get, get, get) // three gets to each put
 		f.say("  %s\n    gets %v\n    puts %v\n    404s %v", when, &gets, &puts, &absent)
 		return &gets
 	}

@@ -37,9 +37,7 @@ func (f *fleet) fullStores() {
 	f.say("  the replacement has %d names and %d copies", stats.Names, stats.Copies)
 
 	var puts, gets, absent tally
-	for _, call := range []func(){f.put(&puts), f.get(&gets, f.stored), f.getAbsent(&absent)} {
-		f.After(phase, f.Poisson(2, call))
-	}
+	f.repeat(phase, 2, f.put(&puts), f.get(&gets, f.stored), f.getAbsent(&absent))
 	measure("meanwhile clients put and get, which the wire carries too")
 	f.say("  puts %v\n  gets %v\n  404s %v", &puts, &gets, &absent)
 	f.require(min(puts.percent(forEver), gets.percent(inTime), absent.percent(forEver)) >= 99, "99% of calls work")

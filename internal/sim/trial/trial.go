@@ -1,11 +1,12 @@
 // Package trial measures fleets of whole nodes in set situations, where package storm draws them by lot.
-// Every answer is still judged for safety, by package whole.
+// Every answer is still judged for safety by package whole, but not for being in time.
 package trial
 
 import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -66,8 +67,8 @@ func (t Trial) Run(config Config, out io.Writer) error {
 	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
 	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
 	t.play(f)
-	for excuse, count := range f.Excused {
-		f.say("  %d excused, %s", count, excuse)
+	for _, excuse := range slices.Sorted(maps.Keys(f.Excused)) {
+		f.say("  %d excused, %s", f.Excused[excuse], excuse)
 		f.require(excuse == whole.AllCopiesDestroyed, "no false 404 is excusable here")
 	}
 	if f.Broken != nil {
@@ -192,10 +193,16 @@ func (f *fleet) get(t *tally, blobs []*whole.Blob) func() {
 	}
 }
 
+// repeat has each act done so many times a second over the next d. It lets no time pass.
+func (f *fleet) repeat(d time.Duration, perSecond float64, acts ...func()) {
+	for _, act := range acts {
+		stop := f.Poisson(perSecond, act)
+		f.After(d, stop)
+	}
+}
+
 // load makes each kind of call so many times a second, whatever the answers, and waits for the last.
 func (f *fleet) load(d time.Duration, perSecond float64, calls ...func()) {
-	for _, call := range calls {
-		f.After(d, f.Poisson(perSecond, call))
-	}
+	f.repeat(d, perSecond, calls...)
 	f.Run(d + lastAnswer)
 }

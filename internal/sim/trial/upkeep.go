@@ -25,9 +25,7 @@ func (f *fleet) boot() {
 		f.Run(within / time.Duration(f.Nodes))
 	}
 	var puts, absent tally
-	for _, call := range []func(){f.put(&puts), f.getAbsent(&absent)} {
-		f.After(grace/2, f.Poisson(40, call))
-	}
+	f.repeat(grace/2, 40, f.put(&puts), f.getAbsent(&absent))
 	f.Run(grace)
 	f.say("  in the first %v: puts %v\n    404s %v", grace/2, &puts, &absent)
 	f.requireBudget(f.meter(3 * time.Minute))
@@ -45,16 +43,16 @@ func (f *fleet) consortium() {
 	f.assemble()
 	phase := func(name string, length time.Duration) (over int) {
 		var puts, absent tally
-		f.After(length, f.Poisson(putsPerNode*float64(f.Nodes), f.put(&puts)))
+		f.repeat(length, putsPerNode*float64(f.Nodes), f.put(&puts))
 		began, doubtedAt := f.Now(), f.Now()
-		f.After(length, f.Poisson(absentGets, func() {
+		f.repeat(length, absentGets, func() {
 			askedAt := f.Now()
 			f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), func(a whole.Answer) {
 				if absent.expect(replica.ErrNotFound)(a); !errors.Is(a.Err, replica.ErrNotFound) {
 					doubtedAt = max(doubtedAt, askedAt)
 				}
 			})
-		}))
+		})
 		f.say(" %s", name)
 		over = f.meter(length)
 		f.say("  puts %.1f%%, 404s %.1f%%, and all of those from %.0f s on", puts.percent(forEver), absent.percent(forEver), (doubtedAt - began).Seconds())
@@ -65,7 +63,7 @@ func (f *fleet) consortium() {
 	f.requireBudget(phase("churn", 2*time.Minute))
 	stop()
 
-	f.After(time.Minute, f.Poisson(crowdShare*float64(f.Nodes)/60, func() { f.newcomer(f.isLab(len(f.Machines))) }))
+	f.repeat(time.Minute, crowdShare*float64(f.Nodes)/60, func() { f.newcomer(f.isLab(len(f.Machines))) })
 	f.requireBudget(phase("a crowd joins", 100*time.Second))
 
 	for _, m := range f.Select(func(m *whole.Machine) bool { return site(m) == 0 }) {
@@ -84,7 +82,10 @@ func (f *fleet) consortium() {
 // rush is how 60,000 real nodes started, without most of their laptops: so fast that whole windows are new
 // before they have heard of the ledger that the founder made.
 func (f *fleet) rush() {
-	const waves, laptopWaves, waveGap, patience = 12, 2, 3 * time.Second, 30 * time.Second
+	const (
+		waves, laptopWaves, waveGap = 12, 2, 3 * time.Second
+		looks, lookGap              = 7, 10 * time.Second
+	)
 	for wave := range waves {
 		for range f.Nodes / waves {
 			f.newcomer(wave >= laptopWaves)
@@ -95,16 +96,18 @@ func (f *fleet) rush() {
 			f.Run(waveGap)
 		}
 	}
-	refusing, doubting := 0, 0
-	for waited := time.Duration(0); waited <= 2*patience && (waited == 0 || refusing+doubting > 0); waited += patience / 3 {
-		f.Run(patience / 3)
-		refusing, doubting = 0, 0
+	lastStart, reached := f.Now(), false
+	for look := 0; look < looks && !reached; look++ {
+		f.Run(lookGap)
+		refusing, doubting := 0, 0
 		for _, m := range f.Members() {
 			stats := m.Process.Replica.Stats()
 			refusing, doubting = refusing+stats.SlicesRefusingPuts, doubting+stats.SlicesInDoubt
 		}
 		all := float64(placement.Everything.Len())
-		f.say("  %2.0f s after the last: %.1f%% of the slices refuse puts, and %.1f%% are in doubt", (waited + patience/3).Seconds(), 100*float64(refusing)/all, 100*float64(doubting)/all)
+		f.say("  %2.0f s after the last: %.1f%% of the slices refuse puts, and %.1f%% are in doubt",
+			(f.Now() - lastStart).Seconds(), 100*float64(refusing)/all, 100*float64(doubting)/all)
+		reached = refusing+doubting == 0
 	}
-	f.require(refusing+doubting == 0, "the ledger reaches every slice")
+	f.require(reached, "the ledger reaches every slice")
 }

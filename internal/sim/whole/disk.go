@@ -201,5 +201,5 @@ func (j *journal) flush(count int) {
 	j.pending, j.written = j.pending[count:], j.written+count
 }
 
-// Knows reports whether the machine's disk has b's name or body.
+// Knows reports whether the machine's disk has b's name in its journal.
 func (m *Machine) Knows(b *Blob) bool { return m.disk.knows(b.Key) }

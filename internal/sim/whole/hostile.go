@@ -92,8 +92,8 @@ func (t tamperer) Send(now peer.Time, to peer.Contact, message []byte) int {
 	case conduct == Misroutes && t.is(message, gossip.Query):
 		to = t.victim()
 	case conduct == Forges:
-		forged, any := t.forge(message, to.ID)
-		for i := 0; any && t.id == mux.Overlay && i < floodCopies; i++ {
+		forged, changed := t.forge(message, to.ID)
+		for i := 0; changed && t.id == mux.Overlay && i < floodCopies; i++ {
 			victim := t.victim()
 			flood, _ := t.forge(message, victim.ID)
 			t.sender.Send(now, victim, flood)
@@ -110,14 +110,14 @@ func (t tamperer) victim() peer.Contact {
 
 // forge finds every id that is followed by an address, in a message of any kind, and makes it one that
 // the victim would want for its nearest neighbour.
-func (t tamperer) forge(message []byte, victim ring.ID) (forged []byte, any bool) {
+func (t tamperer) forge(message []byte, victim ring.ID) (forged []byte, changed bool) {
 	const idSize, addrSize, near = 8, 7, 1 << 32
 	forged = bytes.Clone(message)
 	for i := idSize; i+addrSize <= len(forged); i++ {
 		if forged[i] == 4 && forged[i+1] == 10 && binary.BigEndian.Uint16(forged[i+5:]) == port {
 			binary.BigEndian.PutUint64(forged[i-idSize:], uint64(victim)+t.m.w.Rand.Uint64N(2*near)-near)
-			any = true
+			changed = true
 		}
 	}
-	return forged, any
+	return forged, changed
 }

@@ -23,7 +23,7 @@ type Cut func(from, to *Machine) bool
 const (
 	port = 7400
 	// Round trips are 10 to 60 ms between campuses, and 1 ms within one.
-	nearDelay, leastDelay, delaySpread = 500 * time.Microsecond, 5 * time.Millisecond, 25
+	nearDelay, leastDelay, delaySpreadMS = 500 * time.Microsecond, 5 * time.Millisecond, 25
 	// pinhole is how long a guest's firewall lets replies in.
 	pinhole = 30 * time.Second
 )
@@ -44,11 +44,12 @@ func (w *World) newAddr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), port)
 }
 
+// delay is one way. It is scattered over the pairs of campuses with no draw, and so is the same in every seed.
 func delay(a, b *Machine) time.Duration {
 	if a.Campus == b.Campus {
 		return nearDelay
 	}
-	return leastDelay + time.Duration((a.Campus+1)*(b.Campus+1)*7%(delaySpread+1))*time.Millisecond
+	return leastDelay + time.Duration((a.Campus+1)*(b.Campus+1)*7%(delaySpreadMS+1))*time.Millisecond
 }
 
 func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {

@@ -13,6 +13,11 @@ func (w *World) Members() []*Machine {
 	return members
 }
 
+// Keepers returns the members that have taken that role, in ring order.
+func (w *World) Keepers() []*Machine {
+	return slices.DeleteFunc(w.Members(), func(m *Machine) bool { return !m.Process.Overlay.Self().Keeper })
+}
+
 // CheckRing complains unless every running node is ready, and every member's successor is the next one.
 func (w *World) CheckRing() error {
 	for _, m := range w.Select((*Machine).Running) {

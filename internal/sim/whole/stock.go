@@ -1,8 +1,6 @@
 package whole
 
 import (
-	"slices"
-
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica"
@@ -13,7 +11,7 @@ import (
 // Stock restarts the keepers with so many new blobs on their disks, bodies and names, where puts would
 // have left them. It is for catalogues that would take days to put.
 func (w *World) Stock(count int, size int64) (blobs []*Blob) {
-	keepers := slices.DeleteFunc(w.Members(), func(m *Machine) bool { return !m.Process.Overlay.Self().Keeper })
+	keepers := w.Keepers()
 	view := peer.Keepers{Arc: ring.Whole}
 	for _, m := range keepers {
 		view.List = append(view.List, m.Process.Overlay.Self())
