@@ -114,9 +114,25 @@ Left as they were: N3 is narrowed to the slice and not in time, and "nothing los
 
 Most are the old mistake again: **a debt from a fault that is paid after the fault has ended.**
 
-**One is not fixed.** In seed 504 at f268c20 a blob has three copies, not four, after 150 s. Its fourth holder is full and has 59 blobs
-to try again, at 300 bytes a second; in 230 s the turn had not come round. A cure must spend more maintenance, and was not tried.
-Nor is it proved that a slice always recovers once it has more than the 32 unsettled rosters that a ledger holds.
+It is not proved that a slice always recovers once it has more than the 32 unsettled rosters that a ledger holds.
+
+## Three seeds that we had explained, and not traced
+
+Seeds 1 to 10,000 at f5fa135 broke *full copies* three times. We traced the first, saw that the other two also had tight stores, and
+wrote that all three were a full holder's slow retries, which only more maintenance could cure. **That was wrong on both counts.**
+
+| Seed | What we saw on tracing it | Cure |
+|---|---|---|
+| 504 | A blob needed two stand-ins. Its holder found one, and left the other to a sweep that 59 blobs were queuing for. | Go on down the line until there are four copies. It costs no more than the sweep's visit would have. |
+| 2047 | No debt at all. Of the 24 keepers in the window, 21 were full; ten beyond it had room, and nobody would ever ask them. | Ask the rest of the view too. Such a keeper does not know the name, so it first has a third node confirm it. It is then found as a stray. |
+| 9014 | No full disk was left. Three nodes ran, and one had taken over a ledger while **lacking three of its names**, every minute anew. | Digest the whole name. |
+
+The last was a fault of safety. A digest summed only the last eight bytes of each name, and a key shares those with its alias. Where one clerk has
+over half of the ring, and so both, a node with either passed for having the other. No seed had made a false 404 of it, since that
+needs the right keepers to fail as well. Changing the alias's end instead was no cure: inverted, any key and its alias would add up to the same sum.
+
+So the storms now end with the verdict *same names*, which looks at what the merges have left, and not at what a get happens to meet.
+The lesson: **a missed deadline is a symptom.** Of the nine traced in the two full sweeps, four would never have ended.
 
 ## Half of 200 nodes vanish
 
