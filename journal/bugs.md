@@ -75,3 +75,4 @@
 | replica: a forged roster with a seat of all zeros looked like a live seat that was catching up, and could never be written off | An independent reading | `TestAWriteOffEndsAForgeryWithASeatOfZeros` |
 | replica: once every ledger of a slice was lost, a write-off began again at generation 1, below the fences of keepers that had forgotten it, and they stayed cold | An independent reading | `TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten` |
 | repair: a deletion that was called off, and begun again while its vouches were awaited, went ahead on the old ones | An independent reading | `TestACopyThatWasPromisedMeanwhileIsNotDeletedOnEarlierVouches` |
+| replica: a put's wait for the founder's relief ran out before the other keepers had arrived; losing the founder then stopped later puts | A node test on a swamped machine, 1 run of 120 | `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |

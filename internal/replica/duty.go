@@ -130,6 +130,7 @@ func (n *Node) handingOver(now peer.Time) bool {
 		l := run.Value.Ledger
 		return l.Empty() || slices.ContainsFunc(l.Rosters, func(r ledger.Roster) bool { return len(r.Seats) < enough })
 	}
-	return now-d.changedAt < handoverLimit &&
+	unreviewed := d.version != n.Overlay.KeepersVersion() // the windows follow the view only at the next beat
+	return (unreviewed || now-d.changedAt < handoverLimit) &&
 		slices.ContainsFunc(d.stretches, func(s placement.Stretch) bool { return slices.ContainsFunc(n.standings.In(s.Span), fragile) })
 }

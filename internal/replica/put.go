@@ -42,6 +42,7 @@ type put struct {
 	done  func(peer.Time, []ring.ID, error)
 	over  bool
 
+	heldFrom peer.Time // for a hand-over
 	window   []peer.Info
 	line     placement.Line // those not yet asked
 	orders   []*placing     // under way
@@ -74,13 +75,18 @@ func (p *put) start(now peer.Time) {
 		return
 	}
 	p.n.alarms.SetUnless(now+p.limit(), p.isOver, p.fail)
+	p.heldFrom = now
 	p.awaitHandover(now)
 }
 
 // awaitHandover holds a young network's first puts back until the founder is no more needed than any other node.
+// The wait counts from when there are keepers enough for a put, since those who relieve it arrive only then.
 func (p *put) awaitHandover(now peer.Time) {
-	if now-p.began < handoverLimit && p.n.handingOver(now) {
-		p.n.alarms.Set(now+beatPeriod/2, p.awaitHandover)
+	if len(p.n.Overlay.Keepers().List) < placement.AckCopies {
+		p.heldFrom = now
+	}
+	if now-p.heldFrom < handoverLimit && p.n.handingOver(now) {
+		p.n.alarms.SetUnless(now+beatPeriod/2, p.isOver, p.awaitHandover)
 		return
 	}
 	p.findLine(now)
@@ -136,7 +142,7 @@ func (p *put) place(now peer.Time) {
 		p.order(now, p.next(missing))
 	}
 	if len(p.orders) == 0 {
-		p.again(now, p.findLine)
+		p.again(now, p.awaitHandover)
 	}
 }
 

@@ -87,6 +87,31 @@ func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
 	}
 }
 
+// The put is already trying again when the keepers that it needs arrive.
+func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := &storm{World: whole.New(seed), shape: shape{Campuses: 3}, counts: map[string]int{}}
+		s.newcomer()
+		s.Run(time.Second)
+		founder := s.Machines[0]
+		founder.Put(s.NewBlob(smallBlob), func(a whole.Answer) {
+			if a.Err != nil {
+				t.Errorf("seed %d: %v", seed, a.Err)
+			}
+			founder.Destroy()
+		})
+		s.Run(3 * time.Second)
+		for range 6 {
+			s.newcomer()
+		}
+		s.Run(10 * time.Second)
+		if err := s.Await(serviceTime, s.checkService); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // Laptops are relieved by servers, and forget the ledger. When the servers are lost, nobody knows its generation.
 func TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten(t *testing.T) {
 	const laptops, servers, generationsOfAYear = 8, 16, 50_000
