@@ -32,6 +32,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [cost.md](cost.md) | The profile: what a get and a put cost. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |
 | [shape.md](shape.md) | Reading it all as a newcomer: what was reshaped, and two fragile tests. |
+| [flakes.md](flakes.md) | Tests that failed by luck, and the bug behind one. |
 | **Using and running it** | |
 | [front-door.md](front-door.md), [dev-and-page.md](dev-and-page.md) | Who may call the API; `driftwood dev` and the web page. |
 | [courses.md](courses.md) | Large files, folders and names, out of blobs. |
