@@ -14,7 +14,7 @@ So we went looking for more: every package under the race detector, on 12 cores 
 |---|---|---|
 | `TestAFounderThatRestartsFindsTheMembersItRemembers`, 2 runs of 3 | It stopped the founder before any put, which [a network cannot bear](../docs/promises.md#what-cannot-be-promised). | It puts a blob first. |
 | The same test, still 2 runs of about 130 | A bug of the system: see below. | Fixed. |
-| The takedown after a power cut, by reading | Six nodes came back at their old ports, which any socket may have taken. | They come back at new ones. |
+| The takedown after a power cut, by reading | Six nodes came back at their old ports, which any socket may have taken. | Their ports are held meanwhile. At first they came back at new ones, which left no test of a real node at its old address. |
 | The operations guide's test, by reading | Its ports depend on the process id, and could be those of the lab's tests. | Its range ends below theirs. |
 
 ## The founder, again

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -57,9 +58,13 @@ func (f *fleet) start(config Config) *Node {
 	if err != nil {
 		f.Fatal(err)
 	}
+	f.adopt(n)
+	return n
+}
+
+func (f *fleet) adopt(n *Node) {
 	f.Cleanup(func() { n.Close() })
 	f.nodes = append(f.nodes, n)
-	return n
 }
 
 // grow adds nodes until there are that many, and waits for their ring.
@@ -88,6 +93,22 @@ func (f *fleet) restart(config Config) *Node {
 	f.Helper()
 	config.Join = f.config().Join
 	return f.start(config)
+}
+
+// interrupt cuts a node's power, and returns what brings it back at the same address, with the same Join.
+// Meanwhile its port is held. Should another test be handed it in between, that one's end frees it.
+func (f *fleet) interrupt(n *Node) (resume func()) {
+	f.Helper()
+	addr := n.sockets.main.Addr()
+	config := f.cutPower(n)
+	config.Listen = addr
+	var held *net.UDPConn
+	f.eventually(func() (err error) { held, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr)); return err })
+	return func() {
+		held.Close()
+		f.eventually(func() (err error) { n, err = Start(config); return err })
+		f.adopt(n)
+	}
 }
 
 func (f *fleet) node(id string) *Node {

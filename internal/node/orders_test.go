@@ -35,14 +35,14 @@ func TestATakedownSurvivesAPowerCutOfEverybodyAndEmptiesStoresAndCaches(t *testi
 		f.get(n, data)
 	}
 	witness := f.nodes[0]
-	var configs []Config
+	var resumes []func()
 	for _, n := range f.nodes[1:] {
-		configs = append(configs, f.cutPower(n))
+		resumes = append(resumes, f.interrupt(n))
 	}
 	f.order(member.TakedownOf(blob.KeyOf(data)))
-	f.restart(f.cutPower(witness))
-	for _, config := range configs {
-		f.restart(config)
+	f.interrupt(witness)()
+	for _, resume := range resumes {
+		resume()
 	}
 	f.eventually(func() error {
 		for _, n := range f.nodes {
