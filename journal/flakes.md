@@ -28,3 +28,25 @@ Four real nodes whose founder dies at the first acknowledgement were stuck in 2 
 In that one the hand-over itself took over 3 s. Waiting without a limit would cure it, but would refuse every put at a keeper that has one stuck slice, so we did not.
 In simulation, 14 of 900 boots of four or five nodes still doubt some absent keys if the founder dies at that instant. In the four that we traced, puts went on:
 only the founder knew of its own sign-off, or it sat on a roster of three.
+
+## Runs
+
+| Tests | Runs | Failed |
+|---|---|---|
+| On a fake clock | 400 to 600 each, and 70 of the five heaviest | 0 |
+| All others of under 0.15 s, outside the packages that start nodes | 225 (the ledger's 100) | 0 |
+| `link`'s with random keys, without the race detector | 1,000 | 0 |
+| `transport/bulk`, `gateway/files`, `member/enrol` | 72 or more | 0 |
+| `cmd/driftwood`, `gateway/ui`, `lab/drive` | 23, 22 and 15 | 0 |
+| `node` after the fixes: whole, without its three heaviest, and its four of the founder and of power cuts | 6, 46 and 190 | 0 |
+| `course/acceptance` | 27 | 1 |
+
+Two runs each of `overlay`, `transport/pull`, `sim/capacity` and 30 storm seeds printed the same.
+
+## Not cured
+
+Two tests move much data under the race detector, and each outran its two minutes once. We left their limits alone.
+
+- `TestMemoryStaysBoundedUnderManyOfTheLargestTransfers`, with `GOMAXPROCS=2`: its put of 64 MiB ended with two holders "too slow".
+- `TestCourses`, at the height of the load: three publishers were still at work, and the fourth had taken twice its usual time. We take it for starvation, with
+  [the door](overload.md) letting in one put at a time, but did not prove it. Twelve more runs, ready to show any slice that refused puts, all passed.
