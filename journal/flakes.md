@@ -39,14 +39,14 @@ only the founder knew of its own sign-off, or it sat on a roster of three.
 | `transport/bulk`, `gateway/files`, `member/enrol` | 72 or more | 0 |
 | `cmd/driftwood`, `gateway/ui`, `lab/drive` | 23, 22 and 15 | 0 |
 | `node` after the fixes: whole, without its three heaviest, and its four of the founder and of power cuts | 6, 46 and 190 | 0 |
-| `course/acceptance` | 27 | 1 |
+| `course/acceptance` | 31 | 2 |
 
 Two runs each of `overlay`, `transport/pull`, `sim/capacity` and 30 storm seeds printed the same.
 
 ## Not cured
 
-Two tests move much data under the race detector, and each outran its two minutes once. We left their limits alone.
+Two tests move much data under the race detector, and have outrun their two minutes. We left their limits alone.
 
 - `TestMemoryStaysBoundedUnderManyOfTheLargestTransfers`, with `GOMAXPROCS=2`: its put of 64 MiB ended with two holders "too slow".
-- `TestCourses`, at the height of the load: three publishers were still at work, and the fourth had taken twice its usual time. We take it for starvation, with
-  [the door](overload.md) letting in one put at a time, but did not prove it. Twelve more runs, ready to show any slice that refused puts, all passed.
+- `TestCourses`, twice: publishers were still at work. The second time we had the nodes' metrics. No slice refused puts or was in doubt, and the lecturer's node
+  had dropped 479 datagrams for overload, and refused 452 puts against 320 acknowledged. That fits a starved node whose [door](overload.md) lets in one put at a time.
