@@ -30,6 +30,11 @@ func (t *Tombstones) Add(id ring.ID, at peer.Time) {
 	t.stones = append(t.stones, tombstone{id, at})
 }
 
+// Pardon forgets that a peer was given up on, if that was before a time.
+func (t *Tombstones) Pardon(id ring.ID, before peer.Time) {
+	t.stones = slices.DeleteFunc(t.stones, func(s tombstone) bool { return s.id == id && s.at < before })
+}
+
 // Has reports whether a peer was given up on lately.
 func (t *Tombstones) Has(id ring.ID) bool {
 	return slices.ContainsFunc(t.stones, func(s tombstone) bool { return s.id == id })

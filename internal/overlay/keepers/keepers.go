@@ -17,8 +17,9 @@ import (
 
 // shape has two spares a side, so that a keeper still knows all of its windows while it replaces a neighbour.
 // Storage rests on this view, so its repairs do not wait for the budget, and hearsay gets a third try:
-// a live keeper that is wrongly dropped leaves a hole until somebody has newer word of it.
-var shape = topology.Shape{Kind: gossip.Keeper, Side: peer.WindowSize + 2, Batch: 8, Parallel: 6, Tries: 3}
+// a live keeper that is wrongly dropped leaves a hole until somebody has newer word of it, or until its pardon.
+// That comes at twice the time in which every keeper misses one that is really dead.
+var shape = topology.Shape{Kind: gossip.Keeper, Side: peer.WindowSize + 2, Batch: 8, Parallel: 6, Tries: 3, Pardon: 20 * time.Second}
 
 const (
 	// newsPause spaces announcements, each of which goes to the whole view.

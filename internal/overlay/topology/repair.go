@@ -209,6 +209,9 @@ func Decline(now peer.Time, port *gossip.Port, m *gossip.Message) { new(reply).s
 func (v *View) absorb(now peer.Time, m *gossip.Message, p *reply) {
 	v.suspect(now, m, p.departed)
 	for _, d := range p.offers {
+		if v.Pardon > 0 {
+			v.graves.Pardon(d.ID, now-v.Pardon)
+		}
 		v.rumours.Offer(now, d, m.From.ID)
 	}
 }

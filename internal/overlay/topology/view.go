@@ -18,6 +18,9 @@ type Shape struct {
 	Parallel int         // exchanges in flight between rounds
 	Tries    uint8       // how often hearsay is asked before it is dropped
 	Thrifty  bool        // whether repairs of the outer entries wait for the byte budget
+	// Pardon, if set, is how long after giving a peer up the view tries it again on a neighbour's old word.
+	// In a wide view, a neighbour has new word of a far peer only every minute or two.
+	Pardon time.Duration
 }
 
 // View is T-Man's ranked view: the nearest peers on both sides of a node, of all that it is offered.
