@@ -29,3 +29,7 @@ up to 22 rounds, and under churn 11 to 15% of copies are wrong in some entry at 
 - *A resignation that was lost* left the keeper listed for 12 s: it still answered, so nobody doubted it. It is now sent twice, and a reply names the departed peers that the asker's
   fingerprints still list (66d86cc). When 100 of 120 resign within a second, 19 seeds of 25 have every keeper's view right 2 s later, and the rest have one or two wrong.
   Also telling those who had asked from beyond the view made that 21 of 25, which is noise, and was not kept.
+- *A hole that outlasted its cut.* After a split of 60,000 simulated nodes, two seeds of three **failed**: the ring was right in 3 rounds, and some keeper's view not in 40. We had seen 34 rounds once at 600 nodes,
+  and had not traced it. There it was this: a keeper that gives a peer up in a cut's last second refuses all older word of it. If it is also saving bytes it asks only its successor, who hears from a far peer once in 104 s.
+  Now a neighbour's offer is tried again 20 s after the peer was given up. Of 24 seeds of `loopy` at 600 nodes, seven had taken 35 rounds or more; the worst now takes 12.75.
+  Churn, `half-lost` and a one-way cut at 1,000 nodes cost the same to within 2 B/s. Our first test for it passed without the fix, because its keepers had bytes to spare.

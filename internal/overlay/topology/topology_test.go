@@ -184,3 +184,15 @@ func TestBetterFingersAreTriedAtAPaceButVacanciesAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatANeighbourStillListsIsTriedAgainOncePerPardon(t *testing.T) {
+	r := newRig(full...)
+	r.Pardon = 20 * time.Second
+	for range 50 {
+		r.absorb(r.now, &gossip.Message{From: info(1010)}, &reply{offers: []gossip.Descriptor{{Info: info(1001)}}})
+		r.run(time.Second)
+	}
+	if r.asked[1001] != 3*hearsayTries {
+		t.Errorf("it was asked %d times in 50 s", r.asked[1001])
+	}
+}

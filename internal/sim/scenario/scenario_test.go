@@ -49,6 +49,16 @@ func TestEveryScenarioEndsInOneRing(t *testing.T) {
 	}
 }
 
+// Keepers that are saving their bytes ask only their successor, whose word of the far ones is old.
+func TestKeepersThatWereGivenUpAsACutEndedAreSoonListedAgain(t *testing.T) {
+	t.Parallel()
+	config := small(200, 7)
+	config.GuestShare, config.WarmUp = 0, 30*time.Second
+	if rounds := play(t, config, "loopy").KeeperRounds; rounds == Never || rounds > 20 {
+		t.Errorf("the keepers' views took %g rounds, want 20 at most", rounds)
+	}
+}
+
 func TestASeedReplaysItsRun(t *testing.T) {
 	first, again, other := play(t, small(40, 1), "churn"), play(t, small(40, 1), "churn"), play(t, small(40, 2), "churn")
 	if !reflect.DeepEqual(first, again) {
