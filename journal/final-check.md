@@ -1,58 +1,73 @@
 # The final check
 
-An independent check, made from the documents without reading the node. Every run is here but two short rehearsals of our own scenario,
-and none was repeated to make it pass. **No run gave wrong bytes or a false 404, or lost a blob to two crashes.**
+Independent checks, made from the documents by people who wrote none of the node. Every run is here but two short rehearsals, and none was repeated to make it pass.
+**No run gave wrong bytes or a false 404.** In the last round, slow repair among full stores let two crashes destroy four blobs.
 
-## On idle machines
+## The last round, at 3efb508
 
-Each scenario had an eight-core VM to itself. The node changed after the first round and again after the second, so there were three; the starved one is further down.
-**At 55fa771 all three passed.** The node then changed once more, in f5fa135. Its author ran the same scripts on that: all three passed, `half` with 225 blobs lost under N1. Those records had no second reader.
-`half` was started at 55fa771 a second time, on another VM; that run's result was not collected.
+One run each, on ten cores that other fleets shared. The host withheld 50 to 65% of their time. A first `half`, on 18b4d58, was stopped in its fill because the node was about to change.
 
-| | `half`, d229cb5 | `half`, 55fa771 | `faults`, d229cb5 | `faults`, 55fa771 | Aimed, d229cb5 | Aimed, 55fa771 |
+| | `half` | `faults` | Aimed | Founder | Small fleets | Full stores |
 |---|---|---|---|---|---|---|
-| Verdict | PASS | PASS | PASS | PASS | FAIL: one blob, below | PASS |
-| Highest load | 12 | 13 | 13 | 21 | 26 | 26 |
-| Gets of acknowledged blobs, none with wrong bytes or 404 | 20,954 | 26,629 | 29,829 | 29,803 | 72,015 | 71,808 |
-| Blobs acknowledged, each by three | 4,300 | 4,300 | 3,550 | 3,550 | 10,972 | 11,027 |
-| Left with no copy, all three holders destroyed (N1) | 134 | 390 | 0 | 0 | 1 | 0 |
-| Lost otherwise | 0 | 0 | 0 | 0 | 0 | 0 |
-| Slowest answer, s | 7.0 | 7.0 | 5.4 | 5.6 | 7.4 | 7.6 |
-| Gets in 2 s: worst phase; at the end | 95.6%; 96.3% | 89.2%; 90.6% | 99.2%; 100% | 99.5%; 100% | 70%; 100% | 60%; 100% |
-| Puts taken: worst phase; at the end | 99.8%; 100% | 100% | 100% | 100% | 83%; 100% | 76%; 100% |
-| Absent keys get 404: worst phase; at the end | 0%, as T6 says | 0% | 78%; 100% | 97%; 100% | 1%; 100% | 4%; 100% |
-| Rounds until one ring | 3.0 | 3.0 | 1.2 | 1.1 | under 1 | under 1 |
-| Busiest node's upkeep, B/s: at the end; worst phase | 2,424; **13,594** | 3,107; **13,914** | 2,318; **36,180** | 2,532; **11,841** | not measured | not measured |
+| Verdict | PASS | **FAIL**: time | **FAIL**: one blob | PASS | PASS | **FAIL**: repair |
+| Highest load | 471 | 456 | 311 | 83 | 120 | 91 |
+| Gets of acknowledged blobs, none with wrong bytes or 404 | 17,961 | 28,869 | 73,344 | 2,982 | 48,529 | 19,963 |
+| Blobs acknowledged, each by three | 4,300 | 3,225 | 9,485 | 264 | 3,130 | 304 |
+| Lost | 9, with all three holders | 0 | 1, with all three | not counted | 0 | **4** |
+| Slowest answer, s | 7.0 | **17.7** | 8.2 | 1.9 | 6.7 | 5.2 |
+| Gets in 2 s, in the last phase under load | 99.06% | 99.97% | 100% | 100% | 100% | 98.5% |
+| Puts taken, at the end | 99.75% | **98.75%** | 100% | 100% | not measured | 0 of 10, with no room (T5) |
+| Rounds until one ring | 3.0 | 10.3 | 2.4 | | | |
+| Busiest node's upkeep, B/s: at the end; worst phase | 2,233; **12,649** | **7,307; 33,267** | | | | |
 
-- **T4 is missed** in boots, crowds and mass crashes. No verdict of these scenarios judges it.
-- **`half` loses blobs** (N1), and gets of those are its misses: 134 and 390 of the 1,900 that it had by the loss. N1's "one in sixteen" is a mean, and the
-  second was **one in five**, because nine of the 40 keepers died in a row.
-- **A cache can flatter *nothing lost*.** The lab reports only 118 and 336 of those, for it could still read the rest. We hashed the stores, and found no copy.
-- **The aimed run's one blob** was put 2 s before our scenario rolled back all three of its holders. It got 503. The next run passed by luck, and not by a fix.
-- The aimed runs' worst phases are cuts, counted on both sides, and leave out the aimed gets. Of those, up to two thirds got 503, and none 404.
+- **`faults`** broke S8 14 times, all within a minute of 146 nodes restarting in 2 s. For that minute our cores were 1 to 6% idle, and a third of puts were taken.
+  At the end five puts of 400 were refused as "overloaded", all while the lab read 2,800 blobs back. It is the starved run of 408b2eb again, in a milder form; we had no idle machine to compare.
+- **The aimed run's blob** was acknowledged 3 s before the scenario rolled back its three holders and three more keepers: the scenario's known flaw, and N1. It got 503.
 
-## On a starved machine, at 408b2eb
+**Full stores.** Of 34 keepers, 24 have room for one blob: all but three of one window, and the next three. Half of the blobs go into that window. The three die; 170 s later, so do the two fullest beyond it.
 
-The 32-core machine was running large simulations, and its host withheld 14 to 51% of its time. The load was 46 at the start, after three
-minutes' wait for it to fall, and 80 to 720 later. **Both of the lab's scenarios failed.** None of the three gave wrong bytes or a false 404.
+- What changed this round works. All 304 blobs had four copies 17 s after the last put, 146 of that window's 152 with a copy beyond it. Of 10,491 gets of those after the three died, one got 503, and none was lost.
+- **But 11 other blobs were still short 170 s after the three died, though keepers in their windows had room.** The next two crashes took the last copies of four. 170 s after those, 27 more were short.
+  To the letter that is N1, but the storms allow 150 s for *full copies*.
+- **The cause:** a full holder that has tried a blob before looks at it again only within the allowance for asking in vain, 300 B/s, even when its window has just lost keepers.
+  Simulated with the same layout, eight seeds took 30 to 570 s to reach four copies, six of them over 170. With that allowance lifted they took 30 to 80 s. **It is not fixed.**
 
-| | `half` | `faults` | Aimed faults |
+**Small fleets.** Twelve networks of three to five keepers go through cuts in mid-put, emptied disks and restarts of everybody; 505 puts used an alias. A body hides a lost name, so we then deleted
+every body and one whole disk in each. All 12,083 gets said 503, while two thirds of absent keys got 404. At the end every keeper had every name and alias.
+The node of a89cced, run once as a control, gave no false 404 either, but ended with 240 blobs whose name or alias only some keepers had.
+
+- Six names had not reached the fifth keeper after 100 s, and six times a fourth copy was over 40 s late. Names alone are compared only once a minute, and go by way of the clerk; we take that for the cause.
+- **One lost disk left a network of five in doubt to the end,** for 85% of absent keys. Its journal shows a roster of three, made during a cut. N2 now says so.
+  Networks of three never say 404 again after a lost disk, as N2 allows, so they prove nothing about S2.
+
+| Test changed since a89cced | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The takedown after a power cut | Yes: another socket could take a node's port. | **It was not.** Nodes came back at new ports and joined everybody, which left no real node in `make test` that returns at its old address. Restored in f373635, with the ports held. |
+| The founder that restarts puts a blob first | Yes: it asked for what N2 gives up. | Its assertions are the same. But N2 was widened this round, and the test can still meet that case: about one swamped boot in 1,200 ([flakes.md](flakes.md)). |
+| The API's stalls | Yes: they left their fake clock too soon. | Yes, and the server must now stop cleanly. |
+| The storms' excuses, and *same names* | Too wide, as the last check said. | Stricter: an alias counts only on a quorum of its annex. |
+| The lab's checker, the trials, the operations guide's ports | No, but for the ports. | Yes: renames, with the same limits and counts. |
+
+We also read the documents afresh. T4 did not say that it leaves out the messages that arrange repairs, T5 and T7 lacked their conditions of room, and the changelog called the founder's bug fixed. All are corrected.
+The first still makes T4 narrower than the contract's measure, which exempts only the transfers.
+
+## Earlier rounds
+
+| Code, machine | `half` | `faults` | Aimed |
 |---|---|---|---|
-| Right bytes, no false 404 | held, 16,051 gets | held, 28,241 | held, 70,665 |
-| Three copies | held, 3,727 blobs | held, 3,050 | held, 9,230 |
-| Nothing lost | held; 7 lost with all three holders (N1) | **BROKEN**: 36 not read back in time; each had 4 to 7 sound copies on disk | 3 lost with all three holders (N1) |
-| An answer in 10 s | **BROKEN** once, 14 s | **BROKEN** five times, up to 15 s | held |
-| Gets in 2 s | **BROKEN**: 93.9% before the loss | 99.3% or more under churn; **BROKEN**: 97.6% at the end | 99.9% at the end |
-| Puts | **BROKEN**: 52% and 18% before the loss, 94.1% after | 99.7% under churn; **BROKEN**: 63.5% at the end | 100% at the end |
-| Absent keys get 404 | none after the loss (T6) | **BROKEN**: 41% at the end | 100% at the end |
-| One ring | held, 4.8 rounds | held, 7.8 | held, 2.8 |
-| Busiest node's upkeep, B/s | **missed**: 11,758 in the loss, 15,348 in the boot | **missed**: 33,652 after everybody's restart | not measured |
+| f5fa135, idle VMs; run by the node's author, with no second reader | PASS; 225 blobs lost (N1) | PASS | PASS |
+| 55fa771, idle VMs | PASS; **390** of 1,900 lost (N1), as nine of 40 keepers died in a row. A second run's result was not collected. | PASS | PASS, by luck |
+| d229cb5, idle VMs | PASS; 134 lost (N1) | PASS | **FAIL**: one blob, all three holders rolled back |
+| 408b2eb, starved: load 80 to 720, 14 to 51% withheld | **FAIL**: 93.9% of gets in time and 18% of puts before the loss, 94.1% of puts after; an answer in 14 s; 7 lost (N1) | **FAIL**: 36 blobs not read back in time, though on disk; five answers of up to 15 s; at the end 97.6% of gets, 63.5% of puts, 41% of 404s | **FAIL**: 3 blobs, all three holders rolled back |
+| 1d0c320, busy | **FAIL**: 47% and 0.6% of puts before the loss; three arcs refused for good after it | PASS | The founder's death stopped five networks of five |
 
-In `half` all 1,296 puts from 30 to 90 s after the loss were taken, so no arc refused. The later refusals lay all round the ring, and most were
-a node's own "overloaded". In `faults` all went well until everybody was restarted; then 4% of puts were taken for 50 s. So a starved host costs
-Driftwood its timeliness. These runs cannot say whether the door made that better or worse: the earlier check's `faults` passed, on a machine that was also busy.
+- [annex.md](annex.md) has the cures for 1d0c320. Since then the founder's test has passed in all 40 networks that we judged.
+- **T4 was missed** in boots, crowds and mass crashes: up to 36,180 B/s on idle VMs, and 50,444 at 1d0c320. No verdict of these scenarios judges it.
+- **A cache can flatter *nothing lost*.** The lab reported 118 of the 134, 336 of the 390, and this round 6 of the 9, for it could still read the rest. We hashed the stores.
+- Changed tests were reviewed each time. Two that had been loosened were [made strict again](shape.md#two-tests-that-had-been-loosened), as were the storms' excuses in the annex. `consortium-full` was looser than `consortium`, and was removed in 80c4551.
+  The excuse for a clone's sign-off (0f192a5) was widened after seed 8609, within N4. Where both slices may have accepted a put, a mishap in either still excuses a 404.
 
-## The aimed faults
+### The aimed faults
 
 Sixty nodes hold 6,000 blobs, and take some 230 calls a second, also before they are ready. Eight keys are mined into one slice and put; the fault
 strikes at the last answer, and then everybody reads them. Cuts are silent, and caches hold one block.
@@ -66,33 +81,10 @@ strikes at the last answer, and then everybody reads them. Cuts are silent, and 
 | The door | Four nodes are flooded while two thirds of the fleet freeze and thaw. |
 | The founder | In eight networks of seven it dies at the first acknowledgement. 40 s later come 32 puts and 32 absent keys. |
 
-The founder's test ran twice at 408b2eb and once in each later round, and in all 32 networks every put and every 404 worked. At 408b2eb the door refused the puts that were meant for the freeze.
-
 A checker of our own, of fifty lines, judged these records and the lab's too, and hashed the copies on the disks. It caught four faults that we planted in a record.
-It agreed with the lab on safety. It knows no excuse for a loss, nor for a large blob's time, so we traced each loss by hand. The scenario and this checker are not in the repository.
+It knows no excuse for a loss, so we traced each by hand. Our scenarios and this checker are not in the repository.
 
-**Not tried on real nodes:** forgetting, which takes six hours; power cuts; delay and loss; a tenfold growth. Nor does any of these runs judge T1, T2 or T4 under churn.
-
-## Tests that were changed
-
-| Test | Was the old one wrong? | Is the new one as strict? |
-|---|---|---|
-| The lab driver's test, paced by syncs (81b00f7) | Yes: it gave real syncs a fixed time, and was not meant to judge speed. We did not see it fail. | Yes. The script and the exact lists of verdicts are the same, and real runs keep the real clock. |
-| The courses' founder (2e4c997) | Yes: it avoided a real bug. | Stricter than either before: the founder always dies first. |
-| The small edit (2e4c997) | Yes, loose. | Yes: 3,555,000 bytes, where 3,552,592 are sent. |
-| The storms' excuses for doubt, clones and a second founding (61d4276) | Yes, too wide. | Stricter. |
-| The excuse for a clone's sign-off (0f192a5) | Yes: seed 8609 failed on a cloned disk, which N4 gives up. | Wider than 61d4276, but not than 66976be, whose rule also passes that seed. No test pins its edge. |
-| N3, N4 and N9 also look at the annex | Yes, once a name may be only there. | **A little looser than need be:** they did so for blobs that have no alias, too. Since tightened (below). |
-| A synced alias counts as the name | By the design, yes. | **A little looser,** and so far not needed: every blob had its own name on some disk. The planted bugs are all still caught. Since tightened (below). |
-| The lab's checker and driver | A survey could wait a minute on frozen nodes, and so fail a sound ring. Hosts with no nodes were given blobs to read back. | Yes. A node that is passed over is judged by its last known successor, and every blob must still be read. There is one more verdict. |
-| `consortium-full`, of 18 minutes | No, and `consortium` is unchanged. | **No.** Its fill was 40% slower and waited for the nodes, and puts that were never made failed nothing. That the ring stays right was judged for a second only. It was removed in 80c4551. |
-
-In storm seeds 1 to 1,000 at ce61e6a, 33 of 47,777 acknowledgements fell under the clone's excuse, and none used it. All 483 excused 404s had their excuse in the key's
-own slice. Seed 504 fails *full copies*, and [is not fixed](storm.md). We found no other assertion loosened since 66976be; `TestLaptopsAloneCannot` has half the fleet that it had.
-
-The two loose rules were then tightened. An alias now counts, as a name or for an excuse, only once a quorum of a roster of its annex has synced it, and
-`TestAMishapInTheAnnexExcusesOnlyWhatTheAnnexMayHaveAccepted` and `TestAnAliasStandsForTheNameOnlyOnAQuorumOfSeats` pin the edges. Storm seeds 1 to 300 gave the same counts before and after.
-Where both slices may have accepted a put, a mishap in either still excuses it: the world cannot see which one the publisher heard first.
+**Not tried on real nodes:** forgetting, which takes six hours; power cuts; delay and loss; a tenfold growth; an upgrade across this round's change of digests. Nor does any of these runs judge T1, T2 or T4 under churn.
 
 ## Promises that docs/promises.md does not list
 
@@ -108,11 +100,5 @@ Where both slices may have accepted a put, a mishap in either still excuses it: 
 | A rolling upgrade under load | By hand: the scenario `upgrade` |
 | 6 MB idle, 300 MB when full; a fetch in 200 MB | Measured by hand |
 | Every copy is hashed again within a fortnight | `TestTheScrubFindsACopyThatNobodyReads` |
+| A stalled reader or upload is dropped; a newer data folder is refused; credentials renew | `api/stall_test.go`, `disk`, `member` |
 | macOS, Windows and arm64 work | Only compiled, as the documents say |
-
-## The earlier check, at 1d0c320
-
-`faults` passed and **`half` failed**, on a busy machine. Safety held in both. `half` took 47% and 0.6% of puts before the loss, from overload, and 96.2% after
-it, because three arcs refused every put for good. Killing the founder at the first acknowledgement stopped all puts and 404s in five networks of five.
-[annex.md](annex.md) has both cures. The busiest node's upkeep reached 50,444 B/s. The README's commands and the API did as documented, by hand; that was not repeated.
-It also found two tests that their author had loosened, which were [made strict again](shape.md#two-tests-that-had-been-loosened).
