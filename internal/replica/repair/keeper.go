@@ -108,7 +108,7 @@ type Stats struct {
 // New returns a Keeper that has no stretches yet.
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config}
-	k.underway, k.leaving = map[blob.Key]bool{}, map[blob.Key]bool{}
+	k.underway, k.leaving, k.entrusted = map[blob.Key]bool{}, map[blob.Key]bool{}, map[blob.Key][]ring.ID{}
 	return k
 }
 
@@ -122,6 +122,7 @@ func (k *Keeper) Beat(now peer.Time) {
 // Assign gives it the stretches whose window has this node, whenever they change.
 func (k *Keeper) Assign(now peer.Time, stretches placement.Stretches) {
 	k.stretches = stretches
+	k.missKeepers(now)
 	k.sweepSoon(now)
 }
 

@@ -3,15 +3,23 @@ package repair
 import (
 	"slices"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
 )
 
 // standIns finds other keepers for the blobs that this node has no room for. Shedding is slow and goes by averages.
 type standIns struct {
 	homeless []shortage // still short when all had been asked, the longest ago first; the sweep comes back to those that do not fit here
 	offerAt  peer.Time
+	// entrusted says which keepers had each such blob, so that the loss of one is acted on as news. The sweep
+	// would come to the blob only as the allowance lets it, which can take ten minutes.
+	entrusted map[blob.Key][]ring.ID
 }
+
+// maxEntrusted is about 2 MB. A store that lacks more has yet to shed them.
+const maxEntrusted = 16_384
 
 // refusalCost is the bytes of asking a keeper to stand in, and being told no.
 const refusalCost = 250
@@ -24,8 +32,43 @@ func (k *Keeper) findStandIn(now peer.Time, s shortage) {
 	}
 	k.askedInVain(now, len(stretch.Window)*len(s.key)) // its part of the census
 	k.homeless = slices.DeleteFunc(k.homeless, func(h shortage) bool { return h.key == s.key })
-	if len(s.sources) < placement.Copies {
+	if k.entrust(s) < placement.Copies {
 		k.offer(now, s, func() {})
+	}
+}
+
+// entrust notes and counts the blob's sources that are keepers in view. Some may have died since its census.
+func (k *Keeper) entrust(s shortage) (copies int) {
+	var keepers []ring.ID
+	for _, source := range s.sources {
+		if placement.Includes(k.Host.Keepers(), source.ID) {
+			keepers = append(keepers, source.ID)
+		}
+	}
+	if _, known := k.entrusted[s.key]; known || len(k.entrusted) < maxEntrusted {
+		k.entrusted[s.key] = keepers
+	}
+	return len(keepers)
+}
+
+// missKeepers wants afresh each entrusted blob that has just lost a copy which it needs.
+func (k *Keeper) missKeepers(now peer.Time) {
+	inView := k.Host.Keepers()
+	var bereft []blob.Key
+	for key, had := range k.entrusted {
+		left := slices.DeleteFunc(had, func(id ring.ID) bool { return !placement.Includes(inView, id) })
+		switch k.entrusted[key] = left; {
+		case !k.lacks(key): // unwatched from now on, so it starts afresh if the duty comes back
+			delete(k.entrusted, key)
+			k.thwarted.Remove(key)
+		case len(left) < min(len(had), placement.Copies):
+			bereft = append(bereft, key)
+		}
+	}
+	slices.SortFunc(bereft, blob.Key.Compare) // so that a simulation replays
+	for _, key := range bereft {
+		k.thwarted.Remove(key)
+		k.Want(now, key)
 	}
 }
 
@@ -77,7 +120,8 @@ func (k *Keeper) offer(now peer.Time, s shortage, taken func()) {
 				return
 			}
 			taken()
-			if s.sources = append(slices.Clip(s.sources), line[0].Contact); len(s.sources) < placement.Copies {
+			s.sources = append(slices.Clip(s.sources), line[0].Contact)
+			if k.entrust(s) < placement.Copies {
 				ask(now, line[1:], 0)
 			}
 		})
