@@ -77,4 +77,4 @@
 | repair: a deletion that was called off, and begun again while its vouches were awaited, went ahead on the old ones | An independent reading | `TestACopyThatWasPromisedMeanwhileIsNotDeletedOnEarlierVouches` |
 | replica: a put's wait for the founder's relief ran out before the other keepers had arrived; losing the founder then stopped later puts | A node test on a swamped machine, 1 run of 120 | `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |
 | keepers: one that gave a peer up just before a cut healed could lack it for 100 s | `split` at 60,000 nodes, seeds 1 and 2 | `TestKeepersThatWereGivenUpAsACutEndedAreSoonListedAgain` |
-| repair: full holders come back to a blob only within their allowance, so it can stay short for minutes after its copies die, though others have room. **Not fixed** | [An independent check](final-check.md), which lost four blobs to it | None yet |
+| repair: full holders came back to a blob only within their allowance, so it could stay short for minutes after its copies died, though others had room | [An independent check](final-check.md), which lost four blobs to it | `TestFullHoldersInDebtSoonReplaceKeepersThatDie` |

@@ -134,6 +134,21 @@ needs the right keepers to fail as well. Changing the alias's end instead was no
 So the storms now end with the verdict *same names*, which looks at what the merges have left, and not at what a get happens to meet.
 The lesson: **a missed deadline is a symptom.** Of the nine traced in the two full sweeps, four would never have ended.
 
+## Full holders, once more
+
+[An independent check](final-check.md) then lost four blobs on real nodes, in a fleet with 24 of 34 keepers full: 170 s after three had died, 11 blobs were still short when two more did.
+A full holder has no copy of its own to miss, so it learnt of a dead stand-in only by counting again, within 300 B/s. Simulated in that layout, the seconds until every blob had four copies:
+
+| | Eight seeds |
+|---|---|
+| As it was | 30 to 570 |
+| No allowance at all, which gives up the maintenance budget | 30 to 80 |
+| Remember who has each blob, and count it again when one of them leaves the view | 30 to 510 |
+| **That, and believe a queued count only for keepers that are still in view** (259f26b) | **20 to 50**; up to 60 in 24 seeds |
+
+The third row was our first guess. A count waits in the queue for up to a minute, and so could say "four" of a blob whose keeper had died meanwhile.
+A stand-in that comes back with an empty disk before it is missed is still found only by the slow count.
+
 ## Half of 200 nodes vanish
 
 | Always on | Seed | Puts, 40 to 60 s later | Gets of surviving blobs | 404s before; 10 s after the order | Blobs lost of 1,000 |

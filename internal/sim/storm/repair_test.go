@@ -1,9 +1,11 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
@@ -122,4 +124,30 @@ func TestAKeeperBeyondAFullWindowStandsIn(t *testing.T) {
 		t.Fatal("the blob was refused, or had no copy beyond its window")
 	}
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
+}
+
+// Most holders are full, and have so many blobs to look at again that their allowance is minutes in debt.
+func TestFullHoldersInDebtSoonReplaceKeepersThatDie(t *testing.T) {
+	s := story(t, shape{Size: 34, Campuses: 8, AlwaysOn: 1})
+	crowded := blob.Key{1} // half of the blobs go to its window
+	keepers := s.keepersFrom(crowded)
+	roomy := []*whole.Machine{keepers[14], keepers[16], keepers[20]}
+	for _, m := range keepers[:27] {
+		if !slices.Contains(roomy, m) {
+			m.StoreSize = 32 << 10
+		}
+	}
+	for i := range 300 {
+		b := s.NewBlob(20_000)
+		for i%2 == 0 && s.keepersFrom(b.Key)[0] != keepers[0] {
+			b = s.NewBlob(20_000)
+		}
+		s.Pick(member).Put(b, func(whole.Answer) {})
+		s.Run(80 * time.Millisecond)
+	}
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	for _, m := range roomy {
+		m.Destroy()
+	}
+	s.demand(FullCopies, s.Await(mendTime/2, s.checkCopies))
 }
