@@ -1,9 +1,37 @@
 # The final check
 
 Independent checks, made from the documents by people who wrote none of the node. Every run is here but two short rehearsals, and none was repeated to make it pass.
-**No run gave wrong bytes or a false 404.** In the last round, slow repair among full stores let two crashes destroy four blobs.
+**No run gave wrong bytes or a false 404.** At 3efb508, slow repair among full stores let two crashes destroy four blobs. Repair was changed, and that scenario then passed.
 
-## The last round, at 3efb508
+## The last round, at 259f26b
+
+The same six scenarios, unchanged, once each. Other fleets shared the ten cores, but the host withheld none of their time and about 30% was idle.
+So the machine was kinder than in the round before, and `faults` owes its pass to that, for all we know.
+
+| | Full stores | `faults` | Small fleets | `half` | Aimed | Founder |
+|---|---|---|---|---|---|---|
+| Verdict | PASS | PASS | PASS | PASS, by N1 | **FAIL**: two blobs | PASS |
+| Highest load | 61 | 60 | 55 | 89 | 156 | 90 |
+| Gets of acknowledged blobs, none with wrong bytes or 404 | 4,948 | 29,829 | 48,261 | 23,949 | 72,196 | 3,152 |
+| Blobs acknowledged, each by three | 298 | 3,550 | 3,118 | 4,300 | 11,075 | 264 |
+| Lost | 0 | 0 | 0 | **253**, with all three holders | 2, with all three | not counted |
+| Slowest answer, s | 5.4 | 5.8 | 7.0 | 7.0 | 7.6 | 3.7 |
+
+- **Full stores:** every blob had four copies 28 s after the three died, and 26 s after the next two, which the scenario kills as soon as repair is done. Ids are drawn anew, so the layout was not the failed run's.
+  But in the 7 s around the second crash, 35 gets of stored blobs got 503, "most machines are answering late", against one in the whole failed run. Cores were idle; we did not find out whether the new repair is the cause.
+  Five puts of the fill were refused, in a window where only two had room (T5).
+- **`half`** lost 253 of the 1,901 blobs it had then, all where seven and five of its 40 keepers died in a row (N1). The lab reported 229. Afterwards 93.9% of gets were in time; all but one of the 503s were for lost blobs.
+- **The aimed run's blobs** were acknowledged 1 and 3 s before the scenario rolled back their three holders and three neighbours: its known flaw again. They got 503.
+- **Small fleets** were as slow as before, so the starved machine was not the cause: six times a fourth copy was over 40 s late, and nine names had not reached the fifth keeper after 90 s. At the end every keeper had every name.
+- **T4 was missed** again: the busiest node took 14,875 B/s in a boot, 10,327 in a crowd and 9,707 in the loss of half.
+
+**Reading 259f26b,** we found no threat to safety, and a gap that 34 keepers cannot show. A holder looks for lost stand-ins only when one of its own windows changes, and five of the 52 keepers in its view,
+the farthest, can leave without that. A stand-in there is missed only at the next change, or by the slow count. So is one that returns empty before it has left the view, and any beyond a holder's first 16,384 blobs.
+The new counts do not wait for the allowance, and no run here judges their cost.
+
+**The test restored in f373635** is as strict as at a89cced: the same addresses, `Join`, disks, order and assertions. It now retries a start that fails, whatever the error, so it would pass over one that fails only once.
+
+## The round before, at 3efb508
 
 One run each, on ten cores that other fleets shared. The host withheld 50 to 65% of their time. A first `half`, on 18b4d58, was stopped in its fill because the node was about to change.
 
@@ -30,7 +58,7 @@ One run each, on ten cores that other fleets shared. The host withheld 50 to 65%
 - **But 11 other blobs were still short 170 s after the three died, though keepers in their windows had room.** The next two crashes took the last copies of four. 170 s after those, 27 more were short.
   To the letter that is N1, but the storms allow 150 s for *full copies*.
 - **The cause:** a full holder that has tried a blob before looks at it again only within the allowance for asking in vain, 300 B/s, even when its window has just lost keepers.
-  Simulated with the same layout, eight seeds took 30 to 570 s to reach four copies, six of them over 170. With that allowance lifted they took 30 to 80 s. **It is not fixed.**
+  Simulated with the same layout, eight seeds took 30 to 570 s to reach four copies, six of them over 170. With that allowance lifted they took 30 to 80 s. [259f26b changes this](storm.md#full-holders-once-more).
 
 **Small fleets.** Twelve networks of three to five keepers go through cuts in mid-put, emptied disks and restarts of everybody; 505 puts used an alias. A body hides a lost name, so we then deleted
 every body and one whole disk in each. All 12,083 gets said 503, while two thirds of absent keys got 404. At the end every keeper had every name and alias.
