@@ -36,4 +36,4 @@ fleet settles, and counts from when that ends, with every successor wrong.
 **What it leaves out.** Queues and bandwidth, bursts of loss, and CPU: three `--join` nodes take a crowd of 8,000 for free. A stall is a pause of up to 0.5 s, once in five minutes.
 
 **Where the ring breaks.** At 1,024% churn a minute (a node lives 6 s) 55% of successors were wrong, and the ring did not recover in 40 rounds after it stopped. We think that newcomers
-were stranded, every address they knew being dead, as in the design's model; we did not confirm it. At 512% it recovered in 2.5 rounds.
+were stranded, every address they knew being dead, as in the design's model; we did not confirm it. At 512% it then recovered in 2.5 rounds; at 259f26b it does not, which we have not traced. At 256% it takes 3.5.
