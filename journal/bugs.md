@@ -78,3 +78,4 @@
 | replica: a put's wait for the founder's relief ran out before the other keepers had arrived; losing the founder then stopped later puts | A node test on a swamped machine, 1 run of 120 | `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |
 | keepers: one that gave a peer up just before a cut healed could lack it for 100 s | `split` at 60,000 nodes, seeds 1 and 2 | `TestKeepersThatWereGivenUpAsACutEndedAreSoonListedAgain` |
 | repair: full holders came back to a blob only within their allowance, so it could stay short for minutes after its copies died, though others had room | [An independent check](final-check.md), which lost four blobs to it | `TestFullHoldersInDebtSoonReplaceKeepersThatDie` |
+| replica: a clerk whose journal could not sync kept its post, so its arc never got a ledger and puts there were refused for good | `TestHoldersWithFailingOrFullDisksArePassedOver`, in 26 runs of 1,567 on a swamped machine; none of 700 since | That, and `TestAKeeperWhoseJournalFailsResignsUntilItWorks` |

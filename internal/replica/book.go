@@ -26,6 +26,7 @@ type book struct {
 	restoredBadly    bool
 	appended, synced uint64 // records
 	awaitingSync     int    // callers
+	syncFails        bool   // the last one did
 	journalBytes     int
 	rewriteAt        peer.Time // when to try again after a failure, or zero
 }
@@ -168,7 +169,7 @@ func (n *Node) durably(now peer.Time, then func(now peer.Time, synced bool)) {
 	n.awaitingSync++
 	n.Journal.Sync(func(now peer.Time, err error) {
 		n.awaitingSync--
-		if err == nil {
+		if n.syncFails = err != nil; err == nil {
 			n.synced = max(n.synced, upTo)
 		} else if n.rewriteAt == 0 {
 			n.rewriteAt = now + rewriteRetry
@@ -182,6 +183,9 @@ func (n *Node) tendJournal(now peer.Time) {
 	content := n.names.Len()*len(blob.Key{}) + (n.standings.Len()+n.fences.Len())*ledgerBytes
 	if n.rewriteAt != 0 && now >= n.rewriteAt || n.rewriteAt == 0 && n.journalBytes > 2*content+journalSlack {
 		n.rewriteJournal()
+		if n.syncFails { // nobody else may ask a node that has resigned to sync
+			n.durably(now, func(peer.Time, bool) {})
+		}
 	}
 }
 

@@ -54,7 +54,8 @@ func (n *Node) reviewDuty(now peer.Time) {
 	if n.Overlay.Ready() && (changed || !d.judged || d.scarceFrom != 0 || d.needed && now >= d.stayUntil) {
 		n.judgeScarcity(now)
 	}
-	willing := !d.draining && !d.resting && !n.Overlay.Guest()
+	// A clerk that cannot sync can tell nobody of a ledger, and would keep the next keeper from its post.
+	willing := !d.draining && !d.resting && !n.syncFails && !n.Overlay.Guest()
 	role := peer.Role{Keeper: willing && (d.stable || d.needed), Stable: willing && d.stable, Shed: n.repair.Shed()}
 	if role != d.role {
 		d.role, changed = role, true

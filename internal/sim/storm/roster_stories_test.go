@@ -138,3 +138,15 @@ func TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten(t *testing.T) {
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
+
+func TestAKeeperWhoseJournalFailsResignsUntilItWorks(t *testing.T) {
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	m := s.Machines[3]
+	for _, fails := range []bool{true, false} {
+		m.DiskFails = fails
+		s.putSome(5)
+		if s.Run(15 * time.Second); m.Process.Overlay.Self().Keeper == fails {
+			t.Errorf("its disk fails: %t; it is a keeper: %t", fails, fails)
+		}
+	}
+}
