@@ -89,7 +89,7 @@ func TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord(t *testing.T) {
 		s.Run(20 * time.Second)
 		m.Process.Resume()
 	}
-	s.newcomer().DiskFails = true
+	s.newcomer().StoreSize = 1 // with no copy at all, it sheds nothing
 	s.Run(20 * time.Second)
 	s.Jitter = 200 * time.Millisecond // a long time between asking and deleting
 	for _, m := range five {
