@@ -79,3 +79,4 @@
 | keepers: one that gave a peer up just before a cut healed could lack it for 100 s | `split` at 60,000 nodes, seeds 1 and 2 | `TestKeepersThatWereGivenUpAsACutEndedAreSoonListedAgain` |
 | repair: full holders came back to a blob only within their allowance, so it could stay short for minutes after its copies died, though others had room | [An independent check](final-check.md), which lost four blobs to it | `TestFullHoldersInDebtSoonReplaceKeepersThatDie` |
 | replica: a clerk whose journal could not sync kept its post, so its arc never got a ledger and puts there were refused for good | `TestHoldersWithFailingOrFullDisksArePassedOver`, in 26 runs of 1,567 on a swamped machine; none of 700 since | That, and `TestAKeeperWhoseJournalFailsResignsUntilItWorks` |
+| datagram: one batch that the kernel refused, such as one to port 0, turned segmentation offload off for every peer until a restart | Reading the code | `TestOneBadDestinationDoesNotEndOffloadForTheRest` |

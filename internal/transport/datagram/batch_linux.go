@@ -52,7 +52,7 @@ func newSystem(conn *net.UDPConn) (*system, error) {
 
 func (s *system) send(to netip.AddrPort, datagram []byte) { _ = s.write(to, datagram, nil) }
 
-// sendOffloaded reports false if the kernel or the device cannot cut batches up.
+// sendOffloaded reports false if the kernel or the device would not cut this batch up.
 func (s *system) sendOffloaded(to netip.AddrPort, datagrams []byte) bool {
 	err := s.write(to, datagrams, cutUp)
 	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL)

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"driftwood/internal/peer"
@@ -37,9 +36,8 @@ type batch struct {
 
 // Socket may be used from several goroutines.
 type Socket struct {
-	conn      *net.UDPConn
-	system    *system
-	noOffload atomic.Bool // the system has refused to cut up a batch
+	conn   *net.UDPConn
+	system *system
 }
 
 // Listen binds addr. An unspecified address takes both IPv4 and IPv6, and port 0 takes any.
@@ -67,11 +65,9 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) { s.system.send(to, da
 // SendBatch sends datagrams that lie end to end, all but the last of them peer.MaxDatagram long.
 // On Linux that is one system call.
 func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
-	if !s.noOffload.Load() {
-		if s.system.sendOffloaded(to, datagrams) {
-			return
-		}
-		s.noOffload.Store(true)
+	// A refusal is not remembered. It may be of this destination or its route alone, and costs only one call more.
+	if s.system.sendOffloaded(to, datagrams) {
+		return
 	}
 	for datagram := range slices.Chunk(datagrams, peer.MaxDatagram) {
 		s.Send(to, datagram)

@@ -51,17 +51,19 @@ func TestFirstByteChoosesTheHandler(t *testing.T) {
 	}
 }
 
-func TestABatchArrivesAsItsDatagrams(t *testing.T) {
-	datagrams := []string{strings.Repeat("\x81", peer.MaxDatagram), strings.Repeat("\x82", peer.MaxDatagram), "\x83"}
-	for _, offload := range []bool{true, false} {
-		receiver, log := serve(t, "127.0.0.1:0")
-		sender, _ := serve(t, "127.0.0.1:0")
-		sender.noOffload.Store(!offload)
-		sender.SendBatch(receiver.Addr(), []byte(strings.Join(datagrams, "")))
-		for i, want := range datagrams {
-			if got := <-log; got.body != want {
-				t.Fatalf("offload %v: datagram %d has %d bytes, or the wrong ones", offload, i, len(got.body))
-			}
+var threeDatagrams = []string{strings.Repeat("\x81", peer.MaxDatagram), strings.Repeat("\x82", peer.MaxDatagram), "\x83"}
+
+func checkABatchFrom(t *testing.T, sender *Socket) {
+	receiver, log := serve(t, "127.0.0.1:0")
+	sender.SendBatch(receiver.Addr(), []byte(strings.Join(threeDatagrams, "")))
+	for i, want := range threeDatagrams {
+		if got := <-log; got.body != want {
+			t.Fatalf("datagram %d has %d bytes, or the wrong ones", i, len(got.body))
 		}
 	}
+}
+
+func TestABatchArrivesAsItsDatagrams(t *testing.T) {
+	sender, _ := serve(t, "127.0.0.1:0")
+	checkABatchFrom(t, sender)
 }

@@ -1,0 +1,49 @@
+package datagram
+
+import (
+	"errors"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestABatchThatTheKernelWillNotCutUpArrivesAllTheSame(t *testing.T) {
+	sender, _ := serve(t, "127.0.0.1:0")
+	var refused error
+	err := sender.system.raw.Control(func(fd uintptr) {
+		refused = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1) // offload needs checksums
+	})
+	if err := errors.Join(err, refused); err != nil {
+		t.Skip("this kernel cannot go without checksums:", err)
+	}
+	checkABatchFrom(t, sender)
+}
+
+func TestOneBadDestinationDoesNotEndOffloadForTheRest(t *testing.T) {
+	sender, _ := serve(t, "127.0.0.1:0")
+	if !offloads(t, sender) {
+		t.Skip("this kernel has no offload")
+	}
+	sender.SendBatch(netip.MustParseAddrPort("127.0.0.1:0"), []byte(strings.Join(threeDatagrams, "")))
+	if !offloads(t, sender) {
+		t.Error("after a batch to port 0, batches leave one datagram at a time")
+	}
+}
+
+// offloads rests on loopback's handing an offloaded batch over in one read, and joining no others.
+func offloads(t *testing.T, sender *Socket) bool {
+	receiver, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	sent := []byte(strings.Join(threeDatagrams, ""))
+	sender.SendBatch(receiver.Addr(), sent)
+	got, err := receiver.system.read()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return len(got.bytes) == len(sent)
+}
