@@ -44,6 +44,16 @@ one needs a forger, and the other more generations than a storm has. The same re
 Thirty storms, and a small run of every trial and of four scenarios, printed the same before and after. A search for names that are used only once found no dead code.
 We left the ring's simulator and the whole node's with a network each: one is shared out among threads, and the other lets any fault reach into any node at any instant.
 
+## A third reading
+
+A last reader followed the three ways again, from the command line to the socket, and held `storage.md` and `protocol.md` against the code's constants.
+Nothing had to move. The documents had dropped a few conditions (a roster is also renewed for any drift; a transfer also fails if it only drips), and
+*strain* and *crowded* had each gained a second meaning. `deadcode` found only helpers of tests. A put's order carries a size that no holder reads; it stays, since it is on the wire.
+
+The socket had one [bug](bugs.md). It remembered a refusal of segmentation offload for good, though the kernel gives the same error for a bad port or route.
+We could have told the causes apart, by whether the datagrams then leave one by one, or forgotten the refusal after a while. It now remembers nothing,
+which costs a machine without offload one failed call for each batch of up to 54 datagrams. We did not measure that.
+
 ## Two tests that failed on a swamped machine
 
 Both were waiting for the disk, on which a sync took seconds.
