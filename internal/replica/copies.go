@@ -84,9 +84,8 @@ func (c *count) step(now peer.Time) {
 // so a long list goes only to those that have something between its ends.
 func (n *Node) askHolder(now peer.Time, to peer.Contact, keys keyList, done func(now peer.Time, c census, bytes int)) {
 	const shortList = 12 // keys, which cost as much as two calls' envelopes
-	costOf := func(keys keyList) int { return len(keys)*len(blob.Key{}) + envelopes }
 	askAll := func(now peer.Time, spent int) {
-		request(n, now, to, kindCensus, keys, promptly, func(now peer.Time, c census, _ call.Reply) { done(now, c, spent+costOf(keys)) })
+		request(n, now, to, kindCensus, keys, promptly, func(now peer.Time, c census, _ call.Reply) { done(now, c, spent+keys.cost()) })
 	}
 	if len(keys) <= shortList {
 		askAll(now, 0)
@@ -95,12 +94,15 @@ func (n *Node) askHolder(now peer.Time, to peer.Contact, keys keyList, done func
 	ends := keys.ends()
 	request(n, now, to, kindCensus, ends, promptly, func(now peer.Time, c census, reply call.Reply) {
 		if reply.OK && !c.barren {
-			askAll(now, costOf(ends))
+			askAll(now, ends.cost())
 		} else {
-			done(now, census{strays: c.strays}, costOf(ends))
+			done(now, census{strays: c.strays}, ends.cost())
 		}
 	})
 }
+
+// cost is the bytes of a census of some keys, with one node.
+func (m keyList) cost() int { return len(m)*len(blob.Key{}) + envelopes }
 
 // ends are the least and the greatest of some keys.
 func (m keyList) ends() keyList {
@@ -125,6 +127,16 @@ func (h repairHost) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Ke
 	request(h.n, now, keeper, kindStore, o, standInLimit, func(now peer.Time, r receipt, _ call.Reply) { done(now, r == granted) })
 }
 
+func (h repairHost) AskForStock(now peer.Time, keeper peer.Contact, keys []blob.Key, done func(peer.Time, repair.Stock)) {
+	request(h.n, now, keeper, kindCensus, keyList(keys), promptly, func(now peer.Time, c census, reply call.Reply) {
+		stock := repair.Stock{Heard: reply.OK, LostAt: now - time.Duration(c.intact)*time.Second, Bytes: keyList(keys).cost()}
+		for i := range keys {
+			stock.Held = append(stock.Held, c.has(i))
+		}
+		done(now, stock)
+	})
+}
+
 func (h repairHost) AskToVouch(now peer.Time, keeper peer.Contact, key blob.Key, done func(peer.Time, bool)) {
 	q := question{key: key}
 	request(h.n, now, keeper, kindVouch, q, repair.VouchLimit, func(now peer.Time, r receipt, _ call.Reply) { done(now, r == granted) })
@@ -142,6 +154,7 @@ func (h repairHost) Soon(now peer.Time, do func(peer.Time)) { h.n.alarms.Set(now
 
 func (n *Node) serveCensus(now peer.Time, _ peer.Identity, keys keyList, reply replier) {
 	c := census{held: make([]byte, (len(keys)+7)/8), strays: n.straysFor(now, maxContacts, keys...)}
+	c.intact = uint32((now - n.lostAt) / time.Second)
 	for i, key := range keys {
 		if n.held.Has(key) {
 			c.held[i/8] |= 1 << (i % 8)

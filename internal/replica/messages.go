@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"driftwood/internal/blob"
@@ -269,14 +270,24 @@ type census struct {
 	held   []byte // a bit for each key
 	strays contacts
 	barren bool // it holds nothing at all from the least of the keys to the greatest
+	// intact is the seconds since it started or last lost a copy. An older node does not say, and is taken to lose none.
+	intact uint32
 }
 
-func (m census) write(w *wire.Writer) { w.Bytes(m.held); m.strays.write(w); w.Flags(m.barren) }
+func (m census) write(w *wire.Writer) {
+	w.Bytes(m.held)
+	m.strays.write(w)
+	w.Flags(m.barren)
+	w.U32(m.intact)
+}
 
 func (m *census) read(r *wire.Reader) {
 	m.held = r.Bytes()
 	m.strays.read(r)
 	r.Flags(&m.barren)
+	if m.intact = math.MaxUint32; r.More() {
+		m.intact = r.U32()
+	}
 }
 
 func (m census) has(i int) bool { return i/8 < len(m.held) && m.held[i/8]&(1<<(i%8)) != 0 }

@@ -63,6 +63,7 @@ type Node struct {
 	reporter      reporter
 	relay         relay
 	repair        *repair.Keeper
+	lostAt        peer.Time // when it last lost a copy, or started
 	scrubber      scrubber
 	forgetter     forgetter
 	strays        []stray
@@ -102,6 +103,7 @@ func (n *Node) Stored(key blob.Key) { n.held.Add(key) }
 // Lost tells the node that the host has dropped a copy from the store, because it was bad.
 func (n *Node) Lost(now peer.Time, key blob.Key) {
 	if n.held.Remove(key) {
+		n.lostAt = now
 		n.stats.BadCopies++
 		n.repair.Want(now, key)
 	}
@@ -117,6 +119,7 @@ type Boot struct {
 // Start ends the loading and begins the upkeep.
 func (n *Node) Start(now peer.Time, boot Boot) {
 	n.openBook(boot)
+	n.lostAt = now
 	n.duty.stable, n.duty.needed = boot.Stable, boot.Founder
 	n.beat(now)
 }

@@ -2,7 +2,8 @@
 // nothing itself: its Host is package replica in a node, and a model of one in the capacity simulator.
 //
 // A sweep finds the copies that the node lacks (sweep.go), a census counts them elsewhere, and they are
-// fetched rarest first (refill.go). Those that it no longer needs go when space is short (surplus.go).
+// fetched rarest first (refill.go). Those that do not fit are given to others (standin.go), and watched
+// there (watch.go). Those that it no longer needs go when space is short (surplus.go).
 package repair
 
 import (
@@ -23,6 +24,8 @@ type Host interface {
 	Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, Outcome))
 	// AskToStandIn asks a keeper to fetch and keep a body that it is no holder of.
 	AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, sources []peer.Contact, done func(now peer.Time, stored bool))
+	// AskForStock asks one keeper which of the keys it holds, if any are given, and when it last lost a copy.
+	AskForStock(now peer.Time, keeper peer.Contact, keys []blob.Key, done func(peer.Time, Stock))
 	// AskToVouch asks a keeper whether its copy is sound, and Staying.
 	AskToVouch(now peer.Time, keeper peer.Contact, key blob.Key, done func(now peer.Time, vouched bool))
 	// Locate finds a slice's window, or none.
@@ -38,6 +41,14 @@ type Host interface {
 	Banned(key blob.Key) bool
 	// Soon calls do once the call that is running has returned.
 	Soon(now peer.Time, do func(peer.Time))
+}
+
+// Stock is what a keeper says of its store.
+type Stock struct {
+	Heard  bool      // if not, only Bytes is known
+	Held   []bool    // for each key
+	LostAt peer.Time // it has lost no copy since; a restart may have lost any
+	Bytes  int       // what asking cost
 }
 
 // Outcome is how a Fetch ended.
@@ -93,7 +104,7 @@ type Keeper struct {
 
 	sweeper
 	refill
-	standIns
+	watch
 	surplus
 	stats Stats
 }
@@ -102,20 +113,21 @@ type Keeper struct {
 type Stats struct {
 	Missing   int // copies that it should hold and lacked, when it last looked
 	Deleted   int64
-	VainBytes int64 // spent on asking for copies that could not be had or kept
+	VainBytes int64 // spent on asking about copies that could not be had or kept
 }
 
 // New returns a Keeper that has no stretches yet.
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config}
-	k.underway, k.leaving, k.entrusted = map[blob.Key]bool{}, map[blob.Key]bool{}, map[blob.Key][]ring.ID{}
+	k.underway, k.leaving = map[blob.Key]bool{}, map[blob.Key]bool{}
+	k.wards, k.visiting = map[blob.Key]*ward{}, map[ring.ID]bool{}
 	return k
 }
 
 // Beat does what is due. It is to be called every few seconds, or more often.
 func (k *Keeper) Beat(now peer.Time) {
 	k.fetchMissing(now)
-	k.offerAgain(now)
+	k.watchWards(now)
 	k.deleteSurplus(now)
 }
 

@@ -23,6 +23,8 @@ type rig struct {
 	alarms      call.Alarms
 	fetched     []blob.Key
 	askedToKeep []ring.ID
+	lostAt      map[ring.ID]peer.Time
+	keysAsked   int // of single keepers
 }
 
 func newRig(self ring.ID, room int) *rig {
@@ -80,6 +82,15 @@ func (r *rig) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, _ [
 	r.askedToKeep = append(r.askedToKeep, keeper.ID)
 	r.elsewhere[key]++
 	done(now, true)
+}
+
+func (r *rig) AskForStock(now peer.Time, keeper peer.Contact, keys []blob.Key, done func(peer.Time, Stock)) {
+	stock := Stock{Heard: true, LostAt: r.lostAt[keeper.ID] - 1}
+	for _, key := range keys {
+		stock.Held = append(stock.Held, slices.Contains(r.holders(key), keeper))
+	}
+	r.keysAsked += len(keys)
+	done(now, stock)
 }
 
 func (r *rig) AskToVouch(now peer.Time, keeper peer.Contact, key blob.Key, done func(peer.Time, bool)) {
@@ -140,6 +151,23 @@ func TestAHolderWithNoRoomAndNoAllowanceFindsAllTheStandInsThatABlobNeeds(t *tes
 	r.blob(1)
 	if r.run(time.Minute); !slices.Equal(r.askedToKeep, []ring.ID{3, 4, 5}) {
 		t.Errorf("it asked %v", r.askedToKeep)
+	}
+}
+
+func TestALossIsAskedAboutOnceAndOnlyOfTheKeeperThatHadIt(t *testing.T) {
+	r := newRig(1, 0)
+	r.Pace.Retries = peer.Allowance{}
+	const blobs = 300
+	var last blob.Key
+	for range blobs {
+		last = r.blob(4)
+	}
+	if r.run(10 * time.Minute); r.keysAsked != 0 {
+		t.Errorf("it asked about %d copies though none was lost", r.keysAsked)
+	}
+	r.elsewhere[last], r.lostAt = 3, map[ring.ID]peer.Time{5: r.now}
+	if r.run(10 * time.Minute); r.keysAsked != blobs || !slices.Equal(r.askedToKeep, []ring.ID{5}) {
+		t.Errorf("it asked about %d copies, and asked %v to stand in", r.keysAsked, r.askedToKeep)
 	}
 }
 

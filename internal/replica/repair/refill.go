@@ -22,8 +22,9 @@ type refill struct {
 }
 
 type shortage struct {
-	key     blob.Key
-	sources []peer.Contact
+	key       blob.Key
+	sources   []peer.Contact
+	countedAt peer.Time
 }
 
 const maxFresh = 1024 // the sweep finds the rest
@@ -92,16 +93,18 @@ func (k *Keeper) takeFresh() (keys []blob.Key) {
 // takeCensus queues those of the keys, all of one stretch, that can be had.
 func (k *Keeper) takeCensus(now peer.Time, keys []blob.Key) {
 	k.counting = true
+	countedAt := now
 	window := k.stretches.At(placement.SliceOf(keys[0])).Window
 	k.Host.Census(now, keys, window, func(now peer.Time, holders [][]peer.Contact, bytes int) {
 		k.counting = false
 		futile := 0
 		for i, key := range keys {
 			if len(holders[i]) > 0 {
-				k.queue = append(k.queue, shortage{key, holders[i]})
+				k.queue = append(k.queue, shortage{key, holders[i], countedAt})
 				continue
 			}
 			futile++
+			delete(k.wards, key) // there is nothing to offer
 			k.thwarted.Add(key)
 			delete(k.underway, key)
 			k.sweepAgain(now)
@@ -126,7 +129,7 @@ func (k *Keeper) fetch(now peer.Time, s shortage) {
 			used, limit := k.Host.Space()
 			k.cramped, k.roomThen = true, limit-used
 			k.thwarted.Add(s.key)
-			k.findStandIn(now, s)
+			k.findStandIns(now, s)
 		}
 		if outcome == Stored {
 			k.thwarted.Remove(s.key)

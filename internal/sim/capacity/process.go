@@ -147,6 +147,11 @@ func (p *process) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key,
 
 func (p *process) Keepers() []peer.Info { return p.seen }
 
+// AskForStock is of stores that never rot, and never come back empty.
+func (p *process) AskForStock(now peer.Time, _ peer.Contact, _ []blob.Key, done func(peer.Time, repair.Stock)) {
+	done(now, repair.Stock{Heard: true, LostAt: -1})
+}
+
 // AskToVouch takes as long as the node's deletions would, of all the blobs that the key stands for.
 func (p *process) AskToVouch(now peer.Time, keeper peer.Contact, key blob.Key, done func(peer.Time, bool)) {
 	takes := roundTrip * time.Duration(max(1, p.s.blobsEach/repair.NodePace().Deletions))

@@ -151,3 +151,61 @@ func TestFullHoldersInDebtSoonReplaceKeepersThatDie(t *testing.T) {
 	}
 	s.demand(FullCopies, s.Await(mendTime/2, s.checkCopies))
 }
+
+// fullHoldersInDebt leaves room on the first six machines only, and the others minutes behind with counting again.
+func fullHoldersInDebt(t *testing.T) *storm {
+	s := story(t, shape{Size: 24, Campuses: 1, AlwaysOn: 1})
+	for _, m := range s.Machines[6:] {
+		m.StoreSize = 1
+	}
+	s.putSome(700)
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	s.Run(time.Minute)
+	return s
+}
+
+func TestFullHoldersSoonRefillAStandInThatComesBackEmpty(t *testing.T) {
+	s := fullHoldersInDebt(t)
+	m := s.Machines[3]
+	m.Kill()
+	m.Wipe()
+	m.Start() // before anybody has missed it
+	s.Run(5 * time.Second)
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
+
+func TestFullHoldersSoonReplaceCopiesThatRotOnAStandIn(t *testing.T) {
+	s := fullHoldersInDebt(t)
+	m := s.Machines[3]
+	for range 2 * len(s.Blobs) { // nearly all that it has
+		m.Rot()
+	}
+	for _, reader := range s.Machines[20:] { // they tell it of the damage
+		for _, b := range s.Blobs {
+			reader.Get(b, func(whole.Answer) {})
+			s.Run(10 * time.Millisecond)
+		}
+	}
+	if found := m.Process.Replica.Stats().BadCopies; found < 50 {
+		t.Fatalf("only %d bad copies were found", found)
+	}
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
+
+// Every blob is short, and the keeper has half of them already: being offered those must not hold up the rest.
+func TestAKeeperThatHasComeByRoomIsOfferedTheBlobsThatItLacks(t *testing.T) {
+	s := story(t, shape{Size: 24, Campuses: 1, AlwaysOn: 1})
+	for _, m := range s.Machines[3:] {
+		m.StoreSize = 1
+	}
+	for _, fourth := range s.Machines[3:5] {
+		fourth.StoreSize = 0
+		s.putSome(200)
+		s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+		fourth.StoreSize = 1
+	}
+	s.Machines[2].Destroy()
+	s.Run(2 * time.Minute)
+	s.Machines[3].StoreSize = 0
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
