@@ -99,7 +99,7 @@ func TestOneLiarAboutTheSizeCannotHoldUpTheLastCopy(t *testing.T) {
 		b.answerWith(liar, map[call.Kind]message{kindAsk: answer{has: true, offer: Offer{Size: blob.MaxSize}}})
 		b.answerWith(1-liar, map[call.Kind]message{kindAsk: answer{has: true, offer: Offer{Size: 1}}})
 		b.node.Start(0, Boot{Stable: true})
-		b.node.fetchCopy(0, key, ForRepair, contactsOf(b.keepers[1:3]), func(peer.Time, error) {})
+		b.node.fetchCopy(0, key, ForRepair, contactsOf(b.keepers[1:3]), func(peer.Time, int64, error) {})
 		if b.run(5 * time.Second); !b.node.Holds(key) {
 			t.Errorf("with keeper %d lying, the copy was not fetched", liar)
 		}

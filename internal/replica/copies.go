@@ -109,21 +109,21 @@ func (m keyList) ends() keyList {
 	return keyList{slices.MinFunc(m, blob.Key.Compare), slices.MaxFunc(m, blob.Key.Compare)}
 }
 
-func (h repairHost) Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, repair.Outcome)) {
-	h.n.fetchCopy(now, key, ForRepair, sources, func(now peer.Time, err error) {
+func (h repairHost) Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, repair.Outcome, int64)) {
+	h.n.fetchCopy(now, key, ForRepair, sources, func(now peer.Time, size int64, err error) {
 		switch {
 		case err == nil:
-			done(now, repair.Stored)
+			done(now, repair.Stored, size)
 		case errors.Is(err, ErrNoRoom):
-			done(now, repair.NoRoom)
+			done(now, repair.NoRoom, size)
 		default:
-			done(now, repair.NoSource)
+			done(now, repair.NoSource, size)
 		}
 	})
 }
 
-func (h repairHost) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, sources []peer.Contact, done func(peer.Time, bool)) {
-	o := order{key: key, sources: sources, standIn: true}
+func (h repairHost) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, size int64, sources []peer.Contact, done func(peer.Time, bool)) {
+	o := order{key: key, size: size, sources: sources, standIn: true}
 	request(h.n, now, keeper, kindStore, o, standInLimit, func(now peer.Time, r receipt, _ call.Reply) { done(now, r == granted) })
 }
 

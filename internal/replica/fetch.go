@@ -59,8 +59,8 @@ func (n *Node) newFetch(key blob.Key, purpose Purpose) *fetch {
 	return &fetch{n: n, key: key, purpose: purpose, asked: map[peer.Contact]bool{}}
 }
 
-// fetchCopy brings a body from the given nodes into the store.
-func (n *Node) fetchCopy(now peer.Time, key blob.Key, purpose Purpose, from contacts, done func(peer.Time, error)) {
+// fetchCopy brings a body from the given nodes into the store. It tells the size, if anybody made an offer.
+func (n *Node) fetchCopy(now peer.Time, key blob.Key, purpose Purpose, from contacts, done func(now peer.Time, size int64, err error)) {
 	f := n.newFetch(key, purpose)
 	f.dry = func(now peer.Time) { f.finish(now, errNoSource) }
 	f.done = func(now peer.Time, err error) {
@@ -77,7 +77,7 @@ func (n *Node) fetchCopy(now peer.Time, key blob.Key, purpose Purpose, from cont
 			}
 			n.learnNames(now, key)
 		}
-		done(now, err)
+		done(now, f.size, err)
 	}
 	for _, source := range from {
 		f.ask(now, source)

@@ -31,6 +31,7 @@ const (
 	pollGap  = 400 * time.Millisecond
 	// A poll costs ten times what a get does. These bound those that are repeated, or made under strain.
 	repollRate, repollBurst = 0.03, 4 // a second, and at once
+	longestRepollDebt       = time.Minute
 	// If every get that is a little slow polled, they would all be. So gets pay for the hedges, and time does too.
 	getsPerHedge          = 20
 	hedgeRate, hedgeBurst = 0.5, 3 * getsPerHedge
@@ -39,11 +40,12 @@ const (
 // A get asks the key's holders, and polls the slice only if they do not deliver.
 type get struct {
 	*fetch
-	began  peer.Time
-	result Got
-	poll   *poll
-	polls  int
-	named  bool // somebody knows the name, so the answer is never not-found
+	began   peer.Time
+	result  Got
+	poll    *poll
+	polls   int
+	named   bool // somebody knows the name, so the answer is never not-found
+	hopeful bool // the last poll found a source, so the next is paid for only if it turns out to be needed
 }
 
 var errNoHolder = errors.New("no machine that holds the blob can be reached")
@@ -110,6 +112,10 @@ func (g *get) widen(now peer.Time) {
 			g.n.repolls.Spend(now, 1)
 		}
 	}
+	if g.hopeful {
+		g.n.repolls.Spend(now, 1)
+		g.n.repolls.ForgiveBeyond(longestRepollDebt)
+	}
 	p := g.n.newPoll(kindInquire, g.question())
 	p.heard = func(now peer.Time, t testimony, reply call.Reply) {
 		g.named = g.named || len(t.names) > 0
@@ -150,12 +156,14 @@ func (g *get) conclude(now peer.Time, verdict error) {
 
 // again polls once more after a pause, or gives up with err.
 func (g *get) again(now peer.Time, err error) {
-	if (g.polls >= maxPolls || !g.n.repolls.Allows(now)) && g.transfer == nil && len(g.offers) == 0 {
-		g.finish(now, err)
-		return
+	if g.hopeful = g.transfer != nil || len(g.offers) > 0; !g.hopeful {
+		if g.polls >= maxPolls || !g.n.repolls.Allows(now) {
+			g.finish(now, err)
+			return
+		}
+		g.n.repolls.Spend(now, 1)
 	}
 	g.poll.closed = true
-	g.n.repolls.Spend(now, 1)
 	g.n.alarms.Set(now+pollGap, func(now peer.Time) {
 		g.poll = nil
 		g.widen(now)

@@ -131,7 +131,7 @@ func (m *testimony) read(r *wire.Reader) {
 
 type order struct {
 	key     blob.Key
-	size    int64    // not acted on: a fetch goes by the sizes that its sources offer
+	size    int64    // only so that a stand-in can refuse at once: a fetch goes by the sizes that its sources offer
 	sources contacts // besides the sender
 	standIn bool     // it is no put: the sender is a holder that has no room
 }

@@ -188,11 +188,16 @@ func (n *Node) store(now peer.Time, o order, publisher peer.Contact, done func(p
 		})
 		return
 	}
+	// An offer goes down a whole line of full keepers, and each would call all the sources, dead ones too.
+	if used, limit := n.Bodies.Space(); o.standIn && o.size > limit-used {
+		done(now, refusedNoRoom)
+		return
+	}
 	purpose, sources := ForRepair, o.sources
 	if !o.standIn {
 		purpose, sources = ForPut, append(sources, publisher)
 	}
-	n.fetchCopy(now, o.key, purpose, sources, func(now peer.Time, err error) {
+	n.fetchCopy(now, o.key, purpose, sources, func(now peer.Time, _ int64, err error) {
 		switch {
 		case err == nil:
 			done(now, granted)

@@ -20,10 +20,10 @@ import (
 type Host interface {
 	// Census asks a window, and the strays that it names, who holds each of the keys. It says what that cost.
 	Census(now peer.Time, keys []blob.Key, window []peer.Info, done func(now peer.Time, holders [][]peer.Contact, bytes int))
-	// Fetch brings a body into the store, and its key into Held.
-	Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, Outcome))
+	// Fetch brings a body into the store, and its key into Held. With NoRoom it tells the size.
+	Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(now peer.Time, outcome Outcome, size int64))
 	// AskToStandIn asks a keeper to fetch and keep a body that it is no holder of.
-	AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, sources []peer.Contact, done func(now peer.Time, stored bool))
+	AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, size int64, sources []peer.Contact, done func(now peer.Time, stored bool))
 	// AskForStock asks one keeper which of the keys it holds, if any are given, and when it last lost a copy.
 	AskForStock(now peer.Time, keeper peer.Contact, keys []blob.Key, done func(peer.Time, Stock))
 	// AskToVouch asks a keeper whether its copy is sound, and Staying.

@@ -21,6 +21,7 @@ type rig struct {
 	room        int
 	now         peer.Time
 	alarms      call.Alarms
+	lastSources []peer.Contact
 	fetched     []blob.Key
 	askedToKeep []ring.ID
 	lostAt      map[ring.ID]peer.Time
@@ -68,17 +69,18 @@ func (r *rig) Census(now peer.Time, keys []blob.Key, _ []peer.Info, done func(pe
 	done(now, holders, 1000*len(keys))
 }
 
-func (r *rig) Fetch(now peer.Time, key blob.Key, _ []peer.Contact, done func(peer.Time, Outcome)) {
+func (r *rig) Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, Outcome, int64)) {
+	r.lastSources = sources
 	if r.Held.Len() >= r.room {
-		done(now, NoRoom)
+		done(now, NoRoom, 1<<20)
 		return
 	}
 	r.fetched = append(r.fetched, key)
 	r.Held.Add(key)
-	done(now, Stored)
+	done(now, Stored, 1<<20)
 }
 
-func (r *rig) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, _ []peer.Contact, done func(peer.Time, bool)) {
+func (r *rig) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, _ int64, _ []peer.Contact, done func(peer.Time, bool)) {
 	r.askedToKeep = append(r.askedToKeep, keeper.ID)
 	r.elsewhere[key]++
 	done(now, true)
@@ -168,6 +170,18 @@ func TestALossIsAskedAboutOnceAndOnlyOfTheKeeperThatHadIt(t *testing.T) {
 	r.elsewhere[last], r.lostAt = 3, map[ring.ID]peer.Time{5: r.now}
 	if r.run(10 * time.Minute); r.keysAsked != blobs || !slices.Equal(r.askedToKeep, []ring.ID{5}) {
 		t.Errorf("it asked about %d copies, and asked %v to stand in", r.keysAsked, r.askedToKeep)
+	}
+}
+
+func TestABlobThatWaitedIsNotAskedOfKeepersThatLeftMeanwhile(t *testing.T) {
+	r := newRig(1, 0)
+	for range 20 {
+		r.blob(5)
+	}
+	r.run(time.Second) // all are counted, and most wait while the full store rests
+	r.window = r.window[:5]
+	if r.run(firstRetry); len(r.lastSources) != 4 {
+		t.Errorf("it asked %v", r.lastSources)
 	}
 }
 

@@ -13,18 +13,12 @@ import (
 type refill struct {
 	fresh    []blob.Key // wanted since the last census; they go before the sweep's
 	counting bool
-	queue    []shortage        // fewest copies first
+	queue    []tally           // fewest copies first
 	underway map[blob.Key]bool // in a census, in the queue or being fetched
 	fetching int
 	restAt   peer.Time // the store had no room; nothing is fetched until then
 	cramped  bool
 	roomThen int64 // if cramped, the bytes that were free when it last had no room
-}
-
-type shortage struct {
-	key       blob.Key
-	sources   []peer.Contact
-	countedAt peer.Time
 }
 
 const maxFresh = 1024 // the sweep finds the rest
@@ -100,7 +94,7 @@ func (k *Keeper) takeCensus(now peer.Time, keys []blob.Key) {
 		futile := 0
 		for i, key := range keys {
 			if len(holders[i]) > 0 {
-				k.queue = append(k.queue, shortage{key, holders[i], countedAt})
+				k.queue = append(k.queue, tallyOf(key, holders[i], countedAt, k.Host.Keepers()))
 				continue
 			}
 			futile++
@@ -110,29 +104,30 @@ func (k *Keeper) takeCensus(now peer.Time, keys []blob.Key) {
 			k.sweepAgain(now)
 		}
 		k.askedInVain(now, bytes*futile/len(keys))
-		slices.SortStableFunc(k.queue, func(a, b shortage) int { return len(a.sources) - len(b.sources) })
+		slices.SortStableFunc(k.queue, func(a, b tally) int { return a.sourceCount() - b.sourceCount() })
 		k.Host.Soon(now, k.fetchMissing)
 	})
 }
 
-func (k *Keeper) fetch(now peer.Time, s shortage) {
-	if !k.lacks(s.key) {
-		delete(k.underway, s.key)
+func (k *Keeper) fetch(now peer.Time, t tally) {
+	if !k.lacks(t.key) {
+		delete(k.underway, t.key)
 		return
 	}
 	k.fetching++
-	k.Host.Fetch(now, s.key, s.sources, func(now peer.Time, outcome Outcome) {
+	t.forget(absentFrom(k.Host.Keepers())) // it may have waited for minutes, and calls to the dead look like strain
+	k.Host.Fetch(now, t.key, t.sources(), func(now peer.Time, outcome Outcome, size int64) {
 		k.fetching--
-		delete(k.underway, s.key)
+		delete(k.underway, t.key)
 		if outcome == NoRoom {
 			k.restAt, k.pressed = now+k.Pace.Rest, true
 			used, limit := k.Host.Space()
 			k.cramped, k.roomThen = true, limit-used
-			k.thwarted.Add(s.key)
-			k.findStandIns(now, s)
+			k.thwarted.Add(t.key)
+			k.findStandIns(now, &ward{tally: t, size: size})
 		}
 		if outcome == Stored {
-			k.thwarted.Remove(s.key)
+			k.thwarted.Remove(t.key)
 			k.stats.Missing = max(0, k.stats.Missing-1)
 		} else {
 			k.sweepAgain(now)

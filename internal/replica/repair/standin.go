@@ -3,25 +3,16 @@ package repair
 import (
 	"slices"
 
-	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/placement"
-	"driftwood/internal/ring"
 )
 
 // A ward is a blob that this node should hold and has no room for, so that others must stand in. Shedding
 // would relieve the node of it, but that is slow and goes by averages.
 type ward struct {
-	key      blob.Key
-	copies   []sighting     // on keepers in view
-	strays   []peer.Contact // other sources: they may leave unseen, so they do not count
+	tally
+	size     int64
 	offering bool
-}
-
-// A sighting is a copy that a keeper had at some time.
-type sighting struct {
-	peer.Contact
-	at peer.Time
 }
 
 // maxWards is about 6 MB. A store that lacks more has yet to shed them, and only its sweep comes back to them.
@@ -30,39 +21,16 @@ const maxWards = 16_384
 // refusalCost is the bytes of asking a keeper to stand in, and being told no.
 const refusalCost = 250
 
-func (w *ward) short() bool { return len(w.copies) < placement.Copies }
-
-func (w *ward) copyOn(id ring.ID) *sighting {
-	if i := slices.IndexFunc(w.copies, func(c sighting) bool { return c.ID == id }); i >= 0 {
-		return &w.copies[i]
-	}
-	return nil
-}
-
-func (w *ward) sources() (list []peer.Contact) {
-	for _, c := range w.copies {
-		list = append(list, c.Contact)
-	}
-	return append(list, w.strays...)
-}
-
 // findStandIns is for a blob that has just found no room.
-func (k *Keeper) findStandIns(now peer.Time, s shortage) {
-	stretch := k.stretches.At(placement.SliceOf(s.key))
+func (k *Keeper) findStandIns(now peer.Time, w *ward) {
+	stretch := k.stretches.At(placement.SliceOf(w.key))
 	if stretch == nil {
 		return
 	}
-	k.askedInVain(now, len(stretch.Window)*len(s.key)) // its part of the census
-	w := &ward{key: s.key}
-	for _, source := range s.sources { // some may have died since the census
-		if placement.Includes(k.Host.Keepers(), source.ID) {
-			w.copies = append(w.copies, sighting{source, s.countedAt})
-		} else {
-			w.strays = append(w.strays, source)
-		}
-	}
-	if k.wards[s.key] != nil || len(k.wards) < maxWards {
-		k.wards[s.key] = w
+	k.askedInVain(now, len(stretch.Window)*len(w.key)) // its part of the census
+	w.forget(absentFrom(k.Host.Keepers()))
+	if k.wards[w.key] != nil || len(k.wards) < maxWards {
+		k.wards[w.key] = w
 	}
 	if w.short() {
 		k.offerInTurn(now, w, k.candidates(w, stretch.Line), 0)
@@ -104,7 +72,7 @@ func (k *Keeper) offerInTurn(now peer.Time, w *ward, line placement.Line, refusa
 
 func (k *Keeper) offer(asked peer.Time, w *ward, to peer.Contact, done func(now peer.Time, taken bool)) {
 	w.offering = true
-	k.Host.AskToStandIn(asked, to, w.key, w.sources(), func(now peer.Time, taken bool) {
+	k.Host.AskToStandIn(asked, to, w.key, w.size, w.sources(), func(now peer.Time, taken bool) {
 		if w.offering = false; taken {
 			w.copies = append(w.copies, sighting{to, asked})
 		}

@@ -7,7 +7,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
 )
 
@@ -54,10 +53,10 @@ func (k *Keeper) sortedWards() []*ward {
 
 // missKeepers strikes off the copies on keepers that have left the view.
 func (k *Keeper) missKeepers(now peer.Time) {
-	inView := k.Host.Keepers()
+	departed := absentFrom(k.Host.Keepers())
 	for _, w := range k.sortedWards() {
 		if k.lacks(w.key) {
-			k.strikeOff(now, w, func(c sighting) bool { return !placement.Includes(inView, c.ID) })
+			k.strikeOff(now, w, departed)
 		} else { // unwatched from now on, so it starts afresh if the duty comes back
 			delete(k.wards, w.key)
 			k.thwarted.Remove(w.key)
@@ -68,8 +67,7 @@ func (k *Keeper) missKeepers(now peer.Time) {
 // strikeOff has a ward that loses a copy counted again, as news. Four may seem to be left, but one of those may
 // have been deleted as surplus.
 func (k *Keeper) strikeOff(now peer.Time, w *ward, gone func(sighting) bool) {
-	if slices.ContainsFunc(w.copies, gone) {
-		w.copies = slices.DeleteFunc(w.copies, gone)
+	if w.forget(gone) {
 		k.thwarted.Remove(w.key)
 		k.Want(now, w.key)
 	}

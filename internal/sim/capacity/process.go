@@ -76,9 +76,9 @@ func (p *process) Census(now peer.Time, keys []blob.Key, window []peer.Info, don
 	p.at(now+roundTrip, func(now peer.Time) { done(now, holders, len(window)*len(keys)*len(blob.Key{})) })
 }
 
-func (p *process) Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, repair.Outcome)) {
+func (p *process) Fetch(now peer.Time, key blob.Key, sources []peer.Contact, done func(peer.Time, repair.Outcome, int64)) {
 	p.pull(now, p.s.byKey[key], sources, func(now peer.Time, outcome repair.Outcome) {
-		p.at(now, func(now peer.Time) { done(now, outcome) })
+		p.at(now, func(now peer.Time) { done(now, outcome, p.s.weight) })
 	})
 }
 
@@ -128,7 +128,7 @@ func (m *machine) carry(free *peer.Time, now peer.Time, bytes float64) peer.Time
 	return *free
 }
 
-func (p *process) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, sources []peer.Contact, done func(peer.Time, bool)) {
+func (p *process) AskToStandIn(now peer.Time, keeper peer.Contact, key blob.Key, _ int64, sources []peer.Contact, done func(peer.Time, bool)) {
 	answer := func(now peer.Time, stored bool) { p.at(now+roundTrip, func(now peer.Time) { done(now, stored) }) }
 	switch other := p.s.processOf(keeper); {
 	case other == nil || !other.Keeper || other.standingIn:
