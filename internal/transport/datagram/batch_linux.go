@@ -52,10 +52,11 @@ func newSystem(conn *net.UDPConn) (*system, error) {
 
 func (s *system) send(to netip.AddrPort, datagram []byte) { _ = s.write(to, datagram, nil) }
 
-// sendOffloaded reports false if the kernel or the device would not cut this batch up.
+// sendOffloaded reports false if the kernel or the device would not cut this batch up, or the route
+// needs its datagrams in fragments.
 func (s *system) sendOffloaded(to netip.AddrPort, datagrams []byte) bool {
 	err := s.write(to, datagrams, cutUp)
-	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL)
+	return !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EMSGSIZE)
 }
 
 func (s *system) write(to netip.AddrPort, bytes, control []byte) error {
