@@ -27,6 +27,7 @@ type book struct {
 	appended, synced uint64 // records
 	awaitingSync     int    // callers
 	syncFails        bool   // the last one did
+	stalledBeats     int    // since one last ended, while some wait; beats, for a sleep is not the disk's fault
 	journalBytes     int
 	rewriteAt        peer.Time // when to try again after a failure, or zero
 }
@@ -48,6 +49,8 @@ const (
 	rewriteRetry = 5 * time.Second
 	// maxAwaitingSync is seconds of the busiest keeper's calls. A disk that is further behind has hung.
 	maxAwaitingSync = 8192
+	// syncPatience is long, for keepers that share a busy disk must not all resign: reads need no sync.
+	syncPatience = time.Minute
 )
 
 // Restore takes back one of the journal's records, before Start.
@@ -169,6 +172,7 @@ func (n *Node) durably(now peer.Time, then func(now peer.Time, synced bool)) {
 	n.awaitingSync++
 	n.Journal.Sync(func(now peer.Time, err error) {
 		n.awaitingSync--
+		n.stalledBeats = 0
 		if n.syncFails = err != nil; err == nil {
 			n.synced = max(n.synced, upTo)
 		} else if n.rewriteAt == 0 {
@@ -178,7 +182,13 @@ func (n *Node) durably(now peer.Time, then func(now peer.Time, synced bool)) {
 	})
 }
 
+// canSync reports whether the journal neither fails nor hangs.
+func (b *book) canSync() bool { return !b.syncFails && b.stalledBeats < int(syncPatience/beatPeriod) }
+
 func (n *Node) tendJournal(now peer.Time) {
+	if n.awaitingSync > 0 {
+		n.stalledBeats++
+	}
 	const ledgerBytes = 400
 	content := n.names.Len()*len(blob.Key{}) + (n.standings.Len()+n.fences.Len())*ledgerBytes
 	if n.rewriteAt != 0 && now >= n.rewriteAt || n.rewriteAt == 0 && n.journalBytes > 2*content+journalSlack {

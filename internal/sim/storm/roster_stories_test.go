@@ -150,3 +150,32 @@ func TestAKeeperWhoseJournalFailsResignsUntilItWorks(t *testing.T) {
 		}
 	}
 }
+
+// A clerk renews its arc's roster, without which two crashes would leave half of its seats silent.
+func TestAClerkWhoseJournalHangsMakesWayForTheNext(t *testing.T) {
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	s.Run(time.Minute)
+	first, clerk := slices.Clone(s.Machines), s.Machines[0]
+	clerk.JournalHangs = true
+	s.putSome(5)
+	s.addMachines(6)
+	s.Run(10 * time.Second)
+	b := s.NewBlob(1 << 10)
+	for s.keepersFrom(b.Key)[0] != clerk {
+		b = s.NewBlob(1 << 10)
+	}
+	s.Run(3 * time.Minute)
+	for _, m := range first[1:3] {
+		m.Destroy()
+	}
+	s.Run(10 * time.Second)
+	var got error
+	first[3].Get(b, func(a whole.Answer) { got = a.Err })
+	if s.Run(10 * time.Second); !errors.Is(got, replica.ErrNotFound) {
+		t.Errorf("an absent key of its arc got: %v", got)
+	}
+	clerk.JournalHangs = false
+	if s.Run(5 * time.Second); !clerk.Process.Replica.Stats().Role.Keeper {
+		t.Error("it is no keeper, though its journal works again")
+	}
+}

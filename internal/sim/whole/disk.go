@@ -171,7 +171,9 @@ func (j *journal) Rewrite(records [][]byte) {
 func (j *journal) Sync(done func(peer.Time, error)) {
 	upTo := j.written + len(j.pending)
 	j.p.later(j.p.m.w.syncTime(), func(now peer.Time) {
-		if j.flush(max(0, upTo-j.written)); j.failed {
+		if j.p.m.JournalHangs {
+			j.p.later(time.Second, func(peer.Time) { j.Sync(done) })
+		} else if j.flush(max(0, upTo-j.written)); j.failed {
 			done(now, errDisk)
 		} else {
 			done(now, nil)

@@ -32,7 +32,8 @@ type Machine struct {
 	// ClockError is added to its calendar clock.
 	ClockError time.Duration
 	// DiskFails makes every write fail.
-	DiskFails bool
+	DiskFails    bool
+	JournalHangs bool // no sync of it ends
 	// WireBytes counts the IP bytes of the datagrams that it has sent and received.
 	WireBytes int64
 
