@@ -80,3 +80,9 @@
 | repair: full holders came back to a blob only within their allowance, so it could stay short for minutes after its copies died, though others had room | [An independent check](final-check.md), which lost four blobs to it | `TestFullHoldersInDebtSoonReplaceKeepersThatDie` |
 | replica: a clerk whose journal could not sync kept its post, so its arc never got a ledger and puts there were refused for good | `TestHoldersWithFailingOrFullDisksArePassedOver`, in 26 runs of 1,567 on a swamped machine; none of 700 since | That, and `TestAKeeperWhoseJournalFailsResignsUntilItWorks` |
 | datagram: one batch that the kernel refused, such as one to port 0, turned segmentation offload off for every peer until a restart | Reading the code | `TestOneBadDestinationDoesNotEndOffloadForTheRest` |
+| repair: a full holder did not notice a stand-in's copy rot, or its disk come back empty, for up to ten minutes | Storm seeds 453 and 8203, at 259f26b | `TestFullHoldersSoonReplaceCopiesThatRotOnAStandIn`, `TestFullHoldersSoonRefillAStandInThatComesBackEmpty` |
+| repair: short blobs that nobody could take held up those that somebody could, for over half an hour | A wrong guess at seed 8203 | `TestAKeeperThatHasComeByRoomIsOfferedTheBlobsThatItLacks` |
+| replica: a poll that found its blob was charged as a failure, so a node had none left when it was strained | [An independent check](final-check.md) | `TestPollsThatFindTheBlobLeaveSomeForATimeOfStrain` |
+| repair: full keepers called a blob's dead sources, and then took themselves for strained | The same | `TestAStandInWithTooLittleRoomRefusesWithoutCallingTheSources`, `TestABlobThatWaitedIsNotAskedOfKeepersThatLeftMeanwhile` |
+| replica: a clerk whose journal hung kept its post, so its roster was never renewed | Reading the code | `TestAClerkWhoseJournalHangsMakesWayForTheNext` |
+| datagram: where the MTU is too small for offload, recent kernels give an error that was not expected, and every batch was dropped | Reading the code | None in `make test`: `TestABatchArrivesAsItsDatagrams` shows it in a network namespace whose loopback has an MTU of 1,100 |

@@ -147,11 +147,7 @@ A full holder has no copy of its own to miss, so it learnt of a dead stand-in on
 | **That, and believe a queued count only for keepers that are still in view** (259f26b) | **20 to 50**; up to 60 in 24 seeds |
 
 The third row was our first guess. A count waits in the queue for up to a minute, and so could say "four" of a blob whose keeper had died meanwhile.
-A stand-in that comes back with an empty disk before it is missed is still found only by the slow count. So is one at the very edge of the view, since only a change of windows starts the check.
-
-**Not fixed: two seeds of 10,000 at 259f26b.** In 453, a keeper that was no holder of a blob had its copy rot, and so did not fetch it again. The full holders still counted that copy, and were minutes in debt:
-the blob had two copies for over 150 s. Whoever loses a copy should replace it, holder or not.
-In 8203 a keeper came back with an empty disk, and the blob stayed at three copies while a full holder was in debt. We did not trace that one to its end.
+That still missed a stand-in whose copy rotted, or that came back empty, and seeds 453 and 8203 failed for it. [full-stores.md](full-stores.md) has the design that replaced these patches.
 
 ## Half of 200 nodes vanish
 
