@@ -25,7 +25,7 @@ type fetch struct {
 
 	asked      map[peer.Contact]bool
 	waiting    int // for answers
-	readers    int // asked on a holder's suggestion
+	referrals  int // asked on a holder's suggestion
 	offers     []candidate
 	firstOffer peer.Time
 	size       int64
@@ -45,8 +45,8 @@ type candidate struct {
 }
 
 const (
-	// maxReaders is how many recent readers of a hot blob are asked besides its holders.
-	maxReaders = 6
+	// maxReferrals is how many are asked besides the holders: recent readers of a hot blob, or stand-ins.
+	maxReferrals = 6
 	// choosiness is how long a busy or suspect source waits for a better one: about a round trip.
 	choosiness = 80 * time.Millisecond
 	// maxAttempts allows for one mixed transfer and then each source alone.
@@ -107,7 +107,11 @@ func (f *fetch) ask(now peer.Time, to peer.Contact) {
 // consider notes a node's answer. The caller then calls advance.
 func (f *fetch) consider(now peer.Time, a answer, reply call.Reply) {
 	same := func(c candidate) bool { return c.ID == reply.From.ID }
-	if !a.has || slices.Contains(f.liars, reply.From.ID) || slices.ContainsFunc(f.offers, same) || slices.ContainsFunc(f.sources, same) {
+	if !a.has {
+		f.follow(now, a.others)
+		return
+	}
+	if slices.Contains(f.liars, reply.From.ID) || slices.ContainsFunc(f.offers, same) || slices.ContainsFunc(f.sources, same) {
 		return
 	}
 	if f.firstOffer == 0 {
@@ -115,10 +119,14 @@ func (f *fetch) consider(now peer.Time, a answer, reply call.Reply) {
 	}
 	source := Source{Contact: reply.From.Contact, Ticket: a.offer.Ticket, RTT: reply.RTT, Near: reply.From.Campus == f.n.Self.Campus}
 	f.offers = append(f.offers, candidate{source, a.offer.Size, a.offer.Busy})
-	for _, reader := range a.readers {
-		if f.purpose == ForClient && f.readers < maxReaders && !f.asked[reader] {
-			f.readers++
-			f.ask(now, reader)
+	f.follow(now, a.others)
+}
+
+func (f *fetch) follow(now peer.Time, others []peer.Contact) {
+	for _, other := range others {
+		if f.purpose == ForClient && f.referrals < maxReferrals && !f.asked[other] {
+			f.referrals++
+			f.ask(now, other)
 		}
 	}
 }

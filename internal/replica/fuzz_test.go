@@ -133,7 +133,7 @@ func FuzzReceive(f *testing.F) {
 	}
 	named := reportOf(2)
 	named.digest = names.Digest{Count: 100}
-	offer := answer{has: true, offer: Offer{Size: 1}, readers: somebody}
+	offer := answer{has: true, offer: Offer{Size: 1}, others: somebody}
 	for kind := kindAsk; kind <= kindRelay; kind++ {
 		f.Add(uint8(kind), encode(question{key: key}), encode(offer))
 	}

@@ -87,20 +87,20 @@ type answer struct {
 	has     bool
 	durable bool
 	offer   Offer
-	readers []peer.Contact // who read it lately
+	others  []peer.Contact // who read it lately, or who stands in for a holder that has no room
 }
 
 func (m answer) write(w *wire.Writer) {
 	w.Flags(m.has, m.durable, m.offer.Busy)
 	w.Uvarint(uint64(m.offer.Size))
 	w.Bytes(m.offer.Ticket)
-	contacts(m.readers).write(w)
+	contacts(m.others).write(w)
 }
 
 func (m *answer) read(r *wire.Reader) {
 	r.Flags(&m.has, &m.durable, &m.offer.Busy)
 	m.offer.Size, m.offer.Ticket = readSize(r), r.Raw(r.Count(maxTicket))
-	(*contacts)(&m.readers).read(r)
+	(*contacts)(&m.others).read(r)
 }
 
 // testimony is a node's word on one slice.

@@ -74,10 +74,12 @@ func (n *Node) answer(now peer.Time, from peer.Identity, q question) (a answer) 
 	}
 	a.offer, a.has = n.Bodies.Offer(q.key, from)
 	if a.durable = a.has && n.held.Has(q.key); a.durable {
-		a.readers = n.readers.suggest(now, q.key, from, n.Rand)
+		a.others = n.readers.suggest(now, q.key, from, n.Rand)
 		if q.shares {
 			n.readers.note(now, q.key, from)
 		}
+	} else {
+		a.others = n.repair.StandIns(q.key)
 	}
 	return a
 }

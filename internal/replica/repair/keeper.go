@@ -120,7 +120,7 @@ type Stats struct {
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config}
 	k.underway, k.leaving = map[blob.Key]bool{}, map[blob.Key]bool{}
-	k.wards, k.visiting = map[blob.Key]*ward{}, map[ring.ID]bool{}
+	k.wards, k.checking = map[blob.Key]*ward{}, map[ring.ID]bool{}
 	return k
 }
 

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -222,5 +223,38 @@ func TestACopyThatWasPromisedMeanwhileIsNotDeletedOnEarlierVouches(t *testing.T)
 	}
 	if len(earlier) == 0 || !r.Held.Has(key) {
 		t.Errorf("after %d vouches it holds the copy: %t", len(earlier), r.Held.Has(key))
+	}
+}
+
+// slowRefusals answers later, as a real keeper does, and only one keeper has room.
+type slowRefusals struct {
+	*rig
+	roomOn ring.ID
+}
+
+func (s *slowRefusals) AskToStandIn(now peer.Time, keeper peer.Contact, _ blob.Key, _ int64, _ []peer.Contact, done func(peer.Time, bool)) {
+	s.askedToKeep = append(s.askedToKeep, keeper.ID)
+	s.alarms.Set(now+time.Second, func(now peer.Time) { done(now, keeper.ID == s.roomOn) })
+}
+
+func TestOneShortWardIsOfferedToEveryKeeper(t *testing.T) {
+	r := newRig(1, 0)
+	host := &slowRefusals{rig: r}
+	r.Host, r.Pace.Retries = host, peer.Allowance{}
+	key := r.blob(3)
+	r.run(2 * time.Minute)
+	host.roomOn, r.askedToKeep = 6, nil
+	if r.run(10 * time.Minute); r.wards[key].short() {
+		t.Errorf("keeper 6 has room, and it asked %v", r.askedToKeep)
+	}
+}
+
+func TestOneKeeperAtManyAddressesIsOneCopy(t *testing.T) {
+	var holders []peer.Contact
+	for port := range uint16(4) {
+		holders = append(holders, peer.Contact{ID: 2, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), 1+port)})
+	}
+	if got := tallyOf(blob.Key{}, holders, 0, newRig(1, 0).window); len(got.copies) != 1 {
+		t.Errorf("%d copies", len(got.copies))
 	}
 }

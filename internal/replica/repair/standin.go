@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/placement"
 )
@@ -21,6 +22,14 @@ const maxWards = 16_384
 // refusalCost is the bytes of asking a keeper to stand in, and being told no.
 const refusalCost = 250
 
+// StandIns returns who has a blob that this node has no room for, as far as it knows.
+func (k *Keeper) StandIns(key blob.Key) []peer.Contact {
+	if w := k.wards[key]; w != nil {
+		return w.sources()
+	}
+	return nil
+}
+
 // findStandIns is for a blob that has just found no room.
 func (k *Keeper) findStandIns(now peer.Time, w *ward) {
 	stretch := k.stretches.At(placement.SliceOf(w.key))
@@ -33,26 +42,22 @@ func (k *Keeper) findStandIns(now peer.Time, w *ward) {
 		k.wards[w.key] = w
 	}
 	if w.short() {
-		k.offerInTurn(now, w, k.candidates(w, stretch.Line), 0)
+		k.offerInTurn(now, w, k.candidates(w, k.Host.Keepers()), 0)
 	}
 }
 
-// candidates are those that may take a ward: its window, the least crowded first, and then the rest of the view.
-func (k *Keeper) candidates(w *ward, window placement.Line) placement.Line {
-	line := slices.Clone(window)
+// candidates are those of some keepers that may take a ward: its window, the least crowded first, and then any
+// others that shed nothing. A copy out there is found as a stray's is.
+func (k *Keeper) candidates(w *ward, among []peer.Info) placement.Line {
+	window := k.stretches.At(placement.SliceOf(w.key)).Line
+	line := slices.DeleteFunc(slices.Clone(window), func(other peer.Info) bool { return !placement.Includes(among, other.ID) })
 	slices.SortStableFunc(line, func(a, b peer.Info) int { return int(a.Shed) - int(b.Shed) })
-	for _, other := range k.Host.Keepers() {
-		if !placement.Includes(window, other.ID) {
+	for _, other := range among {
+		if other.Shed == 0 && !placement.Includes(window, other.ID) {
 			line = append(line, other)
 		}
 	}
-	return slices.DeleteFunc(line, func(other peer.Info) bool { return !k.mayTake(other, w) })
-}
-
-// mayTake lets a keeper stand in from beyond the window only if it sheds nothing. Its copy is found as a stray's is.
-func (k *Keeper) mayTake(other peer.Info, w *ward) bool {
-	stretch := k.stretches.At(placement.SliceOf(w.key))
-	return stretch != nil && other.ID != k.Self && w.copyOn(other.ID) == nil && (other.Shed == 0 || placement.Includes(stretch.Window, other.ID))
+	return slices.DeleteFunc(line, func(other peer.Info) bool { return other.ID == k.Self || w.copyOn(other.ID) != nil })
 }
 
 // offerInTurn goes down the line until the ward has all its copies. Refusals on the way to a keeper that takes

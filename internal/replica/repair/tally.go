@@ -25,7 +25,7 @@ type sighting struct {
 func tallyOf(key blob.Key, holders []peer.Contact, at peer.Time, inView []peer.Info) tally {
 	t := tally{key: key}
 	for _, holder := range holders {
-		if placement.Includes(inView, holder.ID) {
+		if placement.Includes(inView, holder.ID) && t.copyOn(holder.ID) == nil { // one copy, at however many addresses
 			t.copies = append(t.copies, sighting{holder, at})
 		} else {
 			t.strays = append(t.strays, holder)

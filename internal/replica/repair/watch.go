@@ -12,12 +12,13 @@ import (
 
 // watch keeps the wards at four copies. Counting them all again would cost a census each, and the sweep's
 // allowance would stretch that over many minutes. So it goes round the keepers, which are few: it asks those
-// that have wards whether they have lost anything, and offers each the wards that are short until it refuses one.
+// that have wards whether they have lost anything, and offers the short wards to each until it refuses one.
 type watch struct {
 	wards    map[blob.Key]*ward
 	roundAt  peer.Time
+	checking map[ring.ID]bool
+	placing  bool // a round's offers are still under way
 	rounds   int
-	visiting map[ring.ID]bool
 }
 
 // watchGap keeps a round of 52 keepers that all refuse within the allowance for asking in vain.
@@ -30,19 +31,18 @@ func (k *Keeper) watchWards(now peer.Time) {
 	k.roundAt = now + watchGap
 	k.missKeepers(now) // the farthest leave the view without changing a window
 	wards := k.sortedWards()
-	short := slices.DeleteFunc(slices.Clone(wards), func(w *ward) bool { return !w.short() })
-	if k.rounds++; len(short) > 0 { // each round starts with another, since a refusal may be of the one blob
-		first := k.rounds % len(short)
-		short = slices.Concat(short[first:], short[:first])
-	}
 	for _, keeper := range k.Host.Keepers() {
-		if keeper.ID == k.Self || k.visiting[keeper.ID] {
-			continue
+		if !k.checking[keeper.ID] {
+			k.checking[keeper.ID] = true
+			k.checkOn(now, keeper.Contact, wards, func() { delete(k.checking, keeper.ID) })
 		}
-		k.visiting[keeper.ID] = true
-		k.checkOn(now, keeper.Contact, wards, func(now peer.Time) {
-			k.offerUntilRefused(now, keeper, short, func() { delete(k.visiting, keeper.ID) })
-		})
+	}
+	short := slices.DeleteFunc(slices.Clone(wards), func(w *ward) bool { return !w.short() })
+	if len(short) > 0 && !k.placing {
+		k.rounds++
+		first := k.rounds % len(short) // another each time, since a refusal may be of the one blob
+		k.placing = true
+		k.place(now, slices.Concat(short[first:], short[:first]), slices.Clone(k.Host.Keepers()))
 	}
 }
 
@@ -74,9 +74,9 @@ func (k *Keeper) strikeOff(now peer.Time, w *ward, gone func(sighting) bool) {
 }
 
 // checkOn asks a keeper about the copies that were last seen on it before it last lost one, or restarted.
-func (k *Keeper) checkOn(now peer.Time, keeper peer.Contact, wards []*ward, done func(peer.Time)) {
+func (k *Keeper) checkOn(now peer.Time, keeper peer.Contact, wards []*ward, done func()) {
 	if !slices.ContainsFunc(wards, func(w *ward) bool { return w.copyOn(keeper.ID) != nil }) {
-		done(now)
+		done()
 		return
 	}
 	k.Host.AskForStock(now, keeper, nil, func(now peer.Time, stock Stock) {
@@ -89,9 +89,9 @@ func (k *Keeper) checkOn(now peer.Time, keeper peer.Contact, wards []*ward, done
 }
 
 // confirm asks a keeper which of the wards it still has. If it falls silent, the next round goes on from there.
-func (k *Keeper) confirm(asked peer.Time, keeper peer.Contact, wards []*ward, done func(peer.Time)) {
+func (k *Keeper) confirm(asked peer.Time, keeper peer.Contact, wards []*ward, done func()) {
 	if len(wards) == 0 {
-		done(asked)
+		done()
 		return
 	}
 	keys := make([]blob.Key, min(len(wards), k.Pace.Census))
@@ -100,7 +100,7 @@ func (k *Keeper) confirm(asked peer.Time, keeper peer.Contact, wards []*ward, do
 	}
 	k.Host.AskForStock(asked, keeper, keys, func(now peer.Time, stock Stock) {
 		if k.stats.VainBytes += int64(stock.Bytes); !stock.Heard {
-			done(now)
+			done()
 			return
 		}
 		for i, w := range wards[:len(keys)] {
@@ -114,21 +114,25 @@ func (k *Keeper) confirm(asked peer.Time, keeper peer.Contact, wards []*ward, do
 	})
 }
 
-func (k *Keeper) offerUntilRefused(now peer.Time, keeper peer.Info, wards []*ward, done func()) {
-	i := slices.IndexFunc(wards, func(w *ward) bool {
-		current := k.wards[w.key] == w && !k.underway[w.key]
-		return current && w.short() && !w.offering && k.mayTake(keeper, w) && k.lacks(w.key)
-	})
-	if i < 0 {
-		done()
+// place offers the wards, one at a time, to the keepers that have refused none in this round.
+func (k *Keeper) place(now peer.Time, wards []*ward, willing []peer.Info) {
+	for ; len(wards) > 0; wards = wards[1:] {
+		w := wards[0]
+		if k.wards[w.key] != w || k.underway[w.key] || w.offering || !w.short() || !k.lacks(w.key) {
+			continue
+		}
+		line := k.candidates(w, willing)
+		if len(line) == 0 {
+			continue
+		}
+		k.offer(now, w, line[0].Contact, func(now peer.Time, taken bool) {
+			if !taken {
+				k.askedInVain(now, refusalCost)
+				willing = slices.DeleteFunc(willing, func(other peer.Info) bool { return other.ID == line[0].ID })
+			}
+			k.place(now, wards, willing)
+		})
 		return
 	}
-	k.offer(now, wards[i], keeper.Contact, func(now peer.Time, taken bool) {
-		if taken {
-			k.offerUntilRefused(now, keeper, wards[i+1:], done)
-			return
-		}
-		k.askedInVain(now, refusalCost)
-		done()
-	})
+	k.placing = false
 }

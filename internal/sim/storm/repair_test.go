@@ -209,3 +209,30 @@ func TestAKeeperThatHasComeByRoomIsOfferedTheBlobsThatItLacks(t *testing.T) {
 	s.Machines[3].StoreSize = 0
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
 }
+
+// A poll would find most of them, but it is dear, and asks only a few of the strays.
+func TestFullHoldersLeadAGetToTheirStandIns(t *testing.T) {
+	s := story(t, shape{Size: peer.WindowSize + 8, Campuses: 1, AlwaysOn: 1})
+	b := s.NewBlob(1 << 10)
+	keepers := s.keepersFrom(b.Key)
+	keepers[0].Put(b, func(whole.Answer) {})
+	s.Run(5 * time.Second)
+	for _, m := range keepers[:peer.WindowSize] {
+		m.StoreSize = 1
+	}
+	for _, m := range keepers[:placement.Copies] {
+		m.Kill()
+		m.Wipe()
+		m.Start()
+		s.Run(5 * time.Second)
+		s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	}
+	reader := keepers[len(keepers)-1]
+	before := reader.WireBytes
+	reader.Get(b, func(a whole.Answer) { s.demand(GetsWork, a.Err) })
+	s.Run(100 * time.Millisecond)
+	const leastPoll = peer.WindowSize * 250 // bytes
+	if spent := reader.WireBytes - before; !reader.Has(b) || spent > leastPoll {
+		t.Errorf("after %d bytes it has the blob: %t", spent, reader.Has(b))
+	}
+}
