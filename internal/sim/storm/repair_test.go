@@ -180,12 +180,8 @@ func TestFullHoldersSoonReplaceCopiesThatRotOnAStandIn(t *testing.T) {
 	for range 2 * len(s.Blobs) { // nearly all that it has
 		m.Rot()
 	}
-	for _, reader := range s.Machines[20:] { // they tell it of the damage
-		for _, b := range s.Blobs {
-			reader.Get(b, func(whole.Answer) {})
-			s.Run(10 * time.Millisecond)
-		}
-	}
+	m.Scrub()
+	s.Run(time.Second)
 	if found := m.Process.Replica.Stats().BadCopies; found < 50 {
 		t.Fatalf("only %d bad copies were found", found)
 	}

@@ -89,6 +89,17 @@ func (m *Machine) Rot() {
 	}
 }
 
+// Scrub has a running machine hash all its copies now, which left to itself it does once a fortnight.
+func (m *Machine) Scrub() {
+	for _, key := range m.disk.keys() {
+		m.Process.bodies.Check(key, func(now peer.Time, sound bool) {
+			if !sound {
+				m.Process.Replica.Lost(now, key)
+			}
+		})
+	}
+}
+
 func (m *Machine) replaceDisk(with disk) {
 	keys, old := m.disk.keys(), m.disk
 	m.disk = newDisk()
