@@ -108,12 +108,27 @@ func (h *history) endClones(m *Machine) {
 	})
 }
 
-// haunts reports, at an acknowledgement, whether a seat has taken the name for a roster that its clone had left.
+// haunts reports, at an acknowledgement, whether a seat has taken the name for a roster that its clone had left,
+// or has renewed a roster one way while its clone, which knew nothing of that, signed it off for another.
 func (h *history) haunts(name blob.Key) bool {
 	return slices.ContainsFunc(h.ghosts, func(g ghost) bool {
-		taken, left := ledgerFor(name, g.of.ledgers).NewestOpen(), ledgerFor(name, g.ledgers).NewestOpen()
-		return g.of.disk.knows(name) && taken.Compare(left.RosterID) < 0
+		own, clones := ledgerFor(name, g.of.ledgers), ledgerFor(name, g.ledgers)
+		return g.of.disk.knows(name) && (own.NewestOpen().Compare(clones.NewestOpen().RosterID) < 0 || forked(g.of.ID, own, clones))
 	})
+}
+
+// forked reports whether a seat and its clone have both left one roster, each for a roster that the other has never heard of.
+// The clone may have seen the old one settled. Once the seat has too, the two sides have met.
+func forked(id ring.ID, own, clones ledger.Ledger) bool {
+	signed := func(r ledger.Roster) bool {
+		i := slices.IndexFunc(r.Seats, func(seat ledger.Seat) bool { return seat.ID == id })
+		return i >= 0 && r.SignedOff&(1<<i) != 0
+	}
+	bothLeft := func(r ledger.Roster) bool {
+		return signed(r) && (r.Generation < clones.Floor ||
+			slices.ContainsFunc(clones.Rosters, func(same ledger.Roster) bool { return same.RosterID == r.RosterID && signed(same) }))
+	}
+	return !own.Knows(clones.NewestOpen().RosterID) && !clones.Knows(own.NewestOpen().RosterID) && slices.ContainsFunc(own.Rosters, bothLeft)
 }
 
 func (h *history) noteFounding(p *Process) {
