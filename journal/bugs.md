@@ -84,5 +84,7 @@
 | repair: short blobs that nobody could take held up those that somebody could, for over half an hour | A wrong guess at seed 8203 | `TestAKeeperThatHasComeByRoomIsOfferedTheBlobsThatItLacks` |
 | replica: a poll that found its blob was charged as a failure, so a node had none left when it was strained | [An independent check](final-check.md) | `TestPollsThatFindTheBlobLeaveSomeForATimeOfStrain` |
 | repair: full keepers called a blob's dead sources, and then took themselves for strained | The same | `TestAStandInWithTooLittleRoomRefusesWithoutCallingTheSources`, `TestABlobThatWaitedIsNotAskedOfKeepersThatLeftMeanwhile` |
+| replica: a poll asks eight strays, and so missed blobs that only some of twenty held | The same | `TestFullHoldersLeadAGetToTheirStandIns` |
+| repair: a keeper that answered at several addresses counted as several copies | An independent review | `TestOneKeeperAtManyAddressesIsOneCopy` |
 | replica: a clerk whose journal hung kept its post, so its roster was never renewed | Reading the code | `TestAClerkWhoseJournalHangsMakesWayForTheNext` |
 | datagram: where the MTU is too small for offload, recent kernels give an error that was not expected, and every batch was dropped | Reading the code | None in `make test`: `TestABatchArrivesAsItsDatagrams` shows it in a network namespace whose loopback has an MTU of 1,100 |

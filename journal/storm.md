@@ -102,6 +102,7 @@ covers a name that a seat took for a roster which its clone had left (0f192a5).
 **The same seed gave a false 404 again at 9a40d28,** and we widened the excuse again. A roster of 16 was renewed on both sides of a cut. The island's five seats were just its quorum, and the mainland's twelve just enough
 to settle it without them: 17 votes, for one seat voted on both sides. Its clone was destroyed 5 s before the put; had it lived, the old rule would have excused the 404.
 The node cannot tell a clone from a restart. Quorums that meet in two seats would bear one clone, but a roster of five could then not say *not found* after two crashes, so we left it as N4.
+An independent check agreed on the cause, and found our new rule too wide: in 400 seeds it marked four puts where a seat had merely moved on past its clone. Now it marks none of those.
 
 Left as they were: N3 is narrowed to the slice and not in time, and "nothing lost" is not judged where stores are tight.
 

@@ -128,7 +128,12 @@ func forked(id ring.ID, own, clones ledger.Ledger) bool {
 		return signed(r) && (r.Generation < clones.Floor ||
 			slices.ContainsFunc(clones.Rosters, func(same ledger.Roster) bool { return same.RosterID == r.RosterID && signed(same) }))
 	}
-	return !own.Knows(clones.NewestOpen().RosterID) && !clones.Knows(own.NewestOpen().RosterID) && slices.ContainsFunc(own.Rosters, bothLeft)
+	return !heardOf(own, clones.NewestOpen()) && !heardOf(clones, own.NewestOpen()) && slices.ContainsFunc(own.Rosters, bothLeft)
+}
+
+// heardOf counts settled rosters too, or a seat that had merely gone on from its clone's would seem to have forked.
+func heardOf(l ledger.Ledger, r ledger.Roster) bool {
+	return l.Knows(r.RosterID) || r.Generation < l.Floor || slices.Contains(l.Settled, r.RosterID)
 }
 
 func (h *history) noteFounding(p *Process) {

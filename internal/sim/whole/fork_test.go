@@ -23,6 +23,8 @@ func TestOnlyASeatThatVotedBothWaysHasForked(t *testing.T) {
 		return l
 	}
 	island, mainland := renew(first, 2, 2), renew(first, 2, 1)
+	ahead := renew(mainland, 3, 0)
+	ahead = ahead.Merge(ledger.Ledger{Settled: []ledger.RosterID{mainland.NewestOpen().RosterID}})
 	for why, c := range map[string]struct {
 		own, clones ledger.Ledger
 		want        bool
@@ -34,6 +36,7 @@ func TestOnlyASeatThatVotedBothWaysHasForked(t *testing.T) {
 		"both voted alike":               {mainland, mainland, false},
 		"the sides have met":             {island.Merge(mainland), mainland, false},
 		"the seat has gone on since":     {renew(settle(renew(settle(mainland), 3, 0)), 4, 0), mainland, false},
+		"gone on, with the first stuck":  {ahead, mainland, false},
 		"the clone never had any ledger": {island, ledger.Ledger{}, false},
 	} {
 		if got := forked(seat.ID, c.own, c.clones); got != c.want {
