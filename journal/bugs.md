@@ -88,3 +88,4 @@
 | repair: a keeper that answered at several addresses counted as several copies | An independent review | `TestOneKeeperAtManyAddressesIsOneCopy` |
 | replica: a clerk whose journal hung kept its post, so its roster was never renewed | Reading the code | `TestAClerkWhoseJournalHangsMakesWayForTheNext` |
 | datagram: where the MTU is too small for offload, recent kernels give an error that was not expected, and every batch was dropped | Reading the code | None in `make test`: `TestABatchArrivesAsItsDatagrams` shows it in a network namespace whose loopback has an MTU of 1,100 |
+| repair: first tries ran up a debt without bound, which held up every retry long after a cut had healed | Storm seed 8898, at da73141 | `TestFirstTriesInACutLeaveNoLongDebt`, `TestAStoreThatHasComeByRoomDoesNotPayForHavingBeenFull` |

@@ -31,6 +31,16 @@ The one for rot passed there at first: its holders had too few wards to be in de
 
 Our first version (af62d05) made its offers to all keepers at once. It was as quick in these layouts, but an independent check showed that it gave a lone short blob to the same full keeper in every round. 099622e replaced it.
 
+## A debt that held every retry up
+
+Seed 8898 then left a blob at three copies with 47 keepers free. Its holders had sought it in a cut, and were nine minutes in debt: first tries never wait for the allowance, but were charged to it without limit.
+
+| | Three stand-ins die, s | |
+|---|---|---|
+| Charge only retries, and let them make no offers | 26 to 79 | Retries filled the queue, and rounds pass over a ward that is in it: a story failed. |
+| Charge first tries up to 30 s of debt; retries make no offers; rounds pass over nothing | 24 to 78 | |
+| **Charge them up to 30 s, and forgive a store that has come by room** | 21 to 43 | The table above is as it was, but for traffic afterwards: up to 3,488, 3,180 and 2,733 B/s. |
+
 ## Repair made gets fail
 
 [An independent check](final-check.md) had seen 35 gets of stored blobs refused as "most machines are answering late", on idle cores. It traced that to two bugs at once.
@@ -46,6 +56,7 @@ But a full holder knows just where its wards are, so it now says so when it is a
 
 ## What is left
 
+- Retries can still run up minutes of debt by themselves, and a blob that was hidden by a cut waits behind them.
 - A holder watches 16,384 wards. Beyond those there is only the slow count, until it has shed them.
 - A keeper that restarts is asked about all its wards: 32 bytes each, up to 520 kB for each full holder. One that lies could be asked so every minute.
 - A full holder handles four new wards a second, since its store rests after each refusal. A death that touches 1,000 of them takes four minutes to mend.

@@ -139,6 +139,34 @@ func TestLostBlobsAreAskedForWithinTheAllowanceAndHoldNothingUp(t *testing.T) {
 	}
 }
 
+func TestFirstTriesInACutLeaveNoLongDebt(t *testing.T) {
+	r := newRig(1, 1000)
+	for range r.room {
+		r.blob(0)
+	}
+	r.run(time.Minute)
+	for key := range r.elsewhere {
+		r.elsewhere[key] = 3
+	}
+	if r.run(10 * time.Minute); r.Held.Len() != r.room { // one census of retries is seven minutes' allowance
+		t.Errorf("it holds %d, and is %v in debt", r.Held.Len(), r.Pace.Retries.Wait(r.now))
+	}
+}
+
+func TestAStoreThatHasComeByRoomDoesNotPayForHavingBeenFull(t *testing.T) {
+	r := newRig(1, 0)
+	r.blob(3)
+	hidden := r.blob(0)
+	r.run(time.Minute)
+	r.Pace.Retries.Spend(r.now, 1_000_000) // on offers that all refused
+	r.room = 100
+	r.run(5 * time.Second)
+	r.elsewhere[hidden] = 3
+	if r.run(2 * time.Minute); !r.Held.Has(hidden) {
+		t.Errorf("it lacks the blob, and is %v in debt", r.Pace.Retries.Wait(r.now))
+	}
+}
+
 func TestAHolderWithNoRoomFindsOneStandInAndSheds(t *testing.T) {
 	r := newRig(1, 1)
 	r.Held.Add(r.blob(3))

@@ -53,14 +53,15 @@ func (k *Keeper) fetchMissing(now peer.Time) {
 	}
 }
 
-// noticeRoom tries every blob afresh once a store that was full has gained much room. They would otherwise
-// wait for the allowance, which they have run into debt.
+// noticeRoom tries every blob afresh once a store that was full has gained much room. The debt that they
+// ran up for want of it is forgiven, or one more failure would have them wait that out.
 func (k *Keeper) noticeRoom(now peer.Time) {
 	if !k.cramped {
 		return
 	}
 	if used, limit := k.Host.Space(); float64(limit-used-k.roomThen) > (1-placement.CrowdedAbove)*float64(limit) {
 		k.cramped, k.thwarted = false, names.Set{}
+		k.Pace.Retries.ForgiveBeyond(0)
 		k.sweepSoon(now)
 	}
 }
@@ -91,19 +92,17 @@ func (k *Keeper) takeCensus(now peer.Time, keys []blob.Key) {
 	window := k.stretches.At(placement.SliceOf(keys[0])).Window
 	k.Host.Census(now, keys, window, func(now peer.Time, holders [][]peer.Contact, bytes int) {
 		k.counting = false
-		futile := 0
 		for i, key := range keys {
 			if len(holders[i]) > 0 {
 				k.queue = append(k.queue, tallyOf(key, holders[i], countedAt, k.Host.Keepers()))
 				continue
 			}
-			futile++
+			k.askedInVain(now, bytes/len(keys), k.thwarted.Has(key))
 			delete(k.wards, key) // there is nothing to offer
 			k.thwarted.Add(key)
 			delete(k.underway, key)
 			k.sweepAgain(now)
 		}
-		k.askedInVain(now, bytes*futile/len(keys))
 		slices.SortStableFunc(k.queue, func(a, b tally) int { return a.sourceCount() - b.sourceCount() })
 		k.Host.Soon(now, k.fetchMissing)
 	})
@@ -123,8 +122,8 @@ func (k *Keeper) fetch(now peer.Time, t tally) {
 			k.restAt, k.pressed = now+k.Pace.Rest, true
 			used, limit := k.Host.Space()
 			k.cramped, k.roomThen = true, limit-used
-			k.thwarted.Add(t.key)
-			k.findStandIns(now, &ward{tally: t, size: size})
+			retried := !k.thwarted.Add(t.key)
+			k.findStandIns(now, &ward{tally: t, size: size, retried: retried})
 		}
 		if outcome == Stored {
 			k.thwarted.Remove(t.key)
@@ -136,7 +135,11 @@ func (k *Keeper) fetch(now peer.Time, t tally) {
 	})
 }
 
-func (k *Keeper) askedInVain(now peer.Time, bytes int) {
-	k.Pace.Retries.Spend(now, bytes)
+// askedInVain charges the allowance. What did not have to wait for it puts it only so far in debt, or a minute
+// of turmoil would hold every retry up for ten.
+func (k *Keeper) askedInVain(now peer.Time, bytes int, retried bool) {
+	if retried || k.Pace.Retries.Wait(now) < lastRetry/2 {
+		k.Pace.Retries.Spend(now, bytes)
+	}
 	k.stats.VainBytes += int64(bytes)
 }

@@ -13,6 +13,7 @@ import (
 type ward struct {
 	tally
 	size     int64
+	retried  bool // it had been thwarted before, and there was no news of it
 	offering bool
 }
 
@@ -36,7 +37,7 @@ func (k *Keeper) findStandIns(now peer.Time, w *ward) {
 	if stretch == nil {
 		return
 	}
-	k.askedInVain(now, len(stretch.Window)*len(w.key)) // its part of the census
+	k.askedInVain(now, len(stretch.Window)*len(w.key), w.retried) // its part of the census
 	w.forget(absentFrom(k.Host.Keepers()))
 	if k.wards[w.key] != nil || len(k.wards) < maxWards {
 		k.wards[w.key] = w
@@ -64,7 +65,7 @@ func (k *Keeper) candidates(w *ward, among []peer.Info) placement.Line {
 // it were not in vain.
 func (k *Keeper) offerInTurn(now peer.Time, w *ward, line placement.Line, refusals int) {
 	if len(line) == 0 || !w.short() {
-		k.askedInVain(now, refusals*refusalCost)
+		k.askedInVain(now, refusals*refusalCost, w.retried)
 		return
 	}
 	k.offer(now, w, line[0].Contact, func(now peer.Time, taken bool) {

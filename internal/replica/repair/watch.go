@@ -21,7 +21,7 @@ type watch struct {
 	rounds   int
 }
 
-// watchGap keeps a round of 52 keepers that all refuse within the allowance for asking in vain.
+// watchGap keeps the rounds to some 350 B/s if all 52 keepers have wards and refuse more.
 const watchGap = time.Minute
 
 func (k *Keeper) watchWards(now peer.Time) {
@@ -127,7 +127,7 @@ func (k *Keeper) place(now peer.Time, wards []*ward, willing []peer.Info) {
 		}
 		k.offer(now, w, line[0].Contact, func(now peer.Time, taken bool) {
 			if !taken {
-				k.askedInVain(now, refusalCost)
+				k.askedInVain(now, refusalCost, false)
 				willing = slices.DeleteFunc(willing, func(other peer.Info) bool { return other.ID == line[0].ID })
 			}
 			k.place(now, wards, willing)
