@@ -104,6 +104,9 @@ to settle it without them: 17 votes, for one seat voted on both sides. Its clone
 The node cannot tell a clone from a restart. Quorums that meet in two seats would bear one clone, but a roster of five could then not say *not found* after two crashes, so we left it as N4.
 An independent check agreed on the cause, and found our new rule too wide: in 400 seeds it marked four puts where a seat had merely moved on past its clone. Now it marks none of those.
 
+Seed 7869 failed at da73141 by a flaw of the judge, which looked for small views before each second of the storm, and so never after the last. In that second a cut of 4.7 s had left three of seven keepers
+by themselves. They opened rosters of three, one of them was destroyed, and a quarter of the ring was in doubt until the operator's order. That is N2, and a real weakness of very small networks.
+
 Left as they were: N3 is narrowed to the slice and not in time, and "nothing lost" is not judged where stores are tight.
 
 ## Sweeps while the protocol changed

@@ -154,6 +154,7 @@ func (s *storm) rage() {
 			s.NoteQuiet(time.Second)
 		}
 	}
+	s.fewKeepers = s.fewKeepers || s.seesFewKeepers() // in the last second
 	s.raging, s.afterAck = false, nil
 	for _, stop := range stops {
 		stop()
