@@ -42,7 +42,7 @@ Notes are posted and listed meanwhile. Each listing must be whole, each store wi
 | Blobs left with three; seconds until four | 37; **over 150** | 16; 61 | 9; 3 |
 
 Most of those 503s came of a poll that asks only eight strays of some twenty. The later runs had so many surplus copies that this fault took no blob under three, so they test that cure only by the fourth copy.
-On the first run our checker took the 404s of `/v1/local` for rotten copies as false ones. We corrected it, and judged the same record again.
+On the first run our checker took the 404s of `/v1/local` for rotten copies as false ones. We corrected it, and judged the same record again. A second reader found the correction right, and as strict.
 
 ### Tests that were changed
 
