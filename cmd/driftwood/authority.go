@@ -45,10 +45,12 @@ func (c authorityInitCommand) Run() error {
 
 type authorityIssueCommand struct {
 	authorityDir
-	Campus   string        `required:"" placeholder:"NAME" help:"Where the node is. Nodes prefer to read from their own campus."`
-	Out      string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the credential."`
-	Reader   bool          `help:"Let it read but not publish."`
-	ValidFor time.Duration `placeholder:"DURATION" help:"End the membership after this long, such as 720h. By default it lasts until revoked."`
+	Campus    string        `required:"" placeholder:"NAME" help:"Where the node is. Nodes prefer to read from their own campus."`
+	Out       string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the credential."`
+	NoPublish bool          `help:"Withhold the right to publish."`
+	NoStore   bool          `help:"Withhold the right to keep durable copies for the network."`
+	Reader    bool          `help:"Withhold both: it may only read."`
+	ValidFor  time.Duration `placeholder:"DURATION" help:"End the membership after this long, such as 720h. By default it lasts until revoked."`
 }
 
 func (authorityIssueCommand) Help() string {
@@ -60,7 +62,7 @@ func (c authorityIssueCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	terms := member.Terms{Campus: c.Campus, MayPublish: !c.Reader}
+	terms := member.Terms{Campus: c.Campus, MayPublish: !c.Reader && !c.NoPublish, MayStore: !c.Reader && !c.NoStore}
 	if c.ValidFor != 0 {
 		terms.Expires = member.ExpiryAt(time.Now().Add(c.ValidFor))
 	}

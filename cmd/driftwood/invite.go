@@ -19,6 +19,7 @@ type inviteCommand struct {
 	Campus     string        `required:"" placeholder:"NAME" help:"Where the invited machines are."`
 	Server     string        `required:"" placeholder:"HOST:PORT" help:"Where they can reach \"driftwood authority serve\", now and for renewals."`
 	Publisher  bool          `help:"Let them publish as well as read."`
+	Store      bool          `help:"Let them keep durable copies for the network. Give this only to machines that you trust."`
 	Uses       int           `default:"1" placeholder:"N" help:"How many machines may join with it (default ${default})."`
 	Expires    time.Duration `default:"168h" placeholder:"TIME" help:"How long the token can be used (default ${default})."`
 	Lease      time.Duration `default:"2160h" placeholder:"TIME" help:"The life of a credential. It renews itself after a third of this (default ${default}, which is 90 days)."`
@@ -42,7 +43,7 @@ func (c inviteCommand) Run() error {
 		return err
 	}
 	now := time.Now()
-	invitation := authority.Invitation{Campus: c.Campus, MayPublish: c.Publisher, Uses: c.Uses, RedeemBy: now.Add(c.Expires), Lease: c.Lease}
+	invitation := authority.Invitation{Campus: c.Campus, MayPublish: c.Publisher, MayStore: c.Store, Uses: c.Uses, RedeemBy: now.Add(c.Expires), Lease: c.Lease}
 	if c.Membership != 0 {
 		invitation.Until = now.Add(c.Membership)
 	}

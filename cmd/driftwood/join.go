@@ -41,11 +41,7 @@ func (c joinCommand) Run(ctx context.Context) error {
 	if err := keyfile.Save(path, credential); err != nil {
 		return err
 	}
-	role := "reader"
-	if credential.MayPublish {
-		role = "publisher"
-	}
-	fmt.Printf("Joined network %s as node %s, a %s on campus %s.\n", credential.Network, credential.ID, role, credential.Campus)
+	fmt.Printf("Joined network %s as node %s on campus %s. It may %s.\n", credential.Network, credential.ID, credential.Campus, credential.Rights())
 	if c.NoStart {
 		return nil
 	}

@@ -74,7 +74,7 @@ func TestJoiningByToken(t *testing.T) {
 	token := invite("--lease", "6s")
 	m.expect(exitUsage, "not a whole token", "join", token[:len(token)-3])
 	m.expect(exitRefused, "expired", "join", invite("--expires", "1ns"))
-	m.expect(0, "a reader on campus north", "join", token, "--no-start")
+	m.expect(0, "on campus north. It may only read", "join", token, "--no-start")
 	m.expect(exitFailed, "joined already", "join", token)
 	m.expect(exitRefused, "spent", "join", token, "--replace")
 

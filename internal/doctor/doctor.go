@@ -17,7 +17,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
-	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 )
 
@@ -57,7 +56,7 @@ const (
 
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
-	"refused": "credential", "clock": "clock", "disk": "disk", "full": "disk", "unreachable": "reachability", "alone": "ring",
+	"refused": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk", "unreachable": "reachability", "alone": "ring",
 }
 
 // Examine runs every check.
@@ -99,14 +98,7 @@ func checkCredential(path string, now time.Time) Finding {
 	case c.Expires.Passed(now.Add(expiryNotice)):
 		return finding(check, Notice, "it expires at %v: unless it renews itself soon, tell the network's operator", c.Expires)
 	}
-	return finding(check, Good, "member %v on campus %s, may %s", c.ID, c.Campus, rights(c.Terms))
-}
-
-func rights(terms member.Terms) string {
-	if terms.MayPublish {
-		return "read and publish"
-	}
-	return "read"
+	return finding(check, Good, "member %v on campus %s, may %s", c.ID, c.Campus, c.Rights())
 }
 
 func checkClock(now time.Time) Finding {

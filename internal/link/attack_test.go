@@ -124,6 +124,7 @@ func TestNoByteCanBeChangedOrCutOff(t *testing.T) {
 func TestACertificateIsNoGoodWithoutItsKeyOrWithOtherTerms(t *testing.T) {
 	for name, forge := range map[string]func(*member.Credential){
 		"stolen":   func(c *member.Credential) { c.PrivateKey = member.NewKey() },
+		"a keeper": func(c *member.Credential) { c.MayStore = true },
 		"promoted": func(c *member.Credential) { c.MayPublish = true },
 		"self-made": func(c *member.Credential) {
 			c.Certificate = member.NewIssuer().Certify(c.ID, c.Key, c.Terms)

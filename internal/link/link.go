@@ -172,6 +172,7 @@ func (l *Link) deliver(in arrival, s *session, message []byte) {
 		Campus:     s.campus,
 		CampusName: l.campuses[s.campus],
 		MayPublish: s.mayPublish,
+		MayStore:   s.mayStore,
 		Cost:       Cost(in.from, in.datagram),
 	}, message)
 }

@@ -24,14 +24,14 @@ const (
 
 func TestFirstContactCostsNoExtraRoundTrip(t *testing.T) {
 	w := newWorld(t)
-	a, b := w.start(w.issue(member.Terms{Campus: "north", MayPublish: true})), w.add("south")
+	a, b := w.start(w.issue(member.Terms{Campus: "north", MayPublish: true, MayStore: true})), w.add("south")
 	w.now += time.Minute
 	a.ask(b, direct)
 	want := peer.Identity{
-		Contact: a.contact(), Campus: peer.CampusOf("north"), CampusName: "north", MayPublish: true,
+		Contact: a.contact(), Campus: peer.CampusOf("north"), CampusName: "north", MayPublish: true, MayStore: true,
 		Cost: 28 + len(w.record[0].bytes),
 	}
-	if b.lastFrom != want || a.lastFrom.MayPublish || a.lastFrom.Contact != b.contact() {
+	if b.lastFrom != want || a.lastFrom.MayPublish || a.lastFrom.MayStore || a.lastFrom.Contact != b.contact() {
 		t.Errorf("the senders were %+v and %+v", b.lastFrom, a.lastFrom)
 	}
 }

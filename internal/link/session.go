@@ -34,6 +34,7 @@ type session struct {
 	expires    member.Expiry // of the peer's certificate
 	campus     peer.Campus
 	mayPublish bool
+	mayStore   bool
 	weCalled   bool
 	lost       bool // the peer bounced a datagram, and has not used the session since
 	hasCookie  bool // it was greeted with a cookie, which may still be good
@@ -87,8 +88,8 @@ func (l *Link) open(now peer.Time, id sessionID, key Key, with member.Certificat
 	l.campuses[campus] = with.Campus
 	l.stats.Handshakes++
 	return l.sessions.add(session{
-		key: key, peer: with.ID, id: id, expires: with.Expires, campus: campus, mayPublish: with.MayPublish,
-		heardAt: now, burstAt: now,
+		key: key, peer: with.ID, id: id, expires: with.Expires, campus: campus,
+		mayPublish: with.MayPublish, mayStore: with.MayStore, heardAt: now, burstAt: now,
 	})
 }
 

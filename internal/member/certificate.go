@@ -75,8 +75,22 @@ func (e Expiry) String() string {
 // Terms are what the authority grants a member.
 type Terms struct {
 	Campus     string
-	MayPublish bool
+	MayPublish bool // it may put blobs and name courses
+	MayStore   bool // it may be a keeper, and so is believed about what was put
 	Expires    Expiry
+}
+
+// Rights says in words what the member may do, such as "read and store".
+func (t Terms) Rights() string {
+	switch {
+	case t.MayPublish && t.MayStore:
+		return "read, publish and store"
+	case t.MayPublish:
+		return "read and publish"
+	case t.MayStore:
+		return "read and store"
+	}
+	return "only read"
 }
 
 // Certificate is the authority's word that the holder of Key is the member ID, on these terms.
@@ -104,7 +118,7 @@ func (c Certificate) writeClaims(w *wire.Writer) {
 	w.U64(uint64(c.ID))
 	w.Raw(c.Key[:])
 	w.U32(uint32(c.Expires))
-	w.Flags(c.MayPublish)
+	w.Flags(c.MayPublish, c.MayStore)
 	w.Bytes([]byte(c.Campus))
 }
 
@@ -113,7 +127,7 @@ func ReadCertificate(r *wire.Reader) (c Certificate) {
 	c.ID = ring.ID(r.U64())
 	r.Fill(c.Key[:])
 	c.Expires = Expiry(r.U32())
-	r.Flags(&c.MayPublish)
+	r.Flags(&c.MayPublish, &c.MayStore)
 	c.Campus = string(r.Raw(r.Count(MaxCampusName)))
 	r.Fill(c.Signature[:])
 	if c.ID == 0 {

@@ -64,6 +64,7 @@ func (c Credential) Marshal() []byte {
 		"Node":        c.ID.String(),
 		"Campus":      c.Campus,
 		"May-Publish": strconv.FormatBool(c.MayPublish),
+		"May-Store":   strconv.FormatBool(c.MayStore),
 		"Expires":     c.Expires.String(),
 	}})
 }

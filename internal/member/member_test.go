@@ -11,7 +11,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-var terms = Terms{Campus: "Lærdal: east", MayPublish: true, Expires: 1_900_000_000}
+var terms = Terms{Campus: "Lærdal: east", MayPublish: true, MayStore: true, Expires: 1_900_000_000}
 
 func TestACredentialSurvivesItsFile(t *testing.T) {
 	want := NewIssuer().Issue(terms)
@@ -27,6 +27,7 @@ func TestAnAlteredCredentialIsRefused(t *testing.T) {
 		"id":      func(c *Credential) { c.ID++ },
 		"campus":  func(c *Credential) { c.Campus = "west" },
 		"right":   func(c *Credential) { c.MayPublish = false },
+		"duty":    func(c *Credential) { c.MayStore = !c.MayStore },
 		"expiry":  func(c *Credential) { c.Expires = NeverExpires },
 		"key":     func(c *Credential) { c.PrivateKey = NewKey() },
 		"network": func(c *Credential) { c.Network = NewIssuer().Network() },

@@ -42,7 +42,7 @@ func newLoneFleet(t *testing.T) *fleet {
 // config describes a new member, which joins through all that run.
 func (f *fleet) config() Config {
 	config := Config{
-		Credential: f.issuer.Issue(member.Terms{Campus: fmt.Sprint("campus-", len(f.nodes)%4), MayPublish: true}),
+		Credential: f.issuer.Issue(member.Terms{Campus: fmt.Sprint("campus-", len(f.nodes)%4), MayPublish: true, MayStore: true}),
 		Disk:       vfs.NewMem(1 << 40), StoreSize: 1 << 30, CacheSize: 1 << 30,
 		Listen: netip.AddrPortFrom(f.ip, 0), Round: 500 * time.Millisecond,
 	}

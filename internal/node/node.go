@@ -134,7 +134,8 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	credential, listen := n.config.Credential, n.sockets.main.Addr()
 	self := peer.Identity{
 		Contact: peer.Contact{ID: credential.ID, Addr: cmp.Or(n.config.Advertise, listen)},
-		Campus:  peer.CampusOf(credential.Campus), CampusName: credential.Campus, MayPublish: credential.MayPublish,
+		Campus:  peer.CampusOf(credential.Campus), CampusName: credential.Campus,
+		MayPublish: credential.MayPublish, MayStore: credential.MayStore,
 	}
 	n.link = link.New(now, link.Config{
 		Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,

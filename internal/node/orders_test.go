@@ -87,3 +87,16 @@ func TestHoldersRefuseAReaderWhoseOwnNodeDoesNot(t *testing.T) {
 	}
 	t.Log(err)
 }
+
+func TestAMemberThatMayNotStoreKeepsNothing(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(1000)
+	config := f.config()
+	config.Credential, config.AlwaysOn = f.issuer.Issue(member.Terms{Campus: "north", MayPublish: true}), true
+	reader := f.start(config)
+	f.eventually(f.checkRing)
+	f.put(reader, data)
+	f.get(reader, data)
+	if status := reader.Status(); status.Keeper || status.Store.Blobs > 0 || !slices.Contains(status.Troubles, "rights") {
+		t.Errorf("its status is %+v", status)
+	}
+}

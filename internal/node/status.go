@@ -99,6 +99,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if used, limit := n.shelf.Space(); n.overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")
 	}
+	if n.config.AlwaysOn && !n.config.Credential.MayStore {
+		add("rights", "this always-on node may not store, so it keeps no copies: ask the network's operator for a credential that may (`authority invite --store`)")
+	}
 	if n.config.AlwaysOn && n.overlay.Guest() {
 		add("unreachable", "others cannot dial this always-on node, so it keeps no copies: open its port in the firewall, or set --advertise")
 	}

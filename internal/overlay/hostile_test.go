@@ -26,7 +26,7 @@ func TestALiarNeitherFillsViewsNorEvicts(t *testing.T) {
 	victim, liar := w.Running()[10], w.Running()[11]
 	port := gossip.Port{Standing: gossip.Member, Self: liar.Info(), Rand: w.Rand}
 	port.Sender = senderFunc(func(_ peer.Contact, message []byte) {
-		victim.Overlay.Receive(w.Now(), peer.Identity{Contact: port.Self.Contact, Campus: port.Self.Campus}, message)
+		victim.Overlay.Receive(w.Now(), peer.Identity{Contact: port.Self.Contact, Campus: port.Self.Campus, MayStore: true}, message)
 		victim.Host.Poke()
 	})
 	nowhere := w.AddHost(0).Addr()
@@ -98,7 +98,7 @@ func newBare(nodes int, onSend func([]byte)) *bare {
 			Sender: senderFunc(func(to peer.Contact, message []byte) {
 				b.onSend(message)
 				message = bytes.Clone(message)
-				at(to.Addr, func(o *overlay.Overlay) { o.Receive(b.now, peer.Identity{Contact: self}, message) })
+				at(to.Addr, func(o *overlay.Overlay) { o.Receive(b.now, peer.Identity{Contact: self, MayStore: true}, message) })
 			}),
 			SendProbe: func(to netip.AddrPort, datagram []byte) {
 				at(to, func(o *overlay.Overlay) { o.ReceiveProbe(b.now, datagram) })
@@ -164,7 +164,7 @@ func FuzzReceive(f *testing.F) {
 			successors = append(successors, o.Successor())
 		}
 		for _, o := range b.nodes[:2] {
-			o.Receive(b.now, peer.Identity{Contact: peer.Contact{ID: o.Self().ID + 1, Addr: bareAddr(99)}}, message)
+			o.Receive(b.now, peer.Identity{Contact: peer.Contact{ID: o.Self().ID + 1, Addr: bareAddr(99)}, MayStore: true}, message)
 			o.ReceiveProbe(b.now, message)
 		}
 		b.run(10 * time.Second)

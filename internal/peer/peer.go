@@ -35,6 +35,7 @@ type Identity struct {
 	Campus     Campus
 	CampusName string
 	MayPublish bool
+	MayStore   bool
 	Cost       int // the IP bytes that the message took, for layers on a budget
 }
 

@@ -55,7 +55,7 @@ func (n *Node) reviewDuty(now peer.Time) {
 		n.judgeScarcity(now)
 	}
 	// A clerk that cannot sync can tell nobody of a ledger, and would keep the next keeper from its post.
-	willing := !d.draining && !d.resting && n.canSync() && !n.Overlay.Guest()
+	willing := n.Self.MayStore && !d.draining && !d.resting && n.canSync() && !n.Overlay.Guest()
 	role := peer.Role{Keeper: willing && (d.stable || d.needed), Stable: willing && d.stable, Shed: n.repair.Shed()}
 	if role != d.role {
 		d.role, changed = role, true

@@ -31,7 +31,7 @@ func newBench(reply []byte) *bench {
 	b := new(bench)
 	for i := range 4 {
 		contact := peer.Contact{ID: ring.ID(i)<<62 + 1, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i))}
-		self := peer.Identity{Contact: contact, MayPublish: true}
+		self := peer.Identity{Contact: contact, MayPublish: true, MayStore: true}
 		b.keepers = append(b.keepers, peer.Info{Contact: contact, Role: peer.Role{Keeper: true}})
 		if i == 0 {
 			b.node = New(Config{Overlay: b, Sender: post{b, self}, Bodies: b, Journal: b, Rand: rand.New(rand.NewPCG(1, 2)), Wall: fake.Wall, Self: self})

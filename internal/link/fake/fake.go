@@ -19,10 +19,10 @@ import (
 // Network is the network that all of Credential's members belong to.
 var Network = member.Network{'f', 'a', 'k', 'e'}
 
-// Config is for a publisher whose wall clock is Wall. Each start of a node needs a seed of its own.
+// Config is for a member with every right, whose wall clock is Wall. Each start of a node needs a seed of its own.
 func Config(id ring.ID, campus string, seed uint64) link.Config {
 	return link.Config{
-		Credential: Credential(id, member.Terms{Campus: campus, MayPublish: true}),
+		Credential: Credential(id, member.Terms{Campus: campus, MayPublish: true, MayStore: true}),
 		Suite:      Suite{},
 		Random:     &random{*rand.NewPCG(uint64(id), seed)},
 		Wall:       Wall,

@@ -99,8 +99,8 @@ func (a *Authority) registerCampus(name string) error {
 func (a *Authority) log(c member.Certificate, how string) error {
 	file, err := os.OpenFile(filepath.Join(a.dir, "members.log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = fmt.Fprintf(file, "%s node=%s campus=%q publish=%t expires=%s %s\n",
-			time.Now().UTC().Format(time.RFC3339), c.ID, c.Campus, c.MayPublish, c.Expires, how)
+		_, err = fmt.Fprintf(file, "%s node=%s campus=%q publish=%t store=%t expires=%s %s\n",
+			time.Now().UTC().Format(time.RFC3339), c.ID, c.Campus, c.MayPublish, c.MayStore, c.Expires, how)
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {

@@ -26,6 +26,7 @@ type Secret [16]byte
 type Invitation struct {
 	Campus     string    `json:"campus"`
 	MayPublish bool      `json:"may_publish"`
+	MayStore   bool      `json:"may_store"`
 	Uses       int       `json:"uses"`
 	RedeemBy   time.Time `json:"redeem_by"`
 	// Lease is the life of each certificate. Members renew after a third of it, so the authority may
@@ -116,7 +117,7 @@ func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitatio
 		}
 		end = until
 	}
-	terms := member.Terms{Campus: invitation.Campus, MayPublish: invitation.MayPublish, Expires: member.ExpiryAt(end)}
+	terms := member.Terms{Campus: invitation.Campus, MayPublish: invitation.MayPublish, MayStore: invitation.MayStore, Expires: member.ExpiryAt(end)}
 	return Grant{a.issuer.Certify(id, key, terms), member.ExpiryAt(now.Add(invitation.Lease / 3))}, nil
 }
 

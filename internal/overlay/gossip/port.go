@@ -94,6 +94,9 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	if !m.Body.OK() || from.ID == p.Self.ID {
 		return false
 	}
+	if !from.MayStore {
+		m.Role = peer.Role{} // whatever it claims
+	}
 	m.From = peer.Info{Contact: from.Contact, Campus: from.Campus, Role: m.Role}
 	if m.Advertised.IsValid() {
 		m.From.Addr = m.Advertised

@@ -53,7 +53,7 @@ func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) topology.Hop {
 
 func (r *rig) Send(now peer.Time, to peer.Contact, message []byte) int {
 	var m gossip.Message
-	if new(gossip.Port).Open(now, peer.Identity{Contact: r.port.Self.Contact}, message, &m) && m.Kind == gossip.Query {
+	if new(gossip.Port).Open(now, peer.Identity{Contact: r.port.Self.Contact, MayStore: true}, message, &m) && m.Kind == gossip.Query {
 		q, _ := readQuery(&m.Body)
 		r.queries = append(r.queries, sentQuery{q, to.ID, now})
 	}

@@ -74,7 +74,7 @@ func (m *Machine) Start() {
 func (p *Process) build(now peer.Time) {
 	m, w := p.m, p.m.w
 	campus := fmt.Sprint("campus-", m.Campus)
-	self := peer.Identity{Contact: peer.Contact{ID: m.ID, Addr: m.addr}, Campus: peer.CampusOf(campus), CampusName: campus, MayPublish: true}
+	self := peer.Identity{Contact: peer.Contact{ID: m.ID, Addr: m.addr}, Campus: peer.CampusOf(campus), CampusName: campus, MayPublish: true, MayStore: true}
 	send := func(to netip.AddrPort, datagram []byte) { w.transmit(m, to, datagram) }
 	random := func() *rand.Rand { return rand.New(rand.NewPCG(w.Rand.Uint64(), 0)) }
 	var join []netip.AddrPort
