@@ -89,3 +89,5 @@
 | replica: a clerk whose journal hung kept its post, so its roster was never renewed | Reading the code | `TestAClerkWhoseJournalHangsMakesWayForTheNext` |
 | datagram: where the MTU is too small for offload, recent kernels give an error that was not expected, and every batch was dropped | Reading the code | None in `make test`: `TestABatchArrivesAsItsDatagrams` shows it in a network namespace whose loopback has an MTU of 1,100 |
 | repair: first tries ran up a debt without bound, which held up every retry long after a cut had healed | Storm seed 8898, at da73141 | `TestFirstTriesInACutLeaveNoLongDebt`, `TestAStoreThatHasComeByRoomDoesNotPayForHavingBeenFull` |
+| transport: repair took half of a pace that only clients could raise, so a fresh keeper stayed at 2 MB/s | An independent check | `TestAFreshKeeperFindsOutWhatItsLinkCanRepair` |
+| transport: each of many repairs had a share of its own, and together they took two thirds of a source's link from a client | Writing the test above | `TestManyRepairsYieldAsOne` |

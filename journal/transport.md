@@ -72,6 +72,24 @@ The guess that the stamps would cure it was wrong: alone they made it worse. The
 192 / 1,049 ms. (Both were the afternoon's first 60 s.) A third, with the router 74 ms behind, was invalid: 77% of gets in time.
 Only Linux gives the stamps; elsewhere a busy machine will still slow down more than it needs to.
 
+## Repair that never sped up
+
+A fresh keeper repaired at 2 MB/s on any link. Repair took half of the gauge's pace, the pace was twice the peak, and the peak was the best rate
+seen: a fixed point, which only a client's fetch could leave. Now repair takes half of the *peak*, and has the whole pace for 250 ms in every 4 s,
+and for as long as the peak rises. With 32 fetches at once (`go test ./internal/transport/bulk -run ExperimentRepair -repair -v`, and `pull/repair_test.go`):
+
+| | Before | After |
+|---|---|---|
+| 2 MB bodies, measured on loopback | 2.0 MB/s | 653 MB/s |
+| 64-byte bodies, measured on loopback | 1,711 a second | 34,166 |
+| 2 MB bodies, 1 Gbit/s at 2 or 60 ms, *sim* | 1 MB/s finished | 64 MB/s |
+| A client's 8 MB from a laptop that serves 32 repairs, *sim*; the floor is 660 ms | 2,050 ms | 800 |
+| A client's 8 MB at a laptop that fetches 32 repairs, *sim* | 846 ms | 780 |
+
+The last two were bugs of their own: each repair had its own small share, and 32 small shares are a large one.
+Tried first: the whole pace until a queue shows. Streams that start in a queue take it for distance, so it never showed, and repair took 90% of the link.
+With no cap at all the machine's owner would have nothing but the windows' manners, which have the same blind spot.
+
 ## Smaller things
 
 - **Throughput** first measured 38 to 72% of `http.FileServer`'s, with the server's core a third idle. The experiment was at fault: it used one

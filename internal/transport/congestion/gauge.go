@@ -28,6 +28,8 @@ const (
 	bloatedQueue = 100 * time.Millisecond
 	// feedbackTime is how long the effects of a pace may take to show.
 	feedbackTime = 250 * time.Millisecond
+	// Background work takes spareShare of a link, and measures the link again after spareTime.
+	spareShare, spareTime = 0.5, 4 * time.Second
 )
 
 // Gauge paces all transfers in one direction of a node's link.
@@ -47,11 +49,12 @@ type Gauge struct {
 	bindsUntil  peer.Time // before this, what is observed may be the pace's doing
 	drainedAt   peer.Time // when the queue was last short
 	loweredAt   peer.Time
+	probedAt    peer.Time // when background work last got the whole pace, or the peak last rose
 }
 
 // NewGauge knows nothing of its link yet. A limit of zero is none.
 func NewGauge(limit float64) *Gauge {
-	return &Gauge{limit: limit, peak: firstPeak, headroom: mostHeadroom, heardAt: -feedbackTime}
+	return &Gauge{limit: limit, peak: firstPeak, headroom: mostHeadroom, heardAt: -feedbackTime, probedAt: -spareTime}
 }
 
 // Rate is the pace: above the peak while the queue is short, and below it to drain a long one.
@@ -64,6 +67,18 @@ func (g *Gauge) Rate(now peer.Time) float64 {
 		return min(g.peak*gain, g.limit)
 	}
 	return g.peak * gain
+}
+
+// Spare is the pace for background work: half of the link. Only a full link shows how much that is, and
+// there may be no other traffic to fill it. So now and then the work has the whole pace, for as long as the peak rises.
+func (g *Gauge) Spare(now peer.Time) float64 {
+	if now-g.probedAt >= spareTime {
+		g.probedAt = now
+	}
+	if now-g.probedAt < feedbackTime {
+		return g.Rate(now)
+	}
+	return spareShare * min(g.peak, g.Rate(now))
 }
 
 // Standing is the queue that a transfer starting now is likely to meet, and would mistake for distance.
@@ -116,7 +131,7 @@ func (g *Gauge) learn(now peer.Time) {
 	case binds && g.queue > gaugeQueue:
 		g.headroom, g.mark = leastHeadroom, g.peak
 	case g.peak > g.mark*(1+g.headroom*2/3):
-		g.headroom, g.mark = min(2*g.headroom, mostHeadroom), g.peak
+		g.headroom, g.mark, g.probedAt = min(2*g.headroom, mostHeadroom), g.peak, now
 	}
 	if binds && swamped && g.lastSwamped && now-g.loweredAt > feedbackTime {
 		g.peak, g.loweredAt = max(min(g.peak, max(rate, g.lastRate)), g.peak/4, leastPeak), now

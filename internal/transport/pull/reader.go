@@ -2,6 +2,7 @@ package pull
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,12 +21,14 @@ const (
 	// sharedLookahead is the 32 MB that all fetches together may run ahead of their callers, though each
 	// may have leastLookahead.
 	sharedLookahead, leastLookahead = (32 << 20) / ChunkSize, 4 * blockChunks
-	// backgroundShare of the downlink is the most that repair takes, even when it is idle.
-	backgroundShare = 0.5
 	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
 	pausedAfter = 250 * time.Millisecond
 	// starvedAfter gives a fetch one tick out of turn, so that none waits for ever.
 	starvedAfter = 200 * time.Millisecond
+	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive and which no client feels.
+	trickle = 4
+	// repairDelay puts every repair behind every client's fetch.
+	repairDelay = 24 * time.Hour
 )
 
 // Reader runs all of a node's fetches, which share its downlink.
@@ -63,7 +66,7 @@ func (r *Reader) Start(now peer.Time, size int64, background bool, wake func()) 
 	f := &Fetch{assembly: newAssembly(size), background: background, wake: wake, began: now, askedAt: now, movedAt: now}
 	f.due = now + time.Duration(float64(f.chunks)/r.downlink.Rate(now)*float64(time.Second))
 	if background {
-		f.due = peer.Never
+		f.due += repairDelay
 	}
 	r.fetches = append(r.fetches, f)
 	slices.SortStableFunc(r.fetches, func(a, b *Fetch) int { return cmp.Compare(a.due, b.due) })
@@ -154,12 +157,14 @@ func (r *Reader) Tick(now peer.Time) {
 		}
 	}
 	for _, f := range r.fetches {
-		if now-f.askedAt > starvedAfter {
-			r.fill(now, f)
+		if starved := now-f.askedAt > starvedAfter; starved && f.background {
+			r.fill(now, f, trickle)
+		} else if starved {
+			r.fill(now, f, math.MaxInt)
 		}
 	}
 	for _, f := range r.fetches {
-		if r.fill(now, f); !paused && r.downlink.Ready(now) {
+		if r.fill(now, f, math.MaxInt); !paused && r.downlink.Ready(now) {
 			f.chargeSources(min(elapsed, now-f.began))
 		}
 		for _, s := range f.streams {
@@ -180,12 +185,12 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 	f.checkProgress(now)
 }
 
-func (r *Reader) fill(now peer.Time, f *Fetch) {
+func (r *Reader) fill(now peer.Time, f *Fetch, most int) {
 	lookahead := max(sharedLookahead/len(r.fetches), leastLookahead)
-	for f.active() && r.downlink.Ready(now) && (!f.background || r.background.Ready(now)) && f.askOne(now, lookahead) {
+	for ; most > 0 && f.active() && r.downlink.Ready(now) && (!f.background || r.background.Ready(now)) && f.askOne(now, lookahead); most-- {
 		f.askedAt = now
 		if r.downlink.Take(now, 1); f.background {
-			r.background.Spend(now, 1, backgroundShare*r.downlink.Rate(now))
+			r.background.Spend(now, 1, r.downlink.Spare(now))
 		}
 	}
 }

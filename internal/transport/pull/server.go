@@ -31,7 +31,7 @@ const (
 	batchTime = time.Millisecond
 	// busyRate is 20 Mbit/s, at which an ordinary blob takes half of its two seconds.
 	busyRate = 2000
-	// backgroundCost makes a repair's datagram count as so many of a client's when turns are dealt.
+	// backgroundCost makes all repairs together get one turn for so many of a client's.
 	backgroundCost = 16
 )
 
@@ -271,10 +271,20 @@ func (s *Server) Tick(now peer.Time) {
 		s.sent += int64(batch.Size)
 		s.turn, u.busy = u.turn, true
 		if u.turn += int64(batch.count); u.background {
-			u.turn += int64(batch.count) * (backgroundCost - 1)
+			u.turn += int64(batch.count) * (backgroundCost*s.repairs() - 1)
 		}
 		s.host.Transmit(u, batch)
 	}
+}
+
+// repairs counts the background uploads that have work.
+func (s *Server) repairs() (n int64) {
+	for _, u := range s.uploads {
+		if u.background && (u.busy || len(u.waiting) > 0) {
+			n++
+		}
+	}
+	return n
 }
 
 func (s *Server) next() (next *Upload) {
