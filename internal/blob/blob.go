@@ -66,6 +66,5 @@ func (h *Hasher) Matches(key Key) bool {
 	if sum == key {
 		return true
 	}
-	label, isNote := labelOf(h.head)
-	return isNote && h.size <= MaxNoteSize && label.key(sum) == key
+	return isNote(h.head) && h.size <= MaxNoteSize && noteKey(h.head, sum) == key
 }

@@ -3,61 +3,113 @@ package blob
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"driftwood/internal/ring"
 )
 
 // A note is a small blob that is filed under a label, so that it can be found without knowing its
-// bytes. Its key is half label and half hash: notes of one label are neighbours on the ring, and each
-// still proves itself. Storage treats a note as any other blob, and gives its text no meaning.
+// bytes. Storage keeps it as any other blob, and gives its text no meaning. Its key is
+//
+//	label (10 bytes) | author (8) | serial, inverted (4) | start of the body's SHA-256 (10)
+//
+// So in key order a label's notes lie together, by author, and each author's highest serial comes
+// first. Only its author may file a note (MayFile), so nobody can crowd another's out of a listing.
 const (
 	// MaxNoteSize bounds a note, header included.
 	MaxNoteSize = 4 << 10
+	// MaxNoteText is what a note has room for after its header.
+	MaxNoteText = MaxNoteSize - noteHeaderSize
+	// NotesPerPage is the most keys that one listing returns.
+	NotesPerPage = 32
+	// ExclusivePrefix starts the text of a label that belongs to the first author to file under it.
+	ExclusivePrefix = "claim/"
 
-	noteMagic      = "driftwood note 1"
-	noteHeaderSize = len(noteMagic) + len(Label{})
+	// A label ends in one of these marks. One blob in 2^39 has a key that looks so, and cannot be put.
+	sharedMark, exclusiveMark = "note+", "note!"
+
+	markAt, authorAt, serialAt, sumAt = 5, 10, 18, 22 // in a key
+
+	noteMagic      = "driftwood note 2"
+	noteHeaderSize = len(noteMagic) + sumAt
 )
 
-// Label is the first half of the keys of the notes that are filed under it.
-type Label [16]byte
+// Label is the start of the keys of the notes that are filed under it.
+type Label [authorAt]byte
 
 // LabelFor hashes a label's text.
 func LabelFor(text string) Label {
-	sum := sha256.Sum256([]byte(noteMagic + text))
-	return Label(sum[:])
+	sum, mark := sha256.Sum256([]byte(noteMagic+text)), sharedMark
+	if strings.HasPrefix(text, ExclusivePrefix) {
+		mark = exclusiveMark
+	}
+	return Label(append(sum[:markAt], mark...))
+}
+
+// FirstKey is the least key that a note by this author can have under the label.
+func (l Label) FirstKey(author ring.ID) (key Key) {
+	copy(key[:], l[:])
+	binary.BigEndian.PutUint64(key[authorAt:], uint64(author))
+	return key
 }
 
 // Label is the label that a note with this key is filed under.
 func (k Key) Label() Label { return Label(k[:]) }
 
-// FirstKey is the least key that a note of this label can have.
-func (l Label) FirstKey() Key { return l.key(Key{}) }
+// Author is the member that filed the note with this key.
+func (k Key) Author() ring.ID { return ring.ID(binary.BigEndian.Uint64(k[authorAt:])) }
 
-func (l Label) key(sum Key) (key Key) {
-	copy(key[copy(key[:], l[:]):], sum[:])
-	return key
+// Serial is the number that its author gave the note with this key.
+func (k Key) Serial() uint32 { return ^binary.BigEndian.Uint32(k[serialAt:]) }
+
+// MayFile reports whether a keeper may take key from the member that puts it. next returns the least
+// key that the keeper has recorded at or after another, or any key of another label if there is none.
+func MayFile(key Key, putter ring.ID, next func(from Key) Key) bool {
+	switch label := key.Label(); string(label[markAt:]) {
+	case sharedMark:
+		return key.Author() == putter
+	case exclusiveMark:
+		own := next(label.FirstKey(putter))
+		isFree := next(label.FirstKey(0)).Label() != label
+		return key.Author() == putter && (isFree || own.Label() == label && own.Author() == putter)
+	}
+	return true
+}
+
+// NotesPage returns the listing that starts at from, out of keys in any order. It reuses keys.
+func NotesPage(from Key, keys []Key) []Key {
+	keys = slices.DeleteFunc(keys, func(key Key) bool { return key.Label() != from.Label() || key.Compare(from) < 0 })
+	slices.SortFunc(keys, Key.Compare)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), NotesPerPage)]
 }
 
 // NewNote returns the body that files text under label.
-func NewNote(label Label, text []byte) []byte {
-	return append(append([]byte(noteMagic), label[:]...), text...)
+func NewNote(label Label, author ring.ID, serial uint32, text []byte) []byte {
+	key := label.FirstKey(author)
+	binary.BigEndian.PutUint32(key[serialAt:], ^serial)
+	return slices.Concat([]byte(noteMagic), key[:sumAt], text)
 }
 
 // NoteKey is the key to store a body from NewNote under.
-func NoteKey(body []byte) Key {
-	label, _ := labelOf(body)
-	return label.key(KeyOf(body))
+func NoteKey(body []byte) Key { return noteKey(body, KeyOf(body)) }
+
+func noteKey(header []byte, sum Key) (key Key) {
+	copy(key[:sumAt], header[len(noteMagic):])
+	copy(key[sumAt:], sum[:])
+	return key
 }
 
 // NoteText returns the text that NewNote was given, or false if body is no note.
 func NoteText(body []byte) ([]byte, bool) {
-	if _, isNote := labelOf(body); !isNote {
+	if !isNote(body) {
 		return nil, false
 	}
 	return body[noteHeaderSize:], true
 }
 
-func labelOf(body []byte) (Label, bool) {
-	if len(body) < noteHeaderSize || !bytes.HasPrefix(body, []byte(noteMagic)) {
-		return Label{}, false
-	}
-	return Label(body[len(noteMagic):]), true
+func isNote(body []byte) bool {
+	return len(body) >= noteHeaderSize && bytes.HasPrefix(body, []byte(noteMagic))
 }

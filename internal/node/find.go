@@ -63,7 +63,12 @@ func (n *Node) Notes(ctx context.Context, label blob.Label) ([][]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
 	defer cancel()
 	keys, err := await(ctx, n, func(now peer.Time, answer func([]blob.Key, error)) {
-		n.replica.Notes(now, label, func(_ peer.Time, keys []blob.Key, err error) { answer(keys, err) })
+		n.replica.Notes(now, label.FirstKey(0), func(_ peer.Time, keys []blob.Key, complete bool, err error) {
+			if err == nil && (!complete || len(keys) == blob.NotesPerPage) {
+				err = errors.New("not all of the label's notes can be listed: retry in a moment")
+			}
+			answer(keys, err)
+		})
 	})
 	if err != nil {
 		return nil, explain(err)

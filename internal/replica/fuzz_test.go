@@ -107,7 +107,7 @@ func (b *bench) exercise(t *testing.T) {
 	b.node.Get(b.now, key, func(peer.Time, Got) { ended++ })
 	b.node.Put(b.now, key, 1, func(peer.Time, []ring.ID, error) { ended++ })
 	b.node.Where(b.now, key, func(peer.Time, []Holder, error) { ended++ })
-	b.node.Notes(b.now, key.Label(), func(peer.Time, []blob.Key, error) { ended++ })
+	b.node.Notes(b.now, key, func(peer.Time, []blob.Key, bool, error) { ended++ })
 	if b.run(10 * time.Second); ended != 4 {
 		t.Errorf("4 calls ended %d times", ended)
 	}

@@ -36,8 +36,6 @@ const (
 	maxTicket   = 128
 	maxContacts = peer.WindowSize + maxStraysNamed
 	maxKeys     = 256 // in one message
-	// MaxNotes bounds the notes of one label.
-	MaxNotes = maxKeys - 1
 	// promptly is the limit of a call that takes the callee one disk sync at most.
 	promptly = 2 * time.Second
 )

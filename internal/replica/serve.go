@@ -1,15 +1,13 @@
 package replica
 
 import (
-	"errors"
-	"slices"
-
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/call"
 	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
+	"errors"
 )
 
 const (
@@ -104,7 +102,7 @@ func (n *Node) serveInquire(now peer.Time, from peer.Identity, q question, reply
 }
 
 func (n *Node) serveName(now peer.Time, from peer.Identity, q question, reply replier) {
-	if !from.MayPublish || !n.learnNames(now, q.key) {
+	if !from.MayPublish || !n.mayFile(q.key, from) || !n.learnNames(now, q.key) {
 		reply(now, testimony{})
 		return
 	}
@@ -112,10 +110,15 @@ func (n *Node) serveName(now peer.Time, from peer.Identity, q question, reply re
 	n.testify(now, q.key, testimony{}, reply)
 }
 
+// mayFile keeps a putter out of other members' notes. Both halves of a put must ask it.
+func (n *Node) mayFile(key blob.Key, putter peer.Identity) bool {
+	return blob.MayFile(key, putter.ID, func(from blob.Key) blob.Key {
+		return append(n.names.Page(from, from.Position(), 1), blob.Key{})[0]
+	})
+}
+
 func (n *Node) serveNotes(now peer.Time, _ peer.Identity, q question, reply replier) {
-	label := q.key.Label()
-	keys := n.names.Page(label.FirstKey(), q.key.Position(), maxKeys)
-	keys = slices.DeleteFunc(keys, func(key blob.Key) bool { return key.Label() != label })
+	keys := blob.NotesPage(q.key, n.names.Page(q.key, q.key.Position(), blob.NotesPerPage))
 	n.testify(now, q.key, testimony{names: keys, leads: n.leads(now, q.key)}, reply)
 }
 
@@ -139,7 +142,7 @@ func (n *Node) serveLocate(now peer.Time, _ peer.Identity, q question, reply rep
 // serveStore is a holder's side of a put.
 func (n *Node) serveStore(now peer.Time, from peer.Identity, o order, reply replier) {
 	switch {
-	case !o.standIn && !from.MayPublish:
+	case !o.standIn && !(from.MayPublish && n.mayFile(o.key, from)):
 		reply(now, refusedNoRight)
 	case n.banned[o.key]:
 		reply(now, refusedBanned)

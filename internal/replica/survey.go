@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -58,21 +57,20 @@ func (n *Node) consultAnnex(now, until peer.Time, key blob.Key, done func(now pe
 	})
 }
 
-// Notes finds the key of every note that was acknowledged under a label, or fails. It calls done once.
-func (n *Node) Notes(now peer.Time, label blob.Label, done func(peer.Time, []blob.Key, error)) {
+// Notes lists one page (blob.NotesPage) of the keys of a label's notes, as those who answered know
+// them. complete says that a quorum proves that no acknowledged note is missing from it. It fails only
+// if nobody answered, and calls done once.
+func (n *Node) Notes(now peer.Time, from blob.Key, done func(now peer.Time, keys []blob.Key, complete bool, err error)) {
 	var keys []blob.Key
-	n.survey(now, now+searchLimit, kindNotes, label.FirstKey(), func(_ peer.Time, t testimony, _ call.Reply) {
-		keys = append(keys, t.names...)
+	answered := false
+	n.survey(now, now+searchLimit, kindNotes, from, func(_ peer.Time, t testimony, _ call.Reply) {
+		keys, answered = blob.NotesPage(from, append(keys, t.names...)), true
 	}, func(now peer.Time, doubt error) {
-		slices.SortFunc(keys, blob.Key.Compare)
-		keys = slices.DeleteFunc(slices.Compact(keys), func(key blob.Key) bool { return key.Label() != label })
-		if doubt == nil && len(keys) > MaxNotes {
-			doubt = fmt.Errorf("the label has more than %d notes", MaxNotes)
+		if answered {
+			done(now, keys, doubt == nil, nil)
+		} else {
+			done(now, nil, false, doubt)
 		}
-		if doubt != nil {
-			keys = nil
-		}
-		done(now, slices.DeleteFunc(keys, func(key blob.Key) bool { return n.banned[key] }), doubt)
 	})
 }
 

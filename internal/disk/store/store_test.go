@@ -147,7 +147,7 @@ func TestOnlyTheKeysOwnBytesAreStored(t *testing.T) {
 	if err := putAs(s, blob.KeyOf([]byte("one")), []byte("two")); !errors.Is(err, spool.ErrCorrupt) {
 		t.Errorf("another key's bytes: %v", err)
 	}
-	note := blob.NewNote(blob.LabelFor("label"), []byte("text"))
+	note := blob.NewNote(blob.LabelFor("label"), 1, 0, []byte("text"))
 	if err := putAs(s, blob.NoteKey(note), note); err != nil {
 		t.Errorf("a note: %v", err)
 	}

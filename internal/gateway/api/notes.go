@@ -8,13 +8,10 @@ import (
 	"driftwood/internal/blob"
 )
 
-// maxNoteText is what a note has room for after its header.
-var maxNoteText = int64(blob.MaxNoteSize - len(blob.NewNote(blob.Label{}, nil)))
-
-var errNoteTooLarge = Errorf(client.ErrTooLarge, "a note is %d bytes at most: put a blob, and note its key", maxNoteText)
+var errNoteTooLarge = Errorf(client.ErrTooLarge, "a note is %d bytes at most: put a blob, and note its key", blob.MaxNoteText)
 
 func (s *Server) postNote(w http.ResponseWriter, r *http.Request) error {
-	text, err := io.ReadAll(newUpload(w, r, maxNoteText, errNoteTooLarge))
+	text, err := io.ReadAll(newUpload(w, r, int64(blob.MaxNoteText), errNoteTooLarge))
 	if err != nil {
 		return err
 	}
