@@ -41,7 +41,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	if h.stamp <= l.stamp(in.now)+clockTolerance {
 		s.stamp = max(s.stamp, h.stamp)
 	}
-	l.sessions.heard(in.now, s)
+	l.sessions.heard(in, s)
 
 	before := s.next
 	l.deliver(in, s, h.message)
@@ -60,7 +60,8 @@ func (l *Link) meantForUs(in arrival, h *hello) bool {
 		l.refuse(in, refusal)
 		return false
 	}
-	return (h.to == 0 || h.to == l.Credential.ID) && h.caller.ID != l.Credential.ID && h.share.sessionID() == in.session
+	echo := h.caller.ID == l.Credential.ID && l.callByID(in.now, in.session) != nil
+	return (h.to == 0 || h.to == l.Credential.ID) && !echo && h.share.sessionID() == in.session
 }
 
 // answer opens the session that a hello asks for.
@@ -71,7 +72,7 @@ func (l *Link) answer(in arrival, h *hello) *session {
 	if !ok {
 		return nil
 	}
-	s := l.open(in.now, in.session, key, h.caller)
+	s := l.open(in.now, in.session, key, h.caller, in.from)
 	if s != nil {
 		l.greeting[s.id] = &welcome{secret.Share(), l.Credential.Certificate, l.Suite.Sign(l.Credential.PrivateKey, script)}
 	}

@@ -135,7 +135,7 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	if !ok {
 		return false
 	}
-	s := l.open(in.now, c.id, key, v.callee)
+	s := l.open(in.now, c.id, key, v.callee, c.to.Addr)
 	if s == nil {
 		return false
 	}

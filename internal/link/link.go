@@ -94,13 +94,14 @@ func (l *Link) Stats() Stats {
 func (l *Link) Renew(c member.Certificate) { l.Credential.Certificate = c }
 
 // Send transmits a message of 1 to MaxMessage bytes, which only the member to.ID will accept.
-// It returns the IP bytes that it cost. A link does not deliver to itself.
+// It returns the IP bytes that it cost. A link does not deliver to itself, but does to a clone:
+// another process with the same credential.
 func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) int {
 	if len(message) == 0 || len(message) > MaxMessage {
 		panic("link: message size out of range")
 	}
 	l.sweep(now)
-	s, known := l.sessions.toward(now, to.ID)
+	s, known := l.sessions.toward(now, to)
 	switch {
 	case l.revoked[to.ID]:
 		return 0

@@ -175,7 +175,43 @@ func TestTwoProcessesWithOneCredentialAreBothServed(t *testing.T) {
 		a.ask(b, direct)
 		twin.ask(b, direct)
 	}
-	b.ask(a, 4) // It bounces, and goes again on the other session.
+	b.ask(a, direct)
+}
+
+func TestALabOfClonesKeepsItsSessions(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	lab := []*node{a}
+	for range 20 {
+		lab = append(lab, w.start(a.credential))
+	}
+	w.now += time.Minute
+	for _, clone := range lab {
+		clone.say(b, "hello?")
+		w.settle()
+		clone.expect("hello!")
+		b.expect("hello?")
+	}
+	for _, clone := range lab {
+		b.ask(clone, direct)
+	}
+	if s := b.Stats(); s.Bounces > 0 || s.Handshakes != uint64(len(lab)) {
+		t.Errorf("%d clones cost %+v", len(lab), s)
+	}
+	lab[1].ask(a, direct)
+}
+
+func TestOnePeerAtManyAddressesCannotFillTheTable(t *testing.T) {
+	w := newFakeWorld(t)
+	a, b := w.pair()
+	for range 100 {
+		w.now += time.Second
+		w.start(a.credential).say(b, "hello")
+		w.settle()
+	}
+	if s := b.Stats(); s.Handshakes != 100 || s.Sessions > 32 {
+		t.Errorf("it has cost %+v", s)
+	}
 }
 
 func TestAMessageReachesOnlyTheMemberItIsFor(t *testing.T) {

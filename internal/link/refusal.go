@@ -48,10 +48,8 @@ func (l *Link) Revoke(id ring.ID) {
 		l.revoked = map[ring.ID]bool{}
 	}
 	l.revoked[id] = true
-	for _, i := range l.sessions.peers[id] {
-		if s := l.sessions.at(i); s != nil {
-			l.close(s)
-		}
+	for s := range l.sessions.with(id) {
+		l.close(s)
 	}
 }
 

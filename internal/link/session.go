@@ -39,6 +39,9 @@ type session struct {
 	lost       bool // the peer bounced a datagram, and has not used the session since
 	hasCookie  bool // it was greeted with a cookie, which may still be good
 
+	openedAt, heardFrom place
+	older               slot // the peer's next session
+
 	lastPort uint16 // where we last sent to
 	lastIP   [16]byte
 
@@ -51,6 +54,22 @@ type session struct {
 	heardAt   peer.Time
 	received  window
 }
+
+// place abbreviates an address. It tells apart the processes that share a credential, each of which has
+// keys of its own. It proves nothing: a wrong match costs a bounce.
+type place uint32
+
+func placeOf(addr netip.AddrPort) place {
+	const prime = 16777619 // FNV's
+	sum := place(addr.Port())
+	for _, b := range addr.Addr().As16() {
+		sum = sum*prime ^ place(b)
+	}
+	return sum
+}
+
+// isAt allows for a peer that has moved, or that speaks from another address than it is dialled at.
+func (s *session) isAt(p place) bool { return p == s.openedAt || p == s.heardFrom }
 
 func (s *session) lastUsed() peer.Time { return max(s.heardAt, s.burstAt) }
 
@@ -77,8 +96,9 @@ func (w *window) note(counter uint32) {
 }
 
 // open files a new session, or returns nil if there is no room just now.
-func (l *Link) open(now peer.Time, id sessionID, key Key, with member.Certificate) *session {
-	if victim, needed := l.sessions.victimFor(now, with.ID); needed {
+func (l *Link) open(now peer.Time, id sessionID, key Key, with member.Certificate, addr netip.AddrPort) *session {
+	at := placeOf(addr)
+	if victim, needed := l.sessions.victimFor(now, with.ID, at); needed {
 		if victim == nil {
 			return nil
 		}
@@ -89,7 +109,7 @@ func (l *Link) open(now peer.Time, id sessionID, key Key, with member.Certificat
 	l.stats.Handshakes++
 	return l.sessions.add(session{
 		key: key, peer: with.ID, id: id, expires: with.Expires, campus: campus,
-		mayPublish: with.MayPublish, mayStore: with.MayStore, heardAt: now, burstAt: now,
+		mayPublish: with.MayPublish, mayStore: with.MayStore, heardAt: now, burstAt: now, openedAt: at, heardFrom: at,
 	})
 }
 
@@ -149,7 +169,7 @@ func (l *Link) receiveSealed(in arrival, r *wire.Reader) bool {
 	}
 	s.received.note(counter)
 	delete(l.greeting, s.id)
-	l.sessions.heard(in.now, s)
+	l.sessions.heard(in, s)
 	l.deliver(in, s, l.opened)
 	return true
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"iter"
 	"math"
 
 	"driftwood/internal/peer"
@@ -14,22 +15,24 @@ const (
 	pageSize = 16
 	// evictionSample is how many sessions compete for eviction from a full table.
 	evictionSample = 8
+	// maxPerProcess allows for both sides calling at once. maxPerPeer allows for a lab of machines that were
+	// cloned with their credential, and keeps one member from filling the table.
+	maxPerProcess, maxPerPeer = 2, 32
 )
 
 // slot is a place in the table, counted from 1. Zero is no place.
 type slot uint16
 
-// table finds sessions by their id and by their peer. A peer has two at most, so that no member can
-// fill it. It needs two when both sides call at once, or two processes share its credential.
+// table finds sessions by their id and by their peer.
 type table struct {
 	pages []*[pageSize]session
 	free  []slot
 	ids   map[sessionID]slot
-	peers map[ring.ID][2]slot // the one last heard from comes first
-	hand  slot                // where the search for a victim goes on
+	peers map[ring.ID]slot // the head of a list, which is the one last heard from
+	hand  slot             // where the search for a victim goes on
 }
 
-func newTable() table { return table{ids: map[sessionID]slot{}, peers: map[ring.ID][2]slot{}} }
+func newTable() table { return table{ids: map[sessionID]slot{}, peers: map[ring.ID]slot{}} }
 
 func (t *table) len() int { return len(t.ids) }
 
@@ -53,11 +56,25 @@ func (t *table) all(yield func(*session) bool) {
 	}
 }
 
+// with yields a peer's sessions, the one last heard from first. The loop may remove it.
+func (t *table) with(id ring.ID) iter.Seq[*session] {
+	return func(yield func(*session) bool) {
+		for s := t.at(t.peers[id]); s != nil; {
+			older := t.at(s.older)
+			if !yield(s) {
+				return
+			}
+			s = older
+		}
+	}
+}
+
 // toward returns the session to send on, if any, and whether the peer was heard lately at all.
-func (t *table) toward(now peer.Time, id ring.ID) (usable *session, known bool) {
-	for _, i := range t.peers[id] {
-		if s := t.at(i); s != nil && now-s.heardAt <= idleLimit {
-			if !s.lost {
+func (t *table) toward(now peer.Time, to peer.Contact) (usable *session, known bool) {
+	place := placeOf(to.Addr)
+	for s := range t.with(to.ID) {
+		if now-s.heardAt <= idleLimit {
+			if !s.lost && s.isAt(place) {
 				return s, true
 			}
 			known = true
@@ -66,24 +83,34 @@ func (t *table) toward(now peer.Time, id ring.ID) (usable *session, known bool) 
 	return nil, known
 }
 
-// heard makes s the session that replies go out on.
-func (t *table) heard(now peer.Time, s *session) {
-	s.heardAt, s.lost = now, s.next == math.MaxUint32
-	if pair := t.peers[s.peer]; t.at(pair[0]) != s {
-		t.peers[s.peer] = [2]slot{pair[1], pair[0]}
+// heard makes s the session that replies to that address go out on.
+func (t *table) heard(in arrival, s *session) {
+	s.heardAt, s.heardFrom, s.lost = in.now, placeOf(in.from), s.next == math.MaxUint32
+	if t.at(t.peers[s.peer]) != s {
+		t.unlist(s)
+		s.older, t.peers[s.peer] = t.peers[s.peer], t.ids[s.id]
 	}
 }
 
-// victimFor says whether a session must go before one with this peer is added, and which one can.
-func (t *table) victimFor(now peer.Time, id ring.ID) (victim *session, needed bool) {
+// victimFor says whether a session must go before one with this peer at this place is added, and which one can.
+func (t *table) victimFor(now peer.Time, id ring.ID, at place) (victim *session, needed bool) {
 	consider := func(s *session) {
-		if !s.pinned(now) && (victim == nil || s.lastUsed() < victim.lastUsed()) {
+		if !s.pinned(now) && (victim == nil || s.lastUsed() <= victim.lastUsed()) {
 			victim = s
 		}
 	}
-	if pair := t.peers[id]; pair[1] != 0 {
-		consider(t.at(pair[1]))
-		consider(t.at(pair[0]))
+	there, anywhere := 0, 0
+	for s := range t.with(id) {
+		if anywhere++; s.isAt(at) {
+			there++
+		}
+	}
+	if there >= maxPerProcess || anywhere >= maxPerPeer {
+		for s := range t.with(id) {
+			if there < maxPerProcess || s.isAt(at) {
+				consider(s)
+			}
+		}
 		return victim, true
 	}
 	if t.len() < maxSessions {
@@ -107,23 +134,29 @@ func (t *table) add(s session) *session {
 	i := t.free[len(t.free)-1]
 	t.free = t.free[:len(t.free)-1]
 	t.ids[s.id] = i
-	t.peers[s.peer] = [2]slot{i, t.peers[s.peer][0]}
+	s.older, t.peers[s.peer] = t.peers[s.peer], i
 	*t.at(i) = s
 	return t.at(i)
 }
 
 func (t *table) remove(s *session) {
-	i, pair := t.ids[s.id], t.peers[s.peer]
-	other := pair[0]
-	if other == i {
-		other = pair[1]
-	}
-	if other == 0 {
-		delete(t.peers, s.peer)
-	} else {
-		t.peers[s.peer] = [2]slot{other}
-	}
+	t.unlist(s)
+	t.free = append(t.free, t.ids[s.id])
 	delete(t.ids, s.id)
-	t.free = append(t.free, i)
 	*s = session{}
+}
+
+// unlist takes s out of its peer's list.
+func (t *table) unlist(s *session) {
+	switch newer := t.at(t.peers[s.peer]); {
+	case newer != s:
+		for t.at(newer.older) != s {
+			newer = t.at(newer.older)
+		}
+		newer.older = s.older
+	case s.older != 0:
+		t.peers[s.peer] = s.older
+	default:
+		delete(t.peers, s.peer)
+	}
 }

@@ -98,7 +98,11 @@ type port struct{ *Mux }
 func (p port) Transmit(to netip.AddrPort, datagram []byte) { p.transmit(to, datagram) }
 
 // Deliver drops messages for layers that we lack, as a later version may have more.
+// Only the overlay hears a clone of this node, which the other layers would take for themselves.
 func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
+	if from.ID == p.link.Credential.ID && LayerID(message[0]) != Overlay {
+		return
+	}
 	if id := LayerID(message[0]); id < layerCount && p.layers[id] != nil && len(message) <= 1+peer.MaxMessage {
 		p.meters[id].Received += uint64(from.Cost)
 		p.layers[id].Receive(now, from, message[1:])
