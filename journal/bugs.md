@@ -91,3 +91,4 @@
 | repair: first tries ran up a debt without bound, which held up every retry long after a cut had healed | Storm seed 8898, at da73141 | `TestFirstTriesInACutLeaveNoLongDebt`, `TestAStoreThatHasComeByRoomDoesNotPayForHavingBeenFull` |
 | transport: repair took half of a pace that only clients could raise, so a fresh keeper stayed at 2 MB/s | An independent check | `TestAFreshKeeperFindsOutWhatItsLinkCanRepair` |
 | transport: each of many repairs had a share of its own, and together they took two thirds of a source's link from a client | Writing the test above | `TestManyRepairsYieldAsOne` |
+| overlay: a remembered address was tried only for the member that used to have it | An independent check | `TestAFleetRestartsWithItsAddressesDealtOutAfresh`, `TestTwoSidesOfACutMeetAgainAtEachOthersOldAddresses` |

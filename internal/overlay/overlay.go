@@ -12,7 +12,6 @@ package overlay
 import (
 	"cmp"
 	"net/netip"
-	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
@@ -112,7 +111,7 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	switch m.Standing {
 	case gossip.Member:
 		o.topology.Heard(now, m)
-		if m.Kind == gossip.WalkReply && o.reservoir.Drop(m.From.ID) {
+		if m.Kind == gossip.WalkReply && o.reservoir.Answered(m.From.Contact) {
 			o.samples.Add(gossip.Descriptor{Info: m.From, Heard: now})
 		}
 	case gossip.Guest:
@@ -241,7 +240,6 @@ func (o *Overlay) Forget(now peer.Time, id ring.ID) {
 	o.reservoir.Drop(id)
 	o.topology.Drop(now, id)
 	o.keepers.Drop(now, id)
-	o.seeds.remembered = slices.DeleteFunc(o.seeds.remembered, func(p peer.Contact) bool { return p.ID == id })
 	o.settle(now)
 }
 

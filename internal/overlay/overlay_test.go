@@ -84,6 +84,47 @@ func TestAFleetRestartsFromWhatItRemembers(t *testing.T) {
 	w.within(20*time.Second, "the fleet is right", w.right)
 }
 
+func TestAFleetRestartsWithItsAddressesDealtOutAfresh(t *testing.T) {
+	for _, nodes := range []int{3, 5, 40, 150} {
+		for _, gap := range []time.Duration{0, 10 * beat} {
+			t.Run(fmt.Sprint(nodes, " nodes, ", gap, " apart"), func(t *testing.T) {
+				w := grown(t, nodes, 0.5, 0)
+				w.dealAddresses(w.Running(), gap)
+				w.within(40*w.Round, "the fleet is right", w.right)
+			})
+		}
+	}
+}
+
+func TestTwoSidesOfACutMeetAgainAtEachOthersOldAddresses(t *testing.T) {
+	w := grown(t, 40, 0.5, 0)
+	w.Blocked = func(from, to *engine.Host) bool { return from.Campus%2 != to.Campus%2 }
+	var sides [2][]*fleet.Node
+	for _, n := range w.Running() {
+		sides[n.Host.Campus%2] = append(sides[n.Host.Campus%2], n)
+	}
+	w.dealAddresses(sides[0], 0)
+	w.dealAddresses(sides[1], 0)
+	w.Run(10 * time.Minute)
+	w.Blocked = nil
+	w.within(40*w.Round, "the fleet is right", w.right)
+}
+
+// dealAddresses restarts nodes with nothing but their memories, each at the address of the next.
+func (w world) dealAddresses(nodes []*fleet.Node, gap time.Duration) {
+	var memories [][]peer.Info
+	var hosts []*engine.Host
+	for _, n := range nodes {
+		memories, hosts = append(memories, n.Overlay.Remember()), append(hosts, n.Host)
+		w.Kill(n)
+	}
+	for i, n := range nodes {
+		n.Host = hosts[(i+1)%len(hosts)]
+		w.Start(n, nil, memories[i])
+		w.Run(gap)
+	}
+}
+
 func TestARestartNeedsNoDiskAndMayChangeAddress(t *testing.T) {
 	w := grown(t, 60, 1, 0)
 	for _, moves := range []bool{false, true} {

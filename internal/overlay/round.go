@@ -62,7 +62,7 @@ func (o *Overlay) lookForOtherRings(now peer.Time) {
 		return
 	}
 	if silent, ok := o.reservoir.Random(random); ok {
-		o.topology.Knock(now, silent.Contact)
+		o.topology.Knock(now, peer.Contact{Addr: silent.Addr}) // whoever is there now
 	}
 	// After a long cut, churn has replaced all who remember the other side, and only the join addresses are
 	// common ground. A whole ring knocks there about once a round.

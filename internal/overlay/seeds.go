@@ -17,10 +17,10 @@ const (
 	rememberedAge = time.Minute
 )
 
-// seeds are the peers that a node was started with.
+// seeds are the addresses that a node was started with. Whichever member now has one will do, since
+// a fleet that reboots may have its addresses dealt out afresh.
 type seeds struct {
-	join       []netip.AddrPort
-	remembered []peer.Contact
+	join, remembered []netip.AddrPort
 	// caller is the latest node to call that is itself still starting. When a whole fleet restarts, it may be
 	// the only one that is up. While this node is starting, a member will do too: its seeds may all be stale.
 	caller peer.Contact
@@ -40,7 +40,7 @@ func newSeeds(config *Config) seeds {
 	}
 	for _, info := range config.Remembered {
 		if info.ID != config.ID && gossip.Dialable(info.Addr) && len(s.remembered) < maxRemembered {
-			s.remembered = append(s.remembered, info.Contact)
+			s.remembered = append(s.remembered, info.Addr)
 		}
 	}
 	return s
@@ -61,7 +61,7 @@ func (s *seeds) next() (peer.Contact, bool) {
 		case kind == 0 && len(s.join) > 0:
 			return peer.Contact{Addr: s.join[i%len(s.join)]}, true
 		case kind == 1 && len(s.remembered) > 0:
-			return s.remembered[i%len(s.remembered)], true
+			return peer.Contact{Addr: s.remembered[i%len(s.remembered)]}, true
 		case kind == 2 && s.caller.ID != 0:
 			return s.caller, true
 		}
@@ -73,7 +73,7 @@ func (s *seeds) next() (peer.Contact, bool) {
 // a newcomer asks of one is whom to ask instead: a few of its samples, which are ever new (journal/bursts.md).
 func (o *Overlay) nextSeed() (peer.Contact, bool) {
 	seed, ok := o.seeds.next()
-	if ok && seed.ID == 0 && !o.routable {
+	if ok && seed.ID == 0 && !o.routable && slices.Contains(o.seeds.join, seed.Addr) {
 		o.seeds.enquiring = true
 		o.samples.Enquire(o.now, seed)
 		return peer.Contact{}, false
@@ -99,12 +99,13 @@ func (o *Overlay) takeReferrals(now peer.Time, m *gossip.Message) {
 	o.reach.Hurry(now)
 }
 
-// recall treats the peers of an earlier run as rumours.
+// recall treats the peers of an earlier run as rumours, and as silent until they answer: some may form another ring.
 func (o *Overlay) recall(now peer.Time, remembered []peer.Info) {
 	for _, info := range remembered {
 		if info.ID != 0 && info.ID != o.port.Self.ID && gossip.Dialable(info.Addr) {
 			d := gossip.Descriptor{Info: info, Heard: now - rememberedAge}
 			o.samples.Add(d)
+			o.reservoir.Add(info, o.port.Rand)
 			o.topology.Offer(d, d.ID)
 		}
 	}

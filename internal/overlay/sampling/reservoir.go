@@ -41,10 +41,15 @@ func (r *Reservoir) Add(info peer.Info, random *rand.Rand) {
 	r.peers[victim] = info
 }
 
-// Drop takes a peer out, and reports whether it was there.
-func (r *Reservoir) Drop(id ring.ID) bool {
-	before := len(r.peers)
+// Drop takes a peer out.
+func (r *Reservoir) Drop(id ring.ID) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer.Info) bool { return p.ID == id })
+}
+
+// Answered takes out a peer, and any that used to have its address. It reports whether there was one.
+func (r *Reservoir) Answered(c peer.Contact) bool {
+	before := len(r.peers)
+	r.peers = slices.DeleteFunc(r.peers, func(p peer.Info) bool { return p.ID == c.ID || p.Addr == c.Addr })
 	return len(r.peers) < before
 }
 

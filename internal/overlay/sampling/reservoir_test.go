@@ -2,6 +2,7 @@ package sampling
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"driftwood/internal/peer"
@@ -16,7 +17,7 @@ func TestChurnOnOurSideNeverPushesOutTheFarSide(t *testing.T) {
 	for i := range 10_000 {
 		r.Add(peer.Info{Contact: peer.Contact{ID: ring.ID(100 + i)}, Campus: peer.Campus(i % 20)}, random)
 	}
-	if len(r.Peers()) != reservoirSize || !r.Drop(farSide) {
+	if len(r.Peers()) != reservoirSize || !slices.ContainsFunc(r.Peers(), func(p peer.Info) bool { return p.ID == farSide }) {
 		t.Errorf("the reservoir has %v", r.Peers())
 	}
 }
