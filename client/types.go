@@ -44,6 +44,10 @@ type Status struct {
 	Fingers      []Peer `json:"fingers,omitempty"`
 	Population   int    `json:"population"` // its estimate of the number of members
 
+	// Missing has the ids of the keepers that it has lost touch with, and that nobody has written off.
+	// In a large network a node knows only of those around its own place on the ring.
+	Missing []string `json:"missing,omitempty"`
+
 	Store Usage `json:"store"` // durable copies
 	Cache Usage `json:"cache"` // disposable copies
 

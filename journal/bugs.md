@@ -9,7 +9,7 @@
 | `where` called every holder unstable, and gave every size as 0 | Trying the Debian package by hand | `TestWhereTellsTheSizeAndWhichHoldersAreStable` |
 | orders: nodes with all the orders fetched a newcomer's part of them back from it, doubling its traffic | A test's bound on the bytes | `TestANewcomerFetchesALongBookAboutOnce` |
 | orders: a node that came back could take one partner's word that it had missed nothing, and serve a blob that was taken down | Real processes, in 1 run of 18 | `TestOnePartnerThatWithholdsOrdersCannotFoolASleeper` |
-| orders: the first node to be upgraded ignored storage messages, waiting for answers that older nodes never give | Reading the code after a rolling upgrade from v0.1.0 had failed | `TestTheFirstNodeToBeUpgradedIsNotDeafToPeersThatKnowNoOrders` |
+| orders: the first node to be upgraded ignored storage messages, waiting for answers that older nodes never give | Reading the code after a rolling upgrade from v0.1.0 had failed | None now: no older node is heard |
 | replica: one added byte made older nodes' store orders malformed, and 14% of puts failed | The same upgrade, in the lab | `TestAStoreOrderOfTheFirstReleaseIsStillUnderstood` |
 | A client that asked for two ranges of a blob and hung up crashed the node, since `http.ServeContent` reads on after its handler has closed the body | An independent review | `TestAReadMayOutliveTheBody` |
 | pull: a source that sent one datagram a second kept a get waiting for 30 s, or for 68 minutes if it claimed 64 MiB | An independent review | `TestADripDoesNotKeepAFetchAlive` |
@@ -40,7 +40,7 @@
 | replica: one report with the highest floor or generation, from any member, stopped puts for good: no write-off could overrule it | An independent review | `TestAnImpossibleLedgerDoesNoHarm`, `TestAWriteOffEndsAForgeryOfTheHighestGenerationThatIsBelieved` |
 | replica: one forged testimony overruled all the others, and had a put refused | Following up that review | `TestOneForgedTestimonyCannotBlockAPut` |
 | api: a client that stopped reading kept its body's room in the spool for ever | An independent review | `TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot` |
-| disk: one flipped bit made format 1 read as 3, and the node refused to start | An independent review | `TestNoFlippedBitPassesForANewerFormat` |
+| disk: one flipped bit made format 1 read as 3, and the node refused to start | An independent review | `TestNoFlippedBitPassesForAnotherFormat` |
 | replica: callers waited for a hung disk's sync in a list with no bound | An independent review | `TestAHungDiskDoesNotGatherWaitersWithoutBound` |
 | replica: once the allowance for asking about lost blobs was spent, the whole sweep waited for it, and so did the repair of blobs that could be had | Storm seed 1981 | `TestLostBlobsDoNotHoldUpTheRepairOfOthers` |
 | lookup, replica, node: late hops forked queries that outlived their lookups, and polls fed them, so overload sustained itself (eased, not cured: [overload.md](overload.md)) | An independent check, starving 100 nodes of CPU | `TestCopiesOfAQueryDieWithTheirLookup`, `TestPollsOfLateSeatsShareAFewLookups`, `TestANodeThatFallsBehindSkipsItsBacklog` |

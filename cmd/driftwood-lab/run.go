@@ -36,7 +36,7 @@ type runCommand struct {
 	Hosts     []string `group:"Many hosts" default:"127.0.0.1" help:"Every host, as NAME or NAME:FIRST-PORT. Each node that ever starts takes two ports."`
 	Host      int      `group:"Many hosts" help:"Which of them this is, from 0."`
 	Start     int64    `group:"Many hosts" help:"When the run starts, in Unix seconds. Default: now."`
-	Authority string   `group:"Many hosts" help:"This host's copy of one authority folder. Default: a new one."`
+	Authority string   `group:"Many hosts" help:"This host's copy of one authority folder, which has not founded its network. Default: a new one."`
 }
 
 func (c *runCommand) Run() error {
@@ -87,7 +87,7 @@ func (c *runCommand) scenario() (*scenario.Scenario, error) {
 	return s, s.Validate()
 }
 
-// authority returns the folder that issues credentials, founding a network if none was named.
+// authority returns the folder that issues credentials, and makes one if none was named.
 func (c *runCommand) authority() (string, error) {
 	if c.Authority != "" {
 		return c.Authority, nil

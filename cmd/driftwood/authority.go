@@ -4,19 +4,22 @@ import (
 	"fmt"
 	"time"
 
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/member/keyfile"
+	"driftwood/internal/node"
 )
 
 type authorityCommand struct {
-	Init     authorityInitCommand  `cmd:"" help:"Found a network."`
+	Init     authorityInitCommand  `cmd:"" help:"Make a network's keys."`
+	Found    foundCommand          `cmd:"" help:"Prepare the data folder of the network's very first node. It works once."`
 	Issue    authorityIssueCommand `cmd:"" help:"Write the one file that makes one node a member."`
 	Invite   inviteCommand         `cmd:"" help:"Make a token with which people can join."`
 	Serve    serveCommand          `cmd:"" help:"Redeem tokens and renew credentials."`
 	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
 	Takedown takedownCommand       `cmd:"" help:"Erase a blob from every node."`
-	WriteOff writeOffCommand       `cmd:"" help:"Declare that the nodes which are missing will not come back."`
+	WriteOff writeOffCommand       `cmd:"" help:"Declare that some machines will not come back."`
 }
 
 func (authorityCommand) Help() string {
@@ -25,7 +28,8 @@ func (authorityCommand) Help() string {
 Examples:
 
 	driftwood authority init ./authority
-	driftwood authority issue ./authority --campus north --out lab-1.credential`
+	driftwood authority issue ./authority --campus north --out lab-1.credential
+	driftwood authority found ./authority --data /var/lib/driftwood`
 }
 
 type authorityDir struct {
@@ -35,11 +39,44 @@ type authorityDir struct {
 type authorityInitCommand struct{ authorityDir }
 
 func (c authorityInitCommand) Run() error {
-	founded, err := authority.Init(c.Dir)
+	issuer, err := authority.Init(c.Dir)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Printf("Founded network %s. Back up %s and keep it secret: whoever has it can admit members.\n", founded.Network(), c.Dir)
+	_, err = fmt.Printf("Made the keys of network %s. Keep %s secret: whoever has it can admit members.\n"+
+		"Next, prepare the first node's data folder: driftwood authority found %[2]s --data FOLDER\n", issuer.Network(), c.Dir)
+	return err
+}
+
+type foundCommand struct {
+	authorityDir
+	Data string `required:"" type:"path" placeholder:"DIR" help:"The first node's data folder: new, or empty."`
+}
+
+func (foundCommand) Help() string {
+	return `The node that next starts from that folder begins the network, and needs the right to store. No node
+does so in any other way. If it is on another machine, move the folder there, and keep no copy.`
+}
+
+func (c foundCommand) Run() error {
+	issuer, err := authority.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	err = issuer.Found(time.Now(), func(founding member.Order) error {
+		folder, err := vfs.OS(c.Data)
+		if err == nil {
+			err = node.Prepare(folder, founding)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot prepare %s: %w", c.Data, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Printf("The node that starts with --data %s founds network %s. Now back up %s.\n", c.Data, issuer.Network(), c.Dir)
 	return err
 }
 

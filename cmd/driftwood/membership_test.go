@@ -26,6 +26,8 @@ import (
 	"driftwood/internal/host/folders"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
 	"driftwood/internal/member/keyfile"
 )
 
@@ -101,11 +103,92 @@ func TestAnotherNetworksCredentialsAndOrdersAreRefused(t *testing.T) {
 	m := members{localtest.Start(t, 1), t}
 	ours, dir := m.Nodes()[0], t.TempDir()
 	credential := filepath.Join(dir, "credential")
-	m.expect(0, "Founded", "authority", "init", dir)
+	m.expect(0, "Made the keys", "authority", "init", dir)
 	id := m.expect(0, "", "authority", "issue", dir, "--campus", "north", "--out", credential)
 	m.expect(exitFailed, "another network", "node", "--credential", credential, "--data", t.TempDir(),
 		"--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--join", ours.Addr)
 	m.expect(exitRefused, "no order of this node's authority", "authority", "revoke", dir, id, "--api", ours.API)
+}
+
+func TestANetworkIsFoundedOnceAndOnlyInAnUnusedFolder(t *testing.T) {
+	m := members{localtest.Start(t, 1), t}
+	other, fresh := t.TempDir(), filepath.Join(t.TempDir(), "not", "yet")
+	m.expect(exitFailed, "has been founded", "authority", "found", m.AuthorityDir(), "--data", fresh)
+	if _, err := os.Stat(fresh); err == nil {
+		t.Error("the refusal made a folder")
+	}
+	m.expect(0, "", "authority", "init", other)
+	m.expect(exitFailed, "has been used", "authority", "found", other, "--data", m.Nodes()[0].DataDir())
+	m.expect(0, "founds network", "authority", "found", other, "--data", fresh) // the refusal did not count
+	m.expect(exitFailed, "has been founded", "authority", "found", other, "--data", t.TempDir())
+}
+
+func TestAWriteOffNamesTheMissingOrACampus(t *testing.T) {
+	m := members{localtest.Start(t, 7), t}
+	desk, gone := m.Nodes()[0], m.Nodes()[1:3]
+	writeOff := func(code int, says string, args ...string) string {
+		t.Helper()
+		return m.expect(code, says, append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", desk.API}, args...)...)
+	}
+	awaitMissing := func(want ...string) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			if status, err := desk.Client.Status(t.Context()); err != nil || !slices.Equal(status.Missing, want) {
+				return fmt.Errorf("it misses %v (%v), want %v", status.Missing, err, want)
+			}
+			return nil
+		})
+	}
+	awaitOrder := func(text string) {
+		t.Helper()
+		m.everywhere(m.Nodes(), func(n *localnet.Node) error {
+			orders, err := n.Client.Orders(t.Context())
+			if !slices.ContainsFunc(orders, func(o client.Order) bool { return strings.Contains(o.Text, text) }) {
+				return errors.Join(err, fmt.Errorf("it has only %v", orders))
+			}
+			return nil
+		})
+	}
+	m.everywhere(m.Nodes(), func(n *localnet.Node) error { // so that all are known as keepers
+		if receipt := m.Put(desk, []byte(time.Now().String())); !slices.Contains(receipt.Holders, n.ID) {
+			return errors.New("it has held nothing")
+		}
+		return nil
+	})
+	awaitMissing()
+	writeOff(0, "nothing was written off")
+	writeOff(exitUsage, "it is not gone", desk.ID)
+	writeOff(exitUsage, "no member on campus", "--campus", "atlantis")
+
+	m.Kill(gone[0])
+	m.Kill(gone[1])
+	awaitMissing(gone[0].ID, gone[1].ID)
+	m.expect(0, gone[1].ID, "status", "--api", desk.API)
+	writeOff(0, gone[0].ID+"\n"+gone[1].ID+"\n")
+	awaitOrder("write-off " + gone[0].ID + " " + gone[1].ID)
+	awaitMissing()
+
+	issuer, err := authority.Open(m.AuthorityDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var labs []string
+	for i := range 260 {
+		if c, err := issuer.Issue(member.Terms{Campus: "the \"old\" town", MayStore: i < 250}); err != nil {
+			t.Fatal(err)
+		} else if c.MayStore {
+			labs = append(labs, c.ID.String())
+		}
+	}
+	slices.Sort(labs)
+	writeOff(0, strings.Join(labs, "\n")+"\nNode", "--campus", "the \"old\" town")
+	for some := range slices.Chunk(labs, 50) {
+		awaitOrder(strings.Join(some, " "))
+	}
+	orders, _ := desk.Client.Orders(t.Context())
+	if last := orders[len(orders)-3:]; !last[0].Issued.Equal(last[2].Issued) {
+		t.Errorf("one command gave several dates: %v", last)
+	}
 }
 
 func TestOrdersTakeHoldUnderChurn(t *testing.T) {

@@ -41,7 +41,7 @@ A flag that is not given comes from the environment (DRIFTWOOD_STORE_SIZE), or e
 Examples:
 
 	driftwood node
-	driftwood node --credential first.credential --data first --always-on
+	driftwood node --credential first.credential --data first --always-on     # after "authority found"
 	driftwood node --credential me.credential --data me --join 192.0.2.1:7471,192.0.2.2:7471`
 }
 

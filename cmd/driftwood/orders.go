@@ -47,22 +47,6 @@ func (c takedownCommand) Run(ctx context.Context) error {
 	return giveOrder(ctx, c.Dir, c.apiFlags, member.TakedownOf(key))
 }
 
-type writeOffCommand struct {
-	authorityDir
-	TheyAreGone bool `required:"" help:"Confirm that the missing nodes are gone for good, and not merely cut off."`
-	apiFlags
-}
-
-func (writeOffCommand) Help() string {
-	return `After losing many nodes at once, the rest cannot be sure that a key is absent, and answer 503 in
-place of 404 for a day. This ends that doubt now. If the missing nodes were only cut off, a blob that
-they alone know of will wrongly be "not found" until they are back.`
-}
-
-func (c writeOffCommand) Run(ctx context.Context) error {
-	return giveOrder(ctx, c.Dir, c.apiFlags, member.Order{Kind: member.WriteOff})
-}
-
 func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Order) error {
 	issuer, err := authority.Open(dir)
 	if err != nil {

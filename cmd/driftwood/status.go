@@ -4,10 +4,15 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"driftwood/client"
 )
+
+// idsPerLine fit in 80 columns.
+const idsPerLine = 4
 
 type statusCommand struct{ apiFlags }
 
@@ -32,6 +37,9 @@ func (c statusCommand) Run(ctx context.Context) error {
 	fmt.Fprintf(table, "network\tabout %d nodes, after %d rounds of gossip\n", status.Population, status.Round)
 	if len(status.Successors) > 0 {
 		fmt.Fprintf(table, "successor\t%s at %s\n", status.Successors[0].ID, status.Successors[0].Addr)
+	}
+	for ids := range slices.Chunk(status.Missing, idsPerLine) {
+		fmt.Fprintf(table, "missing\t%s\n", strings.Join(ids, " "))
 	}
 	fmt.Fprintf(table, "store\t%s\n", describeUsage(status.Store))
 	fmt.Fprintf(table, "cache\t%s\n", describeUsage(status.Cache))

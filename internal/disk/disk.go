@@ -5,7 +5,7 @@
 //	store/   durable copies (package store)
 //	cache/   disposable copies (package cache)
 //	spool/   large bodies in transit (package spool)
-//	journal  names and ledgers (package journal)
+//	journal  what storage must not forget (package journal)
 package disk
 
 import (
@@ -22,7 +22,7 @@ import (
 
 const (
 	// Format is the version of the layout that this program reads and writes.
-	Format = 1
+	Format = 2
 
 	formatFile   = "format"
 	formatPrefix = "driftwood data format "
@@ -32,27 +32,31 @@ const (
 )
 
 var (
-	// ErrNewerFormat means that a later version of Driftwood has written the folder.
-	ErrNewerFormat = errors.New("written by a newer version of Driftwood")
+	// ErrOlderFormat and ErrNewerFormat mean that another version of Driftwood has written the folder.
+	ErrOlderFormat = errors.New("it was written by an older version of Driftwood")
+	ErrNewerFormat = errors.New("it was written by a newer version of Driftwood")
 	// ErrFull means that a size limit, or the floor of free disk, leaves no room.
 	ErrFull = errors.New("no room on this node's disk")
 )
 
 // Claim takes a folder for this process alone, until the result is closed.
-// It changes nothing in a folder of a newer format.
+// It changes nothing in a folder of another format.
 func Claim(fsys vfs.FS) (io.Closer, error) {
 	text, err := vfs.ReadFile(fsys, formatFile, blockSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if version := formatOf(string(text)); version > Format {
-		return nil, fmt.Errorf("%w (format %d, and this one knows %d): upgrade, or use another folder", ErrNewerFormat, version, Format)
+	switch version := formatOf(string(text)); {
+	case version > Format:
+		return nil, fmt.Errorf("%w, in format %d, and this one reads only format %d", ErrNewerFormat, version, Format)
+	case version < Format && version != 0:
+		return nil, fmt.Errorf("%w, in format %d, and this one reads only format %d", ErrOlderFormat, version, Format)
 	}
 	lock, err := fsys.Lock()
 	if err != nil {
 		return nil, err
 	}
-	// The version is written twice, because one flipped bit turns a 1 into a 3.
+	// The version is written twice, because one flipped bit turns a 2 into a 3.
 	if sound := strings.Repeat(fmt.Sprintln(formatPrefix+strconv.Itoa(Format)), 2); string(text) != sound {
 		// A full disk may keep the file as it is, if that still says the right thing.
 		if err := vfs.WriteFile(fsys, formatFile, []byte(sound)); err != nil && formatOf(string(text)) != Format {
@@ -62,16 +66,22 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 	return lock, nil
 }
 
-// formatOf is the lowest version that a format file states, or zero. One that cannot be read, or that
-// is contradicted, is damage and not news: every part checks its own bytes.
-func formatOf(text string) (lowest int) {
+// WasClaimed reports whether any node may have used a folder.
+func WasClaimed(fsys vfs.FS) bool {
+	_, err := vfs.ReadFile(fsys, formatFile, blockSize)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// formatOf is the version that a format file states, or zero. One that cannot be read, or that has
+// this program's version beside another, is damage and not news: every part checks its own bytes.
+func formatOf(text string) (version int) {
 	for line := range strings.Lines(text) {
 		number, stated := strings.CutPrefix(strings.TrimSpace(line), formatPrefix)
-		if version, err := strconv.Atoi(number); stated && err == nil && version > 0 && (lowest == 0 || version < lowest) {
-			lowest = version
+		if v, err := strconv.Atoi(number); stated && err == nil && v > 0 && version != Format {
+			version = v
 		}
 	}
-	return lowest
+	return version
 }
 
 // Limits bound one part of the folder.

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,13 +29,16 @@ func TestOneProcessToAFolder(t *testing.T) {
 	again.Close()
 }
 
-func TestANewerFormatIsRefusedUntouched(t *testing.T) {
-	dir := t.TempDir()
-	os.WriteFile(filepath.Join(dir, formatFile), []byte("driftwood data format 2\n"), 0o600)
-	fsys, _ := vfs.OS(dir)
-	_, err := Claim(fsys)
-	if entries, _ := os.ReadDir(dir); !errors.Is(err, ErrNewerFormat) || len(entries) != 1 {
-		t.Errorf("Claim = %v, leaving %v", err, entries)
+func TestAnotherFormatIsRefusedUntouched(t *testing.T) {
+	for version, want := range map[int]error{Format - 1: ErrOlderFormat, Format + 1: ErrNewerFormat} {
+		dir, text := t.TempDir(), strings.Repeat(fmt.Sprintf("driftwood data format %d\n", version), 2)
+		os.WriteFile(filepath.Join(dir, formatFile), []byte(text), 0o600)
+		fsys, _ := vfs.OS(dir)
+		_, err := Claim(fsys)
+		after, _ := os.ReadFile(filepath.Join(dir, formatFile))
+		if entries, _ := os.ReadDir(dir); !errors.Is(err, want) || len(entries) != 1 || string(after) != text {
+			t.Errorf("Claim = %v, leaving %v and %q", err, entries, after)
+		}
 	}
 }
 
@@ -46,9 +50,8 @@ func TestADamagedFormatFileDoesNotStopAStart(t *testing.T) {
 	}
 }
 
-func TestNoFlippedBitPassesForANewerFormat(t *testing.T) {
+func TestNoFlippedBitPassesForAnotherFormat(t *testing.T) {
 	mem := vfs.NewMem(1 << 20)
-	vfs.WriteFile(mem, formatFile, []byte("driftwood data format 1\n")) // as v0.1.0 wrote it
 	claim := func() []byte {
 		lock, err := Claim(mem)
 		if err != nil {
@@ -66,10 +69,6 @@ func TestNoFlippedBitPassesForANewerFormat(t *testing.T) {
 		if got := string(claim()); got != sound {
 			t.Fatalf("%q was mended to %q", damaged, got)
 		}
-	}
-	vfs.WriteFile(mem, formatFile, []byte(strings.ReplaceAll(sound, "1", "3")))
-	if _, err := Claim(mem); !errors.Is(err, ErrNewerFormat) {
-		t.Errorf("a newer format: %v", err)
 	}
 }
 

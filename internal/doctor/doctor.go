@@ -56,7 +56,8 @@ const (
 
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
-	"refused": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk", "unreachable": "reachability", "alone": "ring",
+	"refused": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk",
+	"unreachable": "reachability", "alone": "ring", "unfounded": "ring",
 }
 
 // Examine runs every check.

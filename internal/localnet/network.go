@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // joinCount is how many members a newcomer is told of: enough that some survive any test's crashes.
@@ -27,7 +28,8 @@ const joinCount = 3
 type Network struct {
 	program, dir string
 
-	issuing sync.Mutex // the authority's folder takes one writer at a time
+	issuing   sync.Mutex  // the authority's folder takes one writer at a time
+	unfounded atomic.Bool // no node has been enrolled yet
 
 	mu     sync.Mutex
 	nodes  []*Node // those that were started and have not been killed
@@ -43,9 +45,11 @@ type Spec struct {
 	Flags    []string `json:"-"` // more for `driftwood node`
 }
 
-// Open founds a network in dir, or takes up the one that is there. program is the driftwood executable.
+// Open makes a network's authority in dir, or takes up the one that is there. program is the driftwood executable.
 func Open(ctx context.Context, program, dir string) (*Network, error) {
 	n := &Network{program: program, dir: dir}
+	_, err := os.Stat(filepath.Join(dir, "nodes"))
+	n.unfounded.Store(err != nil)
 	if _, err := os.Stat(n.AuthorityDir()); err == nil {
 		return n, nil
 	}
@@ -87,7 +91,7 @@ func (n *Network) Add(ctx context.Context, spec Spec) (*Node, error) {
 	return node, nil
 }
 
-// enrol gives a node its folder and credential, unless it has them.
+// enrol gives a node its folder and credential, unless it has them. The first that is enrolled founds the network.
 func (n *Network) enrol(ctx context.Context, node *Node) error {
 	if _, err := os.Stat(node.CredentialFile()); err == nil {
 		return nil
@@ -98,6 +102,11 @@ func (n *Network) enrol(ctx context.Context, node *Node) error {
 	saved, _ := json.Marshal(node.Spec) // strings and flags always encode
 	if err := os.WriteFile(filepath.Join(node.Dir, "spec.json"), saved, 0o600); err != nil {
 		return err
+	}
+	if n.unfounded.CompareAndSwap(true, false) {
+		if err := n.authority(ctx, "found", n.AuthorityDir(), "--data", node.DataDir()); err != nil {
+			return err
+		}
 	}
 	return n.authority(ctx, "issue", n.AuthorityDir(), "--campus", node.Campus, "--out", node.CredentialFile())
 }

@@ -11,7 +11,7 @@ import (
 // Issuer is the private key of a network's authority.
 type Issuer ed25519.PrivateKey
 
-// NewIssuer founds a network.
+// NewIssuer makes a new network's key.
 func NewIssuer() Issuer { return Issuer(NewKey()) }
 
 // NewKey makes a private key.

@@ -3,6 +3,8 @@ package member
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"driftwood/internal/blob"
@@ -19,14 +21,19 @@ const (
 	Revoke OrderKind = 1 + iota
 	// Takedown erases a blob for good.
 	Takedown
-	// WriteOff says that the nodes that are missing now will not come back.
+	// WriteOff says that some machines, as they were at the order's date, will not come back.
 	WriteOff
+	// Found lets the node that has it in its data folder begin the network. To the others it is news
+	// that this was done.
+	Found
 )
 
 const (
-	maxSubject = len(blob.Key{})
+	// maxWrittenOff is how many ids fit in one message, under one signature.
+	maxWrittenOff = 100
+	maxSubject    = 8 * maxWrittenOff
 	// MaxOrder is the most that Order.Write appends.
-	MaxOrder = 1 + 8 + 1 + maxSubject + len(Signature{})
+	MaxOrder = 1 + 8 + 2 + maxSubject + len(Signature{})
 )
 
 // Order is the authority's word to every node. Kinds that this version does not know have the same
@@ -48,7 +55,28 @@ func Revocation(id ring.ID) Order {
 // TakedownOf is the order, not yet signed, to erase a blob.
 func TakedownOf(key blob.Key) Order { return Order{Kind: Takedown, subject: string(key[:])} }
 
-// Node is whom a Revoke expels.
+// WriteOffsOf are the orders, not yet signed, that give these machines up for lost.
+func WriteOffsOf(ids []ring.ID) (orders []Order) {
+	for some := range slices.Chunk(ids, maxWrittenOff) {
+		var w wire.Writer
+		for _, id := range some {
+			w.U64(uint64(id))
+		}
+		orders = append(orders, Order{Kind: WriteOff, subject: string(w)})
+	}
+	return orders
+}
+
+// Nodes are those that a WriteOff gives up.
+func (o Order) Nodes() (ids []ring.ID) {
+	r := wire.NewReader([]byte(o.subject))
+	for range len(o.subject) / 8 {
+		ids = append(ids, ring.ID(r.U64()))
+	}
+	return ids
+}
+
+// Node is whom a Revoke expels, or the first that a WriteOff gives up.
 func (o Order) Node() ring.ID { return ring.ID(wire.NewReader([]byte(o.subject)).U64()) }
 
 // Key is what a Takedown erases.
@@ -68,13 +96,15 @@ func (o Order) String() string {
 	case Takedown:
 		return "takedown " + o.Key().String()
 	case WriteOff:
-		return "write-off " + o.Time().Format("20060102T150405.000Z")
+		return "write-off " + strings.Trim(fmt.Sprint(o.Nodes()), "[]")
+	case Found:
+		return "found"
 	default:
 		return fmt.Sprintf("kind-%d %x", o.Kind, o.subject)
 	}
 }
 
-// Write appends 74 bytes and the subject.
+// Write appends 74 or 75 bytes and the subject.
 func (o Order) Write(w *wire.Writer) {
 	o.writeClaims(w)
 	w.Raw(o.Signature[:])

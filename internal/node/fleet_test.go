@@ -25,9 +25,10 @@ const patience = 2 * time.Minute
 // fleet is nodes in this process, with real sockets on loopback and disks that can crash.
 type fleet struct {
 	*testing.T
-	issuer member.Issuer
-	ip     netip.Addr
-	nodes  []*Node
+	issuer  member.Issuer
+	ip      netip.Addr
+	nodes   []*Node
+	founded bool
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -39,7 +40,7 @@ func newLoneFleet(t *testing.T) *fleet {
 	return &fleet{T: t, issuer: member.NewIssuer(), ip: netip.MustParseAddr("127.0.0.1")}
 }
 
-// config describes a new member, which joins through all that run.
+// config describes a new member, which joins through all that run. The first one founds the network.
 func (f *fleet) config() Config {
 	config := Config{
 		Credential: f.issuer.Issue(member.Terms{Campus: fmt.Sprint("campus-", len(f.nodes)%4), MayPublish: true, MayStore: true}),
@@ -49,7 +50,17 @@ func (f *fleet) config() Config {
 	for _, n := range f.nodes {
 		config.Join = append(config.Join, n.sockets.main.Addr())
 	}
+	if !f.founded {
+		f.prepare(config.Disk)
+	}
 	return config
+}
+
+func (f *fleet) prepare(folder vfs.FS) {
+	f.founded = true
+	if err := Prepare(folder, f.issuer.Order(member.Order{Kind: member.Found}, time.Now())); err != nil {
+		f.Fatal(err)
+	}
 }
 
 func (f *fleet) start(config Config) *Node {

@@ -12,6 +12,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
 )
 
 // The test is not parallel, since it measures the whole process's heap. The disks are real for the same reason.
@@ -23,6 +24,10 @@ func TestMemoryStaysBoundedUnderManyOfTheLargestTransfers(t *testing.T) {
 	for range 4 {
 		config := f.config()
 		config.Disk, config.DataDir, config.CacheSize = nil, t.TempDir(), 0
+		if len(f.nodes) == 0 {
+			folder, _ := vfs.OS(config.DataDir)
+			f.prepare(folder)
+		}
 		if len(f.nodes) == 3 {
 			config.StoreSize = 0 // so that its gets cross the network
 		}

@@ -37,7 +37,7 @@ type Config struct {
 	DataDir string
 	// Listen may have port 0, and an unspecified address. Advertise is optional.
 	Listen, Advertise netip.AddrPort
-	// Join names members to start from. With none, and none remembered, the node founds a ring.
+	// Join names members to start from. With none, and none remembered, the node waits to be found.
 	Join []netip.AddrPort
 	// AlwaysOn is the operator's hint that this is a lab machine.
 	AlwaysOn bool
@@ -87,6 +87,7 @@ type Node struct {
 	resting  string // why
 	draining bool
 	started  peer.Time
+	founded  bool // it has seen the order that founded the network
 	revoked  bool // it has seen the order that expels it
 }
 
@@ -118,7 +119,7 @@ func Start(config Config) (*Node, error) {
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
 	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered) })
 	if err != nil {
-		err = fmt.Errorf("cannot read the journal in %s: %w", config.DataDir, err)
+		err = fmt.Errorf("cannot start from the data folder %s: %w", config.DataDir, err)
 		return nil, errors.Join(err, n.sockets.close(), n.folder.close())
 	}
 	n.stopping, n.stop = context.WithCancel(context.Background())
@@ -161,12 +162,20 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		n.replica.Stored(key)
 		blank = false
 	}
-	// A founder vouches that nothing was ever put. Any trace of an earlier life forbids that.
-	founder := blank && len(n.config.Join) == 0 && len(remembered.Members) == 0
+	founding, err := readFounding(n.folder.fs, credential)
+	if err != nil {
+		return err
+	}
+	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
 	n.replica.Start(now, replica.Boot{Founder: founder, Damaged: damaged, Stable: remembered.Uptime.Stable})
 	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses})
 	if err := n.startOrders(now, founder); err != nil {
 		return err
+	}
+	if founding != nil {
+		if err := n.spendFounding(now, *founding, founder); err != nil {
+			return err
+		}
 	}
 	n.mux.Attach(mux.Replica, n.orders.Guard(n.replica))
 	n.mux.Attach(mux.Orders, n.orders)

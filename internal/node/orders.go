@@ -34,7 +34,7 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 	network := n.config.Credential.Network
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.orders = orders.New(now, orders.Config{
-		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(), Wall: n.link.Wall,
+		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(),
 		Partner: n.overlay.RandomMember, Founder: founder, Keep: n.orderFile.keep, Obey: n.obey,
 	})
 	var sound [][]byte
@@ -61,8 +61,11 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.shelf.Ban(order.Key())
 		n.replica.Ban(order.Key())
 	case member.WriteOff:
-		n.log.Info("giving up the missing nodes for lost, on the authority's order")
-		n.replica.WriteOff(now)
+		for _, id := range order.Nodes() {
+			n.replica.WriteOff(now, id, order.Time())
+		}
+	case member.Found:
+		n.founded = true
 	}
 }
 

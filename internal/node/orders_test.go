@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 func (f *fleet) order(order member.Order) {
@@ -61,14 +62,16 @@ func TestAWriteOffEndsTheDoubtAboutAbsentKeys(t *testing.T) {
 	f, absent := newFleet(t).grow(8), randomBlob(10)
 	f.expectGet(f.nodes[0], absent, client.ErrNotFound)
 	f.put(f.nodes[0], randomBlob(10))
+	var gone []ring.ID
 	for _, n := range slices.Clone(f.nodes[:5]) { // the founder too, so no roster is left whole
+		gone = append(gone, n.config.Credential.ID)
 		f.cutPower(n)
 	}
 	f.eventually(f.checkRing)
 	if err := getOnce(f.nodes[0], blob.KeyOf(absent)); !isRetryLater(err) {
 		t.Fatalf("before the order: %v", err)
 	}
-	f.order(member.Order{Kind: member.WriteOff})
+	f.order(member.WriteOffsOf(gone)[0])
 	f.expectGet(f.nodes[0], absent, client.ErrNotFound)
 }
 

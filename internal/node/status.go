@@ -35,6 +35,9 @@ func (n *Node) Status() (status client.Status) {
 			Population:   int(math.Round(ring.Population)),
 			Repaired:     client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
 		}
+		for _, id := range n.replica.Missing() {
+			status.Missing = append(status.Missing, id.String())
+		}
 		for _, t := range n.troubles(now) {
 			status.Warnings, status.Troubles = append(status.Warnings, t.advice), append(status.Troubles, t.code)
 		}
@@ -89,6 +92,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("refused", "other nodes refuse this one: %v", link.Refusal)
 	} else if !n.overlay.Ready() && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
+	} else if !n.founded && now-n.started > joinPatience {
+		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+
+			"empty its data folder, run `driftwood authority found DIR --data FOLDER` and start it; if not, give this node a --join")
 	}
 	if ahead := n.link.Stats().ClockAhead; ahead.Abs() > clockSlack {
 		add("clock", "this machine's clock is %v off the others', which slows gets down: turn on network time", ahead.Abs())

@@ -52,7 +52,7 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 	shared, all := g.book.shared(a.ladder), g.book.orders
 	start := min(max(shared, a.from), len(all))
-	end := min(start+pageSize, len(all))
+	end := start + fitting(all[start:])
 	g.config.Sender.Send(now, asker, page{
 		nonce: a.nonce, informed: g.Informed(now), length: len(all), digest: g.book.digest(len(all)),
 		next: end, orders: all[start:end],

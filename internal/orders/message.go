@@ -13,7 +13,9 @@ const (
 	kindPage = 2
 
 	pageHeader = 1 + 4 + 1 + 3 + 4 + 3 + 1
-	pageSize   = (peer.MaxMessage - pageHeader) / member.MaxOrder
+	// pageRoom holds the largest order, or ten revocations.
+	pageRoom      = peer.MaxMessage - pageHeader
+	maxPageOrders = pageRoom / len(member.Signature{})
 )
 
 // ask says what the asker has, and so asks for the rest.
@@ -52,6 +54,17 @@ type page struct {
 	orders   []member.Order
 }
 
+// fitting counts how many of the first orders one page holds.
+func fitting(orders []member.Order) int {
+	var w wire.Writer
+	for i, o := range orders {
+		if o.Write(&w); len(w) > pageRoom {
+			return i
+		}
+	}
+	return len(orders)
+}
+
 func (p page) encode() []byte {
 	w := wire.Writer{kindPage}
 	w.U32(p.nonce)
@@ -70,7 +83,7 @@ func readPage(r *wire.Reader) (p page) {
 	p.nonce = r.U32()
 	r.Flags(&p.informed)
 	p.length, p.digest, p.next = readIndex(r), r.U32(), readIndex(r)
-	for range r.Count(pageSize) {
+	for range r.Count(maxPageOrders) {
 		p.orders = append(p.orders, member.ReadOrder(r))
 	}
 	return p

@@ -35,7 +35,7 @@ const (
 	// witnessTime is how long a node looks for the others after the first, as there may be none.
 	witnessTime = 2 * eagerPeriod
 	// settleTime is how long a node looks for an informed partner once it hears anybody at all.
-	// There is none after a power cut of everybody, or among nodes of a version without orders.
+	// There is none after a power cut of everybody.
 	settleTime = 2 * time.Second
 	// offlineAfter is how long a node tries to catch up before it concludes that it has no network.
 	offlineAfter = 3 * time.Second
@@ -43,10 +43,6 @@ const (
 	// askLife and maxAsks bound the exchanges under way. A node seldom has more than two.
 	askLife = 2 * time.Second
 	maxAsks = 16
-
-	// writeOffWindow is how near its own date a write-off must arrive. It speaks of the nodes that were
-	// missing then; obeyed during some later partition, it would give up nodes that are alive.
-	writeOffWindow = 5 * time.Minute
 )
 
 // Config joins a Gossip to its surroundings.
@@ -54,15 +50,14 @@ type Config struct {
 	Network member.Network
 	Sender  peer.Sender
 	Rand    *rand.Rand
-	Wall    func(now peer.Time) time.Time
 	// Partner draws a live member. It is cheapest if the link has a session with it.
 	Partner func() (peer.Info, bool)
-	// Founder says that the node starts a new ring, so there is nothing that it can have missed.
+	// Founder says that the node starts a new network, so there is nothing that it can have missed.
 	Founder bool
 
 	// Keep is given each new order, to hand to Restore after a restart. If it is lost it is learnt again.
 	Keep func(member.Order)
-	// Obey is called once for each order that is in force.
+	// Obey is called once in each run for each order, however old.
 	Obey func(now peer.Time, order member.Order)
 }
 
@@ -93,7 +88,7 @@ func New(now peer.Time, config Config) *Gossip {
 
 // Restore takes back a genuine order from an earlier run.
 func (g *Gossip) Restore(now peer.Time, order member.Order) {
-	if g.book.add(order) && order.Kind != member.WriteOff {
+	if g.book.add(order) {
 		g.config.Obey(now, order)
 	}
 }
@@ -107,9 +102,7 @@ func (g *Gossip) Submit(now peer.Time, order member.Order) bool {
 		return false
 	}
 	g.config.Keep(order)
-	if order.Kind != member.WriteOff || g.config.Wall(now).Sub(order.Time()).Abs() <= writeOffWindow {
-		g.config.Obey(now, order)
-	}
+	g.config.Obey(now, order)
 	if g.informed || g.alone { // What a node learns in catching up is news to nobody else.
 		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, now)
 	}

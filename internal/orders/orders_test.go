@@ -63,7 +63,7 @@ func (n *node) start(founder bool) {
 	f := n.fleet
 	n.obeyed = nil
 	n.Gossip = New(f.now, Config{
-		Network: issuer.Network(), Sender: n, Rand: f.dice, Wall: fake.Wall, Founder: founder,
+		Network: issuer.Network(), Sender: n, Rand: f.dice, Founder: founder,
 		Partner: func() (peer.Info, bool) {
 			others := len(f.nodes) - 1
 			id := (int(n.id) + 1 + f.dice.IntN(max(others, 1))) % len(f.nodes)
@@ -249,21 +249,6 @@ func TestAGuardedLayerHearsNothingUntilTheSpeakersHaveGivenTheNews(t *testing.T)
 	}
 }
 
-func TestTheFirstNodeToBeUpgradedIsNotDeafToPeersThatKnowNoOrders(t *testing.T) {
-	f := newFleet(5)
-	n := f.nodes[0]
-	n.start(false)
-	n.cutOff = true // as far as orders go
-	var layer listener
-	for range 100 {
-		n.Guard(&layer).Receive(f.now, peer.Identity{Contact: peer.Contact{ID: 1}}, nil)
-		f.run(time.Second)
-	}
-	if layer.heard < 97 {
-		t.Errorf("heard %d of 100 messages", layer.heard)
-	}
-}
-
 func TestAfterAPowerCutOfEverybodyTheNodesSettle(t *testing.T) {
 	f := newFleet(10)
 	f.nodes[3].Submit(f.now, f.sign(member.Revocation(7)))
@@ -308,7 +293,7 @@ func TestANewcomerFetchesALongBookAboutOnce(t *testing.T) {
 	f.loss = 0.01
 	newcomer := f.add()
 	took := f.await(t, 20*time.Second, f.informed)
-	if t.Log(newcomer.bytes, "bytes in", took); newcomer.Len() != count || newcomer.bytes > 2*count*member.MaxOrder {
+	if t.Log(newcomer.bytes, "bytes in", took); newcomer.Len() != count || newcomer.bytes > 2*count*len(newcomer.kept[0].Marshal()) {
 		t.Errorf("it has %d orders", newcomer.Len())
 	}
 }
@@ -334,20 +319,32 @@ func TestOnlyTheAuthorityCanGiveAnOrder(t *testing.T) {
 	}
 }
 
-func TestAWriteOffIsObeyedOnceAndOnlyNearItsDate(t *testing.T) {
-	f := newFleet(5)
-	sleeper, restarted := f.nodes[3], f.nodes[4]
+func TestACampusIsWrittenOffEverywhereInSecondsAndAgainAfterARestart(t *testing.T) {
+	f := newFleet(1000)
+	f.loss = 0.01
+	sleeper := f.nodes[3]
 	sleeper.asleep = true
-	order := f.sign(member.Order{Kind: member.WriteOff})
-	f.nodes[0].Submit(f.now, order)
-	f.await(t, 10*time.Second, obeyed(1))
-	restarted.start(false)
-	restarted.Submit(f.now, order)
-	f.run(writeOffWindow)
+	var gone []ring.ID
+	for id := range ring.ID(750) {
+		gone = append(gone, 5000+id)
+	}
+	orders := member.WriteOffsOf(gone)
+	for _, order := range orders {
+		f.nodes[0].Submit(f.now, f.sign(order))
+	}
+	t.Log("after", f.await(t, 15*time.Second, obeyed(len(orders))))
+	f.run(10 * time.Minute)
 	sleeper.asleep = false
-	f.await(t, 10*time.Second, func(n *node) bool { return n.Len() == 1 })
-	if len(sleeper.obeyed)+len(restarted.obeyed) > 0 {
-		t.Errorf("obeyed %v late, and %v again", sleeper.obeyed, restarted.obeyed)
+	f.nodes[4].start(false)
+	f.await(t, 10*time.Second, obeyed(len(orders)))
+	for _, n := range f.nodes {
+		var named []ring.ID
+		for _, order := range n.obeyed {
+			named = append(named, order.Nodes()...)
+		}
+		if slices.Sort(named); !slices.Equal(named, gone) {
+			t.Fatalf("node %d wrote off %d machines", n.id, len(named))
+		}
 	}
 }
 

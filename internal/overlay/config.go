@@ -13,7 +13,7 @@ import (
 // one buys little but traffic (journal/round-length.md).
 const DefaultRound = 2 * time.Second
 
-// Config is what a node starts from. With neither Join nor Remembered it founds a ring.
+// Config is what a node starts from. With neither Join nor Remembered it is a ring of one, and waits to be found.
 //
 // There is no incarnation number: a peer's own word always overrides hearsay, so a restart needs
 // neither a disk nor a right clock.

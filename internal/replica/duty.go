@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/replica/ledger"
 	"driftwood/internal/replica/placement"
+	"driftwood/internal/ring"
 )
 
 // duty is this node's place among the keepers, as its view of them has it.
@@ -22,6 +23,8 @@ type duty struct {
 	scarceFrom peer.Time // since when the view has said so, or zero
 	stayUntil  peer.Time // it will not resign before
 	stay       time.Duration
+
+	seen map[ring.ID]bool // the keepers that the view has had
 
 	version   uint64 // of the view that the stretches come from
 	changedAt peer.Time
@@ -101,6 +104,7 @@ func (n *Node) scarcePatience() time.Duration {
 func (n *Node) redrawStretches(now peer.Time) {
 	d := &n.duty
 	d.version = n.Overlay.KeepersVersion()
+	d.noteKeepers(n.Overlay.Keepers())
 	var stretches placement.Stretches
 	if d.role.Keeper {
 		stretches = placement.StretchesOf(n.Overlay.Keepers(), n.Self.ID)

@@ -190,7 +190,7 @@ func (p *poll) doubt() string {
 	case len(p.answered) < placement.AckCopies:
 		return "fewer than three of the machines that keep this key can be reached"
 	case p.merged.Empty():
-		return "no machine in reach knows who keeps this key (was the network's first node started without --join?)"
+		return "no machine in reach knows who keeps this key (was the network founded? `driftwood status` tells)"
 	}
 	return "too many of the machines that keep this key are out of reach or still catching up"
 }

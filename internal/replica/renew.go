@@ -48,10 +48,6 @@ const (
 	orderInForce = time.Minute
 )
 
-// WriteOff acts on the operator's word that the nodes which are missing now will not come back.
-// If that is wrong, a blob that only they know of is reported as not found until they do.
-func (n *Node) WriteOff(now peer.Time) { n.writeOffUntil = now + orderInForce }
-
 // A docket is slices on which the clerk and all its correspondents each have one standing.
 type docket struct {
 	span      placement.Span

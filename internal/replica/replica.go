@@ -111,7 +111,7 @@ func (n *Node) Lost(now peer.Time, key blob.Key) {
 
 // Boot is what the host knows at the start.
 type Boot struct {
-	Founder bool // it has no member to join and remembers none
+	Founder bool // the authority has named it the network's first node, and its disk is blank
 	Damaged bool // the journal was damaged, so Restore may have missed synced records
 	Stable  bool // see SetStable
 }

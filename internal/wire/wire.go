@@ -64,8 +64,7 @@ func NewReader(message []byte) *Reader { return &Reader{rest: message} }
 // OK reports whether every field so far was there and made sense.
 func (r *Reader) OK() bool { return !r.failed }
 
-// More reports whether bytes are left. A field that was added to a message must be read only if so,
-// or the messages of nodes that have not been upgraded become malformed.
+// More reports whether bytes are left. An optional last field is read only if so.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
 // Fail marks the message as malformed.

@@ -20,6 +20,7 @@ import (
 func TestMain(m *testing.M) {
 	flag := func(name string) string { return os.Args[slices.Index(os.Args, name)+1] }
 	switch {
+	case slices.Contains(os.Args, "found"):
 	case slices.Contains(os.Args, "issue"):
 		var id [8]byte
 		rand.Read(id[:])

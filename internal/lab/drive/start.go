@@ -48,7 +48,7 @@ func (d *driver) start(r *rand.Rand, n *fleet.Node) error {
 }
 
 // boot starts this host's first nodes, evenly over the scenario's boot time.
-// Door 0 founds the ring, and the other doors join it.
+// Door 0 founds the network, and the other doors join it.
 func (d *driver) boot() {
 	for i := range d.Nodes() {
 		campus, alwaysOn := d.Place(i)
@@ -58,6 +58,9 @@ func (d *driver) boot() {
 			case !d.sleepUntil(d.Fleet.Boot.Duration() * time.Duration(i*d.Hosts+d.Host) / time.Duration(d.Fleet.Nodes)):
 				return nil
 			case i == 0 && d.Host == 0:
+				if err := d.fleet.Found(d.ctx, n); err != nil {
+					return err
+				}
 				return d.fleet.Start(d.ctx, n, nil)
 			case d.isDoor(n):
 				return d.fleet.Start(d.ctx, n, []netip.AddrPort{d.door(0)})

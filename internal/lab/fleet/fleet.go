@@ -184,6 +184,21 @@ func (f *Fleet) note(kind record.Kind, n *Node) {
 	f.Record(record.Entry{Kind: kind, At: f.Now(), Node: n.Index})
 }
 
+// Found makes n, which has yet to start, the network's first node. An authority allows that once.
+func (f *Fleet) Found(ctx context.Context, n *Node) error {
+	return f.authority(ctx, "found", "--data", f.path(n, "data"))
+}
+
+func (f *Fleet) authority(ctx context.Context, command string, flags ...string) error {
+	f.issuing.Lock()
+	defer f.issuing.Unlock()
+	out, err := exec.CommandContext(ctx, f.Program, append([]string{"authority", command, f.Authority}, flags...)...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("authority %s: %w: %s", command, err, out)
+	}
+	return nil
+}
+
 // issue gives n its credential, unless it has one from an earlier start.
 func (f *Fleet) issue(ctx context.Context, n *Node) error {
 	file := f.path(n, "credential")
@@ -193,12 +208,8 @@ func (f *Fleet) issue(ctx context.Context, n *Node) error {
 	if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
 		return err
 	}
-	f.issuing.Lock()
-	out, err := exec.CommandContext(ctx, f.Program, "authority", "issue", f.Authority,
-		"--campus", fmt.Sprintf("campus-%d", n.Campus), "--out", file).CombinedOutput()
-	f.issuing.Unlock()
-	if err != nil {
-		return fmt.Errorf("authority issue: %w: %s", err, out)
+	if err := f.authority(ctx, "issue", "--campus", fmt.Sprintf("campus-%d", n.Campus), "--out", file); err != nil {
+		return err
 	}
 	return syncFile(file) // a power cut is to test the node's writes, not the lab's
 }

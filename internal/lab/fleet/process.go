@@ -25,7 +25,7 @@ type process struct {
 	gone   chan struct{}
 }
 
-// Start runs n, which founds the ring if it is to join nobody, and ends its claim.
+// Start runs n, and ends its claim.
 func (f *Fleet) Start(ctx context.Context, n *Node, join []netip.AddrPort) error {
 	if err := f.issue(ctx, n); err != nil {
 		return err

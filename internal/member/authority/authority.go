@@ -5,7 +5,7 @@
 //	members.log      a line for each certificate, for the operator to search
 //	invitations/X/   the terms of an invitation, and a file for each time that it was used
 //	members/ID       the invitation that a member came by
-//	orders/          every order that was signed
+//	orders/          every order that was signed, the founding among them
 //
 // Any number of processes may use one folder at once. They need no lock, since a file is either
 // created whole by exactly one of them, or appended to a line at a time.
@@ -19,16 +19,22 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 const (
 	keyFile = "authority.key"
 	keyType = "DRIFTWOOD AUTHORITY KEY 1"
+
+	logFile   = "members.log"
+	logFormat = "%s node=%s campus=%q publish=%t store=%t" // the start of each line
 )
 
 // Authority admits members to one network.
@@ -37,7 +43,7 @@ type Authority struct {
 	issuer member.Issuer
 }
 
-// Init founds a network in dir. It never replaces one.
+// Init makes a network's key in dir. It never replaces one.
 func Init(dir string) (*Authority, error) {
 	issuer := member.NewIssuer()
 	text := pem.EncodeToMemory(&pem.Block{Type: keyType, Bytes: ed25519.PrivateKey(issuer).Seed()})
@@ -46,17 +52,17 @@ func Init(dir string) (*Authority, error) {
 		return nil, fmt.Errorf("%s already holds a network: issue credentials from it, or name another folder", dir)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("cannot found a network in %s: %w", dir, err)
+		return nil, fmt.Errorf("cannot make a network's key in %s: %w", dir, err)
 	}
 	return &Authority{dir: dir, issuer: issuer}, nil
 }
 
-// Open takes up the network that Init founded in dir.
+// Open takes up the network that Init made in dir.
 func Open(dir string) (*Authority, error) {
 	path := filepath.Join(dir, keyFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s holds no network: found one with `driftwood authority init %s`", dir, dir)
+		return nil, fmt.Errorf("%s holds no network: make one with `driftwood authority init %s`", dir, dir)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the authority's key: %w", err)
@@ -96,10 +102,28 @@ func (a *Authority) registerCampus(name string) error {
 	return nil
 }
 
+// MayStoreOn lists the members of a campus that were ever given the right to store.
+func (a *Authority) MayStoreOn(campus string) (ids []ring.ID, err error) {
+	text, err := os.ReadFile(filepath.Join(a.dir, logFile))
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the list of members: %w", err)
+	}
+	for line := range strings.Lines(string(text)) {
+		var date, node string
+		var terms member.Terms
+		_, lineErr := fmt.Sscanf(line, logFormat, &date, &node, &terms.Campus, &terms.MayPublish, &terms.MayStore)
+		if id, err := ring.ParseID(node); lineErr == nil && err == nil && terms.Campus == campus && terms.MayStore {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil // each renewal has a line
+}
+
 func (a *Authority) log(c member.Certificate, how string) error {
-	file, err := os.OpenFile(filepath.Join(a.dir, "members.log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(a.dir, logFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = fmt.Fprintf(file, "%s node=%s campus=%q publish=%t store=%t expires=%s %s\n",
+		_, err = fmt.Fprintf(file, logFormat+" expires=%s %s\n",
 			time.Now().UTC().Format(time.RFC3339), c.ID, c.Campus, c.MayPublish, c.MayStore, c.Expires, how)
 		err = errors.Join(err, file.Close())
 	}

@@ -29,8 +29,28 @@ func (a *Authority) Order(order member.Order, now time.Time) (member.Order, erro
 	return order, nil
 }
 
+// Found signs the order that founds the network, and has deliver put it where the first node will find
+// it. Once that has succeeded it never does so again. A deliver that fails must leave no trace of the order.
+func (a *Authority) Found(now time.Time, deliver func(member.Order) error) error {
+	order := a.issuer.Order(member.Order{Kind: member.Found}, now)
+	path := a.orderPath(order)
+	if err := keyfile.Create(path, order.Marshal()); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("network %v has been founded, and a second founding would deny its blobs: start further nodes with --join", a.Network())
+	} else if err != nil {
+		return fmt.Errorf("cannot record the founding: %w", err)
+	}
+	if err := deliver(order); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
 func (a *Authority) orderPath(order member.Order) string {
-	return filepath.Join(a.dir, "orders", strings.ReplaceAll(order.String(), " ", "-"))
+	name := strings.ReplaceAll(order.String(), " ", "-")
+	if order.Kind == member.WriteOff { // a machine may come back, and be written off again
+		name = fmt.Sprintf("write-off-%s-%v", order.Time().Format("20060102T150405.000Z"), order.Node())
+	}
+	return filepath.Join(a.dir, "orders", name)
 }
 
 // createOrRead returns the content of the file, which is the given one unless there was one already.

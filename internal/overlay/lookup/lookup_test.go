@@ -168,15 +168,6 @@ func TestCopiesOfAQueryDieWithTheirLookup(t *testing.T) {
 	second.expectSentTo(t, 1)
 }
 
-func TestAQueryFromAVersionWithoutAgesIsForwarded(t *testing.T) {
-	r := newRig()
-	r.receive(50, gossip.Query, func(w *wire.Writer) {
-		(&query{id: 1, origin: info(50).Contact}).write(w)
-		*w = (*w)[:len(*w)-1]
-	})
-	r.expectSentTo(t, 1)
-}
-
 func TestRetriesAreBoundedWhenNobodyAcknowledges(t *testing.T) {
 	const lookups = 200
 	r := newRig()

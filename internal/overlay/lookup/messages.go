@@ -51,9 +51,7 @@ func readQuery(r *wire.Reader) (q query, ok bool) {
 	q.origin = peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}
 	q.originCampus = peer.Campus(r.U16())
 	q.dead = gossip.ReadIDs(r, maxDead)
-	if r.More() { // older versions send none
-		q.age = time.Duration(r.U8()) * ageUnit
-	}
+	q.age = time.Duration(r.U8()) * ageUnit
 	return q, r.OK() && q.origin.ID != 0 && q.hops <= maxHops
 }
 

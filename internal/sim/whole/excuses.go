@@ -47,7 +47,8 @@ func (w *World) OrderWriteOff() {
 	w.Tell("the operator orders a write-off")
 	w.history.ordered = true
 	for _, m := range w.Select((*Machine).Running) {
-		m.Process.Do(m.Process.Replica.WriteOff)
+		storage := m.Process.Replica
+		m.Process.Do(func(now peer.Time) { storage.WriteOff(now, 0, storage.Wall(now)) })
 	}
 }
 
