@@ -28,8 +28,8 @@ const (
 )
 
 const (
-	// version rises when a mixed network could give a wrong answer.
-	version = 3
+	// version rises when a mixed network could give a wrong answer. Nodes of version 1 say not-found without asking the annex.
+	version = 2
 
 	headSize = 1 + 4
 
