@@ -68,6 +68,7 @@ func TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks(t *testing.T) 
 }
 
 func TestAFounderThatLosesItsDiskOrItsJournalDoesNotFoundAgain(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*vfs.Mem) *vfs.Mem{
 		"emptied":         func(*vfs.Mem) *vfs.Mem { return vfs.NewMem(1 << 40) },
 		"journal deleted": func(m *vfs.Mem) *vfs.Mem { m.Remove(journalFile); m.Remove(memoryFile); return m },
