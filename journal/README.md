@@ -15,6 +15,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [lookup-tail.md](lookup-tail.md) | The slowest 1% of lookups. |
 | [keeper-view.md](keeper-view.md) | Knowing the nodes that store. |
 | [guests.md](guests.md) | Finding out that one is behind NAT. |
+| [clones.md](clones.md) | One credential on many machines. |
 | [link.md](link.md) | Authenticating every datagram inside 5 KB/s. |
 | **Storage** | |
 | [placement.md](placement.md) | Why not three successors. |

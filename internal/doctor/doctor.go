@@ -56,7 +56,7 @@ const (
 
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
-	"refused": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk",
+	"refused": "credential", "cloned": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk",
 	"unreachable": "reachability", "alone": "ring", "unfounded": "ring",
 }
 

@@ -204,12 +204,12 @@ func TestALabOfClonesKeepsItsSessions(t *testing.T) {
 func TestOnePeerAtManyAddressesCannotFillTheTable(t *testing.T) {
 	w := newFakeWorld(t)
 	a, b := w.pair()
-	for range 100 {
-		w.now += time.Second
+	for range 300 {
+		w.now += time.Second / 4
 		w.start(a.credential).say(b, "hello")
 		w.settle()
 	}
-	if s := b.Stats(); s.Handshakes != 100 || s.Sessions > 32 {
+	if s := b.Stats(); s.Handshakes != 300 || s.Sessions > 128 {
 		t.Errorf("it has cost %+v", s)
 	}
 }

@@ -17,7 +17,7 @@ const (
 	evictionSample = 8
 	// maxPerProcess allows for both sides calling at once. maxPerPeer allows for a lab of machines that were
 	// cloned with their credential, and keeps one member from filling the table.
-	maxPerProcess, maxPerPeer = 2, 32
+	maxPerProcess, maxPerPeer = 2, 128
 )
 
 // slot is a place in the table, counted from 1. Zero is no place.

@@ -108,7 +108,13 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if n.config.AlwaysOn && !n.config.Credential.MayStore {
 		add("rights", "this always-on node may not store, so it keeps no copies: ask the network's operator for a credential that may (`authority invite --store`)")
 	}
-	if n.config.AlwaysOn && n.overlay.Guest() {
+	const cure = "give each machine a credential of its own, and an empty data folder"
+	if clones := n.overlay.Clones(); n.overlay.SetAside() {
+		add("cloned", "this node's credential is in use on another machine, so this one keeps no copies: %s", cure)
+	} else if len(clones) > 0 {
+		add("cloned", "this node's credential is also in use at %v (%d in all): %s", clones[:min(len(clones), 3)], len(clones), cure)
+	}
+	if n.config.AlwaysOn && n.overlay.Guest() && !n.overlay.SetAside() {
 		add("unreachable", "others cannot dial this always-on node, so it keeps no copies: open its port in the firewall, or set --advertise")
 	}
 	return found

@@ -3,8 +3,9 @@
 //	sampling   a stream of random members, which feeds
 //	topology   T-Man, which pulls successors, predecessors and fingers toward correct, over which
 //	lookup     routes a key to its owner.
-//	keepers    is a second T-Man view, of the members that store blobs, and
-//	reach      decides whether the node has a place on the ring at all.
+//	keepers    is a second T-Man view, of the members that store blobs,
+//	reach      decides whether the node has a place on the ring at all, and
+//	clones     whether another process with its credential has the better claim to that place.
 //
 // This package joins them into one peer.Layer, and holds what a round does.
 package overlay
@@ -12,8 +13,10 @@ package overlay
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
+	"driftwood/internal/overlay/clones"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/overlay/keepers"
 	"driftwood/internal/overlay/lookup"
@@ -37,6 +40,7 @@ type Overlay struct {
 	router    *lookup.Router
 	keepers   *keepers.Keepers
 	reach     *reach.Tester
+	clones    *clones.Watch
 
 	role      peer.Role // as asked for; a guest cannot keep
 	sendProbe func(netip.AddrPort, []byte)
@@ -70,6 +74,7 @@ func New(now peer.Time, config Config) *Overlay {
 	o.keepers = keepers.New(&o.port, wiring)
 	o.router = lookup.New(&o.port, o.topology, o.keepers.Window)
 	o.reach = reach.New(now, &o.port, wiring)
+	o.clones = clones.New(now, &o.port, wiring)
 	o.recall(now, config.Remembered)
 	if o.seeds.none() {
 		o.topology.Found(now)
@@ -90,8 +95,12 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		o.settle(now)
 		return
 	}
-	o.heard(now, &m)
+	if m.From.ID != o.port.Self.ID {
+		o.heard(now, &m)
+	}
 	switch m.Kind {
+	case gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer:
+		o.clones.Receive(now, &m)
 	case gossip.Shuffle, gossip.ShuffleReply:
 		o.samples.Receive(now, &m)
 	case gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply:
@@ -108,6 +117,9 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 
 // heard lets every table take the sender's own word about itself.
 func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
+	if known, ok := o.displacedBy(m); ok && known.Addr != m.From.Addr {
+		o.clones.Hint(now, m, known.Addr)
+	}
 	switch m.Standing {
 	case gossip.Member:
 		o.topology.Heard(now, m)
@@ -123,6 +135,19 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	}
 	o.keepers.Heard(now, m)
 	o.reach.Heard(now, m)
+}
+
+// displacedBy finds the entry that a message is about to overwrite or remove. A member talks to its ring
+// neighbours in every round, so they are witnesses enough. A guest may talk only to a keeper.
+func (o *Overlay) displacedBy(m *gossip.Message) (peer.Info, bool) {
+	if m.Standing == gossip.Guest && o.port.Self.Keeper {
+		list := o.keepers.Current().List
+		if i := slices.IndexFunc(list, func(k peer.Info) bool { return k.ID == m.From.ID }); i >= 0 {
+			return list[i], true
+		}
+	}
+	known, ok := o.topology.Neighbour(m.From.ID)
+	return known, ok && (m.Standing == gossip.Member || m.Standing == gossip.Guest)
 }
 
 // IsProbe picks out the datagrams that go to ReceiveProbe, and not to the link.
@@ -145,6 +170,7 @@ func (o *Overlay) Tick(now peer.Time) {
 	}
 	o.noteTime(now)
 	o.port.Alarm = peer.Never
+	o.clones.Tick(now)
 	o.reach.Tick(now)
 	o.samples.Tick(now)
 	o.topology.Tick(now)

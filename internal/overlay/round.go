@@ -124,6 +124,7 @@ func (o *Overlay) findKeepers(now peer.Time) {
 	o.lookingUp = true
 	o.router.Lookup(now, o.port.Self.ID, true, func(now peer.Time, found peer.Found) {
 		o.lookingUp = false
+		(*wiring)(o).foundSelf(now, found)
 		for _, keeper := range found.Window {
 			if gossip.Dialable(keeper.Addr) {
 				o.keepers.Offer(gossip.Descriptor{Info: keeper, Heard: now}, found.Owner.ID)

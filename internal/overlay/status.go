@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"net/netip"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
@@ -14,8 +15,14 @@ func (o *Overlay) Self() peer.Info { return o.port.Self }
 // Ready reports whether the node knows if it is a guest, and can route lookups. It never turns false again.
 func (o *Overlay) Ready() bool { return o.ready }
 
-// Guest reports whether the node has found that others cannot dial it.
+// Guest reports whether the node has no place on the ring: others cannot dial it, or it is SetAside.
 func (o *Overlay) Guest() bool { return o.port.Standing == gossip.Guest }
+
+// SetAside reports whether the node has left its place to a clone: another process with its credential.
+func (o *Overlay) SetAside() bool { return o.port.SetAside }
+
+// Clones lists the addresses at which this node's credential has lately proved to be running too.
+func (o *Overlay) Clones() []netip.AddrPort { return o.clones.Others() }
 
 // Keepers is what the node believes about the keepers around it. It is cheap, and not to be changed.
 // A keeper knows 26 on each side; any other node knows the 27 after it.
@@ -80,7 +87,7 @@ func (o *Overlay) Traffic() Traffic {
 		Ring:     sum(gossip.Ring, gossip.RingReply, gossip.Walk, gossip.WalkReply, gossip.Stranger),
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
 		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply),
-		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone),
+		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
 		Lookups:  sum(gossip.Query, gossip.QueryAck, gossip.Answer, gossip.AnswerAck),
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"driftwood/internal/ring"
 )
 
-// wiring is the overlay as its own layers see it: a gossip.Rumours and a reach.Host.
+// wiring is the overlay as its own layers see it: a gossip.Rumours, a reach.Host and a clones.Host.
 type wiring Overlay
 
 func (w *wiring) Offer(_ peer.Time, d gossip.Descriptor, from ring.ID) {
@@ -40,6 +40,28 @@ func (w *wiring) Judged(now peer.Time, standing gossip.Standing, addr netip.Addr
 		o.port.Self.Addr = addr
 		o.refresh(now)
 	}
+	o.clones.Undialable = standing == gossip.Guest
+	if !o.port.SetAside {
+		o.stand(now, standing)
+	}
+}
+
+func (w *wiring) StepAside(now peer.Time) { (*Overlay)(w).stand(now, gossip.Guest) }
+
+func (w *wiring) StepBack(now peer.Time) { w.reach.Retest(now) }
+
+func (w *wiring) LookUpSelf(now peer.Time) { w.router.Lookup(now, w.port.Self.ID, false, w.foundSelf) }
+
+// foundSelf takes the outcome of a guest's lookup of its own id, which only a clone can own.
+func (w *wiring) foundSelf(now peer.Time, found peer.Found) {
+	if found.Owner.ID == w.port.Self.ID {
+		w.clones.Suspect(now, found.Owner.Addr)
+	}
+}
+
+func (w *wiring) Mend(now peer.Time) { (*Overlay)(w).refresh(now) }
+
+func (o *Overlay) stand(now peer.Time, standing gossip.Standing) {
 	if standing == o.port.Standing {
 		return
 	}

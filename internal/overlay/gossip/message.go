@@ -35,12 +35,21 @@ const (
 	DialRelay
 	DialSent
 	DialDone
+	CloneHint
+	CloneAsk
+	CloneAnswer
 
 	Kinds // how many there are
 )
 
 func (k Kind) isReply() bool  { return k < Stranger && k%2 == 1 }
 func (k Kind) isLookup() bool { return k >= Query && k <= AnswerAck }
+
+// mayComeFrom keeps apart what clones say to each other and what other members may say. A shuffle is
+// for both, since a clone's one --join address may be its original's.
+func (k Kind) mayComeFrom(clone bool) bool {
+	return k == Shuffle || k == ShuffleReply || clone == (k == CloneAsk || k == CloneAnswer)
+}
 
 // Standing is whether others can dial a node.
 type Standing uint8
@@ -49,6 +58,7 @@ const (
 	Untested Standing = iota
 	Member            // it can be dialled, so it has a place on the ring
 	Guest             // it cannot, and is in nobody's view
+	Clone             // only in a header: a guest whose id another process has on the ring, so its word changes no view
 )
 
 // Header opens every message, so that every message is also its sender's freshest descriptor.
@@ -71,7 +81,7 @@ type Header struct {
 
 func (h *Header) write(w *wire.Writer) {
 	w.U8(uint8(h.Kind))
-	w.Flags(h.Standing == Member, h.Standing == Guest, h.Role.Keeper, h.Role.Stable,
+	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Role.Keeper, h.Role.Stable,
 		h.Old, h.Crowded, h.ReplaceMe, h.Advertised.IsValid())
 	w.U8(h.Role.Shed)
 	w.U16(h.Stamp)
@@ -90,8 +100,10 @@ func (h *Header) read(r *wire.Reader) {
 		h.Advertised = r.Addr()
 	}
 	switch {
-	case h.Kind >= Kinds, member && guest, advertised && !Dialable(h.Advertised):
+	case h.Kind >= Kinds, advertised && !Dialable(h.Advertised):
 		r.Fail()
+	case member && guest:
+		h.Standing = Clone
 	case member:
 		h.Standing = Member
 	case guest:

@@ -20,6 +20,7 @@ const (
 type Port struct {
 	Self      peer.Info
 	Standing  Standing
+	SetAside  bool // it is a guest because a clone has its place
 	Advertise netip.AddrPort
 	Started   peer.Time
 	Round     time.Duration
@@ -78,6 +79,9 @@ func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, bod
 		ReplaceMe: p.Crowding.overrun() && p.Rand.IntN(2) == 0,
 		Stamp:     stamp, SentTo: AddrHash(to.Addr, stamp), Advertised: p.Advertise,
 	}
+	if p.SetAside {
+		header.Standing = Clone
+	}
 	p.buffer = p.buffer[:0]
 	header.write(&p.buffer)
 	if body != nil {
@@ -87,11 +91,11 @@ func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, bod
 }
 
 // Open reads a message's header into m, and accounts for its bytes and its round trip.
-// It reports false for a message that is malformed, or the node's own.
+// It reports false for a message that is malformed, or not its sender's to send.
 func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Message) bool {
 	*m = Message{ReplyTo: from.Contact, Body: *wire.NewReader(message)}
 	m.Header.read(&m.Body)
-	if !m.Body.OK() || from.ID == p.Self.ID {
+	if !m.Body.OK() || !m.Kind.mayComeFrom(from.ID == p.Self.ID) {
 		return false
 	}
 	if !from.MayStore {

@@ -167,7 +167,7 @@ func (k *Keepers) Hint(now peer.Time, neighbour ring.ID) (gossip.Descriptor, boo
 // Heard takes the word of any peer that has sent a message.
 func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 	switch keeper := m.Standing == gossip.Member && m.Role.Keeper; {
-	case m.Standing == gossip.Untested:
+	case m.Standing == gossip.Untested, m.Standing == gossip.Clone:
 	case !keeper:
 		if k.view != nil || m.Kind == gossip.CopyReply {
 			k.Drop(now, m.From.ID)

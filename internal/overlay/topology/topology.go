@@ -243,6 +243,14 @@ func (t *Topology) Population() float64 {
 // Ring lists the ring view clockwise.
 func (t *Topology) Ring() []peer.Info { return t.ring.Peers() }
 
+// Neighbour finds a peer in the ring view.
+func (t *Topology) Neighbour(id ring.ID) (peer.Info, bool) {
+	if e := t.ring.verified.find(t.port.Self.ID, id); e != nil {
+		return e.Info, true
+	}
+	return peer.Info{}, false
+}
+
 // Neighbours lists the ring view, nearest first on both sides. In a small ring the two lists overlap.
 func (t *Topology) Neighbours() (successors, predecessors []peer.Info) {
 	peers := t.ring.Peers()
