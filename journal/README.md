@@ -20,6 +20,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | **Storage** | |
 | [placement.md](placement.md) | Why not three successors. |
 | [full-stores.md](full-stores.md) | Keeping four copies when the holders have no room. |
+| [founding.md](founding.md) | Founding a network once, and naming the machines of a write-off. |
 | [annex.md](annex.md) | Puts after half the fleet vanishes, and after the founder does. |
 | [forgetting.md](forgetting.md) | Dropping the names of arcs that a keeper has left. |
 | [upkeep.md](upkeep.md) | The busiest node's maintenance: what it is made of, and what is left. |

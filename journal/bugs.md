@@ -92,3 +92,6 @@
 | transport: repair took half of a pace that only clients could raise, so a fresh keeper stayed at 2 MB/s | An independent check | `TestAFreshKeeperFindsOutWhatItsLinkCanRepair` |
 | transport: each of many repairs had a share of its own, and together they took two thirds of a source's link from a client | Writing the test above | `TestManyRepairsYieldAsOne` |
 | overlay: a remembered address was tried only for the member that used to have it | An independent check | `TestAFleetRestartsWithItsAddressesDealtOutAfresh`, `TestTwoSidesOfACutMeetAgainAtEachOthersOldAddresses` |
+| node: a founder that came back with an empty disk and no `--join` founded again, and denied every blob | An independent check | `TestAFounderThatLosesItsDiskOrItsJournalDoesNotFoundAgain` |
+| api: any login on a lab machine could publish as its node, or drain it | An independent check | `TestAnotherLoginMayOnlyRead` |
+| files: any web site could embed a course's files, and time them | An independent check | `TestAnotherSiteCanLinkToACourseButNotEmbedOrTimeIt` |

@@ -16,7 +16,7 @@ import (
 // apiFlags are embedded by every command that talks to a node.
 type apiFlags struct {
 	API   string `default:"${default_api}" env:"DRIFTWOOD_API" placeholder:"IP:PORT" help:"The node to ask (default ${default_api})."`
-	Token string `env:"DRIFTWOOD_TOKEN" placeholder:"TOKEN" help:"The node's token, if it is on another machine."`
+	Token string `env:"DRIFTWOOD_TOKEN" placeholder:"TOKEN" help:"The node's token, if it is on another machine or is another user's."`
 	JSON  bool   `help:"Print JSON, for scripts."`
 }
 

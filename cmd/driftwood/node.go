@@ -29,7 +29,7 @@ type nodeCommand struct {
 	nodeSettings
 	JSON bool `help:"Once listening, print the id and addresses as JSON."`
 
-	DevControl    *url.URL `hidden:"" help:"Where to forward /v1/dev/, for the page of \"driftwood dev\"."`
+	DevControl    *url.URL `hidden:"" env:"DRIFTWOOD_DEV_CONTROL" help:"Where to forward /v1/dev/, for the page of \"driftwood dev\"."`
 	ExitWithStdin bool     `hidden:"" help:"Stop when standard input ends, as it does when the parent process dies."`
 }
 

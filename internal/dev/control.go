@@ -16,7 +16,7 @@ import (
 
 // The web page is served by the first node, but only this process knows the whole ring and can kill. So
 // that node forwards /v1/dev/ here, from behind its guard. The way in is a secret path, which keeps
-// foreign web pages from going round that guard.
+// foreign web pages and other logins from going round that guard.
 
 // Register makes a node's API forward /v1/dev/ to control, the URL that it was started with.
 func Register(server *api.Server, control *url.URL) {

@@ -110,7 +110,7 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 	p.heading("Starting %d nodes, each a process of its own, in %s", len(specs), p.Dir)
 
 	start := time.Now()
-	specs[first].API, specs[first].Flags = p.API, []string{"--dev-control", controlURL}
+	specs[first].API, specs[first].Env = p.API, []string{"DRIFTWOOD_DEV_CONTROL=" + controlURL}
 	if p.anchor, err = p.network.Add(ctx, specs[first]); err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ type Spec struct {
 	AlwaysOn bool
 	API      string   `json:"-"` // empty for any free port
 	Flags    []string `json:"-"` // more for `driftwood node`
+	Env      []string `json:"-"` // likewise; unlike flags, other users cannot read it
 }
 
 // Open makes a network's authority in dir, or takes up the one that is there. program is the driftwood executable.

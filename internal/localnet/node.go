@@ -67,7 +67,7 @@ func (n *Node) start(ctx context.Context, program string, join []string) error {
 	defer log.Close()
 
 	command := exec.Command(program, n.args(join)...)
-	command.Stderr, command.SysProcAttr = log, ownProcessGroup()
+	command.Env, command.Stderr, command.SysProcAttr = append(os.Environ(), n.Env...), log, ownProcessGroup()
 	_, lifelineErr := command.StdinPipe() // command keeps it open until Wait
 	output, outputErr := command.StdoutPipe()
 	if err := cmp.Or(lifelineErr, outputErr); err != nil {

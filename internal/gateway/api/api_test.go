@@ -2,9 +2,11 @@ package api_test
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -44,7 +46,9 @@ func (e exchange) check(t *testing.T, server http.Handler) {
 	t.Helper()
 	method, path, _ := strings.Cut(e.call, " ")
 	request := httptest.NewRequest(method, path, e.body)
-	request.RemoteAddr, request.Host = cmp.Or(e.from, "127.0.0.1:50000"), cmp.Or(e.host, "127.0.0.1:7470")
+	conn := ownConnection(t)
+	request = request.WithContext(context.WithValue(t.Context(), http.LocalAddrContextKey, conn.RemoteAddr()))
+	request.RemoteAddr, request.Host = cmp.Or(e.from, conn.LocalAddr().String()), cmp.Or(e.host, "127.0.0.1:7470")
 	for name, value := range e.send {
 		request.Header.Set(name, value)
 	}
@@ -63,6 +67,21 @@ func (e exchange) check(t *testing.T, server http.Handler) {
 	if answer.Code >= 400 && (json.Unmarshal(answer.Body.Bytes(), &refusal) != nil || refusal.Message == "") {
 		t.Errorf("%s: the refusal %q is not JSON with an error", e.name, answer.Body)
 	}
+}
+
+// ownConnection returns a connection of this user's on loopback, for a request to seem to come by.
+func ownConnection(t *testing.T) net.Conn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
 }
 
 func checkAll(t *testing.T, server http.Handler, exchanges []exchange) {
@@ -128,10 +147,13 @@ func TestDoubtIsNeverNotFound(t *testing.T) {
 }
 
 func TestGuard(t *testing.T) {
-	const status, remote = "GET /v1/status", "192.0.2.9:50000"
+	const status, remote, unknown = "GET /v1/status", "192.0.2.9:50000", "127.0.0.1:1"
+	link := headers{"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "document"}
 	embedded := headers{"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "image"}
 	server := api.New(newFakeNode(), token)
-	server.Mount("/gateway/", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for _, pattern := range []string{"/gateway/", "GET /{$}"} {
+		server.Mount(pattern, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}
 	checkAll(t, server, []exchange{
 		{name: "localhost", call: status, host: "LocalHost:7470", status: 200},
 		{name: "IPv6", call: status, from: "[::1]:50000", host: "[::1]:7470", status: 200},
@@ -142,8 +164,15 @@ func TestGuard(t *testing.T) {
 		{name: "page on another port", call: status, send: headers{"Origin": "http://127.0.0.1:8080"}, status: 403},
 		{name: "sandboxed page", call: status, send: headers{"Origin": "null"}, status: 403},
 		{name: "embedded call", call: status, send: embedded, status: 403},
-		{name: "link", call: status, send: headers{"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "document"}, status: 200},
-		{name: "embedded gateway", call: "GET /gateway/", send: embedded, status: 200},
+		{name: "link to the page", call: "GET /", send: link, status: 200},
+		{name: "pop-up on a call", call: status, send: link, status: 403},
+		{name: "embedded gateway", call: "GET /gateway/", send: embedded, status: 403},
+		{name: "a browser that does not say", call: status, status: 200, want: headers{"Cross-Origin-Resource-Policy": "same-origin"}},
+
+		{name: "an unknown login reads", call: status, from: unknown, status: 200},
+		{name: "an unknown login puts", call: "POST /v1/blobs", from: unknown, status: 401},
+		{name: "an unknown login at a gateway", call: "PUT /gateway/", from: unknown, status: 401},
+		{name: "an unknown login with the token", call: "POST /v1/blobs", from: unknown, send: headers{"Authorization": "Bearer sesame"}, status: 201},
 
 		{name: "stranger", call: status, from: remote, status: 401},
 		{name: "stranger at a gateway", call: "GET /gateway/", from: remote, status: 401},

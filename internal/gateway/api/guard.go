@@ -2,12 +2,17 @@ package api
 
 import (
 	"crypto/subtle"
+	"errors"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"driftwood/client"
+	"driftwood/internal/host/caller"
 )
 
 // admit decides who may use the API at all. Being on loopback is not enough, because every web page
@@ -51,13 +56,63 @@ func namesLoopback(host string) bool {
 	return strings.EqualFold(name, "localhost")
 }
 
-// refuseEmbedding stops what the Origin header misses: an <img> or <script> of another site sends
-// none, and could time the answer to learn what this node has cached. Following a link is allowed.
-func refuseEmbedding(r *http.Request) error {
-	site := r.Header.Get("Sec-Fetch-Site")
-	isLink := r.Method == http.MethodGet && r.Header.Get("Sec-Fetch-Dest") == "document"
-	if site == "" || site == "none" || site == "same-origin" || isLink {
+// isRead reports whether a request's method changes nothing. PROPFIND is WebDAV's listing.
+func isRead(r *http.Request) bool {
+	return slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions, "PROPFIND"}, r.Method)
+}
+
+// ownConnection is the key, in a connection's context, of an *atomic.Bool: it is known to be the own user's.
+type ownConnection struct{}
+
+// admitChange decides who may act as this node. Of the logins that share a lab machine, only the node's own may.
+func (s *Server) admitChange(r *http.Request) error {
+	known, _ := r.Context().Value(ownConnection{}).(*atomic.Bool)
+	if s.hasToken(r) || known != nil && known.Load() {
 		return nil
 	}
-	return Errorf(client.ErrForbidden, "another site's page may not call this node: open the node's own page instead")
+	const remedy = "send the file " + TokenFile + " of the node's data folder as a bearer token (--token)"
+	own, err := isFromOwnUser(r)
+	switch {
+	case err != nil:
+		return Errorf(client.ErrUnauthorized, "this node cannot tell which user is calling (%v): %s", err, remedy)
+	case !own:
+		return Errorf(client.ErrForbidden, "this node is another user's, so you may only read through it: run a node of your own, or %s", remedy)
+	case known != nil:
+		known.Store(true)
+	}
+	return nil
+}
+
+func isFromOwnUser(r *http.Request) (bool, error) {
+	from, err := netip.ParseAddrPort(r.RemoteAddr)
+	to, isTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	if err != nil || !isTCP {
+		return false, errors.New("this is no TCP connection")
+	}
+	return caller.IsOwnUser(from, to.AddrPort())
+}
+
+// IsFromAnotherSite reports whether a browser says that a page which is not the node's own made the request.
+func IsFromAnotherSite(r *http.Request) bool {
+	site := r.Header.Get("Sec-Fetch-Site")
+	return site != "" && site != "none" && site != "same-origin"
+}
+
+// IsLink reports whether a browser is going to show the answer in a window of its own. Browsers send no
+// Sec-Fetch headers to other machines over plain HTTP, and then all that can be told is that they want a page.
+func IsLink(r *http.Request) bool {
+	dest := r.Header.Get("Sec-Fetch-Dest")
+	return r.Method == http.MethodGet && (dest == "document" || dest == "" && strings.Contains(r.Header.Get("Accept"), "text/html"))
+}
+
+// RefuseEmbedding stops what the Origin header misses. Another site's <img>, <script> or pop-up sends
+// none, and could time the answer to learn what this node has cached. It may only link to the node's page.
+func RefuseEmbedding(w http.ResponseWriter, r *http.Request) error {
+	// These two are for browsers that do not say where a request comes from.
+	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+	w.Header().Set("X-Frame-Options", "SAMEORIGIN")
+	if IsFromAnotherSite(r) && (!IsLink(r) || r.URL.Path != "/") {
+		return Errorf(client.ErrForbidden, "another site's page may not call this node: open the node's own page instead")
+	}
+	return nil
 }

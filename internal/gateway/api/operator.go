@@ -20,8 +20,7 @@ type Operated interface {
 
 var errOrderTooLarge = Errorf(client.ErrTooLarge, "that is no order: give one with `driftwood authority`")
 
-// RegisterOperator adds /v1/drain and /v1/orders to s. Any client may hand an order in, since only the
-// authority can sign it.
+// RegisterOperator adds /v1/drain and /v1/orders to s.
 func RegisterOperator(s *Server, node Operated) {
 	s.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
 		node.Drain()

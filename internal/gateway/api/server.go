@@ -1,5 +1,5 @@
 // Package api is a node's HTTP front door: the calls of docs/api.md, the guard that keeps foreign web
-// pages and strangers out, and a place to mount further gateways behind that guard.
+// pages, strangers and other logins out, and a place to mount further gateways behind that guard.
 package api
 
 import (
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -54,10 +55,25 @@ func (s *Server) Node() Node { return s.node }
 // A Func answers a request, or returns the error to refuse it with before it has written anything.
 type Func func(http.ResponseWriter, *http.Request) error
 
-// Call adds a call to the API, under a pattern of http.ServeMux. No other site's page can make it.
+// Call adds a call to the API, under a pattern of http.ServeMux. No other site's page can make it, and
+// unless its method only reads, no other user of the machine can either.
 func (s *Server) Call(pattern string, answer Func) {
+	s.Query(pattern, func(w http.ResponseWriter, r *http.Request) error {
+		if !isRead(r) {
+			if err := s.admitChange(r); err != nil {
+				// Before it answers, net/http reads what is left of a short body, which may never come.
+				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout))
+				return err
+			}
+		}
+		return answer(w, r)
+	})
+}
+
+// Query is Call for what changes nothing, whatever its method, and so is open to all the machine's users.
+func (s *Server) Query(pattern string, answer Func) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		err := refuseEmbedding(r)
+		err := RefuseEmbedding(w, r)
 		if err == nil {
 			err = answer(w, r)
 		}
@@ -67,9 +83,20 @@ func (s *Server) Call(pattern string, answer Func) {
 	})
 }
 
-// Mount adds a gateway, under a pattern of http.ServeMux. It is guarded as the calls are, except that
-// other pages may embed what it serves: a course's sandboxed page must be able to show its own pictures.
-func (s *Server) Mount(pattern string, gateway http.Handler) { s.mux.Handle(pattern, gateway) }
+// Mount is Call for a handler that writes its own refusals.
+func (s *Server) Mount(pattern string, gateway http.Handler) { s.Call(pattern, AsFunc(gateway)) }
+
+// AsFunc makes a Func of a handler that writes its own refusals.
+func AsFunc(handler http.Handler) Func {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		handler.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// MountPages serves GET under a path, to other sites' pages too. It is for the gateway to tell which of
+// them may embed it, and to call RefuseEmbedding for the rest.
+func (s *Server) MountPages(path string, gateway http.Handler) { s.mux.Handle("GET "+path, gateway) }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -86,6 +113,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Serve answers on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, ownConnection{}, new(atomic.Bool))
+	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(impatientListener{listener}) }()
 	select {

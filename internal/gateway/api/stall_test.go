@@ -76,15 +76,18 @@ func TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot(t *testing.T) {
 func TestAnUploadThatStallsIsRefusedByEveryGateway(t *testing.T) {
 	for _, call := range []string{"POST /v1/blobs", "POST /v1/files", "PUT /lfs/objects/" + strings.Repeat("0", 64)} {
 		synctest.Test(t, func(t *testing.T) {
-			server := api.New(newFakeNode(), "")
+			server := api.New(newFakeNode(), token) // a pipe is no user's socket
 			courses := files.NewCourses(coursetest.NewStore(), member.Credential{})
 			files.Register(server, courses)
 			lfs.Register(server, courses)
-			client := connect(t, server)
-			fmt.Fprint(client, call, " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000\r\n\r\nthe start")
-			client.SetReadDeadline(time.Now().Add(10 * time.Minute))
-			if answer, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || answer.StatusCode < http.StatusBadRequest {
-				t.Errorf("%s: got %+v, %v", call, answer, err)
+			for shown, isAdmitted := range map[string]bool{token: true, "wrong": false} {
+				client := connect(t, server)
+				fmt.Fprint(client, call, " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer ", shown, "\r\nContent-Length: 1000\r\n\r\nthe start")
+				client.SetReadDeadline(time.Now().Add(10 * time.Minute))
+				answer, err := http.ReadResponse(bufio.NewReader(client), nil)
+				if err != nil || answer.StatusCode < http.StatusBadRequest || isAdmitted == (answer.StatusCode == http.StatusUnauthorized) {
+					t.Errorf("%s with the token %q: got %+v, %v", call, shown, answer, err)
+				}
 			}
 		})
 	}

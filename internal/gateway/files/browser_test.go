@@ -28,7 +28,7 @@ func TestChromiumConfinesAPublishedPage(t *testing.T) {
 		t.Skip("starts a browser")
 	}
 	g := filestest.Start(t, func(server *api.Server, _ *files.Courses) {
-		server.Mount("/private", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the page reached %s", r.URL) }))
+		server.MountPages("/private", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the page reached %s", r.URL) }))
 	})
 	site := g.Store.AddFolder("",
 		g.Store.AddSmallFile("index.html", `<!doctype html><body><script src="page.js"></script>`),

@@ -18,8 +18,9 @@ const maxRequest = 1 << 10
 
 // Register adds /files/, /v1/files and /v1/courses/ to server.
 func Register(server *api.Server, courses *Courses) {
-	server.Mount("GET /files/{ref}", http.HandlerFunc(courses.serve))
-	server.Mount("GET /files/{ref}/{path...}", http.HandlerFunc(courses.serve))
+	pages := withPasses(courses.serve)
+	server.MountPages("/files/{ref}", pages)
+	server.MountPages("/files/{ref}/{path...}", pages)
 	server.Call("GET /v1/files/{ref}", courses.describe)
 	server.Call("GET /v1/files/{ref}/{path...}", courses.describe)
 	server.Call("POST /v1/files", courses.publish)

@@ -27,7 +27,7 @@ const (
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
 	g := gateway{courses}
-	server.Mount("POST /lfs/objects/batch", answer(batch))
+	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(batch))) // a download begins with it too
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
 }

@@ -1,0 +1,77 @@
+package files
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"html/template"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"driftwood/internal/gateway/api"
+)
+
+// passes keeps other web sites from embedding /files/, and from timing it to learn what this node has read.
+//
+// A published page runs in a sandbox, so to the browser it is another site too, even when it asks for its
+// own pictures. What tells it apart is a pass in its address, /files/REF~PASS/..., which relative links
+// inherit. A pass is good for one ref, until the node restarts, so a page that leaks it gives away only itself.
+type passes struct {
+	secret string
+	serve  http.HandlerFunc
+}
+
+func withPasses(serve http.HandlerFunc) http.Handler { return passes{rand.Text(), serve} }
+
+func (p passes) passFor(ref string) string {
+	mac := hmac.New(sha256.New, []byte(p.secret))
+	mac.Write([]byte(ref))
+	return hex.EncodeToString(mac.Sum(nil)[:8])
+}
+
+func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ref, shown, _ := strings.Cut(r.PathValue("ref"), "~")
+	r.SetPathValue("ref", ref)
+	pass := p.passFor(ref)
+	switch {
+	case hmac.Equal([]byte(shown), []byte(pass)):
+		p.serve(w, r)
+	case api.IsLink(r) && api.IsFromAnotherSite(r):
+		forward(w, addressWith(r, ref, pass))
+	case api.IsLink(r) && !r.URL.Query().Has("download") && !isPassive(TypeByName(r.PathValue("path"))):
+		http.Redirect(w, r, addressWith(r, ref, pass), http.StatusFound) // it may be a page
+	default:
+		if err := api.RefuseEmbedding(w, r); err != nil {
+			api.WriteError(w, err)
+			return
+		}
+		p.serve(w, r)
+	}
+}
+
+// addressWith is the request's own address, with a pass.
+func addressWith(r *http.Request, ref, pass string) string {
+	address := url.URL{Path: "/files/" + ref + "~" + pass, RawQuery: r.URL.RawQuery}
+	if path := r.PathValue("path"); path != "" || strings.HasSuffix(r.URL.Path, "/") {
+		address.Path += "/" + path
+	}
+	return address.String()
+}
+
+var forwardPage = template.Must(template.New("").Parse(`<!doctype html>
+<title>Driftwood</title><a href="{{.}}">Open the file</a>
+<script>location.replace(document.links[0].href + location.hash)</script>
+`))
+
+// forward follows a link from another site. Its page comes at once, whatever the node has, and cuts that
+// site off from the window. With a redirect, the site could time how long the file takes to come.
+func forward(w http.ResponseWriter, address string) {
+	header := w.Header()
+	header.Set("Content-Type", "text/html; charset=utf-8")
+	header.Set("Cache-Control", "no-store")
+	header.Set("Cross-Origin-Opener-Policy", "same-origin")
+	header.Set("Content-Security-Policy", "default-src 'none'; script-src 'unsafe-inline'; frame-ancestors 'none'")
+	_ = forwardPage.Execute(w, address) // it fails only if the client has left
+}
