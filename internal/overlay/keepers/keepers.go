@@ -175,7 +175,7 @@ func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 	case k.view != nil:
 		k.view.Heard(now, m)
 	default:
-		k.copier.offer(gossip.Descriptor{Info: m.From, Heard: now})
+		k.copier.offer(gossip.Descriptor{Info: m.From, Heard: now}, m.From.ID)
 	}
 }
 
@@ -184,7 +184,7 @@ func (k *Keepers) Offer(d gossip.Descriptor, from ring.ID) {
 	switch {
 	case k.view == nil:
 		if d.Keeper {
-			k.copier.offer(d)
+			k.copier.offer(d, from)
 		}
 	case d.Keeper:
 		k.view.Offer(d, from)
