@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
 )
@@ -158,11 +159,11 @@ func TestTheServersTablesAreBounded(t *testing.T) {
 		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, blob.MaxSize, n.add(laptop, 0).contact()))
 		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 9000}, {0, 9000}}})))
 	}
-	for range 2 * maxGrants {
-		source.server.Grant(0, blob.Key{}, 1, reader.contact())
+	for i := range 2 * maxGrants {
+		source.server.Grant(0, blob.Key{}, 1, peer.Contact{ID: ring.ID(i), Addr: reader.addr})
 	}
 	s := source.server
-	if len(s.grants) > maxGrants || len(s.uploads) != maxUploads || s.uploads[0].chunksWaiting > 2*congestion.MaxWindow {
+	if len(s.grants) > maxGrants || len(s.accounts) > maxGrants || len(s.uploads) != maxUploads || s.uploads[0].chunksWaiting > 2*congestion.MaxWindow {
 		t.Errorf("%d grants, %d uploads, %d chunks waiting", len(s.grants), len(s.uploads), s.uploads[0].chunksWaiting)
 	}
 	if s.grants[s.uploads[0].grant.name] == nil {

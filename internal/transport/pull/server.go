@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
 )
@@ -19,6 +21,8 @@ const (
 	ticketLife = 2 * time.Minute
 	// maxGrants bounds the table at about 3 MB. Beyond it the oldest unused tickets lapse early.
 	maxGrants = 16384
+	// maxGrantsEach keeps one member from pushing the others' out. It is well above maxUploadsEach.
+	maxGrantsEach = maxGrants / 16
 	// maxUploads bounds the open files. Further readers are refused, and turn elsewhere.
 	maxUploads = 512
 	// maxUploadsEach keeps one member from taking them all. A holder fetches 64 puts at once at most.
@@ -52,52 +56,61 @@ type grant struct {
 	key     blob.Key
 	size    int64
 	reader  peer.Contact
+	account *account
 	expires peer.Time
 
-	stream, lastPull uint32
-	nextAsk          uint64
-	arrived, lost    uint32
-	closed           bool // the stream is over: done or refused
-	upload           *Upload
-	unseenQueue      time.Duration // stood on the uplink before the stream began
+	stream, lastPull    uint32
+	nextAsk             uint64
+	sent, arrived, lost uint32
+	closed              bool // the stream is over: done or refused
+	upload              *Upload
+	unseenQueue         time.Duration // stood on the uplink before the stream began
 }
 
 // Server answers pulls. It shares the uplink evenly among readers, and keeps their asks waiting
 // here, in order not to overflow a queue that gossip and lookups must pass as well.
 type Server struct {
-	host    Host
-	random  io.Reader
-	uplink  *congestion.Gauge
-	grants  map[uint64]*grant
-	byAge   []*grant
-	uploads []*Upload
-	turn    int64 // of the upload that was served last
-	sent    int64
-	scratch [peer.MaxDatagram]byte
+	host     Host
+	random   io.Reader
+	uplink   *congestion.Uplink
+	accounts map[ring.ID]*account
+	tally    uint64 // numbers the counts of readers
+	grants   map[uint64]*grant
+	byAge    []*grant
+	uploads  []*Upload
+	turn     int64 // of the upload that was served last
+	sent     int64
+	batches  int64
+	scratch  [peer.MaxDatagram]byte
 }
 
 // NewServer takes its secrets from random. The limit is in bytes a second, and zero is none.
 func NewServer(host Host, random io.Reader, limit int64) *Server {
-	return &Server{host: host, random: random, uplink: newGauge(limit), grants: map[uint64]*grant{}}
+	return &Server{
+		host: host, random: random, uplink: congestion.NewUplink(newGauge(limit)),
+		accounts: map[ring.ID]*account{}, grants: map[uint64]*grant{},
+	}
 }
 
 func newGauge(limit int64) *congestion.Gauge {
 	return congestion.NewGauge(float64(limit) / peer.MaxDatagram)
 }
 
-// Grant makes a ticket. The body will go to reader's address and to no other, and only once the
-// ticket, which is sent there, has been used: nobody can aim a body at a stranger.
+// Grant makes a ticket. The body will go to reader's address and to no other, and only once the ticket has
+// been used. The link lets only somebody at that address read the ticket, so nobody can aim a body at a victim.
 func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Contact) []byte {
 	s.forgetOldGrants(now)
 	var random [24]byte
 	if _, err := io.ReadFull(s.random, random[:]); err != nil {
 		panic(err) // neither crypto/rand nor a seeded generator fails
 	}
-	g := &grant{key: key, size: size, reader: reader, expires: now + ticketLife}
+	a := s.accountOf(reader.ID)
+	g := s.newGrant(a)
+	*g = grant{key: key, size: size, reader: reader, account: a, expires: now + ticketLife}
+	s.uplink.Meet(reader.ID)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
 	g.rate = uint32(max(s.uplink.Rate(now)/float64(1+s.clients(now)), 1))
 	s.grants[g.name] = g
-	s.byAge = append(s.byAge, g)
 	return g.bytes()
 }
 
@@ -110,19 +123,14 @@ func (s *Server) forgetOldGrants(now peer.Time) {
 		if s.byAge = s.byAge[1:]; g.upload != nil {
 			s.byAge = append(s.byAge, g)
 		} else {
-			delete(s.grants, g.name)
+			s.forgetGrant(g)
 		}
 	}
 }
 
-// clients counts the uploads that a new one would have to share the uplink with.
-func (s *Server) clients(now peer.Time) (n int) {
-	for _, u := range s.uploads {
-		if !u.background && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery) {
-			n++
-		}
-	}
-	return n
+// clients counts the readers that a new one would have to share the uplink with.
+func (s *Server) clients(now peer.Time) int {
+	return s.readers(func(u *Upload) bool { return !u.background && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery) })
 }
 
 // Busy reports that a crowd has left so little of the uplink that a reader had better look elsewhere.
@@ -145,36 +153,28 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	}
 	if h.stream != g.stream {
 		s.end(g.upload)
-		g.stream, g.nextAsk, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, false
+		g.stream, g.nextAsk, g.sent, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, 0, false
 	}
 	g.lastPull, g.expires = h.number, now+ticketLife
+	s.uplink.Meet(g.reader.ID)
 	s.observe(now-waited, g, p)
 	switch {
 	case p.done:
 		g.closed = true
 		s.end(g.upload)
-	case g.closed || g.upload == nil && !s.hasRoomFor(g.reader):
+	case g.closed || g.upload == nil && (len(s.uploads) >= maxUploads || g.account.uploads >= maxUploadsEach):
 		s.refuse(g)
 	default:
 		if g.upload == nil {
 			g.upload = newUpload(g)
-			g.unseenQueue = s.uplink.Standing(now)
+			g.unseenQueue = s.uplink.Standing(now, g.reader.ID)
+			g.account.uploads++
 			s.uploads = append(s.uploads, g.upload)
 		}
-		g.upload.turn = max(g.upload.turn, s.turn) // idleness earns no credit
 		g.upload.enqueue(now-waited, p)
+		*g.upload.turn() = max(*g.upload.turn(), s.turn) // idleness earns no credit
 		s.Tick(now)
 	}
-}
-
-func (s *Server) hasRoomFor(reader peer.Contact) bool {
-	its := 0
-	for _, u := range s.uploads {
-		if u.grant.reader.ID == reader.ID {
-			its++
-		}
-	}
-	return len(s.uploads) < maxUploads && its < maxUploadsEach
 }
 
 // authenticate accepts only a pull that is newer than all before it. One that was overtaken is no
@@ -200,13 +200,12 @@ func (g *grant) sealer() *sealer {
 	return new(newSealer(g.secret))
 }
 
-// observe feeds a reader's report to the gauge, unless it tells of more than was ever asked for.
+// observe feeds a reader's report to the gauge, unless it tells of more than was sent, or asked for.
 func (s *Server) observe(now peer.Time, g *grant, p pull) {
-	if p.arrived <= g.arrived || p.lost < g.lost || uint64(max(p.arrived, p.lost)) > g.nextAsk {
+	if p.arrived <= g.arrived || p.lost < g.lost || p.arrived > g.sent || uint64(p.lost) > g.nextAsk {
 		return
 	}
-	s.uplink.Lost(int(p.lost - g.lost))
-	s.uplink.Arrived(now, int(p.arrived-g.arrived), p.queue+g.unseenQueue)
+	s.uplink.Report(now, g.reader.ID, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
 	g.arrived, g.lost = p.arrived, p.lost
 }
 
@@ -253,12 +252,14 @@ func (s *Server) end(u *Upload) {
 // forgetIfOver lets an upload count against the limits for as long as the host works on it. Else a
 // reader could have any number of bodies opened, by ending each upload at once.
 func (s *Server) forgetIfOver(u *Upload) {
-	if u.ended() && !u.busy {
-		s.uploads = slices.DeleteFunc(s.uploads, func(other *Upload) bool { return other == u })
+	if i := slices.Index(s.uploads, u); i >= 0 && u.ended() && !u.busy {
+		s.uploads = slices.Delete(s.uploads, i, i+1)
+		u.grant.account.uploads--
+		s.closeIfEmpty(u.grant)
 	}
 }
 
-// Tick deals out batches, each to the upload that has had least, for as long as the pace allows.
+// Tick deals out batches, each to the reader that has had least, for as long as the pace allows.
 func (s *Server) Tick(now peer.Time) {
 	for _, u := range slices.Backward(s.uploads) {
 		if now-u.heardAt >= uploadIdle {
@@ -269,27 +270,23 @@ func (s *Server) Tick(now peer.Time) {
 		batch := u.dequeue(min(int(math.Ceil(s.uplink.Rate(now)*batchTime.Seconds())), MaxBatch))
 		s.uplink.Take(now, batch.count)
 		s.sent += int64(batch.Size)
-		s.turn, u.busy = u.turn, true
-		if u.turn += int64(batch.count); u.background {
-			u.turn += int64(batch.count) * (backgroundCost*s.repairs() - 1)
+		u.grant.sent += uint32(batch.count)
+		s.batches++
+		s.turn, u.servedAt, u.busy = *u.turn(), s.batches, true
+		cost := batch.count
+		if u.background {
+			cost *= backgroundCost * s.readers(func(u *Upload) bool { return u.background && (u.busy || len(u.waiting) > 0) })
 		}
+		*u.turn() += int64(cost)
 		s.host.Transmit(u, batch)
 	}
 }
 
-// repairs counts the background uploads that have work.
-func (s *Server) repairs() (n int64) {
-	for _, u := range s.uploads {
-		if u.background && (u.busy || len(u.waiting) > 0) {
-			n++
-		}
-	}
-	return n
-}
-
+// next picks the reader whose turn it is, and its upload that has waited longest.
 func (s *Server) next() (next *Upload) {
 	for _, u := range s.uploads {
-		if !u.busy && len(u.waiting) > 0 && (next == nil || u.turn < next.turn) {
+		if !u.busy && len(u.waiting) > 0 &&
+			(next == nil || cmp.Or(cmp.Compare(*u.turn(), *next.turn()), cmp.Compare(u.servedAt, next.servedAt)) < 0) {
 			next = u
 		}
 	}

@@ -202,7 +202,7 @@ func TestLimitsAreKept(t *testing.T) {
 		if atReader {
 			reader.reader.downlink = newGauge(limit)
 		} else {
-			source.server.uplink = newGauge(limit)
+			source.server = NewServer(source, source.server.random, limit)
 		}
 		tr := reader.get(2*limit, source)
 		if endsWithin(t, tr, 2200*ms); tr.took < 2*time.Second {

@@ -25,7 +25,7 @@ type Upload struct {
 	waiting          []Batch
 	chunksWaiting    int
 	background, busy bool
-	turn             int64
+	servedAt         int64 // the number of its last batch, among all of the server's
 	heardAt, askedAt peer.Time
 }
 

@@ -1,0 +1,95 @@
+package pull
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+)
+
+// slander has a reader pull without pause, and report a queue of three seconds and heavy loss, until stop.
+func (h *node) slander(source *node) (stop func()) {
+	ticket, _ := parseTicket(source.server.Grant(h.now, blob.Key{}, blob.MaxSize, h.contact()))
+	const asks = 400
+	stopped, g := false, source.server.grants[ticket.name]
+	var lie func(number uint32)
+	lie = func(number uint32) {
+		p := pull{arrived: min(16*number, g.sent), lost: 100 * number, queue: 3 * time.Second, firstAsk: asks * number, runs: []run{{0, asks}}}
+		h.Send(source.addr, sealedPull(ticket, number+1, encode(p)))
+		if !stopped {
+			h.after(30*ms, func() { lie(number + 1) })
+		}
+	}
+	lie(0)
+	return func() { stopped = true }
+}
+
+func TestFalseReportsSlowOnlyTheLiar(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, liar, source := n.warm(laptop, 0), n.add(lab, 0), n.warm(laptop, 20*ms)
+	alone := reader.get(twoMB, source).wait().took
+
+	stop := liar.slander(source)
+	n.runFor(4 * time.Second)
+	beside := reader.get(twoMB, source).wait().took
+	n.runFor(4 * time.Second)
+	stop()
+	n.runFor(2 * uploadIdle)
+	after := reader.get(twoMB, source).wait().took
+
+	// Like any reader, the liar may have half of the uplink while it pulls.
+	if t.Log(alone, beside, after); beside > 5*alone/2 || after > 5*alone/4 {
+		t.Errorf("a get took %v alone, %v beside the liar and %v after it", alone, beside, after)
+	}
+}
+
+func TestItTakesTwoReadersToLowerASourcesPaceForAThird(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	source := n.warm(laptop, 20*ms)
+	for witnesses, believed := range []bool{false, false, true} {
+		reader := n.add(lab, 0)
+		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, 1, reader.contact()))
+		if bits := 8 * float64(ticket.rate) * ChunkSize; bits < laptop/2 != believed {
+			t.Errorf("after %d readers the next is offered %.0f Mbit/s", witnesses, bits/1e6)
+		}
+		stop := reader.slander(source)
+		n.runFor(4 * time.Second)
+		stop()
+		n.runFor(2 * uploadIdle)
+	}
+}
+
+func TestManyStreamsEarnAReaderNoMoreOfTheUplink(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, greedy, source := n.warm(laptop, 0), n.warm(lab, 0), n.warm(laptop, 20*ms)
+	alone := reader.get(twoMB, source).wait().took
+	for range maxUploadsEach {
+		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, blob.MaxSize, greedy.contact()))
+		greedy.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 8000}}})))
+	}
+	n.runFor(100 * ms)
+	if source.server.Busy(n.now) {
+		t.Error("one reader passes for a crowd")
+	}
+	if tr := reader.get(twoMB, source).wait(); !tr.whole() || tr.took > 3*alone {
+		t.Errorf("a get took %v alone, and had %d bytes after %v beside the other", alone, tr.got, tr.took)
+	}
+}
+
+func TestOneMemberCannotPushOutAnothersTicket(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, greedy, source := n.add(laptop, 0), n.add(laptop, 0), n.add(laptop, 10*ms)
+	ticket := source.server.Grant(n.now, blob.Key{}, 1000, reader.contact())
+	for range 2 * maxGrants {
+		source.server.Grant(n.now, blob.Key{}, 1, greedy.contact())
+	}
+	tr := reader.get(1000)
+	reader.reader.AddSource(n.now, tr.Fetch, source.addr, ticket, 10*ms)
+	if !tr.wait().whole() {
+		t.Error("the ticket was no longer good")
+	}
+}
