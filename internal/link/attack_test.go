@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/link"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 var stranger = netip.MustParseAddrPort("[2001:db8::666]:666")
@@ -149,7 +150,7 @@ func TestAForgedChallengeDeliversNothingTwice(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()
 	a.say(b, "once")
-	challenge := append(append([]byte{0x24}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
+	challenge := append(append([]byte{0x34}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
 	w.bring(packet{stranger, a.addr, challenge})
 	if len(w.flying) != 2 {
 		t.Fatal("the challenge was not taken up")
@@ -163,7 +164,7 @@ func TestAnOldDatagramCannotBeBounced(t *testing.T) {
 	a, b := w.pair()
 	a.ask(b, direct)
 	a.ask(b, direct)
-	bounce := packet{stranger, a.addr, append([]byte{0x23}, w.record[2].bytes[1:]...)}
+	bounce := packet{stranger, a.addr, append([]byte{0x33}, w.record[2].bytes[1:]...)}
 	w.now += 5 * time.Second
 	w.expectHarmless(bounce)
 	a.ask(b, direct)
@@ -199,6 +200,132 @@ func TestAFloodCostsFewSignatureChecksAndLetsMembersIn(t *testing.T) {
 		t.Errorf("checked %d signatures", suite.verified)
 	}
 	w.add("east").ask(b, challenged)
+}
+
+func TestAStrangerCostsNoSignatureCheck(t *testing.T) {
+	w := newWorld(t)
+	suite := &countingSuite{Suite: w.suite}
+	w.suite = suite
+	a, b := w.pair()
+	a.say(b, "overheard?")
+	for range 2 { // the hello, and then the welcome
+		genuine, before := w.take()[0], suite.verified
+		for i := range 200 {
+			forged := bytes.Clone(genuine.bytes)
+			forged[len(forged)-60] += byte(1 + i) // in the signature
+			w.bring(packet{stranger, genuine.to, forged})
+		}
+		if w.take(); suite.verified != before {
+			t.Errorf("checked %d signatures", suite.verified-before)
+		}
+		w.bring(genuine)
+	}
+	a.expect("overheard!")
+}
+
+func TestAStrangerCannotUseUpTheBounces(t *testing.T) {
+	w := newFakeWorld(t)
+	a, b := w.pair()
+	a.ask(b, direct)
+	a.ask(b, direct)
+	b.restart()
+	w.now += 10 * time.Second
+	for range 5000 {
+		w.bring(packet{stranger, b.addr, w.record[2].bytes})
+	}
+	w.take()
+	a.ask(b, bounced)
+}
+
+func TestAMemberThatKeepsOpeningSessionsCostsOthersNoRoundTrip(t *testing.T) {
+	w := newWorld(t)
+	c := w.add("east")
+	a, b := w.pair()
+	for range 5 {
+		a.restart()
+		a.say(b, "again")
+		w.settle()
+	}
+	b.inbox = nil
+	c.ask(b, direct)
+}
+
+// sentTo counts the IP bytes that were ever sent to the host of an address.
+func (w *world) sentTo(addr netip.AddrPort) (sum int) {
+	for _, p := range w.record {
+		if p.to.Addr() == addr.Addr() {
+			sum += link.Cost(p.to, p.bytes)
+		}
+	}
+	return sum
+}
+
+func TestAMemberCannotMoveItsSessionToAVictim(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.ask(b, direct)
+	a.say(b, "secret?")
+	w.expectHarmless(packet{stranger, b.addr, w.take()[0].bytes})
+}
+
+func TestAHelloFromAVictimsAddressGetsNoKeyAndLittleElse(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.say(b, "forged")
+	a.say(b, "and from its own address")
+	hellos := w.take()
+	w.bring(packet{stranger, b.addr, hellos[0].bytes})
+	b.expect("forged")
+	victim := b.lastFrom.Contact
+	w.take()
+	w.expectHarmless(hellos[1])
+
+	for range 100 {
+		b.Send(w.now, victim, make([]byte, 400), b)
+	}
+	const bareHellos = 2 * 300
+	if sent, paid := w.sentTo(stranger), link.Cost(stranger, hellos[0].bytes); sent > peer.Amplification*paid+bareHellos {
+		t.Errorf("%d bytes drew %d", paid, sent)
+	}
+}
+
+// eager puts anything in a hello.
+type eager struct{ *node }
+
+func (eager) IsPublic([]byte) bool { return true }
+
+func TestASecretIsNotTakenFromAHello(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.Send(w.now, b.contact(), []byte("secret?"), eager{a})
+	w.expectHarmless(w.take()[0])
+}
+
+func TestAHostThatIsNamedManyTimesGetsFewHellos(t *testing.T) {
+	w := newFakeWorld(t)
+	a, b := w.pair()
+	knock := func(host netip.Addr) {
+		for i := range 256 {
+			a.Send(w.now, peer.Contact{ID: ring.ID(1000 + i), Addr: netip.AddrPortFrom(host, uint16(1+i))}, []byte("secret"), a)
+		}
+	}
+	for range 4 {
+		knock(stranger.Addr())
+		w.now += 300 * time.Millisecond
+	}
+	if hellos := len(w.take()); hellos > 8 {
+		t.Errorf("%d hellos were sent", hellos)
+	}
+
+	// Where a member is known, the silence of other ports holds nobody up.
+	a.ask(b, direct)
+	neighbour := w.add("south")
+	neighbour.addr = netip.AddrPortFrom(b.addr.Addr(), 9999)
+	w.nodes[neighbour.addr] = neighbour
+	knock(b.addr.Addr())
+	a.say(neighbour, "secret")
+	w.settle()
+	neighbour.expect("secret")
 }
 
 // The fuzzer starts from genuine datagrams that have been delivered once. The fake suite makes them

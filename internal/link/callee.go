@@ -2,30 +2,44 @@ package link
 
 import (
 	"driftwood/internal/member"
+	"driftwood/internal/peer"
 	"driftwood/internal/wire"
 )
 
-// receiveHello makes its checks in order of cost: comparisons, a MAC, two signatures, a key agreement.
+// maxCredit stops a caller from saving up for one great burst at somebody else's address.
+const maxCredit = 16 << 10
+
+// receiveHello makes its checks in order of cost: comparisons, two MACs, two signatures, a key agreement.
 func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	h := readHello(r)
-	signature := r.Rest()
-	if !r.OK() || len(signature) != len(member.Signature{}) || !l.meantForUs(in, &h) {
+	var signature member.Signature
+	r.Fill(signature[:])
+	tag := r.Rest()
+	if !r.OK() || len(tag) != memberTagSize {
+		return false
+	}
+	tagged := in.datagram[:len(in.datagram)-memberTagSize]
+	if memberTag(tag) != l.memberTag(tagged) {
+		l.refuse(in, Foreign)
+		return false
+	}
+	if !l.meantForUs(in, &h) || len(h.message) > 0 && !in.port.IsPublic(h.message) {
 		return false
 	}
 	s := l.sessions.byID(in.session)
-	if s != nil && (s.weCalled || s.peer != h.caller.ID || !s.received.isNew(h.counter)) {
+	if s != nil && (s.weCalled || s.peer != h.caller.ID || s.addr != endpointOf(in.from) || !s.received.isNew(h.counter)) {
 		return false
 	}
 	hasCookie := l.gate.goodCookie(in, h.cookie)
 	// A hello to "whoever is there" would be as good at any other member, so its stamp is not enough.
-	if !hasCookie && (h.to == 0 || !l.gate.goodStamp(in.now, h.stamp, l.stamp(in.now))) {
+	if !hasCookie && (h.to == 0 || !l.isFresh(in.now, &h)) {
 		l.challenge(in)
 		return true
 	}
 	if hasCookie && l.gate.blamed(in) {
 		return false
 	}
-	if !l.signedBy(h.caller, in.datagram[:len(in.datagram)-len(signature)], member.Signature(signature)) {
+	if !l.signedBy(h.caller, tagged[:len(tagged)-len(signature)], signature) {
 		l.gate.noteForgery(in, hasCookie)
 		return false
 	}
@@ -38,10 +52,13 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	s.received.note(h.counter)
 	l.skew.note(h.caller.ID, l.stamp(in.now), h.stamp)
 	s.greetedAt, s.hasCookie = in.now, s.hasCookie || hasCookie
+	if s.proved = s.proved || hasCookie; !s.proved {
+		s.credit = min(s.credit+int32(peer.Amplification*Cost(in.from, in.datagram)), maxCredit)
+	}
 	if h.stamp <= l.stamp(in.now)+clockTolerance {
 		s.stamp = max(s.stamp, h.stamp)
 	}
-	l.sessions.heard(in, s)
+	l.sessions.heard(in.now, s)
 
 	before := s.next
 	l.deliver(in, s, h.message)
@@ -52,16 +69,21 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 }
 
 func (l *Link) meantForUs(in arrival, h *hello) bool {
-	refusal := Foreign
-	if h.network == l.network {
-		refusal = l.judge(in.now, h.caller)
-	}
-	if refusal != 0 {
+	if refusal := l.judge(in.now, h.caller); refusal != 0 {
 		l.refuse(in, refusal)
 		return false
 	}
 	echo := h.caller.ID == l.Credential.ID && l.callByID(in.now, in.session) != nil
 	return (h.to == 0 || h.to == l.Credential.ID) && !echo && h.share.sessionID() == in.session
+}
+
+func (l *Link) isFresh(now peer.Time, h *hello) bool {
+	for s := range l.sessions.with(h.caller.ID) {
+		if h.stamp <= s.floor {
+			return false
+		}
+	}
+	return l.gate.goodStamp(now, h.stamp, l.stamp(now))
 }
 
 // answer opens the session that a hello asks for.
@@ -72,9 +94,11 @@ func (l *Link) answer(in arrival, h *hello) *session {
 	if !ok {
 		return nil
 	}
-	s := l.open(in.now, in.session, key, h.caller, in.from)
+	s := l.open(in, key, h.caller, in.from)
 	if s != nil {
-		l.greeting[s.id] = &welcome{secret.Share(), l.Credential.Certificate, l.Suite.Sign(l.Credential.PrivateKey, script)}
+		v := &welcome{share: secret.Share(), callee: l.Credential.Certificate, signature: l.Suite.Sign(l.Credential.PrivateKey, script)}
+		v.tag = l.memberTag(v.tagged(s.id))
+		l.greeting[s.id] = v
 	}
 	return s
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -16,8 +17,14 @@ const (
 	callLife = 3 * time.Second
 	// maxCalls is far more than a node has open, even when most of its peers have just died.
 	maxCalls = 1024
-	// maxKept bounds the messages that one call keeps. Any more are left to their layer's retries.
-	maxKept = 16
+	// maxKept bounds the hellos that one call keeps, and maxWaiting the bytes that wait for its welcome.
+	// Any more are left to their layer's retries.
+	maxKept, maxWaiting = 16, 64 << 10
+	// The messages of one burst share two bare hellos. A layer's retry, which comes later, sends another.
+	burstHellos, burstGap = 2, 10 * time.Millisecond
+	// A host where no member is known gets a few bare hellos at once, and then one in each hostGap, however
+	// many ids and ports somebody has claimed for it.
+	hostHellos, hostGap = 4, 250 * time.Millisecond
 	// maxChallenges allows for a cookie that went stale, and stops a forger from pumping hellos out of us.
 	maxChallenges = 3
 )
@@ -32,8 +39,11 @@ type call struct {
 	cookie     []byte
 	challenges int
 
-	sent    []numbered // went in hellos, and go again if we are challenged
-	waiting [][]byte   // must not go in the clear
+	sent         []numbered // went in hellos, and go again if we are challenged
+	waiting      [][]byte   // for the welcome
+	waitingBytes int
+	bare         int // hellos sent without a message
+	bareAt       peer.Time
 }
 
 // numbered keeps a message's counter, so that the callee delivers it once however often it is sent.
@@ -68,11 +78,36 @@ func (l *Link) callByID(now peer.Time, id sessionID) *call {
 	return nil
 }
 
-func (l *Link) sendAfterHandshake(now peer.Time, to peer.Contact, message []byte, port Port) int {
-	if c := l.callTo(now, to); len(c.waiting) < maxKept {
-		c.waiting = append(c.waiting, bytes.Clone(message))
+func (l *Link) sendAfterHandshake(now peer.Time, to peer.Contact, message []byte, port Port) (cost int) {
+	c := l.callTo(now, to)
+	if size := Cost(to.Addr, message) + Overhead; c.waitingBytes+size <= maxWaiting {
+		c.waiting, c.waitingBytes, cost = append(c.waiting, bytes.Clone(message)), c.waitingBytes+size, size
 	}
-	return l.sendInHello(now, to, nil, port)
+	if (c.bare < burstHellos || now-c.bareAt >= burstGap) && l.mayKnock(now, hostOf(to.Addr)) {
+		c.bare, c.bareAt = c.bare+1, now
+		cost += l.sendInHello(now, to, nil, port)
+	}
+	return cost
+}
+
+// mayKnock reports whether a host may be sent another bare hello.
+func (l *Link) mayKnock(now peer.Time, host netip.Prefix) bool {
+	unanswered, lately := 0, false
+	for _, c := range l.calls {
+		if c.bare > 0 && !c.over(now) && hostOf(c.to.Addr) == host {
+			unanswered, lately = unanswered+c.bare, lately || now-c.bareAt < hostGap
+		}
+	}
+	if unanswered < hostHellos || !lately {
+		return true
+	}
+	// Many members may share a host, or a NAT, and the dead among them must not hold up the living.
+	for s := range l.sessions.all {
+		if s.proved && hostOf(s.addr.addrPort(netip.AddrPort{})) == host {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Link) sendInHello(now peer.Time, to peer.Contact, message []byte, port Port) int {
@@ -87,13 +122,15 @@ func (l *Link) sendInHello(now peer.Time, to peer.Contact, message []byte, port 
 
 func (l *Link) sendHello(now peer.Time, c *call, m numbered, port Port) int {
 	h := hello{
-		network: l.network, to: c.to.ID, stamp: l.stamp(now), counter: m.counter,
+		to: c.to.ID, stamp: l.stamp(now), counter: m.counter,
 		share: c.secret.Share(), caller: l.Credential.Certificate, cookie: c.cookie, message: m.message,
 	}
 	w := l.begin(kindHello, c.id)
 	h.write(w)
 	signature := l.Suite.Sign(l.Credential.PrivateKey, *w)
 	w.Raw(signature[:])
+	tag := l.memberTag(*w)
+	w.Raw(tag[:])
 	return l.transmit(c.to.Addr, port)
 }
 
@@ -124,6 +161,9 @@ func (l *Link) receiveWelcome(in arrival, r *wire.Reader) bool {
 
 // complete turns a call into a session, if the welcome is from the member that we called.
 func (l *Link) complete(in arrival, c *call, v welcome) bool {
+	if v.tag != l.memberTag(v.tagged(c.id)) {
+		return false
+	}
 	if c.to.ID != 0 && c.to.ID != v.callee.ID || l.sessions.byID(c.id) != nil || l.judge(in.now, v.callee) != 0 {
 		return false
 	}
@@ -135,11 +175,11 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	if !ok {
 		return false
 	}
-	s := l.open(in.now, c.id, key, v.callee, c.to.Addr)
+	s := l.open(in, key, v.callee, c.to.Addr)
 	if s == nil {
 		return false
 	}
-	s.weCalled, s.next, s.burstFirst = true, c.next, c.next
+	s.weCalled, s.proved, s.next, s.burstFirst = true, true, c.next, c.next
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.stats.Refusals, l.stats.Refusal = 0, 0
 	for _, message := range c.waiting {

@@ -12,8 +12,8 @@ import (
 
 // Every datagram opens with a byte of version and kind, and the session that it is about.
 //
-//	hello      head | network 4 | to 8 | stamp 4 | counter 4 | share 32 | certificate | cookie | message | signature 64
-//	welcome    head | share 32 | certificate | signature 64 | counter 4 | sealed message
+//	hello      head | to 8 | stamp 4 | counter 4 | share 32 | certificate | cookie | message | signature 64 | tag 4
+//	welcome    head | share 32 | certificate | signature 64 | tag 4 | counter 4 | sealed message
 //	data       head | counter 4 | sealed message
 //	bounce     head | counter 4 | sealed message       a data or welcome that its receiver could not open
 //	challenge  head | cookie 20                        say hello again, with this
@@ -28,16 +28,16 @@ const (
 )
 
 const (
-	// version rises when a mixed network could give a wrong answer. Nodes of version 1 say not-found without asking the annex.
-	version = 2
+	// version rises when a mixed network could give a wrong answer, or could not talk at all.
+	version = 3
 
 	headSize = 1 + 4
 
 	// Overhead is what a datagram adds to a message once there is a session.
 	Overhead = headSize + 4 + TagSize
 
-	maxHelloOverhead = headSize + 4 + 8 + 4 + 4 + len(Share{}) + member.MaxCertificate +
-		1 + cookieSize + 2 + len(member.Signature{})
+	maxHelloOverhead = headSize + 8 + 4 + 4 + len(Share{}) + member.MaxCertificate +
+		1 + cookieSize + 2 + len(member.Signature{}) + memberTagSize
 
 	// MaxMessage is the most that Send carries. It leaves room for the largest hello.
 	MaxMessage = peer.MaxDatagram - maxHelloOverhead
@@ -56,9 +56,8 @@ type sessionID uint32
 
 func (s Share) sessionID() sessionID { return sessionID(binary.BigEndian.Uint32(s[:])) }
 
-// hello opens a session, and carries a message that is signed but not secret.
+// hello opens a session, and carries a public message or none.
 type hello struct {
-	network [4]byte
 	to      ring.ID // zero: whoever is there
 	stamp   uint32  // the caller's wall clock, in Unix seconds
 	counter uint32
@@ -70,7 +69,6 @@ type hello struct {
 
 // write appends what lies between the head and the signature.
 func (h *hello) write(w *wire.Writer) {
-	w.Raw(h.network[:])
 	w.U64(uint64(h.to))
 	w.U32(h.stamp)
 	w.U32(h.counter)
@@ -81,7 +79,6 @@ func (h *hello) write(w *wire.Writer) {
 }
 
 func readHello(r *wire.Reader) (h hello) {
-	r.Fill(h.network[:])
 	h.to, h.stamp, h.counter = ring.ID(r.U64()), r.U32(), r.U32()
 	r.Fill(h.share[:])
 	h.caller = member.ReadCertificate(r)
@@ -94,18 +91,30 @@ type welcome struct {
 	share     Share
 	callee    member.Certificate
 	signature member.Signature // of the transcript
+	tag       memberTag
 }
 
 func (v *welcome) write(w *wire.Writer) {
 	w.Raw(v.share[:])
 	v.callee.Write(w)
 	w.Raw(v.signature[:])
+	w.Raw(v.tag[:])
+}
+
+// tagged is what the welcome's tag covers.
+func (v *welcome) tagged(id sessionID) []byte {
+	var w wire.Writer
+	w.U8(kindWelcome)
+	w.U32(uint32(id))
+	v.write(&w)
+	return w[:len(w)-memberTagSize]
 }
 
 func readWelcome(r *wire.Reader) (v welcome) {
 	r.Fill(v.share[:])
 	v.callee = member.ReadCertificate(r)
 	r.Fill(v.signature[:])
+	r.Fill(v.tag[:])
 	return v
 }
 

@@ -24,9 +24,23 @@ const (
 	maxForgeries = 100
 	// maxBlamed bounds the addresses that are ignored for the rest of a second.
 	maxBlamed = 1024
-	// maxAnswers bounds the bounces and refusals in a second, which a spoofer could aim at somebody.
-	maxAnswers = 1000
+	// maxForgeriesEach is when a whole host is ignored, and not only the ports that forged.
+	maxForgeriesEach = 64
+	// maxRefusals a second are plenty to tell operators why.
+	maxRefusals = 1000
+
+	// memberTagSize lets one in four billion of a stranger's guesses through to the signatures.
+	memberTagSize = 4
 )
+
+// A memberTag is a MAC under the network's secret, like WireGuard's mac1. It ends each hello and welcome,
+// so that a stranger cannot make a node check a signature.
+type memberTag [memberTagSize]byte
+
+func (l *Link) memberTag(text []byte) memberTag {
+	mac := l.Suite.MAC(Key(l.Credential.Secret), text)
+	return memberTag(mac[:])
+}
 
 // gate decides, cheaply, which hellos are new and worth a signature check.
 //
@@ -40,9 +54,10 @@ type gate struct {
 	floor     uint32
 
 	second    peer.Time // the one that the rest counts
-	answers   int
+	refusals  int
 	forgeries int
 	forgers   map[netip.AddrPort]bool
+	hosts     map[netip.Prefix]int // how many of forgers each has
 }
 
 func newGate(suite Suite, cookieKey Key, clock uint32) gate {
@@ -85,25 +100,26 @@ func (g *gate) noteForgery(in arrival, hasCookie bool) {
 	g.forgeries++
 	if hasCookie && len(g.forgers) < maxBlamed {
 		if g.forgers == nil {
-			g.forgers = map[netip.AddrPort]bool{}
+			g.forgers, g.hosts = map[netip.AddrPort]bool{}, map[netip.Prefix]int{}
 		}
 		g.forgers[in.from] = true
+		g.hosts[hostOf(in.from)]++
 	}
 }
 
 func (g *gate) blamed(in arrival) bool {
 	g.advance(in.now)
-	return g.forgers[in.from]
+	return g.forgers[in.from] || g.hosts[hostOf(in.from)] >= maxForgeriesEach
 }
 
-func (g *gate) mayAnswer(now peer.Time) bool {
+func (g *gate) mayRefuse(now peer.Time) bool {
 	g.advance(now)
-	g.answers++
-	return g.answers <= maxAnswers
+	g.refusals++
+	return g.refusals <= maxRefusals
 }
 
 func (g *gate) advance(now peer.Time) {
 	if second := now.Truncate(time.Second); second != g.second {
-		g.second, g.answers, g.forgeries, g.forgers = second, 0, 0, nil
+		g.second, g.refusals, g.forgeries, g.forgers, g.hosts = second, 0, 0, nil, nil
 	}
 }

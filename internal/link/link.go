@@ -1,11 +1,10 @@
 // Package link turns datagrams into messages between members. Like a peer.Layer it does no I/O, and
 // it needs no timer either.
 //
-// The first message to a peer rides in a signed hello, and the reply in a welcome that completes a
-// key agreement, so first contact costs no extra round trip. Only a hello can be read by others:
-// every reply, and all that follows, is encrypted. Messages may be lost or reordered. A stranger's,
-// a replayed or a malformed datagram is not delivered and draws no reply larger than itself.
-// docs/protocol.md has the exact limits of that.
+// A signed hello and a welcome agree on a key, and tie it to one address. A public message, such as
+// gossip, rides in the hello and costs no extra round trip; any other waits for the welcome, and is
+// encrypted. Messages may be lost or reordered. A stranger's, a replayed or a malformed datagram is not
+// delivered and draws no reply larger than itself. docs/protocol.md has the exact limits of that.
 package link
 
 import (
@@ -32,6 +31,8 @@ type Config struct {
 // A Port takes what comes out of a link. It must not keep the bytes that it is given.
 type Port interface {
 	Transmit(to netip.AddrPort, datagram []byte)
+	// IsPublic reports whether a message may be overheard, and taken from an address that is not proved.
+	IsPublic(message []byte) bool
 	// Deliver may call Send, but not Receive.
 	Deliver(now peer.Time, from peer.Identity, message []byte)
 }
@@ -55,7 +56,6 @@ type Stats struct {
 // Link is one node's end of all its sessions. Calls must not be concurrent.
 type Link struct {
 	Config
-	network  [4]byte
 	sessions table
 	calls    []*call
 	greeting map[sessionID]*welcome // for new sessions, until the caller shows that it has the key
@@ -74,7 +74,6 @@ type Link struct {
 func New(now peer.Time, config Config) *Link {
 	l := &Link{
 		Config:   config,
-		network:  config.Credential.Network.Tag(),
 		sessions: newTable(),
 		greeting: map[sessionID]*welcome{},
 		campuses: map[peer.Campus]string{},
@@ -94,24 +93,33 @@ func (l *Link) Stats() Stats {
 func (l *Link) Renew(c member.Certificate) { l.Credential.Certificate = c }
 
 // Send transmits a message of 1 to MaxMessage bytes, which only the member to.ID will accept.
-// It returns the IP bytes that it cost. A link does not deliver to itself, but does to a clone:
-// another process with the same credential.
+// It returns the IP bytes that it cost, or will once it has left. A link does not deliver to itself,
+// but does to a clone: another process with the same credential.
 func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) int {
 	if len(message) == 0 || len(message) > MaxMessage {
 		panic("link: message size out of range")
 	}
 	l.sweep(now)
-	s, known := l.sessions.toward(now, to)
-	switch {
-	case l.revoked[to.ID]:
+	if l.revoked[to.ID] {
 		return 0
-	case s != nil:
-		return l.sendSealed(now, s, to.Addr, message, port)
-	case known: // This may be a reply, so it waits for a new key.
-		return l.sendAfterHandshake(now, to, message, port)
-	default:
-		return l.sendInHello(now, to, message, port)
 	}
+	met := false
+	for s := range l.sessions.with(to.ID) {
+		if s.addr != endpointOf(to.Addr) || now-s.heardAt > idleLimit {
+			continue
+		}
+		if met = true; s.lost {
+			continue
+		}
+		if cost, sent := l.sendSealed(now, s, to.Addr, message, port); sent {
+			return cost
+		}
+	}
+	// A hello would carry the message past the limit that an unproved session has just set.
+	if met || !port.IsPublic(message) {
+		return l.sendAfterHandshake(now, to, message, port)
+	}
+	return l.sendInHello(now, to, message, port)
 }
 
 // arrival is a datagram whose head has been read.
@@ -169,7 +177,7 @@ func (l *Link) deliver(in arrival, s *session, message []byte) {
 		return
 	}
 	in.port.Deliver(in.now, peer.Identity{
-		Contact:    peer.Contact{ID: s.peer, Addr: in.from},
+		Contact:    peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)},
 		Campus:     s.campus,
 		CampusName: l.campuses[s.campus],
 		MayPublish: s.mayPublish,

@@ -18,6 +18,7 @@ import (
 // One-way trips from a question to its answer.
 const (
 	direct     = 2
+	handshaken = 4
 	challenged = 4
 	bounced    = 6
 )
@@ -36,16 +37,46 @@ func TestFirstContactCostsNoExtraRoundTrip(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstMessageCanBeOverheard(t *testing.T) {
+func TestOnlyAPublicFirstMessageCanBeOverheard(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()
 	a.say(b, "first?")
+	a.say(b, "secret?")
 	w.settle()
 	a.say(b, "second?")
 	b.say(a, "third?")
 	w.settle()
-	if !w.overheard("first?") || w.overheard("first!") || w.overheard("second") || w.overheard("third") {
+	b.expect("first?", "secret?", "second?", "third!")
+	if !w.overheard("first?") || w.overheard("first!") || w.overheard("sec") || w.overheard("third") {
 		t.Error("wrong messages went in the clear")
+	}
+}
+
+func TestABurstOfSecretsWaitsForOneHandshake(t *testing.T) {
+	const burst = 64
+	w := newWorld(t)
+	a, b := w.pair()
+	for range burst {
+		a.say(b, "secret"+strings.Repeat(".", 800))
+	}
+	if hellos, trips := len(w.flying), w.settle(); hellos > 2 || trips != handshaken-1 || len(b.inbox) != burst {
+		t.Errorf("%d hellos and %d trips brought %d messages", hellos, trips, len(b.inbox))
+	}
+}
+
+func TestACalleeMayAnswerFromAnotherOfItsAddresses(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	dialled := peer.Contact{ID: b.credential.ID, Addr: stranger}
+	w.nodes[stranger] = b
+	for range 3 {
+		a.Send(w.now, dialled, []byte("there?"), a)
+		if trips := w.settle(); trips != direct || a.lastFrom.Contact != dialled {
+			t.Fatalf("after %d trips the answer came from %v", trips, a.lastFrom.Contact)
+		}
+		a.expect("there!")
+		b.expect("there?")
+		b.ask(a, direct)
 	}
 }
 
@@ -62,7 +93,7 @@ func TestSizesAreAsDocumentedAndTheFakeAgrees(t *testing.T) {
 			sizes = append(sizes, len(p.bytes))
 		}
 		// hello, challenge, hello with cookie, welcome, data, data
-		if want := []int{239, 25, 259, 237, 26, 26}; !slices.Equal(sizes, want) {
+		if want := []int{239, 25, 259, 241, 26, 26}; !slices.Equal(sizes, want) {
 			t.Errorf("%T: datagrams of %v bytes, want %v", w.suite, sizes, want)
 		}
 	}
@@ -162,7 +193,7 @@ func TestAPeerMovesToAnotherAddress(t *testing.T) {
 	delete(w.nodes, a.addr)
 	a.addr = stranger
 	w.nodes[a.addr] = a
-	a.ask(b, direct)
+	a.ask(b, bounced)
 	b.ask(a, direct)
 }
 

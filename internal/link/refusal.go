@@ -54,7 +54,7 @@ func (l *Link) Revoke(id ring.ID) {
 }
 
 func (l *Link) refuse(in arrival, why Refusal) {
-	if l.gate.mayAnswer(in.now) {
+	if l.gate.mayRefuse(in.now) {
 		l.begin(kindRefusal, in.session).U8(uint8(why))
 		l.transmit(in.from, in.port)
 	}

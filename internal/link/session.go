@@ -24,8 +24,9 @@ const (
 	burstLength = 2 * time.Second
 )
 
-// session is a key shared with one process of one member. It holds no pointer, so that the garbage
-// collector need not look at the millions in a simulation.
+// session is a key shared with one process of one member, at one address. The other half of the key
+// was sent to that address and to no other, so whoever uses the key has proved that it receives there.
+// It holds no pointer, so that the garbage collector need not look at the millions in a simulation.
 type session struct {
 	key  Key
 	peer ring.ID
@@ -39,37 +40,23 @@ type session struct {
 	lost       bool // the peer bounced a datagram, and has not used the session since
 	hasCookie  bool // it was greeted with a cookie, which may still be good
 
-	openedAt, heardFrom place
-	older               slot // the peer's next session
+	addr   endpoint // where all its datagrams go
+	source uint32   // the digest of where they come from, which differs if a callee has several addresses
+	proved bool     // the peer has shown that it receives at addr
+	credit int32    // until then, the IP bytes that may still be sent there
 
-	lastPort uint16 // where we last sent to
-	lastIP   [16]byte
+	older slot // the peer's next session
 
 	next       uint32    // the counter of the next datagram out
 	burstFirst uint32    // the first counter that may still come back as a bounce
 	burstAt    peer.Time // when the latest burst of sending began
 
-	stamp     uint32    // of the latest hello, for the gate to remember afterwards
+	floor     uint32    // the latest stamp of the peer's closed sessions
+	stamp     uint32    // of the latest hello, to be remembered afterwards
 	greetedAt peer.Time // when that hello came
 	heardAt   peer.Time
 	received  window
 }
-
-// place abbreviates an address. It tells apart the processes that share a credential, each of which has
-// keys of its own. It proves nothing: a wrong match costs a bounce.
-type place uint32
-
-func placeOf(addr netip.AddrPort) place {
-	const prime = 16777619 // FNV's
-	sum := place(addr.Port())
-	for _, b := range addr.Addr().As16() {
-		sum = sum*prime ^ place(b)
-	}
-	return sum
-}
-
-// isAt allows for a peer that has moved, or that speaks from another address than it is dialled at.
-func (s *session) isAt(p place) bool { return p == s.openedAt || p == s.heardFrom }
 
 func (s *session) lastUsed() peer.Time { return max(s.heardAt, s.burstAt) }
 
@@ -96,9 +83,9 @@ func (w *window) note(counter uint32) {
 }
 
 // open files a new session, or returns nil if there is no room just now.
-func (l *Link) open(now peer.Time, id sessionID, key Key, with member.Certificate, addr netip.AddrPort) *session {
-	at := placeOf(addr)
-	if victim, needed := l.sessions.victimFor(now, with.ID, at); needed {
+func (l *Link) open(in arrival, key Key, with member.Certificate, addr netip.AddrPort) *session {
+	now := in.now
+	if victim, needed := l.sessions.victimFor(now, with.ID, endpointOf(addr)); needed {
 		if victim == nil {
 			return nil
 		}
@@ -108,15 +95,23 @@ func (l *Link) open(now peer.Time, id sessionID, key Key, with member.Certificat
 	l.campuses[campus] = with.Campus
 	l.stats.Handshakes++
 	return l.sessions.add(session{
-		key: key, peer: with.ID, id: id, expires: with.Expires, campus: campus,
-		mayPublish: with.MayPublish, mayStore: with.MayStore, heardAt: now, burstAt: now, openedAt: at, heardFrom: at,
+		key: key, peer: with.ID, id: in.session, expires: with.Expires, campus: campus,
+		mayPublish: with.MayPublish, mayStore: with.MayStore, heardAt: now, burstAt: now,
+		addr: endpointOf(addr), source: endpointOf(in.from).digest(),
 	})
 }
 
+// close leaves the session's stamp with another of the peer's if it can, so that a member which keeps
+// opening sessions raises no floor but its own.
 func (l *Link) close(s *session) {
-	l.gate.forget(s.stamp)
+	id, stamp := s.peer, max(s.stamp, s.floor)
 	delete(l.greeting, s.id)
 	l.sessions.remove(s)
+	if heir := l.sessions.latest(id); heir != nil {
+		heir.floor = max(heir.floor, stamp)
+	} else {
+		l.gate.forget(stamp)
+	}
 }
 
 func (l *Link) sweep(now peer.Time) {
@@ -136,21 +131,26 @@ func (l *Link) sweep(now peer.Time) {
 }
 
 // sendSealed sends data. While the caller may still lack the key it sends a welcome instead, since
-// any one of them may be lost or overtaken.
-func (l *Link) sendSealed(now peer.Time, s *session, to netip.AddrPort, message []byte, port Port) int {
-	if now-s.burstAt > burstLength {
-		s.burstAt, s.burstFirst = now, s.next
-	}
-	s.lastIP, s.lastPort = to.Addr().As16(), to.Port()
+// any one of them may be lost or overtaken. It sends nothing that an unproved address has not paid for.
+func (l *Link) sendSealed(now peer.Time, s *session, to netip.AddrPort, message []byte, port Port) (cost int, sent bool) {
 	w := l.begin(kindData, s.id)
 	if greeting := l.greeting[s.id]; greeting != nil && now-s.greetedAt <= burstLength {
 		greeting.write(l.begin(kindWelcome, s.id))
 	}
 	w.U32(s.next)
+	if cost = Cost(to, *w) + len(message) + TagSize; !s.proved {
+		if cost > int(s.credit) {
+			return 0, false
+		}
+		s.credit -= int32(cost)
+	}
+	if now-s.burstAt > burstLength {
+		s.burstAt, s.burstFirst = now, s.next
+	}
 	*w = l.Suite.Seal(*w, s.key, nonce(s.weCalled, s.next), message)
 	s.next++
 	s.lost = s.lost || s.next == math.MaxUint32
-	return l.transmit(to, port)
+	return l.transmit(to, port), true
 }
 
 // receiveSealed handles data, and the end of a welcome.
@@ -160,7 +160,8 @@ func (l *Link) receiveSealed(in arrival, r *wire.Reader) bool {
 		return false
 	}
 	s := l.sessions.byID(in.session)
-	if s == nil || !l.unseal(s, !s.weCalled, counter, sealed) {
+	// A peer that has moved, or only says so, must prove its new address with a new session.
+	if s == nil || s.source != endpointOf(in.from).digest() || !l.unseal(s, !s.weCalled, counter, sealed) {
 		l.bounce(in, counter, sealed)
 		return false
 	}
@@ -168,8 +169,9 @@ func (l *Link) receiveSealed(in arrival, r *wire.Reader) bool {
 		return false
 	}
 	s.received.note(counter)
+	s.proved = true
 	delete(l.greeting, s.id)
-	l.sessions.heard(in, s)
+	l.sessions.heard(in.now, s)
 	l.deliver(in, s, l.opened)
 	return true
 }
@@ -185,10 +187,8 @@ func (l *Link) unseal(s *session, fromCaller bool, counter uint32, sealed []byte
 
 // bounce returns what we cannot open, most likely because we have restarted. The sender can open
 // it, which both proves the bounce and gives the message back, so nobody keeps a copy just in case.
+// It is no larger than what drew it. A limit on its rate would let a stranger use up the members' bounces.
 func (l *Link) bounce(in arrival, counter uint32, sealed []byte) {
-	if !l.gate.mayAnswer(in.now) {
-		return
-	}
 	w := l.begin(kindBounce, in.session)
 	w.U32(counter)
 	w.Raw(sealed)
@@ -206,8 +206,7 @@ func (l *Link) receiveBounce(in arrival, r *wire.Reader) bool {
 	s.lost, s.burstFirst = true, counter+1
 	if len(l.opened) > 0 && len(l.opened) <= MaxMessage {
 		// Not to where the bounce came from: anybody on the path could have sent it.
-		addr := netip.AddrPortFrom(netip.AddrFrom16(s.lastIP).Unmap(), s.lastPort)
-		l.Send(in.now, peer.Contact{ID: s.peer, Addr: addr}, l.opened, in.port)
+		l.Send(in.now, peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)}, l.opened, in.port)
 	}
 	return true
 }

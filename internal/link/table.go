@@ -69,31 +69,20 @@ func (t *table) with(id ring.ID) iter.Seq[*session] {
 	}
 }
 
-// toward returns the session to send on, if any, and whether the peer was heard lately at all.
-func (t *table) toward(now peer.Time, to peer.Contact) (usable *session, known bool) {
-	place := placeOf(to.Addr)
-	for s := range t.with(to.ID) {
-		if now-s.heardAt <= idleLimit {
-			if !s.lost && s.isAt(place) {
-				return s, true
-			}
-			known = true
-		}
-	}
-	return nil, known
-}
+// latest is the session that a peer was last heard on, or nil.
+func (t *table) latest(id ring.ID) *session { return t.at(t.peers[id]) }
 
 // heard makes s the session that replies to that address go out on.
-func (t *table) heard(in arrival, s *session) {
-	s.heardAt, s.heardFrom, s.lost = in.now, placeOf(in.from), s.next == math.MaxUint32
+func (t *table) heard(now peer.Time, s *session) {
+	s.heardAt, s.lost = now, s.next == math.MaxUint32
 	if t.at(t.peers[s.peer]) != s {
 		t.unlist(s)
 		s.older, t.peers[s.peer] = t.peers[s.peer], t.ids[s.id]
 	}
 }
 
-// victimFor says whether a session must go before one with this peer at this place is added, and which one can.
-func (t *table) victimFor(now peer.Time, id ring.ID, at place) (victim *session, needed bool) {
+// victimFor says whether a session must go before one with this peer at this address is added, and which one can.
+func (t *table) victimFor(now peer.Time, id ring.ID, at endpoint) (victim *session, needed bool) {
 	consider := func(s *session) {
 		if !s.pinned(now) && (victim == nil || s.lastUsed() <= victim.lastUsed()) {
 			victim = s
@@ -101,13 +90,13 @@ func (t *table) victimFor(now peer.Time, id ring.ID, at place) (victim *session,
 	}
 	there, anywhere := 0, 0
 	for s := range t.with(id) {
-		if anywhere++; s.isAt(at) {
+		if anywhere++; s.addr == at {
 			there++
 		}
 	}
 	if there >= maxPerProcess || anywhere >= maxPerPeer {
 		for s := range t.with(id) {
-			if there < maxPerProcess || s.isAt(at) {
+			if there < maxPerProcess || s.addr == at {
 				consider(s)
 			}
 		}

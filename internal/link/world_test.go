@@ -96,6 +96,8 @@ func (n *node) Transmit(to netip.AddrPort, datagram []byte) {
 	n.world.flying, n.world.record = append(n.world.flying, p), append(n.world.record, p)
 }
 
+func (n *node) IsPublic(message []byte) bool { return !bytes.HasPrefix(message, []byte("secret")) }
+
 func (n *node) Deliver(now peer.Time, from peer.Identity, message []byte) {
 	n.inbox, n.lastFrom = append(n.inbox, string(message)), from
 	if text, isQuestion := bytes.CutSuffix(message, []byte("?")); isQuestion {

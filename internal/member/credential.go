@@ -14,10 +14,15 @@ import (
 // Credential is all that makes a node a member. It is a secret.
 type Credential struct {
 	Network Network
+	Secret  Secret
 	Certificate
 	PrivateKey ed25519.PrivateKey
 	Enrolment
 }
+
+// Secret is the same for all members of a network. It lets a node tell a stranger's datagram from a
+// member's before it checks a signature, and grants nothing.
+type Secret [32]byte
 
 // Enrolment is what a member that joined by invitation knows besides. It is empty in an issued credential.
 type Enrolment struct {
@@ -48,12 +53,13 @@ func ReadEnrolment(r *wire.Reader) (e Enrolment) {
 	return e
 }
 
-const credentialType = "DRIFTWOOD CREDENTIAL 1"
+const credentialType = "DRIFTWOOD CREDENTIAL 2"
 
 // Marshal returns the text of a credential file. Its headers are for people; nothing reads them.
 func (c Credential) Marshal() []byte {
 	var w wire.Writer
 	w.Raw(c.Network[:])
+	w.Raw(c.Secret[:])
 	c.Certificate.Write(&w)
 	w.Raw(c.PrivateKey.Seed())
 	if c.Authority != "" {
@@ -77,6 +83,7 @@ func ParseCredential(text []byte) (c Credential, err error) {
 	}
 	r := wire.NewReader(block.Bytes)
 	r.Fill(c.Network[:])
+	r.Fill(c.Secret[:])
 	c.Certificate = ReadCertificate(r)
 	seed := r.Raw(ed25519.SeedSize)
 	if r.More() {

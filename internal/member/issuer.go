@@ -2,7 +2,9 @@ package member
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"driftwood/internal/ring"
@@ -24,10 +26,17 @@ func NewKey() ed25519.PrivateKey {
 // Network is what members know the issuer by.
 func (i Issuer) Network() Network { return Network(PublicKeyOf(ed25519.PrivateKey(i))) }
 
+// Secret is what the issuer gives to every member.
+func (i Issuer) Secret() Secret {
+	mac := hmac.New(sha256.New, ed25519.PrivateKey(i).Seed())
+	mac.Write([]byte("driftwood network secret 1"))
+	return Secret(mac.Sum(nil))
+}
+
 // Issue makes a new member, key and all.
 func (i Issuer) Issue(terms Terms) Credential {
 	key := NewKey()
-	return Credential{Network: i.Network(), Certificate: i.Certify(NewID(), PublicKeyOf(key), terms), PrivateKey: key}
+	return Credential{Network: i.Network(), Secret: i.Secret(), Certificate: i.Certify(NewID(), PublicKeyOf(key), terms), PrivateKey: key}
 }
 
 // Certify signs that key belongs to the member id. The campus must have passed CheckCampus.

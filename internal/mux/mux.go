@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"driftwood/internal/link"
+	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 )
 
@@ -96,6 +97,11 @@ func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
 type port struct{ *Mux }
 
 func (p port) Transmit(to netip.AddrPort, datagram []byte) { p.transmit(to, datagram) }
+
+// IsPublic is true only of gossip: whatever the other layers say may hold a key.
+func (port) IsPublic(message []byte) bool {
+	return LayerID(message[0]) == Overlay && len(message) > 1 && gossip.Kind(message[1]).IsPublic()
+}
 
 // Deliver drops messages for layers that we lack, as a later version may have more.
 // Only the overlay hears a clone of this node, which the other layers would take for themselves.

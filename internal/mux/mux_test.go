@@ -26,9 +26,9 @@ func (r *recorder) Deadline() peer.Time { return r.deadline }
 func TestEachLayerGetsAndPaysForItsOwnMessages(t *testing.T) {
 	const now = time.Minute
 	addr := netip.MustParseAddrPort("10.0.0.1:1")
-	var sent [][]byte
+	var sent, answers [][]byte
 	a := New(link.New(0, fake.Config(1, "north", 0)), func(_ netip.AddrPort, d []byte) { sent = append(sent, bytes.Clone(d)) })
-	b := New(link.New(0, fake.Config(2, "south", 0)), func(netip.AddrPort, []byte) {})
+	b := New(link.New(0, fake.Config(2, "south", 0)), func(_ netip.AddrPort, d []byte) { answers = append(answers, bytes.Clone(d)) })
 	var overlay, replica recorder
 	b.Attach(Overlay, &overlay)
 	b.Attach(Replica, &replica)
@@ -37,7 +37,9 @@ func TestEachLayerGetsAndPaysForItsOwnMessages(t *testing.T) {
 	cost := a.Sender(Overlay).Send(now, to, largest)
 	a.Sender(Replica).Send(now, to, nil)
 	a.Sender(Orders).Send(now, to, []byte("for a layer that b lacks"))
-	for _, datagram := range sent {
+	b.Receive(now, addr, sent[0])
+	a.Receive(now, addr, answers[0])
+	for _, datagram := range sent[1:] {
 		b.Receive(now, addr, datagram)
 	}
 

@@ -17,6 +17,9 @@ const (
 	MaxDatagram = 1199
 	// MaxMessage is what a layer may send at once. The rest is room for a first contact's certificate.
 	MaxMessage = 900
+	// Amplification is the most bytes that a node sends to an address that has not answered it, for each
+	// byte of whoever named that address. It is QUIC's limit (RFC 9000, section 8).
+	Amplification = 3
 )
 
 // A Layer is a protocol without I/O: time and messages go in, and actions come out through the

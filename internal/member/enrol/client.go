@@ -41,6 +41,7 @@ func apply(ctx context.Context, c member.Credential, path string, request []byte
 		return member.Credential{}, err
 	}
 	r := wire.NewReader(answer)
+	r.Fill(c.Secret[:])
 	c.Certificate, c.Enrolment = member.ReadCertificate(r), member.ReadEnrolment(r)
 	c.Authority = server
 	if !r.OK() || c.Key != member.PublicKeyOf(c.PrivateKey) || !c.Network.Certified(c.Certificate) {

@@ -97,7 +97,8 @@ func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Read
 			return
 		}
 		s.Log.Info(event, "node", grant.ID.String(), "campus", grant.Campus, "from", r.RemoteAddr)
-		var answer wire.Writer
+		secret := s.Authority.Issuer().Secret()
+		answer := wire.Writer(secret[:])
 		grant.Write(&answer)
 		member.Enrolment{RenewAfter: grant.RenewAfter, Join: s.Join}.Write(&answer)
 		_, _ = w.Write(answer) // If this fails there is nobody to tell.

@@ -51,6 +51,11 @@ func (k Kind) mayComeFrom(clone bool) bool {
 	return k == Shuffle || k == ShuffleReply || clone == (k == CloneAsk || k == CloneAnswer)
 }
 
+// IsPublic reports whether a message of this kind may open a session, and so be overheard. A query holds
+// the start of a key, and its acknowledgement the id with which to answer it. A DialDone goes to an address
+// on another member's word, which is safe only for what waits until somebody there has answered.
+func (k Kind) IsPublic() bool { return k != Query && k != QueryAck && k != DialDone }
+
 // Standing is whether others can dial a node.
 type Standing uint8
 
@@ -114,9 +119,10 @@ func (h *Header) read(r *wire.Reader) {
 // Message is a received message whose header has been read.
 type Message struct {
 	Header
-	From    peer.Info    // the sender, at the address where others should dial it
-	ReplyTo peer.Contact // where the message came from
-	Body    wire.Reader
+	From     peer.Info    // the sender, at the address where others should dial it
+	ReplyTo  peer.Contact // where the message came from
+	MayStore bool         // by its certificate
+	Body     wire.Reader
 }
 
 // Answers reports whether the message shows that its sender can hear us. A request does not:

@@ -60,9 +60,9 @@ func (p *Port) old(now peer.Time) bool { return now-p.Started > oldAfter }
 // Stamp is what the header of a message sent now will carry.
 func Stamp(now peer.Time) uint16 { return uint16(now / time.Millisecond) }
 
-// Send sends a message whose body is written by body, which may be nil.
-func (p *Port) Send(now peer.Time, to peer.Contact, kind Kind, body func(*wire.Writer)) {
-	p.send(now, to, kind, Stamp(now), body)
+// Send sends a message whose body is written by body, which may be nil. It returns the IP bytes that it cost.
+func (p *Port) Send(now peer.Time, to peer.Contact, kind Kind, body func(*wire.Writer)) int {
+	return p.send(now, to, kind, Stamp(now), body)
 }
 
 // Reply answers a request.
@@ -70,7 +70,7 @@ func (p *Port) Reply(now peer.Time, request *Message, body func(*wire.Writer)) {
 	p.send(now, request.ReplyTo, request.Kind+1, request.Stamp, body)
 }
 
-func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, body func(*wire.Writer)) {
+func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, body func(*wire.Writer)) int {
 	header := Header{
 		Kind: kind, Standing: p.Standing, Role: p.Self.Role,
 		Old:     p.old(now),
@@ -87,13 +87,15 @@ func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, bod
 	if body != nil {
 		body(&p.buffer)
 	}
-	p.charge(now, kind, p.Sender.Send(now, to, p.buffer))
+	cost := p.Sender.Send(now, to, p.buffer)
+	p.charge(now, kind, cost)
+	return cost
 }
 
 // Open reads a message's header into m, and accounts for its bytes and its round trip.
 // It reports false for a message that is malformed, or not its sender's to send.
 func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Message) bool {
-	*m = Message{ReplyTo: from.Contact, Body: *wire.NewReader(message)}
+	*m = Message{ReplyTo: from.Contact, MayStore: from.MayStore, Body: *wire.NewReader(message)}
 	m.Header.read(&m.Body)
 	if !m.Body.OK() || !m.Kind.mayComeFrom(from.ID == p.Self.ID) {
 		return false

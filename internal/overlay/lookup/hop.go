@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 // forwarding is a query that has yet to be acknowledged by a next hop.
 type forwarding struct {
 	query
+	from  ring.ID   // who passed it to this node
 	began peer.Time // when the lookup did, by this node's clock
 	avoid []ring.ID // who has been tried as a step on the way
 
@@ -47,7 +49,7 @@ func (r *Router) forward(now peer.Time, f *forwarding) (to ring.ID, sent bool) {
 	case !ok:
 		return 0, false
 	case hop.To.ID == r.port.Self.ID:
-		r.own(now, &f.query)
+		r.own(now, f)
 		return 0, false
 	case f.hops >= maxHops || f.sends >= maxSends:
 		return 0, false
@@ -67,13 +69,15 @@ func (r *Router) forward(now peer.Time, f *forwarding) (to ring.ID, sent bool) {
 	r.port.WakeAt(f.retryAt)
 	onward := f.query
 	onward.hops++
-	r.send(now, hop.To.Contact, hop.To.Campus, gossip.Query, onward.write)
+	for range r.copies(now, hop.To.Campus) {
+		r.port.Send(now, hop.To.Contact, gossip.Query, onward.write)
+	}
 	return hop.To.ID, true
 }
 
 func (r *Router) nextHop(f *forwarding) (topology.Hop, bool) {
 	if f.relay {
-		to, ok := r.routes.Relay(f.target, f.avoid)
+		to, ok := r.routes.Relay(f.target, slices.Concat(f.avoid, f.dead))
 		return topology.Hop{To: to}, ok
 	}
 	if !r.routes.Placed() {
@@ -87,11 +91,11 @@ func (r *Router) nextHop(f *forwarding) (topology.Hop, bool) {
 	}
 }
 
-func (f *forwarding) passOver(id ring.ID) bool {
-	if len(f.dead) == maxDead {
+func (q *query) passOver(id ring.ID) bool {
+	if len(q.dead) == maxDead || slices.Contains(q.dead, id) {
 		return false
 	}
-	f.dead = append(slices.Clip(f.dead), id)
+	q.dead = append(slices.Clip(q.dead), id)
 	return true
 }
 
@@ -120,7 +124,8 @@ func (r *Router) tickForwarding(now peer.Time) {
 }
 
 // own answers a query whose target is this node's.
-func (r *Router) own(now peer.Time, q *query) {
+func (r *Router) own(now peer.Time, f *forwarding) {
+	q := &f.query
 	found := peer.Found{OK: true, Owner: r.port.Self, Hops: int(q.hops)}
 	if q.window {
 		found.Window = r.window(q.target)
@@ -128,24 +133,29 @@ func (r *Router) own(now peer.Time, q *query) {
 	if q.origin.ID == r.port.Self.ID {
 		r.finish(now, q.id, found)
 	} else if gossip.Dialable(q.origin.Addr) {
-		r.answer(now, q.origin, q.originCampus, answer{q.id, found})
+		a := &answering{answer: answer{q.id, found}, from: f.from, to: q.origin, campus: q.originCampus, credit: q.credit()}
+		if q.origin.ID == f.from {
+			a.credit = math.MaxInt // the link has proved that address
+		}
+		r.answer(now, a)
 	}
 }
 
 // answering is an answer that has yet to be acknowledged.
 type answering struct {
 	answer
-	to      peer.Contact
-	campus  peer.Campus
-	tries   int
-	retryAt peer.Time
+	from         ring.ID // who passed on the query
+	to           peer.Contact
+	campus       peer.Campus
+	tries        int
+	retryAt      peer.Time
+	credit, cost int // IP bytes: what may still be sent, and what the last copy took
 }
 
-func (r *Router) answer(now peer.Time, to peer.Contact, campus peer.Campus, a answer) {
-	pending := &answering{answer: a, to: to, campus: campus}
-	r.sendAnswer(now, pending)
+func (r *Router) answer(now peer.Time, a *answering) {
+	r.sendAnswer(now, a)
 	if len(r.answering) < maxOpen {
-		r.answering = append(r.answering, pending)
+		r.answering = append(r.answering, a)
 	}
 }
 
@@ -153,14 +163,19 @@ func (r *Router) sendAnswer(now peer.Time, a *answering) {
 	a.tries++
 	a.retryAt = now + r.port.RTT.Timeout(a.campus)
 	r.port.WakeAt(a.retryAt)
-	r.send(now, a.to, a.campus, gossip.Answer, a.write)
+	for range r.copies(now, a.campus) {
+		if a.cost <= a.credit {
+			a.cost = r.port.Send(now, a.to, gossip.Answer, a.write)
+			a.credit -= a.cost
+		}
+	}
 }
 
 func (r *Router) tickAnswering(now peer.Time) {
 	for _, a := range r.answering {
 		if now < a.retryAt {
 			r.port.WakeAt(a.retryAt)
-		} else if r.retries.take(now) {
+		} else if a.cost <= a.credit && r.retries.take(now) {
 			r.sendAnswer(now, a)
 		} else {
 			a.tries = answerTries
@@ -169,13 +184,13 @@ func (r *Router) tickAnswering(now peer.Time) {
 	r.answering = slices.DeleteFunc(r.answering, func(a *answering) bool { return a.tries >= answerTries })
 }
 
-// send sends twice to another campus. A loss there costs a long timeout, and at 1% loss those timeouts are
+// copies is two for another campus. A loss there costs a long timeout, and at 1% loss those timeouts are
 // the slowest 1% of lookups (journal/lookup-tail.md).
-func (r *Router) send(now peer.Time, to peer.Contact, campus peer.Campus, kind gossip.Kind, body func(*wire.Writer)) {
-	r.port.Send(now, to, kind, body)
+func (r *Router) copies(now peer.Time, campus peer.Campus) int {
 	if campus != r.port.Self.Campus && r.retries.ample(now) {
-		r.port.Send(now, to, kind, body)
+		return 2
 	}
+	return 1
 }
 
 func (r *Router) acknowledge(now peer.Time, m *gossip.Message, id uint64) {

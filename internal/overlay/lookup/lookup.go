@@ -6,6 +6,7 @@
 package lookup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	maxHops = 20
 	// maxOpen bounds each table of lookups in progress. It allows 30,000 a second.
 	maxOpen = 2048
+	// maxOpenEach is one peer's share of all three.
+	maxOpenEach = maxOpen / 8
 )
 
 // Routes is what lookups need of the topology.
@@ -46,11 +49,13 @@ type Router struct {
 	seen       [32]uint64 // the latest queries: a lost acknowledgement must not make two of one
 	seenNext   int
 	retries    retryBudget
+	informants informants
 }
 
 // started is a lookup whose origin is this node.
 type started struct {
 	query
+	from            ring.ID // the guest that it is for, if any
 	done            func(peer.Time, peer.Found)
 	firstHops       []ring.ID
 	retryAt, expiry peer.Time
@@ -63,11 +68,19 @@ func New(port *gossip.Port, routes Routes, window func(target ring.ID) []peer.In
 
 // Lookup calls done exactly once, within Patience, and perhaps before it returns.
 func (r *Router) Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found)) {
+	s := &started{query: query{target: target, window: withWindow}, done: done}
+	if withWindow {
+		s.dead = r.informants.about(now, target)
+	}
+	r.start(now, s)
+}
+
+func (r *Router) start(now peer.Time, s *started) {
 	if len(r.started) >= maxOpen {
-		done(now, peer.Found{})
+		s.done(now, peer.Found{})
 		return
 	}
-	s := &started{query: query{id: r.port.Rand.Uint64(), target: target, window: withWindow}, done: done, expiry: now + Patience}
+	s.id, s.expiry = r.port.Rand.Uint64(), now+Patience
 	r.started = append(r.started, s)
 	r.attempt(now, s)
 }
@@ -122,11 +135,7 @@ func (r *Router) Receive(now peer.Time, m *gossip.Message) {
 		}
 	case gossip.Answer:
 		if a, ok := readAnswer(&m.Body); ok {
-			r.acknowledge(now, m, a.id)
-			if a.Owner.ID == m.From.ID {
-				a.Owner = m.From // what it has proved counts for more than what it says
-			}
-			r.finish(now, a.id, a.Found)
+			r.receiveAnswer(now, m, a)
 		}
 	case gossip.QueryAck:
 		id := m.Body.U64()
@@ -138,9 +147,52 @@ func (r *Router) Receive(now peer.Time, m *gossip.Message) {
 	}
 }
 
+func (r *Router) receiveAnswer(now peer.Time, m *gossip.Message, a answer) {
+	r.acknowledge(now, m, a.id)
+	i := slices.IndexFunc(r.started, func(s *started) bool { return s.id == a.id })
+	if i < 0 {
+		return
+	}
+	if a.Owner.ID == m.From.ID {
+		a.Owner = m.From // what it has proved counts for more than what it says
+	}
+	if s := r.started[i]; s.window {
+		if !m.MayStore && slices.ContainsFunc(a.Window, func(keeper peer.Info) bool { return keeper.ID == m.From.ID }) {
+			if s.passOver(m.From.ID) { // it poses as a keeper
+				r.attempt(now, s)
+			}
+			return
+		}
+		if !m.MayStore {
+			r.informants.add(now, s.target, m.From.ID)
+		}
+		if s.relay && a.Owner.ID != m.From.ID && !a.Owner.Keeper {
+			r.informants.add(now, s.target, a.Owner.ID)
+		}
+	}
+	r.finish(now, a.id, a.Found)
+}
+
+// heldFor counts the lookups in progress that a peer has handed to this node.
+func (r *Router) heldFor(id ring.ID) int {
+	return count(r.started, func(s *started) bool { return s.from == id }) +
+		count(r.forwarding, func(f *forwarding) bool { return f.from == id }) +
+		count(r.answering, func(a *answering) bool { return a.from == id })
+}
+
+func count[T any](list []T, counts func(T) bool) (n int) {
+	for _, item := range list {
+		if counts(item) {
+			n++
+		}
+	}
+	return n
+}
+
 func (r *Router) receiveQuery(now peer.Time, m *gossip.Message, q query) {
 	// Without an acknowledgement the sender tries again, by when a newcomer has found its place, or goes elsewhere.
-	if !r.routes.Placed() || len(r.forwarding) >= maxOpen || q.relay && len(r.started) >= maxOpen/2 {
+	if !r.routes.Placed() || len(r.forwarding) >= maxOpen || q.relay && len(r.started) >= maxOpen/2 ||
+		r.heldFor(m.From.ID) >= maxOpenEach {
 		return
 	}
 	r.acknowledge(now, m, q.id)
@@ -149,17 +201,19 @@ func (r *Router) receiveQuery(now peer.Time, m *gossip.Message, q query) {
 	}
 	r.seen[r.seenNext], r.seenNext = q.identity(), (r.seenNext+1)%len(r.seen)
 	if q.origin.ID == m.From.ID {
-		q.origin = m.From.Contact // a founder may not know its own address yet
+		q.origin = m.ReplyTo // which is proved; and a founder may not know its own address yet
 	}
 	if !q.relay {
-		r.forward(now, &forwarding{query: q, began: now - q.age})
+		r.forward(now, &forwarding{query: q, from: m.From.ID, began: now - q.age})
 		return
 	}
 	// A guest's firewall would drop an answer from the owner, to whom it has sent nothing.
 	guest, campus := m.ReplyTo, m.From.Campus
-	r.Lookup(now, q.target, q.window, func(now peer.Time, found peer.Found) {
+	s := &started{query: query{target: q.target, window: q.window, dead: q.dead}, from: guest.ID}
+	s.done = func(now peer.Time, found peer.Found) {
 		if found.Hops++; found.OK {
-			r.answer(now, guest, campus, answer{q.id, found})
+			r.answer(now, &answering{answer: answer{q.id, found}, from: guest.ID, to: guest, campus: campus, credit: math.MaxInt})
 		}
-	})
+	}
+	r.start(now, s)
 }

@@ -142,14 +142,16 @@ func TestAPresumedOwnerIsPassedOverOnlyAfterThreeTries(t *testing.T) {
 	}
 }
 
-func TestAFloodOfQueriesIsBounded(t *testing.T) {
-	r := newRig()
-	for id := range uint64(2 * maxOpen) {
-		q := query{id: id + 1, origin: info(50).Contact}
-		r.receive(50, gossip.Query, q.write)
-	}
-	if len(r.forwarding) != maxOpen {
-		t.Errorf("%d queries are held, want %d", len(r.forwarding), maxOpen)
+func TestAFloodOfQueriesIsBoundedInAllAndForEachPeer(t *testing.T) {
+	for peers, want := range map[uint64]int{1: maxOpenEach, 100: maxOpen} {
+		r := newRig()
+		for id := range uint64(2 * maxOpen) {
+			q := query{id: id + 1, origin: info(50).Contact}
+			r.receive(ring.ID(50+id%peers), gossip.Query, q.write)
+		}
+		if len(r.forwarding) != want {
+			t.Errorf("%d queries of %d peers are held, want %d", len(r.forwarding), peers, want)
+		}
 	}
 }
 
@@ -166,6 +168,38 @@ func TestCopiesOfAQueryDieWithTheirLookup(t *testing.T) {
 	second.receive(50, gossip.Query, first.queries[2].write)
 	second.run(2 * Patience)
 	second.expectSentTo(t, 1)
+}
+
+func TestAQueryThatHasNotPaidForItsAnswerIsDropped(t *testing.T) {
+	r := newRig()
+	r.receive(50, gossip.Query, func(w *wire.Writer) {
+		(&query{id: 1, origin: info(60).Contact}).write(w)
+		*w = (*w)[:len(*w)-1]
+	})
+	r.expectSentTo(t)
+}
+
+func TestAReaderThatListsItselfAsAKeeperIsPassedOver(t *testing.T) {
+	r := newRig()
+	r.owners = true
+	r.Lookup(r.now, 5000, true, func(_ peer.Time, found peer.Found) { r.results = append(r.results, found) })
+	lie := answer{r.queries[0].id, peer.Found{Owner: info(1), Window: []peer.Info{info(1)}}}
+	r.receive(1, gossip.Answer, lie.write)
+	if r.expectSentTo(t, 1, 2); len(r.results) > 0 {
+		t.Errorf("results: %+v", r.results)
+	}
+}
+
+func TestAWindowThatIsAskedForAgainComesFromAnotherReader(t *testing.T) {
+	r := newRig()
+	r.owners = true
+	for range 3 {
+		r.Lookup(r.now, 5000, true, func(peer.Time, peer.Found) {})
+		q := r.queries[len(r.queries)-1]
+		r.receive(q.to, gossip.Answer, (&answer{q.id, peer.Found{Owner: info(q.to), Window: []peer.Info{info(99)}}}).write)
+	}
+	r.Lookup(r.now, 5000, false, func(peer.Time, peer.Found) {}) // this one wants the true owner
+	r.expectSentTo(t, 1, 2, 3, 1)
 }
 
 func TestRetriesAreBoundedWhenNobodyAcknowledges(t *testing.T) {

@@ -15,6 +15,14 @@ const maxDead = 12
 // ageUnit fits Patience into a byte.
 const ageUnit = 10 * time.Millisecond
 
+// Whoever sends a query can name anybody as its origin, and no hop can tell that from a forwarded one. So a
+// query is padded, as QUIC's first packet is, until it pays for three answers to a stranger.
+const (
+	plainQuerySize, windowQuerySize = 256, 712
+	// queryOverhead is the least that the layers below add: IP, UDP, the link, the mux and the gossip's header.
+	queryOverhead = 20 + 8 + 25 + 1 + 6
+)
+
 // query is a lookup on its way to the owner.
 type query struct {
 	id      uint64 // random, so that only those on its path can answer it
@@ -33,6 +41,7 @@ type query struct {
 }
 
 func (q *query) write(w *wire.Writer) {
+	start := len(*w)
 	w.U64(q.id)
 	w.U8(q.attempt)
 	w.U8(q.hops)
@@ -43,16 +52,29 @@ func (q *query) write(w *wire.Writer) {
 	w.U16(uint16(q.originCampus))
 	gossip.WriteIDs(w, q.dead)
 	w.U8(uint8(q.age / ageUnit))
+	*w = append(*w, make([]byte, max(0, start+q.leastSize()-len(*w)))...)
 }
 
+func (q *query) leastSize() int {
+	if q.window {
+		return windowQuerySize
+	}
+	return plainQuerySize
+}
+
+// credit is the IP bytes that the query has paid for, in answers.
+func (q *query) credit() int { return peer.Amplification * (q.leastSize() + queryOverhead) }
+
 func readQuery(r *wire.Reader) (q query, ok bool) {
+	body := r.Rest()
+	r = wire.NewReader(body)
 	q.id, q.attempt, q.hops, q.target = r.U64(), r.U8(), r.U8(), ring.ID(r.U64())
 	r.Flags(&q.window, &q.relay)
 	q.origin = peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}
 	q.originCampus = peer.Campus(r.U16())
 	q.dead = gossip.ReadIDs(r, maxDead)
 	q.age = time.Duration(r.U8()) * ageUnit
-	return q, r.OK() && q.origin.ID != 0 && q.hops <= maxHops
+	return q, r.OK() && len(body) >= q.leastSize() && q.origin.ID != 0 && q.hops <= maxHops
 }
 
 // identity is the same for two copies of a query that would be handled alike.
