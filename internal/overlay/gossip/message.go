@@ -52,9 +52,8 @@ func (k Kind) mayComeFrom(clone bool) bool {
 }
 
 // IsPublic reports whether a message of this kind may open a session, and so be overheard. A query holds
-// the start of a key, and its acknowledgement the id with which to answer it. A DialDone goes to an address
-// on another member's word, which is safe only for what waits until somebody there has answered.
-func (k Kind) IsPublic() bool { return k != Query && k != QueryAck && k != DialDone }
+// the start of a key, and its acknowledgement the id with which to answer it.
+func (k Kind) IsPublic() bool { return k != Query && k != QueryAck }
 
 // Standing is whether others can dial a node.
 type Standing uint8

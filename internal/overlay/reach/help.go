@@ -2,6 +2,7 @@ package reach
 
 import (
 	"net/netip"
+	"slices"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -9,29 +10,31 @@ import (
 	"driftwood/internal/wire"
 )
 
-// errand is the body of all four messages of a test, so that neither helper has to remember anything:
+// maxErrands is a few seconds of the largest crowd that one helper meets.
+const maxErrands = 256
+
+// errand is the body of all four messages of a test:
 //
 //	asker -DialAsk-> helper -DialRelay-> third -DialSent-> helper -DialDone-> asker
 type errand struct {
 	nonce uint64
 	alone bool           // the helper should send the probes itself
 	dial  netip.AddrPort // where the probes go; the helper fills it in, never the asker
-	asker peer.Contact   // where the confirmation goes
+	asker ring.ID
 }
 
 func (e *errand) write(w *wire.Writer) {
 	w.U64(e.nonce)
 	w.Flags(e.alone)
 	w.Addr(e.dial)
-	w.U64(uint64(e.asker.ID))
-	w.Addr(e.asker.Addr)
+	w.U64(uint64(e.asker))
 }
 
 func readErrand(r *wire.Reader) (e errand, ok bool) {
 	e.nonce = r.U64()
 	r.Flags(&e.alone)
 	e.dial = r.Addr()
-	e.asker = peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}
+	e.asker = ring.ID(r.U64())
 	return e, r.OK()
 }
 
@@ -43,25 +46,41 @@ func (t *Tester) Receive(now peer.Time, m *gossip.Message) {
 	case m.Kind == gossip.DialDone:
 		t.confirmed(now, m, &e)
 	case m.Kind == gossip.DialAsk:
-		e.dial, e.asker = m.From.Addr, m.ReplyTo
-		t.help(now, &e)
-	case !gossip.Dialable(e.dial) || !gossip.Dialable(e.asker.Addr):
+		e.dial, e.asker = m.From.Addr, m.From.ID
+		t.help(now, &e, m.ReplyTo)
+	case !gossip.Dialable(e.dial):
 	case m.Kind == gossip.DialRelay:
 		t.probe(&e)
 		t.port.Send(now, m.ReplyTo, gossip.DialSent, e.write)
 	case m.Kind == gossip.DialSent:
-		t.port.Send(now, e.asker, gossip.DialDone, e.write)
+		t.confirm(now, &e)
+	}
+}
+
+// relayed is an errand that a third member is running. The helper remembers whom to tell, since on the
+// third's word it could be made to send to anybody.
+type relayed struct {
+	errand
+	replyTo peer.Contact
+}
+
+func (t *Tester) confirm(now peer.Time, e *errand) {
+	if i := slices.IndexFunc(t.relayed, func(r relayed) bool { return r.errand == *e }); i >= 0 {
+		t.port.Send(now, t.relayed[i].replyTo, gossip.DialDone, e.write)
+		t.relayed = slices.Delete(t.relayed, i, i+1)
 	}
 }
 
 // help prefers a third member, because some NATs let in any port of a host that has been sent to.
-func (t *Tester) help(now peer.Time, e *errand) {
-	if third, ok := t.host.Third(); ok && !e.alone && third.ID != e.asker.ID {
+func (t *Tester) help(now peer.Time, e *errand, replyTo peer.Contact) {
+	if third, ok := t.host.Third(); ok && !e.alone && third.ID != e.asker {
+		t.relayed = slices.DeleteFunc(t.relayed, func(r relayed) bool { return r.asker == e.asker }) // one each
+		t.relayed = append(t.relayed[max(0, len(t.relayed)+1-maxErrands):], relayed{*e, replyTo})
 		t.port.Send(now, third, gossip.DialRelay, e.write)
 		return
 	}
 	t.probe(e)
-	t.port.Send(now, e.asker, gossip.DialDone, e.write)
+	t.port.Send(now, replyTo, gossip.DialDone, e.write)
 }
 
 func (t *Tester) probe(e *errand) {

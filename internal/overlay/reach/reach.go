@@ -53,8 +53,9 @@ type Host interface {
 
 // Tester tests its own node, and helps others with theirs.
 type Tester struct {
-	port *gossip.Port
-	host Host
+	port    *gossip.Port
+	host    Host
+	relayed []relayed // others' tests
 
 	nextAt      peer.Time // of the next request, or the next test
 	retest      time.Duration
