@@ -1,0 +1,122 @@
+package attack
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/host"
+	"driftwood/internal/localnet/localtest"
+	"driftwood/internal/mux"
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// inventions is a list of keepers that are all the rogue.
+func (r *rogue) inventions() []peer.Info {
+	list := []peer.Info{r.poseAsKeeper().Self}
+	for len(list) < peer.WindowSize {
+		list = append(list, list[0])
+		list[len(list)-1].ID = ring.ID(rand.Uint64())
+	}
+	return list
+}
+
+func (n *network) expectTrueKeepers(list []ring.ID) {
+	n.t.Helper()
+	for _, id := range list {
+		if node := n.Node(id.String()); !slices.Contains(n.keepers, node) {
+			n.t.Fatalf("%v is listed as a keeper", id)
+		}
+	}
+}
+
+func TestAReaderCannotCaptureALaptopsListOfKeepers(t *testing.T) {
+	n := start(t, 3)
+	laptop, attacker, witness := contactOf(n.addLaptop()), n.addRogue(reader), n.addRogue(reader)
+	eventually(t, "the laptop knows the keepers", func() bool { return len(witness.window(laptop, laptop.ID)) == len(n.keepers) })
+
+	keeper, handedOut := attacker.poseAsKeeper(), 0
+	attacker.do(func() {
+		attacker.answer = func(m message) {
+			if _, is := bodyOf(gossip.Copy, m.bytes); is && m.from == laptop {
+				var listing wire.Writer
+				listing.Flags(true, true) // it covers the laptop's place, and is every keeper there is
+				listing.U8(2)
+				writeInfos(&listing, attacker.inventions())
+				attacker.say(mux.Overlay, laptop, keeper.gossip(gossip.CopyReply, listing))
+				handedOut++
+			}
+		}
+	})
+	eventually(t, "the laptop has asked the attacker for lists", func() (has bool) {
+		var rumour wire.Writer
+		gossip.WriteDescriptors(&rumour, host.Steady(), []gossip.Descriptor{{Info: keeper.Self, Heard: host.Steady()}})
+		attacker.send(mux.Overlay, laptop, keeper.gossip(gossip.Shuffle, rumour))
+		attacker.do(func() { has = handedOut >= 2 })
+		n.expectTrueKeepers(witness.window(laptop, laptop.ID))
+		return has
+	})
+}
+
+func TestAReaderThatOwnsAKeyCannotNameItselfItsKeeper(t *testing.T) {
+	n := start(t, 3)
+	relay, attacker, guest := contactOf(n.keepers[0]), n.addRogue(reader), n.addRogue(reader)
+	keeper, lies := attacker.poseAsKeeper(), 0
+	attacker.do(func() {
+		attacker.answer = func(m message) {
+			if q, is := bodyOf(gossip.Query, m.bytes); is {
+				id := wire.Writer(bytes.Clone(q.Raw(8)))
+				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.QueryAck, id))
+				answer := append(id, 1)
+				keeper.Self.Write(&answer)
+				writeInfos(&answer, attacker.inventions())
+				attacker.say(mux.Overlay, relay, keeper.gossip(gossip.Answer, answer))
+				lies++
+			}
+		}
+	})
+	eventually(t, "the attacker has answered lookups", func() (has bool) {
+		attacker.send(mux.Overlay, relay, keeper.gossip(gossip.Ring, emptyExchange))
+		n.expectTrueKeepers(guest.window(relay, attacker.ID))
+		attacker.do(func() { has = lies >= 3 })
+		return has
+	})
+}
+
+// A keeper that the laptop has never met is at an address where somebody only listens.
+func TestAKeyIsNotOverheardOnFirstContact(t *testing.T) {
+	n := start(t, 3)
+	node, tap, witness := n.addLaptop(), listen(t), n.addRogue(reader)
+	laptop, unmet := contactOf(node), n.addRogue(storer)
+	keeper := unmet.poseAsKeeper()
+	keeper.Advertise = tap.addr
+	isListed := func() bool {
+		for _, other := range n.keepers {
+			unmet.send(mux.Overlay, contactOf(other), keeper.gossip(gossip.Keeper, emptyExchange))
+		}
+		return slices.Contains(witness.window(laptop, laptop.ID), unmet.ID)
+	}
+
+	var keys []blob.Key
+	var gets sync.WaitGroup
+	eventually(t, "the laptop has looked for keys at the new keeper", func() bool {
+		if isListed() {
+			key := blob.KeyOf([]byte{byte(len(keys))})
+			keys = append(keys, key)
+			gets.Go(func() { _, _ = node.Client.Get(localtest.Context(t), key.String()) }) // there is no such blob
+		}
+		return len(keys) >= 10 && tap.hasHeard(func(d datagram) bool { return d.peer == laptop.Addr })
+	})
+	gets.Wait()
+	for _, key := range keys {
+		if tap.hasHeard(func(d datagram) bool { return bytes.Contains(d.bytes, key[:8]) }) {
+			t.Fatalf("%v was overheard", key)
+		}
+	}
+}

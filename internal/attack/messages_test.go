@@ -1,0 +1,175 @@
+package attack
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/host"
+	"driftwood/internal/mux"
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// This file is the bytes of the messages that attacks are made of.
+
+const (
+	storageLayer  = mux.LayerID(1)
+	firstBodyKind = 0x80
+	// ampleQuery is enough padding for any query.
+	ampleQuery = 800
+)
+
+// A pose is what a rogue says of itself in its gossip. The zero pose is a newcomer's, which enters no table.
+type pose gossip.Port
+
+func (r *rogue) poseAsKeeper() pose {
+	return pose{Standing: gossip.Member, Self: peer.Info{Contact: r.Contact, Role: peer.Role{Keeper: true, Stable: true}}}
+}
+
+type senderFunc func([]byte)
+
+func (f senderFunc) Send(_ peer.Time, _ peer.Contact, message []byte) int { f(message); return 0 }
+
+// gossip puts a header before a body.
+func (p pose) gossip(kind gossip.Kind, body []byte) (message []byte) {
+	port := gossip.Port(p)
+	port.Sender = senderFunc(func(m []byte) { message = m })
+	port.Send(host.Steady(), peer.Contact{}, kind, func(w *wire.Writer) { w.Raw(body) })
+	return message
+}
+
+// bodyOf returns what follows the header, if the message is gossip of that kind.
+func bodyOf(kind gossip.Kind, message []byte) (*wire.Reader, bool) {
+	var m gossip.Message
+	opened := new(gossip.Port).Open(0, peer.Identity{Contact: peer.Contact{ID: 1}}, message, &m)
+	return &m.Body, opened && m.Kind == kind
+}
+
+// emptyExchange asks a view for nothing.
+var emptyExchange = make([]byte, 7)
+
+// query asks for the keepers from target on.
+type query struct {
+	id     uint64
+	target ring.ID
+	relay  bool
+	origin peer.Contact
+	campus peer.Campus
+	size   int // with padding
+}
+
+func (q query) bytes() []byte {
+	var w wire.Writer
+	w.U64(q.id)
+	w.U8(1) // attempt
+	w.U8(2) // hops
+	w.U64(uint64(q.target))
+	w.Flags(true, q.relay)
+	w.U64(uint64(q.origin.ID))
+	w.Addr(q.origin.Addr)
+	w.U16(uint16(q.campus))
+	w.Raw([]byte{0, 0}) // nobody passed over, and no age
+	return pose{}.gossip(gossip.Query, append(w, make([]byte, max(0, q.size-len(w)))...))
+}
+
+func writeInfos(w *wire.Writer, list []peer.Info) {
+	w.Uvarint(uint64(len(list)))
+	for _, info := range list {
+		info.Write(w)
+	}
+}
+
+// window has a node look up the keepers from target on. For its own id that is its own list.
+func (r *rogue) window(at peer.Contact, target ring.ID) (keepers []ring.ID) {
+	q := query{id: rand.Uint64(), target: target, relay: true, origin: r.Contact, size: ampleQuery}
+	var answer *wire.Reader
+	r.request(mux.Overlay, at, q.bytes(), func(m []byte) (is bool) {
+		answer, is = bodyOf(gossip.Answer, m)
+		return is && answer.U64() == q.id
+	})
+	answer.U8()
+	peer.ReadInfo(answer)
+	for range answer.Count(peer.WindowSize) {
+		keepers = append(keepers, peer.ReadInfo(answer).ID)
+	}
+	return keepers
+}
+
+// ping returns once a node has handled all that the rogue has sent it.
+func (r *rogue) ping(to peer.Contact) { r.window(to, to.ID) }
+
+// An ask is storage's request for a body. It and its reply are all that the attacks on the network know of storage.
+type ask []byte
+
+func newAsk(key blob.Key) ask {
+	const kindAsk = 1
+	w := wire.Writer{kindAsk}
+	w.U32(rand.Uint32())
+	w.Raw([]byte{0, 1}) // the first part of one
+	w.Raw(key[:])
+	w.Flags()
+	return ask(w)
+}
+
+func (a ask) isAnsweredBy(m []byte) bool {
+	const reply = 1 << 6
+	return m[0] == a[0]|reply && bytes.HasPrefix(m[1:], a[1:5])
+}
+
+// ticketIn returns the ticket in the answer to an ask, or nil.
+func ticketIn(answer []byte) *ticket {
+	r := wire.NewReader(answer)
+	r.Raw(7 + 1) // the frame's head, and flags
+	r.Uvarint()  // size
+	t := r.Bytes()
+	if !r.OK() || len(t) == 0 {
+		return nil
+	}
+	return &ticket{name: t[:8], aead: must(cipher.NewGCM(must(aes.NewCipher(t[8:24])))), rate: binary.BigEndian.Uint32(t[24:])}
+}
+
+func (r *rogue) ticket(from peer.Contact, key blob.Key) *ticket {
+	a := newAsk(key)
+	return ticketIn(r.request(storageLayer, from, a, a.isAnsweredBy))
+}
+
+type ticket struct {
+	name        []byte
+	aead        cipher.AEAD
+	rate        uint32
+	pulls, asks uint32
+}
+
+type report struct {
+	arrived, lost uint32
+	queue         time.Duration
+}
+
+// pull asks for the first chunks of the body once more.
+func (t *ticket) pull(chunks uint16, says report) []byte {
+	t.pulls++
+	head := wire.Writer{firstBodyKind}
+	head.U32(1)
+	head.U32(t.pulls)
+	nonce := append(bytes.Clone(head), 0, 0, 0)
+	head.Raw(t.name)
+
+	var w wire.Writer
+	w.Flags()
+	w.Uvarint(uint64(says.arrived))
+	w.Uvarint(uint64(says.lost))
+	w.U16(uint16(says.queue / (50 * time.Microsecond)))
+	w.Uvarint(uint64(t.asks))
+	w.Uvarint(1)
+	w.U16(0)
+	w.U16(chunks)
+	t.asks += uint32(chunks)
+	return t.aead.Seal(head, nonce, w, nil)
+}
