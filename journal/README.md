@@ -17,6 +17,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [guests.md](guests.md) | Finding out that one is behind NAT. |
 | [clones.md](clones.md) | One credential on many machines. |
 | [link.md](link.md) | Authenticating every datagram inside 5 KB/s. |
+| [secret-keys.md](secret-keys.md) | Keeping keys off the wire, and what that costs a get. |
 | **Storage** | |
 | [placement.md](placement.md) | Why not three successors. |
 | [full-stores.md](full-stores.md) | Keeping four copies when the holders have no room. |
