@@ -22,7 +22,7 @@ import (
 const DefaultAddr = "127.0.0.1:7470"
 
 const (
-	// maxAnswer bounds a JSON answer. The largest is a label's notes, at 4 KiB each.
+	// maxAnswer bounds a JSON answer. The largest is the list of orders.
 	maxAnswer = 32 << 20
 	// idleConnections lets parallel transfers reuse their connections; Go's default keeps two.
 	idleConnections = 64
@@ -76,15 +76,21 @@ func (c *Client) Where(ctx context.Context, key string) (Placement, error) {
 }
 
 // PostNote files a small text under a label, as durably as a blob.
-func (c *Client) PostNote(ctx context.Context, label string, text []byte) error {
-	_, err := call[Receipt](ctx, c, http.MethodPost, "/v1/notes/"+url.PathEscape(label), bytes.NewReader(text))
+func (c *Client) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
+	_, err := call[Receipt](ctx, c, http.MethodPost, fmt.Sprintf("/v1/notes/%s?serial=%d", url.PathEscape(label), serial), bytes.NewReader(text))
 	return err
 }
 
-// Notes returns every text that was filed under a label, in no order. It never returns only some.
-func (c *Client) Notes(ctx context.Context, label string) ([][]byte, error) {
-	notes, err := call[Notes](ctx, c, http.MethodGet, "/v1/notes/"+url.PathEscape(label), nil)
-	return notes.Texts, err
+// Notes lists a page of a label's notes: by author from the id from on, which may be empty, and each
+// author's highest serial first.
+func (c *Client) Notes(ctx context.Context, label, from string) (Notes, error) {
+	return call[Notes](ctx, c, http.MethodGet, "/v1/notes/"+url.PathEscape(label)+"?from="+url.QueryEscape(from), nil)
+}
+
+// ReadNote returns the text of the note with this key.
+func (c *Client) ReadNote(ctx context.Context, key string) ([]byte, error) {
+	note, err := call[Note](ctx, c, http.MethodGet, "/v1/note/"+url.PathEscape(key), nil)
+	return note.Text, err
 }
 
 // Drain has the node hand its durable copies over. It is done when Status shows an empty store.

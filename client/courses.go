@@ -9,13 +9,19 @@ import (
 	"time"
 )
 
+// ConfirmedHeader is Edition.Confirmed, on whatever is served through a course's name.
+const ConfirmedHeader = "Driftwood-Confirmed"
+
 // Edition is what a course's name stood for from some time on.
 type Edition struct {
 	Name      string    `json:"name"`
 	Publisher string    `json:"publisher"` // the id of the member that signed it
-	Number    uint32    `json:"number"`    // from 1
+	Number    uint32    `json:"number"`    // it only ever rises, but may jump
 	Key       string    `json:"key"`
-	Time      time.Time `json:"time"` // by the publisher's clock
+	Time      time.Time `json:"time"` // as its publisher says
+	// Confirmed says that no newer edition was acknowledged before the call. Otherwise too few machines
+	// answered to be sure, and this is the newest edition in reach.
+	Confirmed bool `json:"confirmed"`
 }
 
 // Item describes a published file or folder.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"net/url"
 	"time"
 )
 
@@ -22,4 +23,10 @@ func (c *Client) Orders(ctx context.Context) ([]Order, error) {
 func (c *Client) SubmitOrder(ctx context.Context, signed []byte) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/orders", bytes.NewReader(signed))
 	return err
+}
+
+// TakenDown reports whether the authority has taken down a key, or a file's sha256sum.
+func (c *Client) TakenDown(ctx context.Context, key string) (bool, error) {
+	answer, err := call[Takedown](ctx, c, http.MethodGet, "/v1/takedowns/"+url.PathEscape(key), nil)
+	return answer.TakenDown, err
 }

@@ -71,7 +71,18 @@ type Usage struct {
 	Limit int64 `json:"limit,omitempty"` // the most bytes allowed
 }
 
-// Notes is every text that is filed under one label. JSON carries each in base64.
+// Notes is one page of the keys that are filed under a label.
 type Notes struct {
-	Texts [][]byte `json:"texts"`
+	Keys     []string `json:"keys"`
+	Complete bool     `json:"complete"` // a quorum proves that no acknowledged note is missing from the page
+}
+
+// Note is a note's text. JSON carries it in base64.
+type Note struct {
+	Text []byte `json:"text"`
+}
+
+// Takedown says whether the authority has taken a key down.
+type Takedown struct {
+	TakenDown bool `json:"taken_down"`
 }

@@ -18,7 +18,7 @@ type authorityCommand struct {
 	Invite   inviteCommand         `cmd:"" help:"Make a token with which people can join."`
 	Serve    serveCommand          `cmd:"" help:"Redeem tokens and renew credentials."`
 	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
-	Takedown takedownCommand       `cmd:"" help:"Erase a blob from every node."`
+	Takedown takedownCommand       `cmd:"" help:"Erase a blob or a file from every node."`
 	WriteOff writeOffCommand       `cmd:"" help:"Declare that some machines will not come back."`
 }
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -19,10 +21,6 @@ type courseFlags struct {
 
 func (f courseFlags) store(node *client.Client) course.Store {
 	return course.Patient(course.Remote(node), f.Retry)
-}
-
-func (f courseFlags) edition(ctx context.Context, node *client.Client, name string) (client.Edition, error) {
-	return client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, name) })
 }
 
 // source is KEY-OR-NAME[/PATH], resolved.
@@ -44,9 +42,12 @@ func (f courseFlags) open(ctx context.Context, text string) (s source, err error
 	if _, err := names.Parse(ref); err != nil {
 		return s, err
 	}
-	edition, err := f.edition(ctx, node, ref)
+	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, ref) })
 	if err != nil {
 		return s, err
+	}
+	if !edition.Confirmed {
+		fmt.Fprintf(os.Stderr, "driftwood: edition %d of %s is unconfirmed: it is the newest in reach, but too few machines answer to rule out a newer one\n", edition.Number, ref)
 	}
 	s.edition = &edition
 	s.key, err = blob.ParseKey(edition.Key)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,7 +19,7 @@ type fetchCommand struct {
 }
 
 func (fetchCommand) Help() string {
-	return `A file gets its name only once it is whole and verified. After an interruption, run the same command again: it keeps what has arrived. Files in DEST that differ are replaced, and others are left alone.
+	return `A file gets its name only once it is whole and verified. After an interruption, run the same command again: it keeps what has arrived. Files in DEST that differ are replaced, and others are left alone. It names each hidden or executable file that it writes, and each file that it leaves out because it was taken down.
 
 Examples:
 
@@ -35,7 +36,7 @@ func (c fetchCommand) Run(ctx context.Context) error {
 	if c.Output == "" {
 		c.Output = path.Base(c.Source)
 	}
-	bar := newProgressBar("fetch")
+	bar := &fetchProgress{progressBar: newProgressBar("fetch"), notices: map[fetch.Notice][]string{}}
 	result, err := fetch.Key(ctx, from.library, from.key, from.path, c.Output, bar)
 	bar.End()
 	if err != nil && ctx.Err() != nil {
@@ -45,14 +46,39 @@ func (c fetchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.JSON {
-		return printJSON(map[string]any{"key": result.Root.Key.String(), "path": result.Path, "size": result.Root.Size, "received": result.Received})
+		report := map[string]any{"key": result.Root.Key.String(), "path": result.Path, "size": result.Root.Size, "received": result.Received}
+		if from.edition != nil {
+			report["confirmed"] = from.edition.Confirmed
+		}
+		for notice, paths := range bar.notices {
+			report[string(notice)] = paths
+		}
+		return printJSON(report)
 	}
 	if bar.Visible() {
 		summary := fmt.Sprintf("Fetched %s into %s", humanize.Bytes(uint64(result.Root.Size)), result.Path)
-		if reused := result.Root.Size - result.Received; reused > 0 {
+		if reused := result.Root.Size - result.Received; reused > 0 && bar.notices[fetch.TakenDown] == nil {
 			summary += fmt.Sprintf("; %s of it was there already", humanize.Bytes(uint64(reused)))
 		}
 		fmt.Fprintln(os.Stderr, summary+".")
 	}
 	return nil
+}
+
+// fetchProgress also tells the user of the files that are not what one would expect.
+type fetchProgress struct {
+	*progressBar
+	mu      sync.Mutex
+	notices map[fetch.Notice][]string
+}
+
+func (p *fetchProgress) Notify(notice fetch.Notice, path string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.notices[notice] = append(p.notices[notice], path)
+	if notice == fetch.TakenDown {
+		p.Printf("driftwood: left out %q: it was taken down\n", path)
+	} else {
+		p.Printf("driftwood: writing %q, which is %s\n", path, notice)
+	}
 }

@@ -10,8 +10,10 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"path/filepath"
 
 	"driftwood/client"
+	"driftwood/internal/course/names"
 	"driftwood/internal/dev"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -100,7 +102,7 @@ func (c nodeCommand) config() (node.Config, error) {
 func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) *api.Server {
 	server := api.New(running, token)
 	api.RegisterOperator(server, running)
-	courses := files.NewCourses(files.InProcess(server.Node()), self)
+	courses := files.NewCourses(names.Config{Store: files.InProcess(server.Node()), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions")})
 	files.Register(server, courses)
 	webdav.Register(server, courses)
 	lfs.Register(server, courses)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
@@ -27,24 +26,6 @@ func (c revokeCommand) Run(ctx context.Context) error {
 		return usageError{err}
 	}
 	return giveOrder(ctx, c.Dir, c.apiFlags, member.Revocation(id))
-}
-
-type takedownCommand struct {
-	authorityDir
-	Key keyArg `arg:"" help:"The blob to erase."`
-	apiFlags
-}
-
-func (takedownCommand) Help() string {
-	return "Every node erases the blob, answers 410 for it, and refuses to store it again. This cannot be undone."
-}
-
-func (c takedownCommand) Run(ctx context.Context) error {
-	key, err := blob.ParseKey(string(c.Key))
-	if err != nil {
-		return usageError{err}
-	}
-	return giveOrder(ctx, c.Dir, c.apiFlags, member.TakedownOf(key))
 }
 
 func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Order) error {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
@@ -22,7 +21,7 @@ type publishCommand struct {
 }
 
 func (publishCommand) Help() string {
-	return `The key is the last line of standard output, and is printed only once every part is on three nodes. Publishing again sends only what has changed. A file can also be fetched by its own sha256sum.
+	return `The key is the last line of standard output, and is printed only once every part is on three nodes. Publishing again sends only what has changed or has lost copies, and so mends a damaged course. A file can also be fetched by its own sha256sum.
 
 A course's name belongs to the node that first published under it, so publish each edition through that node.
 
@@ -80,12 +79,10 @@ func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, sel
 	if _, err := names.Parse(c.Name); err != nil {
 		return nil, err
 	}
-	edition, err := c.edition(ctx, node, c.Name)
+	edition, err := node.Course(ctx, c.Name)
 	switch {
-	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConflict): // the node will decide
+	case err != nil: // it may be new, or its record lost: the node will decide
 		return nil, nil
-	case err != nil:
-		return nil, err
 	case edition.Publisher != self:
 		return nil, fmt.Errorf("%w by the node %s: publish through that node, choose another name, or use --name %s@%s",
 			client.ErrConflict, edition.Publisher, edition.Name, self)
@@ -118,6 +115,9 @@ func (p publication) print() error {
 	fmt.Fprintf(os.Stderr, "Published %s, and sent %s to do so.\n", humanize.Bytes(uint64(p.Size)), humanize.Bytes(uint64(p.Sent)))
 	if e := p.Edition; e != nil {
 		fmt.Fprintf(os.Stderr, "It is edition %d of %s, whose full name is %s@%s.\n", e.Number, e.Name, e.Name, e.Publisher)
+		if !e.Confirmed {
+			fmt.Fprintln(os.Stderr, "Some machines are out of reach, so its number was taken from the clock, to be above any that they know.")
+		}
 	}
 	_, err := fmt.Println(p.Key)
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -198,9 +199,25 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 	}
 }
 
+// CheckTakedown returns client.ErrGone if a file was taken down by its key or by its sum. The sum of a
+// file that was cut is no blob's key, so no get would notice.
+func (l *Library) CheckTakedown(ctx context.Context, file manifest.Entry) error {
+	for _, key := range slices.Compact([]blob.Key{file.Key, file.Sum}) {
+		if gone, err := l.store.TakenDown(ctx, key); err != nil {
+			return err
+		} else if gone {
+			return fmt.Errorf("%w by the network's authority: %s", client.ErrGone, key)
+		}
+	}
+	return nil
+}
+
 func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifest.List, error) {
 	if !entry.IsCut() {
 		return manifest.List{{Key: entry.Key, Size: entry.Size}}, nil
+	}
+	if err := l.CheckTakedown(ctx, entry); err != nil {
+		return nil, err
 	}
 	body, err := l.get(ctx, entry.Key, manifest.MaxPartsSize)
 	if err != nil {

@@ -99,7 +99,7 @@ func TestFalseHintsNeverYieldBytes(t *testing.T) {
 	for _, lie := range lies {
 		course.PostHint(ctx, store, lie)
 	}
-	store.PostNote(ctx, "sha256/"+sum.String(), []byte("\x00junk"))
+	store.PostNote(ctx, "sha256/"+sum.String(), 0, []byte("\x00junk"))
 	if file, err := course.NewLibrary(store).Open(ctx, sum); !errors.Is(err, client.ErrNotFound) {
 		t.Fatalf("with lies alone: %+v, %v", file, err)
 	}
@@ -227,7 +227,7 @@ func FuzzHint(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		store := coursetest.NewStore()
 		store.AddFile([]byte("truth"), []byte("lies!"))
-		store.PostNote(t.Context(), "sha256/"+lie.Sum.String(), text)
+		store.PostNote(t.Context(), "sha256/"+lie.Sum.String(), 0, text)
 		if file, err := course.NewLibrary(store).Open(t.Context(), lie.Sum); !errors.Is(err, client.ErrNotFound) {
 			t.Fatalf("%+v, %v", file, err)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/ring"
 )
 
 // Patient returns a Store that rides out "retry later". Every call may be repeated safely, because
@@ -25,12 +26,25 @@ func (p patient) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, er
 	return client.Retry(ctx, p.patience, func() ([]byte, error) { return p.store.Get(ctx, key, limit) })
 }
 
-func (p patient) PostNote(ctx context.Context, label string, text []byte) error {
-	return p.retry(ctx, func() error { return p.store.PostNote(ctx, label, text) })
+// Copies is asked once: whoever cannot count the copies puts the blob again.
+func (p patient) Copies(ctx context.Context, key blob.Key) (int, error) {
+	return p.store.Copies(ctx, key)
 }
 
-func (p patient) Notes(ctx context.Context, label string) ([][]byte, error) {
-	return client.Retry(ctx, p.patience, func() ([][]byte, error) { return p.store.Notes(ctx, label) })
+func (p patient) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	return client.Retry(ctx, p.patience, func() (bool, error) { return p.store.TakenDown(ctx, key) })
+}
+
+func (p patient) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
+	return p.retry(ctx, func() error { return p.store.PostNote(ctx, label, serial, text) })
+}
+
+func (p patient) Notes(ctx context.Context, label string, from ring.ID) (Listing, error) {
+	return client.Retry(ctx, p.patience, func() (Listing, error) { return p.store.Notes(ctx, label, from) })
+}
+
+func (p patient) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
+	return client.Retry(ctx, p.patience, func() ([]byte, error) { return p.store.ReadNote(ctx, key) })
 }
 
 func (p patient) retry(ctx context.Context, attempt func() error) error {

@@ -10,6 +10,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/ring"
 )
 
 // Remote returns the Store behind a node's HTTP API. A node that does not answer counts as one that
@@ -52,13 +53,37 @@ func ReadBlob(r io.Reader, size, limit int64) ([]byte, error) {
 	return body, nil
 }
 
-func (r remote) PostNote(ctx context.Context, label string, text []byte) error {
-	return forgiving(r.node.PostNote(ctx, label, text))
+func (r remote) Copies(ctx context.Context, key blob.Key) (int, error) {
+	placement, err := r.node.Where(ctx, key.String())
+	return len(placement.Holders), forgiving(err)
 }
 
-func (r remote) Notes(ctx context.Context, label string) ([][]byte, error) {
-	texts, err := r.node.Notes(ctx, label)
-	return texts, forgiving(err)
+func (r remote) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	gone, err := r.node.TakenDown(ctx, key.String())
+	return gone, forgiving(err)
+}
+
+func (r remote) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
+	return forgiving(r.node.PostNote(ctx, label, serial, text))
+}
+
+func (r remote) Notes(ctx context.Context, label string, from ring.ID) (Listing, error) {
+	page, err := r.node.Notes(ctx, label, from.String())
+	if err != nil {
+		return Listing{}, forgiving(err)
+	}
+	listing := Listing{Keys: make([]blob.Key, len(page.Keys)), Complete: page.Complete}
+	for i, text := range page.Keys {
+		if listing.Keys[i], err = blob.ParseKey(text); err != nil {
+			return Listing{}, err
+		}
+	}
+	return listing, nil
+}
+
+func (r remote) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
+	text, err := r.node.ReadNote(ctx, key.String())
+	return text, forgiving(err)
 }
 
 func forgiving(err error) error {

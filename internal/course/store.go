@@ -9,6 +9,7 @@ import (
 	"context"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/ring"
 )
 
 // Store is the network, as a node offers it in process or over HTTP. Its errors wrap the kinds of
@@ -18,9 +19,15 @@ type Store interface {
 	Put(ctx context.Context, key blob.Key, body []byte) error
 	// Get returns a blob, or client.ErrTooLarge without reading it if it has more than limit bytes.
 	Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error)
+	// Copies counts the nodes that have a durable copy of a blob now.
+	Copies(ctx context.Context, key blob.Key) (int, error)
+	// TakenDown reports whether the authority has taken down a key, or a file's sha256sum.
+	TakenDown(ctx context.Context, key blob.Key) (bool, error)
+
 	// PostNote returns nil only once the network has acknowledged text as a note under label.
-	PostNote(ctx context.Context, label string, text []byte) error
-	// Notes returns the text of every acknowledged note under label, or fails. Any publisher may
-	// post any note, so a note proves nothing by being there.
-	Notes(ctx context.Context, label string) ([][]byte, error)
+	PostNote(ctx context.Context, label string, serial uint32, text []byte) error
+	// Notes lists up to blob.NotesPerPage of a label's notes, from one author on.
+	Notes(ctx context.Context, label string, from ring.ID) (Listing, error)
+	// ReadNote returns a note's text. Any publisher may post any text, so it proves nothing by being there.
+	ReadNote(ctx context.Context, key blob.Key) ([]byte, error)
 }

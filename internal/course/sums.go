@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +25,8 @@ import (
 // the whole has the right sum. So a hint is believed only after all its bytes have been hashed.
 
 const (
+	// hintPatience is how long a hint that may be lost can hold up those that are not.
+	hintPatience = 10 * time.Second
 	// maxProofs bounds the files being hashed at once, each of which may outlive its request.
 	maxProofs = 8
 	// proofTimeout ends the proof of a hint that goes on for ever. It allows 40 GB at 100 Mbit/s.
@@ -40,7 +43,7 @@ func hintLabel(sum blob.Key) string { return "sha256/" + sum.String() }
 
 // PostHint lets others find a file that was cut by its sha256sum.
 func PostHint(ctx context.Context, store Store, file manifest.Entry) error {
-	return store.PostNote(ctx, hintLabel(file.Sum), fmt.Appendf(nil, "%s %d\n", file.Key, file.Size))
+	return store.PostNote(ctx, hintLabel(file.Sum), 0, fmt.Appendf(nil, "%s %d\n", file.Key, file.Size))
 }
 
 func parseHint(sum blob.Key, text []byte) (manifest.Entry, bool) {
@@ -57,19 +60,11 @@ func parseHint(sum blob.Key, text []byte) (manifest.Entry, bool) {
 // the whole file, and return ErrWrongSum for a false one. Small files come first, so a lie never
 // costs more to expose than the truth costs to read.
 func (l *Library) TryHints(ctx context.Context, sum blob.Key, try func(manifest.Entry) error) (manifest.Entry, error) {
-	texts, err := l.store.Notes(ctx, hintLabel(sum))
-	if err != nil {
-		return manifest.Entry{}, fmt.Errorf("look for a file with the sha256sum %s: %w", sum, err)
-	}
-	var files []manifest.Entry
-	for _, text := range texts {
-		if file, ok := parseHint(sum, text); ok {
-			files = append(files, file)
-		}
-	}
-	slices.SortFunc(files, func(a, b manifest.Entry) int { return cmp.Or(cmp.Compare(a.Size, b.Size), a.Key.Compare(b.Key)) })
-
+	files, complete := l.hints(ctx, sum)
 	verdict := fmt.Errorf("%w: no blob or file has the key %s", client.ErrNotFound, sum)
+	if !complete {
+		verdict = fmt.Errorf("%w: too few machines answer to say whether a file has the sha256sum %s", client.ErrRetryLater, sum)
+	}
 	for _, file := range files {
 		switch err := try(file); {
 		case errors.Is(err, client.ErrMalformed), errors.Is(err, client.ErrNotFound): // a lie
@@ -80,6 +75,32 @@ func (l *Library) TryHints(ctx context.Context, sum blob.Key, try func(manifest.
 		}
 	}
 	return manifest.Entry{}, verdict
+}
+
+// hints returns the files that are said to have this sum, smallest first.
+func (l *Library) hints(ctx context.Context, sum blob.Key) (files []manifest.Entry, complete bool) {
+	listing := ListAuthors(ctx, l.store, hintLabel(sum))
+	var (
+		mu      sync.Mutex
+		readers sync.WaitGroup
+	)
+	ctx, cancel := context.WithTimeout(ctx, hintPatience)
+	defer cancel()
+	complete = listing.Complete
+	for _, key := range listing.Keys {
+		readers.Go(func() {
+			text, err := l.store.ReadNote(ctx, key)
+			mu.Lock()
+			defer mu.Unlock()
+			if file, ok := parseHint(sum, text); ok {
+				files = append(files, file)
+			}
+			complete = complete && (err == nil || errors.Is(err, client.ErrGone))
+		})
+	}
+	readers.Wait()
+	slices.SortFunc(files, func(a, b manifest.Entry) int { return cmp.Or(cmp.Compare(a.Size, b.Size), a.Key.Compare(b.Key)) })
+	return slices.Compact(files), complete
 }
 
 // Open returns what a key stands for: its Root, or else the file that has it as its sha256sum.

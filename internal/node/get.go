@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: list the note's label instead")
+	errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: read it from /v1/note/")
 	errTooSlow  = errors.New("the search is taking too long: retry in a moment")
 )
 

@@ -186,10 +186,24 @@ func TestNotesAreListedByLabelAndAreNoBlobs(t *testing.T) {
 	f, label := newFleet(t).grow(5), blob.LabelFor("a label")
 	var receipt client.Receipt
 	for i, text := range []string{"one", "two"} {
-		f.eventually(func() (err error) { receipt, err = f.nodes[i].PostNote(t.Context(), label, []byte(text)); return err })
+		f.eventually(func() (err error) {
+			receipt, err = f.nodes[i].PostNote(t.Context(), label, 0, []byte(text))
+			return err
+		})
 	}
 	var texts [][]byte
-	f.eventually(func() (err error) { texts, err = f.nodes[4].Notes(t.Context(), label); return err })
+	f.eventually(func() error {
+		keys, complete, err := f.nodes[4].Notes(t.Context(), label.FirstKey(0))
+		if err == nil && !complete {
+			err = errors.New("the listing is incomplete")
+		}
+		texts = nil
+		for _, key := range keys {
+			text, failure := f.nodes[4].ReadNote(t.Context(), key)
+			texts, err = append(texts, text), errors.Join(err, failure)
+		}
+		return err
+	})
 	if slices.SortFunc(texts, bytes.Compare); fmt.Sprintf("%s", texts) != "[one two]" {
 		t.Errorf("listed %q", texts)
 	}

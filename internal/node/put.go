@@ -29,8 +29,8 @@ func (n *Node) Put(ctx context.Context, body io.Reader, size int64, want *blob.K
 }
 
 // PostNote implements api.Node.
-func (n *Node) PostNote(ctx context.Context, label blob.Label, text []byte) (client.Receipt, error) {
-	note := blob.NewNote(label, n.config.Credential.ID, 0, text)
+func (n *Node) PostNote(ctx context.Context, label blob.Label, serial uint32, text []byte) (client.Receipt, error) {
+	note := blob.NewNote(label, n.config.Credential.ID, serial, text)
 	if len(note) > blob.MaxNoteSize {
 		return client.Receipt{}, api.Errorf(client.ErrTooLarge, "the note is %d bytes too long: put a blob, and note its key", len(note)-blob.MaxNoteSize)
 	}

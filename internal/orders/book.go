@@ -9,8 +9,8 @@ import (
 	"driftwood/internal/member"
 )
 
-// maxOrders is twice the size of the consortium, in about 20 MB. Only the authority can fill it.
-const maxOrders = 1 << 17
+// MaxOrders is twice the size of the consortium, in about 20 MB. Only the authority can fill it.
+const MaxOrders = 1 << 17
 
 // book is a set of orders, oldest first. New orders nearly always go at the end, so two books differ
 // only after a long common start, and a few digests find where that ends.
@@ -31,7 +31,7 @@ func (b *book) has(o member.Order) bool {
 // add takes a genuine order, and reports whether it is new.
 func (b *book) add(o member.Order) bool {
 	i, found := slices.BinarySearchFunc(b.orders, o, compare)
-	if found || len(b.orders) == maxOrders {
+	if found || len(b.orders) == MaxOrders {
 		return false
 	}
 	b.orders, b.digests = slices.Insert(b.orders, i, o), b.digests[:i]

@@ -57,7 +57,7 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 		nonce: a.nonce, informed: g.Informed(now), length: len(all), digest: g.book.digest(len(all)),
 		next: end, orders: all[start:end],
 	}.encode())
-	if shared < a.ladder.length && len(all) < maxOrders && !g.awaits(asker.ID) { // It has one that we lack.
+	if shared < a.ladder.length && len(all) < MaxOrders && !g.awaits(asker.ID) { // It has one that we lack.
 		g.ask(now, pendingAsk{to: asker})
 	}
 }

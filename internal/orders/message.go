@@ -91,7 +91,7 @@ func readPage(r *wire.Reader) (p page) {
 
 func readIndex(r *wire.Reader) int {
 	i := r.Uvarint()
-	if i > maxOrders {
+	if i > MaxOrders {
 		r.Fail()
 		return 0
 	}

@@ -7,6 +7,7 @@
 package orders
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -111,6 +112,17 @@ func (g *Gossip) Submit(now peer.Time, order member.Order) bool {
 
 // Orders returns all that the node has, oldest first.
 func (g *Gossip) Orders() []member.Order { return slices.Clone(g.book.orders) }
+
+// OfKind yields the orders of one kind, oldest first.
+func (g *Gossip) OfKind(kind member.OrderKind) iter.Seq[member.Order] {
+	return func(yield func(member.Order) bool) {
+		for i := range g.book.orders {
+			if g.book.orders[i].Kind == kind && !yield(g.book.orders[i]) {
+				return
+			}
+		}
+	}
+}
 
 // Len is how many orders the node has.
 func (g *Gossip) Len() int { return len(g.book.orders) }

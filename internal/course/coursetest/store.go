@@ -4,34 +4,54 @@ package coursetest
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/ring"
 )
 
 // Call is a call of a Store, as its Before hook sees it.
 type Call struct {
-	Method string // "Put", "Get", "PostNote" or "Notes"
+	Method string // such as "Put" or "PostNote"
 	Key    blob.Key
 	Label  string
 }
 
-// Store is a course.Store in memory.
+// Store is a course.Store in memory, as member 1 sees it. See As for the others.
 type Store struct {
-	mu     sync.Mutex
-	before func(Call) error
-	blobs  map[blob.Key][]byte
-	notes  map[string][][]byte
-	served int64
+	*network
+	author ring.ID
+}
+
+type network struct {
+	mu       sync.Mutex
+	before   func(Call) error
+	blobs    map[blob.Key][]byte // and the texts of notes
+	copies   map[blob.Key]int    // of every key that is recorded
+	away     map[blob.Key]int    // the copies of those that are recorded only on absent machines
+	noQuorum bool
+	served   int64
+
+	banned   map[blob.Key]bool
+	revoked  map[ring.ID]time.Time
+	writeOff time.Time
 }
 
 // NewStore returns an empty Store.
 func NewStore() *Store {
-	return &Store{blobs: map[blob.Key][]byte{}, notes: map[string][][]byte{}}
+	return &Store{author: 1, network: &network{
+		blobs: map[blob.Key][]byte{}, copies: map[blob.Key]int{}, away: map[blob.Key]int{},
+		banned: map[blob.Key]bool{}, revoked: map[ring.ID]time.Time{},
+	}}
 }
+
+// As returns the same network, as another member sees it.
+func (s *Store) As(author ring.ID) *Store { return &Store{s.network, author} }
 
 // Before has hook run at the start of each call, concurrently. An error from it fails the call.
 func (s *Store) Before(hook func(Call) error) {
@@ -51,7 +71,7 @@ func (s *Store) Add(body []byte) blob.Key {
 func (s *Store) Corrupt(key blob.Key, body []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.blobs[key] = bytes.Clone(body)
+	s.blobs[key], s.copies[key] = bytes.Clone(body), 3
 }
 
 // Served is the number of bytes that gets have returned.
@@ -83,18 +103,35 @@ func (s *Store) Put(ctx context.Context, key blob.Key, body []byte) error {
 	if blob.KeyOf(body) != key {
 		return client.ErrWrongHash
 	}
-	return s.do(ctx, Call{Method: "Put", Key: key}, func() error {
-		s.blobs[key] = bytes.Clone(body)
-		return nil
-	})
+	return s.do(ctx, Call{Method: "Put", Key: key}, func() error { return s.keep(key, body) })
+}
+
+func (s *Store) keep(key blob.Key, body []byte) error {
+	if s.banned[key] {
+		return client.ErrGone
+	}
+	s.blobs[key], s.copies[key] = bytes.Clone(body), 3
+	return nil
+}
+
+func (s *Store) find(key blob.Key) ([]byte, error) {
+	switch copies, recorded := s.copies[key]; {
+	case s.banned[key]:
+		return nil, client.ErrGone
+	case copies > 0:
+		return s.blobs[key], nil
+	case recorded || s.noQuorum:
+		return nil, client.ErrRetryLater
+	}
+	return nil, client.ErrNotFound
 }
 
 // Get implements course.Store.
 func (s *Store) Get(ctx context.Context, key blob.Key, limit int64) (body []byte, err error) {
 	err = s.do(ctx, Call{Method: "Get", Key: key}, func() error {
-		stored, found := s.blobs[key]
-		if !found {
-			return client.ErrNotFound
+		stored, err := s.find(key)
+		if err != nil {
+			return err
 		}
 		body, err = course.ReadBlob(bytes.NewReader(stored), int64(len(stored)), limit)
 		s.served += int64(len(body))
@@ -103,21 +140,51 @@ func (s *Store) Get(ctx context.Context, key blob.Key, limit int64) (body []byte
 	return body, err
 }
 
-// PostNote implements course.Store.
-func (s *Store) PostNote(ctx context.Context, label string, text []byte) error {
-	return s.do(ctx, Call{Method: "PostNote", Label: label}, func() error {
-		if !slices.ContainsFunc(s.notes[label], func(t []byte) bool { return bytes.Equal(t, text) }) {
-			s.notes[label] = append(s.notes[label], bytes.Clone(text))
-		}
+// Copies implements course.Store.
+func (s *Store) Copies(ctx context.Context, key blob.Key) (copies int, err error) {
+	err = s.do(ctx, Call{Method: "Copies", Key: key}, func() error {
+		copies = s.copies[key]
 		return nil
+	})
+	return copies, err
+}
+
+// TakenDown implements course.Store.
+func (s *Store) TakenDown(_ context.Context, key blob.Key) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.banned[key], nil
+}
+
+// PostNote implements course.Store, and refuses what keepers would.
+func (s *Store) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
+	key := blob.NoteKey(blob.NewNote(blob.LabelFor(label), s.author, serial, text))
+	return s.do(ctx, Call{Method: "PostNote", Key: key, Label: label}, func() error {
+		if !blob.MayFile(key, s.author, func(from blob.Key) blob.Key { return append(s.page(from), blob.Key{})[0] }) {
+			return client.ErrRetryLater
+		}
+		return s.keep(key, text)
 	})
 }
 
+func (s *Store) page(from blob.Key) []blob.Key {
+	return blob.NotesPage(from, slices.Collect(maps.Keys(s.copies)))
+}
+
 // Notes implements course.Store.
-func (s *Store) Notes(ctx context.Context, label string) (texts [][]byte, err error) {
+func (s *Store) Notes(ctx context.Context, label string, from ring.ID) (listing course.Listing, err error) {
 	err = s.do(ctx, Call{Method: "Notes", Label: label}, func() error {
-		texts = slices.Clone(s.notes[label])
+		listing = course.Listing{Keys: s.page(blob.LabelFor(label).FirstKey(from)), Complete: !s.noQuorum}
 		return nil
 	})
-	return texts, err
+	return listing, err
+}
+
+// ReadNote implements course.Store.
+func (s *Store) ReadNote(ctx context.Context, key blob.Key) (text []byte, err error) {
+	err = s.do(ctx, Call{Method: "ReadNote", Key: key}, func() (err error) {
+		text, err = s.find(key)
+		return err
+	})
+	return text, err
 }

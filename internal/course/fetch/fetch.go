@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"driftwood/client"
@@ -25,7 +27,21 @@ type Progress interface {
 	Begin(total int64)
 	// Advance counts bytes that are now on disk. reused says that they were there already.
 	Advance(bytes int64, reused bool)
+	// Notify names a file or folder on disk that the user should know about.
+	Notify(notice Notice, path string)
 }
+
+// Notice is why a user should know about a path.
+type Notice string
+
+const (
+	Hidden     Notice = "hidden"     // it is about to be written, and its name starts with a dot
+	Executable Notice = "executable" // it is about to be written, and can be run
+	TakenDown  Notice = "taken_down" // it is left out
+)
+
+// programTypes are those that Windows runs whatever a file's mode, and the launchers of other desktops.
+var programTypes = []string{".bat", ".cmd", ".com", ".command", ".desktop", ".exe", ".hta", ".lnk", ".msi", ".pif", ".ps1", ".scr", ".vbs"}
 
 // Result is a finished fetch.
 type Result struct {
@@ -63,6 +79,7 @@ type job struct {
 	root     *os.Root // confines every write, whatever links lie in wait on the disk
 	window   *course.Window
 	progress Progress
+	isTree   bool // and not one file
 	received atomic.Int64
 }
 
@@ -77,7 +94,7 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 	}
 	defer root.Close()
 
-	j := &job{library: library, root: root, progress: progress}
+	j := &job{library: library, root: root, progress: progress, isTree: entry.IsFolder()}
 	j.window, j.ctx = course.NewWindow(ctx)
 	progress.Begin(entry.Size)
 	err = library.Walk(j.ctx, entry, func(path string, entry manifest.Entry) error {
@@ -86,6 +103,7 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 			return fmt.Errorf("this system cannot have a file named %q", path)
 		}
 		if local = filepath.Join(name, local); entry.IsFolder() {
+			j.announce(local, entry)
 			return root.MkdirAll(local, 0o777)
 		}
 		return j.file(local, entry)
@@ -94,6 +112,20 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 		return Result{}, err
 	}
 	return Result{Root: entry, Path: filepath.Join(folder, name), Received: j.received.Load()}, nil
+}
+
+// announce comes before an entry is written. What is inside a hidden folder is covered by the folder's notice.
+func (j *job) announce(path string, entry manifest.Entry) {
+	if path != "." && strings.HasPrefix(filepath.Base(path), ".") {
+		j.notify(Hidden, path)
+	}
+	if entry.Kind == manifest.KindProgram || !entry.IsFolder() && slices.Contains(programTypes, strings.ToLower(filepath.Ext(path))) {
+		j.notify(Executable, path)
+	}
+}
+
+func (j *job) notify(notice Notice, path string) {
+	j.progress.Notify(notice, filepath.Join(j.root.Name(), path))
 }
 
 // place returns the folder that a fetch may write in, and the entry's name there.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,6 +27,7 @@ type remaining struct{ atomic.Int64 }
 
 func (r *remaining) Begin(total int64)           { r.Store(total) }
 func (r *remaining) Advance(bytes int64, _ bool) { r.Add(-bytes) }
+func (r *remaining) Notify(fetch.Notice, string) {}
 
 func fetchKey(t *testing.T, store course.Store, key blob.Key, path, dest string) (fetch.Result, error) {
 	t.Helper()
@@ -155,4 +157,56 @@ func TestTransfersOverlapWithinABound(t *testing.T) {
 			t.Errorf("24 parts took %v of simulated time, want three rounds of eight; %v", time.Since(began), err)
 		}
 	})
+}
+
+// notices keeps what a fetch says, as "NOTICE NAME".
+type notices struct {
+	remaining
+	mu   sync.Mutex
+	said []string
+}
+
+func (n *notices) Notify(notice fetch.Notice, path string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.said = append(n.said, fmt.Sprint(notice, " ", filepath.Base(path)))
+	slices.Sort(n.said)
+}
+
+func TestHiddenAndExecutableFilesAreAnnounced(t *testing.T) {
+	store := coursetest.NewStore()
+	hook := store.AddSmallFile("hook", "#!/bin/sh")
+	hook.Kind = manifest.KindProgram
+	root := store.AddFolder("", store.AddSmallFile(".bashrc", "x"), store.AddFolder(".git", store.AddSmallFile("config", "y"), hook),
+		store.AddSmallFile("notes.txt", "z"), store.AddSmallFile("slides.pdf.EXE", "MZ"))
+	for path, want := range map[string][]string{
+		"":          {"executable hook", "executable slides.pdf.EXE", "hidden .bashrc", "hidden .git"},
+		".bashrc":   {"hidden .bashrc"},
+		"notes.txt": nil,
+	} {
+		var got notices
+		if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, path, t.TempDir(), &got); err != nil || !slices.Equal(got.said, want) {
+			t.Errorf("%q: said %q, %v", path, got.said, err)
+		}
+	}
+}
+
+func TestTheRestOfATreeIsFetchedAfterATakedown(t *testing.T) {
+	for _, by := range []string{"sum", "key", "part"} {
+		store := coursetest.NewStore()
+		film := store.AddFile([]byte("the film"), []byte("the "), []byte("film"))
+		film.Name = "film"
+		root := store.AddFolder("", store.AddSmallFile("a", "first"), film, store.AddSmallFile("z", "last"))
+		store.TakeDown(map[string]blob.Key{"sum": film.Sum, "key": film.Key, "part": blob.KeyOf([]byte("film"))}[by])
+
+		var got notices
+		dest := t.TempDir()
+		if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, "", dest, &got); err != nil || !slices.Equal(got.said, []string{"taken_down film"}) {
+			t.Errorf("by %s: said %q, %v", by, got.said, err)
+		}
+		coursetest.Tree{"a": []byte("first"), "z": []byte("last")}.Check(t, dest)
+		if _, err := fetchKey(t, store, root.Key, "film", t.TempDir()); !errors.Is(err, client.ErrGone) {
+			t.Errorf("by %s, the file alone: %v", by, err)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
@@ -24,6 +25,7 @@ type download struct {
 
 	users  atomic.Int64 // the parts under way, and the loop that starts them
 	failed atomic.Bool
+	gone   atomic.Bool // taken down, which does not fail the rest of a tree
 }
 
 // file starts the transfers of a file, and returns without waiting for them.
@@ -32,6 +34,7 @@ func (j *job) file(path string, entry manifest.Entry) error {
 		j.progress.Advance(entry.Size, true)
 		return j.ctx.Err()
 	}
+	j.announce(path, entry)
 	d := &download{job: j, entry: entry, path: path, partial: partialName(path)}
 	if err := d.open(); err != nil {
 		return err
@@ -76,7 +79,7 @@ func (d *download) open() (err error) {
 
 func (d *download) startParts() error {
 	for span, err := range d.library.Spans(d.ctx, d.entry, 0) {
-		if err != nil {
+		if err != nil || d.gone.Load() {
 			return err
 		}
 		d.users.Add(1)
@@ -106,11 +109,17 @@ func (d *download) part(span course.Span) error {
 
 // release ends one use of the download, which err says the outcome of.
 func (d *download) release(err error) error {
-	if err != nil {
+	if d.isTree && errors.Is(err, client.ErrGone) {
+		d.gone.Store(true)
+		err = nil
+	} else if err != nil {
 		d.failed.Store(true)
 	}
 	switch {
 	case d.users.Add(-1) > 0:
+	case d.gone.Load():
+		d.notify(TakenDown, d.path)
+		err = errors.Join(err, d.file.Close(), d.root.Remove(d.partial))
 	case d.failed.Load():
 		d.abandon()
 	default:

@@ -2,7 +2,9 @@ package names
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,24 +15,42 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/member"
+	"driftwood/internal/ring"
 )
 
 var algebra = Name{Title: "algebra"}
 
 type world struct {
 	*testing.T
-	store  *coursetest.Store
+	*coursetest.Store
 	issuer member.Issuer
 }
 
-func newWorld(t *testing.T) world { return world{t, coursetest.NewStore(), member.NewIssuer()} }
-
-func (w world) member(mayPublish bool) *Registry {
-	return New(w.store, w.issuer.Issue(member.Terms{Campus: "north", MayPublish: mayPublish}))
+// inWorld runs a test on a clock that moves only when everything waits.
+func inWorld(t *testing.T, test func(w world)) {
+	synctest.Test(t, func(t *testing.T) { test(world{t, coursetest.NewStore(), member.NewIssuer()}) })
 }
 
-func (w world) publish(g *Registry, name Name, key byte) Edition {
+func (w world) member(mayPublish bool) *Registry {
+	return w.machine(w.issuer.Issue(member.Terms{Campus: "north", MayPublish: mayPublish}))
+}
+
+// machine starts a node with an empty disk.
+func (w world) machine(self member.Credential) *Registry {
+	return New(Config{Store: w.As(self.ID), Node: w.Store, Self: self, Dir: w.TempDir()})
+}
+
+// wrongClock is a node that has no others to correct it.
+type wrongClock struct {
+	Node
+	ahead time.Duration
+}
+
+func (c wrongClock) NetworkTime() time.Time { return time.Now().Add(c.ahead) }
+
+func (w world) publish(g *Registry, name Name, key byte) Resolved {
 	w.Helper()
+	time.Sleep(time.Minute)
 	edition, err := g.Publish(w.Context(), name, blob.Key{key})
 	if err != nil {
 		w.Fatal(err)
@@ -38,10 +58,23 @@ func (w world) publish(g *Registry, name Name, key byte) Edition {
 	return edition
 }
 
+// notesOf returns the keys that an event adds to the network.
+func (w world) notesOf(event func()) []blob.Key {
+	before := w.Keys()
+	event()
+	return slices.DeleteFunc(w.Keys(), func(key blob.Key) bool { return slices.Contains(before, key) })
+}
+
+// expect checks what a node that has never seen the name makes of it.
 func (w world) expect(name Name, key byte) {
 	w.Helper()
-	if edition, err := w.member(false).Resolve(w.Context(), name); err != nil || edition.Key != (blob.Key{key}) {
-		w.Fatalf("%s is %+v, %v; want key %d", name, edition, err, key)
+	w.expectAt(w.member(false), name, key, true)
+}
+
+func (w world) expectAt(g *Registry, name Name, key byte, confirmed bool) {
+	w.Helper()
+	if edition, err := g.Resolve(w.Context(), name); err != nil || edition.Key != (blob.Key{key}) || edition.Confirmed != confirmed {
+		w.Fatalf("%s is %+v, %v; want key %d, and confirmed %v", name, edition, err, key, confirmed)
 	}
 }
 
@@ -54,134 +87,296 @@ func (w world) expectError(name Name, want error) error {
 	return err
 }
 
-func TestTheNewestEditionWinsAcrossPages(t *testing.T) {
-	w := newWorld(t)
-	w.expectError(algebra, client.ErrNotFound)
-	alice := w.member(true)
-	for n := byte(1); n <= 5*editionsPerPage+1; n++ {
-		edition := w.publish(alice, algebra, n)
-		if edition.Number != uint32(n) {
-			t.Fatalf("edition %d has the number %d", n, edition.Number)
+func TestTheNewestOfManyEditionsWins(t *testing.T) {
+	inWorld(t, func(w world) {
+		w.expectError(algebra, client.ErrNotFound)
+		alice := w.member(true)
+		const last = blob.NotesPerPage + 2
+		for n := byte(1); n <= last; n++ {
+			edition := w.publish(alice, algebra, n)
+			if edition.Number != uint32(n) {
+				w.Fatalf("edition %d has the number %d", n, edition.Number)
+			}
+			w.expect(edition.Name, n)
 		}
-		w.expect(edition.Name, n)
-	}
-	if again := w.publish(alice, algebra, 81); again.Number != 81 {
-		t.Errorf("the same key again made edition %d", again.Number)
-	}
-	w.publish(alice, algebra, 1) // its own publisher may go back, as a new edition
-	w.expect(algebra, 1)
+		if again := w.publish(alice, algebra, last); again.Number != last {
+			w.Errorf("the same key again made edition %d", again.Number)
+		}
+		w.publish(alice, algebra, 1) // its own publisher may go back, as a new edition
+		w.expect(algebra, 1)
+	})
 }
 
 func TestASecondPublisherIsRefusedButHasItsOwnFullName(t *testing.T) {
-	w := newWorld(t)
-	alice, bob := w.member(true), w.member(true)
-	hers := w.publish(alice, algebra, 1).Name
-	for _, attempt := range []struct {
-		by   *Registry
-		name Name
-		want error
-	}{{bob, algebra, client.ErrConflict}, {bob, hers, client.ErrForbidden}, {w.member(false), Name{Title: "free"}, client.ErrForbidden}} {
-		if _, err := attempt.by.Publish(t.Context(), attempt.name, blob.Key{2}); !errors.Is(err, attempt.want) {
-			t.Errorf("%s: %v, want %v", attempt.name, err, attempt.want)
+	inWorld(t, func(w world) {
+		alice, bob := w.member(true), w.member(true)
+		hers := w.publish(alice, algebra, 1).Name
+		for _, attempt := range []struct {
+			by   *Registry
+			name Name
+			want error
+		}{{bob, algebra, client.ErrConflict}, {bob, hers, client.ErrForbidden}, {w.member(false), Name{Title: "free"}, client.ErrForbidden}} {
+			if _, err := attempt.by.Publish(w.Context(), attempt.name, blob.Key{2}); !errors.Is(err, attempt.want) {
+				w.Errorf("%s: %v, want %v", attempt.name, err, attempt.want)
+			}
 		}
-	}
-	w.expect(w.publish(bob, algebra.by(bob.self.ID), 2).Name, 2)
-	w.expect(algebra, 1)
-}
-
-func TestAUsurperMakesATitleAmbiguousButNeverTheirs(t *testing.T) {
-	w := newWorld(t)
-	alice, mallory := w.member(true), w.member(true)
-	hers := w.publish(alice, algebra, 1).Name
-	w.publish(mallory, algebra.by(mallory.self.ID), 66)
-	mallory.post(t.Context(), record{kind: kindClaim, title: "algebra", time: time.Unix(0, 0)}.signedBy(mallory.self))
-
-	if err := w.expectError(algebra, client.ErrConflict); !strings.Contains(err.Error(), hers.String()) {
-		t.Errorf("%q does not show the way to %s", err, hers)
-	}
-	w.publish(alice, algebra, 2)
-	w.expect(hers, 2)
-}
-
-func TestForgeriesAndReplaysChangeNothing(t *testing.T) {
-	w, ctx := newWorld(t), t.Context()
-	alice, mallory := w.member(true), w.member(true)
-	hers := w.publish(alice, algebra, 1).Name
-	w.publish(alice, Name{Title: "other"}, 66)
-	w.publish(mallory, Name{Title: "mine"}, 66)
-	var notes [][]byte
-	for _, label := range []string{pageLabel(hers, 0), pageLabel(Name{"other", hers.Publisher, true}, 0), titleLabel("mine")} {
-		genuine, _ := w.store.Notes(ctx, label)
-		notes = append(notes, genuine...)
-	}
-	w.publish(alice, algebra, 2)
-
-	foreigner := newWorld(t).member(true).self
-	impostor := mallory.self
-	impostor.ID = alice.self.ID
-	for _, signer := range []member.Credential{foreigner, impostor, w.member(false).self} {
-		notes = append(notes, record{kind: kindClaim, title: "algebra"}.signedBy(signer).note)
-	}
-	for _, signer := range []member.Credential{foreigner, impostor, mallory.self} {
-		notes = append(notes, record{kind: kindEdition, title: "algebra", number: 9, key: blob.Key{66}}.signedBy(signer).note)
-	}
-	for _, note := range notes {
-		for _, label := range []string{titleLabel("algebra"), pageLabel(hers, 0), pageLabel(hers, 1), pageLabel(hers, 3)} {
-			w.store.PostNote(ctx, label, note)
-		}
-	}
-	w.expect(algebra, 2)
-}
-
-func TestAFailedListingIsNeverAnOlderEdition(t *testing.T) {
-	w := newWorld(t)
-	alice := w.member(true)
-	for n := range byte(editionsPerPage + 1) {
-		w.publish(alice, algebra, n)
-	}
-	w.store.Before(func(call coursetest.Call) error {
-		if strings.HasSuffix(call.Label, "/1") {
-			return client.ErrRetryLater
-		}
-		return nil
+		w.expect(w.publish(bob, algebra.by(bob.Self.ID), 2).Name, 2)
+		w.expect(algebra, 1)
 	})
-	w.expectError(algebra, client.ErrRetryLater)
+}
+
+func TestARoguePublisherNeitherBlocksNorTakesAName(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice := w.member(true)
+		hers := w.publish(alice, algebra, 1).Name
+		for _, rogue := range []ring.ID{alice.Self.ID - 1, alice.Self.ID + 1} { // listed before her, and after
+			for _, label := range []string{editionsLabel("algebra"), claimsLabel("algebra"), intentsLabel("algebra")} {
+				for i := range uint32(300) {
+					w.As(rogue).PostNote(w.Context(), label, math.MaxUint32-i, []byte("junk"))
+				}
+			}
+		}
+		w.expect(algebra, 1)
+		if edition := w.publish(alice, algebra, 2); edition.Number != 2 {
+			w.Errorf("the next edition is %d", edition.Number)
+		}
+		w.expect(algebra, 2)
+		w.expect(hers, 2)
+	})
+}
+
+func TestAClaimMadeBehindACutIsAmbiguousUntilTheAuthoritySettlesIt(t *testing.T) {
+	for _, byRevoking := range []bool{true, false} {
+		inWorld(t, func(w world) {
+			alice, mallory := w.member(true), w.member(true)
+			hers := w.publish(alice, algebra, 1).Name
+			w.Outage(w.Keys()...)
+			w.publish(mallory, algebra, 66)
+			if edition, err := alice.Resolve(w.Context(), algebra); err == nil {
+				w.Errorf("a node that has served hers now serves %+v", edition)
+			}
+			w.Return()
+			if err := w.expectError(algebra, client.ErrConflict); !strings.Contains(err.Error(), hers.String()) {
+				w.Errorf("%q does not show the way to %s", err, hers)
+			}
+			w.publish(alice, algebra, 2)
+			w.expect(hers, 2)
+
+			if byRevoking {
+				w.Revoke(mallory.Self.ID)
+			} else {
+				claims, _ := w.Notes(w.Context(), claimsLabel("algebra"), 0)
+				w.TakeDown(claims.By(mallory.Self.ID)...)
+			}
+			w.expect(algebra, 2)
+			w.expectAt(mallory, algebra, 2, true)
+		})
+	}
+}
+
+// The notes are filed as the publisher's own, which takes a keeper's help.
+func TestForgeriesAndReplaysChangeNothing(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, mallory := w.member(true), w.member(true)
+		first := w.publish(alice, algebra, 1)
+		w.publish(alice, algebra, 2)
+
+		foreigner := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
+		impostor := mallory.Self
+		impostor.ID = alice.Self.ID
+		records := []record{sign(alice.Self, first.Edition), sign(alice.Self, Edition{Name{Title: "other"}, 9, blob.Key{66}, time.Now()})}
+		for _, signer := range []member.Credential{foreigner, impostor, mallory.Self} {
+			records = append(records, sign(signer, Edition{algebra, 9, blob.Key{66}, time.Now()}))
+		}
+		for _, r := range records {
+			alice.Store.PostNote(w.Context(), editionsLabel("algebra"), 9, r.note)
+		}
+		w.expect(algebra, 2)
+
+		reader := w.member(false)
+		reader.Store.PostNote(w.Context(), editionsLabel("algebra"), 1, sign(reader.Self, Edition{algebra, 1, blob.Key{66}, time.Now()}).note)
+		w.expectError(algebra.by(reader.Self.ID), client.ErrNotFound)
+	})
+}
+
+func TestAnEditionSignedAfterARevocationDoesNotCount(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice := w.member(true)
+		hers := w.publish(alice, algebra, 1).Name
+		time.Sleep(time.Minute)
+		w.Revoke(alice.Self.ID)
+		alice.Store.PostNote(w.Context(), editionsLabel("algebra"), 2, sign(alice.Self, Edition{algebra, 2, blob.Key{66}, time.Now()}).note)
+		w.expect(algebra, 1)
+		w.expect(hers, 1)
+	})
+}
+
+func TestANameOpensUnconfirmedWithoutAQuorumAndNeverGoesBack(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, student := w.member(true), w.member(false)
+		hers := w.publish(alice, algebra, 1).Name
+		second := w.notesOf(func() { w.publish(alice, algebra, 2) })
+		w.expectAt(student, algebra, 2, true)
+
+		w.Outage()
+		w.expectAt(w.member(false), algebra, 2, false)
+		w.expectError(Name{Title: "absent"}, client.ErrRetryLater)
+		w.Outage(second...)
+		w.expectAt(w.member(false), algebra, 1, false)
+		for _, name := range []Name{algebra, hers} {
+			w.expectAt(New(student.Config), name, 2, false) // restarted
+		}
+		w.Before(func(coursetest.Call) error { return client.ErrRetryLater })
+		w.expectAt(New(student.Config), algebra, 2, false)
+		w.expectError(algebra, client.ErrRetryLater)
+	})
+}
+
+func TestARecentLookupIsNeverOlderThanWhatWasServedSince(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, student := w.member(true), w.member(false)
+		hers := w.publish(alice, algebra, 1).Name
+		w.expectAt(student, algebra, 1, true)
+		alice.Publish(w.Context(), algebra, blob.Key{2})
+		w.expectAt(student, hers, 2, true)
+		if edition, err := student.Recent(w.Context(), algebra); err != nil || edition.Number != 2 {
+			w.Errorf("%+v, %v", edition, err)
+		}
+	})
+}
+
+func TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		writeOff, otherMachine bool
+		before, after          time.Duration // how far ahead the publisher's clock is
+	}{
+		"an outage":                             {},
+		"a write-off":                           {writeOff: true},
+		"an outage, and another machine":        {otherMachine: true},
+		"a write-off, and another machine":      {writeOff: true, otherMachine: true},
+		"a clock that was fast":                 {before: 20 * year},
+		"another machine, whose clock is reset": {writeOff: true, otherMachine: true, after: -40 * year},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w world) {
+				alice := w.member(true)
+				alice.Node = wrongClock{w.Store, c.before}
+				w.publish(alice, algebra, 1)
+				w.Outage() // so that the numbers have jumped before
+				w.publish(alice, algebra, 2)
+				w.Return()
+				last := w.publish(alice, algebra, 3)
+
+				time.Sleep(time.Minute)
+				if w.Outage(w.Keys()...); c.writeOff {
+					w.WriteOff()
+				}
+				if c.otherMachine {
+					alice = w.machine(alice.Self)
+				}
+				alice.Node = wrongClock{w.Store, c.after}
+				corrected := w.publish(alice, algebra, 4)
+				w.Return()
+				w.expect(algebra, 4)
+				if next := w.publish(alice, algebra, 5); corrected.Number <= last.Number || next.Number != corrected.Number+1 {
+					w.Errorf("the numbers went %d, %d, %d", last.Number, corrected.Number, next.Number)
+				}
+			})
+		})
+	}
+}
+
+func TestPublishingTheEditionInSightAgainOutranksOneThatIsAway(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice := w.member(true)
+		w.publish(alice, algebra, 1)
+		w.Outage(w.notesOf(func() { w.publish(alice, algebra, 2) })...)
+		w.publish(w.machine(alice.Self), algebra, 1)
+		w.Return()
+		w.expect(algebra, 1)
+	})
+}
+
+func TestALostRecordIsReplacedByPublishingAgain(t *testing.T) {
+	for _, otherMachine := range []bool{false, true} {
+		for _, key := range []byte{2, 3} { // the same content, and a change
+			inWorld(t, func(w world) {
+				alice := w.member(true)
+				w.publish(alice, algebra, 1)
+				w.SetCopies(w.notesOf(func() { w.publish(alice, algebra, 2) })[0], 0)
+				w.expectAt(w.member(false), algebra, 1, false)
+				for _, lost := range w.Keys() {
+					w.SetCopies(lost, 0)
+				}
+				w.expectError(algebra, client.ErrRetryLater)
+				if _, err := w.member(true).Publish(w.Context(), algebra, blob.Key{66}); !errors.Is(err, client.ErrConflict) {
+					w.Errorf("another's claim: %v", err)
+				}
+				if otherMachine {
+					alice = w.machine(alice.Self)
+				}
+				w.publish(alice, algebra, key)
+				w.expect(algebra, key)
+			})
+		}
+	}
+}
+
+func TestARefusedEditionCannotOutrankItsSuccessor(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice := w.member(true)
+		w.publish(alice, algebra, 1)
+		w.Before(func(call coursetest.Call) error {
+			if call.Method == "PostNote" && call.Label == editionsLabel("algebra") {
+				return client.ErrRetryLater
+			}
+			return nil
+		})
+		if _, err := alice.Publish(w.Context(), algebra, blob.Key{2}); err == nil {
+			w.Fatal("it was not refused")
+		}
+		w.Before(nil)
+		w.expectAt(alice, algebra, 1, true)
+		if next := w.publish(alice, algebra, 3); next.Number != 3 {
+			w.Errorf("number %d was signed twice", next.Number)
+		}
+	})
 }
 
 func TestATitleOutlivesItsCertificate(t *testing.T) {
-	w := newWorld(t)
-	w.publish(New(w.store, w.issuer.Issue(member.Terms{Campus: "north", MayPublish: true, Expires: 1})), algebra, 1)
-	w.expect(algebra, 1)
+	inWorld(t, func(w world) {
+		w.publish(w.machine(w.issuer.Issue(member.Terms{Campus: "north", MayPublish: true, Expires: 1})), algebra, 1)
+		w.expect(algebra, 1)
+	})
 }
 
-func TestHonestRacersNeverBothWin(t *testing.T) {
+// Each racer's claim would be the first that some keepers see, so what counts is how many are posted.
+func TestHonestRacersNeverBothClaim(t *testing.T) {
 	for seed := range uint64(20) {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t)
+		inWorld(t, func(w world) {
 			var mu sync.Mutex
-			random, winners := rand.New(rand.NewPCG(seed, 0)), 0
-			w.store.Before(func(coursetest.Call) error {
+			random, claims := rand.New(rand.NewPCG(seed, 0)), 0
+			w.Before(func(call coursetest.Call) error {
 				mu.Lock()
 				delay := time.Duration(random.Int64N(int64(time.Second)))
+				if call.Method == "PostNote" && call.Label == claimsLabel("algebra") {
+					claims++
+				}
 				mu.Unlock()
 				time.Sleep(delay)
 				return nil
 			})
 			var racers sync.WaitGroup
 			for range 3 {
-				racers.Go(func() {
-					if _, err := w.member(true).Publish(t.Context(), algebra, blob.Key{1}); err == nil {
-						mu.Lock()
-						defer mu.Unlock()
-						winners++
-					}
-				})
+				racer := w.member(true)
+				racers.Go(func() { racer.Publish(w.Context(), algebra, blob.Key{1}) })
 			}
 			racers.Wait()
-			if winners > 1 {
-				t.Fatalf("seed %d: %d winners", seed, winners)
+			if claims > 1 {
+				w.Fatalf("seed %d: %d claims", seed, claims)
 			}
-			if winners == 0 { // all gave way, which must not block the title for good
+			if claims == 0 { // all gave way, which must not block the title for good
 				time.Sleep(intentLifetime)
 				w.publish(w.member(true), algebra, 1)
 			}
@@ -204,10 +399,10 @@ func FuzzParse(f *testing.F) {
 
 func FuzzParseRecord(f *testing.F) {
 	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
-	signed := record{kind: kindEdition, title: "algebra", number: 7, key: blob.Key{1}, time: time.Unix(5, 0)}.signedBy(self)
+	signed := sign(self, Edition{algebra, 7, blob.Key{1}, time.Unix(5, 0)})
 	f.Add(signed.note)
 	f.Fuzz(func(t *testing.T, note []byte) {
-		if r, ok := parseRecord(self.Network, note); ok && r.edition() != signed.edition() {
+		if r := parseRecord(self.Network, note); r.exists() && r.Edition != signed.Edition {
 			t.Fatalf("nobody signed %+v", r)
 		}
 	})

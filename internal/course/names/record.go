@@ -1,82 +1,76 @@
 package names
 
 import (
-	"fmt"
+	"cmp"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
-	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
-const purpose = "course record 1"
+const purpose = "course record 2"
 
-// editionsPerPage keeps each label's listing short, however many editions a course comes to have.
-const editionsPerPage = 16
+// The labels of a title's notes. Each note's key names its author, so publishers share them.
+func editionsLabel(title string) string { return "course/" + title }
+func intentsLabel(title string) string  { return "intent/" + title }
+func claimsLabel(title string) string   { return blob.ExclusivePrefix + "course/" + title }
 
-type kind uint8
+// Edition is what a publisher has signed: that a key is edition so-and-so of its course.
+type Edition struct {
+	Name   Name // qualified
+	Number uint32
+	Key    blob.Key
+	Time   time.Time
+}
 
-const (
-	kindIntent  kind = 1 // "I am about to claim this title"
-	kindClaim   kind = 2 // "this title is mine"
-	kindEdition kind = 3 // "this is edition number so-and-so of my course"
-)
-
-// record is one signed statement about a title.
+// record is an Edition with its proof. The zero record stands for none, and is older than any.
 type record struct {
-	kind   kind
-	title  string
-	time   time.Time
-	number uint32   // of an edition
-	key    blob.Key // of an edition
-
-	publisher ring.ID // who signed it
-	note      []byte  // all of the above, with the proof
+	Edition
+	note []byte
 }
 
-// label is the only label under which the record counts. Anyone can copy a note to another label,
-// and an old edition on a late page would otherwise pass for the newest.
-func (r record) label() string {
-	if r.kind == kindEdition {
-		return pageLabel(Name{r.title, r.publisher, true}, (r.number-1)/editionsPerPage)
-	}
-	return titleLabel(r.title)
+func (r record) exists() bool { return r.Number > 0 }
+
+// newerThan also orders two of one number, which two machines with one credential can sign.
+func (r record) newerThan(other record) bool {
+	return cmp.Or(cmp.Compare(r.Number, other.Number), r.Time.Compare(other.Time), r.Key.Compare(other.Key)) > 0
 }
 
-func titleLabel(title string) string { return "course/" + title }
+// noteKey is the key that the record is listed under.
+func (r record) noteKey() blob.Key {
+	return blob.NoteKey(blob.NewNote(blob.LabelFor(editionsLabel(r.Name.Title)), r.Name.Publisher, r.Number, r.note))
+}
 
-func pageLabel(name Name, page uint32) string { return fmt.Sprintf("course/%s/%d", name, page) }
-
-func (r record) signedBy(self member.Credential) record {
+func sign(self member.Credential, e Edition) record {
 	var statement, note wire.Writer
-	statement.U8(uint8(r.kind))
-	statement.Bytes([]byte(r.title))
-	statement.U64(uint64(r.time.UnixNano()))
-	statement.U32(r.number)
-	statement.Raw(r.key[:])
+	statement.Bytes([]byte(e.Name.Title))
+	statement.U64(uint64(e.Time.UnixNano()))
+	statement.U32(e.Number)
+	statement.Raw(e.Key[:])
 
 	note.Bytes(statement)
 	note.Raw(self.Sign(purpose, statement))
-	r.publisher, r.note = self.ID, note
-	return r
+	e.Name = e.Name.by(self.ID)
+	return record{e, note}
 }
 
-// parseRecord reads a note, if a publisher of this network signed it. A certificate that has expired
-// since still counts: otherwise a title would pass to whoever waited for that.
-func parseRecord(network member.Network, note []byte) (r record, ok bool) {
+// parseRecord reads a note that a publisher of this network signed, and takes any other for none.
+// A certificate that has expired since still counts: a course outlives its lecturer's term.
+func parseRecord(network member.Network, note []byte) record {
 	outer := wire.NewReader(note)
 	statement, proof := outer.Bytes(), outer.Rest()
 	signer, err := network.Verify(purpose, statement, proof)
 	if err != nil || !signer.MayPublish {
-		return record{}, false
+		return record{}
 	}
-	fields := wire.NewReader(statement)
-	r.kind = kind(fields.U8())
-	r.title = string(fields.Bytes())
-	r.time = time.Unix(0, int64(fields.U64()))
-	r.number = fields.U32()
-	fields.Fill(r.key[:])
-	r.publisher, r.note = signer.ID, note
-	return r, fields.OK() && (r.kind != kindEdition || r.number > 0)
+	r, fields := record{note: note}, wire.NewReader(statement)
+	r.Name = Name{Title: string(fields.Bytes())}.by(signer.ID)
+	r.Time = time.Unix(0, int64(fields.U64()))
+	r.Number = fields.U32()
+	fields.Fill(r.Key[:])
+	if !fields.OK() || !r.exists() {
+		return record{}
+	}
+	return r
 }

@@ -118,8 +118,6 @@ func (w *partsWriter) finish(sum blob.Key) (manifest.Entry, error) {
 	}
 	key, err := w.p.add(body, 0)
 	entry := manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: sum, Size: file.Parts.Size()}
-	if !w.p.knows(key) {
-		w.p.hints = append(w.p.hints, entry)
-	}
+	w.p.hints = append(w.p.hints, entry)
 	return entry, err
 }

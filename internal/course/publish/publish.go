@@ -1,5 +1,5 @@
-// Package publish turns files and folders into blobs and manifests. A publication succeeds only once
-// the network has acknowledged every one of them.
+// Package publish turns files and folders into blobs and manifests. A publication succeeds only if
+// every one of them is acknowledged and has three copies now, so publishing again mends a damaged tree.
 package publish
 
 import (
@@ -7,20 +7,27 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 )
 
-// maxKnown bounds the keys remembered so as not to send them: a terabyte of parts, in about 40 MB.
-// Beyond it parts are sent again, which is only slower.
-const maxKnown = 1 << 19
+const (
+	// maxKnown bounds the keys remembered so as not to send them: a terabyte of parts, in about 40 MB.
+	// Beyond it parts are sent again, which is only slower.
+	maxKnown = 1 << 19
+	// minCopies is what an acknowledged put leaves.
+	minCopies = 3
+	// earlierPatience is how long a manifest of an earlier tree is waited for. It may be what was lost.
+	earlierPatience = 5 * time.Second
+)
 
 // Options tune a publication. The zero value will do.
 type Options struct {
-	// Earlier are trees whose publication is known to have succeeded. What they hold is not sent again.
-	// That a blob can be read is no such knowledge: a refused put may leave a single copy behind.
+	// Earlier are trees whose publication is known to have succeeded. A blob of theirs is not sent
+	// again if it still has three copies. Copies alone would not do: a refused put may leave some behind.
 	Earlier []blob.Key
 	// Progress is told of bytes of content as they are acknowledged, or reused from before.
 	// It is called from many goroutines.
@@ -43,11 +50,20 @@ type publication struct {
 	options Options
 	window  *course.Window
 
-	known map[blob.Key]struct{} // acknowledged earlier, or in the window
-	hints []manifest.Entry      // the cut files that are new
-	last  *upload               // held back, because the last blob is the root
+	known map[blob.Key]standing
+	hints []manifest.Entry // the files that were cut
+	last  *upload          // held back, because the last blob is the root
 	sent  atomic.Int64
 }
+
+// standing is what a publication knows of a key.
+type standing uint8
+
+const (
+	unknown standing = iota
+	earlier          // it was acknowledged once
+	inHand           // the window has it, or has seen to it
+)
 
 type upload struct {
 	key     blob.Key
@@ -81,7 +97,7 @@ func run(ctx context.Context, store course.Store, options Options, build func(*p
 	if options.Skipped == nil {
 		options.Skipped = func(string, string) {}
 	}
-	p := &publication{store: store, options: options, known: map[blob.Key]struct{}{}}
+	p := &publication{store: store, options: options, known: map[blob.Key]standing{}}
 	p.window, p.ctx = course.NewWindow(ctx)
 	p.learnEarlier()
 	root, err := build(p)
@@ -97,35 +113,39 @@ func run(ctx context.Context, store course.Store, options Options, build func(*p
 // learnEarlier notes the keys in the earlier trees. A tree that cannot be read is no failure: it may
 // have gone to another network, and its parts are then sent like any others.
 func (p *publication) learnEarlier() {
-	library := course.NewLibrary(p.store)
+	library := course.NewLibrary(hasty{p.store})
 	for _, key := range p.options.Earlier {
 		root, err := library.Root(p.ctx, key)
-		if err != nil || p.knows(key) {
+		if err != nil || p.known[key] == earlier {
 			continue
 		}
 		_ = library.Walk(p.ctx, root, func(_ string, entry manifest.Entry) error {
-			if entry.IsCut() && !p.knows(entry.Key) {
+			if entry.IsCut() && p.known[entry.Key] == unknown {
 				for span, err := range library.Spans(p.ctx, entry, 0) {
 					if err != nil {
 						return err
 					}
-					p.learn(span.Key)
+					p.learn(span.Key, earlier)
 				}
 			}
-			p.learn(entry.Key)
+			p.learn(entry.Key, earlier)
 			return nil
 		})
 	}
 }
 
-func (p *publication) knows(key blob.Key) bool {
-	_, known := p.known[key]
-	return known
+// hasty gives up on a get early.
+type hasty struct{ course.Store }
+
+func (h hasty) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
+	defer cancel()
+	return h.Store.Get(ctx, key, limit)
 }
 
-func (p *publication) learn(key blob.Key) {
-	if len(p.known) < maxKnown {
-		p.known[key] = struct{}{}
+func (p *publication) learn(key blob.Key, s standing) {
+	if len(p.known) < maxKnown || p.known[key] != unknown {
+		p.known[key] = s
 	}
 }
 
@@ -136,12 +156,25 @@ func (p *publication) add(body []byte, content int64) (blob.Key, error) {
 	if previous == nil {
 		return p.last.key, nil
 	}
-	if p.knows(previous.key) {
+	store := p.put
+	switch p.known[previous.key] {
+	case inHand:
 		p.options.Progress(previous.content, true)
 		return p.last.key, nil
+	case earlier:
+		store = p.mend
 	}
-	p.learn(previous.key)
-	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return p.put(previous) })
+	p.learn(previous.key, inHand)
+	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return store(previous) })
+}
+
+// mend puts a blob that was acknowledged before, unless it is seen to have its copies still.
+func (p *publication) mend(u *upload) error {
+	if copies, err := p.store.Copies(p.ctx, u.key); err != nil || copies < minCopies {
+		return p.put(u)
+	}
+	p.options.Progress(u.content, true)
+	return nil
 }
 
 func (p *publication) put(u *upload) error {

@@ -190,3 +190,32 @@ func TestHistory(t *testing.T) {
 		}
 	}
 }
+
+// Each blob and note in turn loses some or all of its copies.
+func TestPublishingAgainMendsWhateverLostCopies(t *testing.T) {
+	path := coursetest.Tree{"a": {1}, "b/c": {2}, "b/big": coursetest.Random(4, manifest.MaxPartSize+1)}.Write(t)
+	store := coursetest.NewStore()
+	first, err := Path(t.Context(), store, path, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	again := func() Result {
+		result, err := Path(t.Context(), store, path, Options{Earlier: []blob.Key{first.Root.Key}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result
+	}
+	for _, key := range store.Keys() {
+		for _, left := range []int{0, 2} {
+			store.SetCopies(key, left)
+			again()
+			if copies, _ := store.Copies(t.Context(), key); copies < 3 {
+				t.Errorf("%s had %d copies, and has %d", key, left, copies)
+			}
+		}
+	}
+	if sent := again().Sent; sent > 1000 {
+		t.Errorf("a sound tree cost %d bytes", sent)
+	}
+}

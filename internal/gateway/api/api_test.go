@@ -128,12 +128,17 @@ func TestWrites(t *testing.T) {
 		{name: "broken off", call: "POST /v1/blobs", body: iotest.ErrReader(io.ErrUnexpectedEOF), status: 400},
 		{name: "largest", call: "POST /v1/blobs", body: io.LimitReader(zeros{}, blob.MaxSize), status: 201},
 		{name: "a byte more", call: "POST /v1/blobs", body: io.LimitReader(zeros{}, blob.MaxSize+1), status: 413},
-		{name: "no notes", call: "GET /v1/notes/a%2Fb", status: 200, text: `{"texts":[]}`},
-		{name: "note", call: "POST /v1/notes/a%2Fb", body: strings.NewReader("hi!"), status: 201},
-		{name: "notes", call: "GET /v1/notes/a%2Fb", status: 200, text: `{"texts":["aGkh"]}`},
+		{name: "no notes", call: "GET /v1/notes/a%2Fb", status: 200, text: `{"keys":[],"complete":true}`},
+		{name: "note", call: "POST /v1/notes/a%2Fb?serial=7", body: strings.NewReader("hi!"), status: 201},
+		{name: "notes", call: "GET /v1/notes/a%2Fb", status: 200, text: `{"keys":["` + noteKey + `"],"complete":true}`},
+		{name: "later authors", call: "GET /v1/notes/a%2Fb?from=0000000000000002", status: 200, text: `{"keys":[],"complete":true}`},
+		{name: "text", call: "GET /v1/note/" + noteKey, status: 200, text: `{"text":"aGkh"}`},
+		{name: "bad serial", call: "POST /v1/notes/a?serial=-1", status: 400},
 		{name: "long note", call: "POST /v1/notes/a", body: io.LimitReader(zeros{}, blob.MaxNoteSize), status: 413},
 	})
 }
+
+var noteKey = blob.NoteKey(blob.NewNote(blob.LabelFor("a/b"), 1, 7, []byte("hi!"))).String()
 
 func TestDoubtIsNeverNotFound(t *testing.T) {
 	for _, failure := range []error{client.ErrRetryLater, errors.New("of no known kind")} {

@@ -89,3 +89,11 @@ func (s *Server) where(w http.ResponseWriter, r *http.Request, key blob.Key) err
 	}
 	return WriteJSON(w, http.StatusOK, placement)
 }
+
+func (s *Server) takedown(w http.ResponseWriter, r *http.Request, key blob.Key) error {
+	gone, err := s.node.TakenDown(r.Context(), key)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(w, http.StatusOK, client.Takedown{TakenDown: gone})
+}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +21,11 @@ type fakeNode struct {
 
 	mu    sync.Mutex
 	blobs map[blob.Key][]byte
-	notes map[blob.Label][][]byte
+	notes map[blob.Key][]byte
 }
 
 func newFakeNode(bodies ...string) *fakeNode {
-	n := &fakeNode{blobs: map[blob.Key][]byte{}, notes: map[blob.Label][][]byte{}}
+	n := &fakeNode{blobs: map[blob.Key][]byte{}, notes: map[blob.Key][]byte{}}
 	for _, body := range bodies {
 		n.blobs[blob.KeyOf([]byte(body))] = []byte(body)
 	}
@@ -64,18 +66,26 @@ func (n *fakeNode) Put(_ context.Context, body io.Reader, _ int64, want *blob.Ke
 	return client.Receipt{Key: key.String(), Size: int64(len(data)), Holders: []string{"a", "b", "c"}}, n.failure
 }
 
-func (n *fakeNode) PostNote(_ context.Context, label blob.Label, text []byte) (client.Receipt, error) {
+func (n *fakeNode) PostNote(_ context.Context, label blob.Label, serial uint32, text []byte) (client.Receipt, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.notes[label] = append(n.notes[label], text)
+	n.notes[blob.NoteKey(blob.NewNote(label, 1, serial, text))] = text
 	return client.Receipt{}, n.failure
 }
 
-func (n *fakeNode) Notes(_ context.Context, label blob.Label) ([][]byte, error) {
+func (n *fakeNode) Notes(_ context.Context, from blob.Key) ([]blob.Key, bool, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.notes[label], n.failure
+	return blob.NotesPage(from, slices.Collect(maps.Keys(n.notes))), true, n.failure
 }
+
+func (n *fakeNode) ReadNote(_ context.Context, key blob.Key) ([]byte, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.notes[key], n.failure
+}
+
+func (n *fakeNode) TakenDown(context.Context, blob.Key) (bool, error) { return false, n.failure }
 
 func (n *fakeNode) Lookup(context.Context, blob.Key) (client.Route, error) {
 	return client.Route{Owner: client.Peer{ID: "a", Addr: "192.0.2.1:1"}, Hops: 2}, n.failure

@@ -24,10 +24,15 @@ type Node interface {
 	// An error from body (client.ErrTooLarge is one) is returned wrapped.
 	Put(ctx context.Context, body io.Reader, size int64, want *blob.Key) (client.Receipt, error)
 
-	// PostNote stores a text under a label, as Put does a blob.
-	PostNote(ctx context.Context, label blob.Label, text []byte) (client.Receipt, error)
-	// Notes returns every acknowledged text of a label, which may be none, or else an error.
-	Notes(ctx context.Context, label blob.Label) ([][]byte, error)
+	// PostNote stores a text under a label, as Put does a blob, with this node as its author.
+	PostNote(ctx context.Context, label blob.Label, serial uint32, text []byte) (client.Receipt, error)
+	// Notes returns a page of the keys of a label's notes, from a key on, as far as those in reach know
+	// them. complete says that a quorum proves that no acknowledged note is missing from the page.
+	Notes(ctx context.Context, from blob.Key) (keys []blob.Key, complete bool, err error)
+	// ReadNote returns a note's text.
+	ReadNote(ctx context.Context, key blob.Key) ([]byte, error)
+	// TakenDown reports whether the authority has taken a key down. It asks no other node.
+	TakenDown(ctx context.Context, key blob.Key) (bool, error)
 
 	// Lookup finds the owner of key's position.
 	Lookup(ctx context.Context, key blob.Key) (client.Route, error)

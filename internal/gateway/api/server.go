@@ -42,6 +42,8 @@ func New(node Node, token string) *Server {
 	s.Call("GET /v1/where/{key}", withKey(s.where))
 	s.Call("GET /v1/notes/{label}", s.listNotes)
 	s.Call("POST /v1/notes/{label}", s.postNote)
+	s.Call("GET /v1/note/{key}", withKey(s.readNote))
+	s.Call("GET /v1/takedowns/{key}", withKey(s.takedown))
 	s.Call("GET /v1/status", s.status)
 	s.Call("GET /v1/waits", s.recentWaits)
 	s.Call("GET /readyz", s.ready)

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/lfs"
-	"driftwood/internal/member"
 )
 
 // pipes is a listener whose connections have no buffers, and follow a test's clock.
@@ -77,7 +77,7 @@ func TestAnUploadThatStallsIsRefusedByEveryGateway(t *testing.T) {
 	for _, call := range []string{"POST /v1/blobs", "POST /v1/files", "PUT /lfs/objects/" + strings.Repeat("0", 64)} {
 		synctest.Test(t, func(t *testing.T) {
 			server := api.New(newFakeNode(), token) // a pipe is no user's socket
-			courses := files.NewCourses(coursetest.NewStore(), member.Credential{})
+			courses := files.NewCourses(names.Config{Store: coursetest.NewStore()})
 			files.Register(server, courses)
 			lfs.Register(server, courses)
 			for shown, isAdmitted := range map[string]bool{token: true, "wrong": false} {

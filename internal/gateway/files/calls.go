@@ -43,8 +43,10 @@ func Describe(entry manifest.Entry, entries manifest.Folder) client.Item {
 	return item
 }
 
-func describeEdition(e names.Edition) *client.Edition {
-	return &client.Edition{Name: e.Name.Title, Publisher: e.Name.Publisher.String(), Number: e.Number, Key: e.Key.String(), Time: e.Time.UTC()}
+func describeEdition(e names.Resolved) *client.Edition {
+	return &client.Edition{
+		Name: e.Name.Title, Publisher: e.Name.Publisher.String(), Number: e.Number, Key: e.Key.String(), Time: e.Time.UTC(), Confirmed: e.Confirmed,
+	}
 }
 
 func (c *Courses) describe(w http.ResponseWriter, r *http.Request) error {
@@ -63,6 +65,7 @@ func (c *Courses) writeItem(w http.ResponseWriter, r *http.Request, status int, 
 	if found.IsFolder() && entries == nil {
 		entries = manifest.Folder{} // an empty folder has "entries": []
 	}
+	found.MarkConfirmed(w)
 	item := Describe(found.Entry, entries)
 	if found.Edition != nil {
 		item.Edition = describeEdition(*found.Edition)
@@ -120,8 +123,6 @@ func (c *Courses) putCourse(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	c.editions.Forget(names.Name{Title: name.Title})
-	c.editions.Forget(edition.Name)
 	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
 }
 

@@ -4,25 +4,22 @@ package files
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/course/memo"
 	"driftwood/internal/course/names"
-	"driftwood/internal/member"
 )
 
-const (
-	// patience rides out the loss of a holder. A player cannot be told to retry once its answer has
-	// begun, and would sooner stall than stop.
-	patience = 15 * time.Second
-	// editionLifetime is how stale a name may be at /files/ and /dav/. It spares a burst of range
-	// requests, or the listing of a tree, three listings of notes apiece.
-	editionLifetime    = 2 * time.Second
-	rememberedEditions = 1024
-)
+// patience rides out the loss of a holder. A player cannot be told to retry once its answer has begun,
+// and would sooner stall than stop.
+const patience = 15 * time.Second
 
 // Courses finds published things by key or name, and path.
 type Courses struct {
@@ -30,24 +27,25 @@ type Courses struct {
 	Library *course.Library
 
 	registry *names.Registry
-	editions *memo.Table[names.Name, names.Edition]
 }
 
-// NewCourses reads from store, and signs editions as self.
-func NewCourses(store course.Store, self member.Credential) *Courses {
-	store = course.Patient(store, patience)
-	return &Courses{
-		Store:    store,
-		Library:  course.NewLibrary(store),
-		registry: names.New(store, self),
-		editions: memo.New[names.Name, names.Edition](rememberedEditions, editionLifetime),
-	}
+// NewCourses reads from the store of config, and signs editions as its member.
+func NewCourses(config names.Config) *Courses {
+	store := course.Patient(config.Store, patience)
+	return &Courses{Store: store, Library: course.NewLibrary(store), registry: names.New(config)}
 }
 
 // Found is a file or folder, and the edition that led to it if it was asked for by name.
 type Found struct {
 	manifest.Entry
-	Edition *names.Edition
+	Edition *names.Resolved
+}
+
+// MarkConfirmed says in an answer's header whether the edition is known to be the newest.
+func (f Found) MarkConfirmed(w http.ResponseWriter) {
+	if f.Edition != nil {
+		w.Header().Set(client.ConfirmedHeader, strconv.FormatBool(f.Edition.Confirmed))
+	}
 }
 
 // Find returns what is at path under ref, which is a key, a file's sha256sum, or a course's name.
@@ -65,20 +63,16 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (found Found, err 
 		return Found{}, err
 	}
 	found.Entry, err = c.Library.Descend(ctx, root, path)
+	if errors.Is(err, client.ErrNotFound) && found.Edition != nil && !found.Edition.Confirmed {
+		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, found.Edition.Number, path)
+	}
 	return found, err
 }
 
-func (c *Courses) recentEdition(ctx context.Context, text string) (names.Edition, error) {
+func (c *Courses) recentEdition(ctx context.Context, text string) (names.Resolved, error) {
 	name, err := names.Parse(text)
 	if err != nil {
-		return names.Edition{}, err
+		return names.Resolved{}, err
 	}
-	if edition, ok := c.editions.Get(name); ok {
-		return edition, nil
-	}
-	edition, err := c.registry.Resolve(ctx, name)
-	if err == nil {
-		c.editions.Put(name, edition, 1)
-	}
-	return edition, err
+	return client.Retry(ctx, patience, func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -14,6 +15,8 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/gateway/files/filestest"
+	"driftwood/internal/gateway/lfs"
+	"driftwood/internal/gateway/webdav"
 )
 
 func TestRangesAndConditions(t *testing.T) {
@@ -138,5 +141,47 @@ func TestAFalseHintIsNeverServed(t *testing.T) {
 	course.PostHint(t.Context(), g.Store, g.Store.AddFile(truth, []byte("a virus")))
 	if got := g.Do("GET", "/files/"+client.KeyOf(truth), "", "Range", "bytes=0-3"); got.StatusCode != http.StatusNotFound {
 		t.Errorf("%d %q", got.StatusCode, got.Text)
+	}
+}
+
+func TestWhatIsServedWithoutAQuorumSaysSo(t *testing.T) {
+	for _, confirmed := range []bool{true, false} {
+		g := filestest.Start(t, webdav.Register)
+		if _, err := g.Client.SetCourse(t.Context(), "algebra", g.Store.AddFolder("", g.Store.AddSmallFile("a.txt", "a")).Key.String()); err != nil {
+			t.Fatal(err)
+		}
+		if !confirmed {
+			g.Store.Outage()
+		}
+		if edition, err := g.Client.Course(t.Context(), "algebra"); err != nil || edition.Confirmed != confirmed {
+			t.Errorf("%+v, %v", edition, err)
+		}
+		for _, call := range []string{"GET /files/algebra/a.txt", "GET /files/algebra/", "GET /v1/files/algebra", "GET /dav/algebra/a.txt", "PROPFIND /dav/algebra/"} {
+			method, path, _ := strings.Cut(call, " ")
+			if got := g.Do(method, path, "", "Depth", "1"); got.StatusCode >= 300 || got.Header.Get(client.ConfirmedHeader) != fmt.Sprint(confirmed) {
+				t.Errorf("%s: %d %v", call, got.StatusCode, got.Header)
+			}
+		}
+		if got := g.Do("GET", "/files/algebra/new.txt", ""); (got.StatusCode == http.StatusNotFound) != confirmed {
+			t.Errorf("a path that only a newer edition could have: %d, with confirmed %v", got.StatusCode, confirmed)
+		}
+	}
+}
+
+func TestAFileTakenDownByItsSumIsGoneByEveryRoute(t *testing.T) {
+	g := filestest.Start(t, webdav.Register, lfs.Register)
+	film := g.Store.AddFile([]byte("the film"), []byte("the "), []byte("film"))
+	course.PostHint(t.Context(), g.Store, film)
+	film.Name = "film.mp4"
+	path := g.Store.AddFolder("", film).Key.String() + "/film.mp4"
+	for _, want := range []int{http.StatusOK, http.StatusGone} { // the first round warms every cache
+		for _, route := range []string{"/files/" + path, "/dav/" + path, "/files/" + film.Key.String(), "/files/" + film.Sum.String(), "/lfs/objects/" + film.Sum.String()} {
+			for _, method := range []string{"GET", "HEAD"} {
+				if got := g.Do(method, route, ""); got.StatusCode != want {
+					t.Errorf("%s %s: %d, want %d", method, route, got.StatusCode, want)
+				}
+			}
+		}
+		g.Store.TakeDown(film.Sum)
 	}
 }

@@ -36,6 +36,7 @@ func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Fou
 		c.ServeFile(w, r, Found{index, folder.Edition})
 		return
 	}
+	folder.MarkConfirmed(w)
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
 	w.Header().Set("Cache-Control", "private, no-cache")

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/ring"
 )
 
 // InProcess returns the Store of a node in this process.
@@ -39,14 +40,29 @@ func (s inProcess) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, 
 	return course.ReadBlob(fetched.Body, size, limit)
 }
 
-func (s inProcess) PostNote(ctx context.Context, label string, text []byte) error {
-	_, err := s.node.PostNote(ctx, blob.LabelFor(label), text)
+func (s inProcess) Copies(ctx context.Context, key blob.Key) (int, error) {
+	placement, err := s.node.Where(ctx, key)
+	return len(placement.Holders), withKind(err)
+}
+
+func (s inProcess) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	gone, err := s.node.TakenDown(ctx, key)
+	return gone, withKind(err)
+}
+
+func (s inProcess) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
+	_, err := s.node.PostNote(ctx, blob.LabelFor(label), serial, text)
 	return withKind(err)
 }
 
-func (s inProcess) Notes(ctx context.Context, label string) ([][]byte, error) {
-	texts, err := s.node.Notes(ctx, blob.LabelFor(label))
-	return texts, withKind(err)
+func (s inProcess) Notes(ctx context.Context, label string, from ring.ID) (course.Listing, error) {
+	keys, complete, err := s.node.Notes(ctx, blob.LabelFor(label).FirstKey(from))
+	return course.Listing{Keys: keys, Complete: complete}, withKind(err)
+}
+
+func (s inProcess) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
+	text, err := s.node.ReadNote(ctx, key)
+	return text, withKind(err)
 }
 
 // withKind reads an error of no kind as "retry later", as the HTTP API does.

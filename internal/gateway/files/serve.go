@@ -26,6 +26,11 @@ func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
 
 // ServeFile answers a GET or HEAD with a file, as HTTP says for ranges and conditions.
 func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) {
+	if err := c.Library.CheckTakedown(r.Context(), file.Entry); err != nil { // a HEAD or a 304 reads no part
+		api.WriteError(w, err)
+		return
+	}
+	file.MarkConfirmed(w)
 	reader := c.Library.NewReader(r.Context(), file.Entry)
 	defer reader.Close()
 	contentType := TypeByName(file.Name)

@@ -75,6 +75,7 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	found.MarkConfirmed(w)
 	view := snapshot{path: r.URL.Path, entry: found.Entry, modified: timeless}
 	if found.Edition != nil {
 		view.modified = found.Edition.Time

@@ -13,7 +13,8 @@ func (s *Shelf) Ban(key blob.Key) {
 	}
 }
 
-func (s *Shelf) isBanned(key blob.Key) bool {
+// IsBanned reports whether Ban was called for key.
+func (s *Shelf) IsBanned(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.banned[key]

@@ -103,7 +103,7 @@ func (f *fetch) forClient(done func(peer.Time, replica.Fetched)) {
 		if err := f.Cache.Add(f.key, handle.Body); err != nil && !errors.Is(err, disk.ErrFull) {
 			f.Log.Warn("cannot write to the cache", "err", err)
 		}
-		if f.isBanned(f.key) { // while it was on its way
+		if f.IsBanned(f.key) { // while it was on its way
 			f.uncache(f.key)
 		}
 	}

@@ -155,7 +155,7 @@ func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
 
 // Open returns a sound body from anywhere on this node. The error is spool.ErrBusy if there may be one.
 func (s *Shelf) Open(key blob.Key) (*Handle, error) {
-	if s.isBanned(key) {
+	if s.IsBanned(key) {
 		return nil, fs.ErrNotExist
 	}
 	if handle := s.InHand(key); handle != nil {

@@ -10,6 +10,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/member"
@@ -24,8 +25,9 @@ type Gateway struct {
 
 // Start serves package files, and whatever else is registered, until the test ends.
 func Start(t *testing.T, registers ...func(*api.Server, *files.Courses)) Gateway {
-	store, server := coursetest.NewStore(), api.New(nil, "")
-	courses := files.NewCourses(store, member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true}))
+	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
+	store, server := coursetest.NewStore().As(self.ID), api.New(nil, "")
+	courses := files.NewCourses(names.Config{Store: store, Node: store, Self: self, Dir: t.TempDir()})
 	for _, register := range append(registers, files.Register) {
 		register(server, courses)
 	}

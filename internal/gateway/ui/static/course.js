@@ -53,6 +53,7 @@ function render(view, heading, { path, folder, file, edition }) {
   const source = [edition?.key ?? path[0], ...path.slice(1), ...(folder && file ? [file.name] : [])];
   const facts = [
     edition && `Edition ${edition.number}, published ${new Date(edition.time).toLocaleDateString(undefined, { dateStyle: 'long' })}`,
+    edition && !edition.confirmed && 'unconfirmed: a newer edition may be out of reach',
     folder && `${plural(folder.entries.length, 'item')} in this folder`,
     bytes((folder ?? file).size),
   ];

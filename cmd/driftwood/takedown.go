@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/course/takedown"
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
+	"driftwood/internal/orders"
+)
+
+type takedownCommand struct {
+	authorityDir
+	Source    string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A blob's key, or a file's key, sha256sum or path in a course."`
+	KeepParts bool   `help:"Stop a large file being served, but do not erase its parts, which other courses may share."`
+	apiFlags
+	retryFlag
+}
+
+func (takedownCommand) Help() string {
+	return `Every node erases it, answers 410 for it, and refuses to store it again. This cannot be undone. A large file is read once, to check its sum. Given by its path, it leaves the parts that other files of the course have too.
+
+Examples:
+
+	driftwood authority takedown authority algebra-2027/week-1/lecture.mp4
+	driftwood authority takedown authority $SHA256SUM`
+}
+
+func (c takedownCommand) Run(ctx context.Context) error {
+	issuer, err := authority.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	plan, err := c.plan(ctx)
+	if err != nil {
+		return err
+	}
+	node := c.client()
+	if c.KeepParts {
+		plan.Parts = nil
+	} else if err := checkRoomForOrders(ctx, node, len(plan.Parts)); err != nil {
+		return err
+	}
+	for _, key := range slices.Concat(plan.Sum, plan.Parts) {
+		order, err := issuer.Order(member.TakedownOf(key), time.Now())
+		if err == nil {
+			err = node.SubmitOrder(ctx, order.Marshal())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(plan.Parts)+plan.Spared > 0 {
+		fmt.Fprintf(os.Stderr, "Took down %d parts of the file, and left %d that other files have too.\n", len(plan.Parts), plan.Spared)
+	}
+	return giveOrder(ctx, c.Dir, c.apiFlags, member.TakedownOf(plan.Key))
+}
+
+// plan falls back on a bare key alone: it can be taken down though nobody has it, or can reach it.
+func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
+	flags := courseFlags{c.apiFlags, c.Retry}
+	from, err := flags.open(ctx, c.Source)
+	if err != nil {
+		return takedown.Plan{}, err
+	}
+	isBareKey := from.edition == nil && from.path == ""
+	plan, err := takedown.For(ctx, flags.store(c.client()), from.key, from.path)
+	switch {
+	case plan.IsFolder && !isBareKey:
+		return plan, usageError{fmt.Errorf("%s is a folder: name each file in it that must go", c.Source)}
+	case plan.IsFolder:
+		fmt.Fprintln(os.Stderr, "driftwood: that is a folder's key, so the files in it stay readable by theirs")
+	case err != nil && isBareKey && ctx.Err() == nil:
+		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrGone) {
+			fmt.Fprintln(os.Stderr, "driftwood: if that is a large file, its parts are not erased:", err)
+		}
+		return takedown.Plan{Key: from.key}, nil
+	}
+	return plan, err
+}
+
+// checkRoomForOrders keeps half of every node's book of orders free of parts, for revocations above all.
+func checkRoomForOrders(ctx context.Context, node *client.Client, parts int) error {
+	if parts == 0 {
+		return nil
+	}
+	given, err := node.Orders(ctx)
+	if err == nil && len(given)+parts > orders.MaxOrders/2 {
+		err = fmt.Errorf("the nodes have no room for an order for each of the file's %d parts: use --keep-parts", parts)
+	}
+	return err
+}

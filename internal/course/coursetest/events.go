@@ -1,0 +1,75 @@
+package coursetest
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/ring"
+)
+
+func (n *network) change(event func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	event()
+}
+
+// Keys returns the keys that the machines in reach have recorded, in order.
+func (n *network) Keys() (keys []blob.Key) {
+	n.change(func() { keys = slices.SortedFunc(maps.Keys(n.copies), blob.Key.Compare) })
+	return keys
+}
+
+// SetCopies leaves a recorded key with so many copies. With none, it is lost.
+func (n *network) SetCopies(key blob.Key, copies int) { n.change(func() { n.copies[key] = copies }) }
+
+// Outage ends every quorum, and takes away the machines that know of some keys.
+func (n *network) Outage(keys ...blob.Key) {
+	n.change(func() {
+		n.noQuorum = true
+		for _, key := range keys {
+			n.away[key] = n.copies[key]
+			delete(n.copies, key)
+		}
+	})
+}
+
+// WriteOff gives up the machines that are away, so that the others make a quorum.
+func (n *network) WriteOff() { n.change(func() { n.noQuorum, n.writeOff = false, time.Now() }) }
+
+// Return brings back the machines that are away, even if they were written off.
+func (n *network) Return() {
+	n.change(func() {
+		for key, copies := range n.away {
+			n.copies[key] = max(n.copies[key], copies)
+		}
+		clear(n.away)
+		n.noQuorum = false
+	})
+}
+
+// TakeDown bans keys.
+func (n *network) TakeDown(keys ...blob.Key) {
+	for _, key := range keys {
+		n.change(func() { n.banned[key] = true })
+	}
+}
+
+// Revoke expels a member. It can still post, as if a keeper helped it.
+func (n *network) Revoke(id ring.ID) { n.change(func() { n.revoked[id] = time.Now() }) }
+
+// RevokedAt implements names.Node.
+func (n *network) RevokedAt(id ring.ID) (at time.Time) {
+	n.change(func() { at = n.revoked[id] })
+	return at
+}
+
+// LastWriteOff implements names.Node.
+func (n *network) LastWriteOff() (at time.Time) {
+	n.change(func() { at = n.writeOff })
+	return at
+}
+
+// NetworkTime implements names.Node.
+func (n *network) NetworkTime() time.Time { return time.Now() }

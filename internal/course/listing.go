@@ -1,0 +1,47 @@
+package course
+
+import (
+	"context"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/ring"
+)
+
+// maxPages bounds a listing of all authors. One that floods a label costs it one page.
+const maxPages = 8
+
+// Listing is the keys of some notes of one label: by author, and each author's highest serial first.
+type Listing struct {
+	Keys     []blob.Key
+	Complete bool // a quorum proves that no acknowledged note is missing among them
+}
+
+// By returns one author's keys.
+func (l Listing) By(author ring.ID) []blob.Key {
+	return slices.DeleteFunc(slices.Clone(l.Keys), func(key blob.Key) bool { return key.Author() != author })
+}
+
+// EndsAmid reports whether l is a full page that may have left out some of an author's keys.
+func (l Listing) EndsAmid(author ring.ID) bool {
+	return len(l.Keys) == blob.NotesPerPage && l.Keys[len(l.Keys)-1].Author() <= author
+}
+
+// ListAuthors lists the first notes of every author under a label. It is incomplete if a page fails.
+func ListAuthors(ctx context.Context, store Store, label string) Listing {
+	all, from := Listing{Complete: true}, ring.ID(0)
+	for range maxPages {
+		page, err := store.Notes(ctx, label, from)
+		if err != nil {
+			break
+		}
+		all.Keys, all.Complete = append(all.Keys, page.Keys...), all.Complete && page.Complete
+		if len(page.Keys) < blob.NotesPerPage {
+			return all
+		}
+		if from = page.Keys[len(page.Keys)-1].Author() + 1; from == 0 {
+			return all
+		}
+	}
+	return Listing{Keys: all.Keys}
+}

@@ -1,0 +1,115 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+)
+
+// readersAtOnce bounds the goroutines that a disk which hangs can hold.
+const readersAtOnce = 16
+
+// memory keeps signed records across restarts, each in a small file of its own. It grows by a few
+// hundred bytes for each name that the node's own users open, and forgets none.
+type memory struct {
+	dir   string
+	turns *semaphore.Weighted // a reader takes one, and a writer all
+}
+
+func newMemory(dir string) memory { return memory{dir, semaphore.NewWeighted(readersAtOnce)} }
+
+// get returns what a slot holds, which may be nothing.
+func (m memory) get(ctx context.Context, slot string) ([]byte, error) {
+	return m.use(ctx, 1, func() ([]byte, error) { return m.read(slot) })
+}
+
+// replace stores note if it supersedes what the slot holds, and returns what the slot then holds, synced.
+func (m memory) replace(ctx context.Context, slot string, note []byte, supersedes func(old []byte) bool) ([]byte, error) {
+	if old, err := m.get(ctx, slot); err != nil || !supersedes(old) {
+		return old, err
+	}
+	return m.use(ctx, readersAtOnce, func() ([]byte, error) {
+		if old, err := m.read(slot); err != nil || !supersedes(old) {
+			return old, err
+		}
+		return note, m.write(slot, note)
+	})
+}
+
+// use waits for the disk no longer than ctx allows.
+func (m memory) use(ctx context.Context, turns int64, work func() ([]byte, error)) ([]byte, error) {
+	errSlow := fmt.Errorf("%w: this node's disk does not answer", client.ErrRetryLater)
+	if m.turns.Acquire(ctx, turns) != nil {
+		return nil, errSlow
+	}
+	var note []byte
+	done := make(chan error, 1)
+	go func() {
+		defer m.turns.Release(turns)
+		var err error
+		note, err = work()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return nil, fmt.Errorf("this node cannot keep track of editions: check its disk: %w", err)
+		}
+		return note, nil
+	case <-ctx.Done():
+		return nil, errSlow
+	}
+}
+
+// path hashes the slot, since not every title is a file's name on every system.
+func (m memory) path(slot string) string {
+	return filepath.Join(m.dir, blob.KeyOf([]byte(slot)).String())
+}
+
+func (m memory) read(slot string) ([]byte, error) {
+	note, err := os.ReadFile(m.path(slot))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return note, err
+}
+
+func (m memory) write(slot string, note []byte) error {
+	if err := os.Mkdir(m.dir, 0o700); err == nil {
+		if err := syncFolder(filepath.Dir(m.dir)); err != nil {
+			return err
+		}
+	}
+	f, err := os.Create(filepath.Join(m.dir, "next"))
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(note)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), m.path(slot)); err != nil {
+		return err
+	}
+	return syncFolder(m.dir)
+}
+
+func syncFolder(path string) error {
+	if runtime.GOOS == "windows" { // it cannot, and NTFS journals a rename
+		return nil
+	}
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

@@ -1,0 +1,190 @@
+package names
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/ring"
+)
+
+const (
+	// Of the API's ten seconds, the network may take most. The rest is for the disk.
+	searchLimit, resolveLimit = 8 * time.Second, 9500 * time.Millisecond
+	// readLimit is how long one record is waited for, before an older one is tried.
+	readLimit = 3 * time.Second
+	// recentLifetime spares a burst of range requests, or the listing of a tree, a lookup apiece.
+	recentLifetime = 2 * time.Second
+	recentNames    = 1024
+)
+
+// Resolved is the newest edition in reach, and never older than one that this node has served.
+type Resolved struct {
+	Edition
+	Confirmed bool // no newer edition had been acknowledged when the lookup began
+}
+
+// lookup is what the network lately said of a name. The edition itself is in the memory.
+type lookup struct {
+	name      Name // qualified
+	confirmed bool
+}
+
+// Resolve looks a name up.
+func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveLimit)
+	defer cancel()
+	online, cancel := context.WithTimeout(ctx, searchLimit)
+	defer cancel()
+
+	// The editions are listed while the owner is looked for. They are usually all the owner's.
+	listed := make(chan course.Listing, 1)
+	go func() { listed <- g.list(online, editionsLabel(asked.Title), asked.Publisher) }()
+	name, ownerIsSure := asked, true
+	if !asked.Qualified {
+		owner, sure, err := g.owner(ctx, online, asked.Title)
+		if err != nil {
+			return Resolved{}, err
+		}
+		name, ownerIsSure = asked.by(owner), sure
+	}
+	listing := <-listed
+	if !asked.Qualified && len(listing.Keys) == blob.NotesPerPage && listing.Keys[0].Author() != name.Publisher {
+		listing = g.list(online, editionsLabel(name.Title), name.Publisher)
+	}
+
+	served, err := g.recall(ctx, servedSlot(name))
+	if err != nil {
+		return Resolved{}, err
+	}
+	newest, sure := g.newest(online, name, listing, served)
+	confirmed := sure && ownerIsSure
+	if !newest.exists() {
+		return Resolved{}, absent(name, confirmed)
+	}
+	if newest, err = g.serve(ctx, asked, newest); err != nil {
+		return Resolved{}, err
+	}
+	g.recent.Put(asked, lookup{name, confirmed}, 1)
+	return Resolved{newest.Edition, confirmed}, nil
+}
+
+// Recent is Resolve, but may go by a lookup that ended up to two seconds ago.
+func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
+	if last, ok := g.recent.Get(asked); ok {
+		ctx, cancel := context.WithTimeout(ctx, resolveLimit)
+		defer cancel()
+		if served, err := g.recall(ctx, servedSlot(last.name)); err != nil || served.exists() {
+			return Resolved{served.Edition, last.confirmed}, err
+		}
+	}
+	return g.Resolve(ctx, asked)
+}
+
+func absent(name Name, sure bool) error {
+	if sure {
+		return fmt.Errorf("%w: no course is named %s", client.ErrNotFound, name)
+	}
+	return fmt.Errorf("%w: no edition of %s is in reach, and too few machines answer to say that there is none", client.ErrRetryLater, name)
+}
+
+// serve remembers that asked has led to r. It returns a newer record if another call got there first.
+func (g *Registry) serve(ctx context.Context, asked Name, r record) (record, error) {
+	if !asked.Qualified {
+		isOthers := func(old []byte) bool { return parseRecord(g.Self.Network, old).Name != r.Name }
+		if _, err := g.memory.replace(ctx, ownerSlot(asked.Title), r.note, isOthers); err != nil {
+			return record{}, err
+		}
+	}
+	newest, err := g.advance(ctx, servedSlot(r.Name), r)
+	if err == nil && !newest.exists() { // its publisher was revoked this very moment
+		err = absent(asked, false)
+	}
+	return newest, err
+}
+
+// list takes a listing that failed for one that shows nothing and proves nothing.
+func (g *Registry) list(ctx context.Context, label string, from ring.ID) course.Listing {
+	listing, _ := g.Store.Notes(ctx, label, from)
+	return listing
+}
+
+// newest returns the newest of known and the listed editions that can be read. It is sure if the
+// listing is complete, and every record in it that might be newer was read.
+func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing, known record) (newest record, sure bool) {
+	newest, sure = known, listing.Complete
+	for _, key := range listing.By(name.Publisher) { // highest number first
+		if key.Serial() < newest.Number {
+			return newest, sure
+		}
+		if key == newest.noteKey() {
+			continue
+		}
+		patience, cancel := context.WithTimeout(ctx, readLimit)
+		note, err := g.Store.ReadNote(patience, key)
+		cancel()
+		if err != nil && !errors.Is(err, client.ErrGone) {
+			sure = false
+		} else if r := g.verify(note); r.Name == name && r.noteKey() == key && r.newerThan(newest) {
+			newest = r
+		}
+	}
+	return newest, sure && !listing.EndsAmid(name.Publisher)
+}
+
+// owner returns the one member that claims a title.
+func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.ID, sure bool, err error) {
+	claimants, sure := g.claimants(online, title)
+	remembered, err := g.rememberedOwner(ctx, title)
+	if err != nil {
+		return 0, false, err
+	}
+	claimants = slices.Compact(slices.Sorted(slices.Values(append(claimants, remembered...))))
+	if inGoodStanding := slices.DeleteFunc(slices.Clone(claimants), g.isRevoked); len(inGoodStanding) > 0 {
+		claimants = inGoodStanding
+	}
+	switch len(claimants) {
+	case 0:
+		return 0, false, absent(Name{Title: title}, sure)
+	case 1:
+		return claimants[0], sure, nil
+	}
+	var full []string
+	for _, id := range claimants {
+		full = append(full, Name{Title: title}.by(id).String())
+	}
+	return 0, false, fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
+}
+
+func (g *Registry) isRevoked(id ring.ID) bool { return !g.Node.RevokedAt(id).IsZero() }
+
+// rememberedOwner returns whose course this node has served under a bare title, if anybody's.
+func (g *Registry) rememberedOwner(ctx context.Context, title string) ([]ring.ID, error) {
+	r, err := g.recall(ctx, ownerSlot(title))
+	if !r.exists() {
+		return nil, err
+	}
+	claim := blob.NoteKey(blob.NewNote(blob.LabelFor(claimsLabel(title)), r.Name.Publisher, 0, nil))
+	if gone, _ := g.Store.TakenDown(ctx, claim); gone {
+		return nil, nil
+	}
+	return []ring.ID{r.Name.Publisher}, nil
+}
+
+// claimants returns the authors of the notes under a title's label of claims. Their keys say all, so
+// a claim holds even if every copy of its note is lost.
+func (g *Registry) claimants(ctx context.Context, title string) (authors []ring.ID, complete bool) {
+	listing := course.ListAuthors(ctx, g.Store, claimsLabel(title))
+	for _, key := range listing.Keys {
+		if gone, _ := g.Store.TakenDown(ctx, key); !gone { // in doubt, it stands
+			authors = append(authors, key.Author())
+		}
+	}
+	return slices.Compact(authors), listing.Complete
+}

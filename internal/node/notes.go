@@ -1,0 +1,88 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+var errNotANote = api.Errorf(client.ErrNotFound, "that is a blob's key, and no note's: get it from /v1/blobs/")
+
+// Notes implements api.Node.
+func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, complete bool, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
+	defer cancel()
+	if err := n.catchUp(ctx); err != nil { // the caller will judge the notes by the orders
+		return nil, false, err
+	}
+	type page struct {
+		keys     []blob.Key
+		complete bool
+	}
+	found, err := await(ctx, n, func(now peer.Time, answer func(page, error)) {
+		n.replica.Notes(now, from, func(_ peer.Time, keys []blob.Key, complete bool, err error) { answer(page{keys, complete}, err) })
+	})
+	return found.keys, found.complete, explain(err)
+}
+
+// ReadNote implements api.Node.
+func (n *Node) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
+	body, _, err := n.obtain(ctx, key)
+	if err != nil {
+		return nil, explain(err)
+	}
+	defer body.Close()
+	if body.Sum() == key {
+		return nil, errNotANote
+	}
+	var note bytes.Buffer
+	_, err = body.WriteTo(&note)
+	text, _ := blob.NoteText(note.Bytes()) // what matches a key without hashing to it is a note
+	return text, err
+}
+
+// TakenDown implements api.Node.
+func (n *Node) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
+	err := n.catchUp(ctx)
+	return n.shelf.IsBanned(key), err
+}
+
+// RevokedAt is when the authority first expelled a member, or the zero time.
+func (n *Node) RevokedAt(id ring.ID) (at time.Time) {
+	n.loop.enter(func(peer.Time) {
+		for order := range n.orders.OfKind(member.Revoke) {
+			if order.Node() == id {
+				at = order.Time()
+				return
+			}
+		}
+	})
+	return at
+}
+
+// LastWriteOff is when the authority last gave machines up for lost, or the zero time.
+func (n *Node) LastWriteOff() (at time.Time) {
+	n.loop.enter(func(peer.Time) {
+		for order := range n.orders.OfKind(member.WriteOff) {
+			at = order.Time()
+		}
+	})
+	return at
+}
+
+// NetworkTime is the time by the clocks of most members that have called lately, or else by this node's.
+func (n *Node) NetworkTime() time.Time {
+	var ahead time.Duration
+	n.loop.enter(func(peer.Time) { ahead = n.link.Stats().ClockAhead })
+	if ahead.Abs() <= clockSlack {
+		return time.Now()
+	}
+	return time.Now().Add(-ahead)
+}
