@@ -40,4 +40,5 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | **Using and running it** | |
 | [front-door.md](front-door.md), [dev-and-page.md](dev-and-page.md) | Who may call the API; `driftwood dev` and the web page. |
 | [courses.md](courses.md) | Large files, folders and names, out of blobs. |
+| [editions.md](editions.md) | Names that open without a quorum, never go back, and withstand a flood. |
 | [orders.md](orders.md), [upgrade.md](upgrade.md) | Revocation and takedown; rolling upgrades. |

@@ -40,6 +40,8 @@ network, for it can withhold the file's name.
 
 ## Names without consensus
 
+This was the first design. [editions.md](editions.md) says how it broke, and what is left of it.
+
 | A bare name belongs to | Why not |
 |---|---|
 | The earliest timestamp, or the least id | The usurper chooses the first, and may be lucky in the second. |
