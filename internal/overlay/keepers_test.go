@@ -26,7 +26,7 @@ func TestAChangeOfRoleReachesTheOtherKeepersWithinASecond(t *testing.T) {
 	w := grown(t, 120, 0.7, 0)
 	w.Engine.Network.Loss = 0
 	n := w.Pick(func(n *fleet.Node) bool { return !n.Role.Keeper })
-	for _, role := range []peer.Role{{Keeper: true}, {Keeper: true, Stable: true}, {Keeper: true, Shed: 40}, {}} {
+	for _, role := range []peer.Role{{Keeper: true}, {Keeper: true, Stable: true}, {Keeper: true, Weight: 40}, {}} {
 		w.SetRole(n, role)
 		w.within(time.Second, "the keepers know", w.keepersOwnViewsRight)
 		w.within(5*time.Second, "everybody knows", w.keepersRight)

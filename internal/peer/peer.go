@@ -42,9 +42,10 @@ type Identity struct {
 // Role is what a node declares about its part in storage. The overlay carries it, and keeps a second
 // ranked view of the nodes that are keepers.
 type Role struct {
-	Keeper bool  // it holds names and durable copies
-	Stable bool  // it has proved to stay up
-	Shed   uint8 // the 256ths of its keys that it passes on, for want of space
+	Keeper  bool  // it holds key records and durable copies
+	Stable  bool  // it has proved to be a lab machine
+	Nightly bool  // it is off for some hours of every day
+	Weight  uint8 // how much it attracts new copies, on a log scale; zero if it is nearly full
 }
 
 // Info describes a member to the layers above the overlay.
@@ -59,19 +60,30 @@ func (i Info) Write(w *wire.Writer) {
 	w.U64(uint64(i.ID))
 	w.Addr(i.Addr)
 	w.U16(uint16(i.Campus))
-	w.Flags(i.Keeper, i.Stable)
-	w.U8(i.Shed)
+	i.Role.Write(w)
+}
+
+// Write appends two bytes.
+func (r Role) Write(w *wire.Writer) {
+	w.Flags(r.Keeper, r.Stable, r.Nightly)
+	w.U8(r.Weight)
+}
+
+// ReadRole takes what Role.Write wrote.
+func ReadRole(r *wire.Reader) (role Role) {
+	r.Flags(&role.Keeper, &role.Stable, &role.Nightly)
+	role.Weight = r.U8()
+	return role
 }
 
 // ReadInfo takes what Info.Write wrote.
 func ReadInfo(r *wire.Reader) (i Info) {
 	i.ID, i.Addr, i.Campus = ring.ID(r.U64()), r.Addr(), Campus(r.U16())
-	r.Flags(&i.Keeper, &i.Stable)
-	i.Shed = r.U8()
+	i.Role = ReadRole(r)
 	return i
 }
 
-// WindowSize is how many keepers after a position share the names that lie there.
+// WindowSize is how many keepers after a position record the keys that lie there: a preference list.
 const WindowSize = 24
 
 // Keepers is what one node believes about the keepers around it.

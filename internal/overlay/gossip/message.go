@@ -85,9 +85,9 @@ type Header struct {
 
 func (h *Header) write(w *wire.Writer) {
 	w.U8(uint8(h.Kind))
-	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Role.Keeper, h.Role.Stable,
+	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone,
 		h.Old, h.Crowded, h.ReplaceMe, h.Advertised.IsValid())
-	w.U8(h.Role.Shed)
+	h.Role.Write(w)
 	w.U16(h.Stamp)
 	w.U8(h.SentTo)
 	if h.Advertised.IsValid() {
@@ -98,8 +98,8 @@ func (h *Header) write(w *wire.Writer) {
 func (h *Header) read(r *wire.Reader) {
 	var member, guest, advertised bool
 	h.Kind = Kind(r.U8())
-	r.Flags(&member, &guest, &h.Role.Keeper, &h.Role.Stable, &h.Old, &h.Crowded, &h.ReplaceMe, &advertised)
-	h.Role.Shed, h.Stamp, h.SentTo = r.U8(), r.U16(), r.U8()
+	r.Flags(&member, &guest, &h.Old, &h.Crowded, &h.ReplaceMe, &advertised)
+	h.Role, h.Stamp, h.SentTo = peer.ReadRole(r), r.U16(), r.U8()
 	if advertised {
 		h.Advertised = r.Addr()
 	}

@@ -87,7 +87,7 @@ func (k *Keepers) Keep(now peer.Time, keeper bool, neighbours func() []peer.Info
 	}
 }
 
-// RoleChanged has the view told that the node is more or less stable, or sheds more or less.
+// RoleChanged has the view told that the node is more or less stable, or has another weight.
 func (k *Keepers) RoleChanged() { k.roleNews = k.view != nil }
 
 // Busy reports whether the node is still forming its first picture.

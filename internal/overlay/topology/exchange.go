@@ -48,7 +48,10 @@ func readRequest(r *wire.Reader) (q request, ok bool) {
 // fingerprint covers the role too, so that a change of role which the asker missed is offered again.
 // The salt is new with each request, so a collision hides a peer only once.
 func fingerprint(id ring.ID, role peer.Role, salt uint16) (high, low byte) {
-	extra := uint64(role.Shed)<<16 | uint64(salt)
+	extra := uint64(role.Weight)<<16 | uint64(salt)
+	if role.Nightly {
+		extra |= 1 << 26
+	}
 	if role.Stable {
 		extra |= 1 << 24
 	}

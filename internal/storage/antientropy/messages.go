@@ -1,0 +1,93 @@
+package antientropy
+
+import (
+	"driftwood/internal/blob"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/wire"
+)
+
+// extent is the keys from first up to the position last.
+type extent struct {
+	first blob.Key
+	last  ring.ID
+}
+
+func extentOf(arc ring.Arc) extent { return extent{keyset.FirstAt(arc.First), arc.Last} }
+func (e extent) arc() ring.Arc     { return ring.Arc{First: e.first.Position(), Last: e.last} }
+
+func (e extent) contains(key blob.Key) bool { return key.Compare(e.first) >= 0 && key.Position() <= e.last }
+
+// parts answers a split.
+type parts struct {
+	serial  uint32
+	digests keyset.Digests
+}
+
+func (m parts) Write(w *wire.Writer) { w.U32(m.serial); m.digests.Write(w) }
+func (m *parts) Read(r *wire.Reader) { m.serial = r.U32(); m.digests.Read(r) }
+
+// listing asks for the records of an extent, but for those that the asker has.
+type listing struct {
+	extent
+	have []uint32 // fingerprints
+}
+
+// maxFingerprints take up three datagrams.
+const maxFingerprints = 512
+
+// fingerprint only guesses that two records are the same: see page.withheld.
+func fingerprint(hash uint64) uint32 { return uint32(hash) }
+
+func (m listing) Write(w *wire.Writer) {
+	w.Raw(m.first[:])
+	w.U64(uint64(m.last))
+	w.Uvarint(uint64(len(m.have)))
+	for _, f := range m.have {
+		w.U32(f)
+	}
+}
+
+func (m *listing) Read(r *wire.Reader) {
+	r.Fill(m.first[:])
+	if m.last = ring.ID(r.U64()); m.last < m.first.Position() {
+		r.Fail()
+	}
+	for range r.Count(maxFingerprints) {
+		m.have = append(m.have, r.U32())
+	}
+}
+
+// page answers a listing. If it is full, more may follow.
+type page struct {
+	serial   uint32
+	records  keyindex.Records
+	matched  []byte        // a bit for each fingerprint for which a record was left out
+	withheld keyset.Digest // of those records, so that the asker can prove that it has them
+}
+
+func (m page) Write(w *wire.Writer) {
+	w.U32(m.serial)
+	m.records.Write(w)
+	w.Bytes(m.matched)
+	m.withheld.Write(w)
+}
+
+func (m *page) Read(r *wire.Reader) {
+	m.serial = r.U32()
+	m.records.Read(r)
+	m.matched = r.Bytes()
+	m.withheld.Read(r)
+}
+
+// withheldOnly reports whether all that was left out is among the records whose hashes are given.
+func (m page) withheldOnly(have []uint64) bool {
+	var mine keyset.Digest
+	for i, hash := range have {
+		if i/8 < len(m.matched) && m.matched[i/8]&(1<<(i%8)) != 0 {
+			mine = mine.With(hash)
+		}
+	}
+	return mine == m.withheld
+}

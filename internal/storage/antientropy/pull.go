@@ -1,0 +1,241 @@
+// Package antientropy spreads key records among their keepers. New ones are relayed at once, unreliably.
+// A pull makes sure: it takes over all that another keeper has of a span, by range-based set reconciliation.
+//
+// Records that a keeper lacked come as fast as the link allows. Only the search for them is on a budget.
+package antientropy
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/rpc"
+)
+
+// Source is a keeper's records of a span, as it described them at some instant.
+type Source struct {
+	peer.Contact
+	Span   partition.Span
+	Digest keyset.Digest
+	Serial uint32 // see keyindex.Index
+}
+
+// Puller runs one node's pulls, and serves those of others.
+type Puller struct {
+	*env.Env
+	index *keyindex.Index
+	pulls []*pull // the first in line first
+}
+
+type pull struct {
+	Source
+	done    func(now peer.Time, ok bool)
+	todo    []difference // the next last
+	calling bool
+	turn    time.Duration // spent in calls since it came to the front
+	wasted  int           // bytes that delivered nothing
+}
+
+type difference struct {
+	extent
+	theirs keyset.Digest // zero if unknown
+	whole  bool          // fingerprints have misled, so all of it is to be listed
+}
+
+const (
+	maxPulls, maxPullsPerPeer, maxCalling = 128, 4, 4
+	// listBelow is the count of fingerprints that cost as much as one more split.
+	listBelow = 96
+	// longestTurn is how long one source may keep others from a span. What it has sent by then is not lost.
+	longestTurn = 20 * time.Second
+	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
+	freeWaste = 6000
+	// recordBytes is what the promise on maintenance allows for a key that is delivered: its bytes and a quarter.
+	recordBytes = 40
+)
+
+// NewPuller begins to serve.
+func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
+	p := &Puller{Env: e, index: index}
+	rpc.Handle(e.Calls, rpc.Split, p.serveSplit)
+	rpc.Handle(e.Calls, rpc.List, p.serveList)
+	return p
+}
+
+// Pull reports success once this node has every record that the source had. An urgent one goes to the front of
+// the line. It may call done before it returns.
+func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now peer.Time, ok bool)) {
+	next := &pull{Source: from, done: done, todo: []difference{{extent: extentOf(from.Span.Arc()), theirs: from.Digest}}}
+	if from.Digest.Count == 0 || p.complete(next) {
+		done(now, true)
+		return
+	}
+	queued := 0
+	for _, other := range p.pulls {
+		if other.ID == from.ID {
+			queued++
+		}
+	}
+	switch {
+	case queued >= maxPullsPerPeer || len(p.pulls) >= maxPulls:
+		done(now, false)
+		return
+	case urgent && !p.has(func(other *pull) bool { return other.Span.Overlaps(from.Span) }):
+		p.pulls = slices.Insert(p.pulls, 0, next)
+	default:
+		p.pulls = append(p.pulls, next)
+	}
+	p.Alarms.Set(now, p.Advance)
+}
+
+// Pulling reports whether a pull of some of a span from a node is under way.
+func (p *Puller) Pulling(from peer.Contact, span partition.Span) bool {
+	return p.has(func(other *pull) bool { return other.ID == from.ID && other.Span.Overlaps(span) })
+}
+
+func (p *Puller) has(test func(*pull) bool) bool { return slices.ContainsFunc(p.pulls, test) }
+
+// Advance lets each pull go on that may. One at a time asks about any partition, or a newcomer would fetch
+// each record from everybody.
+func (p *Puller) Advance(now peer.Time) {
+	calling := 0
+	for _, next := range p.pulls {
+		if next.calling {
+			calling++
+		}
+	}
+	for _, next := range slices.Clone(p.pulls) {
+		switch {
+		case p.has(func(other *pull) bool { return other.calling && other.Span.Overlaps(next.Span) }):
+		case p.complete(next):
+			p.end(now, next, true)
+		case calling < maxCalling && (next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)):
+			calling++
+			p.step(now, next)
+		}
+	}
+}
+
+// complete drops the differences that are gone by now, and reports whether none is left.
+func (p *Puller) complete(next *pull) bool {
+	for len(next.todo) > 0 {
+		d := next.todo[len(next.todo)-1]
+		if d.theirs.Count == 0 || d.theirs != p.index.Digest(d.arc()) {
+			return false
+		}
+		next.todo = next.todo[:len(next.todo)-1]
+	}
+	return true
+}
+
+// step makes one call about the next difference.
+func (p *Puller) step(began peer.Time, next *pull) {
+	d := next.todo[len(next.todo)-1]
+	next.todo, next.calling = next.todo[:len(next.todo)-1], true
+	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Digest(arc), d.theirs) {
+		rpc.Call(p.Calls, began, next.Contact, rpc.Split, keyset.Arc(arc), rpc.Promptly, func(now peer.Time, m parts, reply rpc.Reply) {
+			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
+		})
+		return
+	}
+	l, have := listing{extent: d.extent}, []uint64(nil)
+	for record := range p.index.From(d.first, d.last) {
+		if d.whole || len(have) == maxFingerprints {
+			break
+		}
+		have, l.have = append(have, record.Hash()), append(l.have, fingerprint(record.Hash()))
+	}
+	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, rpc.Promptly, func(now peer.Time, m page, reply rpc.Reply) {
+		// Another serial is another process, which may have another disk, or one that has forgotten the span.
+		ok := reply.OK && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !d.contains(r.Key) })
+		var news keyindex.Records
+		if ok {
+			news, ok = p.index.Learn(now, m.records...)
+		}
+		wasted := max(0, reply.Cost-recordBytes*len(news))
+		p.Calls.CountAsMaintenance(wasted)
+		p.stepped(now, next, now-began, wasted, ok && next.takePage(d, have, m))
+	})
+}
+
+func cheaperToList(mine, theirs keyset.Digest) bool {
+	const scattered = 3 // differences, for which a split would end in as many calls as fingerprints save
+	gap := max(mine.Count, theirs.Count) - min(mine.Count, theirs.Count)
+	return mine.Count <= listBelow || mine.Count <= maxFingerprints && gap >= scattered
+}
+
+func (next *pull) takeDigests(d difference, digests keyset.Digests) bool {
+	arcs := keyset.Arc(d.arc()).Split()
+	if len(digests) != len(arcs) {
+		return false
+	}
+	for i, arc := range arcs {
+		if digests[i].Count > 0 {
+			next.todo = append(next.todo, difference{extent: extentOf(arc), theirs: digests[i]})
+		}
+	}
+	return true
+}
+
+func (next *pull) takePage(d difference, have []uint64, m page) bool {
+	if !m.withheldOnly(have) {
+		next.todo = append(next.todo, difference{extent: d.extent, whole: true})
+		return !d.whole // else it withheld what nobody claimed to have
+	}
+	if len(m.records) == keyset.MaxKeys {
+		if after := keyset.After(m.records[keyset.MaxKeys-1].Key); d.contains(after) && after != d.first {
+			next.todo = append(next.todo, difference{extent: extent{after, d.last}, whole: d.whole})
+		}
+	}
+	return true
+}
+
+func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted int, ok bool) {
+	next.calling, next.turn, next.wasted = false, next.turn+took, next.wasted+wasted
+	p.Budget.Spend(now, budget.AntiEntropy, wasted)
+	if !ok {
+		p.end(now, next, false)
+	} else if next.turn > longestTurn {
+		next.turn = 0
+		p.pulls = append(slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == next }), next)
+	}
+	p.Advance(now)
+}
+
+func (p *Puller) end(now peer.Time, ended *pull, ok bool) {
+	p.pulls = slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == ended })
+	ended.done(now, ok)
+}
+
+func (p *Puller) serveSplit(now peer.Time, _ peer.Identity, arc keyset.Arc, respond rpc.Respond) {
+	m := parts{serial: p.index.Serial}
+	for _, part := range arc.Split() {
+		m.digests = append(m.digests, p.index.Digest(part))
+	}
+	respond(now, m)
+}
+
+func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rpc.Respond) {
+	unmatched := make(map[uint32]int, len(l.have))
+	for i, f := range l.have {
+		unmatched[f] = i
+	}
+	m := page{serial: p.index.Serial, matched: make([]byte, (len(l.have)+7)/8)}
+	for record := range p.index.From(l.first, l.last) {
+		hash := record.Hash()
+		if i, has := unmatched[fingerprint(hash)]; has {
+			delete(unmatched, fingerprint(hash))
+			m.matched[i/8] |= 1 << (i % 8)
+			m.withheld = m.withheld.With(hash)
+		} else if m.records = append(m.records, record); len(m.records) == keyset.MaxKeys {
+			break
+		}
+	}
+	p.Calls.CountAsMaintenance(max(0, rpc.Size(l)+rpc.Size(m)-recordBytes*len(m.records)))
+	respond(now, m)
+}

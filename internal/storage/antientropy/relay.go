@@ -1,0 +1,134 @@
+package antientropy
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/rpc"
+)
+
+// Relay takes new records to the whole of their preference lists, in batches. No answer rests on it, and
+// the next pull brings whatever is lost.
+type Relay struct {
+	*env.Env
+	index     *keyindex.Index
+	role      *role.Role
+	directory *directory.Directory
+	waiting   keyset.Table[keyindex.Location]
+	at        peer.Time // the earliest time of the next batch
+	calling   int
+}
+
+const (
+	// relayGap gathers a busy partition's records into batches. A quiet one's go at once.
+	relayGap = time.Second
+	// maxWaiting is more than a keeper can sync, or a holder can repair, between two batches.
+	maxWaiting = 64 * keyset.MaxKeys
+)
+
+// NewRelay begins to serve.
+func NewRelay(e *env.Env, index *keyindex.Index, role *role.Role, directory *directory.Directory) *Relay {
+	r := &Relay{Env: e, index: index, role: role, directory: directory}
+	rpc.Handle(e.Calls, rpc.Relay, r.serveRelay)
+	rpc.Handle(e.Calls, rpc.Publish, r.servePublish)
+	return r
+}
+
+// Send has a record go to its keepers. This node's own index has it only once one of them does,
+// so whoever finds the old one there later knows to send it again.
+func (r *Relay) Send(record keyindex.Record) {
+	if r.waiting.Len() < maxWaiting {
+		r.waiting.Put(record.Key, record.Location)
+	}
+}
+
+// Flush sends what waits, if it is time.
+func (r *Relay) Flush(now peer.Time) {
+	if r.waiting.Len() == 0 || now < r.at {
+		return
+	}
+	r.at = now + relayGap
+	for _, own := range r.role.Ranges() {
+		for batch := r.take(own.Arc()); len(batch) > 0; batch = r.take(own.Arc()) {
+			r.index.Learn(now, batch...)
+			for _, keeper := range own.Keepers {
+				if keeper.ID != r.Self.ID {
+					r.Calls.Tell(now, keeper.Contact, rpc.Relay, batch)
+				}
+			}
+		}
+	}
+	r.publish(now)
+}
+
+func (r *Relay) take(arc ring.Arc) (batch keyindex.Records) {
+	for key, l := range r.waiting.On(arc) {
+		if batch = append(batch, keyindex.Record{Key: key, Location: l}); len(batch) == keyset.MaxKeys {
+			break
+		}
+	}
+	for _, record := range batch {
+		r.waiting.Remove(record.Key)
+	}
+	return batch
+}
+
+// publish hands the records of other partitions, a batch at a time, to one of their keepers to relay.
+func (r *Relay) publish(now peer.Time) {
+	first := r.waiting.Keys(blob.Key{}, ring.Whole.Last, 1)
+	if len(first) == 0 || r.calling > 0 {
+		return
+	}
+	span := partition.Span{First: partition.Of(first[0]), Last: partition.Of(first[0])}
+	r.calling++
+	r.directory.Fresh(now, span.First, func(now peer.Time, keepers []peer.Info) {
+		if len(keepers) == 0 {
+			r.calling--
+			r.take(span.Arc())
+			return
+		}
+		const nearest = 4 // keepers, any of which is on all of the leader's lists
+		to, batch := keepers[r.Rand.IntN(min(len(keepers), nearest))], r.take(partition.LedFrom(span.First, keepers[0].ID).Arc())
+		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, rpc.Promptly, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
+			r.calling--
+			r.index.Learn(now, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
+				return !slices.ContainsFunc(batch, func(sent keyindex.Record) bool { return sent.Key == t.Key })
+			})...)
+			r.publish(now)
+		})
+	})
+}
+
+// servePublish relays what is news, and returns its own records, which may be newer.
+func (r *Relay) servePublish(now peer.Time, _ peer.Identity, records keyindex.Records, respond rpc.Respond) {
+	records = slices.DeleteFunc(records, func(record keyindex.Record) bool { return r.role.Ranges().At(partition.Of(record.Key)) == nil })
+	news, ok := r.index.Learn(now, records...)
+	if !ok {
+		return
+	}
+	for _, record := range news {
+		r.Send(record)
+	}
+	for i, record := range records {
+		records[i], _ = r.index.Get(record.Key)
+	}
+	respond(now, records)
+}
+
+// serveRelay hears a fellow keeper, on the partitions that both keep.
+func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.Records, _ rpc.Respond) {
+	r.index.Learn(now, slices.DeleteFunc(records, func(record keyindex.Record) bool {
+		own := r.role.Ranges().At(partition.Of(record.Key))
+		return own == nil || !placement.Includes(own.Keepers, from.ID)
+	})...)
+}

@@ -1,0 +1,146 @@
+package blobs
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/rpc"
+)
+
+var errNoHolder = errors.New("no machine that holds the blob can be reached")
+
+// A search asks all of a key's keepers about it. It is the only way to a 404, and takes two proofs:
+//
+//  1. A quorum read of the key's partition is conclusive, and nobody who answered has the key's record.
+//  2. The same then holds of its alias in the fallback partition, where a put may have recorded it instead.
+//
+// Anything less is "retry later".
+type search struct {
+	*Service
+	question fetch.Question
+	heard    func(peer.Time, ballot, rpc.Reply)
+	done     func(now peer.Time, verdict error)
+
+	poll     *poll // under way, or the last
+	recorded bool  // somebody has the record
+	verdict  error // nil until it is done: env.ErrNotFound, or why that cannot be said
+}
+
+func (s *search) start(now peer.Time) {
+	s.read(now, s.question, func(now peer.Time) {
+		s.read(now, fetch.Question{Key: partition.Fallback(s.question.Key)}, func(now peer.Time) {
+			env.Assert(!s.recorded && s.poll.tally.Covered(), "a 404 rests on a quorum")
+			s.finish(now, env.ErrNotFound)
+		})
+	})
+}
+
+// read calls absent if a partition proves not to have a key, and else finishes the search.
+func (s *search) read(now peer.Time, q fetch.Question, absent func(peer.Time)) {
+	p := s.newPoll(q.Key, rpc.Read, q)
+	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
+		s.recorded = s.recorded || len(b.records) > 0
+		s.heard(now, b, reply)
+	}
+	p.progress = func(now peer.Time) {
+		switch {
+		case !s.recorded && p.conclusive(now):
+			p.closed = true
+			absent(now)
+		case p.exhausted():
+			s.finish(now, s.soFar())
+		}
+	}
+	s.poll = p
+	p.start(now)
+}
+
+// soFar is why the search has not proved the key absent.
+func (s *search) soFar() error {
+	if s.recorded {
+		return errNoHolder
+	}
+	return fmt.Errorf("cannot tell whether the blob exists: %s", s.poll.doubt())
+}
+
+func (s *search) finish(now peer.Time, verdict error) {
+	s.close()
+	s.verdict = verdict
+	s.done(now, verdict)
+}
+
+func (s *search) close() {
+	if s.poll != nil {
+		s.poll.closed = true
+	}
+}
+
+// Holder is a node that says it has a durable copy.
+type Holder struct {
+	peer.Identity
+	Size int64
+}
+
+// Where finds the nodes that have a durable copy of a blob: among its keepers, and those that its record names.
+// It calls done once.
+func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Holder, error)) {
+	var holders []Holder
+	over := false
+	look := &search{Service: s, question: fetch.Question{Key: key}}
+	look.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
+		if b.answer.Durable && !slices.ContainsFunc(holders, func(h Holder) bool { return h.ID == reply.From.ID }) {
+			holders, look.recorded = append(holders, Holder{reply.From, b.answer.Offer.Size}), true
+		}
+		for _, record := range b.records {
+			for _, id := range record.Holders() {
+				look.poll.searchFor(now, id)
+			}
+		}
+	}
+	look.done = func(now peer.Time, verdict error) {
+		switch over = true; {
+		case s.Inventory.Banned(key):
+			done(now, nil, env.ErrGone)
+		case look.recorded:
+			done(now, holders, nil)
+		default:
+			done(now, nil, verdict)
+		}
+	}
+	s.Alarms.SetUnless(now+searchLimit, func() bool { return over }, func(now peer.Time) { look.finish(now, look.soFar()) })
+	look.start(now)
+}
+
+// Notes lists one page (blob.NotesPage) of the keys of a label's notes, as those who answered know
+// them. complete says that a quorum proves that no acknowledged note is missing from it. It fails only
+// if nobody answered, and calls done once.
+func (s *Service) Notes(now peer.Time, from blob.Key, done func(now peer.Time, keys []blob.Key, complete bool, err error)) {
+	var keys []blob.Key
+	p := s.newPoll(from, rpc.Notes, rpc.Key(from))
+	end := func(now peer.Time) {
+		if p.closed = true; p.tally.Len() == 0 {
+			done(now, nil, false, errors.New(p.doubt()))
+		} else {
+			done(now, keys, p.conclusive(now), nil)
+		}
+	}
+	p.heard = func(_ peer.Time, b ballot, _ rpc.Reply) {
+		for _, record := range b.records {
+			keys = append(keys, record.Key)
+		}
+		keys = blob.NotesPage(from, keys)
+	}
+	p.progress = func(now peer.Time) {
+		if p.exhausted() || p.conclusive(now) {
+			end(now)
+		}
+	}
+	s.Alarms.SetUnless(now+searchLimit, p.isClosed, end)
+	p.start(now)
+}

@@ -1,0 +1,165 @@
+// Package blobs is what clients ask for: a get (get.go), a put (put.go), and the proof behind a 404 (absence.go).
+//
+// A body needs no quorum, for its hash is its proof. A key's record does, and poll.go collects the votes.
+// In doubt a node takes the put and withholds the 404.
+package blobs
+
+import (
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/antientropy"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/intake"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/storage/wal"
+	"driftwood/internal/wire"
+)
+
+// Parts is what clients' requests work with.
+type Parts struct {
+	*env.Env
+	Log       *wal.Log
+	Index     *keyindex.Index
+	Relay     *antientropy.Relay
+	Inventory *inventory.Inventory
+	Intake    *intake.Intake
+	Fetcher   *fetch.Fetcher
+	Directory *directory.Directory
+}
+
+// Service makes one node's requests, and votes in those of others.
+type Service struct{ Parts }
+
+// New begins to serve.
+func New(parts Parts) *Service {
+	s := &Service{parts}
+	rpc.Handle(s.Calls, rpc.Read, s.serveRead)
+	rpc.Handle(s.Calls, rpc.Notes, s.serveNotes)
+	rpc.Handle(s.Calls, rpc.Write, s.serveWrite)
+	rpc.Handle(s.Calls, rpc.Locate, s.serveLocate)
+	return s
+}
+
+// ballot is a keeper's reply to a poll.
+type ballot struct {
+	disk, incarnation uint32
+	state             keyindex.State
+	records           keyindex.Records // those asked about that it has
+	answer            fetch.Answer
+	leads             rpc.Contacts // the preference list as it knows it, in case the asker was misled
+}
+
+func (m ballot) Write(w *wire.Writer) {
+	w.U32(m.disk)
+	w.U32(m.incarnation)
+	m.state.Write(w, quorum.Known{})
+	m.records.Write(w)
+	m.answer.Write(w)
+	m.leads.Write(w)
+}
+
+func (m *ballot) Read(r *wire.Reader) {
+	m.disk, m.incarnation, m.state = r.U32(), r.U32(), keyindex.ReadState(r, quorum.Known{})
+	m.records.Read(r)
+	m.answer.Read(r)
+	if m.leads.Read(r); !m.state.History.Complete() {
+		r.Fail()
+	}
+}
+
+func (m ballot) vote(from peer.Identity) quorum.Vote {
+	member := quorum.Member{ID: from.ID, Campus: from.Campus, Disk: m.disk, Incarnation: m.incarnation}
+	return quorum.Vote{Member: member, History: m.state.History, MinEpoch: m.state.MinEpoch}
+}
+
+// cast adds this node's vote to a ballot, as it is at the same instant as the ballot's records.
+func (s *Service) cast(now peer.Time, key blob.Key, b ballot, respond rpc.Respond) {
+	v := s.Index.Vote(partition.Of(key))
+	s.Log.Durably(now, func(now peer.Time, synced bool) {
+		if synced { // else its disk is failing: it may still offer a body, but has no vote
+			b.disk, b.incarnation, b.state = v.Disk, v.Incarnation, keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
+		}
+		respond(now, b)
+	})
+}
+
+func (s *Service) leads(key blob.Key) rpc.Contacts {
+	list, _ := placement.PreferenceList(s.Overlay.Keepers(), partition.Of(key))
+	return rpc.ContactsOf(list)
+}
+
+func (s *Service) serveRead(now peer.Time, from peer.Identity, q fetch.Question, respond rpc.Respond) {
+	b := ballot{answer: s.Fetcher.Answer(now, from, q), leads: s.leads(q.Key)}
+	if record, known := s.Index.Get(q.Key); known {
+		b.records = keyindex.Records{record}
+	}
+	s.cast(now, q.Key, b, respond)
+}
+
+func (s *Service) serveNotes(now peer.Time, _ peer.Identity, m rpc.Key, respond rpc.Respond) {
+	first := blob.Key(m)
+	b := ballot{leads: s.leads(first)}
+	for record := range s.Index.From(first, first.Position()) {
+		if record.Key.Label() != first.Label() || len(b.records) == blob.NotesPerPage {
+			break
+		}
+		b.records = append(b.records, keyindex.Record{Key: record.Key})
+	}
+	s.cast(now, first, b, respond)
+}
+
+// write asks a keeper to record a key.
+type write struct {
+	record keyindex.Record
+	relay  bool // the callee is to tell the rest of the preference list
+}
+
+func (m write) Write(w *wire.Writer) { keyindex.Records{m.record}.Write(w); w.Flags(m.relay) }
+
+func (m *write) Read(r *wire.Reader) {
+	var records keyindex.Records
+	if records.Read(r); len(records) != 1 || records[0].Version != firstVersion {
+		r.Fail()
+		return
+	}
+	m.record = records[0]
+	r.Flags(&m.relay)
+}
+
+// firstVersion is that of a put's record. Only the holders raise it, so a put cannot hide a blob that is there.
+const firstVersion = 1
+
+func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond rpc.Respond) {
+	key := m.record.Key
+	if _, known := s.Index.Get(key); !known {
+		if !s.Index.MayFile(key, from.ID) {
+			respond(now, ballot{})
+			return
+		}
+		if _, ok := s.Index.Learn(now, m.record); !ok {
+			respond(now, ballot{})
+			return
+		}
+	}
+	if record, _ := s.Index.Get(key); m.relay {
+		s.Relay.Send(record)
+	}
+	s.Intake.Written(now, m.record)
+	s.cast(now, key, ballot{}, respond)
+}
+
+// serveLocate aims a little before the key, so that its lookup ends at another node than the asker's did.
+func (s *Service) serveLocate(now peer.Time, _ peer.Identity, key rpc.Key, respond rpc.Respond) {
+	const maxLead = 6 // nodes; most of the list is still the key's
+	gap := float64(1<<64) / max(s.Overlay.Population(), peer.WindowSize)
+	target := partition.Of(blob.Key(key)).Start() - ring.ID(s.Rand.Float64()*maxLead*gap)
+	s.Overlay.Lookup(now, target, true, func(now peer.Time, found peer.Found) { respond(now, rpc.ContactsOf(found.Window)) })
+}

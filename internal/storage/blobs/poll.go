@@ -1,0 +1,185 @@
+package blobs
+
+import (
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/rpc"
+)
+
+// A poll is a quorum read or write. It puts one request to everybody who has a say in a key's partition: its
+// preference list, whoever they point to, and the members that their histories name. Routing only tells it where
+// to begin. Whether enough have answered is for the tally to say.
+type poll struct {
+	*Service
+	key     blob.Key
+	kind    rpc.Kind
+	request func(to peer.Contact) rpc.Message
+	// heard is called with each ballot, and progress after every change, until the poll is closed.
+	heard    func(peer.Time, ballot, rpc.Reply)
+	progress func(peer.Time)
+
+	tally  quorum.Tally
+	hops   int
+	closed bool
+
+	reserve rpc.Contacts // asked only if the others are slow, or do not suffice
+	asked   map[peer.Contact]bool
+	sought  map[ring.ID]bool
+	waiting int // calls and lookups
+	lastAsk peer.Time
+}
+
+const (
+	// grace is how long a verdict of absence waits for those asked last, though it does not need them:
+	// it is what lets one honest node overrule any number of liars.
+	grace = 400 * time.Millisecond
+	// stall is when the members that have not answered are looked for by id.
+	stall = 250 * time.Millisecond
+	// secondOpinions is how many other nodes look a list up, so that no one route decides who is asked.
+	secondOpinions = 2
+	// No voter can use up the poll with leads of its own.
+	maxPolled, maxLeadsPerVoter = 256, 8
+)
+
+func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *poll {
+	return &poll{
+		Service: s, key: key, kind: kind, request: func(peer.Contact) rpc.Message { return request },
+		heard: func(peer.Time, ballot, rpc.Reply) {}, asked: map[peer.Contact]bool{}, sought: map[ring.ID]bool{},
+	}
+}
+
+// start finds the preference list and asks it.
+func (p *poll) start(now peer.Time) {
+	p.lastAsk = now
+	p.waiting++
+	if _, firstHand := placement.PreferenceList(p.Overlay.Keepers(), partition.Of(p.key)); !firstHand {
+		p.askOthersToLocate(now)
+	}
+	p.Directory.Locate(now, partition.Of(p.key), func(now peer.Time, found directory.Located) {
+		p.waiting--
+		p.hops = found.Hops
+		p.startWith(now, rpc.ContactsOf(found.Keepers), nil)
+	})
+}
+
+// startWith asks keepers that the caller has just found.
+func (p *poll) startWith(now peer.Time, first, reserve rpc.Contacts) {
+	p.reserve = reserve
+	p.ask(now, first, len(first))
+	p.Alarms.SetUnless(now+stall, p.isClosed, p.nudge)
+	p.step(now)
+}
+
+func (p *poll) isClosed() bool { return p.closed }
+
+func (p *poll) askOthersToLocate(now peer.Time) {
+	known := p.Overlay.Keepers().List
+	for _, i := range p.Rand.Perm(len(known))[:min(len(known), secondOpinions)] {
+		p.waiting++
+		rpc.Call(p.Calls, now, known[i].Contact, rpc.Locate, rpc.Key(p.key), rpc.Promptly, func(now peer.Time, list rpc.Contacts, _ rpc.Reply) {
+			p.waiting--
+			p.ask(now, list, len(list))
+			p.step(now)
+		})
+	}
+}
+
+func (p *poll) ask(now peer.Time, list rpc.Contacts, limit int) {
+	for _, to := range list {
+		if p.closed || p.asked[to] || p.tally.Has(to.ID) || limit == 0 || len(p.asked) == maxPolled || !to.Addr.IsValid() {
+			continue
+		}
+		limit--
+		p.asked[to], p.lastAsk = true, now
+		p.waiting++
+		rpc.Call(p.Calls, now, to, p.kind, p.request(to), rpc.Promptly, p.hear)
+	}
+}
+
+// hear counts only those who may be keepers.
+func (p *poll) hear(now peer.Time, b ballot, reply rpc.Reply) {
+	p.waiting--
+	if reply.OK && reply.From.MayStore && !p.closed && p.Believable(now, b.state.History.Newest().Epoch) {
+		p.tally.Add(b.vote(reply.From))
+		p.heard(now, b, reply)
+		p.ask(now, b.leads, maxLeadsPerVoter)
+	}
+	p.step(now)
+}
+
+func (p *poll) nudge(now peer.Time) {
+	if p.exhausted() {
+		return
+	}
+	p.Alarms.SetUnless(now+stall/2, p.isClosed, p.nudge)
+	if !p.Budget.Congested(now) {
+		p.widen(now)
+	}
+	p.step(now)
+}
+
+func (p *poll) step(now peer.Time) {
+	if !p.closed && p.exhausted() {
+		p.widen(now)
+	}
+	if !p.closed {
+		p.progress(now)
+	}
+}
+
+// widen turns to the reserve, and after that to the members.
+func (p *poll) widen(now peer.Time) {
+	switch {
+	case len(p.reserve) > 0:
+		p.ask(now, p.reserve, len(p.reserve))
+		p.reserve = nil
+	case !p.tally.Covered() && p.Budget.Allows(now, budget.Extra):
+		for _, m := range p.tally.History.Pending() {
+			p.searchFor(now, m.ID)
+		}
+	}
+}
+
+// searchFor asks a node that is off the preference list, or has moved.
+func (p *poll) searchFor(now peer.Time, id ring.ID) {
+	if p.tally.Has(id) || p.sought[id] || len(p.sought) == maxPolled {
+		return
+	}
+	p.sought[id] = true
+	p.waiting++
+	p.Directory.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
+		if p.waiting--; found {
+			p.ask(now, rpc.Contacts{at}, 1)
+		} else {
+			p.Budget.Spend(now, budget.Extra, budget.VainSearch)
+		}
+		p.step(now)
+	})
+}
+
+// exhausted reports whether nothing more will be heard.
+func (p *poll) exhausted() bool { return p.waiting == 0 }
+
+// conclusive reports whether the voters know, between them, every key that was ever recorded here.
+func (p *poll) conclusive(now peer.Time) bool {
+	return (p.exhausted() || now >= p.lastAsk+grace) && p.tally.Covered()
+}
+
+// doubt says why the poll is not conclusive.
+func (p *poll) doubt() string {
+	switch {
+	case p.tally.Len() < quorum.MinMembers:
+		return "fewer than three of the machines that keep this key can be reached"
+	case p.tally.History.Empty():
+		return "no machine in reach knows who keeps this key (was the network founded? `driftwood status` tells)"
+	}
+	return "too many of the machines that keep this key are out of reach or still catching up"
+}

@@ -1,0 +1,81 @@
+// Package budget holds every rate limit of storage, and its signs of overload. The protocols only ask it
+// whether they may, and tell it what things cost.
+//
+// Repair is not limited here. It goes as fast as the risk asks, and the transport makes it yield to clients.
+package budget
+
+import (
+	"time"
+
+	"driftwood/internal/peer"
+)
+
+// Account is one kind of work that is limited.
+type Account uint8
+
+const (
+	// Extra is work for clients beyond the usual: hedges, repeated quorum reads, and searches that find nobody.
+	// Each get adds to it, so that it stays a small share of the useful work however much fails.
+	Extra Account = iota
+	// Reports is the bytes of the exchanges between leaders and members that this node starts.
+	Reports
+	// AntiEntropy is the bytes spent on finding key records that differ. The records themselves are free.
+	AntiEntropy
+	// Heartbeats is the bytes spent on watching the other holders of this node's blobs.
+	Heartbeats
+	// Reweighing is changes of this keeper's weight, each of which goes to its whole view.
+	Reweighing
+
+	accounts
+)
+
+// What things cost, in the units of Extra.
+const (
+	Get        = -1 // it pays
+	QuorumRead = 20
+	VainSearch = 3
+)
+
+// LookupBytes is about what a lookup costs the node that starts it, with its first contacts.
+const LookupBytes = 1000
+
+// The rates of maintenance are those at the node that starts the work. As much again arrives from others,
+// and with the overlay's gossip it must all stay under 5,000 bytes a second.
+var limits = [accounts]peer.Allowance{
+	Extra: {Rate: 2, Burst: 12 * QuorumRead},
+	// The burst is for a boot or a mass failure: puts and 404s wait for this work, and put off it only grows.
+	Reports:     {Rate: 1000, Burst: 1_000_000},
+	AntiEntropy: {Rate: 600, Burst: 48_000},
+	Heartbeats:  {Rate: 300, Burst: 64_000},
+	Reweighing:  {Rate: 1.0 / 30, Burst: 1},
+}
+
+// longestDebt keeps a bad minute from stopping anything for long.
+const longestDebt = 30 * time.Second
+
+// Budget is one node's.
+type Budget struct {
+	Overload
+	buckets [accounts]peer.Allowance
+}
+
+// New returns a budget with every account full.
+func New() *Budget { return &Budget{buckets: limits} }
+
+// Allows reports whether anything is left in an account.
+func (b *Budget) Allows(now peer.Time, a Account) bool { return b.buckets[a].Allows(now) }
+
+// Spend takes an amount from an account, even into debt.
+func (b *Budget) Spend(now peer.Time, a Account, amount int) {
+	b.buckets[a].Spend(now, amount)
+	b.buckets[a].ForgiveBeyond(longestDebt)
+}
+
+// Admit spends an amount if anything is left, and reports whether it did.
+func (b *Budget) Admit(now peer.Time, a Account, amount int) bool {
+	allowed := b.Allows(now, a)
+	if allowed {
+		b.Spend(now, a, amount)
+	}
+	return allowed
+}

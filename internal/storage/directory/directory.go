@@ -1,0 +1,118 @@
+// Package directory finds keepers: those of a partition, and one by its id. Whatever it says is a hint.
+// A wrong one costs time, and never an answer.
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+)
+
+// Directory is one node's.
+type Directory struct {
+	*env.Env
+	learnt   []learnt // the latest last
+	searches []*search
+	running  int
+}
+
+// learnt is a preference list that a lookup brought.
+type learnt struct {
+	keepers peer.Keepers
+	at      peer.Time
+}
+
+const (
+	maxLearnt = 32
+	// A body proves itself, so a get may try an old list first. New copies go only by a fresh one.
+	oldList, freshList = 2 * time.Minute, 2 * time.Second
+	// enoughToGuess is how much of a list will do for a get: any of its keepers can name the holders.
+	enoughToGuess = 8
+	// Copies go beyond a preference list, to at most maxLists in all, if fewer of it than enoughRoom have room.
+	enoughRoom, maxLists = 6, 4
+)
+
+// New returns a directory that has learnt nothing.
+func New(e *env.Env) *Directory { return &Directory{Env: e} }
+
+// Located is a partition's preference list. It is empty if the lookup failed.
+type Located struct {
+	Keepers   []peer.Info
+	Hops      int
+	FirstHand bool // from this node's own view, and not from another's word
+}
+
+// Locate finds a partition's preference list. It may call done before it returns.
+func (d *Directory) Locate(now peer.Time, p partition.ID, done func(peer.Time, Located)) {
+	if list, complete := placement.PreferenceList(d.Overlay.Keepers(), p); complete {
+		done(now, Located{Keepers: list, FirstHand: true})
+		return
+	}
+	d.Overlay.Lookup(now, p.Start(), true, func(now peer.Time, found peer.Found) {
+		if !found.OK {
+			for range placement.Copies { // the calls that could not be made
+				d.Budget.NoteCall(now, true)
+			}
+		}
+		if len(found.Window) >= enoughToGuess {
+			keepers := peer.Keepers{List: found.Window}
+			keepers.Arc.First, keepers.Arc.Last = p.Start(), found.Window[len(found.Window)-1].ID
+			d.learnt = append(d.learnt[max(0, len(d.learnt)+1-maxLearnt):], learnt{keepers, now})
+		}
+		done(now, Located{Keepers: found.Window, Hops: found.Hops})
+	})
+}
+
+// Guess returns much of a partition's preference list without asking anybody, or nothing.
+func (d *Directory) Guess(now peer.Time, p partition.ID) []peer.Info {
+	if list, complete := placement.PreferenceList(d.Overlay.Keepers(), p); complete || len(list) >= enoughToGuess {
+		return list
+	}
+	return d.recall(now-oldList, p, enoughToGuess)
+}
+
+func (d *Directory) recall(since peer.Time, p partition.ID, atLeast int) []peer.Info {
+	for _, l := range slices.Backward(d.learnt) {
+		if list, _ := placement.PreferenceList(l.keepers, p); l.at > since && len(list) >= atLeast {
+			return list
+		}
+	}
+	return nil
+}
+
+// Fresh is Locate, unless a lookup has just brought the list.
+func (d *Directory) Fresh(now peer.Time, p partition.ID, done func(peer.Time, []peer.Info)) {
+	if _, own := placement.PreferenceList(d.Overlay.Keepers(), p); !own {
+		if list := d.recall(now-freshList, p, peer.WindowSize); list != nil {
+			done(now, list)
+			return
+		}
+	}
+	d.Locate(now, p, func(now peer.Time, found Located) { done(now, found.Keepers) })
+}
+
+// Candidates finds the keepers that a partition's copies may go to: its preference list, and then the keepers
+// after it for as long as too few have room. It may call done before it returns.
+func (d *Directory) Candidates(now peer.Time, p partition.ID, done func(peer.Time, []peer.Info)) {
+	var all []peer.Info
+	var take func(peer.Time, []peer.Info)
+	lists, roomy := 0, 0
+	take = func(now peer.Time, list []peer.Info) {
+		known := len(all)
+		for _, k := range list {
+			if !placement.Includes(all, k.ID) {
+				all, roomy = append(all, k), roomy+min(int(k.Weight), 1)
+			}
+		}
+		if lists++; roomy >= enoughRoom || lists == maxLists || len(all) < known+peer.WindowSize {
+			done(now, all)
+			return
+		}
+		d.Fresh(now, partition.At(all[len(all)-1].ID)+1, take)
+	}
+	d.Fresh(now, p, take)
+}

@@ -1,0 +1,137 @@
+// Package env is all that storage asks of the world, and what its packages have in common.
+package env
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/rpc"
+)
+
+// Env is one node's surroundings.
+type Env struct {
+	Self    peer.Identity // as others see it in its messages
+	Overlay Overlay
+	Bodies  Bodies
+	Rand    *rand.Rand
+	// Wall is the calendar clock, which may be wrong. No answer depends on it.
+	Wall func(peer.Time) time.Time
+
+	Calls  *rpc.Endpoint
+	Alarms *rpc.Alarms
+	Budget *budget.Budget
+}
+
+// Believable reports whether a counter that only grows could have got so far. It allows one step for each second
+// since 1970: a fixed limit could be claimed by a liar, leaving no number with which to overrule the claim.
+func (e *Env) Believable(now peer.Time, counter uint32) bool {
+	const always = 1 << 30 // beyond any honest count, even by a clock that has been reset
+	return counter <= always || int64(counter) <= e.Wall(now).Unix()
+}
+
+// Assert states an invariant. A node that has broken one stops, for it could otherwise give a wrong answer.
+func Assert(holds bool, invariant string) {
+	if !holds {
+		panic("storage: broken invariant: " + invariant)
+	}
+}
+
+// Overlay is what storage needs of the ring. None of it has to be right for storage to be safe.
+type Overlay interface {
+	Self() peer.Info
+	Ready() bool
+	Guest() bool
+	SetRole(now peer.Time, role peer.Role)
+	Keepers() peer.Keepers
+	KeepersVersion() uint64
+	Population() float64
+	RandomMember() (peer.Info, bool)
+	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
+	Doubt(now peer.Time, id ring.ID)
+}
+
+// Bodies is the host's part in keeping and moving blobs: storage decides, and never sees a body.
+// No method may block. Each done is called once, later, and like any other call into the layer.
+type Bodies interface {
+	// Offer lets reader fetch a body that is in the store, in the cache, or being put from here.
+	Offer(key blob.Key, reader peer.Identity) (Offer, bool)
+	// Size is that of a copy in the store.
+	Size(key blob.Key) int64
+	// Fetch pulls a body and checks it with blob.Hasher.Matches. Unless it is ForClient, success means
+	// that it is synced in the store. A source may be this node itself.
+	Fetch(key blob.Key, size int64, purpose Purpose, first Source, done func(peer.Time, Fetched)) Transfer
+	// Check hashes this node's copies of a blob again, and drops those that are bad.
+	// It reports whether the store has a sound one.
+	Check(key blob.Key, done func(now peer.Time, sound bool))
+	// Delete removes a blob from the store, before any later Fetch or Check of it takes effect.
+	Delete(key blob.Key)
+	// Space is how many bytes the store holds, and how many it could, given its limit and the disk.
+	Space() (used, limit int64)
+}
+
+// Journal is an append-only log. After a crash, Restore must be given a prefix of it that has at least
+// all that was synced. No method may block.
+type Journal interface {
+	// Append keeps record, which the caller does not use again.
+	Append(record []byte)
+	// Rewrite atomically replaces all that was appended so far. It also clears an earlier failure.
+	Rewrite(records [][]byte)
+	// Sync calls done later, once all that was appended or rewritten before is on disk.
+	// Once anything has failed to be written, it fails until a Rewrite succeeds.
+	Sync(done func(peer.Time, error))
+}
+
+// Offer is a source's "I have it".
+type Offer struct {
+	Size   int64
+	Ticket []byte // admits the reader to the transfer
+	Busy   bool   // its uplink has a backlog: use it only if nobody else will do
+}
+
+// Source is a node that has made an Offer.
+type Source struct {
+	peer.Contact
+	Ticket []byte
+	RTT    time.Duration // zero if unknown
+	Near   bool          // on this node's campus
+}
+
+// Purpose says where a fetched body goes, and how urgent it is.
+type Purpose uint8
+
+const (
+	ForClient Purpose = iota // to the clients that wait in Get, and to the cache
+	ForPut                   // to the store, while a publisher waits
+	ForRepair                // to the store, below all clients' traffic
+)
+
+// Transfer is a Fetch under way.
+type Transfer interface {
+	// Add gives it one more source of the same size. After its end, that does nothing.
+	Add(Source)
+	// Cancel makes it end soon, with an error unless it had all the bytes.
+	Cancel()
+}
+
+// Fetched is how a Fetch ended.
+type Fetched struct {
+	Err     error
+	Senders []ring.ID // the sources that sent any of the bytes
+}
+
+// Errors of a Fetch that storage acts on. Any other blames the sources, and others are tried.
+var (
+	ErrWrongBytes = errors.New("the bytes received are not the key's")
+	ErrNoRoom     = errors.New("no room for the blob") // also a failing disk, or too many transfers
+)
+
+// Errors of Get, Put and Notes. Any other means "retry later", and says why.
+var (
+	ErrNotFound = errors.New("no such blob was ever acknowledged")
+	ErrGone     = errors.New("the blob was taken down by the network's authority")
+)

@@ -1,0 +1,286 @@
+// Package fetch gets one body from whichever nodes have it, for a client, a put or a repair, and answers
+// those who ask this node for one (source.go). The host moves and hashes the bytes.
+package fetch
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/rpc"
+)
+
+// A Fetch collects offers, gives the host's transfer as many good sources as it can, and starts over without
+// those that sent wrong bytes.
+type Fetch struct {
+	// Dry is called whenever nothing is under way and nobody is left to try. It may Ask others, or Finish.
+	Dry func(peer.Time)
+	// Done is called once.
+	Done func(peer.Time, error)
+	// FirstOffer is when the first source was found, or zero. Size is that of the body being fetched.
+	FirstOffer peer.Time
+	Size       int64
+
+	n       *Fetcher
+	key     blob.Key
+	purpose env.Purpose
+
+	asked     map[peer.Contact]bool
+	waiting   int // for answers
+	referrals int // asked on another's suggestion
+	unplaced  []ring.ID // holders that were named without an address
+	passes map[ring.ID]Pass
+	offers    []candidate
+	liars     []ring.ID
+
+	transfer env.Transfer
+	sources  []candidate // of the transfer
+	yielding bool        // it was cancelled for a smaller offer, through no known fault of theirs
+	attempts int
+	over     bool
+}
+
+type candidate struct {
+	env.Source
+	size int64
+	busy bool
+}
+
+const (
+	// maxReferrals is how many are asked on others' word: the holders in the key's record, or recent readers of a hot blob.
+	maxReferrals = 16
+	// choosiness is how long a busy or suspect source waits for a better one: about a round trip.
+	choosiness = 80 * time.Millisecond
+	// maxAttempts allows for one mixed transfer and then each source alone.
+	maxAttempts = 10
+)
+
+// New returns a fetch that has asked nobody.
+func (n *Fetcher) New(key blob.Key, purpose env.Purpose) *Fetch {
+	return &Fetch{n: n, key: key, purpose: purpose, asked: map[peer.Contact]bool{}, passes: map[ring.ID]Pass{}}
+}
+
+// Over reports whether Done has been called.
+func (f *Fetch) Over() bool { return f.over }
+
+// Transferring reports whether bytes may be flowing.
+func (f *Fetch) Transferring() bool { return f.transfer != nil }
+
+// LastAttempt has the fetch end with the transfer that is under way.
+func (f *Fetch) LastAttempt() { f.attempts = maxAttempts }
+
+// Question is what to ask of a node that is thought to have a durable copy.
+func (f *Fetch) Question() Question {
+	q := Question{Key: f.key}
+	if f.purpose == env.ForClient && !f.n.Private && !f.n.Overlay.Guest() {
+		q.share = f.n.PassFor(f.key)
+	}
+	return q
+}
+
+// Ask asks a node for an offer, unless it has been asked. The caller then calls Advance.
+func (f *Fetch) Ask(now peer.Time, to Referral) {
+	if f.asked[to.Contact] || f.over {
+		return
+	}
+	f.asked[to.Contact], f.passes[to.ID] = true, to.Pass
+	f.waiting++
+	q := f.Question()
+	q.pass = to.Pass
+	rpc.Call(f.n.Calls, now, to.Contact, rpc.Ask, q, rpc.Promptly, func(now peer.Time, a Answer, reply rpc.Reply) {
+		f.waiting--
+		f.Consider(now, a, reply)
+		f.Advance(now)
+	})
+}
+
+// Consider notes a node's answer. The caller then calls Advance.
+func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
+	if f.purpose == env.ForClient && reply.From.MayStore {
+		f.Follow(now, a.Others)
+	}
+	same := func(c candidate) bool { return c.ID == reply.From.ID }
+	if !a.Has || slices.Contains(f.liars, reply.From.ID) || slices.ContainsFunc(f.offers, same) || slices.ContainsFunc(f.sources, same) {
+		return
+	}
+	f.FirstOffer = cmp.Or(f.FirstOffer, now)
+	source := env.Source{Contact: reply.From.Contact, Ticket: a.Offer.Ticket, RTT: reply.RTT, Near: reply.From.Campus == f.n.Self.Campus}
+	f.offers = append(f.offers, candidate{source, a.Offer.Size, a.Offer.Busy})
+}
+
+// Follow asks those whom a keeper has named. Any without an address are looked up only while there is no offer.
+func (f *Fetch) Follow(now peer.Time, others []Referral) {
+	for _, other := range others {
+		switch {
+		case f.referrals == maxReferrals, f.asked[other.Contact]:
+		case other.Addr.IsValid():
+			f.referrals++
+			f.Ask(now, other)
+		default:
+			f.referrals++
+			f.asked[other.Contact], f.unplaced = true, append(f.unplaced, other.ID)
+		}
+	}
+}
+
+// search looks up the holders that were named without an address.
+func (f *Fetch) search(now peer.Time) {
+	for _, id := range f.unplaced {
+		f.waiting++
+		f.n.Directory.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
+			if f.waiting--; found {
+				f.Ask(now, Referral{Contact: at})
+			}
+			f.Advance(now)
+		})
+	}
+	f.unplaced = nil
+}
+
+// rank is lower for a better source.
+func (f *Fetch) rank(now peer.Time, c candidate) int {
+	const idle, busy, suspect = 0, 1, 2
+	if strikes := f.n.strikesOf(now, c.ID); strikes > 0 {
+		return suspect + strikes
+	}
+	if c.busy {
+		return busy
+	}
+	return idle
+}
+
+// Advance starts or strengthens the transfer, as far as the offers allow.
+func (f *Fetch) Advance(now peer.Time) {
+	switch {
+	case f.over:
+	case f.transfer != nil:
+		f.reinforce(now)
+	case len(f.offers) == 0:
+		if f.search(now); f.waiting == 0 {
+			f.Dry(now)
+		}
+	default:
+		slices.SortStableFunc(f.offers, func(a, b candidate) int {
+			return cmp.Or(f.rank(now, a)-f.rank(now, b), cmp.Compare(a.size, b.size))
+		})
+		if wait := f.FirstOffer + choosiness; f.rank(now, f.offers[0]) > 0 && f.waiting > 0 && now < wait {
+			f.n.Alarms.Set(wait, f.Advance)
+			return
+		}
+		first := f.offers[0]
+		f.offers, f.sources, f.Size = f.offers[1:], []candidate{first}, first.size
+		f.attempts++
+		f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first.Source, f.transferred)
+		f.reinforce(now)
+	}
+}
+
+// reinforce adds the offers that are as good as the first. A suspect only ever sends alone, so that the
+// hash clears or convicts it.
+func (f *Fetch) reinforce(now peer.Time) {
+	first, dissenters, smaller := f.sources[0], 0, false
+	if f.n.strikesOf(now, first.ID) == 0 {
+		f.offers = slices.DeleteFunc(f.offers, func(c candidate) bool {
+			if c.size != f.Size || f.rank(now, c) > f.rank(now, first) {
+				return false
+			}
+			f.sources = append(f.sources, c)
+			f.transfer.Add(c.Source)
+			return true
+		})
+	}
+	for _, c := range f.offers {
+		if c.size != f.Size {
+			dissenters++
+			smaller = smaller || c.size < f.Size && f.rank(now, c) <= f.rank(now, first)
+		}
+	}
+	// One side lies about the size, and could keep us for ever. In a tie, the smaller is the sooner tested.
+	f.yielding = dissenters == len(f.sources) && smaller
+	if dissenters > len(f.sources) || f.yielding {
+		f.transfer.Cancel()
+	}
+}
+
+func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
+	sources := f.sources
+	f.transfer, f.sources = nil, nil
+	if result.Err == nil {
+		for _, id := range result.Senders {
+			delete(f.n.strikes, id)
+		}
+	}
+	if result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || f.attempts >= maxAttempts {
+		f.Finish(now, result.Err)
+		return
+	}
+	for _, source := range sources {
+		switch {
+		case errors.Is(result.Err, env.ErrWrongBytes):
+			f.blame(now, source.Contact, result.Senders)
+		case f.yielding:
+			f.offers = append(f.offers, source)
+		default:
+			f.n.strike(now, source.ID, 1)
+		}
+	}
+	f.Advance(now)
+}
+
+// blame deals with one source of a body that came out wrong.
+func (f *Fetch) blame(now peer.Time, source peer.Contact, senders []ring.ID) {
+	const convicted = 10
+	sent := slices.Contains(senders, source.ID) || len(senders) == 0
+	if sent {
+		rpc.Call(f.n.Calls, now, source, rpc.Suspect, rpc.Key(f.key), rpc.Promptly, func(peer.Time, rpc.Raw, rpc.Reply) {})
+		f.n.strike(now, source.ID, 1)
+	}
+	if sent && len(senders) <= 1 {
+		f.n.strike(now, source.ID, convicted)
+		f.liars = append(f.liars, source.ID)
+		return
+	}
+	delete(f.asked, source) // for a new ticket
+	f.Ask(now, Referral{source, f.passes[source.ID]})
+}
+
+// Finish ends the fetch, unless it is over.
+func (f *Fetch) Finish(now peer.Time, err error) {
+	if !f.over {
+		f.over = true
+		f.Done(now, err)
+	}
+}
+
+// strike counts a source's part in failed transfers.
+type strike struct {
+	count int
+	at    peer.Time
+}
+
+const (
+	strikeMemory = 10 * time.Minute
+	maxStruck    = 1024
+)
+
+func (n *Fetcher) strikesOf(now peer.Time, id ring.ID) int {
+	if s := n.strikes[id]; now-s.at < strikeMemory {
+		return s.count
+	}
+	return 0
+}
+
+func (n *Fetcher) strike(now peer.Time, id ring.ID, count int) {
+	if len(n.strikes) >= maxStruck {
+		maps.DeleteFunc(n.strikes, func(_ ring.ID, s strike) bool { return now-s.at >= strikeMemory })
+	}
+	if len(n.strikes) < maxStruck {
+		n.strikes[id] = strike{n.strikesOf(now, id) + count, now}
+	}
+}

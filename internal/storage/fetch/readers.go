@@ -1,0 +1,83 @@
+package fetch
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+)
+
+// readers is a holder's memory of who asked for a key lately, oldest first. They have it in their
+// caches by now, so a crowd serves itself, as in Coral. A cold key costs no message and no byte.
+type readers map[blob.Key][]reader
+
+type reader struct {
+	Referral
+	campus peer.Campus
+	at     peer.Time
+}
+
+const (
+	// A reader is suggested from when it has likely finished until its cache has likely moved on.
+	readerRipe  = 500 * time.Millisecond
+	readerStale = time.Minute
+	// readerGap keeps a flood of unfinished readers from pushing out the ripe ones of their campus.
+	readerGap        = 200 * time.Millisecond
+	readersPerCampus = 8
+	maxReadersPerKey = 256
+	maxReaderKeys    = 256
+	// hotReaders within readerStale make a key hot. Each holder then suggests a few.
+	hotReaders       = 3
+	readersSuggested = 2
+)
+
+func (rs readers) note(now peer.Time, key blob.Key, from peer.Identity, pass Pass) {
+	list, tracked := rs[key]
+	if !tracked && len(rs) >= maxReaderKeys {
+		maps.DeleteFunc(rs, func(_ blob.Key, list []reader) bool {
+			return len(list) < hotReaders || now-list[len(list)-1].at > readerStale
+		})
+		if len(rs) >= maxReaderKeys {
+			return
+		}
+	}
+	list = slices.DeleteFunc(list, func(r reader) bool { return r.ID == from.ID || now-r.at > readerStale })
+	oldest, count, crowded := 0, 0, false
+	for i, r := range slices.Backward(list) {
+		if r.campus == from.Campus {
+			oldest, count, crowded = i, count+1, crowded || now-r.at < readerGap
+		}
+	}
+	if !crowded {
+		if count == readersPerCampus || len(list) == maxReadersPerKey {
+			list = slices.Delete(list, oldest, oldest+1)
+		}
+		list = append(list, reader{Referral{from.Contact, pass}, from.Campus, now})
+	}
+	rs[key] = list
+}
+
+// suggest picks at random, on the asker's campus first.
+func (rs readers) suggest(now peer.Time, key blob.Key, to peer.Identity, random *rand.Rand) []Referral {
+	if len(rs[key]) < hotReaders {
+		return nil
+	}
+	var near, far []Referral
+	for _, r := range rs[key] {
+		switch age := now - r.at; {
+		case r.ID == to.ID || age < readerRipe || age > readerStale:
+		case r.campus == to.Campus:
+			near = append(near, r.Referral)
+		default:
+			far = append(far, r.Referral)
+		}
+	}
+	for _, list := range [][]Referral{near, far} {
+		random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	}
+	near = append(near, far...)
+	return near[:min(len(near), readersSuggested)]
+}

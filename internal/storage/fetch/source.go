@@ -1,0 +1,172 @@
+package fetch
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/wire"
+)
+
+// Parts is what fetching works with.
+type Parts struct {
+	*env.Env
+	Inventory *inventory.Inventory
+	Index     *keyindex.Index
+	Directory *directory.Directory
+	// Private keeps this node from offering what it has read to anybody.
+	Private bool
+}
+
+// Fetcher is one node's side of all fetches, its own and others'.
+type Fetcher struct {
+	Parts
+	secret  []byte
+	strikes map[ring.ID]strike
+	readers readers
+}
+
+// New begins to serve.
+func New(parts Parts) *Fetcher {
+	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}, readers: readers{}}
+	n.secret = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Rand.Uint64()), n.Rand.Uint64())
+	rpc.Handle(n.Calls, rpc.Ask, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {
+		respond(now, n.Answer(now, from, q))
+	})
+	rpc.Handle(n.Calls, rpc.Suspect, func(now peer.Time, _ peer.Identity, key rpc.Key, respond rpc.Respond) {
+		n.Inventory.CheckForPeer(now, blob.Key(key), func(peer.Time, bool) {})
+		respond(now, rpc.Raw{}) // at once, or the wait would tell what is in the cache
+	})
+	return n
+}
+
+// Pass lets its bearer fetch one blob from a node that has no durable copy: from a reader's cache, or from
+// its publisher. Without one, nobody can probe what a node has read. Zero is none.
+type Pass uint64
+
+// PassFor makes this node's pass for a blob.
+func (n *Fetcher) PassFor(key blob.Key) Pass {
+	mac := hmac.New(sha256.New, n.secret)
+	mac.Write(key[:])
+	return Pass(binary.BigEndian.Uint64(mac.Sum(nil)) | 1)
+}
+
+// Answer is what this node has to say to one that wants a body: an offer, or else who holds it.
+func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question) (a Answer) {
+	if n.Inventory.Banned(q.Key) {
+		return a
+	}
+	held := n.Inventory.Has(q.Key)
+	if held || q.pass != 0 && q.pass == n.PassFor(q.Key) {
+		a.Offer, a.Has = n.Bodies.Offer(q.Key, from)
+	}
+	if a.Durable = held && a.Has; !a.Durable {
+		if record, known := n.Index.Get(q.Key); known {
+			a.Others = n.Holders(record)
+		}
+		return a
+	}
+	a.Others = n.readers.suggest(now, q.Key, from, n.Rand)
+	if q.share != 0 {
+		n.readers.note(now, q.Key, from, q.share)
+	}
+	return a
+}
+
+// Holders turns a record into referrals, with the addresses that this node's view has.
+func (n *Fetcher) Holders(record keyindex.Record) (list []Referral) {
+	for _, id := range record.Holders() {
+		keeper, _ := n.Directory.InView(id)
+		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: keeper.Addr}})
+	}
+	return list
+}
+
+// Question asks for a body.
+type Question struct {
+	Key   blob.Key
+	pass  Pass // the callee's
+	share Pass // the asker's, if it will cache the body and may be named to other readers
+}
+
+func (m Question) Write(w *wire.Writer) {
+	w.Raw(m.Key[:])
+	w.Uvarint(uint64(m.pass))
+	w.Uvarint(uint64(m.share))
+}
+
+func (m *Question) Read(r *wire.Reader) {
+	r.Fill(m.Key[:])
+	m.pass, m.share = Pass(r.Uvarint()), Pass(r.Uvarint())
+}
+
+// Answer is the reply to a Question.
+type Answer struct {
+	Has, Durable bool
+	Offer        env.Offer
+	Others       Referrals // who read it lately, or who holds it if this node does not
+}
+
+func (m Answer) Write(w *wire.Writer) {
+	w.Flags(m.Has, m.Durable, m.Offer.Busy)
+	w.Uvarint(uint64(m.Offer.Size))
+	w.Bytes(m.Offer.Ticket)
+	m.Others.Write(w)
+}
+
+func (m *Answer) Read(r *wire.Reader) {
+	const maxTicket = 128
+	r.Flags(&m.Has, &m.Durable, &m.Offer.Busy)
+	m.Offer.Size, m.Offer.Ticket = ReadSize(r), r.Raw(r.Count(maxTicket))
+	m.Others.Read(r)
+	if m.Others = m.Others[:min(len(m.Others), maxNamed)]; m.Durable && !m.Has {
+		r.Fail()
+	}
+}
+
+// maxNamed keeps any one node from using up a fetch's referrals.
+const maxNamed = 4
+
+// ReadSize takes a blob's size.
+func ReadSize(r *wire.Reader) int64 {
+	size := r.Uvarint()
+	if size > blob.MaxSize {
+		r.Fail()
+		return 0
+	}
+	return int64(size)
+}
+
+// Referral is a node that may have a body. Its address may be missing.
+type Referral struct {
+	peer.Contact
+	Pass Pass
+}
+
+// Referrals is a list of them in a message.
+type Referrals []Referral
+
+func (m Referrals) Write(w *wire.Writer) {
+	w.Uvarint(uint64(len(m)))
+	for _, to := range m {
+		w.U64(uint64(to.ID))
+		w.Addr(to.Addr)
+		w.Uvarint(uint64(to.Pass))
+	}
+}
+
+func (m *Referrals) Read(r *wire.Reader) {
+	for range r.Count(inventory.MaxOthers + 1) {
+		if to := (Referral{peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, Pass(r.Uvarint())}); to.ID != 0 {
+			*m = append(*m, to)
+		}
+	}
+}

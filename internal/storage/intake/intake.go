@@ -1,0 +1,216 @@
+// Package intake is a keeper's side of a put or a repair: it decides whether to take a copy, fetches it,
+// and learns who else holds it.
+package intake
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/rpc"
+)
+
+// Parts is what the intake works with.
+type Parts struct {
+	*env.Env
+	Inventory *inventory.Inventory
+	Index *keyindex.Index
+	Partners  *partners.Table
+	Fetcher   *fetch.Fetcher
+	Role      *role.Role
+}
+
+// Intake is one node's.
+type Intake struct {
+	Parts
+	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
+	RepairedCopies, RepairedBytes int64
+
+	arriving map[blob.Key][]func(peer.Time, Receipt) // all who have asked for the same copy
+	senders  map[ring.ID]int
+	puts     int
+	repairs  int
+	bytes    int64             // of the repairs
+	putting  map[blob.Key]bool // copies whose put has not ended
+}
+
+const (
+	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
+	// so that they never hold up those that cannot.
+	maxPuts, maxRepairs, maxRepairBytes = 64, 64, 32 << 20
+	// No one sender may take all the places.
+	maxPerSender = 48
+	// putPatience outlasts a put. After it, a copy whose publisher has gone is repaired like any other.
+	putPatience = 15 * time.Second
+)
+
+var errNoSource = errors.New("no holder could send it")
+
+// New begins to serve.
+func New(parts Parts) *Intake {
+	n := &Intake{Parts: parts, arriving: map[blob.Key][]func(peer.Time, Receipt){}, senders: map[ring.ID]int{}, putting: map[blob.Key]bool{}}
+	rpc.Handle(n.Calls, rpc.Store, n.serve)
+	return n
+}
+
+func (n *Intake) serve(now peer.Time, from peer.Identity, r Request, respond rpc.Respond) {
+	if refusal, refused := n.refusal(from, r); refused {
+		respond(now, refusal)
+		return
+	}
+	n.count(from.ID, r, 1)
+	waiters, underWay := n.arriving[r.Key]
+	n.arriving[r.Key] = append(waiters, func(now peer.Time, receipt Receipt) {
+		n.count(from.ID, r, -1)
+		if receipt == Stored && r.Reason != placement.Put {
+			n.Partners.Note(now, r.Key, from.ID, true)
+		}
+		respond(now, receipt)
+	})
+	if !underWay {
+		n.store(now, from, r, func(now peer.Time, receipt Receipt) {
+			waiters := n.arriving[r.Key]
+			delete(n.arriving, r.Key)
+			for _, done := range waiters {
+				done(now, receipt)
+			}
+		})
+	}
+}
+
+func (n *Intake) refusal(from peer.Identity, r Request) (Receipt, bool) {
+	used, limit := n.Bodies.Space()
+	share := 2
+	if r.Reason >= placement.Urgent {
+		share = 1
+	}
+	switch put := r.Reason == placement.Put; {
+	case put && !(from.MayPublish && n.Index.MayFile(r.Key, from.ID)), !put && !from.MayStore:
+		return NoRight, true
+	case n.Inventory.Banned(r.Key):
+		return Banned, true
+	case !n.Role.Current().Keeper:
+		return NotKeeper, true
+	case !n.Inventory.Has(r.Key) && !placement.Takes(r.Reason, r.Size, used, limit):
+		return NoRoom, true
+	case n.senders[from.ID] >= maxPerSender, put && n.puts >= maxPuts,
+		!put && (n.repairs >= maxRepairs/share || n.bytes >= maxRepairBytes/int64(share)):
+		return Busy, true
+	}
+	return Stored, false
+}
+
+func (n *Intake) count(sender ring.ID, r Request, change int) {
+	if n.senders[sender] += change; n.senders[sender] == 0 {
+		delete(n.senders, sender)
+	}
+	if r.Reason == placement.Put {
+		n.puts += change
+	} else {
+		n.repairs, n.bytes = n.repairs+change, n.bytes+int64(change)*r.Size
+	}
+}
+
+// store hashes the copy that the node has, or else fetches one.
+func (n *Intake) store(now peer.Time, from peer.Identity, r Request, done func(peer.Time, Receipt)) {
+	if n.Inventory.Has(r.Key) {
+		n.Inventory.SetLeaving(r.Key, false)
+		n.Inventory.Check(r.Key, func(now peer.Time, sound bool) {
+			if !sound {
+				n.store(now, from, r, done)
+				return
+			}
+			n.Inventory.SetLeaving(r.Key, false)
+			for _, holder := range r.Holders {
+				n.introduce(r.Key, holder.ID)
+			}
+			done(now, Stored)
+		})
+		return
+	}
+	purpose := env.ForRepair
+	if r.Reason == placement.Put {
+		purpose = env.ForPut
+	}
+	f := n.Fetcher.New(r.Key, purpose)
+	f.Dry = func(now peer.Time) { f.Finish(now, errNoSource) }
+	f.Done = func(now peer.Time, err error) {
+		switch {
+		case errors.Is(err, env.ErrNoRoom):
+			done(now, NoRoom)
+		case err != nil:
+			done(now, NoBody)
+		case n.Inventory.Banned(r.Key):
+			n.Inventory.Delete(now, r.Key)
+			done(now, Banned)
+		default:
+			n.arrived(now, from.ID, r, f.Size)
+			done(now, Stored)
+		}
+	}
+	for _, source := range append(r.Holders, fetch.Referral{Contact: from.Contact, Pass: r.Pass}) {
+		if source.Addr.IsValid() {
+			f.Ask(now, source)
+		}
+	}
+	f.Advance(now)
+}
+
+// arrived takes the sender's word for who else holds a new copy. Heartbeats will show if that is wrong.
+func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
+	n.Inventory.Add(r.Key)
+	if r.Reason == placement.Put {
+		n.putting[r.Key] = true
+		n.Alarms.SetUnless(now+putPatience, func() bool { return !n.putting[r.Key] }, func(now peer.Time) { n.release(now, r.Key) })
+		return
+	}
+	n.RepairedCopies++
+	n.RepairedBytes += size
+	n.Partners.Note(now, r.Key, sender, true)
+	for _, holder := range r.Holders {
+		n.Partners.Note(now, r.Key, holder.ID, true)
+		n.Partners.Tell(r.Key, holder.ID)
+	}
+}
+
+// introduce has a node that is said to hold an old copy asked whether it does.
+func (n *Intake) introduce(key blob.Key, id ring.ID) {
+	if !slices.Contains(n.Inventory.Others(key), id) {
+		n.Partners.Tell(key, id)
+	}
+}
+
+// Putting reports whether a copy's put is still under way, and so must not be helped along by repair.
+func (n *Intake) Putting(key blob.Key) bool { return n.putting[key] }
+
+// Written is told of each record that a publisher brings. It ends a put, and names the holders to each other.
+func (n *Intake) Written(now peer.Time, record keyindex.Record) {
+	if !n.Inventory.Has(record.Key) {
+		return
+	}
+	for _, id := range record.Holders() {
+		if n.putting[record.Key] && slices.Contains(record.Holders(), n.Self.ID) {
+			n.Partners.Note(now, record.Key, id, true)
+		} else {
+			n.introduce(record.Key, id)
+		}
+	}
+	if slices.Contains(record.Holders(), n.Self.ID) {
+		n.release(now, record.Key)
+	}
+}
+
+func (n *Intake) release(now peer.Time, key blob.Key) {
+	delete(n.putting, key)
+	n.Partners.Review(now, key)
+}

@@ -1,0 +1,237 @@
+// Package inventory is the copies in this node's store, and for each the other nodes that hold it.
+// So a holder can act the moment that one of them is gone, and needs no index to do so.
+package inventory
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/wal"
+	"driftwood/internal/wire"
+)
+
+const (
+	// MaxOthers is four copies made on each of three sides of a cut. More need not be known.
+	MaxOthers = 11
+	// maxChecking bounds the hashing that other nodes can have this one do at once.
+	maxChecking = 16
+)
+
+// others are a copy's other holders, as far as this node knows.
+type others []ring.ID
+
+func (others) Hash() uint64 { return 0 }
+
+// Inventory is one node's.
+type Inventory struct {
+	// Dropped is told of each copy that leaves the store, with its other holders.
+	Dropped func(now peer.Time, key blob.Key, others []ring.ID)
+	// Bad counts the copies that were found corrupt.
+	Bad int64
+
+	bodies   env.Bodies
+	log      *wal.Log
+	copies   keyset.Table[others]
+	shared   map[ring.ID]keyset.Digest
+	leaving  map[blob.Key]bool
+	banned   map[blob.Key]bool
+	restored map[blob.Key]others // until Open
+	checking int
+}
+
+// New returns an empty inventory, which the log and Stored then fill.
+func New(bodies env.Bodies, log *wal.Log) *Inventory {
+	v := &Inventory{
+		bodies: bodies, log: log, shared: map[ring.ID]keyset.Digest{},
+		leaving: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, restored: map[blob.Key]others{},
+	}
+	log.Attach(v)
+	return v
+}
+
+// Stored notes a copy that the store had at the start. The log has been restored.
+func (v *Inventory) Stored(key blob.Key) { v.set(key, v.restored[key]) }
+
+// Open ends the loading.
+func (v *Inventory) Open() { v.restored = nil }
+
+// Len counts the copies.
+func (v *Inventory) Len() int { return v.copies.Len() }
+
+// Has reports whether the store has a copy.
+func (v *Inventory) Has(key blob.Key) bool {
+	_, has := v.copies.Get(key)
+	return has
+}
+
+// Others returns a copy's other holders. The caller must not change the list.
+func (v *Inventory) Others(key blob.Key) []ring.ID {
+	list, _ := v.copies.Get(key)
+	return list
+}
+
+// Keys returns up to limit of the copies, from a key on.
+func (v *Inventory) Keys(first blob.Key, limit int) []blob.Key {
+	return v.copies.Keys(first, ring.Whole.Last, limit)
+}
+
+// Add notes a copy that has just been synced. One that was on its way out stays.
+func (v *Inventory) Add(key blob.Key) {
+	if delete(v.leaving, key); !v.Has(key) {
+		v.set(key, nil)
+	}
+}
+
+// Note says whether another node holds a blob that this one does. It reports whether that is news.
+func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) bool {
+	list, has := v.copies.Get(key)
+	i := slices.Index(list, id)
+	switch {
+	case !has || holds == (i >= 0) || holds && len(list) == MaxOthers:
+		return false
+	case holds:
+		list = append(slices.Clip(list), id)
+	default:
+		list = slices.Delete(slices.Clone(list), i, i+1)
+	}
+	v.set(key, list)
+	v.log.Append(Entry(key, list))
+	return true
+}
+
+func (v *Inventory) set(key blob.Key, list others) {
+	v.unshare(key)
+	for _, id := range list {
+		v.shared[id] = v.shared[id].With(keyset.Hash(key, list))
+	}
+	v.copies.Put(key, list)
+}
+
+func (v *Inventory) unshare(key blob.Key) {
+	for _, id := range v.Others(key) {
+		env.Assert(v.shared[id].Count > 0, "the digests follow the copies")
+		if v.shared[id] = v.shared[id].Without(keyset.Hash(key, others{})); v.shared[id].Count == 0 {
+			delete(v.shared, id)
+		}
+	}
+}
+
+// Partners lists the nodes that hold any of the same blobs.
+func (v *Inventory) Partners() []ring.ID { return slices.Sorted(maps.Keys(v.shared)) }
+
+// Shared sums up the blobs that a partner is thought to hold too. Its own digest for this node should be the same.
+func (v *Inventory) Shared(id ring.ID) keyset.Digest { return v.shared[id] }
+
+// SharedOn yields those blobs on an arc, each with its part in the digest.
+func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq2[blob.Key, uint64] {
+	return func(yield func(blob.Key, uint64) bool) {
+		for key, list := range v.copies.On(arc) {
+			if slices.Contains(list, id) && !yield(key, keyset.Hash(key, list)) {
+				return
+			}
+		}
+	}
+}
+
+// Lost notes that the host has dropped a copy, because it was bad.
+func (v *Inventory) Lost(now peer.Time, key blob.Key) {
+	if v.Has(key) {
+		v.Bad++
+		v.drop(now, key)
+	}
+}
+
+func (v *Inventory) drop(now peer.Time, key blob.Key) {
+	list := v.Others(key)
+	v.unshare(key)
+	v.copies.Remove(key)
+	delete(v.leaving, key)
+	v.Dropped(now, key, list)
+}
+
+// Check hashes a copy again, and drops it if it is bad.
+func (v *Inventory) Check(key blob.Key, done func(now peer.Time, sound bool)) {
+	v.bodies.Check(key, func(now peer.Time, sound bool) {
+		if !sound {
+			v.Lost(now, key)
+		}
+		done(now, sound && v.Has(key))
+	})
+}
+
+// CheckForPeer is Check, but says no if too many are running.
+func (v *Inventory) CheckForPeer(now peer.Time, key blob.Key, done func(now peer.Time, sound bool)) {
+	if v.checking >= maxChecking {
+		done(now, false)
+		return
+	}
+	v.checking++
+	v.Check(key, func(now peer.Time, sound bool) {
+		v.checking--
+		done(now, sound)
+	})
+}
+
+// SetLeaving marks a copy as about to be deleted, or as staying after all. One that is leaving vouches for no other.
+func (v *Inventory) SetLeaving(key blob.Key, leaving bool) {
+	if delete(v.leaving, key); leaving && v.Has(key) {
+		v.leaving[key] = true
+	}
+}
+
+// Leaving reports whether a copy is still marked.
+func (v *Inventory) Leaving(key blob.Key) bool { return v.leaving[key] }
+
+// Delete removes a copy from the store.
+func (v *Inventory) Delete(now peer.Time, key blob.Key) {
+	env.Assert(v.leaving[key] || v.banned[key], "a copy is marked before it is deleted")
+	if v.bodies.Delete(key); v.Has(key) {
+		v.drop(now, key)
+	}
+}
+
+// Ban erases a blob for good, on the authority's order.
+func (v *Inventory) Ban(now peer.Time, key blob.Key) {
+	if v.banned[key] = true; v.Has(key) {
+		v.Delete(now, key)
+	}
+}
+
+// Banned reports whether a blob was taken down.
+func (v *Inventory) Banned(key blob.Key) bool { return v.banned[key] }
+
+// Entry is the log's entry for a copy's other holders. Nobody waits for it to be synced: partners mend what is lost.
+func Entry(key blob.Key, others []ring.ID) wire.Writer {
+	w := append(append(make(wire.Writer, 0, 2+len(key)+8*len(others)), wal.Holders), key[:]...)
+	w.Uvarint(uint64(len(others)))
+	for _, id := range others {
+		w.U64(uint64(id))
+	}
+	return w
+}
+
+// Restore implements wal.Keeper.
+func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
+	if kind == wal.Holders {
+		var key blob.Key
+		r.Fill(key[:])
+		list := make(others, r.Count(MaxOthers))
+		for i := range list {
+			list[i] = ring.ID(r.U64())
+		}
+		v.restored[key] = list
+	}
+}
+
+// Snapshot implements wal.Keeper.
+func (v *Inventory) Snapshot(emit func(wire.Writer)) {
+	for key, list := range v.copies.On(ring.Whole) {
+		emit(Entry(key, list))
+	}
+}

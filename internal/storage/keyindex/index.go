@@ -1,0 +1,218 @@
+// Package keyindex is what a keeper must not forget: its key records, and its history of each partition.
+//
+// It is the sole owner of "keys before history". Both go to one log in the order in which they were learnt,
+// and a vote leaves only once all that it rests on is synced.
+package keyindex
+
+import (
+	"iter"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/wal"
+	"driftwood/internal/wire"
+)
+
+// maxRecords bounds memory to about 600 MB. A full lab machine has a quarter as many.
+const maxRecords = 6_000_000
+
+// State is a keeper's knowledge of one partition, besides its records.
+type State struct {
+	History  quorum.History
+	MinEpoch uint32 // see quorum.Vote
+}
+
+// Equal reports whether both say the same.
+func (s State) Equal(other State) bool { return s.MinEpoch == other.MinEpoch && s.History.Equal(other.History) }
+
+// Index is one node's.
+type Index struct {
+	identity
+	// Revision changes whenever a history does.
+	Revision uint64
+	// Serial changes whenever the index may have lost records. A history is only as good as the records that
+	// were read under the same one.
+	Serial uint32
+
+	env        *env.Env
+	log        *wal.Log
+	records    keyset.Table[Location]
+	states     partition.Map[State]
+	inheriting bool
+}
+
+// New returns an empty index, which the log then restores.
+func New(e *env.Env, log *wal.Log) *Index {
+	x := &Index{env: e, log: log}
+	log.Attach(x)
+	return x
+}
+
+// Len counts the records.
+func (x *Index) Len() int { return x.records.Len() }
+
+// Get returns a key's record, if there is one.
+func (x *Index) Get(key blob.Key) (Record, bool) {
+	l, found := x.records.Get(key)
+	return Record{key, l}, found
+}
+
+// From yields the records from the key first on, up to the position last.
+func (x *Index) From(first blob.Key, last ring.ID) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for key, l := range x.records.From(first, last) {
+			if !yield(Record{key, l}) {
+				return
+			}
+		}
+	}
+}
+
+// Digest sums up the records on an arc.
+func (x *Index) Digest(arc ring.Arc) keyset.Digest { return x.records.Digest(arc) }
+
+// Learn takes at most keyset.MaxKeys records, and returns those that were news. It takes none if there is no room.
+func (x *Index) Learn(now peer.Time, records ...Record) (news Records, ok bool) {
+	if x.Len()+len(records) > maxRecords {
+		return nil, false
+	}
+	for _, r := range records {
+		if !x.env.Believable(now, r.Version) {
+			r.Location = Location{}
+		}
+		if had, found := x.records.Get(r.Key); !found || r.Newer(had) {
+			x.records.Put(r.Key, r.Location)
+			news = append(news, r)
+		}
+	}
+	if len(news) > 0 {
+		x.log.Append(RecordsEntry(news))
+	}
+	return news, true
+}
+
+// MayFile keeps a publisher out of other members' notes. Both halves of a put must ask it.
+func (x *Index) MayFile(key blob.Key, publisher ring.ID) bool {
+	return blob.MayFile(key, publisher, func(from blob.Key) blob.Key {
+		return append(x.records.Keys(from, from.Position(), 1), blob.Key{})[0]
+	})
+}
+
+// Mistrust drops what this node believes of where a blob is, but not that it exists.
+func (x *Index) Mistrust(key blob.Key) { x.records.Put(key, Location{}) }
+
+// In returns this node's state on each run of a span.
+func (x *Index) In(span partition.Span) []partition.Run[State] { return x.states.In(span) }
+
+// Vote is this node's, as it is now. It must be synced before it is sent: see wal.Log.Durably.
+func (x *Index) Vote(p partition.ID) quorum.Vote { return x.vote(x.states.At(p)) }
+
+func (x *Index) vote(s State) quorum.Vote {
+	return quorum.Vote{Member: x.Member, History: s.History, MinEpoch: s.MinEpoch}
+}
+
+// Amend is the one way in which a history changes. It hands off whatever the change has superseded.
+// Whoever merges another node's history here must have had its records learnt first.
+func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.History) {
+	for _, run := range x.states.In(span) {
+		s := run.Value
+		if s.History = change(s.History); !s.History.Complete() || !s.History.Valid() || len(s.History.Active) > quorum.MaxActive {
+			continue
+		}
+		if s.History = x.vote(s).HandOff(); x.inheriting {
+			s.History = x.vote(s).Inherit()
+		}
+		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")
+		if !s.Equal(run.Value) {
+			x.log.Append(stateEntry(wal.History, run.Span, s))
+			x.states.Set(run.Span, s)
+			x.Revision++
+		}
+	}
+}
+
+// Inherit lets the node hand off for its former runs, from now on.
+func (x *Index) Inherit() {
+	x.inheriting = true
+	x.Amend(partition.Everything, func(h quorum.History) quorum.History { return h })
+}
+
+// Forget drops the records and the history of a span together, wherever the quorum rule allows it.
+func (x *Index) Forget(span partition.Span) {
+	for _, run := range x.states.In(span) {
+		minEpoch, may := x.vote(run.Value).Forget()
+		if may && (!run.Value.History.Empty() || x.Digest(run.Arc()).Count > 0) {
+			x.log.Append(stateEntry(wal.Forgotten, run.Span, State{MinEpoch: minEpoch}))
+			x.records.RemoveArc(run.Arc())
+			x.states.Set(run.Span, State{MinEpoch: minEpoch})
+			x.Revision++
+			x.Serial++
+		}
+	}
+}
+
+// RecordsEntry is the log's entry for some records.
+func RecordsEntry(records Records) wire.Writer {
+	w := wire.Writer{wal.Records}
+	records.Write(&w)
+	return w
+}
+
+func stateEntry(kind wal.Kind, span partition.Span, s State) wire.Writer {
+	w := wire.Writer{kind}
+	span.Write(&w)
+	s.Write(&w, quorum.Known{})
+	return w
+}
+
+// Write appends the state, without the members of known configurations.
+func (s State) Write(w *wire.Writer, known quorum.Known) {
+	w.Uvarint(uint64(s.MinEpoch))
+	s.History.Write(w, known)
+}
+
+// ReadState takes what State.Write wrote.
+func ReadState(r *wire.Reader, known quorum.Known) State {
+	return State{MinEpoch: uint32(r.Uvarint()), History: quorum.Read(r, known)}
+}
+
+// Restore implements wal.Keeper.
+func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
+	switch kind {
+	case wal.Identity:
+		x.identity.read(r)
+	case wal.Records:
+		var records Records
+		records.Read(r)
+		for _, record := range records {
+			x.records.Put(record.Key, record.Location)
+		}
+	case wal.History, wal.Forgotten:
+		if span, s := partition.ReadSpan(r), ReadState(r, quorum.Known{}); r.OK() {
+			if x.states.Set(span, s); kind == wal.Forgotten {
+				x.records.RemoveArc(span.Arc())
+			}
+		}
+	}
+}
+
+// Snapshot implements wal.Keeper.
+func (x *Index) Snapshot(emit func(wire.Writer)) {
+	emit(x.identity.entry())
+	var page Records
+	for record := range x.From(blob.Key{}, ring.Whole.Last) {
+		if page = append(page, record); len(page) == keyset.MaxKeys {
+			emit(RecordsEntry(page))
+			page = page[:0]
+		}
+	}
+	emit(RecordsEntry(page))
+	for _, run := range x.states.In(partition.Everything) {
+		emit(stateEntry(wal.History, run.Span, run.Value))
+	}
+}

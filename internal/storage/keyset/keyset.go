@@ -1,0 +1,196 @@
+// Package keyset is an ordered table of keys that can say cheaply whether another has the same entries
+// on an arc. It is the base of range-based set reconciliation (Meyer, 2023).
+package keyset
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/ring"
+)
+
+// pageSize keeps both an insertion and the scan of a page's edge to a few microseconds.
+const pageSize = 256
+
+// Value is what a table keeps under a key. Its hash is its part in a Digest.
+type Value interface{ Hash() uint64 }
+
+// None is the value of a table that is only a set.
+type None struct{}
+
+// Hash implements Value.
+func (None) Hash() uint64 { return 0 }
+
+// Table is ordered by key. Its zero value is empty. Arcs given to it must not wrap.
+type Table[V Value] struct {
+	pages []*page[V] // in key order; none is empty
+	size  int
+}
+
+type page[V Value] struct {
+	keys   []blob.Key
+	values []V
+	sum    uint64
+}
+
+func (p *page[V]) last() blob.Key { return p.keys[len(p.keys)-1] }
+
+func pageOf[V Value](keys []blob.Key, values []V) *page[V] {
+	p := &page[V]{keys: slices.Clone(keys), values: slices.Clone(values)}
+	for i, key := range keys {
+		p.sum += Hash(key, values[i])
+	}
+	return p
+}
+
+// Hash stands for one entry. All of the key counts, since the notes of a label begin alike.
+func Hash[V Value](key blob.Key, value V) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	sum := value.Hash()
+	for at := 0; at < len(key); at += 8 {
+		sum = (sum ^ binary.BigEndian.Uint64(key[at:])) * odd
+		sum ^= sum >> 32
+	}
+	return sum
+}
+
+// Len counts the keys.
+func (t *Table[V]) Len() int { return t.size }
+
+// find returns where key is, or would be inserted.
+func (t *Table[V]) find(key blob.Key) (pageIndex, keyIndex int, found bool) {
+	if len(t.pages) == 0 {
+		return 0, 0, false
+	}
+	pageIndex, _ = slices.BinarySearchFunc(t.pages, key, func(p *page[V], k blob.Key) int { return p.last().Compare(k) })
+	pageIndex = min(pageIndex, len(t.pages)-1)
+	keyIndex, found = slices.BinarySearchFunc(t.pages[pageIndex].keys, key, blob.Key.Compare)
+	return pageIndex, keyIndex, found
+}
+
+// Get returns a key's value, if the table has the key.
+func (t *Table[V]) Get(key blob.Key) (value V, found bool) {
+	at, i, found := t.find(key)
+	if found {
+		value = t.pages[at].values[i]
+	}
+	return value, found
+}
+
+// Put adds a key, or replaces its value.
+func (t *Table[V]) Put(key blob.Key, value V) {
+	at, i, found := t.find(key)
+	if len(t.pages) == 0 {
+		t.pages = []*page[V]{{}}
+	}
+	p := t.pages[at]
+	if p.sum += Hash(key, value); found {
+		p.sum -= Hash(key, p.values[i])
+		p.values[i] = value
+		return
+	}
+	p.keys, p.values = slices.Insert(p.keys, i, key), slices.Insert(p.values, i, value)
+	t.size++
+	if half := pageSize / 2; len(p.keys) == pageSize {
+		t.pages = slices.Replace(t.pages, at, at+1, pageOf(p.keys[:half], p.values[:half]), pageOf(p.keys[half:], p.values[half:]))
+	}
+}
+
+// Remove drops a key, if the table has it.
+func (t *Table[V]) Remove(key blob.Key) {
+	at, i, found := t.find(key)
+	if !found {
+		return
+	}
+	p := t.pages[at]
+	p.sum -= Hash(key, p.values[i])
+	p.keys, p.values = slices.Delete(p.keys, i, i+1), slices.Delete(p.values, i, i+1)
+	t.size--
+	if len(p.keys) == 0 {
+		t.pages = slices.Delete(t.pages, at, at+1)
+	}
+}
+
+// RemoveArc removes all the keys on an arc.
+func (t *Table[V]) RemoveArc(arc ring.Arc) {
+	t.pages = slices.DeleteFunc(t.pages, func(p *page[V]) bool {
+		from, to := 0, len(p.keys)
+		if p.last().Position() < arc.First || p.keys[0].Position() > arc.Last {
+			return false
+		}
+		for from < to && p.keys[from].Position() < arc.First {
+			from++
+		}
+		for from < to && p.keys[to-1].Position() > arc.Last {
+			to--
+		}
+		t.size -= to - from
+		*p = *pageOf(slices.Delete(p.keys, from, to), slices.Delete(p.values, from, to))
+		return len(p.keys) == 0
+	})
+}
+
+// From yields the entries from the key first on, up to the position last. No key may be added or removed meanwhile.
+func (t *Table[V]) From(first blob.Key, last ring.ID) iter.Seq2[blob.Key, V] {
+	return func(yield func(blob.Key, V) bool) {
+		at, i, _ := t.find(first)
+		for _, p := range t.pages[at:] {
+			for ; i < len(p.keys); i++ {
+				if p.keys[i].Position() > last || !yield(p.keys[i], p.values[i]) {
+					return
+				}
+			}
+			i = 0
+		}
+	}
+}
+
+// On yields the entries on an arc, as From does.
+func (t *Table[V]) On(arc ring.Arc) iter.Seq2[blob.Key, V] { return t.From(FirstAt(arc.First), arc.Last) }
+
+// Keys returns at most limit of the keys that From yields.
+func (t *Table[V]) Keys(first blob.Key, last ring.ID, limit int) (keys []blob.Key) {
+	for key := range t.From(first, last) {
+		if keys = append(keys, key); len(keys) == limit {
+			break
+		}
+	}
+	return keys
+}
+
+// Digest sums up the entries on an arc.
+func (t *Table[V]) Digest(arc ring.Arc) (d Digest) {
+	at, i, _ := t.find(FirstAt(arc.First))
+	for _, p := range t.pages[at:] {
+		if i == 0 && p.last().Position() <= arc.Last {
+			d.Count, d.Sum = d.Count+uint32(len(p.keys)), d.Sum+p.sum
+			continue
+		}
+		for ; i < len(p.keys); i++ {
+			if p.keys[i].Position() > arc.Last {
+				return d
+			}
+			d = d.With(Hash(p.keys[i], p.values[i]))
+		}
+		i = 0
+	}
+	return d
+}
+
+// FirstAt is the least key at a position.
+func FirstAt(position ring.ID) (key blob.Key) {
+	binary.BigEndian.PutUint64(key[:], uint64(position))
+	return key
+}
+
+// After is the least key above key. After the greatest key comes zero.
+func After(key blob.Key) blob.Key {
+	for i := len(key) - 1; i >= 0; i-- {
+		if key[i]++; key[i] != 0 {
+			break
+		}
+	}
+	return key
+}

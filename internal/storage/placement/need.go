@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+)
+
+// State is what a holder's copy is worth just now.
+type State uint8
+
+const (
+	// Out copies are forgotten: their machine is not expected back.
+	Out State = iota
+	// Down copies are on a lab machine that is silent. Down is not out (as in Ceph): it is waited for.
+	Down
+	// Leaving copies are in reach, but on a machine that drains or is a keeper no longer.
+	Leaving
+	// Asleep copies are on a machine in its usual nightly absence, and count as live.
+	Asleep
+	// Live copies are on a keeper that answers.
+	Live
+)
+
+const (
+	// OutAfter is how long a silent lab machine is waited for: a reboot, a power cut, a campus's outage.
+	OutAfter = time.Hour
+	// longestNight bounds a usual absence. A machine that has missed a day is not just asleep.
+	longestNight = 18 * time.Hour
+)
+
+// StateOfSilent judges a holder by its last known role and habit, and by how long it has not answered.
+func StateOfSilent(role peer.Role, off Hours, silent, outAfter time.Duration, now time.Time) State {
+	switch {
+	case !role.Stable:
+		return Out
+	case off.Around(now) && silent < longestNight:
+		return Asleep
+	case silent < outAfter:
+		return Down
+	}
+	return Out
+}
+
+// Copy is one holder of a blob.
+type Copy struct {
+	peer.Info
+	State State
+}
+
+// Reason is why a copy is made. The greater comes first.
+type Reason uint8
+
+const (
+	// None means that there are copies enough.
+	None Reason = iota
+	// MakeRoom moves a copy off an overfull store.
+	MakeRoom
+	// Routine adds slack: the fourth copy, or one on a machine that stays on.
+	Routine
+	// Drain moves a copy off a machine that is to be switched off.
+	Drain
+	// Urgent mends a blob that two crashes, or the loss of two campuses, could destroy.
+	Urgent
+	// Critical mends a blob that is down to its last live copy.
+	Critical
+	// Put makes one of a new blob's first copies, while its publisher waits.
+	Put
+)
+
+// Choice is what some keepers have to offer, so that a holder does not ask for what does not exist.
+type Choice struct {
+	campuses []peer.Campus // that have a keeper with room
+	stayOn   []peer.Info   // a few that have room
+}
+
+// ChoiceAmong sums keepers up for Need.
+func ChoiceAmong(keepers []peer.Info) (c Choice) {
+	for _, k := range keepers {
+		if k.Weight > 0 && len(c.campuses) < Campuses && !slices.Contains(c.campuses, k.Campus) {
+			c.campuses = append(c.campuses, k.Campus)
+		}
+		if k.Weight > 0 && len(c.stayOn) < stayOnCopies && StaysOn(k.Role) {
+			c.stayOn = append(c.stayOn, k)
+		}
+	}
+	return c
+}
+
+// Need is what a blob lacks.
+type Need struct {
+	Reason
+	campus, stayOn bool // only such a copy helps
+}
+
+// NeedOf judges a blob's copies. Three live ones on three campuses can wait for a fourth that is down.
+func NeedOf(copies []Copy, choice Choice) Need {
+	var live, counted, stayOn int
+	campuses := make(campusCount, 0, Campuses)
+	for _, c := range copies {
+		if c.State >= Leaving {
+			live++
+		}
+		if c.State >= Asleep {
+			campuses.add(c.Campus)
+		}
+		if c.State >= Asleep || c.State == Down {
+			counted++
+			stayOn += count(StaysOn(c.Role))
+		}
+	}
+	newCampus := func(c peer.Campus) bool { return !slices.Contains(campuses, c) }
+	newHolder := func(k peer.Info) bool { return !slices.ContainsFunc(copies, func(c Copy) bool { return c.ID == k.ID }) }
+	switch {
+	case live < SafeCopies-1:
+		return Need{Reason: Critical}
+	case live < SafeCopies:
+		return Need{Reason: Urgent}
+	case len(campuses) < Campuses && slices.ContainsFunc(choice.campuses, newCampus):
+		return Need{Reason: Urgent, campus: counted >= Copies}
+	case counted < Copies:
+		return Need{Reason: Routine}
+	case stayOn < stayOnCopies && slices.ContainsFunc(choice.stayOn, newHolder):
+		return Need{Reason: Routine, stayOn: true}
+	}
+	return Need{}
+}
+
+// Targets ranks the keepers at which one more copy would meet a need.
+func Targets(key blob.Key, need Need, copies []Copy, keepers []peer.Info, limit int) []peer.Info {
+	var holders []peer.Info
+	for _, c := range copies {
+		if c.State >= Asleep {
+			holders = append(holders, c.Info)
+		}
+	}
+	useless := func(k peer.Info) bool {
+		return k.Weight == 0 && need.Reason <= Routine || need.stayOn && !StaysOn(k.Role) ||
+			need.campus && slices.ContainsFunc(holders, func(h peer.Info) bool { return h.Campus == k.Campus }) ||
+			slices.ContainsFunc(copies, func(c Copy) bool { return c.ID == k.ID })
+	}
+	return Rank(key, slices.DeleteFunc(slices.Clone(keepers), useless), holders, limit)
+}
+
+// Primary is the holder that acts for a blob, so that its others need not: one that is leaving, since it has
+// the most to gain, or else a live one by lot. It is -1 if none is in reach.
+func Primary(key blob.Key, copies []Copy) int {
+	primary := -1
+	for i, c := range copies {
+		if c.State != Live && c.State != Leaving {
+			continue
+		}
+		if primary < 0 || c.State < copies[primary].State ||
+			c.State == copies[primary].State && Hash(key, c.ID) < Hash(key, copies[primary].ID) {
+			primary = i
+		}
+	}
+	return primary
+}
+
+// HasRoom reports whether any of the keepers has.
+func (c Choice) HasRoom() bool { return len(c.campuses) > 0 }

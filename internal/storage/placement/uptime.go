@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Each hour of the day has its own average, in which one day weighs a third.
+	dayWeight = 1.0 / 3
+	// A machine is stable once it is nearly always up in a working day's worth of hours, and until it is not
+	// even mostly up in so many. A laptop that comes and goes never is; a lab that closes at night is.
+	workingHours               = 8
+	stableAbove, unstableBelow = 0.8, 0.5
+	// offBelow is the share of the machine's best hour under which an hour is one of its usual absence.
+	// One night off does not make a habit, and two do.
+	offBelow = 0.6
+)
+
+// Uptime is how much of each hour of the day a machine has lately been running.
+type Uptime struct {
+	Hours  [24]float64 `json:"hours"` // UTC
+	Stable bool        `json:"stable"`
+	Hinted bool        `json:"hinted"` // the operator's --always-on has been taken into account
+}
+
+// Hint believes the operator once. If the machine then proves to be a laptop, the averages win.
+func (u *Uptime) Hint(alwaysOn bool) {
+	if alwaysOn && !u.Hinted {
+		for i := range u.Hours {
+			u.Hours[i] = 1
+		}
+		u.Stable = true
+	}
+	u.Hinted = alwaysOn
+}
+
+// Pass accounts for the time d before end, in which the machine was running or was not.
+// No absence counts for more than a day, so a lab machine is still one after the holidays.
+func (u *Uptime) Pass(end time.Time, d time.Duration, running bool) {
+	if !running {
+		d = min(d, 24*time.Hour)
+	}
+	for at := end.Add(-d); at.Before(end); {
+		part := min(at.Truncate(time.Hour).Add(time.Hour).Sub(at), end.Sub(at))
+		hour := &u.Hours[at.UTC().Hour()]
+		*hour += (float64(count(running)) - *hour) * (1 - math.Pow(1-dayWeight, part.Hours()))
+		at = at.Add(part)
+	}
+	sorted := u.Hours
+	slices.Sort(sorted[:])
+	working := sorted[len(sorted)-workingHours]
+	u.Stable = working > stableAbove || u.Stable && working >= unstableBelow
+}
+
+// Off is the hours in which the machine is usually off.
+func (u *Uptime) Off() (off Hours) {
+	best := slices.Max(u.Hours[:])
+	for hour, average := range u.Hours {
+		if average < offBelow*best {
+			off |= 1 << hour
+		}
+	}
+	return off
+}
+
+// Hours is some hours of the day, UTC, a bit for each.
+type Hours uint32
+
+// Around reports whether a time is in one of the hours or next to one, for labs do not close on the dot.
+func (h Hours) Around(t time.Time) bool {
+	hour := t.UTC().Hour()
+	return h&(1<<hour|1<<((hour+1)%24)|1<<((hour+23)%24)) != 0
+}

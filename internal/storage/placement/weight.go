@@ -1,0 +1,54 @@
+package placement
+
+import "math"
+
+// How full a store is, as a share of its limit, decides what it takes and what it gives away.
+// The gaps between these keep a copy that has been moved from being moved again.
+const (
+	// Crowded stores delete their surplus copies, and take none that only make room elsewhere.
+	Crowded = 0.80
+	// Full stores have no weight, and take only copies that cannot wait.
+	Full = 0.90
+	// Overfull stores move copies to others.
+	Overfull = 0.93
+)
+
+const (
+	// A weight is a logarithm, and a byte spans stores from 64 KiB to 256 TiB.
+	stepsPerDoubling, leastDoublings = 8, 16
+	// nudge is how steeply the weight falls as the store fills. It evens out what random ids make uneven.
+	nudge = 4
+)
+
+// Weight is what a keeper should gossip, given what it gossips now. Each change goes to all its
+// neighbours, so one of a single step is not made.
+func Weight(was uint8, used, limit int64) uint8 {
+	fill := Fill(used, limit)
+	if fill >= Full || was == 0 && fill >= (Crowded+Full)/2 {
+		return 0
+	}
+	steps := (math.Log2(float64(limit)) - leastDoublings + nudge*math.Log2(1-fill)) * stepsPerDoubling
+	if was != 0 && math.Abs(steps-float64(was)) < 2 {
+		return was
+	}
+	return uint8(min(max(steps, 1), math.MaxUint8))
+}
+
+// Fill is the share of a store that is in use. One with no room at all is full.
+func Fill(used, limit int64) float64 {
+	if limit <= 0 {
+		return 1
+	}
+	return float64(used) / float64(limit)
+}
+
+// Takes reports whether a store should accept a copy for a reason, as far as its fill goes.
+func Takes(why Reason, size, used, limit int64) bool {
+	switch fill := Fill(used+size, limit); why {
+	case MakeRoom:
+		return fill < Crowded
+	case Routine:
+		return Fill(used, limit) < Full && fill <= 1
+	}
+	return used+size <= limit
+}

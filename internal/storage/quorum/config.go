@@ -1,0 +1,144 @@
+// Package quorum is the rule that decides when a key is recorded and when it may be called absent, among
+// keepers that come and go and never agree on who they are. It is pure: it sends and stores nothing.
+//
+// A partition's keys are recorded by the members of a configuration. A write needs q members of one open
+// configuration. A read needs all but fewer than q members of every configuration that is not retired.
+// So the two always meet, however the network is cut.
+//
+// Configurations change without consensus, as in RAMBO (Lynch and Shvartsman) and DynaStore (Aguilera et
+// al.). A new one is first written to q members of an older one, as a key is, and only then opened.
+// A member that learns of a newer open one hands off: it takes no more writes for the old one, and its keys
+// travel with that news. Once too few are left to have taken a write unseen, the old one is retired.
+//
+// A member is one run of one process, so a node that restarts has no vote until it is in a new configuration.
+// Its disk may be an old copy, or a clone's, and it can only act as the heir of the member that it was.
+// Heirs help to open and to retire, but every such count must also hold without the heirs of any one campus.
+//
+// It all rests on one duty of the caller: merge a node's history only after taking over its keys.
+package quorum
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Member is one run of one node.
+type Member struct {
+	ID          ring.ID
+	Campus      peer.Campus
+	Disk        uint32 // drawn with the data folder, so an emptied node is nobody's heir
+	Incarnation uint32 // drawn at each start
+}
+
+// HeirOf reports whether m is another run of the same node, on what it takes to be the same disk.
+func (m Member) HeirOf(other Member) bool {
+	return m.ID == other.ID && m.Disk == other.Disk && m.Incarnation != other.Incarnation
+}
+
+// ConfigID orders configurations.
+type ConfigID struct {
+	Epoch uint32
+	Nonce uint32 // two leaders may propose the same epoch
+}
+
+// Compare puts older configurations first.
+func (id ConfigID) Compare(other ConfigID) int {
+	return cmp.Or(cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Nonce, other.Nonce))
+}
+
+// Config is an unchanging list of members, and what is known of it, which only grows.
+type Config struct {
+	ConfigID
+	Members []Member // nil if a message left them out
+	// AsOf is the date of the latest write-off that its proposer knew. Only later ones apply to its members.
+	AsOf int64
+
+	Open      bool // else it is only proposed
+	HandedOff Set  // by the members themselves, or by a write-off
+	Inherited Set  // handed off by their heirs
+}
+
+// Set is some members of one configuration, a bit for each.
+type Set uint32
+
+func (s Set) has(i int) bool { return s&(1<<i) != 0 }
+func (s Set) len() int       { return bits.OnesCount32(uint32(s)) }
+
+// MinMembers is the size of the smallest configuration that records keys. Only the founder's is smaller.
+const MinMembers = 3
+
+// Quorum is about a third of the members, so that writes go on after most have vanished, while a read
+// still bears six that are silent. Small configurations leave a write possible after two crashes.
+func (c Config) Quorum() int {
+	switch n := len(c.Members); {
+	case n < 4:
+		return 1
+	case n == 4:
+		return 2
+	default:
+		return min(max((n+1)/3, 3), 7)
+	}
+}
+
+func (c Config) all() Set { return 1<<len(c.Members) - 1 }
+
+// pending is the members for which nobody has handed off.
+func (c Config) pending() Set { return c.all() &^ c.HandedOff &^ c.Inherited }
+
+// Pending lists the members for which nobody has handed off.
+func (c Config) Pending() (members []Member) {
+	for i, m := range c.Members {
+		if c.pending().has(i) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+func (c Config) where(test func(Member) bool) (s Set) {
+	for i, m := range c.Members {
+		if test(m) {
+			s |= 1 << i
+		}
+	}
+	return s
+}
+
+// mostOnOneCampus is how many of s one rollback could affect: a campus restores its machines together.
+func (c Config) mostOnOneCampus(s Set) (most int) {
+	for s != 0 {
+		campus := c.Members[bits.TrailingZeros32(uint32(s))].Campus
+		there := s & c.where(func(m Member) bool { return m.Campus == campus })
+		most, s = max(most, there.len()), s&^there
+	}
+	return most
+}
+
+// retired reports whether whoever has these hand-offs has every key that the configuration recorded.
+// When all have handed off there is nobody left to wait for, however many were heirs.
+func (c Config) retired() bool {
+	if c.Members == nil {
+		return false
+	}
+	pending, heirs := c.pending().len(), c.Inherited&^c.HandedOff&c.all()
+	return pending == 0 || pending+c.mostOnOneCampus(heirs) < c.Quorum()
+}
+
+// Includes reports whether m, or the member that it is heir to, is one of the members.
+func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.Members, m.actsFor) }
+
+func (m Member) actsFor(other Member) bool { return m.ID == other.ID && m.Disk == other.Disk }
+
+// WriteOffs is the operator's word on machines that are gone: the date of the latest order that names each.
+type WriteOffs map[ring.ID]int64
+
+func (w WriteOffs) among(c Config) Set {
+	if len(w) == 0 {
+		return 0
+	}
+	return c.where(func(m Member) bool { return w[m.ID] > c.AsOf })
+}

@@ -1,0 +1,126 @@
+package quorum
+
+import (
+	"math"
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// Known is the configurations whose members need not be sent, since the reader of a message has them or
+// has met them earlier in it. Write and Read add to it.
+type Known map[ConfigID]Config
+
+// Add notes the configurations of a history. For a writer's purposes their members may be missing.
+func (k Known) Add(h History) {
+	for _, c := range h.Active {
+		if k[c.ConfigID].Members == nil {
+			k[c.ConfigID] = c
+		}
+	}
+}
+
+// Write appends the history. Each configuration is given as a change of the one before: a byte for a member
+// that stays, and 19 for a new one.
+func (h History) Write(w *wire.Writer, known Known) {
+	w.Uvarint(uint64(h.Floor))
+	w.Uvarint(uint64(len(h.Active)))
+	var before []Member
+	for _, c := range h.Active {
+		_, omitted := known[c.ConfigID]
+		c.ConfigID.write(w)
+		w.Flags(c.Open, omitted)
+		w.Uvarint(uint64(c.HandedOff))
+		w.Uvarint(uint64(c.Inherited))
+		if !omitted {
+			c.writeMembers(w, before)
+		}
+		before = c.Members
+	}
+	w.Uvarint(uint64(len(h.Retired)))
+	for _, id := range h.Retired {
+		id.write(w)
+	}
+	known.Add(h)
+}
+
+func (c Config) writeMembers(w *wire.Writer, before []Member) {
+	w.Uvarint(uint64(c.AsOf))
+	w.Uvarint(uint64(len(c.Members)))
+	for _, m := range c.Members {
+		place := slices.Index(before, m) + 1
+		if w.U8(uint8(place)); place == 0 {
+			w.U64(uint64(m.ID))
+			w.U16(uint16(m.Campus))
+			w.U32(m.Disk)
+			w.U32(m.Incarnation)
+		}
+	}
+}
+
+func (id ConfigID) write(w *wire.Writer) {
+	w.Uvarint(uint64(id.Epoch))
+	w.U32(id.Nonce)
+}
+
+// Read takes what Write wrote, if an honest node could have. The result is not Complete if the writer took
+// for known what is not.
+func Read(r *wire.Reader, known Known) History {
+	h := History{Floor: readNumber(r)}
+	var before []Member
+	for range r.Count(MaxActive) {
+		c, omitted := Config{ConfigID: readID(r)}, false
+		r.Flags(&c.Open, &omitted)
+		c.HandedOff, c.Inherited = Set(readNumber(r)), Set(readNumber(r))
+		if !omitted {
+			c.readMembers(r, before)
+		}
+		if had := known[c.ConfigID]; had.Members != nil {
+			c.Members, c.AsOf = had.Members, had.AsOf
+		}
+		h.Active, before = append(h.Active, c), c.Members
+	}
+	for range r.Count(maxRetired) {
+		h.Retired = append(h.Retired, readID(r))
+	}
+	if h = h.Merge(History{}); !h.Valid() { // merging puts it in order, whatever the sender did
+		r.Fail()
+	}
+	known.Add(h)
+	return h
+}
+
+func (c *Config) readMembers(r *wire.Reader, before []Member) {
+	c.AsOf = int64(r.Uvarint() & math.MaxInt64)
+	complete := true
+	for range r.Count(peer.WindowSize) {
+		switch place := int(r.U8()); {
+		case place == 0:
+			c.Members = append(c.Members, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})
+		case place <= len(before):
+			c.Members = append(c.Members, before[place-1])
+		default:
+			complete = false
+		}
+	}
+	if !complete {
+		c.Members = nil
+	}
+	for i, m := range c.Members { // or one node could be a quorum by itself
+		if slices.ContainsFunc(c.Members[:i], func(other Member) bool { return other.ID == m.ID }) {
+			r.Fail()
+		}
+	}
+}
+
+func readID(r *wire.Reader) ConfigID { return ConfigID{readNumber(r), r.U32()} }
+
+func readNumber(r *wire.Reader) uint32 {
+	n := r.Uvarint()
+	if n > math.MaxUint32 {
+		r.Fail()
+	}
+	return uint32(n)
+}

@@ -1,0 +1,168 @@
+package quorum
+
+import "slices"
+
+const (
+	// MaxActive bounds the configurations of a partition that are not retired. A cut forty ways makes a few.
+	MaxActive = 32
+	// maxRetired bounds those that are remembered above a floor that is stuck. One that is forgotten may come
+	// back from a stale history, which costs doubt but never a wrong answer.
+	maxRetired = 16
+)
+
+// History is what a node knows of one partition's configurations. It is a value: methods return a changed copy.
+// The zero History knows nothing, and so records nothing and proves nothing.
+type History struct {
+	Floor   uint32     // every configuration of a lower epoch is retired
+	Active  []Config   // oldest first
+	Retired []ConfigID // from the floor up, oldest first
+}
+
+// Found starts a history with one open configuration, which overrules all lower epochs.
+func Found(c Config) History {
+	c.Open = true
+	return History{Floor: c.Epoch, Active: []Config{c}}
+}
+
+// Empty reports whether the history has no configuration.
+func (h History) Empty() bool { return len(h.Active) == 0 }
+
+// Newest is the last configuration, open or proposed, or the zero Config.
+func (h History) Newest() Config {
+	if h.Empty() {
+		return Config{}
+	}
+	return h.Active[len(h.Active)-1]
+}
+
+// Current is the last open configuration, or the zero Config.
+func (h History) Current() Config {
+	for _, c := range slices.Backward(h.Active) {
+		if c.Open {
+			return c
+		}
+	}
+	return Config{}
+}
+
+// Find returns an active configuration.
+func (h History) Find(id ConfigID) (Config, bool) {
+	for _, c := range h.Active {
+		if c.ConfigID == id {
+			return c, true
+		}
+	}
+	return Config{}, false
+}
+
+// Knows reports whether a configuration is active.
+func (h History) Knows(id ConfigID) bool {
+	_, active := h.Find(id)
+	return active
+}
+
+// Complete reports whether the members of every configuration are known.
+func (h History) Complete() bool {
+	return !slices.ContainsFunc(h.Active, func(c Config) bool { return c.Members == nil })
+}
+
+// Equal reports whether merging would teach neither history anything.
+func (h History) Equal(other History) bool {
+	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) &&
+		slices.EqualFunc(h.Active, other.Active, func(a, b Config) bool {
+			return a.ConfigID == b.ConfigID && a.Open == b.Open && a.HandedOff == b.HandedOff && a.Inherited == b.Inherited
+		})
+}
+
+// Valid reports whether an honest node could have the history: members only ever hand off to a newer open
+// configuration, so the current one is untouched. Merging keeps that so.
+func (h History) Valid() bool {
+	current := h.Current()
+	if !current.Open {
+		return h.Equal(History{})
+	}
+	left := func(c Config) bool { return c.HandedOff|c.Inherited != 0 && c.Compare(current.ConfigID) >= 0 }
+	return !slices.ContainsFunc(h.Active, left) &&
+		!slices.ContainsFunc(h.Retired, func(id ConfigID) bool { return id.Compare(current.ConfigID) >= 0 })
+}
+
+// Merge returns all that either history knows.
+func (h History) Merge(other History) History {
+	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired)}
+	all := slices.Concat(h.Active, other.Active)
+	slices.SortStableFunc(all, func(a, b Config) int { return a.Compare(b.ConfigID) })
+	for _, c := range all {
+		last := len(merged.Active) - 1
+		if last < 0 || merged.Active[last].ConfigID != c.ConfigID {
+			merged.Active = append(merged.Active, c)
+			continue
+		}
+		m := &merged.Active[last]
+		m.Open, m.HandedOff, m.Inherited = m.Open || c.Open, m.HandedOff|c.HandedOff, m.Inherited|c.Inherited
+		if m.Members == nil {
+			m.Members, m.AsOf = c.Members, c.AsOf
+		}
+	}
+	return merged.tidy()
+}
+
+// tidy retires what can be retired and raises the floor. The history must not share its lists.
+func (h History) tidy() History {
+	h.Active = slices.DeleteFunc(h.Active, func(c Config) bool {
+		if c.retired() {
+			h.Retired = append(h.Retired, c.ConfigID)
+		}
+		return c.Epoch < h.Floor || slices.Contains(h.Retired, c.ConfigID)
+	})
+	if !h.Empty() {
+		h.Floor = h.Active[0].Epoch
+	}
+	h.Retired = slices.DeleteFunc(h.Retired, func(id ConfigID) bool { return id.Epoch < h.Floor })
+	slices.SortFunc(h.Retired, ConfigID.Compare)
+	h.Retired = slices.Compact(h.Retired)
+	h.Retired = h.Retired[max(0, len(h.Retired)-maxRetired):]
+	return h
+}
+
+// With adds a configuration, or news of one.
+func (h History) With(c Config) History { return h.Merge(History{Active: []Config{c}}) }
+
+// superseded applies a change to each configuration that is older than the current one.
+func (h History) superseded(change func(*Config)) History {
+	current := h.Current().ConfigID
+	for _, c := range h.Active {
+		if changed := c; c.Compare(current) < 0 {
+			if change(&changed); changed.HandedOff != c.HandedOff || changed.Inherited != c.Inherited {
+				h = h.With(changed)
+			}
+		}
+	}
+	return h
+}
+
+// WriteOff hands off in the name of the machines that the operator has given up. Whatever only they knew is lost.
+func (h History) WriteOff(gone WriteOffs) History {
+	return h.superseded(func(c *Config) { c.HandedOff |= gone.among(*c) })
+}
+
+// Pending returns the members that have yet to hand off some configuration, the newest one's first.
+func (h History) Pending() (members []Member) {
+	for _, c := range slices.Backward(h.Active) {
+		for _, m := range c.Pending() {
+			if !slices.Contains(members, m) {
+				members = append(members, m)
+			}
+		}
+	}
+	return members
+}
+
+// Awaits reports whether m has yet to hand off some configuration, as a member or as an heir.
+func (h History) Awaits(m Member) bool {
+	return slices.ContainsFunc(h.Active, func(c Config) bool { return c.where(m.actsFor)&c.pending() != 0 })
+}
+
+// Includes reports whether m is a member of some active configuration, or the heir to one.
+func (h History) Includes(m Member) bool {
+	return slices.ContainsFunc(h.Active, func(c Config) bool { return c.Includes(m) })
+}

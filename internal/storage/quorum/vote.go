@@ -1,0 +1,164 @@
+package quorum
+
+import (
+	"slices"
+
+	"driftwood/internal/ring"
+)
+
+// Vote is one node's word on one partition, as it is on that node's disk.
+type Vote struct {
+	Member
+	History History
+	// MinEpoch is above every configuration whose keys the node has forgotten. It has no say in those.
+	MinEpoch uint32
+}
+
+// HandOff returns the voter's history, with every older configuration left that it is a member of.
+func (v Vote) HandOff() History {
+	return v.History.superseded(func(c *Config) {
+		members, _ := v.places(*c)
+		c.HandedOff |= members
+	})
+}
+
+// Inherit is HandOff for the members that the voter is heir to.
+func (v Vote) Inherit() History {
+	return v.History.superseded(func(c *Config) {
+		_, heirs := v.places(*c)
+		c.Inherited |= heirs &^ c.HandedOff
+	})
+}
+
+// places says which member of c the voter is, and which it is heir to.
+func (v Vote) places(c Config) (members, heirs Set) {
+	if c.Epoch < v.MinEpoch {
+		return 0, 0
+	}
+	return c.where(func(m Member) bool { return m == v.Member }), c.where(v.HeirOf)
+}
+
+// Forget reports whether the voter may drop the partition's keys and history, and what its MinEpoch then is.
+// Every configuration that it may have been in must be retired, and of a lower epoch than the current one.
+func (v Vote) Forget() (minEpoch uint32, may bool) {
+	current := v.History.Current().Epoch
+	recent := func(id ConfigID) bool { return id.Epoch >= current }
+	return max(v.MinEpoch, current), !v.History.Includes(v.Member) && !slices.ContainsFunc(v.History.Retired, recent)
+}
+
+// Tally is the votes on one partition, and all that they know between them. Its zero value has none.
+type Tally struct {
+	History History
+	votes   []Vote
+}
+
+// Add counts a vote. One node has one, at however many addresses it runs.
+func (t *Tally) Add(v Vote) {
+	t.History = t.History.Merge(v.History)
+	if !t.Has(v.ID) {
+		t.votes = append(t.votes, v)
+	}
+}
+
+// Has reports whether a node has voted.
+func (t *Tally) Has(id ring.ID) bool {
+	return slices.ContainsFunc(t.votes, func(v Vote) bool { return v.ID == id })
+}
+
+// Len counts the votes.
+func (t *Tally) Len() int { return len(t.votes) }
+
+// count returns the members of c, and the heirs, whose votes pass a test.
+func (t *Tally) count(c Config, test func(Vote) bool) (members, heirs Set) {
+	for _, v := range t.votes {
+		if m, h := v.places(c); m|h != 0 && test(v) {
+			members, heirs = members|m, heirs|h
+		}
+	}
+	return members, heirs
+}
+
+// serves reports whether the voter still takes writes for c. One that had never heard of c could not know,
+// later, that it must keep them.
+func (v Vote) serves(c Config) bool {
+	return v.History.Knows(c.ConfigID) && v.History.Current().Compare(c.ConfigID) <= 0
+}
+
+// Recorded reports whether a key is safe with these voters, each of which synced it before it voted.
+// It is spread unless one campus has all the votes that count, and could have had company.
+func (t *Tally) Recorded() (recorded, spread bool) {
+	for _, c := range t.History.Active {
+		backers, _ := t.count(c, func(v Vote) bool { return v.serves(c) })
+		if backers &^= c.HandedOff; c.Open && len(c.Members) >= MinMembers && backers.len() >= c.Quorum() {
+			recorded = true
+			spread = spread || c.mostOnOneCampus(backers) < backers.len() || c.mostOnOneCampus(c.all()) == len(c.Members)
+		}
+	}
+	return recorded, spread
+}
+
+// RecordedButForOne is Recorded as if any one vote had been lost on the way, which is as safe.
+// So no one forged history can overrule the rest.
+func (t *Tally) RecordedButForOne() bool {
+	for doubted := range t.votes {
+		var others Tally
+		for i, v := range t.votes {
+			if i != doubted {
+				others.Add(v)
+			}
+		}
+		if recorded, _ := others.Recorded(); recorded {
+			return true
+		}
+	}
+	return false
+}
+
+// MayOpen reports whether an older configuration has recorded a proposal. Whoever then reads or retires the
+// older one is bound to hear of it. Machines that are written off agree to anything.
+func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
+	unanimous, enough := true, false
+	for _, c := range t.History.Active {
+		if c.Compare(proposal) >= 0 {
+			break
+		}
+		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) })
+		members = (members | gone.among(c)) & c.pending()
+		heirs &= c.pending() &^ members
+		if backers := members | heirs; c.Open && backers.len() >= c.Quorum() {
+			if backers.len()-c.mostOnOneCampus(heirs) >= c.Quorum() {
+				return true
+			}
+			enough = true
+		}
+		unanimous = unanimous && c.Members != nil && members|heirs == c.pending()
+	}
+	// If every member's heir is here, then nobody is left who could remember more.
+	return enough && unanimous
+}
+
+// Covered reports whether every key that was recorded before the votes were asked for is known to one of
+// the voters. Only then does their not knowing a key mean that it is absent.
+func (t *Tally) Covered() bool {
+	current := t.History.Current()
+	if !current.Open || !t.History.Complete() {
+		return false
+	}
+	// Three voters at least, so that one liar with a history of its own making proves nothing.
+	if members, _ := t.count(current, func(Vote) bool { return true }); members.len() < MinMembers {
+		return false
+	}
+	return len(t.Uncovered()) == 0
+}
+
+// Uncovered returns the configurations that could have recorded a key without any of the voters.
+func (t *Tally) Uncovered() (configs []Config) {
+	for _, c := range t.History.Active {
+		voters, _ := t.count(c, func(Vote) bool { return true })
+		heard := c
+		if heard.HandedOff |= voters; !heard.retired() {
+			configs = append(configs, c)
+		}
+	}
+	return configs
+}

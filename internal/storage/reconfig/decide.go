@@ -1,0 +1,219 @@
+package reconfig
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+const (
+	// A small configuration has no slack, and follows every change of its preference list. A large one is replaced
+	// when this many of its members are dead or this many keepers are new, and for any difference after driftLimit.
+	largeConfig         = 16
+	deadMembers, newcomers = 2, 3
+	driftLimit          = 5 * time.Minute
+	// Within quietPeriod of the last, it takes one more dead, or twice as many new. One death reaches 24 leaders
+	// at once, and each such wave costs a keeper a tenth of a minute's maintenance.
+	quietPeriod = 45 * time.Second
+	// stillFor is about how far apart a view notices deaths of the same instant.
+	stillFor = 3 * time.Second
+	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
+	smallestConfig = 12
+	// fresh is how recently every member of a new configuration must have answered, unless it differs little.
+	fresh = 5 * time.Second
+	// lostFor gives whoever has a partition's history the time to bring it, before it is started afresh.
+	lostFor = 12 * time.Second
+)
+
+// A piece is partitions on which the leader and all its followers each have one vote.
+type piece struct {
+	span  partition.Span
+	votes []quorum.Vote // the leader's first
+}
+
+func (p piece) history() quorum.History { return p.votes[0].History }
+
+// tally counts the votes, as they are or as they would be once every voter had synced a proposal.
+func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
+	t := new(quorum.Tally)
+	for _, v := range p.votes {
+		for _, c := range proposals {
+			v.History = v.History.With(c)
+		}
+		t.Add(v)
+	}
+	return t
+}
+
+func (l *leader) pieces() (pieces []piece) {
+	var starts []partition.ID
+	for _, run := range l.Index.In(l.span) {
+		starts = append(starts, run.First)
+	}
+	for _, f := range l.followers {
+		if f.report != nil {
+			for _, run := range f.report.runs {
+				starts = append(starts, run.First, run.Last+1)
+			}
+		}
+	}
+	for _, span := range partition.Pieces(l.span, starts) {
+		p := piece{span, []quorum.Vote{l.Index.Vote(span.First)}}
+		for _, f := range l.followers {
+			if f.report != nil {
+				if v, covered := f.report.vote(span.First); covered {
+					p.votes = append(p.votes, v)
+				}
+			}
+		}
+		pieces = append(pieces, p)
+	}
+	return pieces
+}
+
+// decide takes the next step for each partition, once every follower has either reported or been found silent:
+// write members off, open a proposal, propose, or start afresh.
+func (l *leader) decide(now peer.Time) {
+	gone := l.writeOffs.gone
+	if len(gone) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
+		l.Index.Amend(l.span, func(h quorum.History) quorum.History { return h.WriteOff(gone) })
+	}
+	pieces := l.pieces()
+	next := l.nextConfig(pieces)
+	var replaceable, lost []piece
+	l.refusing, l.doubting = 0, 0
+	for _, p := range pieces {
+		tally, newest := p.tally(), p.history().Newest()
+		if recorded, _ := tally.Recorded(); !recorded {
+			l.refusing += p.span.Len()
+		}
+		if !tally.Covered() {
+			l.doubting += p.span.Len()
+		}
+		switch {
+		case p.history().Empty():
+			lost = append(lost, p)
+		case !newest.Open && tally.MayOpen(newest.ConfigID, gone):
+			newest.Open = true
+			l.enter(p.span, newest)
+			l.stats.Opened++
+		case newest.Open && p.tally(next).MayOpen(next.ConfigID, gone): // a proposal that cannot open only adds to the doubt
+			replaceable = append(replaceable, p)
+		}
+	}
+	if len(next.Members) < quorum.MinMembers {
+		return
+	}
+	if l.mayRefound(now, lost) && l.reportsFresh(now) {
+		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
+		for _, p := range lost {
+			l.Index.Amend(p.span, func(quorum.History) quorum.History { return quorum.Found(next) })
+			l.stats.Refounded++
+		}
+	} else if l.due(now, replaceable, next) && (differsLittle(replaceable, next) || l.reportsFresh(now)) {
+		l.openedAt, l.outgrownAt = now, 0
+		for _, p := range replaceable { // all of them, so that they become one run
+			l.enter(p.span, next)
+		}
+	}
+}
+
+func (l *leader) enter(span partition.Span, c quorum.Config) {
+	l.Index.Amend(span, func(h quorum.History) quorum.History { return h.With(c) })
+}
+
+// nextConfig is what a proposal would be now: the keepers of the list that have caught up.
+func (l *leader) nextConfig(pieces []piece) quorum.Config {
+	next := quorum.Config{Members: []quorum.Member{l.Index.Member}, AsOf: l.writeOffs.asOf()}
+	for _, f := range l.followers {
+		room := f.listed || len(next.Members) < smallestConfig
+		if f.report != nil && f.report.keeper && room && (!f.report.catchingUp || l.isCurrent(pieces, f.report.member)) {
+			next.Members = append(next.Members, f.report.member)
+		}
+	}
+	for _, p := range pieces {
+		for _, v := range p.votes {
+			next.Epoch = max(next.Epoch, v.History.Newest().Epoch, v.MinEpoch)
+		}
+	}
+	next.Epoch, next.Nonce = next.Epoch+1, l.Rand.Uint32()
+	return next
+}
+
+func (l *leader) isCurrent(pieces []piece, m quorum.Member) bool {
+	return slices.ContainsFunc(pieces, func(p piece) bool { return p.history().Current().Includes(m) })
+}
+
+// due lets large configurations wait while the list is still moving, as it is for some seconds after many
+// have died. Each wave of proposals costs a keeper as much, whatever it changes.
+func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
+	if !slices.ContainsFunc(pieces, func(p piece) bool { return l.outgrown(now, p.history().Newest(), next) }) {
+		l.outgrownAt = 0
+		return false
+	}
+	l.outgrownAt = cmp.Or(l.outgrownAt, now)
+	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
+	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
+}
+
+// outgrown reports whether a configuration should make way for the next.
+func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
+	dead, added := 0, 0
+	for _, m := range c.Members {
+		f := find(l.followers, m.ID)
+		if m != l.Index.Member && (f == nil || f.report == nil || f.report.member != m) {
+			dead++
+		} else if f != nil && !f.report.keeper && !f.listed {
+			return true // it has resigned, and may be waiting to be switched off
+		}
+	}
+	for _, m := range next.Members {
+		if !slices.Contains(c.Members, m) {
+			added++
+		}
+	}
+	switch since := now - l.openedAt; {
+	case len(c.Members) < largeConfig || since > driftLimit:
+		return dead+added > 0
+	case l.Role.Stable && dead > 0: // lab machines seldom die, and after a power cut each that is missing counts
+		return true
+	case since < quietPeriod:
+		return dead > deadMembers || added >= 2*newcomers
+	}
+	return dead >= deadMembers || added >= newcomers
+}
+
+// differsLittle reports whether a proposal made on old reports is harmless: whatever leaves it in doubt
+// would nearly have left the present configurations so.
+func differsLittle(pieces []piece, next quorum.Config) bool {
+	const least = 19 // of 24
+	return !slices.ContainsFunc(pieces, func(p piece) bool {
+		left := func(m quorum.Member) bool { return !slices.Contains(next.Members, m) }
+		return len(slices.DeleteFunc(slices.Clone(p.history().Newest().Members), left)) < least
+	})
+}
+
+// reportsFresh asks again those who answered too long ago. A node that has just been cut off would
+// otherwise propose a configuration on the word of nodes that it can no longer reach.
+func (l *leader) reportsFresh(now peer.Time) bool {
+	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && now-f.heardAt > fresh }) {
+		l.freshFrom = now
+		return false
+	}
+	return true
+}
+
+// mayRefound reports whether partitions that nobody has a history of may start afresh: the operator has just
+// written off machines around here, and every lab machine that this node has seen go is among them.
+func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
+	if len(lost) == 0 {
+		l.lostAt = 0
+		return false
+	}
+	l.lostAt = cmp.Or(l.lostAt, now)
+	return now < l.writeOffs.refoundUntil && now-l.lostAt >= lostFor && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
+}

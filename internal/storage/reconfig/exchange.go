@@ -1,0 +1,144 @@
+// Package reconfig runs the quorum rule: it keeps each partition's configuration close to its preference list,
+// and its members' histories merged.
+//
+// There is one kind of exchange: two nodes swap reports, and each takes over the other's records and then its
+// history. The first keeper of a preference list is its leader, and starts most of them (leader.go); it also
+// proposes and opens configurations (decide.go). Any other node reports when its leader might not think
+// to ask (member.go). Leadership is only a habit: two leaders do no harm.
+package reconfig
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/antientropy"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/storage/wal"
+)
+
+// Parts is what reconfiguration works with.
+type Parts struct {
+	*env.Env
+	Log       *wal.Log
+	Index     *keyindex.Index
+	Puller    *antientropy.Puller
+	Role      *role.Role
+	Directory *directory.Directory
+}
+
+// exchanger is both sides of an exchange.
+type exchanger struct {
+	Parts
+	// merged is told of each report that came unasked, once it is merged.
+	merged func(now peer.Time, from peer.Contact, theirs *report)
+}
+
+// replyWithin is how long a reply waits for the pull. After that it says "catching up".
+const replyWithin = 900 * time.Millisecond
+
+// compose reads this node's state on a span.
+func (x *exchanger) compose(span partition.Span, known quorum.Known) report {
+	m := report{member: x.Index.Member, serial: x.Index.Serial, keeper: x.Role.Current().Keeper, known: known}
+	m.runs = x.Index.In(span)
+	m.runs = m.runs[:min(len(m.runs), maxRuns)]
+	for len(m.runs) > 1 && rpc.Size(m) > rpc.MaxBody/2 {
+		m.runs = m.runs[:len(m.runs)/2]
+	}
+	m.span = partition.Span{First: span.First, Last: m.runs[len(m.runs)-1].Last}
+	m.digest = x.Index.Digest(m.span.Arc())
+	return m
+}
+
+func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*report, bool) {
+	m, ok := readReport(body, from, configsOf(x.Index.In(partition.Everything)))
+	return &m, ok && from.MayStore && x.Believable(now, m.epoch())
+}
+
+// exchange sends a report, and calls done once the one that comes back is merged, or with nil.
+func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+	x.Log.Durably(now, func(now peer.Time, synced bool) {
+		if !synced {
+			done(now, nil)
+			return
+		}
+		rpc.Call(x.Calls, now, to, rpc.Report, mine, rpc.Promptly, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
+			x.Budget.Spend(now, budget.Reports, reply.Cost)
+			theirs, ok := x.read(now, reply.From, body)
+			switch {
+			case !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last:
+				done(now, nil)
+			case theirs.catchingUp && !x.hasNews(theirs): // comparing records in mid-pull would only find what it lacks
+				done(now, theirs)
+			default:
+				x.merge(now, to, theirs, mine.asLeader, func(now peer.Time, ok bool) {
+					if !ok {
+						theirs = nil
+					}
+					done(now, theirs)
+				})
+			}
+		})
+	})
+}
+
+func (x *exchanger) hasNews(theirs *report) bool {
+	return slices.ContainsFunc(theirs.runs, func(run partition.Run[keyindex.State]) bool {
+		return slices.ContainsFunc(x.Index.In(run.Span), func(mine partition.Run[keyindex.State]) bool {
+			return !mine.Value.History.Merge(run.Value.History).Equal(mine.Value.History)
+		})
+	})
+}
+
+// merge takes over a node's records, and only then its history: every 404 rests on that order.
+func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urgent bool, done func(peer.Time, bool)) {
+	serial := x.Index.Serial
+	x.Puller.Pull(now, theirs.source(from), urgent, func(now peer.Time, ok bool) {
+		if ok = ok && serial == x.Index.Serial; ok { // else it has forgotten some of them meanwhile
+			for _, run := range theirs.runs {
+				x.Index.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) })
+			}
+		}
+		done(now, ok)
+	})
+}
+
+func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
+	theirs, ok := x.read(now, from, body)
+	if !ok {
+		return
+	}
+	answered := false
+	answer := func(now peer.Time, catchingUp bool) {
+		mine := x.compose(theirs.span, configsOf(theirs.runs))
+		mine.catchingUp, answered = catchingUp, true
+		x.Log.Durably(now, func(now peer.Time, synced bool) {
+			if synced {
+				respond(now, mine)
+			}
+		})
+	}
+	if x.Puller.Pulling(from.Contact, theirs.span) {
+		answer(now, true)
+		return
+	}
+	x.Alarms.SetUnless(now+replyWithin, func() bool { return answered }, func(now peer.Time) { answer(now, true) })
+	x.merge(now, from.Contact, theirs, !theirs.asLeader, func(now peer.Time, ok bool) {
+		if ok {
+			x.merged(now, from.Contact, theirs)
+		}
+		switch {
+		case !answered:
+			answer(now, !ok)
+		case ok && theirs.asLeader: // it has stopped waiting
+			x.exchange(now, from.Contact, x.compose(theirs.span, configsOf(theirs.runs)), func(peer.Time, *report) {})
+		}
+	})
+}

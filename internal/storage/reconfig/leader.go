@@ -1,0 +1,233 @@
+package reconfig
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// A leader looks after the partitions whose first keeper this node is. It keeps each follower's last report,
+// since a vote stays true once it is given, and calls only those that have something to learn.
+type leader struct {
+	*Reconfigurer
+	span      partition.Span
+	list      []peer.Info // the preference list
+	followers []*follower // the list in order, then the members outside it
+
+	startAt, reviewAt peer.Time
+	revision          uint64 // of the index, when it last reviewed
+
+	openedAt   peer.Time // when it last proposed
+	movedAt    peer.Time // when the list last changed
+	outgrownAt peer.Time // since when a new configuration has been due, or zero
+	freshFrom  peer.Time // reports from before then must be given again
+	lostAt     peer.Time // since when some partition has had no history at all, or zero
+
+	refusing, doubting int // partitions
+}
+
+// A follower is a node that the leader exchanges reports with.
+type follower struct {
+	peer.Contact
+	listed   bool    // on the preference list
+	report   *report // its last, merged; nil if it has given none since it was last silent
+	heardAt  peer.Time
+	calling  bool
+	silent   bool
+	tries    int // since it last agreed
+	notUntil peer.Time
+}
+
+const (
+	// settling lets a new leader's view fill before it acts on it.
+	settling = 400 * time.Millisecond
+	// refresh is how often keepers that agree compare their records anyway.
+	refresh = time.Minute
+	// A review is due on any news, and otherwise this often.
+	reviewGap = 2 * time.Second
+	// searchGap, times their number, paces the search for members that have gone. They report by themselves if they return.
+	searchGap, firstSearchGap = 5 * time.Second, 16 * time.Second
+)
+
+func (l *leader) work(now peer.Time) {
+	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
+		return
+	}
+	l.reviewAt = now + reviewGap
+	l.enrol()
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && (f.report == nil || f.calling) }) {
+		l.decide(now)
+	}
+	l.revision = l.Index.Revision
+	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
+	// Doubt does not wait, since it may take many rounds to end. Each follower's own back-off still paces those.
+	if l.doubting > 0 || l.Budget.Allows(now, budget.Reports) {
+		l.holdRound(now)
+	}
+}
+
+// enrol brings the followers in line with the preference list and the history.
+func (l *leader) enrol() {
+	old := l.followers
+	l.followers = nil
+	add := func(contact peer.Contact, listed bool) {
+		if contact.ID == l.Self.ID || find(l.followers, contact.ID) != nil {
+			return
+		}
+		f := find(old, contact.ID)
+		switch {
+		case f == nil || listed && (!f.listed || f.Addr != contact.Addr):
+			f = &follower{Contact: contact} // what was known of it is out of date
+		case f.listed && !listed && !f.silent: // it has died, or has only been pushed out: a call is cheaper than a search
+			f = &follower{Contact: f.Contact}
+		}
+		f.listed = listed
+		l.followers = append(l.followers, f)
+	}
+	for _, k := range l.list {
+		add(k.Contact, true)
+	}
+	for _, run := range l.Index.In(l.span) {
+		for _, m := range run.Value.History.Pending() {
+			add(peer.Contact{ID: m.ID}, false)
+		}
+	}
+}
+
+func find(followers []*follower, id ring.ID) *follower {
+	if i := slices.IndexFunc(followers, func(f *follower) bool { return f.ID == id }); i >= 0 {
+		return followers[i]
+	}
+	return nil
+}
+
+// holdRound calls every follower that has something to learn, or has not been heard for too long.
+func (l *leader) holdRound(now peer.Time) {
+	mine := l.Index.In(l.span)
+	for _, f := range l.followers {
+		switch wanted := f.heardAt < l.freshFrom && !f.silent; {
+		case f.calling, !wanted && now-f.heardAt < refresh && f.agrees(mine):
+		case now < f.notUntil && !wanted:
+			l.reviewAt = min(l.reviewAt, f.notUntil)
+		default:
+			l.contact(now, f)
+		}
+	}
+}
+
+// agrees reports whether a leader with these histories has nothing pressing to tell the follower, or to hear from it.
+func (f *follower) agrees(histories []partition.Run[keyindex.State]) bool {
+	if f.report == nil || f.report.catchingUp {
+		return false
+	}
+	for _, theirs := range f.report.runs {
+		for _, mine := range histories {
+			if mine.Overlaps(theirs.Span) && isNews(mine.Value.History, theirs.Value.History, f.report.member) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isNews leaves out that a configuration is retired, if its members' own hand-offs say as much to anybody who asks
+// them all. Where several members have gone on their way, the others must be told, or the news could go with them.
+func isNews(mine, theirs quorum.History, them quorum.Member) bool {
+	current := mine.Current()
+	for _, c := range mine.Active {
+		if known, has := theirs.Find(c.ConfigID); !has || known.Open != c.Open {
+			return true
+		}
+		if c.Compare(current.ConfigID) < 0 && (quorum.History{Active: []quorum.Config{c}}).Awaits(them) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(theirs.Active, func(c quorum.Config) bool {
+		departed := slices.DeleteFunc(c.Pending(), func(m quorum.Member) bool { return slices.Contains(current.Members, m) })
+		return !mine.Knows(c.ConfigID) && (!slices.Contains(c.Members, them) || len(departed) >= c.Quorum()/2)
+	})
+}
+
+// contact exchanges reports with a follower, and first looks for it if its address is in doubt.
+func (l *leader) contact(now peer.Time, f *follower) {
+	f.calling = true
+	if f.listed || f.Addr.IsValid() && !f.silent {
+		l.call(now, f)
+		return
+	}
+	l.Budget.Spend(now, budget.Reports, budget.LookupBytes)
+	l.Calls.CountAsMaintenance(budget.LookupBytes)
+	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
+		if !found {
+			l.heard(now, f, nil)
+			return
+		}
+		f.Contact = at
+		l.call(now, f)
+	})
+}
+
+// call leaves out the members that the follower is thought to know. If that is a wrong guess, its reply shows it.
+func (l *leader) call(now peer.Time, f *follower) {
+	known := configsOf(l.Index.In(l.span))
+	if f.report != nil {
+		known = configsOf(f.report.runs)
+	}
+	for id, c := range known {
+		if c.Members == nil || f.report == nil && !slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return m.ID == f.ID }) {
+			delete(known, id)
+		}
+	}
+	mine := l.compose(l.span, known)
+	mine.asLeader = true
+	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
+}
+
+// heard ends a contact, with a report or with none.
+func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
+	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
+	if f.agrees(l.Index.In(l.span)) {
+		f.tries = 0
+	}
+	const step = 250 * time.Millisecond
+	f.notUntil = now + min(step<<min(f.tries, 8)-step, refresh)
+	switch {
+	case f.silent && f.listed:
+		f.notUntil += reviewGap
+		l.Overlay.Doubt(now, f.ID)
+	case f.silent:
+		f.notUntil = now + min(firstSearchGap<<min(2*f.tries, 8), max(refresh, searchGap*time.Duration(len(l.followers)-len(l.list))))
+	}
+	f.tries++
+}
+
+// heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
+func (l *leader) heardUnasked(from peer.Contact, theirs *report) {
+	f := find(l.followers, from.ID)
+	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) {
+		*f = follower{Contact: from, listed: f.listed}
+		l.reviewAt = 0
+	}
+}
+
+// absentees are the members that the leader waits for in vain, where that causes doubt.
+func (l *leader) absentees() (ids []ring.ID) {
+	if l.doubting == 0 {
+		return nil
+	}
+	for _, run := range l.Index.In(l.span) {
+		for _, m := range run.Value.History.Pending() {
+			f := find(l.followers, m.ID)
+			if f != nil && (f.silent || f.report != nil && f.report.member.Disk != m.Disk) || m.ID == l.Self.ID && m.Disk != l.Index.Member.Disk {
+				ids = append(ids, m.ID)
+			}
+		}
+	}
+	return ids
+}

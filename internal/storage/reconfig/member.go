@@ -1,0 +1,201 @@
+package reconfig
+
+import (
+	"cmp"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/rpc"
+)
+
+// member makes sure that a partition's leader hears of this node when it might not think to ask: the node
+// has restarted, or the preference list has moved on while it is still in a configuration.
+type member struct {
+	*exchanger
+	spoken    partition.Map[spoken]
+	readyAt   peer.Time // when this run first worked
+	movedAt   peer.Time // when its ranges last changed
+	lookAt    peer.Time
+	locating  bool
+	reporting int
+
+	inheriting bool
+	kept       partition.Map[kept] // since forgetAt was set
+	forgetAt   peer.Time
+}
+
+// spoken is when this node last spoke with a partition's leader, and how soon it would again.
+type spoken struct {
+	at  peer.Time
+	gap time.Duration
+}
+
+func (s spoken) Equal(other spoken) bool { return s == other }
+
+// kept says that a partition's preference list has had this node.
+type kept bool
+
+func (k kept) Equal(other kept) bool { return k == other }
+
+const (
+	// The gap doubles with each report. It starts short, because a list that has just moved may have nobody
+	// with a history, and stays short while puts wait for this node.
+	firstReportGap, urgentReportGap = 2 * time.Second, 8 * time.Second
+	// neglect is when a keeper stops waiting for its leader's refresh.
+	neglect      = refresh * 5 / 2
+	maxReporting = 8
+	// A restarted node greets so many members, and gives them this long to show that its disk is an old copy,
+	// before it hands off as an heir.
+	greeted, witnessPeriod = 16, 2 * time.Second
+	// forgetAfter outlasts a night, in which preference lists reach twice as far.
+	forgetAfter = 24 * time.Hour
+)
+
+func (m *member) follow(now peer.Time) {
+	m.movedAt, m.lookAt = now, 0
+	for _, own := range m.Role.Ranges() {
+		m.kept.Set(own.Span, true)
+	}
+}
+
+func (m *member) heardFromLeader(now peer.Time, span partition.Span) {
+	if m.Role.Ranges().At(span.First) != nil {
+		m.spoken.Set(span, spoken{now, firstReportGap})
+	} else {
+		m.spoke(now, span)
+	}
+}
+
+func (m *member) spoke(now peer.Time, span partition.Span) {
+	m.spoken.Set(span, spoken{now, min(max(2*m.spoken.At(span.First).gap, firstReportGap), refresh)})
+}
+
+func (m *member) work(now peer.Time) {
+	if m.readyAt == 0 {
+		m.greet(now)
+	}
+	m.readyAt, m.forgetAt = cmp.Or(m.readyAt, now), cmp.Or(m.forgetAt, now+forgetAfter)
+	if !m.inheriting && now >= m.readyAt+witnessPeriod {
+		m.inheriting = true
+		m.Index.Inherit()
+	}
+	if now >= m.forgetAt {
+		m.forget(now)
+	}
+	m.report(now)
+}
+
+// greet draws replies, and with them whatever stamps of its former run those members have.
+func (m *member) greet(now peer.Time) {
+	if m.Index.Stamp() == nil {
+		return
+	}
+	asked := map[peer.Contact]bool{}
+	for range greeted {
+		if to, ok := m.Overlay.RandomMember(); ok && !asked[to.Contact] {
+			asked[to.Contact] = true
+			rpc.Call(m.Calls, now, to.Contact, rpc.Greet, rpc.Raw{}, rpc.Promptly, func(peer.Time, rpc.Raw, rpc.Reply) {})
+		}
+	}
+}
+
+// forget drops the partitions that this node has not kept for a day, or it would in time have the records of
+// every arc that it ever stood near.
+func (m *member) forget(now peer.Time) {
+	for _, run := range m.kept.In(partition.Everything) {
+		if !run.Value {
+			m.Index.Forget(run.Span)
+		}
+	}
+	m.kept, m.forgetAt = partition.Map[kept]{}, now+forgetAfter
+	m.follow(now)
+}
+
+func (m *member) report(now peer.Time) {
+	if m.locating || m.reporting >= maxReporting || now < m.lookAt {
+		return
+	}
+	first, due := m.next(now)
+	if !due || !m.Budget.Allows(now, budget.Reports) && !m.awaited(m.Index.Vote(first).History) {
+		m.lookAt = now + firstReportGap/2
+		return
+	}
+	m.locating = true
+	m.Directory.Locate(now, first, func(now peer.Time, found directory.Located) {
+		m.locating = false
+		if !found.FirstHand {
+			m.Budget.Spend(now, budget.Reports, budget.LookupBytes)
+			m.Calls.CountAsMaintenance(budget.LookupBytes)
+		}
+		if len(found.Keepers) == 0 {
+			m.lookAt = now + firstReportGap
+			return
+		}
+		leader := found.Keepers[0]
+		mine := m.compose(partition.LedFrom(first, leader.ID), nil)
+		m.spoke(now, mine.span)
+		if leader.ID != m.Self.ID {
+			m.reporting++
+			m.exchange(now, leader.Contact, mine, func(now peer.Time, _ *report) {
+				m.reporting--
+				m.Alarms.Set(now, m.report)
+			})
+		}
+		m.Alarms.Set(now, m.report)
+	})
+}
+
+// awaited reports whether puts may be waiting for this node: it is an heir in the current configuration,
+// or one of a network's first few members, of whom the partition's keepers may have no other way to learn.
+func (m *member) awaited(h quorum.History) bool {
+	const few = 5
+	current, self := h.Current(), m.Index.Member
+	for _, other := range current.Members {
+		if self.HeirOf(other) || self == other && len(current.Members) < few {
+			return true
+		}
+	}
+	return false
+}
+
+// next finds the partition that has waited longest for a report from this node.
+func (m *member) next(now peer.Time) (first partition.ID, due bool) {
+	var starts []partition.ID
+	for _, run := range m.Index.In(partition.Everything) {
+		starts = append(starts, run.First)
+	}
+	for _, run := range m.spoken.In(partition.Everything) {
+		starts = append(starts, run.First)
+	}
+	for _, own := range m.Role.Ranges() {
+		starts = append(starts, own.First, own.Last+1)
+	}
+	earliest := now
+	for _, span := range partition.Pieces(partition.Everything, starts) {
+		if at := m.reportTime(span.First); at <= earliest && (!due || at < earliest) {
+			first, earliest, due = span.First, at, true
+		}
+	}
+	return first, due
+}
+
+func (m *member) reportTime(p partition.ID) peer.Time {
+	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
+	switch listed := m.Role.Ranges().At(p) != nil; {
+	case m.awaited(h):
+		return last.at + min(last.gap, urgentReportGap)
+	case listed && last.gap == 0: // a newcomer: the leader is about to call
+		return m.movedAt + firstReportGap
+	case listed:
+		return last.at + neglect
+	case m.Role.Draining && h.Includes(self):
+		return last.at + min(last.gap, urgentReportGap)
+	case h.Awaits(self):
+		return last.at + last.gap
+	}
+	return peer.Never
+}

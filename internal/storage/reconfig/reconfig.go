@@ -1,0 +1,143 @@
+package reconfig
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/rpc"
+)
+
+// Reconfigurer is one node's part: as the leader of some partitions, and as a member of others.
+type Reconfigurer struct {
+	exchanger
+	leaders   []*leader
+	member    member
+	writeOffs writeOffs
+	resets    int // of the index, that it has seen
+	stats     Stats
+}
+
+// Stats is a snapshot for status pages and metrics.
+type Stats struct {
+	// Partitions are those that this node leads. Some of them may refuse puts, or withhold not-found.
+	Partitions, RefusingPuts, InDoubt int
+	// Opened and Refounded count configurations: those that this node opened, and those that it started afresh.
+	Opened, Refounded int64
+}
+
+// New begins to serve.
+func New(parts Parts) *Reconfigurer {
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts}}
+	r.merged, r.member.exchanger = r.heardUnasked, &r.exchanger
+	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
+	rpc.Handle(r.Calls, rpc.Report, r.serve)
+	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
+	return r
+}
+
+// Follow takes up a change of the role or of the view.
+func (r *Reconfigurer) Follow(now peer.Time) {
+	r.writeOffs.note(r.Overlay.Keepers())
+	r.member.follow(now)
+	old := r.leaders
+	r.leaders = nil
+	for _, own := range r.Role.Ranges() {
+		if own.Keepers[0].ID != r.Self.ID {
+			continue
+		}
+		l := &leader{Reconfigurer: r, startAt: now + settling, openedAt: now}
+		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == own.Last && l.span.First <= own.First }); i >= 0 {
+			l = old[i] // its votes cover what is left of its partitions
+		}
+		if !slices.EqualFunc(l.list, own.Keepers, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
+			l.movedAt = now
+		}
+		l.span, l.list, l.reviewAt = own.Span, own.Keepers, 0
+		r.leaders = append(r.leaders, l)
+	}
+}
+
+// Beat compares what is with what should be.
+func (r *Reconfigurer) Beat(now peer.Time) {
+	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
+		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
+		r.Follow(now)
+	}
+	for _, l := range r.leaders {
+		l.work(now)
+	}
+	r.member.work(now)
+}
+
+func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
+	if theirs.asLeader {
+		r.member.heardFromLeader(now, theirs.span)
+		return
+	}
+	for _, l := range r.leaders {
+		if l.span.Overlaps(theirs.span) {
+			l.heardUnasked(from, theirs)
+		}
+	}
+}
+
+// Released reports whether no configuration that is still active has this node, so that it will not be missed.
+func (r *Reconfigurer) Released() bool {
+	for _, run := range r.Index.In(partition.Everything) {
+		if run.Value.History.Includes(r.Index.Member) {
+			return false
+		}
+	}
+	return true
+}
+
+// WriteOff takes the operator's word that a machine will not come back. If that is wrong, a blob that only
+// such machines know of is reported as not found until they do.
+func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
+	if id == r.Self.ID {
+		r.Index.WrittenOff(issued.UnixMilli())
+	}
+	r.writeOffs.add(now, r.Env, id, issued)
+	for _, l := range r.leaders {
+		l.reviewAt = 0
+	}
+}
+
+// Missing lists the machines that a write-off would name: the lab machines that have left this node's view,
+// and the members that its partitions wait for and that are gone, or have another disk.
+func (r *Reconfigurer) Missing() []ring.ID {
+	view := r.Overlay.Keepers()
+	missing := r.writeOffs.vanished(view)
+	for _, run := range r.Index.In(partition.Everything) {
+		h := run.Value.History
+		for _, c := range h.Active {
+			for _, m := range c.Pending() {
+				_, inView := r.Directory.InView(m.ID)
+				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && now.Disk != m.Disk })
+				if r.writeOffs.gone[m.ID] <= c.AsOf && (emptied || m.ID != r.Self.ID && !inView && view.Arc.Contains(m.ID)) {
+					missing = append(missing, m.ID)
+				}
+			}
+		}
+	}
+	for _, l := range r.leaders {
+		missing = append(missing, l.absentees()...)
+	}
+	slices.Sort(missing)
+	return slices.Compact(missing)
+}
+
+// Stats takes a snapshot.
+func (r *Reconfigurer) Stats() Stats {
+	s := r.stats
+	for _, l := range r.leaders {
+		s.Partitions += l.span.Len()
+		s.RefusingPuts += l.refusing
+		s.InDoubt += l.doubting
+	}
+	return s
+}

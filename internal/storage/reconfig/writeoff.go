@@ -1,0 +1,68 @@
+package reconfig
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+)
+
+// writeOffs is the operator's word on machines that are gone. Nothing else ends a doubt: time does not.
+type writeOffs struct {
+	gone   quorum.WriteOffs
+	latest time.Time
+	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
+	seen []ring.ID
+	// Until then an order has just given up machines around here, and a history that is lost may be started afresh.
+	refoundUntil peer.Time
+}
+
+const (
+	maxSeen = 1024
+	// orderInForce is long enough for every leader to ask everybody once more.
+	orderInForce = 10 * time.Minute
+)
+
+func (w *writeOffs) add(now peer.Time, e *env.Env, id ring.ID, issued time.Time) {
+	if issued.UnixMilli() <= w.gone[id] {
+		return
+	}
+	if w.gone[id] = issued.UnixMilli(); issued.After(w.latest) {
+		w.latest = issued
+	}
+	view := e.Overlay.Keepers()
+	recent := e.Wall(now).Sub(issued).Abs() < orderInForce
+	if recent && (view.Arc.Contains(id) || len(view.List) == 0) || slices.Contains(w.vanished(view), id) {
+		w.refoundUntil = now + orderInForce
+	}
+	if !placement.Includes(view.List, id) {
+		w.seen = slices.DeleteFunc(w.seen, func(other ring.ID) bool { return other == id })
+	}
+}
+
+// asOf is the date for a new configuration.
+func (w *writeOffs) asOf() int64 { return max(0, w.latest.UnixMilli()) }
+
+// epoch is where a history starts afresh: the order's date, which is above any that the lost one can have reached.
+func (w *writeOffs) epoch() uint32 {
+	const since = 1_735_689_600 // 2025, which keeps epochs believable to any clock for thirty years
+	return uint32(max(0, w.latest.Unix()-since))
+}
+
+func (w *writeOffs) note(view peer.Keepers) {
+	for _, k := range view.List {
+		if k.Stable && !slices.Contains(w.seen, k.ID) {
+			w.seen = append(w.seen[max(0, len(w.seen)+1-maxSeen):], k.ID)
+		}
+	}
+}
+
+func (w *writeOffs) vanished(view peer.Keepers) []ring.ID {
+	return slices.DeleteFunc(slices.Clone(w.seen), func(id ring.ID) bool {
+		return len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
+	})
+}

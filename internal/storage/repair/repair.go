@@ -1,0 +1,230 @@
+// Package repair keeps every blob at the copies that package placement asks for. It starts from the machines
+// that have them: one holder of each blob acts, the riskiest blobs first, and waits for no index and no budget.
+//
+// A sweep compares what is with what should be, so no lost message or odd order of events can leave work undone.
+// What it finds is done in job.go, and copies are given up in shed.go.
+package repair
+
+import (
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/antientropy"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/intake"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/rpc"
+)
+
+// Parts is what repair works with.
+type Parts struct {
+	*env.Env
+	Inventory *inventory.Inventory
+	Partners  *partners.Table
+	Intake    *intake.Intake
+	Index     *keyindex.Index
+	Relay     *antientropy.Relay
+	Role      *role.Role
+	Directory *directory.Directory
+}
+
+// Stats is a snapshot for status pages and metrics.
+type Stats struct {
+	// AtRisk and Short are this node's blobs that need a copy now, and in time, as of the last sweep.
+	AtRisk, Short int
+	Deleted       int64
+}
+
+// Repairer is one node's.
+type Repairer struct {
+	Parts
+	stats  Stats
+	choice placement.Choice // among the keepers in view
+
+	queues  [priorities]keyset.Table[keyset.None]
+	working map[blob.Key]bool
+
+	startAt   peer.Time
+	changedAt peer.Time // when a partner's state last did
+	sweep     *sweep    // nil between sweeps
+	sweepAt   peer.Time
+	retryGap  time.Duration
+	scrubber  scrubber
+}
+
+// priority is a blob's place in line. The greater comes first.
+type priority uint8
+
+const (
+	nothing priority = iota
+	// standingIn is for another holder to do. This one does it if that has had its time.
+	standingIn
+	// relocating only brings the key's record up to date.
+	relocating
+	shedding
+	routine
+	urgent
+	critical
+
+	priorities
+)
+
+type sweep struct {
+	next          blob.Key
+	atRisk, short int
+}
+
+const (
+	// startAfter lets the machines that were switched on together with this one come up.
+	startAfter = 8 * time.Second
+	// sweepStep is the blobs that one beat looks at: a few milliseconds' work, and a full store in two seconds.
+	sweepStep = 16384
+	// A sweep follows every change, and otherwise comes this often.
+	sweepGap = time.Minute
+	// headStart is how long a blob's primary has it to itself.
+	headStart = 20 * time.Second
+	// A job that fails is tried again by a sweep, ever later while none succeeds.
+	firstRetry = 2 * time.Second
+	// maxJobs keeps a fast link full. The keepers that take the copies say when they are busy.
+	maxJobs = 16
+)
+
+// New begins to serve.
+func New(parts Parts) *Repairer {
+	r := &Repairer{Parts: parts, working: map[blob.Key]bool{}}
+	r.Partners.Changed, r.Partners.Review = r.partnersChanged, r.review
+	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
+	return r
+}
+
+// Follow takes up a change of the role or of the view, which may have brought room, or another campus.
+func (r *Repairer) Follow(now peer.Time) {
+	r.choice = placement.ChoiceAmong(r.Overlay.Keepers().List)
+	r.sweepAt = min(r.sweepAt, now+firstRetry)
+}
+
+func (r *Repairer) partnersChanged(now peer.Time) { r.changedAt, r.sweepAt, r.retryGap = now, now, 0 }
+
+// review looks at one blob whose holders have changed. Only a sweep stands in for another holder.
+func (r *Repairer) review(now peer.Time, key blob.Key) {
+	if r.startAt == 0 || r.working[key] {
+		return
+	}
+	if a := r.assess(key); a.priority > relocating {
+		r.queues[a.priority].Put(key, keyset.None{})
+		r.Alarms.Set(now, r.work)
+	}
+}
+
+// Beat goes on with the sweep, the jobs and the scrub.
+func (r *Repairer) Beat(now peer.Time) {
+	if r.startAt == 0 {
+		r.startAt = now
+		if r.Inventory.Len() > 0 {
+			r.startAt += startAfter
+		}
+	}
+	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
+		r.sweep, r.sweepAt = new(sweep), now+sweepGap
+	}
+	if r.sweep != nil {
+		r.advanceSweep()
+	}
+	r.work(now)
+	r.scrubber.beat(now, r.Env, r.Inventory)
+}
+
+func (r *Repairer) advanceSweep() {
+	s := r.sweep
+	keys := r.Inventory.Keys(s.next, sweepStep)
+	for _, key := range keys {
+		a := r.assess(key)
+		if a.priority != nothing && !r.working[key] {
+			r.queues[a.priority].Put(key, keyset.None{})
+		}
+		if a.need.Reason >= placement.Urgent {
+			s.atRisk++
+		} else if a.need.Reason != placement.None {
+			s.short++
+		}
+	}
+	if len(keys) == sweepStep {
+		s.next = keyset.After(keys[sweepStep-1])
+	}
+	if len(keys) < sweepStep || s.next == (blob.Key{}) {
+		r.sweep, r.stats.AtRisk, r.stats.Short = nil, s.atRisk, s.short
+	}
+}
+
+// An assessment is a blob as one of its holders sees it.
+type assessment struct {
+	copies   []placement.Copy // this node's first
+	need     placement.Need
+	priority priority
+}
+
+func (r *Repairer) assess(key blob.Key) (a assessment) {
+	self := placement.Copy{Info: r.Overlay.Self(), State: placement.Live}
+	if self.Role = r.Role.Current(); !self.Keeper && !self.Stable {
+		self.State = placement.Leaving
+	}
+	var sure bool
+	a.copies, sure = r.Partners.Others(key, append(make([]placement.Copy, 0, placement.Copies+1), self))
+	if !sure || r.Intake.Putting(key) || !r.Inventory.Has(key) {
+		return a
+	}
+	a.need = placement.NeedOf(a.copies, r.choice)
+	primary := placement.Primary(key, a.copies) == 0
+	switch reason := a.need.Reason; {
+	case primary && reason == placement.Critical:
+		a.priority = critical
+	case primary && reason == placement.Urgent:
+		a.priority = urgent
+	case primary && reason != placement.None:
+		a.priority = routine
+	case r.wouldShed(a.copies) != placement.None:
+		a.priority = shedding
+	case reason == placement.None && !r.misplaced(key, a.copies):
+	case primary:
+		a.priority = relocating
+	default:
+		a.priority = standingIn
+	}
+	return a
+}
+
+// work starts jobs for as long as there is room, the riskiest blobs first.
+func (r *Repairer) work(now peer.Time) {
+	limit := maxJobs
+	if r.Budget.Congested(now) {
+		limit = 2
+	}
+	for p := critical; p > nothing && now >= r.startAt; p-- {
+		if p == standingIn && now < r.changedAt+headStart {
+			return
+		}
+		if p < urgent {
+			limit = min(limit, maxJobs*3/4) // the rest is kept for what may come
+		}
+		for queue := &r.queues[p]; queue.Len() > 0 && len(r.working) < limit; {
+			key := queue.Keys(blob.Key{}, ring.Whole.Last, 1)[0]
+			queue.Remove(key)
+			if a := r.assess(key); a.priority >= p && !r.working[key] {
+				r.start(now, key)
+			} else if a.priority != nothing && a.priority < p {
+				r.queues[a.priority].Put(key, keyset.None{})
+			}
+		}
+	}
+}
+
+// Stats takes a snapshot.
+func (r *Repairer) Stats() Stats { return r.stats }

@@ -1,0 +1,131 @@
+// Package role decides whether this node is a keeper, with what weight, and of which partitions.
+package role
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/placement"
+)
+
+// Role is this node's place among the keepers, as its view of them has it.
+type Role struct {
+	// What the host says of the machine.
+	Stable   bool
+	Off      placement.Hours // its usual absence
+	Resting  bool            // it resigns for a while, as if it slept
+	Draining bool            // it resigns for good
+
+	env     *env.Env
+	current peer.Role
+	draft   draft
+	version uint64 // of the view that the ranges come from
+	ranges  placement.Ranges
+}
+
+// draft is whether laptops must store, for want of stable machines.
+type draft struct {
+	needed, judged bool
+	scarceFrom     peer.Time // since when the view has said so, or zero
+	stayUntil      peer.Time // it will not resign before
+	stay           time.Duration
+}
+
+const (
+	// A view must be short of stable nodes for a while before it drafts a laptop. The larger the fleet, the
+	// likelier that it is the view which has failed, and the dearer the mistake.
+	leastPatience, patiencePerNode, mostPatience = 3 * time.Second, 20 * time.Millisecond, 5 * time.Minute
+	// A node that is drafted again stays twice as long each time, so a noisy estimate cannot make it flap.
+	firstStay, longestStay = 10 * time.Second, time.Hour
+)
+
+// New returns the role of a node that is no keeper until its first Review.
+func New(e *env.Env) *Role { return &Role{env: e} }
+
+// Volunteer has the founder keep from the start.
+func (r *Role) Volunteer() { r.draft.needed = true }
+
+// Current is what the node gossips.
+func (r *Role) Current() peer.Role { return r.current }
+
+// Ranges are the partitions whose preference lists have this node. The caller must not change them.
+func (r *Role) Ranges() placement.Ranges { return r.ranges }
+
+// Drafted reports whether stable machines are scarce.
+func (r *Role) Drafted() bool { return r.draft.needed }
+
+// Idle reports whether the node is no keeper, and is not about to become one.
+func (r *Role) Idle() bool { return r.draft.judged && !r.current.Keeper && r.draft.scarceFrom == 0 }
+
+// Review follows the view, the store and the disk's health. It reports whether the role or the view has changed.
+func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
+	overlay, d := r.env.Overlay, &r.draft
+	changed = r.version != overlay.KeepersVersion()
+	if overlay.Ready() && (changed || !d.judged || d.scarceFrom != 0 || d.needed && now >= d.stayUntil) {
+		r.judgeScarcity(now)
+	}
+	// A leader that cannot sync can tell nobody of a history, and would keep the next keeper from its post.
+	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
+	next := peer.Role{Keeper: able && healthy && !r.Resting && (r.Stable || d.needed), Stable: able && r.Stable}
+	if next.Keeper {
+		next.Nightly, next.Weight = r.Stable && r.Off != 0, r.weigh(now)
+	}
+	if next != r.current {
+		r.current, changed = next, true
+		overlay.SetRole(now, next)
+	}
+	if changed {
+		if r.version, r.ranges = overlay.KeepersVersion(), nil; next.Keeper {
+			r.ranges = placement.RangesOf(overlay.Keepers(), r.env.Self.ID)
+		}
+	}
+	return changed
+}
+
+// weigh lets a store say at once that it is full, and anything else only now and then.
+func (r *Role) weigh(now peer.Time) uint8 {
+	used, limit := r.env.Bodies.Space()
+	was := r.current.Weight
+	if !r.current.Keeper {
+		return placement.Weight(1, used, limit)
+	}
+	if next := placement.Weight(was, used, limit); next != was && (next == 0 || r.env.Budget.Admit(now, budget.Reweighing, 1)) {
+		return next
+	}
+	return was
+}
+
+func (r *Role) judgeScarcity(now peer.Time) {
+	overlay, d, first := r.env.Overlay, &r.draft, !r.draft.judged
+	d.judged = true
+	switch scarce := placement.StableScarce(overlay.Keepers(), overlay.Population(), r.env.Self.Campus, d.needed); {
+	case !scarce:
+		d.scarceFrom = 0
+		d.needed = d.needed && now < d.stayUntil
+	case d.needed:
+	case first && r.scarcityIsPlain():
+		d.needed = true
+	case d.scarceFrom == 0:
+		d.scarceFrom = now
+	case now-d.scarceFrom >= r.patience():
+		if now-d.stayUntil > longestStay {
+			d.stay = 0
+		}
+		d.stay = min(max(2*d.stay, firstStay), longestStay)
+		d.needed, d.scarceFrom, d.stayUntil = true, 0, now+d.stay
+	}
+}
+
+// scarcityIsPlain reports whether a node that has just started may believe its first view, which may be only
+// a part of the truth: other laptops store already, or the fleet is too small for a mistake to cost much.
+func (r *Role) scarcityIsPlain() bool {
+	keepers := r.env.Overlay.Keepers().List
+	return slices.ContainsFunc(keepers, func(k peer.Info) bool { return !k.Stable }) || len(keepers) > 0 && r.patience() == leastPatience
+}
+
+func (r *Role) patience() time.Duration {
+	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, leastPatience), mostPatience)
+}

@@ -1,0 +1,223 @@
+package rpc
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+)
+
+// pair is a caller and a callee with one clock, 10 ms apart.
+type pair struct {
+	alarms         Alarms
+	caller, callee *Endpoint
+	lose           func() bool
+}
+
+var callerID, calleeID = peer.Identity{Contact: peer.Contact{ID: 1}}, peer.Identity{Contact: peer.Contact{ID: 2}}
+
+func (p *pair) Send(now peer.Time, to peer.Contact, message []byte) int {
+	if len(message) > peer.MaxMessage {
+		panic("message too long")
+	}
+	from, endpoint := callerID, p.callee
+	if to == callerID.Contact {
+		from, endpoint = calleeID, p.caller
+	}
+	if !p.lose() {
+		p.alarms.Set(now+10*time.Millisecond, func(now peer.Time) { endpoint.Receive(now, from, message) })
+	}
+	return len(message)
+}
+
+func newPair(handler Handler) *pair {
+	p := &pair{lose: func() bool { return false }}
+	p.caller, p.callee = NewEndpoint(callerID, p, &p.alarms, 0, handler), NewEndpoint(calleeID, p, &p.alarms, 0, handler)
+	return p
+}
+
+// call runs one call until nothing is left to do.
+func (p *pair) call(t *testing.T, to peer.Identity, request []byte, limit time.Duration) (reply Reply, took time.Duration) {
+	ends := 0
+	p.caller.Call(0, to.Contact, 1, request, limit, func(now peer.Time, r Reply) { reply, took, ends = r, now, ends+1 })
+	for p.alarms.Next() != peer.Never {
+		p.alarms.Ring(p.alarms.Next())
+	}
+	if ends != 1 || len(p.caller.open)+len(p.callee.served.calls)+len(p.callee.served.load)+p.callee.served.total != 0 {
+		t.Fatalf("the call ended %d times, or left something behind", ends)
+	}
+	return reply, took
+}
+
+func TestLongBodiesSurviveLossAndAreHandledOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	request := make([]byte, 20_000)
+	for i := range request {
+		request[i] = byte(random.Int())
+	}
+	handled := 0
+	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, request []byte, respond Respond) {
+		handled++
+		respond(now, request)
+	})
+	sent := 0
+	p.lose = func() bool { sent++; return sent%10 == 0 }
+	if reply, _ := p.call(t, calleeID, request, 5*time.Second); !bytes.Equal(reply.Body, request) || handled != 1 {
+		t.Errorf("got %d bytes, handled %d times", len(reply.Body), handled)
+	}
+}
+
+func TestSlowIsNotSilent(t *testing.T) {
+	var p *pair
+	slow := func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) {
+		p.alarms.Set(now+5*time.Second, func(now peer.Time) { respond(now, []byte("done")) })
+	}
+	p = newPair(slow)
+	if reply, _ := p.call(t, calleeID, nil, 10*time.Second); string(reply.Body) != "done" {
+		t.Error("a peer that was working was given up")
+	}
+	p = newPair(slow)
+	if reply, took := p.call(t, calleeID, nil, 2*time.Second); reply.OK || took > 3*time.Second {
+		t.Errorf("a peer that worked past the limit held the call for %v", took)
+	}
+	p = newPair(slow)
+	p.lose = func() bool { return true }
+	if reply, took := p.call(t, calleeID, nil, 10*time.Second); reply.OK || took > 1500*time.Millisecond {
+		t.Errorf("a silent peer held the call for %v", took)
+	}
+}
+
+func TestCallToSelfNeedsNoNetwork(t *testing.T) {
+	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, request []byte, respond Respond) { respond(now, request) })
+	p.lose = func() bool { return true }
+	if reply, _ := p.call(t, callerID, []byte("me"), time.Second); string(reply.Body) != "me" {
+		t.Errorf("reply %+v", reply)
+	}
+}
+
+func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
+	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+	flooder := peer.Identity{Contact: peer.Contact{ID: 3}}
+	for i := range 10_000 {
+		p.callee.Receive(0, flooder, []byte{frameRequest | 1, 0, 0, byte(i >> 8), byte(i), 0, maxParts})
+	}
+	if p.callee.served.total > maxLoadPerPeer+maxParts {
+		t.Errorf("one peer tied up %d parts", p.callee.served.total)
+	}
+	if reply, _ := p.call(t, calleeID, nil, time.Second); !reply.OK {
+		t.Error("an honest call was refused")
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add([]byte{frameRequest | 1, 0, 0, 0, 1, 0, 2, 9}, []byte{frameReply | 1, 0, 0, 0, 1, 1, 2, 9})
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, request []byte, respond Respond) { respond(now, request) })
+		for _, message := range [][]byte{first, second} {
+			p.alarms.Set(1, func(now peer.Time) {
+				p.callee.Receive(now, callerID, message)
+				p.caller.Receive(now, calleeID, message)
+			})
+		}
+		p.call(t, calleeID, nil, time.Second)
+	})
+}
+
+// A callee that has restarted, or has forgotten the call while the caller slept, answers it afresh.
+func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*pair)
+		sleep     time.Duration
+	}{
+		"restart": {meanwhile: func(p *pair) { p.callee = NewEndpoint(calleeID, p, &p.alarms, 0, p.callee.handler) }},
+		"sleep":   {meanwhile: func(p *pair) { clear(p.callee.served.calls) }, sleep: 2 * linger},
+	} {
+		var answers byte
+		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) {
+			answers++
+			respond(now, bytes.Repeat([]byte{answers}, 2*partSize))
+		})
+		sent := 0
+		p.lose = func() bool { sent++; return sent == 2 } // the first part of the first answer
+		var reply Reply
+		p.caller.Call(0, calleeID.Contact, 1, nil, time.Minute, func(_ peer.Time, r Reply) { reply = r })
+		p.alarms.Ring(10 * time.Millisecond)
+		c.meanwhile(p)
+		for now := c.sleep; p.alarms.Next() != peer.Never; p.alarms.Ring(now) {
+			now = max(now, p.alarms.Next())
+		}
+		if !bytes.Equal(reply.Body, bytes.Repeat([]byte{2}, 2*partSize)) {
+			t.Errorf("%s: the reply is made of the answers %v", name, slices.Compact(reply.Body))
+		}
+	}
+}
+
+func TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers(t *testing.T) {
+	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+	var now peer.Time
+	calls := func(count int) (last time.Duration) {
+		for range count {
+			began, over := now, false
+			p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) { over = true })
+			for !over {
+				now = p.alarms.Next()
+				p.alarms.Ring(now)
+			}
+			last = now - began
+		}
+		return last
+	}
+	p.lose = func() bool { return true }
+	usual := calls(1)
+	if p.caller.Strained(now) {
+		t.Fatal("one dead peer is no overload")
+	}
+	for range 40 {
+		p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) {})
+	}
+	if took := calls(2); !p.caller.Strained(now) || took < 2*usual {
+		t.Errorf("with nobody answering, a call still gives up after %v", took)
+	}
+	p.lose = func() bool { return false }
+	if calls(8); p.caller.Strained(now) {
+		t.Error("it is still strained though peers answer")
+	}
+}
+
+func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost      func(call, datagram int) bool
+		congested bool
+	}{
+		"most peers are cut off": {func(call, _ int) bool { return call%4 != 0 }, false},
+		"it has become slow":     {func(call, datagram int) bool { return call >= 20 && datagram == 1 }, true},
+		"it was always slow":     {func(_, datagram int) bool { return datagram == 1 }, false},
+	} {
+		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+		var now peer.Time
+		for call := range 40 {
+			datagrams, over := 0, false
+			p.lose = func() bool { datagrams++; return c.lost(call, datagrams) }
+			p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) { over = true })
+			for !over {
+				now = p.alarms.Next()
+				p.alarms.Ring(now)
+			}
+		}
+		if p.caller.Congested(now) != c.congested {
+			t.Errorf("%s: congested is %v", name, !c.congested)
+		}
+	}
+}
+
+func TestAnAnsweredCallWakesNobody(t *testing.T) {
+	var own Alarms
+	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+	p.caller = NewEndpoint(callerID, p, &own, 0, nil)
+	if p.call(t, calleeID, nil, time.Second); own.Next() != peer.Never {
+		t.Errorf("the caller is to be woken at %v", own.Next())
+	}
+}

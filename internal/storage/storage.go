@@ -1,0 +1,227 @@
+// Package storage is the storage protocol, without I/O: who holds a blob, how it is put, found and repaired,
+// and when a node may say that it does not exist. This package only joins the parts, each of which owns its
+// state and imports only those below it:
+//
+//	blobs                    a get, a put, a 404
+//	repair      reconfig     keeps the copies; keeps the configurations
+//	intake      antientropy  takes a copy; spreads key records
+//	fetch       partners     moves a body; watches the other holders
+//	inventory   keyindex     this node's copies; its records and histories
+//	role  directory  wal     its place among the keepers; finding others; its log
+//	env  rpc  budget         the host's interfaces; calls; every rate limit
+//	placement  quorum        the two pure rules: where copies go, and when a key is recorded or absent
+//	partition  keyset        ranges of the ring, and sets of keys
+package storage
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/antientropy"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/intake"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/partners"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/reconfig"
+	"driftwood/internal/storage/repair"
+	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/storage/wal"
+)
+
+// Config joins a Node to its surroundings. See env.Env.
+type Config struct {
+	Self    peer.Identity
+	Overlay env.Overlay
+	Sender  peer.Sender
+	Bodies  env.Bodies
+	Journal env.Journal
+	Rand    *rand.Rand
+	Wall    func(peer.Time) time.Time
+	// OutAfter is how long a silent lab machine is waited for. Zero is placement.OutAfter.
+	OutAfter time.Duration
+	// Private keeps the node from being named to other readers of what it has read.
+	Private bool
+}
+
+// Node is one machine's part in storage. It is a peer.Layer. Make it with New, give it what the disk
+// holds with Restore and then Stored, and call Start.
+type Node struct {
+	// Blobs takes clients' requests.
+	Blobs *blobs.Service
+	// Role is told by the host what kind of machine this is.
+	Role *role.Role
+	// Index and Inventory are for the host to read.
+	Index     *keyindex.Index
+	Inventory *inventory.Inventory
+
+	env      *env.Env
+	log      *wal.Log
+	puller   *antientropy.Puller
+	relay    *antientropy.Relay
+	reconfig *reconfig.Reconfigurer
+	partners *partners.Table
+	intake   *intake.Intake
+	repair   *repair.Repairer
+	// relocate says that the keepers of far partitions may have lost the records of this node's copies.
+	relocate bool
+}
+
+// New returns a node with nothing on its disk.
+func New(c Config) *Node {
+	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New()}
+	e.Calls = rpc.NewEndpoint(rpc.Config{Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Overload: &e.Budget.Overload, First: c.Rand.Uint32()})
+	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e)}
+	dir := directory.New(e)
+	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
+	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
+	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir})
+	n.partners = partners.New(partners.Parts{
+		Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir, OutAfter: cmp.Or(c.OutAfter, placement.OutAfter),
+	})
+	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir, Private: c.Private})
+	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role})
+	n.repair = repair.New(repair.Parts{
+		Env: e, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
+	})
+	n.Blobs = blobs.New(blobs.Parts{
+		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
+	})
+	n.Inventory.Dropped = func(_ peer.Time, key blob.Key, others []ring.ID) {
+		for _, id := range others {
+			n.partners.Tell(key, id)
+		}
+	}
+	e.Calls.Stamp = n.Index.Stamp
+	e.Calls.Shown = func(_ peer.Time, stamp []byte) { n.Index.Shown(stamp) }
+	e.Calls.Restarted = func(_ peer.Time, id ring.ID) { n.partners.Suspect(id) }
+	return n
+}
+
+// Restore takes back one of the journal's records.
+func (n *Node) Restore(record []byte) { n.log.Restore(record) }
+
+// Stored tells the node of a copy in its store.
+func (n *Node) Stored(key blob.Key) { n.Inventory.Stored(key) }
+
+// Boot is what the host knows at the start.
+type Boot struct {
+	Founder bool // the authority has named it the network's first node, and its disk is blank
+	Damaged bool // the journal was damaged, so Restore may have missed synced records
+}
+
+// Start ends the loading and begins the upkeep.
+func (n *Node) Start(now peer.Time, boot Boot) {
+	n.log.Damaged = n.log.Damaged || boot.Damaged
+	n.Inventory.Open()
+	n.partners.Open()
+	n.Index.Open(boot.Founder)
+	if boot.Founder {
+		n.Role.Volunteer()
+	}
+	n.beat(now)
+}
+
+// A beat paces the upkeep. It only compares what is with what should be, so that no lost message or odd
+// order of events can leave work undone. The idle one spares the battery of a node that keeps nothing, as most do.
+const beatPeriod, idleBeatPeriod = 250 * time.Millisecond, time.Second
+
+func (n *Node) beat(now peer.Time) {
+	if n.Role.Review(now, n.log.Healthy()) {
+		n.reconfig.Follow(now)
+		n.partners.Follow()
+		n.repair.Follow(now)
+	}
+	period := beatPeriod
+	if n.Role.Idle() && n.Inventory.Len() == 0 {
+		period = idleBeatPeriod
+	}
+	n.env.Alarms.Set(now+period, n.beat)
+	n.log.Tend(now, period)
+	if !n.env.Overlay.Ready() || !n.env.Self.MayStore {
+		return
+	}
+	n.relay.Flush(now)
+	n.partners.Beat(now)
+	n.repair.Beat(now)
+	if n.relocate {
+		n.relocate = false
+		n.mistrustFarRecords()
+	}
+	if !n.env.Overlay.Guest() && !n.env.Budget.TimingOut(now) {
+		n.puller.Advance(now)
+		n.reconfig.Beat(now)
+	}
+}
+
+// mistrustFarRecords has repair record anew the copies whose keepers this node does not compare records with.
+func (n *Node) mistrustFarRecords() {
+	for _, key := range n.Inventory.Keys(blob.Key{}, n.Inventory.Len()) {
+		if n.Role.Ranges().At(partition.Of(key)) == nil {
+			n.Index.Mistrust(key)
+		}
+	}
+}
+
+// Receive implements peer.Layer.
+func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) { n.env.Calls.Receive(now, from, message) }
+
+// Tick implements peer.Layer.
+func (n *Node) Tick(now peer.Time) { n.env.Alarms.Ring(now) }
+
+// Deadline implements peer.Layer.
+func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
+
+// Lost tells the node that the host has dropped a copy from the store, because it was bad.
+func (n *Node) Lost(now peer.Time, key blob.Key) { n.Inventory.Lost(now, key) }
+
+// Ban erases a blob from the store for good, on the authority's order. The host empties its cache.
+// The record stays, so that keepers agree on their records whether or not they have the order yet.
+func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(now, key) }
+
+// WriteOff takes the operator's word, given at the time issued, that a machine will not come back.
+// It is to be told of every such order, however old.
+func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
+	n.reconfig.WriteOff(now, id, issued)
+	n.partners.WriteOff(id)
+	n.relocate = true
+}
+
+// Missing lists the machines that a write-off would name, as far as this node can see.
+func (n *Node) Missing() []ring.ID { return n.reconfig.Missing() }
+
+// Drained reports whether switching the machine off would cost nothing: no copy, and no vote.
+func (n *Node) Drained() bool { return n.Role.Draining && n.Inventory.Len() == 0 && n.reconfig.Released() }
+
+// Overloaded reports whether most calls are late, and not just because their peers are gone or cut off.
+func (n *Node) Overloaded(now peer.Time) bool { return n.env.Budget.TimingOut(now) && n.env.Budget.Congested(now) }
+
+// Stats is a snapshot for status pages and metrics.
+type Stats struct {
+	Reconfig reconfig.Stats
+	Repair   repair.Stats
+
+	RepairedCopies, RepairedBytes int64
+	// MaintenanceBytes and RepairBytes are the IP bytes of messages, sent and received, without the bodies.
+	MaintenanceBytes, RepairBytes int64
+}
+
+// Stats takes a snapshot.
+func (n *Node) Stats() Stats {
+	return Stats{
+		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
+		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
+		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance), RepairBytes: n.env.Calls.Bytes(rpc.Repair),
+	}
+}

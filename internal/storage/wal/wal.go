@@ -1,0 +1,149 @@
+// Package wal is storage's write-ahead log. Its users append records in the order in which they learn things,
+// so no crash can leave the disk with a later one and without an earlier.
+package wal
+
+import (
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/wire"
+)
+
+// Kind is a record's first byte.
+type Kind = uint8
+
+const (
+	position Kind = iota + 1 // how many records came before the last rewrite
+	// Identity, Records, History and Forgotten belong to package keyindex.
+	Identity
+	Records
+	History
+	Forgotten
+	// Holders belongs to package inventory, and Partner to package partners.
+	Holders
+	Partner
+)
+
+const (
+	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.
+	slack      = 1 << 20
+	retryAfter = 5 * time.Second
+	// maxWaiting is seconds of the busiest keeper's calls. A disk that is further behind has hung.
+	maxWaiting = 8192
+	// hungAfter is long, for keepers that share a busy disk must not all resign: reads need no sync.
+	hungAfter = time.Minute
+	// flushGap bounds what a crash loses of the records that nobody waits for.
+	flushGap = 2 * time.Second
+)
+
+// Keeper is a package that has state in the log.
+type Keeper interface {
+	// Restore takes back a record if it is of one of the package's kinds.
+	Restore(kind Kind, r *wire.Reader)
+	// Snapshot gives all the state as records.
+	Snapshot(emit func(wire.Writer))
+}
+
+// Log is one node's.
+type Log struct {
+	journal env.Journal
+	keepers []Keeper
+	// Damaged says that Restore may have missed synced records.
+	Damaged bool
+
+	appended, synced uint64 // records, since the disk was new
+	bytes, rewritten int
+	waiting          int
+	stalled          time.Duration // of running time, for a sleep is not the disk's fault
+	failing          bool
+	retryAt, flushAt peer.Time
+}
+
+// New returns an empty log.
+func New(journal env.Journal) *Log { return &Log{journal: journal} }
+
+// Attach names a package whose records are in the log.
+func (l *Log) Attach(k Keeper) { l.keepers = append(l.keepers, k) }
+
+// Restore hands one of the journal's records to its owner.
+func (l *Log) Restore(record []byte) {
+	l.appended++
+	l.bytes += len(record)
+	r := wire.NewReader(record)
+	kind := r.U8()
+	if kind == position {
+		l.appended = r.U64()
+	}
+	for _, k := range l.keepers {
+		k.Restore(kind, r)
+	}
+	l.Damaged = l.Damaged || !r.OK() || kind == 0 || kind > Partner
+}
+
+// Append adds a record, which the caller does not use again.
+func (l *Log) Append(record wire.Writer) {
+	l.appended++
+	l.bytes += len(record)
+	l.journal.Append(record)
+}
+
+// Appended counts the records since the disk was new. Synced counts those that this run knows to be on it,
+// so a later run that starts with fewer has an older disk.
+func (l *Log) Appended() uint64 { return l.appended }
+
+// Synced is explained at Appended.
+func (l *Log) Synced() uint64 { return l.synced }
+
+// Durably calls then once all that has been appended is on disk. Whatever tells another node of this one's
+// history is composed first, and sent from there.
+func (l *Log) Durably(now peer.Time, then func(now peer.Time, synced bool)) {
+	upTo := l.appended
+	if l.synced == upTo || l.waiting >= maxWaiting {
+		then(now, l.synced == upTo)
+		return
+	}
+	l.waiting++
+	l.journal.Sync(func(now peer.Time, err error) {
+		l.waiting--
+		l.stalled = 0
+		if l.failing = err != nil; !l.failing {
+			l.synced = max(l.synced, upTo)
+		} else if l.retryAt == 0 {
+			l.retryAt = now + retryAfter
+		}
+		then(now, err == nil)
+	})
+}
+
+// Healthy reports whether the journal neither fails nor hangs.
+func (l *Log) Healthy() bool { return !l.failing && l.stalled < hungAfter }
+
+// Tend syncs, compacts and retries. It is told how long the node has run since the last call.
+func (l *Log) Tend(now peer.Time, ran time.Duration) {
+	if l.waiting > 0 {
+		l.stalled += ran
+		return
+	}
+	if l.retryAt != 0 && now >= l.retryAt || l.retryAt == 0 && l.bytes > 2*l.rewritten+slack {
+		l.Rewrite()
+	}
+	if now >= l.flushAt && l.retryAt == 0 {
+		l.flushAt = now + flushGap
+		l.Durably(now, func(peer.Time, bool) {})
+	}
+}
+
+// Rewrite replaces the log with a snapshot.
+func (l *Log) Rewrite() {
+	var records [][]byte
+	l.bytes = 0
+	for _, k := range l.keepers {
+		k.Snapshot(func(record wire.Writer) { records, l.bytes = append(records, record), l.bytes+len(record) })
+	}
+	l.appended++
+	last := wire.Writer{position}
+	last.U64(l.appended)
+	l.rewritten, l.retryAt = l.bytes, 0
+	l.journal.Rewrite(append(records, last))
+}
