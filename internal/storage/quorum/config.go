@@ -2,8 +2,8 @@
 // keepers that come and go and never agree on who they are. It is pure: it sends and stores nothing.
 //
 // A partition's keys are recorded by the members of a configuration. A write needs q members of one open
-// configuration. A read needs all but fewer than q members of every configuration that is not retired.
-// So the two always meet, however the network is cut.
+// configuration. A read needs all but fewer than q members of every configuration that is not retired, on two
+// campuses where there are two. So the two always meet, however the network is cut.
 //
 // Configurations change without consensus, as in RAMBO (Lynch and Shvartsman) and DynaStore (Aguilera et
 // al.). A new one is first written to q members of an older one, as a key is, and only then opened.
@@ -118,14 +118,20 @@ func (c Config) mostOnOneCampus(s Set) (most int) {
 	return most
 }
 
+// spread reports whether s is on two campuses, where there are two.
+func (c Config) spread(s Set) bool {
+	return c.mostOnOneCampus(s) < s.len() || c.mostOnOneCampus(c.all()) == len(c.Members)
+}
+
 // retired reports whether whoever has these hand-offs has every key that the configuration recorded.
+// One campus is not enough, since copies of its disks may have moved on with the rest.
 // When all have handed off there is nobody left to wait for, however many were heirs.
 func (c Config) retired() bool {
 	if c.Members == nil {
 		return false
 	}
-	pending, heirs := c.pending().len(), c.Inherited&^c.HandedOff&c.all()
-	return pending == 0 || pending+c.mostOnOneCampus(heirs) < c.Quorum()
+	pending, heirs := c.pending(), c.Inherited&^c.HandedOff&c.all()
+	return pending == 0 || pending.len()+c.mostOnOneCampus(heirs) < c.Quorum() && c.spread(c.all()&^pending)
 }
 
 // Includes reports whether m, or the member that it is heir to, is one of the members.

@@ -39,11 +39,13 @@ func (v Vote) places(c Config) (members, heirs Set) {
 }
 
 // Forget reports whether the voter may drop the partition's keys and history, and what its MinEpoch then is.
-// Every configuration that it may have been in must be retired, and of a lower epoch than the current one.
+// Every configuration that it may have been in must be below the floor. A MinEpoch above the floor would keep it
+// from handing off one that it has yet to hear of, and that one would never be retired.
+//
+// The caller must also know that current members on two campuses have merged the voter's history. If nobody
+// is left who knows that the floor was raised, the old configurations wait for ever for those who forgot.
 func (v Vote) Forget() (minEpoch uint32, may bool) {
-	current := v.History.Current().Epoch
-	recent := func(id ConfigID) bool { return id.Epoch >= current }
-	return max(v.MinEpoch, current), !v.History.Includes(v.Member) && !slices.ContainsFunc(v.History.Retired, recent)
+	return max(v.MinEpoch, v.History.Floor), !v.History.Includes(v.Member) && len(v.History.Retired) == 0
 }
 
 // Tally is the votes on one partition, and all that they know between them. Its zero value has none.
@@ -90,8 +92,7 @@ func (t *Tally) Recorded() (recorded, spread bool) {
 	for _, c := range t.History.Active {
 		backers, _ := t.count(c, func(v Vote) bool { return v.serves(c) })
 		if backers &^= c.HandedOff; c.Open && len(c.Members) >= MinMembers && backers.len() >= c.Quorum() {
-			recorded = true
-			spread = spread || c.mostOnOneCampus(backers) < backers.len() || c.mostOnOneCampus(c.all()) == len(c.Members)
+			recorded, spread = true, spread || c.spread(backers)
 		}
 	}
 	return recorded, spread
