@@ -116,7 +116,7 @@ func (t *Tally) RecordedButForOne() bool {
 }
 
 // MayOpen reports whether an older configuration has recorded a proposal. Whoever then reads or retires the
-// older one is bound to hear of it. Machines that are written off agree to anything.
+// older one is bound to hear of it. Machines that are written off agree with all the rest, never with some.
 func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 	unanimous, enough := true, false
 	for _, c := range t.History.Active {
@@ -124,18 +124,17 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 			break
 		}
 		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) })
-		members = (members | gone.among(c)) & c.pending()
-		heirs &= c.pending() &^ members
-		if backers := members | heirs; c.Open && backers.len() >= c.Quorum() {
-			if backers.len()-c.mostOnOneCampus(heirs) >= c.Quorum() {
-				return true
-			}
-			enough = true
+		backers := (members | heirs) & c.pending()
+		if c.Open && backers.len()-c.mostOnOneCampus(backers&^members) >= c.Quorum() {
+			return true
 		}
-		unanimous = unanimous && c.Members != nil && members|heirs == c.pending()
+		backers |= gone.among(c) & c.pending()
+		enough = enough || c.Open && backers.len() >= c.Quorum()
+		unanimous = unanimous && c.Members != nil && backers == c.pending()
 	}
-	// If every member's heir is here, then nobody is left who could remember more.
-	return enough && unanimous
+	// If every member is here, or its heir, or is gone, then nobody is left who could remember more. But a newer
+	// proposal may be open by now, and the write-offs may have retired the rest without a word from anybody.
+	return enough && unanimous && t.History.Newest().ConfigID == proposal
 }
 
 // Covered reports whether every key that was recorded before the votes were asked for is known to one of
