@@ -1,0 +1,190 @@
+package quorum
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// speaker is who has spoken for one member.
+type speaker int
+
+const (
+	nobody speaker = iota
+	itself
+	itsHeir
+)
+
+// speakers lists every way to speak for n members.
+func speakers(n int) (all [][]speaker) {
+	if n == 0 {
+		return [][]speaker{nil}
+	}
+	for _, rest := range speakers(n - 1) {
+		all = append(all, plus(rest, nobody), plus(rest, itself), plus(rest, itsHeir))
+	}
+	return all
+}
+
+// layouts lists every way to cut n members into campuses of at most the given size, as the campus of each.
+func layouts(n, most int) (all [][]peer.Campus) {
+	if n == 0 {
+		return [][]peer.Campus{nil}
+	}
+	for size := 1; size <= min(n, most); size++ {
+		for _, rest := range layouts(n-size, size) {
+			all = append(all, slices.Concat(rest, slices.Repeat([]peer.Campus{peer.Campus(n)}, size)))
+		}
+	}
+	return all
+}
+
+func configOn(campuses []peer.Campus) Config {
+	c := Config{ConfigID: ConfigID{Epoch: 1}, Open: true}
+	for i, campus := range campuses {
+		c.Members = append(c.Members, Member{ID: ring.ID(i), Campus: campus})
+	}
+	return c
+}
+
+func (c Config) leftBy(spoke []speaker) Config {
+	for i, s := range spoke {
+		switch s {
+		case itself:
+			c.HandedOff |= 1 << i
+		case itsHeir:
+			c.Inherited |= 1 << i
+		}
+	}
+	return c
+}
+
+func (c Config) votes(spoke []speaker, h History) (votes []Vote) {
+	for i, s := range spoke {
+		if v := (Vote{Member: c.Members[i], History: h}); s != nobody {
+			v.Incarnation += uint32(s - itself)
+			votes = append(votes, v)
+		}
+	}
+	return votes
+}
+
+// believed is the members whose word holds if one campus has run old copies of its disks.
+func (c Config) believed(spoke []speaker, restored peer.Campus) (s Set) {
+	for i, m := range c.Members {
+		if spoke[i] == itself || spoke[i] == itsHeir && m.Campus != restored {
+			s |= 1 << i
+		}
+	}
+	return s
+}
+
+// The whole rule stands on this, so it is checked apart, for configurations larger than a search can reach.
+func TestWhoeverRetiresMeetsWhoeverOpened(t *testing.T) {
+	t.Parallel()
+	proposal, pairs := Config{ConfigID: ConfigID{Epoch: 2}, Members: []Member{{ID: 99}}}, 0
+	for n := 1; n <= 7 && (n <= 5 || effort(2) > 1); n++ {
+		ways := speakers(n)
+		for _, campuses := range layouts(n, n) {
+			c := configOn(campuses)
+			var opening, retiring [][]speaker
+			for _, spoke := range ways {
+				if t := tally(c.votes(spoke, Found(c).With(proposal))); t.MayOpen(proposal.ConfigID, nil) {
+					opening = append(opening, spoke)
+				}
+				if c.leftBy(spoke).retired() {
+					retiring = append(retiring, spoke)
+				}
+			}
+			for _, restored := range slices.Compact(slices.Clone(campuses)) {
+				there := c.where(func(m Member) bool { return m.Campus == restored })
+				for _, opened := range opening {
+					backers, sure := c.all()&^c.leftBy(opened).pending(), c.believed(opened, restored)
+					for _, left := range retiring {
+						looksLikeARestart := backers&^there == 0 && (!slices.Contains(left, nobody) || there == c.all())
+						if pairs++; sure&c.believed(left, restored) == 0 && !looksLikeARestart {
+							t.Fatalf("campuses %v with %d restored: %v opened, and %v retired", campuses, restored, opened, left)
+						}
+					}
+				}
+			}
+		}
+	}
+	t.Logf("%d pairs", pairs)
+}
+
+// naivelyRetired tries each campus as the one that was rolled back.
+func naivelyRetired(c Config, spoke []speaker) bool {
+	if !slices.Contains(spoke, nobody) {
+		return true
+	}
+	for _, restored := range c.Members {
+		unheard, elsewhere, heardElsewhere := 0, 0, 0
+		for i, m := range c.Members {
+			if spoke[i] == nobody || spoke[i] == itsHeir && m.Campus == restored.Campus {
+				unheard++
+			}
+			if m.Campus != restored.Campus {
+				if elsewhere++; spoke[i] != nobody {
+					heardElsewhere++
+				}
+			}
+		}
+		if unheard >= c.Quorum() || elsewhere > 0 && heardElsewhere == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func TestRetiredAndCoveredAgreeWithANaiveTwin(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	draw := func(n int) []speaker {
+		spoke, silent, heirs := make([]speaker, n), random.Float64()*random.Float64(), random.Float64()*random.Float64()
+		for i := range spoke {
+			if spoke[i] = itself; random.Float64() < silent {
+				spoke[i] = nobody
+			} else if random.Float64() < heirs {
+				spoke[i] = itsHeir
+			}
+		}
+		return spoke
+	}
+	outcomes := map[[2]bool]int{}
+	for range effort(20_000) {
+		campuses, share := make([]peer.Campus, 1+random.IntN(peer.WindowSize)), random.Float64()
+		for i := range campuses {
+			if random.Float64() < share {
+				campuses[i] = peer.Campus(random.IntN(5))
+			}
+		}
+		old, current := configOn(campuses), configOn(campuses)
+		current.Epoch++
+		left, voted := draw(len(campuses)), draw(len(campuses))
+		retired := old.leftBy(left).retired()
+		if retired != naivelyRetired(old, left) {
+			t.Fatalf("campuses %v, left by %v: retired is %t", campuses, left, retired)
+		}
+
+		read := tally(old.votes(voted, Found(old.leftBy(left)).With(current)))
+		members := 0
+		for i := range voted {
+			if voted[i] == itself {
+				members, left[i] = members+1, itself
+			} else {
+				voted[i] = nobody // an heir has no say in a read
+			}
+		}
+		covered := members >= MinMembers && naivelyRetired(old, left) && naivelyRetired(current, voted)
+		if read.Covered() != covered {
+			t.Fatalf("campuses %v, heard from %v, votes of %v: covered is %t", campuses, left, voted, !covered)
+		}
+		outcomes[[2]bool{retired, covered}]++
+	}
+	if len(outcomes) < 4 {
+		t.Fatalf("only %v came up", outcomes)
+	}
+}

@@ -1,0 +1,394 @@
+package quorum
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"hash/maphash"
+	"math/bits"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var scale = flag.Float64("scale", 1, "multiplies the states that each search may visit, and the random walks")
+
+// effort scales a bound by the flag, and down for -short and for the race detector.
+func effort(n int) int {
+	info, _ := debug.ReadBuildInfo()
+	if testing.Short() || info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		n /= 20
+	}
+	return max(1, int(float64(n)**scale))
+}
+
+// bounds is a small network and how much may happen in it, beside one put, one read and any gossip.
+type bounds struct {
+	campuses string
+	members  int // of the first configuration
+	start    func(*world)
+	allowance
+}
+
+type allowance struct {
+	proposals, restarts, clones, emptied, writeOffs, forgets uint8
+	earlyReads                                               uint8 // votes of the read that other steps may follow
+}
+
+// proposing starts with a proposal of some runs, by the first of them.
+func proposing(runs ...int) func(*world) {
+	return func(w *world) {
+		var members []Member
+		for _, i := range runs {
+			members = append(members, w.runs[i].Member)
+		}
+		w.propose(runs[0], members, uint32(1+w.proposals))
+	}
+}
+
+func cloning(runs ...int) func(*world) {
+	return func(w *world) {
+		for _, i := range runs {
+			w.clone(w.runs[i])
+		}
+	}
+}
+
+func inTurn(steps ...func(*world)) func(*world) {
+	return func(w *world) {
+		for _, step := range steps {
+			step(w)
+		}
+	}
+}
+
+var networks = map[string]bounds{
+	"founder":    {"XYYY", 1, nil, allowance{proposals: 1, clones: 1}},
+	"move":       {"YYYY", 3, nil, allowance{proposals: 1, earlyReads: 2}},
+	"move of 5":  {"YYYYY", 4, proposing(4, 3, 2), allowance{earlyReads: 1}},
+	"forget":     {"YYYY", 3, proposing(3, 2, 1), allowance{forgets: 1}},
+	"restart":    {"YYYY", 3, proposing(3, 2, 1), allowance{restarts: 1}},
+	"clone":      {"XYY", 3, nil, allowance{proposals: 1, clones: 1}},
+	"clone of 4": {"XYYY", 4, proposing(3, 2, 1), allowance{clones: 1}},
+	"two clones": {"XXYY", 4, inTurn(cloning(0, 1), proposing(4, 5, 2)), allowance{}},
+	"campus":     {"XXXY", 4, inTurn(cloning(0, 1, 2), proposing(4, 5, 3)), allowance{}},
+	"emptied":    {"YYY", 3, nil, allowance{proposals: 1, emptied: 1}},
+	"rivals":     {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 3)), allowance{}},
+	"write-off":  {"YYYYY", 3, proposing(3, 4, 2), allowance{writeOffs: 1}},
+	"late rival": {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 0)), allowance{forgets: 1, proposals: 1}},
+}
+
+// state is a world and how the search came to it.
+type state struct {
+	*world
+	left allowance
+	path *step
+}
+
+type step struct {
+	before *step
+	verb   string
+	a, b   int
+}
+
+func (s *step) String() string {
+	if s == nil {
+		return ""
+	}
+	return fmt.Sprintf("%v\n  %s %d %d", s.before, s.verb, s.a, s.b)
+}
+
+// successors visits every state that is one step on.
+func (s state) successors(visit func(state)) {
+	try := func(verb string, a, b int, change func(n *state) bool) {
+		if n := (state{s.copy(), s.left, &step{s.path, verb, a, b}}); change(&n) {
+			visit(n)
+		}
+	}
+	spend := func(left *uint8) bool { *left--; return true }
+	for i, r := range s.runs {
+		if r.stopped {
+			continue
+		}
+		ballots := tally(r.ballots)
+		canvassing := r.leads() && !ballots.MayOpen(r.proposal.ConfigID, s.gone)
+		for j, other := range s.runs {
+			if other.stopped {
+				continue
+			}
+			if i != j && (!r.History.Equal(other.History) || r.keys != other.keys) {
+				try("merge", i, j, func(n *state) bool { n.merge(i, j); return true })
+			}
+			if canvassing && !hasVoted(r.ballots, other) && other.History.Includes(other.Member) {
+				try("canvass", i, j, func(n *state) bool { n.canvass(i, j); return true })
+			}
+		}
+		if r.leads() && !canvassing {
+			try("open", i, 0, func(n *state) bool { return n.open(i) })
+		}
+		if !r.Inherit().Equal(r.History) {
+			try("inherit", i, 0, func(n *state) bool { n.inherit(i); return true })
+		}
+		if s.gone != nil {
+			try("apply write-offs", i, 0, func(n *state) bool { n.applyWriteOffs(i); return true })
+		}
+		// More votes than it needs only make a put safer, unless a rollback would be excused without them.
+		if s.keys == 0 && !hasVoted(s.put, r) {
+			try("store and acknowledge", i, 0, func(n *state) bool { n.store(i); return n.acknowledge() })
+			if r.History.Includes(r.Member) && len(s.put) < 2 {
+				try("store", i, 0, func(n *state) bool {
+					n.store(i)
+					return !n.copy().acknowledge() || len(s.put) == 0 && s.campuses[r.ID] == restoring
+				})
+			}
+		}
+		if s.keys > 0 && s.left.earlyReads > 0 && !r.keys.has(0) {
+			try("read", i, 0, func(n *state) bool { n.read = plus(n.read, r.Vote); return spend(&n.left.earlyReads) })
+		}
+		if s.left.proposals > 0 && !r.History.Empty() {
+			for set, members := range s.candidates() {
+				for _, rank := range []uint32{1, 0, 2}[min(s.proposals, 1) : 1+2*min(s.proposals, 1)] {
+					try("propose", i, set, func(n *state) bool { n.propose(i, members, rank); return spend(&n.left.proposals) })
+				}
+			}
+		}
+		if s.left.restarts > 0 {
+			try("restart", i, 0, func(n *state) bool { n.restart(i); return spend(&n.left.restarts) })
+		}
+		if s.left.clones > 0 && s.campuses[r.ID] == restoring {
+			try("clone", i, 0, func(n *state) bool { n.clone(r); return spend(&n.left.clones) })
+		}
+		if s.left.emptied > 0 {
+			try("empty", i, 0, func(n *state) bool { n.empty(i); return spend(&n.left.emptied) })
+		}
+		if s.left.writeOffs > 0 {
+			try("write off", i, 0, func(n *state) bool { n.writeOff(r.ID); return spend(&n.left.writeOffs) })
+		}
+		if s.left.forgets > 0 {
+			try("forget", i, 0, func(n *state) bool { return n.forget(i) && spend(&n.left.forgets) })
+		}
+	}
+}
+
+func hasVoted(votes []Vote, r run) bool {
+	return slices.ContainsFunc(votes, func(v Vote) bool { return v.ID == r.ID })
+}
+
+// candidates yields every three or more runs of different nodes, with a bit for each run.
+func (s state) candidates() func(func(int, []Member) bool) {
+	return func(yield func(int, []Member) bool) {
+		for set := range 1 << len(s.runs) {
+			var members []Member
+			var nodes uint
+			for i, r := range s.runs {
+				if set>>i&1 != 0 {
+					members, nodes = append(members, r.Member), nodes|1<<r.ID
+				}
+			}
+			if len(members) >= MinMembers && len(members) == bits.OnesCount(nodes) && !yield(set, members) {
+				return
+			}
+		}
+	}
+}
+
+// denials visits each way in which some of the runs that lack the key can finish the read with a 404.
+func denials(t Tally, runs []run, visit func([]Vote)) {
+	for i, r := range runs {
+		if more := t; !r.stopped && !r.keys.has(0) {
+			more.votes = slices.Clip(more.votes)
+			if more.Add(r.Vote); more.Covered() {
+				visit(more.votes)
+			} else {
+				denials(more, runs[i+1:], visit)
+			}
+		}
+	}
+}
+
+// settled reports whether the key is on so many nodes that no read can ever find three without it.
+func (s state) settled() bool {
+	var lacking uint
+	for _, r := range s.runs {
+		if !r.stopped && !r.keys.has(0) || hasVoted(s.read, r) {
+			lacking |= 1 << r.ID
+		}
+	}
+	return bits.OnesCount(lacking)+int(s.left.emptied+s.left.forgets) < MinMembers
+}
+
+func mix(values ...uint64) (sum uint64) {
+	for _, v := range values {
+		high, low := bits.Mul64(sum^v^0x9e3779b97f4a7c15, 0xd1342543de82ef95)
+		sum = high ^ low
+	}
+	return sum
+}
+
+var seed = maphash.MakeSeed()
+
+// fingerprint is the same for states that differ only in the names of nodes of one campus. It sums where order
+// does not matter, and takes the least result of all the ways to rename.
+func (s state) fingerprint(renamings [][]uint64) uint64 {
+	least := ^uint64(0)
+	rollbacks := strings.ContainsRune(s.campuses, restoring)
+	excusable := rollbacks || s.gone != nil || s.left.writeOffs > 0 // else nobody asks who backed what
+	for _, names := range renamings {
+		member := func(m Member) uint64 { return mix(names[m.ID], uint64(m.Disk)<<32|uint64(m.Incarnation)) }
+		id := func(id ConfigID) uint64 { return uint64(id.Epoch)<<32 | uint64(id.Nonce) }
+		config := func(c Config) (sum uint64) {
+			for i, m := range c.Members {
+				sum += mix(member(m), uint64(c.HandedOff>>i&1|c.Inherited>>i&1<<1))
+			}
+			if c.Open {
+				sum++
+			}
+			return mix(sum, id(c.ConfigID))
+		}
+		vote := func(v Vote) (sum uint64) {
+			for _, c := range v.History.Active {
+				sum += config(c)
+			}
+			for _, retired := range v.History.Retired {
+				sum += mix(id(retired))
+			}
+			return mix(sum, member(v.Member), uint64(v.MinEpoch)<<32|uint64(v.History.Floor))
+		}
+		votes := func(votes []Vote) (sum uint64) {
+			for _, v := range votes {
+				sum += vote(v)
+			}
+			return sum
+		}
+		var runs, backings uint64
+		for _, r := range s.runs {
+			sum := mix(vote(r.Vote), r.keys[0], config(r.proposal), votes(r.ballots))
+			if rollbacks {
+				sum = mix(sum, r.left[maxKeys/64])
+			}
+			if s.campuses[r.ID] == restoring {
+				sum = mix(sum, r.took[0], r.took[maxKeys/64])
+			}
+			if r.stopped {
+				sum = mix(sum)
+			}
+			runs += sum
+		}
+		for _, b := range s.backings {
+			var takers uint64
+			for _, m := range b.takers {
+				takers += member(m)
+			}
+			if excusable {
+				backings += mix(takers, uint64(b.write), id(b.in.ConfigID))
+			}
+		}
+		least = min(least, mix(runs, backings, votes(s.put), votes(s.read), uint64(s.keys), maphash.Comparable(seed, s.left)))
+	}
+	return least
+}
+
+// renamings lists the ways to swap nodes that start alike.
+func (b bounds) renamings(names []uint64) (all [][]uint64) {
+	i := len(names)
+	if i == len(b.campuses) {
+		return [][]uint64{names}
+	}
+	for j := range b.campuses {
+		if b.campuses[i] == b.campuses[j] && i < b.members == (j < b.members) && !slices.Contains(names, uint64(j)) {
+			all = append(all, b.renamings(plus(names, uint64(j)))...)
+		}
+	}
+	return all
+}
+
+type findings struct {
+	states, depth int // every state within that many steps was checked
+	exhausted     bool
+	excused       map[excuse]int
+}
+
+var errWrong404 = errors.New("a 404 for an acknowledged key")
+
+// search checks states breadth first, until none is left or it has seen limit of them.
+func (b bounds) search(m mistake, limit int) (findings, error) {
+	start := state{world: newWorld(b.campuses, b.members, m), left: b.allowance}
+	if b.start != nil {
+		b.start(start.world)
+	}
+	renamings, seen := b.renamings(nil), map[uint64]bool{}
+	f := findings{excused: map[excuse]int{}}
+	for level := []state{start}; len(level) > 0; f.depth++ {
+		var next []state
+		var err error
+		for _, s := range level {
+			s.successors(func(n state) {
+				if sum := n.fingerprint(renamings); err == nil && !seen[sum] {
+					if seen[sum] = true; !n.settled() {
+						next = append(next, n)
+					}
+					if err = n.check(&f, b.emptied == 0 && !m.unsafe()); err != nil {
+						err = fmt.Errorf("%w, after%v", err, n.path)
+					}
+				}
+			})
+			if f.states = len(seen); err != nil || f.states >= limit {
+				return f, err
+			}
+		}
+		level = next
+	}
+	f.exhausted = true
+	return f, nil
+}
+
+func (s state) check(f *findings, mustRecover bool) error {
+	for _, r := range s.runs {
+		if !r.History.Valid() {
+			return fmt.Errorf("an honest history is not valid: %+v", r.History)
+		}
+	}
+	if s.keys > 0 {
+		denials(tally(s.read), s.runs, func(read []Vote) { f.excused[s.excuseFor(0, read)]++ })
+	}
+	if f.excused[inexcusable] > 0 {
+		return errWrong404
+	}
+	// Merging alone reaches whatever histories a put or a canvass does.
+	if mustRecover && s.keys == 0 && s.put == nil && !slices.ContainsFunc(s.runs, func(r run) bool { return r.ballots != nil }) {
+		return s.recovers()
+	}
+	return nil
+}
+
+const statesPerNetwork = 25_000
+
+func TestEveryStateOfSmallNetworks(t *testing.T) {
+	t.Parallel()
+	for name, b := range networks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, err := b.search("", effort(statesPerNetwork))
+			if t.Logf("%+v", f); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestTheSearchNoticesMistakes(t *testing.T) {
+	t.Parallel()
+	for m, network := range map[mistake]string{
+		mergeWithoutKeys: "move", openAtOnce: "move", heirsAsMembers: "two clones", noCampuses: "two clones",
+		emptiedAsHeir: "emptied", forgetUntold: "forget",
+	} {
+		t.Run(string(m), func(t *testing.T) {
+			t.Parallel()
+			f, err := networks[network].search(m, 100_000)
+			if t.Logf("%d states, %d steps", f.states, f.depth+1); err == nil || errors.Is(err, errWrong404) != m.unsafe() {
+				t.Fatalf("got %v", err)
+			}
+		})
+	}
+}

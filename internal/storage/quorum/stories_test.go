@@ -1,0 +1,145 @@
+package quorum
+
+import (
+	"testing"
+)
+
+// These histories broke the rule as first written, or need more nodes than a search has.
+// Runs are given by their place in the world.
+
+// elect has the first voter lead until its proposal is open, if it may be.
+func (w *world) elect(voters ...int) bool {
+	for _, i := range voters {
+		w.canvass(voters[0], i)
+	}
+	return w.open(voters[0])
+}
+
+func (w *world) mustPut(t *testing.T, voters ...int) {
+	t.Helper()
+	for _, i := range voters {
+		w.store(i)
+	}
+	if !w.acknowledge() {
+		t.Fatal("the put failed")
+	}
+}
+
+// talk has each run merge with the first, there and back.
+func (w *world) talk(runs ...int) {
+	for range 2 {
+		for _, i := range runs {
+			w.merge(i, runs[0])
+			w.applyWriteOffs(i)
+			w.merge(runs[0], i)
+		}
+	}
+}
+
+func (w *world) mustNotDeny(t *testing.T) {
+	t.Helper()
+	if w.keys > 0 {
+		denials(Tally{}, w.runs, func(read []Vote) { t.Fatalf("%v, with the excuse %q", errWrong404, w.excuseFor(0, read)) })
+	}
+}
+
+func TestClonesOfMostMembersMoveOnWithoutTheOriginals(t *testing.T) {
+	w := newWorld("XXXYYY", 4, "")
+	cloning(0, 1, 2)(w)
+	proposing(3, 4, 5, 6)(w)
+	if !w.elect(3, 6, 7, 8) {
+		t.Fatal("a campus that restarts must be able to go on")
+	}
+	w.mustPut(t, 3, 6)
+	w.mustNotDeny(t)
+}
+
+func TestACampusRetiresAConfigurationAndIsRolledBack(t *testing.T) {
+	w := newWorld("XXXYAAABBB", 4, "")
+	cloning(0, 1, 2)(w)
+	proposing(4, 5, 6)(w)
+	proposing(7, 8, 9)(w)
+	if !w.elect(7, 0, 3) {
+		t.Fatal("two campuses must be able to open")
+	}
+	w.talk(7, 0, 1, 2, 8, 9)
+	if w.elect(4, 10, 11, 12, 3) {
+		w.mustPut(t, 4)
+	}
+	w.mustNotDeny(t)
+}
+
+func TestANodeForgetsBeforeItHearsOfARival(t *testing.T) {
+	w := newWorld("YYYY", 3, "")
+	proposing(0, 1, 3)(w)
+	proposing(2, 1, 0)(w)
+	w.elect(2)
+	w.merge(1, 2)
+	proposing(2, 1, 0)(w)
+	w.elect(2)
+	w.merge(3, 2)
+	w.talk(2, 1, 0)
+	w.forget(3)
+	if err := w.recovers(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAWrittenOffMemberOpensNothingBehindTheBacksOfTheRest(t *testing.T) {
+	w := newWorld("YYYYYYY", 3, "")
+	w.writeOff(0)
+	proposing(4, 5, 6)(w)
+	if w.elect(4) {
+		w.mustPut(t, 4)
+	}
+	proposing(1, 2, 3)(w)
+	w.elect(1, 2)
+	w.talk(1, 2, 3)
+	w.mustNotDeny(t)
+}
+
+func TestWriteOffsOpenNothingBelowARival(t *testing.T) {
+	w := newWorld("YYYYYAAABBB", 5, "")
+	w.writeOff(0)
+	w.writeOff(1)
+	w.writeOff(2)
+	proposing(5, 6, 7)(w)
+	proposing(8, 9, 10)(w)
+	if !w.elect(8, 3, 4) {
+		t.Fatal("all who are left must be able to open")
+	}
+	w.talk(8, 9, 10)
+	if w.elect(5, 3, 4) {
+		w.mustPut(t, 5)
+	}
+	w.mustNotDeny(t)
+}
+
+func TestAMemberThatWasNeverToldRecordsNothing(t *testing.T) {
+	w := newWorld("YYYY", 3, "")
+	w.propose(0, []Member{w.runs[1].Member, w.runs[2].Member, w.runs[3].Member}, 0)
+	w.elect(0)
+	w.talk(0, 1, 2)
+	w.store(3)
+	w.store(0)
+	w.acknowledge()
+	w.forget(3)
+	w.merge(3, 1)
+	w.mustNotDeny(t)
+}
+
+func TestAMemberThatForgetsNeverServesAgain(t *testing.T) {
+	w := newWorld("YYYYYYY", 3, "")
+	proposing(3, 4, 5)(w)
+	w.elect(3, 0)
+	w.talk(3, 0, 6)
+	proposing(0, 1, 4)(w)
+	w.elect(0, 3)
+	w.talk(0, 1, 3, 4, 5) // the second configuration is retired, while the first waits for node 2
+	w.forget(3)
+	w.talk(0, 2, 1, 4)
+	w.merge(3, 6)
+	w.store(3)
+	w.acknowledge()
+	w.mustNotDeny(t)
+}

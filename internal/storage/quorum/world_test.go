@@ -1,0 +1,374 @@
+package quorum
+
+import (
+	"fmt"
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// world is one partition with no network and no clock. Any step may come next, so every cut, delay and
+// crash is among its histories: a node that has crashed is one that takes no more steps.
+type world struct {
+	mistake  mistake
+	campuses string // a letter for each node
+	runs     []run
+	gone     WriteOffs
+
+	keys, proposals int
+	put, read       []Vote // the votes so far
+	acknowledged    writes
+	backings        []backing
+}
+
+// restoring is the one campus whose disks are rolled back and cloned.
+const restoring = 'X'
+
+// mistake is a way to misuse the rule, to show that the checks would notice.
+type mistake string
+
+const (
+	mergeWithoutKeys mistake = "merge a history without its keys"
+	openAtOnce       mistake = "open at once"
+	heirsAsMembers   mistake = "count heirs as members"
+	noCampuses       mistake = "drop the campus discount"
+	emptiedAsHeir    mistake = "let an emptied disk inherit"
+	noMinEpoch       mistake = "forget without a minimum epoch"
+	forgetUntold     mistake = "forget before the current members know"
+)
+
+// unsafe reports whether the mistake should show as a wrong 404, and not only as doubt that never ends.
+func (m mistake) unsafe() bool { return m != "" && m != forgetUntold }
+
+// run is one line of a disk's life. A restart continues it, and a rollback or a clone starts another.
+type run struct {
+	Vote
+	keys    writes
+	stopped bool
+	// For the judge alone: the writes that it voted on itself, and the configurations that it handed off.
+	took, left writes
+
+	proposal Config // as a leader
+	ballots  []Vote
+}
+
+// writes is a set of keys, numbered from 0, and of proposals, numbered from maxKeys.
+type writes [4]uint64
+
+const maxKeys, maxProposals = 128, 127
+
+func (s writes) has(i int) bool { return s[i/64]>>(i%64)&1 != 0 }
+func (s *writes) add(i int)     { s[i/64] |= 1 << (i % 64) }
+func (s *writes) addAll(other writes) {
+	for i := range s {
+		s[i] |= other[i]
+	}
+}
+
+func writeOf(id ConfigID) int { return maxKeys + int(uint8(id.Nonce)) }
+
+// backing is the voters of one configuration on whose word a key was acknowledged or a proposal opened.
+type backing struct {
+	write  int
+	in     Config
+	takers []Member
+}
+
+// newWorld has a first configuration of the first few nodes, which every node knows.
+func newWorld(campuses string, members int, m mistake) *world {
+	w := &world{campuses: campuses, mistake: m}
+	first := Config{ConfigID: ConfigID{Epoch: 1}}
+	for i, campus := range campuses {
+		if m == noCampuses {
+			campus = rune(i)
+		}
+		w.runs = append(w.runs, run{Vote: Vote{Member: Member{ID: ring.ID(i), Campus: peer.Campus(campus)}}})
+		if i < members {
+			first.Members = append(first.Members, w.runs[i].Member)
+		}
+	}
+	for i := range w.runs {
+		w.runs[i].History = Found(first)
+	}
+	return w
+}
+
+func (w *world) copy() *world {
+	c := *w
+	c.runs = slices.Clone(w.runs)
+	return &c
+}
+
+// plus appends without touching what a copy of the world may share.
+func plus[T any](list []T, more T) []T { return append(slices.Clip(list), more) }
+
+func tally(votes []Vote) (t Tally) {
+	for _, v := range votes {
+		t.Add(v)
+	}
+	return t
+}
+
+func (r *run) learn(h History) {
+	r.History = r.History.Merge(h)
+	r.noteLeaving(func(m Member) bool { return m == r.Member })
+	r.History = r.HandOff()
+}
+
+func (r *run) noteLeaving(speaksFor func(Member) bool) {
+	for _, c := range r.History.Active {
+		if c.Compare(r.History.Current().ConfigID) < 0 && slices.ContainsFunc(c.Members, speaksFor) {
+			r.left.add(writeOf(c.ConfigID))
+		}
+	}
+}
+
+func (w *world) merge(into, from int) {
+	if w.mistake != mergeWithoutKeys {
+		w.runs[into].keys.addAll(w.runs[from].keys)
+	}
+	w.runs[into].learn(w.runs[from].History)
+}
+
+func (w *world) inherit(i int) {
+	r := &w.runs[i]
+	r.noteLeaving(r.HeirOf)
+	r.History = r.Inherit()
+}
+
+// propose makes run i a leader. Among proposals of one epoch, the higher rank is the newer.
+func (w *world) propose(i int, members []Member, rank uint32) {
+	r := &w.runs[i]
+	w.proposals++
+	id := ConfigID{r.History.Newest().Epoch + 1, rank<<8 | uint32(w.proposals)}
+	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce}, nil
+	r.learn(History{Active: []Config{r.proposal}})
+}
+
+func (r *run) leads() bool { return r.proposal.Members != nil }
+
+// canvass gets a leader one vote, which it keeps however old it grows.
+func (w *world) canvass(leader, voter int) {
+	l, v := &w.runs[leader], &w.runs[voter]
+	if !v.History.Knows(l.proposal.ConfigID) {
+		w.merge(voter, leader)
+	}
+	v.took.add(writeOf(l.proposal.ConfigID))
+	l.ballots = plus(l.ballots, v.Vote)
+	w.merge(leader, voter)
+}
+
+func (w *world) open(leader int) bool {
+	l := &w.runs[leader]
+	if t := tally(l.ballots); !t.MayOpen(l.proposal.ConfigID, w.gone) {
+		return false
+	}
+	w.noteBackings(writeOf(l.proposal.ConfigID), l.ballots, func(v Vote, c Config) bool {
+		return c.Compare(l.proposal.ConfigID) < 0 && c.Includes(v.Member)
+	})
+	l.proposal.Open = true
+	l.learn(History{Active: []Config{l.proposal}})
+	l.proposal, l.ballots = Config{}, nil
+	return true
+}
+
+// store gets the put in progress one vote.
+func (w *world) store(i int) {
+	w.runs[i].keys.add(w.keys)
+	w.runs[i].took.add(w.keys)
+	w.put = plus(w.put, w.runs[i].Vote)
+}
+
+// acknowledge ends the put on the weakest terms that a caller may use.
+func (w *world) acknowledge() bool {
+	t := tally(w.put)
+	if recorded, _ := t.Recorded(); !recorded && !t.RecordedButForOne() {
+		return false
+	}
+	w.noteBackings(w.keys, w.put, func(v Vote, c Config) bool { return slices.Contains(c.Members, v.Member) })
+	w.acknowledged.add(w.keys)
+	w.keys, w.put = w.keys+1, nil
+	return true
+}
+
+func (w *world) noteBackings(write int, votes []Vote, counts func(Vote, Config) bool) {
+	var noted []ConfigID
+	for _, witness := range votes {
+		for _, c := range witness.History.Active {
+			if !c.Open || slices.Contains(noted, c.ConfigID) {
+				continue
+			}
+			noted = append(noted, c.ConfigID)
+			b := backing{write: write, in: c}
+			for _, v := range votes {
+				if counts(v, c) && v.serves(c) {
+					b.takers = append(b.takers, v.Member)
+				}
+			}
+			if len(b.takers)+w.gone.among(c).len() >= c.Quorum() {
+				w.backings = plus(w.backings, b)
+			}
+		}
+	}
+}
+
+// forget drops the partition if the rule allows it and a current member that will not be rolled back has it.
+func (w *world) forget(i int) bool {
+	r := &w.runs[i]
+	minEpoch, may := r.Forget()
+	if !may || r.History.Empty() {
+		return false
+	}
+	told := func(o run) bool {
+		return w.campuses[o.ID] != restoring && slices.Contains(r.History.Current().Members, o.Member) &&
+			o.History.Merge(r.History).Equal(o.History)
+	}
+	if w.mistake != forgetUntold && !slices.ContainsFunc(w.runs, told) {
+		return false
+	}
+	r.History, r.keys, r.proposal, r.ballots = History{}, writes{}, Config{}, nil
+	if w.mistake != noMinEpoch {
+		r.MinEpoch = minEpoch
+	}
+	return true
+}
+
+// started is a disk as a new process finds it.
+func (w *world) started(disk run) run {
+	disk.stopped, disk.proposal, disk.ballots = false, Config{}, nil
+	for _, r := range w.runs {
+		if r.ID == disk.ID && w.mistake != heirsAsMembers {
+			disk.Incarnation = max(disk.Incarnation, r.Incarnation+1)
+		}
+	}
+	return disk
+}
+
+func (w *world) restart(i int) { w.runs[i] = w.started(w.runs[i]) }
+
+// clone starts a copy of a disk, as it is or once was. If the original takes no more steps, this is a rollback.
+func (w *world) clone(disk run) { w.runs = plus(w.runs, w.started(disk)) }
+
+func (w *world) empty(i int) {
+	fresh := w.started(run{Vote: Vote{Member: w.runs[i].Member}})
+	if w.mistake == emptiedAsHeir {
+		fresh.took = w.runs[i].took
+		w.runs[i] = fresh
+		return
+	}
+	fresh.Disk = fresh.Incarnation
+	w.runs[i].stopped = true
+	w.runs = plus(w.runs, fresh)
+}
+
+// writeOff stops a machine for good.
+func (w *world) writeOff(id ring.ID) {
+	gone := WriteOffs{id: 1}
+	for i, r := range w.runs {
+		if r.ID == id || w.gone[r.ID] > 0 {
+			gone[r.ID], w.runs[i].stopped = 1, true
+		}
+	}
+	w.gone = gone
+}
+
+func (w *world) applyWriteOffs(i int) { w.runs[i].History = w.runs[i].History.WriteOff(w.gone) }
+
+// excuse is why a 404 for an acknowledged key is outside the promise.
+type excuse string
+
+const (
+	inexcusable        excuse = ""
+	keyRolledBack      excuse = "key rolled back"
+	proposalRolledBack excuse = "proposal rolled back"
+	writtenOff         excuse = "written off" // a write-off names a voter that counted, or all that could have
+)
+
+// excuseFor looks at a key's voters, then at those who opened the configuration that recorded it, and so on back.
+func (w *world) excuseFor(write int, read []Vote) excuse {
+	for _, b := range w.backings {
+		switch {
+		case b.write != write:
+			continue
+		case len(b.takers) == 0 || slices.ContainsFunc(b.takers, func(m Member) bool { return w.gone[m.ID] > 0 }):
+			return writtenOff
+		case w.looksLikeARestart(b, read) && write < maxKeys:
+			return keyRolledBack
+		case w.looksLikeARestart(b, read):
+			return proposalRolledBack
+		}
+		if e := w.excuseFor(writeOf(b.in.ConfigID), read); e != inexcusable {
+			return e
+		}
+	}
+	return inexcusable
+}
+
+// looksLikeARestart reports whether no rule could have noticed the loss of a write. Each voter that counted has
+// a rolled-back or cloned self that never voted on it, and there was nobody else to wait for: every member has
+// handed off or answered the read, or the whole configuration is on that campus.
+func (w *world) looksLikeARestart(b backing, read []Vote) bool {
+	remembers := func(m Member) bool {
+		return !slices.ContainsFunc(w.runs, func(r run) bool { return r.actsFor(m) && !r.took.has(b.write) })
+	}
+	silent := func(m Member) bool {
+		return !slices.ContainsFunc(read, func(v Vote) bool { return v.Member == m }) &&
+			!slices.ContainsFunc(w.runs, func(r run) bool { return r.actsFor(m) && r.left.has(writeOf(b.in.ConfigID)) })
+	}
+	elsewhere := func(m Member) bool { return w.campuses[m.ID] != restoring }
+	return !slices.ContainsFunc(b.takers, remembers) &&
+		(!slices.ContainsFunc(b.in.Members, silent) || b.write >= maxKeys && !slices.ContainsFunc(b.in.Members, elsewhere))
+}
+
+// recovers lets one run of each node talk to all the others, and fails unless a put and a 404 then work.
+// The run is the newest, which makes every clone a rollback.
+func (w *world) recovers() error {
+	w = w.copy()
+	var live []int
+	var members []Member
+	for i, r := range slices.Backward(w.runs) {
+		if !r.stopped && !slices.ContainsFunc(members, func(m Member) bool { return m.ID == r.ID }) {
+			live, members = append(live, i), append(members, r.Member)
+		}
+	}
+	leader := live[0]
+	talk := func() {
+		for range 3 {
+			for _, i := range live {
+				w.merge(i, leader)
+				w.inherit(i)
+				w.merge(leader, i)
+			}
+			w.applyWriteOffs(leader)
+		}
+	}
+	talk()
+	w.propose(leader, members[:min(len(members), peer.WindowSize)], 0)
+	for _, i := range live {
+		w.canvass(leader, i)
+	}
+	if !w.open(leader) {
+		return fmt.Errorf("nothing can be opened after %s", describe(w.runs[leader].History))
+	}
+	talk()
+	var t Tally
+	for _, i := range live {
+		t.Add(w.runs[i].Vote)
+	}
+	if recorded, spread := t.Recorded(); !recorded || !spread || !t.Covered() {
+		return fmt.Errorf("a put or a 404 stays impossible in %s", describe(t.History))
+	}
+	return nil
+}
+
+func describe(h History) string {
+	s := fmt.Sprintf("floor %d, retired %v", h.Floor, h.Retired)
+	for _, c := range h.Active {
+		s += fmt.Sprintf("\n  %v open %t, handed off %b, inherited %b:", c.ConfigID, c.Open, c.HandedOff, c.Inherited)
+		for _, m := range c.Members {
+			s += fmt.Sprintf(" %c%d.%d", m.Campus, uint64(m.ID), m.Incarnation)
+		}
+	}
+	return s
+}
