@@ -36,6 +36,7 @@ type Status struct {
 	Ready    bool   `json:"ready"`
 	Resting  string `json:"resting,omitempty"`  // why it spares the machine, such as "on battery"
 	Draining bool   `json:"draining,omitempty"` // it is handing its copies over
+	Drained  bool   `json:"drained,omitempty"`  // switching it off now costs nothing
 	Round    uint64 `json:"round"`              // gossip rounds since it started
 	RoundMS  int64  `json:"round_ms"`
 

@@ -39,11 +39,14 @@ func (c drainCommand) Run(ctx context.Context) error {
 			return err
 		case !status.Draining:
 			return errors.New("the node has restarted, and takes copies again: drain it anew")
-		case !status.Keeper && status.Store.Bytes == 0 && c.JSON:
+		case status.Drained && status.Store.Bytes == 0 && c.JSON:
 			return printJSON(status)
-		case !status.Keeper && status.Store.Bytes == 0:
+		case status.Drained && status.Store.Bytes == 0:
 			fmt.Println("Drained: this machine can go.")
 			return nil
+		case time.Since(reported) >= drainReport && status.Store.Blobs == 0:
+			fmt.Fprintln(os.Stderr, "waiting for other machines to take over its keys")
+			reported = time.Now()
 		case time.Since(reported) >= drainReport:
 			fmt.Fprintf(os.Stderr, "%d copies (%v) to hand over\n", status.Store.Blobs, byteSize(status.Store.Bytes))
 			if status.Store.Blobs == left && !reported.IsZero() {

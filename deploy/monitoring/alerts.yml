@@ -13,14 +13,14 @@ groups:
           summary: Under 99% of gets succeed within 2 s.
           action: The dashboard's "Where a get's time goes" says which step is slow.
       - alert: DriftwoodPutsAreRefused
-        expr: sum(driftwood_slices_refusing_puts) / sum(driftwood_slices) > 0.01
+        expr: sum(driftwood_partitions_refusing_puts) / sum(driftwood_partitions) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:
           summary: Over 1% of the ring cannot take a put.
           action: Look for a campus that is cut off or down. See docs/operations.md.
       - alert: DriftwoodCannotSayNotFound
-        expr: sum(driftwood_slices_in_doubt) / sum(driftwood_slices) > 0.01
+        expr: sum(driftwood_partitions_in_doubt) / sum(driftwood_partitions) > 0.01
         for: 1h
         labels: {severity: ticket}
         annotations:

@@ -21,9 +21,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'driftwood_api_get_seconds_count{status="503"}', values: 0+10x120}
-      - {series: driftwood_slices, values: 100x120}
-      - {series: driftwood_slices_refusing_puts, values: 2x120}
-      - {series: driftwood_slices_in_doubt, values: 2x120}
+      - {series: driftwood_partitions, values: 100x120}
+      - {series: driftwood_partitions_refusing_puts, values: 2x120}
+      - {series: driftwood_partitions_in_doubt, values: 2x120}
       - {series: driftwood_missing_copies, values: 50x120}
       - {series: driftwood_repaired_copies_total, values: 7x120}
       - {series: 'driftwood_maintenance_bytes_total{part="ring"}', values: 0+180000x120}

@@ -16,13 +16,13 @@ type LayerID uint8
 
 const (
 	Overlay LayerID = iota
-	Replica
+	Storage
 	Orders
 
 	layerCount
 )
 
-func (id LayerID) String() string { return [layerCount]string{"overlay", "replica", "orders"}[id] }
+func (id LayerID) String() string { return [layerCount]string{"overlay", "storage", "orders"}[id] }
 
 // This fails to compile if a layer's largest message and its first byte do not fit a datagram.
 const _ = uint(link.MaxMessage - (1 + peer.MaxMessage))

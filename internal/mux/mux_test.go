@@ -31,11 +31,11 @@ func TestEachLayerGetsAndPaysForItsOwnMessages(t *testing.T) {
 	b := New(link.New(0, fake.Config(2, "south", 0)), func(_ netip.AddrPort, d []byte) { answers = append(answers, bytes.Clone(d)) })
 	var overlay, replica recorder
 	b.Attach(Overlay, &overlay)
-	b.Attach(Replica, &replica)
+	b.Attach(Storage, &replica)
 
 	to, largest := peer.Contact{ID: 2, Addr: addr}, make([]byte, peer.MaxMessage)
 	cost := a.Sender(Overlay).Send(now, to, largest)
-	a.Sender(Replica).Send(now, to, nil)
+	a.Sender(Storage).Send(now, to, nil)
 	a.Sender(Orders).Send(now, to, []byte("for a layer that b lacks"))
 	b.Receive(now, addr, sent[0])
 	a.Receive(now, addr, answers[0])

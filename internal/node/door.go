@@ -7,7 +7,8 @@ import (
 	"driftwood/client"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
 )
 
 const (
@@ -28,7 +29,7 @@ type pressure struct {
 }
 
 func (n *Node) pressure(now peer.Time) pressure {
-	return pressure{n.sockets.lag.recent(), n.replica.Overloaded(now)}
+	return pressure{n.sockets.lag.recent(), n.storage.Overloaded(now)}
 }
 
 // door turns work away under pressure once that makes work fail, since more of it would only fail later and keep
@@ -52,9 +53,9 @@ func (d *door) admitSearch(now peer.Time, p pressure) bool {
 	return true
 }
 
-func (d *door) endSearch(began, now peer.Time, got replica.Got) {
+func (d *door) endSearch(began, now peer.Time, got blobs.Got) {
 	d.searches--
-	if got.Offered-began > lateSearch || got.Err != nil && !errors.Is(got.Err, replica.ErrNotFound) {
+	if got.Offered-began > lateSearch || got.Err != nil && !errors.Is(got.Err, env.ErrNotFound) {
 		d.failingUntil = now + failureMemory
 	}
 }

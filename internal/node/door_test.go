@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/replica"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
 )
 
 func TestAnOverloadedNodeTakesOneThingAtATimeAndPutsLast(t *testing.T) {
@@ -18,16 +19,16 @@ func TestAnOverloadedNodeTakesOneThingAtATimeAndPutsLast(t *testing.T) {
 	}
 	for range 2 {
 		expect("a search while none has failed", d.admitSearch(0, overloaded), true)
-		d.endSearch(0, 0, replica.Got{Err: replica.ErrNotFound})
+		d.endSearch(0, 0, blobs.Got{Err: env.ErrNotFound})
 		expect("a search after a 404", d.admitSearch(0, overloaded), true)
 	}
-	d.endSearch(0, 0, replica.Got{Err: errTooSlow})
+	d.endSearch(0, 0, blobs.Got{Err: errTooSlow})
 	expect("a second search", d.admitSearch(0, overloaded), false)
 	expect("a put beside a search", d.admitPut(0, overloaded), false)
-	d.endSearch(0, 0, replica.Got{})
+	d.endSearch(0, 0, blobs.Got{})
 	expect("a put alone", d.admitPut(0, overloaded), true)
 	expect("a search beside a put", d.admitSearch(0, overloaded), true)
-	d.endSearch(0, 0, replica.Got{})
+	d.endSearch(0, 0, blobs.Got{})
 	d.endPut(0, 3*time.Second, nil)
 	expect("a put soon after a slow one", d.admitPut(14*time.Second, overloaded), false)
 	expect("a put after the rest", d.admitPut(15*time.Second, overloaded), true)

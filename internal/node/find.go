@@ -8,8 +8,8 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
-	"driftwood/internal/replica/placement"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/partition"
 )
 
 var errNoRoute = errors.New("the lookup got no answer in time: retry in a moment")
@@ -31,15 +31,15 @@ func (n *Node) Lookup(ctx context.Context, key blob.Key) (client.Route, error) {
 func (n *Node) Where(ctx context.Context, key blob.Key) (client.Placement, error) {
 	return await(ctx, n, func(now peer.Time, answer func(client.Placement, error)) {
 		// Holders do not tell their roles, but the window has those of all that are still keepers.
-		n.overlay.Lookup(now, placement.SliceOf(key).Start(), true, func(now peer.Time, found peer.Found) {
-			n.replica.Where(now, key, func(_ peer.Time, holders []replica.Holder, err error) {
+		n.overlay.Lookup(now, partition.Of(key).Start(), true, func(now peer.Time, found peer.Found) {
+			n.storage.Blobs.Where(now, key, func(_ peer.Time, holders []blobs.Holder, err error) {
 				answer(describeHolders(key, holders, found.Window), explain(err))
 			})
 		})
 	})
 }
 
-func describeHolders(key blob.Key, holders []replica.Holder, window []peer.Info) client.Placement {
+func describeHolders(key blob.Key, holders []blobs.Holder, window []peer.Info) client.Placement {
 	described := client.Placement{Key: key.String(), Holders: []client.Peer{}}
 	for _, h := range holders {
 		holder := client.Peer{ID: h.ID.String(), Addr: h.Addr.String(), Campus: h.CampusName}

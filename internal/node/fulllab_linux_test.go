@@ -23,9 +23,9 @@ import (
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 var copiesEach = flag.Int("copies", 500_000, "for BenchmarkFullLabMachines: the mean number of copies on a node")
@@ -123,7 +123,7 @@ func (l *lab) fill(nodes []*localnet.Node, count int) {
 		group.Go(func() error {
 			body := strconv.AppendInt(nil, int64(i), 10)
 			keys[i] = blob.KeyOf(body)
-			window, _ := placement.Window(keepers, placement.SliceOf(keys[i]))
+			window, _ := placement.Window(keepers, partition.Of(keys[i]))
 			var paths []string
 			for _, holder := range placement.LineOf(window).Holders(keys[i]) {
 				paths = append(paths, filepath.Join(stores[holder.ID], disk.CopyName(keys[i], int64(len(body)))))

@@ -12,7 +12,8 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/node/shelf"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
 )
 
 const (
@@ -82,7 +83,7 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 	body, how, first, err := n.fly(ctx, key, deadline)
 	// A search that began before this get may have missed a put that was acknowledged in between.
 	// Any that we join from now on began later.
-	if !first && errors.Is(err, replica.ErrNotFound) {
+	if !first && errors.Is(err, env.ErrNotFound) {
 		body, how, _, err = n.fly(ctx, key, deadline)
 	}
 	return body, how, err
@@ -136,7 +137,7 @@ func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err er
 	}
 	f = &flight{landed: make(chan struct{}), began: now, readers: 1}
 	n.flights[key] = f
-	n.replica.Get(now, key, func(now peer.Time, got replica.Got) {
+	n.storage.Blobs.Get(now, key, func(now peer.Time, got blobs.Got) {
 		delete(n.flights, key)
 		n.door.endSearch(f.began, now, got)
 		if f.err = got.Err; f.err == nil && f.readers > 0 {
@@ -165,7 +166,7 @@ func (n *Node) leave(f *flight) {
 // the first byte, and the last one.
 var stepNames = [...]string{"lookup", "ask", "request", "transfer"}
 
-func (f *flight) steps(now peer.Time, got replica.Got) (steps []api.Step) {
+func (f *flight) steps(now peer.Time, got blobs.Got) (steps []api.Step) {
 	firstByte := got.Offered
 	if f.body != nil {
 		firstByte += f.body.FirstByte
@@ -181,9 +182,9 @@ func (f *flight) steps(now peer.Time, got replica.Got) (steps []api.Step) {
 // explain gives an error the kind that decides its HTTP status. Any other is "retry later".
 func explain(err error) error {
 	switch {
-	case errors.Is(err, replica.ErrNotFound):
+	case errors.Is(err, env.ErrNotFound):
 		return api.Errorf(client.ErrNotFound, "%w: check the key", err)
-	case errors.Is(err, replica.ErrGone):
+	case errors.Is(err, env.ErrGone):
 		return api.Errorf(client.ErrGone, "%w", err)
 	case errors.Is(err, spool.ErrTooLarge):
 		return api.Errorf(client.ErrTooLarge, "%w", err)

@@ -7,7 +7,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage/env"
 )
 
 func TestANotFoundFromBeforeThePutIsNotPassedOn(t *testing.T) {
@@ -16,7 +16,7 @@ func TestANotFoundFromBeforeThePutIsNotPassedOn(t *testing.T) {
 	config.StoreSize = 0
 	reader, key := f.start(config), blob.KeyOf(data)
 
-	early := &flight{landed: make(chan struct{}), err: replica.ErrNotFound}
+	early := &flight{landed: make(chan struct{}), err: env.ErrNotFound}
 	reader.loop.enter(func(peer.Time) { reader.flights[key] = early })
 	f.put(f.nodes[0], data)
 	outcome := make(chan error)

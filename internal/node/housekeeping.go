@@ -85,7 +85,7 @@ func (h *housekeeper) mindManners() {
 	h.shelf.Rest(why != "")
 	h.loop.enter(func(peer.Time) {
 		changed, h.resting = h.resting != why, why
-		h.replica.SetResting(why != "")
+		h.storage.Role.Resting = why != ""
 	})
 	if changed && why != "" {
 		h.log.Info("resting: not storing or serving for others", "why", why)
@@ -108,8 +108,8 @@ func (h *housekeeper) watchNetwork() {
 func (h *housekeeper) countUptime(now peer.Time) {
 	gap := now - h.last
 	h.last = now
-	h.memory.Uptime.Pass(gap, gap < sleepGap && h.resting == "") // a machine that often rests is no steady keeper
-	h.replica.SetStable(h.memory.Uptime.Stable)
+	h.memory.Uptime.Pass(time.Now(), gap, gap < sleepGap && h.resting == "") // a machine that often rests is no steady keeper
+	h.storage.Role.Stable, h.storage.Role.Off = h.memory.Uptime.Stable, h.memory.Uptime.Off()
 }
 
 func (h *housekeeper) save() {

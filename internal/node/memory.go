@@ -7,8 +7,8 @@ import (
 
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/placement"
 )
 
 const (
@@ -36,7 +36,7 @@ func recall(fsys vfs.FS, alwaysOn bool, now time.Time) (m memory) {
 	if text, err := vfs.ReadFile(fsys, memoryFile, maxMemoryFile); err != nil || json.Unmarshal(text, &m) != nil {
 		m = memory{}
 	}
-	m.Uptime.Pass(now.Sub(m.Saved), false)
+	m.Uptime.Pass(now, now.Sub(m.Saved), false)
 	m.Uptime.Hint(alwaysOn)
 	return m
 }

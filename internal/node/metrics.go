@@ -60,7 +60,7 @@ func (n *Node) ringMetrics(p *metricsPage, now peer.Time) {
 
 func (n *Node) trafficMetrics(p *metricsPage) {
 	p.metric("message_bytes_total", "IP bytes of the protocols' messages.")
-	for _, layer := range []mux.LayerID{mux.Overlay, mux.Replica, mux.Orders} {
+	for _, layer := range []mux.LayerID{mux.Overlay, mux.Storage, mux.Orders} {
 		p.value(int64(n.mux.Meter(layer).Sent), "layer", layer.String(), "direction", "sent")
 		p.value(int64(n.mux.Meter(layer).Received), "layer", layer.String(), "direction", "received")
 	}
@@ -71,7 +71,7 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 	p.value(int64(ring.Fingers), "part", "fingers")
 	p.value(int64(ring.Keepers), "part", "keepers")
 	p.value(int64(ring.Reach), "part", "reach")
-	p.value(n.replica.Stats().UpkeepBytes, "part", "storage")
+	p.value(n.storage.Stats().MaintenanceBytes, "part", "storage")
 	p.value(int64(orders.Sent+orders.Received), "part", "orders")
 
 	bodies, link := n.sockets.bulk.Stats(), n.link.Stats()
@@ -87,22 +87,24 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 }
 
 func (n *Node) storageMetrics(p *metricsPage) {
-	s := n.replica.Stats()
-	p.metric("stable_scarce", "Whether laptops have to store, for want of stable machines.").flag(s.StableScarce)
-	p.metric("names", "Keys that this node vouches for the existence of.").value(int64(s.Names))
-	p.metric("name_bytes_total", "The part of storage's maintenance that copied names.").value(s.NameBytes)
+	s := n.storage.Stats()
+	p.metric("stable_scarce", "Whether laptops have to store, for want of stable machines.").flag(n.storage.Role.Drafted())
+	p.metric("weight", "How much this keeper attracts new copies, on a log scale; 0 if it is nearly full.").value(int64(n.storage.Role.Current().Weight))
+	p.metric("key_records", "Keys that this node vouches for the existence of.").value(int64(n.storage.Index.Len()))
 	p.metric("journal_syncs_total", "Syncs of the journal.").value(n.journal.syncs)
 	p.metric("journal_sync_seconds_total", "The time that they took. At over a second each, puts are refused.").seconds(n.journal.waited)
-	p.metric("missing_copies", "Copies that this node should hold and lacks.").value(int64(s.Missing))
-	p.metric("slices", "Slices of the ring that this node is clerk of.").value(int64(s.Slices))
-	p.metric("slices_refusing_puts", "Those of its slices that cannot accept a put.").value(int64(s.SlicesRefusingPuts))
-	p.metric("slices_in_doubt", "Those of its slices that cannot say not-found.").value(int64(s.SlicesInDoubt))
+	p.metric("blobs_at_risk", "This node's blobs that have under three live copies, or are on too few campuses.").value(int64(s.Repair.AtRisk))
+	p.metric("blobs_short", "This node's blobs that are safe, but due for one more copy.").value(int64(s.Repair.Short))
+	p.metric("partitions", "Partitions of the ring that this node leads.").value(int64(s.Reconfig.Partitions))
+	p.metric("partitions_refusing_puts", "Those of its partitions that cannot record a put.").value(int64(s.Reconfig.RefusingPuts))
+	p.metric("partitions_in_doubt", "Those of its partitions that cannot say not-found.").value(int64(s.Reconfig.InDoubt))
 	p.metric("repaired_copies_total", "Copies fetched by repair.").value(s.RepairedCopies)
 	p.metric("repaired_bytes_total", "Bytes fetched by repair.").value(s.RepairedBytes)
-	p.metric("bad_copies_total", "Durable copies that were found corrupt.").value(s.BadCopies)
-	p.metric("deleted_copies_total", "Surplus copies deleted.").value(s.DeletedCopies)
-	p.metric("roster_renewals_total", "Rosters opened by this node.").value(s.Renewals)
-	p.metric("roster_write_offs_total", "Rosters given up for lost by this node.").value(s.WriteOffs)
+	p.metric("repair_message_bytes_total", "IP bytes of key records, and of the messages that arrange repairs.").value(s.RepairBytes)
+	p.metric("bad_copies_total", "Durable copies that were found corrupt.").value(n.storage.Inventory.Bad)
+	p.metric("deleted_copies_total", "Copies deleted to make room, or in a drain.").value(s.Repair.Deleted)
+	p.metric("configurations_opened_total", "Configurations that this node has opened.").value(s.Reconfig.Opened)
+	p.metric("configurations_refounded_total", "Those that it has started afresh, after a write-off.").value(s.Reconfig.Refounded)
 }
 
 func (n *Node) diskMetrics(p *metricsPage) {

@@ -1,4 +1,4 @@
-// Package node is the I/O shell of a Driftwood node. The protocols are pure layers (overlay, replica)
+// Package node is the I/O shell of a Driftwood node. The protocols are pure layers (overlay, storage)
 // that only take messages and the time; this package joins them to sockets, a disk and a clock, and
 // turns their callbacks into the blocking calls of api.Node.
 //
@@ -26,7 +26,7 @@ import (
 	"driftwood/internal/orders"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage"
 	"driftwood/internal/transport/bulk"
 )
 
@@ -41,6 +41,8 @@ type Config struct {
 	Join []netip.AddrPort
 	// AlwaysOn is the operator's hint that this is a lab machine.
 	AlwaysOn bool
+	// Private keeps the node from passing on what it has read, and from being named to other readers.
+	Private bool
 	// StoreSize and CacheSize are hard limits, in bytes.
 	StoreSize, CacheSize int64
 	// UploadLimit and DownloadLimit cap the traffic of blobs, in bytes a second. Zero is no cap.
@@ -79,13 +81,12 @@ type Node struct {
 	link     *link.Link
 	mux      *mux.Mux
 	overlay  *overlay.Overlay
-	replica  *replica.Node
+	storage  *storage.Node
 	orders   *orders.Gossip
 	flights  map[blob.Key]*flight
 	door     door
 	campuses campusNames
 	resting  string // why
-	draining bool
 	started  peer.Time
 	founded  bool // it has seen the order that founded the network
 	revoked  bool // it has seen the order that expels it
@@ -108,7 +109,7 @@ func Start(config Config) (*Node, error) {
 	n.shelf = shelf.New(shelf.Config{
 		Self: config.Credential.ID, Spool: n.folder.spool, Store: n.folder.store, Cache: n.folder.cache, Log: n.log,
 		Enter: n.loop.enter,
-		Lost:  func(now peer.Time, key blob.Key) { n.replica.Lost(now, key) },
+		Lost:  func(now peer.Time, key blob.Key) { n.storage.Lost(now, key) },
 	})
 	transfers := bulk.Config{Open: n.shelf.Upload, UploadLimit: config.UploadLimit, DownloadLimit: config.DownloadLimit}
 	if n.sockets, err = listen(config.Listen, transfers); err != nil {
@@ -149,17 +150,17 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		Rand: newRand(), Sender: n.mux.Sender(mux.Overlay), SendProbe: n.sockets.sendProbe,
 	})
 	n.journal = newSyncer(n.loop, n.log)
-	n.replica = replica.New(replica.Config{
+	n.storage = storage.New(storage.Config{
 		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal,
-		Rand: newRand(), Sender: n.mux.Sender(mux.Replica), Wall: n.link.Wall,
+		Rand: newRand(), Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
 	})
 
-	blank, damaged, err := n.journal.open(n.folder.fs, n.replica.Restore)
+	blank, damaged, err := n.journal.open(n.folder.fs, n.storage.Restore)
 	if err != nil {
 		return err
 	}
 	for key := range n.folder.store.All() {
-		n.replica.Stored(key)
+		n.storage.Stored(key)
 		blank = false
 	}
 	founding, err := readFounding(n.folder.fs, credential)
@@ -167,7 +168,8 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		return err
 	}
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
-	n.replica.Start(now, replica.Boot{Founder: founder, Damaged: damaged, Stable: remembered.Uptime.Stable})
+	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
+	n.storage.Start(now, storage.Boot{Founder: founder, Damaged: damaged})
 	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses})
 	if err := n.startOrders(now, founder); err != nil {
 		return err
@@ -177,7 +179,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 			return err
 		}
 	}
-	n.mux.Attach(mux.Replica, n.orders.Guard(n.replica))
+	n.mux.Attach(mux.Storage, n.orders.Guard(n.storage))
 	n.mux.Attach(mux.Orders, n.orders)
 	n.loop.layers, n.started = n.mux, now
 	return nil
@@ -200,10 +202,7 @@ func (n *Node) Refused() <-chan error { return n.refused }
 // Drain has the node hand its durable copies over, and take no more until it is restarted.
 // It deletes each only once others have proved that they hold it. Status shows how far it is.
 func (n *Node) Drain() {
-	n.loop.enter(func(peer.Time) {
-		n.draining = true
-		n.replica.Drain()
-	})
+	n.loop.enter(func(peer.Time) { n.storage.Role.Draining = true })
 }
 
 // Close stops the node without a goodbye: to the others, leaving and crashing are the same.

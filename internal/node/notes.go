@@ -27,7 +27,7 @@ func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, compl
 		complete bool
 	}
 	found, err := await(ctx, n, func(now peer.Time, answer func(page, error)) {
-		n.replica.Notes(now, from, func(_ peer.Time, keys []blob.Key, complete bool, err error) { answer(page{keys, complete}, err) })
+		n.storage.Blobs.Notes(now, from, func(_ peer.Time, keys []blob.Key, complete bool, err error) { answer(page{keys, complete}, err) })
 	})
 	return found.keys, found.complete, explain(err)
 }

@@ -59,10 +59,10 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.overlay.Forget(now, order.Node())
 	case member.Takedown:
 		n.shelf.Ban(order.Key())
-		n.replica.Ban(order.Key())
+		n.storage.Ban(now, order.Key())
 	case member.WriteOff:
 		for _, id := range order.Nodes() {
-			n.replica.WriteOff(now, id, order.Time())
+			n.storage.WriteOff(now, id, order.Time())
 		}
 	case member.Found:
 		n.founded = true

@@ -58,17 +58,14 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	receipt := client.Receipt{Key: key.String(), Size: body.Size()}
 	defer n.shelf.Publish(key, body).Close()
 
-	put := n.replica.Put
-	if key != body.Sum() {
-		put = n.replica.PutNote
-	}
+	isNote := key != body.Sum()
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
 		if !n.door.admitPut(now, n.pressure(now)) {
 			answer(nil, errOverloaded)
 			return
 		}
-		put(now, key, receipt.Size, func(end peer.Time, holders []ring.ID, err error) {
+		n.storage.Blobs.Put(now, key, receipt.Size, isNote, func(end peer.Time, holders []ring.ID, err error) {
 			n.door.endPut(now, end, err)
 			answer(holders, err)
 		})

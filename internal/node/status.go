@@ -25,9 +25,9 @@ func (n *Node) Ready() (ready bool) {
 // Status implements api.Node.
 func (n *Node) Status() (status client.Status) {
 	n.loop.enter(func(now peer.Time) {
-		ring, storage := n.overlay.Status(), n.replica.Stats()
+		ring, storage := n.overlay.Status(), n.storage.Stats()
 		status = client.Status{
-			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Resting: n.resting, Draining: n.draining,
+			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Resting: n.resting, Draining: n.storage.Role.Draining, Drained: n.storage.Drained(),
 			Round: ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:   n.describeAll(ring.Successors),
 			Predecessors: n.describeAll(ring.Predecessors),
@@ -35,7 +35,7 @@ func (n *Node) Status() (status client.Status) {
 			Population:   int(math.Round(ring.Population)),
 			Repaired:     client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
 		}
-		for _, id := range n.replica.Missing() {
+		for _, id := range n.storage.Missing() {
 			status.Missing = append(status.Missing, id.String())
 		}
 		for _, t := range n.troubles(now) {
@@ -98,6 +98,11 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	}
 	if ahead := n.link.Stats().ClockAhead; ahead.Abs() > clockSlack {
 		add("clock", "this machine's clock is %v off the others', which slows gets down: turn on network time", ahead.Abs())
+	}
+	if stats := n.storage.Stats(); stats.Repair.AtRisk > 0 {
+		add("at-risk", "%d of this node's blobs have too few live copies: repair is at work, and needs machines with room", stats.Repair.AtRisk)
+	} else if stats.Reconfig.InDoubt > 0 && len(n.storage.Missing()) > 0 && now-n.started > joinPatience {
+		add("doubt", "so many machines are missing that absent keys get 503: bring them back, or if they are gone for good, see `driftwood authority write-off`")
 	}
 	if n.journal.failure != nil {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)

@@ -12,7 +12,7 @@ import (
 
 const journalFile = "journal"
 
-// syncer is a replica.Journal: it waits for the disk so that the layers need not, and answers all who
+// syncer is a env.Journal: it waits for the disk so that the layers need not, and answers all who
 // asked during one sync with the next.
 type syncer struct {
 	*journal.Journal

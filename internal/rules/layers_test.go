@@ -32,7 +32,7 @@ func TestTheLabImportsNothingThatItJudges(t *testing.T) {
 // Courses are made of blobs and notes, through the calls that any client has.
 func TestCoursesAndTheNodeKnowNothingOfEachOther(t *testing.T) {
 	for folder, strangers := range map[string][]string{
-		"internal/course": {"internal/node", "internal/replica", "internal/overlay", "internal/disk", "internal/transport"},
+		"internal/course": {"internal/node", "internal/storage", "internal/overlay", "internal/disk", "internal/transport"},
 		"internal/node":   {"internal/course"},
 	} {
 		for _, name := range sources(t, folder) {

@@ -175,7 +175,9 @@ func (n *Node) mistrustFarRecords() {
 }
 
 // Receive implements peer.Layer.
-func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) { n.env.Calls.Receive(now, from, message) }
+func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) {
+	n.env.Calls.Receive(now, from, message)
+}
 
 // Tick implements peer.Layer.
 func (n *Node) Tick(now peer.Time) { n.env.Alarms.Ring(now) }
@@ -202,10 +204,14 @@ func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 func (n *Node) Missing() []ring.ID { return n.reconfig.Missing() }
 
 // Drained reports whether switching the machine off would cost nothing: no copy, and no vote.
-func (n *Node) Drained() bool { return n.Role.Draining && n.Inventory.Len() == 0 && n.reconfig.Released() }
+func (n *Node) Drained() bool {
+	return n.Role.Draining && n.Inventory.Len() == 0 && n.reconfig.Released()
+}
 
 // Overloaded reports whether most calls are late, and not just because their peers are gone or cut off.
-func (n *Node) Overloaded(now peer.Time) bool { return n.env.Budget.TimingOut(now) && n.env.Budget.Congested(now) }
+func (n *Node) Overloaded(now peer.Time) bool {
+	return n.env.Budget.TimingOut(now) && n.env.Budget.Congested(now)
+}
 
 // Stats is a snapshot for status pages and metrics.
 type Stats struct {

@@ -12,8 +12,8 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
 )
 
@@ -35,12 +35,12 @@ var (
 	errDeleted     = errors.New("the copy was deleted as it arrived")
 )
 
-// fetch is a replica.Transfer.
+// fetch is a env.Transfer.
 type fetch struct {
 	*Shelf
 	key     blob.Key
 	size    int64
-	purpose replica.Purpose
+	purpose env.Purpose
 	sources chan bulk.Source
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -49,8 +49,8 @@ type fetch struct {
 	firstByte time.Duration // after the transfer began
 }
 
-// Fetch implements replica.Bodies. A body for a client is in hand while done runs.
-func (s *Shelf) Fetch(key blob.Key, size int64, purpose replica.Purpose, first replica.Source, done func(peer.Time, replica.Fetched)) replica.Transfer {
+// Fetch implements env.Bodies. A body for a client is in hand while done runs.
+func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, sources: make(chan bulk.Source, maxSources)}
 	f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
 	f.Add(first)
@@ -58,7 +58,7 @@ func (s *Shelf) Fetch(key blob.Key, size int64, purpose replica.Purpose, first r
 	s.work.Go(func() {
 		defer f.cancel()
 		deleted()
-		if purpose == replica.ForClient {
+		if purpose == env.ForClient {
 			f.forClient(done)
 		} else {
 			f.forStore(done)
@@ -68,7 +68,7 @@ func (s *Shelf) Fetch(key blob.Key, size int64, purpose replica.Purpose, first r
 }
 
 // Add leaves out this node itself, whose own copies every fetch tries first.
-func (f *fetch) Add(source replica.Source) {
+func (f *fetch) Add(source env.Source) {
 	if source.ID == f.Self {
 		return
 	}
@@ -81,7 +81,7 @@ func (f *fetch) Add(source replica.Source) {
 func (f *fetch) Cancel() { f.cancel() }
 
 // forClient answers before it caches: the client waits for no disk.
-func (f *fetch) forClient(done func(peer.Time, replica.Fetched)) {
+func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 	handle, err := f.Open(f.key)
 	if err == nil {
 		f.senders = []ring.ID{f.Self}
@@ -152,7 +152,7 @@ func (f *fetch) intoHand() (*Handle, error) {
 	return f.take(f.key, shared{body: body, firstByte: f.firstByte}), nil
 }
 
-func (f *fetch) forStore(done func(peer.Time, replica.Fetched)) {
+func (f *fetch) forStore(done func(peer.Time, env.Fetched)) {
 	err := f.intoStore()
 	f.Enter(func(now peer.Time) {
 		if err == nil && !f.keeps(f.key) {
@@ -193,7 +193,7 @@ func (f *fetch) pull(w io.Writer) error {
 	}
 
 	sink := &watchedWriter{Writer: w}
-	request := bulk.Request{Key: f.key, Size: f.size, Sources: f.sources, Background: f.purpose == replica.ForRepair}
+	request := bulk.Request{Key: f.key, Size: f.size, Sources: f.sources, Background: f.purpose == env.ForRepair}
 	report, err := f.Transport.Fetch(f.ctx, request, sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {
@@ -210,15 +210,15 @@ func (f *fetch) blame(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, spool.ErrCorrupt), errors.Is(err, spool.ErrTooLarge):
-		return replica.ErrWrongBytes
+		return env.ErrWrongBytes
 	case !errors.Is(err, disk.ErrFull) && !errors.Is(err, spool.ErrBusy):
 		f.Log.Error("the disk refused a blob: check it", "err", err)
 	}
-	return fmt.Errorf("%w: %w", replica.ErrNoRoom, err)
+	return fmt.Errorf("%w: %w", env.ErrNoRoom, err)
 }
 
-func (f *fetch) outcome(err error) replica.Fetched {
-	return replica.Fetched{Err: err, Senders: f.senders}
+func (f *fetch) outcome(err error) env.Fetched {
+	return env.Fetched{Err: err, Senders: f.senders}
 }
 
 // watchedWriter tells the disk's failures from the transport's.

@@ -3,21 +3,21 @@ package shelf
 import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage/env"
 )
 
 // Rest stops offering bodies to others, with two exceptions. The user's own puts must still leave.
 // And a durable copy may be the last within reach, so it is offered to those whom nobody else can help.
 func (s *Shelf) Rest(resting bool) { s.resting.Store(resting) }
 
-// Offer implements replica.Bodies.
-func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (replica.Offer, bool) {
+// Offer implements env.Bodies.
+func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 	size, ok := s.sizeOf(key)
 	reluctant := s.resting.Load() && !s.publishing(key)
 	if !ok || reluctant && !s.keeps(key) {
-		return replica.Offer{}, false
+		return env.Offer{}, false
 	}
-	return replica.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant || s.Transport.Busy()}, true
+	return env.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant || s.Transport.Busy()}, true
 }
 
 func (s *Shelf) publishing(key blob.Key) bool {
@@ -39,7 +39,13 @@ func (s *Shelf) sizeOf(key blob.Key) (int64, bool) {
 	return s.Cache.Size(key)
 }
 
-// Check implements replica.Bodies.
+// Size implements env.Bodies.
+func (s *Shelf) Size(key blob.Key) int64 {
+	size, _ := s.Store.Size(key)
+	return size
+}
+
+// Check implements env.Bodies.
 func (s *Shelf) Check(key blob.Key, done func(now peer.Time, sound bool)) {
 	deleted := s.deletion(key)
 	s.work.Go(func() {
@@ -67,7 +73,7 @@ func (s *Shelf) keeps(key blob.Key) bool {
 	return stored && s.deleting[key] == nil
 }
 
-// Delete implements replica.Bodies.
+// Delete implements env.Bodies.
 func (s *Shelf) Delete(key blob.Key) {
 	earlier, gone := s.deletion(key), make(chan struct{})
 	s.mu.Lock()
@@ -98,7 +104,7 @@ func (s *Shelf) deletion(key blob.Key) (wait func()) {
 	}
 }
 
-// Space implements replica.Bodies, as of the last MeasureSpace.
+// Space implements env.Bodies, as of the last MeasureSpace.
 func (s *Shelf) Space() (used, limit int64) {
 	_, used = s.Store.Usage()
 	return used, s.space.Load()

@@ -1,4 +1,4 @@
-// Package shelf is where a node's blob bodies are, and how they move: it does for package replica, which
+// Package shelf is where a node's blob bodies are, and how they move: it does for package storage, which
 // only decides, the work on the disk and on the wire.
 //
 // A body is in the store, in the cache, or in hand: checked, and in use by a put, a get or an upload.
@@ -45,7 +45,7 @@ type Config struct {
 	Lost func(now peer.Time, key blob.Key)
 }
 
-// Shelf implements replica.Bodies. It is safe for concurrent use.
+// Shelf implements env.Bodies. It is safe for concurrent use.
 type Shelf struct {
 	Config
 	ctx     context.Context

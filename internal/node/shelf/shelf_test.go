@@ -17,7 +17,7 @@ import (
 	"driftwood/internal/disk/store"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
 )
 
@@ -74,14 +74,14 @@ func (b *bench) letIn() {
 
 var errUnfinished = errors.New("not done yet")
 
-func (b *bench) fetch(purpose replica.Purpose) (replica.Transfer, *error) {
+func (b *bench) fetch(purpose env.Purpose) (env.Transfer, *error) {
 	outcome := errUnfinished
-	source := replica.Source{Contact: peer.Contact{ID: 2}}
-	return b.Shelf.Fetch(key, int64(len(body)), purpose, source, func(_ peer.Time, f replica.Fetched) { outcome = f.Err }), &outcome
+	source := env.Source{Contact: peer.Contact{ID: 2}}
+	return b.Shelf.Fetch(key, int64(len(body)), purpose, source, func(_ peer.Time, f env.Fetched) { outcome = f.Err }), &outcome
 }
 
 func (b *bench) mustStore(t *testing.T) {
-	_, outcome := b.fetch(replica.ForPut)
+	_, outcome := b.fetch(env.ForPut)
 	if b.letIn(); *outcome != nil {
 		t.Fatal(*outcome)
 	}
@@ -89,7 +89,7 @@ func (b *bench) mustStore(t *testing.T) {
 
 func TestNoSuccessIsReportedForACopyDeletedMeanwhile(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
-		_, outcome := b.fetch(replica.ForPut)
+		_, outcome := b.fetch(env.ForPut)
 		synctest.Wait()
 		sound := true
 		b.Check(key, func(_ peer.Time, s bool) { sound = s })
@@ -134,15 +134,15 @@ func TestALossIsReportedUnlessTheCopyIsBackAlready(t *testing.T) {
 func TestFailuresAreBlamedOnTheRightSideAndLeaveNothing(t *testing.T) {
 	for _, c := range []struct {
 		harm    func(*bench)
-		purpose replica.Purpose
+		purpose env.Purpose
 		want    error
 	}{
-		{func(b *bench) { b.sends = []byte("another body!") }, replica.ForClient, replica.ErrWrongBytes},
-		{func(b *bench) { b.sends = []byte("another body!") }, replica.ForRepair, replica.ErrWrongBytes},
-		{func(b *bench) { b.sends = []byte("a body that is too long") }, replica.ForPut, replica.ErrWrongBytes},
-		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpWrite)) }, replica.ForPut, replica.ErrNoRoom},
-		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpSync)) }, replica.ForPut, replica.ErrNoRoom},
-		{func(b *bench) { b.sends = nil }, replica.ForClient, context.Canceled},
+		{func(b *bench) { b.sends = []byte("another body!") }, env.ForClient, env.ErrWrongBytes},
+		{func(b *bench) { b.sends = []byte("another body!") }, env.ForRepair, env.ErrWrongBytes},
+		{func(b *bench) { b.sends = []byte("a body that is too long") }, env.ForPut, env.ErrWrongBytes},
+		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpWrite)) }, env.ForPut, env.ErrNoRoom},
+		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpSync)) }, env.ForPut, env.ErrNoRoom},
+		{func(b *bench) { b.sends = nil }, env.ForClient, context.Canceled},
 	} {
 		onBench(t, func(t *testing.T, b *bench) {
 			c.harm(b)
@@ -199,7 +199,7 @@ func TestACrowdThatComesAtOnceCostsOneRead(t *testing.T) {
 func TestAStalledSmallBodyEarnsNoMoreTime(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.sends = nil
-		b.fetch(replica.ForClient)
+		b.fetch(env.ForClient)
 		synctest.Wait()
 		if extra := b.WireTime(key); extra <= 0 || extra > time.Second {
 			t.Errorf("%d bytes may take %v", len(body), extra)

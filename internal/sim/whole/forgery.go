@@ -30,7 +30,7 @@ func (p *Process) ForgeReport(victim *Machine, forged ledger.Ledger) {
 	w.Uvarint(0) // no patches
 	p.Do(func(now peer.Time) {
 		self := peer.Identity{Contact: peer.Contact{ID: p.m.ID}}
-		calls := call.NewEndpoint(self, p.mux.Sender(mux.Replica), new(call.Alarms), p.m.w.Rand.Uint32(), nil)
+		calls := call.NewEndpoint(self, p.mux.Sender(mux.Storage), new(call.Alarms), p.m.w.Rand.Uint32(), nil)
 		calls.Call(now, peer.Contact{ID: victim.ID, Addr: victim.addr}, reportCall, w, time.Second, func(peer.Time, call.Reply) {})
 	})
 }

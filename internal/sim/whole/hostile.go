@@ -77,7 +77,7 @@ func (t tamperer) is(message []byte, kind gossip.Kind) bool {
 
 func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 	switch conduct := t.m.Conduct; {
-	case conduct == Denies && t.id == mux.Replica && (message[0] == askFrame || message[0] == inquireFrame):
+	case conduct == Denies && t.id == mux.Storage && (message[0] == askFrame || message[0] == inquireFrame):
 		message[questionKeyEnd-1]++ // it answers about another key of the same slice
 	case conduct == Usurps && t.is(message, gossip.Query):
 		binary.BigEndian.PutUint64(message[queryTarget:], uint64(t.m.ID))

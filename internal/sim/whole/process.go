@@ -91,10 +91,10 @@ func (p *Process) build(now peer.Time) {
 	})
 	p.Replica = replica.New(replica.Config{
 		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
-		Rand: random(), Sender: p.sender(mux.Replica), Wall: linkConfig.Wall, WriteOffAfter: w.WriteOffAfter,
+		Rand: random(), Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, WriteOffAfter: w.WriteOffAfter,
 	})
 	p.attach(mux.Overlay, p.Overlay)
-	p.attach(mux.Replica, p.Replica)
+	p.attach(mux.Storage, p.Replica)
 }
 
 func (p *Process) remember(after time.Duration) {

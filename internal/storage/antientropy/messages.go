@@ -17,7 +17,9 @@ type extent struct {
 func extentOf(arc ring.Arc) extent { return extent{keyset.FirstAt(arc.First), arc.Last} }
 func (e extent) arc() ring.Arc     { return ring.Arc{First: e.first.Position(), Last: e.last} }
 
-func (e extent) contains(key blob.Key) bool { return key.Compare(e.first) >= 0 && key.Position() <= e.last }
+func (e extent) contains(key blob.Key) bool {
+	return key.Compare(e.first) >= 0 && key.Position() <= e.last
+}
 
 // parts answers a split.
 type parts struct {

@@ -80,7 +80,9 @@ func (p *put) isOver() bool { return p.over }
 
 func (p *put) limit() time.Duration { return putLimit + p.timeAt(crawlRate) }
 
-func (p *put) timeAt(rate int64) time.Duration { return time.Duration(p.size * int64(time.Second) / rate) }
+func (p *put) timeAt(rate int64) time.Duration {
+	return time.Duration(p.size * int64(time.Second) / rate)
+}
 
 func (p *put) findKeepers(now peer.Time) {
 	p.pausing = true

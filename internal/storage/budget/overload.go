@@ -73,7 +73,9 @@ type Overload struct {
 func (o *Overload) NoteCall(now peer.Time, late bool) { o.late.note(now, late) }
 
 // NoteReply counts the time that a reply took.
-func (o *Overload) NoteReply(now peer.Time, took time.Duration) { o.slow.note(now, o.usual.note(now, took)) }
+func (o *Overload) NoteReply(now peer.Time, took time.Duration) {
+	o.slow.note(now, o.usual.note(now, took))
+}
 
 // TimingOut reports whether most recent calls were late or got no answer. Then it is hardly the peers that have
 // failed: this node is cut off from them, or there is an overload. Work that can wait should.

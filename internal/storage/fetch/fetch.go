@@ -32,10 +32,10 @@ type Fetch struct {
 	purpose env.Purpose
 
 	asked     map[peer.Contact]bool
-	waiting   int // for answers
-	referrals int // asked on another's suggestion
+	waiting   int       // for answers
+	referrals int       // asked on another's suggestion
 	unplaced  []ring.ID // holders that were named without an address
-	passes map[ring.ID]Pass
+	passes    map[ring.ID]Pass
 	offers    []candidate
 	liars     []ring.ID
 

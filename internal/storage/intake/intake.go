@@ -24,7 +24,7 @@ import (
 type Parts struct {
 	*env.Env
 	Inventory *inventory.Inventory
-	Index *keyindex.Index
+	Index     *keyindex.Index
 	Partners  *partners.Table
 	Fetcher   *fetch.Fetcher
 	Role      *role.Role

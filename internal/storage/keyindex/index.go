@@ -28,7 +28,9 @@ type State struct {
 }
 
 // Equal reports whether both say the same.
-func (s State) Equal(other State) bool { return s.MinEpoch == other.MinEpoch && s.History.Equal(other.History) }
+func (s State) Equal(other State) bool {
+	return s.MinEpoch == other.MinEpoch && s.History.Equal(other.History)
+}
 
 // Index is one node's.
 type Index struct {

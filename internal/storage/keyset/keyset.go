@@ -148,7 +148,9 @@ func (t *Table[V]) From(first blob.Key, last ring.ID) iter.Seq2[blob.Key, V] {
 }
 
 // On yields the entries on an arc, as From does.
-func (t *Table[V]) On(arc ring.Arc) iter.Seq2[blob.Key, V] { return t.From(FirstAt(arc.First), arc.Last) }
+func (t *Table[V]) On(arc ring.Arc) iter.Seq2[blob.Key, V] {
+	return t.From(FirstAt(arc.First), arc.Last)
+}
 
 // Keys returns at most limit of the keys that From yields.
 func (t *Table[V]) Keys(first blob.Key, last ring.ID, limit int) (keys []blob.Key) {

@@ -13,9 +13,9 @@ import (
 const (
 	// A small configuration has no slack, and follows every change of its preference list. A large one is replaced
 	// when this many of its members are dead or this many keepers are new, and for any difference after driftLimit.
-	largeConfig         = 16
+	largeConfig            = 16
 	deadMembers, newcomers = 2, 3
-	driftLimit          = 5 * time.Minute
+	driftLimit             = 5 * time.Minute
 	// Within quietPeriod of the last, it takes one more dead, or twice as many new. One death reaches 24 leaders
 	// at once, and each such wave costs a keeper a tenth of a minute's maintenance.
 	quietPeriod = 45 * time.Second

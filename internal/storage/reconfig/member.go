@@ -196,6 +196,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return last.at + min(last.gap, urgentReportGap)
 	case h.Awaits(self):
 		return last.at + last.gap
+	case h.Includes(self): // it cannot forget the partition until it hears that it is retired
+		return last.at + forgetAfter/4
 	}
 	return peer.Never
 }

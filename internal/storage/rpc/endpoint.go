@@ -43,7 +43,7 @@ type Reply struct {
 	From peer.Identity
 	Body []byte
 	RTT  time.Duration // zero if the request had to be repeated
-	Cost int // IP bytes, both ways
+	Cost int           // IP bytes, both ways
 }
 
 // Config joins an Endpoint to its surroundings.
