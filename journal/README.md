@@ -26,6 +26,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [forgetting.md](forgetting.md) | Dropping the names of arcs that a keeper has left. |
 | [upkeep.md](upkeep.md) | The busiest node's maintenance: what it is made of, and what is left. |
 | [capacity.md](capacity.md) | Whether 400 TB fits, and survives. |
+| [hung-disks.md](hung-disks.md) | Answering in time when the disk does not. |
 | [disk.md](disk.md), [node-shell.md](node-shell.md) | The store, and the shell around the protocols. |
 | [forged-ledgers.md](forged-ledgers.md) | What a lying member can still do. |
 | **Breaking it** | |

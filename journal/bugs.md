@@ -102,3 +102,5 @@
 | names: 256 notes by anybody blocked a name for good | An independent check | `TestARoguePublisherNeitherBlocksNorTakesAName`, `TestAFloodOfNotesDoesNotBlockAName` |
 | names: an edition signed after its publisher's revocation was served | An independent check | `TestAnEditionSignedAfterARevocationDoesNotCount` |
 | files: a video that was taken down by its sum still played by its path | An independent check | `TestAFileTakenDownByItsSumIsGoneByEveryRoute`, `TestATakedownByAnyNameLeavesNothingOfAFileAndAllOfTheRest` |
+| node: a large get or put waited for ever for a disk that hung | An independent check | `TestANodeWhoseDiskHangsAnswersEveryCallAndRecovers` |
+| overlay, link: clones of one credential broke the ring and the byte budget, unreported | An independent check | `TestAllClonesButTheLongestRunningAreSetAside`, `TestALabOfClonesKeepsItsSessions` |

@@ -25,7 +25,7 @@ const (
 
 // folder is the open data folder.
 type folder struct {
-	fs    vfs.FS
+	fs    *vfs.Watchdog
 	claim io.Closer
 	spool *spool.Spool
 	store *store.Store
@@ -33,12 +33,12 @@ type folder struct {
 }
 
 func openFolder(config Config) (_ *folder, err error) {
-	f := &folder{fs: config.Disk}
-	if f.fs == nil {
-		if f.fs, err = vfs.OS(config.DataDir); err != nil {
+	if config.Disk == nil {
+		if config.Disk, err = vfs.OS(config.DataDir); err != nil {
 			return nil, err
 		}
 	}
+	f := &folder{fs: vfs.Watch(config.Disk)}
 	if f.claim, err = disk.Claim(f.fs); err != nil {
 		return nil, err
 	}

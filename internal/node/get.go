@@ -9,6 +9,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/node/shelf"
 	"driftwood/internal/peer"
@@ -41,7 +42,7 @@ func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 // Local implements api.Node.
 func (n *Node) Local(_ context.Context, key blob.Key) (io.ReadSeekCloser, error) {
 	body, err := n.shelf.OpenDurable(key)
-	if errors.Is(err, spool.ErrBusy) {
+	if spool.Passes(err) {
 		return nil, explain(err)
 	} else if err != nil {
 		return nil, api.Errorf(client.ErrNotFound, "this node has no durable copy: /v1/blobs/ asks the network")
@@ -190,6 +191,8 @@ func explain(err error) error {
 		return api.Errorf(client.ErrTooLarge, "%w", err)
 	case errors.Is(err, spool.ErrBusy):
 		return api.Errorf(client.ErrRetryLater, "this node has %w: retry in a moment", err)
+	case errors.Is(err, vfs.ErrHung):
+		return api.Errorf(client.ErrRetryLater, "%w: ask another node, and check the disk", vfs.ErrHung)
 	}
 	return err
 }

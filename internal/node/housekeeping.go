@@ -113,7 +113,11 @@ func (h *housekeeper) countUptime(now peer.Time) {
 }
 
 func (h *housekeeper) save() {
-	if err := h.memory.save(h.folder.fs, time.Now()); err != nil {
+	if h.folder.fs.Hangs() {
+		return
+	}
+	memory := h.memory // the save may outlast this call
+	if err := h.folder.fs.Do(func() error { return memory.save(h.folder.fs, time.Now()) }); err != nil {
 		h.log.Error("cannot write to the data folder", "err", err)
 	}
 }

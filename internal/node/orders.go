@@ -97,7 +97,7 @@ func (n *Node) Submit(signed []byte) error {
 	if !taken {
 		return errNotAnOrder
 	}
-	return n.orderFile.Sync()
+	return explain(n.folder.fs.Do(n.orderFile.Sync))
 }
 
 // Orders implements api.Operated.

@@ -104,7 +104,9 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	} else if stats.Reconfig.InDoubt > 0 && len(n.storage.Missing()) > 0 && now-n.started > joinPatience {
 		add("doubt", "so many machines are missing that absent keys get 503: bring them back, or if they are gone for good, see `driftwood authority write-off`")
 	}
-	if n.journal.failure != nil {
+	if n.folder.fs.Hangs() {
+		add("disk", "the disk hangs, so this node takes no copies: check the volume of the data folder")
+	} else if n.journal.failure != nil {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)
 	}
 	if used, limit := n.shelf.Space(); n.overlay.Self().Keeper && used >= limit-limit/20 {

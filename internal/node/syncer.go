@@ -10,7 +10,11 @@ import (
 	"driftwood/internal/peer"
 )
 
-const journalFile = "journal"
+const (
+	journalFile = "journal"
+	// syncLimit is when those who wait for a sync are told that it has failed. By then their callers have given up.
+	syncLimit = 10 * time.Second
+)
 
 // syncer is a env.Journal: it waits for the disk so that the layers need not, and answers all who
 // asked during one sync with the next.
@@ -60,12 +64,34 @@ func (s *syncer) run(ctx context.Context) {
 		var batch []func(peer.Time, error)
 		var began peer.Time
 		s.loop.enter(func(now peer.Time) { batch, s.waiting, began = s.waiting, nil, now })
-		err := s.Journal.Sync()
+		batch, err := s.sync(batch)
 		s.loop.enter(func(now peer.Time) {
-			s.failure, s.syncs, s.waited = err, s.syncs+1, s.waited+now-began
-			for _, done := range batch {
-				done(now, err)
-			}
+			s.syncs, s.waited = s.syncs+1, s.waited+now-began
+			s.answer(now, batch, err)
 		})
+	}
+}
+
+// sync returns the part of its batch that still waits. While the disk hangs it keeps failing all who do, so that they do not pile up.
+func (s *syncer) sync(batch []func(peer.Time, error)) ([]func(peer.Time, error), error) {
+	synced := make(chan error, 1)
+	go func() { synced <- s.Journal.Sync() }()
+	for limit := time.Tick(syncLimit); ; batch = nil {
+		select {
+		case err := <-synced:
+			return batch, err
+		case <-limit:
+			s.loop.enter(func(now peer.Time) {
+				batch, s.waiting = append(batch, s.waiting...), nil
+				s.answer(now, batch, vfs.ErrHung)
+			})
+		}
+	}
+}
+
+func (s *syncer) answer(now peer.Time, batch []func(peer.Time, error), err error) {
+	s.failure = err
+	for _, done := range batch {
+		done(now, err)
 	}
 }

@@ -82,7 +82,7 @@ func (c *Cache) Get(key blob.Key) (body *spool.Body, err error) {
 	if err == nil {
 		body, err = c.spool.Load(file, key, e.size)
 	}
-	if err != nil && !errors.Is(err, spool.ErrBusy) {
+	if err != nil && !spool.Passes(err) {
 		err = errors.Join(err, c.Delete(key))
 	}
 	return body, err

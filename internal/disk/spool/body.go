@@ -1,14 +1,12 @@
 package spool
 
 import (
-	"cmp"
 	"hash/crc32"
 	"io"
 	"io/fs"
 	"sync"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/disk/vfs"
 )
 
 // Body is a whole blob that has been hashed. Any number of goroutines may read it until Close.
@@ -24,7 +22,7 @@ type Body struct {
 	blocks   [][]byte
 	inMemory int64 // taken from the spool's budget
 
-	file      vfs.File // nil if the body is in memory
+	file      *file // nil if the body is in memory
 	checksums []uint32
 	ownFile   string // its name, unless it is the store's or the cache's
 	onDisk    int64  // taken from the spool's budget
@@ -43,15 +41,11 @@ func (b *Body) Close() error {
 	b.closed = true
 	b.freeMemory()
 	b.spool.disk.give(b.onDisk)
-	if b.file == nil {
-		return nil
+	if b.file != nil {
+		b.spool.files.give(1)
+		b.file.discard(b.ownFile)
 	}
-	b.spool.files.give(1)
-	err := b.file.Close()
-	if b.ownFile != "" {
-		err = cmp.Or(b.spool.fs.Remove(b.ownFile), err)
-	}
-	return err
+	return nil
 }
 
 // ReadAt returns ErrCorrupt in place of any byte that has changed since it was hashed.
@@ -106,18 +100,20 @@ func (b *Body) block(index int64, scratch *[blockSize]byte) ([]byte, error) {
 		return b.blocks[index], nil
 	}
 	block := scratch[:min(blockSize, b.size-index*blockSize)]
-	n, _ := b.file.ReadAt(block, index*blockSize)
-	if n < len(block) || crc32.Checksum(block, castagnoli) != b.checksums[index] {
+	if err := b.file.read(block, index*blockSize); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(block, castagnoli) != b.checksums[index] {
 		return nil, ErrCorrupt
 	}
 	return block, nil
 }
 
-func (b *Body) claimMemory(bytes int64) bool {
+func (b *Body) claimMemory(bytes, most int64) bool {
 	if bytes >= blockSize/4 { // from here up, blocks come whole from the pool
 		bytes = (bytes + blockSize - 1) / blockSize * blockSize
 	}
-	if b.inMemory+bytes > maxInMemory || !b.spool.memory.take(bytes) {
+	if b.inMemory+bytes > most || !b.spool.memory.take(bytes) {
 		return false
 	}
 	b.inMemory += bytes

@@ -44,11 +44,14 @@ var (
 	ErrCorrupt = errors.New("the bytes do not match their key")
 )
 
+// Passes reports whether an error says nothing against a body or the disk's contents, only that now is a bad time.
+func Passes(err error) bool { return errors.Is(err, ErrBusy) || errors.Is(err, vfs.ErrHung) }
+
 var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // Spool hands out room for bodies. It is safe for concurrent use.
 type Spool struct {
-	fs                  vfs.FS
+	fs                  *vfs.Watchdog
 	limits              disk.Limits
 	memory, disk, files budget
 	serial              atomic.Uint64
@@ -59,10 +62,13 @@ func Open(fsys vfs.FS, memory int64, limits disk.Limits) (*Spool, error) {
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
-	s := &Spool{fs: fsys, limits: limits}
+	s := &Spool{fs: vfs.Watch(fsys), limits: limits}
 	s.memory.limit, s.disk.limit, s.files.limit = memory, limits.Size, maxFiles
 	return s, fsys.List(dir, func(name string) { _ = fsys.Remove(path.Join(dir, name)) })
 }
+
+// Disk watches over the folder that the spool is in.
+func (s *Spool) Disk() *vfs.Watchdog { return s.fs }
 
 // InUse is the bytes that bodies take now.
 func (s *Spool) InUse() (memory, disk int64) { return s.memory.used.Load(), s.disk.used.Load() }
@@ -73,10 +79,11 @@ func (s *Spool) Create(size int64) (*Writer, error) {
 		return nil, ErrTooLarge
 	}
 	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size}
-	if size == UnknownSize || w.body.claimMemory(size) {
+	if size == UnknownSize || w.body.claimMemory(size, maxInMemory) {
 		return w, nil
 	}
-	if err := w.spill(); err != nil {
+	// A disk that hangs, fails or is full need not stop a body that all of the memory could hold.
+	if err := w.spill(); err != nil && (errors.Is(err, ErrBusy) || !w.body.claimMemory(size, blob.MaxSize)) {
 		w.Abort()
 		return nil, err
 	}
@@ -84,17 +91,17 @@ func (s *Spool) Create(size int64) (*Writer, error) {
 }
 
 // Load checks a file of the store or the cache against its key, and takes the file over.
-func (s *Spool) Load(file vfs.File, key blob.Key, size int64) (*Body, error) {
+func (s *Spool) Load(source vfs.File, key blob.Key, size int64) (*Body, error) {
 	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: size}
 	switch {
-	case w.body.claimMemory(size):
-		defer file.Close()
+	case w.body.claimMemory(size, maxInMemory):
+		defer source.Close()
 	case s.files.take(1):
-		w.body.file = file // the bytes stay where they are, and only checksums are kept
+		w.body.file = &file{source, s.fs} // the bytes stay where they are, and only checksums are kept
 	default:
-		return nil, errors.Join(ErrBusy, file.Close())
+		return nil, errors.Join(ErrBusy, source.Close())
 	}
-	if _, err := w.ReadFrom(io.NewSectionReader(file, 0, size)); err != nil {
+	if _, err := w.ReadFrom(io.NewSectionReader(source, 0, size)); err != nil {
 		w.Abort()
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -107,19 +114,22 @@ func (s *Spool) createFile(b *Body, size int64) error {
 		return ErrBusy
 	}
 	b.onDisk = size
-	if err := s.limits.CheckFloor(s.fs, size); err != nil {
-		return err
-	}
 	if !s.files.take(1) {
 		return ErrBusy
 	}
 	name := path.Join(dir, strconv.FormatUint(s.serial.Add(1), 10))
-	file, err := s.fs.Create(name)
+	created, err := vfs.Await(s.fs, func() (*file, error) {
+		if err := s.limits.CheckFloor(s.fs, size); err != nil {
+			return nil, err
+		}
+		raw, err := s.fs.Create(name)
+		return &file{raw, s.fs}, err
+	}, func(late *file) { late.discard(name) })
 	if err != nil {
 		s.files.give(1)
 		return err
 	}
-	b.file, b.ownFile = file, name
+	b.file, b.ownFile = created, name
 	return nil
 }
 

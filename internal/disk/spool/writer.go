@@ -122,7 +122,7 @@ func (w *Writer) seal() error {
 	if len(block) == 0 {
 		return nil
 	}
-	if b.file == nil && w.expected == UnknownSize && !b.claimMemory(blockSize) {
+	if b.file == nil && w.expected == UnknownSize && !b.claimMemory(blockSize, maxInMemory) {
 		if err := w.spill(); err != nil {
 			return err
 		}
@@ -155,7 +155,7 @@ func (w *Writer) spill() error {
 func (w *Writer) toFile(block []byte) (err error) {
 	b := w.body
 	if b.ownFile != "" {
-		_, err = b.file.WriteAt(block, int64(len(b.checksums))*blockSize)
+		err = b.file.write(block, int64(len(b.checksums))*blockSize)
 	}
 	b.checksums = append(b.checksums, crc32.Checksum(block, castagnoli))
 	return err

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -31,6 +32,7 @@ type Mem struct {
 	mu       sync.Mutex
 	capacity int64
 	fault    Fault
+	stall    atomic.Pointer[func(Op)]
 	locked   bool
 	names    map[string]*inode // as running programs see them
 	durable  map[string]*inode // as of each directory's last sync
@@ -46,6 +48,17 @@ func (m *Mem) Inject(fault Fault) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = fault
+}
+
+// Hang makes the chosen operations wait until release is called.
+func (m *Mem) Hang(chosen func(Op) bool) (release func()) {
+	released := make(chan struct{})
+	m.stall.Store(new(func(op Op) {
+		if chosen(op) {
+			<-released
+		}
+	}))
+	return sync.OnceFunc(func() { close(released) })
 }
 
 // Crash returns the disk that a power cut would leave now. The random source decides which unsynced
@@ -82,6 +95,9 @@ func (m *Mem) Flip(name string, offset int64) {
 
 // do runs one operation, unless the Fault fails it.
 func (m *Mem) do(op Op, name string, run func() error) error {
+	if stall := m.stall.Load(); stall != nil {
+		(*stall)(op)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var err error

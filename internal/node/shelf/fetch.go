@@ -57,10 +57,12 @@ func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.S
 	deleted := s.deletion(key)
 	s.work.Go(func() {
 		defer f.cancel()
-		deleted()
-		if purpose == env.ForClient {
+		switch err := deleted(); {
+		case purpose == env.ForClient:
 			f.forClient(done)
-		} else {
+		case err != nil:
+			f.Enter(func(now peer.Time) { done(now, f.outcome(f.blame(err))) })
+		default:
 			f.forStore(done)
 		}
 	})
@@ -93,19 +95,26 @@ func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 		return
 	}
 	defer handle.Close()
+	f.cache(handle.Body)
+}
+
+// cache lets go of a body rather than queue behind a disk that hangs.
+func (f *fetch) cache(body *spool.Body) {
 	select {
 	case f.caching <- struct{}{}:
 		defer func() { <-f.caching }()
 	default:
 		return
 	}
-	if !f.keeps(f.key) {
-		if err := f.Cache.Add(f.key, handle.Body); err != nil && !errors.Is(err, disk.ErrFull) {
-			f.Log.Warn("cannot write to the cache", "err", err)
-		}
-		if f.IsBanned(f.key) { // while it was on its way
-			f.uncache(f.key)
-		}
+	if f.keeps(f.key) || f.disk.Hangs() || f.disk.Wait(f.cacheTurn) != nil {
+		return
+	}
+	defer func() { f.cacheTurn <- struct{}{} }()
+	if err := f.Cache.Add(f.key, body); err != nil && !errors.Is(err, disk.ErrFull) && !spool.Passes(err) {
+		f.Log.Warn("cannot write to the cache", "err", err)
+	}
+	if f.IsBanned(f.key) { // while it was on its way
+		f.uncache(f.key)
 	}
 }
 
@@ -211,7 +220,7 @@ func (f *fetch) blame(err error) error {
 		return nil
 	case errors.Is(err, spool.ErrCorrupt), errors.Is(err, spool.ErrTooLarge):
 		return env.ErrWrongBytes
-	case !errors.Is(err, disk.ErrFull) && !errors.Is(err, spool.ErrBusy):
+	case !errors.Is(err, disk.ErrFull) && !spool.Passes(err):
 		f.Log.Error("the disk refused a blob: check it", "err", err)
 	}
 	return fmt.Errorf("%w: %w", env.ErrNoRoom, err)

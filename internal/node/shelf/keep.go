@@ -17,7 +17,7 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 	if !ok || reluctant && !s.keeps(key) {
 		return env.Offer{}, false
 	}
-	return env.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant || s.Transport.Busy()}, true
+	return env.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}, true
 }
 
 func (s *Shelf) publishing(key blob.Key) bool {
@@ -49,7 +49,7 @@ func (s *Shelf) Size(key blob.Key) int64 {
 func (s *Shelf) Check(key blob.Key, done func(now peer.Time, sound bool)) {
 	deleted := s.deletion(key)
 	s.work.Go(func() {
-		deleted()
+		_ = deleted() // or else keeps says no
 		if cached, err := s.Cache.Get(key); err == nil {
 			cached.Close()
 		}
@@ -73,34 +73,49 @@ func (s *Shelf) keeps(key blob.Key) bool {
 	return stored && s.deleting[key] == nil
 }
 
-// Delete implements env.Bodies.
+type deletion struct {
+	key  blob.Key
+	gone chan struct{}
+}
+
+// Delete implements env.Bodies. One goroutine does them all, however long the disk takes.
 func (s *Shelf) Delete(key blob.Key) {
-	earlier, gone := s.deletion(key), make(chan struct{})
+	d := deletion{key, make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.deleting[key] = gone
-	s.work.Go(func() {
-		earlier()
-		if err := s.Store.Delete(key); err != nil {
+	s.deleting[key] = d.gone
+	if s.doomed = append(s.doomed, d); len(s.doomed) == 1 {
+		s.work.Go(func() { s.deleteFrom(d) })
+	}
+}
+
+func (s *Shelf) deleteFrom(d deletion) {
+	for more := true; more; {
+		if err := s.Store.Delete(d.key); err != nil {
 			s.Log.Error("cannot delete a copy", "err", err)
 		}
 		s.mu.Lock()
-		defer s.mu.Unlock()
-		if close(gone); s.deleting[key] == gone {
-			delete(s.deleting, key)
+		if close(d.gone); s.deleting[d.key] == d.gone {
+			delete(s.deleting, d.key)
 		}
-	})
+		s.doomed = s.doomed[1:]
+		if more = len(s.doomed) > 0; more {
+			d = s.doomed[0]
+		}
+		s.mu.Unlock()
+	}
 }
 
-// deletion returns a function that waits for the Deletes of key that have been asked for so far.
-func (s *Shelf) deletion(key blob.Key) (wait func()) {
+// deletion returns a function that waits for the Deletes of key that have been asked for so far, unless the disk hangs.
+func (s *Shelf) deletion(key blob.Key) (wait func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	gone := s.deleting[key]
-	return func() {
-		if gone != nil {
-			<-gone
+	return func() error {
+		if gone == nil {
+			return nil
 		}
+		return s.disk.Wait(gone)
 	}
 }
 
@@ -110,5 +125,12 @@ func (s *Shelf) Space() (used, limit int64) {
 	return used, s.space.Load()
 }
 
-// MeasureSpace asks the disk how much is free, which Space may not wait for.
-func (s *Shelf) MeasureSpace() { s.space.Store(s.Store.Capacity()) }
+// MeasureSpace asks the disk how much is free, which Space may not wait for. A disk that hangs is no fuller for it.
+func (s *Shelf) MeasureSpace() {
+	if !s.disk.Hangs() {
+		_ = s.disk.Do(func() error {
+			s.space.Store(s.Store.Capacity())
+			return nil
+		})
+	}
+}

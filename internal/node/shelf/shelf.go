@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/disk/cache"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/store"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/transport/bulk"
@@ -48,34 +49,40 @@ type Config struct {
 // Shelf implements env.Bodies. It is safe for concurrent use.
 type Shelf struct {
 	Config
-	ctx     context.Context
-	stop    context.CancelFunc
-	work    sync.WaitGroup
-	caching chan struct{} // a token for each body that waits to be written to the cache
-	fetches atomic.Int32
-	resting atomic.Bool
-	space   atomic.Int64
+	disk      *vfs.Watchdog
+	ctx       context.Context
+	stop      context.CancelFunc
+	work      sync.WaitGroup
+	caching   chan struct{} // a token for each body that waits to be written to the cache
+	cacheTurn chan struct{} // has a token unless one of them is being written
+	fetches   atomic.Int32
+	resting   atomic.Bool
+	space     atomic.Int64
 
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
 	opening  map[blob.Key]*opening
 	arriving map[blob.Key]arrival
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
+	doomed   []deletion                 // in order; the first is under way
 	banned   map[blob.Key]bool
 }
 
 // New returns a Shelf that is doing nothing yet.
 func New(config Config) *Shelf {
 	s := &Shelf{
-		Config:   config,
-		caching:  make(chan struct{}, maxCaching),
-		inHand:   map[blob.Key]*shared{},
-		opening:  map[blob.Key]*opening{},
-		arriving: map[blob.Key]arrival{},
-		deleting: map[blob.Key]chan struct{}{},
-		banned:   map[blob.Key]bool{},
+		Config:    config,
+		disk:      config.Spool.Disk(),
+		cacheTurn: make(chan struct{}, 1),
+		caching:   make(chan struct{}, maxCaching),
+		inHand:    map[blob.Key]*shared{},
+		opening:   map[blob.Key]*opening{},
+		arriving:  map[blob.Key]arrival{},
+		deleting:  map[blob.Key]chan struct{}{},
+		banned:    map[blob.Key]bool{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.cacheTurn <- struct{}{}
 	s.MeasureSpace()
 	return s
 }
@@ -153,7 +160,7 @@ func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
 	})}
 }
 
-// Open returns a sound body from anywhere on this node. The error is spool.ErrBusy if there may be one.
+// Open returns a sound body from anywhere on this node. If the error spool.Passes, there may be one.
 func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 	if s.IsBanned(key) {
 		return nil, fs.ErrNotExist
@@ -198,8 +205,8 @@ func (s *Shelf) share(key blob.Key, o *opening, err error) {
 
 func (s *Shelf) load(key blob.Key) (*Handle, error) {
 	body, err := s.OpenDurable(key)
-	if err != nil && !errors.Is(err, spool.ErrBusy) {
-		body, err = s.Cache.Get(key)
+	if _, cached := s.Cache.Size(key); cached && err != nil && !spool.Passes(err) {
+		body, err = s.read(key, s.Cache.Get)
 	}
 	if err != nil {
 		return nil, err
@@ -209,9 +216,19 @@ func (s *Shelf) load(key blob.Key) (*Handle, error) {
 
 // OpenDurable reads the store's own copy afresh, and has it replaced if it is bad.
 func (s *Shelf) OpenDurable(key blob.Key) (*spool.Body, error) {
-	body, err := s.Store.Get(key)
-	s.noteDamage(key, err)
-	return body, err
+	if _, stored := s.Store.Size(key); !stored {
+		return nil, fs.ErrNotExist
+	}
+	return s.read(key, func(key blob.Key) (*spool.Body, error) {
+		body, err := s.Store.Get(key)
+		s.noteDamage(key, err)
+		return body, err
+	})
+}
+
+// read gives up on a disk that hangs, since the network may still have the body in time.
+func (s *Shelf) read(key blob.Key, get func(blob.Key) (*spool.Body, error)) (*spool.Body, error) {
+	return vfs.Await(s.disk, func() (*spool.Body, error) { return get(key) }, func(late *spool.Body) { late.Close() })
 }
 
 func (s *Shelf) noteDamage(key blob.Key, err error) {
@@ -223,7 +240,7 @@ func (s *Shelf) noteDamage(key blob.Key, err error) {
 				s.Lost(now, key)
 			}
 		})
-	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, spool.ErrBusy):
+	case err != nil && !errors.Is(err, fs.ErrNotExist) && !spool.Passes(err):
 		s.Log.Error("cannot read the store", "err", err)
 	}
 }

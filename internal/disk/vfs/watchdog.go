@@ -1,0 +1,204 @@
+package vfs
+
+import (
+	"container/list"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Patience is how long an operation may take before the disk counts as hanging. It is long for the
+	// slowest disk that works, and leaves a client most of its ten seconds.
+	Patience = 3 * time.Second
+	// lookAgain is how often a caller who has run out of patience looks at the disk.
+	lookAgain = 100 * time.Millisecond
+	// maxStuck bounds the operations of each kind that wait for a disk of which only a part hangs, and
+	// the work that callers have walked away from. Each holds a thread.
+	maxStuck = 256
+)
+
+// ErrHung means that the disk has stopped answering. It may pass.
+var ErrHung = errors.New("this node's disk hangs")
+
+// Watchdog is an FS that notices when the one below it hangs. No system call can be called back, so what has
+// begun ends when the disk recovers, and leaves the files as it always would. But no more files are opened
+// meanwhile, and callers can walk away (Await). Reads and writes are judged apart: a frozen volume still reads.
+type Watchdog struct {
+	FS
+	reads, writes operations
+	abandoned     atomic.Int32
+}
+
+// Watch returns fsys itself if that is a Watchdog.
+func Watch(fsys FS) *Watchdog {
+	if w, ok := fsys.(*Watchdog); ok {
+		return w
+	}
+	return &Watchdog{FS: fsys}
+}
+
+// Hangs reports whether any operation is overdue.
+func (w *Watchdog) Hangs() bool { return w.reads.overdue() || w.writes.overdue() }
+
+// Wait receives from done, or gives up once it has waited for Patience and the disk hangs.
+func (w *Watchdog) Wait(done <-chan struct{}) error {
+	timer := time.NewTimer(Patience)
+	defer timer.Stop()
+	for {
+		select {
+		case <-done:
+			return nil
+		case <-timer.C:
+			if len(done) == 0 && w.Hangs() {
+				return ErrHung
+			}
+			timer.Reset(lookAgain)
+		}
+	}
+}
+
+// Await does work for a caller who must not hang with the disk. After ErrHung the work may still be going on,
+// so it must own all that it touches, and discard, if set, gets what it makes in the end.
+func Await[T any](w *Watchdog, work func() (T, error), discard func(T)) (T, error) {
+	if w.abandoned.Load() >= maxStuck {
+		return *new(T), ErrHung
+	}
+	var result T
+	var err error
+	var settled atomic.Bool // by the work's end or the caller's leaving, whichever is first
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if result, err = work(); settled.Swap(true) {
+			if w.abandoned.Add(-1); err == nil && discard != nil {
+				discard(result)
+			}
+		}
+	}()
+	if w.Wait(done) != nil && !settled.Swap(true) {
+		w.abandoned.Add(1)
+		return *new(T), ErrHung
+	}
+	<-done
+	return result, err
+}
+
+// Do is Await for work that makes nothing.
+func (w *Watchdog) Do(work func() error) error {
+	_, err := Await(w, func() (struct{}, error) { return struct{}{}, work() }, nil)
+	return err
+}
+
+// Tidy does work that must be done some time, such as closing a file. It waits only for a disk that answers.
+func (w *Watchdog) Tidy(work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	if !w.Hangs() {
+		_ = w.Wait(done)
+	}
+}
+
+func (w *Watchdog) Create(name string) (File, error) { return w.open(&w.writes, w.FS.Create, name) }
+func (w *Watchdog) Open(name string) (File, error)   { return w.open(&w.reads, w.FS.Open, name) }
+
+func (w *Watchdog) open(kind *operations, open func(string) (File, error), name string) (File, error) {
+	if kind.stuck() {
+		return nil, ErrHung
+	}
+	defer kind.end(kind.begin())
+	file, err := open(name)
+	if err != nil {
+		return nil, err
+	}
+	return watchedFile{file, w}, nil
+}
+
+func (w *Watchdog) Free() (int64, error) {
+	if w.reads.stuck() {
+		return 0, ErrHung
+	}
+	defer w.reads.end(w.reads.begin())
+	return w.FS.Free()
+}
+
+func (w *Watchdog) Rename(from, to string) error {
+	defer w.writes.end(w.writes.begin())
+	return w.FS.Rename(from, to)
+}
+
+func (w *Watchdog) Remove(name string) error {
+	defer w.writes.end(w.writes.begin())
+	return w.FS.Remove(name)
+}
+
+func (w *Watchdog) SyncDir(dir string) error {
+	defer w.writes.end(w.writes.begin())
+	return w.FS.SyncDir(dir)
+}
+
+type watchedFile struct {
+	File
+	w *Watchdog
+}
+
+func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.w.reads.end(f.w.reads.begin())
+	return f.File.ReadAt(p, offset)
+}
+
+func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.w.writes.end(f.w.writes.begin())
+	return f.File.WriteAt(p, offset)
+}
+
+func (f watchedFile) Sync() error {
+	defer f.w.writes.end(f.w.writes.begin())
+	return f.File.Sync()
+}
+
+func (f watchedFile) Close() error {
+	defer f.w.reads.end(f.w.reads.begin()) // it ends on a frozen volume too, and so is no sign that writes do
+	return f.File.Close()
+}
+
+// operations are those of one kind that are under way.
+type operations struct {
+	mu      sync.Mutex
+	began   list.List // of time.Time, the oldest in front
+	endedAt time.Time // of the latest to end
+}
+
+func (o *operations) begin() *list.Element {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.began.PushBack(time.Now())
+}
+
+func (o *operations) end(operation *list.Element) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.began.Remove(operation)
+	o.endedAt = time.Now()
+}
+
+func (o *operations) overdue() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	oldest := o.began.Front()
+	return oldest != nil && time.Since(oldest.Value.(time.Time)) >= Patience
+}
+
+// stuck tells a disk that would swallow more work from one that is slow, and still gets some done.
+func (o *operations) stuck() bool {
+	if !o.overdue() {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return time.Since(o.endedAt) >= Patience || o.began.Len() >= maxStuck
+}

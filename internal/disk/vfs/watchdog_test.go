@@ -1,0 +1,65 @@
+package vfs
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAFrozenDiskTakesNoNewFilesButStillReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := NewMem(1 << 20)
+		w := Watch(mem)
+		if err := WriteFile(w, "old", []byte("old")); err != nil {
+			t.Fatal(err)
+		}
+		release := mem.Hang(func(op Op) bool { return op == OpSync })
+		if err := w.Do(func() error { return WriteFile(w, "late", []byte("late")) }); !errors.Is(err, ErrHung) || !w.Hangs() {
+			t.Errorf("the first write: %v", err)
+		}
+		if _, err := w.Create("new"); !errors.Is(err, ErrHung) {
+			t.Errorf("the next: %v", err)
+		}
+		if _, err := ReadFile(w, "old", 10); err != nil {
+			t.Errorf("a read: %v", err)
+		}
+		release()
+		synctest.Wait()
+		if text, _ := ReadFile(w, "late", 10); string(text) != "late" || w.Hangs() || WriteFile(w, "new", nil) != nil {
+			t.Errorf("afterwards the first write has left %q", text)
+		}
+	})
+}
+
+func TestASlowDiskIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := NewMem(1 << 20)
+		w := Watch(mem)
+		mem.Hang(func(Op) bool { time.Sleep(Patience / 2); return false })
+		if err := w.Do(func() error { return WriteFile(w, "file", []byte("text")) }); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestWorkThatIsWalkedAwayFromIsBoundedAndDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := NewMem(1 << 20)
+		w := Watch(mem)
+		file, _ := w.Create("file")
+		release := mem.Hang(func(Op) bool { return true })
+		begun, discarded := make(chan int, 2*maxStuck), make(chan int, 2*maxStuck)
+		for i := range 2 * maxStuck {
+			work := func() (int, error) { begun <- i; return i, file.Sync() }
+			if _, err := Await(w, work, func(i int) { discarded <- i }); !errors.Is(err, ErrHung) {
+				t.Fatal(err)
+			}
+		}
+		release()
+		synctest.Wait()
+		if len(begun) != maxStuck || len(discarded) != maxStuck || w.Do(file.Sync) != nil {
+			t.Errorf("%d were begun, and %d discarded", len(begun), len(discarded))
+		}
+	})
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
+)
+
+// The disk hangs until the test has had its answers, so a call that waits for it never ends.
+func TestANodeWhoseDiskHangsAnswersEveryCallAndRecovers(t *testing.T) {
+	t.Parallel()
+	const large = 9 << 20 // which would lie in a file
+	for name, spared := range map[string][]vfs.Op{
+		"frozen": {"open", vfs.OpRead, "size", "free", "close"},
+		"gone":   nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t).grow(4)
+			sick, held := f.nodes[1], [][]byte{randomBlob(100), randomBlob(large)}
+			for _, data := range held {
+				f.put(f.nodes[0], data)
+				f.awaitCopies(data, 4)
+			}
+			var stuck atomic.Int32
+			release := sick.config.Disk.(*vfs.Mem).Hang(func(op vfs.Op) bool {
+				if slices.Contains(spared, op) {
+					return false
+				}
+				stuck.Add(1)
+				return true
+			})
+			defer release()
+
+			f.answered(
+				func() error { _, err := putOnce(sick, randomBlob(large)); return err },
+				func() error { return getOnce(sick, blob.KeyOf(held[1])) },
+				func() error {
+					body, err := sick.Local(context.Background(), blob.KeyOf(held[0]))
+					if err != nil {
+						return err
+					}
+					return checkBody(body, blob.KeyOf(held[0]))
+				},
+			)
+			f.eventually(func() error { return demand(troubled(sick, "disk"), "it reports no trouble") })
+			fresh := [][]byte{randomBlob(100), randomBlob(large)}
+			for _, data := range fresh {
+				f.put(f.nodes[0], data)
+			}
+			for _, data := range slices.Concat(held, fresh) {
+				f.get(sick, data)
+			}
+			before := stuck.Load()
+			for range 50 {
+				data := randomBlob(100)
+				f.put(f.nodes[0], data)
+				f.get(sick, data)
+				f.get(sick, held[0])
+			}
+			if more := stuck.Load() - before; more > 10 {
+				t.Errorf("150 calls left %d more operations waiting for the disk", more)
+			}
+
+			release()
+			f.eventually(func() error { return demand(!troubled(sick, "disk"), "its trouble is not over") })
+			for _, data := range slices.Concat(held, fresh) {
+				f.awaitCopies(data, 4)
+			}
+		})
+	}
+}
+
+// answered makes calls side by side, and waits until each has succeeded or said to retry later.
+func (f *fleet) answered(calls ...func() error) {
+	f.Helper()
+	var ended atomic.Int32
+	errs := make([]error, len(calls))
+	for i, call := range calls {
+		go func() {
+			defer ended.Add(1)
+			if err := call(); !isRetryLater(err) {
+				errs[i] = err
+			}
+		}()
+	}
+	f.eventually(func() error { return demand(int(ended.Load()) == len(calls), "a call has no answer") })
+	if errors.Join(errs...) != nil {
+		f.Fatal(errs)
+	}
+}
+
+func demand(holds bool, otherwise string) error {
+	if !holds {
+		return errors.New(otherwise)
+	}
+	return nil
+}
