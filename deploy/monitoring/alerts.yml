@@ -27,7 +27,7 @@ groups:
           summary: Over 1% of the ring answers 503 for absent keys, because keepers are missing.
           action: Bring them back. If they are gone for good, write them off or wait a day.
       - alert: DriftwoodRepairIsStuck
-        expr: driftwood_missing_copies > 0 and increase(driftwood_repaired_copies_total[30m]) == 0
+        expr: driftwood_blobs_at_risk > 0 and increase(driftwood_repaired_copies_total[30m]) == 0
         for: 30m
         labels: {severity: ticket}
         annotations:

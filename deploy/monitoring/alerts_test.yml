@@ -9,7 +9,7 @@ tests:
       - {series: 'driftwood_api_get_seconds_count{status="200"}', values: 0+1000x120}
       - {series: 'driftwood_api_get_seconds_count{status="404"}', values: 0+500x120}
       - {series: driftwood_credential_expiry_timestamp_seconds, values: 0x120}
-      - {series: driftwood_missing_copies, values: 50x120}
+      - {series: driftwood_blobs_at_risk, values: 50x120}
       - {series: driftwood_repaired_copies_total, values: 0+10x120}
       - {series: 'driftwood_disk_bytes{instance="laptop",in="store"}', values: 90x120}
       - {series: 'driftwood_disk_limit_bytes{instance="laptop",in="store"}', values: 100x120}
@@ -24,7 +24,7 @@ tests:
       - {series: driftwood_partitions, values: 100x120}
       - {series: driftwood_partitions_refusing_puts, values: 2x120}
       - {series: driftwood_partitions_in_doubt, values: 2x120}
-      - {series: driftwood_missing_copies, values: 50x120}
+      - {series: driftwood_blobs_at_risk, values: 50x120}
       - {series: driftwood_repaired_copies_total, values: 7x120}
       - {series: 'driftwood_maintenance_bytes_total{part="ring"}', values: 0+180000x120}
       - {series: 'driftwood_maintenance_bytes_total{part="storage"}', values: 0+180000x120}
