@@ -30,7 +30,6 @@ import (
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
-	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/reconfig"
@@ -74,8 +73,6 @@ type Node struct {
 	partners *partners.Table
 	intake   *intake.Intake
 	repair   *repair.Repairer
-	// relocate says that the keepers of far partitions may have lost the records of this node's copies.
-	relocate bool
 }
 
 // New returns a node with nothing on its disk.
@@ -155,22 +152,9 @@ func (n *Node) beat(now peer.Time) {
 	n.relay.Flush(now)
 	n.partners.Beat(now)
 	n.repair.Beat(now)
-	if n.relocate {
-		n.relocate = false
-		n.mistrustFarRecords()
-	}
 	if !n.env.Overlay.Guest() && !n.env.Budget.TimingOut(now) {
 		n.puller.Advance(now)
 		n.reconfig.Beat(now)
-	}
-}
-
-// mistrustFarRecords has repair record anew the copies whose keepers this node does not compare records with.
-func (n *Node) mistrustFarRecords() {
-	for _, key := range n.Inventory.Keys(blob.Key{}, n.Inventory.Len()) {
-		if n.Role.Ranges().At(partition.Of(key)) == nil {
-			n.Index.Mistrust(key)
-		}
 	}
 }
 
@@ -197,7 +181,9 @@ func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(now, key) }
 func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	n.reconfig.WriteOff(now, id, issued)
 	n.partners.WriteOff(id)
-	n.relocate = true
+	if n.env.Wall(now).Sub(issued) < placement.OutAfter {
+		n.repair.RecordAnew()
+	}
 }
 
 // Missing lists the machines that a write-off would name, as far as this node can see.

@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
@@ -57,6 +58,8 @@ type Repairer struct {
 	sweep     *sweep    // nil between sweeps
 	sweepAt   peer.Time
 	retryGap  time.Duration
+	mistrusts bool // the next sweep is to
+	resets    int  // of the index, that it has seen
 	scrubber  scrubber
 }
 
@@ -79,6 +82,7 @@ const (
 
 type sweep struct {
 	next          blob.Key
+	mistrusts     bool // see RecordAnew
 	atRisk, short int
 }
 
@@ -133,7 +137,8 @@ func (r *Repairer) Beat(now peer.Time) {
 		}
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
-		r.sweep, r.sweepAt = new(sweep), now+sweepGap
+		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+sweepGap
+		r.mistrusts, r.resets = false, r.Index.Resets
 	}
 	if r.sweep != nil {
 		r.advanceSweep()
@@ -146,6 +151,9 @@ func (r *Repairer) advanceSweep() {
 	s := r.sweep
 	keys := r.Inventory.Keys(s.next, sweepStep)
 	for _, key := range keys {
+		if s.mistrusts && r.Role.Ranges().At(partition.Of(key)) == nil {
+			r.Index.Mistrust(key)
+		}
 		a := r.assess(key)
 		if a.priority != nothing && !r.working[key] {
 			r.queues[a.priority].Put(key, keyset.None{})
@@ -225,6 +233,10 @@ func (r *Repairer) work(now peer.Time) {
 		}
 	}
 }
+
+// RecordAnew is for when keepers may have lost their records: after a write-off, of others or of this node.
+// The next sweep sends them again, for the copies whose keepers this node does not compare records with.
+func (r *Repairer) RecordAnew() { r.mistrusts, r.sweepAt = true, 0 }
 
 // Stats takes a snapshot.
 func (r *Repairer) Stats() Stats { return r.stats }
