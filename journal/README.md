@@ -19,6 +19,8 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [link.md](link.md) | Authenticating every datagram inside 5 KB/s. |
 | [secret-keys.md](secret-keys.md) | Keeping keys off the wire, and what that costs a get. |
 | **Storage** | |
+| [second-design.md](second-design.md) | Repair by the holders, and records that say where a blob is. It replaces the first design, whose pages below use its words: roster, ledger, clerk, slice, annex. |
+| [restarts.md](restarts.md) | Old disks and clones: why a restarted node has no vote. |
 | [placement.md](placement.md) | Why not three successors. |
 | [full-stores.md](full-stores.md) | Keeping four copies when the holders have no room. |
 | [founding.md](founding.md) | Founding a network once, and naming the machines of a write-off. |

@@ -1,0 +1,43 @@
+# A restarted node has no vote
+
+## The problem
+
+A node that restarts may have an old disk. The first design called it *cold* until it had merged with any one warm node, or, as leader, had heard from half of its
+configuration. On real processes that gave false 404s: the warm node had slept through the puts, or the half had all been restored from one snapshot. Clones
+voted on both sides of a cut, and the storms had an excuse for that.
+
+## Options
+
+| | Fails when |
+|---|---|
+| Warm from one peer, as it was | That peer missed the write. |
+| A leader certifies a node after a quorum read | A write was in flight across the restart, which needs a bound on time. A hand-off from the forgotten run is still travelling. And a clone is certified as easily as the original. |
+| Count starts, and have peers remember the count | The snapshot was taken while the node ran: the next start has just the count that it should. |
+| **A member is one run of one process** | Only where no rule can hold (below). |
+
+We had the second half designed before we saw that certifying a node *is* a reconfiguration. So a restart simply makes a new member, and the old one is missing like
+any dead one. No flag, no timing assumption, and clones need nothing of their own.
+
+That alone would stop everything after a power cut, when every member is missing. So a restarted node may act as the *heir* of its old self, to open and retire
+configurations and never to answer a client. Each count must hold without the heirs of any one campus, since a campus restores its machines together.
+
+## What it costs
+
+- A restart costs 24 reconfigurations, as a death does.
+- After all have restarted, one machine that stays dead can leave doubt, if it and one campus make a quorum. With three campuses they do. So lab machines
+  replace a dead member at once, where laptops wait for two. Puts go on meanwhile, unless the network has a single campus or a handful of keepers.
+- A reimaged campus of seven members or more needs the operator's write-off before 404s return. It could have taken puts while cut off, and nobody can say that it did not.
+
+## Witnesses
+
+If every lab is rolled back, all heirs answer and nobody remembers. But the laptops saw their later life. A witness's bare word would let any member strip every keeper
+of its votes, so it returns a stamp that the keeper itself sealed: how many records its log had synced. A stamp from another run that is past the point where this one
+began is proof. It rides on every storage message, so a reader's own question delivers it before the vote is cast.
+
+Stamps are kept in memory, for the last one or two thousand peers. A witness that restarts has forgotten them, and one that only gossiped with the keeper never had any.
+
+## What no rule can do
+
+A campus is cut off, takes a put, and is rolled back to a snapshot from after the cut began. Compare a campus that lost power at that moment and came back. Every disk and
+every memory is the same in both worlds, and the second must get its 404s back with no operator. So either a cut-off campus refuses puts, or this 404 is false. We take the
+put, and wait for a second campus whenever one answers. A network of one campus has the gap whatever we choose. [The model check](quorum-check.md) defines the class exactly.
