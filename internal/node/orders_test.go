@@ -82,7 +82,7 @@ func TestHoldersRefuseAReaderWhoseOwnNodeDoesNot(t *testing.T) {
 	cheat := f.start(config)
 	f.eventually(f.checkRing)
 	f.put(f.nodes[0], randomBlob(10))
-	cheat.loop.enter(func(peer.Time) { cheat.config.Credential.MayPublish, cheat.storage.Self.MayPublish = true, true })
+	cheat.loop.enter(func(peer.Time) { cheat.config.Credential.MayPublish = true })
 
 	_, err := putOnce(cheat, data)
 	if f.nodes = f.nodes[:5]; err == nil || f.copies(data) > 0 {

@@ -1,16 +1,15 @@
 // Package storage is the storage protocol, without I/O: who holds a blob, how it is put, found and repaired,
 // and when a node may say that it does not exist. This package only joins the parts, each of which owns its
-// state and imports only those below it:
+// state and imports only those on the lines below it (internal/rules holds them to this table):
 //
-//	blobs                    a get, a put, a 404
-//	repair      reconfig     keeps the copies; keeps the configurations
-//	intake      antientropy  takes a copy; spreads key records
-//	fetch       partners     moves a body; watches the other holders
-//	inventory   keyindex     this node's copies; its records and histories
-//	role  directory  wal     its place among the keepers; finding others; its log
-//	env  rpc  budget         the host's interfaces; calls; every rate limit
-//	placement  quorum        the two pure rules: where copies go, and when a key is recorded or absent
-//	partition  keyset        ranges of the ring, and sets of keys
+//	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
+//	intake                            takes a copy
+//	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
+//	inventory    keyindex             this node's copies; its records and histories
+//	role         directory  wal       its place among the keepers; finding others; its log
+//	env                               the host's interfaces
+//	rpc          placement  quorum    calls; the pure rules on where copies go, and when a key is recorded or absent
+//	budget       partition  keyset    every rate limit; ranges of the ring; sets of keys
 package storage
 
 import (

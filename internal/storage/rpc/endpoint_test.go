@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
 )
 
 // pair is a caller and a callee with one clock, 10 ms apart.
@@ -33,16 +34,28 @@ func (p *pair) Send(now peer.Time, to peer.Contact, message []byte) int {
 	return len(message)
 }
 
-func newPair(handler Handler) *pair {
+// kind is one that anybody may ask.
+const kind = Suspect
+
+// respond sends a reply as it is.
+type respond = func(peer.Time, []byte)
+
+func newPair(serve handler) *pair {
 	p := &pair{lose: func() bool { return false }}
-	p.caller, p.callee = NewEndpoint(callerID, p, &p.alarms, 0, handler), NewEndpoint(calleeID, p, &p.alarms, 0, handler)
+	p.caller, p.callee = p.endpoint(callerID, &p.alarms, serve), p.endpoint(calleeID, &p.alarms, serve)
 	return p
+}
+
+func (p *pair) endpoint(self peer.Identity, alarms *Alarms, serve handler) *Endpoint {
+	e := NewEndpoint(Config{Self: self, Sender: p, Alarms: alarms, Overload: new(budget.Overload)})
+	e.handlers[kind] = serve
+	return e
 }
 
 // call runs one call until nothing is left to do.
 func (p *pair) call(t *testing.T, to peer.Identity, request []byte, limit time.Duration) (reply Reply, took time.Duration) {
 	ends := 0
-	p.caller.Call(0, to.Contact, 1, request, limit, func(now peer.Time, r Reply) { reply, took, ends = r, now, ends+1 })
+	p.caller.call(0, to.Contact, kind, request, limit, func(now peer.Time, r Reply) { reply, took, ends = r, now, ends+1 })
 	for p.alarms.Next() != peer.Never {
 		p.alarms.Ring(p.alarms.Next())
 	}
@@ -59,7 +72,7 @@ func TestLongBodiesSurviveLossAndAreHandledOnce(t *testing.T) {
 		request[i] = byte(random.Int())
 	}
 	handled := 0
-	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, request []byte, respond Respond) {
+	p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond) {
 		handled++
 		respond(now, request)
 	})
@@ -72,7 +85,7 @@ func TestLongBodiesSurviveLossAndAreHandledOnce(t *testing.T) {
 
 func TestSlowIsNotSilent(t *testing.T) {
 	var p *pair
-	slow := func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) {
+	slow := func(now peer.Time, _ peer.Identity, _ []byte, respond respond) {
 		p.alarms.Set(now+5*time.Second, func(now peer.Time) { respond(now, []byte("done")) })
 	}
 	p = newPair(slow)
@@ -91,7 +104,7 @@ func TestSlowIsNotSilent(t *testing.T) {
 }
 
 func TestCallToSelfNeedsNoNetwork(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, request []byte, respond Respond) { respond(now, request) })
+	p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond) { respond(now, request) })
 	p.lose = func() bool { return true }
 	if reply, _ := p.call(t, callerID, []byte("me"), time.Second); string(reply.Body) != "me" {
 		t.Errorf("reply %+v", reply)
@@ -99,10 +112,10 @@ func TestCallToSelfNeedsNoNetwork(t *testing.T) {
 }
 
 func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
 	flooder := peer.Identity{Contact: peer.Contact{ID: 3}}
 	for i := range 10_000 {
-		p.callee.Receive(0, flooder, []byte{frameRequest | 1, 0, 0, byte(i >> 8), byte(i), 0, maxParts})
+		p.callee.Receive(0, flooder, []byte{frameRequest | byte(kind), 0, 0, byte(i >> 8), byte(i), 0, maxParts})
 	}
 	if p.callee.served.total > maxLoadPerPeer+maxParts {
 		t.Errorf("one peer tied up %d parts", p.callee.served.total)
@@ -113,9 +126,9 @@ func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add([]byte{frameRequest | 1, 0, 0, 0, 1, 0, 2, 9}, []byte{frameReply | 1, 0, 0, 0, 1, 1, 2, 9})
+	f.Add([]byte{frameRequest | byte(kind), 0, 0, 0, 1, 0, 2, 9}, []byte{frameReply | byte(kind), 0, 0, 0, 1, 1, 2, 9})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, request []byte, respond Respond) { respond(now, request) })
+		p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond) { respond(now, request) })
 		for _, message := range [][]byte{first, second} {
 			p.alarms.Set(1, func(now peer.Time) {
 				p.callee.Receive(now, callerID, message)
@@ -132,18 +145,18 @@ func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
 		meanwhile func(*pair)
 		sleep     time.Duration
 	}{
-		"restart": {meanwhile: func(p *pair) { p.callee = NewEndpoint(calleeID, p, &p.alarms, 0, p.callee.handler) }},
+		"restart": {meanwhile: func(p *pair) { p.callee = p.endpoint(calleeID, &p.alarms, p.callee.handlers[kind]) }},
 		"sleep":   {meanwhile: func(p *pair) { clear(p.callee.served.calls) }, sleep: 2 * linger},
 	} {
 		var answers byte
-		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) {
+		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) {
 			answers++
 			respond(now, bytes.Repeat([]byte{answers}, 2*partSize))
 		})
 		sent := 0
 		p.lose = func() bool { sent++; return sent == 2 } // the first part of the first answer
 		var reply Reply
-		p.caller.Call(0, calleeID.Contact, 1, nil, time.Minute, func(_ peer.Time, r Reply) { reply = r })
+		p.caller.call(0, calleeID.Contact, kind, nil, time.Minute, func(_ peer.Time, r Reply) { reply = r })
 		p.alarms.Ring(10 * time.Millisecond)
 		c.meanwhile(p)
 		for now := c.sleep; p.alarms.Next() != peer.Never; p.alarms.Ring(now) {
@@ -156,12 +169,12 @@ func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
 }
 
 func TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
 	var now peer.Time
 	calls := func(count int) (last time.Duration) {
 		for range count {
 			began, over := now, false
-			p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) { over = true })
+			p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(peer.Time, Reply) { over = true })
 			for !over {
 				now = p.alarms.Next()
 				p.alarms.Ring(now)
@@ -172,18 +185,18 @@ func TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers(t *testing.T) {
 	}
 	p.lose = func() bool { return true }
 	usual := calls(1)
-	if p.caller.Strained(now) {
+	if p.caller.Overload.TimingOut(now) {
 		t.Fatal("one dead peer is no overload")
 	}
 	for range 40 {
-		p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) {})
+		p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(peer.Time, Reply) {})
 	}
-	if took := calls(2); !p.caller.Strained(now) || took < 2*usual {
+	if took := calls(2); !p.caller.Overload.TimingOut(now) || took < 2*usual {
 		t.Errorf("with nobody answering, a call still gives up after %v", took)
 	}
 	p.lose = func() bool { return false }
-	if calls(8); p.caller.Strained(now) {
-		t.Error("it is still strained though peers answer")
+	if calls(8); p.caller.Overload.TimingOut(now) {
+		t.Error("it is still timing out though peers answer")
 	}
 }
 
@@ -196,18 +209,18 @@ func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
 		"it has become slow":     {func(call, datagram int) bool { return call >= 20 && datagram == 1 }, true},
 		"it was always slow":     {func(_, datagram int) bool { return datagram == 1 }, false},
 	} {
-		p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
+		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
 		var now peer.Time
 		for call := range 40 {
 			datagrams, over := 0, false
 			p.lose = func() bool { datagrams++; return c.lost(call, datagrams) }
-			p.caller.Call(now, calleeID.Contact, 1, nil, time.Second, func(peer.Time, Reply) { over = true })
+			p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(peer.Time, Reply) { over = true })
 			for !over {
 				now = p.alarms.Next()
 				p.alarms.Ring(now)
 			}
 		}
-		if p.caller.Congested(now) != c.congested {
+		if p.caller.Overload.Congested(now) != c.congested {
 			t.Errorf("%s: congested is %v", name, !c.congested)
 		}
 	}
@@ -215,8 +228,8 @@ func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
 
 func TestAnAnsweredCallWakesNobody(t *testing.T) {
 	var own Alarms
-	p := newPair(func(now peer.Time, _ peer.Identity, _ Kind, _ []byte, respond Respond) { respond(now, nil) })
-	p.caller = NewEndpoint(callerID, p, &own, 0, nil)
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
+	p.caller = p.endpoint(callerID, &own, nil)
 	if p.call(t, calleeID, nil, time.Second); own.Next() != peer.Never {
 		t.Errorf("the caller is to be woken at %v", own.Next())
 	}
