@@ -129,19 +129,17 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	n.beat(now)
 }
 
-// A beat paces the upkeep. It only compares what is with what should be, so that no lost message or odd
-// order of events can leave work undone. The idle one spares the battery of a node that keeps nothing, as most do.
-const beatPeriod, idleBeatPeriod = 250 * time.Millisecond, time.Second
-
+// beat is the upkeep. It only compares what is with what should be, so that no lost message or odd order of
+// events can leave work undone.
 func (n *Node) beat(now peer.Time) {
 	if n.Role.Review(now, n.log.Healthy()) {
 		n.reconfig.Follow(now)
 		n.partners.Follow()
 		n.repair.Follow(now)
 	}
-	period := beatPeriod
+	period := budget.Beat
 	if n.Role.Idle() && n.Inventory.Len() == 0 {
-		period = idleBeatPeriod
+		period *= 4 // it spares the battery of a node that keeps nothing, as most do
 	}
 	n.env.Alarms.Set(now+period, n.beat)
 	n.log.Tend(now, period)

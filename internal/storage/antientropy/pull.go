@@ -48,11 +48,10 @@ type difference struct {
 }
 
 const (
-	maxPulls, maxPullsPerPeer, maxCalling = 128, 4, 4
+	// maxCalling also bounds the pulls from any one node.
+	maxPulls, maxCalling = 128, 4
 	// listBelow is the count of fingerprints that cost as much as one more split.
 	listBelow = 96
-	// longestTurn is how long one source may keep others from a span. What it has sent by then is not lost.
-	longestTurn = 20 * time.Second
 	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
 	freeWaste = 6000
 	// recordBytes is what the promise on maintenance allows for a key that is delivered: its bytes and a quarter.
@@ -82,7 +81,7 @@ func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now pee
 		}
 	}
 	switch {
-	case queued >= maxPullsPerPeer || len(p.pulls) >= maxPulls:
+	case queued >= maxCalling || len(p.pulls) >= maxPulls:
 		done(now, false)
 		return
 	case urgent && !p.has(func(other *pull) bool { return other.Span.Overlaps(from.Span) }):
@@ -138,7 +137,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 	d := next.todo[len(next.todo)-1]
 	next.todo, next.calling = next.todo[:len(next.todo)-1], true
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Digest(arc), d.theirs) {
-		rpc.Call(p.Calls, began, next.Contact, rpc.Split, keyset.Arc(arc), rpc.Promptly, func(now peer.Time, m parts, reply rpc.Reply) {
+		rpc.Call(p.Calls, began, next.Contact, rpc.Split, keyset.Arc(arc), budget.Call, func(now peer.Time, m parts, reply rpc.Reply) {
 			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
 		})
 		return
@@ -150,7 +149,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		}
 		have, l.have = append(have, record.Hash()), append(l.have, fingerprint(record.Hash()))
 	}
-	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, rpc.Promptly, func(now peer.Time, m page, reply rpc.Reply) {
+	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, budget.Call, func(now peer.Time, m page, reply rpc.Reply) {
 		// Another serial is another process, which may have another disk, or one that has forgotten the span.
 		ok := reply.OK && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !d.contains(r.Key) })
 		var news keyindex.Records
@@ -200,7 +199,7 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	p.Budget.Spend(now, budget.AntiEntropy, wasted)
 	if !ok {
 		p.end(now, next, false)
-	} else if next.turn > longestTurn {
+	} else if next.turn > 2*budget.Settle { // no source may keep others from a span
 		next.turn = 0
 		p.pulls = append(slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == next }), next)
 	}

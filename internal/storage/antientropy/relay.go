@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
@@ -97,9 +98,8 @@ func (r *Relay) publish(now peer.Time) {
 			r.take(span.Arc())
 			return
 		}
-		const nearest = 4 // keepers, any of which is on all of the leader's lists
-		to, batch := keepers[r.Rand.IntN(min(len(keepers), nearest))], r.take(partition.LedFrom(span.First, keepers[0].ID).Arc())
-		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, rpc.Promptly, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
+		to, batch := keepers[r.Rand.IntN(len(keepers))], r.take(partition.LedFrom(span.First, keepers[0].ID).Arc())
+		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, budget.Call, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
 			r.calling--
 			r.index.Learn(now, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
 				return !slices.ContainsFunc(batch, func(sent keyindex.Record) bool { return sent.Key == t.Key })

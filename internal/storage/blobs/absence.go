@@ -113,7 +113,7 @@ func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Hold
 			done(now, nil, verdict)
 		}
 	}
-	s.Alarms.SetUnless(now+searchLimit, func() bool { return over }, func(now peer.Time) { look.finish(now, look.soFar()) })
+	s.Alarms.SetUnless(now+timeLimit, func() bool { return over }, func(now peer.Time) { look.finish(now, look.soFar()) })
 	look.start(now)
 }
 
@@ -141,6 +141,6 @@ func (s *Service) Notes(now peer.Time, from blob.Key, done func(now peer.Time, k
 			end(now)
 		}
 	}
-	s.Alarms.SetUnless(now+searchLimit, p.isClosed, end)
+	s.Alarms.SetUnless(now+timeLimit, p.isClosed, end)
 	p.start(now)
 }

@@ -26,12 +26,10 @@ type Got struct {
 const (
 	// hedgeAfter is how long the likely holders have to make an offer before everybody is asked: three round trips.
 	hedgeAfter = 180 * time.Millisecond
-	// lookupPatience is how long the first lookup has before others are tried beside it.
-	lookupPatience = 350 * time.Millisecond
-	// searchLimit leaves slack within the ten seconds in which every call must be answered.
-	searchLimit = 7 * time.Second
+	// timeLimit leaves slack within the ten seconds in which every call must be answered.
+	timeLimit = 7 * time.Second
 	// A search that fails is repeated, for views mend within a second or two.
-	maxSearches, searchGap = 3, 400 * time.Millisecond
+	maxSearches = 3
 )
 
 // A get asks the keepers that are likeliest to hold the blob. Any that does not names those who do.
@@ -63,12 +61,12 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 		g.result.Hops++ // from the lookup's end to the holder
 		done(now, g.result)
 	}
-	s.Alarms.SetUnless(now+searchLimit, g.Over, g.expire)
+	s.Alarms.SetUnless(now+timeLimit, g.Over, g.expire)
 	if keepers := s.Directory.Guess(now, partition.Of(key)); keepers != nil {
 		g.askLikely(now, directory.Located{Keepers: keepers})
 		return
 	}
-	s.Alarms.SetUnless(now+lookupPatience, func() bool { return g.result.Located != 0 }, g.hedge)
+	s.Alarms.SetUnless(now+budget.Answer, func() bool { return g.result.Located != 0 }, g.hedge)
 	s.Directory.Locate(now, partition.Of(key), g.askLikely)
 }
 
@@ -94,7 +92,7 @@ func (g *get) hedge(now peer.Time) {
 // askAll is for a get with nobody left to ask. Its first search is free, unless most calls are failing.
 func (g *get) askAll(now peer.Time) {
 	switch {
-	case now-g.began >= searchLimit: // a transfer that was let run on has failed
+	case now-g.began >= timeLimit: // a transfer that was let run on has failed
 		g.expire(now)
 	case g.search == nil && g.Budget.Troubled(now) && !g.Budget.Admit(now, budget.Extra, budget.QuorumRead):
 		g.Finish(now, errors.New("most machines are answering late or not at all"))
@@ -103,7 +101,7 @@ func (g *get) askAll(now peer.Time) {
 	case g.search.verdict == nil: // it is still going on
 	case g.searches < maxSearches && g.Budget.Admit(now, budget.Extra, budget.QuorumRead):
 		g.search = new(search)
-		g.Alarms.SetUnless(now+searchGap, g.Over, g.startSearch)
+		g.Alarms.SetUnless(now+budget.Answer, g.Over, g.startSearch)
 	default:
 		g.Finish(now, g.search.verdict)
 	}

@@ -1,8 +1,6 @@
 package blobs
 
 import (
-	"time"
-
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -38,11 +36,6 @@ type poll struct {
 }
 
 const (
-	// grace is how long a verdict of absence waits for those asked last, though it does not need them:
-	// it is what lets one honest node overrule any number of liars.
-	grace = 400 * time.Millisecond
-	// stall is when the members that have not answered are looked for by id.
-	stall = 250 * time.Millisecond
 	// secondOpinions is how many other nodes look a list up, so that no one route decides who is asked.
 	secondOpinions = 2
 	// No voter can use up the poll with leads of its own.
@@ -74,7 +67,7 @@ func (p *poll) start(now peer.Time) {
 func (p *poll) startWith(now peer.Time, first, reserve rpc.Contacts) {
 	p.reserve = reserve
 	p.ask(now, first, len(first))
-	p.Alarms.SetUnless(now+stall, p.isClosed, p.nudge)
+	p.Alarms.SetUnless(now+budget.Beat, p.isClosed, p.nudge)
 	p.step(now)
 }
 
@@ -84,7 +77,7 @@ func (p *poll) askOthersToLocate(now peer.Time) {
 	known := p.Overlay.Keepers().List
 	for _, i := range p.Rand.Perm(len(known))[:min(len(known), secondOpinions)] {
 		p.waiting++
-		rpc.Call(p.Calls, now, known[i].Contact, rpc.Locate, rpc.Key(p.key), rpc.Promptly, func(now peer.Time, list rpc.Contacts, _ rpc.Reply) {
+		rpc.Call(p.Calls, now, known[i].Contact, rpc.Locate, rpc.Key(p.key), budget.Call, func(now peer.Time, list rpc.Contacts, _ rpc.Reply) {
 			p.waiting--
 			p.ask(now, list, len(list))
 			p.step(now)
@@ -100,7 +93,7 @@ func (p *poll) ask(now peer.Time, list rpc.Contacts, limit int) {
 		limit--
 		p.asked[to], p.lastAsk = true, now
 		p.waiting++
-		rpc.Call(p.Calls, now, to, p.kind, p.request(to), rpc.Promptly, p.hear)
+		rpc.Call(p.Calls, now, to, p.kind, p.request(to), budget.Call, p.hear)
 	}
 }
 
@@ -119,7 +112,7 @@ func (p *poll) nudge(now peer.Time) {
 	if p.exhausted() {
 		return
 	}
-	p.Alarms.SetUnless(now+stall/2, p.isClosed, p.nudge)
+	p.Alarms.SetUnless(now+budget.Beat/2, p.isClosed, p.nudge)
 	if !p.Budget.Congested(now) {
 		p.widen(now)
 	}
@@ -168,9 +161,10 @@ func (p *poll) searchFor(now peer.Time, id ring.ID) {
 // exhausted reports whether nothing more will be heard.
 func (p *poll) exhausted() bool { return p.waiting == 0 }
 
-// conclusive reports whether the voters know, between them, every key that was ever recorded here.
+// conclusive reports whether the voters know, between them, every key that was ever recorded here. It waits
+// for those asked last, though it does not need them: that lets one honest node overrule any number of liars.
 func (p *poll) conclusive(now peer.Time) bool {
-	return (p.exhausted() || now >= p.lastAsk+grace) && p.tally.Covered()
+	return (p.exhausted() || now >= p.lastAsk+budget.Answer) && p.tally.Covered()
 }
 
 // doubt says why the poll is not conclusive.

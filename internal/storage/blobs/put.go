@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
@@ -22,19 +23,16 @@ const (
 	// chainAbove is the size from which a body leaves the publisher only once, and the other holders
 	// take it from the first. Below it, the extra round trips would cost more than the uplink.
 	chainAbove = 256 << 10
-	// A keeper is overdue after slowHolder plus its bytes' time at slowRate, and one more is asked.
-	slowHolder, slowRate = 700 * time.Millisecond, 5 << 20 // bytes a second
+	// A keeper is overdue after slowKeeper plus its bytes' time at slowRate, and one more is asked.
+	// So is the key's own partition, and the fallback is tried as well.
+	slowKeeper, slowRate = 700 * time.Millisecond, 5 << 20 // bytes a second
 	// maxStoring bounds the keepers that share the publisher's uplink when that is what is slow.
 	maxStoring = 5
-	// putLimit is how long a put may take beyond its bytes' time at crawlRate.
-	putLimit, crawlRate = 7 * time.Second, 512 << 10
-	// putPatience is how long a put tries again when there is nobody left to ask.
-	putPatience, putGap = 5 * time.Second, 400 * time.Millisecond
+	// A put may take timeLimit beyond its bytes' time at crawlRate.
+	crawlRate = 512 << 10
 	// firstVoters is a full configuration's quorum and two to spare. Each costs a handshake and a sync,
 	// so the rest hear of the key by relay.
 	firstVoters = 9
-	// fallbackAfter is how long a key's own partition has to record it before the fallback is tried as well.
-	fallbackAfter = time.Second
 )
 
 // A put has three keepers sync the body, and then a quorum sync the key's record. In that order, a put that
@@ -78,7 +76,7 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 
 func (p *put) isOver() bool { return p.over }
 
-func (p *put) limit() time.Duration { return putLimit + p.timeAt(crawlRate) }
+func (p *put) limit() time.Duration { return timeLimit + p.timeAt(crawlRate) }
 
 func (p *put) timeAt(rate int64) time.Duration {
 	return time.Duration(p.size * int64(time.Second) / rate)
@@ -140,7 +138,7 @@ func (p *put) store(now peer.Time, keeper peer.Info) {
 	s := &storing{Info: keeper}
 	p.storing = append(p.storing, s)
 	p.unasked = slices.DeleteFunc(p.unasked, func(k peer.Info) bool { return k.ID == keeper.ID })
-	p.Alarms.SetUnless(now+slowHolder+p.timeAt(slowRate), p.isOver, func(now peer.Time) {
+	p.Alarms.SetUnless(now+slowKeeper+p.timeAt(slowRate), p.isOver, func(now peer.Time) {
 		s.overdue = !p.Budget.Troubled(now)
 		p.place(now)
 	})
@@ -184,7 +182,7 @@ func (p *put) record(now peer.Time) {
 			return w
 		}
 	}
-	p.Alarms.SetUnless(now+p.Budget.Patience(now, fallbackAfter), p.isOver, p.recordInFallback)
+	p.Alarms.SetUnless(now+p.Budget.Patience(now, slowKeeper), p.isOver, p.recordInFallback)
 	p.own.startWith(now, voters[:first], voters[first:])
 }
 
@@ -221,12 +219,12 @@ func (p *put) holderIDs() (ids []ring.ID) {
 }
 
 func (p *put) again(now peer.Time, try func(peer.Time)) {
-	if now-p.began > putPatience+p.timeAt(slowRate) {
+	if now-p.began > timeLimit-budget.Call+p.timeAt(slowRate) {
 		p.fail(now)
 		return
 	}
 	p.pausing = true
-	p.Alarms.SetUnless(now+putGap, p.isOver, try)
+	p.Alarms.SetUnless(now+budget.Answer, p.isOver, try)
 }
 
 func (p *put) fail(now peer.Time) {

@@ -5,8 +5,6 @@
 package budget
 
 import (
-	"time"
-
 	"driftwood/internal/peer"
 )
 
@@ -50,9 +48,6 @@ var limits = [accounts]peer.Allowance{
 	Reweighing:  {Rate: 1.0 / 30, Burst: 1},
 }
 
-// longestDebt keeps a bad minute from stopping anything for long.
-const longestDebt = 30 * time.Second
-
 // Budget is one node's.
 type Budget struct {
 	Overload
@@ -65,10 +60,10 @@ func New() *Budget { return &Budget{buckets: limits} }
 // Allows reports whether anything is left in an account.
 func (b *Budget) Allows(now peer.Time, a Account) bool { return b.buckets[a].Allows(now) }
 
-// Spend takes an amount from an account, even into debt.
+// Spend takes an amount from an account, even into debt, but a bad minute stops nothing for long.
 func (b *Budget) Spend(now peer.Time, a Account, amount int) {
 	b.buckets[a].Spend(now, amount)
-	b.buckets[a].ForgiveBeyond(longestDebt)
+	b.buckets[a].ForgiveBeyond(Refresh / 2)
 }
 
 // Admit spends an amount if anything is left, and reports whether it did.

@@ -4,9 +4,9 @@ package directory
 
 import (
 	"slices"
-	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
@@ -28,8 +28,6 @@ type learnt struct {
 
 const (
 	maxLearnt = 32
-	// A body proves itself, so a get may try an old list first. New copies go only by a fresh one.
-	oldList, freshList = 2 * time.Minute, 2 * time.Second
 	// enoughToGuess is how much of a list will do for a get: any of its keepers can name the holders.
 	enoughToGuess = 8
 	// Copies go beyond a preference list, to at most maxLists in all, if fewer of it than enoughRoom have room.
@@ -68,11 +66,12 @@ func (d *Directory) Locate(now peer.Time, p partition.ID, done func(peer.Time, L
 }
 
 // Guess returns much of a partition's preference list without asking anybody, or nothing.
+// A body proves itself, so a get may try an old list first.
 func (d *Directory) Guess(now peer.Time, p partition.ID) []peer.Info {
 	if list, complete := placement.PreferenceList(d.Overlay.Keepers(), p); complete || len(list) >= enoughToGuess {
 		return list
 	}
-	return d.recall(now-oldList, p, enoughToGuess)
+	return d.recall(now-2*budget.Refresh, p, enoughToGuess)
 }
 
 func (d *Directory) recall(since peer.Time, p partition.ID, atLeast int) []peer.Info {
@@ -87,7 +86,7 @@ func (d *Directory) recall(since peer.Time, p partition.ID, atLeast int) []peer.
 // Fresh is Locate, unless a lookup has just brought the list.
 func (d *Directory) Fresh(now peer.Time, p partition.ID, done func(peer.Time, []peer.Info)) {
 	if _, own := placement.PreferenceList(d.Overlay.Keepers(), p); !own {
-		if list := d.recall(now-freshList, p, peer.WindowSize); list != nil {
+		if list := d.recall(now-budget.Call, p, peer.WindowSize); list != nil {
 			done(now, list)
 			return
 		}

@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/rpc"
 )
@@ -93,7 +94,7 @@ func (f *Fetch) Ask(now peer.Time, to Referral) {
 	f.waiting++
 	q := f.Question()
 	q.pass = to.Pass
-	rpc.Call(f.n.Calls, now, to.Contact, rpc.Ask, q, rpc.Promptly, func(now peer.Time, a Answer, reply rpc.Reply) {
+	rpc.Call(f.n.Calls, now, to.Contact, rpc.Ask, q, budget.Call, func(now peer.Time, a Answer, reply rpc.Reply) {
 		f.waiting--
 		f.Consider(now, a, reply)
 		f.Advance(now)
@@ -238,7 +239,7 @@ func (f *Fetch) blame(now peer.Time, source peer.Contact, senders []ring.ID) {
 	const convicted = 10
 	sent := slices.Contains(senders, source.ID) || len(senders) == 0
 	if sent {
-		rpc.Call(f.n.Calls, now, source, rpc.Suspect, rpc.Key(f.key), rpc.Promptly, func(peer.Time, rpc.Raw, rpc.Reply) {})
+		rpc.Call(f.n.Calls, now, source, rpc.Suspect, rpc.Key(f.key), budget.Call, func(peer.Time, rpc.Raw, rpc.Reply) {})
 		f.n.strike(now, source.ID, 1)
 	}
 	if sent && len(senders) <= 1 {

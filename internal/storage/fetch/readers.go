@@ -4,10 +4,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
 )
 
 // readers is a holder's memory of who asked for a key lately, oldest first. They have it in their
@@ -22,37 +22,35 @@ type reader struct {
 
 const (
 	// A reader is suggested from when it has likely finished until its cache has likely moved on.
-	readerRipe  = 500 * time.Millisecond
-	readerStale = time.Minute
-	// readerGap keeps a flood of unfinished readers from pushing out the ripe ones of their campus.
-	readerGap        = 200 * time.Millisecond
+	readerRipe = budget.Answer
+	// Readers of a campus are noted a while apart, or a flood of unfinished ones would push out the ripe.
 	readersPerCampus = 8
-	maxReadersPerKey = 256
-	maxReaderKeys    = 256
-	// hotReaders within readerStale make a key hot. Each holder then suggests a few.
+	// maxHot bounds the keys, and the readers of each.
+	maxHot = 256
+	// hotReaders within budget.Refresh make a key hot. Each holder then suggests a few.
 	hotReaders       = 3
 	readersSuggested = 2
 )
 
 func (rs readers) note(now peer.Time, key blob.Key, from peer.Identity, pass Pass) {
 	list, tracked := rs[key]
-	if !tracked && len(rs) >= maxReaderKeys {
+	if !tracked && len(rs) >= maxHot {
 		maps.DeleteFunc(rs, func(_ blob.Key, list []reader) bool {
-			return len(list) < hotReaders || now-list[len(list)-1].at > readerStale
+			return len(list) < hotReaders || now-list[len(list)-1].at > budget.Refresh
 		})
-		if len(rs) >= maxReaderKeys {
+		if len(rs) >= maxHot {
 			return
 		}
 	}
-	list = slices.DeleteFunc(list, func(r reader) bool { return r.ID == from.ID || now-r.at > readerStale })
+	list = slices.DeleteFunc(list, func(r reader) bool { return r.ID == from.ID || now-r.at > budget.Refresh })
 	oldest, count, crowded := 0, 0, false
 	for i, r := range slices.Backward(list) {
 		if r.campus == from.Campus {
-			oldest, count, crowded = i, count+1, crowded || now-r.at < readerGap
+			oldest, count, crowded = i, count+1, crowded || now-r.at < readerRipe/2
 		}
 	}
 	if !crowded {
-		if count == readersPerCampus || len(list) == maxReadersPerKey {
+		if count == readersPerCampus || len(list) == maxHot {
 			list = slices.Delete(list, oldest, oldest+1)
 		}
 		list = append(list, reader{Referral{from.Contact, pass}, from.Campus, now})
@@ -68,7 +66,7 @@ func (rs readers) suggest(now peer.Time, key blob.Key, to peer.Identity, random 
 	var near, far []Referral
 	for _, r := range rs[key] {
 		switch age := now - r.at; {
-		case r.ID == to.ID || age < readerRipe || age > readerStale:
+		case r.ID == to.ID || age < readerRipe || age > budget.Refresh:
 		case r.campus == to.Campus:
 			near = append(near, r.Referral)
 		default:

@@ -5,11 +5,11 @@ package intake
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/inventory"
@@ -47,11 +47,9 @@ type Intake struct {
 const (
 	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
 	// so that they never hold up those that cannot.
-	maxPuts, maxRepairs, maxRepairBytes = 64, 64, 32 << 20
+	maxOfAKind, maxRepairBytes = 64, 32 << 20 // puts, and repairs
 	// No one sender may take all the places.
 	maxPerSender = 48
-	// putPatience outlasts a put. After it, a copy whose publisher has gone is repaired like any other.
-	putPatience = 15 * time.Second
 )
 
 var errNoSource = errors.New("no holder could send it")
@@ -103,8 +101,8 @@ func (n *Intake) refusal(from peer.Identity, r Request) (Receipt, bool) {
 		return NotKeeper, true
 	case !n.Inventory.Has(r.Key) && !placement.Takes(r.Reason, r.Size, used, limit):
 		return NoRoom, true
-	case n.senders[from.ID] >= maxPerSender, put && n.puts >= maxPuts,
-		!put && (n.repairs >= maxRepairs/share || n.bytes >= maxRepairBytes/int64(share)):
+	case n.senders[from.ID] >= maxPerSender, put && n.puts >= maxOfAKind,
+		!put && (n.repairs >= maxOfAKind/share || n.bytes >= maxRepairBytes/int64(share)):
 		return Busy, true
 	}
 	return Stored, false
@@ -170,8 +168,8 @@ func (n *Intake) store(now peer.Time, from peer.Identity, r Request, done func(p
 func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	n.Inventory.Add(r.Key)
 	if r.Reason == placement.Put {
-		n.putting[r.Key] = true
-		n.Alarms.SetUnless(now+putPatience, func() bool { return !n.putting[r.Key] }, func(now peer.Time) { n.release(now, r.Key) })
+		n.putting[r.Key] = true // but not for ever: its publisher may go
+		n.Alarms.SetUnless(now+2*budget.Settle, func() bool { return !n.putting[r.Key] }, func(now peer.Time) { n.release(now, r.Key) })
 		return
 	}
 	n.RepairedCopies++

@@ -66,13 +66,9 @@ type partner struct {
 
 const (
 	// heartbeatGap bounds how long a death or a lost copy goes unseen. The keepers' view tells of most within seconds.
-	heartbeatGap = 30 * time.Second
-	// secondLook is when a silence or a disagreement is checked again, since most are passing.
-	secondLook = 2 * time.Second
+	heartbeatGap = budget.Refresh / 2
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
-	longestGap = 10 * time.Minute
-	// One that is out is forgotten after this long. Until then its return costs no reconciling.
-	forgetAfter = time.Hour
+	longestGap  = 10 * time.Minute
 	maxPartners = 4096
 )
 
@@ -176,11 +172,12 @@ func (t *Table) Suspect(id ring.ID) {
 	}
 }
 
-// Beat sends what is due, and lets time tell on those that are absent.
+// Beat sends what is due, and lets time tell on those that are absent. One that is out is remembered for
+// a while yet, so that its return costs no reconciling.
 func (t *Table) Beat(now peer.Time) {
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && t.Inventory.Shared(p.ID).Count == 0 && p.outbox.Len() == 0 && !p.disagreed && now >= p.beatAt && p.beatAt != 0
-		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > t.OutAfter+forgetAfter)
+		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > t.OutAfter+placement.OutAfter)
 	})
 	for _, p := range t.list {
 		if p.absentFrom != 0 {
@@ -255,7 +252,7 @@ func (t *Table) sendHeartbeat(now peer.Time, p *partner) {
 }
 
 func (t *Table) callPartner(now peer.Time, p *partner, at peer.Contact) {
-	rpc.Call(t.Calls, now, at, rpc.Heartbeat, t.heartbeatFor(p.ID), rpc.Promptly, func(now peer.Time, m heartbeat, reply rpc.Reply) {
+	rpc.Call(t.Calls, now, at, rpc.Heartbeat, t.heartbeatFor(p.ID), budget.Call, func(now peer.Time, m heartbeat, reply rpc.Reply) {
 		t.Budget.Spend(now, budget.Heartbeats, reply.Cost)
 		if !reply.OK || !reply.From.MayStore {
 			t.missed(now, p)
@@ -267,7 +264,7 @@ func (t *Table) callPartner(now peer.Time, p *partner, at peer.Contact) {
 		case agree || p.reconciling || p.outbox.Len() > 0:
 			p.disagreed = false
 		case !p.disagreed:
-			p.disagreed, p.beatAt = true, now+secondLook
+			p.disagreed, p.beatAt = true, now+budget.Call
 		default:
 			p.disagreed = false
 			t.reconcile(now, p)
@@ -280,7 +277,7 @@ func (t *Table) missed(now peer.Time, p *partner) {
 		p.absentFrom = now
 	}
 	if p.beatAt != 0 {
-		p.beatAt = now + min(max(now-p.absentFrom, secondLook), longestGap)
+		p.beatAt = now + min(max(now-p.absentFrom, budget.Call), longestGap)
 		if p.inView {
 			p.beatAt = min(p.beatAt, now+heartbeatGap)
 		}
@@ -310,7 +307,7 @@ func (t *Table) serveHeartbeat(now peer.Time, from peer.Identity, m heartbeat, r
 	if p := t.find(from.ID); p != nil {
 		// A request does not show that the partner can hear this node, so it brings none back to life.
 		if p.tried && !p.silent && m.shared == mine.shared && m.role == p.Role && from.Addr == p.Addr && p.beatAt != 0 {
-			p.beatAt, p.disagreed = now+heartbeatGap+secondLook, false
+			p.beatAt, p.disagreed = now+heartbeatGap+budget.Call, false
 		} else {
 			p.beatAt = min(p.beatAt, now)
 		}

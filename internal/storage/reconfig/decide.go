@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
 
 const (
 	// A small configuration has no slack, and follows every change of its preference list. A large one is replaced
-	// when this many of its members are dead or this many keepers are new, and for any difference after driftLimit.
-	largeConfig            = 16
-	deadMembers, newcomers = 2, 3
-	driftLimit             = 5 * time.Minute
+	// when this many of its members are dead or more keepers are new, and for any difference after driftLimit.
+	largeConfig = 16
+	deadMembers = 2
+	driftLimit  = 5 * time.Minute
 	// Within quietPeriod of the last, it takes one more dead, or twice as many new. One death reaches 24 leaders
 	// at once, and each such wave costs a keeper a tenth of a minute's maintenance.
 	quietPeriod = 45 * time.Second
@@ -23,10 +24,6 @@ const (
 	stillFor = 3 * time.Second
 	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
 	smallestConfig = 12
-	// fresh is how recently every member of a new configuration must have answered, unless it differs little.
-	fresh = 5 * time.Second
-	// lostFor gives whoever has a partition's history the time to bring it, before it is started afresh.
-	lostFor = 12 * time.Second
 )
 
 // A piece is partitions on which the leader and all its followers each have one vote.
@@ -182,9 +179,9 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	case l.Role.Stable && dead > 0: // lab machines seldom die, and after a power cut each that is missing counts
 		return true
 	case since < quietPeriod:
-		return dead > deadMembers || added >= 2*newcomers
+		return dead > deadMembers || added > 2*deadMembers+1
 	}
-	return dead >= deadMembers || added >= newcomers
+	return dead >= deadMembers || added > deadMembers
 }
 
 // differsLittle reports whether a proposal made on old reports is harmless: whatever leaves it in doubt
@@ -200,20 +197,20 @@ func differsLittle(pieces []piece, next quorum.Config) bool {
 // reportsFresh asks again those who answered too long ago. A node that has just been cut off would
 // otherwise propose a configuration on the word of nodes that it can no longer reach.
 func (l *leader) reportsFresh(now peer.Time) bool {
-	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && now-f.heardAt > fresh }) {
+	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && now-f.heardAt > 2*budget.Call }) {
 		l.freshFrom = now
 		return false
 	}
 	return true
 }
 
-// mayRefound reports whether partitions that nobody has a history of may start afresh: the operator has just
-// written off machines around here, and every lab machine that this node has seen go is among them.
+// mayRefound reports whether partitions may start afresh: nobody has brought a history of them for a while, the
+// operator has just written off machines around here, and every lab machine that this node has seen go is among them.
 func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
 	if len(lost) == 0 {
 		l.lostAt = 0
 		return false
 	}
 	l.lostAt = cmp.Or(l.lostAt, now)
-	return now < l.writeOffs.refoundUntil && now-l.lostAt >= lostFor && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
+	return now < l.writeOffs.refoundUntil && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
 }

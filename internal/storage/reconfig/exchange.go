@@ -69,7 +69,7 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 			done(now, nil)
 			return
 		}
-		rpc.Call(x.Calls, now, to, rpc.Report, mine, rpc.Promptly, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
+		rpc.Call(x.Calls, now, to, rpc.Report, mine, budget.Call, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 			x.Budget.Spend(now, budget.Reports, reply.Cost)
 			theirs, ok := x.read(now, reply.From, body)
 			switch {

@@ -44,22 +44,11 @@ type follower struct {
 	notUntil peer.Time
 }
 
-const (
-	// settling lets a new leader's view fill before it acts on it.
-	settling = 400 * time.Millisecond
-	// refresh is how often keepers that agree compare their records anyway.
-	refresh = time.Minute
-	// A review is due on any news, and otherwise this often.
-	reviewGap = 2 * time.Second
-	// searchGap, times their number, paces the search for members that have gone. They report by themselves if they return.
-	searchGap, firstSearchGap = 5 * time.Second, 16 * time.Second
-)
-
 func (l *leader) work(now peer.Time) {
 	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
 		return
 	}
-	l.reviewAt = now + reviewGap
+	l.reviewAt = now + budget.Call
 	l.enrol()
 	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && (f.report == nil || f.calling) }) {
 		l.decide(now)
@@ -112,7 +101,7 @@ func (l *leader) holdRound(now peer.Time) {
 	mine := l.Index.In(l.span)
 	for _, f := range l.followers {
 		switch wanted := f.heardAt < l.freshFrom && !f.silent; {
-		case f.calling, !wanted && now-f.heardAt < refresh && f.agrees(mine):
+		case f.calling, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		default:
@@ -195,14 +184,13 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	if f.agrees(l.Index.In(l.span)) {
 		f.tries = 0
 	}
-	const step = 250 * time.Millisecond
-	f.notUntil = now + min(step<<min(f.tries, 8)-step, refresh)
+	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
 	switch {
 	case f.silent && f.listed:
-		f.notUntil += reviewGap
+		f.notUntil += budget.Call
 		l.Overlay.Doubt(now, f.ID)
-	case f.silent:
-		f.notUntil = now + min(firstSearchGap<<min(2*f.tries, 8), max(refresh, searchGap*time.Duration(len(l.followers)-len(l.list))))
+	case f.silent: // a search is dear, the more so the more there are, and it reports by itself if it returns
+		f.notUntil = now + min(budget.Settle<<min(2*f.tries, 8), max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
 	}
 	f.tries++
 }

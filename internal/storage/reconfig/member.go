@@ -28,7 +28,8 @@ type member struct {
 	forgetAt   peer.Time
 }
 
-// spoken is when this node last spoke with a partition's leader, and how soon it would again.
+// spoken is when this node last spoke with a partition's leader, and how soon it would again. The gap doubles.
+// It starts short, because a list that has just moved may have nobody with a history.
 type spoken struct {
 	at  peer.Time
 	gap time.Duration
@@ -42,15 +43,11 @@ type kept bool
 func (k kept) Equal(other kept) bool { return k == other }
 
 const (
-	// The gap doubles with each report. It starts short, because a list that has just moved may have nobody
-	// with a history, and stays short while puts wait for this node.
-	firstReportGap, urgentReportGap = 2 * time.Second, 8 * time.Second
-	// neglect is when a keeper stops waiting for its leader's refresh.
-	neglect      = refresh * 5 / 2
+	// neglect is when a keeper stops waiting for its leader's budget.Refresh.
+	neglect      = budget.Refresh * 5 / 2
 	maxReporting = 8
-	// A restarted node greets so many members, and gives them this long to show that its disk is an old copy,
-	// before it hands off as an heir.
-	greeted, witnessPeriod = 16, 2 * time.Second
+	// A restarted node greets so many members, and lets them show that its disk is an old copy, before it hands off as an heir.
+	greeted = 16
 	// forgetAfter outlasts a night, in which preference lists reach twice as far.
 	forgetAfter = 24 * time.Hour
 )
@@ -64,14 +61,14 @@ func (m *member) follow(now peer.Time) {
 
 func (m *member) heardFromLeader(now peer.Time, span partition.Span) {
 	if m.Role.Ranges().At(span.First) != nil {
-		m.spoken.Set(span, spoken{now, firstReportGap})
+		m.spoken.Set(span, spoken{now, budget.Call})
 	} else {
 		m.spoke(now, span)
 	}
 }
 
 func (m *member) spoke(now peer.Time, span partition.Span) {
-	m.spoken.Set(span, spoken{now, min(max(2*m.spoken.At(span.First).gap, firstReportGap), refresh)})
+	m.spoken.Set(span, spoken{now, min(max(2*m.spoken.At(span.First).gap, budget.Call), budget.Refresh)})
 }
 
 func (m *member) work(now peer.Time) {
@@ -79,7 +76,7 @@ func (m *member) work(now peer.Time) {
 		m.greet(now)
 	}
 	m.readyAt, m.forgetAt = cmp.Or(m.readyAt, now), cmp.Or(m.forgetAt, now+forgetAfter)
-	if !m.inheriting && now >= m.readyAt+witnessPeriod {
+	if !m.inheriting && now >= m.readyAt+budget.Call {
 		m.inheriting = true
 		m.Index.Inherit()
 	}
@@ -98,7 +95,7 @@ func (m *member) greet(now peer.Time) {
 	for range greeted {
 		if to, ok := m.Overlay.RandomMember(); ok && !asked[to.Contact] {
 			asked[to.Contact] = true
-			rpc.Call(m.Calls, now, to.Contact, rpc.Greet, rpc.Raw{}, rpc.Promptly, func(peer.Time, rpc.Raw, rpc.Reply) {})
+			rpc.Call(m.Calls, now, to.Contact, rpc.Greet, rpc.Raw{}, budget.Call, func(peer.Time, rpc.Raw, rpc.Reply) {})
 		}
 	}
 }
@@ -121,7 +118,7 @@ func (m *member) report(now peer.Time) {
 	}
 	first, due := m.next(now)
 	if !due || !m.Budget.Allows(now, budget.Reports) && !m.awaited(m.Index.Vote(first).History) {
-		m.lookAt = now + firstReportGap/2
+		m.lookAt = now + budget.Call/2
 		return
 	}
 	m.locating = true
@@ -132,7 +129,7 @@ func (m *member) report(now peer.Time) {
 			m.Calls.CountAsMaintenance(budget.LookupBytes)
 		}
 		if len(found.Keepers) == 0 {
-			m.lookAt = now + firstReportGap
+			m.lookAt = now + budget.Call
 			return
 		}
 		leader := found.Keepers[0]
@@ -152,10 +149,9 @@ func (m *member) report(now peer.Time) {
 // awaited reports whether puts may be waiting for this node: it is an heir in the current configuration,
 // or one of a network's first few members, of whom the partition's keepers may have no other way to learn.
 func (m *member) awaited(h quorum.History) bool {
-	const few = 5
 	current, self := h.Current(), m.Index.Member
 	for _, other := range current.Members {
-		if self.HeirOf(other) || self == other && len(current.Members) < few {
+		if self.HeirOf(other) || self == other && len(current.Members) < smallestConfig/2 {
 			return true
 		}
 	}
@@ -187,13 +183,13 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
 	switch listed := m.Role.Ranges().At(p) != nil; {
 	case m.awaited(h):
-		return last.at + min(last.gap, urgentReportGap)
+		return last.at + min(last.gap, budget.Settle)
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
-		return m.movedAt + firstReportGap
+		return m.movedAt + budget.Call
 	case listed:
 		return last.at + neglect
 	case m.Role.Draining && h.Includes(self):
-		return last.at + min(last.gap, urgentReportGap)
+		return last.at + min(last.gap, budget.Settle)
 	case h.Awaits(self):
 		return last.at + last.gap
 	case h.Includes(self): // it cannot forget the partition until it hears that it is retired

@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/rpc"
@@ -49,7 +50,7 @@ func (r *Reconfigurer) Follow(now peer.Time) {
 		if own.Keepers[0].ID != r.Self.ID {
 			continue
 		}
-		l := &leader{Reconfigurer: r, startAt: now + settling, openedAt: now}
+		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, openedAt: now}
 		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == own.Last && l.span.First <= own.First }); i >= 0 {
 			l = old[i] // its votes cover what is left of its partitions
 		}

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/keyindex"
@@ -35,7 +36,7 @@ const (
 	// maxTargets is how many of the preferred keepers are tried, and then how many of those in view.
 	maxTargets = 6
 	// A keeper that is busy is worth waiting for, so many times and twice as long each.
-	busyWaits, firstBusyWait = 4, 250 * time.Millisecond
+	busyWaits = 4
 )
 
 // start first asks any holders that the key's record names and this node has not heard of. They may have
@@ -75,7 +76,7 @@ func (j *job) decide(now peer.Time) {
 	}
 }
 
-// end puts the blob in line for its next step, or leaves it to a later sweep.
+// end puts the blob in line for its next step, or leaves it to a later sweep: ever later, while no job succeeds.
 func (j *job) end(now peer.Time, progress bool) {
 	delete(j.working, j.key)
 	if progress {
@@ -84,7 +85,7 @@ func (j *job) end(now peer.Time, progress bool) {
 			j.queues[a.priority].Put(j.key, keyset.None{})
 		}
 	} else if j.sweepAt > now+j.retryGap {
-		j.retryGap = min(max(2*j.retryGap, firstRetry), sweepGap)
+		j.retryGap = min(max(2*j.retryGap, budget.Call), budget.Refresh)
 		j.sweepAt = min(j.sweepAt, now+j.retryGap)
 	}
 	j.Alarms.Set(now, j.work)
@@ -126,7 +127,7 @@ func (j *job) askNext(now peer.Time) {
 			j.relocate()
 			j.end(now, true)
 		case receipt == intake.Busy && j.waited < busyWaits:
-			wait := firstBusyWait << j.waited
+			wait := budget.Beat << j.waited
 			j.waited++
 			j.Alarms.Set(now+wait/2+time.Duration(j.Rand.Int64N(int64(wait))), j.askNext)
 		default:

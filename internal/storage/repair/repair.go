@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/antientropy"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/intake"
@@ -87,16 +88,8 @@ type sweep struct {
 }
 
 const (
-	// startAfter lets the machines that were switched on together with this one come up.
-	startAfter = 8 * time.Second
 	// sweepStep is the blobs that one beat looks at: a few milliseconds' work, and a full store in two seconds.
 	sweepStep = 16384
-	// A sweep follows every change, and otherwise comes this often.
-	sweepGap = time.Minute
-	// headStart is how long a blob's primary has it to itself.
-	headStart = 20 * time.Second
-	// A job that fails is tried again by a sweep, ever later while none succeeds.
-	firstRetry = 2 * time.Second
 	// maxJobs keeps a fast link full. The keepers that take the copies say when they are busy.
 	maxJobs = 16
 )
@@ -112,7 +105,7 @@ func New(parts Parts) *Repairer {
 // Follow takes up a change of the role or of the view, which may have brought room, or another campus.
 func (r *Repairer) Follow(now peer.Time) {
 	r.choice = placement.ChoiceAmong(r.Overlay.Keepers().List)
-	r.sweepAt = min(r.sweepAt, now+firstRetry)
+	r.sweepAt = min(r.sweepAt, now+budget.Call)
 }
 
 func (r *Repairer) partnersChanged(now peer.Time) { r.changedAt, r.sweepAt, r.retryGap = now, now, 0 }
@@ -132,12 +125,12 @@ func (r *Repairer) review(now peer.Time, key blob.Key) {
 func (r *Repairer) Beat(now peer.Time) {
 	if r.startAt == 0 {
 		r.startAt = now
-		if r.Inventory.Len() > 0 {
-			r.startAt += startAfter
+		if r.Inventory.Len() > 0 { // let the machines that were switched on together with this one come up
+			r.startAt += budget.Settle
 		}
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
-		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+sweepGap
+		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
 		r.mistrusts, r.resets = false, r.Index.Resets
 	}
 	if r.sweep != nil {
@@ -216,7 +209,7 @@ func (r *Repairer) work(now peer.Time) {
 		limit = 2
 	}
 	for p := critical; p > nothing && now >= r.startAt; p-- {
-		if p == standingIn && now < r.changedAt+headStart {
+		if p == standingIn && now < r.changedAt+2*budget.Settle { // the primary's head start
 			return
 		}
 		if p < urgent {

@@ -6,6 +6,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyset"
@@ -17,17 +18,14 @@ type scrubber struct {
 	at   peer.Time
 }
 
-// The scrub hashes every copy once in scrubCycle, within these limits on its pace.
-const (
-	scrubCycle                  = 14 * 24 * time.Hour
-	shortestScrub, longestScrub = time.Second, 30 * time.Second
-)
+// The scrub hashes every copy once in scrubCycle, and a small store's more often.
+const scrubCycle = 14 * 24 * time.Hour
 
 func (s *scrubber) beat(now peer.Time, e *env.Env, copies *inventory.Inventory) {
 	if now < s.at {
 		return
 	}
-	s.at = now + min(max(scrubCycle/time.Duration(copies.Len()+1), shortestScrub), longestScrub)
+	s.at = now + min(scrubCycle/time.Duration(copies.Len()+1), budget.Refresh/2)
 	if s.next == (blob.Key{}) { // begin anywhere, or a laptop would only ever check its first keys
 		s.next = keyset.FirstAt(ring.ID(e.Rand.Uint64()))
 	}

@@ -39,7 +39,7 @@ const (
 	// likelier that it is the view which has failed, and the dearer the mistake.
 	leastPatience, patiencePerNode, mostPatience = 3 * time.Second, 20 * time.Millisecond, 5 * time.Minute
 	// A node that is drafted again stays twice as long each time, so a noisy estimate cannot make it flap.
-	firstStay, longestStay = 10 * time.Second, time.Hour
+	longestStay = time.Hour
 )
 
 // New returns the role of a node that is no keeper until its first Review.
@@ -114,7 +114,7 @@ func (r *Role) judgeScarcity(now peer.Time) {
 		if now-d.stayUntil > longestStay {
 			d.stay = 0
 		}
-		d.stay = min(max(2*d.stay, firstStay), longestStay)
+		d.stay = min(max(2*d.stay, budget.Settle), longestStay)
 		d.needed, d.scarceFrom, d.stayUntil = true, 0, now+d.stay
 	}
 }

@@ -130,7 +130,7 @@ func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
 	if c.tries > 0 && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1 {
 		c.cost += e.send(now, c.to, frameWaiting, c.kind, number, nil)
 	} else {
-		if c.reply.have > 0 || now-c.triedAt > linger/2 {
+		if c.reply.have > 0 || now-c.triedAt > budget.Call/2 {
 			number = e.renumber(number, c)
 		}
 		c.cost += e.send(now, c.to, frameRequest, c.kind, number, c.request)

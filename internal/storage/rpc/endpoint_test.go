@@ -146,7 +146,7 @@ func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
 		sleep     time.Duration
 	}{
 		"restart": {meanwhile: func(p *pair) { p.callee = p.endpoint(calleeID, &p.alarms, p.callee.handlers[kind]) }},
-		"sleep":   {meanwhile: func(p *pair) { clear(p.callee.served.calls) }, sleep: 2 * linger},
+		"sleep":   {meanwhile: func(p *pair) { clear(p.callee.served.calls) }, sleep: 2 * budget.Call},
 	} {
 		var answers byte
 		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) {

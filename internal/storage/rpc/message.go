@@ -9,9 +9,6 @@ import (
 	"driftwood/internal/wire"
 )
 
-// Promptly is the limit of a call that takes the callee one disk sync at most.
-const Promptly = 2 * time.Second
-
 // Message is a request or a reply.
 type Message interface{ Write(*wire.Writer) }
 

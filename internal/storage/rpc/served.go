@@ -5,12 +5,11 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 )
 
 // A request is remembered with its reply, so that a repeat is not handled twice and gets the same parts.
 const (
-	// linger outlasts a caller's patience.
-	linger = 2 * time.Second
 	// maxLife ends a request that a caller keeps alive for ever.
 	maxLife = 5 * time.Minute
 	// Load is counted in parts. These bound the memory that all callers, and any one, can tie up.
@@ -90,9 +89,9 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, kind Kind, 
 }
 
 func (e *Endpoint) forgetLater(now peer.Time, id callID, c *incoming) {
-	const step = linger / 4 // so that one wake-up forgets many
-	e.Alarms.Set((now + linger + step).Truncate(step), func(now peer.Time) {
-		if now-c.heard < linger/2 && now-c.began < maxLife {
+	const step = budget.Call / 4 // so that one wake-up forgets many
+	e.Alarms.Set((now + budget.Call + step).Truncate(step), func(now peer.Time) {
+		if now-c.heard < budget.Call/2 && now-c.began < maxLife {
 			e.forgetLater(now, id, c)
 			return
 		}

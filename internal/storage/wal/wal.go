@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/wire"
 )
@@ -27,14 +28,9 @@ const (
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.
-	slack      = 1 << 20
-	retryAfter = 5 * time.Second
+	slack = 1 << 20
 	// maxWaiting is seconds of the busiest keeper's calls. A disk that is further behind has hung.
 	maxWaiting = 8192
-	// hungAfter is long, for keepers that share a busy disk must not all resign: reads need no sync.
-	hungAfter = time.Minute
-	// flushGap bounds what a crash loses of the records that nobody waits for.
-	flushGap = 2 * time.Second
 )
 
 // Keeper is a package that has state in the log.
@@ -110,14 +106,15 @@ func (l *Log) Durably(now peer.Time, then func(now peer.Time, synced bool)) {
 		if l.failing = err != nil; !l.failing {
 			l.synced = max(l.synced, upTo)
 		} else if l.retryAt == 0 {
-			l.retryAt = now + retryAfter
+			l.retryAt = now + 2*budget.Call
 		}
 		then(now, err == nil)
 	})
 }
 
-// Healthy reports whether the journal neither fails nor hangs.
-func (l *Log) Healthy() bool { return !l.failing && l.stalled < hungAfter }
+// Healthy reports whether the journal neither fails nor hangs. It is patient, for keepers that share a busy
+// disk must not all resign: reads need no sync.
+func (l *Log) Healthy() bool { return !l.failing && l.stalled < budget.Refresh }
 
 // Tend syncs, compacts and retries. It is told how long the node has run since the last call.
 func (l *Log) Tend(now peer.Time, ran time.Duration) {
@@ -129,7 +126,7 @@ func (l *Log) Tend(now peer.Time, ran time.Duration) {
 		l.Rewrite()
 	}
 	if now >= l.flushAt && l.retryAt == 0 {
-		l.flushAt = now + flushGap
+		l.flushAt = now + budget.Call
 		l.Durably(now, func(peer.Time, bool) {})
 	}
 }
