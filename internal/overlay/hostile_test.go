@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/sim/engine"
 	"driftwood/internal/wire"
 )
 
@@ -174,4 +176,44 @@ func FuzzReceive(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The liar names ever new neighbours and keepers, all at its victim's address.
+func TestInventedPeersAreSoonNoLongerAsked(t *testing.T) {
+	for _, keeperShare := range []float64{0, 1} {
+		t.Run(fmt.Sprint("keepers ", keeperShare), func(t *testing.T) {
+			w := grown(t, 60, keeperShare, 0)
+			tool, liar, victim := w.Running()[10], w.Running()[40], w.AddHost(0)
+			asked := 0
+			w.Blocked = func(from, to *engine.Host) bool {
+				if from == tool.Host && to == victim {
+					asked++
+				}
+				return false
+			}
+			port := gossip.Port{Standing: gossip.Member, Self: liar.Info(), Rand: w.Rand}
+			port.Sender = senderFunc(func(_ peer.Contact, message []byte) {
+				tool.Overlay.Receive(w.Now(), peer.Identity{Contact: port.Self.Contact, Campus: port.Self.Campus}, message)
+				tool.Host.Poke()
+			})
+			lie := func() bool {
+				var list []gossip.Descriptor
+				for range 16 {
+					contact := peer.Contact{ID: tool.ID + ring.ID(w.Rand.Int64N(1<<20)), Addr: victim.Addr()}
+					list = append(list, gossip.Descriptor{Info: peer.Info{Contact: contact, Role: peer.Role{Keeper: true}}, Heard: w.Now()})
+				}
+				port.Send(w.Now(), tool.Info().Contact, gossip.RingReply, func(m *wire.Writer) {
+					gossip.WriteDescriptors(m, w.Now(), list)
+					m.Raw([]byte{0, 0})
+				})
+				return w.ringRight()
+			}
+			w.throughout(30*time.Second, "the ring is right", lie)
+			atFirst := asked
+			w.throughout(2*time.Minute, "the ring is right", lie)
+			if t.Logf("%d asks in 30 s, and then %d in 120", atFirst, asked-atFirst); atFirst == 0 || asked-atFirst > 120 {
+				t.Error("the victim gets more than one datagram a second")
+			}
+		})
+	}
 }

@@ -11,9 +11,11 @@ import (
 // wiring is the overlay as its own layers see it: a gossip.Rumours, a reach.Host and a clones.Host.
 type wiring Overlay
 
-func (w *wiring) Offer(_ peer.Time, d gossip.Descriptor, from ring.ID) {
-	w.topology.Offer(d, from)
-	w.keepers.Offer(d, from)
+func (w *wiring) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
+	if w.port.Credit.Believes(now, gossip.SourceOf(from)) {
+		w.topology.Offer(d, from)
+		w.keepers.Offer(d, from)
+	}
 }
 
 func (w *wiring) Silent(now peer.Time, info peer.Info) {

@@ -30,6 +30,7 @@ type Port struct {
 	Budget   Budget
 	RTT      RoundTrips
 	Crowding Crowding
+	Credit   Credit
 	Traffic  [Kinds]uint64 // IP bytes, sent plus received
 
 	// Alarm is the earliest time that a layer has asked to be woken at.

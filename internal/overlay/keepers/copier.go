@@ -43,9 +43,7 @@ type copier struct {
 	lead      gossip.Descriptor
 	leadAsked int
 	leadAt    peer.Time
-	// leadFrom named the lead, and misled named the last one that came to nothing. Its word now gives way to
-	// anybody's, or one member could keep the place filled with inventions.
-	leadFrom, misled ring.ID
+	leadFrom  gossip.Source
 }
 
 func (c *copier) arc() ring.Arc {
@@ -101,18 +99,12 @@ func (c *copier) offer(d gossip.Descriptor, from ring.ID) {
 	self := c.port.Self.ID
 	wanted := len(c.list) < peer.WindowSize || c.arc().Contains(d.ID)
 	nearest := c.lead.ID == 0 || c.leadAsked == 0 && self.DistanceTo(d.ID) < self.DistanceTo(c.lead.ID)
-	if c.lead.ID != 0 && (from == c.misled) != (c.leadFrom == c.misled) {
-		nearest = from != c.misled
-	}
 	if wanted && nearest && d.ID != self && !c.lists(d.ID) && !c.graves.Refuses(&d) {
 		if c.lead.ID == 0 && len(c.list) >= peer.WindowSize {
 			// All who hear of a new keeper would ask it at once, and the source has probably heard of it too.
 			c.leadAt = max(c.leadAt, c.pollAt+hurry)
 		}
-		if d.ID != c.lead.ID {
-			c.leadAsked = 0
-		}
-		c.lead, c.leadFrom = d, from
+		c.lead, c.leadFrom = d, gossip.SourceOf(from)
 	}
 }
 
@@ -125,7 +117,7 @@ func (c *copier) doubt(now peer.Time, id ring.ID) {
 // drop is for a peer that has said itself that it is no keeper.
 func (c *copier) drop(now peer.Time, id ring.ID) {
 	if c.lead.ID == id {
-		c.misled = c.leadFrom
+		c.port.Credit.Charge(now, c.leadFrom)
 		c.dropLead(now)
 	}
 	if c.lists(id) {
@@ -190,7 +182,7 @@ func (c *copier) pollList(now peer.Time) {
 
 func (c *copier) pollLead(now peer.Time) {
 	if c.leadAsked == leadTries {
-		c.misled = c.leadFrom
+		c.port.Credit.Charge(now, c.leadFrom)
 	}
 	if c.leadAsked == leadTries || c.lists(c.lead.ID) {
 		c.dropLead(now)
@@ -244,7 +236,7 @@ func (c *copier) followUp(now peer.Time, from ring.ID, named []peer.Info) {
 	self := c.port.Self.ID
 	away := func(id ring.ID) uint64 { return min(self.DistanceTo(id), id.DistanceTo(self)) }
 	for _, keeper := range named {
-		if away(keeper.ID) < away(from) {
+		if away(keeper.ID) < away(from) && c.port.Credit.Believes(now, gossip.SourceOf(from)) {
 			c.offer(gossip.Descriptor{Info: keeper, Heard: now - listAge}, from)
 		}
 	}

@@ -265,7 +265,7 @@ func (k *Keepers) Receive(now peer.Time, m *gossip.Message) {
 		k.copier.receive(now, m)
 	case k.view == nil && m.Kind == gossip.Keeper:
 		topology.Decline(now, k.port, m)
-	case k.view == nil || m.Kind == gossip.CopyReply:
+	case k.view == nil || m.Kind == gossip.CopyReply || !m.MayStore:
 	case m.Kind == gossip.KeeperNews:
 		k.view.ReceiveNews(now, m)
 	default:

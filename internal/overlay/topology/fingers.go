@@ -235,6 +235,7 @@ func (f *fingers) affordUpgrade() bool {
 
 func (f *fingers) tick(now peer.Time) {
 	for _, e := range f.candidates.retry(now, f.port, hearsayTries, f.ask) {
+		f.port.Credit.Charge(now, e.source)
 		f.drop(e.ID)
 		f.graves.Add(e.ID, now)
 	}

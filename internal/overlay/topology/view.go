@@ -165,7 +165,9 @@ func (v *View) Drop(now peer.Time, id ring.ID) bool { return v.drop(now, id, fal
 
 func (v *View) drop(now peer.Time, id ring.ID, news bool) bool {
 	self := v.port.Self.ID
-	if v.hearsay.remove(self, id) {
+	if e := v.hearsay.find(self, id); e != nil {
+		v.port.Credit.Charge(now, e.source)
+		v.hearsay.remove(self, id)
 		v.graves.Add(id, now)
 	}
 	i, known := v.verified.search(self, id)
