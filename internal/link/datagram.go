@@ -43,6 +43,9 @@ const (
 	MaxMessage = peer.MaxDatagram - maxHelloOverhead
 )
 
+// IsHello picks out the datagrams that may cost a handshake.
+func IsHello(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == kindHello }
+
 // Cost is the size of a datagram with its UDP and IP headers.
 func Cost(addr netip.AddrPort, datagram []byte) int {
 	if addr.Addr().Unmap().Is4() {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftwood/internal/link"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/datagram"
 )
@@ -49,19 +50,47 @@ func (s *sockets) sendProbe(to netip.AddrPort, datagram []byte) {
 // serve runs until close. Messages are handled on a goroutine of their own, so that bodies keep
 // flowing while the layers check a signature or wait for their lock.
 func (s *sockets) serve(receive receiver) {
-	inbox := make(chan *arrival, inboxSize)
+	inbox := newInbox()
 	go func() {
-		defer close(inbox)
+		defer inbox.close()
 		s.main.Serve(func(from netip.AddrPort, waited time.Duration, datagram []byte) {
-			select {
-			case inbox <- &arrival{from, bytes.Clone(datagram), time.Now().Add(-waited)}:
-			default:
+			if !inbox.put(&arrival{from, bytes.Clone(datagram), time.Now().Add(-waited)}) {
 				s.dropped.Add(1)
 			}
 		}, s.bulk.Receive)
 	}()
 	s.drain(inbox, time.Since, receive)
 }
+
+// An inbox queues hellos apart. One costs a hundred times what another datagram does, and a member can
+// make any number, so peers that have a session must not wait behind them.
+type inbox struct{ hellos, others chan *arrival }
+
+func newInbox() inbox { return inbox{make(chan *arrival, inboxSize), make(chan *arrival, inboxSize)} }
+
+func (b inbox) put(a *arrival) bool {
+	queue := b.others
+	if link.IsHello(a.datagram) {
+		queue = b.hellos
+	}
+	select {
+	case queue <- a:
+		return true
+	default:
+		return false
+	}
+}
+
+// take picks either queue by lot if both have something. It returns nil once the inbox is closed.
+func (b inbox) take() (a *arrival) {
+	select {
+	case a = <-b.hellos:
+	case a = <-b.others:
+	}
+	return a
+}
+
+func (b inbox) close() { close(b.others) }
 
 type receiver func(from netip.AddrPort, datagram []byte)
 
@@ -72,10 +101,13 @@ type arrival struct {
 }
 
 // drain hands on what is still fresh, until the inbox is closed.
-func (s *sockets) drain(inbox <-chan *arrival, since func(time.Time) time.Duration, receive receiver) {
-	for a := range inbox {
+func (s *sockets) drain(inbox inbox, since func(time.Time) time.Duration, receive receiver) {
+	for a := inbox.take(); a != nil; a = inbox.take() {
 		waited := since(a.at)
-		if s.lag.note(a.at.Add(waited), waited); waited > staleAfter {
+		if !link.IsHello(a.datagram) { // or a flood of them would have the node turn its clients away
+			s.lag.note(a.at.Add(waited), waited)
+		}
+		if waited > staleAfter {
 			s.dropped.Add(1)
 		} else {
 			receive(a.from, a.datagram)

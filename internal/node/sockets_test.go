@@ -8,11 +8,11 @@ import (
 
 func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
 	var now time.Time
-	inbox := make(chan *arrival, 3)
-	inbox <- &arrival{datagram: []byte("a"), at: now}
-	inbox <- &arrival{datagram: []byte("b"), at: now}
-	inbox <- &arrival{datagram: []byte("c"), at: now.Add(2 * staleAfter)}
-	close(inbox)
+	inbox := newInbox()
+	inbox.put(&arrival{datagram: []byte("a"), at: now})
+	inbox.put(&arrival{datagram: []byte("b"), at: now})
+	inbox.put(&arrival{datagram: []byte("c"), at: now.Add(2 * staleAfter)})
+	inbox.close()
 
 	s, handled := new(sockets), ""
 	s.drain(inbox, func(at time.Time) time.Duration { return now.Sub(at) }, func(_ netip.AddrPort, datagram []byte) {
@@ -21,5 +21,20 @@ func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
 	})
 	if handled != "ac" || s.dropped.Load() != 1 {
 		t.Errorf("handled %q and dropped %d, want \"ac\" and 1", handled, s.dropped.Load())
+	}
+}
+
+func TestAFloodOfHellosHoldsUpNoSession(t *testing.T) {
+	const hello, data = 0x30, 0x32
+	inbox := newInbox()
+	for inbox.put(&arrival{datagram: []byte{hello}}) {
+	}
+	if !inbox.put(&arrival{datagram: []byte{data}}) {
+		t.Fatal("there was no room for data")
+	}
+	for ahead := 0; inbox.take().datagram[0] != data; ahead++ {
+		if ahead == 64 {
+			t.Fatal("the data waits behind the hellos")
+		}
 	}
 }
