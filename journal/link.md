@@ -14,7 +14,7 @@ Replies also carry transfer tickets, which must be secret.
 | **Signed hello with the request, welcome with the reply** | 474 B, then 25 B a message | 0 | The first request is not secret |
 
 Only the last was built; the other sizes are sums of field sizes. The first request holds gossip or a key that somebody wants.
-That an eavesdropper can see which key is a real cost, and docs/security.md says so.
+That an eavesdropper could see which key was a real cost, and [was later mended](secret-keys.md).
 
 Measured on a shared machine (`go test ./internal/link -bench .`, both ends, test harness included): a first question and answer take
 790 µs of CPU, and later ones 3.7 µs. With the simulator's fake cryptography, 6.9 and 2.0 µs. A link takes 33 KB with 150 sessions
@@ -37,7 +37,7 @@ message decrypted for them, by bouncing it. So it waits for the new key, and rec
 A hello must be acted on at once, so only a timestamp can make it fresh, and students' clocks are wrong. A stale stamp therefore draws a
 cookie rather than a refusal. The usual list of hellos seen turned out to be needless: the session's counter window covers a hello while
 the session lives, and one number, the floor, covers it afterwards. The price: a member that opens three sessions within a second lifts
-the floor to the present, and costs other callers a round trip for up to 3 s.
+the floor to the present. That used to cost other callers a round trip for up to 3 s, so such a member now has a floor of its own.
 
 A first guess was that a restarted node could take any stamp later than its start. A caller whose clock is 2 s fast breaks that: its old
 hello is still in the future. Hence the floor starts 3 s ahead (`TestAHelloFromAFastClockIsNotTakenAgainAfterARestart`).

@@ -326,6 +326,14 @@ func TestAHostThatIsNamedManyTimesGetsFewHellos(t *testing.T) {
 	a.say(neighbour, "secret")
 	w.settle()
 	neighbour.expect("secret")
+
+	// But there too, one port gets few.
+	for i := range 256 {
+		a.Send(w.now, peer.Contact{ID: ring.ID(1000 + i), Addr: b.addr}, []byte("secret"), a)
+	}
+	if hellos := len(w.take()); hellos > 4 {
+		t.Errorf("%d hellos were sent to one port", hellos)
+	}
 }
 
 // The fuzzer starts from genuine datagrams that have been delivered once. The fake suite makes them

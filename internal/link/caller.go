@@ -22,9 +22,9 @@ const (
 	maxKept, maxWaiting = 16, 64 << 10
 	// The messages of one burst share two bare hellos. A layer's retry, which comes later, sends another.
 	burstHellos, burstGap = 2, 10 * time.Millisecond
-	// A host where no member is known gets a few bare hellos at once, and then one in each hostGap, however
-	// many ids and ports somebody has claimed for it.
-	hostHellos, hostGap = 4, 250 * time.Millisecond
+	// A silent address gets a few bare hellos at once, and then one in each knockGap, however many ids somebody
+	// has claimed for it. So does a whole host where no member is known.
+	freeKnocks, knockGap = 4, 250 * time.Millisecond
 	// maxChallenges allows for a cookie that went stale, and stops a forger from pumping hellos out of us.
 	maxChallenges = 3
 )
@@ -83,31 +83,40 @@ func (l *Link) sendAfterHandshake(now peer.Time, to peer.Contact, message []byte
 	if size := Cost(to.Addr, message) + Overhead; c.waitingBytes+size <= maxWaiting {
 		c.waiting, c.waitingBytes, cost = append(c.waiting, bytes.Clone(message)), c.waitingBytes+size, size
 	}
-	if (c.bare < burstHellos || now-c.bareAt >= burstGap) && l.mayKnock(now, hostOf(to.Addr)) {
+	if (c.bare < burstHellos || now-c.bareAt >= burstGap) && l.mayKnock(now, to.Addr) {
 		c.bare, c.bareAt = c.bare+1, now
 		cost += l.sendInHello(now, to, nil, port)
 	}
 	return cost
 }
 
-// mayKnock reports whether a host may be sent another bare hello.
-func (l *Link) mayKnock(now peer.Time, host netip.Prefix) bool {
-	unanswered, lately := 0, false
-	for _, c := range l.calls {
-		if c.bare > 0 && !c.over(now) && hostOf(c.to.Addr) == host {
-			unanswered, lately = unanswered+c.bare, lately || now-c.bareAt < hostGap
-		}
+// mayKnock reports whether an address may be sent another bare hello.
+func (l *Link) mayKnock(now peer.Time, addr netip.AddrPort) bool {
+	host := hostOf(addr)
+	if l.hadEnough(now, func(to netip.AddrPort) bool { return to == addr }) {
+		return false
 	}
-	if unanswered < hostHellos || !lately {
+	if !l.hadEnough(now, func(to netip.AddrPort) bool { return host.Contains(to.Addr()) }) {
 		return true
 	}
 	// Many members may share a host, or a NAT, and the dead among them must not hold up the living.
 	for s := range l.sessions.all {
-		if s.proved && hostOf(s.addr.addrPort(netip.AddrPort{})) == host {
+		if s.proved && host.Contains(s.addr.addrPort(addr).Addr()) {
 			return true
 		}
 	}
 	return false
+}
+
+// hadEnough reports whether some addresses have left their share of bare hellos unanswered.
+func (l *Link) hadEnough(now peer.Time, among func(netip.AddrPort) bool) bool {
+	unanswered, lately := 0, false
+	for _, c := range l.calls {
+		if c.bare > 0 && !c.over(now) && among(c.to.Addr) {
+			unanswered, lately = unanswered+c.bare, lately || now-c.bareAt < knockGap
+		}
+	}
+	return unanswered >= freeKnocks && lately
 }
 
 func (l *Link) sendInHello(now peer.Time, to peer.Contact, message []byte, port Port) int {
