@@ -93,7 +93,7 @@ func TestABodyCannotBeAimed(t *testing.T) {
 	victim.do(func() { react, victim.handle = victim.handle, nil }) // for as long as a round trip would take
 
 	a := newAsk(key)
-	attacker.spoof(victim.socket, holder.Addr, attacker.prepare(storageLayer, holder, a))
+	attacker.spoof(victim.socket, holder.Addr, attacker.prepare(mux.Storage, holder, a))
 	eventually(t, "the holder answers the victim", func() bool { return victim.hasHeard(func(datagram) bool { return true }) })
 	attacker.ping(holder)
 	victim.do(func() { react(victim.heard[0]) })
@@ -101,7 +101,7 @@ func TestABodyCannotBeAimed(t *testing.T) {
 		attacker.ping(holder)
 	}
 
-	if answer := attacker.take(func(m message) bool { return m.layer == storageLayer && a.isAnsweredBy(m.bytes) }); answer != nil {
+	if answer := attacker.take(func(m message) bool { return m.layer == mux.Storage && a.isAnsweredBy(m.bytes) }); answer != nil {
 		attacker.do(func() { attacker.write(holder.Addr, ticketIn(answer).pull(8000, report{})) })
 	}
 	expectLittle(t, attacker.socket, victim.socket, 1)

@@ -20,7 +20,6 @@ import (
 // This file is the bytes of the messages that attacks are made of.
 
 const (
-	storageLayer  = mux.LayerID(1)
 	firstBodyKind = 0x80
 	// ampleQuery is enough padding for any query.
 	ampleQuery = 800
@@ -109,12 +108,13 @@ func (r *rogue) ping(to peer.Contact) { r.window(to, to.ID) }
 type ask []byte
 
 func newAsk(key blob.Key) ask {
-	const kindAsk = 1
+	const kindAsk = 0
 	w := wire.Writer{kindAsk}
 	w.U32(rand.Uint32())
 	w.Raw([]byte{0, 1}) // the first part of one
+	w.Raw([]byte{0, 0}) // no stamps
 	w.Raw(key[:])
-	w.Flags()
+	w.Raw([]byte{0, 0}) // no passes
 	return ask(w)
 }
 
@@ -126,8 +126,11 @@ func (a ask) isAnsweredBy(m []byte) bool {
 // ticketIn returns the ticket in the answer to an ask, or nil.
 func ticketIn(answer []byte) *ticket {
 	r := wire.NewReader(answer)
-	r.Raw(7 + 1) // the frame's head, and flags
-	r.Uvarint()  // size
+	r.Raw(7)  // the frame's head
+	r.Bytes() // two stamps
+	r.Bytes()
+	r.U8()      // flags
+	r.Uvarint() // size
 	t := r.Bytes()
 	if !r.OK() || len(t) == 0 {
 		return nil
@@ -137,7 +140,7 @@ func ticketIn(answer []byte) *ticket {
 
 func (r *rogue) ticket(from peer.Contact, key blob.Key) *ticket {
 	a := newAsk(key)
-	return ticketIn(r.request(storageLayer, from, a, a.isAnsweredBy))
+	return ticketIn(r.request(mux.Storage, from, a, a.isAnsweredBy))
 }
 
 type ticket struct {
