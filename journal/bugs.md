@@ -104,3 +104,10 @@
 | files: a video that was taken down by its sum still played by its path | An independent check | `TestAFileTakenDownByItsSumIsGoneByEveryRoute`, `TestATakedownByAnyNameLeavesNothingOfAFileAndAllOfTheRest` |
 | node: a large get or put waited for ever for a disk that hung | An independent check | `TestANodeWhoseDiskHangsAnswersEveryCallAndRecovers` |
 | overlay, link: clones of one credential broke the ring and the byte budget, unreported | An independent check | `TestAllClonesButTheLongestRunningAreSetAside`, `TestALabOfClonesKeepsItsSessions` |
+| link: a first message, and so a key, went in the clear | An independent check | `TestAKeyIsNotOverheardOnFirstContact` |
+| link: a bounce brought a member the ticket for a victim's address | An independent check | `TestABodyCannotBeAimed` |
+| link: a stranger with many ports could keep a core checking signatures | An independent check | `TestAStrangersFloodCostsMembersNothing` |
+| link: a stranger could use up the bounces, and one member raise everybody's floor | Reading the code for the above | `TestAStrangerCannotUseUpTheBounces`, `TestAMemberThatKeepsOpeningSessionsCostsOthersNoRoundTrip` |
+| overlay: lookups, dial-backs and hearsay could be aimed at any address | The same | `TestLookupsCannotBeAimed`, `TestDialBacksCannotBeAimed`, `TestInventedPeersAreSoonNoLongerAsked` |
+| transport: one reader's false reports slowed a source for all | An independent check | `TestFalseReportsDoNotSlowAHolderForOthers` |
+| transport: one reader could have most of the turns, and push out all tickets | Reading the code for the above | `TestManyStreamsEarnAReaderNoMoreOfTheUplink`, `TestOneMemberCannotPushOutAnothersTicket` |
