@@ -1,0 +1,151 @@
+package antientropy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/link/fake"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/storage/wal"
+)
+
+// pair is two keepers on one clock, 10 ms apart.
+type pair struct {
+	alarms       rpc.Alarms
+	taker, giver *keeper
+}
+
+type keeper struct {
+	*Puller
+	env.Journal // only Append is used
+	other       *keeper
+	bytes       int // that it has sent
+}
+
+func newPair() *pair {
+	p := &pair{taker: new(keeper), giver: new(keeper)}
+	p.taker.other, p.giver.other = p.giver, p.taker
+	for i, k := range []*keeper{p.taker, p.giver} {
+		self := peer.Identity{Contact: peer.Contact{ID: ring.ID(1 + i)}, MayStore: true}
+		e := &env.Env{Self: self, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New()}
+		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Overload: &e.Budget.Overload})
+		k.Puller = NewPuller(e, keyindex.New(e, wal.New(k)))
+	}
+	return p
+}
+
+func (k *keeper) Append([]byte) {}
+
+func (k *keeper) Send(now peer.Time, _ peer.Contact, frame []byte) int {
+	const envelope = 55 // IP, UDP and the link
+	from, frame := k.Self, bytes.Clone(frame)
+	from.Cost = envelope + len(frame)
+	k.bytes += from.Cost
+	k.Alarms.Set(now+10*time.Millisecond, func(now peer.Time) { k.other.Calls.Receive(now, from, frame) })
+	return from.Cost
+}
+
+// pull has the taker pull everything, with a beat as a node has.
+func (p *pair) pull(t *testing.T) (ok bool) {
+	ends, theirs := 0, p.giver.index
+	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Digest: theirs.Digest(ring.Whole), Serial: theirs.Serial}
+	p.taker.Pull(0, source, false, func(_ peer.Time, success bool) { ok, ends = success, ends+1 })
+	for now := time.Duration(0); now < time.Hour && ends == 0; now += 10 * time.Millisecond {
+		p.alarms.Ring(now)
+		p.taker.Advance(now)
+	}
+	if ends != 1 {
+		t.Fatalf("the pull ended %d times", ends)
+	}
+	return ok
+}
+
+func (p *pair) mustPull(t *testing.T) {
+	ok := p.pull(t)
+	for theirs := range p.giver.index.From(blob.Key{}, ring.Whole.Last) {
+		if mine, has := p.taker.index.Get(theirs.Key); !ok || !has || theirs.Newer(mine.Location) {
+			t.Fatalf("the pull succeeded: %t, and left %v for %v", ok, mine, theirs)
+		}
+	}
+}
+
+func recordOf(i int, version uint32) keyindex.Record {
+	return keyindex.Record{Key: blob.KeyOf(binary.AppendUvarint(nil, uint64(i))), Location: keyindex.NewLocation(version, []ring.ID{1, 2, 3, 4})}
+}
+
+func TestAPullBringsWhatIsLackingOrOlderAndLittleElse(t *testing.T) {
+	const count = 20_000
+	for name, c := range map[string]struct {
+		version   func(i int) uint32 // the taker's, or 0 for none; the giver's is 2
+		mostBytes int
+	}{
+		"the same":      {func(int) uint32 { return 2 }, 0},
+		"one lacking":   {func(i int) uint32 { return 2 * uint32(min(i, 1)) }, 2000},
+		"one older":     {func(i int) uint32 { return 1 + uint32(min(i, 1)) }, 2000},
+		"one newer":     {func(i int) uint32 { return 3 - uint32(min(i, 1)) }, 2000},
+		"a tenth older": {func(i int) uint32 { return 1 + uint32(min(i%10, 1)) }, 12 * count},
+		"a blank disk":  {func(int) uint32 { return 0 }, 41 * count},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair()
+			for i := range count {
+				if p.giver.index.Learn(0, recordOf(i, 2)); c.version(i) > 0 {
+					p.taker.index.Learn(0, recordOf(i, c.version(i)))
+				}
+			}
+			p.mustPull(t)
+			if bytes := p.taker.bytes + p.giver.bytes; bytes > c.mostBytes {
+				t.Errorf("it took %d bytes", bytes)
+			}
+			if mine, _ := p.taker.index.Get(recordOf(0, 0).Key); mine.Version != max(2, c.version(0)) {
+				t.Errorf("the first record is now %v", mine)
+			}
+		})
+	}
+}
+
+func TestAMatchingFingerprintHidesNoRecord(t *testing.T) {
+	p, seen := newPair(), map[uint32]int{}
+	for i := 0; p.giver.index.Len() == 0; i++ {
+		f := fingerprint(recordOf(i, 1).Hash())
+		if twin, clash := seen[f]; clash {
+			p.taker.index.Learn(0, recordOf(twin, 1))
+			p.giver.index.Learn(0, recordOf(i, 1))
+		}
+		seen[f] = i
+	}
+	p.mustPull(t)
+}
+
+func TestRecordsThatShareOnePositionArePulledPageByPage(t *testing.T) {
+	p := newPair()
+	for i := range 2000 {
+		record := recordOf(i, 1)
+		copy(record.Key[:], "one label")
+		if p.giver.index.Learn(0, record); i%2 == 0 {
+			p.taker.index.Learn(0, record)
+		}
+	}
+	p.mustPull(t)
+}
+
+func TestAPullFailsIfItsSourceMayHaveLostRecordsMeanwhile(t *testing.T) {
+	p := newPair()
+	for i := range 2000 {
+		p.giver.index.Learn(0, recordOf(i, 1))
+	}
+	p.alarms.Set(50*time.Millisecond, func(peer.Time) { p.giver.index.Serial++ })
+	if p.pull(t) {
+		t.Error("it succeeded")
+	}
+}
