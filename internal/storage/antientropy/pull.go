@@ -39,6 +39,7 @@ type pull struct {
 	calling bool
 	turn    time.Duration // spent in calls since it came to the front
 	wasted  int           // bytes that delivered nothing
+	flowing bool          // its last call wasted none
 }
 
 type difference struct {
@@ -113,7 +114,7 @@ func (p *Puller) Advance(now peer.Time) {
 		case p.has(func(other *pull) bool { return other.calling && other.Span.Overlaps(next.Span) }):
 		case p.complete(next):
 			p.end(now, next, true)
-		case calling < maxCalling && (next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)):
+		case calling < maxCalling && (next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)):
 			calling++
 			p.step(now, next)
 		}
@@ -196,6 +197,7 @@ func (next *pull) takePage(d difference, have []uint64, m page) bool {
 
 func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted int, ok bool) {
 	next.calling, next.turn, next.wasted = false, next.turn+took, next.wasted+wasted
+	next.flowing = wasted == 0
 	p.Budget.Spend(now, budget.AntiEntropy, wasted)
 	if !ok {
 		p.end(now, next, false)

@@ -94,7 +94,7 @@ func TestAPullBringsWhatIsLackingOrOlderAndLittleElse(t *testing.T) {
 		"one older":     {func(i int) uint32 { return 1 + uint32(min(i, 1)) }, 2000},
 		"one newer":     {func(i int) uint32 { return 3 - uint32(min(i, 1)) }, 2000},
 		"a tenth older": {func(i int) uint32 { return 1 + uint32(min(i%10, 1)) }, 12 * count},
-		"a blank disk":  {func(int) uint32 { return 0 }, 41 * count},
+		"a blank disk":  {func(int) uint32 { return 0 }, 39 * count},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair()
@@ -111,6 +111,25 @@ func TestAPullBringsWhatIsLackingOrOlderAndLittleElse(t *testing.T) {
 				t.Errorf("the first record is now %v", mine)
 			}
 		})
+	}
+}
+
+// The pull has used up its free search, and others keep the budget in debt.
+func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
+	p := newPair()
+	for i := range 100_000 {
+		p.giver.index.Learn(0, recordOf(i, 1))
+	}
+	p.alarms.Set(budget.Beat, func(peer.Time) { p.taker.pulls[0].wasted = freeWaste })
+	var spend func(peer.Time)
+	spend = func(now peer.Time) {
+		p.taker.Budget.Spend(now, budget.AntiEntropy, 1<<30)
+		p.alarms.Set(now+time.Second, spend)
+	}
+	spend(0)
+	p.mustPull(t)
+	if waste := p.taker.Calls.Bytes(rpc.Maintenance); waste > 1000 {
+		t.Errorf("%d bytes counted as maintenance", waste)
 	}
 }
 

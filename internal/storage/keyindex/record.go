@@ -2,7 +2,6 @@ package keyindex
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -56,59 +55,74 @@ func (l Location) Hash() uint64 {
 // Hash is the record's part in a digest.
 func (r Record) Hash() uint64 { return keyset.Hash(r.Key, r.Location) }
 
-// Records is a list of at most keyset.MaxKeys in a message or in the log. Sorted ones take about 36 bytes each:
-// a key leaves out the start that it shares with the one before, and a holder is spelt out only once.
+// Records is a list of at most keyset.MaxKeys in a message or in the log. Sorted ones take about 34 bytes each,
+// which with all headers keeps them within what counts as repair.
+//
+// First come the holders' ids, each once. A record is then: a byte with how much of its key is that of the record
+// before, and with its version if that is small; the rest of the key; and its holders' places among the ids,
+// as the digits of one number.
 type Records []Record
 
-const holderBits = 3
+const versionBits, largeVersion = 3, 1<<3 - 1
 
 func (m Records) Write(w *wire.Writer) {
+	var ids []ring.ID
+	places := map[ring.ID]uint64{} // from 1
+	for _, record := range m {
+		for _, id := range record.Holders() {
+			if places[id] == 0 {
+				ids, places[id] = append(ids, id), uint64(len(ids)+1)
+			}
+		}
+	}
+	w.Uvarint(uint64(len(ids)))
+	for _, id := range ids {
+		w.U64(uint64(id))
+	}
 	w.Uvarint(uint64(len(m)))
 	var before blob.Key
-	met := map[ring.ID]int{}
 	for _, record := range m {
-		shared, holders := 0, record.Holders()
+		shared, digits := 0, uint64(0)
 		for shared < len(before)-1 && record.Key[shared] == before[shared] {
 			shared++
 		}
-		w.U8(uint8(shared<<holderBits | len(holders)))
-		w.Raw(record.Key[shared:])
-		w.Uvarint(uint64(record.Version))
-		for _, id := range holders {
-			if w.Uvarint(uint64(met[id])); met[id] == 0 {
-				w.U64(uint64(id))
-				met[id] = len(met) + 1
-			}
+		w.U8(uint8(shared<<versionBits) | uint8(min(record.Version, largeVersion)))
+		if record.Version >= largeVersion {
+			w.U32(record.Version)
 		}
+		w.Raw(record.Key[shared:])
+		for _, id := range record.Holders() {
+			digits = digits*uint64(len(ids)+1) + places[id]
+		}
+		w.Uvarint(digits)
 		before = record.Key
 	}
 }
 
 func (m *Records) Read(r *wire.Reader) {
+	ids := make([]ring.ID, 1+r.Count(keyset.MaxKeys*placement.Copies)) // the digit 0 names nobody
+	for i := range ids[1:] {
+		ids[1+i] = ring.ID(r.U64())
+	}
 	var key blob.Key
-	var met []ring.ID
 	for range r.Count(keyset.MaxKeys) {
-		head := int(r.U8())
-		r.Fill(key[head>>holderBits:])
-		version := r.Uvarint()
-		var holders []ring.ID
-		for range head & (1<<holderBits - 1) {
-			place := r.Uvarint()
-			if place == 0 {
-				met = append(met, ring.ID(r.U64()))
-				place = uint64(len(met))
-			}
-			if place > uint64(len(met)) || met[place-1] == 0 {
-				r.Fail()
-				break
-			}
-			holders = append(holders, met[place-1])
+		head := r.U8()
+		version := uint32(head & largeVersion)
+		if version == largeVersion {
+			version = r.U32()
 		}
-		if version > math.MaxUint32 || !r.OK() {
-			r.Fail()
+		r.Fill(key[head>>versionBits:])
+		holders := make([]ring.ID, 0, placement.Copies)
+		for digits := r.Uvarint(); digits > 0 && r.OK(); digits /= uint64(len(ids)) {
+			id := ids[digits%uint64(len(ids))]
+			if holders = append(holders, id); id == 0 {
+				r.Fail()
+			}
+		}
+		if !r.OK() {
 			*m = nil
 			return
 		}
-		*m = append(*m, Record{key, NewLocation(uint32(version), holders)})
+		*m = append(*m, Record{key, NewLocation(version, holders)})
 	}
 }

@@ -53,7 +53,7 @@ func TestRecordsReadBackAsTheyWereWritten(t *testing.T) {
 
 // Beyond that, sending it would count as maintenance.
 func TestARecordInAPageTakesAtMostAQuarterMoreThanItsKey(t *testing.T) {
-	if each := float64(len(encode(fullPage()))) / keyset.MaxKeys; each > 37 {
+	if each := float64(len(encode(fullPage()))) / keyset.MaxKeys; each > 35 {
 		t.Errorf("a record takes %.1f bytes, which leaves too few of 40 for the headers", each)
 	}
 }
