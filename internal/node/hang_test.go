@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/peer"
 )
 
 // The disk hangs until the test has had its answers, so a call that waits for it never ends.
@@ -72,6 +74,29 @@ func TestANodeWhoseDiskHangsAnswersEveryCallAndRecovers(t *testing.T) {
 				f.awaitCopies(data, 4)
 			}
 		})
+	}
+}
+
+func TestAPutPassesOverACampusWhoseDisksAllHang(t *testing.T) {
+	f := newFleet(t)
+	for i := range 18 {
+		config := f.config()
+		terms := config.Credential.Terms
+		terms.Campus = fmt.Sprint("campus-", i%3)
+		config.Credential, config.AlwaysOn = f.issuer.Issue(terms), true
+		f.start(config)
+	}
+	f.grow(18).put(f.nodes[0], randomBlob(100))
+	f.eventually(func() (err error) {
+		publisher := f.nodes[0]
+		publisher.loop.enter(func(peer.Time) { err = demand(len(publisher.overlay.Keepers().List) == 18, "it lacks keepers") })
+		return err
+	})
+	for i := 2; i < len(f.nodes); i += 3 {
+		defer f.nodes[i].config.Disk.(*vfs.Mem).Hang(func(vfs.Op) bool { return true })()
+	}
+	if _, err := putOnce(f.nodes[0], randomBlob(100)); err != nil {
+		t.Error(err)
 	}
 }
 

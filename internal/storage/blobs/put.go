@@ -94,6 +94,7 @@ func (p *put) findKeepers(now peer.Time) {
 }
 
 // place keeps as many keepers storing as copies are missing, not counting those that are overdue.
+// Those still take up their campus's turn, since its machines may all keep their data on one volume that hangs.
 func (p *put) place(now peer.Time) {
 	if p.over || p.pausing || p.own != nil {
 		return
@@ -103,13 +104,13 @@ func (p *put) place(now peer.Time) {
 		return
 	}
 	for len(p.storing) < maxStoring {
-		expected, outbound := slices.Clone(p.holders), false
+		asked, expected, outbound := slices.Clone(p.holders), len(p.holders), false
 		for _, s := range p.storing {
-			if !s.overdue {
-				expected, outbound = append(expected, s.Info), outbound || s.ID != p.Self.ID
+			if asked = append(asked, s.Info); !s.overdue {
+				expected, outbound = expected+1, outbound || s.ID != p.Self.ID
 			}
 		}
-		next := placement.Rank(p.key, p.unasked, expected, max(0, placement.SafeCopies-len(expected)))
+		next := placement.Rank(p.key, p.unasked, asked, max(0, placement.SafeCopies-expected))
 		if len(next) == 0 || outbound && p.mustChain() {
 			break
 		}
