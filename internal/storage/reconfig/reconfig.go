@@ -42,7 +42,7 @@ func New(parts Parts) *Reconfigurer {
 
 // Follow takes up a change of the role or of the view.
 func (r *Reconfigurer) Follow(now peer.Time) {
-	r.writeOffs.note(r.Overlay.Keepers())
+	r.writeOffs.note(r.Wall(now), r.Overlay.Keepers())
 	r.member.follow(now)
 	old := r.leaders
 	r.leaders = nil

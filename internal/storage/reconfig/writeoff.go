@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -53,7 +54,11 @@ func (w *writeOffs) epoch() uint32 {
 	return uint32(max(0, w.latest.Unix()-since))
 }
 
-func (w *writeOffs) note(view peer.Keepers) {
+func (w *writeOffs) note(wall time.Time, view peer.Keepers) {
+	// An order can arrive before the view has noticed the deaths that it speaks of.
+	w.seen = slices.DeleteFunc(w.seen, func(id ring.ID) bool {
+		return wall.Sub(time.UnixMilli(w.gone[id])).Abs() < budget.Refresh && !placement.Includes(view.List, id)
+	})
 	for _, k := range view.List {
 		if k.Stable && !slices.Contains(w.seen, k.ID) {
 			w.seen = append(w.seen[max(0, len(w.seen)+1-maxSeen):], k.ID)
