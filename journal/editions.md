@@ -39,17 +39,17 @@ write-off touched. If it did, only those would need to jump.
 ## Revocation
 
 A thief chooses the date of what it signs, so comparing dates stops only a careless one. What stops the others is that a note must
-come from its author, over a link that refuses the revoked. That leaves a thief with a hostile keeper of that very label.
+come from its author, over a link that refuses the revoked. That leaves a thief with a hostile keeper to help it.
 Counting no edition of a revoked publisher would close it, and would end every course of a lecturer whose laptop was stolen. An order
 that seals each course's last edition would too, but needs an index of each publisher's titles. We built neither.
 
 ## Not done
 
-Keepers copy keys from each other without proof. So one hostile keeper of a label can still invent a claim, or 32 editions that nobody
+Keepers copy keys from each other without proof. So one hostile keeper can still invent a claim, or 32 editions that nobody
 can read. The cure is for a note's key to travel with its author's signature.
 
 ## Mending
 
 Putting every part again would be sound, and would send 2 GB to the node for an unchanged lecture. So `publish` asks where each part of
-the earlier edition is, and puts those with under three holders. Measured on 30 real nodes, with 16 of 200 files lost: 48 kB sent of
+the earlier edition is, and puts those with under three holders. Measured on 30 real nodes and the first storage, with 16 of 200 files lost: 48 kB sent of
 400, of which 16 kB is the folder's manifest, in 0.3 s.
