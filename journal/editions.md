@@ -53,3 +53,7 @@ can read. The cure is for a note's key to travel with its author's signature.
 Putting every part again would be sound, and would send 2 GB to the node for an unchanged lecture. So `publish` asks where each part of
 the earlier edition is, and puts those with under three holders. Measured on 30 real nodes and the first storage, with 16 of 200 files lost: 48 kB sent of
 400, of which 16 kB is the folder's manifest, in 0.3 s.
+
+At first it put them at once, and the acceptance test, which kills two of seven nodes, failed: a 1% edit of a tree sent 8.7%. Those
+parts were seconds from being repaired by the network. So a part that has any copy is now given 15 seconds, counted once for the whole
+publication. The test's limits did not change.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	minCopies = 3
 	// earlierPatience is how long a manifest of an earlier tree is waited for. It may be what was lost.
 	earlierPatience = 5 * time.Second
+	// Blobs that have just lost a holder are repaired from the others within seconds, and machines go
+	// all the time. A publication waits that long, once, before it spends a laptop's uplink on them.
+	repairPatience, repairPoll = 15 * time.Second, time.Second
 )
 
 // Options tune a publication. The zero value will do.
@@ -54,6 +58,8 @@ type publication struct {
 	hints []manifest.Entry // the files that were cut
 	last  *upload          // held back, because the last blob is the root
 	sent  atomic.Int64
+
+	repairsDue func() time.Time // repairPatience after its first call
 }
 
 // standing is what a publication knows of a key.
@@ -99,6 +105,7 @@ func run(ctx context.Context, store course.Store, options Options, build func(*p
 	}
 	p := &publication{store: store, options: options, known: map[blob.Key]standing{}}
 	p.window, p.ctx = course.NewWindow(ctx)
+	p.repairsDue = sync.OnceValue(func() time.Time { return time.Now().Add(repairPatience) })
 	p.learnEarlier()
 	root, err := build(p)
 	if err == nil {
@@ -168,13 +175,23 @@ func (p *publication) add(body []byte, content int64) (blob.Key, error) {
 	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return store(previous) })
 }
 
-// mend puts a blob that was acknowledged before, unless it is seen to have its copies still.
+// mend puts a blob that was acknowledged before, unless it has its copies still, or soon has them again.
 func (p *publication) mend(u *upload) error {
-	if copies, err := p.store.Copies(p.ctx, u.key); err != nil || copies < minCopies {
-		return p.put(u)
+	for {
+		copies, err := p.store.Copies(p.ctx, u.key)
+		if err == nil && copies >= minCopies {
+			p.options.Progress(u.content, true)
+			return nil
+		}
+		if err != nil || copies == 0 || time.Now().After(p.repairsDue()) {
+			return p.put(u)
+		}
+		select {
+		case <-time.After(repairPoll):
+		case <-p.ctx.Done():
+			return context.Cause(p.ctx)
+		}
 	}
-	p.options.Progress(u.content, true)
-	return nil
 }
 
 func (p *publication) put(u *upload) error {

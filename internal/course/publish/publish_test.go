@@ -192,7 +192,9 @@ func TestHistory(t *testing.T) {
 }
 
 // Each blob and note in turn loses some or all of its copies.
-func TestPublishingAgainMendsWhateverLostCopies(t *testing.T) {
+func TestPublishingAgainMendsWhateverLostCopies(t *testing.T) { synctest.Test(t, mendEachInTurn) }
+
+func mendEachInTurn(t *testing.T) {
 	path := coursetest.Tree{"a": {1}, "b/c": {2}, "b/big": coursetest.Random(4, manifest.MaxPartSize+1)}.Write(t)
 	store := coursetest.NewStore()
 	first, err := Path(t.Context(), store, path, Options{})
@@ -217,5 +219,12 @@ func TestPublishingAgainMendsWhateverLostCopies(t *testing.T) {
 	}
 	if sent := again().Sent; sent > 1000 {
 		t.Errorf("a sound tree cost %d bytes", sent)
+	}
+	for _, key := range store.Keys() {
+		store.SetCopies(key, 2)
+		time.AfterFunc(repairPatience/2, func() { store.SetCopies(key, 3) })
+	}
+	if sent := again().Sent; sent > 1000 {
+		t.Errorf("a tree that the network was repairing cost %d bytes", sent)
 	}
 }
