@@ -93,6 +93,7 @@ func New(c Config) *Node {
 	})
 	n.Blobs = blobs.New(blobs.Parts{
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
+		Settling: n.reconfig.Settling,
 	})
 	n.Inventory.Dropped = func(_ peer.Time, key blob.Key, others []ring.ID) {
 		for _, id := range others {

@@ -33,6 +33,8 @@ type Parts struct {
 	Intake    *intake.Intake
 	Fetcher   *fetch.Fetcher
 	Directory *directory.Directory
+	// Settling reports whether a young network is still relieving its first few keepers.
+	Settling func(peer.Time) bool
 }
 
 // Service makes one node's requests, and votes in those of others.

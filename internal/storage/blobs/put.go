@@ -100,7 +100,11 @@ func (p *put) place(now peer.Time) {
 		return
 	}
 	if len(p.holders) >= placement.SafeCopies {
-		p.record(now)
+		if p.pausing = p.Settling(now); p.pausing {
+			p.awaitRelief(now)
+		} else {
+			p.record(now)
+		}
 		return
 	}
 	for len(p.storing) < maxStoring {
@@ -158,6 +162,18 @@ func (p *put) store(now peer.Time, keeper peer.Info) {
 			p.holders = append(p.holders, keeper)
 		}
 		p.place(now)
+	})
+}
+
+// awaitRelief holds a young network's first puts back until its founder is no more needed than any other node.
+// This node may be the first to know that, so the others are then given time to hear.
+func (p *put) awaitRelief(now peer.Time) {
+	p.Alarms.SetUnless(now+budget.Answer, p.isOver, func(now peer.Time) {
+		if p.Settling(now) && now-p.began < timeLimit-budget.Call {
+			p.awaitRelief(now)
+		} else {
+			p.Alarms.SetUnless(now+budget.Answer, p.isOver, p.record)
+		}
 	})
 }
 

@@ -60,10 +60,13 @@ func (r *Role) Drafted() bool { return r.draft.needed }
 // Idle reports whether the node is no keeper, and is not about to become one.
 func (r *Role) Idle() bool { return r.draft.judged && !r.current.Keeper && r.draft.scarceFrom == 0 }
 
+// Reviewed reports whether the ranges are those of the present view.
+func (r *Role) Reviewed() bool { return r.version == r.env.Overlay.KeepersVersion() }
+
 // Review follows the view, the store and the disk's health. It reports whether the role or the view has changed.
 func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	overlay, d := r.env.Overlay, &r.draft
-	changed = r.version != overlay.KeepersVersion()
+	changed = !r.Reviewed()
 	if overlay.Ready() && (changed || !d.judged || d.scarceFrom != 0 || d.needed && now >= d.stayUntil) {
 		r.judgeScarcity(now)
 	}
