@@ -17,12 +17,14 @@ const (
 	frameRequest = iota << 6
 	frameReply
 	frameWorking // "I have your request, and no answer yet"
-	frameWaiting // "I still want that answer", in place of a repeat of the whole request
+	frameWaiting // "I still want that answer", in place of a repeat of the whole request; with a byte, "no longer"
 
 	kindMask   = 1<<6 - 1
 	headerSize = 7
 	partSize   = peer.MaxMessage - headerSize
 	maxParts   = 64
+	// The callee is told when a reply of so many parts has arrived, or a run of them would use up the caller's room there.
+	longReply = 4
 	// MaxBody bounds a request or a reply.
 	MaxBody = maxParts * partSize
 )
@@ -194,6 +196,10 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	e.bytes[rules[kind].class] += int64(from.Cost)
+	if frame == frameWaiting && len(p.bytes) > 0 {
+		e.served.forget(callID{from.Contact, number})
+		return
+	}
 	if frame == frameRequest || frame == frameWaiting && e.served.handled(from, number) {
 		e.receiveRequest(now, from, kind, number, p)
 		return
@@ -212,7 +218,9 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	if body, whole := c.reply.add(p); whole {
-		delete(e.open, number)
+		if delete(e.open, number); p.of >= longReply {
+			c.cost += e.send(now, c.to, frameWaiting, kind, number, []byte{0})
+		}
 		reply := Reply{OK: true, From: from, Body: body, Cost: c.cost}
 		if c.tries == 1 {
 			reply.RTT = now - c.began

@@ -125,6 +125,21 @@ func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
 	}
 }
 
+func TestARunOfLongRepliesNeverUsesUpTheCallersRoom(t *testing.T) {
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, make([]byte, MaxBody)) })
+	var now peer.Time
+	for i := range 4 * maxLoadPerPeer / maxParts {
+		var reply *Reply
+		p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(_ peer.Time, r Reply) { reply = &r })
+		for ; reply == nil; p.alarms.Ring(now) {
+			now = p.alarms.Next()
+		}
+		if !reply.OK || reply.RTT == 0 {
+			t.Fatalf("call %d had to be repeated, or failed", i)
+		}
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte{frameRequest | byte(kind), 0, 0, 0, 1, 0, 2, 9}, []byte{frameReply | byte(kind), 0, 0, 0, 1, 1, 2, 9})
 	f.Fuzz(func(t *testing.T, first, second []byte) {

@@ -47,6 +47,13 @@ func (s *served) charge(id callID, c *incoming, parts int) {
 	}
 }
 
+func (s *served) forget(id callID) {
+	if c := s.calls[id]; c != nil {
+		s.charge(id, c, -c.load)
+		delete(s.calls, id)
+	}
+}
+
 func (s *served) handled(from peer.Identity, number uint32) bool {
 	c := s.calls[callID{from.Contact, number}]
 	return c != nil && c.handled
@@ -91,11 +98,12 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, kind Kind, 
 func (e *Endpoint) forgetLater(now peer.Time, id callID, c *incoming) {
 	const step = budget.Call / 4 // so that one wake-up forgets many
 	e.Alarms.Set((now + budget.Call + step).Truncate(step), func(now peer.Time) {
-		if now-c.heard < budget.Call/2 && now-c.began < maxLife {
+		switch {
+		case e.served.calls[id] != c:
+		case now-c.heard < budget.Call/2 && now-c.began < maxLife:
 			e.forgetLater(now, id, c)
-			return
+		default:
+			e.served.forget(id)
 		}
-		e.served.charge(id, c, -c.load)
-		delete(e.served.calls, id)
 	})
 }
