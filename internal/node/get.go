@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
@@ -25,8 +26,9 @@ const (
 )
 
 var (
-	errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: read it from /v1/note/")
-	errTooSlow  = errors.New("the search is taking too long: retry in a moment")
+	errNotABlob   = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: read it from /v1/note/")
+	errOverloaded = api.Errorf(client.ErrRetryLater, "the network or this machine is overloaded: retry in a moment")
+	errTooSlow    = errors.New("the search is taking too long: retry in a moment")
 )
 
 // Get implements api.Node.
@@ -133,14 +135,14 @@ func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err er
 	if len(n.flights) >= maxFlights {
 		return nil, false, spool.ErrBusy
 	}
-	if !n.door.admitSearch(now, n.pressure(now)) {
+	if !n.door.AdmitSearch(now, n.pressure(now)) {
 		return nil, false, errOverloaded
 	}
 	f = &flight{landed: make(chan struct{}), began: now, readers: 1}
 	n.flights[key] = f
 	n.storage.Blobs.Get(now, key, func(now peer.Time, got blobs.Got) {
 		delete(n.flights, key)
-		n.door.endSearch(f.began, now, got)
+		n.door.EndSearch(f.began, now, got)
 		if f.err = got.Err; f.err == nil && f.readers > 0 {
 			f.body = n.shelf.InHand(key)
 			f.how = api.Fetched{Hops: got.Hops, Steps: f.steps(now, got)}
@@ -149,6 +151,10 @@ func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err er
 		close(f.landed)
 	})
 	return f, true, nil
+}
+
+func (n *Node) pressure(now peer.Time) admission.Pressure {
+	return admission.Pressure{Lag: time.Duration(n.sockets.lag.Load()), Overloaded: n.storage.Overloaded(now)}
 }
 
 func (n *Node) leave(f *flight) {

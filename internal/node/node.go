@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/link"
@@ -84,7 +85,7 @@ type Node struct {
 	storage  *storage.Node
 	orders   *orders.Gossip
 	flights  map[blob.Key]*flight
-	door     door
+	door     admission.Door
 	campuses campusNames
 	resting  string // why
 	started  peer.Time

@@ -61,12 +61,12 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	isNote := key != body.Sum()
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		if !n.door.admitPut(now, n.pressure(now)) {
+		if !n.door.AdmitPut(now, n.pressure(now)) {
 			answer(nil, errOverloaded)
 			return
 		}
 		n.storage.Blobs.Put(now, key, receipt.Size, isNote, func(end peer.Time, holders []ring.ID, err error) {
-			n.door.endPut(now, end, err)
+			n.door.EndPut(now, end, err)
 			answer(holders, err)
 		})
 	})

@@ -8,18 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftwood/internal/admission"
 	"driftwood/internal/link"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/transport/datagram"
 )
-
-// inboxSize rides out a few thousand handshakes' worth of delay. Beyond it datagrams are dropped,
-// as the network might have.
-const inboxSize = 2048
-
-// staleAfter is how long a message may wait in this machine. A caller gives up after about a second, for both
-// ways, so a node that works through an older backlog is busy and of use to nobody (journal/overload.md).
-const staleAfter = 500 * time.Millisecond
 
 // sockets is all that a node has open to other nodes.
 type sockets struct {
@@ -27,7 +20,7 @@ type sockets struct {
 	probe   *net.UDPConn // never read: it only knocks at others' firewalls
 	bulk    *bulk.Transport
 	dropped atomic.Int64
-	lag     lagGauge
+	lag     atomic.Int64 // what the gauge in drain last read
 }
 
 func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) {
@@ -66,7 +59,9 @@ func (s *sockets) serve(receive receiver) {
 // make any number, so peers that have a session must not wait behind them.
 type inbox struct{ hellos, others chan *arrival }
 
-func newInbox() inbox { return inbox{make(chan *arrival, inboxSize), make(chan *arrival, inboxSize)} }
+func newInbox() inbox {
+	return inbox{make(chan *arrival, admission.InboxSize), make(chan *arrival, admission.InboxSize)}
+}
 
 func (b inbox) put(a *arrival) bool {
 	queue := b.others
@@ -102,12 +97,15 @@ type arrival struct {
 
 // drain hands on what is still fresh, until the inbox is closed.
 func (s *sockets) drain(inbox inbox, since func(time.Time) time.Duration, receive receiver) {
+	var gauge admission.LagGauge
+	began := time.Now()
 	for a := inbox.take(); a != nil; a = inbox.take() {
 		waited := since(a.at)
 		if !link.IsHello(a.datagram) { // or a flood of them would have the node turn its clients away
-			s.lag.note(a.at.Add(waited), waited)
+			gauge.Note(a.at.Sub(began)+waited, waited)
+			s.lag.Store(int64(gauge.Recent()))
 		}
-		if waited > staleAfter {
+		if waited > admission.StaleAfter {
 			s.dropped.Add(1)
 		} else {
 			receive(a.from, a.datagram)
@@ -119,20 +117,3 @@ func (s *sockets) close() error {
 	s.bulk.Close()
 	return errors.Join(s.main.Close(), s.probe.Close())
 }
-
-// lagGauge averages how long messages wait for this process. One goroutine notes, and any may read.
-type lagGauge struct {
-	mean    atomic.Int64
-	sampled time.Time
-}
-
-// note takes few samples and caps them, so that the backlog of one pause does not pass for an overload.
-func (g *lagGauge) note(now time.Time, waited time.Duration) {
-	const gap, ceiling, samples = 100 * time.Millisecond, 250 * time.Millisecond, 8
-	if now.Sub(g.sampled) >= gap {
-		g.sampled = now
-		g.mean.Add(int64(min(waited, ceiling)-g.recent()) / samples)
-	}
-}
-
-func (g *lagGauge) recent() time.Duration { return time.Duration(g.mean.Load()) }

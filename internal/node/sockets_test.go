@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"driftwood/internal/admission"
 )
 
 func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
@@ -11,13 +13,13 @@ func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
 	inbox := newInbox()
 	inbox.put(&arrival{datagram: []byte("a"), at: now})
 	inbox.put(&arrival{datagram: []byte("b"), at: now})
-	inbox.put(&arrival{datagram: []byte("c"), at: now.Add(2 * staleAfter)})
+	inbox.put(&arrival{datagram: []byte("c"), at: now.Add(2 * admission.StaleAfter)})
 	inbox.close()
 
 	s, handled := new(sockets), ""
 	s.drain(inbox, func(at time.Time) time.Duration { return now.Sub(at) }, func(_ netip.AddrPort, datagram []byte) {
 		handled += string(datagram)
-		now = now.Add(2 * staleAfter)
+		now = now.Add(2 * admission.StaleAfter)
 	})
 	if handled != "ac" || s.dropped.Load() != 1 {
 		t.Errorf("handled %q and dropped %d, want \"ac\" and 1", handled, s.dropped.Load())

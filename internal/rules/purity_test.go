@@ -13,7 +13,7 @@ import (
 // their randomness as arguments and touch nothing outside.
 var pure = []string{
 	"internal/blob", "internal/peer", "internal/ring", "internal/wire",
-	"internal/link", "internal/mux", "internal/orders", "internal/overlay", "internal/storage",
+	"internal/admission", "internal/link", "internal/mux", "internal/orders", "internal/overlay", "internal/storage",
 	"internal/transport/congestion", "internal/transport/pull",
 }
 

@@ -1,11 +1,11 @@
-package node
+// Package admission decides what an overloaded node leaves undone: which of its clients' calls it turns away,
+// and which datagrams it drops unread.
+package admission
 
 import (
 	"errors"
 	"time"
 
-	"driftwood/client"
-	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
@@ -20,32 +20,27 @@ const (
 	failureMemory = 30 * time.Second
 )
 
-var errOverloaded = api.Errorf(client.ErrRetryLater, "the network or this machine is overloaded: retry in a moment")
-
-// pressure is what the door goes by.
-type pressure struct {
-	lag        time.Duration // how long messages wait in this machine
-	overloaded bool          // by what calls to others show
+// Pressure is what the door goes by.
+type Pressure struct {
+	Lag        time.Duration // how long messages wait in this machine
+	Overloaded bool          // by what calls to others show
 }
 
-func (n *Node) pressure(now peer.Time) pressure {
-	return pressure{n.sockets.lag.recent(), n.storage.Overloaded(now)}
-}
-
-// door turns work away under pressure once that makes work fail, since more of it would only fail later and keep
+// Door turns work away under pressure once that makes work fail, since more of it would only fail later and keep
 // the pressure up (journal/overload.md). One search at a time still enters, and shows when that is over. A put costs
 // several gets: it enters only when nothing else is under way, and after a rest that grows with the last one's time.
-type door struct {
+type Door struct {
 	searches, puts int // under way
 	failingUntil   peer.Time
 	putsFrom       peer.Time
 }
 
-func (d *door) narrowed(now peer.Time, p pressure, bearable time.Duration) bool {
-	return now < d.failingUntil && (p.overloaded || p.lag > bearable)
+func (d *Door) narrowed(now peer.Time, p Pressure, bearable time.Duration) bool {
+	return now < d.failingUntil && (p.Overloaded || p.Lag > bearable)
 }
 
-func (d *door) admitSearch(now peer.Time, p pressure) bool {
+// AdmitSearch reports whether a search may begin. If so, EndSearch must follow.
+func (d *Door) AdmitSearch(now peer.Time, p Pressure) bool {
 	if d.narrowed(now, p, lagForSearches) && d.searches > 0 {
 		return false
 	}
@@ -53,14 +48,16 @@ func (d *door) admitSearch(now peer.Time, p pressure) bool {
 	return true
 }
 
-func (d *door) endSearch(began, now peer.Time, got blobs.Got) {
+// EndSearch notes how a search went.
+func (d *Door) EndSearch(began, now peer.Time, got blobs.Got) {
 	d.searches--
 	if got.Offered-began > lateSearch || got.Err != nil && !errors.Is(got.Err, env.ErrNotFound) {
 		d.failingUntil = now + failureMemory
 	}
 }
 
-func (d *door) admitPut(now peer.Time, p pressure) bool {
+// AdmitPut reports whether a put may begin. If so, EndPut must follow.
+func (d *Door) AdmitPut(now peer.Time, p Pressure) bool {
 	if d.narrowed(now, p, lagForPuts) && (d.searches+d.puts > 0 || now < d.putsFrom) {
 		return false
 	}
@@ -68,7 +65,8 @@ func (d *door) admitPut(now peer.Time, p pressure) bool {
 	return true
 }
 
-func (d *door) endPut(began, now peer.Time, err error) {
+// EndPut notes how a put went.
+func (d *Door) EndPut(began, now peer.Time, err error) {
 	const restPerWork = 4
 	d.puts--
 	d.putsFrom = now + restPerWork*(now-began)
