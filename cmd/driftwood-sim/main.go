@@ -47,7 +47,7 @@ type runCommand struct {
 func main() {
 	var names, about []string
 	for _, s := range scenario.All {
-		names, about = append(names, s.Name), append(about, fmt.Sprintf("  %-12s %s", s.Name, s.About))
+		names, about = append(names, s.Name), append(about, fmt.Sprintf("  %-14s %s", s.Name, s.About))
 	}
 	ctx := kong.Parse(&commands{}, kong.Vars{"scenarios": strings.Join(names, ", ")},
 		kong.Description("Simulate Driftwood. The exit code is 1 if a promise is missed. The overlay's scenarios are:\n\n"+strings.Join(about, "\n")))

@@ -59,7 +59,9 @@ func (c inviteCommand) Run() error {
 type serveCommand struct {
 	authorityDir
 	Listen string     `default:":7472" placeholder:"IP:PORT" help:"The TCP port for joining and renewing (default ${default})."`
-	Join   []addrPort `required:"" placeholder:"IP:PORT" help:"The members that newcomers start from. Name always-on machines on several campuses."`
+	Join   []addrPort `required:"" placeholder:"IP:PORT" help:"The members that every credential names. Name always-on machines on several campuses."`
+	API    string     `placeholder:"IP:PORT" help:"A node that finds each newcomer a few random members to try first, so that a crowd spreads out."`
+	Token  string     `env:"DRIFTWOOD_TOKEN" placeholder:"TOKEN" help:"That node's token, if it is on another machine."`
 }
 
 func (serveCommand) Help() string {
@@ -81,6 +83,9 @@ func (c serveCommand) Run(ctx context.Context) error {
 	server := enrol.Server{Authority: issuer, Now: time.Now, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	for _, addr := range c.Join {
 		server.Join = append(server.Join, netip.AddrPort(addr))
+	}
+	if c.API != "" {
+		server.Draw = enrol.DrawThrough(apiFlags{API: c.API, Token: c.Token}.client())
 	}
 	server.Log.Info("listening", "network", issuer.Network().String(), "addr", listener.Addr())
 	return server.Serve(ctx, listener)

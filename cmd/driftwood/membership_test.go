@@ -6,12 +6,14 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,8 +52,9 @@ func (m members) expect(code int, says string, args ...string) string {
 }
 
 // serveAuthority returns its address, and a way to stop it.
-func (m members) serveAuthority() (addr string, stop func()) {
-	server := exec.Command(string(m.Program), "authority", "serve", m.AuthorityDir(), "--listen", "127.0.0.1:0", "--join", m.Nodes()[0].Addr)
+func (m members) serveAuthority(flags ...string) (addr string, stop func()) {
+	args := []string{"authority", "serve", m.AuthorityDir(), "--listen", "127.0.0.1:0", "--join", m.Nodes()[0].Addr}
+	server := exec.Command(string(m.Program), append(args, flags...)...)
 	log, err := server.StderrPipe()
 	if err := errors.Join(err, server.Start()); err != nil {
 		m.Fatal(err)
@@ -97,6 +100,63 @@ func TestJoiningByToken(t *testing.T) {
 	stopServer()
 	m.expect(exitFailed, "cannot reach the authority", "join", invite(), "--replace")
 	m.Put(m.Nodes()[slices.IndexFunc(m.Nodes(), func(n *localnet.Node) bool { return n != student })], []byte("week 2"))
+}
+
+// enrolled joins by token, and returns a way to run the node with no --join until it is ready.
+func (m members) enrolled(server string) (c member.Credential, run func()) {
+	m.Setenv(folders.HomeVariable, m.TempDir())
+	token := m.expect(0, "dw1_", "authority", "invite", m.AuthorityDir(), "--campus", "north", "--server", server)
+	m.expect(0, "Joined", "join", token, "--no-start")
+	path := folders.Default().Credential()
+	c, err := keyfile.Load(path)
+	if err != nil {
+		m.Fatal(err)
+	}
+	return c, func() {
+		node := exec.Command(string(m.Program), "node", "--json", "--credential", path, "--data", m.TempDir(), "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0")
+		output, err := node.StdoutPipe()
+		if err := errors.Join(err, node.Start()); err != nil {
+			m.Fatal(err)
+		}
+		defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+		var listening client.Listening
+		if err := json.NewDecoder(output).Decode(&listening); err != nil {
+			m.Fatal(err)
+		}
+		localtest.Eventually(m.T, func() error { return client.New(listening.API).Ready(m.Context()) })
+	}
+}
+
+func TestANewcomerJoinsThroughItsSampleOrElseTheFixedList(t *testing.T) {
+	m := members{localtest.Start(t, 4), t}
+	fixed, others := m.Nodes()[0], m.Nodes()[1:]
+	server, _ := m.serveAuthority("--api", others[0].API)
+	withSample := func(suits func([]netip.AddrPort) bool) (run func()) {
+		localtest.Eventually(t, func() error {
+			var c member.Credential
+			if c, run = m.enrolled(server); len(c.Join) != 1 || c.Join[0].String() != fixed.Addr {
+				t.Fatalf("the fixed list is %v", c.Join)
+			} else if !suits(c.Sample) {
+				return fmt.Errorf("the sample is %v", c.Sample)
+			}
+			return nil
+		})
+		return run
+	}
+	namesOthers := func(sample []netip.AddrPort) bool {
+		return slices.ContainsFunc(sample, func(a netip.AddrPort) bool { return a.String() != fixed.Addr })
+	}
+	prompt, fromDrawer := withSample(namesOthers), withSample(namesOthers)
+
+	_ = fixed.Process.Signal(syscall.SIGSTOP)
+	prompt()
+	_ = fixed.Process.Signal(syscall.SIGCONT)
+
+	for _, n := range others {
+		m.Kill(n)
+	}
+	fromDrawer()
+	withSample(func(sample []netip.AddrPort) bool { return sample == nil })() // the authority's node is gone too
 }
 
 func TestAnotherNetworksCredentialsAndOrdersAreRefused(t *testing.T) {

@@ -93,7 +93,7 @@ func (c nodeCommand) config() (node.Config, error) {
 		config.Join = append(config.Join, netip.AddrPort(addr))
 	}
 	if len(c.Join) == 0 {
-		config.Join = credential.Join
+		config.Join, config.Sample = credential.Join, credential.Sample
 	}
 	return config, err
 }

@@ -28,27 +28,32 @@ type Secret [32]byte
 type Enrolment struct {
 	Authority  string           // HOST:PORT of the server that renews the certificate
 	RenewAfter Expiry           // when to start asking it
-	Join       []netip.AddrPort // members to start from
+	Join       []netip.AddrPort // members to start from, which the operator keeps up
+	Sample     []netip.AddrPort // random members that were up when it joined, to be tried before those
 }
 
-// MaxJoin bounds Enrolment.Join.
+// MaxJoin bounds each of Enrolment's lists.
 const MaxJoin = 64
 
 // Write appends the enrolment.
 func (e Enrolment) Write(w *wire.Writer) {
 	w.Bytes([]byte(e.Authority))
 	w.U32(uint32(e.RenewAfter))
-	w.Uvarint(uint64(len(e.Join)))
-	for _, addr := range e.Join {
-		w.Addr(addr)
+	for _, list := range [][]netip.AddrPort{e.Join, e.Sample} {
+		w.Uvarint(uint64(len(list)))
+		for _, addr := range list {
+			w.Addr(addr)
+		}
 	}
 }
 
 // ReadEnrolment takes what Enrolment.Write wrote.
 func ReadEnrolment(r *wire.Reader) (e Enrolment) {
 	e.Authority, e.RenewAfter = string(r.Bytes()), Expiry(r.U32())
-	for range r.Count(MaxJoin) {
-		e.Join = append(e.Join, r.Addr())
+	for _, list := range []*[]netip.AddrPort{&e.Join, &e.Sample} {
+		for range r.Count(MaxJoin) {
+			*list = append(*list, r.Addr())
+		}
 	}
 	return e
 }

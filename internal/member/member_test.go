@@ -15,7 +15,7 @@ var terms = Terms{Campus: "Lærdal: east", MayPublish: true, MayStore: true, Exp
 
 func TestACredentialSurvivesItsFile(t *testing.T) {
 	want := NewIssuer().Issue(terms)
-	for _, want.Enrolment = range []Enrolment{{}, {"example.org:7472", 1_850_000_000, []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7471")}}} {
+	for _, want.Enrolment = range []Enrolment{{}, {"example.org:7472", 1_850_000_000, []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:7471")}, []netip.AddrPort{netip.MustParseAddrPort("192.0.2.9:7471")}}} {
 		if got, err := ParseCredential(want.Marshal()); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v, %v", got, err)
 		}

@@ -40,6 +40,8 @@ type Config struct {
 	Listen, Advertise netip.AddrPort
 	// Join names members to start from. With none, and none remembered, the node waits to be found.
 	Join []netip.AddrPort
+	// Sample is tried before Join by a node that remembers nobody, and spares those a crowd.
+	Sample []netip.AddrPort
 	// AlwaysOn is the operator's hint that this is a lab machine.
 	AlwaysOn bool
 	// Private keeps the node from passing on what it has read, and from being named to other readers.
@@ -147,7 +149,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.mux = mux.New(n.link, n.sockets.main.Send)
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise,
-		Join: n.config.Join, Remembered: remembered.members(), Round: n.config.Round,
+		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(), Round: n.config.Round,
 		Rand: newRand(), Sender: n.mux.Sender(mux.Overlay), SendProbe: n.sockets.sendProbe,
 	})
 	n.journal = newSyncer(n.loop, n.log)

@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,4 +34,25 @@ func TestANewcomerFallsBackOnTheMemberThatReferredIt(t *testing.T) {
 	w.Blocked = func(from, to *engine.Host) bool { return from == n.Host && to != door.Host }
 	w.Start(n, []netip.AddrPort{door.Host.Addr()}, nil)
 	w.within(10*time.Second, "the member helps it itself", func() bool { return n.Overlay.Successor() == door.ID })
+}
+
+func TestACrowdWithSamplesSparesTheJoinAddress(t *testing.T) {
+	const crowd, bytesEach = 300, 300 // a referral costs over 900
+	w := grown(t, 200, 0, 0)
+	w.Run(30 * time.Second)
+	members := slices.Clone(w.Running())
+	door, members := members[0], members[1:]
+	before := door.Maintenance()
+	for range crowd {
+		var sample []netip.AddrPort
+		for _, info := range w.Strangers(members, 4) {
+			sample = append(sample, info.Addr)
+		}
+		w.StartEnrolled(w.NewMember(), []netip.AddrPort{door.Host.Addr()}, sample)
+		w.Run(5 * time.Millisecond)
+	}
+	w.within(5*time.Second, "all have joined", w.ringRight)
+	if each := (door.Maintenance() - before) / crowd; each > bytesEach {
+		t.Errorf("a newcomer cost it %d bytes", each)
+	}
 }

@@ -26,7 +26,7 @@ type seeds struct {
 	caller peer.Contact
 	turn   int
 
-	// referrals stand in for the join addresses, until each has been tried.
+	// referrals stand in for the join addresses, until each has been tried. The first are the enrolment's sample.
 	referrals []peer.Contact
 	enquiring bool // a join address has been asked for some
 }
@@ -41,6 +41,11 @@ func newSeeds(config *Config) seeds {
 	for _, info := range config.Remembered {
 		if info.ID != config.ID && gossip.Dialable(info.Addr) && len(s.remembered) < maxRemembered {
 			s.remembered = append(s.remembered, info.Addr)
+		}
+	}
+	if len(s.remembered) == 0 {
+		for _, addr := range config.Sample {
+			s.referrals = append(s.referrals, peer.Contact{Addr: addr})
 		}
 	}
 	return s

@@ -98,6 +98,43 @@ func TestATokenMakesAMemberOnItsTerms(t *testing.T) {
 	}
 }
 
+func TestALiarCannotPointACrowdAtOneMachine(t *testing.T) {
+	victim := netip.MustParseAddr("192.0.2.66")
+	var draws atomic.Uint32
+	now := time.Now()
+	s := Server{Log: quiet, Now: func() time.Time { return now }, Draw: func(context.Context) (netip.AddrPort, error) {
+		n := draws.Add(1)
+		if n%2 == 0 {
+			return netip.AddrPortFrom(victim, uint16(n)), nil
+		}
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 7471), nil
+	}}
+	for range 2 {
+		lies, all := 0, 0
+		for range 200 {
+			for _, addr := range s.sample(t.Context()) {
+				if all++; addr.Addr() == victim {
+					lies++
+				}
+			}
+		}
+		if lies != namingsPerMinute || all-lies != 200*SampleSize/2 {
+			t.Errorf("in a minute the victim was named %d times, and others %d", lies, all-lies)
+		}
+		now = now.Add(time.Minute)
+	}
+}
+
+func TestANodeThatHangsHoldsNoNewcomerUp(t *testing.T) {
+	s := Server{Log: quiet, Now: time.Now, Draw: func(ctx context.Context) (netip.AddrPort, error) {
+		<-ctx.Done()
+		return netip.AddrPort{}, ctx.Err()
+	}}
+	if sample := s.sample(t.Context()); sample != nil {
+		t.Errorf("the sample is %v", sample)
+	}
+}
+
 func TestATokenIsUsedNoMoreOftenThanItSaysEvenInARace(t *testing.T) {
 	token := openOffice(t).invite(5)
 	var joined atomic.Int32

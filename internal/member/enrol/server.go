@@ -32,9 +32,13 @@ const (
 // Server redeems invitations and renews certificates.
 type Server struct {
 	Authority *authority.Authority
-	Join      []netip.AddrPort // the members that newcomers start from
-	Now       func() time.Time
-	Log       *slog.Logger
+	Join      []netip.AddrPort // the members that every credential names
+	// Draw, if set, finds a live member at random. Each newcomer is given a few, so that a crowd spreads out.
+	Draw func(context.Context) (netip.AddrPort, error)
+	Now  func() time.Time
+	Log  *slog.Logger
+
+	named quota
 }
 
 // Serve answers on listener until ctx ends, and then finishes the calls that it has begun.
@@ -100,7 +104,11 @@ func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Read
 		secret := s.Authority.Issuer().Secret()
 		answer := wire.Writer(secret[:])
 		grant.Write(&answer)
-		member.Enrolment{RenewAfter: grant.RenewAfter, Join: s.Join}.Write(&answer)
+		enrolment := member.Enrolment{RenewAfter: grant.RenewAfter, Join: s.Join}
+		if r.URL.Path == joinPath && s.Draw != nil { // A node that renews remembers members of its own.
+			enrolment.Sample = s.sample(r.Context())
+		}
+		enrolment.Write(&answer)
 		_, _ = w.Write(answer) // If this fails there is nobody to tell.
 	}
 }

@@ -69,6 +69,12 @@ func (f *Fleet) Start(n *Node, join []netip.AddrPort, remembered []peer.Info) {
 	f.Wake(n)
 }
 
+// StartEnrolled starts a newcomer with the two lists that the authority gives it.
+func (f *Fleet) StartEnrolled(n *Node, join, sample []netip.AddrPort) {
+	n.boot(f.Now(), f.Rand.Uint64(), overlay.Config{Join: join, Sample: sample, Round: f.Round})
+	f.Wake(n)
+}
+
 // Wake carries on a node that was put to sleep, on its Host, which may have been changed.
 func (f *Fleet) Wake(n *Node) {
 	n.stint = &stint{id: n.ID, began: f.Now(), ready: peer.Never, ended: peer.Never}

@@ -33,7 +33,7 @@ type Report struct {
 // Minutes is the worst of all nodes' maintenance over any minute, in IP bytes a second.
 type Minutes struct {
 	Keeper, Other float64
-	Door          float64 `json:",omitempty"` // a member that a whole crowd joins through
+	Door          float64 `json:",omitempty"` // a member whose address a whole crowd is given
 }
 
 // Churn is what was measured while nodes came and went.
@@ -87,6 +87,9 @@ func (r *Report) Missed() (missed []string) {
 	}
 	miss(r.RingRounds == Never || r.RingRounds > PromisedRounds, "the ring was not right within %d rounds", PromisedRounds)
 	miss(r.KeeperRounds == Never || r.KeeperRounds > PromisedRounds, "the keepers' views were not right within %d rounds", PromisedRounds)
+	if r.Scenario == "enrolled-crowd" {
+		miss(max(r.Minutes.Keeper, r.Minutes.Other, r.Minutes.Door) > promisedBytesPerS, "a node's maintenance took over %d B/s", promisedBytesPerS)
+	}
 	if c := r.Churn; c != nil && c.PercentPerMinute <= designChurn {
 		miss(c.Lookups.RightPercent < promisedRight, "under %d%% of lookups were right", promisedRight)
 		miss(c.Lookups.P99 >= promisedP99, "the slowest 1%% of lookups took %d ms", promisedP99)
@@ -129,7 +132,7 @@ func (r *Report) Print(w io.Writer) {
 	traffic("recovery", r.Recovery)
 	line("worst minute", "%.0f B/s on a keeper, %.0f on another node", r.Minutes.Keeper, r.Minutes.Other)
 	if r.Minutes.Door > 0 {
-		line("", "%.0f B/s on a member that the crowd joined through", r.Minutes.Door)
+		line("", "%.0f B/s on a member whose address the whole crowd had", r.Minutes.Door)
 	}
 }
 

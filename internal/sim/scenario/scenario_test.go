@@ -28,7 +28,7 @@ func play(t *testing.T, config Config, name string) *Report {
 }
 
 func TestEveryScenarioEndsInOneRing(t *testing.T) {
-	gentle := map[string]bool{"churn": true, "flash-crowd": true, "cold-start": true}
+	gentle := map[string]bool{"churn": true, "flash-crowd": true, "enrolled-crowd": true, "cold-start": true}
 	for _, s := range All {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()

@@ -2,12 +2,15 @@ package scenario
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
+	"driftwood/internal/member/enrol"
 	"driftwood/internal/overlay/lookup"
 	"driftwood/internal/overlay/sampling"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/engine"
 	"driftwood/internal/sim/fleet"
 )
@@ -16,6 +19,7 @@ import (
 var All = []Scenario{
 	{Name: "churn", About: "nodes leave silently and as many arrive, under a load of lookups", play: churn},
 	{Name: "flash-crowd", About: "8,000 newcomers for each 60,000 nodes arrive in a minute, through three members", play: flashCrowd},
+	{Name: "enrolled-crowd", About: "the same crowd, but enrolment gives each newcomer a sample of its own", play: enrolledCrowd},
 	{Name: "campus-loss", About: "the largest campus, a fifth of the fleet, dies at once", play: campusLoss},
 	{Name: "half-lost", About: "half of the nodes die at once", play: halfLost},
 	{Name: "split", About: "the campuses are cut into two sides, until views have forgotten the other", play: split(2)},
@@ -39,12 +43,48 @@ func churn(r *Rig) {
 	r.report.Churn.Lookups = r.judge(records)
 }
 
+const crowdTime = time.Minute
+
+// crowd makes an act that has its newcomers arrive within crowdTime.
+func (r *Rig) crowd(arrive func()) func() {
+	const share = 8000.0 / 60000
+	return r.atRate(share*float64(r.config.Nodes)/crowdTime.Seconds(), arrive)
+}
+
 func flashCrowd(r *Rig) {
-	const share, over = 8000.0 / 60000, time.Minute
 	join := r.JoinAddrs(r.NewMember())
 	r.watch.doors = join
 	traffic := r.startMeter()
-	r.during(over, r.atRate(share*float64(r.config.Nodes)/over.Seconds(), func() { r.Start(r.NewNode(), join, nil) }))
+	r.during(crowdTime, r.crowd(func() { r.Start(r.NewNode(), join, nil) }))
+	r.report.Fault = traffic.read()
+}
+
+// enrolledCrowd draws the samples as the authority does, by lookups through one member.
+func enrolledCrowd(r *Rig) {
+	join, desk := r.JoinAddrs(r.NewMember()), r.Pick((*fleet.Node).Dialable)
+	r.watch.doors = join
+	traffic := r.startMeter()
+	var waiting [][]*fleet.Lookup
+	apply := func() {
+		draws := make([]*fleet.Lookup, enrol.SampleSize)
+		for i := range draws {
+			draws[i] = r.Lookup(desk, ring.ID(r.Rand.Uint64()), false)
+		}
+		waiting = append(waiting, draws)
+	}
+	admit := func() {
+		for ; len(waiting) > 0 && r.Now()-waiting[0][0].Began >= enrol.DrawPatience; waiting = waiting[1:] {
+			var sample []netip.AddrPort
+			for _, draw := range waiting[0] {
+				if draw.Found.OK {
+					sample = append(sample, draw.Found.Owner.Addr)
+				}
+			}
+			r.StartEnrolled(r.NewNode(), join, sample)
+		}
+	}
+	r.during(crowdTime, r.crowd(apply), admit)
+	r.during(enrol.DrawPatience, admit)
 	r.report.Fault = traffic.read()
 }
 

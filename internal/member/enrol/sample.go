@@ -1,0 +1,73 @@
+package enrol
+
+import (
+	"context"
+	"crypto/rand"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood/client"
+)
+
+const (
+	// SampleSize is enough that a newcomer seldom falls back on the members that all credentials name,
+	// and few enough that one whose sample has long gone soon does.
+	SampleSize = 4
+	// DrawPatience is how long a newcomer waits for its sample. It makes do with what has come by then.
+	DrawPatience = time.Second
+	// namingsPerMinute is how many newcomers may be sent to one IP address. A member that lies in answer to
+	// a lookup can name any address, and must not be able to point a crowd at it.
+	namingsPerMinute = 30
+)
+
+// DrawThrough makes a Server.Draw that asks a node for the owner of a random key.
+func DrawThrough(node *client.Client) func(context.Context) (netip.AddrPort, error) {
+	return func(ctx context.Context) (netip.AddrPort, error) {
+		route, err := node.Lookup(ctx, client.KeyOf([]byte(rand.Text())))
+		if err != nil {
+			return netip.AddrPort{}, err
+		}
+		return netip.ParseAddrPort(route.Owner.Addr)
+	}
+}
+
+// sample takes nothing from the newcomer, nor from those before it.
+func (s *Server) sample(ctx context.Context) (sample []netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(ctx, DrawPatience)
+	defer cancel()
+	var drawn [SampleSize]netip.AddrPort
+	var failures [SampleSize]error
+	var drawing sync.WaitGroup
+	for i := range drawn {
+		drawing.Go(func() { drawn[i], failures[i] = s.Draw(ctx) })
+	}
+	drawing.Wait()
+	if !slices.Contains(failures[:], nil) {
+		s.Log.Warn("found no members for a newcomer, so it starts from --join: check the node at --api", "error", failures[0])
+	}
+	for i, addr := range drawn {
+		if failures[i] == nil && !slices.Contains(sample, addr) && s.named.take(s.Now(), addr.Addr()) {
+			sample = append(sample, addr)
+		}
+	}
+	return sample
+}
+
+// quota counts how often each address has been named in this minute. Each naming has cost a use of a token.
+type quota struct {
+	mu     sync.Mutex
+	minute time.Time
+	counts map[netip.Addr]int
+}
+
+func (q *quota) take(now time.Time, addr netip.Addr) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if now.Sub(q.minute).Abs() >= time.Minute {
+		q.minute, q.counts = now, map[netip.Addr]int{}
+	}
+	q.counts[addr.Unmap()]++
+	return q.counts[addr.Unmap()] <= namingsPerMinute
+}
