@@ -10,9 +10,10 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 // NeededOrder is the one excuse that only a calm needs.
@@ -56,12 +57,12 @@ func (s *storm) demand(promise whole.Promise, complaint error) {
 
 // restoreService waits for puts and 404s. Only where disks are gone for good may it take an operator.
 func (s *storm) restoreService() {
-	for len(s.Select(func(m *whole.Machine) bool { return member(m) && m.StoreSize == 0 })) < placement.AckCopies {
+	for len(s.Select(func(m *whole.Machine) bool { return member(m) && m.StoreSize == 0 })) < placement.SafeCopies {
 		s.Guests, s.Tight = 0, 0
 		s.newcomer()
 	}
 	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
-	if complaint != nil && s.mayLackQuorum() && s.DoubtIsFinal() {
+	if complaint != nil && len(s.Missing()) > 0 {
 		s.Excused[NeededOrder]++
 		s.OrderWriteOff()
 		began, complaint = s.Now(), s.Await(serviceTime, s.checkService)
@@ -70,15 +71,11 @@ func (s *storm) restoreService() {
 	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
 }
 
-// mayLackQuorum reports whether enough disks are gone for good to leave a roster in doubt: three, or one
-// if some keeper has seen fewer than five.
-func (s *storm) mayLackQuorum() bool { return s.seatsLost >= 3 || s.seatsLost > 0 && s.fewKeepers }
-
 // checkService asks the clerks first, which costs nothing, and then does not take their word for it.
 func (s *storm) checkService() (complaint error) {
 	for _, m := range s.Members() {
-		if stats := m.Process.Replica.Stats(); stats.SlicesInDoubt+stats.SlicesRefusingPuts > 0 {
-			return fmt.Errorf("%v is clerk of %d slices in doubt, and %d that refuse puts", m, stats.SlicesInDoubt, stats.SlicesRefusingPuts)
+		if stats := m.Process.Storage.Stats(); stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 {
+			return fmt.Errorf("%v is clerk of %d slices in doubt, and %d that refuse puts", m, stats.Reconfig.InDoubt, stats.Reconfig.RefusingPuts)
 		}
 	}
 	waiting := 2 * probes
@@ -92,7 +89,7 @@ func (s *storm) checkService() (complaint error) {
 	for range probes {
 		fresh, absent := s.NewBlob(1<<10), s.NewBlob(1<<10)
 		s.Pick((*whole.Machine).Running).Put(fresh, expect(nil, fresh))
-		s.Pick((*whole.Machine).Running).Get(absent, expect(replica.ErrNotFound, absent))
+		s.Pick((*whole.Machine).Running).Get(absent, expect(env.ErrNotFound, absent))
 	}
 	s.awaitAnswers(&waiting)
 	return complaint
@@ -153,7 +150,7 @@ func (s *storm) checkGets() func() error {
 // keepersFrom lists the running keepers in the order of a name's true window, and on round the ring.
 func (s *storm) keepersFrom(name blob.Key) []*whole.Machine {
 	keepers := s.Keepers()
-	start := placement.SliceOf(name).Start()
+	start := partition.Of(name).Start()
 	slices.SortFunc(keepers, func(a, b *whole.Machine) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
 	return keepers
 }
@@ -162,10 +159,10 @@ func (s *storm) keepersFrom(name blob.Key) []*whole.Machine {
 // at once, whereas a false 404 also needs just the right keepers to fail.
 func (s *storm) checkNames() error {
 	for _, b := range s.Blobs {
-		for _, name := range []blob.Key{b.Key, placement.Alias(b.Key)} {
+		for _, name := range []blob.Key{b.Key, partition.Fallback(b.Key)} {
 			window := s.keepersFrom(name)
 			window = window[:min(len(window), peer.WindowSize)]
-			knows := func(m *whole.Machine) bool { return m.Process.Replica.Knows(name) }
+			knows := func(m *whole.Machine) bool { _, known := m.Process.Storage.Index.Get(name); return known }
 			if unaware := slices.DeleteFunc(slices.Clone(window), knows); len(unaware) > 0 && len(unaware) < len(window) {
 				return fmt.Errorf("%v lack the name %.6s of %v, which the rest of its window have", unaware, name, b)
 			}

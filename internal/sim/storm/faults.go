@@ -71,7 +71,6 @@ func (s *storm) takeDown(m *whole.Machine) {
 
 // destroy has a landmark replaced by an empty machine at the same address.
 func (s *storm) destroy(m *whole.Machine) {
-	s.seatsLost++
 	if s.isLandmark(m) {
 		s.takeDown(m)
 		m.Wipe()
@@ -255,9 +254,7 @@ func (s *storm) rollBack() {
 		s.After(after, func() {
 			if s.raging && !m.Destroyed {
 				s.takeDown(m)
-				if m.RollBack(image); image.Blank() {
-					s.seatsLost++
-				}
+				m.RollBack(image)
 			}
 		})
 	}
@@ -265,7 +262,6 @@ func (s *storm) rollBack() {
 
 func (s *storm) wipe() {
 	for _, m := range s.some() {
-		s.seatsLost++
 		s.takeDown(m)
 		m.Wipe()
 	}
@@ -273,7 +269,6 @@ func (s *storm) wipe() {
 
 func (s *storm) damageJournals() {
 	for _, m := range s.some() {
-		s.seatsLost++
 		s.takeDown(m)
 		m.DamageJournal()
 	}
@@ -306,6 +301,6 @@ func (s *storm) changeStability() {
 	stable := s.Chance(0.5)
 	for _, m := range s.some() {
 		m.AlwaysOn = stable
-		m.Process.Replica.SetStable(stable)
+		m.Process.Storage.Role.Stable = stable
 	}
 }

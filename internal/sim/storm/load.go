@@ -3,8 +3,8 @@ package storm
 import (
 	"errors"
 
-	"driftwood/internal/replica"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
 )
 
 func (s *storm) put() {
@@ -50,7 +50,7 @@ func (s *storm) read(b *whole.Blob) {
 		switch {
 		case a.Err == nil:
 			s.counts["answer: get served"]++
-		case errors.Is(a.Err, replica.ErrNotFound):
+		case errors.Is(a.Err, env.ErrNotFound):
 			s.counts["answer: get not found"]++
 		default:
 			s.counts["answer: get in doubt"]++

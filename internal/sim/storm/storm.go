@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
 )
 
@@ -38,13 +37,11 @@ type storm struct {
 	shape
 	counts map[string]int
 
-	raging     bool
-	undo       []*func() // what ends each fault that still lasts
-	lastFault  time.Duration
-	seatsLost  int  // disks that a roster may be waiting for in vain
-	fewKeepers bool // some roster may have had under five seats
-	acked      []*whole.Blob
-	afterAck   func(*whole.Blob) // a fault that waits for the next acknowledgement
+	raging    bool
+	undo      []*func() // what ends each fault that still lasts
+	lastFault time.Duration
+	acked     []*whole.Blob
+	afterAck  func(*whole.Blob) // a fault that waits for the next acknowledgement
 }
 
 // shape is the kind of fleet.
@@ -93,9 +90,9 @@ func (s *storm) assemble() {
 		Tight:    oneOf(s, 0, 0, 0.3, 0.6),
 	}
 	s.Punctual = true
-	s.WriteOffAfter = oneOf(s, 0, 0, 0, 0, 0, 40*time.Second)
+	s.OutAfter = 40 * time.Second
 	s.Weather = whole.Weather{Loss: oneOf(s, 0, 0.01, 0.03), Jitter: oneOf(s, 0, 2*time.Millisecond)}
-	s.Tell("%+v, %+v, write-off after %v", s.shape, s.Weather, s.WriteOffAfter)
+	s.Tell("%+v, %+v, out after %v", s.shape, s.Weather, s.OutAfter)
 
 	gap := oneOf(s, 10*time.Millisecond, 200*time.Millisecond)
 	for range s.Size {
@@ -148,33 +145,15 @@ func (s *storm) rage() {
 		}),
 	}
 	for range 40 + s.Rand.IntN(100) {
-		s.fewKeepers = s.fewKeepers || s.seesFewKeepers()
 		s.Run(time.Second)
 		if len(s.undo) == 0 && s.Now()-s.lastFault > time.Second && s.Tight == 0 && len(s.Members()) >= 3 {
 			s.NoteQuiet(time.Second)
 		}
 	}
-	s.fewKeepers = s.fewKeepers || s.seesFewKeepers() // in the last second
 	s.raging, s.afterAck = false, nil
 	for _, stop := range stops {
 		stop()
 	}
-}
-
-// seesFewKeepers reports whether some keeper could only form a roster of under five seats now.
-// A keeper whose disk is failing cannot take a seat.
-func (s *storm) seesFewKeepers() bool {
-	failing := s.Select(func(m *whole.Machine) bool { return m.DiskFails })
-	return slices.ContainsFunc(s.Select((*whole.Machine).Serving), func(m *whole.Machine) bool {
-		keepers := m.Process.Overlay.Keepers().List
-		able := len(keepers)
-		for _, f := range failing {
-			if placement.Includes(keepers, f.ID) {
-				able--
-			}
-		}
-		return m.Process.Overlay.Self().Keeper && able < 5
-	})
 }
 
 // lasting ends a fault after a while, or when the storm ends.

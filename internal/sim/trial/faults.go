@@ -9,11 +9,7 @@ import (
 )
 
 // half checks promise T6.
-func (f *fleet) half(operator bool) {
-	const shortenedDay = 5 * time.Minute
-	if !operator {
-		f.WriteOffAfter = shortenedDay
-	}
+func (f *fleet) half() {
 	f.assemble()
 	keepers := f.Keepers()
 	for _, i := range f.Rand.Perm(f.Nodes)[:f.Nodes/2] {
@@ -34,15 +30,9 @@ func (f *fleet) half(operator bool) {
 	f.require(puts.percent(forEver) >= 99, "99% of puts work within a minute")
 	f.require(gets.percent(forEver) >= 99, "99% of gets of surviving blobs work within a minute")
 
-	ended := shortenedDay + time.Minute
-	if operator {
-		f.say("  at %.0f s the operator orders a write-off", (f.Now() - lostAt).Seconds())
-		f.OrderWriteOff()
-		ended = f.Now() - lostAt + 10*time.Second
-	} else {
-		measure(shortenedDay-time.Minute, 10*time.Second)
-	}
-	puts, _, absent := measure(ended, 10*time.Second)
+	f.say("  at %.0f s the operator orders a write-off", (f.Now() - lostAt).Seconds())
+	f.OrderWriteOff()
+	puts, _, absent := measure(f.Now()-lostAt+10*time.Second, 10*time.Second)
 	f.require(puts.percent(forEver) == 100 && absent.percent(forEver) == 100, "the write-off ends all doubt")
 }
 

@@ -33,8 +33,8 @@ func (f *fleet) fullStores() {
 	f.newcomer(true)
 	newest := f.Machines[len(f.Machines)-1]
 	measure("one is replaced")
-	stats := newest.Process.Replica.Stats()
-	f.say("  the replacement has %d names and %d copies", stats.Names, stats.Copies)
+	node := newest.Process.Storage
+	f.say("  the replacement has %d records and %d copies", node.Index.Len(), node.Inventory.Len())
 
 	var puts, gets, absent tally
 	f.repeat(phase, 2, f.put(&puts), f.get(&gets, f.stored), f.getAbsent(&absent))

@@ -13,19 +13,19 @@ const budget = 5000
 // Where no client is active, the wire adds only the messages that arrange repairs, and the link's own.
 type usage struct {
 	overlay, storage, wire float64
-	names                  float64 // the part of storage's that compared and copied names
+	repair                 float64 // the messages of repair, without the bodies
 }
 
 func usageOf(m *whole.Machine) usage {
 	overlay, storage := m.Process.Maintenance()
-	return usage{float64(overlay), float64(storage), float64(m.WireBytes), float64(m.Process.Replica.Stats().NameBytes)}
+	return usage{float64(overlay), float64(storage), float64(m.WireBytes), float64(m.Process.Storage.Stats().RepairBytes)}
 }
 
 func (u usage) counted() float64 { return u.overlay + u.storage }
 
 // plus adds a multiple of another usage.
 func (u usage) plus(times float64, v usage) usage {
-	return usage{u.overlay + times*v.overlay, u.storage + times*v.storage, u.wire + times*v.wire, u.names + times*v.names}
+	return usage{u.overlay + times*v.overlay, u.storage + times*v.storage, u.wire + times*v.wire, u.repair + times*v.repair}
 }
 
 // minutes sums up node-minutes, each given in bytes a second.
@@ -76,8 +76,8 @@ func (f *fleet) meter(length time.Duration) (over int) {
 		}
 	}
 	show := func(who string, u usage) {
-		f.say("  %-20s %5.0f B/s (overlay %4.0f, storage %4.0f, of which names %4.0f); on its wire %5.0f",
-			who, u.counted(), u.overlay, u.storage, u.names, u.wire)
+		f.say("  %-20s %5.0f B/s (overlay %4.0f, storage %4.0f); repair %4.0f; on its wire %5.0f",
+			who, u.counted(), u.overlay, u.storage, u.repair, u.wire)
 	}
 	show("mean", usage{}.plus(1/float64(seen.count), seen.sum))
 	show("busiest minute", seen.busiest)

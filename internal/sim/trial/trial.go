@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"driftwood/internal/replica"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
 )
 
 // Config sizes a trial.
@@ -31,8 +31,7 @@ type Trial struct {
 
 // All lists the trials.
 var All = []Trial{
-	{"half", "half of the nodes vanish for good, and the operator writes them off", func(f *fleet) { f.half(true) }},
-	{"half-unattended", "the same with no operator, and five minutes in place of the day's wait", func(f *fleet) { f.half(false) }},
+	{"half", "half of the nodes vanish for good, and the operator writes them off", (*fleet).half},
 	{"busy-split", "under many puts: a split, and as it heals a sixth of the nodes are lost and written off", (*fleet).busySplit},
 	{"hostile", "a tenth of the members lie, drip, forge, flood and misroute", (*fleet).hostile},
 	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
@@ -180,7 +179,7 @@ func (f *fleet) put(t *tally) func() {
 }
 
 func (f *fleet) getAbsent(t *tally) func() {
-	return func() { f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), t.expect(replica.ErrNotFound)) }
+	return func() { f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), t.expect(env.ErrNotFound)) }
 }
 
 // get makes first reads, of blobs that still have a copy.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"driftwood/internal/replica"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
 )
 
 // upkeep checks promise T4.
@@ -48,7 +48,7 @@ func (f *fleet) consortium() {
 		f.repeat(length, absentGets, func() {
 			askedAt := f.Now()
 			f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), func(a whole.Answer) {
-				if absent.expect(replica.ErrNotFound)(a); !errors.Is(a.Err, replica.ErrNotFound) {
+				if absent.expect(env.ErrNotFound)(a); !errors.Is(a.Err, env.ErrNotFound) {
 					doubtedAt = max(doubtedAt, askedAt)
 				}
 			})
@@ -101,10 +101,10 @@ func (f *fleet) rush() {
 		f.Run(lookGap)
 		refusing, doubting := 0, 0
 		for _, m := range f.Members() {
-			stats := m.Process.Replica.Stats()
-			refusing, doubting = refusing+stats.SlicesRefusingPuts, doubting+stats.SlicesInDoubt
+			stats := m.Process.Storage.Stats()
+			refusing, doubting = refusing+stats.Reconfig.RefusingPuts, doubting+stats.Reconfig.InDoubt
 		}
-		all := float64(placement.Everything.Len())
+		all := float64(partition.Everything.Len())
 		f.say("  %2.0f s after the last: %.1f%% of the slices refuse puts, and %.1f%% are in doubt",
 			(f.Now() - lastStart).Seconds(), 100*float64(refusing)/all, 100*float64(doubting)/all)
 		reached = refusing+doubting == 0

@@ -7,10 +7,10 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage/env"
 )
 
-// bodies is a process's replica.Bodies. A body is a few real bytes, checked by the real hasher,
+// bodies is a process's env.Bodies. A body is a few real bytes, checked by the real hasher,
 // that take the time and the room of the blob's size.
 type bodies struct {
 	p       *Process
@@ -58,19 +58,21 @@ func (s *bodies) keepInCache(key blob.Key, content []byte) {
 	s.cache = s.cache[max(0, len(s.cache)-s.p.m.CacheSize):]
 }
 
-func (s *bodies) Offer(key blob.Key, _ peer.Identity) (replica.Offer, bool) {
+func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
 	m := s.p.m
 	b := m.w.byKey[key]
 	if b == nil || s.read(key) == nil && !m.Conduct.boasts() {
-		return replica.Offer{}, false
+		return env.Offer{}, false
 	}
 	const ticketSize = 32
-	offer := replica.Offer{Size: b.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove}
+	offer := env.Offer{Size: b.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove}
 	if m.Conduct.boasts() && m.w.Chance(0.25) {
 		offer.Size = blob.MaxSize
 	}
 	return offer, true
 }
+
+func (s *bodies) Size(key blob.Key) int64 { return s.p.m.w.byKey[key].Size }
 
 func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
 	m := s.p.m
@@ -96,14 +98,14 @@ func (s *bodies) Delete(key blob.Key) {
 
 func (s *bodies) Space() (used, limit int64) { return s.p.m.disk.used, s.p.m.storeLimit() }
 
-func (s *bodies) Fetch(key blob.Key, size int64, purpose replica.Purpose, first replica.Source, done func(peer.Time, replica.Fetched)) replica.Transfer {
+func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	m, b := s.p.m, s.p.m.w.byKey[key]
-	t := newTransfer(s.p, b, size, func(now peer.Time, content []byte, result replica.Fetched) {
+	t := newTransfer(s.p, b, size, func(now peer.Time, content []byte, result env.Fetched) {
 		switch {
 		case result.Err != nil:
 		case !matches(key, content):
-			result.Err = replica.ErrWrongBytes
-		case purpose == replica.ForClient:
+			result.Err = env.ErrWrongBytes
+		case purpose == env.ForClient:
 			s.fetched = content
 			s.keepInCache(key, content)
 		default:
@@ -113,8 +115,8 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose replica.Purpose, first 
 		done(now, result)
 	})
 	switch own := s.read(key); {
-	case purpose != replica.ForClient && !s.accepts(b):
-		t.end(nil, replica.ErrNoRoom)
+	case purpose != env.ForClient && !s.accepts(b):
+		t.end(nil, env.ErrNoRoom)
 	case own != nil && matches(key, own):
 		t.senders = append(t.senders, m.ID)
 		t.end(own, nil)
@@ -130,7 +132,7 @@ func (s *bodies) accepts(b *Blob) bool {
 }
 
 // commit syncs a body. A crash before then leaves nothing of it.
-func (s *bodies) commit(b *Blob, content []byte, result replica.Fetched, done func(peer.Time, replica.Fetched)) {
+func (s *bodies) commit(b *Blob, content []byte, result env.Fetched, done func(peer.Time, env.Fetched)) {
 	m := s.p.m
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
 		if s.accepts(b) {
@@ -138,7 +140,7 @@ func (s *bodies) commit(b *Blob, content []byte, result replica.Fetched, done fu
 			m.write(b, content)
 			b.noteSynced(m)
 		} else {
-			result.Err = replica.ErrNoRoom
+			result.Err = env.ErrNoRoom
 		}
 		done(now, result)
 	})

@@ -10,9 +10,10 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
 )
 
 // Blob is the truth about one blob.
@@ -28,15 +29,14 @@ type Blob struct {
 	destroyed []peer.Time
 	neglected time.Duration // for which it has been short of copies while repair could run
 	lost      bool
-	haunted   []blob.Key // see history.haunts
-	naming
+	recorders []*Machine // all that have ever synced its key or its alias
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
 func (w *World) NewBlob(size int64) *Blob {
 	body := binary.BigEndian.AppendUint64(nil, w.Rand.Uint64())
 	b := &Blob{Key: blob.KeyOf(body), Size: size, body: body}
-	w.Blobs, w.byKey[b.Key] = append(w.Blobs, b), b
+	w.Blobs, w.byKey[b.Key], w.byAlias[partition.Fallback(b.Key)] = append(w.Blobs, b), b, b
 	return b
 }
 
@@ -83,10 +83,9 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 // Put has a running node put a blob, and judges its answer.
 func (m *Machine) Put(b *Blob, done func(Answer)) {
 	p, answer := m.Process, m.call("put", b, done)
-	m.w.byAlias[placement.Alias(b.Key)] = b
 	p.bodies.spooled = append(p.bodies.spooled, b)
 	p.Do(func(now peer.Time) {
-		p.Replica.Put(now, b.Key, b.Size, func(_ peer.Time, holders []ring.ID, err error) {
+		p.Storage.Blobs.Put(now, b.Key, b.Size, false, func(_ peer.Time, holders []ring.ID, err error) {
 			i := slices.Index(p.bodies.spooled, b)
 			p.bodies.spooled = slices.Delete(p.bodies.spooled, i, i+1)
 			if err == nil {
@@ -108,11 +107,11 @@ func (m *Machine) Get(b *Blob, done func(Answer)) {
 		return
 	}
 	p.Do(func(now peer.Time) {
-		p.Replica.Get(now, b.Key, func(_ peer.Time, got replica.Got) {
+		p.Storage.Blobs.Get(now, b.Key, func(_ peer.Time, got blobs.Got) {
 			switch {
 			case got.Err == nil && !bytes.Equal(p.bodies.fetched, b.body):
 				m.w.Break(RightBytes, "%v returned wrong bytes for %v", m, b)
-			case errors.Is(got.Err, replica.ErrNotFound) && acked:
+			case errors.Is(got.Err, env.ErrNotFound) && acked:
 				m.w.judgeFalseNotFound(m, b)
 			}
 			answer(Answer{Err: got.Err, Hops: got.Hops})

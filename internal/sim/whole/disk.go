@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -18,22 +17,15 @@ type disk struct {
 	store      map[blob.Key][]byte
 	used       int64
 	remembered []peer.Info
+	orders     []*order
 }
 
 func newDisk() disk { return disk{store: map[blob.Key][]byte{}} }
 
-func (d *disk) blank() bool {
-	return len(d.records)+len(d.store)+len(d.remembered) == 0 && !d.damaged
-}
-
 func (d *disk) clone() disk {
 	c := *d
-	c.records, c.store = slices.Clone(d.records), maps.Clone(d.store)
+	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
 	return c
-}
-
-func (d *disk) knows(key blob.Key) bool {
-	return slices.ContainsFunc(d.records, func(record []byte) bool { return bytes.Contains(record, key[:]) })
 }
 
 func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), blob.Key.Compare) }
@@ -41,23 +33,19 @@ func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), 
 // An Image is a disk as it once was.
 type Image struct{ disk disk }
 
-// Blank reports whether the image is from before the node's first sync, and so as good as an empty disk.
-func (i Image) Blank() bool { return len(i.disk.records) == 0 || i.disk.damaged }
-
 // Backup takes an image of what is synced.
 func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
 
 // RollBack gives a machine that is down its disk of an earlier time.
 func (m *Machine) RollBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
-	m.w.history.rollbacks = append(m.w.history.rollbacks, rollback{m.disk, image.disk})
+	m.w.rollbacks++
 	m.replaceDisk(image.disk.clone())
 }
 
 // Wipe empties the disk of a machine that is down.
 func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
-	m.w.history.endClones(m)
 	m.replaceDisk(newDisk())
 }
 
@@ -68,7 +56,7 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 	m.w.Tell("%v is the twin of %v, disk copied: %v", twin, m, copyDisk)
 	if copyDisk {
 		twin.replaceDisk(m.disk.clone())
-		m.w.history.clones = append(m.w.history.clones, [2]*Machine{m, twin})
+		m.w.rollbacks++
 	}
 	return twin
 }
@@ -94,7 +82,7 @@ func (m *Machine) Scrub() {
 	for _, key := range m.disk.keys() {
 		m.Process.bodies.Check(key, func(now peer.Time, sound bool) {
 			if !sound {
-				m.Process.Replica.Lost(now, key)
+				m.Process.Storage.Lost(now, key)
 			}
 		})
 	}
@@ -103,7 +91,7 @@ func (m *Machine) Scrub() {
 func (m *Machine) replaceDisk(with disk) {
 	keys, old := m.disk.keys(), m.disk
 	m.disk = newDisk()
-	m.disk.records, m.disk.damaged, m.disk.remembered = with.records, with.damaged, with.remembered
+	m.disk.records, m.disk.damaged, m.disk.remembered, m.disk.orders = with.records, with.damaged, with.remembered, with.orders
 	for key, content := range with.store {
 		m.write(m.w.byKey[key], content)
 	}
@@ -157,7 +145,7 @@ func (w *World) syncTime() time.Duration {
 
 var errDisk = errors.New("input/output error")
 
-// journal is a replica.Journal that writes nothing to the disk until it is made to.
+// journal is an env.Journal that writes nothing to the disk until it is made to.
 type journal struct {
 	p       *Process
 	pending []journalWrite
@@ -172,7 +160,6 @@ type journalWrite struct {
 
 func (j *journal) Append(record []byte) {
 	j.pending = append(j.pending, journalWrite{records: [][]byte{record}})
-	j.p.watchLedgers()
 }
 
 func (j *journal) Rewrite(records [][]byte) {
@@ -192,7 +179,9 @@ func (j *journal) Sync(done func(peer.Time, error)) {
 	})
 }
 
-func (j *journal) crash(kept float64) { j.flush(int(kept * float64(len(j.pending)+1))) }
+func (j *journal) crash(kept float64) {
+	j.flush(min(len(j.pending), int(kept*float64(len(j.pending)+1))))
+}
 
 func (j *journal) flush(count int) {
 	m := j.p.m
@@ -207,12 +196,9 @@ func (j *journal) flush(count int) {
 		}
 		if !j.failed {
 			for _, record := range write.records {
-				m.noteNames(record)
+				m.noteRecords(record)
 			}
 		}
 	}
 	j.pending, j.written = j.pending[count:], j.written+count
 }
-
-// Knows reports whether the machine's disk has b's name in its journal.
-func (m *Machine) Knows(b *Blob) bool { return m.disk.knows(b.Key) }

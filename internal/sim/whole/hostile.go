@@ -9,6 +9,8 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/wire"
 )
 
 // Conduct is how a member misbehaves. A hostile one runs the honest code, and tampers with what goes in and out.
@@ -18,7 +20,7 @@ const (
 	Honest    Conduct = iota
 	Garbles           // offers every blob, sometimes at a false size, and sends wrong bytes
 	Drips             // offers the same, and sends at 2 KB/s
-	Denies            // testifies, as a warm seat, that it has neither the body nor the name
+	Denies            // votes, as a member, that it has neither the body nor the record
 	Forges            // makes up every node that it names, and floods others with those messages
 	Swallows          // acknowledges lookups and drops them
 	Misroutes         // passes lookups on to a random member
@@ -48,9 +50,8 @@ func (s *bodies) serve(b *Blob) []byte {
 
 // Where the fields lie that a hostile member tampers with (docs/protocol.md).
 const (
-	askFrame, inquireFrame = 1, 2
-	questionKeyEnd         = 7 + len(blob.Key{})
-	queryTarget            = 6 + 10
+	frameHeader = 7
+	queryTarget = 6 + 10
 	// floodCopies of each forged message go to random members.
 	floodCopies = 4
 )
@@ -77,8 +78,11 @@ func (t tamperer) is(message []byte, kind gossip.Kind) bool {
 
 func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 	switch conduct := t.m.Conduct; {
-	case conduct == Denies && t.id == mux.Storage && (message[0] == askFrame || message[0] == inquireFrame):
-		message[questionKeyEnd-1]++ // it answers about another key of the same slice
+	case conduct == Denies && t.id == mux.Storage && (rpc.Kind(message[0]) == rpc.Ask || rpc.Kind(message[0]) == rpc.Read):
+		r := wire.NewReader(message[frameHeader:])
+		r.Bytes() // two stamps
+		r.Bytes()
+		message[len(message)-len(r.Rest())+len(blob.Key{})-1]++ // it answers about another key of the same partition
 	case conduct == Usurps && t.is(message, gossip.Query):
 		binary.BigEndian.PutUint64(message[queryTarget:], uint64(t.m.ID))
 	}

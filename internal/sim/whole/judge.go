@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/placement"
 )
 
 // A Promise is something that a run can show to be broken.
@@ -20,7 +20,6 @@ const (
 	SafeDeletion Promise = "safe deletion"
 	NothingLost  Promise = "nothing lost"
 	AnswerInTime Promise = "one answer, in time"
-	NoRashBet    Promise = "no write-off before its time"
 )
 
 // An Excuse is a case in which docs/promises.md says that a promise cannot be kept.
@@ -30,7 +29,6 @@ const (
 	AllCopiesDestroyed Excuse = "N1: blobs whose every copy was destroyed before repair could run"
 	WrittenOff         Excuse = "N3: false 404s in a slice that was written off"
 	RolledBack         Excuse = "N4: false 404s after keepers went back to old or copied disks"
-	FoundedAgain       Excuse = "N9: false 404s after a second node founded the network"
 )
 
 // Breach is a broken promise.
@@ -64,25 +62,17 @@ func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
 	if len(synced) < max(promised, len(holders)) {
 		w.Break(ThreeCopies, "%v acknowledged %v on %v, of which %v had synced it", by, b, holders, synced)
 	}
-	b.Acked, b.byOwnSlice = true, b.byOwnSlice || !b.annexCouldAccept()
-	if b.byOwnSlice && !b.named {
-		w.Break(ThreeCopies, "%v acknowledged %v, whose name no disk has synced, nor a quorum its alias", by, b)
-	}
-	for _, name := range b.names() {
-		if w.history.haunts(name) {
-			b.haunted = append(b.haunted, name)
-		}
+	if b.Acked = true; len(b.recorders) == 0 {
+		w.Break(ThreeCopies, "%v acknowledged %v, whose key no disk has synced", by, b)
 	}
 }
 
 func (w *World) judgeFalseNotFound(by *Machine, b *Blob) {
-	switch h := &w.history; {
-	case h.wroteOff(b):
+	switch {
+	case slices.ContainsFunc(b.recorders, w.writtenOff):
 		w.Excused[WrittenOff]++
-	case h.forgot(b):
+	case w.rollbacks > 1:
 		w.Excused[RolledBack]++
-	case h.foundedApart(b):
-		w.Excused[FoundedAgain]++
 	default:
 		w.Break(NoFalse404, "%v said that %v does not exist", by, b)
 	}
@@ -102,7 +92,7 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 			left++
 		}
 	}
-	if left < promisedByDrain || left < promised && !w.history.drained {
+	if left < promisedByDrain || left < promised && !w.drained {
 		w.Break(SafeDeletion, "%v deleted %v and left %d copies", by.m, b, b.Sound)
 	}
 }
@@ -110,8 +100,8 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 // Drain has a node hand its copies over.
 func (p *Process) Drain() {
 	p.m.w.Tell("%v drains", p.m)
-	p.m.w.history.drained = true
-	p.Do(func(peer.Time) { p.Replica.Drain() })
+	p.m.w.drained = true
+	p.Do(func(peer.Time) { p.Storage.Role.Draining = true })
 }
 
 // RepairTime is how long repair may leave a blob with under three copies, while nothing hinders it.
@@ -120,7 +110,7 @@ const RepairTime = time.Minute
 // NoteQuiet is told of each stretch of time in which nothing has hindered repair.
 func (w *World) NoteQuiet(d time.Duration) {
 	for _, b := range w.Blobs {
-		if b.Acked && b.stored < placement.AckCopies && b.Sound > 0 {
+		if b.Acked && b.stored < placement.SafeCopies && b.Sound > 0 {
 			b.neglected += d
 		} else {
 			b.neglected = 0

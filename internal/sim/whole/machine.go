@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/replica/ledger"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
 )
 
@@ -41,7 +39,6 @@ type Machine struct {
 	number           int
 	addr             netip.AddrPort
 	disk             disk
-	ledgers          []placement.Run[ledger.Standing] // as last seen
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
 }
@@ -95,7 +92,6 @@ func (m *Machine) stop(how string, unsyncedKept float64) {
 // Destroy ends the machine and its disk for good.
 func (m *Machine) Destroy() {
 	m.stop("is destroyed", 0)
-	m.w.history.endClones(m)
 	m.replaceDisk(newDisk())
 	m.Destroyed = true
 }

@@ -11,13 +11,13 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
+	"driftwood/internal/storage"
 )
 
 // A Process is one run of a node, wired as package node wires it.
 type Process struct {
 	Overlay *overlay.Overlay
-	Replica *replica.Node
+	Storage *storage.Node
 
 	m       *Machine
 	mux     *mux.Mux
@@ -32,9 +32,6 @@ type Process struct {
 	paused              bool
 	pausedAt, resumedAt peer.Time
 	backlog             []func(peer.Time)
-
-	writeOffs int64 // that the world has taken note of
-	watching  bool  // its ledgers are about to be looked at
 }
 
 const (
@@ -44,7 +41,7 @@ const (
 	firstSave = time.Second
 )
 
-// Start runs a process on a machine that is down.
+// Start runs a process on a machine that is down. The first in a world founds the network, and no other ever does.
 func (m *Machine) Start() {
 	if m.Process != nil || m.Destroyed {
 		return
@@ -53,19 +50,24 @@ func (m *Machine) Start() {
 	p := &Process{m: m, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
 	m.Process = p
-	founder := len(m.Join) == 0 && m.disk.blank()
+	founder := !w.founded
+	w.founded = true
 	w.Tell("%v starts: %+v, founder %v", m, m.Spec, founder)
 	p.Do(func(now peer.Time) {
 		p.build(now)
 		for _, record := range m.disk.records {
-			p.Replica.Restore(record)
+			p.Storage.Restore(record)
 		}
-		for key := range m.disk.store {
-			p.Replica.Stored(key)
+		for _, key := range m.disk.keys() {
+			p.Storage.Stored(key)
 		}
-		p.Replica.Start(now, replica.Boot{Founder: founder, Damaged: m.disk.damaged, Stable: m.AlwaysOn})
+		p.Storage.Role.Stable = m.AlwaysOn
+		p.Storage.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged})
 		if founder {
-			w.history.noteFounding(p)
+			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
+		}
+		for _, o := range m.disk.orders {
+			p.obey(now, o)
 		}
 	})
 	p.remember(firstSave)
@@ -89,12 +91,12 @@ func (p *Process) build(now peer.Time) {
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
 		Rand: random(), Sender: p.sender(mux.Overlay), SendProbe: send,
 	})
-	p.Replica = replica.New(replica.Config{
+	p.Storage = storage.New(storage.Config{
 		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
-		Rand: random(), Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, WriteOffAfter: w.WriteOffAfter,
+		Rand: random(), Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, OutAfter: w.OutAfter,
 	})
 	p.attach(mux.Overlay, p.Overlay)
-	p.attach(mux.Storage, p.Replica)
+	p.attach(mux.Storage, p.Storage)
 }
 
 func (p *Process) remember(after time.Duration) {
@@ -184,5 +186,5 @@ func (p *Process) Resume() {
 
 // Maintenance is the node's own count of the bytes that promise T4 limits.
 func (p *Process) Maintenance() (overlayBytes, storageBytes int64) {
-	return p.Overlay.MaintenanceBytes(), p.Replica.Stats().UpkeepBytes
+	return p.Overlay.MaintenanceBytes(), p.Storage.Stats().MaintenanceBytes
 }

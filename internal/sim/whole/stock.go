@@ -1,41 +1,59 @@
 package whole
 
 import (
-	"driftwood/internal/blob"
+	"slices"
+
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
-// Stock restarts the keepers with so many new blobs on their disks, bodies and names, where puts would
-// have left them. It is for catalogues that would take days to put.
+// Stock restarts the keepers with so many new blobs on their disks, bodies and records, where puts and repair
+// would have left them. It is for catalogues that would take days to put. It leaves out a blob that three
+// keepers have no room for.
 func (w *World) Stock(count int, size int64) (blobs []*Blob) {
-	keepers := w.Keepers()
+	keepers, byID := w.Keepers(), map[ring.ID]*Machine{}
 	view := peer.Keepers{Arc: ring.Whole}
 	for _, m := range keepers {
-		view.List = append(view.List, m.Process.Overlay.Self())
+		view.List, byID[m.ID] = append(view.List, m.Process.Overlay.Self()), m
+		m.Process.journal.crash(1)
+		m.Kill()
 	}
+	records := map[ring.ID]keyindex.Records{}
 	for range count {
 		b := w.NewBlob(size)
-		b.Acked, b.naming, blobs = true, naming{named: true, byOwnSlice: true}, append(blobs, b)
+		list, _ := placement.PreferenceList(view, partition.Of(b.Key))
+		roomy := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return !byID[k.ID].HasRoomFor(b) })
+		var holders []ring.ID
+		for _, k := range placement.Rank(b.Key, roomy, nil, placement.Copies) {
+			holders = append(holders, k.ID)
+		}
+		if len(holders) < placement.SafeCopies {
+			continue
+		}
+		for i, id := range holders {
+			byID[id].write(b, b.body)
+			byID[id].log(inventory.Entry(b.Key, slices.Delete(slices.Clone(holders), i, i+1)))
+		}
+		for _, k := range list {
+			records[k.ID] = append(records[k.ID], keyindex.Record{Key: b.Key, Location: keyindex.NewLocation(1, holders)})
+		}
+		b.Acked, blobs = true, append(blobs, b)
 	}
 	for _, m := range keepers {
-		m.Kill()
-		m.stock(blobs, placement.StretchesOf(view, m.ID))
+		for page := range slices.Chunk(records[m.ID], keyset.MaxKeys) {
+			m.log(keyindex.RecordsEntry(page))
+		}
 		m.Start()
 	}
 	return blobs
 }
 
-func (m *Machine) stock(blobs []*Blob, stretches placement.Stretches) {
-	var keys []blob.Key
-	for _, b := range blobs {
-		if s := stretches.At(placement.SliceOf(b.Key)); s != nil {
-			if keys = append(keys, b.Key); placement.Includes(s.Line.Holders(b.Key), m.ID) && m.HasRoomFor(b) {
-				m.write(b, b.body)
-			}
-		}
-	}
-	replica.WriteNames(keys, func(record []byte) { m.disk.records = append(m.disk.records, record) })
+func (m *Machine) log(entry []byte) {
+	m.disk.records = append(m.disk.records, entry)
+	m.noteRecords(entry)
 }

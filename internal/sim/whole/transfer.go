@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/replica"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
 )
 
 // A transfer is the model of a transport: each source sends the next piece of the body as soon as it
@@ -18,7 +18,7 @@ type transfer struct {
 	p    *Process
 	blob *Blob
 	size int64 // as offered, which may be a lie
-	done func(now peer.Time, content []byte, result replica.Fetched)
+	done func(now peer.Time, content []byte, result env.Fetched)
 
 	pieces  []piece
 	sources int // that are sending
@@ -58,18 +58,18 @@ func (p *pipe) carry(ready peer.Time, size int64) peer.Time {
 
 func timeFor(size, rate int64) time.Duration { return time.Duration(size * int64(time.Second) / rate) }
 
-func newTransfer(p *Process, b *Blob, size int64, done func(peer.Time, []byte, replica.Fetched)) *transfer {
+func newTransfer(p *Process, b *Blob, size int64, done func(peer.Time, []byte, env.Fetched)) *transfer {
 	return &transfer{p: p, blob: b, size: size, done: done, pieces: make([]piece, max(1, (size+pieceSize-1)/pieceSize))}
 }
 
-func (t *transfer) begin(first replica.Source) {
+func (t *transfer) begin(first env.Source) {
 	t.p.m.w.After(transferGrace+timeFor(t.size, slowestRate), t.Cancel)
 	t.Add(first)
 }
 
 func (t *transfer) Cancel() { t.end(nil, errCancelled) }
 
-func (t *transfer) Add(source replica.Source) {
+func (t *transfer) Add(source env.Source) {
 	w := t.p.m.w
 	t.sources++
 	if from := w.byAddr[source.Addr]; from != nil && from.ID == source.ID && from != t.p.m {
@@ -142,7 +142,7 @@ func (t *transfer) take(p *piece, from *Machine, content []byte) {
 func (t *transfer) end(content []byte, err error) {
 	if !t.over {
 		t.over = true
-		result := replica.Fetched{Err: err, Senders: slices.Clone(t.senders)}
+		result := env.Fetched{Err: err, Senders: slices.Clone(t.senders)}
 		t.p.later(0, func(now peer.Time) { t.done(now, content, result) })
 	}
 }

@@ -14,7 +14,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica/ledger"
 )
 
 // World is a fleet, its network and its clock.
@@ -25,8 +24,8 @@ type World struct {
 	Weather
 	Verdict
 
-	// WriteOffAfter is given to the nodes that start from now on.
-	WriteOffAfter time.Duration
+	// OutAfter is given to the nodes that start from now on. See storage.Config.
+	OutAfter time.Duration
 	// Punctual makes a late answer a breach. It is for fleets in which no link is overloaded or hostile.
 	Punctual bool
 	// Trace, if set, is told the story.
@@ -36,10 +35,13 @@ type World struct {
 	agenda    agenda
 	byAddr    map[netip.AddrPort]*Machine
 	byKey     map[blob.Key]*Blob
-	byAlias   map[blob.Key]*Blob // those that have been put
+	byAlias   map[blob.Key]*Blob
 	addresses uint32
 	cuts      []*Cut
-	history   history
+	founded   bool
+	orders    []*order
+	drained   bool
+	rollbacks int
 }
 
 // New returns a world with no machines.
@@ -47,7 +49,6 @@ func New(seed uint64) *World {
 	return &World{
 		Rand:    rand.New(rand.NewPCG(seed, 0)),
 		Verdict: Verdict{Excused: map[Excuse]int{}},
-		history: history{lineage: map[ledger.RosterID]int{}, converts: map[convert]bool{}},
 		byAddr:  map[netip.AddrPort]*Machine{},
 		byKey:   map[blob.Key]*Blob{},
 		byAlias: map[blob.Key]*Blob{},
