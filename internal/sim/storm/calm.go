@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -17,17 +17,17 @@ import (
 )
 
 // NeededOrder is the one excuse that only a calm needs.
-const NeededOrder whole.Excuse = "N2: seeds in which disks were lost for good, and doubt lasted until the operator's order"
+const NeededOrder whole.Excuse = "calms in which the quorum rule waited for lost disks, until the operator's order"
 
 const (
-	// ringTime is promise T3.
-	ringTime = 40 * overlay.DefaultRound
-	// A clerk asks a silent seat again after a minute at most, and a repair is repeated as often.
+	// A leader asks a silent member again after a minute at most.
 	serviceTime = 75 * time.Second
-	// A stray reports every minute, and then a repair must come round again.
+	// Keepers compare their records, and holders sweep their stores, once a minute. Some news takes two turns.
 	mendTime = 150 * time.Second
 	// probes is how many puts and absent keys must work at once.
 	probes = 8
+	// sampled is how many blobs of a large catalogue are read.
+	sampled = 300
 )
 
 // calm ends every fault, and demands that the fleet recovers.
@@ -37,16 +37,45 @@ func (s *storm) calm() {
 		s.end(s.undo[0])
 	}
 	s.Weather = whole.Weather{}
-	s.demand(OneRing, s.Await(ringTime, s.CheckRing))
+	s.demand(OneRing, s.Await(whole.RingTime, s.CheckRing))
 	s.restoreService()
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
-	for _, b := range s.acked {
+	for _, b := range s.sample(s.acked) {
 		if b.Sound == 0 {
 			s.read(b) // it is lost, but must not be called absent
 		}
 	}
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
-	s.demand(SameNames, s.Await(mendTime, s.checkNames))
+	s.demand(SameRecords, s.Await(mendTime, s.checkRecords))
+	if s.Chance(0.2) {
+		s.retireOne()
+	}
+}
+
+func (s *storm) sample(blobs []*whole.Blob) []*whole.Blob {
+	return slices.DeleteFunc(slices.Clone(blobs), func(b *whole.Blob) bool { return b.Size == stockedBlob && s.Rand.IntN(s.Catalogue) >= sampled })
+}
+
+// retireOne drains a keeper, if three others have room for all that it has, and takes it away.
+func (s *storm) retireOne() {
+	keepers := s.Keepers()
+	if s.Broken != nil {
+		return
+	}
+	m := oneOf(s, keepers...)
+	if len(slices.DeleteFunc(keepers, func(k *whole.Machine) bool { return k == m || k.StoreSize != 0 })) < placement.SafeCopies {
+		return
+	}
+	s.counts["calm: a keeper was drained"]++
+	m.Process.Drain()
+	s.demand(DrainEnds, s.Await(mendTime, func() error {
+		if !m.Process.Drained() {
+			return fmt.Errorf("%v still has %d copies, or a vote", m, m.Process.Storage.Inventory.Len())
+		}
+		return nil
+	}))
+	m.Destroy()
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
 
 func (s *storm) demand(promise whole.Promise, complaint error) {
@@ -62,20 +91,23 @@ func (s *storm) restoreService() {
 		s.newcomer()
 	}
 	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
-	if complaint != nil && len(s.Missing()) > 0 {
+	if complaint != nil && s.DoubtIsFinal() {
 		s.Excused[NeededOrder]++
 		s.OrderWriteOff()
 		began, complaint = s.Now(), s.Await(serviceTime, s.checkService)
+	}
+	if complaint != nil {
+		s.TellDoubt()
 	}
 	s.demand(PutsWork, complaint)
 	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
 }
 
-// checkService asks the clerks first, which costs nothing, and then does not take their word for it.
+// checkService asks the leaders first, which costs nothing, and then does not take their word for it.
 func (s *storm) checkService() (complaint error) {
 	for _, m := range s.Members() {
 		if stats := m.Process.Storage.Stats(); stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 {
-			return fmt.Errorf("%v is clerk of %d slices in doubt, and %d that refuse puts", m, stats.Reconfig.InDoubt, stats.Reconfig.RefusingPuts)
+			return fmt.Errorf("%v leads %d partitions in doubt, and %d that refuse puts", m, stats.Reconfig.InDoubt, stats.Reconfig.RefusingPuts)
 		}
 	}
 	waiting := 2 * probes
@@ -110,20 +142,24 @@ func (s *storm) surviving() (blobs []*whole.Blob) {
 	return blobs
 }
 
-// checkCopies demands four copies of every blob that has one, or as many as there are keepers with room.
+// checkCopies demands of every blob that has a copy: three, while any keeper has room; and three campuses and a
+// fourth copy, while one has ample room. The fourth may wait where lab machines are waited for an hour.
 func (s *storm) checkCopies() error {
-	members := s.Members()
+	const safe, full, spread, ample = 3, 4, 3, 0.8
+	keepers := s.Keepers()
 	for _, b := range s.surviving() {
-		copies, could := 0, 0
-		for _, m := range members {
-			if m.Stores(b) {
-				copies++
-			} else if m.Process.Overlay.Self().Keeper && m.HasRoomFor(b) {
-				could++
+		holders := b.Holders()
+		var campuses []int
+		for _, m := range holders {
+			if !slices.Contains(campuses, m.Campus) {
+				campuses = append(campuses, m.Campus)
 			}
 		}
-		if copies < placement.Copies && could > 0 {
-			return fmt.Errorf("%v has %d copies, and %d more keepers have room", b, copies, could)
+		for _, m := range keepers {
+			wanted := len(holders) < full && s.OutAfter != 0 || len(campuses) < spread && !slices.Contains(campuses, m.Campus)
+			if (len(holders) < safe && m.HasRoomFor(b) || wanted && m.Fill(b.Size) < ample) && !m.Stores(b) {
+				return fmt.Errorf("%v is on %v, of %d campuses, and %v has room", b, holders, len(campuses), m)
+			}
 		}
 	}
 	return nil
@@ -131,7 +167,7 @@ func (s *storm) checkCopies() error {
 
 // checkGets reads every surviving blob, and on later calls those that have yet to be served.
 func (s *storm) checkGets() func() error {
-	unread := s.surviving()
+	unread := s.sample(s.surviving())
 	return func() (complaint error) {
 		blobs, waiting := unread, len(unread)
 		unread = nil
@@ -147,24 +183,23 @@ func (s *storm) checkGets() func() error {
 	}
 }
 
-// keepersFrom lists the running keepers in the order of a name's true window, and on round the ring.
-func (s *storm) keepersFrom(name blob.Key) []*whole.Machine {
+// checkRecords demands that a key is known to all of its preference list or to none. A merge that drops one shows
+// here at once, whereas a false 404 also needs just the right keepers to fail.
+func (s *storm) checkRecords() error {
 	keepers := s.Keepers()
-	start := partition.Of(name).Start()
-	slices.SortFunc(keepers, func(a, b *whole.Machine) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
-	return keepers
-}
-
-// checkNames demands that a name is known to all of its window or to none. A merge that drops one shows here
-// at once, whereas a false 404 also needs just the right keepers to fail.
-func (s *storm) checkNames() error {
 	for _, b := range s.Blobs {
-		for _, name := range []blob.Key{b.Key, partition.Fallback(b.Key)} {
-			window := s.keepersFrom(name)
-			window = window[:min(len(window), peer.WindowSize)]
-			knows := func(m *whole.Machine) bool { _, known := m.Process.Storage.Index.Get(name); return known }
-			if unaware := slices.DeleteFunc(slices.Clone(window), knows); len(unaware) > 0 && len(unaware) < len(window) {
-				return fmt.Errorf("%v lack the name %.6s of %v, which the rest of its window have", unaware, name, b)
+		for _, key := range []blob.Key{b.Key, partition.Fallback(b.Key)} {
+			first, _ := slices.BinarySearchFunc(keepers, partition.Of(key).Start(), func(m *whole.Machine, start ring.ID) int { return cmp.Compare(m.ID, start) })
+			var unaware []*whole.Machine
+			listed := min(len(keepers), peer.WindowSize)
+			for i := range listed {
+				m := keepers[(first+i)%len(keepers)]
+				if _, known := m.Process.Storage.Index.Get(key); !known {
+					unaware = append(unaware, m)
+				}
+			}
+			if len(unaware) > 0 && len(unaware) < listed {
+				return fmt.Errorf("%v lack the key %.6s of %v, which the rest of its keepers have", unaware, key, b)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 )
 
@@ -39,7 +40,15 @@ var faults = []fault{
 	{"full disks", (*storm).fillDisks},
 	{"rotting copies", (*storm).rot},
 	{"stability changes", (*storm).changeStability},
-	{"write-off by order", func(s *storm) { s.OrderWriteOff() }},
+	{"write-off of the missing", (*storm).writeOff},
+	{"write-off of those cut off", (*storm).writeOffRashly},
+	{"campus outage", func(s *storm) { s.cutPower(s.campus()) }},
+	{"campus cut off", func(s *storm) { s.isolate(s.campus(), s.aWhile()) }},
+	{"campus reimaged", (*storm).reimageCampus},
+	{"campus rolled back", func(s *storm) { s.restore(s.campus()) }},
+	{"two campuses rolled back", func(s *storm) { s.restore(append(s.campus(), s.campus()...)) }},
+	{"campus cloned", (*storm).cloneCampus},
+	{"patch night", (*storm).patchNight},
 }
 
 // maxFleet bounds what growth adds to the cost of a seed.
@@ -120,11 +129,17 @@ func (s *storm) pause() {
 	}
 }
 
-// drain has nodes hand their copies over at the same time, and later restarts them as keepers.
+// drain has nodes hand their copies over at the same time. Some that finish are taken away, and the rest restart as keepers.
 func (s *storm) drain() {
 	for _, m := range s.some() {
 		m.Process.Drain()
-		s.lasting(s.Between(10*time.Second, time.Minute), func() { m.Kill(); m.Start() })
+		s.lasting(s.Between(10*time.Second, time.Minute), func() {
+			if m.Process != nil && m.Process.Drained() && !s.isLandmark(m) && s.Chance(0.5) {
+				m.Destroy()
+			}
+			m.Kill()
+			m.Start()
+		})
 	}
 }
 
@@ -146,8 +161,7 @@ func (s *storm) jumpClocks() {
 // onAck strikes at the instant of the next acknowledgement, when the least has been synced.
 func (s *storm) onAck(strike func(holders []*whole.Machine)) {
 	s.afterAck = func(b *whole.Blob) {
-		s.lastFault = s.Now()
-		strike(s.Select(func(m *whole.Machine) bool { return m.Stores(b) }))
+		strike(b.Holders())
 	}
 }
 
@@ -303,4 +317,26 @@ func (s *storm) changeStability() {
 		m.AlwaysOn = stable
 		m.Process.Storage.Role.Stable = stable
 	}
+}
+
+// writeOff is an operator who believes one node's list of the missing, whatever is going on.
+func (s *storm) writeOff() {
+	if m := s.Pick((*whole.Machine).Serving); m != nil {
+		m.Process.WriteOff(m.Process.Storage.Missing())
+	}
+}
+
+// writeOffRashly gives up the far side of a cut, or a part of it.
+func (s *storm) writeOffRashly() {
+	side, d, share := s.sides(), s.Between(10*time.Second, 2*time.Minute), oneOf(s, 1, 1, 0.5)
+	s.sever(d, func(from, to *whole.Machine) bool { return side(from) != side(to) })
+	s.After(s.Between(0, d), func() {
+		if m := s.Pick((*whole.Machine).Serving); m != nil && s.raging {
+			var gone []ring.ID
+			for _, other := range s.Select(func(other *whole.Machine) bool { return side(other) != side(m) && s.Chance(share) }) {
+				gone = append(gone, other.ID)
+			}
+			m.Process.WriteOff(gone)
+		}
+	})
 }

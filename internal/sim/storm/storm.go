@@ -16,12 +16,13 @@ import (
 
 // Promises that only a storm judges; package whole has the rest.
 const (
-	NoPanic    whole.Promise = "no panic"
-	OneRing    whole.Promise = "one ring"
-	FullCopies whole.Promise = "full copies"
-	GetsWork   whole.Promise = "gets work again"
-	SameNames  whole.Promise = "same names"
-	PutsWork   whole.Promise = "puts and 404s work again"
+	NoPanic     whole.Promise = "no panic"
+	OneRing     whole.Promise = "one ring"
+	FullCopies  whole.Promise = "full copies"
+	GetsWork    whole.Promise = "gets work again"
+	SameRecords whole.Promise = "same records"
+	DrainEnds   whole.Promise = "a drain ends"
+	PutsWork    whole.Promise = "puts and 404s work again"
 )
 
 // Outcome is what one seed showed.
@@ -37,17 +38,17 @@ type storm struct {
 	shape
 	counts map[string]int
 
-	raging    bool
-	undo      []*func() // what ends each fault that still lasts
-	lastFault time.Duration
-	acked     []*whole.Blob
-	afterAck  func(*whole.Blob) // a fault that waits for the next acknowledgement
+	raging   bool
+	undo     []*func() // what ends each fault that still lasts
+	acked    []*whole.Blob
+	afterAck func(*whole.Blob) // a fault that waits for the next acknowledgement
 }
 
 // shape is the kind of fleet.
 type shape struct {
 	Size, Campuses          int
 	AlwaysOn, Guests, Tight float64 // shares of the machines
+	Catalogue               int     // blobs that are there before the storm
 }
 
 const (
@@ -55,6 +56,9 @@ const (
 	landmarks = 2
 	// A tight store holds a handful of blobs.
 	smallBlob, largeBlob, tightStore = 200 << 10, 600 << 10, 2 << 20
+	stockedBlob                      = 4 << 10
+	// shortWait is for how long most fleets wait for a silent lab machine. The rest keep the hour.
+	shortWait = 40 * time.Second
 )
 
 // Run plays one seed. It tells the story to trace, which may be nil.
@@ -90,7 +94,10 @@ func (s *storm) assemble() {
 		Tight:    oneOf(s, 0, 0, 0.3, 0.6),
 	}
 	s.Punctual = true
-	s.OutAfter = 40 * time.Second
+	s.OutAfter = oneOf(s, 0, shortWait, shortWait)
+	if s.Chance(0.04) {
+		s.Size, s.Catalogue = min(max(s.Size, 6), 40), oneOf(s, 5_000, 10_000, 20_000)
+	}
 	s.Weather = whole.Weather{Loss: oneOf(s, 0, 0.01, 0.03), Jitter: oneOf(s, 0, 2*time.Millisecond)}
 	s.Tell("%+v, %+v, out after %v", s.shape, s.Weather, s.OutAfter)
 
@@ -103,6 +110,19 @@ func (s *storm) assemble() {
 		s.Machines[0].Join = s.Machines[1:landmarks:landmarks]
 	}
 	s.Run(s.Between(3*time.Second, 15*time.Second))
+	if s.Catalogue > 0 {
+		s.stock()
+	}
+	s.WatchRepair()
+}
+
+// stock gives the fleet a catalogue that would take minutes to repair if keys or copies were paced like gossip.
+// A tight store is then nearly full.
+func (s *storm) stock() {
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	s.acked = s.Stock(s.Catalogue, stockedBlob)
+	s.counts["fleet: with a large catalogue"]++
+	s.Run(s.Between(5*time.Second, 20*time.Second))
 }
 
 func (s *storm) newcomer() *whole.Machine {
@@ -140,16 +160,10 @@ func (s *storm) rage() {
 			f := oneOf(s, mix...)
 			s.Tell("FAULT %s", f.name)
 			s.counts["fault: "+f.name]++
-			s.lastFault = s.Now()
 			f.strike(s)
 		}),
 	}
-	for range 40 + s.Rand.IntN(100) {
-		s.Run(time.Second)
-		if len(s.undo) == 0 && s.Now()-s.lastFault > time.Second && s.Tight == 0 && len(s.Members()) >= 3 {
-			s.NoteQuiet(time.Second)
-		}
-	}
+	s.Run(s.Between(40*time.Second, oneOf(s, 140*time.Second, 140*time.Second, 4*time.Minute)))
 	s.raging, s.afterAck = false, nil
 	for _, stop := range stops {
 		stop()

@@ -23,33 +23,32 @@ type Blob struct {
 	Acked bool
 	Sound int // copies with the right bytes, on the disks of machines up or down
 
+	number    int
 	body      []byte
-	stored    int       // copies, sound or not
-	syncedBy  []ring.ID // all who have ever had a sound copy
+	ackedAt   time.Duration // the first time
+	holders   []*Machine    // of copies, sound or not
+	changedAt time.Duration // when those last did
+	syncedBy  []ring.ID     // all who have ever had a sound copy
 	destroyed []peer.Time
-	neglected time.Duration // for which it has been short of copies while repair could run
 	lost      bool
-	recorders []*Machine // all that have ever synced its key or its alias
+	recorders []recorder
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
 func (w *World) NewBlob(size int64) *Blob {
 	body := binary.BigEndian.AppendUint64(nil, w.Rand.Uint64())
-	b := &Blob{Key: blob.KeyOf(body), Size: size, body: body}
+	b := &Blob{Key: blob.KeyOf(body), Size: size, number: len(w.Blobs), body: body}
 	w.Blobs, w.byKey[b.Key], w.byAlias[partition.Fallback(b.Key)] = append(w.Blobs, b), b, b
 	return b
 }
 
 func (b *Blob) String() string { return fmt.Sprintf("blob %.6s", b.Key) }
 
-func (b *Blob) count(content []byte, change int) {
-	if b.stored += change; bytes.Equal(content, b.body) {
-		b.Sound += change
-	}
-}
+// Holders lists the machines, up or down, that have a copy which they have not found to be bad.
+func (b *Blob) Holders() []*Machine { return slices.Clone(b.holders) }
 
 func (b *Blob) noteSynced(m *Machine) {
-	if bytes.Equal(m.disk.store[b.Key], b.body) && !slices.Contains(b.syncedBy, m.ID) {
+	if m.hasSound(b) && !slices.Contains(b.syncedBy, m.ID) {
 		b.syncedBy = append(b.syncedBy, m.ID)
 	}
 }
@@ -101,7 +100,7 @@ func (m *Machine) Has(b *Blob) bool { return bytes.Equal(m.Process.bodies.read(b
 
 // Get has a running node get a blob, and judges its answer.
 func (m *Machine) Get(b *Blob, done func(Answer)) {
-	p, answer, acked := m.Process, m.call("get", b, done), b.Acked
+	p, answer, acked, began := m.Process, m.call("get", b, done), b.Acked, m.w.now
 	if m.Has(b) {
 		answer(Answer{})
 		return
@@ -112,7 +111,7 @@ func (m *Machine) Get(b *Blob, done func(Answer)) {
 			case got.Err == nil && !bytes.Equal(p.bodies.fetched, b.body):
 				m.w.Break(RightBytes, "%v returned wrong bytes for %v", m, b)
 			case errors.Is(got.Err, env.ErrNotFound) && acked:
-				m.w.judgeFalseNotFound(m, b)
+				m.w.judgeDenial(p, b, began)
 			}
 			answer(Answer{Err: got.Err, Hops: got.Hops})
 		})

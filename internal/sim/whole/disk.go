@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -18,34 +19,48 @@ type disk struct {
 	used       int64
 	remembered []peer.Info
 	orders     []*order
+
+	// For the judge: the blobs whose keys are in the journal, how often that was written,
+	// and how often others' had been when this node last heard from them.
+	recorded blobSet
+	writes   int
+	seen     map[*Process]int
 }
 
-func newDisk() disk { return disk{store: map[blob.Key][]byte{}} }
+func newDisk() disk { return disk{store: map[blob.Key][]byte{}, seen: map[*Process]int{}} }
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
+	c.recorded, c.seen = slices.Clone(d.recorded), maps.Clone(d.seen)
 	return c
 }
 
 func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), blob.Key.Compare) }
 
 // An Image is a disk as it once was.
-type Image struct{ disk disk }
+type Image struct {
+	disk disk
+	at   time.Duration
+}
 
 // Backup takes an image of what is synced.
-func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
+func (m *Machine) Backup() Image { return Image{m.disk.clone(), m.w.now} }
 
 // RollBack gives a machine that is down its disk of an earlier time.
 func (m *Machine) RollBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
-	m.w.rollbacks++
+	if m.disk.writes != image.disk.writes {
+		m.w.rollbacks = append(m.w.rollbacks, rollback{m, image.at, m.w.now, image.disk.writes})
+	}
+	m.mishaps++
 	m.replaceDisk(image.disk.clone())
 }
 
 // Wipe empties the disk of a machine that is down.
 func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
+	m.mishaps++
 	m.replaceDisk(newDisk())
 }
 
@@ -56,7 +71,10 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 	m.w.Tell("%v is the twin of %v, disk copied: %v", twin, m, copyDisk)
 	if copyDisk {
 		twin.replaceDisk(m.disk.clone())
-		m.w.rollbacks++
+		for _, each := range []*Machine{m, twin} {
+			each.mishaps++
+			m.w.rollbacks = append(m.w.rollbacks, rollback{each, m.w.now, peer.Never, m.disk.writes})
+		}
 	}
 	return twin
 }
@@ -64,7 +82,9 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 // DamageJournal spoils a record of a machine that is down, so that it and all after it are lost.
 func (m *Machine) DamageJournal() {
 	m.w.Tell("%v has its journal damaged", m)
-	m.disk.records, m.disk.damaged = m.disk.records[:m.w.Rand.IntN(max(1, len(m.disk.records)))], true
+	m.replaceLog(m.disk.records[:m.w.Rand.IntN(max(1, len(m.disk.records)))])
+	m.disk.damaged, m.disk.seen = true, map[*Process]int{}
+	m.mishaps++
 }
 
 // Rot flips a bit in one of the machine's copies, if it has any.
@@ -89,37 +109,51 @@ func (m *Machine) Scrub() {
 }
 
 func (m *Machine) replaceDisk(with disk) {
-	keys, old := m.disk.keys(), m.disk
-	m.disk = newDisk()
-	m.disk.records, m.disk.damaged, m.disk.remembered, m.disk.orders = with.records, with.damaged, with.remembered, with.orders
-	for key, content := range with.store {
-		m.write(m.w.byKey[key], content)
+	lost := m.disk.keys()
+	for _, key := range lost {
+		m.erase(m.w.byKey[key])
 	}
-	for _, key := range keys {
-		b := m.w.byKey[key]
-		b.count(old.store[key], -1)
-		m.w.judgeDestruction(b)
+	m.disk = with
+	m.disk.store, m.disk.used = map[blob.Key][]byte{}, 0
+	for _, key := range with.keys() {
+		m.write(m.w.byKey[key], with.store[key])
+	}
+	for _, key := range lost {
+		m.w.noteDestruction(m.w.byKey[key])
 	}
 }
 
 func (m *Machine) destroyCopy(b *Blob) {
 	m.erase(b)
-	m.w.judgeDestruction(b)
+	m.w.noteDestruction(b)
 }
 
 func (m *Machine) write(b *Blob, content []byte) {
 	m.erase(b)
 	m.disk.store[b.Key] = content
 	m.disk.used += b.Size
-	b.count(content, +1)
+	if b.holders, b.changedAt = append(b.holders, m), m.w.now; m.hasSound(b) {
+		b.Sound++
+	}
 }
 
 func (m *Machine) erase(b *Blob) {
-	if content, stored := m.disk.store[b.Key]; stored {
-		delete(m.disk.store, b.Key)
-		m.disk.used -= b.Size
-		b.count(content, -1)
+	if !m.Stores(b) {
+		return
 	}
+	if m.hasSound(b) {
+		b.Sound--
+	}
+	delete(m.disk.store, b.Key)
+	m.disk.used, m.freedAt = m.disk.used-b.Size, m.w.now
+	b.holders, b.changedAt = slices.DeleteFunc(b.holders, func(h *Machine) bool { return h == m }), m.w.now
+}
+
+func (m *Machine) hasSound(b *Blob) bool { return bytes.Equal(m.disk.store[b.Key], b.body) }
+
+// Fill is the share of the machine's store that would be in use with so many more bytes.
+func (m *Machine) Fill(more int64) float64 {
+	return float64(m.disk.used+more) / float64(m.storeLimit())
 }
 
 // Stores reports whether the machine has a copy of b that it has not found to be bad.
@@ -190,14 +224,10 @@ func (j *journal) flush(count int) {
 		case m.DiskFails:
 			j.failed = true
 		case write.rewrite:
-			m.disk.records, m.disk.damaged, j.failed = write.records, false, false
+			m.replaceLog(write.records)
+			m.disk.damaged, j.failed = false, false
 		case !j.failed:
-			m.disk.records = append(m.disk.records, write.records...)
-		}
-		if !j.failed {
-			for _, record := range write.records {
-				m.noteRecords(record)
-			}
+			m.log(write.records...)
 		}
 	}
 	j.pending, j.written = j.pending[count:], j.written+count

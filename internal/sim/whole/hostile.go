@@ -77,6 +77,7 @@ func (t tamperer) is(message []byte, kind gossip.Kind) bool {
 }
 
 func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
+	t.m.Process.overhear(t.id, from, message)
 	switch conduct := t.m.Conduct; {
 	case conduct == Denies && t.id == mux.Storage && (rpc.Kind(message[0]) == rpc.Ask || rpc.Kind(message[0]) == rpc.Read):
 		r := wire.NewReader(message[frameHeader:])

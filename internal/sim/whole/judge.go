@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/placement"
 )
 
 // A Promise is something that a run can show to be broken.
@@ -19,6 +17,7 @@ const (
 	ThreeCopies  Promise = "three synced copies"
 	SafeDeletion Promise = "safe deletion"
 	NothingLost  Promise = "nothing lost"
+	FreeDrain    Promise = "a drained machine is not missed"
 	AnswerInTime Promise = "one answer, in time"
 )
 
@@ -26,9 +25,11 @@ const (
 type Excuse string
 
 const (
-	AllCopiesDestroyed Excuse = "N1: blobs whose every copy was destroyed before repair could run"
-	WrittenOff         Excuse = "N3: false 404s in a slice that was written off"
-	RolledBack         Excuse = "N4: false 404s after keepers went back to old or copied disks"
+	AllCopiesDestroyed Excuse = "blobs whose every copy was destroyed before repair could run"
+	WrittenOff         Excuse = "false 404s after a write-off that names a recorder"
+	RolledBack         Excuse = "false 404s after an unwitnessed rollback on two campuses at once"
+	// UndoneOnOneCampus is not in the contract. No system that takes puts on a lone campus can avoid it.
+	UndoneOnOneCampus Excuse = "false 404s after an unwitnessed rollback of every recorder, all on one campus"
 )
 
 // Breach is a broken promise.
@@ -62,19 +63,11 @@ func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
 	if len(synced) < max(promised, len(holders)) {
 		w.Break(ThreeCopies, "%v acknowledged %v on %v, of which %v had synced it", by, b, holders, synced)
 	}
-	if b.Acked = true; len(b.recorders) == 0 {
-		w.Break(ThreeCopies, "%v acknowledged %v, whose key no disk has synced", by, b)
+	if !b.Acked {
+		b.Acked, b.ackedAt = true, w.now
 	}
-}
-
-func (w *World) judgeFalseNotFound(by *Machine, b *Blob) {
-	switch {
-	case slices.ContainsFunc(b.recorders, w.writtenOff):
-		w.Excused[WrittenOff]++
-	case w.rollbacks > 1:
-		w.Excused[RolledBack]++
-	default:
-		w.Break(NoFalse404, "%v said that %v does not exist", by, b)
+	if len(b.recorders) == 0 {
+		w.Break(ThreeCopies, "%v acknowledged %v, whose key no disk has synced", by, b)
 	}
 }
 
@@ -92,39 +85,14 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 			left++
 		}
 	}
-	if left < promisedByDrain || left < promised && !w.drained {
+	if left < promisedByDrain || left < promised && !by.Storage.Role.Draining {
 		w.Break(SafeDeletion, "%v deleted %v and left %d copies", by.m, b, b.Sound)
 	}
 }
 
-// Drain has a node hand its copies over.
-func (p *Process) Drain() {
-	p.m.w.Tell("%v drains", p.m)
-	p.m.w.drained = true
-	p.Do(func(peer.Time) { p.Storage.Role.Draining = true })
-}
-
-// RepairTime is how long repair may leave a blob with under three copies, while nothing hinders it.
-const RepairTime = time.Minute
-
-// NoteQuiet is told of each stretch of time in which nothing has hindered repair.
-func (w *World) NoteQuiet(d time.Duration) {
-	for _, b := range w.Blobs {
-		if b.Acked && b.stored < placement.SafeCopies && b.Sound > 0 {
-			b.neglected += d
-		} else {
-			b.neglected = 0
-		}
-	}
-}
-
-func (w *World) judgeDestruction(b *Blob) {
-	b.destroyed = append(b.destroyed, w.now)
-	switch {
-	case !b.Acked || b.Sound > 0 || b.lost:
-	case b.neglected > RepairTime:
-		w.Break(NothingLost, "%v is lost, after %v in which it could have been repaired", b, b.neglected)
-	default:
+// noteDestruction is told of each copy that a fault destroys. That repair had its chance is for WatchRepair to judge.
+func (w *World) noteDestruction(b *Blob) {
+	if b.destroyed = append(b.destroyed, w.now); b.Acked && b.Sound == 0 && !b.lost {
 		w.Tell("%v is lost", b)
 		b.lost = true
 		w.Excused[AllCopiesDestroyed]++

@@ -41,11 +41,19 @@ type Machine struct {
 	disk             disk
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
+
+	// What the judges know of its past.
+	mishaps             int                        // to its disk
+	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
+	paths               []path                     // by the other machine's number
+	lastLimit           int64                      // of its store
+	stoppedAt, clonedAt time.Duration
+	unfitAt, freedAt    time.Duration // when it last could take no copy, and last gained room
 }
 
 // Add makes a machine with an empty disk, and does not start it.
 func (w *World) Add(spec Spec, join ...*Machine) *Machine {
-	m := &Machine{Spec: spec, ID: ring.ID(w.Rand.Uint64()), Join: join, w: w, number: len(w.Machines), disk: newDisk()}
+	m := &Machine{Spec: spec, ID: ring.ID(w.Rand.Uint64()), Join: join, w: w, number: len(w.Machines), disk: newDisk(), lostAt: map[*Machine]time.Duration{}}
 	if m.uplink.rate = laptopRate; spec.AlwaysOn {
 		m.uplink.rate = labRate
 	}
@@ -85,12 +93,15 @@ func (m *Machine) stop(how string, unsyncedKept float64) {
 	if m.Process != nil {
 		m.w.Tell("%v %s", m, how)
 		m.Process.journal.crash(unsyncedKept)
-		m.Process.dead, m.Process = true, nil
+		m.Process.dead, m.Process, m.stoppedAt = true, nil, m.w.now
 	}
 }
 
 // Destroy ends the machine and its disk for good.
 func (m *Machine) Destroy() {
+	if m.Process == nil || !m.Process.drained {
+		m.mishaps++
+	}
 	m.stop("is destroyed", 0)
 	m.replaceDisk(newDisk())
 	m.Destroyed = true

@@ -17,6 +17,9 @@ type Weather struct {
 	Garbling          float64       // of the pieces of bodies
 }
 
+// foul weather makes calls between healthy machines fail.
+func (w Weather) foul() bool { return w.Loss > 0.1 || w.Jitter > 100*time.Millisecond }
+
 // A Cut reports whether it stops what one machine sends to another.
 type Cut func(from, to *Machine) bool
 
@@ -29,13 +32,26 @@ const (
 )
 
 // Sever applies a cut until heal is called.
-func (w *World) Sever(cut Cut) (heal func()) {
-	w.cuts = append(w.cuts, &cut)
-	return func() { w.cuts = slices.DeleteFunc(w.cuts, func(c *Cut) bool { return c == &cut }) }
+func (w *World) Sever(stops Cut) (heal func()) {
+	c := &cut{stops: stops}
+	w.cuts = append(w.cuts, c)
+	return func() {
+		w.cuts, w.healed, c.healedAt = slices.DeleteFunc(w.cuts, func(other *cut) bool { return other == c }), append(w.healed, c), w.now
+	}
+}
+
+type cut struct {
+	stops    Cut
+	healedAt time.Duration
+}
+
+func (w *World) severedSince(since time.Duration, from, to *Machine) bool {
+	return w.severed(from, to) || to.number < len(from.paths) && from.paths[to.number].closedAt > since ||
+		slices.ContainsFunc(w.healed, func(c *cut) bool { return c.healedAt > since && c.stops(from, to) })
 }
 
 func (w *World) severed(from, to *Machine) bool {
-	return slices.ContainsFunc(w.cuts, func(cut *Cut) bool { return (*cut)(from, to) })
+	return slices.ContainsFunc(w.cuts, func(c *cut) bool { return c.stops(from, to) })
 }
 
 func (w *World) newAddr() netip.AddrPort {
@@ -58,7 +74,11 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		from.pinholes[addr] = w.now
 	}
 	to := w.byAddr[addr]
-	if to == nil || w.severed(from, to) || w.Chance(w.Loss) {
+	if to == nil {
+		return
+	}
+	if w.severed(from, to) || w.Chance(w.Loss) {
+		from.lostAt[to] = w.now
 		return
 	}
 	source, datagram := from.addr, bytes.Clone(datagram)

@@ -32,6 +32,10 @@ type Process struct {
 	paused              bool
 	pausedAt, resumedAt peer.Time
 	backlog             []func(peer.Time)
+
+	startedAt  time.Duration
+	answeredAt map[*Machine]time.Duration // when each last replied to a quorum read of its
+	drained    bool
 }
 
 const (
@@ -47,7 +51,7 @@ func (m *Machine) Start() {
 		return
 	}
 	w := m.w
-	p := &Process{m: m, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
+	p := &Process{m: m, startedAt: w.now, answeredAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
 	m.Process = p
 	founder := !w.founded
@@ -119,6 +123,9 @@ func (p *Process) Do(call func(now peer.Time)) {
 		p.setAlarm()
 	}
 }
+
+// wokeAt is since when the process has run without a break.
+func (p *Process) wokeAt() time.Duration { return max(p.startedAt, p.resumedAt) }
 
 func (p *Process) clock() peer.Time { return p.m.w.now + p.epoch }
 

@@ -3,22 +3,69 @@ package whole
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
 )
 
-// noteRecords is told of each entry that a journal syncs.
-func (m *Machine) noteRecords(entry []byte) {
+// A recorder is a machine that has at some time synced a blob's key, or its alias.
+type recorder struct {
+	*Machine
+	first, latest time.Duration // when its disk gained the record, which it may have lost in between
+}
+
+// blobSet has a bit for each of the world's blobs.
+type blobSet []uint64
+
+func (s blobSet) has(b *Blob) bool {
+	return b.number/64 < len(s) && s[b.number/64]&(1<<(b.number%64)) != 0
+}
+
+func (s *blobSet) add(b *Blob) {
+	for len(*s) <= b.number/64 {
+		*s = append(*s, 0)
+	}
+	(*s)[b.number/64] |= 1 << (b.number % 64)
+}
+
+// log syncs entries of the journal.
+func (m *Machine) log(entries ...[]byte) {
+	m.disk.records, m.disk.writes = append(m.disk.records, entries...), m.disk.writes+1
+	for _, entry := range entries {
+		m.noteRecords(entry, m.disk.recorded)
+	}
+}
+
+// replaceLog puts other entries in place of the journal's.
+func (m *Machine) replaceLog(entries [][]byte) {
+	had := m.disk.recorded
+	m.disk.records, m.disk.recorded, m.disk.writes = entries, nil, m.disk.writes+1
+	for _, entry := range entries {
+		m.noteRecords(entry, had)
+	}
+}
+
+// noteRecords reads the keys out of an entry. That is all that the judge takes from a node's own account.
+func (m *Machine) noteRecords(entry []byte, had blobSet) {
 	if entry[0] != wal.Records {
 		return
 	}
 	var records keyindex.Records
 	records.Read(wire.NewReader(entry[1:]))
 	for _, record := range records {
-		if b := cmp.Or(m.w.byKey[record.Key], m.w.byAlias[record.Key]); b != nil && !slices.Contains(b.recorders, m) {
-			b.recorders = append(b.recorders, m)
+		b := cmp.Or(m.w.byKey[record.Key], m.w.byAlias[record.Key])
+		if b == nil {
+			continue
 		}
+		if !had.has(b) {
+			if i := slices.IndexFunc(b.recorders, func(r recorder) bool { return r.Machine == m }); i >= 0 {
+				b.recorders[i].latest = m.w.now
+			} else {
+				b.recorders = append(b.recorders, recorder{m, m.w.now, m.w.now})
+			}
+		}
+		m.disk.recorded.add(b)
 	}
 }

@@ -37,11 +37,12 @@ type World struct {
 	byKey     map[blob.Key]*Blob
 	byAlias   map[blob.Key]*Blob
 	addresses uint32
-	cuts      []*Cut
+	cuts      []*cut // in force
+	healed    []*cut
 	founded   bool
 	orders    []*order
-	drained   bool
-	rollbacks int
+	rollbacks []rollback
+	foulAt    time.Duration // when the weather last was
 }
 
 // New returns a world with no machines.

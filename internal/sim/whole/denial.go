@@ -1,0 +1,121 @@
+package whole
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood/internal/mux"
+	"driftwood/internal/overlay"
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/rpc"
+)
+
+// RingTime is promise T3: how long after a fault a node may still be unknown to the others.
+const RingTime = 40 * overlay.DefaultRound
+
+// A denial is a 404 for a blob that had been acknowledged when the get began. The contract excuses it "only when
+// every node that recorded the key is silent, written off, emptied or rolled back, and either a write-off names
+// one of them, or disks were rolled back on two campuses at once and no node that answers saw their later life".
+type denial struct {
+	*World
+	asker     *Process
+	blob      *Blob
+	began     time.Duration
+	recorders []recorder
+}
+
+// A rollback is a stretch of one machine's life that a disk with its identity knows nothing of.
+// A clone makes two, which never end: neither disk knows what the other goes on to do.
+type rollback struct {
+	of          *Machine
+	from, until time.Duration
+	writes      int // of the disk, at from
+}
+
+func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
+	d := denial{w, asker, b, began, slices.DeleteFunc(slices.Clone(b.recorders), func(r recorder) bool { return r.first > began })}
+	breach := func(why string) {
+		w.tellHistories(partition.Of(b.Key))
+		w.Break(NoFalse404, "%v said that %v does not exist, %s", asker.m, b, why)
+	}
+	var excuse Excuse
+	switch unseen := d.unwitnessed(); {
+	case slices.ContainsFunc(d.recorders, func(r recorder) bool { return w.writtenOff(r.Machine) }):
+		excuse = WrittenOff
+	case onTwoCampusesAtOnce(unseen):
+		excuse = RolledBack
+	case d.undoneOnOneCampus(unseen):
+		excuse = UndoneOnOneCampus
+	default:
+		breach(fmt.Sprint("which was recorded by ", d.recorders))
+		return
+	}
+	if i := slices.IndexFunc(d.recorders, d.couldTell); i >= 0 {
+		breach(fmt.Sprint("though ", d.recorders[i], " could have told it"))
+		return
+	}
+	w.Excused[excuse]++
+}
+
+// couldTell reports whether a recorder is neither silent, written off, emptied nor rolled back.
+func (d denial) couldTell(r recorder) bool {
+	forgetful := func(m *Machine) bool { return m.ID == r.ID && m.Process != nil && !m.disk.recorded.has(d.blob) }
+	return !d.silent(r.Machine) && !d.writtenOff(r.Machine) && r.latest <= d.began && !slices.ContainsFunc(d.Machines, forgetful)
+}
+
+// silent reports whether a fault has kept a machine from the asker, during the get or too shortly before it
+// for the ring to have mended.
+func (d denial) silent(m *Machine) bool {
+	asker, since := d.asker.m, d.began-RingTime
+	lost := max(m.lostAt[asker], asker.lostAt[m])
+	return !m.Running() || max(m.Process.wokeAt(), d.asker.wokeAt()) > since || lost >= d.began || d.foulAt > since ||
+		d.severedSince(since, asker, m) || d.severedSince(since, m, asker)
+}
+
+// unwitnessed lists the rollbacks to before the acknowledgement whose later life was seen by nobody who answered.
+func (d denial) unwitnessed() []rollback {
+	return slices.DeleteFunc(slices.Clone(d.rollbacks), func(r rollback) bool {
+		return r.from > d.blob.ackedAt || slices.ContainsFunc(d.Machines, func(m *Machine) bool {
+			return d.asker.answeredAt[m] >= d.began && m.disk.saw(r)
+		})
+	})
+}
+
+func (d *disk) saw(r rollback) bool {
+	for p, writes := range d.seen {
+		if p.m == r.of && p.startedAt < r.until && writes > r.writes {
+			return true
+		}
+	}
+	return false
+}
+
+func onTwoCampusesAtOnce(rollbacks []rollback) bool {
+	return slices.ContainsFunc(rollbacks, func(a rollback) bool {
+		return slices.ContainsFunc(rollbacks, func(b rollback) bool { return a.of.Campus != b.of.Campus && a.from < b.until && b.from < a.until })
+	})
+}
+
+// undoneOnOneCampus reports whether the recorders are all on one campus, and each made its record in a life
+// that was rolled back. Nothing that can be reached is then any different from a world without the put.
+func (d denial) undoneOnOneCampus(rollbacks []rollback) bool {
+	return !slices.ContainsFunc(d.recorders, func(r recorder) bool {
+		undid := func(back rollback) bool { return back.of == r.Machine && back.from <= r.first && r.first <= back.until }
+		return r.Campus != d.recorders[0].Campus || !slices.ContainsFunc(rollbacks, undid)
+	})
+}
+
+// overhear notes who has seen how much of whose life, and who has answered a quorum read.
+func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte) {
+	const replyFrame = 1 << 6 // docs/protocol.md
+	sender := p.m.w.byAddr[from.Addr]
+	if layer != mux.Storage || sender == nil || sender.Process == nil {
+		return
+	}
+	p.m.disk.seen[sender.Process] = sender.disk.writes
+	if message[0] == replyFrame|byte(rpc.Read) {
+		p.answeredAt[sender] = p.m.w.now
+	}
+}

@@ -1,0 +1,148 @@
+package whole
+
+import (
+	"fmt"
+	"slices"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// LostDisks lists the nodes that have had a disk destroyed, emptied, damaged, rolled back or cloned.
+func (w *World) LostDisks() (ids []ring.ID) {
+	for _, m := range w.Select(func(m *Machine) bool { return m.mishaps > 0 }) {
+		ids = append(ids, m.ID)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// DoubtIsFinal reports whether some leaders are in doubt, and none of more partitions than the quorum rule
+// itself cannot free. Every machine that is left must be running.
+func (w *World) DoubtIsFinal() bool {
+	stuck, doubters := w.stuck(), 0
+	for _, m := range w.Members() {
+		node := m.Process.Storage
+		stats := node.Stats().Reconfig
+		unexplained := max(stats.InDoubt, stats.RefusingPuts)
+		doubters += min(unexplained, 1)
+		for _, own := range node.Role.Ranges() {
+			for _, run := range stuck.In(own.Span) {
+				if run.Value && own.Keepers[0].ID == m.ID {
+					unexplained -= run.Len()
+				}
+			}
+		}
+		if unexplained > 0 {
+			return false
+		}
+	}
+	return doubters > 0
+}
+
+type flag bool
+
+func (f flag) Equal(other flag) bool { return f == other }
+
+func (w *World) stuck() (stuck partition.Map[flag]) {
+	running, lost := w.Select((*Machine).Running), w.LostDisks()
+	for _, span := range pieces(running) {
+		stuck.Set(span, flag(w.waitsForLostDisks(votes(running, span.First), lost)))
+	}
+	return stuck
+}
+
+// pieces cuts the ring wherever one of the machines' histories changes.
+func pieces(machines []*Machine) []partition.Span {
+	var starts []partition.ID
+	for _, m := range machines {
+		for _, run := range m.Process.Storage.Index.In(partition.Everything) {
+			starts = append(starts, run.First)
+		}
+	}
+	return partition.Pieces(partition.Everything, starts)
+}
+
+func votes(machines []*Machine, p partition.ID) (all []quorum.Vote) {
+	for _, m := range machines {
+		all = append(all, m.Process.Storage.Index.Vote(p))
+	}
+	return all
+}
+
+func merged(votes []quorum.Vote) (h quorum.History) {
+	for _, v := range votes {
+		h = h.Merge(v.History)
+	}
+	return h
+}
+
+// waitsForLostDisks plays a perfect leader, who tells everybody everything. It reports whether even that one
+// could not open a new configuration and retire the rest, for want of members whose disks are lost or written off.
+func (w *World) waitsForLostDisks(votes []quorum.Vote, lost []ring.ID) bool {
+	h := merged(votes)
+	if h.Empty() {
+		return len(lost) > 0
+	}
+	next := quorum.Config{ConfigID: quorum.ConfigID{Epoch: h.Newest().Epoch + 1}, Members: []quorum.Member{{}}}
+	var tally quorum.Tally
+	for _, v := range votes {
+		v.History = h.With(next)
+		tally.Add(v)
+	}
+	next.Open = tally.MayOpen(next.ConfigID, nil)
+	h = h.With(next)
+	for _, v := range votes {
+		v.History = h
+		v.History = v.HandOff()
+		h = v.Inherit()
+	}
+	return len(h.Active) > 1 && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
+		return slices.Contains(lost, m.ID) || w.writtenOff(&Machine{ID: m.ID})
+	})
+}
+
+// TellDoubt adds to the trace what everybody knows of the partitions of the first leader that is in doubt.
+func (w *World) TellDoubt() {
+	for _, m := range w.Members() {
+		if stats := m.Process.Storage.Stats().Reconfig; stats.InDoubt+stats.RefusingPuts > 0 {
+			for _, own := range m.Process.Storage.Role.Ranges() {
+				for _, run := range m.Process.Storage.Index.In(own.Span) {
+					if own.Keepers[0].ID == m.ID {
+						w.tellHistories(run.First)
+					}
+				}
+			}
+			return
+		}
+	}
+}
+
+// tellHistories marks a member that has handed off with *, and one whose heir has with +.
+func (w *World) tellHistories(p partition.ID) {
+	if w.Trace == nil {
+		return
+	}
+	name := func(m quorum.Member) string {
+		return fmt.Sprintf("%.4s.%02x.%02x", m.ID, m.Disk>>24, m.Incarnation>>24)
+	}
+	var texts []string
+	voters := map[string][]string{}
+	for _, v := range votes(w.Select((*Machine).Running), p) {
+		text := fmt.Sprintf("floor %d, retired %v", v.History.Floor, v.History.Retired)
+		for _, c := range v.History.Active {
+			text += fmt.Sprintf("\n\t\t%v open %v:", c.ConfigID, c.Open)
+			for i, m := range c.Members {
+				text += " " + name(m) + "*"[:c.HandedOff>>i&1] + "+"[:c.Inherited>>i&1]
+			}
+		}
+		if voters[text] == nil {
+			texts = append(texts, text)
+		}
+		voters[text] = append(voters[text], name(v.Member))
+	}
+	for _, text := range texts {
+		w.Tell("partition %04x, as %v know it: %s", p, voters[text], text)
+	}
+}
