@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -17,34 +18,34 @@ type identity struct {
 	// Resets counts the times that this run has had to give up its memberships.
 	Resets int
 
-	secret     [16]byte // seals this disk's stamps
-	writtenOff int64    // the date of the last write-off of itself that it has acted on
-	startedAt  uint64   // the length of the log when this run began
-	stamp      []byte
-	stampedAt  uint64
+	secret       [16]byte // seals this disk's stamps
+	incarnations []uint32 // of this run
+	startedAt    uint64   // the length of the log when this run began
+	stamp        []byte
+	stampedAt    uint64
 }
 
 func (i *identity) entry() wire.Writer {
 	w := wire.Writer{wal.Identity}
 	w.U32(i.Member.Disk)
 	w.Raw(i.secret[:])
-	w.U64(uint64(i.writtenOff))
 	return w
 }
 
 func (i *identity) read(r *wire.Reader) {
 	i.Member.Disk = r.U32()
 	r.Fill(i.secret[:])
-	i.writtenOff = int64(r.U64())
 }
 
 // Open ends the restoring and begins a new incarnation.
 // The founder starts the first history of every partition, with itself as the only member.
 func (x *Index) Open(founder bool) {
 	x.Member.ID, x.Member.Campus = x.env.Self.ID, x.env.Self.Campus
-	x.Member.Incarnation, x.Serial, x.startedAt = x.env.Rand.Uint32(), x.env.Rand.Uint32(), x.log.Appended()
+	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
+	x.reincarnate()
 	blank := x.Member.Disk == 0
 	if blank || x.log.Damaged { // a history that may have lost records is worse than none
+		x.states = partition.Map[State]{}
 		x.reset()
 	}
 	if founder && blank && !x.log.Damaged {
@@ -53,24 +54,27 @@ func (x *Index) Open(founder bool) {
 	}
 }
 
-// reset makes the node a stranger to every configuration, as an emptied disk would. It keeps its records.
-func (x *Index) reset() {
-	random := x.env.Rand
-	x.Member.Disk, x.Member.Incarnation = random.Uint32()|1, random.Uint32()
-	binary.BigEndian.PutUint64(x.secret[:], random.Uint64())
-	binary.BigEndian.PutUint64(x.secret[8:], random.Uint64())
-	x.states, x.stamp = partition.Map[State]{}, nil
-	x.Revision++
-	x.Resets++
-	x.log.Rewrite()
+func (x *Index) reincarnate() {
+	x.Member.Incarnation, x.stamp = x.env.Rand.Uint32(), nil
+	x.incarnations = append(x.incarnations, x.Member.Incarnation)
 }
 
-// WrittenOff has a node that the operator has given up for lost act as if it were: others have handed off in its name.
-func (x *Index) WrittenOff(issued int64) {
-	if issued > x.writtenOff {
-		x.writtenOff = issued
-		x.reset()
-	}
+// Resign ends the node's memberships as a restart would, so that it takes no more writes for them and is their heir.
+func (x *Index) Resign() {
+	x.reincarnate()
+	x.Revision++
+	x.Resets++
+}
+
+// reset makes the node a stranger to every configuration, as an emptied disk would. It keeps its records and its
+// history, which are no worse for being old, and may be the only ones left.
+func (x *Index) reset() {
+	random := x.env.Rand
+	x.Member.Disk = random.Uint32() | 1
+	binary.BigEndian.PutUint64(x.secret[:], random.Uint64())
+	binary.BigEndian.PutUint64(x.secret[8:], random.Uint64())
+	x.Resign()
+	x.log.Rewrite()
 }
 
 // sealSize makes a forged stamp one chance in 2^48.
@@ -101,7 +105,7 @@ func (i *identity) seal(text []byte) []byte {
 func (x *Index) Shown(stamp []byte) {
 	r := wire.NewReader(stamp)
 	incarnation, synced := r.U32(), r.Uvarint()
-	if len(r.Rest()) == sealSize && incarnation != x.Member.Incarnation && synced > x.startedAt &&
+	if len(r.Rest()) == sealSize && !slices.Contains(x.incarnations, incarnation) && synced > x.startedAt &&
 		hmac.Equal(stamp, x.seal(stamp[:len(stamp)-sealSize])) {
 		x.reset()
 	}

@@ -117,8 +117,8 @@ func (r *Reconfigurer) Released() bool {
 // WriteOff takes the operator's word that a machine will not come back. If that is wrong, a blob that only
 // such machines know of is reported as not found until they do.
 func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
-	if id == r.Self.ID {
-		r.Index.WrittenOff(issued.UnixMilli())
+	if id == r.Self.ID && issued.UnixMilli() > r.writeOffs.gone[id] { // others may have handed off in its name
+		r.Index.Resign()
 	}
 	r.writeOffs.add(now, r.Env, id, issued)
 	for _, l := range r.leaders {
