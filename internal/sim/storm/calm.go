@@ -93,7 +93,11 @@ func (s *storm) restoreService() {
 	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
 	if complaint != nil && s.DoubtIsFinal() {
 		s.Excused[NeededOrder]++
-		s.OrderWriteOff()
+		if s.HistoryIsLost() { // then no node can tell who is missing, and the operator must
+			s.Pick(member).Process.WriteOff(append(s.Missing(), s.LostDisks()...))
+		} else {
+			s.OrderWriteOff()
+		}
 		began, complaint = s.Now(), s.Await(serviceTime, s.checkService)
 	}
 	if complaint != nil {

@@ -31,7 +31,6 @@ type denial struct {
 type rollback struct {
 	of          *Machine
 	from, until time.Duration
-	writes      int // of the disk, at from
 }
 
 func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
@@ -84,8 +83,8 @@ func (d denial) unwitnessed() []rollback {
 }
 
 func (d *disk) saw(r rollback) bool {
-	for p, writes := range d.seen {
-		if p.m == r.of && p.startedAt < r.until && writes > r.writes {
+	for p, writtenAt := range d.seen {
+		if p.m == r.of && p.startedAt < r.until && writtenAt > r.from {
 			return true
 		}
 	}
@@ -114,7 +113,7 @@ func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte
 	if layer != mux.Storage || sender == nil || sender.Process == nil {
 		return
 	}
-	p.m.disk.seen[sender.Process] = sender.disk.writes
+	p.m.disk.seen[sender.Process] = sender.disk.writtenAt
 	if message[0] == replyFrame|byte(rpc.Read) {
 		p.answeredAt[sender] = p.m.w.now
 	}

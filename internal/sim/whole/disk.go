@@ -20,14 +20,14 @@ type disk struct {
 	remembered []peer.Info
 	orders     []*order
 
-	// For the judge: the blobs whose keys are in the journal, how often that was written,
-	// and how often others' had been when this node last heard from them.
-	recorded blobSet
-	writes   int
-	seen     map[*Process]int
+	// For the judge: the blobs whose keys are in the journal, when that was last written,
+	// and when others' had been when this node last heard from them.
+	recorded  blobSet
+	writtenAt time.Duration
+	seen      map[*Process]time.Duration
 }
 
-func newDisk() disk { return disk{store: map[blob.Key][]byte{}, seen: map[*Process]int{}} }
+func newDisk() disk { return disk{store: map[blob.Key][]byte{}, seen: map[*Process]time.Duration{}} }
 
 func (d *disk) clone() disk {
 	c := *d
@@ -50,8 +50,8 @@ func (m *Machine) Backup() Image { return Image{m.disk.clone(), m.w.now} }
 // RollBack gives a machine that is down its disk of an earlier time.
 func (m *Machine) RollBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
-	if m.disk.writes != image.disk.writes {
-		m.w.rollbacks = append(m.w.rollbacks, rollback{m, image.at, m.w.now, image.disk.writes})
+	if m.disk.writtenAt != image.disk.writtenAt {
+		m.w.rollbacks = append(m.w.rollbacks, rollback{m, image.at, m.w.now})
 	}
 	m.mishaps++
 	m.replaceDisk(image.disk.clone())
@@ -73,7 +73,7 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 		twin.replaceDisk(m.disk.clone())
 		for _, each := range []*Machine{m, twin} {
 			each.mishaps++
-			m.w.rollbacks = append(m.w.rollbacks, rollback{each, m.w.now, peer.Never, m.disk.writes})
+			m.w.rollbacks = append(m.w.rollbacks, rollback{each, m.w.now, peer.Never})
 		}
 	}
 	return twin
@@ -83,7 +83,7 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 func (m *Machine) DamageJournal() {
 	m.w.Tell("%v has its journal damaged", m)
 	m.replaceLog(m.disk.records[:m.w.Rand.IntN(max(1, len(m.disk.records)))])
-	m.disk.damaged, m.disk.seen = true, map[*Process]int{}
+	m.disk.damaged, m.disk.seen = true, map[*Process]time.Duration{}
 	m.mishaps++
 }
 

@@ -41,6 +41,12 @@ func (w *World) DoubtIsFinal() bool {
 	return doubters > 0
 }
 
+// HistoryIsLost reports whether no running node knows of any configuration of some partition.
+func (w *World) HistoryIsLost() bool {
+	running := w.Select((*Machine).Running)
+	return slices.ContainsFunc(pieces(running), func(span partition.Span) bool { return merged(votes(running, span.First)).Empty() })
+}
+
 type flag bool
 
 func (f flag) Equal(other flag) bool { return f == other }
