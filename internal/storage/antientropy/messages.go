@@ -21,6 +21,15 @@ func (e extent) contains(key blob.Key) bool {
 	return key.Compare(e.first) >= 0 && key.Position() <= e.last
 }
 
+// split asks for the digests of an arc's parts.
+type split struct {
+	arc   keyset.Arc
+	depth keyset.Depth
+}
+
+func (m split) Write(w *wire.Writer) { m.arc.Write(w); m.depth.Write(w) }
+func (m *split) Read(r *wire.Reader) { m.arc.Read(r); m.depth.Read(r) }
+
 // parts answers a split.
 type parts struct {
 	serial  uint32
@@ -33,7 +42,8 @@ func (m *parts) Read(r *wire.Reader) { m.serial = r.U32(); m.digests.Read(r) }
 // listing asks for the records of an extent, but for those that the asker has.
 type listing struct {
 	extent
-	have []uint32 // fingerprints
+	depth keyset.Depth
+	have  []uint32 // fingerprints
 }
 
 // maxFingerprints take up three datagrams.
@@ -45,6 +55,7 @@ func fingerprint(hash uint64) uint32 { return uint32(hash) }
 func (m listing) Write(w *wire.Writer) {
 	w.Raw(m.first[:])
 	w.U64(uint64(m.last))
+	m.depth.Write(w)
 	w.Uvarint(uint64(len(m.have)))
 	for _, f := range m.have {
 		w.U32(f)
@@ -56,6 +67,7 @@ func (m *listing) Read(r *wire.Reader) {
 	if m.last = ring.ID(r.U64()); m.last < m.first.Position() {
 		r.Fail()
 	}
+	m.depth.Read(r)
 	for range r.Count(maxFingerprints) {
 		m.have = append(m.have, r.U32())
 	}

@@ -2,6 +2,8 @@
 // A pull makes sure: it takes over all that another keeper has of a span, by range-based set reconciliation.
 //
 // Records that a keeper lacked come as fast as the link allows. Only the search for them is on a budget.
+// A pull compares keys alone, for a 404 waits for it. Locations are hints, of which a repair can change a whole
+// store's at once, so a second pull brings them up to date at its leisure.
 package antientropy
 
 import (
@@ -20,9 +22,9 @@ import (
 // Source is a keeper's records of a span, as it described them at some instant.
 type Source struct {
 	peer.Contact
-	Span   partition.Span
-	Digest keyset.Digest
-	Serial uint32 // see keyindex.Index
+	Span          partition.Span
+	Keys, Located keyset.Digest // without and with the locations
+	Serial        uint32        // see keyindex.Index
 }
 
 // Puller runs one node's pulls, and serves those of others.
@@ -34,6 +36,7 @@ type Puller struct {
 
 type pull struct {
 	Source
+	depth   keyset.Depth
 	done    func(now peer.Time, ok bool)
 	todo    []difference // the next last
 	calling bool
@@ -67,17 +70,18 @@ func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
 	return p
 }
 
-// Pull reports success once this node has every record that the source had. An urgent one goes to the front of
+// Pull reports success once this node has every key that the source had. An urgent one goes to the front of
 // the line. It may call done before it returns.
 func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now peer.Time, ok bool)) {
-	next := &pull{Source: from, done: done, todo: []difference{{extent: extentOf(from.Span.Arc()), theirs: from.Digest}}}
-	if from.Digest.Count == 0 || p.complete(next) {
+	next := newPull(from, keyset.KeysAlone, from.Keys, done)
+	if from.Keys.Count == 0 || p.complete(next) {
+		p.pullLocations(now, from)
 		done(now, true)
 		return
 	}
 	queued := 0
 	for _, other := range p.pulls {
-		if other.ID == from.ID {
+		if other.ID == from.ID && other.depth == keyset.KeysAlone {
 			queued++
 		}
 	}
@@ -93,9 +97,25 @@ func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now pee
 	p.Alarms.Set(now, p.Advance)
 }
 
-// Pulling reports whether a pull of some of a span from a node is under way.
+func newPull(from Source, depth keyset.Depth, theirs keyset.Digest, done func(peer.Time, bool)) *pull {
+	return &pull{Source: from, depth: depth, done: done, todo: []difference{{extent: extentOf(from.Span.Arc()), theirs: theirs}}}
+}
+
+// pullLocations starts the second pull, unless one is under way on the span, or the keys are more pressing.
+func (p *Puller) pullLocations(now peer.Time, from Source) {
+	next := newPull(from, keyset.WithValues, from.Located, func(peer.Time, bool) {})
+	rival := func(other *pull) bool { return other.Span.Overlaps(from.Span) }
+	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(rival) && !p.complete(next) {
+		p.pulls = append(p.pulls, next)
+		p.Alarms.Set(now, p.Advance)
+	}
+}
+
+// Pulling reports whether a pull of the keys of some of a span from a node is under way.
 func (p *Puller) Pulling(from peer.Contact, span partition.Span) bool {
-	return p.has(func(other *pull) bool { return other.ID == from.ID && other.Span.Overlaps(span) })
+	return p.has(func(other *pull) bool {
+		return other.depth == keyset.KeysAlone && other.ID == from.ID && other.Span.Overlaps(span)
+	})
 }
 
 func (p *Puller) has(test func(*pull) bool) bool { return slices.ContainsFunc(p.pulls, test) }
@@ -114,18 +134,25 @@ func (p *Puller) Advance(now peer.Time) {
 		case p.has(func(other *pull) bool { return other.calling && other.Span.Overlaps(next.Span) }):
 		case p.complete(next):
 			p.end(now, next, true)
-		case calling < maxCalling && (next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)):
+		case calling < maxCalling && p.mayCall(now, next):
 			calling++
 			p.step(now, next)
 		}
 	}
 }
 
+func (p *Puller) mayCall(now peer.Time, next *pull) bool {
+	if next.depth == keyset.KeysAlone {
+		return next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
+	}
+	return p.Budget.Allows(now, budget.Locations) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
+}
+
 // complete drops the differences that are gone by now, and reports whether none is left.
 func (p *Puller) complete(next *pull) bool {
 	for len(next.todo) > 0 {
 		d := next.todo[len(next.todo)-1]
-		if d.theirs.Count == 0 || d.theirs != p.index.Digest(d.arc()) {
+		if d.theirs.Count == 0 || d.theirs != p.index.Digest(d.arc(), next.depth) {
 			return false
 		}
 		next.todo = next.todo[:len(next.todo)-1]
@@ -137,18 +164,19 @@ func (p *Puller) complete(next *pull) bool {
 func (p *Puller) step(began peer.Time, next *pull) {
 	d := next.todo[len(next.todo)-1]
 	next.todo, next.calling = next.todo[:len(next.todo)-1], true
-	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Digest(arc), d.theirs) {
-		rpc.Call(p.Calls, began, next.Contact, rpc.Split, keyset.Arc(arc), budget.Call, func(now peer.Time, m parts, reply rpc.Reply) {
+	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Digest(arc, next.depth), d.theirs) {
+		rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(arc), next.depth}, budget.Call, func(now peer.Time, m parts, reply rpc.Reply) {
 			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
 		})
 		return
 	}
-	l, have := listing{extent: d.extent}, []uint64(nil)
+	l, have := listing{extent: d.extent, depth: next.depth}, []uint64(nil)
 	for record := range p.index.From(d.first, d.last) {
 		if d.whole || len(have) == maxFingerprints {
 			break
 		}
-		have, l.have = append(have, record.Hash()), append(l.have, fingerprint(record.Hash()))
+		hash := record.Hash(next.depth)
+		have, l.have = append(have, hash), append(l.have, fingerprint(hash))
 	}
 	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, budget.Call, func(now peer.Time, m page, reply rpc.Reply) {
 		// Another serial is another process, which may have another disk, or one that has forgotten the span.
@@ -198,7 +226,11 @@ func (next *pull) takePage(d difference, have []uint64, m page) bool {
 func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted int, ok bool) {
 	next.calling, next.turn, next.wasted = false, next.turn+took, next.wasted+wasted
 	next.flowing = wasted == 0
-	p.Budget.Spend(now, budget.AntiEntropy, wasted)
+	if next.depth == keyset.KeysAlone {
+		p.Budget.Spend(now, budget.AntiEntropy, wasted)
+	} else {
+		p.Budget.Spend(now, budget.Locations, wasted)
+	}
 	if !ok {
 		p.end(now, next, false)
 	} else if next.turn > 2*budget.Settle { // no source may keep others from a span
@@ -210,13 +242,16 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 
 func (p *Puller) end(now peer.Time, ended *pull, ok bool) {
 	p.pulls = slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == ended })
+	if ok && ended.depth == keyset.KeysAlone {
+		p.pullLocations(now, ended.Source)
+	}
 	ended.done(now, ok)
 }
 
-func (p *Puller) serveSplit(now peer.Time, _ peer.Identity, arc keyset.Arc, respond rpc.Respond) {
+func (p *Puller) serveSplit(now peer.Time, _ peer.Identity, s split, respond rpc.Respond) {
 	m := parts{serial: p.index.Serial}
-	for _, part := range arc.Split() {
-		m.digests = append(m.digests, p.index.Digest(part))
+	for _, part := range s.arc.Split() {
+		m.digests = append(m.digests, p.index.Digest(part, s.depth))
 	}
 	respond(now, m)
 }
@@ -228,7 +263,7 @@ func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rp
 	}
 	m := page{serial: p.index.Serial, matched: make([]byte, (len(l.have)+7)/8)}
 	for record := range p.index.From(l.first, l.last) {
-		hash := record.Hash()
+		hash := record.Hash(l.depth)
 		if i, has := unmatched[fingerprint(hash)]; has {
 			delete(unmatched, fingerprint(hash))
 			m.matched[i/8] |= 1 << (i % 8)

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/rpc"
 	"driftwood/internal/storage/wal"
@@ -23,6 +24,7 @@ import (
 type pair struct {
 	alarms       rpc.Alarms
 	taker, giver *keeper
+	endedAt      peer.Time
 }
 
 type keeper struct {
@@ -58,9 +60,10 @@ func (k *keeper) Send(now peer.Time, _ peer.Contact, frame []byte) int {
 // pull has the taker pull everything, with a beat as a node has.
 func (p *pair) pull(t *testing.T) (ok bool) {
 	ends, theirs := 0, p.giver.index
-	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Digest: theirs.Digest(ring.Whole), Serial: theirs.Serial}
-	p.taker.Pull(0, source, false, func(_ peer.Time, success bool) { ok, ends = success, ends+1 })
-	for now := time.Duration(0); now < time.Hour && ends == 0; now += 10 * time.Millisecond {
+	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial}
+	source.Keys, source.Located = theirs.Digest(ring.Whole, keyset.KeysAlone), theirs.Digest(ring.Whole, keyset.WithValues)
+	p.taker.Pull(0, source, false, func(now peer.Time, success bool) { ok, ends, p.endedAt = success, ends+1, now })
+	for now := time.Duration(0); now < time.Hour && len(p.taker.pulls) > 0; now += 10 * time.Millisecond {
 		p.alarms.Ring(now)
 		p.taker.Advance(now)
 	}
@@ -114,6 +117,18 @@ func TestAPullBringsWhatIsLackingOrOlderAndLittleElse(t *testing.T) {
 	}
 }
 
+func TestAPullDoesNotWaitForLocationsThatDiffer(t *testing.T) {
+	p := newPair()
+	for i := range 20_000 {
+		p.giver.index.Learn(0, recordOf(i, 2))
+		p.taker.index.Learn(0, recordOf(i, 1+2*uint32(i%2)))
+	}
+	p.giver.index.Learn(0, recordOf(20_000, 1))
+	if p.mustPull(t); p.endedAt > budget.Call {
+		t.Errorf("one key took %v of simulated time", p.endedAt)
+	}
+}
+
 // The pull has used up its free search, and others keep the budget in debt.
 func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	p := newPair()
@@ -136,7 +151,7 @@ func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 func TestAMatchingFingerprintHidesNoRecord(t *testing.T) {
 	p, seen := newPair(), map[uint32]int{}
 	for i := 0; p.giver.index.Len() == 0; i++ {
-		f := fingerprint(recordOf(i, 1).Hash())
+		f := fingerprint(recordOf(i, 1).Hash(keyset.KeysAlone))
 		if twin, clash := seen[f]; clash {
 			p.taker.index.Learn(0, recordOf(twin, 1))
 			p.giver.index.Learn(0, recordOf(i, 1))

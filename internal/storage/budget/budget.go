@@ -19,6 +19,8 @@ const (
 	Reports
 	// AntiEntropy is the bytes spent on finding key records that differ. The records themselves are free.
 	AntiEntropy
+	// Locations is the same for records that differ only in where they say their blobs are.
+	Locations
 	// Heartbeats is the bytes spent on watching the other holders of this node's blobs.
 	Heartbeats
 	// Reweighing is changes of this keeper's weight, each of which goes to its whole view.
@@ -44,6 +46,7 @@ var limits = [accounts]peer.Allowance{
 	// The burst is for a boot or a mass failure: puts and 404s wait for this work, and put off it only grows.
 	Reports:     {Rate: 1000, Burst: 1_000_000},
 	AntiEntropy: {Rate: 600, Burst: 48_000},
+	Locations:   {Rate: 150, Burst: 16_000},
 	Heartbeats:  {Rate: 300, Burst: 64_000},
 	Reweighing:  {Rate: 1.0 / 30, Burst: 1},
 }

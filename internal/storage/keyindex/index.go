@@ -76,7 +76,9 @@ func (x *Index) From(first blob.Key, last ring.ID) iter.Seq[Record] {
 }
 
 // Digest sums up the records on an arc.
-func (x *Index) Digest(arc ring.Arc) keyset.Digest { return x.records.Digest(arc) }
+func (x *Index) Digest(arc ring.Arc, depth keyset.Depth) keyset.Digest {
+	return x.records.Digest(arc, depth)
+}
 
 // Learn takes at most keyset.MaxKeys records, and returns those that were news. It takes none if there is no room.
 func (x *Index) Learn(now peer.Time, records ...Record) (news Records, ok bool) {
@@ -148,7 +150,7 @@ func (x *Index) Inherit() {
 func (x *Index) Forget(span partition.Span) {
 	for _, run := range x.states.In(span) {
 		minEpoch, may := x.vote(run.Value).Forget()
-		if may && (!run.Value.History.Empty() || x.Digest(run.Arc()).Count > 0) {
+		if may && (!run.Value.History.Empty() || x.Digest(run.Arc(), keyset.KeysAlone).Count > 0) {
 			x.log.Append(stateEntry(wal.Forgotten, run.Span, State{MinEpoch: minEpoch}))
 			x.records.RemoveArc(run.Arc())
 			x.states.Set(run.Span, State{MinEpoch: minEpoch})

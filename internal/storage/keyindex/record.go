@@ -53,7 +53,7 @@ func (l Location) Hash() uint64 {
 }
 
 // Hash is the record's part in a digest.
-func (r Record) Hash() uint64 { return keyset.Hash(r.Key, r.Location) }
+func (r Record) Hash(depth keyset.Depth) uint64 { return keyset.HashAt(depth, r.Key, r.Location) }
 
 // Records is a list of at most keyset.MaxKeys in a message or in the log. Sorted ones take about 34 bytes each,
 // which with all headers keeps them within what counts as repair.

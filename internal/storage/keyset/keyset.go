@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
+	"driftwood/internal/wire"
 )
 
 // pageSize keeps both an insertion and the scan of a page's edge to a few microseconds.
@@ -32,7 +33,7 @@ type Table[V Value] struct {
 type page[V Value] struct {
 	keys   []blob.Key
 	values []V
-	sum    uint64
+	sums   [depths]uint64
 }
 
 func (p *page[V]) last() blob.Key { return p.keys[len(p.keys)-1] }
@@ -40,9 +41,37 @@ func (p *page[V]) last() blob.Key { return p.keys[len(p.keys)-1] }
 func pageOf[V Value](keys []blob.Key, values []V) *page[V] {
 	p := &page[V]{keys: slices.Clone(keys), values: slices.Clone(values)}
 	for i, key := range keys {
-		p.sum += Hash(key, values[i])
+		p.count(key, values[i], 1)
 	}
 	return p
+}
+
+// count adds an entry to the sums, or with -1 takes it out.
+func (p *page[V]) count(key blob.Key, value V, times int) {
+	for depth := range depths {
+		p.sums[depth] += uint64(times) * HashAt(depth, key, value)
+	}
+}
+
+// Depth is how much of each entry a digest stands for.
+type Depth uint8
+
+const (
+	KeysAlone Depth = iota
+	WithValues
+
+	depths
+)
+
+func (d Depth) Write(w *wire.Writer) { w.U8(uint8(d)) }
+func (d *Depth) Read(r *wire.Reader) { *d = min(Depth(r.U8()), WithValues) }
+
+// HashAt is Hash, of as much of the entry as counts at a depth.
+func HashAt[V Value](depth Depth, key blob.Key, value V) uint64 {
+	if depth == KeysAlone {
+		return Hash(key, None{})
+	}
+	return Hash(key, value)
 }
 
 // Hash stands for one entry. All of the key counts, since the notes of a label begin alike.
@@ -86,8 +115,8 @@ func (t *Table[V]) Put(key blob.Key, value V) {
 		t.pages = []*page[V]{{}}
 	}
 	p := t.pages[at]
-	if p.sum += Hash(key, value); found {
-		p.sum -= Hash(key, p.values[i])
+	if p.count(key, value, 1); found {
+		p.count(key, p.values[i], -1)
 		p.values[i] = value
 		return
 	}
@@ -105,7 +134,7 @@ func (t *Table[V]) Remove(key blob.Key) {
 		return
 	}
 	p := t.pages[at]
-	p.sum -= Hash(key, p.values[i])
+	p.count(key, p.values[i], -1)
 	p.keys, p.values = slices.Delete(p.keys, i, i+1), slices.Delete(p.values, i, i+1)
 	t.size--
 	if len(p.keys) == 0 {
@@ -163,18 +192,18 @@ func (t *Table[V]) Keys(first blob.Key, last ring.ID, limit int) (keys []blob.Ke
 }
 
 // Digest sums up the entries on an arc.
-func (t *Table[V]) Digest(arc ring.Arc) (d Digest) {
+func (t *Table[V]) Digest(arc ring.Arc, depth Depth) (d Digest) {
 	at, i, _ := t.find(FirstAt(arc.First))
 	for _, p := range t.pages[at:] {
 		if i == 0 && p.last().Position() <= arc.Last {
-			d.Count, d.Sum = d.Count+uint32(len(p.keys)), d.Sum+p.sum
+			d.Count, d.Sum = d.Count+uint32(len(p.keys)), d.Sum+p.sums[depth]
 			continue
 		}
 		for ; i < len(p.keys); i++ {
 			if p.keys[i].Position() > arc.Last {
 				return d
 			}
-			d = d.With(Hash(p.keys[i], p.values[i]))
+			d = d.With(HashAt(depth, p.keys[i], p.values[i]))
 		}
 		i = 0
 	}

@@ -51,8 +51,8 @@ func TestATableAgreesWithAMap(t *testing.T) {
 			}
 		}
 		slices.SortFunc(keys, blob.Key.Compare)
-		if got := table.Keys(FirstAt(arc.First), arc.Last, len(twin)); !slices.Equal(got, keys) || table.Digest(arc) != digest {
-			t.Fatalf("step %d: on %v it lists %d keys and sums up %v; want %v", step, arc, len(got), table.Digest(arc), digest)
+		if got := table.Keys(FirstAt(arc.First), arc.Last, len(twin)); !slices.Equal(got, keys) || table.Digest(arc, WithValues) != digest {
+			t.Fatalf("step %d: on %v it lists %d keys and sums up %v; want %v", step, arc, len(got), table.Digest(arc, WithValues), digest)
 		}
 	}
 	if mostPages < 10 {

@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/role"
@@ -53,7 +54,7 @@ func (x *exchanger) compose(span partition.Span, known quorum.Known) report {
 		m.runs = m.runs[:len(m.runs)/2]
 	}
 	m.span = partition.Span{First: span.First, Last: m.runs[len(m.runs)-1].Last}
-	m.digest = x.Index.Digest(m.span.Arc())
+	m.keys, m.located = x.Index.Digest(m.span.Arc(), keyset.KeysAlone), x.Index.Digest(m.span.Arc(), keyset.WithValues)
 	return m
 }
 

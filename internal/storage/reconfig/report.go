@@ -13,16 +13,16 @@ import (
 	"driftwood/internal/wire"
 )
 
-// report is a node's votes on a span, with a digest of the records that go with them.
+// report is a node's votes on a span, with digests of the records that go with them.
 type report struct {
-	member     quorum.Member // only the disk and the incarnation are sent: the link proves the rest
-	serial     uint32
-	asLeader   bool
-	keeper     bool
-	catchingUp bool // in a reply: it is still pulling the caller's records, and has not merged the caller's history
-	span       partition.Span
-	digest     keyset.Digest
-	runs       []partition.Run[keyindex.State]
+	member        quorum.Member // only the disk and the incarnation are sent: the link proves the rest
+	serial        uint32
+	asLeader      bool
+	keeper        bool
+	catchingUp    bool // in a reply: it is still pulling the caller's records, and has not merged the caller's history
+	span          partition.Span
+	keys, located keyset.Digest
+	runs          []partition.Run[keyindex.State]
 
 	known quorum.Known // not sent: the configurations whose members to leave out
 }
@@ -36,7 +36,8 @@ func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
 	w.Flags(m.asLeader, m.keeper, m.catchingUp)
-	m.digest.Write(w)
+	m.keys.Write(w)
+	m.located.Write(w)
 	w.Uvarint(uint64(len(m.runs)))
 	known := quorum.Known{}
 	maps.Copy(known, m.known)
@@ -52,7 +53,8 @@ func readReport(body rpc.Raw, from peer.Identity, known quorum.Known) (m report,
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp)
-	m.digest.Read(r)
+	m.keys.Read(r)
+	m.located.Read(r)
 	for i := range r.Count(maxRuns) {
 		run := partition.Run[keyindex.State]{Span: partition.ReadSpan(r), Value: keyindex.ReadState(r, known)}
 		if i == 0 {
@@ -84,7 +86,7 @@ func (m *report) epoch() (highest uint32) {
 }
 
 func (m *report) source(at peer.Contact) antientropy.Source {
-	return antientropy.Source{Contact: at, Span: m.span, Digest: m.digest, Serial: m.serial}
+	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial}
 }
 
 // configsOf returns the configurations of some runs.
