@@ -6,7 +6,8 @@ const (
 	// MaxActive bounds the configurations of a partition that are not retired. A cut forty ways makes a few.
 	MaxActive = 32
 	// maxRetired bounds those that are remembered above a floor that is stuck. One that is forgotten may come
-	// back from a stale history, which costs doubt but never a wrong answer.
+	// back from a stale history, which costs doubt but never a wrong answer. The oldest are kept, for the
+	// floor cannot rise until all agree on them, and the newest, which stale histories are likeliest to have.
 	maxRetired = 16
 )
 
@@ -120,7 +121,9 @@ func (h History) tidy() History {
 	h.Retired = slices.DeleteFunc(h.Retired, func(id ConfigID) bool { return id.Epoch < h.Floor })
 	slices.SortFunc(h.Retired, ConfigID.Compare)
 	h.Retired = slices.Compact(h.Retired)
-	h.Retired = h.Retired[max(0, len(h.Retired)-maxRetired):]
+	if excess := len(h.Retired) - maxRetired; excess > 0 {
+		h.Retired = slices.Delete(h.Retired, maxRetired/4, maxRetired/4+excess)
+	}
 	return h
 }
 
