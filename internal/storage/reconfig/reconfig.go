@@ -120,7 +120,7 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	if id == r.Self.ID && issued.UnixMilli() > r.writeOffs.gone[id] { // others may have handed off in its name
 		r.Index.Resign()
 	}
-	r.writeOffs.add(now, r.Env, id, issued)
+	r.writeOffs.add(now, r.Env, id, issued, r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh)
 	for _, l := range r.leaders {
 		l.reviewAt = 0
 	}

@@ -28,7 +28,8 @@ const (
 	orderInForce = 10 * time.Minute
 )
 
-func (w *writeOffs) add(now peer.Time, e *env.Env, id ring.ID, issued time.Time) {
+// add takes one name of an order. One that reaches a node which has long been running is news, whatever its clock says.
+func (w *writeOffs) add(now peer.Time, e *env.Env, id ring.ID, issued time.Time, news bool) {
 	if issued.UnixMilli() <= w.gone[id] {
 		return
 	}
@@ -36,7 +37,7 @@ func (w *writeOffs) add(now peer.Time, e *env.Env, id ring.ID, issued time.Time)
 		w.latest = issued
 	}
 	view := e.Overlay.Keepers()
-	recent := e.Wall(now).Sub(issued).Abs() < orderInForce
+	recent := news || e.Wall(now).Sub(issued).Abs() < orderInForce
 	if recent && (view.Arc.Contains(id) || len(view.List) == 0) || slices.Contains(w.vanished(view), id) {
 		w.refoundUntil = now + orderInForce
 	}
