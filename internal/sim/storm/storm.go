@@ -38,6 +38,7 @@ type storm struct {
 	shape
 	counts map[string]int
 
+	mix      []fault
 	raging   bool
 	undo     []*func() // what ends each fault that still lasts
 	acked    []*whole.Blob
@@ -92,6 +93,9 @@ func (s *storm) assemble() {
 		AlwaysOn: oneOf(s, 0, 0, 0.2, 0.5, 1),
 		Guests:   oneOf(s, 0, 0, 0.2),
 		Tight:    oneOf(s, 0, 0, 0.3, 0.6),
+	}
+	for range 1 + s.Rand.IntN(5) { // before any node has drawn, so that a change to a protocol leaves a seed its faults
+		s.mix = append(s.mix, oneOf(s, faults...))
 	}
 	s.Punctual = true
 	s.OutAfter = oneOf(s, 0, shortWait, shortWait)
@@ -149,15 +153,11 @@ func member(m *whole.Machine) bool { return m.Running() && !m.Guest }
 // rage lets a few kinds of fault strike again and again. A few of many find more than all at once,
 // in which one fault hides another (Groce et al., "Swarm Testing").
 func (s *storm) rage() {
-	var mix []fault
-	for range 1 + s.Rand.IntN(5) {
-		mix = append(mix, oneOf(s, faults...))
-	}
 	s.raging = true
 	stops := []func(){
 		s.Poisson(0.6, s.put), s.Poisson(2.5, s.get), s.Poisson(0.3, s.getAbsent),
 		s.Poisson(oneOf(s, 0.03, 0.1, 0.3), func() {
-			f := oneOf(s, mix...)
+			f := oneOf(s, s.mix...)
 			s.Tell("FAULT %s", f.name)
 			s.counts["fault: "+f.name]++
 			f.strike(s)

@@ -49,6 +49,7 @@ func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
 		excuse = UndoneOnOneCampus
 	default:
 		breach(fmt.Sprint("which was recorded by ", d.recorders))
+		w.Tell("unwitnessed rollbacks: %v of %v", unseen, w.rollbacks)
 		return
 	}
 	if i := slices.IndexFunc(d.recorders, d.couldTell); i >= 0 {
@@ -117,4 +118,8 @@ func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte
 	if message[0] == replyFrame|byte(rpc.Read) {
 		p.answeredAt[sender] = p.m.w.now
 	}
+}
+
+func (r rollback) String() string {
+	return fmt.Sprintf("%v from %.1f to %.1f s", r.of, r.from.Seconds(), min(r.until, r.of.w.now).Seconds())
 }

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -69,3 +70,5 @@ func (m *Machine) noteRecords(entry []byte, had blobSet) {
 		m.disk.recorded.add(b)
 	}
 }
+
+func (r recorder) String() string { return fmt.Sprintf("%v at %.1f s", r.Machine, r.first.Seconds()) }
