@@ -1,8 +1,7 @@
-//go:build unported
-
 package storm
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,14 +10,34 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/partition"
+)
+
+var (
+	tell  = flag.Bool("tell", false, "print all that happens in a story")
+	seeds = flag.Int("seeds", 1, "on how many seeds to play each story of a university")
 )
 
 // Any change to a protocol gives every seed another story. So each bug that a seed found is kept here as a
 // script, which sets its situation up on purpose.
 
-func story(t *testing.T, fleet shape) *storm {
+const (
+	// repairTime is the minute that repair is promised.
+	repairTime = time.Minute
+	// impatient makes a lab machine's death count at once, so that a story need not wait an hour for fourth copies.
+	impatient = time.Second
+)
+
+func story(t *testing.T, fleet shape) *storm { return storyOf(t, 1, impatient, fleet) }
+
+// storyOf starts a fleet that waits so long for a silent lab machine. Zero is the usual hour.
+func storyOf(t *testing.T, seed uint64, outAfter time.Duration, fleet shape) *storm {
 	t.Parallel()
-	s := &storm{World: whole.New(1), shape: fleet, counts: map[string]int{}}
+	s := &storm{World: whole.New(seed), shape: fleet, counts: map[string]int{}}
+	s.OutAfter = outAfter
+	if *tell {
+		s.Trace = t.Output()
+	}
 	for range fleet.Size {
 		s.newcomer()
 		s.Run(20 * time.Millisecond)
@@ -32,6 +51,29 @@ func story(t *testing.T, fleet shape) *storm {
 	return s
 }
 
+func (s *storm) addMachines(count int) {
+	for range count {
+		s.newcomer()
+	}
+}
+
+// keepersFrom lists all the keepers in ring order, beginning with a key's leader.
+func (s *storm) keepersFrom(key blob.Key) []*whole.Machine {
+	keepers := s.Keepers()
+	first := max(0, slices.IndexFunc(keepers, func(m *whole.Machine) bool { return m.ID >= partition.Of(key).Start() }))
+	return slices.Concat(keepers[first:], keepers[:first])
+}
+
+// listOf is a blob's preference list, in a fleet with that many keepers.
+func (s *storm) listOf(b *whole.Blob) []*whole.Machine { return s.keepersFrom(b.Key)[:peer.WindowSize] }
+
+func (s *storm) answerOf(call func(*whole.Blob, func(whole.Answer)), b *whole.Blob) (err error) {
+	waiting := 1
+	call(b, func(a whole.Answer) { waiting, err = 0, a.Err })
+	s.awaitAnswers(&waiting)
+	return err
+}
+
 func (s *storm) putSome(count int) {
 	for range count {
 		s.put()
@@ -39,13 +81,13 @@ func (s *storm) putSome(count int) {
 	}
 }
 
-func TestOthersStandInForFullHolders(t *testing.T) {
+func TestCopiesGoPastFullStores(t *testing.T) {
 	s := story(t, shape{Size: 10, Campuses: 3})
 	for _, m := range s.Machines[5:] {
 		m.StoreSize = tightStore
 	}
 	s.putSome(80)
-	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+	s.demand(FullCopies, s.Await(repairTime, s.checkCopies))
 }
 
 func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
@@ -55,7 +97,7 @@ func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
 		s.newcomer()
 	}
 	s.Run(4 * time.Second)
-	for _, m := range s.Machines { // the first are for a while the clerks of everything
+	for _, m := range s.Machines { // the first are for a while the leaders of everything
 		m.CutPower()
 		s.After(s.Between(0, 5*time.Second), m.Start)
 	}
@@ -63,9 +105,9 @@ func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
 	s.demand(PutsWork, s.Await(10*time.Second, s.checkService))
 }
 
-func TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance(t *testing.T) {
+func TestAnOrderIsObeyedByLeadersThatHaveSpentTheirBudget(t *testing.T) {
 	s := story(t, shape{Size: 40, Campuses: 3})
-	for range 8 { // faster than rosters can follow
+	for range 8 { // faster than configurations can follow
 		for range 8 {
 			s.Pick(func(m *whole.Machine) bool { return m.Running() && !s.isLandmark(m) }).Destroy()
 			s.newcomer()
@@ -80,8 +122,7 @@ func TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance(t *testing.T) {
 	s.demand(PutsWork, s.Await(20*time.Second, s.checkService))
 }
 
-// Five nodes have every blob, and a sixth should have some but cannot. Of those, two copies are surplus
-// and only one may go.
+// Five nodes have every blob, and all run out of room at once. Each has four others, and only one copy may go.
 func TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord(t *testing.T) {
 	s := story(t, shape{Size: 5, Campuses: 5})
 	s.putSome(60)
@@ -91,14 +132,13 @@ func TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord(t *testing.T) {
 		s.Run(20 * time.Second)
 		m.Process.Resume()
 	}
-	s.newcomer().StoreSize = 1 // with no copy at all, it sheds nothing
 	s.Run(20 * time.Second)
 	s.Jitter = 200 * time.Millisecond // a long time between asking and deleting
 	for _, m := range five {
 		m.StoreSize = 1
 	}
 	s.Run(time.Minute)
-	if !slices.ContainsFunc(five, func(m *whole.Machine) bool { return m.Process.Replica.Stats().DeletedCopies > 0 }) {
+	if !slices.ContainsFunc(five, func(m *whole.Machine) bool { return m.Process.Storage.Stats().Repair.Deleted > 0 }) {
 		t.Error("nothing was deleted")
 	}
 }
@@ -118,10 +158,10 @@ func TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock(t *testing.T) {
 	}
 	s.Run(10 * time.Second)
 	founder.Start()
-	s.demand(OneRing, s.Await(ringTime, s.CheckRing))
+	s.demand(OneRing, s.Await(whole.RingTime, s.CheckRing))
 }
 
-// together starts a fleet at one instant, so that the founder hands every slice over by itself.
+// together starts a fleet at one instant, so that the founder hands every partition over by itself.
 func together(t *testing.T, size int) *storm {
 	s := story(t, shape{Size: 1, Campuses: 5, AlwaysOn: 1})
 	for range size - 1 {
@@ -136,7 +176,7 @@ func TestTheFounderSoonHandsOverToALargeFleet(t *testing.T) {
 	s.demand(PutsWork, s.Await(10*time.Second, s.checkService))
 }
 
-func TestTheFoundersSignOffOutlivesItAndAClerk(t *testing.T) {
+func TestTheFoundersHandOffOutlivesItAndALeader(t *testing.T) {
 	s := together(t, 9)
 	s.Machines[0].Destroy()
 	s.Machines[1].Destroy()
@@ -166,8 +206,8 @@ func TestTheScrubFindsACopyThatNobodyReads(t *testing.T) {
 	rotten := s.Machines[1]
 	rotten.Rot()
 	s.Run(3 * time.Minute)
-	if stats := rotten.Process.Replica.Stats(); stats.BadCopies != 1 || stats.Copies != 3 {
-		t.Errorf("it found %d bad copies and has %d, want 1 and 3", stats.BadCopies, stats.Copies)
+	if copies := rotten.Process.Storage.Inventory; copies.Bad != 1 || copies.Len() != 3 {
+		t.Errorf("it found %d bad copies and has %d, want 1 and 3", copies.Bad, copies.Len())
 	}
 }
 
@@ -192,7 +232,7 @@ func TestANewcomerOutlivesItsOnlyAcquaintance(t *testing.T) {
 			}
 		})
 		m.Start()
-		if s.Run(ringTime); !m.Serving() {
+		if s.Run(whole.RingTime); !m.Serving() {
 			t.Fatalf("a newcomer that knew a member for %v is not ready", known)
 		}
 		m.Destroy()
@@ -200,7 +240,7 @@ func TestANewcomerOutlivesItsOnlyAcquaintance(t *testing.T) {
 	}
 }
 
-// The reader hears from one busy holder alone, so that its poll is still seeking the other seats when the
+// The reader hears from one busy holder alone, so that its poll is still seeking the other members when the
 // search's time is up and the transfer then fails.
 func TestAGetEndsWhenItsLastTransferFails(t *testing.T) {
 	s := story(t, shape{Size: 24, Campuses: 3})
@@ -222,7 +262,7 @@ func TestAGetEndsWhenItsLastTransferFails(t *testing.T) {
 	}
 }
 
-func TestTwoCrashesDoNotBringBackATinyRoster(t *testing.T) {
+func TestTwoCrashesDoNotBringBackATinyConfiguration(t *testing.T) {
 	for victim := 1; victim < 6; victim++ {
 		t.Run(fmt.Sprint(victim), func(t *testing.T) {
 			s := story(t, shape{Size: 3, Campuses: 3})

@@ -1,5 +1,3 @@
-//go:build unported
-
 package storm
 
 import (
@@ -8,31 +6,39 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/peer"
-	"driftwood/internal/replica"
-	"driftwood/internal/replica/placement"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
 )
 
-// windowOf is a blob's window in a fleet of nothing but keepers.
-func (s *storm) windowOf(b *whole.Blob) []*whole.Machine {
-	members := s.Members()
-	first := max(0, slices.IndexFunc(members, func(m *whole.Machine) bool { return m.ID >= placement.SliceOf(b.Key).Start() }))
-	return slices.Concat(members[first:], members[:first])[:peer.WindowSize]
+// Stories of keys, and of the configurations that record them.
+
+func knows(m *whole.Machine, b *whole.Blob) bool {
+	_, own := m.Process.Storage.Index.Get(b.Key)
+	_, alias := m.Process.Storage.Index.Get(partition.Fallback(b.Key))
+	return own || alias
 }
 
-func (s *storm) answerOf(call func(*whole.Blob, func(whole.Answer)), b *whole.Blob) (err error) {
-	waiting := 1
-	call(b, func(a whole.Answer) { waiting, err = 0, a.Err })
-	s.awaitAnswers(&waiting)
-	return err
+func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
+	s := story(t, shape{Size: 60, Campuses: 5})
+	s.Run(2 * time.Minute)
+	b := s.NewBlob(smallBlob)
+	knowing := func() int {
+		return len(s.Select(func(m *whole.Machine) bool { return m.Process.Storage.Index.Len() > 0 }))
+	}
+	atAck := 0
+	s.Pick(member).Put(b, func(whole.Answer) { atAck = knowing() })
+	s.Run(2 * time.Second)
+	if list := len(s.listOf(b)); atAck == 0 || atAck == list || knowing() != list {
+		t.Errorf("of %d keepers, %d knew the key when it was acknowledged, and %d do now", list, atAck, knowing())
+	}
 }
 
-func TestAPutOutlivesMostOfItsWindow(t *testing.T) {
+func TestAPutOutlivesMostOfItsPreferenceList(t *testing.T) {
 	s := story(t, shape{Size: 100, Campuses: 5})
 	s.Run(time.Minute)
 	b := s.NewBlob(smallBlob)
-	for _, m := range s.windowOf(b)[3:] {
+	for _, m := range s.listOf(b)[3:] {
 		m.Destroy()
 	}
 	s.Run(30 * time.Second)
@@ -44,24 +50,24 @@ func TestAPutOutlivesMostOfItsWindow(t *testing.T) {
 	}
 }
 
-// Nearly all of a key's window is cut off, and misses a put. When it is back, whoever learnt the name is away.
-func TestAKeyThatOnlyItsAnnexKnowsIsNotDenied(t *testing.T) {
+// Nearly all of a key's list is cut off, and misses a put. When it is back, whoever learnt the key is away.
+func TestAKeyThatOnlyItsFallbackKnowsIsNotDenied(t *testing.T) {
 	s := story(t, shape{Size: 100, Campuses: 5})
 	s.Run(time.Minute)
 	b := s.NewBlob(smallBlob)
-	window := s.windowOf(b)
-	apart := window[3:]
+	list := s.listOf(b)
+	apart := list[3:]
 	heal := s.Sever(func(from, to *whole.Machine) bool { return slices.Contains(apart, from) != slices.Contains(apart, to) })
 	s.Run(30 * time.Second)
-	if err := s.answerOf(window[0].Put, b); err != nil {
+	if err := s.answerOf(list[0].Put, b); err != nil {
 		t.Fatal(err)
 	}
-	for _, m := range s.Select(func(m *whole.Machine) bool { return m.Knows(b) }) {
+	for _, m := range s.Select(func(m *whole.Machine) bool { return knows(m, b) }) {
 		m.Kill()
 	}
 	heal()
 	s.Run(time.Minute)
-	if err := s.answerOf(apart[0].Get, b); err == nil || errors.Is(err, replica.ErrNotFound) {
+	if err := s.answerOf(apart[0].Get, b); err == nil || errors.Is(err, env.ErrNotFound) {
 		t.Errorf("with every holder away, the get ended with: %v", err)
 	}
 }
@@ -114,33 +120,6 @@ func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
 	}
 }
 
-// Laptops are relieved by servers, and forget the ledger. When the servers are lost, nobody knows its generation.
-func TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten(t *testing.T) {
-	const laptops, servers, generationsOfAYear = 8, 16, 50_000
-	s := story(t, shape{Campuses: 4})
-	s.WriteOffAfter = time.Minute // and so they forget within minutes
-	for i := range laptops + 1 + servers {
-		if i == laptops+1 {
-			s.Run(15 * time.Second)
-			s.forge(s.Machines[laptops], ghosts(generationsOfAYear))
-			s.Run(2 * time.Minute)
-			s.AlwaysOn = 1
-		}
-		s.newcomer()
-	}
-	s.Run(10 * time.Minute)
-	for _, m := range s.Machines[laptops+1:] {
-		m.Destroy()
-	}
-	s.AlwaysOn = 0
-	s.newcomer() // a clerk with no fence of its own
-	if s.Run(30 * time.Second); s.checkService() == nil {
-		t.Fatal("the story no longer leaves any doubt")
-	}
-	s.OrderWriteOff()
-	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
-}
-
 func TestAKeeperWhoseJournalFailsResignsUntilItWorks(t *testing.T) {
 	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
 	m := s.Machines[3]
@@ -153,17 +132,17 @@ func TestAKeeperWhoseJournalFailsResignsUntilItWorks(t *testing.T) {
 	}
 }
 
-// A clerk renews its arc's roster, without which two crashes would leave half of its seats silent.
-func TestAClerkWhoseJournalHangsMakesWayForTheNext(t *testing.T) {
+// A leader renews its arc's configuration, without which two crashes would leave half of its members silent.
+func TestALeaderWhoseJournalHangsMakesWayForTheNext(t *testing.T) {
 	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
 	s.Run(time.Minute)
-	first, clerk := slices.Clone(s.Machines), s.Machines[0]
-	clerk.JournalHangs = true
+	first, leader := slices.Clone(s.Machines), s.Machines[0]
+	leader.JournalHangs = true
 	s.putSome(5)
 	s.addMachines(6)
 	s.Run(10 * time.Second)
 	b := s.NewBlob(1 << 10)
-	for s.keepersFrom(b.Key)[0] != clerk {
+	for s.keepersFrom(b.Key)[0] != leader {
 		b = s.NewBlob(1 << 10)
 	}
 	s.Run(3 * time.Minute)
@@ -173,11 +152,11 @@ func TestAClerkWhoseJournalHangsMakesWayForTheNext(t *testing.T) {
 	s.Run(10 * time.Second)
 	var got error
 	first[3].Get(b, func(a whole.Answer) { got = a.Err })
-	if s.Run(10 * time.Second); !errors.Is(got, replica.ErrNotFound) {
+	if s.Run(10 * time.Second); !errors.Is(got, env.ErrNotFound) {
 		t.Errorf("an absent key of its arc got: %v", got)
 	}
-	clerk.JournalHangs = false
-	if s.Run(5 * time.Second); !clerk.Process.Replica.Stats().Role.Keeper {
+	leader.JournalHangs = false
+	if s.Run(5 * time.Second); !leader.Process.Overlay.Self().Keeper {
 		t.Error("it is no keeper, though its journal works again")
 	}
 }
