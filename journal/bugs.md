@@ -10,26 +10,26 @@
 | orders: nodes with all the orders fetched a newcomer's part of them back from it, doubling its traffic | A test's bound on the bytes | `TestANewcomerFetchesALongBookAboutOnce` |
 | orders: a node that came back could take one partner's word that it had missed nothing, and serve a blob that was taken down | Real processes, in 1 run of 18 | `TestOnePartnerThatWithholdsOrdersCannotFoolASleeper` |
 | orders: the first node to be upgraded ignored storage messages, waiting for answers that older nodes never give | Reading the code after a rolling upgrade from v0.1.0 had failed | None now: no older node is heard |
-| replica: one added byte made older nodes' store orders malformed, and 14% of puts failed | The same upgrade, in the lab | `TestAStoreOrderOfTheFirstReleaseIsStillUnderstood` |
+| replica: one added byte made older nodes' store orders malformed, and 14% of puts failed | The same upgrade, in the lab | It went with the first design |
 | A client that asked for two ranges of a blob and hung up crashed the node, since `http.ServeContent` reads on after its handler has closed the body | An independent review | `TestAReadMayOutliveTheBody` |
 | pull: a source that sent one datagram a second kept a get waiting for 30 s, or for 68 minutes if it claimed 64 MiB | An independent review | `TestADripDoesNotKeepAFetchAlive` |
 | call: after the callee's restart or the caller's sleep, parts of two answers were joined into one that nobody gave, be it a ledger or a list of names | An independent review | `TestPartsOfTwoAnswersAreNeverJoined` |
 | shelf: readers who came at once each read and hashed the body, and each took room in the spool | An independent review | `TestACrowdThatComesAtOnceCostsOneRead` |
-| replica: a member with no right to publish could fill all of a keeper's places for puts with stand-in orders | An independent review | `TestStandInOrdersLeaveRoomForPuts` |
-| replica: one liar about a blob's size held up its repair for an hour when only one true copy was left | An independent review | `TestOneLiarAboutTheSizeCannotHoldUpTheLastCopy` |
-| replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | `TestVouchesFromBeforeASleepDeleteNothing` |
+| replica: a member with no right to publish could fill all of a keeper's places for puts with stand-in orders | An independent review | It went with the first design |
+| replica: one liar about a blob's size held up its repair for an hour when only one true copy was left | An independent review | It went with the first design |
+| replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | It went with the first design |
 | node: the steps of a get, or of listing notes, each had a limit, but together could pass the API's ten seconds | An independent review | `TestAGetIsAnsweredHoweverLongItsSearchesTake` |
 | pull: one member could keep all of a source's 512 uploads open for nothing, and so have every other reader refused | An independent review | `TestOneMemberCannotTakeAllOfASourcesUploads` |
 | replica: names were paced from one allowance for the whole node. After a split under many puts it ran dry, every small merge took seconds, and clerks never had fresh answers from all: 404s stayed at 47%, even after a write-off | Power cuts and a split on 12 machines | The trial `busy-split` (53 to 79% before, 100% after) |
-| replica: a holder with no room left blobs at two or three copies, though other keepers had room | Storm seeds, 13 of the first 100 | `TestOthersStandInForFullHolders` |
-| replica: a clerk short of allowance asked its window one at a time, so its answers were never fresh together and it never renewed; the operator's order lapsed meanwhile | Storm seeds, 8 of the first 100 | `TestAnOrderIsObeyedByClerksThatHaveSpentTheirAllowance`, trial `half` |
+| replica: a holder with no room left blobs at two or three copies, though other keepers had room | Storm seeds, 13 of the first 100 | `TestCopiesGoPastFullStores` |
+| replica: a clerk short of allowance asked its window one at a time, so its answers were never fresh together and it never renewed; the operator's order lapsed meanwhile | Storm seeds, 8 of the first 100 | `TestAnOrderIsObeyedByLeadersThatHaveSpentTheirBudget`, trial `half` |
 | replica: a node's own reports used up the allowance that its clerk was saving | A storm seed, with growth and old disks | Storms: puts and 404s work again (no story) |
 | replica: after everybody restarted, a clerk whose view had briefly been partial stayed in debt, and refused puts, for minutes | A storm seed, and the lab's `faults` | `TestServiceReturnsSoonAfterEverybodyRestarts` |
-| replica: a new laptop took its still empty view for a lack of stable nodes, and stored for half a second | Tracing the trial `upkeep` | `TestALaptopWithNoViewYetWaitsBeforeItStores` |
+| replica: a new laptop took its still empty view for a lack of stable nodes, and stored for half a second | Tracing the trial `upkeep` | It went with the first design |
 | replica: a last copy on a stray stayed unknown for over 150 s, behind a restarted clerk or a crowd of other strays | Storm seeds, 3 of 4,000 | Storms: full copies (no story) |
 | overlay: a founder whose remembered addresses were all stale never joined, though the whole fleet knocked at it | A storm seed, 1 of 2,500 | `TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock` |
 | replica: the founder of a large fleet that started at once took minutes to hand its slices over, a new allowance being too small | Storm seeds, 2 of 1,500 | `TestTheFounderSoonHandsOverToALargeFleet` |
-| replica: after a saving of ours, only the founder and the clerk knew of the founder's sign-off for a minute; losing both left a day of doubt | A storm seed, 1 of 1,500 | `TestTheFoundersSignOffOutlivesItAndAClerk` |
+| replica: after a saving of ours, only the founder and the clerk knew of the founder's sign-off for a minute; losing both left a day of doubt | A storm seed, 1 of 1,500 | `TestTheFoundersHandOffOutlivesItAndALeader` |
 | overlay: behind a one-way cut, an evicted peer's requests put it back in the view | The busiest node's traffic in the `one-way-cut` scenario | `TestAnEvictedPeerMustAnswerToComeBack` |
 | overlay: a keeper whose resignation was lost stayed listed for 12 s | A simulated boot of 120 nodes, at 1% loss | `TestMostKeepersResignAfterABoot` |
 | overlay: a hole in a keeper's view could last over 10 s | The overlay's own tests, run on 24 more seeds | `TestASilentKeeperIsMissedWithinTenSeconds` with `-seed 5` or `-seed 10` |
@@ -38,57 +38,57 @@
 | congestion: beside a Cubic download in a deep buffer, the pace yielded until 1 Mbit/s was left | The experiment beside the kernel's TCP | `TestAGaugeDrainsAQueueButDoesNotYieldForEver` |
 | congestion: each reader of a crowded source took the queue that it found for distance, and so added to it | The simulated crowd | `TestACrowdDoesNotOverflowASource` |
 | replica: one report with the highest floor or generation, from any member, stopped puts for good: no write-off could overrule it | An independent review | `TestAnImpossibleLedgerDoesNoHarm`, `TestAWriteOffEndsAForgeryOfTheHighestGenerationThatIsBelieved` |
-| replica: one forged testimony overruled all the others, and had a put refused | Following up that review | `TestOneForgedTestimonyCannotBlockAPut` |
+| replica: one forged testimony overruled all the others, and had a put refused | Following up that review | It went with the first design |
 | api: a client that stopped reading kept its body's room in the spool for ever | An independent review | `TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot` |
 | disk: one flipped bit made format 1 read as 3, and the node refused to start | An independent review | `TestNoFlippedBitPassesForAnotherFormat` |
 | replica: callers waited for a hung disk's sync in a list with no bound | An independent review | `TestAHungDiskDoesNotGatherWaitersWithoutBound` |
 | replica: once the allowance for asking about lost blobs was spent, the whole sweep waited for it, and so did the repair of blobs that could be had | Storm seed 1981 | `TestLostBlobsDoNotHoldUpTheRepairOfOthers` |
-| lookup, replica, node: late hops forked queries that outlived their lookups, and polls fed them, so overload sustained itself (eased, not cured: [overload.md](overload.md)) | An independent check, starving 100 nodes of CPU | `TestCopiesOfAQueryDieWithTheirLookup`, `TestPollsOfLateSeatsShareAFewLookups`, `TestANodeThatFallsBehindSkipsItsBacklog` |
+| lookup, replica, node: late hops forked queries that outlived their lookups, and polls fed them, so overload sustained itself (eased, not cured: [overload.md](overload.md)) | An independent check, starving 100 nodes of CPU | `TestCopiesOfAQueryDieWithTheirLookup`, `TestANodeThatFallsBehindSkipsItsBacklog` |
 | replica, lookup: a split under load left 6,000 nodes overloaded for good, by retries, polls and laptops that drafted themselves ([overload.md](overload.md)) | 6,000 nodes on 15 machines | `TestRetriesAreBoundedWhenNobodyAcknowledges`, `TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers` |
 | enrol: when the authority's disk took over 10 s, or the server was stopped, both ends hung up on a call that had already spent a use of the token; and every loser of a race synced a file for each use that it lost | `TestATokenIsUsedNoMoreOftenThanItSaysEvenInARace`, on a swamped machine: 3 of 5 joined | `TestASlowDiskDoesNotWasteAToken`, `TestStoppingTheServerDoesNotWasteAToken` |
 | files, lfs: an upload that stalled kept its connection and some megabytes of parts for ever; only blobs had the limit on silence | Reading the gateways side by side | `TestAnUploadThatStallsIsRefusedByEveryGateway` |
-| replica: a census named only the strays of its first key, so a last copy on a stray was never repaired if a lost blob came just before it | Storm seed 8612 | `TestAStrayIsAskedForABlobThatIsCountedWithALostOne` |
-| replica: a stray that answered a clerk's call took that for its report, but the clerk noted only those that called | Storm seed 4108 | `TestAStrayIsKnownToAClerkThatCallsItFirst` |
+| replica: a census named only the strays of its first key, so a last copy on a stray was never repaired if a lost blob came just before it | Storm seed 8612 | `TestALastCopyFarFromItsKeepersIsRepaired` |
+| replica: a stray that answered a clerk's call took that for its report, but the clerk noted only those that called | Storm seed 4108 | `TestALastCopyIsRepairedAgainAndAgainAmongNewcomers` |
 | replica: full disks ran the allowance for asking in vain into minutes of debt, and repair waited for it after they had room | Storm seeds 421 and 3602 | `TestRepairResumesAsSoonAsFullDisksHaveRoom` |
 | replica: a get whose transfer failed after the search's limit waited for its poll to end, past the 10 s | Storm seed 9264 | `TestAGetEndsWhenItsLastTransferFails` |
 | overlay: a newcomer whose one finger died before it had found its place asked that finger for ever | Storm seed 4716 | `TestANewcomerOutlivesItsOnlyAcquaintance` |
 | overlay: in a rush of resignations a keeper ignored word of one that had spoken a moment before, and listed it for another round | `TestMostKeepersResignAfterABoot`, which failed on 9 of 30 other seeds | The same, which passes on seeds 1 to 40 |
-| replica: after half the fleet was lost, arcs with too few seats left refused puts for a day | An independent check on 200 real nodes | `TestAPutOutlivesMostOfItsWindow` |
+| replica: after half the fleet was lost, arcs with too few seats left refused puts for a day | An independent check on 200 real nodes | `TestAPutOutlivesMostOfItsPreferenceList` |
 | replica: a founder that died at the first acknowledgement stopped every later put | The course test under churn, and an independent check | `TestTheFounderMayDieAtTheFirstAcknowledgement` |
-| replica: all aliases ended alike, so digests told sets of them apart only by their count, and a ledger could be merged without them | Reading the code | `TestDigestsTellAliasesApart` |
-| replica: a founder that came back with an empty disk acknowledged a put by its roster of one, beside two old nodes that knew nothing of the slice; the rest said 404 | Storm seed 3003, once the excuse N9 had been narrowed | `TestAFounderDoesNotAcknowledgeOnItsOwnWord` |
-| repair: full holders that had sought stand-ins in vain were minutes in debt, and did not ask a keeper that had come by room | Storm seed 2364, at a later commit | `TestFullHoldersSoonFindAKeeperThatHasComeByRoom` |
-| repair: refusals on the way to a stand-in were charged as asking in vain, and a sweep that had waited for the allowance waited a minute more, so full holders were slow to replace a stand-in that died | Storm seed 5715, at a later commit | `TestFullHoldersSoonReplaceAStandInThatDies` |
-| replica: a new roster that lay over two runs and resembled no other was sent as a patch on itself, and so never arrived | `trial consortium`: one clerk at 16,340 B/s under plain churn | `TestAPatchedReportGivesEverySeat` |
-| replica: the last sign-off of a roster of three was known only to its seat and the clerk, so two crashes left doubt | Storm seed 246 | `TestTwoCrashesDoNotBringBackATinyRoster` |
-| replica: after a dozen overlapping cuts, clerks waited a minute for their allowance at each step of ending the doubt, and polls minutes for theirs | Storm seed 9736, at a later commit | `TestAClerkInDebtStillCallsSeatsThatItHasJustHeardOf`, `TestPollsSeekSeatsAgainSoonAfterManyWereSoughtInVain` |
+| replica: all aliases ended alike, so digests told sets of them apart only by their count, and a ledger could be merged without them | Reading the code | It went with the first design |
+| replica: a founder that came back with an empty disk acknowledged a put by its roster of one, beside two old nodes that knew nothing of the slice; the rest said 404 | Storm seed 3003, once the excuse N9 had been narrowed | It went with the first design |
+| repair: full holders that had sought stand-ins in vain were minutes in debt, and did not ask a keeper that had come by room | Storm seed 2364, at a later commit | `TestHoldersSoonFindAKeeperThatHasComeByRoom` |
+| repair: refusals on the way to a stand-in were charged as asking in vain, and a sweep that had waited for the allowance waited a minute more, so full holders were slow to replace a stand-in that died | Storm seed 5715, at a later commit | `TestDeathsAreSoonRepairedAmongFullStores` |
+| replica: a new roster that lay over two runs and resembled no other was sent as a patch on itself, and so never arrived | `trial consortium`: one clerk at 16,340 B/s under plain churn | It went with the first design |
+| replica: the last sign-off of a roster of three was known only to its seat and the clerk, so two crashes left doubt | Storm seed 246 | `TestTwoCrashesDoNotBringBackATinyConfiguration` |
+| replica: after a dozen overlapping cuts, clerks waited a minute for their allowance at each step of ending the doubt, and polls minutes for theirs | Storm seed 9736, at a later commit | It went with the first design |
 | node: a get whose small body kept stalling could outstay the 10 s by its transfer's whole grace | Reading for the cause of late answers in a split of 6,000 nodes | `TestAStalledSmallBodyEarnsNoMoreTime` |
 | lab: hosts whose nodes were all down skipped their share of the read-back | The second run on 60,000 nodes | `TestHostsWithNodesShareTheWholeReadBack` |
 | call: a node that was merely far from the others counted as congested, and rationed its polls | The audit, with round trips of 180 to 320 ms | `TestSlowRepliesAreCongestionAndSilenceIsNot` |
 | lab: a survey that began as a campus was lost waited for each of its nodes, and saw no other for a minute | A run on 6,000 nodes, whose ring seemed not to mend | None |
-| replica: a clerk that had missed many seats during a cut waited 90 s to seek the last one again, though the rest were back | Storm seed 12242, at a later commit | `TestTheLastMissingSeatsAreSoughtWithinAMinute` |
-| replica: with a short write-off, nodes forgot a slice before its clerk had asked for their sign-offs, and their fences kept up the doubt | Storm seed 10617, at a later commit | `TestANodeGivesItsClerkTimeHoweverShortTheWriteOff` |
-| replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | `TestAFounderThatAloneHasTheLedgerReportsSoon`; `trial rush` at 2,280 nodes |
-| names: digests summed only a name's end, which a key shares with its alias. Where one clerk had half of the ring, a node with either took a ledger without the other, and never learnt it | Storm seed 9014, which we had first put down to full disks | `TestDigestsTellAKeyFromItsAlias`, `TestAnAliasDoesNotPassForItsKeyInAMerge` |
-| repair: a full holder found one stand-in for a blob that needed two, and came back to it only minutes later | Storm seed 504, at f5fa135 | `TestAHolderWithNoRoomAndNoAllowanceFindsAllTheStandInsThatABlobNeeds` |
-| repair: a blob stayed at three copies for good when the rest of its window was full, though keepers beyond it had room | Storm seed 2047, at f5fa135 | `TestAKeeperBeyondAFullWindowStandsIn` |
+| replica: a clerk that had missed many seats during a cut waited 90 s to seek the last one again, though the rest were back | Storm seed 12242, at a later commit | It went with the first design |
+| replica: with a short write-off, nodes forgot a slice before its clerk had asked for their sign-offs, and their fences kept up the doubt | Storm seed 10617, at a later commit | It went with the first design |
+| replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | ; `trial rush` at 2,280 nodes |
+| names: digests summed only a name's end, which a key shares with its alias. Where one clerk had half of the ring, a node with either took a ledger without the other, and never learnt it | Storm seed 9014, which we had first put down to full disks | It went with the first design |
+| repair: a full holder found one stand-in for a blob that needed two, and came back to it only minutes later | Storm seed 504, at f5fa135 | It went with the first design |
+| repair: a blob stayed at three copies for good when the rest of its window was full, though keepers beyond it had room | Storm seed 2047, at f5fa135 | `TestACopyGoesBeyondAFullPreferenceList` |
 | replica: a forged roster with a seat of all zeros looked like a live seat that was catching up, and could never be written off | An independent reading | `TestAWriteOffEndsAForgeryWithASeatOfZeros` |
-| replica: once every ledger of a slice was lost, a write-off began again at generation 1, below the fences of keepers that had forgotten it, and they stayed cold | An independent reading | `TestAWriteOffEndsTheDoubtOfKeepersThatHaveForgotten` |
-| repair: a deletion that was called off, and begun again while its vouches were awaited, went ahead on the old ones | An independent reading | `TestACopyThatWasPromisedMeanwhileIsNotDeletedOnEarlierVouches` |
+| replica: once every ledger of a slice was lost, a write-off began again at generation 1, below the fences of keepers that had forgotten it, and they stayed cold | An independent reading | It went with the first design |
+| repair: a deletion that was called off, and begun again while its vouches were awaited, went ahead on the old ones | An independent reading | It went with the first design |
 | replica: a put's wait for the founder's relief ran out before the other keepers had arrived; losing the founder then stopped later puts | A node test on a swamped machine, 1 run of 120 | `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |
 | keepers: one that gave a peer up just before a cut healed could lack it for 100 s | `split` at 60,000 nodes, seeds 1 and 2 | `TestKeepersThatWereGivenUpAsACutEndedAreSoonListedAgain` |
-| repair: full holders came back to a blob only within their allowance, so it could stay short for minutes after its copies died, though others had room | [An independent check](final-check.md), which lost four blobs to it | `TestFullHoldersInDebtSoonReplaceKeepersThatDie` |
+| repair: full holders came back to a blob only within their allowance, so it could stay short for minutes after its copies died, though others had room | [An independent check](final-check.md), which lost four blobs to it | `TestTheOnlyKeepersWithRoomInAListAreSoonReplaced` |
 | replica: a clerk whose journal could not sync kept its post, so its arc never got a ledger and puts there were refused for good | `TestHoldersWithFailingOrFullDisksArePassedOver`, in 26 runs of 1,567 on a swamped machine; none of 700 since | That, and `TestAKeeperWhoseJournalFailsResignsUntilItWorks` |
 | datagram: one batch that the kernel refused, such as one to port 0, turned segmentation offload off for every peer until a restart | Reading the code | `TestOneBadDestinationDoesNotEndOffloadForTheRest` |
-| repair: a full holder did not notice a stand-in's copy rot, or its disk come back empty, for up to ten minutes | Storm seeds 453 and 8203, at 259f26b | `TestFullHoldersSoonReplaceCopiesThatRotOnAStandIn`, `TestFullHoldersSoonRefillAStandInThatComesBackEmpty` |
+| repair: a full holder did not notice a stand-in's copy rot, or its disk come back empty, for up to ten minutes | Storm seeds 453 and 8203, at 259f26b | `TestCopiesThatRotAreSoonReplaced`, `TestAHolderThatComesBackEmptyIsSoonRefilled` |
 | repair: short blobs that nobody could take held up those that somebody could, for over half an hour | A wrong guess at seed 8203 | `TestAKeeperThatHasComeByRoomIsOfferedTheBlobsThatItLacks` |
-| replica: a poll that found its blob was charged as a failure, so a node had none left when it was strained | [An independent check](final-check.md) | `TestPollsThatFindTheBlobLeaveSomeForATimeOfStrain` |
-| repair: full keepers called a blob's dead sources, and then took themselves for strained | The same | `TestAStandInWithTooLittleRoomRefusesWithoutCallingTheSources`, `TestABlobThatWaitedIsNotAskedOfKeepersThatLeftMeanwhile` |
-| replica: a poll asks eight strays, and so missed blobs that only some of twenty held | The same | `TestFullHoldersLeadAGetToTheirStandIns` |
-| repair: a keeper that answered at several addresses counted as several copies | An independent review | `TestOneKeeperAtManyAddressesIsOneCopy` |
-| replica: a clerk whose journal hung kept its post, so its roster was never renewed | Reading the code | `TestAClerkWhoseJournalHangsMakesWayForTheNext` |
+| replica: a poll that found its blob was charged as a failure, so a node had none left when it was strained | [An independent check](final-check.md) | It went with the first design |
+| repair: full keepers called a blob's dead sources, and then took themselves for strained | The same | It went with the first design |
+| replica: a poll asks eight strays, and so missed blobs that only some of twenty held | The same | `TestARecordLeadsAGetToCopiesBeyondThePreferenceList` |
+| repair: a keeper that answered at several addresses counted as several copies | An independent review | It went with the first design |
+| replica: a clerk whose journal hung kept its post, so its roster was never renewed | Reading the code | `TestALeaderWhoseJournalHangsMakesWayForTheNext` |
 | datagram: where the MTU is too small for offload, recent kernels give an error that was not expected, and every batch was dropped | Reading the code | None in `make test`: `TestABatchArrivesAsItsDatagrams` shows it in a network namespace whose loopback has an MTU of 1,100 |
-| repair: first tries ran up a debt without bound, which held up every retry long after a cut had healed | Storm seed 8898, at da73141 | `TestFirstTriesInACutLeaveNoLongDebt`, `TestAStoreThatHasComeByRoomDoesNotPayForHavingBeenFull` |
+| repair: first tries ran up a debt without bound, which held up every retry long after a cut had healed | Storm seed 8898, at da73141 | It went with the first design |
 | transport: repair took half of a pace that only clients could raise, so a fresh keeper stayed at 2 MB/s | An independent check | `TestAFreshKeeperFindsOutWhatItsLinkCanRepair` |
 | transport: each of many repairs had a share of its own, and together they took two thirds of a source's link from a client | Writing the test above | `TestManyRepairsYieldAsOne` |
 | overlay: a remembered address was tried only for the member that used to have it | An independent check | `TestAFleetRestartsWithItsAddressesDealtOutAfresh`, `TestTwoSidesOfACutMeetAgainAtEachOthersOldAddresses` |
@@ -113,3 +113,11 @@
 | transport: one reader could have most of the turns, and push out all tickets | Reading the code for the above | `TestManyStreamsEarnAReaderNoMoreOfTheUplink`, `TestOneMemberCannotPushOutAnothersTicket` |
 | storage: a put asked five keepers of the one campus that lacked a copy, though all their disks hung | Freezing one campus's volume, on real processes | `TestAPutPassesOverACampusWhoseDisksAllHang` |
 | reconfig: a write-off given before the view had dropped the dead left them counted as missing, and puts were refused until a second order | A new test of courses | `TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines` |
+
+## In the second design of storage
+
+| Bug | What found it | Regression test |
+|---|---|---|
+| antientropy: a page of records cost just over what counts as repair, so a newcomer's pull was paced as maintenance | `BenchmarkLargeCatalogue` | `TestPagesOfRecordsWaitForNoBudget`, `TestARecordInAPageTakesAtMostAQuarterMoreThanItsKey` |
+| rpc: long replies were kept for two seconds, and used up the caller's room: every fast pull failed after 52,000 records | The same | `TestARunOfLongRepliesNeverUsesUpTheCallersRoom` |
+| blobs: a first put was acknowledged while the founder alone spoke for other partitions, so its death left them in doubt | Two stories of the first design | `TestTheFounderMayDieAtTheFirstAcknowledgement`, `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |
