@@ -25,8 +25,9 @@ const (
 )
 
 const (
-	// OutAfter is how long a silent lab machine is waited for: a reboot, a power cut, a campus's outage.
-	OutAfter = time.Hour
+	// OutAfter is how long a silent lab machine is waited for, by blobs that are safe without it. It outlasts
+	// nearly every reboot, power cut and outage of a campus, so that a fourth copy is seldom made in vain.
+	OutAfter = 12 * time.Hour
 	// longestNight bounds a usual absence. A machine that has missed a day is not just asleep.
 	longestNight = 18 * time.Hour
 )
@@ -128,12 +129,34 @@ func NeedOf(copies []Copy, choice Choice) Need {
 	return Need{}
 }
 
+// Widen returns the keepers to choose a blob's next copy among. Until enough copies are on its preference list,
+// where a get looks first, that is the list. Then those in view are added, for a list alone cannot even out the disks.
+func Widen(list, view []peer.Info, copies []Copy) []peer.Info {
+	listed := 0
+	for _, c := range copies {
+		listed += count(c.State >= Asleep && Includes(list, c.ID))
+	}
+	if listed < listedCopies {
+		return list
+	}
+	keepers := append(make([]peer.Info, 0, len(list)+len(view)), list...)
+	for _, k := range view {
+		if !Includes(list, k.ID) {
+			keepers = append(keepers, k)
+		}
+	}
+	return keepers
+}
+
 // Targets ranks the keepers at which one more copy would meet a need.
 func Targets(key blob.Key, need Need, copies []Copy, keepers []peer.Info, limit int) []peer.Info {
 	var holders []peer.Info
+	var down []peer.Campus
 	for _, c := range copies {
 		if c.State >= Asleep {
 			holders = append(holders, c.Info)
+		} else if c.State == Down {
+			down = append(down, c.Campus)
 		}
 	}
 	useless := func(k peer.Info) bool {
@@ -141,7 +164,7 @@ func Targets(key blob.Key, need Need, copies []Copy, keepers []peer.Info, limit 
 			need.campus && slices.ContainsFunc(holders, func(h peer.Info) bool { return h.Campus == k.Campus }) ||
 			slices.ContainsFunc(copies, func(c Copy) bool { return c.ID == k.ID })
 	}
-	return Rank(key, slices.DeleteFunc(slices.Clone(keepers), useless), holders, limit)
+	return rank(key, slices.DeleteFunc(slices.Clone(keepers), useless), holders, down, limit)
 }
 
 // Primary is the holder that acts for a blob, so that its others need not: one that is leaving, since it has

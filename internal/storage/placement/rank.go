@@ -20,6 +20,8 @@ const (
 	Campuses = 3
 	// stayOnCopies go to machines that are not off at night, where there are such.
 	stayOnCopies = 2
+	// listedCopies go to the key's preference list, before any go to other keepers.
+	listedCopies = 2
 )
 
 // StaysOn reports whether a keeper can be counted on at any hour.
@@ -29,17 +31,23 @@ func StaysOn(r peer.Role) bool { return r.Stable && !r.Nightly }
 // the holders have already. Those with room come first, then campuses without a copy, then machines that stay
 // on until two do. The rest is weighted rendezvous hashing, so every node that asks gets the same order.
 func Rank(key blob.Key, keepers, holders []peer.Info, limit int) []peer.Info {
+	return rank(key, keepers, holders, nil, limit)
+}
+
+// rank also avoids, as far as it can, the campuses of holders that are down. They will probably be back.
+func rank(key blob.Key, keepers, holders []peer.Info, down []peer.Campus, limit int) []peer.Info {
 	type entrant struct {
 		peer.Info
 		lot      float64
-		onCampus int // copies
+		onCampus int // live copies
+		awaited  int // 1 if its campus has a copy that is down
 	}
 	stable, campuses := stableAmong(keepers)
 	laptopsResign := stable >= fewStable && campuses >= Campuses
 	entrants, stayOn := make([]entrant, 0, len(keepers)), 0
 	for _, k := range keepers {
 		if !Includes(holders, k.ID) {
-			entrants = append(entrants, entrant{Info: k, lot: lot(key, k)})
+			entrants = append(entrants, entrant{Info: k, lot: lot(key, k), awaited: count(slices.Contains(down, k.Campus))})
 		}
 	}
 	place := func(holder peer.Info) {
@@ -56,6 +64,7 @@ func Rank(key blob.Key, keepers, holders []peer.Info, limit int) []peer.Info {
 			count(a.Weight == 0)-count(b.Weight == 0),
 			count(laptopsResign && !a.Stable)-count(laptopsResign && !b.Stable),
 			a.onCampus-b.onCampus,
+			a.awaited-b.awaited,
 			count(stayOn < stayOnCopies && !StaysOn(a.Role))-count(stayOn < stayOnCopies && !StaysOn(b.Role)),
 			cmp.Compare(a.lot, b.lot),
 		)

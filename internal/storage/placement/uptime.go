@@ -48,10 +48,11 @@ func (u *Uptime) Pass(end time.Time, d time.Duration, running bool) {
 		*hour += (float64(count(running)) - *hour) * (1 - math.Pow(1-dayWeight, part.Hours()))
 		at = at.Add(part)
 	}
-	sorted := u.Hours
-	slices.Sort(sorted[:])
-	working := sorted[len(sorted)-workingHours]
-	u.Stable = working > stableAbove || u.Stable && working >= unstableBelow
+	working := 0
+	for _, average := range u.Hours {
+		working += count(average > stableAbove || u.Stable && average >= unstableBelow)
+	}
+	u.Stable = working >= workingHours
 }
 
 // Off is the hours in which the machine is usually off.

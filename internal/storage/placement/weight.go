@@ -14,10 +14,11 @@ const (
 )
 
 const (
-	// A weight is a logarithm, and a byte spans stores from 64 KiB to 256 TiB.
-	stepsPerDoubling, leastDoublings = 8, 16
-	// nudge is how steeply the weight falls as the store fills. It evens out what random ids make uneven.
-	nudge = 4
+	// A weight is a logarithm, so that a byte spans stores of up to 2 PB.
+	stepsPerDoubling = 5
+	// nudge is how often the weight is halved as a store goes from empty to full. More evens the disks out
+	// better, and makes a get's first guess wrong more often.
+	nudge = 20
 )
 
 // Weight is what a keeper should gossip, given what it gossips now. Each change goes to all its
@@ -27,7 +28,7 @@ func Weight(was uint8, used, limit int64) uint8 {
 	if fill >= Full || was == 0 && fill >= (Crowded+Full)/2 {
 		return 0
 	}
-	steps := (math.Log2(float64(limit)) - leastDoublings + nudge*math.Log2(1-fill)) * stepsPerDoubling
+	steps := (math.Log2(float64(limit)) - nudge*fill) * stepsPerDoubling
 	if was != 0 && math.Abs(steps-float64(was)) < 2 {
 		return was
 	}

@@ -1,0 +1,168 @@
+package placement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// copiesFrom reads words such as "a b:down c:nightly": a campus, and what is special about the copy on it.
+func copiesFrom(text string) (copies []Copy) {
+	states := map[string]State{"": Live, "nightly": Live, "asleep": Asleep, "leaving": Leaving, "down": Down, "out": Out}
+	for i, word := range strings.Fields(text) {
+		campus, special, _ := strings.Cut(word, ":")
+		c := Copy{State: states[special]}
+		c.ID, c.Campus = ring.ID(1000+i), peer.Campus(campus[0]-'a')
+		c.Stable, c.Nightly = true, special == "nightly" || special == "asleep"
+		copies = append(copies, c)
+	}
+	return copies
+}
+
+func TestNeedIsAsUrgentAsTheRisk(t *testing.T) {
+	choice := ChoiceAmong(labs(24, 6))
+	for copies, want := range map[string]Reason{
+		"a b c d":                         None,
+		"a b c c":                         None,
+		"a b c d:down":                    None,
+		"a b c:asleep d:asleep":           None,
+		"a b c":                           Routine,
+		"a b c d:out":                     Routine,
+		"a b c d:leaving":                 Routine,
+		"a b:nightly c:nightly d:nightly": Routine,
+		"a b c:down d:down":               Urgent,
+		"a a a a":                         Urgent,
+		"a a b c:down":                    Urgent,
+		"a b:down c:down d:down":          Critical,
+		"a:leaving b:out c:out d:out":     Critical,
+		"a:nightly b:down c:asleep d:asleep e f:out": None,
+	} {
+		if got := NeedOf(copiesFrom(copies), choice).Reason; got != want {
+			t.Errorf("%s: reason %d, want %d", copies, got, want)
+		}
+	}
+}
+
+func TestNothingIsNeededThatNobodyOffers(t *testing.T) {
+	thirdIsFull, allNightly := labs(24, 3), labs(24, 6)
+	for i := range 24 {
+		thirdIsFull[i].Weight *= uint8(count(thirdIsFull[i].Campus != 2))
+		allNightly[i].Nightly = true
+	}
+	for copies, keepers := range map[string][]peer.Info{
+		"a a a a": labs(24, 1),
+		"a a b b": thirdIsFull,
+		"a:nightly b:nightly c:nightly d:nightly": allNightly,
+	} {
+		if need := NeedOf(copiesFrom(copies), ChoiceAmong(keepers)); need.Reason != None {
+			t.Errorf("%s needs %+v", copies, need)
+		}
+	}
+}
+
+func TestRepairEndsWithTheFewestCopiesThatWillDo(t *testing.T) {
+	keepers := labs(24, 6)
+	for i := range keepers {
+		keepers[i].Nightly = keepers[i].Campus < 3
+	}
+	for text, want := range map[string]int{
+		"a":                 3,
+		"a a a a":           2,
+		"d e c:down f:down": 1,
+		"a:nightly b:nightly c:nightly c:nightly": 2,
+	} {
+		for n := range 50 {
+			copies, made := copiesFrom(text), 0
+			for ; made <= want && NeedOf(copies, ChoiceAmong(keepers)).Reason != None; made++ {
+				copies = append(copies, Copy{Targets(keyOf(n), NeedOf(copies, ChoiceAmong(keepers)), copies, keepers, 1)[0], Live})
+			}
+			if made != want {
+				t.Fatalf("%s, key %d: %d copies were made, want %d", text, n, made, want)
+			}
+		}
+	}
+}
+
+// Two copies on one campus would have to be repaired whenever that is away.
+func TestANewCopyAvoidsTheCampusOfOneThatIsDown(t *testing.T) {
+	copies := copiesFrom("a b c:down d:down")
+	for campuses, want := range map[int][]peer.Campus{5: {4}, 4: {2, 3}} {
+		for n := range 50 {
+			if target := Targets(keyOf(n), Need{Reason: Urgent}, copies, labs(24, campuses), 1)[0]; !slices.Contains(want, target.Campus) {
+				t.Fatalf("of %d campuses, key %d goes to number %d", campuses, n, target.Campus)
+			}
+		}
+	}
+}
+
+func TestOnlyWhatCannotWaitGoesToFullStores(t *testing.T) {
+	keepers := labs(6, 6)
+	for i := range keepers {
+		keepers[i].Weight = 0
+	}
+	copies := []Copy{{keepers[0], Live}, {keepers[1], Down}}
+	for why, want := range map[Reason]int{MakeRoom: 0, Routine: 0, Drain: 4, Critical: 4} {
+		if got := Targets(keyOf(0), Need{Reason: why}, copies, keepers, 6); len(got) != want {
+			t.Errorf("reason %d: %d targets, want %d", why, len(got), want)
+		}
+	}
+}
+
+func TestCopiesLeaveThePreferenceListOnlyOnceTwoAreOnIt(t *testing.T) {
+	keepers := labs(60, 6)
+	list, view := keepers[:24], keepers[10:]
+	copies := []Copy{{keepers[0], Live}, {keepers[1], Down}, {keepers[30], Live}}
+	if got := Widen(list, view, copies); !slices.Equal(got, list) {
+		t.Errorf("with one live copy on the list, there are %d keepers to choose from", len(got))
+	}
+	copies[1].State = Asleep
+	if got := Widen(list, view, copies); !slices.Equal(got, keepers) {
+		t.Errorf("with two, there are %d", len(got))
+	}
+}
+
+func TestHoldersAgreeOnAPrimaryThatIsInReach(t *testing.T) {
+	chosen := map[ring.ID]bool{}
+	for n := range 50 {
+		copies := copiesFrom("a:down b c d:asleep")
+		primary := copies[Primary(keyOf(n), copies)]
+		if slices.Reverse(copies); copies[Primary(keyOf(n), copies)] != primary || primary.State != Live {
+			t.Fatalf("key %d: %+v", n, primary)
+		}
+		chosen[primary.ID] = true
+		if Primary(keyOf(n), copiesFrom("a b:leaving c")) != 1 || Primary(keyOf(n), copiesFrom("a:down b:asleep")) != -1 {
+			t.Fatalf("key %d: want the one that is leaving, and none where none is in reach", n)
+		}
+	}
+	if len(chosen) != 2 {
+		t.Error("one holder has all the work")
+	}
+}
+
+func TestASilentHolderIsWaitedForByItsHabit(t *testing.T) {
+	lab, laptop := peer.Role{Stable: true}, peer.Role{}
+	const nights Hours = 0xfc007f // from 18:00 to 07:00
+	for _, c := range []struct {
+		role         peer.Role
+		off          Hours
+		silent, hour time.Duration
+		want         State
+	}{
+		{laptop, nights, time.Second, 23, Out},
+		{lab, 0, OutAfter - time.Second, 23, Down},
+		{lab, 0, OutAfter, 23, Out},
+		{lab, nights, time.Minute, 17, Asleep},
+		{lab, nights, 13 * time.Hour, 7, Asleep},
+		{lab, nights, time.Minute, 12, Down},
+		{lab, nights, 15 * time.Hour, 9, Out},
+		{lab, nights, 29 * time.Hour, 23, Out},
+	} {
+		if got := StateOfSilent(c.role, c.off, c.silent, OutAfter, midnight.Add(c.hour*time.Hour)); got != c.want {
+			t.Errorf("%+v: state %d", c, got)
+		}
+	}
+}
