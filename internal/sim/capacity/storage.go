@@ -2,192 +2,191 @@ package capacity
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/replica/call"
-	"driftwood/internal/replica/names"
-	"driftwood/internal/replica/placement"
-	"driftwood/internal/replica/repair"
-	"driftwood/internal/ring"
-)
-
-const (
-	meanBlob = 2_000_000 // bytes
-	// beatPeriod is twenty of a node's. A beat only starts work: what follows comes at its own time.
-	beatPeriod = 5 * time.Second
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 // A sample is one key, which stands for many blobs with the same fate.
 type sample struct {
-	key    blob.Key
-	copies []*machine // live or not
+	key      blob.Key
+	holders  []*machine // in every state, the destroyed too
+	live     int        // of them
+	lastCopy bool       // at some time, only one of them was not destroyed
+
+	primary *machine // in whose queue it waits
+	reason  placement.Reason
 }
 
-// storage is the catalogue, and the processes that look after it.
+// A store is a machine's copies, what their other holders believe of it, and its work as their primary.
+type store struct {
+	state      placement.State
+	running    bool // as last noticed, like the next two
+	staysOn    bool
+	wiped      bool
+	answeredAt time.Duration
+
+	held  []*sample
+	used  int64
+	swept int // the place in held of the search for surplus
+
+	queues   [placement.Put][]*sample // by reason
+	stuck    []*sample                // that nobody took
+	up, down float64                  // bytes that its link can still carry in this step
+
+	choice   placement.Choice
+	choiceAt time.Duration
+}
+
+func (m *machine) fill() float64 { return placement.Fill(m.used, m.disk) }
+
+// storage is the catalogue, and where its copies are.
 type storage struct {
-	fleet     *fleet
-	samples   []*sample
-	byKey     map[blob.Key]*sample
-	names     names.Set // a keeper knows those of its windows from the moment that it enters them
-	weight    int64     // the bytes that a sample stands for
-	blobsEach int
-
-	processes []*process
-	byID      map[ring.ID]*process
-	alarms    call.Alarms
-
-	repaired, repairedAcross int // samples
+	fleet    *fleet
+	random   *rand.Rand
+	samples  []sample
+	size     int64                         // the bytes that a sample stands for
+	withLive [placement.SafeCopies + 1]int // samples, by their live copies: 0, 1, 2 or more
+	copies   []placement.Copy              // reused by copiesOf
 }
 
-func newStorage(f *fleet, weight int64) *storage {
-	return &storage{
-		fleet: f, weight: weight, blobsEach: int(max(1, weight/meanBlob)),
-		byKey: map[blob.Key]*sample{}, byID: map[ring.ID]*process{},
-	}
-}
-
-func (s *storage) add(key blob.Key) *sample {
-	b := &sample{key: key}
-	s.samples, s.byKey[key] = append(s.samples, b), b
-	s.names.Add(key)
-	return b
-}
-
-// fill puts the catalogue as puts would: on the first in each line that have room.
-func (s *storage) fill(count int) {
-	s.review()
-	for range count {
-		b := s.add(blob.KeyOf(binary.BigEndian.AppendUint64(nil, s.fleet.random.Uint64())))
-		for _, k := range s.lineFor(b) {
-			if m := s.byID[k.ID].machine; len(b.copies) < placement.Copies && s.hasRoom(m) {
-				m.store(b)
+// newStorage puts the catalogue, in so many batches that the weights keep up with it.
+func newStorage(f *fleet, random *rand.Rand) *storage {
+	const batches = 500
+	s := &storage{fleet: f, random: random, samples: make([]sample, f.config.Sample), size: int64(f.config.Catalogue) / int64(f.config.Sample)}
+	s.withLive[0] = len(s.samples)
+	s.notice()
+	for i := range s.samples {
+		if i%(1+len(s.samples)/batches) == 0 {
+			f.listKeepers()
+		}
+		b := &s.samples[i]
+		b.key = blob.KeyOf(binary.BigEndian.AppendUint64(nil, random.Uint64()))
+		for _, k := range placement.Rank(b.key, s.candidates(b), nil, placement.SafeCopies) {
+			if m := s.machineOf(k); placement.Takes(placement.Put, s.size, m.used, m.disk) {
+				s.add(b, m)
 			}
 		}
+		if copies := s.copiesOf(b); len(copies) > 0 { // repair adds the fourth, here at once
+			primary := b.holders[placement.Primary(b.key, copies)]
+			if m := s.target(primary, b, placement.NeedOf(copies, s.choiceOf(primary)), copies); m != nil {
+				s.add(b, m)
+			}
+		}
+		s.review(b)
 	}
+	return s
 }
 
-func (s *storage) lineFor(b *sample) placement.Line {
-	window, _ := placement.Window(s.fleet.view, placement.SliceOf(b.key))
-	return placement.LineOf(window).For(b.key)
+func (s *storage) machineOf(k peer.Info) *machine { return s.fleet.stores[s.fleet.storeAt(k.ID)] }
+
+func (s *storage) add(b *sample, m *machine) {
+	b.holders, m.held, m.used = append(b.holders, m), append(m.held, b), m.used+s.size
+	s.countLive(b, 1)
 }
 
-func (s *storage) used(m *machine) int64   { return int64(m.held.Len()) * s.weight }
-func (s *storage) hasRoom(m *machine) bool { return s.used(m)+s.weight <= m.disk }
-
-func (m *machine) store(b *sample) {
-	if m.held.Add(b.key) {
-		b.copies = append(b.copies, m)
-	}
+// remove deletes the copy at one place of a running machine's list, and puts the last one there.
+func (s *storage) remove(m *machine, i int) {
+	b, last := m.held[i], len(m.held)-1
+	b.holders = slices.DeleteFunc(b.holders, func(holder *machine) bool { return holder == m })
+	m.held[i] = m.held[last]
+	m.held, m.used = m.held[:last], m.used-s.size
+	s.countLive(b, -1)
+	s.review(b)
 }
 
-func (s *storage) noteRepair(near bool) {
-	if s.repaired++; !near {
-		s.repairedAcross++
-	}
+func (s *storage) countLive(b *sample, change int) {
+	s.withLive[min(b.live, placement.SafeCopies)]--
+	b.live += change
+	s.withLive[min(b.live, placement.SafeCopies)]++
 }
 
-// processOf returns nil for a node that is down.
-func (s *storage) processOf(c peer.Contact) *process {
-	if p := s.byID[c.ID]; p != nil && p.running == p {
-		return p
-	}
-	return nil
-}
-
-// review gives every node an exact view, which it then keeps for a step, whoever leaves.
-func (s *storage) review() {
+// notice brings views and beliefs up to date with the last step, and returns the bytes that it destroyed.
+func (s *storage) notice() (destroyed float64) {
 	f := s.fleet
-	for _, p := range s.processes {
-		if p.running == p {
-			p.Shed = p.keeper.Shed()
-		} else {
-			delete(s.byID, p.ID)
-		}
-	}
 	f.listKeepers()
-	s.processes = s.processes[:0]
-	for _, m := range f.machines {
-		if m.running == nil && m.live && (m.Keeper || m.held.Len() > 0) {
-			s.start(m)
-		}
-		if p := m.running; p != nil {
-			var view peer.Keepers
-			if m.Keeper {
-				view = f.viewFrom(m, true)
+	var changed []*machine
+	for _, m := range f.stores {
+		if m.running != m.live {
+			change := -1
+			if m.running = m.live; m.running {
+				change = 1
 			}
-			p.look(f.now, view)
-			s.processes = append(s.processes, p)
-		}
-	}
-}
-
-func (s *storage) start(m *machine) {
-	p := &process{machine: m, s: s}
-	p.keeper = repair.New(repair.Config{Self: m.ID, Host: p, Names: &s.names, Held: &m.held, Pace: scaled(repair.NodePace(), s.blobsEach)})
-	m.running, s.byID[m.ID] = p, p
-}
-
-// work lets the processes run for one step.
-func (s *storage) work() {
-	for now := s.fleet.now; now < s.fleet.now+step; now += beatPeriod {
-		for _, p := range s.processes {
-			if p.running == p {
-				p.keeper.Beat(now)
+			for _, b := range m.held {
+				s.countLive(b, change)
 			}
 		}
-		for s.alarms.Next() < now+beatPeriod {
-			s.alarms.Ring(s.alarms.Next())
+		if m.live {
+			m.answeredAt = f.now
 		}
-	}
-}
-
-// shares returns the share of the blobs that have a live copy, and of those with under three.
-func (s *storage) shares() (available, under3 float64) {
-	for _, b := range s.samples {
-		live := 0
-		for _, m := range b.copies {
-			if m.live {
-				live++
+		if m.destroyed && !m.wiped {
+			m.wiped, destroyed = true, destroyed+float64(m.used)
+			for _, b := range m.held {
+				b.lastCopy = b.lastCopy || b.surviving() == 1
 			}
 		}
-		if live > 0 {
-			available++
-		}
-		if live < placement.AckCopies {
-			under3++
+		if state, staysOn := s.stateOf(m), placement.StaysOn(m.Role); state != m.state || staysOn != m.staysOn {
+			m.state, m.staysOn, changed = state, staysOn, append(changed, m)
 		}
 	}
-	return available / float64(len(s.samples)), under3 / float64(len(s.samples))
+	for _, m := range changed {
+		for _, b := range m.held {
+			s.review(b)
+		}
+	}
+	f.stores = slices.DeleteFunc(f.stores, func(m *machine) bool { return m.destroyed && m.state == placement.Out })
+	return destroyed
 }
 
-// readsAcross is the share of first reads whose four holders are all on other campuses than the reader.
-func (s *storage) readsAcross() (share float64) {
-	for _, b := range s.samples {
-		campus := s.fleet.anyCampus()
-		if !slices.ContainsFunc(s.lineFor(b).Holders(b.key), func(k peer.Info) bool { return k.Campus == campus }) {
-			share++
-		}
+func (s *storage) stateOf(m *machine) placement.State {
+	switch f := s.fleet; {
+	case !m.live:
+		return placement.StateOfSilent(m.Role, m.off, f.now-m.answeredAt, placement.OutAfter, f.clock())
+	case m.Keeper:
+		return placement.Live
 	}
-	return share / float64(len(s.samples))
+	return placement.Leaving
 }
 
-func (s *storage) sumUp(r *Result) {
+// guess ranks the keepers for any key, as a get does. It returns the place of the first with a copy, or -1.
+func (s *storage) guess() int {
+	b := &s.samples[s.random.IntN(len(s.samples))]
+	list, _ := placement.PreferenceList(s.fleet.view, partition.Of(b.key))
+	return slices.IndexFunc(placement.Rank(b.key, list, nil, placement.Copies), func(k peer.Info) bool {
+		return slices.Contains(b.holders, s.machineOf(k))
+	})
+}
+
+func (s *storage) heldOn(campus peer.Campus) (bytes float64) {
+	for _, m := range s.fleet.stores {
+		if m.Campus == campus && !m.destroyed {
+			bytes += float64(m.used)
+		}
+	}
+	return bytes
+}
+
+func (b *sample) surviving() (copies int) {
+	for _, m := range b.holders {
+		if !m.destroyed {
+			copies++
+		}
+	}
+	return copies
+}
+
+func (s *storage) losses() (lost, lastCopy int) {
 	for _, b := range s.samples {
-		if !slices.ContainsFunc(b.copies, func(m *machine) bool { return !m.destroyed }) {
-			r.Lost++
+		if b.surviving() == 0 {
+			lost++
+		} else if b.lastCopy {
+			lastCopy++
 		}
 	}
-	labs := 0.0
-	for _, p := range s.processes {
-		if p.Shed > 0 {
-			r.Shedding++
-		}
-		if used := float64(s.used(p.machine)); p.lab {
-			r.MeanDisk, r.FullestDisk, labs = r.MeanDisk+used, max(r.FullestDisk, used), labs+1
-		}
-	}
-	r.MeanDisk /= max(labs, 1)
+	return lost, lastCopy
 }
