@@ -18,7 +18,7 @@ const (
 	stepsPerDoubling = 5
 	// nudge is how often the weight is halved as a store goes from empty to full. More evens the disks out
 	// better, and makes a get's first guess wrong more often.
-	nudge = 20
+	nudge = 24
 )
 
 // Weight is what a keeper should gossip, given what it gossips now. Each change goes to all its
