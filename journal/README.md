@@ -22,7 +22,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | **Storage** | |
 | [second-design.md](second-design.md) | Repair by the holders, and records that say where a blob is. It replaces the first design, whose pages below use its words: roster, ledger, clerk, slice, annex. |
 | [restarts.md](restarts.md) | Old disks and clones: why a restarted node has no vote. |
-| [placement.md](placement.md) | Why not three successors. |
+| [placement.md](placement.md) | Why not three successors, how disks are kept even, and how long a silent machine is waited for. |
 | [full-stores.md](full-stores.md) | Keeping four copies when the holders have no room. |
 | [founding.md](founding.md) | Founding a network once, and naming the machines of a write-off. |
 | [annex.md](annex.md) | Puts after half the fleet vanishes, and after the founder does. |

@@ -2,60 +2,54 @@
 
 ## The problem
 
-The placement was chosen from a model that shared no code with the node. The shipped rules differ from it (scarcity is judged from a
-local view; shedding works from mean sizes), and no real test can hold 400 TB for days.
+No real test can hold 400 TB for days. And the first design's simulation was too coarse to judge a new placement: it had 87 sampled
+blobs on a disk, so the luck of the sample alone made the fullest some 40% fuller than the mean (reckoned).
 
 ## Options
 
-- *The whole-node simulator.* It runs every message, at about a core-second for a few minutes of 40 nodes. Four days of 60,000 are
-  out of reach by five orders of magnitude.
-- *Real `replica` nodes over an overlay that is always right.* Not built: 6,000 keepers would beat 8 billion times, and exchange 800 million reports.
-- *The shipped `placement`, and repair as a flow of bytes.* We had this first. But it was a second implementation of repair's policy, and a kinder one.
-- **The shipped `placement` and `repair`.** We moved repair's decisions into a package that sends nothing, behind nine calls to its host. The node is one host, and
-  the simulator another. The move changed no behaviour: 200 storm seeds gave the same summary, and 30 the same story line for line. A run takes six minutes of one core.
+- *The whole-node simulator.* It runs every message. Four days of 60,000 nodes are out of reach by five orders of magnitude.
+- *The shipped placement and repair, behind a modelled host.* The first design did that, at six minutes a run. But one key stood for 1,500 blobs,
+  so every limit of repair had to be scaled. Where stores overflowed it fetched 5 to 31% more than whole nodes did, and we never learnt why.
+- **The shipped placement, and repair as a flow of bytes.** Every decision is now a pure function in `placement`, so the model only has to call
+  them in the order that repair does. A run takes two minutes of one core, with 1,400 sampled blobs on a disk.
 
 ## What is shipped, and what is a model
 
 | Shipped | Modelled |
 |---|---|
-| Who is stable, who keeps, windows, lines and holders | Views are exact, but up to a minute old. A node's take seconds, and can be wrong. |
-| Sweeps and their timing, the order of fetches, retries and their allowance | A census finds every live copy in one round trip. Nothing is lost on the way. |
-| Shedding, and asking others to stand in | A body is a flow of 200 Mbit/s on a lab machine and 50 on a laptop, queued at both ends. |
-| When a copy is surplus, and the vouches that deleting it needs | A keeper knows a window's names on entering it. A real one learns some 55 a second, which is still four times what that link can fetch. |
-| | No rosters, puts, gets or rot. A beat every 5 s, not four a second. |
+| Who is stable, who keeps, who is off at night | Views, and what holders know of each other, are exact but a minute old. A node's take seconds, and can be wrong. |
+| Weights, ranks, and which store takes what | The catalogue is put at the start, with all four copies. Nothing is put later, so a new machine fills only by repair. |
+| Whether a silent holder is asleep, down or out | A copy is a flow of 200 Mbit/s on a lab machine and 50 on a laptop, from the primary alone. A busy target holds up its whole queue. |
+| What a blob needs, how urgently, and who acts | A crowded store looks at each copy once an hour. There are no messages, key records, rot or clients. |
 
-One key stands for 1,500 blobs, so repair's limits are divided by that (`repair.Pace`). That showed the flow's kindness: it fetched the rarest of *all* that a keeper lacked, where
-a node picks from the next 1,024, which is under one sample. It errs the other way too: one refused vouch is charged as 1,500, and stops a keeper's deletions for two hours.
+Sessions, absences, deaths, campuses and links are those of the first design's simulation, unchanged. One thing differs: the catalogue is put at the busiest hour,
+and not at midnight. That matters only where there are no labs, since the laptops that are on at midnight cannot even hold it.
 
-## Against whole nodes
-
-`TestTheModelMovesTheCopiesThatWholeNodesMove` gives both simulators the same 30 machines and 450 blobs. A campus goes and returns, another is destroyed, and six machines join.
-
-| Copies fetched, five seeds | Whole nodes | The model | Copies that end on other machines |
-|---|---|---|---|
-| Room to spare | 782, 888, 853, 646, 888 | the same | none |
-| Stores of twice the mean, so that some overflow (`-room 2`) | 1,115, 1,243, 1,064, 1,193, 1,179 | 5 to 31% more | 7 to 22% |
-
-We had meant to assert the second row too, within 25%. One seed in five broke that, so it is a measurement and no test. We did not trace the gap. Trust the crowded rows of
-[the table](../docs/capacity.md) less than the others. The scaling to 1,500 blobs a key is not checked by this at all.
+**Nothing compares this model with whole nodes.** The test that did so went with the old repair.
 
 ## What it showed (simulated)
 
-| Repair in TB a day; sampled blobs lost | As a flow | Shipped |
+[The manual](../docs/capacity.md) has the tables, and [placement.md](placement.md) the choices that they led to.
+The runs with no labs, with 3,000 machines and nights, and with 600 machines had a nudge of 20, where 24 ships.
+
+| 400 TB | First design | Second |
 |---|---|---|
-| 10% labs | 154; 0 | 155; 0 |
-| and a campus destroyed | 216; 0 | 207 to 212; 0 |
-| 5% labs | 457; 0 | 186; 0 |
-| and a campus destroyed | 830; 1 | 233; 0 |
-| 3% labs, a tenth of the size | 11; 6 | 8; 0 |
+| Repair on 6,000 machines, TB a day | 155 | 34 |
+| and with a campus destroyed | 212 | 126 |
+| The fullest of their disks over the mean, without and with that | 2.8; 2.4 | 1.4; 1.4 |
+| The fullest of 3,000, with a campus destroyed | 99.8% | 82% |
 
-With room, the two agree. Without, the flow was wrong, probably because it had no stand-ins and moved every shed every ten minutes whatever had been fetched.
-The runs are of fce8a44 and e035f28. Three with 10% labs were repeated at 17823b1, and gave the same figures.
+## What we missed
 
-The profile of the first runs showed `Line.Holders` building a whole line for each name whenever any keeper of the window shed. A node's sweep paid that too. It now looks at the front only.
+- **A campus away for ten minutes moves 4.1% of what it holds**, where we wanted under 1%. With every other machine up it moves nothing. But in this world 2.5% of
+  lab machines are away or newly dead at any time, and a blob that has one of those among its holders falls to two live copies. Waiting one hour for a silent machine, and not
+  twelve, gives 1.9% and doubles all other repair. After 60 days surplus copies have brought it to 2.2% (600 machines). Only letting two live copies wait would end it.
+- **Quiet nights lean on the surplus** that the first two leave behind. On 600 machines, the 100th and 101st nights moved 0.4 and 0.8% of all copies. With no nights at all,
+  failures alone move 1.1% in those hours of the first days.
+- **3,000 machines are too few if half close at night.** Urgent copies may take a store's last byte, and in the first nights they do.
 
 ## Wrong guesses
 
-- *3,000 lab machines are enough*, said the design's model. *They lose a blob*, said the flow. With the shipped repair they lose none in one seed, and end 80% full. The advice stays at 6,000.
-- *Shedding is for the odd unlucky node.* With arcs of random length, one keeper in sixteen sheds even when the mean disk is a third
-  full. Spreading a slice's keys over more of its window would even the load, at the price of more distinct sets of holders. We have not built that.
+- *Counting a campus's destruction is the hard test of repair.* It is the easy one: 300 TB of real loss hide the waste. Waiting an hour for a silent machine moved 1.5 times
+  what was destroyed with it, and 4.7 times without.
+- *A few days show the steady state.* A get's first guess is still right 99.8% of the time after three, and 80% after a hundred.
