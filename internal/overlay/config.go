@@ -29,7 +29,7 @@ type Config struct {
 
 	Join       []netip.AddrPort
 	Sample     []netip.AddrPort // what a node that remembers nobody tries before Join, once each
-	Remembered []peer.Info // what Overlay.Remember returned in an earlier run
+	Remembered []peer.Info      // what Overlay.Remember returned in an earlier run
 
 	Round time.Duration // zero is DefaultRound
 	Rand  *rand.Rand

@@ -179,7 +179,7 @@ func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(now, key) }
 func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	n.reconfig.WriteOff(now, id, issued)
 	n.partners.WriteOff(id)
-	if n.env.Wall(now).Sub(issued) < placement.OutAfter {
+	if n.env.Wall(now).Sub(issued) < time.Hour {
 		n.repair.RecordAnew()
 	}
 }

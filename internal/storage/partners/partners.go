@@ -172,12 +172,11 @@ func (t *Table) Suspect(id ring.ID) {
 	}
 }
 
-// Beat sends what is due, and lets time tell on those that are absent. One that is out is remembered for
-// a while yet, so that its return costs no reconciling.
+// Beat sends what is due, and lets time tell on those that are absent.
 func (t *Table) Beat(now peer.Time) {
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && t.Inventory.Shared(p.ID).Count == 0 && p.outbox.Len() == 0 && !p.disagreed && now >= p.beatAt && p.beatAt != 0
-		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > t.OutAfter+placement.OutAfter)
+		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > p.remembered(t.OutAfter))
 	})
 	for _, p := range t.list {
 		if p.absentFrom != 0 {
@@ -189,6 +188,15 @@ func (t *Table) Beat(now peer.Time) {
 		}
 		t.share(now, p)
 	}
+}
+
+// remembered is how long a partner is after it falls silent: an hour beyond being out, so that its return
+// costs no reconciling.
+func (p *partner) remembered(outAfter time.Duration) time.Duration {
+	if p.Stable {
+		return outAfter + time.Hour
+	}
+	return time.Hour
 }
 
 func (t *Table) judge(now peer.Time, p *partner) {

@@ -1,3 +1,10 @@
+// Package reconfig runs the quorum rule: it keeps each partition's configuration close to its preference list,
+// and its members' histories merged.
+//
+// There is one kind of exchange: two nodes swap reports, and each takes over the other's records and then its
+// history (exchange.go). The first keeper of a preference list is its leader, and starts most of them (leader.go); it also
+// proposes and opens configurations (decide.go). Any other node reports when its leader might not think
+// to ask (member.go). Leadership is only a habit: two leaders do no harm.
 package reconfig
 
 import (

@@ -94,7 +94,7 @@ func (j *job) end(now peer.Time, progress bool) {
 // copy has one more keeper fetch the blob.
 func (j *job) copy(now peer.Time) {
 	j.Directory.Candidates(now, partition.Of(j.key), func(now peer.Time, keepers []peer.Info) {
-		j.aimAt(keepers)
+		j.aimAt(placement.Widen(keepers, j.Overlay.Keepers().List, j.copies))
 		j.askNext(now)
 	})
 }
