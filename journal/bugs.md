@@ -68,7 +68,7 @@
 | lab: a survey that began as a campus was lost waited for each of its nodes, and saw no other for a minute | A run on 6,000 nodes, whose ring seemed not to mend | None |
 | replica: a clerk that had missed many seats during a cut waited 90 s to seek the last one again, though the rest were back | Storm seed 12242, at a later commit | It went with the first design |
 | replica: with a short write-off, nodes forgot a slice before its clerk had asked for their sign-offs, and their fences kept up the doubt | Storm seed 10617, at a later commit | It went with the first design |
-| replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | ; `trial rush` at 2,280 nodes |
+| replica: in a network that grew by 60 keepers a second, the founder's ledger reached a third of the ring only after many minutes | 60,000 real nodes | `trial rush` at 2,280 nodes |
 | names: digests summed only a name's end, which a key shares with its alias. Where one clerk had half of the ring, a node with either took a ledger without the other, and never learnt it | Storm seed 9014, which we had first put down to full disks | It went with the first design |
 | repair: a full holder found one stand-in for a blob that needed two, and came back to it only minutes later | Storm seed 504, at f5fa135 | It went with the first design |
 | repair: a blob stayed at three copies for good when the rest of its window was full, though keepers beyond it had room | Storm seed 2047, at f5fa135 | `TestACopyGoesBeyondAFullPreferenceList` |

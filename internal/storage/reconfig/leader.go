@@ -186,6 +186,8 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	}
 	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
 	switch {
+	case !f.silent && theirs.catchingUp: // it reports by itself once it has
+		f.notUntil += budget.Settle / 2
 	case f.silent && f.listed:
 		f.notUntil += budget.Call
 		l.Overlay.Doubt(now, f.ID)
