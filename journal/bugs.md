@@ -17,7 +17,7 @@
 | shelf: readers who came at once each read and hashed the body, and each took room in the spool | An independent review | `TestACrowdThatComesAtOnceCostsOneRead` |
 | replica: a member with no right to publish could fill all of a keeper's places for puts with stand-in orders | An independent review | It went with the first design |
 | replica: one liar about a blob's size held up its repair for an hour when only one true copy was left | An independent review | It went with the first design |
-| replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | It went with the first design |
+| replica: a node that slept while it gathered vouches deleted its copy on waking, however old they were | An independent review | `TestVouchesFromBeforeASleepDeleteNothing` |
 | node: the steps of a get, or of listing notes, each had a limit, but together could pass the API's ten seconds | An independent review | `TestAGetIsAnsweredHoweverLongItsSearchesTake` |
 | pull: one member could keep all of a source's 512 uploads open for nothing, and so have every other reader refused | An independent review | `TestOneMemberCannotTakeAllOfASourcesUploads` |
 | replica: names were paced from one allowance for the whole node. After a split under many puts it ran dry, every small merge took seconds, and clerks never had fresh answers from all: 404s stayed at 47%, even after a write-off | Power cuts and a split on 12 machines | The trial `busy-split` (53 to 79% before, 100% after) |
@@ -25,7 +25,7 @@
 | replica: a clerk short of allowance asked its window one at a time, so its answers were never fresh together and it never renewed; the operator's order lapsed meanwhile | Storm seeds, 8 of the first 100 | `TestAnOrderIsObeyedByLeadersThatHaveSpentTheirBudget`, trial `half` |
 | replica: a node's own reports used up the allowance that its clerk was saving | A storm seed, with growth and old disks | Storms: puts and 404s work again (no story) |
 | replica: after everybody restarted, a clerk whose view had briefly been partial stayed in debt, and refused puts, for minutes | A storm seed, and the lab's `faults` | `TestServiceReturnsSoonAfterEverybodyRestarts` |
-| replica: a new laptop took its still empty view for a lack of stable nodes, and stored for half a second | Tracing the trial `upkeep` | It went with the first design |
+| replica: a new laptop took its still empty view for a lack of stable nodes, and stored for half a second | Tracing the trial `upkeep` | `TestALaptopWithNoViewYetWaitsBeforeItStores` |
 | replica: a last copy on a stray stayed unknown for over 150 s, behind a restarted clerk or a crowd of other strays | Storm seeds, 3 of 4,000 | Storms: full copies (no story) |
 | overlay: a founder whose remembered addresses were all stale never joined, though the whole fleet knocked at it | A storm seed, 1 of 2,500 | `TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock` |
 | replica: the founder of a large fleet that started at once took minutes to hand its slices over, a new allowance being too small | Storm seeds, 2 of 1,500 | `TestTheFounderSoonHandsOverToALargeFleet` |
@@ -120,4 +120,5 @@
 |---|---|---|
 | antientropy: a page of records cost just over what counts as repair, so a newcomer's pull was paced as maintenance | `BenchmarkLargeCatalogue` | `TestPagesOfRecordsWaitForNoBudget`, `TestARecordInAPageTakesAtMostAQuarterMoreThanItsKey` |
 | rpc: long replies were kept for two seconds, and used up the caller's room: every fast pull failed after 52,000 records | The same | `TestARunOfLongRepliesNeverUsesUpTheCallersRoom` |
+| repair: as in the first design, a node that slept while it gathered vouches deleted its copy on waking | Porting that bug's test | `TestVouchesFromBeforeASleepDeleteNothing` |
 | blobs: a first put was acknowledged while the founder alone spoke for other partitions, so its death left them in doubt | Two stories of the first design | `TestTheFounderMayDieAtTheFirstAcknowledgement`, `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |

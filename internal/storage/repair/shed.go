@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/rpc"
 )
@@ -60,7 +61,7 @@ func (j *job) giveUp(now peer.Time, enough int) {
 	}
 	j.Inventory.SetLeaving(j.key, true)
 	var vouched []placement.Copy
-	waiting := len(others)
+	waiting, asked := len(others), now
 	for _, c := range others {
 		rpc.Call(j.Calls, now, c.Contact, rpc.Vouch, rpc.Key(j.key), copyLimit, func(now peer.Time, yes rpc.Yes, _ rpc.Reply) {
 			if yes {
@@ -72,7 +73,7 @@ func (j *job) giveUp(now peer.Time, enough int) {
 				return
 			}
 			safe := len(vouched) >= enough && (enough < placement.Copies || placement.NeedOf(vouched, j.choice).Reason == placement.None)
-			if safe = safe && j.Inventory.Leaving(j.key); safe {
+			if safe = safe && j.Inventory.Leaving(j.key) && now-asked < budget.Refresh; safe { // and this node has not slept on their word
 				j.Inventory.Delete(now, j.key)
 				j.stats.Deleted++
 			}

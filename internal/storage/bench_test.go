@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/link/fake"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/rpc"
+)
+
+// bench is five keepers on one clock, each with a perfect view.
+type bench struct {
+	now    peer.Time
+	alarms rpc.Alarms
+	hosts  []*host
+	// tap may replace a frame on its way.
+	tap func(from, to *host, frame []byte) []byte
+}
+
+// host is a node's overlay, disk and link. Every transfer succeeds.
+type host struct {
+	*bench
+	*Node
+	self    peer.Identity
+	role    peer.Role
+	store   map[blob.Key]bool
+	journal [][]byte
+}
+
+func newBench() *bench {
+	b := &bench{tap: func(_, _ *host, frame []byte) []byte { return frame }}
+	for i := range 5 {
+		contact := peer.Contact{ID: ring.ID(i)<<61 + 1, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i))}
+		self := peer.Identity{Contact: contact, Campus: peer.Campus(1 + i), MayPublish: true, MayStore: true}
+		b.hosts = append(b.hosts, &host{bench: b, self: self, store: map[blob.Key]bool{}})
+	}
+	for i, h := range b.hosts {
+		h.start(Boot{Founder: i == 0})
+	}
+	return b
+}
+
+func (h *host) start(boot Boot) {
+	h.load()
+	h.Role.Stable = true
+	h.Start(h.now, boot)
+}
+
+func (h *host) load() {
+	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Bodies: h, Journal: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
+	for _, record := range h.journal {
+		h.Restore(record)
+	}
+	for key := range h.store {
+		h.Stored(key)
+	}
+}
+
+func (b *bench) later(do func(peer.Time)) { b.alarms.Set(b.now+20*time.Millisecond, do) }
+
+func (b *bench) run(d time.Duration) {
+	for end := b.now + d; b.now < end; {
+		b.alarms.Ring(b.now)
+		for _, h := range b.hosts {
+			h.Tick(b.now)
+		}
+		b.now = b.alarms.Next()
+		for _, h := range b.hosts {
+			b.now = min(b.now, h.Deadline())
+		}
+	}
+}
+
+func (h *host) Send(_ peer.Time, to peer.Contact, frame []byte) int {
+	if i := slices.IndexFunc(h.hosts, func(other *host) bool { return other.self.Contact == to }); i >= 0 {
+		frame := h.tap(h, h.hosts[i], bytes.Clone(frame))
+		h.later(func(now peer.Time) { h.hosts[i].Receive(now, h.self, frame) })
+	}
+	return len(frame)
+}
+
+func (h *host) Self() peer.Info {
+	return peer.Info{Contact: h.self.Contact, Campus: h.self.Campus, Role: h.role}
+}
+
+func (h *host) Keepers() peer.Keepers {
+	keepers := peer.Keepers{Arc: ring.Whole}
+	for _, other := range h.hosts {
+		if other.role.Keeper {
+			keepers.List = append(keepers.List, other.Self())
+		}
+	}
+	return keepers
+}
+
+func (h *host) Lookup(now peer.Time, _ ring.ID, _ bool, done func(peer.Time, peer.Found)) {
+	done(now, peer.Found{})
+}
+
+func (h *host) Ready() bool                         { return true }
+func (h *host) Guest() bool                         { return false }
+func (h *host) SetRole(_ peer.Time, role peer.Role) { h.role = role }
+func (h *host) KeepersVersion() uint64              { return uint64(len(h.Keepers().List)) }
+func (h *host) Population() float64                 { return float64(len(h.hosts)) }
+func (h *host) RandomMember() (peer.Info, bool)     { return h.hosts[1].Self(), true }
+func (h *host) Doubt(peer.Time, ring.ID)            {}
+
+func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Offer{Size: 1}, true }
+func (h *host) Size(blob.Key) int64                             { return 1 }
+func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }
+func (h *host) Space() (used, limit int64)                      { return 0, 1 << 30 }
+func (h *host) Add(env.Source)                                  {}
+func (h *host) Cancel()                                         {}
+
+func (h *host) Check(key blob.Key, done func(peer.Time, bool)) {
+	h.later(func(now peer.Time) { done(now, h.store[key]) })
+}
+
+func (h *host) Fetch(key blob.Key, _ int64, purpose env.Purpose, _ env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	h.later(func(now peer.Time) {
+		if purpose != env.ForClient {
+			h.store[key] = true
+		}
+		done(now, env.Fetched{})
+	})
+	return h
+}
+
+func (h *host) Append(record []byte)             { h.journal = append(h.journal, record) }
+func (h *host) Rewrite(records [][]byte)         { h.journal = records }
+func (h *host) Sync(done func(peer.Time, error)) { h.later(func(now peer.Time) { done(now, nil) }) }
+
