@@ -66,9 +66,10 @@ func (c *runCommand) Validate() error {
 	return nil
 }
 
-func (c *runCommand) Run() error {
-	if c.Profile != "" {
-		file, err := os.Create(c.Profile)
+// profiled writes a CPU profile of run, if it is given a path.
+func profiled(path string, run func() error) error {
+	if path != "" {
+		file, err := os.Create(path)
 		if err != nil {
 			return err
 		}
@@ -78,6 +79,12 @@ func (c *runCommand) Run() error {
 		}
 		defer pprof.StopCPUProfile()
 	}
+	return run()
+}
+
+func (c *runCommand) Run() error { return profiled(c.Profile, c.play) }
+
+func (c *runCommand) play() error {
 	const heapPerNode = 130_000 // with its garbage
 	preferHugePages(c.Nodes * heapPerNode)
 	rig := scenario.New(c.config())

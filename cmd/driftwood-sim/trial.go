@@ -15,6 +15,7 @@ type trialCommand struct {
 	AlwaysOn float64 `default:"20" help:"Percent of the nodes that are always on."`
 	Blobs    int     `default:"1000" help:"Blobs of 2 MB to put first."`
 	Seed     uint64  `default:"1" help:"Decides everything that is random."`
+	Profile  string  `type:"path" placeholder:"FILE" help:"Write a CPU profile."`
 }
 
 func (c *trialCommand) Help() string {
@@ -32,7 +33,11 @@ func (c *trialCommand) Validate() error {
 	return nil
 }
 
-func (c *trialCommand) Run() error {
+func (c *trialCommand) Run() error { return profiled(c.Profile, c.play) }
+
+func (c *trialCommand) play() error {
+	const heapPerNode = 500_000 // with its garbage
+	preferHugePages(c.Nodes * heapPerNode)
 	for _, t := range trial.All {
 		if t.Name == c.Name {
 			return t.Run(trial.Config{Nodes: c.Nodes, AlwaysOn: c.AlwaysOn / 100, Blobs: c.Blobs, Seed: c.Seed}, os.Stdout)

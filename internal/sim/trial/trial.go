@@ -40,6 +40,9 @@ var All = []Trial{
 	{"consortium", "maintenance traffic through churn, a crowd of newcomers, a lost site, a split and its heal", (*fleet).consortium},
 	{"full-stores", "maintenance traffic with --blobs already on the disks, as lab machines reboot and are replaced", (*fleet).fullStores},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
+	{"busy-hosts", "with processors 70% busy in the calm: a crowd, a lost fifth, its return, a split and its heal", (*fleet).busyHosts},
+	{"busy-uplinks", "the same, with the campuses' uplinks 70% busy in their place", (*fleet).busyUplinks},
+	{"ample-hosts", "the same with no limit, which shows what the failures themselves ask for", (*fleet).ampleHosts},
 }
 
 const (

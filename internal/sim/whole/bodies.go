@@ -134,6 +134,7 @@ func (s *bodies) accepts(b *Blob) bool {
 // commit syncs a body. A crash before then leaves nothing of it.
 func (s *bodies) commit(b *Blob, content []byte, result env.Fetched, done func(peer.Time, env.Fetched)) {
 	m := s.p.m
+	m.chargeFor(Syncs, syncCost)
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
 		if s.accepts(b) {
 			m.w.Tell("%v stores %v", m, b)

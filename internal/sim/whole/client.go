@@ -83,8 +83,8 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 func (m *Machine) Put(b *Blob, done func(Answer)) {
 	p, answer := m.Process, m.call("put", b, done)
 	p.bodies.spooled = append(p.bodies.spooled, b)
-	p.Do(func(now peer.Time) {
-		p.Storage.Blobs.Put(now, b.Key, b.Size, false, func(_ peer.Time, holders []ring.ID, err error) {
+	p.accept(func(now peer.Time) {
+		p.put(now, b, func(_ peer.Time, holders []ring.ID, err error) {
 			i := slices.Index(p.bodies.spooled, b)
 			p.bodies.spooled = slices.Delete(p.bodies.spooled, i, i+1)
 			if err == nil {
@@ -105,8 +105,8 @@ func (m *Machine) Get(b *Blob, done func(Answer)) {
 		answer(Answer{})
 		return
 	}
-	p.Do(func(now peer.Time) {
-		p.Storage.Blobs.Get(now, b.Key, func(_ peer.Time, got blobs.Got) {
+	p.accept(func(now peer.Time) {
+		p.get(now, b, func(_ peer.Time, got blobs.Got) {
 			switch {
 			case got.Err == nil && !bytes.Equal(p.bodies.fetched, b.body):
 				m.w.Break(RightBytes, "%v returned wrong bytes for %v", m, b)

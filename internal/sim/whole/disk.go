@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/member"
 	"driftwood/internal/peer"
 )
 
@@ -19,6 +20,7 @@ type disk struct {
 	used       int64
 	remembered []peer.Info
 	orders     []*order
+	signed     []member.Order // in place of those, on a machine with a Host
 
 	// For the judge: the blobs whose keys are in the journal, when that was last written,
 	// and when others' had been when this node last heard from them.
@@ -202,6 +204,7 @@ func (j *journal) Rewrite(records [][]byte) {
 
 func (j *journal) Sync(done func(peer.Time, error)) {
 	upTo := j.written + len(j.pending)
+	j.p.m.chargeFor(Syncs, syncCost)
 	j.p.later(j.p.m.w.syncTime(), func(now peer.Time) {
 		if j.p.m.JournalHangs {
 			j.p.later(time.Second, func(peer.Time) { j.Sync(done) })

@@ -65,7 +65,7 @@ type tamperer struct {
 }
 
 func (p *Process) sender(id mux.LayerID) peer.Sender {
-	return tamperer{sender: p.mux.Sender(id), id: id, m: p.m}
+	return tamperer{sender: labelling{p.mux.Sender(id), id, p.m.w}, id: id, m: p.m}
 }
 
 func (p *Process) attach(id mux.LayerID, layer peer.Layer) {

@@ -25,6 +25,7 @@ type Machine struct {
 	ID        ring.ID
 	Join      []*Machine // whose addresses it starts with
 	Process   *Process   // nil while it is down
+	Host      *Host      // if nil, its work takes no time. Set it before Start, on all machines or on none
 	Destroyed bool
 
 	// ClockError is added to its calendar clock.

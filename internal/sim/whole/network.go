@@ -69,7 +69,10 @@ func delay(a, b *Machine) time.Duration {
 }
 
 func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
-	from.WireBytes += int64(link.Cost(addr, datagram))
+	size, cause := int64(link.Cost(addr, datagram)), w.cause
+	from.WireBytes += size
+	from.charge(datagramCost)
+	w.Profile[cause].Datagrams++
 	if from.Guest {
 		from.pinholes[addr] = w.now
 	}
@@ -77,17 +80,23 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	if to == nil {
 		return
 	}
-	if w.severed(from, to) || w.Chance(w.Loss) {
+	wait, passes := time.Duration(0), !w.severed(from, to) && !w.Chance(w.Loss)
+	if passes {
+		wait, passes = w.queue(from, to, size)
+	}
+	if !passes {
 		from.lostAt[to] = w.now
 		return
 	}
 	source, datagram := from.addr, bytes.Clone(datagram)
 	arrive := func() {
 		if to.addr == addr {
+			w.cause = cause
 			to.receive(source, datagram)
+			w.cause = Timers
 		}
 	}
-	w.After(delay(from, to)+w.Between(0, w.Jitter), arrive)
+	w.After(wait+delay(from, to)+w.Between(0, w.Jitter), arrive)
 	if w.Chance(w.Duplication) {
 		w.After(delay(from, to)+w.Between(0, time.Second), arrive)
 	}
@@ -101,6 +110,6 @@ func (m *Machine) receive(from netip.AddrPort, datagram []byte) {
 	}
 	if m.Process != nil {
 		m.WireBytes += int64(link.Cost(from, datagram))
-		m.Process.receive(from, datagram)
+		m.Process.deliver(from, datagram)
 	}
 }

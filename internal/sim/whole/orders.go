@@ -41,7 +41,12 @@ func (p *Process) WriteOff(gone []ring.ID) {
 		return
 	}
 	w.Tell("the operator writes off %.4s at %v", gone, p.m)
-	if w.orders = append(w.orders, &order{gone, w.Calendar()}); len(w.orders) == 1 {
+	w.orders = append(w.orders, &order{gone, w.Calendar()})
+	if p.m.Host != nil {
+		p.submitWriteOff(gone)
+		return
+	}
+	if len(w.orders) == 1 {
 		w.spreadOrders()
 	}
 	p.take(w.orders[len(w.orders)-1:])

@@ -23,6 +23,7 @@ type Process struct {
 	mux     *mux.Mux
 	journal *journal
 	bodies  *bodies
+	shell
 
 	epoch  peer.Time // what its steady clock adds to the world's
 	wakeAt peer.Time
@@ -70,6 +71,7 @@ func (m *Machine) Start() {
 		if founder {
 			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
 		}
+		p.startShell(now, founder)
 		for _, o := range m.disk.orders {
 			p.obey(now, o)
 		}
@@ -90,6 +92,7 @@ func (p *Process) build(now peer.Time) {
 
 	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
+	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	p.mux = mux.New(link.New(now, linkConfig), send)
 	p.Overlay = overlay.New(now, overlay.Config{
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
@@ -130,7 +133,7 @@ func (p *Process) wokeAt() time.Duration { return max(p.startedAt, p.resumedAt) 
 func (p *Process) clock() peer.Time { return p.m.w.now + p.epoch }
 
 func (p *Process) later(delay time.Duration, call func(peer.Time)) {
-	p.m.w.After(delay, func() { p.Do(call) })
+	p.m.w.After(delay, func() { p.inTurn(Timers, func() { p.Do(call) }) })
 }
 
 func (p *Process) receive(from netip.AddrPort, datagram []byte) {
@@ -160,10 +163,12 @@ func (p *Process) tick() {
 	if p.wakeAt != p.m.w.now { // an earlier alarm has overtaken this one
 		return
 	}
-	if p.wakeAt = peer.Never; !p.dead && !p.paused {
-		p.mux.Tick(p.clock())
-		p.setAlarm()
-	}
+	p.inTurn(Timers, func() {
+		if p.wakeAt = peer.Never; !p.dead && !p.paused {
+			p.mux.Tick(p.clock())
+			p.setAlarm()
+		}
+	})
 }
 
 // Pause freezes the process. Its clock runs on.

@@ -73,7 +73,8 @@ func (t *transfer) Add(source env.Source) {
 	w := t.p.m.w
 	t.sources++
 	if from := w.byAddr[source.Addr]; from != nil && from.ID == source.ID && from != t.p.m {
-		w.After(2*delay(from, t.p.m), func() { t.pull(from) })
+		t.p.m.chargeFor(Bodies, bodyCost)
+		w.After(2*delay(from, t.p.m), func() { from.Process.inTurn(Bodies, func() { t.open(from) }) })
 	} else {
 		w.After(time.Millisecond, t.dropSource)
 	}
@@ -88,6 +89,13 @@ func (t *transfer) dropSource() {
 func (t *transfer) connected(from *Machine) bool {
 	to := t.p.m
 	return from.Running() && !from.w.severed(from, to) && !from.w.severed(to, from)
+}
+
+func (t *transfer) open(from *Machine) {
+	if !t.over {
+		from.charge(bodyCost)
+		t.pull(from)
+	}
 }
 
 // pull has a source send the piece that the fewest have been asked for.
@@ -114,7 +122,7 @@ func (t *transfer) pull(from *Machine) {
 	size := t.size / int64(len(t.pieces))
 	arrival := w.now + timeFor(size, dripRate)
 	if from.Conduct != Drips {
-		arrival = max(from.uplink.carry(w.now, size), t.p.m.downlink.carry(w.now, size))
+		arrival = max(from.uplink.carry(w.now, size), t.p.m.downlink.carry(w.now, size), w.haul(from, t.p.m, size))
 	}
 	w.After(arrival-w.now, func() {
 		if t.connected(from) && !next.arrived {

@@ -30,8 +30,13 @@ type World struct {
 	Punctual bool
 	// Trace, if set, is told the story.
 	Trace io.Writer
+	// Uplinks are by campus. One that is not listed has no queue.
+	Uplinks []Uplinks
+	Profile [Causes]Cost
 
 	now       peer.Time
+	cause     Cause // of what is being done now
+	way       [2]*Uplink
 	agenda    agenda
 	byAddr    map[netip.AddrPort]*Machine
 	byKey     map[blob.Key]*Blob

@@ -1,0 +1,110 @@
+package whole
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"driftwood/internal/ring"
+)
+
+// hosted is a settled fleet of two campuses on one host, and a blob that it has.
+func hosted(t *testing.T) (*World, *Host, *Blob) {
+	w, host := New(1), new(Host)
+	w.Uplinks = make([]Uplinks, 2)
+	for i := range 20 {
+		m := w.Add(Spec{Campus: i % 2, AlwaysOn: true}, w.Machines[:min(i, 3)]...)
+		m.Host = host
+		m.Start()
+		w.Run(100 * time.Millisecond)
+	}
+	w.Run(30 * time.Second)
+	b := w.NewBlob(1000)
+	w.Machines[0].Put(b, func(Answer) {})
+	if w.Run(10 * time.Second); !b.Acked {
+		t.Fatal("the put failed", w.Broken)
+	}
+	return w, host, b
+}
+
+// read makes 200 gets a second at machines that lack the blob, and counts those in time and those turned away.
+func read(w *World, b *Blob) (all, inTime, turnedAway int) {
+	stop := w.Poisson(200, func() {
+		all++
+		w.Pick(func(m *Machine) bool { return !m.Has(b) }).Get(b, func(a Answer) {
+			if a.Err == nil && a.Wait < 2*time.Second {
+				inTime++
+			} else if errors.Is(a.Err, ErrTurnedAway) {
+				turnedAway++
+			}
+		})
+	})
+	w.Run(15 * time.Second)
+	stop()
+	w.Run(10 * time.Second)
+	return all, inTime, turnedAway
+}
+
+func TestAHostDoesNoMoreThanItCanAndItsNodesShedTheRest(t *testing.T) {
+	w, host, b := hosted(t)
+	before := host.Work
+	if all, inTime, _ := read(w, b); inTime != all || host.Dropped > 0 {
+		t.Fatalf("with no limit %d of %d gets were in time, and %d datagrams dropped", inTime, all, host.Dropped)
+	}
+	needed := host.Work - before
+	host.Cores, before = needed.Seconds()/25/2, host.Work
+	if all, inTime, turnedAway := read(w, b); inTime > all/2 || turnedAway == 0 || host.Dropped == 0 {
+		t.Errorf("at twice its load %d of %d gets were in time, %d turned away, and %d datagrams dropped", inTime, all, turnedAway, host.Dropped)
+	}
+	if done := host.Work - before; done > needed*6/10 {
+		t.Errorf("a host that has time for %v did %v", needed/2, done)
+	}
+}
+
+func TestAnUplinkQueuesAndDropsOnlyWhatLeavesItsCampus(t *testing.T) {
+	w := New(1)
+	w.Uplinks = []Uplinks{{Out: Uplink{Rate: 100_000}}, {}}
+	here, near, far := w.Add(Spec{}), w.Add(Spec{}), w.Add(Spec{Campus: 1})
+	expect := func(what string, from, to *Machine, want time.Duration, wantPassed bool) {
+		t.Helper()
+		if wait, passed := w.queue(from, to, 1000); wait != want || passed != wantPassed {
+			t.Fatalf("%s waited %v, and passed: %v", what, wait, passed)
+		}
+	}
+	for i := range 21 {
+		expect("one of a burst", here, far, time.Duration(i+1)*10*time.Millisecond, true)
+	}
+	expect("one too many", near, far, 0, false)
+	expect("one within the campus", here, near, 0, true)
+	expect("one that comes in", far, here, 0, true)
+
+	w.Run(time.Second)
+	if passed := w.haul(here, far, 100_000); passed != w.Now()+time.Second {
+		t.Errorf("a body passed at %v", passed)
+	}
+	expect("one behind a body", here, far, bodyQueue+10*time.Millisecond, true)
+}
+
+func TestAWriteOffSpreadsByTheOrdersOwnGossipAndOutlivesARestart(t *testing.T) {
+	w, _, _ := hosted(t)
+	gone, restarted := w.Machines[5], w.Machines[6]
+	gone.Destroy()
+	w.Machines[0].Process.WriteOff([]ring.ID{gone.ID})
+	allKnow := func() error {
+		for _, m := range w.Select((*Machine).Running) {
+			if known := m.Process.orders.Len(); known != 2 { // the founding is the other
+				return fmt.Errorf("%v knows %d orders", m, known)
+			}
+		}
+		return nil
+	}
+	if err := w.Await(time.Minute, allKnow); err != nil {
+		t.Fatal(err)
+	}
+	restarted.Kill()
+	restarted.Start()
+	if err := allKnow(); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,120 @@
+package whole
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"driftwood/internal/admission"
+	"driftwood/internal/member"
+	"driftwood/internal/mux"
+	"driftwood/internal/orders"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/blobs"
+)
+
+// shell is what a process with a Host has besides: a queue, the door, and the orders' own gossip.
+type shell struct {
+	chores []chore
+	lag    admission.LagGauge
+	door   admission.Door
+	orders *orders.Gossip
+}
+
+// ErrTurnedAway is the answer to a call that the node did not begin.
+var ErrTurnedAway = errors.New("turned away")
+
+var authority = member.Issuer(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+
+func (p *Process) startShell(now peer.Time, founder bool) {
+	m := p.m
+	if m.Host == nil {
+		return
+	}
+	p.idle()
+	p.orders = orders.New(now, orders.Config{
+		Network: authority.Network(), Sender: p.sender(mux.Orders), Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0)),
+		Partner: p.Overlay.RandomMember, Founder: founder,
+		Keep: func(o member.Order) { m.disk.signed = append(slices.Clip(m.disk.signed), o) },
+		Obey: func(now peer.Time, o member.Order) {
+			if o.Kind == member.WriteOff {
+				p.obey(now, &order{o.Nodes(), o.Time()})
+			}
+		},
+	})
+	for _, o := range m.disk.signed {
+		p.orders.Restore(now, o)
+	}
+	if founder {
+		p.orders.Submit(now, authority.Order(member.Order{Kind: member.Found}, m.w.Calendar()))
+	}
+	p.attach(mux.Storage, p.orders.Guard(p.Storage))
+	p.attach(mux.Orders, p.orders)
+}
+
+func (p *Process) submitWriteOff(gone []ring.ID) {
+	for _, o := range member.WriteOffsOf(gone) {
+		signed := authority.Order(o, p.m.w.Calendar())
+		p.Do(func(now peer.Time) { p.orders.Submit(now, signed) })
+	}
+}
+
+// OrdersBytes is the orders' part of the node's maintenance.
+func (p *Process) OrdersBytes() int64 {
+	meter := p.mux.Meter(mux.Orders)
+	return int64(meter.Sent + meter.Received)
+}
+
+func (p *Process) pressure(now peer.Time) admission.Pressure {
+	return admission.Pressure{Lag: p.lag.Recent(), Overloaded: p.Storage.Overloaded(now)}
+}
+
+// accept is Do for a client's call.
+func (p *Process) accept(call func(now peer.Time)) {
+	p.inTurn(Calls, func() {
+		p.m.charge(callCost)
+		p.Do(call)
+	})
+}
+
+// get holds a search back until the node has caught up with the orders, and then takes it through the door.
+func (p *Process) get(began peer.Time, b *Blob, done func(peer.Time, blobs.Got)) {
+	const patience, poll = 4 * time.Second, 50 * time.Millisecond
+	switch now := p.clock(); {
+	case p.m.Host == nil:
+		p.Storage.Blobs.Get(now, b.Key, done)
+	case !p.orders.Informed(now) && !p.orders.Offline(now) && now-began < patience:
+		p.later(poll, func(peer.Time) { p.get(began, b, done) })
+	case now-began >= patience || !p.door.AdmitSearch(now, p.pressure(now)):
+		done(now, blobs.Got{Err: ErrTurnedAway})
+	default:
+		p.Storage.Blobs.Get(now, b.Key, func(end peer.Time, got blobs.Got) {
+			p.door.EndSearch(now, end, got)
+			done(end, got)
+		})
+	}
+}
+
+func (p *Process) put(now peer.Time, b *Blob, done func(peer.Time, []ring.ID, error)) {
+	switch {
+	case p.m.Host == nil:
+		p.Storage.Blobs.Put(now, b.Key, b.Size, false, done)
+	case !p.door.AdmitPut(now, p.pressure(now)):
+		done(now, nil, ErrTurnedAway)
+	default:
+		p.Storage.Blobs.Put(now, b.Key, b.Size, false, func(end peer.Time, holders []ring.ID, err error) {
+			p.door.EndPut(now, end, err)
+			done(end, holders, err)
+		})
+	}
+}
+
+// InReach reports whether a machine can exchange datagrams with a running one that has a sound copy of b.
+func (m *Machine) InReach(b *Blob) bool {
+	return slices.ContainsFunc(b.holders, func(h *Machine) bool {
+		return h.Running() && h.hasSound(b) && !m.w.severed(m, h) && !m.w.severed(h, m)
+	})
+}
