@@ -156,7 +156,8 @@ func TestANewcomerJoinsThroughItsSampleOrElseTheFixedList(t *testing.T) {
 		m.Kill(n)
 	}
 	fromDrawer()
-	withSample(func(sample []netip.AddrPort) bool { return sample == nil })() // the authority's node is gone too
+	server, _ = m.serveAuthority("--api", others[0].API) // which is gone too
+	withSample(func(sample []netip.AddrPort) bool { return sample == nil })()
 }
 
 func TestAnotherNetworksCredentialsAndOrdersAreRefused(t *testing.T) {

@@ -98,7 +98,7 @@ func TestATokenMakesAMemberOnItsTerms(t *testing.T) {
 	}
 }
 
-func TestALiarCannotPointACrowdAtOneMachine(t *testing.T) {
+func TestACrowdCostsFewLookupsAndALiarCannotAimIt(t *testing.T) {
 	victim := netip.MustParseAddr("192.0.2.66")
 	var draws atomic.Uint32
 	now := time.Now()
@@ -110,16 +110,20 @@ func TestALiarCannotPointACrowdAtOneMachine(t *testing.T) {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 7471), nil
 	}}
 	for range 2 {
-		lies, all := 0, 0
-		for range 200 {
+		const crowd = 500
+		lies, all, before := 0, 0, draws.Load()
+		for range crowd {
 			for _, addr := range s.sample(t.Context()) {
 				if all++; addr.Addr() == victim {
 					lies++
 				}
 			}
 		}
-		if lies != namingsPerMinute || all-lies != 200*SampleSize/2 {
+		if lies != namingsPerMinute || all-lies < crowd {
 			t.Errorf("in a minute the victim was named %d times, and others %d", lies, all-lies)
+		}
+		if drawn := draws.Load() - before; drawn < PoolSize/2 || drawn > crowd {
+			t.Errorf("it took %d lookups", drawn)
 		}
 		now = now.Add(time.Minute)
 	}

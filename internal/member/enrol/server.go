@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -38,6 +39,7 @@ type Server struct {
 	Now  func() time.Time
 	Log  *slog.Logger
 
+	pool  [PoolSize]atomic.Pointer[draw]
 	named quota
 }
 

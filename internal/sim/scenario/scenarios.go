@@ -64,18 +64,27 @@ func enrolledCrowd(r *Rig) {
 	join, desk := r.JoinAddrs(r.NewMember()), r.Pick((*fleet.Node).Dialable)
 	r.watch.doors = join
 	traffic := r.startMeter()
-	var waiting [][]*fleet.Lookup
+	type applicant struct {
+		since peer.Time
+		draws [enrol.SampleSize]*fleet.Lookup
+	}
+	var waiting []applicant
+	var pool [enrol.PoolSize]*fleet.Lookup
 	apply := func() {
-		draws := make([]*fleet.Lookup, enrol.SampleSize)
-		for i := range draws {
-			draws[i] = r.Lookup(desk, ring.ID(r.Rand.Uint64()), false)
+		a := applicant{since: r.Now()}
+		for i := range a.draws {
+			place := &pool[r.Rand.IntN(len(pool))]
+			if *place == nil || r.Now()-(*place).Began >= enrol.DrawLife {
+				*place = r.Lookup(desk, ring.ID(r.Rand.Uint64()), false)
+			}
+			a.draws[i] = *place
 		}
-		waiting = append(waiting, draws)
+		waiting = append(waiting, a)
 	}
 	admit := func() {
-		for ; len(waiting) > 0 && r.Now()-waiting[0][0].Began >= enrol.DrawPatience; waiting = waiting[1:] {
+		for ; len(waiting) > 0 && r.Now()-waiting[0].since >= enrol.DrawPatience; waiting = waiting[1:] {
 			var sample []netip.AddrPort
-			for _, draw := range waiting[0] {
+			for _, draw := range waiting[0].draws {
 				if draw.Found.OK {
 					sample = append(sample, draw.Found.Owner.Addr)
 				}
