@@ -56,3 +56,14 @@ func TestACrowdWithSamplesSparesTheJoinAddress(t *testing.T) {
 		t.Errorf("a newcomer cost it %d bytes", each)
 	}
 }
+
+func TestANewcomerGoesBackToItsSampleWhileTheJoinAddressIsSilent(t *testing.T) {
+	w := grown(t, 30, 0, 0)
+	w.Run(10 * time.Second)
+	dead, n := w.NewMember(), w.NewMember()
+	w.Blocked = func(from, _ *engine.Host) bool { return from == n.Host }
+	w.StartEnrolled(n, []netip.AddrPort{dead.Host.Addr()}, []netip.AddrPort{w.Running()[7].Host.Addr()})
+	w.Run(20 * time.Second)
+	w.Blocked = nil
+	w.within(20*time.Second, "it has joined", w.ringRight)
+}

@@ -28,7 +28,7 @@ type Config struct {
 	Advertise netip.AddrPort
 
 	Join       []netip.AddrPort
-	Sample     []netip.AddrPort // what a node that remembers nobody tries before Join, once each
+	Sample     []netip.AddrPort // what a node that remembers nobody tries before Join
 	Remembered []peer.Info      // what Overlay.Remember returned in an earlier run
 
 	Round time.Duration // zero is DefaultRound

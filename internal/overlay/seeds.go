@@ -20,7 +20,7 @@ const (
 // seeds are the addresses that a node was started with. Whichever member now has one will do, since
 // a fleet that reboots may have its addresses dealt out afresh.
 type seeds struct {
-	join, remembered []netip.AddrPort
+	join, sample, remembered []netip.AddrPort
 	// caller is the latest node to call that is itself still starting. When a whole fleet restarts, it may be
 	// the only one that is up. While this node is starting, a member will do too: its seeds may all be stale.
 	caller peer.Contact
@@ -44,7 +44,8 @@ func newSeeds(config *Config) seeds {
 		}
 	}
 	if len(s.remembered) == 0 {
-		for _, addr := range config.Sample {
+		s.sample = config.Sample
+		for _, addr := range s.sample {
 			s.referrals = append(s.referrals, peer.Contact{Addr: addr})
 		}
 	}
@@ -64,6 +65,10 @@ func (s *seeds) next() (peer.Contact, bool) {
 			s.referrals = s.referrals[1:]
 			return referral, true
 		case kind == 0 && len(s.join) > 0:
+			if len(s.sample) > 0 { // in case this one is silent, the sample has every other turn
+				i /= 2
+				s.referrals = []peer.Contact{{Addr: s.sample[i%len(s.sample)]}}
+			}
 			return peer.Contact{Addr: s.join[i%len(s.join)]}, true
 		case kind == 1 && len(s.remembered) > 0:
 			return peer.Contact{Addr: s.remembered[i%len(s.remembered)]}, true
