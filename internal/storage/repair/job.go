@@ -42,7 +42,10 @@ const (
 // start first asks any holders that the key's record names and this node has not heard of. They may have
 // made copies on the other side of a cut.
 func (r *Repairer) start(now peer.Time, key blob.Key) {
-	r.working[key] = true
+	if r.working[key] = largeJob; r.Bodies.Size(key) <= smallBlob {
+		r.working[key] = 1
+	}
+	r.taken += r.working[key]
 	j, asking := &job{Repairer: r, key: key}, 1
 	asked := func(now peer.Time) {
 		if asking--; asking == 0 {
@@ -72,13 +75,18 @@ func (j *job) decide(now peer.Time) {
 		j.copy(now)
 	default:
 		j.relocate()
-		delete(j.working, j.key)
+		j.release()
 	}
+}
+
+func (j *job) release() {
+	j.taken -= j.working[j.key]
+	delete(j.working, j.key)
 }
 
 // end puts the blob in line for its next step, or leaves it to a later sweep: ever later, while no job succeeds.
 func (j *job) end(now peer.Time, progress bool) {
-	delete(j.working, j.key)
+	j.release()
 	if progress {
 		j.retryGap = 0
 		if a := j.assess(j.key); a.priority > relocating {

@@ -52,7 +52,8 @@ type Repairer struct {
 	choice placement.Choice // among the keepers in view
 
 	queues  [priorities]keyset.Table[keyset.None]
-	working map[blob.Key]bool
+	working map[blob.Key]int // the places that each job takes
+	taken   int
 
 	startAt   peer.Time
 	changedAt peer.Time // when a partner's state last did
@@ -90,13 +91,14 @@ type sweep struct {
 const (
 	// sweepStep is the blobs that one beat looks at: a few milliseconds' work, and a full store in two seconds.
 	sweepStep = 16384
-	// maxJobs keeps a fast link full. The keepers that take the copies say when they are busy.
-	maxJobs = 16
+	// A job for a small blob spends its time on round trips, so it takes one place, and any other largeJob.
+	// So many keep a fast link full. The keepers that take the copies say when they are busy.
+	places, largeJob, smallBlob = 64, 4, 64 << 10
 )
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]bool{}}
+	r := &Repairer{Parts: parts, working: map[blob.Key]int{}}
 	r.Partners.Changed, r.Partners.Review = r.partnersChanged, r.review
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
@@ -112,7 +114,7 @@ func (r *Repairer) partnersChanged(now peer.Time) { r.changedAt, r.sweepAt, r.re
 
 // review looks at one blob whose holders have changed. Only a sweep stands in for another holder.
 func (r *Repairer) review(now peer.Time, key blob.Key) {
-	if r.startAt == 0 || r.working[key] {
+	if r.startAt == 0 || r.working[key] > 0 {
 		return
 	}
 	if a := r.assess(key); a.priority > relocating {
@@ -148,7 +150,7 @@ func (r *Repairer) advanceSweep() {
 			r.Index.Mistrust(key)
 		}
 		a := r.assess(key)
-		if a.priority != nothing && !r.working[key] {
+		if a.priority != nothing && r.working[key] == 0 {
 			r.queues[a.priority].Put(key, keyset.None{})
 		}
 		if a.need.Reason >= placement.Urgent {
@@ -204,21 +206,21 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 
 // work starts jobs for as long as there is room, the riskiest blobs first.
 func (r *Repairer) work(now peer.Time) {
-	limit := maxJobs
+	limit := places
 	if r.Budget.Congested(now) {
-		limit = 2
+		limit = 2 * largeJob
 	}
 	for p := critical; p > nothing && now >= r.startAt; p-- {
 		if p == standingIn && now < r.changedAt+2*budget.Settle { // the primary's head start
 			return
 		}
 		if p < urgent {
-			limit = min(limit, maxJobs*3/4) // the rest is kept for what may come
+			limit = min(limit, places*3/4) // the rest is kept for what may come
 		}
-		for queue := &r.queues[p]; queue.Len() > 0 && len(r.working) < limit; {
+		for queue := &r.queues[p]; queue.Len() > 0 && r.taken < limit; {
 			key := queue.Keys(blob.Key{}, ring.Whole.Last, 1)[0]
 			queue.Remove(key)
-			if a := r.assess(key); a.priority >= p && !r.working[key] {
+			if a := r.assess(key); a.priority >= p && r.working[key] == 0 {
 				r.start(now, key)
 			} else if a.priority != nothing && a.priority < p {
 				r.queues[a.priority].Put(key, keyset.None{})
