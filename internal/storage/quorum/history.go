@@ -144,8 +144,13 @@ func (h History) superseded(change func(*Config)) History {
 }
 
 // WriteOff hands off in the name of the machines that the operator has given up. Whatever only they knew is lost.
+// It waits until nobody else is pending: any other may have gone on with them, and know of keys that they never saw.
 func (h History) WriteOff(gone WriteOffs) History {
-	return h.superseded(func(c *Config) { c.HandedOff |= gone.among(*c) })
+	return h.superseded(func(c *Config) {
+		if named := gone.among(*c); c.pending()&^named == 0 {
+			c.HandedOff |= named
+		}
+	})
 }
 
 // Pending returns the members that have yet to hand off some configuration, the newest one's first.

@@ -115,6 +115,21 @@ func TestWriteOffsOpenNothingBelowARival(t *testing.T) {
 	w.mustNotDeny(t)
 }
 
+func TestAWriteOffRetiresNothingWhileAnotherMemberIsSilent(t *testing.T) {
+	w := newWorld("YYYYYYYYY", 9, "")
+	proposing(0, 1, 2)(w)
+	proposing(6, 7, 8)(w)
+	if !w.elect(0, 1, 2, 3, 4) || !w.elect(6, 5, 7, 8) {
+		t.Fatal("both sides of a cut must be able to open")
+	}
+	w.writeOff(5)
+	w.writeOff(6)
+	w.talk(0, 1, 2, 3, 4)
+	if len(w.runs[0].History.Active) == 1 {
+		t.Error("it would deny what 7 and 8 record, though the order names neither")
+	}
+}
+
 func TestAMemberThatWasNeverToldRecordsNothing(t *testing.T) {
 	w := newWorld("YYYY", 3, "")
 	w.propose(0, []Member{w.runs[1].Member, w.runs[2].Member, w.runs[3].Member}, 0)
