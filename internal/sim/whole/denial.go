@@ -26,11 +26,35 @@ type denial struct {
 	recorders []recorder
 }
 
+// A life is some processes, each as far as one of its writes to the disk.
+type life map[*Process]time.Duration
+
 // A rollback is a stretch of one machine's life that a disk with its identity knows nothing of.
 // A clone makes two, which never end: neither disk knows what the other goes on to do.
 type rollback struct {
 	of          *Machine
 	from, until time.Duration
+	kept, later life    // of the old disk, and of the one that it forgets
+	recorded    blobSet // by the old disk
+}
+
+// noteRollback is told of an old disk that is about to replace the machine's. It may be from a life that was
+// itself rolled back, and then it forgets more than what came after it.
+func (m *Machine) noteRollback(old disk) {
+	r := rollback{m, peer.Never, m.w.now, old.lived, m.disk.lived, old.recorded}
+	for p, at := range r.later {
+		if at > r.kept[p] {
+			r.from = min(r.from, max(r.kept[p], p.startedAt))
+		}
+	}
+	if r.from != peer.Never {
+		m.w.rollbacks = append(m.w.rollbacks, r)
+	}
+}
+
+func (m *Machine) noteClone() {
+	old := m.disk.clone()
+	m.w.rollbacks = append(m.w.rollbacks, rollback{m, m.w.now, peer.Never, old.lived, m.disk.lived, old.recorded})
 }
 
 func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
@@ -84,8 +108,8 @@ func (d denial) unwitnessed() []rollback {
 }
 
 func (d *disk) saw(r rollback) bool {
-	for p, writtenAt := range d.seen {
-		if p.m == r.of && p.startedAt < r.until && writtenAt > r.from {
+	for p, at := range r.later {
+		if min(at, d.seen[p]) > r.kept[p] {
 			return true
 		}
 	}
@@ -102,7 +126,9 @@ func onTwoCampusesAtOnce(rollbacks []rollback) bool {
 // that was rolled back. Nothing that can be reached is then any different from a world without the put.
 func (d denial) undoneOnOneCampus(rollbacks []rollback) bool {
 	return !slices.ContainsFunc(d.recorders, func(r recorder) bool {
-		undid := func(back rollback) bool { return back.of == r.Machine && back.from <= r.first && r.first <= back.until }
+		undid := func(back rollback) bool {
+			return back.of == r.Machine && r.first <= back.until && !back.recorded.has(d.blob)
+		}
 		return r.Campus != d.recorders[0].Campus || !slices.ContainsFunc(rollbacks, undid)
 	})
 }
@@ -114,7 +140,7 @@ func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte
 	if layer != mux.Storage || sender == nil || sender.Process == nil {
 		return
 	}
-	p.m.disk.seen[sender.Process] = sender.disk.writtenAt
+	p.m.disk.seen[sender.Process] = sender.disk.lived[sender.Process]
 	if message[0] == replyFrame|byte(rpc.Read) {
 		p.answeredAt[sender] = p.m.w.now
 	}

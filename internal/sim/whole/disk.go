@@ -22,39 +22,32 @@ type disk struct {
 	orders     []*order
 	signed     []member.Order // in place of those, on a machine with a Host
 
-	// For the judge: the blobs whose keys are in the journal, when that was last written,
-	// and when others' had been when this node last heard from them.
-	recorded  blobSet
-	writtenAt time.Duration
-	seen      map[*Process]time.Duration
+	// For the judge: the blobs whose keys are in the journal, the life that wrote it, and what it has seen of others'.
+	recorded    blobSet
+	lived, seen life
 }
 
-func newDisk() disk { return disk{store: map[blob.Key][]byte{}, seen: map[*Process]time.Duration{}} }
+func newDisk() disk { return disk{store: map[blob.Key][]byte{}, lived: life{}, seen: life{}} }
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
-	c.recorded, c.seen = slices.Clone(d.recorded), maps.Clone(d.seen)
+	c.recorded, c.lived, c.seen = slices.Clone(d.recorded), maps.Clone(d.lived), maps.Clone(d.seen)
 	return c
 }
 
 func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), blob.Key.Compare) }
 
 // An Image is a disk as it once was.
-type Image struct {
-	disk disk
-	at   time.Duration
-}
+type Image struct{ disk disk }
 
 // Backup takes an image of what is synced.
-func (m *Machine) Backup() Image { return Image{m.disk.clone(), m.w.now} }
+func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
 
 // RollBack gives a machine that is down its disk of an earlier time.
 func (m *Machine) RollBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
-	if m.disk.writtenAt != image.disk.writtenAt {
-		m.w.rollbacks = append(m.w.rollbacks, rollback{m, image.at, m.w.now})
-	}
+	m.noteRollback(image.disk)
 	m.mishaps++
 	m.replaceDisk(image.disk.clone())
 }
@@ -75,7 +68,7 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 		twin.replaceDisk(m.disk.clone())
 		for _, each := range []*Machine{m, twin} {
 			each.mishaps++
-			m.w.rollbacks = append(m.w.rollbacks, rollback{each, m.w.now, peer.Never})
+			each.noteClone()
 		}
 	}
 	return twin
@@ -85,7 +78,7 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 func (m *Machine) DamageJournal() {
 	m.w.Tell("%v has its journal damaged", m)
 	m.replaceLog(m.disk.records[:m.w.Rand.IntN(max(1, len(m.disk.records)))])
-	m.disk.damaged, m.disk.seen = true, map[*Process]time.Duration{}
+	m.disk.damaged, m.disk.seen = true, life{}
 	m.mishaps++
 }
 
@@ -231,6 +224,9 @@ func (j *journal) flush(count int) {
 			m.disk.damaged, j.failed = false, false
 		case !j.failed:
 			m.log(write.records...)
+		}
+		if !j.failed {
+			m.disk.lived[j.p] = m.w.now
 		}
 	}
 	j.pending, j.written = j.pending[count:], j.written+count

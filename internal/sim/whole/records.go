@@ -33,7 +33,7 @@ func (s *blobSet) add(b *Blob) {
 
 // log syncs entries of the journal.
 func (m *Machine) log(entries ...[]byte) {
-	m.disk.records, m.disk.writtenAt = append(m.disk.records, entries...), m.w.now
+	m.disk.records = append(m.disk.records, entries...)
 	for _, entry := range entries {
 		m.noteRecords(entry, m.disk.recorded)
 	}
@@ -42,7 +42,7 @@ func (m *Machine) log(entries ...[]byte) {
 // replaceLog puts other entries in place of the journal's.
 func (m *Machine) replaceLog(entries [][]byte) {
 	had := m.disk.recorded
-	m.disk.records, m.disk.recorded, m.disk.writtenAt = entries, nil, m.w.now
+	m.disk.records, m.disk.recorded = entries, nil
 	for _, entry := range entries {
 		m.noteRecords(entry, had)
 	}
