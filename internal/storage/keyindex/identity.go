@@ -15,7 +15,7 @@ import (
 // identity is who this node is to the quorum rule.
 type identity struct {
 	Member quorum.Member
-	// Resets counts the times that this run has had to give up its memberships.
+	// Resets counts the times that this run has become another member.
 	Resets int
 
 	secret       [16]byte // seals this disk's stamps
@@ -66,14 +66,16 @@ func (x *Index) Resign() {
 	x.Resets++
 }
 
-// reset makes the node a stranger to every configuration, as an emptied disk would. It keeps its records and its
+// reset makes the node heir to nobody, as an emptied disk would. It keeps its records and its
 // history, which are no worse for being old, and may be the only ones left.
 func (x *Index) reset() {
 	random := x.env.Rand
 	x.Member.Disk = random.Uint32() | 1
 	binary.BigEndian.PutUint64(x.secret[:], random.Uint64())
 	binary.BigEndian.PutUint64(x.secret[8:], random.Uint64())
-	x.Resign()
+	x.stamp = nil
+	x.Revision++
+	x.Resets++
 	x.log.Rewrite()
 }
 

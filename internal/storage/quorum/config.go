@@ -34,6 +34,10 @@ type Member struct {
 	Incarnation uint32 // drawn at each start
 }
 
+// Is reports whether both are the same run. One that finds its disk to be an old copy draws a new Disk, and so is
+// nobody's heir, but it has forgotten nothing that it did itself.
+func (m Member) Is(other Member) bool { return m.ID == other.ID && m.Incarnation == other.Incarnation }
+
 // HeirOf reports whether m is another run of the same node, on what it takes to be the same disk.
 func (m Member) HeirOf(other Member) bool {
 	return m.ID == other.ID && m.Disk == other.Disk && m.Incarnation != other.Incarnation
@@ -137,7 +141,7 @@ func (c Config) retired() bool {
 // Includes reports whether m, or the member that it is heir to, is one of the members.
 func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.Members, m.actsFor) }
 
-func (m Member) actsFor(other Member) bool { return m.ID == other.ID && m.Disk == other.Disk }
+func (m Member) actsFor(other Member) bool { return m.Is(other) || m.HeirOf(other) }
 
 // WriteOffs is the operator's word on machines that are gone: the date of the latest order that names each.
 type WriteOffs map[ring.ID]int64

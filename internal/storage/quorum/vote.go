@@ -35,7 +35,7 @@ func (v Vote) places(c Config) (members, heirs Set) {
 	if c.Epoch < v.MinEpoch {
 		return 0, 0
 	}
-	return c.where(func(m Member) bool { return m == v.Member }), c.where(v.HeirOf)
+	return c.where(v.Is), c.where(v.HeirOf)
 }
 
 // Forget reports whether the voter may drop the partition's keys and history, and what its MinEpoch then is.
