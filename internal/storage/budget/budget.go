@@ -23,6 +23,8 @@ const (
 	Locations
 	// Heartbeats is the bytes spent on watching the other holders of this node's blobs.
 	Heartbeats
+	// Absentees is the same for those that do not answer, so that the dead cannot hide the next death.
+	Absentees
 	// Reweighing is changes of this keeper's weight, each of which goes to its whole view.
 	Reweighing
 
@@ -48,6 +50,7 @@ var limits = [accounts]peer.Allowance{
 	AntiEntropy: {Rate: 600, Burst: 48_000},
 	Locations:   {Rate: 150, Burst: 16_000},
 	Heartbeats:  {Rate: 300, Burst: 64_000},
+	Absentees:   {Rate: 100, Burst: 64_000},
 	Reweighing:  {Rate: 1.0 / 30, Burst: 1},
 }
 

@@ -183,7 +183,7 @@ func (t *Table) Beat(now peer.Time) {
 			t.judge(now, p)
 		}
 		news := p.beatAt == 0 || p.disagreed
-		if !p.calling && now >= p.beatAt && (news || t.Budget.Allows(now, budget.Heartbeats)) {
+		if !p.calling && now >= p.beatAt && (news || t.Budget.Allows(now, p.account())) {
 			t.sendHeartbeat(now, p)
 		}
 		t.share(now, p)
@@ -197,6 +197,13 @@ func (p *partner) remembered(outAfter time.Duration) time.Duration {
 		return outAfter + time.Hour
 	}
 	return time.Hour
+}
+
+func (p *partner) account() budget.Account {
+	if p.silent {
+		return budget.Absentees
+	}
+	return budget.Heartbeats
 }
 
 func (t *Table) judge(now peer.Time, p *partner) {
@@ -244,7 +251,7 @@ func (t *Table) sendHeartbeat(now peer.Time, p *partner) {
 		return
 	}
 	if !p.inView {
-		t.Budget.Spend(now, budget.Heartbeats, budget.LookupBytes)
+		t.Budget.Spend(now, p.account(), budget.LookupBytes)
 		t.Calls.CountAsMaintenance(budget.LookupBytes)
 	}
 	t.Directory.Search(now, p.ID, func(now peer.Time, at peer.Contact, found bool) {
@@ -261,7 +268,7 @@ func (t *Table) sendHeartbeat(now peer.Time, p *partner) {
 
 func (t *Table) callPartner(now peer.Time, p *partner, at peer.Contact) {
 	rpc.Call(t.Calls, now, at, rpc.Heartbeat, t.heartbeatFor(p.ID), budget.Call, func(now peer.Time, m heartbeat, reply rpc.Reply) {
-		t.Budget.Spend(now, budget.Heartbeats, reply.Cost)
+		t.Budget.Spend(now, p.account(), reply.Cost)
 		if !reply.OK || !reply.From.MayStore {
 			t.missed(now, p)
 			return
