@@ -43,6 +43,7 @@ type Inventory struct {
 	banned   map[blob.Key]bool
 	restored map[blob.Key]others // until Open
 	checking int
+	waiting  []func(peer.Time) // to be checked
 }
 
 // New returns an empty inventory, which the log and Stored then fill.
@@ -165,17 +166,24 @@ func (v *Inventory) Check(key blob.Key, done func(now peer.Time, sound bool)) {
 	})
 }
 
-// CheckForPeer is Check, but says no if too many are running.
+// CheckForPeer is Check, but waits its turn, and says no if too many do.
 func (v *Inventory) CheckForPeer(now peer.Time, key blob.Key, done func(now peer.Time, sound bool)) {
-	if v.checking >= maxChecking {
+	switch {
+	case len(v.waiting) == keyset.MaxKeys:
 		done(now, false)
-		return
+	case v.checking == maxChecking:
+		v.waiting = append(v.waiting, func(now peer.Time) { v.CheckForPeer(now, key, done) })
+	default:
+		v.checking++
+		v.Check(key, func(now peer.Time, sound bool) {
+			if v.checking--; len(v.waiting) > 0 {
+				next := v.waiting[0]
+				v.waiting = v.waiting[1:]
+				next(now)
+			}
+			done(now, sound)
+		})
 	}
-	v.checking++
-	v.Check(key, func(now peer.Time, sound bool) {
-		v.checking--
-		done(now, sound)
-	})
 }
 
 // SetLeaving marks a copy as about to be deleted, or as staying after all. One that is leaving vouches for no other.
