@@ -162,10 +162,10 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	dead, added := 0, 0
 	for _, m := range c.Members {
 		f := find(l.followers, m.ID)
-		if m != l.Index.Member && (f == nil || f.report == nil || f.report.member != m) {
-			dead++
-		} else if f != nil && !f.report.keeper && !f.listed {
+		if f != nil && f.report != nil && !f.report.keeper && !f.listed {
 			return true // it has resigned, and may be waiting to be switched off
+		} else if m != l.Index.Member && (f == nil || f.report == nil || f.report.member != m) {
+			dead++
 		}
 	}
 	for _, m := range next.Members {

@@ -33,6 +33,9 @@ type exchanger struct {
 	Parts
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
+	// untold is where this node knows that it is needed no more, and the last that it heard from did not.
+	// Its own hand-off may have been the one that retired a configuration.
+	untold partition.Map[flag]
 }
 
 // replyWithin is how long a reply waits for the pull. After that it says "catching up".
@@ -98,10 +101,19 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		if ok = ok && serial == x.Index.Serial; ok { // else it has forgotten some of them meanwhile
 			for _, run := range theirs.runs {
 				x.Index.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) })
+				x.noteUntold(run.Span, run.Value.History)
 			}
 		}
 		done(now, ok)
 	})
+}
+
+func (x *exchanger) noteUntold(span partition.Span, theirs quorum.History) {
+	for _, mine := range x.Index.In(span) {
+		if !theirs.Empty() {
+			x.untold.Set(mine.Span, flag(theirs.Awaits(x.Index.Member) && !mine.Value.History.Includes(x.Index.Member)))
+		}
+	}
 }
 
 func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {

@@ -63,7 +63,7 @@ func (l *leader) work(now peer.Time) {
 
 // enrol brings the followers in line with the preference list and the history.
 func (l *leader) enrol() {
-	old := l.followers
+	old, healed := l.followers, false
 	l.followers = nil
 	add := func(contact peer.Contact, listed bool) {
 		if contact.ID == l.Self.ID || find(l.followers, contact.ID) != nil {
@@ -72,6 +72,7 @@ func (l *leader) enrol() {
 		f := find(old, contact.ID)
 		switch {
 		case f == nil || listed && (!f.listed || f.Addr != contact.Addr):
+			healed = healed || f != nil && f.silent
 			f = &follower{Contact: contact} // what was known of it is out of date
 		case f.listed && !listed && !f.silent: // it has died, or has only been pushed out: a call is cheaper than a search
 			f = &follower{Contact: f.Contact}
@@ -85,6 +86,19 @@ func (l *leader) enrol() {
 	for _, run := range l.Index.In(l.span) {
 		for _, m := range run.Value.History.Pending() {
 			add(peer.Contact{ID: m.ID}, false)
+		}
+	}
+	if healed {
+		l.searchAfresh()
+	}
+}
+
+// searchAfresh is for when one silent follower is back. A cut may have healed, and those of the rest that never
+// heard of their membership will not report by themselves.
+func (l *leader) searchAfresh() {
+	for _, f := range l.followers {
+		if f.silent {
+			f.tries, f.notUntil = 0, min(f.notUntil, f.heardAt+budget.Settle)
 		}
 	}
 }
@@ -180,6 +194,9 @@ func (l *leader) call(now peer.Time, f *follower) {
 
 // heard ends a contact, with a report or with none.
 func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
+	if f.silent && theirs != nil {
+		l.searchAfresh()
+	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
 	if f.agrees(l.Index.In(l.span)) {
 		f.tries = 0
@@ -201,6 +218,9 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 func (l *leader) heardUnasked(from peer.Contact, theirs *report) {
 	f := find(l.followers, from.ID)
 	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) {
+		if f.silent {
+			l.searchAfresh()
+		}
 		*f = follower{Contact: from, listed: f.listed}
 		l.reviewAt = 0
 	}

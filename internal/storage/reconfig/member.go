@@ -24,7 +24,7 @@ type member struct {
 	reporting int
 
 	inheriting bool
-	kept       partition.Map[kept] // since forgetAt was set
+	kept       partition.Map[flag] // its preference list has had this node, since forgetAt was set
 	forgetAt   peer.Time
 }
 
@@ -37,10 +37,9 @@ type spoken struct {
 
 func (s spoken) Equal(other spoken) bool { return s == other }
 
-// kept says that a partition's preference list has had this node.
-type kept bool
+type flag bool
 
-func (k kept) Equal(other kept) bool { return k == other }
+func (f flag) Equal(other flag) bool { return f == other }
 
 const (
 	// neglect is when a keeper stops waiting for its leader's budget.Refresh.
@@ -108,7 +107,7 @@ func (m *member) forget(now peer.Time) {
 			m.Index.Forget(run.Span)
 		}
 	}
-	m.kept, m.forgetAt = partition.Map[kept]{}, now+forgetAfter
+	m.kept, m.forgetAt = partition.Map[flag]{}, now+forgetAfter
 	m.follow(now)
 }
 
@@ -167,6 +166,9 @@ func (m *member) next(now peer.Time) (first partition.ID, due bool) {
 	for _, run := range m.spoken.In(partition.Everything) {
 		starts = append(starts, run.First)
 	}
+	for _, run := range m.untold.In(partition.Everything) {
+		starts = append(starts, run.First)
+	}
 	for _, own := range m.Role.Ranges() {
 		starts = append(starts, own.First, own.Last+1)
 	}
@@ -188,9 +190,9 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.movedAt + budget.Call
 	case listed:
 		return last.at + neglect
-	case m.Role.Draining && h.Includes(self):
+	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
-	case h.Awaits(self):
+	case h.Awaits(self) || bool(m.untold.At(p)):
 		return last.at + last.gap
 	case h.Includes(self): // it cannot forget the partition until it hears that it is retired
 		return last.at + forgetAfter/4

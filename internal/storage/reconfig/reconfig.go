@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/rpc"
@@ -111,14 +112,15 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 	return len(r.Role.Ranges()) == 0
 }
 
-// Released reports whether no configuration that is still active has this node, so that it will not be missed.
+// Released reports whether no configuration that is still active has this node, and the leaders know it,
+// so that it will not be missed.
 func (r *Reconfigurer) Released() bool {
 	for _, run := range r.Index.In(partition.Everything) {
 		if run.Value.History.Includes(r.Index.Member) {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(r.untold.In(partition.Everything), func(run partition.Run[flag]) bool { return bool(run.Value) })
 }
 
 // WriteOff takes the operator's word that a machine will not come back. If that is wrong, a blob that only
@@ -127,10 +129,18 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	if id == r.Self.ID && issued.UnixMilli() > r.writeOffs.gone[id] { // others may have handed off in its name
 		r.Index.Resign()
 	}
-	r.writeOffs.add(now, r.Env, id, issued, r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh)
+	// An order that reaches a node which has long been running is fresh, whatever its clock says.
+	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
+	r.writeOffs.add(now, r.Overlay.Keepers(), id, issued, fresh && (id == r.Self.ID || r.knowsMember(id)))
 	for _, l := range r.leaders {
 		l.reviewAt = 0
 	}
+}
+
+func (r *Reconfigurer) knowsMember(id ring.ID) bool {
+	return slices.ContainsFunc(r.Index.In(partition.Everything), func(run partition.Run[keyindex.State]) bool {
+		return slices.ContainsFunc(run.Value.History.Pending(), func(m quorum.Member) bool { return m.ID == id })
+	})
 }
 
 // Missing lists the machines that a write-off would name: the lab machines that have left this node's view,

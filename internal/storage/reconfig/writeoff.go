@@ -7,7 +7,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
@@ -28,17 +27,15 @@ const (
 	orderInForce = 10 * time.Minute
 )
 
-// add takes one name of an order. One that reaches a node which has long been running is news, whatever its clock says.
-func (w *writeOffs) add(now peer.Time, e *env.Env, id ring.ID, issued time.Time, news bool) {
+// add takes one name of an order. It is pertinent if the order is fresh, and the machine may have had a lost history.
+func (w *writeOffs) add(now peer.Time, view peer.Keepers, id ring.ID, issued time.Time, pertinent bool) {
 	if issued.UnixMilli() <= w.gone[id] {
 		return
 	}
 	if w.gone[id] = issued.UnixMilli(); issued.After(w.latest) {
 		w.latest = issued
 	}
-	view := e.Overlay.Keepers()
-	recent := news || e.Wall(now).Sub(issued).Abs() < orderInForce
-	if recent && (view.Arc.Contains(id) || len(view.List) == 0) || slices.Contains(w.vanished(view), id) {
+	if pertinent || slices.Contains(w.vanished(view), id) {
 		w.refoundUntil = now + orderInForce
 	}
 	if !placement.Includes(view.List, id) {
