@@ -93,8 +93,8 @@ func (s *storm) restoreService() {
 	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
 	if complaint != nil && s.DoubtIsFinal() {
 		s.Excused[NeededOrder]++
-		if s.HistoryIsLost() { // then no node can tell who is missing, and the operator must
-			s.Pick(member).Process.WriteOff(append(s.Missing(), s.LostDisks()...))
+		if s.HistoryIsLost() { // then no node can tell who is missing, and the operator names those that are to start afresh too
+			s.Pick(member).Process.WriteOff(slices.Concat(s.Missing(), s.LostDisks(), s.keeperIDs()))
 		} else {
 			s.OrderWriteOff()
 		}
@@ -105,6 +105,13 @@ func (s *storm) restoreService() {
 	}
 	s.demand(PutsWork, complaint)
 	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
+}
+
+func (s *storm) keeperIDs() (ids []ring.ID) {
+	for _, m := range s.Keepers() {
+		ids = append(ids, m.ID)
+	}
+	return ids
 }
 
 // checkService asks the leaders first, which costs nothing, and then does not take their word for it.

@@ -71,6 +71,8 @@ func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
 		excuse = RolledBack
 	case d.undoneOnOneCampus(unseen):
 		excuse = UndoneOnOneCampus
+	case d.splitByWriteOff():
+		excuse = SplitByWriteOff
 	default:
 		breach(fmt.Sprint("which was recorded by ", d.recorders))
 		w.Tell("unwitnessed rollbacks: %v of %v", unseen, w.rollbacks)
@@ -102,18 +104,26 @@ func (d denial) silent(m *Machine) bool {
 func (d denial) unwitnessed() []rollback {
 	return slices.DeleteFunc(slices.Clone(d.rollbacks), func(r rollback) bool {
 		return r.from > d.blob.ackedAt || slices.ContainsFunc(d.Machines, func(m *Machine) bool {
-			return d.asker.answeredAt[m] >= d.began && m.disk.saw(r)
+			return d.answered(m) && m.disk.saw(r)
 		})
 	})
 }
 
 func (d *disk) saw(r rollback) bool {
 	for p, at := range r.later {
-		if min(at, d.seen[p]) > r.kept[p] {
+		if min(at, d.seen[p]) > max(r.kept[p], r.restored(p)) {
 			return true
 		}
 	}
 	return false
+}
+
+// restored is how much of an erased life the machine has since been given back, by another old disk.
+func (r rollback) restored(p *Process) time.Duration {
+	if r.until == peer.Never {
+		return 0
+	}
+	return r.of.disk.lived[p]
 }
 
 func onTwoCampusesAtOnce(rollbacks []rollback) bool {
@@ -132,6 +142,26 @@ func (d denial) undoneOnOneCampus(rollbacks []rollback) bool {
 		return r.Campus != d.recorders[0].Campus || !slices.ContainsFunc(rollbacks, undid)
 	})
 }
+
+// splitByWriteOff reports whether an order has named machines that went on living, out of the other side's
+// hearing: one has answered this get, or a recorder has seen more of one's life than any who answered.
+// Each side then takes itself for the whole network, as the operator has told one of them to.
+func (d denial) splitByWriteOff() bool {
+	answerers := d.Select(d.answered)
+	if slices.ContainsFunc(d.recorders, func(r recorder) bool { return !d.silent(r.Machine) }) {
+		return false
+	}
+	return slices.ContainsFunc(answerers, d.writtenOff) || slices.ContainsFunc(d.recorders, func(r recorder) bool {
+		for p, at := range r.disk.seen {
+			if d.writtenOff(p.m) && !slices.ContainsFunc(answerers, func(m *Machine) bool { return m.disk.seen[p] >= at }) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (d denial) answered(m *Machine) bool { return d.asker.answeredAt[m] >= d.began }
 
 // overhear notes who has seen how much of whose life, and who has answered a quorum read.
 func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte) {

@@ -11,10 +11,10 @@ import (
 // Drain has a node hand its copies over. The first time that it calls itself drained, that is judged.
 func (p *Process) Drain() {
 	p.m.w.Tell("%v drains", p.m)
-	p.Do(func(now peer.Time) {
+	p.Do(func(peer.Time) {
 		if !p.Storage.Role.Draining {
 			p.Storage.Role.Draining = true
-			p.watchDrain(now)
+			p.watchDrain(p.m.w.now)
 		}
 	})
 }
@@ -22,24 +22,24 @@ func (p *Process) Drain() {
 // Drained reports whether the node has told its operator that it may be switched off.
 func (p *Process) Drained() bool { return p.drained }
 
-func (p *Process) watchDrain(peer.Time) {
+func (p *Process) watchDrain(began time.Duration) {
 	if p.drained = p.Storage.Drained(); p.drained {
 		p.m.w.Tell("%v is drained", p.m)
-		p.judgeDrain()
+		p.judgeDrain(began)
 	} else {
-		p.later(250*time.Millisecond, p.watchDrain)
+		p.later(250*time.Millisecond, func(peer.Time) { p.watchDrain(began) })
 	}
 }
 
 // judgeDrain demands that switching off costs nothing: the machine has no copy, and whatever it knows of
 // its own hand-offs, so do the others.
-func (p *Process) judgeDrain() {
+func (p *Process) judgeDrain(began time.Duration) {
 	m, w := p.m, p.m.w
 	if keys := m.disk.keys(); len(keys) > 0 {
 		w.Break(FreeDrain, "%v calls itself drained, and has %v", m, w.byKey[keys[0]])
 	}
 	others := w.Select(func(other *Machine) bool { return other != m && other.Process != nil })
-	if slices.ContainsFunc(w.Machines, func(other *Machine) bool { return other.Process == nil && other.stoppedAt > p.startedAt }) {
+	if slices.ContainsFunc(w.Machines, func(other *Machine) bool { return other.Process == nil && other.stoppedAt > began }) {
 		return // the one that it told may be down
 	}
 	self := p.Storage.Index.Member

@@ -30,6 +30,8 @@ const (
 	RolledBack         Excuse = "false 404s after an unwitnessed rollback on two campuses at once"
 	// UndoneOnOneCampus is not in the contract. No system that takes puts on a lone campus can avoid it.
 	UndoneOnOneCampus Excuse = "false 404s after an unwitnessed rollback of every recorder, all on one campus"
+	// SplitByWriteOff is not in the contract either. No system in which a write-off ends doubt on one side of a cut can avoid it.
+	SplitByWriteOff Excuse = "false 404s across a cut, after one side wrote off living machines of the other, and no recorder"
 )
 
 // Breach is a broken promise.
