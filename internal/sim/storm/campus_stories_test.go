@@ -174,6 +174,23 @@ func TestTwoEmptiedDisksAreMadeGoodBeforeTwoMoreDie(t *testing.T) {
 	})
 }
 
+// The survivor of one campus is owed a copy of half of all blobs, which takes far longer than the third copies.
+func TestBlobsWithTwoCopiesComeBeforeThoseThatLackACampus(t *testing.T) {
+	university(t, 8, 3, func(t *testing.T, s *storm) {
+		blobs := s.Stock(1200, 16<<20)
+		s.Run(20 * time.Second)
+		each(s.Machines[1:3], destroy)
+		short := slices.DeleteFunc(slices.Clone(blobs), func(b *whole.Blob) bool { return b.Sound >= placement.SafeCopies })
+		for end := s.Now() + repairTime; safe(short)() != nil && s.Now() < end && s.Broken == nil; {
+			s.Run(100 * time.Millisecond)
+		}
+		t.Log(s.moved(), len(short))
+if s.demand(FullCopies, safe(short)()); s.moved() > 2*int64(len(short)) {
+			t.Errorf("%d copies were made before %d blobs had their third", s.moved(), len(short))
+		}
+	})
+}
+
 func TestAnEmptiedFounderAmongLaptopsDeniesNothing(t *testing.T) {
 	university(t, 18, 3, func(t *testing.T, s *storm) {
 		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})

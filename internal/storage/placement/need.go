@@ -96,14 +96,19 @@ type Need struct {
 	campus, stayOn bool // only such a copy helps
 }
 
+// CountLive counts the copies that are in reach, or only asleep.
+func CountLive(copies []Copy) (live int) {
+	for _, c := range copies {
+		live += count(c.State >= Leaving)
+	}
+	return live
+}
+
 // NeedOf judges a blob's copies. Three live ones on three campuses can wait for a fourth that is down.
 func NeedOf(copies []Copy, choice Choice) Need {
-	var live, counted, stayOn int
+	live, counted, stayOn := CountLive(copies), 0, 0
 	campuses := make(campusCount, 0, Campuses)
 	for _, c := range copies {
-		if c.State >= Leaving {
-			live++
-		}
 		if c.State >= Asleep {
 			campuses.add(c.Campus)
 		}

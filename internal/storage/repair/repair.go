@@ -76,6 +76,8 @@ const (
 	relocating
 	shedding
 	routine
+	// spreading gives a blob that has three live copies one more campus.
+	spreading
 	urgent
 	critical
 
@@ -189,8 +191,10 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	switch reason := a.need.Reason; {
 	case primary && reason == placement.Critical:
 		a.priority = critical
-	case primary && reason == placement.Urgent:
+	case primary && reason == placement.Urgent && placement.CountLive(a.copies) < placement.SafeCopies:
 		a.priority = urgent
+	case primary && reason == placement.Urgent:
+		a.priority = spreading
 	case primary && reason != placement.None:
 		a.priority = routine
 	case r.wouldShed(a.copies) != placement.None:

@@ -18,7 +18,7 @@ type pair struct {
 	lose           func() bool
 }
 
-var callerID, calleeID = peer.Identity{Contact: peer.Contact{ID: 1}}, peer.Identity{Contact: peer.Contact{ID: 2}}
+var callerID, calleeID = peer.Identity{Contact: peer.Contact{ID: 1}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2}}
 
 func (p *pair) Send(now peer.Time, to peer.Contact, message []byte) int {
 	if len(message) > peer.MaxMessage {
@@ -125,17 +125,31 @@ func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
 	}
 }
 
-func TestARunOfLongRepliesNeverUsesUpTheCallersRoom(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, make([]byte, MaxBody)) })
-	var now peer.Time
-	for i := range 4 * maxLoadPerPeer / maxParts {
-		var reply *Reply
-		p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(_ peer.Time, r Reply) { reply = &r })
-		for ; reply == nil; p.alarms.Ring(now) {
-			now = p.alarms.Next()
+func TestAKeepersRunOfCallsNeverUsesUpItsRoom(t *testing.T) {
+	for name, c := range map[string]struct{ atOnce, replySize int }{"long replies": {1, MaxBody}, "many calls": {64, 10}} {
+		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) {
+			respond(now, make([]byte, c.replySize))
+		})
+		left, repeated := 128*c.atOnce, 0
+		var next func(peer.Time)
+		next = func(now peer.Time) {
+			p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(now peer.Time, r Reply) {
+				if r.RTT == 0 {
+					repeated++
+				}
+				if left--; left > 0 {
+					next(now)
+				}
+			})
 		}
-		if !reply.OK || reply.RTT == 0 {
-			t.Fatalf("call %d had to be repeated, or failed", i)
+		for range c.atOnce {
+			next(0)
+		}
+		for p.alarms.Next() != peer.Never {
+			p.alarms.Ring(p.alarms.Next())
+		}
+		if repeated > 0 {
+			t.Errorf("%s: %d had to be repeated, or failed", name, repeated)
 		}
 	}
 }

@@ -90,6 +90,11 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, kind Kind, 
 				c.answered, c.reply = true, reply
 				s.charge(id, c, len(reply)/partSize)
 				e.send(now, from.Contact, frameReply, kind, number, reply)
+				// A repair makes thousands of calls a second, and must leave the keeper room for its clients'.
+				// A reply of one part cannot be mixed with another, so a repeat may as well be handled anew.
+				if from.MayStore && len(reply) <= partSize && s.load[from.ID] > maxLoadPerPeer/4 {
+					s.forget(id)
+				}
 			}
 		})
 	}
