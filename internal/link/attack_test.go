@@ -353,3 +353,39 @@ func FuzzReceive(f *testing.F) {
 		a.ask(b, direct)
 	})
 }
+
+func TestOneMembersHellosCostFewSignatureChecks(t *testing.T) {
+	w := newFakeWorld(t)
+	suite := &countingSuite{Suite: w.suite}
+	w.suite = suite
+	other, flooder := w.add("east"), w.add("west")
+	_, b := w.pair()
+	for range 5000 {
+		flooder.say(b, "hello")
+		w.bring(w.take()...)
+		w.take() // the welcome, so that the next message goes in a hello too
+	}
+	if b.inbox = nil; suite.verified > 600 {
+		t.Errorf("checked %d signatures", suite.verified)
+	}
+	other.ask(b, direct)
+	w.now += time.Second
+	flooder.ask(b, direct)
+}
+
+func TestACalleesFalseWelcomesCostFewSignatureChecks(t *testing.T) {
+	w := newFakeWorld(t)
+	suite := &countingSuite{Suite: w.suite}
+	w.suite = suite
+	a, b := w.pair()
+	b.Credential.Signature[0]++
+	a.say(b, "question?")
+	w.bring(w.take()...)
+	welcome, before := w.take()[0], suite.verified
+	for range 1000 {
+		w.bring(welcome)
+	}
+	if checked := suite.verified - before; checked == 0 || checked > 8 {
+		t.Errorf("checked %d signatures", checked)
+	}
+}

@@ -23,7 +23,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 		l.refuse(in, Foreign)
 		return false
 	}
-	if !l.meantForUs(in, &h) || len(h.message) > 0 && !in.port.IsPublic(h.message) {
+	if !l.meantForUs(in, &h) || len(h.message) > 0 && !in.port.IsPublic(h.message) || l.gate.spent(in.now, h.caller.ID) {
 		return false
 	}
 	s := l.sessions.byID(in.session)
@@ -43,6 +43,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 		l.gate.noteForgery(in, hasCookie)
 		return false
 	}
+	l.gate.noteHello(in.now, h.caller.ID)
 	if s == nil {
 		s = l.answer(in, &h)
 	}

@@ -27,6 +27,8 @@ const (
 	freeKnocks, knockGap = 4, 250 * time.Millisecond
 	// maxChallenges allows for a cookie that went stale, and stops a forger from pumping hellos out of us.
 	maxChallenges = 3
+	// maxWelcomes stops a member that we have called from having us check signatures without end. One is enough, if it is true.
+	maxWelcomes = 4
 )
 
 // call is a session that we have asked for and not yet been welcomed to.
@@ -38,6 +40,7 @@ type call struct {
 	next       uint32 // the counter of the next hello; the session carries on from it
 	cookie     []byte
 	challenges int
+	welcomes   int // whose signatures were checked
 
 	sent         []numbered // went in hellos, and go again if we are challenged
 	waiting      [][]byte   // for the welcome
@@ -176,6 +179,9 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	if c.to.ID != 0 && c.to.ID != v.callee.ID || l.sessions.byID(c.id) != nil || l.judge(in.now, v.callee) != 0 {
 		return false
 	}
+	if c.welcomes++; c.welcomes > maxWelcomes {
+		return false
+	}
 	script := transcript(l.Credential.ID, v.callee.ID, c.secret.Share(), v.share)
 	if !l.signedBy(v.callee, script, v.signature) {
 		return false
@@ -189,6 +195,7 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 		return false
 	}
 	s.weCalled, s.proved, s.next, s.burstFirst = true, true, c.next, c.next
+	s.greetedAt = in.now
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.stats.Refusals, l.stats.Refusal = 0, 0
 	for _, message := range c.waiting {

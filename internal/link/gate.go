@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -26,6 +27,8 @@ const (
 	maxBlamed = 1024
 	// maxForgeriesEach is when a whole host is ignored, and not only the ports that forged.
 	maxForgeriesEach = 64
+	// maxHellosEach a second take about 3% of a core, and let a whole lab of clones call at once.
+	maxHellosEach = maxPerPeer
 	// maxRefusals a second are plenty to tell operators why.
 	maxRefusals = 1000
 
@@ -58,6 +61,8 @@ type gate struct {
 	forgeries int
 	forgers   map[netip.AddrPort]bool
 	hosts     map[netip.Prefix]int // how many of forgers each has
+	hellos    int                  // that were truly signed
+	callers   map[ring.ID]int      // whose they were, counted only in a busy second
 }
 
 func newGate(suite Suite, cookieKey Key, clock uint32) gate {
@@ -112,6 +117,22 @@ func (g *gate) blamed(in arrival) bool {
 	return g.forgers[in.from] || g.hosts[hostOf(in.from)] >= maxForgeriesEach
 }
 
+// noteHello counts a hello against the member that has signed it, so nobody can use up another's allowance.
+func (g *gate) noteHello(now peer.Time, caller ring.ID) {
+	g.advance(now)
+	if g.hellos++; g.hellos > maxHellosEach {
+		if g.callers == nil {
+			g.callers = map[ring.ID]int{}
+		}
+		g.callers[caller]++
+	}
+}
+
+func (g *gate) spent(now peer.Time, caller ring.ID) bool {
+	g.advance(now)
+	return g.callers[caller] >= maxHellosEach
+}
+
 func (g *gate) mayRefuse(now peer.Time) bool {
 	g.advance(now)
 	g.refusals++
@@ -120,6 +141,6 @@ func (g *gate) mayRefuse(now peer.Time) bool {
 
 func (g *gate) advance(now peer.Time) {
 	if second := now.Truncate(time.Second); second != g.second {
-		g.second, g.refusals, g.forgeries, g.forgers, g.hosts = second, 0, 0, nil, nil
+		*g = gate{suite: g.suite, cookieKey: g.cookieKey, floor: g.floor, second: second}
 	}
 }

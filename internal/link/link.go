@@ -176,14 +176,18 @@ func (l *Link) deliver(in arrival, s *session, message []byte) {
 	if len(message) == 0 { // a bare hello or welcome
 		return
 	}
-	in.port.Deliver(in.now, peer.Identity{
+	from := peer.Identity{
 		Contact:    peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)},
 		Campus:     s.campus,
 		CampusName: l.campuses[s.campus],
 		MayPublish: s.mayPublish,
 		MayStore:   s.mayStore,
 		Cost:       Cost(in.from, in.datagram),
-	}, message)
+	}
+	if s.weCalled {
+		from.Welcomed = s.greetedAt
+	}
+	in.port.Deliver(in.now, from, message)
 }
 
 func (l *Link) stamp(now peer.Time) uint32 { return uint32(l.Wall(now).Unix()) }

@@ -64,6 +64,18 @@ func TestABurstOfSecretsWaitsForOneHandshake(t *testing.T) {
 	}
 }
 
+func TestACallerIsToldWhenItsWaitForTheHandshakeEnded(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	began := w.now
+	for a.say(b, "secret?"); len(w.flying) > 0; w.bring(w.take()...) {
+		w.now += time.Millisecond
+	}
+	if a.expect("secret!"); a.lastFrom.Welcomed != began+2*time.Millisecond || b.lastFrom.Welcomed != 0 {
+		t.Errorf("the caller was welcomed after %v, and the callee at %v", a.lastFrom.Welcomed-began, b.lastFrom.Welcomed)
+	}
+}
+
 func TestACalleeMayAnswerFromAnotherOfItsAddresses(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()

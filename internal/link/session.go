@@ -53,7 +53,7 @@ type session struct {
 
 	floor     uint32    // the latest stamp of the peer's closed sessions
 	stamp     uint32    // of the latest hello, to be remembered afterwards
-	greetedAt peer.Time // when that hello came
+	greetedAt peer.Time // when that hello came, or the welcome if we called
 	heardAt   peer.Time
 	received  window
 }

@@ -37,6 +37,8 @@ type Identity struct {
 	MayPublish bool
 	MayStore   bool
 	Cost       int // the IP bytes that the message took, for layers on a budget
+	// Welcomed is when our call to it was answered, and what had waited for that left. It is zero if the peer called us.
+	Welcomed Time
 }
 
 // Role is what a node declares about its part in storage. The overlay carries it, and keeps a second

@@ -44,7 +44,7 @@ type Reply struct {
 	OK   bool // else the peer was silent, or worked for too long
 	From peer.Identity
 	Body []byte
-	RTT  time.Duration // zero if the request had to be repeated
+	RTT  time.Duration // without any handshake; zero if the request had to be repeated
 	Cost int           // IP bytes, both ways
 }
 
@@ -223,7 +223,7 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 		}
 		reply := Reply{OK: true, From: from, Body: body, Cost: c.cost}
 		if c.tries == 1 {
-			reply.RTT = now - c.began
+			reply.RTT = now - max(c.began, from.Welcomed)
 		}
 		c.done(now, reply)
 	}

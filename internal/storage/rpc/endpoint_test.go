@@ -103,6 +103,18 @@ func TestSlowIsNotSilent(t *testing.T) {
 	}
 }
 
+func TestAHandshakeIsNoPartOfTheRoundTrip(t *testing.T) {
+	const trip = 30 * time.Millisecond
+	p, callee := newPair(nil), calleeID
+	p.lose, callee.Welcomed = func() bool { return true }, trip
+	p.alarms.Set(2*trip, func(now peer.Time) {
+		p.caller.Receive(now, callee, []byte{frameReply | byte(kind), 0, 0, 0, 1, 0, 1})
+	})
+	if reply, _ := p.call(t, callee, nil, time.Second); reply.RTT != trip {
+		t.Errorf("the round trip is put at %v", reply.RTT)
+	}
+}
+
 func TestCallToSelfNeedsNoNetwork(t *testing.T) {
 	p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond) { respond(now, request) })
 	p.lose = func() bool { return true }
