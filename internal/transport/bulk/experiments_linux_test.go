@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/transport/pull"
+	"driftwood/internal/wire"
 )
 
 // These print measurements and assert nothing. docs/benchmarks.md has their results.
@@ -161,5 +166,62 @@ func TestExperimentFairness(t *testing.T) {
 				group.Wait()
 			})
 		}
+	}
+}
+
+// TestExperimentDenial times 2 MB beside a reader that asks the same holder for a steady rate, and admits no loss.
+func TestExperimentDenial(t *testing.T) {
+	const size, tries = 2_000_000, 15
+	for _, times := range []float64{0, 0.95, 2} { // the cable's rate
+		c := (&cable{rtt: 20 * ms, buffer: 50 * ms}).lay(t)
+		var reader, holder testNode
+		var liar *net.UDPConn
+		c.far.do(func() { holder = startNodeAt(t, c.far.ip, randomBody(size), size) })
+		c.near.do(func() {
+			reader, liar = startNodeAt(t, c.near.ip, nil, 0), value(net.ListenUDP("udp4", &net.UDPAddr{IP: c.near.ip.AsSlice()}))
+		})
+		reader.contact.ID = 1
+		get := func() time.Duration {
+			offer, began := holder.offer(size, reader), time.Now()
+			offer.RTT = c.rtt
+			value(reader.Fetch(t.Context(), request(size, offer), io.Discard))
+			return time.Since(began).Round(ms)
+		}
+		get() // to learn the link's rate
+		ticket := holder.Grant(blob.Key{}, size, peer.Contact{ID: 2, Addr: liar.LocalAddr().(*net.UDPAddr).AddrPort()})
+		go deny(liar, holder, ticket, times)
+		var took []time.Duration
+		for range tries {
+			time.Sleep(time.Second)
+			took = append(took, get())
+		}
+		liar.Close()
+		slices.Sort(took)
+		fmt.Printf("beside %.2f times the link: median %v, worst %v\n", times, took[tries/2], took[tries-1])
+	}
+}
+
+// deny pulls until its socket is closed, and claims all that it asked for a while ago.
+func deny(socket *net.UDPConn, holder testNode, ticket []byte, times float64) {
+	const gap, lag = 5 * ms, 4
+	aead := value(cipher.NewGCM(value(aes.NewCipher(ticket[8:24]))))
+	asks := uint64(times * cableRate / 8 / pull.ChunkSize * gap.Seconds())
+	for number, tick := uint64(0), time.Tick(gap); ; number++ {
+		var head, w wire.Writer
+		head.U8(0x80)
+		head.U32(1)
+		head.U32(uint32(number + 1))
+		nonce := append(slices.Clone(head), 0, 0, 0)
+		head.Raw(ticket[:8])
+		w.Flags()
+		w.Uvarint(asks * (max(number, lag) - lag))
+		w.Raw([]byte{0, 0, 0}) // no loss, and no queue
+		w.Uvarint(asks * number)
+		w.Raw([]byte{1, 0, 0}) // one run, from the first chunk
+		w.U16(uint16(asks))
+		if _, err := socket.WriteToUDPAddrPort(aead.Seal(head, nonce, w, nil), holder.contact.Addr); err != nil {
+			return
+		}
+		<-tick
 	}
 }

@@ -44,6 +44,83 @@ func TestFalseReportsSlowOnlyTheLiar(t *testing.T) {
 	}
 }
 
+// deny has a reader ask for some times what a laptop's link carries, whatever becomes of it, and report no queue or loss.
+// It claims that a share of what was sent has arrived.
+func (h *node) deny(source *node, times, claimed float64) {
+	ticket, _ := parseTicket(source.server.Grant(h.now, blob.Key{}, blob.MaxSize, h.contact()))
+	asks, g := int(times*laptop/8/ChunkSize/200), source.server.grants[ticket.name]
+	var lie func(number uint32)
+	lie = func(number uint32) {
+		p := pull{arrived: uint32(claimed * float64(g.sent)), firstAsk: uint32(asks) * number, runs: []run{{0, asks}}}
+		h.Send(source.addr, sealedPull(ticket, number+1, encode(p)))
+		h.after(5*ms, func() { lie(number + 1) })
+	}
+	lie(0)
+}
+
+func TestAReaderThatDeniesLossIsHeldToItsShare(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ link, times, claimed float64 }{{laptop, 0.95, 1}, {laptop, 1, 1}, {laptop, 2, 0}, {laptop, 8, 1}, {lab, 2, 1}} {
+		n := newNetwork(1)
+		reader, liar, source := n.warm(c.link, 0), n.add(lab, 0), n.warm(laptop, 20*ms)
+		alone := reader.get(twoMB, source).wait().took
+		liar.deny(source, c.times, c.claimed)
+		n.runFor(2 * time.Second)
+		first := reader.get(twoMB, source).wait().took // whose losses give the liar away
+		n.runFor(time.Second)
+		next, long := reader.get(twoMB, source).wait().took, reader.get(5*twoMB, source).wait().took
+		if t.Log(c, alone, first, next, long); first > 7*alone/2 || next > 5*alone/2 || long > 2*5*alone {
+			t.Errorf("%v: a get took %v alone, and beside the liar %v and then %v; five times as much took %v", c, alone, first, next, long)
+		}
+	}
+}
+
+func TestAReaderThatDeniesLossDoesNotStarveALongGet(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, liar, source := n.warm(laptop, 0), n.add(lab, 0), n.warm(laptop, 20*ms)
+	tr := reader.get(10*twoMB, source)
+	n.runFor(100 * ms)
+	liar.deny(source, 2, 1)
+	endsWithin(t, tr, floor(10*twoMB, 20*ms)*5/2)
+}
+
+// cryOverflow has a reader take a trickle, and say that half of it is lost.
+func (h *node) cryOverflow(source *node) {
+	ticket, _ := parseTicket(source.server.Grant(h.now, blob.Key{}, blob.MaxSize, h.contact()))
+	var lie func(number uint32)
+	lie = func(number uint32) {
+		h.Send(source.addr, sealedPull(ticket, number+1, encode(pull{arrived: number, lost: number, firstAsk: 2 * number, runs: []run{{0, 2}}})))
+		h.after(30*ms, func() { lie(number + 1) })
+	}
+	lie(0)
+}
+
+func TestAFalseComplaintLeavesAHogItsHalf(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, liar, source := n.warm(laptop, 0), n.add(lab, 0), n.warm(laptop, 20*ms)
+	n.warm(laptop, 0).get(twoMB, source).wait()
+	alone := reader.get(10*twoMB, source).wait().took
+	liar.cryOverflow(source)
+	beside := reader.get(10*twoMB, source).wait().took
+	if t.Log(alone, beside); beside < 3*alone/2 || beside > 2*alone {
+		t.Errorf("a get took %v alone, and %v beside the liar", alone, beside)
+	}
+}
+
+func TestAReaderThatOverflowsItsOwnLinkHasNobodyRationed(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	heavy, slow, source := n.warm(lab, 0), n.add(laptop/10, 0), n.add(lab, 20*ms)
+	tr := heavy.get(30*twoMB, source)
+	n.runFor(400 * ms)
+	slow.get(twoMB, source)
+	if endsWithin(t, tr, time.Second); slow.down.drops == 0 {
+		t.Error("the slow link did not overflow")
+	}
+}
+
 func TestItTakesTwoReadersToLowerASourcesPaceForAThird(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(1)

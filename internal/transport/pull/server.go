@@ -73,6 +73,7 @@ type Server struct {
 	host     Host
 	random   io.Reader
 	uplink   *congestion.Uplink
+	hog      hog
 	accounts map[ring.ID]*account
 	tally    uint64 // numbers the counts of readers
 	grants   map[uint64]*grant
@@ -207,6 +208,9 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	}
 	s.uplink.Report(now, g.reader.ID, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
 	g.arrived, g.lost = p.arrived, p.lost
+	if !p.background && s.uplink.Overrun() { // a repair is meant to be crowded out
+		s.hog.complain(now, g.reader.ID, s.uplink)
+	}
 }
 
 // Sent says that an upload's batch has left.
@@ -266,9 +270,10 @@ func (s *Server) Tick(now peer.Time) {
 			s.end(u)
 		}
 	}
-	for u := s.next(); u != nil && s.uplink.Ready(now); u = s.next() {
+	for u := s.next(now); u != nil && s.uplink.Ready(now); u = s.next(now) {
 		batch := u.dequeue(min(int(math.Ceil(s.uplink.Rate(now)*batchTime.Seconds())), MaxBatch))
 		s.uplink.Take(now, batch.count)
+		s.hog.take(now, u.grant.reader.ID, batch.count)
 		s.sent += int64(batch.Size)
 		u.grant.sent += uint32(batch.count)
 		s.batches++
@@ -283,9 +288,9 @@ func (s *Server) Tick(now peer.Time) {
 }
 
 // next picks the reader whose turn it is, and its upload that has waited longest.
-func (s *Server) next() (next *Upload) {
+func (s *Server) next(now peer.Time) (next *Upload) {
 	for _, u := range s.uploads {
-		if !u.busy && len(u.waiting) > 0 &&
+		if !u.busy && len(u.waiting) > 0 && s.hog.readyAt(u.grant.reader.ID) <= now &&
 			(next == nil || cmp.Or(cmp.Compare(*u.turn(), *next.turn()), cmp.Compare(u.servedAt, next.servedAt)) < 0) {
 			next = u
 		}
@@ -295,12 +300,11 @@ func (s *Server) next() (next *Upload) {
 
 // Deadline is when Tick must next be called.
 func (s *Server) Deadline() peer.Time {
-	if s.next() != nil {
-		return s.uplink.ReadyAt()
-	}
 	deadline := peer.Never
 	for _, u := range s.uploads {
-		if !u.ended() {
+		if !u.busy && len(u.waiting) > 0 {
+			deadline = min(deadline, max(s.uplink.ReadyAt(), s.hog.readyAt(u.grant.reader.ID)))
+		} else if !u.ended() {
 			deadline = min(deadline, u.heardAt+uploadIdle)
 		}
 	}
