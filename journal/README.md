@@ -19,6 +19,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [link.md](link.md) | Authenticating every datagram inside 5 KB/s. |
 | [secret-keys.md](secret-keys.md) | Keeping keys off the wire, and what that costs a get. |
 | [aiming.md](aiming.md) | One member that aims the network at a victim, floods a node, or lies about congestion. |
+| [hogs.md](hogs.md) | A reader that ignores loss, and why there is no proof of receipt. |
 | **Storage** | |
 | [second-design.md](second-design.md) | Repair by the holders, and records that say where a blob is. It replaces the first design, whose pages below use its words: roster, ledger, clerk, slice, annex. |
 | [restarts.md](restarts.md) | Old disks and clones: why a restarted node has no vote. |

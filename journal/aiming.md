@@ -32,6 +32,13 @@ A lookup's origin cannot be proved, since any member may claim to be forwarding.
 Hearsay cannot be padded within the byte budget. A member that named invented peers without pause drew 13 hellos a second from a laptop, and 73 from a keeper (simulated).
 Now each node stops following a member up after 16 vain tries: 50 to 90 hellos at first, and then one in seven seconds at most. Healing after half of 3,000 nodes
 are lost, a split, or a lost campus takes as long as before (two seeds each, all within 7.5 rounds). **That first burst is still far over three times what it cost,** at every node that the attacker visits.
+A name costs 21 bytes and asking after it twice some 660, so no smaller allowance mends the ratio. These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Follow hearsay only as far as three times its bytes | A reply of four names would pay for less than one, and healing lives on those |
+| One name for each address, or host | A victim has 65,000 ports and its subnet more addresses, while a lab may share one |
+| Let the link call few ids at a silent host | Whoever can name a lookup's origin could keep a node from ever calling a newcomer there |
 
 ## Strangers
 
@@ -39,6 +46,12 @@ Cookies only prove an address, and one host has 65,000 ports. Blaming whole host
 every credential, in place of the network's tag. The authority's public key would not do, since its server shows that to anybody.
 Measured on loopback from one port, 66 Mbit/s of forgeries take 23% of a core and 222 Mbit/s take 69%; a member's first contact takes 2.1 ms with either or neither.
 A member, even a revoked one, has the secret, and meets the cookies as before.
+
+## Members' handshakes
+
+Truly signed hellos were not counted at all. Now a member has 256 a second at most, and only one that bears its signature counts against it. Counting by address would punish all behind a NAT,
+and a member has any number of ports. Measured on loopback, with 40,000 hellos in under 3 s: the node answered 13,340 and ten first contacts took up to 1.9 s; now it answers 767, and they take up to 26 ms.
+A member that was called could likewise send welcomes with false signatures for six seconds, each checked. Now four are.
 
 ## Reports
 
@@ -49,5 +62,4 @@ Turns are dealt by member, since 128 streams used to get 128 turns.
 Our first version also gave each new reader the gauge's full headroom back. That made a get from a slow source take 654 ms in place of 398, so only the peak is restored.
 A liar can thus still slow the very first get from a fresh holder, from 260 to 360 ms.
 
-**Not solved: the opposite lie.** A reader that keeps asking and admits no loss holds the uplink's queue full, and an honest window yields: 1.2 s for those 2 MB, before and after.
-By claiming arrivals it can raise the pace too. Only proof of receipt would tell it from a reader on a good path, such as a sum over secret bits in each chunk.
+The opposite lie, that all is well, has [a page of its own](hogs.md).

@@ -31,4 +31,6 @@ Mean maintenance at 300 nodes went from 1,321 to 1,316 B/s, and its busiest minu
 **What we guessed wrong.** That remembering peers' keys would win the round trip back. It can only do so once a node keeps to a few peers,
 as it would with a home on its campus. Then sessions can be kept as well, and the hello of a secret message is already the empty first message of Noise XX.
 
-**Left over.** Storage times a first request from before the handshake, so it takes a new holder for twice as far away as it is, until the first chunk arrives.
+**A side effect, since mended.** Storage timed a first request from before the handshake, and so took a new holder for twice as far away as it is. With one source that cost nothing.
+But a new holder at 25 ms lost to a known one at 40: 200 KB took 91 ms in place of 62, and 2 MB 229 in place of 216. A dead source was passed over 25 ms later (all simulated, means of 40).
+Now the link tells a layer when the welcome came, and the round trip counts from then.
