@@ -25,6 +25,7 @@ type Source struct {
 	Span          partition.Span
 	Keys, Located keyset.Digest // without and with the locations
 	Serial        uint32        // see keyindex.Index
+	Awaited       bool          // puts are waiting for the pull, so it waits for no budget
 }
 
 // Puller runs one node's pulls, and serves those of others.
@@ -143,7 +144,7 @@ func (p *Puller) Advance(now peer.Time) {
 
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	if next.depth == keyset.KeysAlone {
-		return next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
+		return next.Awaited || next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
 	}
 	return p.Budget.Allows(now, budget.Locations) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }

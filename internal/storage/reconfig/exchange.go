@@ -97,7 +97,9 @@ func (x *exchanger) hasNews(theirs *report) bool {
 // merge takes over a node's records, and only then its history: every 404 rests on that order.
 func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urgent bool, done func(peer.Time, bool)) {
 	serial := x.Index.Serial
-	x.Puller.Pull(now, theirs.source(from), urgent, func(now peer.Time, ok bool) {
+	source := theirs.source(from)
+	source.Awaited = slices.ContainsFunc(theirs.runs, func(run partition.Run[keyindex.State]) bool { return x.awaited(run.Value.History) })
+	x.Puller.Pull(now, source, urgent, func(now peer.Time, ok bool) {
 		if ok = ok && serial == x.Index.Serial; ok { // else it has forgotten some of them meanwhile
 			for _, run := range theirs.runs {
 				x.Index.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) })

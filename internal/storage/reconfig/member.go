@@ -147,8 +147,8 @@ func (m *member) report(now peer.Time) {
 
 // awaited reports whether puts may be waiting for this node: it is an heir in the current configuration,
 // or one of a network's first few members, of whom the partition's keepers may have no other way to learn.
-func (m *member) awaited(h quorum.History) bool {
-	current, self := h.Current(), m.Index.Member
+func (x *exchanger) awaited(h quorum.History) bool {
+	current, self := h.Current(), x.Index.Member
 	for _, other := range current.Members {
 		if self.HeirOf(other) || self == other && len(current.Members) < smallestConfig/2 {
 			return true
