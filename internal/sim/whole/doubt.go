@@ -85,8 +85,7 @@ func merged(votes []quorum.Vote) (h quorum.History) {
 }
 
 // waitsForLostDisks plays a perfect leader, who tells everybody everything. It reports whether even that one
-// could not open a new configuration and retire the rest, for want of members whose disks are lost, that are
-// written off, or that ended while their campus was cut off.
+// could not open a new configuration and retire the rest, for want of members whose disks are lost or written off.
 func (w *World) waitsForLostDisks(votes []quorum.Vote, lost []ring.ID) bool {
 	h := merged(votes)
 	if h.Empty() {
@@ -106,8 +105,7 @@ func (w *World) waitsForLostDisks(votes []quorum.Vote, lost []ring.ID) bool {
 		h = v.Inherit()
 	}
 	return len(h.Active) > 1 && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
-		endedCutOff := slices.ContainsFunc(votes, func(v quorum.Vote) bool { return v.HeirOf(m) && slices.Contains(v.CutOff, m.Incarnation) })
-		return endedCutOff || slices.Contains(lost, m.ID) || w.writtenOff(&Machine{ID: m.ID})
+		return slices.Contains(lost, m.ID) || w.writtenOff(&Machine{ID: m.ID})
 	})
 }
 

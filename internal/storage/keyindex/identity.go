@@ -20,7 +20,6 @@ type identity struct {
 
 	secret       [16]byte // seals this disk's stamps
 	incarnations []uint32 // of this run
-	cutOff       []uint32 // see quorum.Vote
 	startedAt    uint64   // the length of the log when this run began
 	stamp        []byte
 	stampedAt    uint64
@@ -30,20 +29,12 @@ func (i *identity) entry() wire.Writer {
 	w := wire.Writer{wal.Identity}
 	w.U32(i.Member.Disk)
 	w.Raw(i.secret[:])
-	w.Uvarint(uint64(len(i.cutOff)))
-	for _, incarnation := range i.cutOff {
-		w.U32(incarnation)
-	}
 	return w
 }
 
 func (i *identity) read(r *wire.Reader) {
 	i.Member.Disk = r.U32()
 	r.Fill(i.secret[:])
-	i.cutOff = make([]uint32, r.Count(quorum.MaxActive))
-	for n := range i.cutOff {
-		i.cutOff[n] = r.U32()
-	}
 }
 
 // Open ends the restoring and begins a new incarnation.
@@ -66,21 +57,6 @@ func (x *Index) Open(founder bool) {
 func (x *Index) reincarnate() {
 	x.Member.Incarnation, x.stamp = x.env.Rand.Uint32(), nil
 	x.incarnations = append(x.incarnations, x.Member.Incarnation)
-}
-
-// NoteCutOff logs whether this node's campus is on its own and could record keys so, for an heir to find.
-func (x *Index) NoteCutOff(alone bool) {
-	alone = alone && slices.ContainsFunc(x.In(partition.Everything), func(run partition.Run[State]) bool { return x.vote(run.Value).CouldRecordAlone() })
-	thisRun := func(incarnation uint32) bool { return slices.Contains(x.incarnations, incarnation) }
-	switch {
-	case alone && !slices.Contains(x.cutOff, x.Member.Incarnation):
-		x.cutOff = append(slices.Clone(x.cutOff[max(0, len(x.cutOff)+1-quorum.MaxActive):]), x.Member.Incarnation)
-	case !alone && slices.ContainsFunc(x.cutOff, thisRun):
-		x.cutOff = slices.DeleteFunc(slices.Clone(x.cutOff), thisRun)
-	default:
-		return
-	}
-	x.log.Append(x.identity.entry())
 }
 
 // Resign ends the node's memberships as a restart would, so that it takes no more writes for them and is their heir.

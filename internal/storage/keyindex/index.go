@@ -117,7 +117,7 @@ func (x *Index) In(span partition.Span) []partition.Run[State] { return x.states
 func (x *Index) Vote(p partition.ID) quorum.Vote { return x.vote(x.states.At(p)) }
 
 func (x *Index) vote(s State) quorum.Vote {
-	return quorum.Vote{Member: x.Member, History: s.History, MinEpoch: s.MinEpoch, CutOff: x.cutOff}
+	return quorum.Vote{Member: x.Member, History: s.History, MinEpoch: s.MinEpoch}
 }
 
 // Amend is the one way in which a history changes. It hands off whatever the change has superseded.

@@ -12,9 +12,6 @@ type Vote struct {
 	History History
 	// MinEpoch is above every configuration whose keys the node has forgotten. It has no say in those.
 	MinEpoch uint32
-	// CutOff are the voter's incarnations that ended while their campus could record keys by itself. Had the campus
-	// been rolled back, nobody would know of those keys, so their heirs hand nothing off. It is not sent.
-	CutOff []uint32
 }
 
 // HandOff returns the voter's history, with every older configuration left that it is a member of.
@@ -29,8 +26,7 @@ func (v Vote) HandOff() History {
 func (v Vote) Inherit() History {
 	return v.History.superseded(func(c *Config) {
 		_, heirs := v.places(*c)
-		cutOff := c.where(func(m Member) bool { return slices.Contains(v.CutOff, m.Incarnation) })
-		c.Inherited |= heirs &^ c.HandedOff &^ cutOff
+		c.Inherited |= heirs &^ c.HandedOff
 	})
 }
 
@@ -40,15 +36,6 @@ func (v Vote) places(c Config) (members, heirs Set) {
 		return 0, 0
 	}
 	return c.where(v.Is), c.where(v.HeirOf)
-}
-
-// CouldRecordAlone reports whether the voter's campus has a quorum of a configuration that has others too.
-func (v Vote) CouldRecordAlone() bool {
-	return slices.ContainsFunc(v.History.Active, func(c Config) bool {
-		members, _ := v.places(c)
-		here := c.where(func(m Member) bool { return m.Campus == v.Campus })
-		return members != 0 && here != c.all() && here.len() >= c.Quorum()
-	})
 }
 
 // Forget reports whether the voter may drop the partition's keys and history, and what its MinEpoch then is.

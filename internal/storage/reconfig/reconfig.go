@@ -52,8 +52,6 @@ func New(parts Parts) *Reconfigurer {
 func (r *Reconfigurer) Follow(now peer.Time) {
 	r.writeOffs.note(r.Wall(now), r.Overlay.Keepers())
 	r.member.follow(now)
-	view := r.Overlay.Keepers().List
-	r.Index.NoteCutOff(len(view) >= quorum.MinMembers && !slices.ContainsFunc(view, func(k peer.Info) bool { return k.Campus != r.Self.Campus }))
 	old := r.leaders
 	r.leaders = nil
 	for _, own := range r.Role.Ranges() {
@@ -146,7 +144,7 @@ func (r *Reconfigurer) knowsMember(id ring.ID) bool {
 }
 
 // Missing lists the machines that a write-off would name: the lab machines that have left this node's view,
-// and the members that its partitions wait for and that are gone, or are back and cannot hand off.
+// and the members that its partitions wait for and that are gone, or have another disk.
 func (r *Reconfigurer) Missing() []ring.ID {
 	view := r.Overlay.Keepers()
 	missing := r.writeOffs.vanished(view)
@@ -155,8 +153,8 @@ func (r *Reconfigurer) Missing() []ring.ID {
 		for _, c := range h.Active {
 			for _, m := range c.Pending() {
 				_, inView := r.Directory.InView(m.ID)
-				replaced := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && now != m })
-				if r.writeOffs.gone[m.ID] <= c.AsOf && (replaced || m.ID != r.Self.ID && !inView && view.Arc.Contains(m.ID)) {
+				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && now.Disk != m.Disk })
+				if r.writeOffs.gone[m.ID] <= c.AsOf && (emptied || m.ID != r.Self.ID && !inView && view.Arc.Contains(m.ID)) {
 					missing = append(missing, m.ID)
 				}
 			}
