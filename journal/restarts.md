@@ -41,3 +41,11 @@ Stamps are kept in memory, for the last one or two thousand peers. A witness tha
 A campus is cut off, takes a put, and is rolled back to a snapshot from after the cut began. Compare a campus that lost power at that moment and came back. Every disk and
 every memory is the same in both worlds, and the second must get its 404s back with no operator. So either a cut-off campus refuses puts, or this 404 is false. We take the
 put, and wait for a second campus whenever one answers. A network of one campus has the gap whatever we choose. [The model check](quorum-check.md) defines the class exactly.
+
+An independent check then produced this 404 on real processes: one campus of three, imaged while cut off, 442 blobs. We tried to narrow it. A keeper logged that its
+campus was on its own, and the heir of such a run handed nothing off. That run then held. But an image from the first seconds of the cut still has no such mark, and in
+300 storms the class fell only from 92 answers to 83, in four seeds both times. Meanwhile a plain reboot during a cut came to need the operator, and three seeds ended
+with puts or 404s stuck. It is the commit "quorum: have no heir hand off for a run that ended while its campus was cut off", removed by the next.
+
+The one complete cure, where there are two campuses, is to refuse such puts: in `blobs/put.go`, accept only a quorum that is `spread`, and the like in `MayOpen`.
+The consortium has asked for those puts, so that choice is theirs.
