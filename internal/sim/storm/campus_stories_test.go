@@ -185,7 +185,7 @@ func TestBlobsWithTwoCopiesComeBeforeThoseThatLackACampus(t *testing.T) {
 			s.Run(100 * time.Millisecond)
 		}
 		t.Log(s.moved(), len(short))
-if s.demand(FullCopies, safe(short)()); s.moved() > 2*int64(len(short)) {
+		if s.demand(FullCopies, safe(short)()); s.moved() > 2*int64(len(short)) {
 			t.Errorf("%d copies were made before %d blobs had their third", s.moved(), len(short))
 		}
 	})
