@@ -122,5 +122,6 @@
 | rpc: long replies were kept for two seconds, and used up the caller's room: every fast pull failed after 52,000 records | The same | `TestAKeepersRunOfCallsNeverUsesUpItsRoom` |
 | rpc: so did a repair of 800 blobs a second. Its keepers then took each other for dead, and 1.6% of gets failed | The same, with eight keepers on three campuses | The same |
 | repair: blobs with two copies waited in line with those that had three and lacked only a campus | The same | `TestBlobsWithTwoCopiesComeBeforeThoseThatLackACampus` |
+| partners: copies on their way made the digests differ, so a repair set off a comparison every few seconds, at up to 6,000 B/s | The same | None in `make test`: `BenchmarkLargeCatalogue -keepers 8 -campuses 3` |
 | repair: as in the first design, a node that slept while it gathered vouches deleted its copy on waking | Porting that bug's test | `TestVouchesFromBeforeASleepDeleteNothing` |
 | blobs: a first put was acknowledged while the founder alone spoke for other partitions, so its death left them in doubt | Two stories of the first design | `TestTheFounderMayDieAtTheFirstAcknowledgement`, `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |

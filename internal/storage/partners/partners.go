@@ -59,6 +59,7 @@ type partner struct {
 	beatAt      peer.Time
 	disagreed   bool // on the digest, at the last heartbeat
 	reconciling bool
+	reconcileAt peer.Time // not again before
 
 	outbox  keyset.Table[keyset.None] // to share
 	sharing bool
@@ -168,7 +169,7 @@ func (t *Table) Follow() {
 // Suspect has a partner asked at once.
 func (t *Table) Suspect(id ring.ID) {
 	if p := t.find(id); p != nil {
-		p.beatAt = 0
+		p.beatAt, p.reconcileAt = 0, 0
 	}
 }
 
@@ -278,10 +279,12 @@ func (t *Table) callPartner(now peer.Time, p *partner, at peer.Contact) {
 		switch agree := m.shared == t.Inventory.Shared(p.ID); {
 		case agree || p.reconciling || p.outbox.Len() > 0:
 			p.disagreed = false
+		case now < p.reconcileAt: // while a repair runs, copies on their way always make the digests differ
+			p.disagreed, p.beatAt = false, min(p.beatAt, p.reconcileAt)
 		case !p.disagreed:
 			p.disagreed, p.beatAt = true, now+budget.Call
 		default:
-			p.disagreed = false
+			p.disagreed, p.reconcileAt = false, now+heartbeatGap
 			t.reconcile(now, p)
 		}
 	})

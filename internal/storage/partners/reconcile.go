@@ -90,7 +90,7 @@ func (t *Table) serveShare(now peer.Time, from peer.Identity, theirs holdings, r
 }
 
 // reconcile narrows a disagreement down to short arcs, and shares this side's blobs there. The partner does the
-// same for those that only it lists. It is never put off, for it is how a lost copy is noticed.
+// same for those that only it lists. It is on no budget, for it is how a lost copy is noticed.
 func (t *Table) reconcile(now peer.Time, p *partner) {
 	todo := []ring.Arc{ring.Whole}
 	var step func(peer.Time)
@@ -103,7 +103,7 @@ func (t *Table) reconcile(now peer.Time, p *partner) {
 		rpc.Call(t.Calls, now, p.Contact, rpc.Compare, arc, budget.Call, func(now peer.Time, theirs keyset.Digests, _ rpc.Reply) {
 			parts, mine := arc.Split(), t.digests(p.ID, arc)
 			if len(theirs) != len(parts) {
-				p.reconciling = false
+				p.reconciling, p.reconcileAt = false, 0
 				return
 			}
 			for i, part := range parts {

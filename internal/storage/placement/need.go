@@ -63,7 +63,9 @@ const (
 	Routine
 	// Drain moves a copy off a machine that is to be switched off.
 	Drain
-	// Urgent mends a blob that two crashes, or the loss of two campuses, could destroy.
+	// Spread mends a blob that the loss of two campuses could destroy.
+	Spread
+	// Urgent mends a blob that two crashes could destroy.
 	Urgent
 	// Critical mends a blob that is down to its last live copy.
 	Critical
@@ -96,19 +98,14 @@ type Need struct {
 	campus, stayOn bool // only such a copy helps
 }
 
-// CountLive counts the copies that are in reach, or only asleep.
-func CountLive(copies []Copy) (live int) {
-	for _, c := range copies {
-		live += count(c.State >= Leaving)
-	}
-	return live
-}
-
 // NeedOf judges a blob's copies. Three live ones on three campuses can wait for a fourth that is down.
 func NeedOf(copies []Copy, choice Choice) Need {
-	live, counted, stayOn := CountLive(copies), 0, 0
+	var live, counted, stayOn int
 	campuses := make(campusCount, 0, Campuses)
 	for _, c := range copies {
+		if c.State >= Leaving {
+			live++
+		}
 		if c.State >= Asleep {
 			campuses.add(c.Campus)
 		}
@@ -125,7 +122,7 @@ func NeedOf(copies []Copy, choice Choice) Need {
 	case live < SafeCopies:
 		return Need{Reason: Urgent}
 	case len(campuses) < Campuses && slices.ContainsFunc(choice.campuses, newCampus):
-		return Need{Reason: Urgent, campus: counted >= Copies}
+		return Need{Reason: Spread, campus: counted >= Copies}
 	case counted < Copies:
 		return Need{Reason: Routine}
 	case stayOn < stayOnCopies && slices.ContainsFunc(choice.stayOn, newHolder):

@@ -76,7 +76,6 @@ const (
 	relocating
 	shedding
 	routine
-	// spreading gives a blob that has three live copies one more campus.
 	spreading
 	urgent
 	critical
@@ -155,7 +154,7 @@ func (r *Repairer) advanceSweep() {
 		if a.priority != nothing && r.working[key] == 0 {
 			r.queues[a.priority].Put(key, keyset.None{})
 		}
-		if a.need.Reason >= placement.Urgent {
+		if a.need.Reason >= placement.Spread {
 			s.atRisk++
 		} else if a.need.Reason != placement.None {
 			s.short++
@@ -191,9 +190,9 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	switch reason := a.need.Reason; {
 	case primary && reason == placement.Critical:
 		a.priority = critical
-	case primary && reason == placement.Urgent && placement.CountLive(a.copies) < placement.SafeCopies:
-		a.priority = urgent
 	case primary && reason == placement.Urgent:
+		a.priority = urgent
+	case primary && reason == placement.Spread:
 		a.priority = spreading
 	case primary && reason != placement.None:
 		a.priority = routine
