@@ -27,17 +27,25 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 		breaks whole.Promise
 	}{
 		"acknowledge at two copies": {
-			bug{"replica/put.go", "if len(p.holders) >= placement.AckCopies {", "if len(p.holders) >= 2 {"}, whole.ThreeCopies},
+			bug{"storage/placement/rank.go", "SafeCopies = 3", "SafeCopies = 2"}, whole.ThreeCopies},
 		"skip the sync": {
-			bug{"replica/book.go", "if n.synced == upTo {", "if true {"}, whole.ThreeCopies},
+			bug{"storage/wal/wal.go", "if l.synced == upTo || l.waiting >= maxWaiting {", "if l.synced = upTo; true {"}, whole.ThreeCopies},
 		"404 in doubt": {
-			bug{"replica/poll.go", "grace) && p.merged.Covered(p.witnesses)", "grace)"}, whole.NoFalse404},
+			bug{"storage/quorum/vote.go", "return len(t.Uncovered()) == 0", "return true"}, whole.NoFalse404},
+		"an emptied disk is an heir": {
+			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "}, whole.NoFalse404},
+		"wait for lab machines with one copy left": {
+			bug{"storage/placement/need.go", "if c.State >= Leaving {", "if c.State >= Down {"}, whole.NothingLost},
+		"drained with copies left": {
+			bug{"storage/storage.go", "n.Role.Draining && n.Inventory.Len() == 0 && ", "n.Role.Draining && "}, whole.FreeDrain},
+		"drained with a vote left": {
+			bug{"storage/storage.go", " && n.reconfig.Released()", ""}, whole.FreeDrain},
 		"skip the hash": {
 			bug{"blob/blob.go", "if sum == key {", "if true {"}, whole.RightBytes},
 		"never merge rings": {
 			bug{"overlay/round.go", "o.lookForOtherRings(now)", ""}, storm.OneRing},
-		"take a ledger without its names": {
-			bug{"replica/merge.go", "if theirs.digest.Count == 0 ||", "if true ||"}, storm.FullCopies},
+		"take a history without its records": {
+			bug{"storage/antientropy/pull.go", "if from.Keys.Count == 0 || p.complete(next) {\n\t\tp.pullLocations(now, from)", "if true {"}, storm.SameRecords},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -71,11 +79,11 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 			bug{"disk/vfs/vfs.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"}, "disk/store", crashes, ""},
 		"skip the sync of a folder": {
 			bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
-		"404 without asking the annex": {
-			bug{"replica/survey.go", "case named:", "case false:"},
-			"sim/storm", "TestAKeyThatOnlyItsAnnexKnowsIsNotDenied", string(whole.NoFalse404)},
+		"404 without asking the fallback": {
+			bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "partition.Fallback(blob.Key{})"},
+			"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
 		"delete the last surplus copies together": {
-			bug{"replica/repair/surplus.go", "return !k.leaving[key] && ", "return "},
+			bug{"storage/repair/shed.go", "sound && !r.Inventory.Leaving(key) && ", "sound && "},
 			"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -64,7 +64,7 @@ func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
 		w.Break(NoFalse404, "%v said that %v does not exist, %s", asker.m, b, why)
 	}
 	var excuse Excuse
-	switch unseen := d.unwitnessed(); {
+	switch unseen, unwarned := d.unwitnessed(saw), d.unwitnessed(couldWarn); {
 	case slices.ContainsFunc(d.recorders, func(r recorder) bool { return w.writtenOff(r.Machine) }):
 		excuse = WrittenOff
 	case onTwoCampusesAtOnce(unseen):
@@ -73,9 +73,11 @@ func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
 		excuse = UndoneOnOneCampus
 	case d.splitByWriteOff():
 		excuse = SplitByWriteOff
+	case onTwoCampusesAtOnce(unwarned) || d.undoneOnOneCampus(unwarned):
+		excuse = LateWitness
 	default:
 		breach(fmt.Sprint("which was recorded by ", d.recorders))
-		w.Tell("unwitnessed rollbacks: %v of %v", unseen, w.rollbacks)
+		w.Tell("unwitnessed rollbacks: %v of %v", unwarned, w.rollbacks)
 		return
 	}
 	if i := slices.IndexFunc(d.recorders, d.couldTell); i >= 0 {
@@ -100,18 +102,34 @@ func (d denial) silent(m *Machine) bool {
 		d.severedSince(since, asker, m) || d.severedSince(since, m, asker)
 }
 
-// unwitnessed lists the rollbacks to before the acknowledgement whose later life was seen by nobody who answered.
-func (d denial) unwitnessed() []rollback {
+// unwitnessed lists the rollbacks, to before some record of the key was made, that have no witness among those who answered.
+func (d denial) unwitnessed(witness func(*Machine, rollback) bool) []rollback {
 	return slices.DeleteFunc(slices.Clone(d.rollbacks), func(r rollback) bool {
-		return r.from > d.blob.ackedAt || slices.ContainsFunc(d.Machines, func(m *Machine) bool {
-			return d.answered(m) && m.disk.saw(r)
-		})
+		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) ||
+			slices.ContainsFunc(d.Machines, func(m *Machine) bool { return d.answered(m) && witness(m, r) })
 	})
 }
 
-func (d *disk) saw(r rollback) bool {
+// saw is the contract's witness: the machine saw the later life, and its own disk has not gone back since.
+func saw(m *Machine, r rollback) bool { return r.shownBy(m.disk.seen) }
+
+// couldWarn is a witness that has not restarted since, and has been in reach ever since the old disk was started.
+func couldWarn(m *Machine, r rollback) bool {
+	if m.Process == nil || !r.shownBy(m.Process.seen) {
+		return false
+	}
+	return !slices.ContainsFunc(m.w.Machines, func(old *Machine) bool {
+		if old.ID != r.of.ID || old == r.of && r.until == peer.Never {
+			return false
+		}
+		since := max(old.revivedAt, r.from)
+		return m.w.foulAt > since || m.Process.resumedAt > since || m.w.severedSince(since+time.Second, m, old) || m.w.severedSince(since+time.Second, old, m)
+	})
+}
+
+func (r rollback) shownBy(seen life) bool {
 	for p, at := range r.later {
-		if min(at, d.seen[p]) > max(r.kept[p], r.restored(p)) {
+		if min(at, seen[p]) > max(r.kept[p], r.restored(p)) {
 			return true
 		}
 	}
@@ -132,15 +150,35 @@ func onTwoCampusesAtOnce(rollbacks []rollback) bool {
 	})
 }
 
-// undoneOnOneCampus reports whether the recorders are all on one campus, and each made its record in a life
-// that was rolled back. Nothing that can be reached is then any different from a world without the put.
+// undoneOnOneCampus reports whether the recorders are all on one campus, and a rollback has undone their records,
+// but for those who have lost their disks or whom nobody that answered has heard of. Nothing in reach is then any
+// different from a world without the put.
 func (d denial) undoneOnOneCampus(rollbacks []rollback) bool {
-	return !slices.ContainsFunc(d.recorders, func(r recorder) bool {
-		undid := func(back rollback) bool {
-			return back.of == r.Machine && r.first <= back.until && !back.recorded.has(d.blob)
+	undone := 0
+	for _, r := range d.recorders {
+		switch {
+		case r.Campus != d.recorders[0].Campus:
+			return false
+		case slices.ContainsFunc(rollbacks, func(back rollback) bool {
+			return back.of == r.Machine && !back.recorded.has(d.blob) && r.first <= back.until
+		}):
+			undone++
+		case r.disk.recorded.has(d.blob) && slices.ContainsFunc(d.Machines, func(m *Machine) bool { return d.answered(m) && m.disk.seen.has(r.Machine) }):
+			return false
+		case !r.disk.recorded.has(d.blob) && r.emptiedAt < r.first: // its rollback has a witness
+			return false
 		}
-		return r.Campus != d.recorders[0].Campus || !slices.ContainsFunc(rollbacks, undid)
-	})
+	}
+	return undone > 0
+}
+
+func (l life) has(m *Machine) bool {
+	for p := range l {
+		if p.m == m {
+			return true
+		}
+	}
+	return false
 }
 
 // splitByWriteOff reports whether an order has named machines that went on living, out of the other side's
@@ -170,7 +208,8 @@ func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte
 	if layer != mux.Storage || sender == nil || sender.Process == nil {
 		return
 	}
-	p.m.disk.seen[sender.Process] = sender.disk.lived[sender.Process]
+	lived := sender.disk.lived[sender.Process]
+	p.m.disk.seen[sender.Process], p.seen[sender.Process] = lived, lived
 	if message[0] == replyFrame|byte(rpc.Read) {
 		p.answeredAt[sender] = p.m.w.now
 	}

@@ -55,7 +55,7 @@ func (m *Machine) RollBack(image Image) {
 // Wipe empties the disk of a machine that is down.
 func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
-	m.mishaps++
+	m.mishaps, m.emptiedAt = m.mishaps+1, m.w.now
 	m.replaceDisk(newDisk())
 }
 
@@ -79,7 +79,7 @@ func (m *Machine) DamageJournal() {
 	m.w.Tell("%v has its journal damaged", m)
 	m.replaceLog(m.disk.records[:m.w.Rand.IntN(max(1, len(m.disk.records)))])
 	m.disk.damaged, m.disk.seen = true, life{}
-	m.mishaps++
+	m.mishaps, m.emptiedAt = m.mishaps+1, m.w.now
 }
 
 // Rot flips a bit in one of the machine's copies, if it has any.
@@ -108,7 +108,7 @@ func (m *Machine) replaceDisk(with disk) {
 	for _, key := range lost {
 		m.erase(m.w.byKey[key])
 	}
-	m.disk = with
+	m.disk, m.revivedAt = with, 0
 	m.disk.store, m.disk.used = map[blob.Key][]byte{}, 0
 	for _, key := range with.keys() {
 		m.write(m.w.byKey[key], with.store[key])

@@ -32,6 +32,8 @@ const (
 	UndoneOnOneCampus Excuse = "false 404s after an unwitnessed rollback of every recorder, all on one campus"
 	// SplitByWriteOff is not in the contract either. No system in which a write-off ends doubt on one side of a cut can avoid it.
 	SplitByWriteOff Excuse = "false 404s across a cut, after one side wrote off living machines of the other, and no recorder"
+	// LateWitness is no excuse but a shortfall, counted so that it is not hidden: see docs/storms.md.
+	LateWitness Excuse = "SHORT OF THE CONTRACT: false 404s after such a rollback, whose every witness had restarted or been out of reach"
 )
 
 // Breach is a broken promise.

@@ -48,6 +48,8 @@ type Machine struct {
 	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
 	paths               []path                     // by the other machine's number
 	lastLimit           int64                      // of its store
+	revivedAt           time.Duration              // when it first started on its present disk
+	emptiedAt           time.Duration
 	stoppedAt, clonedAt time.Duration
 	unfitAt, freedAt    time.Duration // when it last could take no copy, and last gained room
 }
@@ -103,6 +105,7 @@ func (m *Machine) Destroy() {
 	if m.Process == nil || !m.Process.drained {
 		m.mishaps++
 	}
+	m.emptiedAt = m.w.now
 	m.stop("is destroyed", 0)
 	m.replaceDisk(newDisk())
 	m.Destroyed = true

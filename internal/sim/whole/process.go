@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -35,6 +36,7 @@ type Process struct {
 	backlog             []func(peer.Time)
 
 	startedAt  time.Duration
+	seen       life
 	answeredAt map[*Machine]time.Duration // when each last replied to a quorum read of its
 	drained    bool
 }
@@ -52,9 +54,9 @@ func (m *Machine) Start() {
 		return
 	}
 	w := m.w
-	p := &Process{m: m, startedAt: w.now, answeredAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
+	p := &Process{m: m, startedAt: w.now, seen: life{}, answeredAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
-	m.Process = p
+	m.Process, m.revivedAt = p, cmp.Or(m.revivedAt, w.now)
 	founder := !w.founded
 	w.founded = true
 	w.Tell("%v starts: %+v, founder %v", m, m.Spec, founder)
