@@ -34,6 +34,7 @@ type nodeSettings struct {
 	LogLevel      slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
 	OnBattery     bool       `help:"Store and serve for others on battery too."`
 	OnMetered     bool       `help:"Store and serve for others on a metered link too."`
+	Private       bool       `help:"Pass nothing that is read here on to other readers, and never be named to them."`
 	Config        string     `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
 }
 

@@ -58,6 +58,12 @@ func (l Label) FirstKey(author ring.ID) (key Key) {
 // Label is the label that a note with this key is filed under.
 func (k Key) Label() Label { return Label(k[:]) }
 
+// IsNote reports whether the key is a note's.
+func (k Key) IsNote() bool {
+	mark := string(k[markAt:authorAt])
+	return mark == sharedMark || mark == exclusiveMark
+}
+
 // Author is the member that filed the note with this key.
 func (k Key) Author() ring.ID { return ring.ID(binary.BigEndian.Uint64(k[authorAt:])) }
 

@@ -27,6 +27,7 @@ import (
 	"driftwood/internal/orders"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage"
 	"driftwood/internal/transport/bulk"
 )
@@ -154,8 +155,11 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
-		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal,
+		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal, Notary: notary{credential},
 		Rand: newRand(), Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
+		Offence: func(id ring.ID, what string) {
+			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
+		},
 	})
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.storage.Restore)

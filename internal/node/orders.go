@@ -57,6 +57,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.revoked = n.revoked || order.Node() == n.config.Credential.ID
 		n.link.Revoke(order.Node())
 		n.overlay.Forget(now, order.Node())
+		n.storage.Revoke(now, order.Node(), order.Time())
 	case member.Takedown:
 		n.shelf.Ban(order.Key())
 		n.storage.Ban(now, order.Key())

@@ -136,4 +136,3 @@ func (h *host) Fetch(key blob.Key, _ int64, purpose env.Purpose, _ env.Source, d
 func (h *host) Append(record []byte)             { h.journal = append(h.journal, record) }
 func (h *host) Rewrite(records [][]byte)         { h.journal = records }
 func (h *host) Sync(done func(peer.Time, error)) { h.later(func(now peer.Time) { done(now, nil) }) }
-

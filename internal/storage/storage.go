@@ -45,12 +45,15 @@ type Config struct {
 	Sender  peer.Sender
 	Bodies  env.Bodies
 	Journal env.Journal
+	Notary  env.Notary
 	Rand    *rand.Rand
 	Wall    func(peer.Time) time.Time
 	// OutAfter is how long a silent lab machine is waited for. Zero is placement.OutAfter.
 	OutAfter time.Duration
 	// Private keeps the node from being named to other readers of what it has read.
 	Private bool
+	// Offence, if set, is told what a member has done that no honest one does.
+	Offence func(id ring.ID, what string)
 }
 
 // Node is one machine's part in storage. It is a peer.Layer. Make it with New, give it what the disk
@@ -76,8 +79,11 @@ type Node struct {
 
 // New returns a node with nothing on its disk.
 func New(c Config) *Node {
-	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New()}
-	e.Calls = rpc.NewEndpoint(rpc.Config{Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Overload: &e.Budget.Overload, First: c.Rand.Uint32()})
+	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Notary: c.Notary, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New()}
+	e.Budget.Offence = c.Offence
+	e.Calls = rpc.NewEndpoint(rpc.Config{
+		Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Overload: &e.Budget.Overload, Quotas: &e.Budget.Quotas, First: c.Rand.Uint32(),
+	})
 	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e)}
 	dir := directory.New(e)
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
@@ -180,6 +186,15 @@ func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	n.reconfig.WriteOff(now, id, issued)
 	n.partners.WriteOff(id)
 	if n.env.Wall(now).Sub(issued) < time.Hour {
+		n.repair.RecordAnew()
+	}
+}
+
+// Revoke takes the operator's word, given at the time issued, that a member is expelled. The host delivers
+// no more of its messages. Its copies count for nothing, and whatever records it has falsified are put right.
+func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
+	n.partners.Revoke(now, id)
+	if n.env.Wall(now).Sub(issued) < placement.OutAfter {
 		n.repair.RecordAnew()
 	}
 }

@@ -184,7 +184,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		ok := reply.OK && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !d.contains(r.Key) })
 		var news keyindex.Records
 		if ok {
-			news, ok = p.index.Learn(now, m.records...)
+			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
 		}
 		wasted := max(0, reply.Cost-recordBytes*len(news))
 		p.Calls.CountAsMaintenance(wasted)
@@ -234,7 +234,7 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 	}
 	if !ok {
 		p.end(now, next, false)
-	} else if next.turn > 2*budget.Settle { // no source may keep others from a span
+	} else if next.turn > 2*budget.Call || !p.Budget.Allows(now, budget.AntiEntropy) { // no source may keep others from a span, or from the budget
 		next.turn = 0
 		p.pulls = append(slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == next }), next)
 	}

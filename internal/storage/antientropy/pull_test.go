@@ -40,7 +40,7 @@ func newPair() *pair {
 	for i, k := range []*keeper{p.taker, p.giver} {
 		self := peer.Identity{Contact: peer.Contact{ID: ring.ID(1 + i)}, MayStore: true}
 		e := &env.Env{Self: self, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New()}
-		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Overload: &e.Budget.Overload})
+		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Overload: &e.Budget.Overload, Quotas: &e.Budget.Quotas})
 		k.Puller = NewPuller(e, keyindex.New(e, wal.New(k)))
 	}
 	return p
@@ -102,8 +102,8 @@ func TestAPullBringsWhatIsLackingOrOlderAndLittleElse(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPair()
 			for i := range count {
-				if p.giver.index.Learn(0, recordOf(i, 2)); c.version(i) > 0 {
-					p.taker.index.Learn(0, recordOf(i, c.version(i)))
+				if p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 2)); c.version(i) > 0 {
+					p.taker.index.Learn(0, 0, budget.Writes, recordOf(i, c.version(i)))
 				}
 			}
 			p.mustPull(t)
@@ -120,10 +120,10 @@ func TestAPullBringsWhatIsLackingOrOlderAndLittleElse(t *testing.T) {
 func TestAPullDoesNotWaitForLocationsThatDiffer(t *testing.T) {
 	p := newPair()
 	for i := range 20_000 {
-		p.giver.index.Learn(0, recordOf(i, 2))
-		p.taker.index.Learn(0, recordOf(i, 1+2*uint32(i%2)))
+		p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 2))
+		p.taker.index.Learn(0, 0, budget.Writes, recordOf(i, 1+2*uint32(i%2)))
 	}
-	p.giver.index.Learn(0, recordOf(20_000, 1))
+	p.giver.index.Learn(0, 0, budget.Writes, recordOf(20_000, 1))
 	if p.mustPull(t); p.endedAt > budget.Call {
 		t.Errorf("one key took %v of simulated time", p.endedAt)
 	}
@@ -133,7 +133,7 @@ func TestAPullDoesNotWaitForLocationsThatDiffer(t *testing.T) {
 func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	p := newPair()
 	for i := range 100_000 {
-		p.giver.index.Learn(0, recordOf(i, 1))
+		p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 	}
 	p.alarms.Set(budget.Beat, func(peer.Time) { p.taker.pulls[0].wasted = freeWaste })
 	var spend func(peer.Time)
@@ -153,8 +153,8 @@ func TestAMatchingFingerprintHidesNoRecord(t *testing.T) {
 	for i := 0; p.giver.index.Len() == 0; i++ {
 		f := fingerprint(recordOf(i, 1).Hash(keyset.KeysAlone))
 		if twin, clash := seen[f]; clash {
-			p.taker.index.Learn(0, recordOf(twin, 1))
-			p.giver.index.Learn(0, recordOf(i, 1))
+			p.taker.index.Learn(0, 0, budget.Writes, recordOf(twin, 1))
+			p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 		}
 		seen[f] = i
 	}
@@ -166,8 +166,8 @@ func TestRecordsThatShareOnePositionArePulledPageByPage(t *testing.T) {
 	for i := range 2000 {
 		record := recordOf(i, 1)
 		copy(record.Key[:], "one label")
-		if p.giver.index.Learn(0, record); i%2 == 0 {
-			p.taker.index.Learn(0, record)
+		if p.giver.index.Learn(0, 0, budget.Writes, record); i%2 == 0 {
+			p.taker.index.Learn(0, 0, budget.Writes, record)
 		}
 	}
 	p.mustPull(t)
@@ -176,7 +176,7 @@ func TestRecordsThatShareOnePositionArePulledPageByPage(t *testing.T) {
 func TestAPullFailsIfItsSourceMayHaveLostRecordsMeanwhile(t *testing.T) {
 	p := newPair()
 	for i := range 2000 {
-		p.giver.index.Learn(0, recordOf(i, 1))
+		p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 	}
 	p.alarms.Set(50*time.Millisecond, func(peer.Time) { p.giver.index.Serial++ })
 	if p.pull(t) {

@@ -61,7 +61,7 @@ func (r *Relay) Flush(now peer.Time) {
 	r.at = now + relayGap
 	for _, own := range r.role.Ranges() {
 		for batch := r.take(own.Arc()); len(batch) > 0; batch = r.take(own.Arc()) {
-			r.index.Learn(now, batch...)
+			r.index.Learn(now, r.Self.ID, budget.Writes, batch...)
 			for _, keeper := range own.Keepers {
 				if keeper.ID != r.Self.ID {
 					r.Calls.Tell(now, keeper.Contact, rpc.Relay, batch)
@@ -74,7 +74,8 @@ func (r *Relay) Flush(now peer.Time) {
 
 func (r *Relay) take(arc ring.Arc) (batch keyindex.Records) {
 	for key, l := range r.waiting.On(arc) {
-		if batch = append(batch, keyindex.Record{Key: key, Location: l}); len(batch) == keyset.MaxKeys {
+		known, _ := r.index.Get(key)
+		if batch = append(batch, keyindex.Record{Key: key, Location: l, Proof: known.Proof}); len(batch) == keyset.MaxKeys {
 			break
 		}
 	}
@@ -101,7 +102,7 @@ func (r *Relay) publish(now peer.Time) {
 		to, batch := keepers[r.Rand.IntN(len(keepers))], r.take(partition.LedFrom(span.First, keepers[0].ID).Arc())
 		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, budget.Call, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
 			r.calling--
-			r.index.Learn(now, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
+			r.index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
 				return !slices.ContainsFunc(batch, func(sent keyindex.Record) bool { return sent.Key == t.Key })
 			})...)
 			r.publish(now)
@@ -110,9 +111,9 @@ func (r *Relay) publish(now peer.Time) {
 }
 
 // servePublish relays what is news, and returns its own records, which may be newer.
-func (r *Relay) servePublish(now peer.Time, _ peer.Identity, records keyindex.Records, respond rpc.Respond) {
+func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex.Records, respond rpc.Respond) {
 	records = slices.DeleteFunc(records, func(record keyindex.Record) bool { return r.role.Ranges().At(partition.Of(record.Key)) == nil })
-	news, ok := r.index.Learn(now, records...)
+	news, ok := r.index.Learn(now, from.ID, budget.Hearsay, records...)
 	if !ok {
 		return
 	}
@@ -127,7 +128,7 @@ func (r *Relay) servePublish(now peer.Time, _ peer.Identity, records keyindex.Re
 
 // serveRelay hears a fellow keeper, on the partitions that both keep.
 func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.Records, _ rpc.Respond) {
-	r.index.Learn(now, slices.DeleteFunc(records, func(record keyindex.Record) bool {
+	r.index.Learn(now, from.ID, budget.Hearsay, slices.DeleteFunc(records, func(record keyindex.Record) bool {
 		own := r.role.Ranges().At(partition.Of(record.Key))
 		return own == nil || !placement.Includes(own.Keepers, from.ID)
 	})...)

@@ -7,8 +7,8 @@ package blobs
 import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/storage/antientropy"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
@@ -46,7 +46,6 @@ func New(parts Parts) *Service {
 	rpc.Handle(s.Calls, rpc.Read, s.serveRead)
 	rpc.Handle(s.Calls, rpc.Notes, s.serveNotes)
 	rpc.Handle(s.Calls, rpc.Write, s.serveWrite)
-	rpc.Handle(s.Calls, rpc.Locate, s.serveLocate)
 	return s
 }
 
@@ -106,14 +105,26 @@ func (s *Service) serveRead(now peer.Time, from peer.Identity, q fetch.Question,
 	s.cast(now, q.Key, b, respond)
 }
 
-func (s *Service) serveNotes(now peer.Time, _ peer.Identity, m rpc.Key, respond rpc.Respond) {
-	first := blob.Key(m)
+// listing asks for a page of notes.
+type listing struct {
+	first  blob.Key
+	proved bool // with their proofs
+}
+
+func (m listing) Write(w *wire.Writer) { w.Raw(m.first[:]); w.Flags(m.proved) }
+func (m *listing) Read(r *wire.Reader) { r.Fill(m.first[:]); r.Flags(&m.proved) }
+
+func (s *Service) serveNotes(now peer.Time, _ peer.Identity, m listing, respond rpc.Respond) {
+	first := m.first
 	b := ballot{leads: s.leads(first)}
 	for record := range s.Index.From(first, first.Position()) {
 		if record.Key.Label() != first.Label() || len(b.records) == blob.NotesPerPage {
 			break
 		}
-		b.records = append(b.records, keyindex.Record{Key: record.Key})
+		if record.Location = (keyindex.Location{}); !m.proved {
+			record.Proof = ""
+		}
+		b.records = append(b.records, record)
 	}
 	s.cast(now, first, b, respond)
 }
@@ -146,7 +157,7 @@ func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond
 			respond(now, ballot{})
 			return
 		}
-		if _, ok := s.Index.Learn(now, m.record); !ok {
+		if news, _ := s.Index.Learn(now, from.ID, budget.Writes, m.record); len(news) == 0 {
 			respond(now, ballot{})
 			return
 		}
@@ -154,14 +165,6 @@ func (s *Service) serveWrite(now peer.Time, from peer.Identity, m write, respond
 	if record, _ := s.Index.Get(key); m.relay {
 		s.Relay.Send(record)
 	}
-	s.Intake.Written(now, m.record)
+	s.Intake.Written(now, from.ID, m.record)
 	s.cast(now, key, ballot{}, respond)
-}
-
-// serveLocate aims a little before the key, so that its lookup ends at another node than the asker's did.
-func (s *Service) serveLocate(now peer.Time, _ peer.Identity, key rpc.Key, respond rpc.Respond) {
-	const maxLead = 6 // nodes; most of the list is still the key's
-	gap := float64(1<<64) / max(s.Overlay.Population(), peer.WindowSize)
-	target := partition.Of(blob.Key(key)).Start() - ring.ID(s.Rand.Float64()*maxLead*gap)
-	s.Overlay.Lookup(now, target, true, func(now peer.Time, found peer.Found) { respond(now, rpc.ContactsOf(found.Window)) })
 }

@@ -7,7 +7,6 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/rpc"
 )
@@ -36,8 +35,6 @@ type poll struct {
 }
 
 const (
-	// secondOpinions is how many other nodes look a list up, so that no one route decides who is asked.
-	secondOpinions = 2
 	// No voter can use up the poll with leads of its own.
 	maxPolled, maxLeadsPerVoter = 256, 8
 )
@@ -53,9 +50,11 @@ func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *pol
 func (p *poll) start(now peer.Time) {
 	p.lastAsk = now
 	p.waiting++
-	if _, firstHand := placement.PreferenceList(p.Overlay.Keepers(), partition.Of(p.key)); !firstHand {
-		p.askOthersToLocate(now)
-	}
+	p.waiting += p.Directory.SecondOpinions(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
+		p.waiting--
+		p.ask(now, rpc.ContactsOf(keepers), len(keepers))
+		p.step(now)
+	})
 	p.Directory.Locate(now, partition.Of(p.key), func(now peer.Time, found directory.Located) {
 		p.waiting--
 		p.hops = found.Hops
@@ -73,18 +72,6 @@ func (p *poll) startWith(now peer.Time, first, reserve rpc.Contacts) {
 
 func (p *poll) isClosed() bool { return p.closed }
 
-func (p *poll) askOthersToLocate(now peer.Time) {
-	known := p.Overlay.Keepers().List
-	for _, i := range p.Rand.Perm(len(known))[:min(len(known), secondOpinions)] {
-		p.waiting++
-		rpc.Call(p.Calls, now, known[i].Contact, rpc.Locate, rpc.Key(p.key), budget.Call, func(now peer.Time, list rpc.Contacts, _ rpc.Reply) {
-			p.waiting--
-			p.ask(now, list, len(list))
-			p.step(now)
-		})
-	}
-}
-
 func (p *poll) ask(now peer.Time, list rpc.Contacts, limit int) {
 	for _, to := range list {
 		if p.closed || p.asked[to] || p.tally.Has(to.ID) || limit == 0 || len(p.asked) == maxPolled || !to.Addr.IsValid() {
@@ -97,10 +84,9 @@ func (p *poll) ask(now peer.Time, list rpc.Contacts, limit int) {
 	}
 }
 
-// hear counts only those who may be keepers.
 func (p *poll) hear(now peer.Time, b ballot, reply rpc.Reply) {
 	p.waiting--
-	if reply.OK && reply.From.MayStore && !p.closed && p.Believable(now, b.state.History.Newest().Epoch) {
+	if reply.OK && !p.closed && p.Believable(now, b.state.History.Newest().Epoch) {
 		p.tally.Add(b.vote(reply.From))
 		p.heard(now, b, reply)
 		p.ask(now, b.leads, maxLeadsPerVoter)
@@ -135,7 +121,9 @@ func (p *poll) widen(now peer.Time) {
 		p.ask(now, p.reserve, len(p.reserve))
 		p.reserve = nil
 	case !p.tally.Covered() && p.Budget.Allows(now, budget.Extra):
-		for _, m := range p.tally.History.Pending() {
+		// Members that only one voter names may be made up. If a few of them are found, they second it.
+		named := p.tally.History.Pending()
+		for _, m := range append(p.tally.Seconded().History.Pending(), named[:min(len(named), quorum.MinMembers)]...) {
 			p.searchFor(now, m.ID)
 		}
 	}

@@ -52,6 +52,7 @@ type put struct {
 	holders    []peer.Info
 	refusals   [intake.Receipts]int
 	pausing    bool
+	misled     bool // by its own lookup: the candidates are another node's
 	own        *poll
 	fallback   *poll
 }
@@ -71,6 +72,7 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 		return
 	}
 	s.Alarms.SetUnless(now+p.limit(), p.isOver, p.fail)
+	s.Alarms.SetUnless(now+2*slowKeeper+p.timeAt(slowRate), p.isOver, p.doubtList)
 	p.findKeepers(now)
 }
 
@@ -83,14 +85,39 @@ func (p *put) timeAt(rate int64) time.Duration {
 }
 
 func (p *put) findKeepers(now peer.Time) {
+	if p.misled {
+		p.turnTo(now, p.candidates)
+		return
+	}
 	p.pausing = true
 	p.Directory.Candidates(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
-		p.pausing, p.candidates, p.unasked, p.refusals = false, keepers, nil, [intake.Receipts]int{}
-		if len(keepers) >= placement.SafeCopies { // else it would only leave copies of a blob that was refused
-			p.unasked = slices.Clone(keepers)
+		if !p.misled {
+			p.turnTo(now, keepers)
 		}
-		p.place(now)
 	})
+}
+
+// doubtList turns to another node's preference list if this one's has brought nothing, and is mostly different.
+// A hostile member on the route may have made it up.
+func (p *put) doubtList(now peer.Time) {
+	if len(p.holders) > 0 || p.Budget.Congested(now) {
+		return
+	}
+	p.Directory.SecondOpinions(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
+		news := slices.DeleteFunc(slices.Clone(keepers), func(k peer.Info) bool { return placement.Includes(p.candidates, k.ID) })
+		if len(p.holders) == 0 && len(news) > peer.WindowSize/2 && !p.misled {
+			p.misled = true
+			p.turnTo(now, keepers)
+		}
+	})
+}
+
+func (p *put) turnTo(now peer.Time, keepers []peer.Info) {
+	p.pausing, p.candidates, p.unasked, p.refusals = false, keepers, nil, [intake.Receipts]int{}
+	if len(keepers) >= placement.SafeCopies { // else it would only leave copies of a blob that was refused
+		p.unasked = slices.Clone(keepers)
+	}
+	p.place(now)
 }
 
 // place keeps as many keepers storing as copies are missing, not counting those that are overdue.
@@ -153,10 +180,10 @@ func (p *put) store(now peer.Time, keeper peer.Info) {
 			request.Holders = append(request.Holders, fetch.Referral{Contact: h.Contact})
 		}
 	}
-	rpc.Call(p.Calls, now, keeper.Contact, rpc.Store, request, p.limit(), func(now peer.Time, receipt intake.Receipt, reply rpc.Reply) {
+	rpc.Call(p.Calls, now, keeper.Contact, rpc.Store, request, p.limit(), func(now peer.Time, receipt intake.Receipt, _ rpc.Reply) {
 		p.storing = slices.DeleteFunc(p.storing, func(other *storing) bool { return other == s })
 		switch {
-		case receipt != intake.Stored || !reply.From.MayStore:
+		case receipt != intake.Stored:
 			p.refusals[receipt]++
 		case !placement.Includes(p.holders, keeper.ID):
 			p.holders = append(p.holders, keeper)
@@ -215,10 +242,17 @@ func (p *put) recordInFallback(now peer.Time) {
 // once the rest have been found silent: its machines could all be rolled back together.
 func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs())}
+	if key.IsNote() {
+		record.Proof = p.Notary.Sign(key)
+	}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
 	poll.progress = func(now peer.Time) {
-		switch recorded, spread := poll.tally.Recorded(); {
-		case spread, poll.exhausted() && (recorded || poll.tally.RecordedButForOne()):
+		recorded, spread := poll.tally.Recorded()
+		if !recorded && len(poll.reserve) == 0 {
+			recorded, spread = poll.tally.Seconded().Recorded()
+		}
+		switch {
+		case spread, poll.exhausted() && recorded:
 			p.finish(now, nil)
 		case poll.exhausted():
 			poll.closed = true

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/rpc"
 )
 
 // Directory is one node's.
@@ -34,8 +35,12 @@ const (
 	enoughRoom, maxLists = 6, 4
 )
 
-// New returns a directory that has learnt nothing.
-func New(e *env.Env) *Directory { return &Directory{Env: e} }
+// New returns a directory that has learnt nothing, and begins to serve.
+func New(e *env.Env) *Directory {
+	d := &Directory{Env: e}
+	rpc.Handle(e.Calls, rpc.Locate, d.serveLocate)
+	return d
+}
 
 // Located is a partition's preference list. It is empty if the lookup failed.
 type Located struct {

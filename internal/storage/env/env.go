@@ -18,6 +18,7 @@ type Env struct {
 	Self    peer.Identity // as others see it in its messages
 	Overlay Overlay
 	Bodies  Bodies
+	Notary  Notary
 	Rand    *rand.Rand
 	// Wall is the calendar clock, which may be wrong. No answer depends on it.
 	Wall func(peer.Time) time.Time
@@ -72,6 +73,14 @@ type Bodies interface {
 	Delete(key blob.Key)
 	// Space is how many bytes the store holds, and how many it could, given its limit and the disk.
 	Space() (used, limit int64)
+}
+
+// Notary signs the keys of notes. They are listed, so made-up ones could crowd out a course's true ones.
+type Notary interface {
+	// Sign proves that this node filed the note.
+	Sign(note blob.Key) (proof string)
+	// Verify reports whether the proof is by the note's author, and that may publish.
+	Verify(note blob.Key, proof string) bool
 }
 
 // Journal is an append-only log. After a crash, Restore must be given a prefix of it that has at least

@@ -1,13 +1,15 @@
 package fetch
 
 import (
+	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/placement"
 )
 
 // readers is a holder's memory of who asked for a key lately, oldest first. They have it in their
@@ -58,8 +60,8 @@ func (rs readers) note(now peer.Time, key blob.Key, from peer.Identity, pass Pas
 	rs[key] = list
 }
 
-// suggest picks at random, on the asker's campus first.
-func (rs readers) suggest(now peer.Time, key blob.Key, to peer.Identity, random *rand.Rand) []Referral {
+// suggest picks on the asker's campus first, and then by lot. Asking again draws the same lots, and so names no more.
+func (rs readers) suggest(now peer.Time, key blob.Key, to peer.Identity, salt Pass) []Referral {
 	if len(rs[key]) < hotReaders {
 		return nil
 	}
@@ -73,8 +75,9 @@ func (rs readers) suggest(now peer.Time, key blob.Key, to peer.Identity, random 
 			far = append(far, r.Referral)
 		}
 	}
+	lot := func(r Referral) uint64 { return placement.Hash(key, to.ID^r.ID^ring.ID(salt)) }
 	for _, list := range [][]Referral{near, far} {
-		random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+		slices.SortFunc(list, func(a, b Referral) int { return cmp.Compare(lot(a), lot(b)) })
 	}
 	near = append(near, far...)
 	return near[:min(len(near), readersSuggested)]

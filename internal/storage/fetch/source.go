@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
@@ -41,11 +42,20 @@ func New(parts Parts) *Fetcher {
 	rpc.Handle(n.Calls, rpc.Ask, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {
 		respond(now, n.Answer(now, from, q))
 	})
-	rpc.Handle(n.Calls, rpc.Suspect, func(now peer.Time, _ peer.Identity, key rpc.Key, respond rpc.Respond) {
-		n.Inventory.CheckForPeer(now, blob.Key(key), func(peer.Time, bool) {})
-		respond(now, rpc.Raw{}) // at once, or the wait would tell what is in the cache
-	})
+	rpc.Handle(n.Calls, rpc.Suspect, n.serveSuspect)
 	return n
+}
+
+func (n *Fetcher) serveSuspect(now peer.Time, from peer.Identity, m rpc.Key, respond rpc.Respond) {
+	respond(now, rpc.Raw{}) // at once, or the wait would tell what is in the cache
+	if key := blob.Key(m); n.Budget.Grant(now, from.ID, budget.Suspicions, 1) {
+		held := n.Inventory.Has(key)
+		n.Inventory.CheckForPeer(now, key, func(now peer.Time, _ bool) {
+			if held && !n.Inventory.Has(key) { // it was right
+				n.Budget.Charge(now, from.ID, budget.Suspicions, -1)
+			}
+		})
+	}
 }
 
 // Pass lets its bearer fetch one blob from a node that has no durable copy: from a reader's cache, or from
@@ -74,7 +84,9 @@ func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question) (a Answe
 		}
 		return a
 	}
-	a.Others = n.readers.suggest(now, q.Key, from, n.Rand)
+	if others := n.readers.suggest(now, q.Key, from, n.PassFor(q.Key)); len(others) > 0 && n.Budget.Grant(now, from.ID, budget.Referrals, 1) {
+		a.Others = others
+	}
 	if q.share != 0 {
 		n.readers.note(now, q.Key, from, q.share)
 	}

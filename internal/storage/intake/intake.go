@@ -36,13 +36,27 @@ type Intake struct {
 	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
 	RepairedCopies, RepairedBytes int64
 
-	arriving map[blob.Key][]func(peer.Time, Receipt) // all who have asked for the same copy
-	senders  map[ring.ID]int
-	puts     int
-	repairs  int
-	bytes    int64             // of the repairs
-	putting  map[blob.Key]bool // copies whose put has not ended
+	arriving      map[blob.Key][]func(peer.Time, Receipt) // all who have asked for the same copy
+	puts, repairs load
+	putting       map[blob.Key]bool // copies whose put has not ended
 }
+
+// load is the requests of one kind that are under way.
+type load struct {
+	senders map[ring.ID]int
+	count   int
+	bytes   int64
+}
+
+func (l *load) add(sender ring.ID, size int64, change int) {
+	if l.senders[sender] += change; l.senders[sender] == 0 {
+		delete(l.senders, sender)
+	}
+	l.count, l.bytes = l.count+change, l.bytes+int64(change)*size
+}
+
+// hogged reports whether all of it is one other sender's, which may be sending slowly on purpose.
+func (l *load) hogged(asker ring.ID) bool { return len(l.senders) == 1 && l.senders[asker] == 0 }
 
 const (
 	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
@@ -56,7 +70,8 @@ var errNoSource = errors.New("no holder could send it")
 
 // New begins to serve.
 func New(parts Parts) *Intake {
-	n := &Intake{Parts: parts, arriving: map[blob.Key][]func(peer.Time, Receipt){}, senders: map[ring.ID]int{}, putting: map[blob.Key]bool{}}
+	n := &Intake{Parts: parts, arriving: map[blob.Key][]func(peer.Time, Receipt){}, putting: map[blob.Key]bool{}}
+	n.puts.senders, n.repairs.senders = map[ring.ID]int{}, map[ring.ID]int{}
 	rpc.Handle(n.Calls, rpc.Store, n.serve)
 	return n
 }
@@ -66,10 +81,15 @@ func (n *Intake) serve(now peer.Time, from peer.Identity, r Request, respond rpc
 		respond(now, refusal)
 		return
 	}
-	n.count(from.ID, r, 1)
+	r.Holders = slices.DeleteFunc(r.Holders, func(h fetch.Referral) bool { return !n.mayName(now, from.ID, h.ID) })
+	load := &n.repairs
+	if r.Reason == placement.Put {
+		load = &n.puts
+	}
+	load.add(from.ID, r.Size, 1)
 	waiters, underWay := n.arriving[r.Key]
 	n.arriving[r.Key] = append(waiters, func(now peer.Time, receipt Receipt) {
-		n.count(from.ID, r, -1)
+		load.add(from.ID, r.Size, -1)
 		if receipt == Stored && r.Reason != placement.Put {
 			n.Partners.Note(now, r.Key, from.ID, true)
 		}
@@ -101,22 +121,11 @@ func (n *Intake) refusal(from peer.Identity, r Request) (Receipt, bool) {
 		return NotKeeper, true
 	case !n.Inventory.Has(r.Key) && !placement.Takes(r.Reason, r.Size, used, limit):
 		return NoRoom, true
-	case n.senders[from.ID] >= maxPerSender, put && n.puts >= maxOfAKind,
-		!put && (n.repairs >= maxOfAKind/share || n.bytes >= maxRepairBytes/int64(share)):
+	case n.puts.senders[from.ID]+n.repairs.senders[from.ID] >= maxPerSender, put && n.puts.count >= maxOfAKind,
+		!put && !n.repairs.hogged(from.ID) && (n.repairs.count >= maxOfAKind/share || n.repairs.bytes >= maxRepairBytes/int64(share)):
 		return Busy, true
 	}
 	return Stored, false
-}
-
-func (n *Intake) count(sender ring.ID, r Request, change int) {
-	if n.senders[sender] += change; n.senders[sender] == 0 {
-		delete(n.senders, sender)
-	}
-	if r.Reason == placement.Put {
-		n.puts += change
-	} else {
-		n.repairs, n.bytes = n.repairs+change, n.bytes+int64(change)*r.Size
-	}
 }
 
 // store hashes the copy that the node has, or else fetches one.
@@ -181,6 +190,12 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	}
 }
 
+// mayName keeps any one member from filling the table of partners with holders that it has made up.
+func (n *Intake) mayName(now peer.Time, by, holder ring.ID) bool {
+	_, inView := n.Partners.Directory.InView(holder)
+	return inView || n.Partners.StateOf(holder) != placement.Out || n.Budget.Grant(now, by, budget.Introductions, 1)
+}
+
 // introduce has a node that is said to hold an old copy asked whether it does.
 func (n *Intake) introduce(key blob.Key, id ring.ID) {
 	if !slices.Contains(n.Inventory.Others(key), id) {
@@ -192,11 +207,14 @@ func (n *Intake) introduce(key blob.Key, id ring.ID) {
 func (n *Intake) Putting(key blob.Key) bool { return n.putting[key] }
 
 // Written is told of each record that a publisher brings. It ends a put, and names the holders to each other.
-func (n *Intake) Written(now peer.Time, record keyindex.Record) {
+func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Record) {
 	if !n.Inventory.Has(record.Key) {
 		return
 	}
 	for _, id := range record.Holders() {
+		if !n.mayName(now, publisher, id) {
+			continue
+		}
 		if n.putting[record.Key] && slices.Contains(record.Holders(), n.Self.ID) {
 			n.Partners.Note(now, record.Key, id, true)
 		} else {

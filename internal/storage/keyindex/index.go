@@ -6,10 +6,12 @@ package keyindex
 
 import (
 	"iter"
+	"maps"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
@@ -19,7 +21,8 @@ import (
 )
 
 // maxRecords bounds memory to about 600 MB. A full lab machine has a quarter as many.
-const maxRecords = 6_000_000
+// Other keepers' word fills it only up to maxHearsay, so that they cannot leave puts without room.
+const maxRecords, maxHearsay = 6_000_000, 5_000_000
 
 // State is a keeper's knowledge of one partition, besides its records.
 type State struct {
@@ -44,13 +47,14 @@ type Index struct {
 	env        *env.Env
 	log        *wal.Log
 	records    keyset.Table[Location]
+	proofs     map[blob.Key]string // of the records that are notes
 	states     partition.Map[State]
 	inheriting bool
 }
 
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
-	x := &Index{env: e, log: log}
+	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}}
 	log.Attach(x)
 	return x
 }
@@ -61,14 +65,14 @@ func (x *Index) Len() int { return x.records.Len() }
 // Get returns a key's record, if there is one.
 func (x *Index) Get(key blob.Key) (Record, bool) {
 	l, found := x.records.Get(key)
-	return Record{key, l}, found
+	return Record{key, l, x.proofs[key]}, found
 }
 
 // From yields the records from the key first on, up to the position last.
 func (x *Index) From(first blob.Key, last ring.ID) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
 		for key, l := range x.records.From(first, last) {
-			if !yield(Record{key, l}) {
+			if !yield(Record{key, l, x.proofs[key]}) {
 				return
 			}
 		}
@@ -80,24 +84,58 @@ func (x *Index) Digest(arc ring.Arc, depth keyset.Depth) keyset.Digest {
 	return x.records.Digest(arc, depth)
 }
 
-// Learn takes at most keyset.MaxKeys records, and returns those that were news. It takes none if there is no room.
-func (x *Index) Learn(now peer.Time, records ...Record) (news Records, ok bool) {
-	if x.Len()+len(records) > maxRecords {
+// Learn takes at most keyset.MaxKeys records on a member's word, and returns those that were news. It takes none
+// if there is no room, or if that member's keys have used up its quota: budget.Writes or budget.Hearsay.
+func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records ...Record) (news Records, ok bool) {
+	if x.size() >= maxRecords || quota == budget.Hearsay && x.size() >= maxHearsay || !x.env.Budget.Grant(now, from, quota, 0) {
 		return nil, false
 	}
+	ok, before := true, x.size()
 	for _, r := range records {
+		had, found := x.Get(r.Key)
+		if found {
+			r.Proof = had.Proof
+		} else if r.Key.IsNote() && r.Proof == "" { // a holder's word on where it is, which is not enough
+			continue
+		} else if ok = x.Genuine(now, from, r); !ok {
+			break
+		}
 		if !x.env.Believable(now, r.Version) {
 			r.Location = Location{}
 		}
-		if had, found := x.records.Get(r.Key); !found || r.Newer(had) {
-			x.records.Put(r.Key, r.Location)
+		if !found || r.Newer(had.Location) {
+			x.put(r)
 			news = append(news, r)
 		}
 	}
 	if len(news) > 0 {
 		x.log.Append(RecordsEntry(news))
+		x.env.Budget.Charge(now, from, quota, x.size()-before)
 	}
-	return news, true
+	return news, ok
+}
+
+// size counts a note as many records, for its proof takes room and time.
+func (x *Index) size() int { return x.Len() + 16*len(x.proofs) }
+
+// Genuine reports whether a record is no note, or is its author's. It is for those that a member has sent.
+func (x *Index) Genuine(now peer.Time, from ring.ID, r Record) bool {
+	if r.Key.IsNote() && !x.env.Notary.Verify(r.Key, r.Proof) {
+		x.env.Budget.Complain(now, from, "it forges notes")
+		return false
+	}
+	return true
+}
+
+func (x *Index) put(r Record) {
+	if x.records.Put(r.Key, r.Location); r.Proof != "" {
+		x.proofs[r.Key] = r.Proof
+	}
+}
+
+func (x *Index) remove(span partition.Span) {
+	x.records.RemoveArc(span.Arc())
+	maps.DeleteFunc(x.proofs, func(key blob.Key, _ string) bool { return span.Contains(partition.Of(key)) })
 }
 
 // MayFile keeps a publisher out of other members' notes. Both halves of a put must ask it.
@@ -108,10 +146,17 @@ func (x *Index) MayFile(key blob.Key, publisher ring.ID) bool {
 }
 
 // Mistrust drops what this node believes of where a blob is, but not that it exists.
-func (x *Index) Mistrust(key blob.Key) { x.records.Put(key, Location{}) }
+func (x *Index) Mistrust(key blob.Key) {
+	if _, found := x.records.Get(key); found {
+		x.put(Record{Key: key})
+	}
+}
 
 // In returns this node's state on each run of a span.
 func (x *Index) In(span partition.Span) []partition.Run[State] { return x.states.In(span) }
+
+// Runs counts the runs of all partitions.
+func (x *Index) Runs() int { return x.states.Len() }
 
 // Vote is this node's, as it is now. It must be synced before it is sent: see wal.Log.Durably.
 func (x *Index) Vote(p partition.ID) quorum.Vote { return x.vote(x.states.At(p)) }
@@ -152,7 +197,7 @@ func (x *Index) Forget(span partition.Span) {
 		minEpoch, may := x.vote(run.Value).Forget()
 		if may && (!run.Value.History.Empty() || x.Digest(run.Arc(), keyset.KeysAlone).Count > 0) {
 			x.log.Append(stateEntry(wal.Forgotten, run.Span, State{MinEpoch: minEpoch}))
-			x.records.RemoveArc(run.Arc())
+			x.remove(run.Span)
 			x.states.Set(run.Span, State{MinEpoch: minEpoch})
 			x.Revision++
 			x.Serial++
@@ -194,12 +239,12 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 		var records Records
 		records.Read(r)
 		for _, record := range records {
-			x.records.Put(record.Key, record.Location)
+			x.put(record)
 		}
 	case wal.History, wal.Forgotten:
 		if span, s := partition.ReadSpan(r), ReadState(r, quorum.Known{}); r.OK() {
 			if x.states.Set(span, s); kind == wal.Forgotten {
-				x.records.RemoveArc(span.Arc())
+				x.remove(span)
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 type Record struct {
 	Key blob.Key
 	Location
+	Proof string // only a note has one: see env.Notary
 }
 
 // Location names some of a blob's holders. It is a hint, which they keep up to date: the highest version wins.
@@ -60,10 +61,13 @@ func (r Record) Hash(depth keyset.Depth) uint64 { return keyset.HashAt(depth, r.
 //
 // First come the holders' ids, each once. A record is then: a byte with how much of its key is that of the record
 // before, and with its version if that is small; the rest of the key; and its holders' places among the ids,
-// as the digits of one number.
+// as the digits of one number. A note's ends with its proof.
 type Records []Record
 
 const versionBits, largeVersion = 3, 1<<3 - 1
+
+// maxProof holds a certificate and a signature.
+const maxProof = 256
 
 func (m Records) Write(w *wire.Writer) {
 	var ids []ring.ID
@@ -95,7 +99,9 @@ func (m Records) Write(w *wire.Writer) {
 			digits = digits*uint64(len(ids)+1) + places[id]
 		}
 		w.Uvarint(digits)
-		before = record.Key
+		if before = record.Key; record.Key.IsNote() {
+			w.Bytes([]byte(record.Proof))
+		}
 	}
 }
 
@@ -119,10 +125,14 @@ func (m *Records) Read(r *wire.Reader) {
 				r.Fail()
 			}
 		}
+		var proof []byte
+		if key.IsNote() {
+			proof = r.Raw(r.Count(maxProof))
+		}
 		if !r.OK() {
 			*m = nil
 			return
 		}
-		*m = append(*m, Record{key, NewLocation(version, holders)})
+		*m = append(*m, Record{key, NewLocation(version, holders), string(proof)})
 	}
 }

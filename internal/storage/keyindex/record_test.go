@@ -25,7 +25,7 @@ func fullPage() (page Records) {
 		for _, keeper := range random.Perm(peer.WindowSize)[:placement.Copies] {
 			holders = append(holders, ring.ID(1+keeper)<<52)
 		}
-		page = append(page, Record{key, NewLocation(uint32(1+i%3), holders)})
+		page = append(page, Record{key, NewLocation(uint32(1+i%3), holders), ""})
 	}
 	return page
 }
@@ -43,7 +43,7 @@ func decode(text []byte) (records Records, ok bool) {
 
 func TestRecordsReadBackAsTheyWereWritten(t *testing.T) {
 	page := fullPage()
-	odd := Records{{}, {}, page[1], page[0], page[0], {page[2].Key, NewLocation(1<<32-1, []ring.ID{7})}}
+	odd := Records{{}, {}, page[1], page[0], page[0], {page[2].Key, NewLocation(1<<32-1, []ring.ID{7}), ""}}
 	for _, records := range []Records{nil, page, odd} {
 		if got, ok := decode(encode(records)); !ok || !slices.Equal(got, records) {
 			t.Errorf("%d records came back as %d others", len(records), len(got))

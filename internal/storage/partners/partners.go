@@ -43,7 +43,8 @@ type Table struct {
 	Changed func(now peer.Time)
 	Review  func(now peer.Time, key blob.Key)
 
-	list []*partner // by id
+	list    []*partner // by id
+	revoked map[ring.ID]bool
 }
 
 type partner struct {
@@ -75,7 +76,7 @@ const (
 
 // New begins to serve.
 func New(parts Parts) *Table {
-	t := &Table{Parts: parts}
+	t := &Table{Parts: parts, revoked: map[ring.ID]bool{}}
 	t.Log.Attach(t)
 	rpc.Handle(t.Calls, rpc.Heartbeat, t.serveHeartbeat)
 	rpc.Handle(t.Calls, rpc.Compare, t.serveCompare)
@@ -101,11 +102,11 @@ func (t *Table) find(id ring.ID) *partner {
 	return nil
 }
 
-// meet returns a partner, or nil if there are too many. One that has never been heard is taken for a lab machine.
+// meet returns a partner, or nil if it cannot be one. One that has never been heard is taken for a lab machine.
 func (t *Table) meet(id ring.ID) *partner {
 	i, found := t.search(id)
 	if !found {
-		if len(t.list) == maxPartners || id == t.Self.ID {
+		if len(t.list) == maxPartners || id == t.Self.ID || t.revoked[id] {
 			return nil
 		}
 		p := &partner{state: placement.Down}
@@ -270,7 +271,7 @@ func (t *Table) sendHeartbeat(now peer.Time, p *partner) {
 func (t *Table) callPartner(now peer.Time, p *partner, at peer.Contact) {
 	rpc.Call(t.Calls, now, at, rpc.Heartbeat, t.heartbeatFor(p.ID), budget.Call, func(now peer.Time, m heartbeat, reply rpc.Reply) {
 		t.Budget.Spend(now, p.account(), reply.Cost)
-		if !reply.OK || !reply.From.MayStore {
+		if !reply.OK {
 			t.missed(now, p)
 			return
 		}
@@ -366,6 +367,15 @@ func (t *Table) Add(now peer.Time, key blob.Key, keeper peer.Info) {
 		p.Info, p.state, p.tried = keeper, placement.Live, true
 	}
 	t.Note(now, key, keeper.ID, true)
+}
+
+// Revoke has a member's copies count for nothing, at once and for good.
+func (t *Table) Revoke(now peer.Time, id ring.ID) {
+	t.revoked[id] = true
+	if i, found := t.search(id); found {
+		t.list = slices.Delete(t.list, i, i+1)
+		t.Changed(now)
+	}
 }
 
 // WriteOff stops waiting for a partner that is absent.

@@ -73,7 +73,7 @@ func (t *Table) Ask(now peer.Time, key blob.Key, id ring.ID, done func(peer.Time
 
 func (t *Table) exchange(now peer.Time, to peer.Contact, keys keyset.Keys, done func(now peer.Time, ok bool)) {
 	rpc.Call(t.Calls, now, to, rpc.Share, holdings{keys, t.heldOf(keys)}, budget.Call, func(now peer.Time, theirs holdings, reply rpc.Reply) {
-		if reply.OK && reply.From.MayStore {
+		if reply.OK {
 			for i, key := range keys {
 				t.Note(now, key, to.ID, theirs.has(i))
 			}

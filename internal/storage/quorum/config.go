@@ -138,6 +138,15 @@ func (c Config) retired() bool {
 	return pending == 0 || pending.len()+c.mostOnOneCampus(heirs) < c.Quorum() && c.spread(c.all()&^pending)
 }
 
+// RetirableBy reports whether these nodes could retire the configuration, if nobody else ever helped.
+func (c Config) RetirableBy(nodes []Member) bool {
+	for _, m := range nodes {
+		members, heirs := Vote{Member: m}.places(c)
+		c.HandedOff, c.Inherited = c.HandedOff|members, c.Inherited|heirs
+	}
+	return c.retired()
+}
+
 // Includes reports whether m, or the member that it is heir to, is one of the members.
 func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.Members, m.actsFor) }
 
@@ -146,7 +155,8 @@ func (m Member) actsFor(other Member) bool { return m.Is(other) || m.HeirOf(othe
 // WriteOffs is the operator's word on machines that are gone: the date of the latest order that names each.
 type WriteOffs map[ring.ID]int64
 
-func (w WriteOffs) among(c Config) Set {
+// Among returns the members of a configuration that are written off.
+func (w WriteOffs) Among(c Config) Set {
 	if len(w) == 0 {
 		return 0
 	}

@@ -147,7 +147,7 @@ func (h History) superseded(change func(*Config)) History {
 // It waits until nobody else is pending: any other may have gone on with them, and know of keys that they never saw.
 func (h History) WriteOff(gone WriteOffs) History {
 	return h.superseded(func(c *Config) {
-		if named := gone.among(*c); c.pending()&^named == 0 {
+		if named := gone.Among(*c); c.pending()&^named == 0 {
 			c.HandedOff |= named
 		}
 	})
@@ -163,6 +163,11 @@ func (h History) Pending() (members []Member) {
 		}
 	}
 	return members
+}
+
+// RetirableBy reports whether there are configurations, and these nodes could retire them all.
+func (h History) RetirableBy(nodes []Member) bool {
+	return !h.Empty() && !slices.ContainsFunc(h.Active, func(c Config) bool { return !c.RetirableBy(nodes) })
 }
 
 // Awaits reports whether m has yet to hand off some configuration, as a member or as an heir.

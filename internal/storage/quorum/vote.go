@@ -98,21 +98,17 @@ func (t *Tally) Recorded() (recorded, spread bool) {
 	return recorded, spread
 }
 
-// RecordedButForOne is Recorded as if any one vote had been lost on the way, which is as safe.
-// So no one forged history can overrule the rest.
-func (t *Tally) RecordedButForOne() bool {
-	for doubted := range t.votes {
-		var others Tally
-		for i, v := range t.votes {
-			if i != doubted {
-				others.Add(v)
-			}
-		}
-		if recorded, _ := others.Recorded(); recorded {
-			return true
+// Seconded leaves out each vote whose current configuration no other voter knows. For a write that is as safe
+// as if the vote had been lost on the way, and so no one forged history can overrule the rest.
+func (t *Tally) Seconded() *Tally {
+	others := new(Tally)
+	for _, v := range t.votes {
+		current := v.History.Current().ConfigID
+		if slices.ContainsFunc(t.votes, func(other Vote) bool { return other.ID != v.ID && other.History.Knows(current) }) {
+			others.Add(v)
 		}
 	}
-	return false
+	return others
 }
 
 // MayOpen reports whether an older configuration has recorded a proposal. Whoever then reads or retires the
@@ -128,7 +124,7 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		if c.Open && backers.len()-c.mostOnOneCampus(backers&^members) >= c.Quorum() {
 			return true
 		}
-		backers |= gone.among(c) & c.pending()
+		backers |= gone.Among(c) & c.pending()
 		enough = enough || c.Open && backers.len() >= c.Quorum()
 		unanimous = unanimous && c.Members != nil && backers == c.pending()
 	}
@@ -144,8 +140,8 @@ func (t *Tally) Covered() bool {
 	if !current.Open || !t.History.Complete() {
 		return false
 	}
-	// Three voters at least, so that one liar with a history of its own making proves nothing.
-	if members, _ := t.count(current, func(Vote) bool { return true }); members.len() < MinMembers {
+	// Three members at least must know it, so that one liar with a history of its own making proves nothing.
+	if members, _ := t.count(current, func(v Vote) bool { return v.History.Knows(current.ConfigID) }); members.len() < MinMembers {
 		return false
 	}
 	return len(t.Uncovered()) == 0

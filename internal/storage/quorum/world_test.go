@@ -183,7 +183,8 @@ func (w *world) store(i int) {
 // acknowledge ends the put on the weakest terms that a caller may use.
 func (w *world) acknowledge() bool {
 	t := tally(w.put)
-	if recorded, _ := t.Recorded(); !recorded && !t.RecordedButForOne() {
+	recorded, _ := t.Recorded()
+	if seconded, _ := t.Seconded().Recorded(); !recorded && !seconded {
 		return false
 	}
 	w.noteBackings(w.keys, w.put, func(v Vote, c Config) bool { return slices.Contains(c.Members, v.Member) })
@@ -206,7 +207,7 @@ func (w *world) noteBackings(write int, votes []Vote, counts func(Vote, Config) 
 					b.takers = append(b.takers, v.Member)
 				}
 			}
-			if len(b.takers)+w.gone.among(c).len() >= c.Quorum() {
+			if len(b.takers)+w.gone.Among(c).len() >= c.Quorum() {
 				w.backings = plus(w.backings, b)
 			}
 		}

@@ -148,6 +148,9 @@ func (l *leader) isCurrent(pieces []piece, m quorum.Member) bool {
 // due lets large configurations wait while the list is still moving, as it is for some seconds after many
 // have died. Each wave of proposals costs a keeper as much, whatever it changes.
 func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
+	if len(l.Index.In(l.span)) > maxRuns/2 && now-l.openedAt > budget.Call { // to make them one, before they outgrow a report
+		return true
+	}
 	if !slices.ContainsFunc(pieces, func(p piece) bool { return l.outgrown(now, p.history().Newest(), next) }) {
 		l.outgrownAt = 0
 		return false
@@ -212,5 +215,6 @@ func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
 		return false
 	}
 	l.lostAt = cmp.Or(l.lostAt, now)
-	return now < l.writeOffs.refoundUntil && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
+	bringing := slices.ContainsFunc(l.followers, func(f *follower) bool { return l.Puller.Pulling(f.Contact, l.span) })
+	return !bringing && now < l.writeOffs.refoundUntil && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
@@ -31,6 +32,8 @@ type Parts struct {
 // exchanger is both sides of an exchange.
 type exchanger struct {
 	Parts
+	writeOffs writeOffs
+	met       map[ring.ID]quorum.Member // see belief.go
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// untold is where this node knows that it is needed no more, and the last that it heard from did not.
@@ -56,11 +59,14 @@ func (x *exchanger) compose(span partition.Span, known quorum.Known) report {
 
 func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*report, bool) {
 	m, ok := readReport(body, from, configsOf(x.Index.In(partition.Everything)))
-	return &m, ok && from.MayStore && x.Believable(now, m.epoch())
+	if ok = ok && x.Believable(now, m.epoch()); ok {
+		x.meet(m.member)
+	}
+	return &m, ok
 }
 
-// exchange sends a report, and calls done once the one that comes back is merged, or with nil.
-func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+// call sends a report, and calls done with the one that comes back, or with nil.
+func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
 	x.Log.Durably(now, func(now peer.Time, synced bool) {
 		if !synced {
 			done(now, nil)
@@ -69,27 +75,34 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 		rpc.Call(x.Calls, now, to, rpc.Report, mine, budget.Call, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 			x.Budget.Spend(now, budget.Reports, reply.Cost)
 			theirs, ok := x.read(now, reply.From, body)
-			switch {
-			case !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last:
-				done(now, nil)
-			case theirs.catchingUp && !x.hasNews(theirs): // comparing records in mid-pull would only find what it lacks
-				done(now, theirs)
-			default:
-				x.merge(now, to, theirs, mine.asLeader, func(now peer.Time, ok bool) {
-					if !ok {
-						theirs = nil
-					}
-					done(now, theirs)
-				})
+			if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
+				theirs = nil
 			}
+			done(now, theirs)
+		})
+	})
+}
+
+// exchange is call, but the report that comes back is first merged.
+func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+	x.call(now, to, mine, func(now peer.Time, theirs *report) {
+		if theirs == nil || theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
+			done(now, theirs)
+			return
+		}
+		x.merge(now, to, theirs, mine.asLeader, func(now peer.Time, ok bool) {
+			if !ok {
+				theirs = nil
+			}
+			done(now, theirs)
 		})
 	})
 }
 
 func (x *exchanger) hasNews(theirs *report) bool {
-	return slices.ContainsFunc(theirs.runs, func(run partition.Run[keyindex.State]) bool {
-		return slices.ContainsFunc(x.Index.In(run.Span), func(mine partition.Run[keyindex.State]) bool {
-			return !mine.Value.History.Merge(run.Value.History).Equal(mine.Value.History)
+	return slices.ContainsFunc(theirs.runs, func(told run) bool {
+		return slices.ContainsFunc(x.Index.In(told.Span), func(mine run) bool {
+			return !mine.Value.History.Merge(told.Value.History).Equal(mine.Value.History)
 		})
 	})
 }
@@ -97,17 +110,37 @@ func (x *exchanger) hasNews(theirs *report) bool {
 // merge takes over a node's records, and only then its history: every 404 rests on that order.
 func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urgent bool, done func(peer.Time, bool)) {
 	serial := x.Index.Serial
-	source := theirs.source(from)
-	source.Awaited = slices.ContainsFunc(theirs.runs, func(run partition.Run[keyindex.State]) bool { return x.awaited(run.Value.History) })
-	x.Puller.Pull(now, source, urgent, func(now peer.Time, ok bool) {
-		if ok = ok && serial == x.Index.Serial; ok { // else it has forgotten some of them meanwhile
-			for _, run := range theirs.runs {
-				x.Index.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) })
-				x.noteUntold(run.Span, run.Value.History)
-			}
+	var proceed func(peer.Time, bool)
+	proceed = func(now peer.Time, ok bool) {
+		switch r := x.rumourIn(theirs); {
+		case !ok || serial != x.Index.Serial: // it has forgotten some of them meanwhile
+			done(now, false)
+		case r == nil:
+			done(now, x.adopt(now, from.ID, theirs.runs...))
+		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
+			done(now, false)
+		default:
+			x.inquire(now, r, func(now peer.Time, confirmed bool) {
+				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, from.ID, r.run))
+			})
 		}
-		done(now, ok)
-	})
+	}
+	source := theirs.source(from)
+	source.Awaited = slices.ContainsFunc(theirs.runs, func(told run) bool { return x.awaited(told.Value.History) })
+	x.Puller.Pull(now, source, urgent, proceed)
+}
+
+func (x *exchanger) adopt(now peer.Time, from ring.ID, runs ...run) bool {
+	if !x.Budget.Grant(now, from, budget.Cuts, 0) {
+		return false
+	}
+	before := x.Index.Runs()
+	for _, run := range runs {
+		x.Index.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) })
+		x.noteUntold(run.Span, run.Value.History)
+	}
+	x.Budget.Charge(now, from, budget.Cuts, x.Index.Runs()-before)
+	return true
 }
 
 func (x *exchanger) noteUntold(span partition.Span, theirs quorum.History) {
@@ -133,7 +166,7 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 			}
 		})
 	}
-	if x.Puller.Pulling(from.Contact, theirs.span) {
+	if x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(theirs) {
 		answer(now, true)
 		return
 	}

@@ -39,6 +39,7 @@ type follower struct {
 	report   *report // its last, merged; nil if it has given none since it was last silent
 	heardAt  peer.Time
 	calling  bool
+	calledAt peer.Time
 	silent   bool
 	tries    int // since it last agreed
 	notUntil peer.Time
@@ -50,7 +51,7 @@ func (l *leader) work(now peer.Time) {
 	}
 	l.reviewAt = now + budget.Call
 	l.enrol()
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && (f.report == nil || f.calling) }) {
+	if l.heardEnough(now) {
 		l.decide(now)
 	}
 	l.revision = l.Index.Revision
@@ -59,6 +60,19 @@ func (l *leader) work(now peer.Time) {
 	if l.doubting > 0 || l.Budget.Allows(now, budget.Reports) {
 		l.holdRound(now)
 	}
+}
+
+// heardEnough reports whether every follower has reported or is silent. The last two are not waited for long,
+// since a pull goes on for as long as its source likes.
+func (l *leader) heardEnough(now peer.Time) bool {
+	awaited := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.silent || f.report != nil && !f.calling })
+	if len(awaited) > 2 || slices.ContainsFunc(awaited, func(f *follower) bool { return !f.calling || now-f.calledAt < budget.Settle }) {
+		return false
+	}
+	for _, f := range awaited {
+		f.report, f.silent = nil, true
+	}
+	return true
 }
 
 // enrol brings the followers in line with the preference list and the history.
@@ -159,7 +173,7 @@ func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 
 // contact exchanges reports with a follower, and first looks for it if its address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower) {
-	f.calling = true
+	f.calling, f.calledAt = true, now
 	if f.listed || f.Addr.IsValid() && !f.silent {
 		l.call(now, f)
 		return
@@ -215,9 +229,10 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 }
 
 // heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
-func (l *leader) heardUnasked(from peer.Contact, theirs *report) {
+func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
 	f := find(l.followers, from.ID)
-	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) {
+	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) &&
+		l.Budget.Grant(now, f.ID, budget.Returns, 1) {
 		if f.silent {
 			l.searchAfresh()
 		}

@@ -23,11 +23,10 @@ import (
 // Reconfigurer is one node's part: as the leader of some partitions, and as a member of others.
 type Reconfigurer struct {
 	exchanger
-	leaders   []*leader
-	member    member
-	writeOffs writeOffs
-	resets    int // of the index, that it has seen
-	stats     Stats
+	leaders []*leader
+	member  member
+	resets  int // of the index, that it has seen
+	stats   Stats
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -40,7 +39,7 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}}}
 	r.merged, r.member.exchanger = r.heardUnasked, &r.exchanger
 	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
@@ -89,7 +88,7 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 	}
 	for _, l := range r.leaders {
 		if l.span.Overlaps(theirs.span) {
-			l.heardUnasked(from, theirs)
+			l.heardUnasked(now, from, theirs)
 		}
 	}
 }

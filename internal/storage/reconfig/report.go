@@ -27,6 +27,9 @@ type report struct {
 	known quorum.Known // not sent: the configurations whose members to leave out
 }
 
+// A run is partitions on which a node has one state.
+type run = partition.Run[keyindex.State]
+
 // maxRuns keeps a report within a call's size. One that would be longer is cut short, and the rest
 // follows once those runs have been reconfigured into one.
 const maxRuns = 48

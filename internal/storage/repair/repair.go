@@ -55,14 +55,15 @@ type Repairer struct {
 	working map[blob.Key]int // the places that each job takes
 	taken   int
 
-	startAt   peer.Time
-	changedAt peer.Time // when a partner's state last did
-	sweep     *sweep    // nil between sweeps
-	sweepAt   peer.Time
-	retryGap  time.Duration
-	mistrusts bool // the next sweep is to
-	resets    int  // of the index, that it has seen
-	scrubber  scrubber
+	startAt    peer.Time
+	changedAt  peer.Time // when a partner's state last did
+	standingAt peer.Time // when no blob last waited for its primary
+	sweep      *sweep    // nil between sweeps
+	sweepAt    peer.Time
+	retryGap   time.Duration
+	mistrusts  bool // the next sweep is to
+	resets     int  // of the index, that it has seen
+	scrubber   scrubber
 }
 
 // priority is a blob's place in line. The greater comes first.
@@ -131,6 +132,9 @@ func (r *Repairer) Beat(now peer.Time) {
 		if r.Inventory.Len() > 0 { // let the machines that were switched on together with this one come up
 			r.startAt += budget.Settle
 		}
+	}
+	if r.queues[standingIn].Len() == 0 {
+		r.standingAt = now
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
@@ -214,7 +218,8 @@ func (r *Repairer) work(now peer.Time) {
 		limit = 2 * largeJob
 	}
 	for p := critical; p > nothing && now >= r.startAt; p-- {
-		if p == standingIn && now < r.changedAt+2*budget.Settle { // the primary's head start
+		// The primary has a head start, but cannot renew it for ever by coming and going.
+		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.standingAt+budget.Refresh) {
 			return
 		}
 		if p < urgent {
@@ -232,7 +237,7 @@ func (r *Repairer) work(now peer.Time) {
 	}
 }
 
-// RecordAnew is for when keepers may have lost their records: after a write-off, of others or of this node.
+// RecordAnew is for when keepers may have lost their records: after a write-off, of others or of this node, or a forgery.
 // The next sweep sends them again, for the copies whose keepers this node does not compare records with.
 func (r *Repairer) RecordAnew() { r.mistrusts, r.sweepAt = true, 0 }
 

@@ -22,7 +22,7 @@ const (
 	kindMask   = 1<<6 - 1
 	headerSize = 7
 	partSize   = peer.MaxMessage - headerSize
-	maxParts   = 64
+	maxParts   = 96
 	// The callee is told when a reply of so many parts has arrived, or a run of them would use up the caller's room there.
 	longReply = 4
 	// MaxBody bounds a request or a reply.
@@ -41,7 +41,7 @@ const (
 
 // Reply is how a call ended.
 type Reply struct {
-	OK   bool // else the peer was silent, or worked for too long
+	OK   bool // else the peer was silent, worked for too long, or has no right to answer
 	From peer.Identity
 	Body []byte
 	RTT  time.Duration // without any handshake; zero if the request had to be repeated
@@ -54,6 +54,7 @@ type Config struct {
 	Sender   peer.Sender
 	Alarms   *Alarms
 	Overload *budget.Overload
+	Quotas   *budget.Quotas
 	// First is the number of its first call. It should be random: a peer may remember those of an earlier process.
 	First uint32
 }
@@ -192,7 +193,11 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	frame, kind := head&^kindMask, Kind(head&kindMask)
-	if kind >= kinds || frame == frameRequest && (e.handlers[kind] == nil || !rules[kind].may(from)) {
+	if kind >= kinds || frame == frameRequest && e.handlers[kind] == nil {
+		return
+	}
+	if frame == frameRequest && !rules[kind].mayAsk(from) {
+		e.Quotas.Complain(now, from.ID, "it asks for what its certificate gives no right to")
 		return
 	}
 	e.bytes[rules[kind].class] += int64(from.Cost)
@@ -206,6 +211,11 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 	}
 	c := e.open[number]
 	if c == nil || frame == frameWaiting || c.to.ID != from.ID || c.kind != kind {
+		return
+	}
+	if !rules[kind].mayAnswer(from) {
+		delete(e.open, number)
+		c.done(now, Reply{Cost: c.cost})
 		return
 	}
 	// After a sign that the peer is at work, the time is the work's and not the network's.

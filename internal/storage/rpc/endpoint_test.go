@@ -47,7 +47,7 @@ func newPair(serve handler) *pair {
 }
 
 func (p *pair) endpoint(self peer.Identity, alarms *Alarms, serve handler) *Endpoint {
-	e := NewEndpoint(Config{Self: self, Sender: p, Alarms: alarms, Overload: new(budget.Overload)})
+	e := NewEndpoint(Config{Self: self, Sender: p, Alarms: alarms, Overload: new(budget.Overload), Quotas: new(budget.Quotas)})
 	e.handlers[kind] = serve
 	return e
 }

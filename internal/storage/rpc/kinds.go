@@ -42,26 +42,27 @@ func anybody(peer.Identity) bool        { return true }
 func publisher(from peer.Identity) bool { return from.MayPublish }
 func keeper(from peer.Identity) bool    { return from.MayStore }
 
-// rules says who is heard on what. A member that may only read can ask, and change nothing.
+// rules says who is heard on what, as a caller and as a callee. A member that may only read can ask, and offer
+// a body that it has read, and change nothing.
 var rules = [kinds]struct {
-	may   func(peer.Identity) bool
-	class Class
+	mayAsk, mayAnswer func(peer.Identity) bool
+	class             Class
 }{
-	Ask:       {anybody, Client},
-	Suspect:   {anybody, Client},
-	Read:      {anybody, Client},
-	Notes:     {anybody, Client},
-	Locate:    {anybody, Client},
-	Write:     {publisher, Client},
-	Store:     {func(from peer.Identity) bool { return publisher(from) || keeper(from) }, Client},
-	Relay:     {keeper, Repair},
-	Publish:   {keeper, Repair},
-	Report:    {keeper, Maintenance},
-	Split:     {keeper, Maintenance},
-	List:      {keeper, Repair},
-	Heartbeat: {keeper, Maintenance},
-	Compare:   {keeper, Maintenance},
-	Share:     {keeper, Repair},
-	Vouch:     {keeper, Repair},
-	Greet:     {keeper, Maintenance},
+	Ask:       {anybody, anybody, Client},
+	Suspect:   {anybody, anybody, Client},
+	Read:      {anybody, keeper, Client},
+	Notes:     {anybody, keeper, Client},
+	Locate:    {anybody, keeper, Client},
+	Write:     {publisher, keeper, Client},
+	Store:     {func(from peer.Identity) bool { return publisher(from) || keeper(from) }, keeper, Client},
+	Relay:     {keeper, keeper, Repair},
+	Publish:   {keeper, keeper, Repair},
+	Report:    {keeper, keeper, Maintenance},
+	Split:     {keeper, keeper, Maintenance},
+	List:      {keeper, keeper, Repair},
+	Heartbeat: {keeper, keeper, Maintenance},
+	Compare:   {keeper, keeper, Maintenance},
+	Share:     {keeper, keeper, Repair},
+	Vouch:     {keeper, keeper, Repair},
+	Greet:     {keeper, anybody, Maintenance},
 }

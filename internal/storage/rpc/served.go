@@ -63,7 +63,7 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, kind Kind, 
 	s, id := &e.served, callID{from.Contact, number}
 	c := s.calls[id]
 	if c == nil {
-		if s.total >= maxLoad || s.load[from.ID] >= maxLoadPerPeer {
+		if s.load[from.ID] >= min(maxLoadPerPeer, maxLoad-s.total) { // so the greedy leave room for the rest
 			return
 		}
 		c = &incoming{kind: kind, began: now, request: assembly{parts: make([][]byte, p.of)}}

@@ -1,0 +1,107 @@
+package budget
+
+import (
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Quota is one thing that each other member may have this node do only so often.
+type Quota uint8
+
+const (
+	// Writes is the new key records that a publisher brings, and Hearsay those that a keeper does.
+	Writes Quota = iota
+	Hearsay
+	// Cuts is the runs that a keeper's reports add to this node's histories.
+	Cuts
+	// Rumours is a keeper's reports that were not believed. An honest one's are, a moment later.
+	Rumours
+	// Returns is the times that a follower has its leader stop and wait for it.
+	Returns
+	// Introductions is the holders that a member names, and that this node has never heard of.
+	Introductions
+	// Suspicions is the copies that a member has had hashed in vain.
+	Suspicions
+	// Lookups is those made in a member's stead.
+	Lookups
+	// Referrals is the times that a member is told who else has read a blob.
+	Referrals
+	// Complaints is the times that a member is named in the log.
+	Complaints
+
+	quotas
+)
+
+// A quota with an offence is beyond any honest need, and whoever uses it up is named in the log.
+var quotaRules = [quotas]struct {
+	peer.Allowance
+	offence string
+}{
+	Writes:        {peer.Allowance{Rate: 100, Burst: 1_000_000}, "it puts too many blobs"},
+	Hearsay:       {peer.Allowance{Rate: 100, Burst: 400_000}, "it brings too many key records"},
+	Cuts:          {peer.Allowance{Rate: 0.2, Burst: 256}, "it cuts the partitions into too many runs"},
+	Rumours:       {peer.Allowance{Rate: 0.1, Burst: 32}, "it reports configurations that nobody confirms"},
+	Returns:       {peer.Allowance{Rate: 0.05, Burst: 16}, ""},
+	Introductions: {peer.Allowance{Rate: 0.05, Burst: 256}, "it names too many holders that nobody knows"},
+	Suspicions:    {peer.Allowance{Rate: 0.1, Burst: 16}, "it says that sound copies are bad"},
+	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
+	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
+	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
+}
+
+// maxQuotas fill the recent ones, which then become the older. So only a quota that has long been idle is forgotten.
+const maxQuotas = 8192
+
+type quotaOf struct {
+	ring.ID
+	Quota
+}
+
+// Quotas is what each member has used. Its zero value is ready.
+type Quotas struct {
+	// Offence, if set, is told what a member has done, a few times a minute at most.
+	Offence func(id ring.ID, what string)
+
+	recent, older map[quotaOf]*peer.Allowance
+}
+
+func (q *Quotas) bucket(of quotaOf) *peer.Allowance {
+	b := q.recent[of]
+	if b != nil {
+		return b
+	}
+	if b = q.older[of]; b == nil {
+		full := quotaRules[of.Quota].Allowance
+		b = &full
+	}
+	if q.recent == nil || len(q.recent) == maxQuotas {
+		q.recent, q.older = map[quotaOf]*peer.Allowance{}, q.recent
+	}
+	q.recent[of] = b
+	return b
+}
+
+// Grant takes an amount from a member's quota if anything is left, and reports whether it did.
+func (q *Quotas) Grant(now peer.Time, id ring.ID, quota Quota, amount int) bool {
+	b := q.bucket(quotaOf{id, quota})
+	if b.Allows(now) {
+		b.Spend(now, amount)
+		return true
+	}
+	if what := quotaRules[quota].offence; what != "" {
+		q.Complain(now, id, what)
+	}
+	return false
+}
+
+// Charge takes an amount that was not known beforehand, or gives one back.
+func (q *Quotas) Charge(now peer.Time, id ring.ID, quota Quota, amount int) {
+	q.bucket(quotaOf{id, quota}).Spend(now, amount)
+}
+
+// Complain names a member in the log, for something that no honest one does.
+func (q *Quotas) Complain(now peer.Time, id ring.ID, what string) {
+	if q.Offence != nil && q.Grant(now, id, Complaints, 1) {
+		q.Offence(id, what)
+	}
+}

@@ -1,0 +1,173 @@
+package reconfig
+
+import (
+	"maps"
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+)
+
+// Histories are not signed, and what is merged cannot be taken back. But to ignore a report is always safe,
+// for it might have been lost. So a node ignores those that would put it at the mercy of their sender:
+//
+//  1. A report must be about partitions that one of the two nodes may lead, and come from near them.
+//  2. A history is sound if the keepers of the list, as this node has met them, could retire all of it without
+//     the sender. A sound one takes no configuration that is not, unless two keepers of the list have that too.
+//
+// Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
+// A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
+// or have nothing sound to set against. One that has met too few of them cannot judge, and takes any at all.
+
+const (
+	// Views differ for a while, so any of a list's first few keepers may lead it.
+	mayLead = peer.WindowSize / 4
+	// witnesses is how many keepers are asked about a configuration that is not sound.
+	witnesses = 4
+	// maxMet is well above the keepers in a view.
+	maxMet = 512
+)
+
+// meet notes a keeper's own word on who it is.
+func (x *exchanger) meet(m quorum.Member) {
+	if len(x.met) >= maxMet {
+		maps.DeleteFunc(x.met, func(id ring.ID, _ quorum.Member) bool {
+			_, inView := x.Directory.InView(id)
+			return !inView
+		})
+	}
+	x.met[m.ID] = m
+}
+
+// present lists the keepers of a partition as this node has met them, all but one.
+func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Member) {
+	list, _ := placement.PreferenceList(x.Overlay.Keepers(), p)
+	for _, k := range list {
+		if m, met := x.met[k.ID]; k.ID == x.Self.ID {
+			members = append(members, x.Index.Member)
+		} else if met && k.ID != but {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// hasSay is the first rule. Beyond its view a node cannot tell, and hears anybody on the histories that it has, or that wait for it.
+func (x *exchanger) hasSay(theirs *report) bool {
+	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
+	if !view.Arc.Contains(span.First.Start()) {
+		isSelf := func(m quorum.Member) bool { return m.ID == x.Self.ID }
+		return slices.ContainsFunc(theirs.runs, func(told run) bool { return slices.ContainsFunc(told.Value.History.Pending(), isSelf) }) ||
+			!slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return mine.Value.History.Empty() })
+	}
+	list, _ := placement.PreferenceList(view, span.First)
+	leads := func(id ring.ID) bool {
+		start := span.First.Start()
+		return span.Last <= partition.LedFrom(span.First, id).Last &&
+			(len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID))
+	}
+	needsIt := func(mine run) bool {
+		return mine.Value.History.Includes(teller) || !mine.Value.History.RetirableBy(x.present(mine.First, teller.ID))
+	}
+	return leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
+}
+
+// A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
+type rumour struct {
+	run
+	configs   []quorum.Config
+	present   []quorum.Member
+	needy     bool // this node's own history is not sound
+	witnesses []witness
+	needed    int
+}
+
+type witness struct {
+	peer.Contact
+	named bool // in one of the configurations
+}
+
+// rumourIn returns the first that a report has, or nil.
+func (x *exchanger) rumourIn(theirs *report) *rumour {
+	for _, told := range theirs.runs {
+		for _, mine := range x.Index.In(told.Span) {
+			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member); r != nil {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *rumour {
+	merged := had.Merge(told.Value.History)
+	if !merged.Complete() || merged.Equal(had) {
+		return nil
+	}
+	r := &rumour{run: told, present: x.present(told.First, teller.ID), needed: 2}
+	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
+	helpers := r.present
+	if len(list) > 0 && list[0].ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
+		helpers = append(slices.Collect(maps.Values(x.met)), x.Index.Member)
+	}
+	for _, c := range merged.Active {
+		c.HandedOff |= x.writeOffs.gone.Among(c)
+		// One that is dated ahead would be beyond the reach of write-offs.
+		if !had.Knows(c.ConfigID) && (!c.RetirableBy(helpers) || c.AsOf > x.writeOffs.asOf()) {
+			r.configs = append(r.configs, c)
+		}
+	}
+	r.needy = !had.RetirableBy(r.present)
+	for _, m := range r.present {
+		if k, _ := x.Directory.InView(m.ID); m.ID != x.Self.ID {
+			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})
+		}
+	}
+	if placement.Includes(list, teller.ID) && !r.needy {
+		r.needed--
+	}
+	if len(r.configs) == 0 || len(r.present) < quorum.MinMembers || r.needy && 3*len(r.present) <= 2*len(list) {
+		return nil
+	}
+	return r
+}
+
+// inquire is the second rule. It calls done once.
+func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, confirmed bool)) {
+	x.Rand.Shuffle(len(r.witnesses), func(i, j int) { r.witnesses[i], r.witnesses[j] = r.witnesses[j], r.witnesses[i] })
+	if i := slices.IndexFunc(r.witnesses, func(w witness) bool { return w.named }); i >= 0 { // the likeliest to know
+		r.witnesses[0], r.witnesses[i] = r.witnesses[i], r.witnesses[0]
+	}
+	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil) // with nothing in it to merge
+	question.keys, question.located, question.runs = keyset.Digest{}, keyset.Digest{}, []run{{Span: question.span}}
+	waiting := min(len(r.witnesses), witnesses)
+	for _, w := range r.witnesses[:waiting] {
+		x.call(now, w.Contact, question, func(now peer.Time, its *report) {
+			if waiting--; r.needed == 0 {
+				return
+			}
+			var h quorum.History
+			if its != nil {
+				h = its.runs[0].Value.History
+			}
+			if r.confirmedBy(h) || r.needy && !h.RetirableBy(r.present) {
+				r.needed--
+			}
+			if r.needed == 0 || waiting == 0 {
+				done(now, r.needed == 0)
+			}
+		})
+	}
+}
+
+// confirmedBy reports whether a history has every one of the configurations, or has retired it.
+func (r *rumour) confirmedBy(h quorum.History) bool {
+	return !slices.ContainsFunc(r.configs, func(c quorum.Config) bool {
+		known, active := h.Find(c.ConfigID)
+		return active && !slices.Equal(known.Members, c.Members) || !active && h.With(c).Knows(c.ConfigID)
+	})
+}
