@@ -52,8 +52,8 @@ func (n *network) issue(terms member.Terms) member.Credential {
 }
 
 // addLaptop starts an honest node that may only read.
-func (n *network) addLaptop() *localnet.Node {
-	spec := localnet.Spec{Name: fmt.Sprint("laptop-", len(n.Nodes())), Campus: reader.Campus}
+func (n *network) addLaptop(flags ...string) *localnet.Node {
+	spec := localnet.Spec{Name: fmt.Sprint("laptop-", len(n.Nodes())), Campus: reader.Campus, Flags: flags}
 	folder := localnet.Node{Dir: filepath.Join(filepath.Dir(n.keepers[0].Dir), spec.Name)}
 	if err := errors.Join(os.Mkdir(folder.Dir, 0o700), keyfile.Save(folder.CredentialFile(), n.issue(reader))); err != nil {
 		n.t.Fatal(err)
