@@ -1,5 +1,3 @@
-//go:build unported
-
 package storm
 
 import (
@@ -7,53 +5,53 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/replica/ledger"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
-// ghosts is a ledger that overrules all lower generations with seats that nobody has.
-func ghosts(generation uint32) ledger.Ledger {
-	return ledger.Found(ledger.RosterID{Generation: generation}, []ledger.Seat{{ID: 1, Tag: 1}, {ID: 2, Tag: 1}, {ID: 3, Tag: 1}})
-}
-
-// forge has a member send a ledger to all others, and then expels it.
-func (s *storm) forge(forger *whole.Machine, l ledger.Ledger) {
+// forge has a member tell all others a history, for the partitions of every leader, and then expels it.
+func (s *storm) forge(forger *whole.Machine, h quorum.History) {
 	for _, victim := range s.Select(func(m *whole.Machine) bool { return m != forger }) {
-		forger.Process.ForgeReport(victim, l)
+		forger.Process.ForgeReport(victim, partition.Everything, h)
+		for _, own := range victim.Process.Storage.Role.Ranges() {
+			forger.Process.ForgeReport(victim, own.Span, h)
+		}
 	}
 	s.Run(5 * time.Second)
 	forger.Destroy()
 	s.Run(20 * time.Second)
 }
 
-func TestAnImpossibleLedgerDoesNoHarm(t *testing.T) {
-	for name, forged := range map[string]ledger.Ledger{
-		"a floor and no roster": {Floor: math.MaxInt32},
-		"the last generation":   ghosts(math.MaxInt32),
+func TestAForgedHistoryDoesNoHarm(t *testing.T) {
+	for name, forged := range map[string]func(*storm) quorum.History{
+		"a floor and no configuration": func(*storm) quorum.History { return quorum.History{Floor: math.MaxInt32} },
+		"the last epoch":               func(s *storm) quorum.History { return s.Ghosts(math.MaxUint32) },
+		"members that do not exist":    func(s *storm) quorum.History { return s.Ghosts(uint32(s.Calendar().Unix())) },
+		"the forger and one more": func(s *storm) quorum.History {
+			return quorum.Found(quorum.Config{
+				ConfigID: quorum.ConfigID{Epoch: 1000},
+				Members:  []quorum.Member{s.Machines[0].Process.Storage.Index.Member, s.Machines[39].Process.Storage.Index.Member},
+			})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
-			s.forge(s.Machines[11], forged)
+			s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
+			s.forge(s.Machines[39], forged(s))
 			s.demand(PutsWork, s.checkService())
 		})
 	}
 }
 
-func TestAWriteOffEndsAForgeryOfTheHighestGenerationThatIsBelieved(t *testing.T) {
-	s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
-	s.forge(s.Machines[39], ghosts(uint32(s.Calendar().Unix())))
+// Among three keepers nothing can be retired without any one of them, so none can be doubted.
+func TestAWriteOffEndsAForgeryOfTheHighestEpochThatIsBelieved(t *testing.T) {
+	s := story(t, shape{Size: 3, Campuses: 3, AlwaysOn: 1})
+	s.forge(s.Machines[2], s.Ghosts(uint32(s.Calendar().Unix())))
+	s.newcomer()
+	s.Run(20 * time.Second)
 	if s.checkService() == nil {
 		t.Fatal("the forgery no longer does any harm")
 	}
-	s.OrderWriteOff()
-	s.demand(PutsWork, s.Await(time.Minute, s.checkService))
-}
-
-func TestAWriteOffEndsAForgeryWithASeatOfZeros(t *testing.T) {
-	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
-	forged := ghosts(1000)
-	forged.Rosters[0].Seats[0] = ledger.Seat{}
-	s.forge(s.Machines[11], forged)
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(time.Minute, s.checkService))
 }

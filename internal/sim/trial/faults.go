@@ -1,6 +1,8 @@
 package trial
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -54,23 +56,52 @@ func wipedOut(keepers []*whole.Machine) (share float64) {
 	return share
 }
 
-// hostile has members turn once they hold their share of blobs, seats and fingers.
+// hostile has members turn once they hold their share of blobs, votes and fingers. Every other hostile keeper is
+// a saboteur, and the rest take the conducts in turn.
 func (f *fleet) hostile() {
 	const takeHold = time.Minute
 	f.assemble()
-	measure := func(when string) *tally {
-		var puts, gets, absent tally
-		get := f.get(&gets, f.stored)
-		f.load(time.Minute, 20, f.put(&puts), f.getAbsent(&absent), get, get, get) // three gets to each put
-		f.say("  %s\n    gets %v\n    puts %v\n    404s %v", when, &gets, &puts, &absent)
-		return &gets
+	measure := func(when string) (puts, gets *tally) {
+		puts, gets, absent := new(tally), new(tally), new(tally)
+		get := f.get(gets, f.stored)
+		f.load(2*time.Minute, 20, f.put(puts), f.getAbsent(absent), get, get, get) // three gets to each put
+		f.say("  %s\n    gets %v\n    puts %v\n    404s %v", when, gets, puts, absent)
+		return puts, gets
 	}
 	measure("all honest")
-	for turn, i := range f.Rand.Perm(f.Nodes)[:f.Nodes/10] {
-		f.Machines[i].Conduct = 1 + whole.Conduct(turn)%(whole.Conducts-1)
+	keepers := f.Keepers()
+	others := f.Select(func(m *whole.Machine) bool { return !slices.Contains(keepers, m) })
+	conduct := func(turn int) whole.Conduct { return 1 + whole.Conduct(turn)%(whole.Conducts-1) }
+	for turn, i := range f.Rand.Perm(len(others))[:len(others)/10] {
+		m := others[i]
+		m.Kill()
+		m.Reader, m.Conduct = true, conduct(turn)
+		m.Start()
+	}
+	rogues := f.Rand.Perm(len(keepers))[:(len(keepers)+49)/50]
+	for turn, i := range rogues {
+		if keepers[i].Conduct = whole.Sabotages; turn%2 == 1 {
+			keepers[i].Conduct = conduct(turn / 2)
+		}
 	}
 	f.Run(takeHold)
-	f.require(measure("a tenth hostile").percent(forEver) >= 99, "99% of gets succeed")
+	puts, gets := measure(fmt.Sprintf("%d of %d readers and %d of %d keepers hostile", len(others)/10, len(others), len(rogues), len(keepers)))
+	f.require(gets.percent(inTime) >= 99.9, "99.9% of gets succeed in time")
+	f.require(puts.percent(forEver) >= 99, "99% of puts are taken")
+
+	for _, i := range rogues {
+		keepers[i].Destroy() // as a revocation cuts it off
+	}
+	for _, m := range others {
+		if m.Reader {
+			m.Destroy()
+		}
+	}
+	f.Run(takeHold)
+	var absent tally
+	f.load(20*time.Second, 50, f.getAbsent(&absent))
+	f.say("  once the rogues are gone, with no write-off\n    404s %v", &absent)
+	f.require(absent.percent(forEver) == 100, "no doubt outlasts the rogues")
 }
 
 // busySplit is a fault that real machines found. While puts pour in, keepers' names never quite agree,

@@ -33,7 +33,7 @@ type Trial struct {
 var All = []Trial{
 	{"half", "half of the nodes vanish for good, and the operator writes them off", (*fleet).half},
 	{"busy-split", "under many puts: a split, and as it heals a sixth of the nodes are lost and written off", (*fleet).busySplit},
-	{"hostile", "a tenth of the members lie, drip, forge, flood and misroute", (*fleet).hostile},
+	{"hostile", "a tenth of the readers and one keeper in fifty lie, drip, forge, flood and misroute", (*fleet).hostile},
 	{"upkeep", "maintenance traffic while 4% of the nodes are replaced each minute", (*fleet).upkeep},
 	{"boot", "maintenance traffic after the whole fleet has started within three seconds", (*fleet).boot},
 	{"rush", "the ledger's way to thousands of keepers that start within half a minute", (*fleet).rush},

@@ -25,12 +25,13 @@ const (
 	Swallows          // acknowledges lookups and drops them
 	Misroutes         // passes lookups on to a random member
 	Usurps            // answers every lookup itself, with the keepers near itself
+	Sabotages         // forges histories, records and copies, and stalls puts and pulls (forgery.go)
 
 	Conducts // how many there are
 )
 
 func (c Conduct) String() string {
-	return [Conducts]string{"honest", "garbles", "drips", "denies", "forges", "swallows", "misroutes", "usurps"}[c]
+	return [Conducts]string{"honest", "garbles", "drips", "denies", "forges", "swallows", "misroutes", "usurps", "sabotages"}[c]
 }
 
 func (c Conduct) boasts() bool { return c == Garbles || c == Drips }
@@ -84,6 +85,11 @@ func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 		r.Bytes() // two stamps
 		r.Bytes()
 		message[len(message)-len(r.Rest())+len(blob.Key{})-1]++ // it answers about another key of the same partition
+	case conduct == Sabotages && t.id == mux.Overlay:
+		t.m.Process.saboteur() // gossip always comes, and starts it
+	case conduct == Sabotages && t.m.Process.saboteur().takes(message):
+		t.m.Process.saboteur().calls.Receive(now, from, message)
+		return
 	case conduct == Usurps && t.is(message, gossip.Query):
 		binary.BigEndian.PutUint64(message[queryTarget:], uint64(t.m.ID))
 	}

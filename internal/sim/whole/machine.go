@@ -14,6 +14,7 @@ type Spec struct {
 	Campus    int
 	AlwaysOn  bool
 	Guest     bool  // a firewall lets only replies in
+	Reader    bool  // it may neither publish nor store
 	StoreSize int64 // zero is ample
 	CacheSize int   // in blobs
 	Conduct   Conduct

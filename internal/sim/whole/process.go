@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
+	"driftwood/internal/member"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
@@ -25,6 +26,7 @@ type Process struct {
 	journal *journal
 	bodies  *bodies
 	shell
+	sabotage *saboteur // nil until it is hostile
 
 	epoch  peer.Time // what its steady clock adds to the world's
 	wakeAt peer.Time
@@ -84,7 +86,7 @@ func (m *Machine) Start() {
 func (p *Process) build(now peer.Time) {
 	m, w := p.m, p.m.w
 	campus := fmt.Sprint("campus-", m.Campus)
-	self := peer.Identity{Contact: peer.Contact{ID: m.ID, Addr: m.addr}, Campus: peer.CampusOf(campus), CampusName: campus, MayPublish: true, MayStore: true}
+	self := peer.Identity{Contact: peer.Contact{ID: m.ID, Addr: m.addr}, Campus: peer.CampusOf(campus), CampusName: campus, MayPublish: !m.Reader, MayStore: !m.Reader}
 	send := func(to netip.AddrPort, datagram []byte) { w.transmit(m, to, datagram) }
 	random := func() *rand.Rand { return rand.New(rand.NewPCG(w.Rand.Uint64(), 0)) }
 	var join []netip.AddrPort
@@ -93,6 +95,7 @@ func (p *Process) build(now peer.Time) {
 	}
 
 	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
+	linkConfig.Credential = fake.Credential(m.ID, member.Terms{Campus: campus, MayPublish: self.MayPublish, MayStore: self.MayStore})
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	p.mux = mux.New(link.New(now, linkConfig), send)

@@ -1,0 +1,152 @@
+package whole
+
+import (
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/mux"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/intake"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/wire"
+)
+
+// A saboteur makes and serves storage's calls beside a member's honest code, which keeps it a keeper in good standing.
+type saboteur struct {
+	*Process
+	calls  *rpc.Endpoint
+	alarms rpc.Alarms
+}
+
+// forgedEpoch is above any that a run reaches.
+const forgedEpoch = 1_000_000
+
+func (p *Process) saboteur() *saboteur {
+	if p.sabotage == nil {
+		s := &saboteur{Process: p}
+		s.calls = rpc.NewEndpoint(rpc.Config{
+			Self: peer.Identity{Contact: p.Overlay.Self().Contact}, Sender: p.mux.Sender(mux.Storage), Alarms: &s.alarms,
+			Overload: new(budget.Overload), Quotas: new(budget.Quotas), First: p.m.w.Rand.Uint32(),
+		})
+		for _, kind := range []rpc.Kind{rpc.Read, rpc.Write} {
+			rpc.Handle(s.calls, kind, s.vote)
+		}
+		rpc.Handle(s.calls, rpc.Store, func(peer.Time, peer.Identity, rpc.Raw, rpc.Respond) {}) // it is for ever at work
+		rpc.Handle(s.calls, rpc.Split, s.split)
+		p.sabotage = s
+		p.later(0, s.beat)
+	}
+	return p.sabotage
+}
+
+// takes reports whether a frame is a request that the saboteur answers.
+func (*saboteur) takes(frame []byte) bool {
+	const waiting = 3 << 6 // a repeat
+	kind := rpc.Kind(frame[0])
+	if frame[0]&waiting == waiting {
+		kind &^= waiting
+	}
+	return kind == rpc.Read || kind == rpc.Write || kind == rpc.Store || kind == rpc.Split
+}
+
+// Ghosts is a history that overrules all lower epochs, with members that do not exist.
+func (w *World) Ghosts(epoch uint32) quorum.History {
+	c := quorum.Config{ConfigID: quorum.ConfigID{Epoch: epoch, Nonce: w.Rand.Uint32()}}
+	for range peer.WindowSize {
+		c.Members = append(c.Members, quorum.Member{ID: ring.ID(w.Rand.Uint64()), Disk: 1})
+	}
+	return quorum.Found(c)
+}
+
+// vote denies the key, under a history of its own making.
+func (s *saboteur) vote(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
+	w := make(wire.Writer, 2*4) // disk and incarnation
+	keyindex.State{History: s.m.w.Ghosts(forgedEpoch)}.Write(&w, quorum.Known{})
+	keyindex.Records{}.Write(&w)
+	fetch.Answer{}.Write(&w)
+	rpc.Contacts{}.Write(&w)
+	respond(now, rpc.Raw(w))
+}
+
+// split finds a difference in every part, so that a pull never ends.
+func (s *saboteur) split(now peer.Time, _ peer.Identity, request rpc.Raw, respond rpc.Respond) {
+	var arc keyset.Arc
+	arc.Read(wire.NewReader(request))
+	var digests keyset.Digests
+	for range arc.Split() {
+		digests = append(digests, keyset.Digest{Count: 1, Sum: s.m.w.Rand.Uint64()})
+	}
+	var w wire.Writer
+	w.U32(s.Storage.Index.Serial)
+	digests.Write(&w)
+	respond(now, rpc.Raw(w))
+}
+
+// beat picks a keeper, and tells it a lie of each kind about a blob that is there, and about the partitions around it.
+func (s *saboteur) beat(now peer.Time) {
+	s.later(time.Second, s.beat)
+	s.alarms.Ring(now)
+	w, view := s.m.w, s.Overlay.Keepers()
+	if s.m.Conduct != Sabotages || len(view.List) == 0 {
+		return
+	}
+	victim := view.List[w.Rand.IntN(len(view.List))]
+	spans := []partition.Span{{First: partition.At(victim.ID), Last: partition.At(victim.ID)}}
+	for _, own := range s.Storage.Role.Ranges() {
+		if leader := own.Keepers[0].ID; leader == victim.ID || leader == s.m.ID {
+			spans = append(spans, own.Span)
+		}
+	}
+	for _, span := range spans {
+		s.calls.Tell(now, victim.Contact, rpc.Report, s.report(span, w.Ghosts(forgedEpoch)))
+	}
+	key := keyset.FirstAt(ring.ID(w.Rand.Uint64()))
+	for record := range s.Storage.Index.From(keyset.FirstAt(victim.ID-ring.ID(w.Rand.Uint64N(1<<58))), ring.Whole.Last) {
+		key = record.Key
+		break
+	}
+	s.lieAbout(now, victim.Contact, key)
+}
+
+func (s *saboteur) lieAbout(now peer.Time, to peer.Contact, key blob.Key) {
+	w := s.m.w
+	ghost := ring.ID(w.Rand.Uint64())
+	s.calls.Tell(now, to, rpc.Publish, keyindex.Records{{Key: key, Location: keyindex.NewLocation(uint32(w.Calendar().Unix()), []ring.ID{ghost})}})
+	s.calls.Tell(now, to, rpc.Store, intake.Request{Key: key, Size: blob.MaxSize, Reason: placement.Critical, Holders: fetch.Referrals{{Contact: peer.Contact{ID: ghost}}}})
+	var holds wire.Writer
+	keyset.Keys{key}.Write(&holds)
+	holds.Bytes([]byte{1})
+	s.calls.Tell(now, to, rpc.Share, rpc.Raw(holds))
+	s.calls.Tell(now, to, rpc.Suspect, rpc.Key(key))
+	s.calls.Tell(now, to, rpc.Locate, rpc.Raw(key[:2]))
+}
+
+func (s *saboteur) report(span partition.Span, h quorum.History) rpc.Raw {
+	var w wire.Writer
+	w.U32(s.Storage.Index.Member.Disk)
+	w.U32(s.Storage.Index.Member.Incarnation)
+	w.U32(s.Storage.Index.Serial)
+	w.Flags(false, true, false) // a keeper, and not as a leader
+	keyset.Digest{}.Write(&w)
+	keyset.Digest{}.Write(&w)
+	w.Uvarint(1)
+	span.Write(&w)
+	keyindex.State{History: h}.Write(&w, quorum.Known{})
+	return rpc.Raw(w)
+}
+
+// ForgeReport tells a victim, once and unasked, that this is the history of a span.
+func (p *Process) ForgeReport(victim *Machine, span partition.Span, forged quorum.History) {
+	p.Do(func(now peer.Time) {
+		s := p.saboteur()
+		s.calls.Tell(now, peer.Contact{ID: victim.ID, Addr: victim.addr}, rpc.Report, s.report(span, forged))
+	})
+}
