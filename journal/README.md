@@ -32,7 +32,8 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [capacity.md](capacity.md) | Whether 400 TB fits, and survives. |
 | [hung-disks.md](hung-disks.md) | Answering in time when the disk does not. |
 | [disk.md](disk.md), [node-shell.md](node-shell.md) | The store, and the shell around the protocols. |
-| [forged-ledgers.md](forged-ledgers.md) | What a lying member can still do. |
+| [forged-ledgers.md](forged-ledgers.md) | What a lying member could do to the first design. |
+| [rogues.md](rogues.md) | Whom a keeper believes, quotas for each member, and signed note keys. |
 | **Breaking it** | |
 | [bugs.md](bugs.md) | Every bug, what found it, and its test. |
 | [simulator.md](simulator.md), [storm.md](storm.md) | Simulating the ring, and whole nodes under faults. |

@@ -45,8 +45,8 @@ that seals each course's last edition would too, but needs an index of each publ
 
 ## Not done
 
-Keepers copy keys from each other without proof. So one hostile keeper can still invent a claim, or 32 editions that nobody
-can read. The cure is for a note's key to travel with its author's signature.
+Keepers at first copied keys from each other without proof, so one hostile keeper could invent a claim, or 32 editions that nobody
+could read. A note's key now travels with its author's signature: see [rogues.md](rogues.md).
 
 ## Mending
 
