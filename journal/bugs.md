@@ -37,7 +37,7 @@
 | congestion: a process that waited for a core took that for a queue, and a LAN transfer ran at a sixth of its speed | The audit on an overloaded machine | `TestWaitingForACoreIsNotCongestion` |
 | congestion: beside a Cubic download in a deep buffer, the pace yielded until 1 Mbit/s was left | The experiment beside the kernel's TCP | `TestAGaugeDrainsAQueueButDoesNotYieldForEver` |
 | congestion: each reader of a crowded source took the queue that it found for distance, and so added to it | The simulated crowd | `TestACrowdDoesNotOverflowASource` |
-| replica: one report with the highest floor or generation, from any member, stopped puts for good: no write-off could overrule it | An independent review | `TestAnImpossibleLedgerDoesNoHarm`, `TestAWriteOffEndsAForgeryOfTheHighestGenerationThatIsBelieved` |
+| replica: one report with the highest floor or generation, from any member, stopped puts for good: no write-off could overrule it | An independent review | `TestAForgedHistoryDoesNoHarm`, `TestAWriteOffEndsAForgeryOfTheHighestEpochThatIsBelieved` |
 | replica: one forged testimony overruled all the others, and had a put refused | Following up that review | It went with the first design |
 | api: a client that stopped reading kept its body's room in the spool for ever | An independent review | `TestAClientThatStopsReadingIsDroppedAndASlowOneIsNot` |
 | disk: one flipped bit made format 1 read as 3, and the node refused to start | An independent review | `TestNoFlippedBitPassesForAnotherFormat` |
@@ -72,7 +72,7 @@
 | names: digests summed only a name's end, which a key shares with its alias. Where one clerk had half of the ring, a node with either took a ledger without the other, and never learnt it | Storm seed 9014, which we had first put down to full disks | It went with the first design |
 | repair: a full holder found one stand-in for a blob that needed two, and came back to it only minutes later | Storm seed 504, at f5fa135 | It went with the first design |
 | repair: a blob stayed at three copies for good when the rest of its window was full, though keepers beyond it had room | Storm seed 2047, at f5fa135 | `TestACopyGoesBeyondAFullPreferenceList` |
-| replica: a forged roster with a seat of all zeros looked like a live seat that was catching up, and could never be written off | An independent reading | `TestAWriteOffEndsAForgeryWithASeatOfZeros` |
+| replica: a forged roster with a seat of all zeros looked like a live seat that was catching up, and could never be written off | An independent reading | `TestAWriteOffEndsAForgeryOfTheHighestEpochThatIsBelieved`, where one member is all zeros |
 | replica: once every ledger of a slice was lost, a write-off began again at generation 1, below the fences of keepers that had forgotten it, and they stayed cold | An independent reading | It went with the first design |
 | repair: a deletion that was called off, and begun again while its vouches were awaited, went ahead on the old ones | An independent reading | It went with the first design |
 | replica: a put's wait for the founder's relief ran out before the other keepers had arrived; losing the founder then stopped later puts | A node test on a swamped machine, 1 run of 120 | `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |

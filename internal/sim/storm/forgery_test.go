@@ -28,12 +28,6 @@ func TestAForgedHistoryDoesNoHarm(t *testing.T) {
 		"a floor and no configuration": func(*storm) quorum.History { return quorum.History{Floor: math.MaxInt32} },
 		"the last epoch":               func(s *storm) quorum.History { return s.Ghosts(math.MaxUint32) },
 		"members that do not exist":    func(s *storm) quorum.History { return s.Ghosts(uint32(s.Calendar().Unix())) },
-		"the forger and one more": func(s *storm) quorum.History {
-			return quorum.Found(quorum.Config{
-				ConfigID: quorum.ConfigID{Epoch: 1000},
-				Members:  []quorum.Member{s.Machines[0].Process.Storage.Index.Member, s.Machines[39].Process.Storage.Index.Member},
-			})
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
@@ -46,11 +40,31 @@ func TestAForgedHistoryDoesNoHarm(t *testing.T) {
 // Among three keepers nothing can be retired without any one of them, so none can be doubted.
 func TestAWriteOffEndsAForgeryOfTheHighestEpochThatIsBelieved(t *testing.T) {
 	s := story(t, shape{Size: 3, Campuses: 3, AlwaysOn: 1})
-	s.forge(s.Machines[2], s.Ghosts(uint32(s.Calendar().Unix())))
+	forged := s.Ghosts(uint32(s.Calendar().Unix()))
+	forged.Active[0].Members[0] = quorum.Member{}
+	s.forge(s.Machines[2], forged)
 	s.newcomer()
 	s.Run(20 * time.Second)
 	if s.checkService() == nil {
 		t.Fatal("the forgery no longer does any harm")
+	}
+	s.OrderWriteOff()
+	s.demand(PutsWork, s.Await(time.Minute, s.checkService))
+}
+
+// A leader's proposal is known to nobody else, so one of real nodes must be taken on its word.
+func TestAConfigurationThatNeedsItsForgerHarmsOnlyWhatThatLeads(t *testing.T) {
+	s := story(t, shape{Size: 40, Campuses: 3, AlwaysOn: 1})
+	forger := s.Machines[39]
+	led := forger.Process.Storage.Stats().Reconfig.Partitions
+	members := []quorum.Member{s.Machines[0].Process.Storage.Index.Member, forger.Process.Storage.Index.Member}
+	s.forge(forger, quorum.Found(quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}, Members: members}))
+	inDoubt := 0
+	for _, m := range s.Members() {
+		inDoubt += m.Process.Storage.Stats().Reconfig.InDoubt
+	}
+	if inDoubt > led {
+		t.Errorf("%d partitions are in doubt, and the forger led %d", inDoubt, led)
 	}
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(time.Minute, s.checkService))

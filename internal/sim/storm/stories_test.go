@@ -201,7 +201,9 @@ func TestLostBlobsDoNotHoldUpTheRepairOfOthers(t *testing.T) {
 
 func TestTheScrubFindsACopyThatNobodyReads(t *testing.T) {
 	s := story(t, shape{Size: 4, Campuses: 3})
-	s.putSome(3)
+	for range 3 { // putSome may put one blob twice
+		s.Pick((*whole.Machine).Serving).Put(s.NewBlob(1<<10), func(whole.Answer) {})
+	}
 	s.Run(10 * time.Second)
 	rotten := s.Machines[1]
 	rotten.Rot()
