@@ -140,6 +140,7 @@ func (s *socket) hasHeard(suits func(datagram) bool) (has bool) {
 type rogue struct {
 	*socket
 	peer.Contact
+	credential member.Credential
 
 	mux   *mux.Mux
 	inbox []message
@@ -157,7 +158,7 @@ type message struct {
 
 func (n *network) addRogue(terms member.Terms) *rogue {
 	credential := n.issue(terms)
-	r := &rogue{socket: listen(n.t)}
+	r := &rogue{socket: listen(n.t), credential: credential}
 	r.Contact = peer.Contact{ID: credential.ID, Addr: r.addr}
 	config := link.Config{
 		Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,

@@ -24,6 +24,8 @@ const (
 	MaxNoteText = MaxNoteSize - noteHeaderSize
 	// NotesPerPage is the most keys that one listing returns.
 	NotesPerPage = 32
+	// NoteWitnesses is how many keepers sign a note's key, besides its author.
+	NoteWitnesses = 2
 	// ExclusivePrefix starts the text of a label that belongs to the first author to file under it.
 	ExclusivePrefix = "claim/"
 

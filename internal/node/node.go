@@ -22,6 +22,7 @@ import (
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/link"
 	"driftwood/internal/member"
+	"driftwood/internal/member/notary"
 	"driftwood/internal/mux"
 	"driftwood/internal/node/shelf"
 	"driftwood/internal/orders"
@@ -155,7 +156,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
-		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal, Notary: notary{credential},
+		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal, Notary: notary.Notary{Self: credential},
 		Rand: newRand(), Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
 		Offence: func(id ring.ID, what string) {
 			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)

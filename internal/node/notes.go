@@ -15,18 +15,6 @@ import (
 
 var errNotANote = api.Errorf(client.ErrNotFound, "that is a blob's key, and no note's: get it from /v1/blobs/")
 
-// notary implements env.Notary.
-type notary struct{ credential member.Credential }
-
-const notePurpose = "note key 1"
-
-func (n notary) Sign(note blob.Key) string { return string(n.credential.Sign(notePurpose, note[:])) }
-
-func (n notary) Verify(note blob.Key, proof string) bool {
-	signer, err := n.credential.Network.Verify(notePurpose, note[:], []byte(proof))
-	return err == nil && signer.ID == note.Author() && signer.MayPublish
-}
-
 // Notes implements api.Node.
 func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, complete bool, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)

@@ -152,10 +152,9 @@ func TestAClaimMadeBehindACutIsAmbiguousUntilTheAuthoritySettlesIt(t *testing.T)
 			hers := w.publish(alice, algebra, 1).Name
 			w.Outage(w.Keys()...)
 			w.publish(mallory, algebra, 66)
-			if edition, err := alice.Resolve(w.Context(), algebra); err == nil {
-				w.Errorf("a node that has served hers now serves %+v", edition)
-			}
+			w.expectAt(alice, algebra, 1, false) // a node that has served hers keeps to it
 			w.Return()
+			w.expectAt(alice, algebra, 1, true)
 			if err := w.expectError(algebra, client.ErrConflict); !strings.Contains(err.Error(), hers.String()) {
 				w.Errorf("%q does not show the way to %s", err, hers)
 			}

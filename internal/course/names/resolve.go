@@ -138,7 +138,8 @@ func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing
 	return newest, sure && !listing.EndsAmid(name.Publisher)
 }
 
-// owner returns the one member that claims a title.
+// owner returns the one member that claims a title. Among rivals that is the one whose course this node has
+// served, so that a later claim takes nothing from those who use the first.
 func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.ID, sure bool, err error) {
 	claimants, sure := g.claimants(online, title)
 	remembered, err := g.rememberedOwner(ctx, title)
@@ -148,6 +149,9 @@ func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.
 	claimants = slices.Compact(slices.Sorted(slices.Values(append(claimants, remembered...))))
 	if inGoodStanding := slices.DeleteFunc(slices.Clone(claimants), g.isRevoked); len(inGoodStanding) > 0 {
 		claimants = inGoodStanding
+	}
+	if len(remembered) > 0 && slices.Contains(claimants, remembered[0]) {
+		claimants = remembered
 	}
 	switch len(claimants) {
 	case 0:

@@ -186,10 +186,18 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		if ok {
 			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
 		}
-		wasted := max(0, reply.Cost-recordBytes*len(news))
+		wasted := max(0, reply.Cost-worth(news))
 		p.Calls.CountAsMaintenance(wasted)
 		p.stepped(now, next, now-began, wasted, ok && next.takePage(d, have, m))
 	})
+}
+
+// worth is the bytes that count as repair when records are delivered. A note's proof is part of its key.
+func worth(records keyindex.Records) (bytes int) {
+	for _, record := range records {
+		bytes += recordBytes + len(record.Proof)*5/4
+	}
+	return bytes
 }
 
 func cheaperToList(mine, theirs keyset.Digest) bool {
@@ -216,8 +224,8 @@ func (next *pull) takePage(d difference, have []uint64, m page) bool {
 		next.todo = append(next.todo, difference{extent: d.extent, whole: true})
 		return !d.whole // else it withheld what nobody claimed to have
 	}
-	if len(m.records) == keyset.MaxKeys {
-		if after := keyset.After(m.records[keyset.MaxKeys-1].Key); d.contains(after) && after != d.first {
+	if m.records.Full() {
+		if after := keyset.After(m.records[len(m.records)-1].Key); d.contains(after) && after != d.first {
 			next.todo = append(next.todo, difference{extent: extent{after, d.last}, whole: d.whole})
 		}
 	}
@@ -269,10 +277,10 @@ func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rp
 			delete(unmatched, fingerprint(hash))
 			m.matched[i/8] |= 1 << (i % 8)
 			m.withheld = m.withheld.With(hash)
-		} else if m.records = append(m.records, record); len(m.records) == keyset.MaxKeys {
+		} else if m.records = append(m.records, record); m.records.Full() {
 			break
 		}
 	}
-	p.Calls.CountAsMaintenance(max(0, rpc.Size(l)+rpc.Size(m)-recordBytes*len(m.records)))
+	p.Calls.CountAsMaintenance(max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
 	respond(now, m)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,12 +40,17 @@ func newPair() *pair {
 	p.taker.other, p.giver.other = p.giver, p.taker
 	for i, k := range []*keeper{p.taker, p.giver} {
 		self := peer.Identity{Contact: peer.Contact{ID: ring.ID(1 + i)}, MayStore: true}
-		e := &env.Env{Self: self, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New()}
+		e := &env.Env{Self: self, Notary: trusting{}, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New()}
 		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Overload: &e.Budget.Overload, Quotas: &e.Budget.Quotas})
 		k.Puller = NewPuller(e, keyindex.New(e, wal.New(k)))
 	}
 	return p
 }
+
+// trusting takes any proof.
+type trusting struct{ env.Notary }
+
+func (trusting) Verify(blob.Key, string) bool { return true }
 
 func (k *keeper) Append([]byte) {}
 
@@ -171,6 +177,18 @@ func TestRecordsThatShareOnePositionArePulledPageByPage(t *testing.T) {
 		}
 	}
 	p.mustPull(t)
+}
+
+func TestNotesArePulledWithTheirProofsInPagesThatFit(t *testing.T) {
+	p, label, proof := newPair(), blob.LabelFor("a"), strings.Repeat("p", 620)
+	for i := range 1000 {
+		note := keyindex.Record{Key: label.FirstKey(ring.ID(i)), Proof: proof}
+		p.giver.index.Learn(0, 0, budget.Writes, note, recordOf(i, 1))
+	}
+	p.mustPull(t)
+	if note, _ := p.taker.index.Get(label.FirstKey(999)); note.Proof != proof {
+		t.Errorf("the last note's proof is %q", note.Proof)
+	}
 }
 
 func TestAPullFailsIfItsSourceMayHaveLostRecordsMeanwhile(t *testing.T) {

@@ -75,7 +75,7 @@ func (r *Relay) Flush(now peer.Time) {
 func (r *Relay) take(arc ring.Arc) (batch keyindex.Records) {
 	for key, l := range r.waiting.On(arc) {
 		known, _ := r.index.Get(key)
-		if batch = append(batch, keyindex.Record{Key: key, Location: l, Proof: known.Proof}); len(batch) == keyset.MaxKeys {
+		if batch = append(batch, keyindex.Record{Key: key, Location: l, Proof: known.Proof}); batch.Full() {
 			break
 		}
 	}

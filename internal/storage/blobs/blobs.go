@@ -45,6 +45,7 @@ func New(parts Parts) *Service {
 	s := &Service{parts}
 	rpc.Handle(s.Calls, rpc.Read, s.serveRead)
 	rpc.Handle(s.Calls, rpc.Notes, s.serveNotes)
+	rpc.Handle(s.Calls, rpc.Attest, s.serveAttest)
 	rpc.Handle(s.Calls, rpc.Write, s.serveWrite)
 	return s
 }
@@ -56,6 +57,7 @@ type ballot struct {
 	records           keyindex.Records // those asked about that it has
 	answer            fetch.Answer
 	leads             rpc.Contacts // the preference list as it knows it, in case the asker was misled
+	signature         string       // of a note's key, if it was asked to attest and agrees
 }
 
 func (m ballot) Write(w *wire.Writer) {
@@ -65,13 +67,15 @@ func (m ballot) Write(w *wire.Writer) {
 	m.records.Write(w)
 	m.answer.Write(w)
 	m.leads.Write(w)
+	w.Raw([]byte(m.signature))
 }
 
 func (m *ballot) Read(r *wire.Reader) {
 	m.disk, m.incarnation, m.state = r.U32(), r.U32(), keyindex.ReadState(r, quorum.Known{})
 	m.records.Read(r)
 	m.answer.Read(r)
-	if m.leads.Read(r); !m.state.History.Complete() {
+	m.leads.Read(r)
+	if m.signature = string(r.Rest()); !m.state.History.Complete() {
 		r.Fail()
 	}
 }
@@ -100,7 +104,7 @@ func (s *Service) leads(key blob.Key) rpc.Contacts {
 func (s *Service) serveRead(now peer.Time, from peer.Identity, q fetch.Question, respond rpc.Respond) {
 	b := ballot{answer: s.Fetcher.Answer(now, from, q), leads: s.leads(q.Key)}
 	if record, known := s.Index.Get(q.Key); known {
-		b.records = keyindex.Records{record}
+		b.records = keyindex.Records{{Key: record.Key, Location: record.Location}}
 	}
 	s.cast(now, q.Key, b, respond)
 }

@@ -52,7 +52,8 @@ type put struct {
 	holders    []peer.Info
 	refusals   [intake.Receipts]int
 	pausing    bool
-	misled     bool // by its own lookup: the candidates are another node's
+	misled     bool   // by its own lookup: the candidates are another node's
+	proof      string // of a note
 	own        *poll
 	fallback   *poll
 }
@@ -210,6 +211,10 @@ func (p *put) record(now peer.Time) {
 	list := p.candidates[:min(len(p.candidates), peer.WindowSize)]
 	voters := rpc.ContactsOf(slices.Concat(p.holders, placement.Rank(p.key, list, p.holders, len(list))))
 	first := min(len(voters), firstVoters)
+	if p.note && p.proof == "" {
+		p.attest(now, voters[:first], voters[first:])
+		return
+	}
 	p.own = p.write(p.key, func(now peer.Time) {
 		p.recordInFallback(now)
 		p.again(now, p.record)
@@ -241,10 +246,7 @@ func (p *put) recordInFallback(now peer.Time) {
 // write prepares a poll that ends the put if a quorum records a key. One that is all on one campus will do only
 // once the rest have been found silent: its machines could all be rolled back together.
 func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
-	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs())}
-	if key.IsNote() {
-		record.Proof = p.Notary.Sign(key)
-	}
+	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
 	poll.progress = func(now peer.Time) {
 		recorded, spread := poll.tally.Recorded()

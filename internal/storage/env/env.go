@@ -77,9 +77,11 @@ type Bodies interface {
 
 // Notary signs the keys of notes. They are listed, so made-up ones could crowd out a course's true ones.
 type Notary interface {
-	// Sign proves that this node filed the note.
-	Sign(note blob.Key) (proof string)
-	// Verify reports whether the proof is by the note's author, and that may publish.
+	// Sign returns this node's signature, as the author or as a witness.
+	Sign(note blob.Key) (signature string)
+	// Witness returns who made a signature, if that member can be a witness of the note.
+	Witness(note blob.Key, signature string) (id ring.ID, ok bool)
+	// Verify reports whether a proof is the signatures of the author and then of blob.NoteWitnesses witnesses.
 	Verify(note blob.Key, proof string) bool
 }
 

@@ -255,7 +255,7 @@ func (x *Index) Snapshot(emit func(wire.Writer)) {
 	emit(x.identity.entry())
 	var page Records
 	for record := range x.From(blob.Key{}, ring.Whole.Last) {
-		if page = append(page, record); len(page) == keyset.MaxKeys {
+		if page = append(page, record); page.Full() {
 			emit(RecordsEntry(page))
 			page = page[:0]
 		}

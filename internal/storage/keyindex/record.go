@@ -66,8 +66,26 @@ type Records []Record
 
 const versionBits, largeVersion = 3, 1<<3 - 1
 
-// maxProof holds a certificate and a signature.
-const maxProof = 256
+const (
+	// maxProof holds a certificate and a signature for each who signs.
+	maxProof = 256 * (1 + blob.NoteWitnesses)
+	// maxNotes bounds the notes in one list, so that their proofs fit a message and are soon checked.
+	maxNotes = blob.NotesPerPage
+)
+
+// Full reports whether a list has room for no more. Whoever makes one asks after each record.
+func (m Records) Full() bool {
+	return len(m) == keyset.MaxKeys || len(m) > 0 && m[len(m)-1].Key.IsNote() && m.notes() == maxNotes
+}
+
+func (m Records) notes() (count int) {
+	for _, record := range m {
+		if record.Key.IsNote() {
+			count++
+		}
+	}
+	return count
+}
 
 func (m Records) Write(w *wire.Writer) {
 	var ids []ring.ID
@@ -128,6 +146,9 @@ func (m *Records) Read(r *wire.Reader) {
 		var proof []byte
 		if key.IsNote() {
 			proof = r.Raw(r.Count(maxProof))
+		}
+		if m.Full() {
+			r.Fail()
 		}
 		if !r.OK() {
 			*m = nil

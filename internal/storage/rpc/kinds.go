@@ -23,6 +23,7 @@ const (
 	Share                 // I hold these, or no longer do: do you?
 	Vouch                 // is your copy sound, and staying?
 	Greet                 // I have restarted: what did you last see of me?
+	Attest                // sign that I file this note
 
 	kinds
 )
@@ -65,4 +66,5 @@ var rules = [kinds]struct {
 	Share:     {keeper, keeper, Repair},
 	Vouch:     {keeper, keeper, Repair},
 	Greet:     {keeper, anybody, Maintenance},
+	Attest:    {publisher, keeper, Client},
 }

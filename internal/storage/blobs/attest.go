@@ -1,0 +1,46 @@
+package blobs
+
+import (
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/rpc"
+)
+
+// attest collects the proof of a note from its keepers, and then records it.
+func (p *put) attest(now peer.Time, first, reserve rpc.Contacts) {
+	proof, signed := p.Notary.Sign(p.key), map[ring.ID]bool{}
+	poll := p.newPoll(p.key, rpc.Attest, rpc.Key(p.key))
+	poll.heard = func(_ peer.Time, b ballot, _ rpc.Reply) {
+		if id, ok := p.Notary.Witness(p.key, b.signature); ok && !signed[id] {
+			proof, signed[id] = proof+b.signature, true
+		}
+	}
+	poll.progress = func(now peer.Time) {
+		switch {
+		case len(signed) == blob.NoteWitnesses:
+			poll.closed, p.own, p.proof = true, nil, proof
+			p.record(now)
+		case poll.exhausted():
+			poll.closed = true
+			p.again(now, p.record)
+		}
+	}
+	p.own = poll
+	poll.startWith(now, first, reserve)
+}
+
+// serveAttest signs the key of a note for its author. Only a node that has the records of the label's partition
+// does, since another would not know of an earlier claim.
+func (s *Service) serveAttest(now peer.Time, from peer.Identity, m rpc.Key, respond rpc.Respond) {
+	key := blob.Key(m)
+	b := ballot{leads: s.leads(key)}
+	switch {
+	case !key.IsNote() || !s.Index.MayFile(key, from.ID):
+		s.Budget.Complain(now, from.ID, "it files a note as another member, or claims what another has claimed")
+	case !s.Index.Vote(partition.Of(key)).History.Empty():
+		b.signature = s.Notary.Sign(key)
+	}
+	s.cast(now, key, b, respond)
+}
