@@ -48,4 +48,5 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [front-door.md](front-door.md), [dev-and-page.md](dev-and-page.md) | Who may call the API; `driftwood dev` and the web page. |
 | [courses.md](courses.md) | Large files, folders and names, out of blobs. |
 | [editions.md](editions.md) | Names that open without a quorum, never go back, and withstand a flood. |
+| [witnesses.md](witnesses.md) | Why two keepers sign each note, besides its author. |
 | [orders.md](orders.md), [upgrade.md](upgrade.md) | Revocation and takedown; rolling upgrades. |

@@ -39,11 +39,10 @@ write-off touched. If it did, only those would need to jump.
 ## Revocation
 
 A thief chooses the date of what it signs, so comparing dates stops only a careless one. What stops the others is that a note must
-come from its author, over a link that refuses the revoked. That leaves a thief with a hostile keeper to help it.
-Counting no edition of a revoked publisher would close it, and would end every course of a lecturer whose laptop was stolen. An order
-that seals each course's last edition would too, but needs an index of each publisher's titles. We built neither.
+come from its author, over a link that refuses the revoked. That left a thief with a hostile keeper to help it:
+see [witnesses.md](witnesses.md).
 
-## Not done
+## Forged keys
 
 Keepers at first copied keys from each other without proof, so one hostile keeper could invent a claim, or 32 editions that nobody
 could read. A note's key now travels with its author's signature: see [rogues.md](rogues.md).
