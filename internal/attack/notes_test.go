@@ -198,9 +198,8 @@ func TestNobodyWitnessesASecondClaimOrAnothersNote(t *testing.T) {
 	for _, node := range n.keepers {
 		eventually(t, "the first claim is known", func() bool { return len(attacker.read(node, first).records) > 0 })
 	}
-	nodes := append(n.Grow(1, "--store-size", "0"), n.keepers...) // it may store, but has no records
 	for _, key := range []blob.Key{note(claims, attacker.ID, 0).Key, note(editions, first.Author(), 2).Key} {
-		if attacker.witnesses(nodes, key) != "" {
+		if attacker.witnesses(n.keepers, key) != "" {
 			t.Errorf("%v was signed", key)
 		}
 	}

@@ -24,7 +24,7 @@ type bench struct {
 	tap func(from, to *host, frame []byte) []byte
 }
 
-// host is a node's overlay, disk and link. Every transfer succeeds.
+// host is a node's overlay, disk, link and notary. Every transfer succeeds.
 type host struct {
 	*bench
 	*Node
@@ -32,6 +32,7 @@ type host struct {
 	role    peer.Role
 	store   map[blob.Key]bool
 	journal [][]byte
+	signed  int // keys of notes
 }
 
 func newBench() *bench {
@@ -54,7 +55,7 @@ func (h *host) start(boot Boot) {
 }
 
 func (h *host) load() {
-	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Bodies: h, Journal: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
+	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Bodies: h, Journal: h, Notary: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
 	for _, record := range h.journal {
 		h.Restore(record)
 	}
@@ -132,6 +133,10 @@ func (h *host) Fetch(key blob.Key, _ int64, purpose env.Purpose, _ env.Source, d
 	})
 	return h
 }
+
+func (h *host) Sign(blob.Key) string                     { h.signed++; return "signed" }
+func (h *host) Witness(blob.Key, string) (ring.ID, bool) { return 0, false }
+func (h *host) Verify(_ blob.Key, proof string) bool     { return proof == "signed" }
 
 func (h *host) Append(record []byte)             { h.journal = append(h.journal, record) }
 func (h *host) Rewrite(records [][]byte)         { h.journal = records }
