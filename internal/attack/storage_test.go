@@ -191,7 +191,8 @@ func TestAKeeperThatHasCapturedALaptopCannotProveAKeyAbsent(t *testing.T) {
 func TestARevokedKeepersCopiesAreReplacedAtOnce(t *testing.T) {
 	n := start(t, 1)
 	labs := n.Grow(5, "--always-on")
-	key := n.Put(labs[0], []byte("kept by a rogue")).Key
+	receipt := n.Put(labs[0], []byte("kept by a rogue"))
+	key := receipt.Key
 	holders := func() []*localnet.Node {
 		return slices.DeleteFunc(n.Nodes(), func(node *localnet.Node) bool {
 			_, err := node.Client.GetLocal(localtest.Context(t), key)
@@ -199,8 +200,8 @@ func TestARevokedKeepersCopiesAreReplacedAtOnce(t *testing.T) {
 		})
 	}
 	eventually(t, "there are four copies", func() bool { return len(holders()) >= placement.Copies })
-	before := holders()
-	rogue := before[len(before)-1]
+	before := slices.DeleteFunc(slices.Clone(labs), func(lab *localnet.Node) bool { return !slices.Contains(receipt.Holders, lab.ID) })
+	rogue := before[1]
 	if result := n.Program.Run(t, "", "authority", "revoke", n.AuthorityDir(), rogue.ID, "--api", must(url.Parse(before[0].Client.URL("/"))).Host); result.Code != 0 {
 		t.Fatal(result.Stderr)
 	}
