@@ -42,6 +42,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [scale.md](scale.md) | On real machines, and what gave way there. |
 | [cost.md](cost.md) | The profile: what a get and a put cost. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |
+| [overload-simulator.md](overload-simulator.md) | Processors and uplinks in the simulator, and the collapse that they show. |
 | [shape.md](shape.md) | Reading it all as a newcomer: what was reshaped, and two fragile tests. |
 | [flakes.md](flakes.md) | Tests that failed by luck, and the bug behind one. |
 | **Using and running it** | |

@@ -125,3 +125,4 @@
 | partners: copies on their way made the digests differ, so a repair set off a comparison every few seconds, at up to 6,000 B/s | The same | None in `make test`: `BenchmarkLargeCatalogue -keepers 8 -campuses 3` |
 | repair: as in the first design, a node that slept while it gathered vouches deleted its copy on waking | Porting that bug's test | `TestVouchesFromBeforeASleepDeleteNothing` |
 | blobs: a first put was acknowledged while the founder alone spoke for other partitions, so its death left them in doubt | Two stories of the first design | `TestTheFounderMayDieAtTheFirstAcknowledgement`, `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |
+| overlay: a newcomer tried its enrolment's sample once, and then waited for ever on a silent join address | Real processes | `TestANewcomerGoesBackToItsSampleWhileTheJoinAddressIsSilent` |

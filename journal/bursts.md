@@ -22,6 +22,30 @@ newcomer asks one address, picked at random. Some 50 addresses keep this crowd w
 Referring moved the load before it spread it. A view has 24 samples and renews few of them, so one sample helped 60 newcomers in a minute, and other nodes than keepers reached 4,484 B/s.
 With one more shuffle for each 32 newcomers that was 3,652, for 3% more on the member (8,000 nodes, with 6,000 newcomers in the minute).
 
+## A sample for each newcomer
+
+So enrolment now gives each newcomer four random members, to try before the fixed list. The authority has to learn of them somehow.
+
+| Option | |
+|---|---|
+| Remember who has enrolled or renewed | The student would choose the address, and most are laptops behind NAT. |
+| A node's neighbours and fingers | Some 60 members, so 130 newcomers for each. |
+| Four lookups of random keys for each newcomer | 533 a second through one node. Its busiest node had 10,936 B/s, though only 20 s after a cold start. |
+| **The same, but newcomers share 256 draws for 8 s** | Chosen: 32 lookups a second at most. |
+
+A member that lies in answer to a lookup can name any address, so no IP address is handed out more than 40 times a minute. The simulation leaves that limit out.
+
+| 8,000 newcomers in a minute, on 60,000 nodes; busiest minute, B/s | The three fixed members | Another keeper | Any other |
+|---|---|---|---|
+| Through the three alone (on 68,000) | 48,732 | 4,031 | 3,050 |
+| Enrolled, 50 s after a cold start | 3,488 | **5,714** | 4,825 |
+| Enrolled, 110 s after it | 2,830 | 4,132 | 3,008 |
+
+The second row misses the promise. The third was run to see why: the fleet had not yet settled from its start, and once it has the crowd fits.
+
+At first each of the sample was tried only once. On real processes a newcomer then never joined, and a simulated one whose first tries fail while the fixed member is silent did the same.
+The two lists now take turns.
+
 ## Keepers
 
 Other nodes were never far from 3,000 B/s. A keeper spends 2,000 at rest, and its view of 52 does not wait for the byte budget. When half of that view dies, it asks each of the dead eight times,

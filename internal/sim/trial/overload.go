@@ -68,7 +68,7 @@ func (f *fleet) overload(bottlenecks func(*strained) []bottleneck, limited bool)
 	s.calibrate(limited)
 
 	s.phase("calm", length/2)
-	
+
 	f.repeat(length, crowdShare*float64(f.Nodes)/length.Seconds(), func() { s.add(f.isLab(len(f.Machines))) })
 	s.phase("a crowd", length)
 
