@@ -123,7 +123,7 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 		return err
 	}
 	p.done("Gossip alone sorted them into one ring in %s.", since(start))
-	return nil
+	return p.network.WriteOffDestroyed(ctx, p.anchor)
 }
 
 // newSpec describes a node to join taken: a lab machine if they are short, under a name that none has.
@@ -156,10 +156,9 @@ func (p *playground) destroy(node *localnet.Node) error {
 	if node == p.anchor {
 		return api.Errorf(client.ErrForbidden, "%s serves the API, so choose another node", node.Name)
 	}
-	p.network.Kill(node)
 	p.changing.Lock()
 	defer p.changing.Unlock()
-	return os.RemoveAll(node.Dir)
+	return p.network.Destroy(node)
 }
 
 func (p *playground) awaitRing(ctx context.Context) error {

@@ -171,6 +171,35 @@ func (n *Network) Kill(node *Node) {
 	node.kill()
 }
 
+// Destroy kills a node for good, disk and all, and notes its id for WriteOffDestroyed.
+func (n *Network) Destroy(node *Node) error {
+	n.Kill(node)
+	if err := os.MkdirAll(filepath.Join(n.dir, destroyedDir, node.ID), 0o700); err != nil {
+		return err
+	}
+	return os.RemoveAll(node.Dir)
+}
+
+// destroyedDir has an entry for each node that has been destroyed and not written off.
+const destroyedDir = "destroyed"
+
+// WriteOffDestroyed does what an operator must if a small network was stopped before it had replaced those nodes.
+func (n *Network) WriteOffDestroyed(ctx context.Context, at *Node) error {
+	dir := filepath.Join(n.dir, destroyedDir)
+	entries, _ := os.ReadDir(dir) // there may be none
+	if len(entries) == 0 {
+		return nil
+	}
+	args := []string{"write-off", n.AuthorityDir(), "--they-are-gone", "--api", at.API}
+	for _, entry := range entries {
+		args = append(args, entry.Name())
+	}
+	if err := n.authority(ctx, args...); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
+}
+
 // Close kills every node.
 func (n *Network) Close() {
 	n.mu.Lock()

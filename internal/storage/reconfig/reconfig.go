@@ -130,7 +130,7 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 	// An order that reaches a node which has long been running is fresh, whatever its clock says.
 	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
-	r.writeOffs.add(now, r.Overlay.Keepers(), id, issued, fresh && (id == r.Self.ID || r.knowsMember(id)))
+	r.writeOffs.add(now, r.Overlay.Keepers(), id, issued, fresh && (id == r.Self.ID || r.knowsMember(id) || slices.Contains(r.writeOffs.seen, id)))
 	for _, l := range r.leaders {
 		l.reviewAt = 0
 	}
