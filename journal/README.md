@@ -40,6 +40,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [lab.md](lab.md), [final-check.md](final-check.md) | Independent checks, on real processes. |
 | [quorum-check.md](quorum-check.md) | Checking the quorum rule on a model: four flaws, and what no rule can promise. |
 | [scale.md](scale.md) | On real machines, and what gave way there. |
+| [large-catalogue.md](large-catalogue.md) | Repair, catching up and growth with half a million blobs, on real processes. |
 | [cost.md](cost.md) | The profile: what a get and a put cost. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |
 | [overload-simulator.md](overload-simulator.md) | Processors and uplinks in the simulator, and the collapse that they show. |
