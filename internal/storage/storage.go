@@ -204,7 +204,7 @@ func (n *Node) Missing() []ring.ID { return n.reconfig.Missing() }
 
 // Drained reports whether switching the machine off would cost nothing: no copy, and no vote.
 func (n *Node) Drained() bool {
-	return n.Role.Draining && n.Inventory.Len() == 0 && n.reconfig.Released()
+	return n.Role.Draining && n.Inventory.Len() == 0 && !n.Role.KeptLately() && n.reconfig.Released()
 }
 
 // Overloaded reports whether most calls are late, and not just because their peers are gone or cut off.

@@ -23,7 +23,7 @@ const (
 	Locations
 	// Heartbeats is the bytes spent on watching the other holders of this node's blobs.
 	Heartbeats
-	// Absentees is the same for those that do not answer, so that the dead cannot hide the next death.
+	// Absentees is the same for those that do not answer, or of which there is news, so that the dead cannot hide the next death.
 	Absentees
 	// Reweighing is changes of this keeper's weight, each of which goes to its whole view.
 	Reweighing

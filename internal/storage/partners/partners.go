@@ -56,6 +56,7 @@ type partner struct {
 	silent      bool      // the last heartbeat got no reply
 	absentFrom  peer.Time // since when it has been silent, or a lab machine that does not keep; or zero
 	inView      bool
+	prompted    bool // by news, and not by the time
 	calling     bool
 	beatAt      peer.Time
 	disagreed   bool // on the digest, at the last heartbeat
@@ -184,8 +185,10 @@ func (t *Table) Beat(now peer.Time) {
 		if p.absentFrom != 0 {
 			t.judge(now, p)
 		}
+		p.prompted = p.prompted && p.calling
 		news := p.beatAt == 0 || p.disagreed
 		if !p.calling && now >= p.beatAt && (news || t.Budget.Allows(now, p.account())) {
+			p.prompted = news
 			t.sendHeartbeat(now, p)
 		}
 		t.share(now, p)
@@ -202,7 +205,7 @@ func (p *partner) remembered(outAfter time.Duration) time.Duration {
 }
 
 func (p *partner) account() budget.Account {
-	if p.silent {
+	if p.silent || p.prompted {
 		return budget.Absentees
 	}
 	return budget.Heartbeats

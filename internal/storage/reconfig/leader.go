@@ -43,6 +43,7 @@ type follower struct {
 	silent   bool
 	tries    int // since it last agreed
 	notUntil peer.Time
+	floor    uint32 // the leader's highest, when tries was last reset
 }
 
 func (l *leader) work(now peer.Time) {
@@ -212,8 +213,12 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		l.searchAfresh()
 	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
-	if f.agrees(l.Index.In(l.span)) {
-		f.tries = 0
+	mine, floor := l.Index.In(l.span), uint32(0)
+	for _, run := range mine {
+		floor = max(floor, run.Value.History.Floor)
+	}
+	if f.agrees(mine) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
+		f.tries, f.floor = 0, floor
 	}
 	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
 	switch {

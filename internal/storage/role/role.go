@@ -19,11 +19,12 @@ type Role struct {
 	Resting  bool            // it resigns for a while, as if it slept
 	Draining bool            // it resigns for good
 
-	env     *env.Env
-	current peer.Role
-	draft   draft
-	version uint64 // of the view that the ranges come from
-	ranges  placement.Ranges
+	env                *env.Env
+	current            peer.Role
+	draft              draft
+	keptAt, reviewedAt peer.Time
+	version            uint64 // of the view that the ranges come from
+	ranges             placement.Ranges
 }
 
 // draft is whether laptops must store, for want of stable machines.
@@ -54,6 +55,9 @@ func (r *Role) Current() peer.Role { return r.current }
 // Ranges are the partitions whose preference lists have this node. The caller must not change them.
 func (r *Role) Ranges() placement.Ranges { return r.ranges }
 
+// KeptLately reports whether a leader may still put this node into a configuration, on its word that it is a keeper.
+func (r *Role) KeptLately() bool { return r.keptAt != 0 && r.reviewedAt-r.keptAt < budget.Settle/2 }
+
 // Drafted reports whether stable machines are scarce.
 func (r *Role) Drafted() bool { return r.draft.needed }
 
@@ -73,7 +77,8 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	// A leader that cannot sync can tell nobody of a history, and would keep the next keeper from its post.
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
 	next := peer.Role{Keeper: able && healthy && !r.Resting && (r.Stable || d.needed), Stable: able && r.Stable}
-	if next.Keeper {
+	if r.reviewedAt = now; next.Keeper {
+		r.keptAt = now
 		next.Nightly, next.Weight = r.Stable && r.Off != 0, r.weigh(now)
 	}
 	if next != r.current {
