@@ -3,6 +3,7 @@
 package planted
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"driftwood/internal/sim/storm"
 	"driftwood/internal/sim/whole"
@@ -39,7 +41,7 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 		"drained with copies left": {
 			bug{"storage/storage.go", "n.Role.Draining && n.Inventory.Len() == 0 && ", "n.Role.Draining && "}, whole.FreeDrain},
 		"drained with a vote left": {
-			bug{"storage/storage.go", " && n.reconfig.Released()", ""}, whole.FreeDrain},
+			bug{"storage/storage.go", " && !n.Role.KeptLately() && n.reconfig.Released()", ""}, whole.FreeDrain},
 		"skip the hash": {
 			bug{"blob/blob.go", "if sum == key {", "if true {"}, whole.RightBytes},
 		"never merge rings": {
@@ -53,10 +55,12 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			if out, err := goCommand("build", "-overlay", c.plant(t), "-o", simulator, "./cmd/driftwood-sim"); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			const batch, seeds = 8, 200
+			const batch, seeds, patience = 8, 1000, 15 * time.Second // a seed with a large catalogue can take minutes, and is passed over
 			caught := regexp.MustCompile(fmt.Sprintf(`seed \d+: "%s" broken.*`, c.breaks))
 			for first := 1; first <= seeds; first += batch {
-				out, _ := exec.Command(simulator, "storm", fmt.Sprint("--seed=", first), fmt.Sprint("--seeds=", batch)).Output()
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				out, _ := exec.CommandContext(ctx, simulator, "storm", fmt.Sprint("--seed=", first), fmt.Sprint("--seeds=", batch)).Output()
+				cancel()
 				if line := caught.Find(out); line != nil {
 					t.Logf("%s", line)
 					return

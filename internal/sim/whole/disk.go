@@ -56,7 +56,9 @@ func (m *Machine) RollBack(image Image) {
 func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
 	m.mishaps, m.emptiedAt = m.mishaps+1, m.w.now
-	m.replaceDisk(newDisk())
+	empty := newDisk()
+	empty.lived = maps.Clone(m.disk.lived) // an old disk that is put back later forgets that life too
+	m.replaceDisk(empty)
 }
 
 // Twin makes a second machine with the same credential, and with an empty disk or a copy of this one's.
