@@ -38,6 +38,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [bugs.md](bugs.md) | Every bug, what found it, and its test. |
 | [simulator.md](simulator.md), [storm.md](storm.md) | Simulating the ring, and whole nodes under faults. |
 | [lab.md](lab.md), [final-check.md](final-check.md) | Independent checks, on real processes. |
+| [storms-second.md](storms-second.md) | Judging the second design of storage by the contract: the bugs, and what is left. |
 | [quorum-check.md](quorum-check.md) | Checking the quorum rule on a model: four flaws, and what no rule can promise. |
 | [scale.md](scale.md) | On real machines, and what gave way there. |
 | [large-catalogue.md](large-catalogue.md) | Repair, catching up and growth with half a million blobs, on real processes. |

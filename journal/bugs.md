@@ -126,3 +126,17 @@
 | repair: as in the first design, a node that slept while it gathered vouches deleted its copy on waking | Porting that bug's test | `TestVouchesFromBeforeASleepDeleteNothing` |
 | blobs: a first put was acknowledged while the founder alone spoke for other partitions, so its death left them in doubt | Two stories of the first design | `TestTheFounderMayDieAtTheFirstAcknowledgement`, `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |
 | overlay: a newcomer tried its enrolment's sample once, and then waited for ever on a silent join address | Real processes | `TestANewcomerGoesBackToItsSampleWhileTheJoinAddressIsSilent` |
+| keyindex: a running machine that an order named dropped its votes and history, also in the configuration just made to replace them, so no order ended the doubt | Storms, in one seed of five | The storms' calm |
+| keyindex: a disk that was proved old dropped its history, which could be the last | Storms | The same |
+| quorum: such a proof also cost a node the votes of its own run, so a late one needed a second order | Storms | The same |
+| antientropy: hand-offs waited, at 600 B/s, for locations that a repair had changed by the thousand | Storms with large catalogues | `TestAPullDoesNotWaitForLocationsThatDiffer` |
+| quorum: of many retirements the oldest were forgotten first, so the floor could never rise | Storms | `TestTheOldestRetirementIsRememberedHoweverManyFollow` |
+| quorum: an order that named some of a cut-off side gave 404 for keys that only the others had recorded | Storms | `TestAWriteOffRetiresNothingWhileAnotherMemberIsSilent` |
+| reconfig: any order nearby started an emptied fleet's history afresh, and denied its keys | Storms | None but the storms |
+| reconfig: a leader with a wrong clock never started afresh | Storms | The same |
+| reconfig: a draining node whose own hand-off retired a configuration told nobody, and left doubt behind | Storms | The same |
+| storage: a new keeper called itself drained before it had heard of its membership | Storms | The same |
+| reconfig: a node that restarted and then drained was not replaced for five minutes | Storms | The same |
+| reconfig: after a heal, minutes passed before a leader looked again for members that had never heard of their place, or took the next step of a backlog | Storms | The same |
+| partners: calls to the dead used up the heartbeats, so the next death went unseen for minutes | Storms, with one copy left | The same |
+| repair: small blobs were repaired sixteen round trips at a time, and their drain was refused most vouches | Storms with large catalogues | The same |

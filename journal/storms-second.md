@@ -1,0 +1,56 @@
+# Storms for the second design
+
+The first storms excused a false 404 in one seed of 25, by asking the nodes what had happened, and could not see loss with 40 blobs a seed.
+The judge is now written from the contract, and from what the world saw each disk sync. [The manual](../docs/storms.md) has its rules. All figures are simulated.
+
+## Sweeps
+
+| Seeds | Failed | What had changed before it |
+|---|---|---|
+| 200 | 40 | The new judge and the campus faults. |
+| 200 | 8 | A written-off machine goes on as an heir, and no history is dropped. |
+| 300 | 3 | Hand-offs compare keys alone. The oldest retirements are remembered. |
+| 4,500 of 5,000 | 61 | A write-off retires a configuration only when nobody else is pending. Most of these were the judge's own mistakes about chains of rollbacks. |
+| 7,832 of 8,000 | 11 | Drains, heartbeats, and votes after a proof of rollback. Two more kinds of 404 were counted apart. |
+
+The seeds that are missing ran into the sweep's time limit, or shared a batch with one that did. Those that we looked at had large catalogues, and such a seed can take minutes.
+[bugs.md](bugs.md) lists the bugs. The last sweep excused these:
+
+| Case | Seeds | Times |
+|---|---|---|
+| A write-off that names a recorder | 494 | 7,086 |
+| An unwitnessed rollback on two campuses | 61 | 571 |
+| Every recorder on one campus, and undone | 150 | 4,191 |
+| Split by a write-off that names no recorder | 4 | 27 |
+| A late witness | 5 | 17 |
+| Every copy destroyed | 1,405 | 199,130 |
+| Doubt until the operator's order | 3,051 | 3,051 |
+
+Only the first two false 404s are the contract's. Orders are needed so often because most fleets are small, and a fault takes up to four fifths of their disks.
+
+## Choices
+
+**A write-off that names only some.** An order named five of nine members across a cut. That retired the configuration, and the other four had recorded a key.
+We could excuse it, as the model's check does. But waiting avoids it, so a write-off now counts only when nobody else is pending. The price is that the order must name every silent member.
+
+**What no waiting avoids.** If an island writes off the mainland, it must then take puts, and the mainland has never heard of the order. Its 404 is for a key whose
+recorders nobody named. It is counted apart.
+
+**Late witnesses.** An heir hands off two seconds after it starts, and that cannot be taken back. A witness keeps its stamps in memory. To meet the contract's letter, stamps
+would have to be on disk, and a proof would have to reopen retired configurations. Neither is built.
+
+**A proof of rollback** used to make a node a stranger to everything. It now only makes it nobody's heir, for it has forgotten nothing of its own run.
+
+## Wrong guesses
+
+We took a rollback for a stretch of time. With two snapshots, a disk can go back into a life that was itself erased, so the judge now follows which process's writes each disk has.
+
+## The last eleven
+
+| Seeds | What happened | Since then |
+|---|---|---|
+| 2 | A campus was emptied and then restored, which the judge did not see as a rollback. | The judge is mended. |
+| 3 | A drain that ended at once, a backlog retired one step a minute, and heartbeats starved by news. | Changed on a reading of the trace, with no large sweep after it. |
+| 2 | "Nothing lost": under six or more cuts at once a holder's view held only itself, though a path to a keeper was open. | Open. The judge may ask more than the ring promises. |
+| 1 | A false 404 on one campus, rolled back to before it grew, while newer machines had the key. | Open. |
+| 3 | A drain that did not end, one that ended early after a cut, and a 503 for an absent key when no leader was in doubt. | Open, and not understood. |
