@@ -7,7 +7,7 @@ every answer is checked, and the copies are counted on the disks. It takes six m
     TMPDIR=/dev/shm go test -run - -bench LargeCatalogue -benchtime 1x -timeout 30m -v ./internal/node
 
 All figures are measured, on loopback with the disks in memory, on 32 cores that other work shared. So they show what the protocols and
-the processor allow, and not a disk's syncs or a link's delay. Each column is one run, at 5838980.
+the processor allow, and not a disk's syncs or a link's delay. Each column is one run: the first at 5838980, the second a few commits later.
 
 | | Promised | 12 keepers, 4 campuses | `-keepers 8 -campuses 3` |
 |---|---|---|---|
