@@ -84,7 +84,7 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 		"skip the sync of a folder": {
 			bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
 		"404 without asking the fallback": {
-			bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "partition.Fallback(blob.Key{})"},
+			bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
 			"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
 		"delete the last surplus copies together": {
 			bug{"storage/repair/shed.go", "sound && !r.Inventory.Leaving(key) && ", "sound && "},
