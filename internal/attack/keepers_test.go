@@ -65,6 +65,20 @@ func TestAReaderCannotCaptureALaptopsListOfKeepers(t *testing.T) {
 }
 
 func TestAReaderThatOwnsAKeyCannotNameItselfItsKeeper(t *testing.T) {
+	lieAboutKeepers(t, (*rogue).inventions)
+}
+
+// The zero id is whoever answers at an address, so requests for it, with their keys and passes, would reach the reader.
+func TestAReaderCannotNameItselfAKeeperByTheZeroID(t *testing.T) {
+	lieAboutKeepers(t, func(r *rogue) []peer.Info {
+		list := r.inventions()
+		list[0].ID = 0
+		return list
+	})
+}
+
+// lieAboutKeepers has a reader answer the lookups of its own id with a list, which must not be believed.
+func lieAboutKeepers(t *testing.T, list func(*rogue) []peer.Info) {
 	n := start(t, 3)
 	relay, attacker, guest := contactOf(n.keepers[0]), n.addRogue(reader), n.addRogue(reader)
 	keeper, lies := attacker.poseAsKeeper(), 0
@@ -75,7 +89,7 @@ func TestAReaderThatOwnsAKeyCannotNameItselfItsKeeper(t *testing.T) {
 				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.QueryAck, id))
 				answer := append(id, 1)
 				keeper.Self.Write(&answer)
-				writeInfos(&answer, attacker.inventions())
+				writeInfos(&answer, list(attacker))
 				attacker.say(mux.Overlay, relay, keeper.gossip(gossip.Answer, answer))
 				lies++
 			}

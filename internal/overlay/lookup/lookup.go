@@ -157,7 +157,8 @@ func (r *Router) receiveAnswer(now peer.Time, m *gossip.Message, a answer) {
 		a.Owner = m.From // what it has proved counts for more than what it says
 	}
 	if s := r.started[i]; s.window {
-		if !m.MayStore && slices.ContainsFunc(a.Window, func(keeper peer.Info) bool { return keeper.ID == m.From.ID }) {
+		// The zero id is whoever answers at an address, and so may be the sender too.
+		if !m.MayStore && slices.ContainsFunc(a.Window, func(keeper peer.Info) bool { return keeper.ID == m.From.ID || keeper.ID == 0 }) {
 			if s.passOver(m.From.ID) { // it poses as a keeper
 				r.attempt(now, s)
 			}
