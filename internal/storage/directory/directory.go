@@ -31,6 +31,9 @@ const (
 	maxLearnt = 32
 	// enoughToGuess is how much of a list will do for a get: any of its keepers can name the holders.
 	enoughToGuess = 8
+	// A list that spans over maxSpread times the node's own view is not remembered. Any member may have made it up,
+	// and it would stand for every partition on its arc.
+	maxSpread = 3
 	// Copies go beyond a preference list, to at most maxLists in all, if fewer of it than enoughRoom have room.
 	enoughRoom, maxLists = 6, 4
 )
@@ -64,7 +67,9 @@ func (d *Directory) Locate(now peer.Time, p partition.ID, done func(peer.Time, L
 		if len(found.Window) >= enoughToGuess {
 			keepers := peer.Keepers{List: found.Window}
 			keepers.Arc.First, keepers.Arc.Last = p.Start(), found.Window[len(found.Window)-1].ID
-			d.learnt = append(d.learnt[max(0, len(d.learnt)+1-maxLearnt):], learnt{keepers, now})
+			if keepers.Arc.Share() <= maxSpread*d.Overlay.Keepers().Arc.Share() {
+				d.learnt = append(d.learnt[max(0, len(d.learnt)+1-maxLearnt):], learnt{keepers, now})
+			}
 		}
 		done(now, Located{Keepers: found.Window, Hops: found.Hops})
 	})
