@@ -196,7 +196,8 @@ func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
 	if kind >= kinds || frame == frameRequest && e.handlers[kind] == nil {
 		return
 	}
-	if frame == frameRequest && !rules[kind].mayAsk(from) {
+	// Room is set aside for all of a request's parts, and nothing that a reader may ask takes two.
+	if frame == frameRequest && (!rules[kind].mayAsk(from) || p.of > 1 && !publisher(from) && !keeper(from)) {
 		e.Quotas.Complain(now, from.ID, "it asks for what its certificate gives no right to")
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 )
 
@@ -125,12 +126,24 @@ func TestCallToSelfNeedsNoNetwork(t *testing.T) {
 
 func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
 	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
-	flooder := peer.Identity{Contact: peer.Contact{ID: 3}}
+	flooder := peer.Identity{Contact: peer.Contact{ID: 3}, MayStore: true}
 	for i := range 10_000 {
 		p.callee.Receive(0, flooder, []byte{frameRequest | byte(kind), 0, 0, byte(i >> 8), byte(i), 0, maxParts})
 	}
 	if p.callee.served.total > maxLoadPerPeer+maxParts {
 		t.Errorf("one peer tied up %d parts", p.callee.served.total)
+	}
+	if reply, _ := p.call(t, calleeID, nil, time.Second); !reply.OK {
+		t.Error("an honest call was refused")
+	}
+}
+
+func TestADozenReadersCannotFillTheTableWithRequestsThatTheyNeverFinish(t *testing.T) {
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
+	for id := range ring.ID(12) {
+		for i := range byte(22) {
+			p.callee.Receive(0, peer.Identity{Contact: peer.Contact{ID: 3 + id}}, []byte{frameRequest | byte(kind), 0, 0, 0, i, 0, maxParts})
+		}
 	}
 	if reply, _ := p.call(t, calleeID, nil, time.Second); !reply.OK {
 		t.Error("an honest call was refused")
