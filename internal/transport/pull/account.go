@@ -37,6 +37,27 @@ func (s *Server) newGrant(a *account) (g *grant) {
 	return g
 }
 
+// makeRoom reports whether a reader may have one more upload. If all are taken, it refuses one of the reader
+// that has most, or a few members could keep everybody else from a holder.
+func (s *Server) makeRoom(a *account) bool {
+	if a.uploads >= maxUploadsEach {
+		return false
+	}
+	if len(s.uploads) >= maxUploads {
+		var victim *grant
+		most := a.uploads + 1
+		for _, u := range s.uploads {
+			if !u.busy && !u.ended() && u.grant.account.uploads > most {
+				victim, most = u.grant, u.grant.account.uploads
+			}
+		}
+		if victim != nil {
+			s.refuse(victim)
+		}
+	}
+	return len(s.uploads) < maxUploads
+}
+
 func (s *Server) forgetGrant(g *grant) {
 	delete(s.grants, g.name)
 	g.account.grants = slices.DeleteFunc(g.account.grants, func(other *grant) bool { return other == g })

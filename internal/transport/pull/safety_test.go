@@ -295,3 +295,19 @@ func TestOneMemberCannotTakeAllOfASourcesUploads(t *testing.T) {
 		t.Error("another member was refused")
 	}
 }
+
+func TestAFewMembersCannotTakeAllOfASourcesUploads(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, source := n.add(laptop, 0), n.add(laptop, 0)
+	for range maxUploads / maxUploadsEach {
+		greedy := n.add(laptop, 0)
+		for range maxUploadsEach {
+			ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, 1, greedy.contact()))
+			source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{})))
+		}
+	}
+	if !reader.get(1000, source).wait().whole() {
+		t.Error("another member was refused")
+	}
+}

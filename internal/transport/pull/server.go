@@ -23,7 +23,7 @@ const (
 	maxGrants = 16384
 	// maxGrantsEach keeps one member from pushing the others' out. It is well above maxUploadsEach.
 	maxGrantsEach = maxGrants / 16
-	// maxUploads bounds the open files. Further readers are refused, and turn elsewhere.
+	// maxUploads bounds the open files. Further readers take a greedier one's place, or are refused and turn elsewhere.
 	maxUploads = 512
 	// maxUploadsEach keeps one member from taking them all. A holder fetches 64 puts at once at most.
 	maxUploadsEach = maxUploads / 4
@@ -163,7 +163,7 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	case p.done:
 		g.closed = true
 		s.end(g.upload)
-	case g.closed || g.upload == nil && (len(s.uploads) >= maxUploads || g.account.uploads >= maxUploadsEach):
+	case g.closed || g.upload == nil && !s.makeRoom(g.account):
 		s.refuse(g)
 	default:
 		if g.upload == nil {
