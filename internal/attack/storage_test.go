@@ -288,3 +288,37 @@ func TestReferralsAreRationedAndSpareWhoeverOptsOut(t *testing.T) {
 		}
 	}
 }
+
+// Whoever is named as a recent reader is then asked for the blob, and so learns who else reads it.
+func TestAPrivateNodeAsksNoOtherReader(t *testing.T) {
+	n := start(t, 3)
+	leaflet, witness := []byte("a counselling leaflet"), n.addCaller(reader)
+	key, private := blob.KeyOf(leaflet), n.addLaptop("--private")
+	n.Put(n.keepers[0], leaflet)
+	sharing := wire.Writer(slices.Clone(key[:]))
+	sharing.Raw([]byte{0, 1}) // no pass of the holder's, and one of its own
+	var lurkers []*caller
+	var asked []*atomic.Int64
+	for _, campus := range []string{"north", "south", "east"} {
+		terms := reader
+		terms.Campus = campus
+		lurker := n.addCaller(terms)
+		lurkers, asked = append(lurkers, lurker), append(asked, lurker.vote(rpc.Ask, quorum.History{}, nil))
+	}
+	for _, holder := range n.keepers {
+		for _, lurker := range lurkers {
+			lurker.insist(holder, rpc.Ask, rpc.Raw(sharing))
+		}
+		eventually(t, "the blob is hot", func() bool { return len(witness.ask(holder, key).Others) == 2 })
+	}
+	eventually(t, "the private laptop has read it", func() bool {
+		_, err := private.Client.Get(localtest.Context(t), key.String())
+		return err == nil
+	})
+	for i, lurker := range lurkers {
+		lurker.ask(private, blob.KeyOf(nil)) // what it had to say has come by now
+		if asked[i].Load() > 0 {
+			t.Errorf("%v was asked for the blob", lurker.ID)
+		}
+	}
+}

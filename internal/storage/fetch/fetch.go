@@ -103,7 +103,8 @@ func (f *Fetch) Ask(now peer.Time, to Referral) {
 
 // Consider notes a node's answer. The caller then calls Advance.
 func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
-	if f.purpose == env.ForClient && reply.From.MayStore {
+	// A holder names other readers, and to ask them is to tell them what this node reads.
+	if f.purpose == env.ForClient && reply.From.MayStore && !(a.Durable && f.n.Private) {
 		f.Follow(now, a.Others)
 	}
 	same := func(c candidate) bool { return c.ID == reply.From.ID }

@@ -23,7 +23,7 @@ type Parts struct {
 	Inventory *inventory.Inventory
 	Index     *keyindex.Index
 	Directory *directory.Directory
-	// Private keeps this node from offering what it has read to anybody.
+	// Private keeps this node from offering what it has read to anybody, and from asking other readers.
 	Private bool
 }
 
