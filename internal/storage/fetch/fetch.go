@@ -49,8 +49,9 @@ type Fetch struct {
 
 type candidate struct {
 	env.Source
-	size int64
-	busy bool
+	size   int64
+	busy   bool
+	keeper bool
 }
 
 const (
@@ -113,7 +114,7 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	}
 	f.FirstOffer = cmp.Or(f.FirstOffer, now)
 	source := env.Source{Contact: reply.From.Contact, Ticket: a.Offer.Ticket, RTT: reply.RTT, Near: reply.From.Campus == f.n.Self.Campus}
-	f.offers = append(f.offers, candidate{source, a.Offer.Size, a.Offer.Busy})
+	f.offers = append(f.offers, candidate{source, a.Offer.Size, a.Offer.Busy, reply.From.MayStore})
 }
 
 // Follow asks those whom a keeper has named. Any without an address are looked up only while there is no offer.
@@ -225,7 +226,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	for _, source := range sources {
 		switch {
 		case errors.Is(result.Err, env.ErrWrongBytes):
-			f.blame(now, source.Contact, result.Senders)
+			f.blame(now, source, result.Senders)
 		case f.yielding:
 			f.offers = append(f.offers, source)
 		default:
@@ -236,20 +237,21 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 }
 
 // blame deals with one source of a body that came out wrong.
-func (f *Fetch) blame(now peer.Time, source peer.Contact, senders []ring.ID) {
+func (f *Fetch) blame(now peer.Time, source candidate, senders []ring.ID) {
 	const convicted = 10
 	sent := slices.Contains(senders, source.ID) || len(senders) == 0
 	if sent {
-		rpc.Call(f.n.Calls, now, source, rpc.Suspect, rpc.Key(f.key), budget.Call, func(peer.Time, rpc.Raw, rpc.Reply) {})
+		rpc.Call(f.n.Calls, now, source.Contact, rpc.Suspect, rpc.Key(f.key), budget.Call, func(peer.Time, rpc.Raw, rpc.Reply) {})
 		f.n.strike(now, source.ID, 1)
 	}
-	if sent && len(senders) <= 1 {
+	// A reader gets no benefit of the doubt, or it could spoil one chunk in order to be left sending alone, slowly.
+	if sent && (len(senders) <= 1 || f.purpose == env.ForClient && !source.keeper) {
 		f.n.strike(now, source.ID, convicted)
 		f.liars = append(f.liars, source.ID)
 		return
 	}
-	delete(f.asked, source) // for a new ticket
-	f.Ask(now, Referral{source, f.passes[source.ID]})
+	delete(f.asked, source.Contact) // for a new ticket
+	f.Ask(now, Referral{source.Contact, f.passes[source.ID]})
 }
 
 // Finish ends the fetch, unless it is over.

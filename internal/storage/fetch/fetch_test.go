@@ -1,0 +1,52 @@
+package fetch
+
+import (
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/rpc"
+)
+
+// host notes who is given each transfer, and sends nothing.
+type host struct {
+	env.Bodies
+	sources []ring.ID // of the latest transfer
+	done    func(peer.Time, env.Fetched)
+}
+
+func (h *host) Fetch(_ blob.Key, _ int64, _ env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	h.sources, h.done = []ring.ID{first.ID}, done
+	return h
+}
+
+func (h *host) Add(s env.Source)                         { h.sources = append(h.sources, s.ID) }
+func (h *host) Cancel()                                  {}
+func (h *host) Send(peer.Time, peer.Contact, []byte) int { return 0 }
+
+// A suspect sends alone, and may take minutes. A reader could earn that place by spoiling one chunk.
+func TestAReaderThatSpoilsABodyIsNotLeftToSendItAlone(t *testing.T) {
+	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New()}
+	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Overload: &e.Budget.Overload})
+	n := &Fetcher{Parts: Parts{Env: e, Private: true}, strikes: map[ring.ID]strike{}}
+	holder, reader := peer.Identity{Contact: peer.Contact{ID: 1}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2}}
+	offer := func(f *Fetch, now peer.Time, from ...peer.Identity) {
+		for _, id := range from {
+			f.Consider(now, Answer{Has: true, Offer: env.Offer{Size: 1 << 20}}, rpc.Reply{OK: true, From: id})
+		}
+		f.Advance(now)
+	}
+	f := n.New(blob.Key{}, env.ForClient)
+	offer(f, 1, holder, reader)
+	h.done(budget.Call, env.Fetched{Err: env.ErrWrongBytes, Senders: h.sources})
+	offer(f, budget.Call, reader)
+	if offer(f, budget.Call, holder); h.sources[0] != holder.ID {
+		t.Errorf("the second attempt is left to %v", h.sources)
+	}
+	if offer(n.New(blob.Key{1}, env.ForClient), budget.Call, reader, holder); h.sources[0] != holder.ID {
+		t.Errorf("the next get is left to %v", h.sources)
+	}
+}
