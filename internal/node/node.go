@@ -58,8 +58,6 @@ type Config struct {
 
 	// Round is the length of a gossip round. Zero is overlay.DefaultRound.
 	Round time.Duration
-	// OutAfter is how long a silent lab machine is waited for. Zero is placement.OutAfter.
-	OutAfter time.Duration
 	// Disk, if set, stands in for DataDir.
 	Disk vfs.FS
 	// Log hears nothing above Info while all is well. Nil discards it.
@@ -159,7 +157,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
 		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal, Notary: notary.Notary{Self: credential},
-		Rand: newRand(), Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private, OutAfter: n.config.OutAfter,
+		Rand: newRand(), Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
 		Offence: func(id ring.ID, what string) {
 			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
 		},

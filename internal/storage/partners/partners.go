@@ -103,7 +103,7 @@ func (t *Table) find(id ring.ID) *partner {
 	return nil
 }
 
-// meet returns a partner, or nil if it cannot be one. One that has never been heard is taken for a lab machine.
+// meet returns a partner, or nil if it cannot be one. Only one that is known to be a lab machine is waited for.
 func (t *Table) meet(id ring.ID) *partner {
 	i, found := t.search(id)
 	if !found {
@@ -111,7 +111,8 @@ func (t *Table) meet(id ring.ID) *partner {
 			return nil
 		}
 		p := &partner{state: placement.Down}
-		p.ID, p.Stable = id, true
+		p.Info, _ = t.Directory.InView(id)
+		p.ID = id
 		t.list = slices.Insert(t.list, i, p)
 	}
 	return t.list[i]
