@@ -140,3 +140,4 @@
 | reconfig: after a heal, minutes passed before a leader looked again for members that had never heard of their place, or took the next step of a backlog | Storms | The same |
 | partners: calls to the dead used up the heartbeats, so the next death went unseen for minutes | Storms, with one copy left | The same |
 | repair: small blobs were repaired sixteen round trips at a time, and their drain was refused most vouches | Storms with large catalogues | The same |
+| pull: once a reader had 1,024 tickets, a new one replaced the wrong one, often in use, so fetches failed, uploads never ended and shutdown hung. One assignment both read `grants[i]` and called `slices.Delete`, which ran first | A node that would not stop after repairing many small blobs | `TestAReaderWithItsFillOfTicketsLosesOnlyTheOldestIdleOnes` |

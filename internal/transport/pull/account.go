@@ -30,7 +30,8 @@ func (s *Server) newGrant(a *account) (g *grant) {
 		s.byAge = append(s.byAge, g)
 	} else {
 		i := slices.IndexFunc(a.grants, func(g *grant) bool { return g.upload == nil })
-		g, a.grants = a.grants[i], slices.Delete(a.grants, i, i+1)
+		g = a.grants[i]
+		a.grants = slices.Delete(a.grants, i, i+1)
 		delete(s.grants, g.name)
 	}
 	a.grants = append(a.grants, g)

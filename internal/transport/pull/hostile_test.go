@@ -170,3 +170,31 @@ func TestOneMemberCannotPushOutAnothersTicket(t *testing.T) {
 		t.Error("the ticket was no longer good")
 	}
 }
+
+func TestAReaderWithItsFillOfTicketsLosesOnlyTheOldestIdleOnes(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	reader, source := n.add(laptop, 0), n.add(laptop, 0)
+	s := source.server
+	var tickets []ticket
+	grant := func(count int) {
+		for range count {
+			ticket, _ := parseTicket(s.Grant(n.now, blob.Key{}, 1, reader.contact()))
+			tickets = append(tickets, ticket)
+		}
+	}
+	grant(maxGrantsEach)
+	source.receive(sealedPull(tickets[1], 1, encode(pull{runs: []run{{0, 1}}})))
+	n.runFor(10 * ms)
+	grant(2 * maxGrantsEach)
+	for i, ticket := range tickets {
+		good, want := s.grants[ticket.name] != nil, i == 1 || i > 2*maxGrantsEach
+		if good != want {
+			t.Errorf("ticket %d is good: %v, want %v", i, good, want)
+			break
+		}
+	}
+	if n.runFor(2 * uploadIdle); len(s.uploads) > 0 {
+		t.Errorf("%d uploads never ended", len(s.uploads))
+	}
+}
