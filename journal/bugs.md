@@ -141,3 +141,5 @@
 | partners: calls to the dead used up the heartbeats, so the next death went unseen for minutes | Storms, with one copy left | The same |
 | repair: small blobs were repaired sixteen round trips at a time, and their drain was refused most vouches | Storms with large catalogues | The same |
 | pull: once a reader had 1,024 tickets, a new one replaced the wrong one, often in use, so fetches failed, uploads never ended and shutdown hung. One assignment both read `grants[i]` and called `slices.Delete`, which ran first | A node that would not stop after repairing many small blobs | `TestAReaderWithItsFillOfTicketsLosesOnlyTheOldestIdleOnes` |
+| reconfig: after a write-off a leader started a history afresh while a node off its list still had the old one, and denied its keys | Storm 18551 of 20,000 | None but the storms |
+| partners: a holder that died before its first heartbeat was taken for a lab machine, and waited for | An independent check of a test that had been given a shorter wait | `TestABlobOutlivesTwoHoldersAndIsCopiedAgain` |

@@ -44,7 +44,16 @@ One holder acts, by lot, and the others after 20 s. Two that act at once pick th
 The fallback partition stays. The contract would allow refusing a put when under a third of its keepers answer, and dropping it would halve a 404's cost. But with
 half the campuses off at night, about 1% of partitions would refuse every put until morning (reckoned), and a course of 200 files would then nearly always fail.
 
-COUNTS
+| | First design | Second |
+|---|---|---|
+| Lines, without tests | 6,834 | 9,300 |
+| Numeric constants | 197 | 165 |
+| Methods on the largest type | 102 | 32 |
+| Mechanisms gone | | shedding, wards, stand-ins, strays, the census, pacing of keys, warm and cold, timed write-offs, founding by default, patches |
+| Mechanisms new | | weights, locations in records, partners' digests, heirs, stamps, usual absences; and against rogues: passes, quotas, witnessed histories, signed notes |
+
+So it is longer, and only the first six of the new mechanisms replace the ten old ones. About thirty of the constants went by making all waits of
+[five scales of time](../internal/storage/budget/time.go), and the rest with their mechanisms.
 
 ## Wrong guesses
 

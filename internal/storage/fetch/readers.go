@@ -29,7 +29,7 @@ const (
 	readersPerCampus = 8
 	// maxHot bounds the keys, and the readers of each.
 	maxHot = 256
-	// hotReaders within budget.Refresh make a key hot. Each holder then suggests a few.
+	// hotReaders within a minute make a key hot. Each holder then suggests a few.
 	hotReaders       = 3
 	readersSuggested = 2
 )

@@ -19,6 +19,7 @@ type member struct {
 	spoken    partition.Map[spoken]
 	readyAt   peer.Time // when this run first worked
 	movedAt   peer.Time // when its ranges last changed
+	orderedAt peer.Time // when the last fresh write-off came
 	lookAt    peer.Time
 	locating  bool
 	reporting int
@@ -42,7 +43,7 @@ type flag bool
 func (f flag) Equal(other flag) bool { return f == other }
 
 const (
-	// neglect is when a keeper stops waiting for its leader's budget.Refresh.
+	// neglect is when a keeper stops waiting for its leader to call.
 	neglect      = budget.Refresh * 5 / 2
 	maxReporting = 8
 	// A restarted node greets so many members, and lets them show that its disk is an old copy, before it hands off as an heir.
@@ -186,6 +187,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 	switch listed := m.Role.Ranges().At(p) != nil; {
 	case m.awaited(h):
 		return last.at + min(last.gap, budget.Settle)
+	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
+		return m.orderedAt
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
 		return m.movedAt + budget.Call
 	case listed:

@@ -131,8 +131,11 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	// An order that reaches a node which has long been running is fresh, whatever its clock says.
 	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
 	r.writeOffs.add(now, r.Overlay.Keepers(), id, issued, fresh && (id == r.Self.ID || r.knowsMember(id) || slices.Contains(r.writeOffs.seen, id)))
+	if fresh { // whoever has a history now brings it, and leaders give them the time
+		r.member.orderedAt = now
+	}
 	for _, l := range r.leaders {
-		l.reviewAt = 0
+		l.reviewAt, l.lostAt = 0, 0
 	}
 }
 
