@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // Blob is the truth about one blob.
@@ -32,6 +33,7 @@ type Blob struct {
 	destroyed []peer.Time
 	lost      bool
 	recorders []recorder
+	configs   []quorum.ConfigID // that were active where and when its key was recorded
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
@@ -100,18 +102,20 @@ func (m *Machine) Has(b *Blob) bool { return bytes.Equal(m.Process.bodies.read(b
 
 // Get has a running node get a blob, and judges its answer.
 func (m *Machine) Get(b *Blob, done func(Answer)) {
-	p, answer, acked, began := m.Process, m.call("get", b, done), b.Acked, m.w.now
+	p, answer, acked := m.Process, m.call("get", b, done), b.Acked
 	if m.Has(b) {
 		answer(Answer{})
 		return
 	}
+	get := p.inquire(b)
 	p.accept(func(now peer.Time) {
 		p.get(now, b, func(_ peer.Time, got blobs.Got) {
+			get.end()
 			switch {
 			case got.Err == nil && !bytes.Equal(p.bodies.fetched, b.body):
 				m.w.Break(RightBytes, "%v returned wrong bytes for %v", m, b)
 			case errors.Is(got.Err, env.ErrNotFound) && acked:
-				m.w.judgeDenial(p, b, began)
+				m.w.judgeDenial(get)
 			}
 			answer(Answer{Err: got.Err, Hops: got.Hops})
 		})

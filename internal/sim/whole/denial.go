@@ -2,6 +2,7 @@ package whole
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/rpc"
 )
 
@@ -20,31 +22,37 @@ const RingTime = 40 * overlay.DefaultRound
 // one of them, or disks were rolled back on two campuses at once and no node that answers saw their later life".
 type denial struct {
 	*World
-	asker     *Process
-	blob      *Blob
-	began     time.Duration
+	*inquiry
 	recorders []recorder
 }
 
 // A life is some processes, each as far as one of its writes to the disk.
 type life map[*Process]time.Duration
 
+// A past is the life that has written a disk, and the open configurations that it learnt of.
+type past struct {
+	lived   life
+	configs map[quorum.ConfigID]bool
+}
+
+func (p past) clone() past { return past{maps.Clone(p.lived), maps.Clone(p.configs)} }
+
 // A rollback is a stretch of one machine's life that a disk with its identity knows nothing of.
 // A clone makes two, which never end: neither disk knows what the other goes on to do.
 type rollback struct {
 	of          *Machine
 	from, until time.Duration
-	kept, later life    // of the old disk, and of the one that it forgets
+	kept, later past    // of the old disk, and of the one that it forgets
 	recorded    blobSet // by the old disk
 }
 
 // noteRollback is told of an old disk that is about to replace the machine's. It may be from a life that was
 // itself rolled back, and then it forgets more than what came after it.
 func (m *Machine) noteRollback(old disk) {
-	r := rollback{m, peer.Never, m.w.now, old.lived, m.disk.lived, old.recorded}
-	for p, at := range r.later {
-		if at > r.kept[p] {
-			r.from = min(r.from, max(r.kept[p], p.startedAt))
+	r := rollback{m, peer.Never, m.w.now, old.past, m.disk.past, old.recorded}
+	for p, at := range r.later.lived {
+		if at > r.kept.lived[p] {
+			r.from = min(r.from, max(r.kept.lived[p], p.startedAt))
 		}
 	}
 	if r.from != peer.Never {
@@ -54,14 +62,15 @@ func (m *Machine) noteRollback(old disk) {
 
 func (m *Machine) noteClone() {
 	old := m.disk.clone()
-	m.w.rollbacks = append(m.w.rollbacks, rollback{m, m.w.now, peer.Never, old.lived, m.disk.lived, old.recorded})
+	m.w.rollbacks = append(m.w.rollbacks, rollback{m, m.w.now, peer.Never, old.past, m.disk.past, old.recorded})
 }
 
-func (w *World) judgeDenial(asker *Process, b *Blob, began time.Duration) {
-	d := denial{w, asker, b, began, slices.DeleteFunc(slices.Clone(b.recorders), func(r recorder) bool { return r.first > began })}
+func (w *World) judgeDenial(get *inquiry) {
+	b := get.blob
+	d := denial{w, get, slices.DeleteFunc(slices.Clone(b.recorders), func(r recorder) bool { return r.first > get.began })}
 	breach := func(why string) {
 		w.tellHistories(partition.Of(b.Key))
-		w.Break(NoFalse404, "%v said that %v does not exist, %s", asker.m, b, why)
+		w.Break(NoFalse404, "%v said that %v does not exist, %s", get.asker.m, b, why)
 	}
 	var excuse Excuse
 	switch unseen, unwarned := d.unwitnessed(saw), d.unwitnessed(couldWarn); {
@@ -94,20 +103,37 @@ func (d denial) couldTell(r recorder) bool {
 }
 
 // silent reports whether a fault has kept a machine from the asker, during the get or too shortly before it
-// for the ring to have mended.
+// for the ring to have mended. One that answered this very get is not silent, whatever else befell it, and nor is the asker.
 func (d denial) silent(m *Machine) bool {
+	if m == d.asker.m || slices.Contains(d.answerers, m) {
+		return false
+	}
 	asker, since := d.asker.m, d.began-RingTime
 	lost := max(m.lostAt[asker], asker.lostAt[m])
 	return !m.Running() || max(m.Process.wokeAt(), d.asker.wokeAt()) > since || lost >= d.began || d.foulAt > since ||
 		d.severedSince(since, asker, m) || d.severedSince(since, m, asker)
 }
 
-// unwitnessed lists the rollbacks, to before some record of the key was made, that have no witness among those who answered.
+// unwitnessed lists the rollbacks that bear on the key, and have no witness among those who answered.
 func (d denial) unwitnessed(witness func(*Machine, rollback) bool) []rollback {
 	return slices.DeleteFunc(slices.Clone(d.rollbacks), func(r rollback) bool {
-		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) ||
+		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) || !r.erased(d.blob) ||
 			slices.ContainsFunc(d.Machines, func(m *Machine) bool { return d.answered(m) && witness(m, r) })
 	})
+}
+
+// erased reports whether the rollback took a blob's record from its machine, or a configuration in which the
+// key was recorded. Once the machine has recorded the key afresh, the rollback is mended and explains nothing.
+func (r rollback) erased(b *Blob) bool {
+	if i := slices.IndexFunc(b.recorders, func(made recorder) bool { return made.Machine == r.of }); i >= 0 {
+		if b.recorders[i].latest > r.until {
+			return false
+		}
+		if !r.recorded.has(b) && b.recorders[i].latest >= r.from {
+			return true
+		}
+	}
+	return slices.ContainsFunc(b.configs, func(c quorum.ConfigID) bool { return r.later.configs[c] && !r.kept.configs[c] })
 }
 
 // saw is the contract's witness: the machine saw the later life, and its own disk has not gone back since.
@@ -128,8 +154,8 @@ func couldWarn(m *Machine, r rollback) bool {
 }
 
 func (r rollback) shownBy(seen life) bool {
-	for p, at := range r.later {
-		if min(at, seen[p]) > max(r.kept[p], r.restored(p)) {
+	for p, at := range r.later.lived {
+		if min(at, seen[p]) > max(r.kept.lived[p], r.restored(p)) {
 			return true
 		}
 	}
@@ -203,7 +229,6 @@ func (d denial) answered(m *Machine) bool { return d.asker.answeredAt[m] >= d.be
 
 // overhear notes who has seen how much of whose life, and who has answered a quorum read.
 func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte) {
-	const replyFrame = 1 << 6 // docs/protocol.md
 	sender := p.m.w.byAddr[from.Addr]
 	if layer != mux.Storage || sender == nil || sender.Process == nil {
 		return
@@ -213,6 +238,7 @@ func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte
 	if message[0] == replyFrame|byte(rpc.Read) {
 		p.answeredAt[sender] = p.m.w.now
 	}
+	p.noteAnswer(sender, message)
 }
 
 func (r rollback) String() string {

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/quorum"
 )
 
 // disk is what a machine has synced.
@@ -23,16 +24,19 @@ type disk struct {
 	signed     []member.Order // in place of those, on a machine with a Host
 
 	// For the judge: the blobs whose keys are in the journal, the life that wrote it, and what it has seen of others'.
-	recorded    blobSet
-	lived, seen life
+	recorded blobSet
+	past
+	seen life
 }
 
-func newDisk() disk { return disk{store: map[blob.Key][]byte{}, lived: life{}, seen: life{}} }
+func newDisk() disk {
+	return disk{store: map[blob.Key][]byte{}, past: past{life{}, map[quorum.ConfigID]bool{}}, seen: life{}}
+}
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
-	c.recorded, c.lived, c.seen = slices.Clone(d.recorded), maps.Clone(d.lived), maps.Clone(d.seen)
+	c.recorded, c.past, c.seen = slices.Clone(d.recorded), d.past.clone(), maps.Clone(d.seen)
 	return c
 }
 
@@ -57,7 +61,7 @@ func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
 	m.mishaps, m.emptiedAt = m.mishaps+1, m.w.now
 	empty := newDisk()
-	empty.lived = maps.Clone(m.disk.lived) // an old disk that is put back later forgets that life too
+	empty.past = m.disk.past.clone() // an old disk that is put back later forgets that life too
 	m.replaceDisk(empty)
 }
 

@@ -9,8 +9,6 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/rpc"
-	"driftwood/internal/wire"
 )
 
 // Conduct is how a member misbehaves. A hostile one runs the honest code, and tampers with what goes in and out.
@@ -80,11 +78,8 @@ func (t tamperer) is(message []byte, kind gossip.Kind) bool {
 func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 	t.m.Process.overhear(t.id, from, message)
 	switch conduct := t.m.Conduct; {
-	case conduct == Denies && t.id == mux.Storage && (rpc.Kind(message[0]) == rpc.Ask || rpc.Kind(message[0]) == rpc.Read):
-		r := wire.NewReader(message[frameHeader:])
-		r.Bytes() // two stamps
-		r.Bytes()
-		message[len(message)-len(r.Rest())+len(blob.Key{})-1]++ // it answers about another key of the same partition
+	case conduct == Denies && t.id == mux.Storage && isQuestion(message[0]):
+		keyIn(message)[len(blob.Key{})-1]++ // it answers about another key of the same partition
 	case conduct == Sabotages && t.id == mux.Overlay:
 		t.m.Process.saboteur() // gossip always comes, and starts it
 	case conduct == Sabotages && t.m.Process.saboteur().takes(message):
@@ -97,6 +92,9 @@ func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 }
 
 func (t tamperer) Send(now peer.Time, to peer.Contact, message []byte) int {
+	if t.id == mux.Storage && t.m.Process != nil {
+		t.m.Process.noteQuestion(message)
+	}
 	switch conduct := t.m.Conduct; {
 	case conduct == Swallows && (t.is(message, gossip.Query) || t.is(message, gossip.Answer)):
 		return 0

@@ -40,6 +40,7 @@ type Process struct {
 	startedAt  time.Duration
 	seen       life
 	answeredAt map[*Machine]time.Duration // when each last replied to a quorum read of its
+	inquiries  []*inquiry                 // under way
 	drained    bool
 }
 

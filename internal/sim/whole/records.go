@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
 )
@@ -35,7 +37,7 @@ func (s *blobSet) add(b *Blob) {
 func (m *Machine) log(entries ...[]byte) {
 	m.disk.records = append(m.disk.records, entries...)
 	for _, entry := range entries {
-		m.noteRecords(entry, m.disk.recorded)
+		m.noteEntry(entry, m.disk.recorded)
 	}
 }
 
@@ -44,17 +46,28 @@ func (m *Machine) replaceLog(entries [][]byte) {
 	had := m.disk.recorded
 	m.disk.records, m.disk.recorded = entries, nil
 	for _, entry := range entries {
-		m.noteRecords(entry, had)
+		m.noteEntry(entry, had)
 	}
 }
 
-// noteRecords reads the keys out of an entry. That is all that the judge takes from a node's own account.
-func (m *Machine) noteRecords(entry []byte, had blobSet) {
-	if entry[0] != wal.Records {
-		return
+// noteEntry reads the keys and the configurations out of an entry.
+func (m *Machine) noteEntry(entry []byte, had blobSet) {
+	switch r := wire.NewReader(entry[1:]); entry[0] {
+	case wal.Records:
+		var records keyindex.Records
+		records.Read(r)
+		m.noteRecords(records, had)
+	case wal.History:
+		partition.ReadSpan(r)
+		for _, c := range keyindex.ReadState(r, quorum.Known{}).History.Active {
+			if c.Open {
+				m.disk.configs[c.ConfigID] = true
+			}
+		}
 	}
-	var records keyindex.Records
-	records.Read(wire.NewReader(entry[1:]))
+}
+
+func (m *Machine) noteRecords(records keyindex.Records, had blobSet) {
 	for _, record := range records {
 		b := cmp.Or(m.w.byKey[record.Key], m.w.byAlias[record.Key])
 		if b == nil {
@@ -66,8 +79,21 @@ func (m *Machine) noteRecords(entry []byte, had blobSet) {
 			} else {
 				b.recorders = append(b.recorders, recorder{m, m.w.now, m.w.now})
 			}
+			m.noteConfigs(b, partition.Of(record.Key))
 		}
 		m.disk.recorded.add(b)
+	}
+}
+
+// noteConfigs adds the configurations in which the machine has just recorded b.
+func (m *Machine) noteConfigs(b *Blob, p partition.ID) {
+	if m.Process == nil {
+		return
+	}
+	for _, c := range m.Process.Storage.Index.Vote(p).History.Active {
+		if !slices.Contains(b.configs, c.ConfigID) {
+			b.configs = append(b.configs, c.ConfigID)
+		}
 	}
 }
 

@@ -1,0 +1,71 @@
+package whole
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/storage/rpc"
+	"driftwood/internal/wire"
+)
+
+// An inquiry is one get as the wire shows it: the calls that asked about the blob meanwhile, and who replied to them.
+type inquiry struct {
+	asker     *Process
+	blob      *Blob
+	began     time.Duration
+	calls     []uint32
+	answerers []*Machine
+}
+
+func (p *Process) inquire(b *Blob) *inquiry {
+	get := &inquiry{asker: p, blob: b, began: p.m.w.now}
+	p.inquiries = append(p.inquiries, get)
+	return get
+}
+
+func (get *inquiry) end() {
+	get.asker.inquiries = slices.DeleteFunc(get.asker.inquiries, func(other *inquiry) bool { return other == get })
+}
+
+// noteQuestion is shown each frame that storage sends.
+func (p *Process) noteQuestion(frame []byte) {
+	if !isQuestion(frame[0]) || len(p.inquiries) == 0 {
+		return
+	}
+	var key blob.Key
+	copy(key[:], keyIn(frame))
+	for _, get := range p.inquiries {
+		if key == get.blob.Key || p.m.w.byAlias[key] == get.blob {
+			get.calls = append(get.calls, callNumber(frame))
+		}
+	}
+}
+
+// noteAnswer is shown each frame that storage receives.
+func (p *Process) noteAnswer(from *Machine, frame []byte) {
+	if len(frame) < frameHeader || !isQuestion(frame[0]^replyFrame) {
+		return
+	}
+	for _, get := range p.inquiries {
+		if slices.Contains(get.calls, callNumber(frame)) {
+			get.answerers = append(get.answerers, from)
+		}
+	}
+}
+
+// replyFrame is in a reply's first byte, beside the kind. See docs/protocol.md for the frames.
+const replyFrame = 1 << 6
+
+func isQuestion(head byte) bool { return rpc.Kind(head) == rpc.Ask || rpc.Kind(head) == rpc.Read }
+
+func callNumber(frame []byte) uint32 { return binary.BigEndian.Uint32(frame[1:]) }
+
+// keyIn returns the bytes of a question from its key on.
+func keyIn(frame []byte) []byte {
+	r := wire.NewReader(frame[frameHeader:])
+	r.Bytes() // two stamps
+	r.Bytes()
+	return frame[len(frame)-len(r.Rest()):]
+}
