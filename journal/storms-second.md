@@ -45,6 +45,19 @@ would have to be on disk, and a proof would have to reopen retired configuration
 
 We took a rollback for a stretch of time. With two snapshots, a disk can go back into a life that was itself erased, so the judge now follows which process's writes each disk has.
 
+## A stricter judge
+
+An independent check handed the judge two false 404s, and it excused both. The sweeps above were judged that loosely.
+
+| It excused | Because | Now |
+|---|---|---|
+| A 404 after ten recorders had answered with the key | Everybody was silent for 80 s after the asker's restart. | The judge follows each get's calls on the wire. Who replied to one is not silent. |
+| A 404 after every disk was emptied | Two rollbacks, from ten minutes before the put, never expired. | A rollback must have erased the record or its configuration, and expires when its machine records the key afresh. |
+
+In seeds 1 to 300 the new rules condemned one 404, in seed 170. A campus was cloned and cut off, and took a put. The old judge had excused it by another
+campus's clones, which were gone before the put. It is "one campus undone", but the judge saw a witness: it had credited a datagram that was sent before
+the cloning with a write made 7 ms after. A datagram now shows its sender's life only as far as the sending.
+
 ## The last eleven
 
 | Seeds | What happened | Since then |

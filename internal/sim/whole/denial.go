@@ -233,7 +233,7 @@ func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte
 	if layer != mux.Storage || sender == nil || sender.Process == nil {
 		return
 	}
-	lived := sender.disk.lived[sender.Process]
+	lived := sender.Process.shown[p.m]
 	p.m.disk.seen[sender.Process], p.seen[sender.Process] = lived, lived
 	if message[0] == replyFrame|byte(rpc.Read) {
 		p.answeredAt[sender] = p.m.w.now

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/blobs"
@@ -203,5 +204,20 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 				t.Errorf("the verdict is %v, and excused are %v", s.Broken, s.Excused)
 			}
 		})
+	}
+}
+
+// A datagram may arrive after its sender has written more, and it shows nothing of that.
+func TestAWitnessSeesOnlyWhatCameBeforeTheSending(t *testing.T) {
+	s := newScene(t, 3)
+	sender, witness := s.labs[0], s.labs[1]
+	s.Sever(func(from, to *Machine) bool { return from == sender && to == witness })
+	cutAt := s.now
+	if s.put(); sender.disk.lived[sender.Process] <= cutAt {
+		t.Fatal("the sender has written nothing behind the cut")
+	}
+	witness.Process.overhear(mux.Storage, peer.Identity{Contact: peer.Contact{Addr: sender.addr}}, make([]byte, frameHeader))
+	if seen := witness.disk.seen[sender.Process]; seen == 0 || seen > cutAt {
+		t.Errorf("the witness has seen the sender's life as far as %v, and the cut came at %v", seen, cutAt)
 	}
 }

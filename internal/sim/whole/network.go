@@ -88,6 +88,9 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		from.lostAt[to] = w.now
 		return
 	}
+	if p := from.Process; p != nil {
+		p.shown[to] = from.disk.lived[p]
+	}
 	source, datagram := from.addr, bytes.Clone(datagram)
 	arrive := func() {
 		if to.addr == addr {

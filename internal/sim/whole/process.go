@@ -39,6 +39,7 @@ type Process struct {
 
 	startedAt  time.Duration
 	seen       life
+	shown      map[*Machine]time.Duration // how much it had lived when it last got a datagram off to each
 	answeredAt map[*Machine]time.Duration // when each last replied to a quorum read of its
 	inquiries  []*inquiry                 // under way
 	drained    bool
@@ -57,7 +58,7 @@ func (m *Machine) Start() {
 		return
 	}
 	w := m.w
-	p := &Process{m: m, startedAt: w.now, seen: life{}, answeredAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
+	p := &Process{m: m, startedAt: w.now, seen: life{}, shown: map[*Machine]time.Duration{}, answeredAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
 	m.Process, m.revivedAt = p, cmp.Or(m.revivedAt, w.now)
 	founder := !w.founded
