@@ -143,3 +143,7 @@
 | pull: once a reader had 1,024 tickets, a new one replaced the wrong one, often in use, so fetches failed, uploads never ended and shutdown hung. One assignment both read `grants[i]` and called `slices.Delete`, which ran first | A node that would not stop after repairing many small blobs | `TestAReaderWithItsFillOfTicketsLosesOnlyTheOldestIdleOnes` |
 | reconfig: after a write-off a leader started a history afresh while a node off its list still had the old one, and denied its keys | Storm 18551 of 20,000 | None but the storms |
 | partners: a holder that died before its first heartbeat was taken for a lab machine, and waited for | An independent check of a test that had been given a shorter wait | `TestABlobOutlivesTwoHoldersAndIsCopiedAgain` |
+| reconfig: a drain never ended if the node was in a configuration that no witness could confirm, since its leader neither took that nor overtook it | Storms | `TestADrainEndsDespiteAProposalThatNobodyBelieves` |
+| reconfig: a drain never ended if a leader far away answered "catching up", though its answer showed that it knew of the hand-off | Storms | None but the storms |
+| reconfig: a drain waited minutes for the node's or a leader's budget of reports | Storms | None but the storms |
+| reconfig: a node called itself drained while in a configuration that it had never heard of | Storms, once drains were quick | None but the storms |

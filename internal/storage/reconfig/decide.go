@@ -137,7 +137,7 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 			next.Epoch = max(next.Epoch, v.History.Newest().Epoch, v.MinEpoch)
 		}
 	}
-	next.Epoch, next.Nonce = next.Epoch+1, l.Rand.Uint32()
+	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()
 	return next
 }
 
@@ -177,6 +177,8 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		}
 	}
 	switch since := now - l.openedAt; {
+	case c.Epoch <= l.refusedEpoch && since >= quietPeriod: // no sooner, for a liar can bring that about
+		return true
 	case len(c.Members) < largeConfig || since > driftLimit:
 		return dead+added > 0
 	case l.Role.Stable && dead > 0: // lab machines seldom die, and after a power cut each that is missing counts

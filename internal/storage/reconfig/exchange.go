@@ -36,8 +36,10 @@ type exchanger struct {
 	met       map[ring.ID]quorum.Member // see belief.go
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
+	// refused is told of each rumour that a node which is no keeper has brought in vain.
+	refused func(r *rumour)
 	// untold is where this node knows that it is needed no more, and the last that it heard from did not.
-	// Its own hand-off may have been the one that retired a configuration.
+	// Its own hand-off may have been the one that retired a configuration. A drain starts by assuming so.
 	untold partition.Map[flag]
 }
 
@@ -86,7 +88,12 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 // exchange is call, but the report that comes back is first merged.
 func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
 	x.call(now, to, mine, func(now peer.Time, theirs *report) {
-		if theirs == nil || theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
+		if theirs == nil {
+			done(now, nil)
+			return
+		}
+		if theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
+			x.noteUntold(theirs.runs...)
 			done(now, theirs)
 			return
 		}
@@ -121,6 +128,9 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 			done(now, false)
 		default:
 			x.inquire(now, r, func(now peer.Time, confirmed bool) {
+				if !confirmed && !theirs.keeper {
+					x.refused(r)
+				}
 				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, from.ID, r.run))
 			})
 		}
@@ -137,16 +147,18 @@ func (x *exchanger) adopt(now peer.Time, from ring.ID, runs ...run) bool {
 	before := x.Index.Runs()
 	for _, run := range runs {
 		x.Index.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) })
-		x.noteUntold(run.Span, run.Value.History)
 	}
+	x.noteUntold(runs...)
 	x.Budget.Charge(now, from, budget.Cuts, x.Index.Runs()-before)
 	return true
 }
 
-func (x *exchanger) noteUntold(span partition.Span, theirs quorum.History) {
-	for _, mine := range x.Index.In(span) {
-		if !theirs.Empty() {
-			x.untold.Set(mine.Span, flag(theirs.Awaits(x.Index.Member) && !mine.Value.History.Includes(x.Index.Member)))
+func (x *exchanger) noteUntold(runs ...run) {
+	for _, told := range runs {
+		for _, mine := range x.Index.In(told.Span) {
+			if theirs := told.Value.History; !theirs.Empty() {
+				x.untold.Set(mine.Span, flag(theirs.Awaits(x.Index.Member) && !mine.Value.History.Includes(x.Index.Member)))
+			}
 		}
 	}
 }

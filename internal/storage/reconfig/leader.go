@@ -28,6 +28,9 @@ type leader struct {
 	outgrownAt peer.Time // since when a new configuration has been due, or zero
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
+	hurryUntil peer.Time // a member that has resigned has lately asked to be let go
+
+	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
 	refusing, doubting int // partitions
 }
@@ -57,8 +60,8 @@ func (l *leader) work(now peer.Time) {
 	}
 	l.revision = l.Index.Revision
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
-	// Doubt does not wait, since it may take many rounds to end. Each follower's own back-off still paces those.
-	if l.doubting > 0 || l.Budget.Allows(now, budget.Reports) {
+	// Doubt and drains do not wait, since they may take many rounds to end. Each follower's own back-off still paces those.
+	if l.doubting > 0 || now < l.hurryUntil || l.Budget.Allows(now, budget.Reports) {
 		l.holdRound(now)
 	}
 }
@@ -235,6 +238,9 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 
 // heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
 func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
+	if !theirs.keeper && slices.ContainsFunc(l.Index.In(l.span), func(mine run) bool { return mine.Value.History.Includes(theirs.member) }) {
+		l.hurryUntil = now + 2*budget.Settle
+	}
 	f := find(l.followers, from.ID)
 	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) &&
 		l.Budget.Grant(now, f.ID, budget.Returns, 1) {

@@ -25,6 +25,7 @@ type member struct {
 	reporting int
 
 	inheriting bool
+	leaving    bool                // it drains, and has resigned
 	kept       partition.Map[flag] // its preference list has had this node, since forgetAt was set
 	forgetAt   peer.Time
 }
@@ -83,7 +84,23 @@ func (m *member) work(now peer.Time) {
 	if now >= m.forgetAt {
 		m.forget(now)
 	}
+	leaving := m.Role.Draining && !m.Role.Current().Keeper
+	if leaving && !m.leaving {
+		m.takeLeave()
+	}
+	m.leaving = leaving
 	m.report(now)
+}
+
+// takeLeave has it ask the leader of all that it kept, who may have put it into a configuration without its knowing.
+func (m *member) takeLeave() {
+	for _, kept := range m.kept.In(partition.Everything) {
+		for _, run := range m.Index.In(kept.Span) {
+			if bool(kept.Value) && !run.Value.History.Empty() {
+				m.untold.Set(run.Span, true)
+			}
+		}
+	}
 }
 
 // greet draws replies, and with them whatever stamps of its former run those members have.
@@ -117,7 +134,7 @@ func (m *member) report(now peer.Time) {
 		return
 	}
 	first, due := m.next(now)
-	if !due || !m.Budget.Allows(now, budget.Reports) && !m.awaited(m.Index.Vote(first).History) {
+	if !due || !m.Budget.Allows(now, budget.Reports) && !m.Role.Draining && !m.awaited(m.Index.Vote(first).History) {
 		m.lookAt = now + budget.Call/2
 		return
 	}

@@ -40,7 +40,7 @@ type Stats struct {
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
 	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}}}
-	r.merged, r.member.exchanger = r.heardUnasked, &r.exchanger
+	r.merged, r.refused, r.member.exchanger = r.heardUnasked, r.outbid, &r.exchanger
 	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
@@ -89,6 +89,16 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 	for _, l := range r.leaders {
 		if l.span.Overlaps(theirs.span) {
 			l.heardUnasked(now, from, theirs)
+		}
+	}
+}
+
+// outbid has the leader raise the floor above configurations that it would not take. Nothing else retires them,
+// since their other members may never hear of them, and a draining node that is in one would wait for ever.
+func (r *Reconfigurer) outbid(refused *rumour) {
+	for _, l := range r.leaders {
+		if l.span.Overlaps(refused.Span) {
+			l.refusedEpoch = max(l.refusedEpoch, refused.configs[len(refused.configs)-1].Epoch)
 		}
 	}
 }
