@@ -147,3 +147,6 @@
 | reconfig: a drain never ended if a leader far away answered "catching up", though its answer showed that it knew of the hand-off | Storms | None but the storms |
 | reconfig: a drain waited minutes for the node's or a leader's budget of reports | Storms | None but the storms |
 | reconfig: a node called itself drained while in a configuration that it had never heard of | Storms, once drains were quick | None but the storms |
+| repair: a holder stood in for a blob with two live copies only after all its routine work and a whole sweep, although the primary was swamped or reached more holders; and low keys always went first | Storms | Storms only |
+| repair: a full store deleted its campus's only copies as surplus, had room again, and was sent them back, without end | Storms | `TestAFullStoreKeepsTheOnlyCopiesOfItsCampus` |
+| **Open.** overlay: under overlapping cuts, a node or two can miss for over a minute the one keeper that they could reach, so repair has no target | Storms, three seeds | None |

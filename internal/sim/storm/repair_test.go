@@ -224,3 +224,19 @@ func TestARecordLeadsAGetToCopiesBeyondThePreferenceList(t *testing.T) {
 		t.Errorf("after %d bytes it has the blob: %t", spent, reader.Has(b))
 	}
 }
+
+// The only store of a third campus fills up. It used to delete what it had just taken, and then take it again.
+func TestAFullStoreKeepsTheOnlyCopiesOfItsCampus(t *testing.T) {
+	s := story(t, shape{Size: 8, Campuses: 2, AlwaysOn: 1})
+	for range 60 {
+		s.Machines[0].Put(s.NewBlob(32<<10), func(whole.Answer) {})
+		s.Run(time.Second)
+	}
+	small := s.Add(whole.Spec{Campus: 2, AlwaysOn: true, StoreSize: 1 << 20}, s.Machines[0])
+	small.Start()
+	s.Run(2 * time.Minute)
+	for range 120 {
+		s.Run(time.Second)
+		s.demand(FullCopies, s.checkCopies())
+	}
+}

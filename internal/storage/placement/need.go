@@ -92,6 +92,12 @@ func ChoiceAmong(keepers []peer.Info) (c Choice) {
 	return c
 }
 
+// With adds a campus to the choice.
+func (c Choice) With(campus peer.Campus) Choice {
+	c.campuses = append(slices.Clip(c.campuses), campus)
+	return c
+}
+
 // Need is what a blob lacks.
 type Need struct {
 	Reason

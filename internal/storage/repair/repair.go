@@ -52,12 +52,14 @@ type Repairer struct {
 	choice placement.Choice // among the keepers in view
 
 	queues  [priorities]keyset.Table[keyset.None]
-	working map[blob.Key]int // the places that each job takes
+	next    [priorities]blob.Key // each queue is served round and round, so that no key waits for ever behind lower ones
+	working map[blob.Key]int     // the places that each job takes
 	taken   int
 
 	startAt    peer.Time
 	changedAt  peer.Time // when a partner's state last did
 	standingAt peer.Time // when no blob last waited for its primary
+	backingAt  peer.Time // the same for blobs that are short of live copies
 	sweep      *sweep    // nil between sweeps
 	sweepAt    peer.Time
 	retryGap   time.Duration
@@ -78,6 +80,8 @@ const (
 	shedding
 	routine
 	spreading
+	// backingUp is standingIn for a blob with too few live copies. Its primary may be swamped, or reach more holders.
+	backingUp
 	urgent
 	critical
 
@@ -114,7 +118,7 @@ func (r *Repairer) Follow(now peer.Time) {
 
 func (r *Repairer) partnersChanged(now peer.Time) { r.changedAt, r.sweepAt, r.retryGap = now, now, 0 }
 
-// review looks at one blob whose holders have changed. Only a sweep stands in for another holder.
+// review looks at one blob whose holders have changed. Unless it is short of live copies, only a sweep stands in for another holder.
 func (r *Repairer) review(now peer.Time, key blob.Key) {
 	if r.startAt == 0 || r.working[key] > 0 {
 		return
@@ -135,6 +139,9 @@ func (r *Repairer) Beat(now peer.Time) {
 	}
 	if r.queues[standingIn].Len() == 0 {
 		r.standingAt = now
+	}
+	if r.queues[backingUp].Len() == 0 {
+		r.backingAt = now
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
@@ -200,6 +207,8 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		a.priority = spreading
 	case primary && reason != placement.None:
 		a.priority = routine
+	case reason >= placement.Urgent:
+		a.priority = backingUp
 	case r.wouldShed(a.copies) != placement.None:
 		a.priority = shedding
 	case reason == placement.None && !r.misplaced(key, a.copies):
@@ -222,11 +231,19 @@ func (r *Repairer) work(now peer.Time) {
 		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.standingAt+budget.Refresh) {
 			return
 		}
+		if p == backingUp && now < r.backingAt+2*budget.Settle {
+			continue
+		}
 		if p < urgent {
 			limit = min(limit, places*3/4) // the rest is kept for what may come
 		}
 		for queue := &r.queues[p]; queue.Len() > 0 && r.taken < limit; {
-			key := queue.Keys(blob.Key{}, ring.Whole.Last, 1)[0]
+			keys := queue.Keys(r.next[p], ring.Whole.Last, 1)
+			if len(keys) == 0 {
+				keys = queue.Keys(blob.Key{}, ring.Whole.Last, 1)
+			}
+			key := keys[0]
+			r.next[p] = key
 			queue.Remove(key)
 			if a := r.assess(key); a.priority >= p && r.working[key] == 0 {
 				r.start(now, key)

@@ -21,6 +21,15 @@ func liveOthers(copies []placement.Copy) []placement.Copy {
 	return slices.DeleteFunc(slices.Clone(copies[1:]), func(c placement.Copy) bool { return c.State != placement.Live })
 }
 
+// needWithout is what a blob would lack with only the others' copies. Unless this node is draining, its campus is
+// one to be had, however full: or it would delete that campus's only copy, have room again, and be sent it back.
+func (r *Repairer) needWithout(others []placement.Copy) placement.Need {
+	if r.Role.Draining {
+		return placement.NeedOf(others, r.choice)
+	}
+	return placement.NeedOf(others, r.choice.With(r.Self.Campus))
+}
+
 // wouldShed says why this node wants to be rid of its copy, if it does.
 func (r *Repairer) wouldShed(copies []placement.Copy) placement.Reason {
 	if r.Role.Draining {
@@ -28,7 +37,7 @@ func (r *Repairer) wouldShed(copies []placement.Copy) placement.Reason {
 	}
 	switch fill := placement.Fill(r.Bodies.Space()); {
 	case fill < placement.Crowded:
-	case len(copies) > placement.Copies && placement.NeedOf(liveOthers(copies), r.choice).Reason == placement.None,
+	case len(copies) > placement.Copies && r.needWithout(liveOthers(copies)).Reason == placement.None,
 		fill >= placement.Overfull && r.choice.HasRoom():
 		return placement.MakeRoom
 	}
@@ -38,7 +47,7 @@ func (r *Repairer) wouldShed(copies []placement.Copy) placement.Reason {
 // shed deletes the copy if the others are enough, and else adds to them.
 func (j *job) shed(now peer.Time, copies []placement.Copy) {
 	others := liveOthers(copies)
-	if j.need = placement.NeedOf(others, j.choice); j.need.Reason == placement.None {
+	if j.need = j.needWithout(others); j.need.Reason == placement.None {
 		j.giveUp(now, placement.Copies)
 		return
 	}
@@ -72,7 +81,7 @@ func (j *job) giveUp(now peer.Time, enough int) {
 			if waiting--; waiting > 0 {
 				return
 			}
-			safe := len(vouched) >= enough && (enough < placement.Copies || placement.NeedOf(vouched, j.choice).Reason == placement.None)
+			safe := len(vouched) >= enough && (enough < placement.Copies || j.needWithout(vouched).Reason == placement.None)
 			if safe = safe && j.Inventory.Leaving(j.key) && now-asked < budget.Refresh; safe { // and this node has not slept on their word
 				j.Inventory.Delete(now, j.key)
 				j.stats.Deleted++
