@@ -138,6 +138,8 @@
 | storage: a new keeper called itself drained before it had heard of its membership | Storms | The same |
 | reconfig: a node that restarted and then drained was not replaced for five minutes | Storms | The same |
 | reconfig: after a heal, minutes passed before a leader looked again for members that had never heard of their place, or took the next step of a backlog | Storms | The same |
+| reconfig: a proposal that had reached one keeper alone was never believed by the leader, but was heard by every read, so absent keys got 503 for ever | Storms | `TestAProposalThatNobodyConfirmsIsOutbid` |
+| reconfig: a new leader with no budget left asked nobody, so it never learned of its doubt, and reported none | Storms | None but the storms |
 | partners: calls to the dead used up the heartbeats, so the next death went unseen for minutes | Storms, with one copy left | The same |
 | repair: small blobs were repaired sixteen round trips at a time, and their drain was refused most vouches | Storms with large catalogues | The same |
 | pull: once a reader had 1,024 tickets, a new one replaced the wrong one, often in use, so fetches failed, uploads never ended and shutdown hung. One assignment both read `grants[i]` and called `slices.Delete`, which ran first | A node that would not stop after repairing many small blobs | `TestAReaderWithItsFillOfTicketsLosesOnlyTheOldestIdleOnes` |

@@ -1,11 +1,15 @@
 package storm
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -68,4 +72,28 @@ func TestAConfigurationThatNeedsItsForgerHarmsOnlyWhatThatLeads(t *testing.T) {
 	}
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(time.Minute, s.checkService))
+}
+
+// A proposal of a leader that was cut off can reach one keeper alone. Nobody believes that one, but reads hear it.
+func TestAProposalThatNobodyConfirmsIsOutbid(t *testing.T) {
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	absent := s.NewBlob(1 << 10)
+	p, teller := partition.Of(absent.Key), s.keepersFrom(absent.Key)[3].Process
+	teller.Do(func(peer.Time) {
+		teller.Storage.Index.Amend(partition.Span{First: p, Last: p}, func(h quorum.History) quorum.History {
+			proposal := s.Ghosts(h.Newest().Epoch + 3).Newest()
+			proposal.Open = false
+			return h.With(proposal)
+		})
+	})
+	denied := func() error {
+		if err := s.answerOf(s.Machines[0].Get, absent); !errors.Is(err, env.ErrNotFound) {
+			return fmt.Errorf("an absent key gets: %w", err)
+		}
+		return nil
+	}
+	if denied() == nil {
+		t.Fatal("the proposal causes no doubt")
+	}
+	s.demand(PutsWork, s.Await(2*serviceTime, denied))
 }

@@ -36,7 +36,7 @@ type exchanger struct {
 	met       map[ring.ID]quorum.Member // see belief.go
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
-	// refused is told of each rumour that a node which is no keeper has brought in vain.
+	// refused is told of each rumour that nobody confirmed.
 	refused func(r *rumour)
 	// untold is where this node knows that it is needed no more, and the last that it heard from did not.
 	// Its own hand-off may have been the one that retired a configuration. A drain starts by assuming so.
@@ -128,7 +128,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 			done(now, false)
 		default:
 			x.inquire(now, r, func(now peer.Time, confirmed bool) {
-				if !confirmed && !theirs.keeper {
+				if !confirmed {
 					x.refused(r)
 				}
 				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, from.ID, r.run))

@@ -32,6 +32,8 @@ type leader struct {
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
+	informed bool // it has heard enough to decide, once at least
+
 	refusing, doubting int // partitions
 }
 
@@ -56,7 +58,10 @@ func (l *leader) work(now peer.Time) {
 	l.reviewAt = now + budget.Call
 	l.enrol()
 	if l.heardEnough(now) {
+		l.informed = true
 		l.decide(now)
+	} else if !l.informed {
+		l.doubting = l.backlog()
 	}
 	l.revision = l.Index.Revision
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
@@ -64,6 +69,17 @@ func (l *leader) work(now peer.Time) {
 	if l.doubting > 0 || now < l.hurryUntil || l.Budget.Allows(now, budget.Reports) {
 		l.holdRound(now)
 	}
+}
+
+// backlog counts the partitions that have more configurations than one change leaves. A new leader takes those
+// to be in doubt, or it could wait for its budget without ever learning that they are.
+func (l *leader) backlog() (partitions int) {
+	for _, run := range l.Index.In(l.span) {
+		if len(run.Value.History.Active) > 2 {
+			partitions += run.Len()
+		}
+	}
+	return partitions
 }
 
 // heardEnough reports whether every follower has reported or is silent. The last two are not waited for long,

@@ -94,11 +94,16 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 }
 
 // outbid has the leader raise the floor above configurations that it would not take. Nothing else retires them,
-// since their other members may never hear of them, and a draining node that is in one would wait for ever.
+// since their other members may never hear of them. Meanwhile their teller leaves every read in doubt, and cannot drain.
 func (r *Reconfigurer) outbid(refused *rumour) {
+	const maxLeap = 1 << 10 // or a forger could use the epochs up
+	epoch := refused.configs[len(refused.configs)-1].Epoch
+	if epoch > r.Index.Vote(refused.First).History.Newest().Epoch+maxLeap {
+		return
+	}
 	for _, l := range r.leaders {
 		if l.span.Overlaps(refused.Span) {
-			l.refusedEpoch = max(l.refusedEpoch, refused.configs[len(refused.configs)-1].Epoch)
+			l.refusedEpoch = max(l.refusedEpoch, epoch)
 		}
 	}
 }
