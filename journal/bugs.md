@@ -152,3 +152,4 @@
 | repair: a holder stood in for a blob with two live copies only after all its routine work and a whole sweep, although the primary was swamped or reached more holders; and low keys always went first | Storms | Storms only |
 | repair: a full store deleted its campus's only copies as surplus, had room again, and was sent them back, without end | Storms | `TestAFullStoreKeepsTheOnlyCopiesOfItsCampus` |
 | **Open.** overlay: under overlapping cuts, a node or two can miss for over a minute the one keeper that they could reach, so repair has no target | Storms, three seeds | None |
+| reconfig: a member with the same records as its leader still said "catching up", for an old pull waited for budget, so doubt outlasted a write-off | Storms with large catalogues | Storms only |

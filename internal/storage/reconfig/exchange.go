@@ -178,7 +178,9 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 			}
 		})
 	}
-	if x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(theirs) {
+	// An old pull may still be searching, on its budget, for a difference that is gone.
+	differs := theirs.keys != x.Index.Digest(theirs.span.Arc(), keyset.KeysAlone)
+	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(theirs) {
 		answer(now, true)
 		return
 	}
