@@ -67,3 +67,31 @@ the cloning with a write made 7 ms after. A datagram now shows its sender's life
 | 2 | "Nothing lost": under six or more cuts at once a holder's view held only itself, though a path to a keeper was open. | Open. The judge may ask more than the ring promises. |
 | 1 | A false 404 on one campus, rolled back to before it grew, while newer machines had the key. | Open. |
 | 3 | A drain that did not end, one that ended early after a cut, and a 503 for an absent key when no leader was in doubt. | Open, and not understood. |
+
+## The last sweep
+
+Seeds 1 to 20,000 at 483e895 had 22 failures. Their causes were mended for drains, for blobs whose primary was swamped, for a campus's only copy, for proposals
+that nobody confirmed, and for a history started afresh too soon. An independent check then found two of the judge's excuses too wide, and they were narrowed.
+The same seeds at fc0aa97 are dealt anew. 22 of them were stopped unfinished, and **30 of the other 19,978 fail**. None has been traced to its cause.
+
+| Broken | Seeds |
+|---|---|
+| No false 404, though a recorder could have told the asker | 1983, 2247, 2265, 2555, 5561, 5644, 11650, 12094, 12240 |
+| No false 404, with no excuse | 4361, 4900, 11436, 14417 |
+| Puts and 404s work again | 1182, 2131, 10564, 13621, 16261, 16548, 16835, 18376, 18781, 19146 |
+| A drain ends; a drained machine is not missed | 2773, 5869; 6423, 7698, 13316 |
+| Under three copies for a minute, with room in reach | 3295, 11682 |
+
+We looked at the faults of eight of the false 404s, and each had a campus's rollback or a write-off.
+
+| Excused | Seeds | Times | By the contract? |
+|---|---|---|---|
+| A write-off that names a recorder | 1,319 | 18,005 | Yes |
+| An unwitnessed rollback on two campuses | 147 | 1,776 | Yes |
+| Every recorder on one campus, and undone | 436 | 9,750 | **No** |
+| A late witness | 29 | 136 | **No** |
+| Split by a write-off that names no recorder | 1 | 3 | **No** |
+| Every copy destroyed | 3,647 | 716,860 | Not judged one by one |
+| Doubt until the operator's order | 7,708 | 7,708 | |
+
+The same check planted two bugs that the storms excused, and only unit tests and stories caught: one write-off retiring a whole configuration, and no witnesses at all.
