@@ -46,8 +46,8 @@ half the campuses off at night, about 1% of partitions would refuse every put un
 
 | | First design | Second |
 |---|---|---|
-| Lines, without tests | 6,834 | 9,300 |
-| Numeric constants | 197 | 165 |
+| Lines, without tests | 6,834 | 9,371 |
+| Numeric constants | 197 | 166 |
 | Methods on the largest type | 102 | 32 |
 | Mechanisms gone | | shedding, wards, stand-ins, strays, the census, pacing of keys, warm and cold, timed write-offs, founding by default, patches |
 | Mechanisms new | | weights, locations in records, partners' digests, heirs, stamps, usual absences; and against rogues: passes, quotas, witnessed histories, signed notes |
