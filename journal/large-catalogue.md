@@ -45,3 +45,7 @@ A few gets fail while one keeper takes thousands of copies a second. We have not
 
 Scattered differences are slow to find. A keeper that lacked a tenth of 20,000 records took 163 simulated seconds to pull them, on the budget for
 searching. One that has missed a busy night's puts was not measured.
+
+**The last run, at fc0aa97, was worse.** 15 of 11,776 gets missed as two keepers were replaced, and 102 of 17,625 in the quadrupling, where maintenance reached
+21,225 B/s. No answer was wrong. Only the first half shared the machine, so that does not explain the quadrupling. It also showed honest members being logged as
+misbehaving when two keepers died. Neither is traced.
