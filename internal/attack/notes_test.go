@@ -18,12 +18,12 @@ import (
 	"driftwood/internal/member/notary"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/wire"
 )
 

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/keyindex"
@@ -21,7 +22,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/wire"
 )
 

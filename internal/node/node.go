@@ -31,6 +31,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage"
 	"driftwood/internal/transport/bulk"
+	"driftwood/internal/upkeep"
 )
 
 // Config is what a node starts from.
@@ -84,6 +85,7 @@ type Node struct {
 
 	// The rest is only touched inside loop.enter.
 	link     *link.Link
+	ceiling  *upkeep.Ceiling
 	mux      *mux.Mux
 	overlay  *overlay.Overlay
 	storage  *storage.Node
@@ -149,15 +151,16 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		Wall: func(peer.Time) time.Time { return time.Now() },
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
+	n.ceiling = new(upkeep.Ceiling)
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(), Round: n.config.Round,
-		Rand: newRand(), Sender: n.mux.Sender(mux.Overlay), SendProbe: n.sockets.sendProbe,
+		Rand: newRand(), Ceiling: n.ceiling, Sender: n.mux.Sender(mux.Overlay), SendProbe: n.sockets.sendProbe,
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
 		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal, Notary: notary.Notary{Self: credential},
-		Rand: newRand(), Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
+		Rand: newRand(), Ceiling: n.ceiling, Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
 		Offence: func(id ring.ID, what string) {
 			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
 		},

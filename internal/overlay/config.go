@@ -7,6 +7,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 // DefaultRound is the longest that promise T3 allows. Repairs do not wait for rounds, so a shorter
@@ -34,6 +35,8 @@ type Config struct {
 	Round time.Duration // zero is DefaultRound
 	Rand  *rand.Rand
 
+	// Ceiling limits the maintenance of all the node's layers together.
+	Ceiling *upkeep.Ceiling
 	// Sender carries the overlay's messages.
 	Sender peer.Sender
 	// SendProbe sends a datagram, as it is, from a second socket that is used for nothing else.

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/rpc"
 )
 
 // A node without them would sign a second claim, for it knows of no first.

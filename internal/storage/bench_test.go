@@ -11,8 +11,9 @@ import (
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/rpc"
+	"driftwood/internal/upkeep"
 )
 
 // bench is five keepers on one clock, each with a perfect view.
@@ -55,7 +56,7 @@ func (h *host) start(boot Boot) {
 }
 
 func (h *host) load() {
-	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Bodies: h, Journal: h, Notary: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
+	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Ceiling: new(upkeep.Ceiling), Bodies: h, Journal: h, Notary: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
 	for _, record := range h.journal {
 		h.Restore(record)
 	}

@@ -8,7 +8,7 @@
 //	inventory    keyindex             this node's copies; its records and histories
 //	role         directory  wal       its place among the keepers; finding others; its log
 //	env                               the host's interfaces
-//	rpc          placement  quorum    calls; the pure rules on where copies go, and when a key is recorded or absent
+//	placement    quorum               the pure rules on where copies go, and when a key is recorded or absent
 //	budget       partition  keyset    every rate limit; ranges of the ring; sets of keys
 package storage
 
@@ -20,6 +20,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/budget"
@@ -34,8 +35,8 @@ import (
 	"driftwood/internal/storage/reconfig"
 	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/upkeep"
 )
 
 // Config joins a Node to its surroundings. See env.Env.
@@ -43,6 +44,7 @@ type Config struct {
 	Self    peer.Identity
 	Overlay env.Overlay
 	Sender  peer.Sender
+	Ceiling *upkeep.Ceiling
 	Bodies  env.Bodies
 	Journal env.Journal
 	Notary  env.Notary
@@ -79,7 +81,7 @@ type Node struct {
 
 // New returns a node with nothing on its disk.
 func New(c Config) *Node {
-	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Notary: c.Notary, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New()}
+	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Notary: c.Notary, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New(), Ceiling: c.Ceiling}
 	e.Budget.Offence = c.Offence
 	e.Calls = rpc.NewEndpoint(rpc.Config{
 		Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Overload: &e.Budget.Overload, Quotas: &e.Budget.Quotas, First: c.Rand.Uint32(),

@@ -7,7 +7,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/rpc"
+	"driftwood/internal/rpc"
 )
 
 // The others' copies may have been destroyed while their word lay in the sleeper's socket.

@@ -9,9 +9,9 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 )
 
 // RingTime is promise T3: how long after a fault a node may still be unknown to the others.

@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
@@ -15,7 +16,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/storage/rpc"
+	"driftwood/internal/rpc"
 	"driftwood/internal/wire"
 )
 

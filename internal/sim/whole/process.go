@@ -14,10 +14,12 @@ import (
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage"
+	"driftwood/internal/upkeep"
 )
 
 // A Process is one run of a node, wired as package node wires it.
 type Process struct {
+	Ceiling *upkeep.Ceiling
 	Overlay *overlay.Overlay
 	Storage *storage.Node
 
@@ -101,13 +103,14 @@ func (p *Process) build(now peer.Time) {
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	p.mux = mux.New(link.New(now, linkConfig), send)
+	p.Ceiling = new(upkeep.Ceiling)
 	p.Overlay = overlay.New(now, overlay.Config{
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
-		Rand: random(), Sender: p.sender(mux.Overlay), SendProbe: send,
+		Rand: random(), Ceiling: p.Ceiling, Sender: p.sender(mux.Overlay), SendProbe: send,
 	})
 	p.Storage = storage.New(storage.Config{
 		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
-		Rand: random(), Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, OutAfter: w.OutAfter,
+		Rand: random(), Ceiling: p.Ceiling, Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, OutAfter: w.OutAfter,
 	})
 	p.attach(mux.Overlay, p.Overlay)
 	p.attach(mux.Storage, p.Storage)

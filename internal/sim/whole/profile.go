@@ -6,7 +6,7 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
-	"driftwood/internal/storage/rpc"
+	"driftwood/internal/rpc"
 )
 
 // A Cause is what work is done for. A handshake counts with the message that needed it.

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/rpc"
 )
 
 // Source is a keeper's records of a span, as it described them at some instant.

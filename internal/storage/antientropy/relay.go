@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
@@ -15,7 +16,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
-	"driftwood/internal/storage/rpc"
 )
 
 // Relay takes new records to the whole of their preference lists, in batches. No answer rests on it, and

@@ -8,11 +8,11 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/rpc"
 )
 
 var errNoHolder = errors.New("no machine that holds the blob can be reached")

@@ -4,8 +4,8 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/rpc"
 )
 
 // attest collects the proof of a note from its keepers, and then records it.

@@ -7,6 +7,7 @@ package blobs
 import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
@@ -18,7 +19,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
 )

@@ -6,13 +6,13 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
-	"driftwood/internal/storage/rpc"
 )
 
 // Got is how a get ended.

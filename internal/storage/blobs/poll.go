@@ -4,11 +4,11 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 )
 
 // A poll is a quorum read or write. It puts one request to everybody who has a say in a key's partition: its

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
-	"driftwood/internal/storage/rpc"
 )
 
 // Directory is one node's.

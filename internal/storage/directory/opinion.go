@@ -3,10 +3,10 @@ package directory
 import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/wire"
 )
 

@@ -9,8 +9,9 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/rpc"
+	"driftwood/internal/upkeep"
 )
 
 // Env is one node's surroundings.
@@ -23,9 +24,10 @@ type Env struct {
 	// Wall is the calendar clock, which may be wrong. No answer depends on it.
 	Wall func(peer.Time) time.Time
 
-	Calls  *rpc.Endpoint
-	Alarms *rpc.Alarms
-	Budget *budget.Budget
+	Calls   *rpc.Endpoint
+	Alarms  *rpc.Alarms
+	Budget  *budget.Budget
+	Ceiling *upkeep.Ceiling
 }
 
 // Believable reports whether a counter that only grows could have got so far. It allows one step for each second

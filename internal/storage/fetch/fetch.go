@@ -12,9 +12,9 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/rpc"
 )
 
 // A Fetch collects offers, gives the host's transfer as many good sources as it can, and starts over without

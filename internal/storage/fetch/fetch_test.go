@@ -6,9 +6,9 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/rpc"
 )
 
 // host notes who is given each transfer, and sends nothing.

@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
@@ -20,7 +21,6 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
 )

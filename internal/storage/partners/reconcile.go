@@ -4,9 +4,9 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/wire"
 )
 

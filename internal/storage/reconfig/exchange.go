@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
@@ -15,7 +16,6 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/role"
-	"driftwood/internal/storage/rpc"
 	"driftwood/internal/storage/wal"
 )
 

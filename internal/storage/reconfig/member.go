@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 )
 
 // member makes sure that a partition's leader hears of this node when it might not think to ask: the node

@@ -13,11 +13,11 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/storage/rpc"
 )
 
 // Reconfigurer is one node's part: as the leader of some partitions, and as a member of others.

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
@@ -15,7 +16,6 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
-	"driftwood/internal/storage/rpc"
 )
 
 // A job takes one step for one blob: a new copy, a deletion, or a new record. The blob then gets in line again.

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
@@ -23,7 +24,6 @@ import (
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
-	"driftwood/internal/storage/rpc"
 )
 
 // Parts is what repair works with.

@@ -5,9 +5,9 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
-	"driftwood/internal/storage/rpc"
 )
 
 // A surplus copy is kept until its room is needed, for it makes the next repair free (as in Carbonite).

@@ -1,0 +1,83 @@
+// Package upkeep is the one ceiling on a node's maintenance traffic, the overlay's and storage's together.
+//
+// It is a single token bucket. Every byte of maintenance that the node sends or receives is charged to it,
+// whoever began the exchange. The node starts an exchange, or answers one in full, only if the bucket has
+// room for all of it, and the less urgent the work, the more room it must leave behind. Nobody may overdraw.
+// Work that does not fit is not queued here: its owner finds it again at its next look.
+//
+// So a minute's traffic is at most a full bucket plus a minute's refill, and the requests that arrive while
+// the bucket is empty. Those are small, they are answered with "later", and their senders then stay away.
+package upkeep
+
+import "driftwood/internal/peer"
+
+const (
+	// Limit is the promise: IP bytes a second, sent plus received, in any minute.
+	Limit = 5000
+	// Rate is the bytes a second with which the bucket refills, and depth what it holds.
+	Rate  = 3600
+	depth = 60_000
+	// MaxExchange is the most that one exchange may cost. The least urgent work has room for two at once.
+	MaxExchange = (depth - leaveForAntiEntropy) / 2
+
+	leaveForAntiEntropy = 40_000
+)
+
+// This fails to compile unless a twelfth of the limit is left for requests that have to be turned away.
+const _ = uint(60*Limit*11/12 + 1000 - (60*Rate + depth))
+
+// Priority says who goes first when there is not room for all.
+type Priority uint8
+
+const (
+	Ring        Priority = iota // the gossip that keeps the ring and the keepers' views, and the authority's orders
+	Holders                     // finding out that a copy is gone
+	Puts                        // configurations without which a put would be refused
+	Absence                     // configurations that only a 404 needs
+	AntiEntropy                 // comparing what is thought to be the same already
+)
+
+// leaves is what each priority must leave in the bucket for the more urgent ones.
+var leaves = [...]float64{Ring: 0, Holders: 15_000, Puts: 22_000, Absence: 30_000, AntiEntropy: leaveForAntiEntropy}
+
+// Ceiling is one node's bucket. The zero Ceiling is full.
+type Ceiling struct {
+	spent   float64
+	at      peer.Time
+	invited int
+	total   int64
+}
+
+// Room is how many bytes work of a priority may take now. It is negative while that work must wait.
+func (c *Ceiling) Room(now peer.Time, p Priority) int {
+	c.refill(now)
+	return int(depth-c.spent-leaves[p]) - c.invited
+}
+
+// Fits reports whether an exchange that costs so many bytes in all may go ahead.
+func (c *Ceiling) Fits(now peer.Time, p Priority, bytes int) bool { return bytes <= c.Room(now, p) }
+
+// Charge counts bytes that were sent or received. A negative number takes back bytes that turned out
+// to be repair, because they delivered something.
+func (c *Ceiling) Charge(now peer.Time, bytes int) {
+	c.refill(now)
+	// A debt older than a minute no longer counts against any minute that is still to end.
+	c.spent = min(max(0, c.spent+float64(bytes)), depth+60*Rate)
+	c.total += int64(bytes)
+}
+
+// Invite sets room aside for an answer that the node has asked for. Settle must follow, when it
+// has come and been charged, or is no longer expected.
+func (c *Ceiling) Invite(bytes int) { c.invited += bytes }
+
+// Settle ends an Invite of the same size.
+func (c *Ceiling) Settle(bytes int) { c.invited -= bytes }
+
+// Total is all that has been charged.
+func (c *Ceiling) Total() int64 { return c.total }
+
+func (c *Ceiling) refill(now peer.Time) {
+	if now > c.at {
+		c.spent, c.at = max(0, c.spent-Rate*(now-c.at).Seconds()), now
+	}
+}
