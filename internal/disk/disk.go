@@ -22,7 +22,9 @@ import (
 
 const (
 	// Format is the version of the layout that this program reads and writes.
-	Format = 2
+	Format = 3
+	// oldestFormat is the oldest that it takes over. The journal says itself which of its records are that old.
+	oldestFormat = 2
 
 	formatFile   = "format"
 	formatPrefix = "driftwood data format "
@@ -40,7 +42,7 @@ var (
 )
 
 // Claim takes a folder for this process alone, until the result is closed.
-// It changes nothing in a folder of another format.
+// It changes nothing in a folder of a format that it cannot read.
 func Claim(fsys vfs.FS) (io.Closer, error) {
 	text, err := vfs.ReadFile(fsys, formatFile, blockSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -48,15 +50,15 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 	}
 	switch version := formatOf(string(text)); {
 	case version > Format:
-		return nil, fmt.Errorf("%w, in format %d, and this one reads only format %d", ErrNewerFormat, version, Format)
-	case version < Format && version != 0:
-		return nil, fmt.Errorf("%w, in format %d, and this one reads only format %d", ErrOlderFormat, version, Format)
+		return nil, fmt.Errorf("%w, in format %d, and this one reads none after format %d", ErrNewerFormat, version, Format)
+	case version < oldestFormat && version != 0:
+		return nil, fmt.Errorf("%w, in format %d, and this one reads none before format %d", ErrOlderFormat, version, oldestFormat)
 	}
 	lock, err := fsys.Lock()
 	if err != nil {
 		return nil, err
 	}
-	// The version is written twice, because one flipped bit turns a 2 into a 3.
+	// The version is written twice, because one flipped bit turns a 3 into a 7.
 	if sound := strings.Repeat(fmt.Sprintln(formatPrefix+strconv.Itoa(Format)), 2); string(text) != sound {
 		// A full disk may keep the file as it is, if that still says the right thing.
 		if err := vfs.WriteFile(fsys, formatFile, []byte(sound)); err != nil && formatOf(string(text)) != Format {

@@ -30,7 +30,7 @@ func TestOneProcessToAFolder(t *testing.T) {
 }
 
 func TestAnotherFormatIsRefusedUntouched(t *testing.T) {
-	for version, want := range map[int]error{Format - 1: ErrOlderFormat, Format + 1: ErrNewerFormat} {
+	for version, want := range map[int]error{oldestFormat - 1: ErrOlderFormat, Format + 1: ErrNewerFormat} {
 		dir, text := t.TempDir(), strings.Repeat(fmt.Sprintf("driftwood data format %d\n", version), 2)
 		os.WriteFile(filepath.Join(dir, formatFile), []byte(text), 0o600)
 		fsys, _ := vfs.OS(dir)
@@ -80,4 +80,13 @@ func FuzzParseCopyName(f *testing.F) {
 			t.Errorf("%q was taken for %q", name, CopyName(key, size))
 		}
 	})
+}
+
+func TestTheFormatBeforeIsTakenOverForGood(t *testing.T) {
+	mem := vfs.NewMem(1 << 20)
+	vfs.WriteFile(mem, formatFile, []byte(strings.Repeat("driftwood data format 2\n", 2)))
+	_, err := Claim(mem)
+	if text, _ := vfs.ReadFile(mem, formatFile, blockSize); err != nil || formatOf(string(text)) != Format {
+		t.Errorf("Claim = %v, leaving %q", err, text)
+	}
 }

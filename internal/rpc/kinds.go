@@ -11,11 +11,11 @@ const (
 	Read                  // your vote, and this key's record
 	Notes                 // your vote, and the keys under this label
 	Locate                // look this key's preference list up for me
-	Write                 // sync this record, and vote
+	_                     // was Write in data format 2, whose nodes count votes without a margin
 	Store                 // fetch this body and keep it
 	Relay                 // these records are new (no reply)
 	Publish               // these blobs have new holders: relay that
-	Report                // let us merge histories
+	_                     // was Report, likewise
 	Split                 // the digests of your records on this arc
 	List                  // your records on this arc, but for those that I have
 	Heartbeat             // are you there, and do we agree on what we share?
@@ -24,6 +24,8 @@ const (
 	Vouch                 // is your copy sound, and staying?
 	Greet                 // I have restarted: what did you last see of me?
 	Attest                // sign that I file this note
+	Write                 // sync this record, and vote
+	Report                // let us merge histories
 
 	kinds
 )

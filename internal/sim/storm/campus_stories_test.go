@@ -361,8 +361,9 @@ func TestACampusThatIsAwayForTenMinutesMovesUnderOnePercent(t *testing.T) {
 	})
 }
 
+// Only where the keepers are not spread does a cut-off campus take puts.
 func TestABlobPutInACutOffCampusSurvivesItsReimagingTwoMinutesAfterTheHeal(t *testing.T) {
-	university(t, 24, 3, func(t *testing.T, s *storm) {
+	university(t, 24, 2, func(t *testing.T, s *storm) {
 		inside, _ := split(s.Machines, 1)
 		heal := s.Sever(func(from, to *whole.Machine) bool { return (from.Campus == 0) != (to.Campus == 0) })
 		s.Run(30 * time.Second)

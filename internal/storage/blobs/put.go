@@ -243,18 +243,18 @@ func (p *put) recordInFallback(now peer.Time) {
 	p.fallback.start(now)
 }
 
-// write prepares a poll that ends the put if a quorum records a key. One that is all on one campus will do only
-// once the rest have been found silent: its machines could all be rolled back together.
+// write prepares a poll that ends the put if a quorum records a key. Where the keepers are not spread, a quorum may be
+// all on one campus. That will do only once the rest have been found silent: its machines could all be rolled back together.
 func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
 	poll.progress = func(now peer.Time) {
-		recorded, spread := poll.tally.Recorded()
+		recorded, final := poll.tally.Recorded()
 		if !recorded && len(poll.reserve) == 0 {
-			recorded, spread = poll.tally.Seconded().Recorded()
+			recorded, final = poll.tally.Seconded().Recorded()
 		}
 		switch {
-		case spread, poll.exhausted() && recorded:
+		case final, poll.exhausted() && recorded:
 			p.finish(now, nil)
 		case poll.exhausted():
 			poll.closed = true

@@ -1,12 +1,13 @@
 // Package quorum is the rule that decides when a key is recorded and when it may be called absent, among
 // keepers that come and go and never agree on who they are. It is pure: it sends and stores nothing.
 //
-// A partition's keys are recorded by the members of a configuration. A write needs q members of one open
-// configuration. A read needs all but fewer than q members of every configuration that is not retired, on two
-// campuses where there are two. So the two always meet, however the network is cut.
+// A partition's keys are recorded by the members of a configuration. A write needs a quorum of one open
+// configuration: about a third of its members, of whom a margin must be off any one campus (rule.go). A read needs
+// so many members of every configuration that is not retired that the rest are no quorum. So the two always meet,
+// however the network is cut.
 //
 // Configurations change without consensus, as in RAMBO (Lynch and Shvartsman) and DynaStore (Aguilera et
-// al.). A new one is first written to q members of an older one, as a key is, and only then opened.
+// al.). A new one is first written to a quorum of an older one, as a key is, and only then opened.
 // A member that learns of a newer open one hands off: it takes no more writes for the old one, and its keys
 // travel with that news. Once too few are left to have taken a write unseen, the old one is retired.
 //
@@ -60,6 +61,8 @@ type Config struct {
 	Members []Member // nil if a message left them out
 	// AsOf is the date of the latest write-off that its proposer knew. Only later ones apply to its members.
 	AsOf int64
+	// Marginless marks one from data format 2. Its writes had no margin, so its reads may not count on one.
+	Marginless bool
 
 	Open      bool // else it is only proposed
 	HandedOff Set  // by the members themselves, or by a write-off
@@ -71,22 +74,6 @@ type Set uint32
 
 func (s Set) has(i int) bool { return s&(1<<i) != 0 }
 func (s Set) len() int       { return bits.OnesCount32(uint32(s)) }
-
-// MinMembers is the size of the smallest configuration that records keys. Only the founder's is smaller.
-const MinMembers = 3
-
-// Quorum is about a third of the members, so that writes go on after most have vanished, while a read
-// still bears six that are silent. Small configurations leave a write possible after two crashes.
-func (c Config) Quorum() int {
-	switch n := len(c.Members); {
-	case n < 4:
-		return 1
-	case n == 4:
-		return 2
-	default:
-		return min(max((n+1)/3, 3), 7)
-	}
-}
 
 func (c Config) all() Set { return 1<<len(c.Members) - 1 }
 
@@ -110,32 +97,6 @@ func (c Config) where(test func(Member) bool) (s Set) {
 		}
 	}
 	return s
-}
-
-// mostOnOneCampus is how many of s one rollback could affect: a campus restores its machines together.
-func (c Config) mostOnOneCampus(s Set) (most int) {
-	for s != 0 {
-		campus := c.Members[bits.TrailingZeros32(uint32(s))].Campus
-		there := s & c.where(func(m Member) bool { return m.Campus == campus })
-		most, s = max(most, there.len()), s&^there
-	}
-	return most
-}
-
-// spread reports whether s is on two campuses, where there are two.
-func (c Config) spread(s Set) bool {
-	return c.mostOnOneCampus(s) < s.len() || c.mostOnOneCampus(c.all()) == len(c.Members)
-}
-
-// retired reports whether whoever has these hand-offs has every key that the configuration recorded.
-// One campus is not enough, since copies of its disks may have moved on with the rest.
-// When all have handed off there is nobody left to wait for, however many were heirs.
-func (c Config) retired() bool {
-	if c.Members == nil {
-		return false
-	}
-	pending, heirs := c.pending(), c.Inherited&^c.HandedOff&c.all()
-	return pending == 0 || pending.len()+c.mostOnOneCampus(heirs) < c.Quorum() && c.spread(c.all()&^pending)
 }
 
 // RetirableBy reports whether these nodes could retire the configuration, if nobody else ever helped.

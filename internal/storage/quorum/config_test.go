@@ -116,24 +116,47 @@ func TestWhoeverRetiresMeetsWhoeverOpened(t *testing.T) {
 	t.Logf("%d pairs", pairs)
 }
 
+// naiveMargin follows the words of the manual.
+func naiveMargin(c Config) int {
+	left := len(c.Members) // by the loss of any two campuses
+	for _, lost := range c.Members {
+		if c.where(func(m Member) bool { return m.Campus != lost.Campus }).len() < c.Quorum() {
+			return 0
+		}
+		for _, next := range c.Members {
+			left = min(left, c.where(func(m Member) bool { return m.Campus != lost.Campus && m.Campus != next.Campus }).len())
+		}
+	}
+	return min(3, c.Quorum()/2, left-left/2)
+}
+
+func naivelyAQuorum(c Config, margin int, s Set) bool {
+	on, largest := map[peer.Campus]int{}, 0
+	for i, m := range c.Members {
+		if s.has(i) {
+			on[m.Campus]++
+			largest = max(largest, on[m.Campus])
+		}
+	}
+	return s.len() >= c.Quorum() && s.len()-largest >= margin
+}
+
 // naivelyRetired tries each campus as the one that was rolled back.
 func naivelyRetired(c Config, spoke []speaker) bool {
 	if !slices.Contains(spoke, nobody) {
 		return true
 	}
+	margin := naiveMargin(c)
 	for _, restored := range c.Members {
-		unheard, elsewhere, heardElsewhere := 0, 0, 0
+		elsewhere, heardElsewhere := 0, 0
 		for i, m := range c.Members {
-			if spoke[i] == nobody || spoke[i] == itsHeir && m.Campus == restored.Campus {
-				unheard++
-			}
 			if m.Campus != restored.Campus {
 				if elsewhere++; spoke[i] != nobody {
 					heardElsewhere++
 				}
 			}
 		}
-		if unheard >= c.Quorum() || elsewhere > 0 && heardElsewhere == 0 {
+		if naivelyAQuorum(c, margin, c.all()&^c.believed(spoke, restored.Campus)) || elsewhere > 0 && heardElsewhere == 0 {
 			return false
 		}
 	}

@@ -31,7 +31,7 @@ func (h History) Write(w *wire.Writer, known Known) {
 	for _, c := range h.Active {
 		_, omitted := known[c.ConfigID]
 		c.ConfigID.write(w)
-		w.Flags(c.Open, omitted)
+		w.Flags(c.Open, omitted, !c.Marginless)
 		w.Uvarint(uint64(c.HandedOff))
 		w.Uvarint(uint64(c.Inherited))
 		if !omitted {
@@ -71,14 +71,14 @@ func Read(r *wire.Reader, known Known) History {
 	h := History{Floor: readNumber(r)}
 	var before []Member
 	for range r.Count(MaxActive) {
-		c, omitted := Config{ConfigID: readID(r)}, false
-		r.Flags(&c.Open, &omitted)
-		c.HandedOff, c.Inherited = Set(readNumber(r)), Set(readNumber(r))
+		c, omitted, margin := Config{ConfigID: readID(r)}, false, false
+		r.Flags(&c.Open, &omitted, &margin)
+		c.Marginless, c.HandedOff, c.Inherited = !margin, Set(readNumber(r)), Set(readNumber(r))
 		if !omitted {
 			c.readMembers(r, before)
 		}
 		if had := known[c.ConfigID]; had.Members != nil {
-			c.Members, c.AsOf = had.Members, had.AsOf
+			c.Members, c.AsOf, c.Marginless = had.Members, had.AsOf, had.Marginless
 		}
 		h.Active, before = append(h.Active, c), c.Members
 	}

@@ -27,7 +27,7 @@ func TestAHistoryIsReadAsItWasWritten(t *testing.T) {
 	for _, h := range histories() {
 		h = h.Merge(History{}) // a copy
 		for i := range h.Active {
-			h.Active[i].AsOf = int64(i) << 40
+			h.Active[i].AsOf, h.Active[i].Marginless = int64(i)<<40, i%2 == 1
 		}
 		var w wire.Writer
 		written, known := Known{}, Known{}
@@ -45,6 +45,33 @@ func TestAHistoryIsReadAsItWasWritten(t *testing.T) {
 		}
 		if got := Read(wire.NewReader(w[first:]), Known{}); got.Complete() != h.Empty() {
 			t.Fatalf("members came from nowhere: %s", describe(got))
+		}
+	}
+}
+
+// In data format 2 a cut-off campus recorded keys by itself, so a read that leaves it out proves nothing.
+func TestAConfigurationFromFormat2IsReadWithoutAMargin(t *testing.T) {
+	w := wire.Writer{1, 1, 1, 0, 0, 0, 0, 1, 0, 0, 0, 24} // floor, count, id, open, hand-offs, date, members
+	for i := range 24 {
+		w.U8(0)
+		w.U64(uint64(i))
+		w.U16(uint16(i / 8))
+		w.U64(0)
+	}
+	r := wire.NewReader(append(w, 0))
+	old := Read(r, Known{})
+	if !r.OK() {
+		t.Fatal("it is not read")
+	}
+	renewed := old.Current()
+	renewed.Marginless = false
+	for h, covered := range map[*History]bool{&old: false, new(Found(renewed)): true} {
+		var read Tally
+		for _, m := range h.Current().Members[8:] {
+			read.Add(Vote{Member: m, History: *h})
+		}
+		if read.Covered() != covered {
+			t.Errorf("with a margin of %d, two campuses of three cover it: %t", h.Current().Margin(), !covered)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (h History) Merge(other History) History {
 		m := &merged.Active[last]
 		m.Open, m.HandedOff, m.Inherited = m.Open || c.Open, m.HandedOff|c.HandedOff, m.Inherited|c.Inherited
 		if m.Members == nil {
-			m.Members, m.AsOf = c.Members, c.AsOf
+			m.Members, m.AsOf, m.Marginless = c.Members, c.AsOf, c.Marginless
 		}
 	}
 	return merged.tidy()

@@ -87,15 +87,18 @@ func (v Vote) serves(c Config) bool {
 }
 
 // Recorded reports whether a key is safe with these voters, each of which synced it before it voted.
-// It is spread unless one campus has all the votes that count, and could have had company.
-func (t *Tally) Recorded() (recorded, spread bool) {
+// Without a margin one campus may have all the votes that count. It is then final only if it could have had no company.
+func (t *Tally) Recorded() (recorded, final bool) {
 	for _, c := range t.History.Active {
 		backers, _ := t.count(c, func(v Vote) bool { return v.serves(c) })
-		if backers &^= c.HandedOff; c.Open && len(c.Members) >= MinMembers && backers.len() >= c.Quorum() {
-			recorded, spread = true, spread || c.spread(backers)
+		if backers &^= c.HandedOff; !c.Open || len(c.Members) < MinMembers || backers.len() < c.Quorum() {
+			continue
+		}
+		if r := c.rule(); r.quorum(backers) {
+			recorded, final = true, final || r.onTwoCampuses(backers)
 		}
 	}
-	return recorded, spread
+	return recorded, final
 }
 
 // Seconded leaves out each vote whose current configuration no other voter knows. For a write that is as safe
@@ -121,7 +124,7 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		}
 		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) })
 		backers := (members | heirs) & c.pending()
-		if c.Open && backers.len()-c.mostOnOneCampus(backers&^members) >= c.Quorum() {
+		if c.Open && c.rule().opens(backers, backers&^members) {
 			return true
 		}
 		backers |= gone.Among(c) & c.pending()

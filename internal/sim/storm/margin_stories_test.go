@@ -1,0 +1,101 @@
+package storm
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+)
+
+// Stories of what the margin of a spread configuration buys, and what it costs.
+
+// campuses plays a story on a few seeds, with so many lab machines on each campus.
+func campuses(t *testing.T, sizes []int, play func(t *testing.T, s *storm)) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := storyOf(t, seed, 0, shape{Campuses: len(sizes)})
+			for round := range slices.Max(sizes) {
+				for campus, size := range sizes {
+					if round < size {
+						s.Add(whole.Spec{AlwaysOn: true, Campus: campus}, slices.Clone(s.Machines[:min(len(s.Machines), 3)])...).Start()
+					}
+				}
+			}
+			s.Run(time.Minute)
+			s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+			play(t, s)
+		})
+	}
+}
+
+func (s *storm) onCampus(campus int) []*whole.Machine {
+	return s.Select(func(m *whole.Machine) bool { return m.Campus == campus })
+}
+
+func (s *storm) powerCut(machines []*whole.Machine) {
+	each(machines, (*whole.Machine).CutPower)
+	s.Run(30 * time.Second)
+	each(machines, start)
+}
+
+// mustServe demands that puts are taken, and that absent keys get a 404.
+func (s *storm) mustServe() {
+	s.mustPut(s.Members(), 50)
+	for range 20 {
+		if err := s.answerOf(s.Pick(member).Get, s.NewBlob(1)); !errors.Is(err, env.ErrNotFound) {
+			s.Break(PutsWork, "an absent key gets: %v", err)
+		}
+	}
+}
+
+func TestOneCampusAndTwoDeadMachinesNeedNoOperator(t *testing.T) {
+	for layout, sizes := range map[string][]int{"three campuses": {8, 8, 8}, "eight campuses": {12, 7, 7, 7, 7, 7, 7, 6}} {
+		for event, e := range map[string]struct {
+			dead   [2]int // their campuses
+			strike func(s *storm)
+		}{
+			"a power cut that kills two": {[2]int{0, 0}, func(s *storm) { s.powerCut(s.onCampus(0)) }},
+			"a power cut":                {[2]int{1, 2}, func(s *storm) { s.powerCut(s.onCampus(0)) }},
+			"a power cut everywhere":     {[2]int{1, 2}, func(s *storm) { s.powerCut(s.Machines) }},
+			"a campus is lost":           {[2]int{1, 1}, func(s *storm) { each(s.onCampus(0), destroy) }},
+			"a campus is reimaged":       {[2]int{1, 2}, func(s *storm) { each(s.onCampus(0), kill, wipe, start) }},
+		} {
+			t.Run(layout+", "+event, func(t *testing.T) {
+				campuses(t, sizes, func(t *testing.T, s *storm) {
+					blobs := s.mustPut(s.Machines, 50)
+					s.Run(10 * time.Second)
+					for i, campus := range e.dead {
+						s.onCampus(campus)[3+i].Destroy()
+					}
+					e.strike(s)
+					s.Run(10 * time.Second)
+					s.neverDenied(blobs, 30*time.Second)
+					s.mustServe()
+				})
+			})
+		}
+	}
+}
+
+func TestACutOffCampusRefusesPutsWhileTheOthersGoOn(t *testing.T) {
+	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+		inside, outside := split(s.Machines, 1)
+		heal := s.Sever(func(from, to *whole.Machine) bool { return (from.Campus == 0) != (to.Campus == 0) })
+		for range 4 {
+			if taken := s.putThrough(inside, 20); len(taken) > 0 {
+				t.Fatalf("%d puts were taken inside", len(taken))
+			}
+			s.Run(30 * time.Second)
+		}
+		blobs := s.mustPut(outside, 20)
+		s.neverDenied(blobs, 20*time.Second)
+		heal()
+		s.Run(whole.RingTime)
+		s.mustServe()
+	})
+}

@@ -1,0 +1,83 @@
+package quorum
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// MinMembers is the size of the smallest configuration that records keys. Only the founder's is smaller.
+const MinMembers = 3
+
+// maxMargin lets a read leave out a whole campus and two dead machines besides.
+const maxMargin = 3
+
+// Quorum is about a third of the members, so that writes go on after most have vanished, while a read
+// still bears six that are silent. Small configurations leave a write possible after two crashes.
+func (c Config) Quorum() int {
+	switch n := len(c.Members); {
+	case n < 4:
+		return 1
+	case n == 4:
+		return 2
+	default:
+		return min(max((n+1)/3, 3), 7)
+	}
+}
+
+// Margin is how many of a quorum must be off its largest campus. It is zero unless the configuration is spread,
+// which means that without any one campus it still has a quorum on two.
+func (c Config) Margin() int { return c.rule().margin }
+
+// rule says which sets of a configuration's members are quorums.
+type rule struct {
+	size, margin int
+	campuses     []Set // the members on each, the largest campus first
+}
+
+func (c Config) rule() rule {
+	r := rule{size: c.Quorum(), campuses: make([]Set, 0, len(c.Members))}
+	for left := c.all(); left != 0; {
+		campus := c.Members[bits.TrailingZeros32(uint32(left))].Campus
+		there := c.where(func(m Member) bool { return m.Campus == campus })
+		r.campuses, left = append(r.campuses, there), left&^there
+	}
+	slices.SortFunc(r.campuses, func(a, b Set) int { return b.len() - a.len() })
+	if len(r.campuses) > 2 && !c.Marginless && (c.all()&^r.campuses[0]).len() >= r.size {
+		// Writes must go on while the largest campus is away, with half of those off the next largest to spare.
+		rest := c.all() &^ r.campuses[0] &^ r.campuses[1]
+		r.margin = min(maxMargin, r.size/2, (rest.len()+1)/2)
+	}
+	return r
+}
+
+// quorum is the one test on which recording, opening and retiring rest. Whatever contains a quorum is one.
+func (r rule) quorum(s Set) bool {
+	return s.len() >= r.size && !r.anyCampus(func(campus Set) bool { return (s &^ campus).len() < r.margin })
+}
+
+func (r rule) anyCampus(test func(campus Set) bool) bool {
+	return slices.ContainsFunc(r.campuses, test)
+}
+
+// onTwoCampuses reports whether s is on two campuses, where there are two.
+func (r rule) onTwoCampuses(s Set) bool {
+	return len(r.campuses) < 2 || !r.anyCampus(func(campus Set) bool { return s&^campus == 0 })
+}
+
+// opens reports whether the backers of a proposal are a quorum, whichever campus's heirs run on old copies of its disks.
+func (r rule) opens(backers, heirs Set) bool {
+	return r.quorum(backers) && !r.anyCampus(func(campus Set) bool { return !r.quorum(backers &^ (heirs & campus)) })
+}
+
+// retired reports whether whoever has these hand-offs has every key that the configuration recorded: those who
+// have not been heard are no quorum, even with the heirs of any one campus. To have heard one campus is not enough,
+// since copies of its disks may have moved on with the rest. When all have handed off there is nobody left to wait
+// for, however many were heirs.
+func (c Config) retired() bool {
+	unheard, heirs := c.pending(), c.Inherited&^c.HandedOff
+	if unheard == 0 || unheard == c.all() {
+		return unheard == 0 && c.Members != nil
+	}
+	r := c.rule()
+	return r.onTwoCampuses(c.all()&^unheard) && !r.anyCampus(func(campus Set) bool { return r.quorum(unheard | heirs&campus) })
+}
