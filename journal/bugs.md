@@ -153,3 +153,10 @@
 | repair: a full store deleted its campus's only copies as surplus, had room again, and was sent them back, without end | Storms | `TestAFullStoreKeepsTheOnlyCopiesOfItsCampus` |
 | **Open.** overlay: under overlapping cuts, a node or two can miss for over a minute the one keeper that they could reach, so repair has no target | Storms, three seeds | None |
 | reconfig: a member with the same records as its leader still said "catching up", for an old pull waited for budget, so doubt outlasted a write-off | Storms with large catalogues | Storms only |
+| placement: a machine that died within an hour of its usual night counted as asleep, although all with its habit were awake | An independent check | `TestLabsThatDieBeforeClosingTimeAreNotTakenForAsleep` |
+| store: files deleted under a running node were missed only one by one, as they were read | An independent check | `TestASweptStoreIsNoticed` |
+| partners: the wait for a dead holder began again at each restart, and a write-off was lost on a holder that had not yet missed the machine | An independent check | `TestTheWaitForADeadHolderOutlastsRestarts`, `TestAWriteOffReachesHoldersThatWereOffWhenItWasGiven` |
+| inventory: one EMFILE dropped a sound copy, and the store deleted a file that it could not read | An independent check | `TestAPassingErrorDropsNoCopy`, `TestACopyThatCannotBeReadCountsAgainOnceItCan` |
+| intake: a dead holder was charged to its namer's quota once for each blob, so honest survivors were accused | An independent check | `TestSurvivorsThatNameDeadHoldersAreNotAccused` |
+| role: when every journal failed, every keeper resigned, and gets found nobody | An independent check | `TestGetsGoOnWhileEveryDiskIsFull` |
+| role: a store that refused files kept its weight, and was offered every blob again and again | An independent check | `TestAStoreThatRefusesACopySaysSoUntilItIsMended` |

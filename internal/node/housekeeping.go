@@ -49,6 +49,7 @@ func (n *Node) keepHouse(remembered memory) {
 
 func (h *housekeeper) doChores() {
 	h.shelf.MeasureSpace()
+	h.shelf.Audit()
 	h.mindManners()
 	h.watchNetwork()
 	alone := len(h.memory.Members) == 0

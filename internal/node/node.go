@@ -116,7 +116,13 @@ func Start(config Config) (*Node, error) {
 	n.shelf = shelf.New(shelf.Config{
 		Self: config.Credential.ID, Spool: n.folder.spool, Store: n.folder.store, Cache: n.folder.cache, Log: n.log,
 		Enter: n.loop.enter,
-		Lost:  func(now peer.Time, key blob.Key) { n.storage.Lost(now, key) },
+		Changed: func(now peer.Time, key blob.Key, kept bool) {
+			if kept {
+				n.storage.Found(now, key)
+			} else {
+				n.storage.Lost(now, key)
+			}
+		},
 	})
 	transfers := bulk.Config{Open: n.shelf.Upload, UploadLimit: config.UploadLimit, DownloadLimit: config.DownloadLimit}
 	if n.sockets, err = listen(config.Listen, transfers); err != nil {

@@ -108,6 +108,8 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("disk", "the disk hangs, so this node takes no copies: check the volume of the data folder")
 	} else if n.journal.failure != nil {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)
+	} else if !n.shelf.Writable() {
+		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors")
 	}
 	if used, limit := n.shelf.Space(); n.overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")

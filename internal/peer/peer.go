@@ -47,6 +47,7 @@ type Role struct {
 	Keeper  bool  // it holds key records and durable copies
 	Stable  bool  // it has proved to be a lab machine
 	Nightly bool  // it is off for some hours of every day
+	Failing bool  // its journal cannot be written, so it only serves what it has
 	Weight  uint8 // how much it attracts new copies, on a log scale; zero if it is nearly full
 }
 
@@ -67,13 +68,13 @@ func (i Info) Write(w *wire.Writer) {
 
 // Write appends two bytes.
 func (r Role) Write(w *wire.Writer) {
-	w.Flags(r.Keeper, r.Stable, r.Nightly)
+	w.Flags(r.Keeper, r.Stable, r.Nightly, r.Failing)
 	w.U8(r.Weight)
 }
 
 // ReadRole takes what Role.Write wrote.
 func ReadRole(r *wire.Reader) (role Role) {
-	r.Flags(&role.Keeper, &role.Stable, &role.Nightly)
+	r.Flags(&role.Keeper, &role.Stable, &role.Nightly, &role.Failing)
 	role.Weight = r.U8()
 	return role
 }

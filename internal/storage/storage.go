@@ -130,7 +130,7 @@ type Boot struct {
 func (n *Node) Start(now peer.Time, boot Boot) {
 	n.log.Damaged = n.log.Damaged || boot.Damaged
 	n.Inventory.Open()
-	n.partners.Open()
+	n.partners.Open(now)
 	n.Index.Open(boot.Founder)
 	if boot.Founder {
 		n.Role.Volunteer()
@@ -178,6 +178,13 @@ func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
 // Lost tells the node that the host has dropped a copy from the store, because it was bad.
 func (n *Node) Lost(now peer.Time, key blob.Key) { n.Inventory.Lost(now, key) }
 
+// Found tells the node that a copy which was lost can be read again.
+func (n *Node) Found(now peer.Time, key blob.Key) {
+	if n.Inventory.Add(key); n.Inventory.Banned(key) {
+		n.Inventory.Delete(now, key)
+	}
+}
+
 // Ban erases a blob from the store for good, on the authority's order. The host empties its cache.
 // The record stays, so that keepers agree on their records whether or not they have the order yet.
 func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(now, key) }
@@ -186,7 +193,7 @@ func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(now, key) }
 // It is to be told of every such order, however old.
 func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	n.reconfig.WriteOff(now, id, issued)
-	n.partners.WriteOff(id)
+	n.partners.WriteOff(id, issued)
 	if n.env.Wall(now).Sub(issued) < time.Hour {
 		n.repair.RecordAnew()
 	}

@@ -8,7 +8,6 @@ package spool
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"path"
 	"strconv"
@@ -103,7 +102,7 @@ func (s *Spool) Load(source vfs.File, key blob.Key, size int64) (*Body, error) {
 	}
 	if _, err := w.ReadFrom(io.NewSectionReader(source, 0, size)); err != nil {
 		w.Abort()
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return nil, err
 	}
 	return w.FinishAs(key)
 }

@@ -2,6 +2,7 @@
 //
 // A copy counts once Commit has returned nil, and from then on survives a power cut. Until then it is
 // invisible. A copy is checked against its key whenever it is read, and dropped if it has gone bad.
+// Audit finds the files that have gone while nobody read them.
 package store
 
 import (
@@ -13,6 +14,8 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -34,14 +37,18 @@ type Store struct {
 
 	mu       sync.Mutex
 	sizes    map[blob.Key]uint32
-	used     int64 // by copies
-	reserved int64 // by Writers
+	aside    map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
+	used     int64              // by copies
+	reserved int64              // by Writers
 	serial   uint64
+
+	missed   atomic.Bool // a file was found gone, since the last Audit
+	refusing atomic.Bool // the disk has refused a copy, and no trial since
 }
 
 // Open finds the copies by their names alone, and clears away unfinished ones.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
-	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}}
+	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}}
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -108,42 +115,64 @@ func (s *Store) Get(key blob.Key) (body *spool.Body, err error) {
 }
 
 // Check is Get without the body. It needs no room in the spool, so a busy node never doubts a sound copy.
-func (s *Store) Check(key blob.Key) error {
-	return s.inspect(key, func(file vfs.File, size int64) error {
+func (s *Store) Check(key blob.Key) error { return s.inspect(key, hashCheck(key)) }
+
+// A check is handed a copy's file, and closes it.
+type check func(file vfs.File, size int64) error
+
+func hashCheck(key blob.Key) check {
+	return func(file vfs.File, size int64) error {
 		defer file.Close()
 		hasher := blob.NewHasher()
-		if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, size)); err != nil || !hasher.Matches(key) {
-			return errors.Join(spool.ErrCorrupt, err)
+		if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, size)); err != nil || hasher.Matches(key) {
+			return err
 		}
-		return nil
-	})
+		return spool.ErrCorrupt
+	}
 }
 
-// inspect hands a copy's file over to check, and drops the copy if that finds it corrupt.
-func (s *Store) inspect(key blob.Key, check func(file vfs.File, size int64) error) error {
-	look := func() error {
-		size, ok := s.Size(key)
-		if !ok {
-			return fs.ErrNotExist
-		}
-		file, err := s.fs.Open(fileName(key, size))
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
-		} else if err != nil {
-			return err // perhaps no descriptor is free, which says nothing against the copy
-		}
-		return check(file, size)
+// passes reports whether an error says nothing against a copy, only that the process or the disk is short of something.
+func passes(err error) bool {
+	return spool.Passes(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// inspect drops a copy that is gone or corrupt. One that cannot be read is only set aside, for its bytes may be sound.
+func (s *Store) inspect(key blob.Key, c check) error {
+	size, stored := s.Size(key)
+	if !stored {
+		return fs.ErrNotExist
 	}
-	err := look()
-	if !errors.Is(err, spool.ErrCorrupt) {
+	if err := s.look(key, size, c); err == nil || passes(err) {
 		return err
 	}
 	// Look again with the name held still: a fresh copy may have replaced the bad one meanwhile.
 	defer s.lockName(key)()
-	if err = look(); errors.Is(err, spool.ErrCorrupt) {
-		err = errors.Join(err, s.remove(key))
+	if _, stored = s.Size(key); !stored {
+		return fs.ErrNotExist
 	}
-	return err
+	switch err := s.look(key, size, c); {
+	case err == nil || passes(err):
+		return err
+	case errors.Is(err, spool.ErrCorrupt):
+		return errors.Join(err, s.remove(key))
+	default:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.sizes, key)
+		s.aside[key], s.used = size, s.used-disk.Footprint(size)
+		return fmt.Errorf("%w: %w", spool.ErrCorrupt, err)
+	}
+}
+
+func (s *Store) look(key blob.Key, size int64, c check) error {
+	file, err := s.fs.Open(fileName(key, size))
+	if errors.Is(err, fs.ErrNotExist) {
+		s.missed.Store(true)
+		return fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
+	} else if err != nil {
+		return err
+	}
+	return c(file, size)
 }
 
 // Delete drops a copy, if there is one. A crash may bring it back, which harms nobody.
@@ -155,9 +184,13 @@ func (s *Store) Delete(key blob.Key) error {
 func (s *Store) remove(key blob.Key) error {
 	s.mu.Lock()
 	size, ok := s.sizes[key]
+	asideSize, aside := s.aside[key]
 	delete(s.sizes, key)
+	delete(s.aside, key)
 	s.mu.Unlock()
-	if !ok {
+	if aside {
+		return vfs.RemoveIfThere(s.fs, fileName(key, asideSize))
+	} else if !ok {
 		return nil
 	}
 	if err := vfs.RemoveIfThere(s.fs, fileName(key, int64(size))); err != nil {
@@ -178,6 +211,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 		s.used += disk.Footprint(size)
 	}
 	s.sizes[key] = uint32(size)
+	delete(s.aside, key)
 }
 
 func (s *Store) lockName(key blob.Key) (unlock func()) {

@@ -171,7 +171,8 @@ func TestABadCopyIsDroppedWhenRead(t *testing.T) {
 				}
 				do(mem)
 				err := read(s, key)
-				if _, used := s.Usage(); !errors.Is(err, spool.ErrCorrupt) || used != 0 || files(mem) != 0 {
+				kept := map[string]int{"unreadable": 1}[harm] // its bytes may be sound
+				if _, used := s.Usage(); !errors.Is(err, spool.ErrCorrupt) || used != 0 || files(mem) != kept {
 					t.Errorf("%d bytes %s: %v, leaving %d bytes in %d files", size, harm, err, used, files(mem))
 				}
 			}

@@ -34,6 +34,7 @@ func (s *Store) Create(key blob.Key, size int64) (*Writer, error) {
 	}
 	if err = s.limits.CheckFloor(s.fs, reserved); err == nil {
 		w.file, err = s.fs.Create(w.temp)
+		s.noteWrite(err)
 	}
 	if err != nil {
 		s.release(w)
@@ -69,7 +70,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 	n, err := w.file.WriteAt(p, w.written)
 	w.hasher.Write(p[:n])
 	w.written += int64(n)
-	return n, err
+	return n, w.store.noteWrite(err)
 }
 
 // Commit returns nil only if the bytes are the key's, and file and directory are both synced.
@@ -81,7 +82,7 @@ func (w *Writer) Commit() error {
 	s, file, name := w.store, w.file, fileName(w.key, w.size)
 	w.file = nil
 	defer s.lockName(w.key)()
-	if err := vfs.Publish(s.fs, file, w.temp, name); err != nil {
+	if err := s.noteWrite(vfs.Publish(s.fs, file, w.temp, name)); err != nil {
 		if _, hadCopy := s.Size(w.key); !hadCopy {
 			err = errors.Join(err, vfs.RemoveIfThere(s.fs, name))
 		}

@@ -1,6 +1,8 @@
 package shelf
 
 import (
+	"time"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
@@ -54,7 +56,12 @@ func (s *Shelf) Check(key blob.Key, done func(now peer.Time, sound bool)) {
 			cached.Close()
 		}
 		sound := s.hasSoundCopy(key)
-		s.Enter(func(now peer.Time) { done(now, sound && s.keeps(key)) })
+		s.Enter(func(now peer.Time) {
+			if !s.keeps(key) {
+				s.Changed(now, key, false)
+			}
+			done(now, sound && s.keeps(key))
+		})
 	})
 }
 
@@ -129,8 +136,38 @@ func (s *Shelf) Space() (used, limit int64) {
 func (s *Shelf) MeasureSpace() {
 	if !s.disk.Hangs() {
 		_ = s.disk.Do(func() error {
+			s.Store.Probe()
 			s.space.Store(s.Store.Capacity())
 			return nil
 		})
 	}
+}
+
+// Writable implements env.Bodies.
+func (s *Shelf) Writable() bool { return s.Store.Writable() }
+
+// The store is audited after leastAuditGap, or auditGapPerCopy for each copy if that is longer.
+// Listing a name takes about a thousandth of that.
+const leastAuditGap, auditGapPerCopy = 20 * time.Second, time.Millisecond
+
+// Audit has the store checked for files that are gone, if that is due or one has been missed. It does not block.
+func (s *Shelf) Audit() {
+	if !s.auditing.CompareAndSwap(false, true) {
+		return
+	}
+	s.work.Go(func() {
+		defer s.auditing.Store(false)
+		copies, _ := s.Store.Usage()
+		if !s.Store.Suspect() && time.Since(s.auditedAt) < max(leastAuditGap, time.Duration(copies)*auditGapPerCopy) {
+			return
+		}
+		s.auditedAt = time.Now()
+		gone, back := s.Store.Audit()
+		if len(gone) > 0 {
+			s.Log.Warn("files have gone from the store, and will be replaced: find out what deleted them", "copies", len(gone))
+		}
+		for _, key := range append(gone, back...) {
+			s.Enter(func(now peer.Time) { s.Changed(now, key, s.keeps(key)) })
+		}
+	})
 }

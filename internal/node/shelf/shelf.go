@@ -42,8 +42,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Enter runs a call into the protocol layers, which are never called concurrently.
 	Enter func(call func(now peer.Time))
-	// Lost is called, inside Enter, for a durable copy that was found bad and dropped.
-	Lost func(now peer.Time, key blob.Key)
+	// Changed is called, inside Enter, for a durable copy that was found bad and dropped, or that can be read again.
+	Changed func(now peer.Time, key blob.Key, kept bool)
 }
 
 // Shelf implements env.Bodies. It is safe for concurrent use.
@@ -58,6 +58,8 @@ type Shelf struct {
 	fetches   atomic.Int32
 	resting   atomic.Bool
 	space     atomic.Int64
+	auditing  atomic.Bool
+	auditedAt time.Time // belongs to the audit that is running
 
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
@@ -237,7 +239,7 @@ func (s *Shelf) noteDamage(key blob.Key, err error) {
 		s.Log.Warn("dropped a bad copy, which will be replaced; if this recurs, check the disk", "key", key, "why", err)
 		s.Enter(func(now peer.Time) {
 			if !s.keeps(key) { // else it has been replaced already
-				s.Lost(now, key)
+				s.Changed(now, key, false)
 			}
 		})
 	case err != nil && !errors.Is(err, fs.ErrNotExist) && !spool.Passes(err):

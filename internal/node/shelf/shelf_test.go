@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/inventory"
+	"driftwood/internal/storage/wal"
 	"driftwood/internal/transport/bulk"
 )
 
@@ -29,10 +32,10 @@ var (
 // bench plays the network and the layers. What the shelf has for the layers waits until the test lets it in.
 type bench struct {
 	*Shelf
-	disk    *vfs.Mem
-	sends   []byte // nil: never a byte
-	waiting chan func(peer.Time)
-	lost    int
+	disk       *vfs.Mem
+	sends      []byte // nil: never a byte
+	waiting    chan func(peer.Time)
+	lost, back int
 }
 
 func onBench(t *testing.T, test func(*testing.T, *bench)) {
@@ -41,7 +44,13 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		config := Config{
 			Self: 1, Transport: b, Log: slog.New(slog.DiscardHandler),
 			Enter: func(call func(peer.Time)) { b.waiting <- call },
-			Lost:  func(peer.Time, blob.Key) { b.lost++ },
+			Changed: func(_ peer.Time, _ blob.Key, kept bool) {
+				if kept {
+					b.back++
+				} else {
+					b.lost++
+				}
+			},
 		}
 		config.Spool, _ = spool.Open(b.disk, 1<<20, roomy)
 		config.Store, _ = store.Open(b.disk, config.Spool, roomy)
@@ -203,6 +212,84 @@ func TestAStalledSmallBodyEarnsNoMoreTime(t *testing.T) {
 		synctest.Wait()
 		if extra := b.WireTime(key); extra <= 0 || extra > time.Second {
 			t.Errorf("%d bytes may take %v", len(body), extra)
+		}
+	})
+}
+
+func (b *bench) audit() {
+	time.Sleep(leastAuditGap)
+	b.Audit()
+	b.letIn()
+}
+
+func TestAPassingErrorDropsNoCopy(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.mustStore(t)
+		copies := inventory.New(b.Shelf, wal.New(nil))
+		copies.Add(key)
+		b.disk.Inject(func(vfs.Op, string) error { return syscall.EMFILE })
+		copies.Check(key, func(peer.Time, bool) {})
+		if b.audit(); !copies.Has(key) || b.lost > 0 {
+			t.Error("the copy was dropped")
+		}
+	})
+}
+
+func TestACopyThatCannotBeReadCountsAgainOnceItCan(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.mustStore(t)
+		b.disk.Inject(vfs.FailEvery(vfs.OpRead))
+		b.Open(key)
+		if b.audit(); b.lost != 1 || b.back != 0 {
+			t.Errorf("while it cannot be read: %d lost, %d back", b.lost, b.back)
+		}
+		b.disk.Inject(nil)
+		if b.audit(); b.back != 1 || b.Store.Check(key) != nil {
+			t.Errorf("afterwards: %d back, and the check gives %v", b.back, b.Store.Check(key))
+		}
+	})
+}
+
+func TestASweptStoreIsNoticed(t *testing.T) {
+	for name, read := range map[string]bool{"at once if a copy is read": true, "in time if none is": false} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				const copies = 5
+				var last blob.Key
+				for i := range byte(copies) {
+					last = blob.KeyOf([]byte{i})
+					w, _ := b.Store.Create(last, 1)
+					w.Write([]byte{i})
+					w.Commit()
+				}
+				b.audit()
+				b.disk.List("store", func(name string) { b.disk.Remove("store/" + name) })
+				if read {
+					b.Open(last)
+				} else {
+					time.Sleep(leastAuditGap)
+				}
+				b.Audit()
+				b.letIn()
+				if left, _ := b.Store.Usage(); b.lost != copies || left != 0 {
+					t.Errorf("%d of %d were reported lost, and %d are still counted", b.lost, copies, left)
+				}
+			})
+		})
+	}
+}
+
+func TestAStoreThatRefusesACopySaysSoUntilItIsMended(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.disk.Inject(vfs.FailEvery(vfs.OpWrite))
+		b.fetch(env.ForRepair)
+		b.letIn()
+		if b.MeasureSpace(); b.Writable() {
+			t.Error("it is writable while it fails")
+		}
+		b.disk.Inject(nil)
+		if b.MeasureSpace(); !b.Writable() {
+			t.Error("it is not writable afterwards")
 		}
 	})
 }

@@ -52,6 +52,9 @@ func fingerprint(id ring.ID, role peer.Role, salt uint16) (high, low byte) {
 	if role.Nightly {
 		extra |= 1 << 26
 	}
+	if role.Failing {
+		extra |= 1 << 27
+	}
 	if role.Stable {
 		extra |= 1 << 24
 	}

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -222,6 +223,21 @@ func (f *fleet) chooseRole(m *machine) {
 func (f *fleet) storeAt(position ring.ID) int {
 	i, _ := slices.BinarySearchFunc(f.stores, position, func(m *machine, id ring.ID) int { return cmp.Compare(m.ID, id) })
 	return i
+}
+
+func (m *machine) habit() placement.Habit { return placement.Habit{Campus: m.Campus, Off: m.off} }
+
+// labsAround yields about those lab machines that m's partners know, each with whether it is silent.
+func (f *fleet) labsAround(m *machine) iter.Seq2[placement.Habit, bool] {
+	return func(yield func(placement.Habit, bool) bool) {
+		known := min(len(f.stores), 2*viewSide)
+		first := f.storeAt(m.ID) + len(f.stores) - known/2
+		for i := range known {
+			if other := f.stores[(first+i)%len(f.stores)]; other.Stable && !yield(other.habit(), !other.live) {
+				return
+			}
+		}
+	}
 }
 
 // listKeepers makes the live ones, with their weights of the moment, everybody's view.

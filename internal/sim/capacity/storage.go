@@ -146,7 +146,7 @@ func (s *storage) notice() (destroyed float64) {
 func (s *storage) stateOf(m *machine) placement.State {
 	switch f := s.fleet; {
 	case !m.live:
-		return placement.StateOfSilent(m.Role, m.off, f.now-m.answeredAt, placement.OutAfter, f.clock())
+		return placement.StateOfSilent(m.Role, m.habit(), f.now-m.answeredAt, placement.OutAfter, f.clock(), f.labsAround(m))
 	case m.Keeper:
 		return placement.Live
 	}

@@ -84,6 +84,7 @@ func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
 			b.noteSynced(m)
 		} else if content != nil {
 			m.erase(b)
+			s.p.Storage.Lost(now, key)
 		}
 		done(now, sound)
 	})
@@ -97,6 +98,8 @@ func (s *bodies) Delete(key blob.Key) {
 }
 
 func (s *bodies) Space() (used, limit int64) { return s.p.m.disk.used, s.p.m.storeLimit() }
+
+func (s *bodies) Writable() bool { return !s.p.m.DiskFails }
 
 func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	m, b := s.p.m, s.p.m.w.byKey[key]

@@ -101,11 +101,7 @@ func (m *Machine) Rot() {
 // Scrub has a running machine hash all its copies now, which left to itself it does once a fortnight.
 func (m *Machine) Scrub() {
 	for _, key := range m.disk.keys() {
-		m.Process.bodies.Check(key, func(now peer.Time, sound bool) {
-			if !sound {
-				m.Process.Storage.Lost(now, key)
-			}
-		})
+		m.Process.bodies.Check(key, func(peer.Time, bool) {})
 	}
 }
 

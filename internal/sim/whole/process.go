@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage"
 	"driftwood/internal/upkeep"
 )
@@ -111,6 +112,9 @@ func (p *Process) build(now peer.Time) {
 	p.Storage = storage.New(storage.Config{
 		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
 		Rand: random(), Ceiling: p.Ceiling, Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, OutAfter: w.OutAfter,
+		Offence: func(id ring.ID, what string) {
+			w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
+		},
 	})
 	p.attach(mux.Overlay, p.Overlay)
 	p.attach(mux.Storage, p.Storage)

@@ -33,6 +33,8 @@ type World struct {
 	// Uplinks are by campus. One that is not listed has no queue.
 	Uplinks []Uplinks
 	Profile [Causes]Cost
+	// Accusations are what nodes would log of members that misbehave.
+	Accusations []string
 
 	now       peer.Time
 	cause     Cause // of what is being done now

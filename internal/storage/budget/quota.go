@@ -18,7 +18,7 @@ const (
 	Rumours
 	// Returns is the times that a follower has its leader stop and wait for it.
 	Returns
-	// Introductions is the holders that a member names, and that this node has never heard of.
+	// Introductions is the holders that a member is the first to name. They may be dead or made up, and nothing tells which.
 	Introductions
 	// Suspicions is the copies that a member has had hashed in vain.
 	Suspicions
@@ -42,7 +42,7 @@ var quotaRules = [quotas]struct {
 	Cuts:          {peer.Allowance{Rate: 0.2, Burst: 256}, "it cuts the partitions into too many runs"},
 	Rumours:       {peer.Allowance{Rate: 0.1, Burst: 32}, "it reports configurations that nobody confirms"},
 	Returns:       {peer.Allowance{Rate: 0.05, Burst: 16}, ""},
-	Introductions: {peer.Allowance{Rate: 0.05, Burst: 256}, "it names too many holders that nobody knows"},
+	Introductions: {peer.Allowance{Rate: 0.05, Burst: 256}, ""},
 	Suspicions:    {peer.Allowance{Rate: 0.1, Burst: 16}, "it says that sound copies are bad"},
 	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},

@@ -68,13 +68,15 @@ type Bodies interface {
 	// Fetch pulls a body and checks it with blob.Hasher.Matches. Unless it is ForClient, success means
 	// that it is synced in the store. A source may be this node itself.
 	Fetch(key blob.Key, size int64, purpose Purpose, first Source, done func(peer.Time, Fetched)) Transfer
-	// Check hashes this node's copies of a blob again, and drops those that are bad.
-	// It reports whether the store has a sound one.
+	// Check hashes this node's copies of a blob again, and reports whether it found a sound one in the store.
+	// If that one is bad it is dropped, and the node is told so first. One that cannot be read just now stays.
 	Check(key blob.Key, done func(now peer.Time, sound bool))
 	// Delete removes a blob from the store, before any later Fetch or Check of it takes effect.
 	Delete(key blob.Key)
 	// Space is how many bytes the store holds, and how many it could, given its limit and the disk.
 	Space() (used, limit int64)
+	// Writable is false while the disk refuses new copies, whatever its space.
+	Writable() bool
 }
 
 // Notary signs the keys of notes. They are listed, so made-up ones could crowd out a course's true ones.

@@ -81,7 +81,7 @@ func (n *Intake) serve(now peer.Time, from peer.Identity, r Request, respond rpc
 		respond(now, refusal)
 		return
 	}
-	r.Holders = slices.DeleteFunc(r.Holders, func(h fetch.Referral) bool { return !n.mayName(now, from.ID, h.ID) })
+	r.Holders = slices.DeleteFunc(r.Holders, func(h fetch.Referral) bool { return !n.Partners.Introduce(now, from.ID, h.ID) })
 	load := &n.repairs
 	if r.Reason == placement.Put {
 		load = &n.puts
@@ -119,7 +119,7 @@ func (n *Intake) refusal(from peer.Identity, r Request) (Receipt, bool) {
 		return Banned, true
 	case !n.Role.Current().Keeper:
 		return NotKeeper, true
-	case !n.Inventory.Has(r.Key) && !placement.Takes(r.Reason, r.Size, used, limit):
+	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit)):
 		return NoRoom, true
 	case n.puts.senders[from.ID]+n.repairs.senders[from.ID] >= maxPerSender, put && n.puts.count >= maxOfAKind,
 		!put && !n.repairs.hogged(from.ID) && (n.repairs.count >= maxOfAKind/share || n.repairs.bytes >= maxRepairBytes/int64(share)):
@@ -133,7 +133,10 @@ func (n *Intake) store(now peer.Time, from peer.Identity, r Request, done func(p
 	if n.Inventory.Has(r.Key) {
 		n.Inventory.SetLeaving(r.Key, false)
 		n.Inventory.Check(r.Key, func(now peer.Time, sound bool) {
-			if !sound {
+			if !sound && n.Inventory.Has(r.Key) {
+				done(now, Busy)
+				return
+			} else if !sound {
 				n.store(now, from, r, done)
 				return
 			}
@@ -190,12 +193,6 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	}
 }
 
-// mayName keeps any one member from filling the table of partners with holders that it has made up.
-func (n *Intake) mayName(now peer.Time, by, holder ring.ID) bool {
-	_, inView := n.Partners.Directory.InView(holder)
-	return inView || n.Partners.StateOf(holder) != placement.Out || n.Budget.Grant(now, by, budget.Introductions, 1)
-}
-
 // introduce has a node that is said to hold an old copy asked whether it does.
 func (n *Intake) introduce(key blob.Key, id ring.ID) {
 	if !slices.Contains(n.Inventory.Others(key), id) {
@@ -212,7 +209,7 @@ func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Recor
 		return
 	}
 	for _, id := range record.Holders() {
-		if !n.mayName(now, publisher, id) {
+		if !n.Partners.Introduce(now, publisher, id) {
 			continue
 		}
 		if n.putting[record.Key] && slices.Contains(record.Holders(), n.Self.ID) {

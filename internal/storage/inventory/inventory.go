@@ -156,14 +156,9 @@ func (v *Inventory) drop(now peer.Time, key blob.Key) {
 	v.Dropped(now, key, list)
 }
 
-// Check hashes a copy again, and drops it if it is bad.
+// Check hashes a copy again. If it is bad, the host drops it. One that is not found sound may still be there.
 func (v *Inventory) Check(key blob.Key, done func(now peer.Time, sound bool)) {
-	v.bodies.Check(key, func(now peer.Time, sound bool) {
-		if !sound {
-			v.Lost(now, key)
-		}
-		done(now, sound && v.Has(key))
-	})
+	v.bodies.Check(key, func(now peer.Time, sound bool) { done(now, sound && v.Has(key)) })
 }
 
 // CheckForPeer is Check, but waits its turn, and says no if too many do.

@@ -45,6 +45,7 @@ type Table struct {
 
 	list    []*partner // by id
 	revoked map[ring.ID]bool
+	now     peer.Time // of the last beat
 }
 
 type partner struct {
@@ -52,6 +53,9 @@ type partner struct {
 	off   placement.Hours
 	state placement.State
 	tried bool // in this run; until then its state is a guess
+
+	heardAt    time.Time // by the calendar
+	writtenOff bool      // since then
 
 	silent      bool      // the last heartbeat got no reply
 	absentFrom  peer.Time // since when it has been silent, or a lab machine that does not keep; or zero
@@ -85,8 +89,14 @@ func New(parts Parts) *Table {
 	return t
 }
 
-// Open ends the loading.
-func (t *Table) Open() {
+// Open ends the loading. The waits for absent partners go on from where they were.
+func (t *Table) Open(now peer.Time) {
+	t.now = now
+	for _, p := range t.list {
+		if p.absentFrom != 0 {
+			p.absentFrom += now
+		}
+	}
 	for _, id := range t.Inventory.Partners() {
 		t.meet(id)
 	}
@@ -116,6 +126,12 @@ func (t *Table) meet(id ring.ID) *partner {
 		t.list = slices.Insert(t.list, i, p)
 	}
 	return t.list[i]
+}
+
+// Introduce takes a holder that another member names, unless that one has named too many strangers.
+func (t *Table) Introduce(now peer.Time, by, id ring.ID) bool {
+	_, inView := t.Directory.InView(id)
+	return inView || t.find(id) != nil || t.Budget.Grant(now, by, budget.Introductions, 1) && t.meet(id) != nil
 }
 
 // Note says whether another node holds a blob that this one does.
@@ -178,6 +194,7 @@ func (t *Table) Suspect(id ring.ID) {
 
 // Beat sends what is due, and lets time tell on those that are absent.
 func (t *Table) Beat(now peer.Time) {
+	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && t.Inventory.Shared(p.ID).Count == 0 && p.outbox.Len() == 0 && !p.disagreed && now >= p.beatAt && p.beatAt != 0
 		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > p.remembered(t.OutAfter))
@@ -215,14 +232,28 @@ func (p *partner) account() budget.Account {
 func (t *Table) judge(now peer.Time, p *partner) {
 	state := placement.Live
 	switch {
+	case p.absentFrom != 0 && p.writtenOff:
+		state = placement.Out
 	case p.absentFrom != 0:
-		state = placement.StateOfSilent(p.Role, p.off, now-p.absentFrom, t.OutAfter, t.Wall(now))
+		state = placement.StateOfSilent(p.Role, p.habit(), now-p.absentFrom, t.OutAfter, t.Wall(now), t.labs)
 	case !p.Keeper:
 		state = placement.Leaving
 	}
 	if state != p.state || !p.tried {
 		p.state, p.tried = state, true
 		t.Changed(now)
+	}
+}
+
+func (p *partner) habit() placement.Habit { return placement.Habit{Campus: p.Campus, Off: p.off} }
+
+// labs yields this node and the lab machines that it still counts on, each with whether it is absent.
+func (t *Table) labs(yield func(placement.Habit, bool) bool) {
+	more := yield(placement.Habit{Campus: t.Self.Campus, Off: t.Role.Off}, false)
+	for _, p := range t.list {
+		if more && p.Stable && p.tried && p.state != placement.Out {
+			more = yield(p.habit(), p.absentFrom != 0)
+		}
 	}
 }
 
@@ -306,19 +337,26 @@ func (t *Table) missed(now peer.Time, p *partner) {
 		}
 	}
 	p.calling, p.silent, p.disagreed, p.outbox = false, true, false, keyset.Table[keyset.None]{}
+	if p.Stable && p.state != placement.Out {
+		t.Log.Append(p.entry(now))
+	}
 	t.judge(now, p)
 }
 
 func (t *Table) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {
 	changed := p.Stable != role.Stable || p.Nightly != role.Nightly || p.off != off || p.Campus != from.Campus
+	unsaved := changed || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff || p.heardAt.IsZero()
 	p.Contact, p.Campus, p.Role, p.off, p.silent = from.Contact, from.Campus, role, off, false
+	p.heardAt, p.writtenOff = t.Wall(now), false
 	if resting := role.Stable && !role.Keeper; !resting {
 		p.absentFrom = 0
 	} else if p.absentFrom == 0 {
 		p.absentFrom = now
 	}
+	if unsaved {
+		t.Log.Append(p.entry(now))
+	}
 	if changed {
-		t.Log.Append(p.entry())
 		t.Changed(now)
 	}
 	t.judge(now, p)
@@ -341,19 +379,29 @@ func (t *Table) serveHeartbeat(now peer.Time, from peer.Identity, m heartbeat, r
 	respond(now, mine)
 }
 
-func (p *partner) entry() wire.Writer {
+// entry has how long this node has waited for the partner. Only its own running time counts, so that the first
+// machine to be switched on after a weekend does not give all the others up.
+func (p *partner) entry(now peer.Time) wire.Writer {
+	var waited time.Duration
+	if p.absentFrom != 0 {
+		waited = max(0, now-p.absentFrom)
+	}
 	w := wire.Writer{wal.Partner}
 	p.Info.Write(&w)
 	w.U32(uint32(p.off))
+	w.Uvarint(uint64(waited / time.Second))
+	w.Uvarint(uint64(max(0, p.heardAt.Unix())))
 	return w
 }
 
-// Restore implements wal.Keeper. What it keeps is a partner's habits, for it may be asleep when this node starts.
+// Restore implements wal.Keeper. What it keeps is a partner's habits and absence, for it may be away when this node starts.
 func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 	if kind == wal.Partner {
 		info, off := peer.ReadInfo(r), placement.Hours(r.U32())
+		tail := wire.NewReader(r.Rest()) // format 2 has none, which reads as zeros
+		waited, heardAt := time.Duration(tail.Uvarint())*time.Second, time.Unix(int64(tail.Uvarint()), 0)
 		if p := t.meet(info.ID); p != nil {
-			p.Info, p.off = info, off
+			p.Info, p.off, p.absentFrom, p.heardAt = info, off, -waited, heardAt
 		}
 	}
 }
@@ -361,7 +409,7 @@ func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 // Snapshot implements wal.Keeper.
 func (t *Table) Snapshot(emit func(wire.Writer)) {
 	for _, p := range t.list {
-		emit(p.entry())
+		emit(p.entry(t.now))
 	}
 }
 
@@ -382,9 +430,9 @@ func (t *Table) Revoke(now peer.Time, id ring.ID) {
 	}
 }
 
-// WriteOff stops waiting for a partner that is absent.
-func (t *Table) WriteOff(id ring.ID) {
-	if p := t.find(id); p != nil && p.silent {
-		p.Stable = false
+// WriteOff has a partner not waited for, unless it has answered since the order was issued.
+func (t *Table) WriteOff(id ring.ID, issued time.Time) {
+	if p := t.find(id); p != nil && issued.After(p.heardAt) {
+		p.writtenOff = true
 	}
 }

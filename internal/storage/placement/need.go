@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"iter"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -18,7 +20,7 @@ const (
 	Down
 	// Leaving copies are in reach, but on a machine that drains or is a keeper no longer.
 	Leaving
-	// Asleep copies are on a machine in its usual nightly absence, and count as live.
+	// Asleep copies are on a machine in its usual nightly absence, with those that share its habit. They count as live.
 	Asleep
 	// Live copies are on a keeper that answers.
 	Live
@@ -30,19 +32,45 @@ const (
 	OutAfter = 12 * time.Hour
 	// longestNight bounds a usual absence. A machine that has missed a day is not just asleep.
 	longestNight = 18 * time.Hour
+	// closingTakes is how long the first machine to fall silent is believed asleep before the others must follow.
+	closingTakes = 20 * time.Second
 )
 
+// Habit is where a lab machine stands, and the hours in which it is usually off.
+type Habit struct {
+	Campus peer.Campus
+	Off    Hours
+}
+
 // StateOfSilent judges a holder by its last known role and habit, and by how long it has not answered.
-func StateOfSilent(role peer.Role, off Hours, silent, outAfter time.Duration, now time.Time) State {
+// fellows are the lab machines that the judge knows, the holder among them, each with whether it is silent.
+func StateOfSilent(role peer.Role, habit Habit, silent, outAfter time.Duration, now time.Time, fellows iter.Seq2[Habit, bool]) State {
+	usual := habit.Off.Around(now) && habit.Off.Around(now.Add(-silent)) && silent < longestNight
 	switch {
 	case !role.Stable:
 		return Out
-	case off.Around(now) && silent < longestNight:
+	case usual && (silent < closingTakes || habit.closed(fellows)):
 		return Asleep
 	case silent < outAfter:
 		return Down
 	}
 	return Out
+}
+
+// closed reports whether most machines that share the habit are silent, and more than two crashes explain.
+// Those of its own campus decide if they are enough, since each campus closes at its own minute.
+func (h Habit) closed(fellows iter.Seq2[Habit, bool]) bool {
+	var all, allSilent, near, nearSilent int
+	for f, silent := range fellows {
+		if f.Off != 0 && bits.OnesCount32(uint32(f.Off^h.Off)) <= 2 { // they may have learnt either end differently
+			all, allSilent = all+1, allSilent+count(silent)
+			near, nearSilent = near+count(f.Campus == h.Campus), nearSilent+count(f.Campus == h.Campus && silent)
+		}
+	}
+	if near > SafeCopies {
+		all, allSilent = near, nearSilent
+	}
+	return allSilent >= SafeCopies && 2*allSilent > all
 }
 
 // Copy is one holder of a blob.

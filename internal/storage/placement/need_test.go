@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -155,14 +156,40 @@ func TestASilentHolderIsWaitedForByItsHabit(t *testing.T) {
 		{laptop, nights, time.Second, 23, Out},
 		{lab, 0, OutAfter - time.Second, 23, Down},
 		{lab, 0, OutAfter, 23, Out},
-		{lab, nights, time.Minute, 17, Asleep},
+		{lab, nights, time.Minute, 18, Asleep},
+		{lab, nights, 8 * time.Hour, 20, Down}, // since noon
 		{lab, nights, 13 * time.Hour, 7, Asleep},
 		{lab, nights, time.Minute, 12, Down},
 		{lab, nights, 15 * time.Hour, 9, Out},
 		{lab, nights, 29 * time.Hour, 23, Out},
 	} {
-		if got := StateOfSilent(c.role, c.off, c.silent, OutAfter, midnight.Add(c.hour*time.Hour)); got != c.want {
+		if got := StateOfSilent(c.role, Habit{Off: c.off}, c.silent, OutAfter, midnight.Add(c.hour*time.Hour), fellows(c.off, "SSSS")); got != c.want {
 			t.Errorf("%+v: state %d", c, got)
 		}
+	}
+}
+
+// fellows has a machine for each letter: S is silent and A awake, on the judged one's campus, and s and a on another.
+func fellows(off Hours, machines string) iter.Seq2[Habit, bool] {
+	return func(yield func(Habit, bool) bool) {
+		for _, m := range machines {
+			yield(Habit{Campus: peer.Campus(count(m >= 'a')), Off: off}, m == 'S' || m == 's')
+		}
+	}
+}
+
+func TestAMachineIsAsleepOnlyWithThoseThatShareItsHabit(t *testing.T) {
+	const nights Hours = 0xfc007f
+	for machines, want := range map[string]State{
+		"S": Down, "SS": Down, "SSaaaa": Down, "SsaaAA": Down, "SSAAssssssss": Down, "SSSAAAA": Down,
+		"SSS": Asleep, "Sssssa": Asleep, "SSSSaaaaaaaa": Asleep,
+	} {
+		if got := StateOfSilent(peer.Role{Stable: true}, Habit{Off: nights}, time.Minute, OutAfter, midnight, fellows(nights, machines)); got != want {
+			t.Errorf("%s: state %d", machines, got)
+		}
+	}
+	const afternoons = nights | 0x03c000
+	if StateOfSilent(peer.Role{Stable: true}, Habit{Off: nights}, time.Minute, OutAfter, midnight, fellows(afternoons, "SSSS")) != Down {
+		t.Error("machines with another habit were taken as its fellows")
 	}
 }

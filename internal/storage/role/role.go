@@ -23,6 +23,7 @@ type Role struct {
 	current            peer.Role
 	draft              draft
 	keptAt, reviewedAt peer.Time
+	healthyAt          peer.Time
 	version            uint64 // of the view that the ranges come from
 	ranges             placement.Ranges
 }
@@ -74,12 +75,16 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	if overlay.Ready() && (changed || !d.judged || d.scarceFrom != 0 || d.needed && now >= d.stayUntil) {
 		r.judgeScarcity(now)
 	}
-	// A leader that cannot sync can tell nobody of a history, and would keep the next keeper from its post.
+	if healthy {
+		r.healthyAt = now
+	}
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
-	next := peer.Role{Keeper: able && healthy && !r.Resting && (r.Stable || d.needed), Stable: able && r.Stable}
+	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && !r.Resting && (r.Stable || d.needed), Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
 		r.keptAt = now
-		next.Nightly, next.Weight = r.Stable && r.Off != 0, r.weigh(now)
+		if next.Nightly, next.Failing = r.Stable && r.Off != 0, !healthy; healthy && r.env.Bodies.Writable() {
+			next.Weight = r.weigh(now)
+		}
 	}
 	if next != r.current {
 		r.current, changed = next, true
@@ -91,6 +96,19 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 		}
 	}
 	return changed
+}
+
+// relieved reports whether a node that cannot sync should resign. As a leader it can tell nobody of a history,
+// and keeps the next keeper from its post. But disks fill together, and if all resigned no get would find a copy.
+// So it first says that it is failing, and goes only if enough others then do not.
+func (r *Role) relieved(now peer.Time) bool {
+	keepers, well := r.env.Overlay.Keepers().List, 0
+	for _, k := range keepers {
+		if !k.Failing && k.ID != r.env.Self.ID {
+			well++
+		}
+	}
+	return well >= max(placement.SafeCopies, len(keepers)/4) && (!r.current.Keeper || now-r.healthyAt > budget.Settle/2)
 }
 
 // weigh lets a store say at once that it is full, and anything else only now and then.

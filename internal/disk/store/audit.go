@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/vfs"
+)
+
+// Suspect reports whether an Audit is called for now. Files seldom go one at a time.
+func (s *Store) Suspect() bool { return s.missed.Load() }
+
+// Audit compares the index with the folder. It returns the copies whose files are gone, which it has dropped,
+// and those that were set aside and can be read again.
+func (s *Store) Audit() (gone, back []blob.Key) {
+	defer s.missed.Store(false)
+	s.mu.Lock()
+	unseen, aside := maps.Clone(s.sizes), maps.Clone(s.aside)
+	s.mu.Unlock()
+	err := s.fs.List(dir, func(name string) {
+		if key, _, ok := disk.ParseCopyName(name); ok {
+			delete(unseen, key)
+		}
+	})
+	if passes(err) {
+		return nil, nil
+	}
+	for key := range unseen { // a listing may miss a file that is replaced meanwhile, so each is looked for
+		if err := s.inspect(key, func(file vfs.File, _ int64) error { return file.Close() }); errors.Is(err, spool.ErrCorrupt) {
+			gone = append(gone, key)
+		}
+	}
+	for key, size := range aside {
+		if s.recover(key, size) {
+			back = append(back, key)
+		}
+	}
+	return gone, back
+}
+
+func (s *Store) recover(key blob.Key, size int64) bool {
+	defer s.lockName(key)()
+	if _, replaced := s.Size(key); replaced {
+		return false
+	}
+	err := s.look(key, size, hashCheck(key))
+	if err == nil {
+		s.index(key, size, 0)
+	} else if errors.Is(err, spool.ErrCorrupt) {
+		_ = s.remove(key) // else the next start counts it, until it is read
+	}
+	return err == nil
+}
+
+// Writable reports whether the disk takes copies, without touching it. Once it has refused one, only Probe says yes again.
+func (s *Store) Writable() bool { return !s.refusing.Load() }
+
+// Probe tries a small file on a disk that has refused a copy.
+func (s *Store) Probe() {
+	if s.Writable() {
+		return
+	}
+	name := path.Join(dir, "probe"+vfs.TempSuffix)
+	err := vfs.WriteFile(s.fs, name, make([]byte, disk.Footprint(0)))
+	if errors.Is(err, fs.ErrNotExist) {
+		_ = s.fs.Mkdir(dir) // it was deleted with its files
+	}
+	s.refusing.Store(errors.Join(err, vfs.RemoveIfThere(s.fs, name)) != nil)
+}
+
+// noteWrite takes the outcome of a write to the disk, and returns it.
+func (s *Store) noteWrite(err error) error {
+	if err != nil && !passes(err) {
+		s.refusing.Store(true)
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/placement"
+)
+
+// Stories of holders that are misjudged: as asleep, as worth waiting for, as liars, or as useless.
+
+func TestLabsThatDieBeforeClosingTimeAreNotTakenForAsleep(t *testing.T) {
+	university(t, 12, 3, func(t *testing.T, s *storm) {
+		next := (s.Calendar().UTC().Hour() + 1) % 24
+		each(s.Machines, func(m *whole.Machine) { m.Process.Storage.Role.Off = 1 << next })
+		s.Run(5 * time.Second)
+		blobs := s.mustPut(s.Machines, 200)
+		s.Run(10 * time.Second)
+		each(blobs[0].Holders()[:2], destroy)
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}
+
+func (s *storm) shortOfFour() (blobs int) {
+	for _, b := range s.Blobs {
+		if b.Sound < placement.Copies {
+			blobs++
+		}
+	}
+	return blobs
+}
+
+func (s *storm) restartInTurn() {
+	each(s.Members(), func(m *whole.Machine) {
+		m.Kill()
+		m.Start()
+		s.Run(5 * time.Second)
+	})
+}
+
+func TestTheWaitForADeadHolderOutlastsRestarts(t *testing.T) {
+	const wait = 10 * time.Minute
+	s := storyOf(t, 1, wait, shape{Size: 12, Campuses: 6, AlwaysOn: 1})
+	s.stocked(300)
+	s.Machines[3].Destroy()
+	for round := range 3 {
+		s.Run(wait * 6 / 10)
+		if short := s.shortOfFour(); round == 0 && short == 0 || round == 2 && short > 0 {
+			t.Errorf("in round %d, %d blobs lack a fourth copy", round, short)
+		}
+		s.restartInTurn()
+	}
+}
+
+func TestAWriteOffReachesHoldersThatWereOffWhenItWasGiven(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Size: 12, Campuses: 6, AlwaysOn: 1})
+	s.stocked(300)
+	dead, operator := s.Machines[3], s.Machines[0]
+	dead.Destroy()
+	operator.Process.WriteOff([]ring.ID{dead.ID})
+	s.Run(time.Second)
+	each(s.Members(), kill, start)
+	if s.Run(2 * repairTime); s.shortOfFour() > 0 {
+		t.Errorf("%d blobs still wait for a machine that was written off", s.shortOfFour())
+	}
+}
+
+func TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Size: 12, Campuses: 12, AlwaysOn: 1})
+	s.stocked(300)
+	m := s.Machines[3]
+	s.Machines[0].Process.WriteOff([]ring.ID{m.ID})
+	s.Run(time.Minute)
+	m.Kill()
+	s.restartInTurn()
+	if s.Run(time.Minute); s.moved() > 0 {
+		t.Errorf("an old order had %d copies made", s.moved())
+	}
+}
+
+func TestSurvivorsThatNameDeadHoldersAreNotAccused(t *testing.T) {
+	university(t, 5, 3, func(t *testing.T, s *storm) {
+		blobs := s.stocked(3000)
+		each(s.Machines[3:5], destroy)
+		s.Run(10 * time.Second)
+		s.enrol(2, whole.Spec{AlwaysOn: true})
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+		if s.Run(time.Minute); len(s.Accusations) > 0 {
+			t.Error(s.Accusations)
+		}
+	})
+}
+
+func TestGetsGoOnWhileEveryDiskIsFull(t *testing.T) {
+	for name, labs := range map[string]int{"8 labs": 8, "70 labs": 70} {
+		t.Run(name, func(t *testing.T) {
+			university(t, labs, 3, func(t *testing.T, s *storm) {
+				s.mustPut(s.Machines, 100)
+				s.Run(10 * time.Second)
+				full := s.Members()
+				each(full, func(m *whole.Machine) { m.DiskFails = true })
+				s.enrol(3, whole.Spec{Guest: true})
+				s.putThrough(full, 200) // these are refused, and have every journal fail
+				each(full[:1], kill, start)
+				each(full[1:2], destroy)
+				s.Run(time.Minute)
+				s.demand(GetsWork, s.checkGets()())
+				each(full, func(m *whole.Machine) { m.DiskFails = false })
+				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+			})
+		})
+	}
+}
