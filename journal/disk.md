@@ -60,3 +60,20 @@ damage, which errs on the safe side.
 
 Seven bugs were planted by hand, one at a time, and the packages' tests caught each: no sync of the file, of the directory, of the directory
 at a start, of the data folder itself, or of the journal; no check of the hash; no check of a block's CRC.
+
+## A torn end, or damage?
+
+A power cut on XFS or NTFS can leave zeros after the last synced record. The journal took them for damage, so a whole campus came back without
+its histories. But zeros where synced records were must still count as damage, and the bytes alone cannot say which it is.
+
+| Option | Why not |
+|---|---|
+| Forgive any nonsense that no sound frame follows | A last sector that the disk has zeroed would silently lose acknowledged records. |
+| A seal after each sync, in the journal | It is lost together with the records that it seals. |
+| The synced length in a second file, itself synced | Exact, but two syncs for every put's record. |
+| **That mark, written but not waited for** | Chosen. It costs an open and a write of 12 bytes for each sync. |
+
+Below the mark, all nonsense is damage, and so is a file that is too short, which went unnoticed before. My first version forgave everything beyond the mark.
+The existing test of flipped bytes failed at once, for after a power cut the mark lags by whatever the system had not written back. So beyond the mark
+a frame counts as torn only if it could be: it has no header, or has zeros in its record. What remains is a disk that zeroes the records of its last seconds *and*
+loses power before the mark is written. That is a rollback, and witnesses notice it as they do any other.

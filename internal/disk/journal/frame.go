@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"io"
@@ -38,36 +39,59 @@ func headerSum(offset int64, length uint32) uint32 {
 	return crc32.Checksum(fields[:], castagnoli)
 }
 
-// scan visits the sound records among size bytes. It returns where the next frame belongs, which is
-// before a last one that was cut short, and how many bytes before there made no sense.
-func scan(file io.Reader, size int64, visit func(record []byte)) (end, damaged int64) {
+// scan visits the sound records among size bytes, of which the first synced are known to have been durable.
+// It returns where the next frame belongs, and how many bytes before there made no sense. Beyond the
+// synced part, a torn write ends the log.
+func scan(file io.Reader, size, synced int64, visit func(record []byte)) (end, damaged int64) {
 	r := bufio.NewReaderSize(file, int(min(size, headerSize+MaxRecord)))
 	for end+headerSize <= size {
-		header, err := r.Peek(headerSize)
+		frame, err := r.Peek(headerSize)
 		if err != nil {
 			return size, damaged + size - end
 		}
-		length := binary.BigEndian.Uint32(header)
-		if length > MaxRecord || binary.BigEndian.Uint32(header[4:]) != headerSum(end, length) {
-			r.Discard(1)
-			end, damaged = end+1, damaged+1
-			continue
+		step, sound := 1, false
+		if length, ok := lengthIn(frame, end); ok {
+			if step = headerSize + length; end+int64(step) > size {
+				break
+			}
+			if frame, err = r.Peek(step); err != nil {
+				return size, damaged + size - end
+			}
+			sound = crc32.Checksum(frame[headerSize:], castagnoli) == binary.BigEndian.Uint32(frame[8:])
 		}
-		frameSize := headerSize + int64(length)
-		if end+frameSize > size {
-			break
+		switch {
+		case sound:
+			visit(frame[headerSize:])
+		case end >= synced && mayBeTorn(frame, end):
+			return end, damaged
+		default:
+			damaged, synced = damaged+int64(step), size
 		}
-		frame, err := r.Peek(int(frameSize))
-		if err != nil {
-			return size, damaged + size - end
-		}
-		if record := frame[headerSize:]; crc32.Checksum(record, castagnoli) == binary.BigEndian.Uint32(frame[8:]) {
-			visit(record)
-		} else {
-			damaged += frameSize
-		}
-		r.Discard(len(frame))
-		end += frameSize
+		r.Discard(step)
+		end += int64(step)
 	}
 	return end, damaged
+}
+
+// lengthIn reads a header, if it is a sound one for that offset.
+func lengthIn(header []byte, offset int64) (int, bool) {
+	length := binary.BigEndian.Uint32(header)
+	return int(length), length <= MaxRecord && binary.BigEndian.Uint32(header[4:]) == headerSum(offset, length)
+}
+
+// mayBeTorn judges a bad frame beyond the mark, which lags. A torn write leaves zeros in a record, or no header
+// at all. A header that is one byte from sound, or a record without zeros, has been written and has rotted since.
+func mayBeTorn(frame []byte, offset int64) bool {
+	if _, ok := lengthIn(frame, offset); ok {
+		record := frame[headerSize:]
+		return bytes.HasSuffix(record, []byte{0}) || bytes.Contains(record, make([]byte, headerSize))
+	}
+	for change := range 8 * 256 {
+		header := [headerSize]byte(frame)
+		header[change/256] = byte(change)
+		if _, ok := lengthIn(header[:], offset); ok {
+			return false
+		}
+	}
+	return true
 }

@@ -51,7 +51,14 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 	}
 	size, err := file.Size()
 	if err == nil {
-		j.settled, damaged = scan(io.NewSectionReader(file, 0, size), size, replay)
+		synced, known := j.readMark()
+		if !known {
+			synced = size // in doubt, nonsense is damage
+		}
+		j.settled, damaged = scan(io.NewSectionReader(file, 0, size), size, synced, replay)
+		if known && j.settled < synced { // its end is missing, and zeros will stand for that
+			j.settled, damaged = synced, damaged+synced-j.settled
+		}
 		// A killed process may have left records that are readable but not durable, and we will vouch for them.
 		err = errors.Join(file.Truncate(j.settled), file.Sync(), fsys.SyncDir("."))
 	}
@@ -59,6 +66,7 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 		return nil, 0, errors.Join(err, file.Close())
 	}
 	j.file = file
+	_ = j.setMark(j.settled) // a full disk must not stop a start
 	return j, damaged, nil
 }
 
@@ -111,6 +119,9 @@ func (j *Journal) Sync() error {
 	if err != nil {
 		return err
 	}
+	if replace || len(frames) > 0 {
+		j.raiseMark(offset + int64(len(frames)))
+	}
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -123,7 +134,10 @@ func (j *Journal) Sync() error {
 }
 
 func (j *Journal) writeAnew(snapshot [][]byte, frames []byte) error {
-	_ = j.closeFile() // nothing in the old file matters any more
+	_ = j.closeFile()                    // nothing in the old file matters any more
+	if err := j.setMark(0); err != nil { // for the new file may be shorter
+		return err
+	}
 	return vfs.Replace(j.fs, j.name, func(file io.Writer) error {
 		w := bufio.NewWriter(file) // which keeps the first error for Flush
 		var frame []byte

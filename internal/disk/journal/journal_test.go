@@ -99,6 +99,65 @@ func TestEveryFlippedByteIsReportedAndCostsOneRecord(t *testing.T) {
 	}
 }
 
+// overwrite changes the journal behind its back.
+func overwrite(disk *vfs.Mem, change func(file []byte) []byte) {
+	file, _ := vfs.ReadFile(disk, name, 1<<20)
+	vfs.WriteFile(disk, name, change(file))
+}
+
+func TestATornEndIsNotDamage(t *testing.T) {
+	next := func(file []byte) []byte { return appendFrame(file, int64(len(file)), []byte("never synced")) }
+	for tear, change := range map[string]func([]byte) []byte{
+		"zeros":                func(file []byte) []byte { return append(file, make([]byte, 60)...) },
+		"an old file's bytes":  func(file []byte) []byte { return append(file, file...) },
+		"half a frame":         func(file []byte) []byte { return next(file)[:len(file)+headerSize+2] },
+		"a header, then zeros": func(file []byte) []byte { return append(next(file)[:len(file)+headerSize], make([]byte, 60)...) },
+		"a hole, then a frame": func(file []byte) []byte { return next(append(file, make([]byte, 60)...)) },
+	} {
+		disk := written(t, "first", "last")
+		overwrite(disk, change)
+		for _, disk := range []*vfs.Mem{disk.Crash(nil), disk} { // whether or not the mark has reached the disk
+			j, records, damaged := open(t, disk)
+			if damaged > 0 || !slices.Equal(records, []string{"first", "last"}) {
+				t.Fatalf("%s: %q with %d damaged bytes", tear, records, damaged)
+			}
+			j.Append([]byte("later"))
+			j.Sync()
+			if _, records, damaged = open(t, disk); damaged > 0 || len(records) != 3 {
+				t.Fatalf("%s, then appended to: %q with %d damaged bytes", tear, records, damaged)
+			}
+		}
+	}
+}
+
+func TestASyncedEndThatIsZeroedOrMissingIsDamage(t *testing.T) {
+	const last = headerSize + len("last")
+	for harm, change := range map[string]func([]byte) []byte{
+		"zeroed":  func(file []byte) []byte { return append(file[:len(file)-last], make([]byte, last)...) },
+		"missing": func(file []byte) []byte { return file[:len(file)-last] },
+	} {
+		disk := written(t, "first")
+		j, _, _ := open(t, disk)
+		j.Append([]byte("last"))
+		j.Sync()
+		overwrite(disk, change)
+		for start := range 2 {
+			if _, records, damaged := open(t, disk); damaged == 0 || len(records) != 1 {
+				t.Errorf("%s, start %d: %q with %d damaged bytes", harm, start, records, damaged)
+			}
+		}
+	}
+}
+
+func TestWithoutItsMarkAllOfAJournalCountsAsSynced(t *testing.T) {
+	disk := written(t, "first", "last")
+	disk.Flip(name+markSuffix, 7)
+	disk.Flip(name, 2*headerSize+6)
+	if _, _, damaged := open(t, disk); damaged == 0 {
+		t.Error("the damage was taken for a torn end")
+	}
+}
+
 func TestAFrameInsideARecordIsNotSalvaged(t *testing.T) {
 	disk := written(t, string(appendFrame(nil, 0, []byte("forged"))))
 	disk.Flip(name, 0)
@@ -153,13 +212,13 @@ func FuzzScan(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, 0, []byte("one")), headerSize+3, []byte("two")))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		var sound int64
-		end, damaged := scan(bytes.NewReader(file), int64(len(file)), func(record []byte) { sound += headerSize + int64(len(record)) })
+		end, damaged := scan(bytes.NewReader(file), int64(len(file)), int64(len(file)), func(record []byte) { sound += headerSize + int64(len(record)) })
 		if sound+damaged != end || end > int64(len(file)) {
 			t.Fatalf("%d sound and %d damaged bytes end at %d of %d", sound, damaged, end, len(file))
 		}
 		var last string
 		file = appendFrame(file[:end:end], end, []byte("next"))
-		scan(bytes.NewReader(file), int64(len(file)), func(record []byte) { last = string(record) })
+		scan(bytes.NewReader(file), int64(len(file)), int64(len(file)), func(record []byte) { last = string(record) })
 		if last != "next" {
 			t.Fatalf("a record appended after recovery was lost")
 		}

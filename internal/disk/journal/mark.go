@@ -1,0 +1,46 @@
+package journal
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"driftwood/internal/disk/vfs"
+)
+
+// A power cut can leave anything where the last write was going, and a bad disk anything where a synced one went.
+// To tell them apart, a small file beside the journal holds its mark:
+//
+//	how many of the journal's bytes have been synced 8 | CRC-32C 4
+//
+// The mark is written after the sync, and is not waited for. So it may lag, but it is never ahead.
+const (
+	markSuffix = ".synced"
+	markSize   = 8 + 4
+)
+
+func encodeMark(synced int64) []byte {
+	mark := binary.BigEndian.AppendUint64(nil, uint64(synced))
+	return binary.BigEndian.AppendUint32(mark, crc32.Checksum(mark, castagnoli))
+}
+
+func (j *Journal) readMark() (synced int64, known bool) {
+	mark, _ := vfs.ReadFile(j.fs, j.name+markSuffix, markSize)
+	if len(mark) < markSize {
+		return 0, false
+	}
+	synced = int64(binary.BigEndian.Uint64(mark))
+	return synced, string(mark) == string(encodeMark(synced))
+}
+
+// raiseMark may fail, for that only leaves the mark behind.
+func (j *Journal) raiseMark(synced int64) {
+	if file, err := j.fs.Open(j.name + markSuffix); err == nil {
+		_, _ = file.WriteAt(encodeMark(synced), 0)
+		_ = file.Close()
+	}
+}
+
+// setMark waits until the mark is durable.
+func (j *Journal) setMark(synced int64) error {
+	return vfs.WriteFile(j.fs, j.name+markSuffix, encodeMark(synced))
+}
