@@ -160,3 +160,6 @@
 | intake: a dead holder was charged to its namer's quota once for each blob, so honest survivors were accused | An independent check | `TestSurvivorsThatNameDeadHoldersAreNotAccused` |
 | role: when every journal failed, every keeper resigned, and gets found nobody | An independent check | `TestGetsGoOnWhileEveryDiskIsFull` |
 | role: a store that refused files kept its weight, and was offered every blob again and again | An independent check | `TestAStoreThatRefusesACopySaysSoUntilItIsMended` |
+| keyset: a publisher could make a twin of a key, with the same part in a digest, and hide the key from every pull. That ended in a false 404 | An independent review | `TestATwinOfAKeyDoesNotHideIt` |
+| journal: zeros after the last synced record were taken for damage, so a power cut cost a campus its histories | A case on real processes | `TestATornEndIsNotDamage` |
+| journal: synced records that were missing from the end of the file went unnoticed | Mending the last | `TestASyncedEndThatIsZeroedOrMissingIsDamage` |

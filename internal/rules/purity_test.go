@@ -30,7 +30,7 @@ var partlyHarmless = map[string]*regexp.Regexp{
 	"crypto/ecdh":    oneOf(`PrivateKey|PublicKey|X25519`),
 	"crypto/ed25519": oneOf(`PrivateKey|\w+Size|Sign|Verify`),
 	"fmt":            oneOf(`Errorf|Sprint\w*`),
-	"math/rand/v2":   oneOf(`New\w*|PCG|Rand`),
+	"math/rand/v2":   oneOf(`New\w*|ChaCha8|PCG|Rand`),
 	"sync":           oneOf(`Pool`), // spare buffers decide nothing
 	"time":           oneOf(`Duration|Time|Unix\w*|\w+second|Second|Minute|Hour`),
 	// The rest of member makes keys and ids, from the system's randomness.

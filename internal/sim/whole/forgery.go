@@ -82,7 +82,7 @@ func (s *saboteur) split(now peer.Time, _ peer.Identity, request rpc.Raw, respon
 	arc.Read(wire.NewReader(request))
 	var digests keyset.Digests
 	for range arc.Split() {
-		digests = append(digests, keyset.Digest{Count: 1, Sum: s.m.w.Rand.Uint64()})
+		digests = append(digests, keyset.Digest{Count: 1, Hash: [16]byte{byte(s.m.w.Rand.Uint64())}})
 	}
 	var w wire.Writer
 	w.U32(s.Storage.Index.Serial)

@@ -1,6 +1,8 @@
 package antientropy
 
 import (
+	"hash/crc32"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/keyindex"
@@ -50,7 +52,10 @@ type listing struct {
 const maxFingerprints = 512
 
 // fingerprint only guesses that two records are the same: see page.withheld.
-func fingerprint(hash uint64) uint32 { return uint32(hash) }
+func fingerprint(r keyindex.Record, depth keyset.Depth) uint32 {
+	hash := keyset.HashAt(depth, r.Location)
+	return crc32.ChecksumIEEE(r.Key[:]) ^ uint32(hash) ^ uint32(hash>>32)
+}
 
 func (m listing) Write(w *wire.Writer) {
 	w.Raw(m.first[:])
@@ -95,13 +100,13 @@ func (m *page) Read(r *wire.Reader) {
 	m.withheld.Read(r)
 }
 
-// withheldOnly reports whether all that was left out is among the records whose hashes are given.
-func (m page) withheldOnly(have []uint64) bool {
-	var mine keyset.Digest
-	for i, hash := range have {
+// withheldOnly reports whether all that was left out is among the records that the asker listed.
+func (m page) withheldOnly(have keyindex.Records, depth keyset.Depth) bool {
+	var mine keyset.Sum
+	for i, record := range have {
 		if i/8 < len(m.matched) && m.matched[i/8]&(1<<(i%8)) != 0 {
-			mine = mine.With(hash)
+			mine.Add(record.Key, keyset.HashAt(depth, record.Location))
 		}
 	}
-	return mine == m.withheld
+	return mine.Digest() == m.withheld
 }

@@ -171,13 +171,12 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		})
 		return
 	}
-	l, have := listing{extent: d.extent, depth: next.depth}, []uint64(nil)
+	l, have := listing{extent: d.extent, depth: next.depth}, keyindex.Records(nil)
 	for record := range p.index.From(d.first, d.last) {
 		if d.whole || len(have) == maxFingerprints {
 			break
 		}
-		hash := record.Hash(next.depth)
-		have, l.have = append(have, hash), append(l.have, fingerprint(hash))
+		have, l.have = append(have, record), append(l.have, fingerprint(record, next.depth))
 	}
 	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, budget.Call, func(now peer.Time, m page, reply rpc.Reply) {
 		// Another serial is another process, which may have another disk, or one that has forgotten the span.
@@ -219,8 +218,8 @@ func (next *pull) takeDigests(d difference, digests keyset.Digests) bool {
 	return true
 }
 
-func (next *pull) takePage(d difference, have []uint64, m page) bool {
-	if !m.withheldOnly(have) {
+func (next *pull) takePage(d difference, have keyindex.Records, m page) bool {
+	if !m.withheldOnly(have, next.depth) {
 		next.todo = append(next.todo, difference{extent: d.extent, whole: true})
 		return !d.whole // else it withheld what nobody claimed to have
 	}
@@ -271,16 +270,18 @@ func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rp
 		unmatched[f] = i
 	}
 	m := page{serial: p.index.Serial, matched: make([]byte, (len(l.have)+7)/8)}
+	var withheld keyset.Sum
 	for record := range p.index.From(l.first, l.last) {
-		hash := record.Hash(l.depth)
-		if i, has := unmatched[fingerprint(hash)]; has {
-			delete(unmatched, fingerprint(hash))
+		f := fingerprint(record, l.depth)
+		if i, has := unmatched[f]; has {
+			delete(unmatched, f)
 			m.matched[i/8] |= 1 << (i % 8)
-			m.withheld = m.withheld.With(hash)
+			withheld.Add(record.Key, keyset.HashAt(l.depth, record.Location))
 		} else if m.records = append(m.records, record); m.records.Full() {
 			break
 		}
 	}
+	m.withheld = withheld.Digest()
 	p.Calls.CountAsMaintenance(max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
 	respond(now, m)
 }

@@ -157,7 +157,7 @@ func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 func TestAMatchingFingerprintHidesNoRecord(t *testing.T) {
 	p, seen := newPair(), map[uint32]int{}
 	for i := 0; p.giver.index.Len() == 0; i++ {
-		f := fingerprint(recordOf(i, 1).Hash(keyset.KeysAlone))
+		f := fingerprint(recordOf(i, 1), keyset.KeysAlone)
 		if twin, clash := seen[f]; clash {
 			p.taker.index.Learn(0, 0, budget.Writes, recordOf(twin, 1))
 			p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
@@ -165,6 +165,36 @@ func TestAMatchingFingerprintHidesNoRecord(t *testing.T) {
 		seen[f] = i
 	}
 	p.mustPull(t)
+}
+
+// Digests once added up a hash that could be run backwards, so a publisher could make any key's twin.
+func TestATwinOfAKeyDoesNotHideIt(t *testing.T) {
+	stateOf := func(key blob.Key) (state uint64) { // before the last eight bytes
+		for at := 0; at < 24; at += 8 {
+			state = (state ^ binary.BigEndian.Uint64(key[at:])) * 0x9e3779b97f4a7c15
+			state ^= state >> 32
+		}
+		return state
+	}
+	p, hidden := newPair(), recordOf(0, 1)
+	for i := 1; i < 1000; i++ {
+		p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
+		p.taker.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
+	}
+	twin := hidden
+	twin.Key[20]++
+	binary.BigEndian.PutUint64(twin.Key[24:], binary.BigEndian.Uint64(hidden.Key[24:])^stateOf(hidden.Key)^stateOf(twin.Key))
+	p.giver.index.Learn(0, 0, budget.Writes, hidden)
+	p.taker.index.Learn(0, 0, budget.Writes, twin)
+	theirs, complete := p.giver.index, false
+	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial, Keys: theirs.Digest(ring.Whole, keyset.KeysAlone)}
+	p.taker.Pull(0, source, false, func(peer.Time, bool) { _, complete = p.taker.index.Get(hidden.Key) })
+	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
+		p.alarms.Ring(now)
+	}
+	if !complete {
+		t.Error("the pull has left the key out")
+	}
 }
 
 func TestRecordsThatShareOnePositionArePulledPageByPage(t *testing.T) {

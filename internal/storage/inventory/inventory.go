@@ -38,7 +38,7 @@ type Inventory struct {
 	bodies   env.Bodies
 	log      *wal.Log
 	copies   keyset.Table[others]
-	shared   map[ring.ID]keyset.Digest
+	shared   map[ring.ID]*keyset.Sum
 	leaving  map[blob.Key]bool
 	banned   map[blob.Key]bool
 	restored map[blob.Key]others // until Open
@@ -49,7 +49,7 @@ type Inventory struct {
 // New returns an empty inventory, which the log and Stored then fill.
 func New(bodies env.Bodies, log *wal.Log) *Inventory {
 	v := &Inventory{
-		bodies: bodies, log: log, shared: map[ring.ID]keyset.Digest{},
+		bodies: bodies, log: log, shared: map[ring.ID]*keyset.Sum{},
 		leaving: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, restored: map[blob.Key]others{},
 	}
 	log.Attach(v)
@@ -109,15 +109,18 @@ func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) bool {
 func (v *Inventory) set(key blob.Key, list others) {
 	v.unshare(key)
 	for _, id := range list {
-		v.shared[id] = v.shared[id].With(keyset.Hash(key, list))
+		if v.shared[id] == nil {
+			v.shared[id] = new(keyset.Sum)
+		}
+		v.shared[id].Add(key, 0)
 	}
 	v.copies.Put(key, list)
 }
 
 func (v *Inventory) unshare(key blob.Key) {
 	for _, id := range v.Others(key) {
-		env.Assert(v.shared[id].Count > 0, "the digests follow the copies")
-		if v.shared[id] = v.shared[id].Without(keyset.Hash(key, others{})); v.shared[id].Count == 0 {
+		env.Assert(v.shared[id] != nil, "the digests follow the copies")
+		if v.shared[id].Remove(key, 0); v.shared[id].Count == 0 {
 			delete(v.shared, id)
 		}
 	}
@@ -127,13 +130,13 @@ func (v *Inventory) unshare(key blob.Key) {
 func (v *Inventory) Partners() []ring.ID { return slices.Sorted(maps.Keys(v.shared)) }
 
 // Shared sums up the blobs that a partner is thought to hold too. Its own digest for this node should be the same.
-func (v *Inventory) Shared(id ring.ID) keyset.Digest { return v.shared[id] }
+func (v *Inventory) Shared(id ring.ID) keyset.Digest { return v.shared[id].Digest() }
 
-// SharedOn yields those blobs on an arc, each with its part in the digest.
-func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq2[blob.Key, uint64] {
-	return func(yield func(blob.Key, uint64) bool) {
+// SharedOn yields those blobs on an arc.
+func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq[blob.Key] {
+	return func(yield func(blob.Key) bool) {
 		for key, list := range v.copies.On(arc) {
-			if slices.Contains(list, id) && !yield(key, keyset.Hash(key, list)) {
+			if slices.Contains(list, id) && !yield(key) {
 				return
 			}
 		}

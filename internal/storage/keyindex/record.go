@@ -53,9 +53,6 @@ func (l Location) Hash() uint64 {
 	return sum
 }
 
-// Hash is the record's part in a digest.
-func (r Record) Hash(depth keyset.Depth) uint64 { return keyset.HashAt(depth, r.Key, r.Location) }
-
 // Records is a list of at most keyset.MaxKeys in a message or in the log. Sorted ones take about 34 bytes each,
 // which with all headers keeps them within what counts as repair.
 //

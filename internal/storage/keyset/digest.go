@@ -1,25 +1,76 @@
 package keyset
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
+// Sum stands for a set of entries, and follows it as they come and go (Bellare and Micciancio, 1997).
+// Members choose the keys, and equal digests end a pull. So a sum is far too wide for anybody to find
+// other entries that add up to it (journal/twins.md).
+type Sum struct {
+	Count uint32
+	lanes [32]uint64
+}
+
+// Add counts in a key, with the Hash of its value, or zero.
+func (s *Sum) Add(key blob.Key, value uint64) { s.count(key, value, 1) }
+
+// Remove undoes Add.
+func (s *Sum) Remove(key blob.Key, value uint64) { s.count(key, value, -1) }
+
+func (s *Sum) count(key blob.Key, value uint64, times int) {
+	binary.BigEndian.PutUint64(key[:], uint64(key.Position())^value)
+	var stream rand.ChaCha8 // whose output is specified, and so the same on every node
+	stream.Seed(key)
+	for i := range s.lanes {
+		s.lanes[i] += uint64(times) * stream.Uint64()
+	}
+	s.Count += uint32(times)
+}
+
+func (s *Sum) merge(other *Sum) {
+	for i, lane := range other.lanes {
+		s.lanes[i] += lane
+	}
+	s.Count += other.Count
+}
+
+// Digest shortens a sum for a message. That of no entries, or of a nil sum, is zero.
+func (s *Sum) Digest() Digest {
+	if s == nil || s.Count == 0 {
+		return Digest{}
+	}
+	text := make([]byte, 0, 8*len(s.lanes))
+	for _, lane := range s.lanes {
+		text = binary.BigEndian.AppendUint64(text, lane)
+	}
+	hash := sha256.Sum256(text)
+	return Digest{s.Count, [16]byte(hash[:])}
+}
+
 // Digest stands for some entries, in any order.
 type Digest struct {
 	Count uint32
-	Sum   uint64
+	Hash  [16]byte
 }
 
-// With is the digest of one more entry, given its Hash.
-func (d Digest) With(hash uint64) Digest { return Digest{d.Count + 1, d.Sum + hash} }
+func (d Digest) Write(w *wire.Writer) {
+	if w.Uvarint(uint64(d.Count)); d.Count > 0 {
+		w.Raw(d.Hash[:])
+	}
+}
 
-// Without undoes With.
-func (d Digest) Without(hash uint64) Digest { return Digest{d.Count - 1, d.Sum - hash} }
-
-func (d Digest) Write(w *wire.Writer) { w.Uvarint(uint64(d.Count)); w.U64(d.Sum) }
-func (d *Digest) Read(r *wire.Reader) { d.Count, d.Sum = uint32(r.Uvarint()), r.U64() }
+func (d *Digest) Read(r *wire.Reader) {
+	if *d = (Digest{Count: uint32(r.Uvarint())}); d.Count > 0 {
+		r.Fill(d.Hash[:])
+	}
+}
 
 // Digests are those of the parts of an Arc.
 type Digests []Digest

@@ -12,7 +12,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-// pageSize keeps both an insertion and the scan of a page's edge to a few microseconds.
+// pageSize keeps an insertion to a microsecond, and the scan of a page's edge to some twenty.
 const pageSize = 256
 
 // Value is what a table keeps under a key. Its hash is its part in a Digest.
@@ -33,24 +33,32 @@ type Table[V Value] struct {
 type page[V Value] struct {
 	keys   []blob.Key
 	values []V
-	sums   [depths]uint64
+	sums   [depths]*Sum // nil until a digest needs one, for many tables are only queues
 }
 
 func (p *page[V]) last() blob.Key { return p.keys[len(p.keys)-1] }
 
 func pageOf[V Value](keys []blob.Key, values []V) *page[V] {
-	p := &page[V]{keys: slices.Clone(keys), values: slices.Clone(values)}
-	for i, key := range keys {
-		p.count(key, values[i], 1)
-	}
-	return p
+	return &page[V]{keys: slices.Clone(keys), values: slices.Clone(values)}
 }
 
 // count adds an entry to the sums, or with -1 takes it out.
 func (p *page[V]) count(key blob.Key, value V, times int) {
-	for depth := range depths {
-		p.sums[depth] += uint64(times) * HashAt(depth, key, value)
+	for depth, sum := range p.sums {
+		if sum != nil {
+			sum.count(key, HashAt(Depth(depth), value), times)
+		}
 	}
+}
+
+func (p *page[V]) sum(depth Depth) *Sum {
+	if p.sums[depth] == nil {
+		p.sums[depth] = new(Sum)
+		for i, key := range p.keys {
+			p.sums[depth].Add(key, HashAt(depth, p.values[i]))
+		}
+	}
+	return p.sums[depth]
 }
 
 // Depth is how much of each entry a digest stands for.
@@ -66,23 +74,12 @@ const (
 func (d Depth) Write(w *wire.Writer) { w.U8(uint8(d)) }
 func (d *Depth) Read(r *wire.Reader) { *d = min(Depth(r.U8()), WithValues) }
 
-// HashAt is Hash, of as much of the entry as counts at a depth.
-func HashAt[V Value](depth Depth, key blob.Key, value V) uint64 {
+// HashAt is as much of a value as counts at a depth.
+func HashAt[V Value](depth Depth, value V) uint64 {
 	if depth == KeysAlone {
-		return Hash(key, None{})
+		return 0
 	}
-	return Hash(key, value)
-}
-
-// Hash stands for one entry. All of the key counts, since the notes of a label begin alike.
-func Hash[V Value](key blob.Key, value V) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	sum := value.Hash()
-	for at := 0; at < len(key); at += 8 {
-		sum = (sum ^ binary.BigEndian.Uint64(key[at:])) * odd
-		sum ^= sum >> 32
-	}
-	return sum
+	return value.Hash()
 }
 
 // Len counts the keys.
@@ -192,22 +189,23 @@ func (t *Table[V]) Keys(first blob.Key, last ring.ID, limit int) (keys []blob.Ke
 }
 
 // Digest sums up the entries on an arc.
-func (t *Table[V]) Digest(arc ring.Arc, depth Depth) (d Digest) {
+func (t *Table[V]) Digest(arc ring.Arc, depth Depth) Digest {
+	var sum Sum
 	at, i, _ := t.find(FirstAt(arc.First))
 	for _, p := range t.pages[at:] {
 		if i == 0 && p.last().Position() <= arc.Last {
-			d.Count, d.Sum = d.Count+uint32(len(p.keys)), d.Sum+p.sums[depth]
+			sum.merge(p.sum(depth))
 			continue
 		}
 		for ; i < len(p.keys); i++ {
 			if p.keys[i].Position() > arc.Last {
-				return d
+				return sum.Digest()
 			}
-			d = d.With(HashAt(depth, p.keys[i], p.values[i]))
+			sum.Add(p.keys[i], HashAt(depth, p.values[i]))
 		}
 		i = 0
 	}
-	return d
+	return sum.Digest()
 }
 
 // FirstAt is the least key at a position.

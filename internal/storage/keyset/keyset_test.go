@@ -44,12 +44,14 @@ func TestATableAgreesWithAMap(t *testing.T) {
 			continue
 		}
 		var keys []blob.Key
-		var digest Digest
+		var sum Sum
 		for key, value := range twin {
 			if arc.Contains(key.Position()) {
-				keys, digest = append(keys, key), digest.With(Hash(key, value))
+				keys = append(keys, key)
+				sum.Add(key, value.Hash())
 			}
 		}
+		digest := sum.Digest()
 		slices.SortFunc(keys, blob.Key.Compare)
 		if got := table.Keys(FirstAt(arc.First), arc.Last, len(twin)); !slices.Equal(got, keys) || table.Digest(arc, WithValues) != digest {
 			t.Fatalf("step %d: on %v it lists %d keys and sums up %v; want %v", step, arc, len(got), table.Digest(arc, WithValues), digest)
@@ -61,11 +63,16 @@ func TestATableAgreesWithAMap(t *testing.T) {
 }
 
 func TestEveryByteOfAnEntryCountsInItsHash(t *testing.T) {
-	seen := map[uint64]bool{Hash(blob.Key{}, number(0)): true, Hash(blob.Key{}, number(1)): true}
+	digest := func(key blob.Key, value uint64) Digest {
+		var sum Sum
+		sum.Add(key, value)
+		return sum.Digest()
+	}
+	seen := map[Digest]bool{digest(blob.Key{}, 0): true, digest(blob.Key{}, 1): true}
 	for i := range len(blob.Key{}) {
 		var key blob.Key
 		key[i] = 0x80
-		seen[Hash(key, number(0))] = true
+		seen[digest(key, 0)] = true
 	}
 	if len(seen) != 2+len(blob.Key{}) {
 		t.Errorf("only %d hashes differ", len(seen))
@@ -88,6 +95,34 @@ func FuzzSplit(f *testing.F) {
 		}
 		if next-1 != arc.Last || len(parts) > fanout || len(parts) == 1 && a != b {
 			t.Errorf("%v is cut into %v", arc, parts)
+		}
+	})
+}
+
+// BenchmarkFullIndex is the key index of a full lab machine.
+func BenchmarkFullIndex(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var table Table[number]
+	for range 1_600_000 {
+		table.Put(FirstAt(ring.ID(random.Uint64())), 1)
+	}
+	b.Run("first digest", func(b *testing.B) {
+		for b.Loop() {
+			for _, p := range table.pages {
+				*p = page[number]{keys: p.keys, values: p.values}
+			}
+			table.Digest(ring.Whole, KeysAlone)
+		}
+	})
+	b.Run("digest of a leader's span", func(b *testing.B) {
+		for b.Loop() {
+			first := ring.ID(random.Uint64() / 2)
+			table.Digest(ring.Arc{First: first, Last: first + ring.Whole.Last/24}, KeysAlone)
+		}
+	})
+	b.Run("put", func(b *testing.B) {
+		for b.Loop() {
+			table.Put(FirstAt(ring.ID(random.Uint64())), 1)
 		}
 	})
 }

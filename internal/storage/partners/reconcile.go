@@ -125,13 +125,13 @@ func (t *Table) reconcile(now peer.Time, p *partner) {
 
 func (t *Table) digests(id ring.ID, arc keyset.Arc) (digests keyset.Digests) {
 	for _, part := range arc.Split() {
-		var d keyset.Digest
+		var sum keyset.Sum
 		if t.Inventory.Shared(id).Count > 0 {
-			for _, hash := range t.Inventory.SharedOn(id, part) {
-				d = d.With(hash)
+			for key := range t.Inventory.SharedOn(id, part) {
+				sum.Add(key, 0)
 			}
 		}
-		digests = append(digests, d)
+		digests = append(digests, sum.Digest())
 	}
 	return digests
 }
