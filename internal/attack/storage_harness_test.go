@@ -105,7 +105,10 @@ func (c *caller) poll(node *localnet.Node, kind rpc.Kind, request rpc.Message) (
 }
 
 func (c *caller) read(node *localnet.Node, key blob.Key) ballot {
-	return c.poll(node, rpc.Read, fetch.Question{Key: key})
+	var w wire.Writer
+	fetch.Question{Key: key}.Write(&w)
+	w.Flags(false) // the key's own partition
+	return c.poll(node, rpc.Read, rpc.Raw(w))
 }
 
 // member is who the caller is when it votes.

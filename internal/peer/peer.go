@@ -96,6 +96,8 @@ type Keepers struct {
 	Arc ring.Arc
 	// List runs clockwise from Arc.First, and has the node itself if that is a keeper.
 	List []Info
+	// Copied says that it is another node's word. A keeper verifies its own, once it has been one for a moment.
+	Copied bool
 }
 
 // Index is the place in List of the first keeper at or after a position in Arc. It may be one past the end.

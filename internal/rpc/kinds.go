@@ -8,14 +8,14 @@ type Kind uint8
 const (
 	Ask       Kind = iota // can you send this body?
 	Suspect               // your copy may be bad
-	Read                  // your vote, and this key's record
+	_                     // was Read in data format 2
 	Notes                 // your vote, and the keys under this label
 	Locate                // look this key's preference list up for me
-	_                     // was Write in data format 2, whose nodes count votes without a margin
+	_                     // was Write: nodes of that format count votes without a margin
 	Store                 // fetch this body and keep it
 	Relay                 // these records are new (no reply)
 	Publish               // these blobs have new holders: relay that
-	_                     // was Report, likewise
+	_                     // was Report
 	Split                 // the digests of your records on this arc
 	List                  // your records on this arc, but for those that I have
 	Heartbeat             // are you there, and do we agree on what we share?
@@ -26,6 +26,7 @@ const (
 	Attest                // sign that I file this note
 	Write                 // sync this record, and vote
 	Report                // let us merge histories
+	Read                  // your vote, and this key's record under either name
 
 	kinds
 )

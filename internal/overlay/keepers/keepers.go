@@ -106,7 +106,7 @@ func (k *Keepers) Current() peer.Keepers {
 	}
 	if now != k.madeOf {
 		k.madeOf = now
-		if fresh := k.compose(); fresh.Arc != k.current.Arc || !slices.Equal(fresh.List, k.current.List) {
+		if fresh := k.compose(); fresh.Arc != k.current.Arc || fresh.Copied != k.current.Copied || !slices.Equal(fresh.List, k.current.List) {
 			k.current = fresh
 			k.version++
 		}
@@ -122,7 +122,7 @@ func (k *Keepers) Version() uint64 {
 
 func (k *Keepers) compose() peer.Keepers {
 	self := k.port.Self
-	picture := peer.Keepers{Arc: k.copier.arc(), List: k.copier.others()}
+	picture := peer.Keepers{Arc: k.copier.arc(), List: k.copier.others(), Copied: true}
 	if k.view != nil && !k.filling {
 		picture = peer.Keepers{Arc: k.view.Arc(), List: k.view.Peers()}
 	}

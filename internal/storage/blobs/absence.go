@@ -19,8 +19,8 @@ var errNoHolder = errors.New("no machine that holds the blob can be reached")
 
 // A search asks all of a key's keepers about it. It is the only way to a 404, and takes two proofs:
 //
-//  1. A quorum read of the key's partition is conclusive, and nobody who answered has the key's record.
-//  2. The same then holds of its alias in the fallback partition, where a put may have recorded it instead.
+//  1. A quorum read of the key's partition is conclusive, and nobody who answered has a record of it, under either name.
+//  2. The same then holds of its fallback partition, where a put may have recorded its alias instead.
 //
 // Anything less is "retry later".
 type search struct {
@@ -35,17 +35,17 @@ type search struct {
 }
 
 func (s *search) start(now peer.Time) {
-	s.read(now, s.question, func(now peer.Time) {
-		s.read(now, fetch.Question{Key: partition.Fallback(s.question.Key)}, func(now peer.Time) {
+	s.read(now, s.question.Key, func(now peer.Time) {
+		s.read(now, partition.Fallback(s.question.Key), func(now peer.Time) {
 			env.Assert(!s.recorded && s.poll.tally.Covered(), "a 404 rests on a quorum")
 			s.finish(now, env.ErrNotFound)
 		})
 	})
 }
 
-// read calls absent if a partition proves not to have a key, and else finishes the search.
-func (s *search) read(now peer.Time, q fetch.Question, absent func(peer.Time)) {
-	p := s.newPoll(q.Key, rpc.Read, q)
+// read calls absent if the partition of one of the key's names proves not to have it, and else finishes the search.
+func (s *search) read(now peer.Time, name blob.Key, absent func(peer.Time)) {
+	p := s.newPoll(name, rpc.Read, read{s.question, name != s.question.Key})
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		s.recorded = s.recorded || len(b.records) > 0
 		s.heard(now, b, reply)

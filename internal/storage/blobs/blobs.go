@@ -1,7 +1,7 @@
 // Package blobs is what clients ask for: a get (get.go), a put (put.go), and the proof behind a 404 (absence.go).
 //
 // A body needs no quorum, for its hash is its proof. A key's record does, and poll.go collects the votes.
-// In doubt a node takes the put and withholds the 404.
+// In doubt a node withholds the 404 (census.go).
 package blobs
 
 import (
@@ -88,6 +88,9 @@ func (m ballot) vote(from peer.Identity) quorum.Vote {
 // cast adds this node's vote to a ballot, as it is at the same instant as the ballot's records.
 func (s *Service) cast(now peer.Time, key blob.Key, b ballot, respond rpc.Respond) {
 	v := s.Index.Vote(partition.Of(key))
+	if !s.Index.Inheriting() { // a witness may yet show that its disk is old
+		v.Disk = 0
+	}
 	s.Log.Durably(now, func(now peer.Time, synced bool) {
 		if synced { // else its disk is failing: it may still offer a body, but has no vote
 			b.disk, b.incarnation, b.state = v.Disk, v.Incarnation, keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
@@ -96,17 +99,35 @@ func (s *Service) cast(now peer.Time, key blob.Key, b ballot, respond rpc.Respon
 	})
 }
 
+// leads is the preference list, if this node has verified it. One that it copied may be a rogue's.
 func (s *Service) leads(key blob.Key) rpc.Contacts {
-	list, _ := placement.PreferenceList(s.Overlay.Keepers(), partition.Of(key))
+	view := s.Overlay.Keepers()
+	if view.Copied {
+		return nil
+	}
+	list, _ := placement.PreferenceList(view, partition.Of(key))
 	return rpc.ContactsOf(list)
 }
 
-func (s *Service) serveRead(now peer.Time, from peer.Identity, q fetch.Question, respond rpc.Respond) {
-	b := ballot{answer: s.Fetcher.Answer(now, from, q), leads: s.leads(q.Key)}
-	if record, known := s.Index.Get(q.Key); known {
-		b.records = keyindex.Records{{Key: record.Key, Location: record.Location}}
+// read asks about a key, and for a vote on its own partition or on its fallback.
+type read struct {
+	fetch.Question
+	fallback bool
+}
+
+func (m read) Write(w *wire.Writer) { m.Question.Write(w); w.Flags(m.fallback) }
+func (m *read) Read(r *wire.Reader) { m.Question.Read(r); r.Flags(&m.fallback) }
+
+func (s *Service) serveRead(now peer.Time, from peer.Identity, m read, respond rpc.Respond) {
+	name := m.Key
+	if m.fallback {
+		name = partition.Fallback(m.Key)
 	}
-	s.cast(now, q.Key, b, respond)
+	b := ballot{answer: s.Fetcher.Answer(now, from, m.Question), leads: s.leads(name)}
+	if location, known := s.Index.Locate(m.Key); known {
+		b.records = keyindex.Records{{Key: m.Key, Location: location}}
+	}
+	s.cast(now, name, b, respond)
 }
 
 // listing asks for a page of notes.

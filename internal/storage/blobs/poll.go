@@ -13,7 +13,7 @@ import (
 
 // A poll is a quorum read or write. It puts one request to everybody who has a say in a key's partition: its
 // preference list, whoever they point to, and the members that their histories name. Routing only tells it where
-// to begin. Whether enough have answered is for the tally to say.
+// to begin. Whether enough have answered is for the census to say.
 type poll struct {
 	*Service
 	key     blob.Key
@@ -23,7 +23,7 @@ type poll struct {
 	heard    func(peer.Time, ballot, rpc.Reply)
 	progress func(peer.Time)
 
-	tally  quorum.Tally
+	census
 	hops   int
 	closed bool
 
@@ -34,10 +34,8 @@ type poll struct {
 	lastAsk peer.Time
 }
 
-const (
-	// No voter can use up the poll with leads of its own.
-	maxPolled, maxLeadsPerVoter = 256, 8
-)
+// maxPolled bounds the calls that rogues and old histories can add to a poll.
+const maxPolled = 256
 
 func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *poll {
 	return &poll{
@@ -50,11 +48,6 @@ func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *pol
 func (p *poll) start(now peer.Time) {
 	p.lastAsk = now
 	p.waiting++
-	p.waiting += p.Directory.SecondOpinions(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
-		p.waiting--
-		p.ask(now, rpc.ContactsOf(keepers), len(keepers))
-		p.step(now)
-	})
 	p.Directory.Locate(now, partition.Of(p.key), func(now peer.Time, found directory.Located) {
 		p.waiting--
 		p.hops = found.Hops
@@ -65,19 +58,18 @@ func (p *poll) start(now peer.Time) {
 // startWith asks keepers that the caller has just found.
 func (p *poll) startWith(now peer.Time, first, reserve rpc.Contacts) {
 	p.reserve = reserve
-	p.ask(now, first, len(first))
+	p.ask(now, first)
 	p.Alarms.SetUnless(now+budget.Beat, p.isClosed, p.nudge)
 	p.step(now)
 }
 
 func (p *poll) isClosed() bool { return p.closed }
 
-func (p *poll) ask(now peer.Time, list rpc.Contacts, limit int) {
+func (p *poll) ask(now peer.Time, list rpc.Contacts) {
 	for _, to := range list {
-		if p.closed || p.asked[to] || p.tally.Has(to.ID) || limit == 0 || len(p.asked) == maxPolled || !to.Addr.IsValid() {
+		if p.closed || p.asked[to] || p.tally.Has(to.ID) || len(p.asked) == maxPolled || !to.Addr.IsValid() {
 			continue
 		}
-		limit--
 		p.asked[to], p.lastAsk = true, now
 		p.waiting++
 		rpc.Call(p.Calls, now, to, p.kind, p.request(to), budget.Call, p.hear)
@@ -87,9 +79,10 @@ func (p *poll) ask(now peer.Time, list rpc.Contacts, limit int) {
 func (p *poll) hear(now peer.Time, b ballot, reply rpc.Reply) {
 	p.waiting--
 	if reply.OK && !p.closed && p.Believable(now, b.state.History.Newest().Epoch) {
-		p.tally.Add(b.vote(reply.From))
-		p.heard(now, b, reply)
-		p.ask(now, b.leads, maxLeadsPerVoter)
+		first := p.add(reply.From, b)
+		if p.heard(now, b, reply); first {
+			p.ask(now, b.leads)
+		}
 	}
 	p.step(now)
 }
@@ -118,7 +111,7 @@ func (p *poll) step(now peer.Time) {
 func (p *poll) widen(now peer.Time) {
 	switch {
 	case len(p.reserve) > 0:
-		p.ask(now, p.reserve, len(p.reserve))
+		p.ask(now, p.reserve)
 		p.reserve = nil
 	case !p.tally.Covered() && p.Budget.Allows(now, budget.Extra):
 		// Members that only one voter names may be made up. If a few of them are found, they second it.
@@ -138,7 +131,7 @@ func (p *poll) searchFor(now peer.Time, id ring.ID) {
 	p.waiting++
 	p.Directory.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
 		if p.waiting--; found {
-			p.ask(now, rpc.Contacts{at}, 1)
+			p.ask(now, rpc.Contacts{at})
 		} else {
 			p.Budget.Spend(now, budget.Extra, budget.VainSearch)
 		}
@@ -149,19 +142,8 @@ func (p *poll) searchFor(now peer.Time, id ring.ID) {
 // exhausted reports whether nothing more will be heard.
 func (p *poll) exhausted() bool { return p.waiting == 0 }
 
-// conclusive reports whether the voters know, between them, every key that was ever recorded here. It waits
-// for those asked last, though it does not need them: that lets one honest node overrule any number of liars.
+// conclusive reports whether the voters know, between them, every key that was ever recorded here.
+// A keeper counts as silent once it has been asked, and all who were asked have had their time.
 func (p *poll) conclusive(now peer.Time) bool {
-	return (p.exhausted() || now >= p.lastAsk+budget.Answer) && p.tally.Covered()
-}
-
-// doubt says why the poll is not conclusive.
-func (p *poll) doubt() string {
-	switch {
-	case p.tally.Len() < quorum.MinMembers:
-		return "fewer than three of the machines that keep this key can be reached"
-	case p.tally.History.Empty():
-		return "no machine in reach knows who keeps this key (was the network founded? `driftwood status` tells)"
-	}
-	return "too many of the machines that keep this key are out of reach or still catching up"
+	return (p.exhausted() || now >= p.lastAsk+budget.Answer) && p.complete(func(k peer.Contact) bool { return p.asked[k] })
 }

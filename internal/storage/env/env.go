@@ -150,3 +150,7 @@ var (
 	ErrNotFound = errors.New("no such blob was ever acknowledged")
 	ErrGone     = errors.New("the blob was taken down by the network's authority")
 )
+
+// WriteOffAdvice tells a person how to end a doubt that time does not end.
+const WriteOffAdvice = "if machines are gone for good, the network's operator must run " +
+	"`driftwood authority write-off DIR --they-are-gone --api IP:PORT`, with the authority's folder and a lab machine's API"

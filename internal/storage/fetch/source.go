@@ -79,8 +79,8 @@ func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question) (a Answe
 		a.Offer, a.Has = n.Bodies.Offer(q.Key, from)
 	}
 	if a.Durable = held && a.Has; !a.Durable {
-		if record, known := n.Index.Get(q.Key); known {
-			a.Others = n.Holders(record)
+		if location, known := n.Index.Locate(q.Key); known {
+			a.Others = n.Holders(keyindex.Record{Location: location})
 		}
 		return a
 	}

@@ -68,6 +68,14 @@ func (x *Index) Get(key blob.Key) (Record, bool) {
 	return Record{key, l, x.proofs[key]}, found
 }
 
+// Locate finds a key's record under its own name, or else under its alias in the fallback partition.
+func (x *Index) Locate(key blob.Key) (Location, bool) {
+	if l, found := x.records.Get(key); found {
+		return l, true
+	}
+	return x.records.Get(partition.Fallback(key))
+}
+
 // From yields the records from the key first on, up to the position last.
 func (x *Index) From(first blob.Key, last ring.ID) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
@@ -185,7 +193,10 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 	}
 }
 
-// Inherit lets the node hand off for its former runs, from now on.
+// Inheriting reports whether the node speaks for its former runs yet.
+func (x *Index) Inheriting() bool { return x.inheriting }
+
+// Inherit lets the node vote and hand off for its former runs, from now on.
 func (x *Index) Inherit() {
 	x.inheriting = true
 	x.Amend(partition.Everything, func(h quorum.History) quorum.History { return h })

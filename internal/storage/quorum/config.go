@@ -11,9 +11,9 @@
 // A member that learns of a newer open one hands off: it takes no more writes for the old one, and its keys
 // travel with that news. Once too few are left to have taken a write unseen, the old one is retired.
 //
-// A member is one run of one process, so a node that restarts has no vote until it is in a new configuration.
-// Its disk may be an old copy, or a clone's, and it can only act as the heir of the member that it was.
-// Heirs help to open and to retire, but every such count must also hold without the heirs of any one campus.
+// A member is one run of one process. A node that restarts may have an old copy of its disk, or be a clone, so it is
+// only the heir of the member that it was. Heirs vote and hand off as members do, but every count must also hold
+// without the heirs of any one campus.
 //
 // It all rests on one duty of the caller: merge a node's history only after taking over its keys.
 package quorum

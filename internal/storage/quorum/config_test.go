@@ -197,8 +197,10 @@ func TestRetiredAndCoveredAgreeWithANaiveTwin(t *testing.T) {
 		for i := range voted {
 			if voted[i] == itself {
 				members, left[i] = members+1, itself
-			} else {
-				voted[i] = nobody // an heir has no say in a read
+			} else if voted[i] == itsHeir {
+				if members++; left[i] == nobody {
+					left[i] = itsHeir
+				}
 			}
 		}
 		covered := members >= MinMembers && naivelyRetired(old, left) && naivelyRetired(current, voted)

@@ -64,9 +64,10 @@ func (r rule) onTwoCampuses(s Set) bool {
 	return len(r.campuses) < 2 || !r.anyCampus(func(campus Set) bool { return s&^campus == 0 })
 }
 
-// opens reports whether the backers of a proposal are a quorum, whichever campus's heirs run on old copies of its disks.
-func (r rule) opens(backers, heirs Set) bool {
-	return r.quorum(backers) && !r.anyCampus(func(campus Set) bool { return !r.quorum(backers &^ (heirs & campus)) })
+// records reports whether the backers of a key or a proposal are a quorum, whichever campus's heirs run on old
+// copies of its disks.
+func (r rule) records(backers, heirs Set) bool {
+	return r.quorum(backers) && !r.anyCampus(func(campus Set) bool { return heirs&campus != 0 && !r.quorum(backers&^(heirs&campus)) })
 }
 
 // retired reports whether whoever has these hand-offs has every key that the configuration recorded: those who

@@ -90,11 +90,12 @@ func (v Vote) serves(c Config) bool {
 // Without a margin one campus may have all the votes that count. It is then final only if it could have had no company.
 func (t *Tally) Recorded() (recorded, final bool) {
 	for _, c := range t.History.Active {
-		backers, _ := t.count(c, func(v Vote) bool { return v.serves(c) })
-		if backers &^= c.HandedOff; !c.Open || len(c.Members) < MinMembers || backers.len() < c.Quorum() {
+		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) })
+		backers := members&^c.HandedOff | heirs&c.pending()
+		if !c.Open || len(c.Members) < MinMembers || backers.len() < c.Quorum() {
 			continue
 		}
-		if r := c.rule(); r.quorum(backers) {
+		if r := c.rule(); r.records(backers, heirs) {
 			recorded, final = true, final || r.onTwoCampuses(backers)
 		}
 	}
@@ -124,7 +125,7 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		}
 		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) })
 		backers := (members | heirs) & c.pending()
-		if c.Open && c.rule().opens(backers, backers&^members) {
+		if c.Open && c.rule().records(backers, heirs) {
 			return true
 		}
 		backers |= gone.Among(c) & c.pending()
@@ -144,7 +145,7 @@ func (t *Tally) Covered() bool {
 		return false
 	}
 	// Three members at least must know it, so that one liar with a history of its own making proves nothing.
-	if members, _ := t.count(current, func(v Vote) bool { return v.History.Knows(current.ConfigID) }); members.len() < MinMembers {
+	if members, heirs := t.count(current, func(v Vote) bool { return v.History.Knows(current.ConfigID) }); (members | heirs).len() < MinMembers {
 		return false
 	}
 	return len(t.Uncovered()) == 0
@@ -153,9 +154,9 @@ func (t *Tally) Covered() bool {
 // Uncovered returns the configurations that could have recorded a key without any of the voters.
 func (t *Tally) Uncovered() (configs []Config) {
 	for _, c := range t.History.Active {
-		voters, _ := t.count(c, func(Vote) bool { return true })
+		members, heirs := t.count(c, func(Vote) bool { return true })
 		heard := c
-		if heard.HandedOff |= voters; !heard.retired() {
+		if heard.HandedOff, heard.Inherited = c.HandedOff|members, c.Inherited|heirs; !heard.retired() {
 			configs = append(configs, c)
 		}
 	}

@@ -187,7 +187,7 @@ func (w *world) acknowledge() bool {
 	if seconded, _ := t.Seconded().Recorded(); !recorded && !seconded {
 		return false
 	}
-	w.noteBackings(w.keys, w.put, func(v Vote, c Config) bool { return slices.Contains(c.Members, v.Member) })
+	w.noteBackings(w.keys, w.put, func(v Vote, c Config) bool { return c.Includes(v.Member) })
 	w.acknowledged.add(w.keys)
 	w.keys, w.put = w.keys+1, nil
 	return true
@@ -314,7 +314,7 @@ func (w *world) looksLikeARestart(b backing, read []Vote) bool {
 		return !slices.ContainsFunc(w.runs, func(r run) bool { return r.actsFor(m) && !r.took.has(b.write) })
 	}
 	silent := func(m Member) bool {
-		return !slices.ContainsFunc(read, func(v Vote) bool { return v.Member == m }) &&
+		return !slices.ContainsFunc(read, func(v Vote) bool { return v.actsFor(m) }) &&
 			!slices.ContainsFunc(w.runs, func(r run) bool { return r.actsFor(m) && r.left.has(writeOf(b.in.ConfigID)) })
 	}
 	elsewhere := func(m Member) bool { return w.campuses[m.ID] != restoring }

@@ -1,0 +1,55 @@
+package blobs
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/quorum"
+)
+
+// A census decides whether the ballots on a partition show every key that was recorded there. It is pure, and
+// is the one check that a 404 has to pass, whoever was asked and on whose advice.
+//
+// The tally guards against crashes, cuts and old disks, but believes every history. A rogue keeper can have
+// strangers to the partition take one of its own making, and name only those. So three voters must also be on
+// the preference list as they themselves see it, and everybody on their lists must have been asked. Two of the
+// three are then honest, and any keeper that has the key overrules all who have not.
+type census struct {
+	tally   quorum.Tally
+	keepers int          // voters that are on their own lists
+	named   rpc.Contacts // by those
+}
+
+// add counts a ballot, and reports whether it is its voter's first.
+func (c *census) add(from peer.Identity, b ballot) (first bool) {
+	first = !c.tally.Has(from.ID)
+	c.tally.Add(b.vote(from))
+	if first && slices.ContainsFunc(b.leads, func(lead peer.Contact) bool { return lead.ID == from.ID }) {
+		c.keepers++
+		for _, lead := range b.leads {
+			if !slices.Contains(c.named, lead) {
+				c.named = append(c.named, lead)
+			}
+		}
+	}
+	return first
+}
+
+// complete reports whether a key is absent if no voter has it. It is told which keepers have been found silent.
+func (c *census) complete(silent func(peer.Contact) bool) bool {
+	awaited := func(k peer.Contact) bool { return !c.tally.Has(k.ID) && !silent(k) }
+	return c.keepers >= quorum.MinMembers && !slices.ContainsFunc(c.named, awaited) && c.tally.Covered()
+}
+
+// doubt says why a census is not complete, or why a key could not be recorded.
+func (c *census) doubt() string {
+	switch {
+	case c.tally.Len() < quorum.MinMembers:
+		return "fewer than three of the machines that keep this key can be reached"
+	case c.tally.History.Empty():
+		return "no machine in reach knows who keeps this key (was the network founded? `driftwood status` tells)"
+	}
+	return "too many of the machines that keep this key are out of reach or still catching up; try again, and " + env.WriteOffAdvice
+}
