@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 )
 
 const (
@@ -28,6 +30,7 @@ type housekeeper struct {
 	savePeriod time.Duration
 	logged     map[string]bool // the troubles of last time
 	addresses  []string
+	unsaved    []byte // stamps
 	wasReady   bool
 }
 
@@ -36,12 +39,17 @@ func (n *Node) keepHouse(remembered memory) {
 	h.mindManners()
 	ticker := time.NewTicker(chorePeriod)
 	defer ticker.Stop()
+	stamping := time.NewTicker(rpc.SaveStampsEvery)
+	defer stamping.Stop()
 	for {
 		select {
 		case <-ticker.C:
 			h.doChores()
+		case <-stamping.C:
+			h.saveStamps()
 		case <-n.stopping.Done():
 			h.save()
+			h.saveStamps()
 			return
 		}
 	}
@@ -120,6 +128,19 @@ func (h *housekeeper) save() {
 	memory := h.memory // the save may outlast this call
 	if err := h.folder.fs.Do(func() error { return memory.save(h.folder.fs, time.Now()) }); err != nil {
 		h.log.Error("cannot write to the data folder", "err", err)
+	}
+}
+
+// saveStamps keeps those that it could not write, and tries again.
+func (h *housekeeper) saveStamps() {
+	h.loop.enter(func(peer.Time) {
+		if stamps := h.storage.Witness.Unsaved(); stamps != nil {
+			h.unsaved = stamps
+		}
+	})
+	if stamps := h.unsaved; stamps != nil && !h.folder.fs.Hangs() &&
+		h.folder.fs.Do(func() error { return vfs.WriteFile(h.folder.fs, stampsFile, stamps) }) == nil {
+		h.unsaved = nil
 	}
 }
 

@@ -186,6 +186,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	}
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
 	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
+	n.storage.Witness.Load(remembered.stamps)
 	n.storage.Start(now, storage.Boot{Founder: founder, Damaged: damaged})
 	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses})
 	if err := n.startOrders(now, founder); err != nil {

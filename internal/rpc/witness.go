@@ -2,6 +2,9 @@ package rpc
 
 import (
 	"bytes"
+	"maps"
+	"slices"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -20,7 +23,11 @@ type Witness struct {
 	Restarted func(now peer.Time, id ring.ID)
 
 	recent, older map[ring.ID][]byte
+	unsaved       bool
 }
+
+// SaveStampsEvery is how often the host saves the stamps, so that a witness of ten seconds ago is one after a power cut.
+const SaveStampsEvery = 4 * time.Second
 
 const (
 	startBytes, maxStamp = 4, 24
@@ -33,6 +40,35 @@ func (w *Witness) latest(id ring.ID) []byte {
 		return stamp
 	}
 	return w.older[id]
+}
+
+// Unsaved returns all the stamps for the host to save, or nil if none has changed since the last call.
+func (w *Witness) Unsaved() (saved wire.Writer) {
+	if !w.unsaved {
+		return nil
+	}
+	w.unsaved = false
+	for _, stamps := range []map[ring.ID][]byte{w.recent, w.older} {
+		saved.Uvarint(uint64(len(stamps)))
+		for _, id := range slices.Sorted(maps.Keys(stamps)) {
+			saved.U64(uint64(id))
+			saved.Bytes(stamps[id])
+		}
+	}
+	return saved
+}
+
+// Load takes back what Unsaved returned. Damage does no harm, for only a stamp's maker believes it, by its seal.
+func (w *Witness) Load(saved []byte) {
+	r := wire.NewReader(saved)
+	w.recent, w.older = map[ring.ID][]byte{}, map[ring.ID][]byte{}
+	for _, stamps := range []map[ring.ID][]byte{w.recent, w.older} {
+		for range r.Count(maxWitnessed) {
+			if id, stamp := ring.ID(r.U64()), r.Raw(r.Count(maxStamp)); len(stamp) >= startBytes {
+				stamps[id] = stamp
+			}
+		}
+	}
 }
 
 func (w *Witness) begin(theirs []byte) (message wire.Writer) {
@@ -58,7 +94,7 @@ func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader) (forme
 	if w.recent == nil || len(w.recent) == maxWitnessed {
 		w.recent, w.older = map[ring.ID][]byte{}, w.recent
 	}
-	w.recent[from.ID] = bytes.Clone(theirs)
+	w.recent[from.ID], w.unsaved = bytes.Clone(theirs), w.unsaved || !bytes.Equal(last, theirs)
 	if last == nil || bytes.Equal(last[:startBytes], theirs[:startBytes]) {
 		return nil
 	}

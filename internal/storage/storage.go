@@ -65,6 +65,8 @@ type Node struct {
 	Blobs *blobs.Service
 	// Role is told by the host what kind of machine this is.
 	Role *role.Role
+	// Witness has stamps for the host to load before Start, and to save as it runs.
+	Witness *rpc.Witness
 	// Index and Inventory are for the host to read.
 	Index     *keyindex.Index
 	Inventory *inventory.Inventory
@@ -108,6 +110,7 @@ func New(c Config) *Node {
 			n.partners.Tell(key, id)
 		}
 	}
+	n.Witness = &e.Calls.Witness
 	e.Calls.Stamp = n.Index.Stamp
 	e.Calls.Shown = func(_ peer.Time, stamp []byte) { n.Index.Shown(stamp) }
 	e.Calls.Restarted = func(_ peer.Time, id ring.ID) { n.partners.Suspect(id) }

@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
 )
 
 // Stories of what the margin of a spread configuration buys, and what it costs.
@@ -98,4 +102,41 @@ func TestACutOffCampusRefusesPutsWhileTheOthersGoOn(t *testing.T) {
 		s.Run(whole.RingTime)
 		s.mustServe()
 	})
+}
+
+// The witnesses are laptops that keep nothing, and have been switched off and on since.
+func TestAWitnessRemembersAcrossARestart(t *testing.T) {
+	university(t, 18, 3, func(t *testing.T, s *storm) {
+		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})
+		s.Run(20 * time.Second)
+		rollBack := snapshot(labs)
+		blobs := s.mustPut(laptops, 50)
+		s.Run(10 * time.Second)
+		each(s.Machines, (*whole.Machine).CutPower)
+		each(labs, rollBack)
+		each(s.Machines, start)
+		s.neverDenied(blobs, 90*time.Second)
+	})
+}
+
+// The one machine that has a record of the key stands among the keepers of its other name, as after the ring has grown.
+func TestARecorderAnswersUnderEitherName(t *testing.T) {
+	for _, aliased := range []bool{false, true} {
+		t.Run(fmt.Sprint("aliased ", aliased), func(t *testing.T) {
+			s := story(t, shape{Size: 70, Campuses: 5, AlwaysOn: 1})
+			s.Run(30 * time.Second)
+			b := s.NewBlob(1)
+			recorded, asked := b.Key, partition.Fallback(b.Key)
+			if aliased {
+				recorded, asked = asked, recorded
+			}
+			recorder := s.keepersFrom(asked)[0].Process
+			recorder.Do(func(now peer.Time) {
+				recorder.Storage.Index.Learn(now, 0, budget.Writes, keyindex.Record{Key: recorded})
+			})
+			if err := s.answerOf(s.Pick(member).Get, b); errors.Is(err, env.ErrNotFound) {
+				t.Error("it was denied")
+			}
+		})
+	}
 }

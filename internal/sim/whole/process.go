@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
 	"driftwood/internal/upkeep"
 )
@@ -76,6 +77,7 @@ func (m *Machine) Start() {
 			p.Storage.Stored(key)
 		}
 		p.Storage.Role.Stable = m.AlwaysOn
+		p.Storage.Witness.Load(m.disk.stamps)
 		p.Storage.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged})
 		if founder {
 			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
@@ -86,6 +88,18 @@ func (m *Machine) Start() {
 		}
 	})
 	p.remember(firstSave)
+	p.saveStamps()
+}
+
+func (p *Process) saveStamps() {
+	p.later(rpc.SaveStampsEvery, func(peer.Time) {
+		if p.saveStamps(); p.m.DiskFails {
+			return
+		}
+		if stamps := p.Storage.Witness.Unsaved(); stamps != nil {
+			p.m.disk.stamps = stamps
+		}
+	})
 }
 
 func (p *Process) build(now peer.Time) {
