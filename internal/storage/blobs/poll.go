@@ -30,7 +30,8 @@ type poll struct {
 	reserve rpc.Contacts // asked only if the others are slow, or do not suffice
 	asked   map[peer.Contact]bool
 	sought  map[ring.ID]bool
-	waiting int // calls and lookups
+	routed  bool // it has only one lookup's word for the list
+	waiting int  // calls and lookups
 	lastAsk peer.Time
 }
 
@@ -46,12 +47,26 @@ func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *pol
 
 // start finds the preference list and asks it.
 func (p *poll) start(now peer.Time) {
-	p.lastAsk = now
+	p.lastAsk, p.routed = now, true
 	p.waiting++
+	p.Alarms.SetUnless(now+budget.Answer, p.isClosed, p.doubtRoute)
 	p.Directory.Locate(now, partition.Of(p.key), func(now peer.Time, found directory.Located) {
 		p.waiting--
 		p.hops = found.Hops
 		p.startWith(now, rpc.ContactsOf(found.Keepers), nil)
+	})
+}
+
+// doubtRoute has others look the list up, if this node's own lookup has not led to the keepers.
+func (p *poll) doubtRoute(now peer.Time) {
+	if !p.routed || p.keepers >= quorum.MinMembers {
+		return
+	}
+	p.routed = false
+	p.waiting += p.Directory.SecondOpinions(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
+		p.waiting--
+		p.ask(now, rpc.ContactsOf(keepers))
+		p.step(now)
 	})
 }
 
@@ -100,6 +115,7 @@ func (p *poll) nudge(now peer.Time) {
 
 func (p *poll) step(now peer.Time) {
 	if !p.closed && p.exhausted() {
+		p.doubtRoute(now)
 		p.widen(now)
 	}
 	if !p.closed {
