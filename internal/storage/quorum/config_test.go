@@ -138,7 +138,13 @@ func naivelyAQuorum(c Config, margin int, s Set) bool {
 			largest = max(largest, on[m.Campus])
 		}
 	}
-	return s.len() >= c.Quorum() && s.len()-largest >= margin
+	size := c.Quorum()
+	for _, lost := range c.Members {
+		if margin == 3 {
+			size = min(size, c.where(func(m Member) bool { return m.Campus != lost.Campus }).len()-2)
+		}
+	}
+	return s.len() >= size && s.len()-largest >= margin
 }
 
 // naivelyRetired tries each campus as the one that was rolled back.

@@ -8,7 +8,7 @@ import (
 // MinMembers is the size of the smallest configuration that records keys. Only the founder's is smaller.
 const MinMembers = 3
 
-// maxMargin lets a read leave out a whole campus and two dead machines besides.
+// maxMargin lets reads and writes go on without a whole campus, and two dead machines besides.
 const maxMargin = 3
 
 // Quorum is about a third of the members, so that writes go on after most have vanished, while a read
@@ -46,6 +46,9 @@ func (c Config) rule() rule {
 		// Writes must go on while the largest campus is away, with half of those off the next largest to spare.
 		rest := c.all() &^ r.campuses[0] &^ r.campuses[1]
 		r.margin = min(maxMargin, r.size/2, (rest.len()+1)/2)
+	}
+	if r.margin == maxMargin { // one campus may have two thirds of the members
+		r.size = min(r.size, (c.all()&^r.campuses[0]).len()-2)
 	}
 	return r
 }

@@ -92,7 +92,7 @@ func (t *Tally) Recorded() (recorded, final bool) {
 	for _, c := range t.History.Active {
 		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) })
 		backers := members&^c.HandedOff | heirs&c.pending()
-		if !c.Open || len(c.Members) < MinMembers || backers.len() < c.Quorum() {
+		if !c.Open || len(c.Members) < MinMembers || backers == 0 {
 			continue
 		}
 		if r := c.rule(); r.records(backers, heirs) {
