@@ -49,6 +49,10 @@ type Status struct {
 	// In a large network a node knows only of those around its own place on the ring.
 	Missing []string `json:"missing,omitempty"`
 
+	// Margin is zero unless the keepers around it are spread over three campuses or more. At three, the most, they
+	// need no operator after losing any one campus and two machines besides.
+	Margin int `json:"margin"`
+
 	Store Usage `json:"store"` // durable copies
 	Cache Usage `json:"cache"` // disposable copies
 

@@ -5,6 +5,7 @@ package doctor
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,14 +51,14 @@ const (
 	lowDisk = 1 << 30
 	// earliestYear is before this program existed: a clock that says less has been reset.
 	earliestYear = 2026
-	// nodeTimeout is the API's own limit on a call.
-	nodeTimeout = 10 * time.Second
+	// nodeTimeout is the API's own limit on a call, for each of the two that may be slow.
+	nodeTimeout = 2 * 10 * time.Second
 )
 
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
 	"refused": "credential", "cloned": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk",
-	"unreachable": "reachability", "alone": "ring", "unfounded": "ring",
+	"unreachable": "reachability", "alone": "ring", "unfounded": "ring", "doubt": "quorum",
 }
 
 // Examine runs every check.
@@ -70,9 +71,10 @@ func Examine(ctx context.Context, p Patient, now time.Time) []Finding {
 		return append(findings,
 			finding("node", Bad, "%v: start it with `driftwood service install` or `driftwood node`", err),
 			finding("reachability", Unknown, "only a running node can tell"),
-			finding("ring", Unknown, "only a running node can tell"))
+			finding("ring", Unknown, "only a running node can tell"),
+			finding("quorum", Unknown, "only a running node can tell"))
 	}
-	findings = append(findings, checkNode(status), checkReach(status), checkRing(ctx, p.Node, status))
+	findings = append(findings, checkNode(status), checkReach(status), checkRing(ctx, p.Node, status), checkQuorum(ctx, p.Node, status))
 	for i, code := range status.Troubles[:min(len(status.Troubles), len(status.Warnings))] {
 		trouble := finding(cmp.Or(concerns[code], code), Bad, "%s", status.Warnings[i])
 		if at := slices.IndexFunc(findings, func(f Finding) bool { return f.Check == trouble.Check }); at >= 0 {
@@ -170,6 +172,26 @@ func checkRing(ctx context.Context, node *client.Client, status client.Status) F
 		return finding(check, Bad, "a lookup failed (%v): if that lasts, check whether this campus is cut off", err)
 	}
 	return finding(check, Good, "about %d members; a lookup took %d hops and %v", status.Population, route.Hops, time.Since(began).Round(time.Millisecond))
+}
+
+// checkQuorum asks for a key that nobody has put. Whatever stops puts until a write-off stops its 404 too.
+func checkQuorum(ctx context.Context, node *client.Client, status client.Status) Finding {
+	const check, fullMargin = "quorum", 3
+	if !status.Ready || isAlone(status) {
+		return finding(check, Unknown, "it knows no other node yet")
+	}
+	if _, err := node.Get(ctx, client.KeyOf([]byte(rand.Text()))); !errors.Is(err, client.ErrNotFound) {
+		return finding(check, Bad, "a key that was never put gets no 404: %v", err)
+	}
+	switch status.Margin {
+	case 0:
+		return finding(check, Notice, "the keepers are not spread, so this network lacks a guarantee: a campus that is cut off takes puts, which a rollback of "+
+			"its disks can turn into 404s, and after a power cut one dead machine can stop puts until a write-off: add lab machines until no campus of three or more has most of them")
+	case fullMargin:
+		return finding(check, Good, "the keepers are spread, and need no operator after losing any one campus and two machines besides")
+	}
+	return finding(check, Notice, "the keepers are spread, with a margin of %d of %d: a campus's power cut and a dead machine or two may need a write-off, "+
+		"so add lab machines to the smaller campuses", status.Margin, fullMargin)
 }
 
 func isAlone(status client.Status) bool {

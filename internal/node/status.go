@@ -7,6 +7,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/env"
 )
 
 const (
@@ -33,6 +34,7 @@ func (n *Node) Status() (status client.Status) {
 			Predecessors: n.describeAll(ring.Predecessors),
 			Fingers:      n.describeAll(ring.Fingers),
 			Population:   int(math.Round(ring.Population)),
+			Margin:       n.storage.Margin(),
 			Repaired:     client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
 		}
 		for _, id := range n.storage.Missing() {
@@ -99,10 +101,12 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	if ahead := n.link.Stats().ClockAhead; ahead.Abs() > clockSlack {
 		add("clock", "this machine's clock is %v off the others', which slows gets down: turn on network time", ahead.Abs())
 	}
-	if stats := n.storage.Stats(); stats.Repair.AtRisk > 0 {
+	stats := n.storage.Stats()
+	if stats.Repair.AtRisk > 0 {
 		add("at-risk", "%d of this node's blobs have too few live copies: repair is at work, and needs machines with room", stats.Repair.AtRisk)
-	} else if stats.Reconfig.InDoubt > 0 && len(n.storage.Missing()) > 0 && now-n.started > joinPatience {
-		add("doubt", "so many machines are missing that absent keys get 503: bring them back, or if they are gone for good, see `driftwood authority write-off`")
+	}
+	if stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.storage.Missing()) > 0 && now-n.started > joinPatience {
+		add("doubt", "so many machines are missing that absent keys get 503, and puts may too: bring them back, or %s", env.WriteOffAdvice)
 	}
 	if n.folder.fs.Hangs() {
 		add("disk", "the disk hangs, so this node takes no copies: check the volume of the data folder")

@@ -32,6 +32,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/reconfig"
 	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
@@ -213,6 +214,21 @@ func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 
 // Missing lists the machines that a write-off would name, as far as this node can see.
 func (n *Node) Missing() []ring.ID { return n.reconfig.Missing() }
+
+// Margin is the least margin of the preference lists in this node's view: see quorum.Config.Margin.
+func (n *Node) Margin() (least int) {
+	view := n.env.Overlay.Keepers()
+	for i, leader := range view.List {
+		var c quorum.Config
+		for _, k := range view.From(leader.ID, peer.WindowSize) {
+			c.Members = append(c.Members, quorum.Member{Campus: k.Campus})
+		}
+		if i == 0 || len(c.Members) == peer.WindowSize && c.Margin() < least {
+			least = c.Margin()
+		}
+	}
+	return least
+}
 
 // Drained reports whether switching the machine off would cost nothing: no copy, and no vote.
 func (n *Node) Drained() bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,7 +59,7 @@ func (s *storm) mustServe() {
 }
 
 func TestOneCampusAndTwoDeadMachinesNeedNoOperator(t *testing.T) {
-	for layout, sizes := range map[string][]int{"three campuses": {8, 8, 8}, "eight campuses": {12, 7, 7, 7, 7, 7, 7, 6}} {
+	for layout, sizes := range map[string][]int{"three campuses": {8, 8, 8}, "eight campuses": {12, 7, 7, 7, 7, 7, 7, 6}, "one large campus": {16, 3, 3, 2}} {
 		for event, e := range map[string]struct {
 			dead   [2]int // their campuses
 			strike func(s *storm)
@@ -74,7 +75,7 @@ func TestOneCampusAndTwoDeadMachinesNeedNoOperator(t *testing.T) {
 					blobs := s.mustPut(s.Machines, 50)
 					s.Run(10 * time.Second)
 					for i, campus := range e.dead {
-						s.onCampus(campus)[3+i].Destroy()
+						s.onCampus(campus)[1+i].Destroy()
 					}
 					e.strike(s)
 					s.Run(10 * time.Second)
@@ -137,6 +138,31 @@ func TestARecorderAnswersUnderEitherName(t *testing.T) {
 			if err := s.answerOf(s.Pick(member).Get, b); errors.Is(err, env.ErrNotFound) {
 				t.Error("it was denied")
 			}
+		})
+	}
+}
+
+func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
+	for _, sizes := range [][]int{{12}, {16, 4}} {
+		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+			campuses(t, sizes, func(t *testing.T, s *storm) {
+				blobs, laptop := s.mustPut(s.Machines, 50), s.Add(whole.Spec{Reader: true}, s.Machines[:3]...)
+				laptop.Start()
+				s.Run(10 * time.Second)
+				s.onCampus(0)[5].Destroy()
+				s.powerCut(slices.DeleteFunc(s.onCampus(0), func(m *whole.Machine) bool { return m == laptop }))
+				s.Run(10 * time.Second)
+				s.neverDenied(blobs, 30*time.Second)
+				for _, err := range []error{s.answerOf(s.Machines[0].Put, s.NewBlob(1)), s.answerOf(laptop.Get, s.NewBlob(1))} {
+					if !strings.Contains(fmt.Sprint(err), "driftwood authority write-off") {
+						t.Errorf("the answer is: %v", err)
+					}
+				}
+				laptop.Destroy()
+				s.OrderWriteOff()
+				s.Run(30 * time.Second)
+				s.mustServe()
+			})
 		})
 	}
 }
