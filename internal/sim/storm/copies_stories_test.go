@@ -83,7 +83,7 @@ func TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain(t *testing.T) {
 func TestSurvivorsThatNameDeadHoldersAreNotAccused(t *testing.T) {
 	university(t, 5, 3, func(t *testing.T, s *storm) {
 		blobs := s.stocked(3000)
-		each(s.Machines[3:5], destroy)
+		each([]*whole.Machine{s.Machines[2], s.Machines[4]}, destroy) // one is all of its campus
 		s.Run(10 * time.Second)
 		s.enrol(2, whole.Spec{AlwaysOn: true})
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
