@@ -23,6 +23,8 @@ type bench struct {
 	hosts  []*host
 	// tap may replace a frame on its way.
 	tap func(from, to *host, frame []byte) []byte
+	// timed, if set, is told how long each call into a node took.
+	timed func(time.Duration)
 }
 
 // host is a node's overlay, disk, link and notary. Every transfer succeeds.
@@ -65,13 +67,22 @@ func (h *host) load() {
 	}
 }
 
-func (b *bench) later(do func(peer.Time)) { b.alarms.Set(b.now+20*time.Millisecond, do) }
+func (b *bench) later(do func(peer.Time)) {
+	b.alarms.Set(b.now+20*time.Millisecond, func(peer.Time) { b.call(do) })
+}
+
+func (b *bench) call(do func(peer.Time)) {
+	began := time.Now()
+	if do(b.now); b.timed != nil {
+		b.timed(time.Since(began))
+	}
+}
 
 func (b *bench) run(d time.Duration) {
 	for end := b.now + d; b.now < end; {
 		b.alarms.Ring(b.now)
 		for _, h := range b.hosts {
-			h.Tick(b.now)
+			b.call(h.Tick)
 		}
 		b.now = b.alarms.Next()
 		for _, h := range b.hosts {

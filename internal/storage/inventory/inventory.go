@@ -236,8 +236,13 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 }
 
 // Snapshot implements wal.Keeper.
-func (v *Inventory) Snapshot(emit func(wire.Writer)) {
-	for key, list := range v.copies.On(ring.Whole) {
-		emit(Entry(key, list))
+func (v *Inventory) Snapshot(func(wire.Writer)) {}
+
+// Page implements wal.Table.
+func (v *Inventory) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, found bool) {
+	for _, key := range v.Keys(first, keyset.MaxKeys/2) {
+		emit(Entry(key, v.Others(key)))
+		last, found = key, true
 	}
+	return last, found
 }

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/wal"
@@ -43,6 +45,8 @@ func (x *Index) Open(founder bool) {
 	x.Member.ID, x.Member.Campus = x.env.Self.ID, x.env.Self.Campus
 	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
 	x.reincarnate()
+	x.Digest(ring.Whole, keyset.KeysAlone) // the first digests take a second on a full machine, and nobody waits yet
+	x.Digest(ring.Whole, keyset.WithValues)
 	blank := x.Member.Disk == 0
 	if blank || x.log.Damaged { // a history that may have lost records is worse than none
 		x.states = partition.Map[State]{}

@@ -261,17 +261,21 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 	}
 }
 
-// Snapshot implements wal.Keeper.
-func (x *Index) Snapshot(emit func(wire.Writer)) {
-	emit(x.identity.entry())
-	var page Records
-	for record := range x.From(blob.Key{}, ring.Whole.Last) {
-		if page = append(page, record); page.Full() {
-			emit(RecordsEntry(page))
-			page = page[:0]
+// Page implements wal.Table.
+func (x *Index) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, found bool) {
+	page := make(Records, 0, keyset.MaxKeys)
+	for record := range x.From(first, ring.Whole.Last) {
+		if page, last = append(page, record), record.Key; page.Full() {
+			break
 		}
 	}
 	emit(RecordsEntry(page))
+	return last, len(page) > 0
+}
+
+// Snapshot implements wal.Keeper.
+func (x *Index) Snapshot(emit func(wire.Writer)) {
+	emit(x.identity.entry())
 	for _, run := range x.states.In(partition.Everything) {
 		emit(stateEntry(wal.History, run.Span, run.Value))
 	}

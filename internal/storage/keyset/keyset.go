@@ -26,8 +26,9 @@ func (None) Hash() uint64 { return 0 }
 
 // Table is ordered by key. Its zero value is empty. Arcs given to it must not wrap.
 type Table[V Value] struct {
-	pages []*page[V] // in key order; none is empty
-	size  int
+	pages  []*page[V] // in key order; none is empty
+	size   int
+	summed bool // a digest has been asked for
 }
 
 type page[V Value] struct {
@@ -121,6 +122,10 @@ func (t *Table[V]) Put(key blob.Key, value V) {
 	t.size++
 	if half := pageSize / 2; len(p.keys) == pageSize {
 		t.pages = slices.Replace(t.pages, at, at+1, pageOf(p.keys[:half], p.values[:half]), pageOf(p.keys[half:], p.values[half:]))
+		for depth := KeysAlone; t.summed && depth < depths; depth++ { // or the next digest might have all pages to do at once
+			t.pages[at].sum(depth)
+			t.pages[at+1].sum(depth)
+		}
 	}
 }
 
@@ -190,6 +195,7 @@ func (t *Table[V]) Keys(first blob.Key, last ring.ID, limit int) (keys []blob.Ke
 
 // Digest sums up the entries on an arc.
 func (t *Table[V]) Digest(arc ring.Arc, depth Depth) Digest {
+	t.summed = true
 	var sum Sum
 	at, i, _ := t.find(FirstAt(arc.First))
 	for _, p := range t.pages[at:] {

@@ -84,7 +84,9 @@ func New(parts Parts) *Table {
 	t := &Table{Parts: parts, revoked: map[ring.ID]bool{}}
 	t.Log.Attach(t)
 	rpc.Handle(t.Calls, rpc.Heartbeat, t.serveHeartbeat)
-	rpc.Handle(t.Calls, rpc.Compare, t.serveCompare)
+	rpc.Handle(t.Calls, rpc.Compare, func(now peer.Time, from peer.Identity, arc keyset.Arc, respond rpc.Respond) {
+		respond(now, digests(t.Inventory, from.ID, arc))
+	})
 	rpc.Handle(t.Calls, rpc.Share, t.serveShare)
 	return t
 }

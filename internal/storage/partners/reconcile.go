@@ -6,6 +6,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/wire"
 )
@@ -93,6 +94,9 @@ func (t *Table) serveShare(now peer.Time, from peer.Identity, theirs holdings, r
 // same for those that only it lists. It is on no budget, for it is how a lost copy is noticed.
 func (t *Table) reconcile(now peer.Time, p *partner) {
 	todo := []ring.Arc{ring.Whole}
+	if t.Inventory.Shared(p.ID).Count > 10_000 { // to sum them all up at once would hold up the node
+		todo = keyset.Arc(ring.Whole).Split()
+	}
 	var step func(peer.Time)
 	step = func(now peer.Time) {
 		if p.reconciling = len(todo) > 0; !p.reconciling {
@@ -101,7 +105,7 @@ func (t *Table) reconcile(now peer.Time, p *partner) {
 		arc := keyset.Arc(todo[len(todo)-1])
 		todo = todo[:len(todo)-1]
 		rpc.Call(t.Calls, now, p.Contact, rpc.Compare, arc, budget.Call, func(now peer.Time, theirs keyset.Digests, _ rpc.Reply) {
-			parts, mine := arc.Split(), t.digests(p.ID, arc)
+			parts, mine := arc.Split(), digests(t.Inventory, p.ID, arc)
 			if len(theirs) != len(parts) {
 				p.reconciling, p.reconcileAt = false, 0
 				return
@@ -123,19 +127,15 @@ func (t *Table) reconcile(now peer.Time, p *partner) {
 	step(now)
 }
 
-func (t *Table) digests(id ring.ID, arc keyset.Arc) (digests keyset.Digests) {
+func digests(copies *inventory.Inventory, id ring.ID, arc keyset.Arc) (digests keyset.Digests) {
 	for _, part := range arc.Split() {
 		var sum keyset.Sum
-		if t.Inventory.Shared(id).Count > 0 {
-			for key := range t.Inventory.SharedOn(id, part) {
+		if copies.Shared(id).Count > 0 {
+			for key := range copies.SharedOn(id, part) {
 				sum.Add(key, 0)
 			}
 		}
 		digests = append(digests, sum.Digest())
 	}
 	return digests
-}
-
-func (t *Table) serveCompare(now peer.Time, from peer.Identity, arc keyset.Arc, respond rpc.Respond) {
-	respond(now, t.digests(from.ID, arc))
 }

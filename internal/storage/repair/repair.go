@@ -95,8 +95,8 @@ type sweep struct {
 }
 
 const (
-	// sweepStep is the blobs that one beat looks at: a few milliseconds' work, and a full store in two seconds.
-	sweepStep = 16384
+	// sweepStep is the blobs that one beat looks at: a few milliseconds' work, and a full store in ten seconds.
+	sweepStep = 3072
 	// A job for a small blob spends its time on round trips, so it takes one place, and any other largeJob.
 	// So many keep a fast link full. The keepers that take the copies say when they are busy.
 	places, largeJob, smallBlob = 64, 4, 64 << 10

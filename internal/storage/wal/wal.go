@@ -5,9 +5,11 @@ package wal
 import (
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/wire"
 )
 
@@ -31,14 +33,31 @@ const (
 	slack = 1 << 20
 	// maxWaiting is seconds of the busiest keeper's calls. A disk that is further behind has hung.
 	maxWaiting = 8192
+	// pagesPerStep is a few milliseconds' work. A full lab machine's log takes 15 s of them.
+	pagesPerStep = 128
 )
 
 // Keeper is a package that has state in the log.
 type Keeper interface {
 	// Restore takes back a record if it is of one of the package's kinds.
 	Restore(kind Kind, r *wire.Reader)
-	// Snapshot gives all the state as records.
+	// Snapshot gives all the state as records, but for a Table's pages.
 	Snapshot(emit func(wire.Writer))
+}
+
+// Table is a Keeper with too much to give at once. Its records must restore the same whether or not a later
+// state of their keys was restored before them.
+type Table interface {
+	// Page gives the records of some hundred keys, from first on, and the last of those keys unless there were none.
+	Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, found bool)
+}
+
+// A rewrite is a new log in the making. The tables change while they are read, so what is appended meanwhile follows them.
+type rewrite struct {
+	tables []Table // still to be read
+	next   blob.Key
+	pages  [][]byte
+	rest   [][]byte // the snapshots from when it began, and all that was appended since
 }
 
 // Log is one node's.
@@ -54,6 +73,7 @@ type Log struct {
 	stalled          time.Duration // of running time, for a sleep is not the disk's fault
 	failing          bool
 	retryAt, flushAt peer.Time
+	rewrite          *rewrite // nil between rewrites
 }
 
 // New returns an empty log.
@@ -82,6 +102,9 @@ func (l *Log) Append(record wire.Writer) {
 	l.appended++
 	l.bytes += len(record)
 	l.journal.Append(record)
+	if l.rewrite != nil {
+		l.rewrite.rest = append(l.rewrite.rest, record)
+	}
 }
 
 // Appended counts the records since the disk was new. Synced counts those that this run knows to be on it,
@@ -118,29 +141,58 @@ func (l *Log) Healthy() bool { return !l.failing && l.stalled < budget.Refresh }
 
 // Tend syncs, compacts and retries. It is told how long the node has run since the last call.
 func (l *Log) Tend(now peer.Time, ran time.Duration) {
+	due := l.retryAt != 0 && now >= l.retryAt || l.retryAt == 0 && l.bytes > 2*l.rewritten+slack
+	if due && l.rewrite == nil && l.stalled == 0 {
+		l.beginRewrite()
+	}
+	if l.rewrite != nil {
+		l.advanceRewrite()
+	}
 	if l.waiting > 0 {
 		l.stalled += ran
-		return
-	}
-	if l.retryAt != 0 && now >= l.retryAt || l.retryAt == 0 && l.bytes > 2*l.rewritten+slack {
-		l.Rewrite()
-	}
-	if now >= l.flushAt && l.retryAt == 0 {
+	} else if now >= l.flushAt && l.retryAt == 0 {
 		l.flushAt = now + budget.Call
 		l.Durably(now, func(peer.Time, bool) {})
 	}
 }
 
-// Rewrite replaces the log with a snapshot.
+// Rewrite replaces the log with a snapshot at once, however long that takes.
 func (l *Log) Rewrite() {
-	var records [][]byte
-	l.bytes = 0
+	for l.beginRewrite(); l.rewrite != nil; {
+		l.advanceRewrite()
+	}
+}
+
+func (l *Log) beginRewrite() {
+	w := new(rewrite)
 	for _, k := range l.keepers {
-		k.Snapshot(func(record wire.Writer) { records, l.bytes = append(records, record), l.bytes+len(record) })
+		k.Snapshot(func(record wire.Writer) { w.rest = append(w.rest, record) })
+		if table, ok := k.(Table); ok {
+			w.tables = append(w.tables, table)
+		}
+	}
+	l.rewrite = w
+}
+
+func (l *Log) advanceRewrite() {
+	w := l.rewrite
+	for pages := 0; len(w.tables) > 0; pages++ {
+		if pages == pagesPerStep {
+			return
+		}
+		last, found := w.tables[0].Page(w.next, func(record wire.Writer) { w.pages = append(w.pages, record) })
+		if w.next = keyset.After(last); !found || w.next == (blob.Key{}) {
+			w.tables, w.next = w.tables[1:], blob.Key{}
+		}
 	}
 	l.appended++
 	last := wire.Writer{position}
 	last.U64(l.appended)
-	l.rewritten, l.retryAt = l.bytes, 0
-	l.journal.Rewrite(append(records, last))
+	records := append(append(w.pages, w.rest...), last)
+	l.bytes = 0
+	for _, record := range records {
+		l.bytes += len(record)
+	}
+	l.rewrite, l.rewritten, l.retryAt = nil, l.bytes, 0
+	l.journal.Rewrite(records)
 }

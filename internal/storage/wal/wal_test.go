@@ -2,11 +2,15 @@ package wal
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/wire"
 )
 
@@ -131,5 +135,69 @@ func TestAStrangeRecordIsDamage(t *testing.T) {
 		if l, _ := open(record, entry(1)); !l.Damaged {
 			t.Errorf("%v was taken for sound", record)
 		}
+	}
+}
+
+// table has a number under each of its keys, and one key to a page.
+type table struct {
+	numbers [4 * pagesPerStep]uint64
+	read    int
+}
+
+func keyOf(i int) blob.Key { return keyset.FirstAt(ring.ID(i)) }
+
+func (t *table) entry(i int) wire.Writer {
+	w := wire.Writer{Holders}
+	w.U16(uint16(i))
+	w.U64(t.numbers[i])
+	return w
+}
+
+func (t *table) Snapshot(func(wire.Writer)) {}
+
+func (t *table) Restore(kind Kind, r *wire.Reader) {
+	if kind == Holders {
+		i := r.U16()
+		t.numbers[i] = r.U64()
+	}
+}
+
+func (t *table) Page(first blob.Key, emit func(wire.Writer)) (blob.Key, bool) {
+	for i := range t.numbers {
+		if keyOf(i).Compare(first) >= 0 {
+			t.read++
+			emit(t.entry(i))
+			return keyOf(i), true
+		}
+	}
+	return blob.Key{}, false
+}
+
+func TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile(t *testing.T) {
+	l, d := open()
+	live, random := new(table), rand.New(rand.NewPCG(1, 1))
+	l.Attach(live)
+	for d.rewrites == 0 {
+		for range 100 {
+			i := random.IntN(len(live.numbers))
+			live.numbers[i]++
+			l.Append(live.entry(i))
+		}
+		d.number++
+		l.Append(entry(d.number))
+		live.read = 0
+		if l.Tend(0, 0); live.read > pagesPerStep {
+			t.Fatalf("one step read %d pages", live.read)
+		}
+		d.endSyncs(0, nil)
+	}
+	again, small := open()
+	restored := new(table)
+	again.Attach(restored)
+	for _, record := range d.records {
+		again.Restore(record)
+	}
+	if restored.numbers != live.numbers || small.number != d.number || again.Appended() != l.Appended() || len(d.records) > 2*len(live.numbers) {
+		t.Errorf("%d records restore another state", len(d.records))
 	}
 }
