@@ -3,14 +3,22 @@ package pull
 import (
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
+
+// A source reads and hashes a whole body before it sends any of it. So one reader's uploads may open only so
+// many bytes that they do not use: wasteRate a second, a few percent of a core, after wasteBurst. Each byte sent pays
+// for wasteEach, since an honest reader asks every holder and takes most from the nearest.
+const wasteRate, wasteBurst, wasteEach = 64 << 20, 256 << 20, 4
 
 // An account is all that one reader has at a source. The uplink and the tables are shared out by account,
 // so that a reader gains nothing by having many tickets or streams.
 type account struct {
 	grants  []*grant // oldest first
 	uploads int
+	waste   peer.Allowance
+	opensAt peer.Time // when the waste is paid off
 	// client and background count the datagrams that it has had of each kind, weighted.
 	client, background int64
 	tally              uint64 // the last count of readers that it was in
@@ -18,7 +26,7 @@ type account struct {
 
 func (s *Server) accountOf(reader ring.ID) *account {
 	if s.accounts[reader] == nil {
-		s.accounts[reader] = new(account)
+		s.accounts[reader] = &account{waste: peer.Allowance{Rate: wasteRate, Burst: wasteBurst}}
 	}
 	return s.accounts[reader]
 }
@@ -69,6 +77,26 @@ func (s *Server) closeIfEmpty(g *grant) {
 	if len(g.account.grants) == 0 && g.account.uploads == 0 {
 		delete(s.accounts, g.reader.ID)
 	}
+}
+
+// settle charges an upload that is over for the opening of its body. A debt holds up the reader's
+// next uploads, and refuses none.
+func (a *account) settle(now peer.Time, u *Upload) {
+	if u.sent > 0 {
+		a.waste.Spend(now, int(u.Size-wasteEach*u.sent))
+		if wait := a.waste.Wait(now); wait > 0 {
+			a.opensAt = now + wait
+		}
+	}
+}
+
+// readyAt is when an upload may have its next batch, as far as its reader's conduct goes.
+func (s *Server) readyAt(u *Upload) peer.Time {
+	at := s.hog.readyAt(u.grant.reader.ID)
+	if u.sent == 0 {
+		return max(at, u.grant.account.opensAt)
+	}
+	return at
 }
 
 // turn is the count by which an upload waits for the uplink.

@@ -75,7 +75,8 @@ type Server struct {
 	uplink   *congestion.Uplink
 	hog      hog
 	accounts map[ring.ID]*account
-	tally    uint64 // numbers the counts of readers
+	now      peer.Time // of the latest pull or tick
+	tally    uint64    // numbers the counts of readers
 	grants   map[uint64]*grant
 	byAge    []*grant
 	uploads  []*Upload
@@ -152,7 +153,7 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	if !ok {
 		return
 	}
-	if h.stream != g.stream {
+	if s.now = now; h.stream != g.stream {
 		s.end(g.upload)
 		g.stream, g.nextAsk, g.sent, g.arrived, g.lost, g.closed = h.stream, 0, 0, 0, 0, false
 	}
@@ -259,12 +260,14 @@ func (s *Server) forgetIfOver(u *Upload) {
 	if i := slices.Index(s.uploads, u); i >= 0 && u.ended() && !u.busy {
 		s.uploads = slices.Delete(s.uploads, i, i+1)
 		u.grant.account.uploads--
+		u.grant.account.settle(s.now, u)
 		s.closeIfEmpty(u.grant)
 	}
 }
 
 // Tick deals out batches, each to the reader that has had least, for as long as the pace allows.
 func (s *Server) Tick(now peer.Time) {
+	s.now = now
 	for _, u := range slices.Backward(s.uploads) {
 		if now-u.heardAt >= uploadIdle {
 			s.end(u)
@@ -275,6 +278,7 @@ func (s *Server) Tick(now peer.Time) {
 		s.uplink.Take(now, batch.count)
 		s.hog.take(now, u.grant.reader.ID, batch.count)
 		s.sent += int64(batch.Size)
+		u.sent += int64(batch.Size)
 		u.grant.sent += uint32(batch.count)
 		s.batches++
 		s.turn, u.servedAt, u.busy = *u.turn(), s.batches, true
@@ -290,7 +294,7 @@ func (s *Server) Tick(now peer.Time) {
 // next picks the reader whose turn it is, and its upload that has waited longest.
 func (s *Server) next(now peer.Time) (next *Upload) {
 	for _, u := range s.uploads {
-		if !u.busy && len(u.waiting) > 0 && s.hog.readyAt(u.grant.reader.ID) <= now &&
+		if !u.busy && len(u.waiting) > 0 && s.readyAt(u) <= now &&
 			(next == nil || cmp.Or(cmp.Compare(*u.turn(), *next.turn()), cmp.Compare(u.servedAt, next.servedAt)) < 0) {
 			next = u
 		}
@@ -303,7 +307,7 @@ func (s *Server) Deadline() peer.Time {
 	deadline := peer.Never
 	for _, u := range s.uploads {
 		if !u.busy && len(u.waiting) > 0 {
-			deadline = min(deadline, max(s.uplink.ReadyAt(), s.hog.readyAt(u.grant.reader.ID)))
+			deadline = min(deadline, max(s.uplink.ReadyAt(), s.readyAt(u)))
 		} else if !u.ended() {
 			deadline = min(deadline, u.heardAt+uploadIdle)
 		}

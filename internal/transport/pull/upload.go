@@ -25,6 +25,7 @@ type Upload struct {
 	waiting          []Batch
 	chunksWaiting    int
 	background, busy bool
+	sent             int64 // bytes; the host opens the body for the first
 	servedAt         int64 // the number of its last batch, among all of the server's
 	heardAt, askedAt peer.Time
 }
