@@ -17,6 +17,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [guests.md](guests.md) | Finding out that one is behind NAT. |
 | [clones.md](clones.md) | One credential on many machines. |
 | [link.md](link.md) | Authenticating every datagram inside 5 KB/s. |
+| [relays.md](relays.md) | Keeping a member from becoming another's address. |
 | [twins.md](twins.md) | Digests that a member cannot match. |
 | [secret-keys.md](secret-keys.md) | Keeping keys off the wire, and what that costs a get. |
 | [aiming.md](aiming.md) | One member that aims the network at a victim, floods a node, or lies about congestion. |

@@ -163,3 +163,7 @@
 | keyset: a publisher could make a twin of a key, with the same part in a digest, and hide the key from every pull. That ended in a false 404 | An independent review | `TestATwinOfAKeyDoesNotHideIt` |
 | journal: zeros after the last synced record were taken for damage, so a power cut cost a campus its histories | A case on real processes | `TestATornEndIsNotDamage` |
 | journal: synced records that were missing from the end of the file went unnoticed | Mending the last | `TestASyncedEndThatIsZeroedOrMissingIsDamage` |
+| link: a reader could pass two nodes' hellos on and become their address. With 87 KB/s it failed 14 of 20 puts | An independent review | `TestAReaderCannotBecomeAKeepersAddress`, `TestAHelloThatIsPassedOnOpensNothing` |
+| reach: a helper could tell a node that any address was its own, and so divert the answers to all its lookups | An independent review | `TestAHelperCannotGiveANodeAnotherAddress` |
+| reach: a helper could make a guest believe that it could be dialled | An independent review | `TestAReaderCannotMakeAGuestAMember` |
+| pull: each new stream had the holder hash the whole blob again, so 86 KB/s from a reader took both its cores | An independent review | `TestAReaderCannotHaveAHolderHashWithoutEnd` |

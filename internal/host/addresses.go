@@ -2,15 +2,18 @@ package host
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 )
 
-// Addresses lists the machine's own, in a form that changes when it moves to another network.
-func Addresses() (list []string) {
+// Addresses lists the machine's own, in order. They change when it moves to another network.
+func Addresses() (list []netip.Addr) {
 	addrs, _ := net.InterfaceAddrs() // none is a fair description of a machine that cannot say
 	for _, addr := range addrs {
-		list = append(list, addr.String())
+		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			list = append(list, prefix.Addr())
+		}
 	}
-	slices.Sort(list)
+	slices.SortFunc(list, netip.Addr.Compare)
 	return list
 }

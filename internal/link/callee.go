@@ -75,7 +75,7 @@ func (l *Link) meantForUs(in arrival, h *hello) bool {
 		return false
 	}
 	echo := h.caller.ID == l.Credential.ID && l.callByID(in.now, in.session) != nil
-	return (h.to == 0 || h.to == l.Credential.ID) && !echo && h.share.sessionID() == in.session
+	return (h.to == 0 || h.to == l.Credential.ID) && !echo && h.share.sessionID() == in.session && l.dialledUs(h)
 }
 
 func (l *Link) isFresh(now peer.Time, h *hello) bool {
@@ -89,15 +89,16 @@ func (l *Link) isFresh(now peer.Time, h *hello) bool {
 
 // answer opens the session that a hello asks for.
 func (l *Link) answer(in arrival, h *hello) *session {
-	secret := l.Suite.NewSecret(l.randomKey())
-	script := transcript(h.caller.ID, l.Credential.ID, h.share, secret.Share())
+	secret, from := l.Suite.NewSecret(l.randomKey()), l.placeOf(in.from)
+	script := transcript(h.caller.ID, l.Credential.ID, h.share, secret.Share(), from)
 	key, ok := secret.Agree(h.share, script)
 	if !ok {
 		return nil
 	}
 	s := l.open(in, key, h.caller, in.from)
 	if s != nil {
-		v := &welcome{share: secret.Share(), callee: l.Credential.Certificate, signature: l.Suite.Sign(l.Credential.PrivateKey, script)}
+		l.seen(s, h.dialled)
+		v := &welcome{share: secret.Share(), seenAt: from, callee: l.Credential.Certificate, signature: l.Suite.Sign(l.Credential.PrivateKey, script)}
 		v.tag = l.memberTag(v.tagged(s.id))
 		l.greeting[s.id] = v
 	}

@@ -134,7 +134,7 @@ func (l *Link) sendInHello(now peer.Time, to peer.Contact, message []byte, port 
 
 func (l *Link) sendHello(now peer.Time, c *call, m numbered, port Port) int {
 	h := hello{
-		to: c.to.ID, stamp: l.stamp(now), counter: m.counter,
+		to: c.to.ID, dialled: l.placeOf(c.to.Addr), trusted: slices.Contains(l.Trusted, c.to.Addr), stamp: l.stamp(now), counter: m.counter,
 		share: c.secret.Share(), caller: l.Credential.Certificate, cookie: c.cookie, message: m.message,
 	}
 	w := l.begin(kindHello, c.id)
@@ -182,7 +182,7 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	if c.welcomes++; c.welcomes > maxWelcomes {
 		return false
 	}
-	script := transcript(l.Credential.ID, v.callee.ID, c.secret.Share(), v.share)
+	script := transcript(l.Credential.ID, v.callee.ID, c.secret.Share(), v.share, v.seenAt)
 	if !l.signedBy(v.callee, script, v.signature) {
 		return false
 	}
@@ -196,6 +196,7 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	}
 	s.weCalled, s.proved, s.next, s.burstFirst = true, true, c.next, c.next
 	s.greetedAt = in.now
+	l.seen(s, v.seenAt)
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.stats.Refusals, l.stats.Refusal = 0, 0
 	for _, message := range c.waiting {

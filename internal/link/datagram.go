@@ -12,8 +12,8 @@ import (
 
 // Every datagram opens with a byte of version and kind, and the session that it is about.
 //
-//	hello      head | to 8 | stamp 4 | counter 4 | share 32 | certificate | cookie | message | signature 64 | tag 4
-//	welcome    head | share 32 | certificate | signature 64 | tag 4 | counter 4 | sealed message
+//	hello      head | to 8 | dialled 8 | flags 1 | stamp 4 | counter 4 | share 32 | certificate | cookie | message | signature 64 | tag 4
+//	welcome    head | share 32 | seen at 8 | certificate | signature 64 | tag 4 | counter 4 | sealed message
 //	data       head | counter 4 | sealed message
 //	bounce     head | counter 4 | sealed message       a data or welcome that its receiver could not open
 //	challenge  head | cookie 20                        say hello again, with this
@@ -29,14 +29,14 @@ const (
 
 const (
 	// version rises when a mixed network could give a wrong answer, or could not talk at all.
-	version = 3
+	version = 4
 
 	headSize = 1 + 4
 
 	// Overhead is what a datagram adds to a message once there is a session.
 	Overhead = headSize + 4 + TagSize
 
-	maxHelloOverhead = headSize + 8 + 4 + 4 + len(Share{}) + member.MaxCertificate +
+	maxHelloOverhead = headSize + 8 + 8 + 1 + 4 + 4 + len(Share{}) + member.MaxCertificate +
 		1 + cookieSize + 2 + len(member.Signature{}) + memberTagSize
 
 	// MaxMessage is the most that Send carries. It leaves room for the largest hello.
@@ -62,6 +62,8 @@ func (s Share) sessionID() sessionID { return sessionID(binary.BigEndian.Uint32(
 // hello opens a session, and carries a public message or none.
 type hello struct {
 	to      ring.ID // zero: whoever is there
+	dialled place   // where it was sent
+	trusted bool    // that address is one of Config.Trusted
 	stamp   uint32  // the caller's wall clock, in Unix seconds
 	counter uint32
 	share   Share
@@ -73,6 +75,8 @@ type hello struct {
 // write appends what lies between the head and the signature.
 func (h *hello) write(w *wire.Writer) {
 	w.U64(uint64(h.to))
+	w.U64(uint64(h.dialled))
+	w.Flags(h.trusted)
 	w.U32(h.stamp)
 	w.U32(h.counter)
 	w.Raw(h.share[:])
@@ -82,7 +86,9 @@ func (h *hello) write(w *wire.Writer) {
 }
 
 func readHello(r *wire.Reader) (h hello) {
-	h.to, h.stamp, h.counter = ring.ID(r.U64()), r.U32(), r.U32()
+	h.to, h.dialled = ring.ID(r.U64()), place(r.U64())
+	r.Flags(&h.trusted)
+	h.stamp, h.counter = r.U32(), r.U32()
 	r.Fill(h.share[:])
 	h.caller = member.ReadCertificate(r)
 	h.cookie, h.message = r.Bytes(), r.Bytes()
@@ -92,6 +98,7 @@ func readHello(r *wire.Reader) (h hello) {
 // welcome is the callee's half of the handshake.
 type welcome struct {
 	share     Share
+	seenAt    place // where the hello came from
 	callee    member.Certificate
 	signature member.Signature // of the transcript
 	tag       memberTag
@@ -99,6 +106,7 @@ type welcome struct {
 
 func (v *welcome) write(w *wire.Writer) {
 	w.Raw(v.share[:])
+	w.U64(uint64(v.seenAt))
 	v.callee.Write(w)
 	w.Raw(v.signature[:])
 	w.Raw(v.tag[:])
@@ -115,20 +123,22 @@ func (v *welcome) tagged(id sessionID) []byte {
 
 func readWelcome(r *wire.Reader) (v welcome) {
 	r.Fill(v.share[:])
+	v.seenAt = place(r.U64())
 	v.callee = member.ReadCertificate(r)
 	r.Fill(v.signature[:])
 	r.Fill(v.tag[:])
 	return v
 }
 
-// transcript binds a session's key, and the callee's signature, to both members and both shares.
+// transcript binds a session's key, and the callee's signature, to both members, both shares and the caller's address.
 // A member's key signs hellos, transcripts and records, and each kind opens with different bytes.
-func transcript(caller, callee ring.ID, callerShare, calleeShare Share) []byte {
-	w := append(make(wire.Writer, 0, 100), "driftwood link 1\x00"...)
+func transcript(caller, callee ring.ID, callerShare, calleeShare Share, seenAt place) []byte {
+	w := append(make(wire.Writer, 0, 112), "driftwood link 1\x00"...)
 	w.U64(uint64(caller))
 	w.U64(uint64(callee))
 	w.Raw(callerShare[:])
 	w.Raw(calleeShare[:])
+	w.U64(uint64(seenAt))
 	return w
 }
 

@@ -26,6 +26,10 @@ type Config struct {
 	Random io.Reader
 	// Wall reads the calendar clock, which may be wrong and may jump.
 	Wall func(now peer.Time) time.Time
+	// Addresses are those at which the node knows that it can be called. With none it answers at any.
+	Addresses []netip.AddrPort
+	// Trusted are the addresses that the operator has given. Whoever has one is believed not to pass calls on.
+	Trusted []netip.AddrPort
 }
 
 // A Port takes what comes out of a link. It must not keep the bytes that it is given.
@@ -60,6 +64,7 @@ type Link struct {
 	calls    []*call
 	greeting map[sessionID]*welcome // for new sessions, until the caller shows that it has the key
 	gate     gate
+	own      ownPlaces
 	campuses map[peer.Campus]string
 	revoked  map[ring.ID]bool
 	stats    Stats
@@ -79,6 +84,7 @@ func New(now peer.Time, config Config) *Link {
 		campuses: map[peer.Campus]string{},
 	}
 	l.gate = newGate(config.Suite, l.randomKey(), l.stamp(now))
+	l.SetAddresses(config.Addresses)
 	return l
 }
 
@@ -113,6 +119,9 @@ func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) i
 		}
 		if cost, sent := l.sendSealed(now, s, to.Addr, message, port); sent {
 			return cost
+		}
+		if s.next == 0 { // A bare welcome goes first, or a caller behind a NAT would not answer our call.
+			l.sendSealed(now, s, to.Addr, nil, port)
 		}
 	}
 	// A hello would carry the message past the limit that an unproved session has just set.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -81,6 +82,7 @@ func TestACalleeMayAnswerFromAnotherOfItsAddresses(t *testing.T) {
 	a, b := w.pair()
 	dialled := peer.Contact{ID: b.credential.ID, Addr: stranger}
 	w.nodes[stranger] = b
+	b.SetAddresses([]netip.AddrPort{b.addr, stranger})
 	for range 3 {
 		a.Send(w.now, dialled, []byte("there?"), a)
 		if trips := w.settle(); trips != direct || a.lastFrom.Contact != dialled {
@@ -105,7 +107,7 @@ func TestSizesAreAsDocumentedAndTheFakeAgrees(t *testing.T) {
 			sizes = append(sizes, len(p.bytes))
 		}
 		// hello, challenge, hello with cookie, welcome, data, data
-		if want := []int{239, 25, 259, 241, 26, 26}; !slices.Equal(sizes, want) {
+		if want := []int{248, 25, 268, 249, 26, 26}; !slices.Equal(sizes, want) {
 			t.Errorf("%T: datagrams of %v bytes, want %v", w.suite, sizes, want)
 		}
 	}

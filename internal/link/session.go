@@ -40,6 +40,7 @@ type session struct {
 	lost       bool // the peer bounced a datagram, and has not used the session since
 	hasCookie  bool // it was greeted with a cookie, which may still be good
 
+	seenAt place    // our address, as the peer knows it
 	addr   endpoint // where all its datagrams go
 	source uint32   // the digest of where they come from, which differs if a callee has several addresses
 	proved bool     // the peer has shown that it receives at addr

@@ -77,7 +77,8 @@ func (w *world) start(credential member.Credential) *node {
 func (n *node) restart() {
 	n.Link = link.New(n.world.now, link.Config{
 		Credential: n.credential, Suite: n.world.suite, Random: n.world.random,
-		Wall: func(now peer.Time) time.Time { return fake.Wall(now).Add(n.skew) },
+		Addresses: []netip.AddrPort{n.addr},
+		Wall:      func(now peer.Time) time.Time { return fake.Wall(now).Add(n.skew) },
 	})
 }
 

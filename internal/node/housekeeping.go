@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -29,8 +30,8 @@ type housekeeper struct {
 	nextSave   peer.Time
 	savePeriod time.Duration
 	logged     map[string]bool // the troubles of last time
-	addresses  []string
-	unsaved    []byte // stamps
+	unsaved    []byte          // stamps
+	addresses  []netip.Addr
 	wasReady   bool
 }
 
@@ -110,7 +111,10 @@ func (h *housekeeper) watchNetwork() {
 	}
 	if addresses := host.Addresses(); !slices.Equal(addresses, h.addresses) {
 		h.addresses = addresses
-		h.loop.enter(h.overlay.NetworkChanged)
+		h.loop.enter(func(now peer.Time) {
+			h.link.SetAddresses(h.ownAddresses(addresses))
+			h.overlay.NetworkChanged(now)
+		})
 	}
 }
 

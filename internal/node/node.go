@@ -20,6 +20,7 @@ import (
 	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host"
 	"driftwood/internal/link"
 	"driftwood/internal/member"
 	"driftwood/internal/member/notary"
@@ -154,12 +155,13 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	}
 	n.link = link.New(now, link.Config{
 		Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,
-		Wall: func(peer.Time) time.Time { return time.Now() },
+		Wall:      func(peer.Time) time.Time { return time.Now() },
+		Addresses: n.ownAddresses(host.Addresses()), Trusted: n.config.Join,
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
 	n.ceiling = new(upkeep.Ceiling)
 	n.overlay = overlay.New(now, overlay.Config{
-		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise,
+		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(), Round: n.config.Round,
 		Rand: newRand(), Ceiling: n.ceiling, Sender: n.mux.Sender(mux.Overlay), SendProbe: n.sockets.sendProbe,
 	})
@@ -201,6 +203,21 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.mux.Attach(mux.Orders, n.orders)
 	n.loop.layers, n.started = n.mux, now
 	return nil
+}
+
+// ownAddresses lists where the node knows that it can be called, given its machine's addresses.
+func (n *Node) ownAddresses(machine []netip.Addr) (own []netip.AddrPort) {
+	listen := n.sockets.main.Addr()
+	if !listen.Addr().IsUnspecified() {
+		machine = nil
+	}
+	for _, addr := range append(machine, listen.Addr()) {
+		own = append(own, netip.AddrPortFrom(addr, listen.Port()))
+	}
+	if n.config.Advertise.IsValid() {
+		own = append(own, n.config.Advertise)
+	}
+	return own
 }
 
 func (n *Node) receive(from netip.AddrPort, datagram []byte) {

@@ -27,6 +27,8 @@ type Config struct {
 	Listen netip.AddrPort
 	// Advertise, if set, is where others should dial the node, wherever its datagrams seem to come from.
 	Advertise netip.AddrPort
+	// Owns, if set, is link.Link.Owns. The node takes no other address for its own.
+	Owns func(netip.AddrPort) bool
 
 	Join       []netip.AddrPort
 	Sample     []netip.AddrPort // what a node that remembers nobody tries before Join

@@ -44,6 +44,7 @@ type Overlay struct {
 
 	role      peer.Role // as asked for; a guest cannot keep
 	sendProbe func(netip.AddrPort, []byte)
+	owns      func(netip.AddrPort) bool
 	seeds     seeds
 
 	round     uint64
@@ -58,7 +59,7 @@ type Overlay struct {
 
 // New makes a node that will start to gossip at its first tick.
 func New(now peer.Time, config Config) *Overlay {
-	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, now: now, roundAt: now, seekAt: now}
+	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, owns: config.Owns, now: now, roundAt: now, seekAt: now}
 	o.port = gossip.Port{
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, Alarm: now,

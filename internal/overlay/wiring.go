@@ -29,6 +29,16 @@ func (w *wiring) hint(asker ring.ID) (gossip.Descriptor, bool) { return w.keeper
 
 func (w *wiring) Helper() (peer.Contact, bool) { return (*Overlay)(w).anybody() }
 
+func (w *wiring) Keeper() (peer.Contact, bool) {
+	list := w.keepers.Current().List
+	if len(list) == 0 {
+		return peer.Contact{}, false
+	}
+	return list[w.port.Rand.IntN(len(list))].Contact, true
+}
+
+func (w *wiring) Owns(addr netip.AddrPort) bool { return w.owns == nil || w.owns(addr) }
+
 func (w *wiring) Third() (peer.Contact, bool) {
 	d, ok := w.topology.Random()
 	return d.Contact, ok

@@ -43,6 +43,10 @@ const (
 type Host interface {
 	// Helper picks somebody to ask. It should vary from call to call.
 	Helper() (peer.Contact, bool)
+	// Keeper picks a helper that may store.
+	Keeper() (peer.Contact, bool)
+	// Owns reports whether the link answers calls to an address.
+	Owns(netip.AddrPort) bool
 	// Third picks a live member to send a probe for somebody else.
 	Third() (peer.Contact, bool)
 	// SendProbe sends from the second socket.
@@ -69,6 +73,7 @@ type currentTest struct {
 	evidence    int
 	witness     ring.ID
 	seconded    bool // the evidence is from more than one helper
+	rechecking  bool // it repeats, with a keeper's help, a test that a guest has passed
 }
 
 // New makes a tester. A node of unknown standing starts its first test at the first tick.
@@ -138,10 +143,19 @@ func (t *Tester) ask(now peer.Time) {
 	}
 	t.unconfirmed++
 	t.nextAt = now + min(askPatience*time.Duration(1+t.unconfirmed/lonelyAfter), t.port.Round)
-	if helper, ok := t.host.Helper(); ok {
+	if helper, ok := t.helper(); ok {
 		e := errand{nonce: t.nonce, alone: t.unconfirmed > lonelyAfter && t.unconfirmed%2 == 0}
 		t.port.Send(now, helper, gossip.DialAsk, e.write)
 	}
+}
+
+func (t *Tester) helper() (peer.Contact, bool) {
+	if t.rechecking && t.unconfirmed <= lonelyAfter {
+		if keeper, ok := t.host.Keeper(); ok {
+			return keeper, true
+		}
+	}
+	return t.host.Helper()
 }
 
 func (t *Tester) conclude(now peer.Time, standing gossip.Standing, addr netip.AddrPort) {
@@ -159,10 +173,18 @@ func (t *Tester) conclude(now peer.Time, standing gossip.Standing, addr netip.Ad
 func IsProbe(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == probeMark }
 
 // ReceiveProbe takes a datagram from anybody. Only one with the test's secret nonce has any effect.
+// The helper knows the nonce, and may be any member. So the address must be one that the link vouches for, and
+// a guest wants a second opinion: its firewall lets in a probe that the helper sends from its usual port.
 func (t *Tester) ReceiveProbe(now peer.Time, datagram []byte) {
 	r := wire.NewReader(datagram)
 	mark, nonce, addr := r.U8(), r.U64(), r.Addr()
-	if r.OK() && mark == probeMark && t.nonce != 0 && nonce == t.nonce && gossip.Dialable(addr) {
+	switch {
+	case !r.OK() || mark != probeMark || t.nonce == 0 || nonce != t.nonce || !gossip.Dialable(addr) || !t.host.Owns(addr):
+	case t.port.Standing == gossip.Guest && !t.rechecking:
+		t.currentTest = currentTest{rechecking: true}
+		t.ask(now)
+		t.port.WakeAt(t.nextAt)
+	default:
 		t.conclude(now, gossip.Member, addr)
 	}
 }

@@ -52,7 +52,11 @@ func (n *Node) campus() string { return fmt.Sprint("campus-", n.Host.Campus) }
 
 func (n *Node) boot(now peer.Time, seed uint64, config overlay.Config) {
 	n.Host.Bytes = 0
-	n.mux = mux.New(link.New(now, fake.Config(n.ID, n.campus(), seed)), func(to netip.AddrPort, datagram []byte) {
+	linkConfig := fake.Config(n.ID, n.campus(), seed)
+	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{n.Host.Addr()}, config.Join
+	l := link.New(now, linkConfig)
+	config.Owns = l.Owns
+	n.mux = mux.New(l, func(to netip.AddrPort, datagram []byte) {
 		n.Host.Send(to, datagram)
 	})
 	config.ID, config.Campus, config.Role = n.ID, n.Info().Campus, n.Role

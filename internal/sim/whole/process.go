@@ -116,6 +116,7 @@ func (p *Process) build(now peer.Time) {
 	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
 	linkConfig.Credential = fake.Credential(m.ID, member.Terms{Campus: campus, MayPublish: self.MayPublish, MayStore: self.MayStore})
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
+	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{m.addr}, join
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	p.mux = mux.New(link.New(now, linkConfig), send)
 	p.Ceiling = new(upkeep.Ceiling)

@@ -1,0 +1,75 @@
+package reach
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+var (
+	home   = netip.MustParseAddrPort("10.0.0.1:7471")
+	reader = peer.Contact{ID: 2, Addr: netip.MustParseAddrPort("10.0.0.2:7471")}
+	keeper = peer.Contact{ID: 3, Addr: netip.MustParseAddrPort("10.0.0.3:7471")}
+)
+
+// subject is a node whose usual helper is a hostile reader.
+type subject struct {
+	Host
+	*Tester
+	asked    peer.Contact
+	verdicts []netip.AddrPort
+}
+
+func newSubject(standing gossip.Standing) *subject {
+	s := new(subject)
+	s.Tester = New(0, &gossip.Port{Standing: standing, Rand: rand.New(rand.NewPCG(1, 1)), Sender: s}, s)
+	s.Retest(0)
+	s.Tick(0)
+	return s
+}
+
+func (s *subject) Helper() (peer.Contact, bool)  { return reader, true }
+func (s *subject) Keeper() (peer.Contact, bool)  { return keeper, true }
+func (s *subject) Owns(addr netip.AddrPort) bool { return addr == home }
+
+func (s *subject) Judged(_ peer.Time, _ gossip.Standing, addr netip.AddrPort) {
+	s.verdicts = append(s.verdicts, addr)
+}
+
+func (s *subject) Send(_ peer.Time, to peer.Contact, _ []byte) int {
+	s.asked = to
+	return 0
+}
+
+func (s *subject) probed(nonce uint64, addr netip.AddrPort) {
+	w := wire.Writer{probeMark}
+	w.U64(nonce)
+	w.Addr(addr)
+	s.ReceiveProbe(0, w)
+}
+
+func TestAHelperCannotGiveANodeAnotherAddress(t *testing.T) {
+	s := newSubject(gossip.Member)
+	s.probed(s.nonce, reader.Addr)
+	if s.probed(s.nonce, home); len(s.verdicts) != 1 || s.verdicts[0] != home {
+		t.Errorf("the node took itself to be at %v", s.verdicts)
+	}
+}
+
+func TestAReaderCannotMakeAGuestAMember(t *testing.T) {
+	s := newSubject(gossip.Guest)
+	known := s.nonce
+	for range probeCopies {
+		s.probed(known, home)
+	}
+	if len(s.verdicts) > 0 || s.asked != keeper {
+		t.Fatalf("after the reader's probes it had %d verdicts, and asked %v", len(s.verdicts), s.asked)
+	}
+	if s.probed(s.nonce, home); len(s.verdicts) != 1 {
+		t.Error("a keeper's probe did not make it a member")
+	}
+}
