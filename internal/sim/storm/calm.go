@@ -50,6 +50,7 @@ func (s *storm) calm() {
 	if s.Chance(0.2) {
 		s.retireOne()
 	}
+	s.drill()
 }
 
 func (s *storm) sample(blobs []*whole.Blob) []*whole.Blob {
@@ -115,9 +116,11 @@ func (s *storm) keeperIDs() (ids []ring.ID) {
 }
 
 // checkService asks the leaders first, which costs nothing, and then does not take their word for it.
-func (s *storm) checkService() (complaint error) {
+func (s *storm) checkService() error { return s.checkServiceAt((*whole.Machine).Running) }
+
+func (s *storm) checkServiceAt(client func(*whole.Machine) bool) (complaint error) {
 	for _, m := range s.Members() {
-		if stats := m.Process.Storage.Stats(); stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 {
+		if stats := m.Process.Storage.Stats(); client(m) && stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 {
 			return fmt.Errorf("%v leads %d partitions in doubt, and %d that refuse puts", m, stats.Reconfig.InDoubt, stats.Reconfig.RefusingPuts)
 		}
 	}
@@ -131,8 +134,8 @@ func (s *storm) checkService() (complaint error) {
 	}
 	for range probes {
 		fresh, absent := s.NewBlob(1<<10), s.NewBlob(1<<10)
-		s.Pick((*whole.Machine).Running).Put(fresh, expect(nil, fresh))
-		s.Pick((*whole.Machine).Running).Get(absent, expect(env.ErrNotFound, absent))
+		s.Pick(client).Put(fresh, expect(nil, fresh))
+		s.Pick(client).Get(absent, expect(env.ErrNotFound, absent))
 	}
 	s.awaitAnswers(&waiting)
 	return complaint

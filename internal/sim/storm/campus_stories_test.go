@@ -48,14 +48,6 @@ func split(machines []*whole.Machine, campuses int) (first, rest []*whole.Machin
 	return first, rest
 }
 
-func each(machines []*whole.Machine, do ...func(*whole.Machine)) {
-	for _, step := range do {
-		for _, m := range machines {
-			step(m)
-		}
-	}
-}
-
 var kill, wipe, start, destroy = (*whole.Machine).Kill, (*whole.Machine).Wipe, (*whole.Machine).Start, (*whole.Machine).Destroy
 
 func pause(m *whole.Machine)  { m.Process.Pause() }

@@ -197,8 +197,9 @@ func (s *storm) sides() func(*whole.Machine) uint64 {
 	)
 }
 
-func (s *storm) sever(d time.Duration, cut whole.Cut) {
-	heal := s.Sever(cut)
+func (s *storm) sever(d time.Duration, cut whole.Cut) { s.healAfter(d, s.Sever(cut)) }
+
+func (s *storm) healAfter(d time.Duration, heal func()) {
 	s.lasting(d, func() {
 		s.Tell("a cut heals")
 		heal()
@@ -217,9 +218,7 @@ func (s *storm) cutOneWay() {
 
 func (s *storm) flap() {
 	side, period := s.sides(), s.Between(300*time.Millisecond, 12*time.Second)
-	s.sever(s.Between(10*time.Second, time.Minute), func(from, to *whole.Machine) bool {
-		return s.Now()/period%2 == 0 && side(from) != side(to)
-	})
+	s.healAfter(s.Between(10*time.Second, time.Minute), s.Flap(func(from, to *whole.Machine) bool { return side(from) != side(to) }, period))
 }
 
 // island cuts a few machines off. Others may drift in, or be born there.

@@ -5,6 +5,7 @@
 package storm
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"runtime/debug"
@@ -23,6 +24,7 @@ const (
 	SameRecords whole.Promise = "same records"
 	DrainEnds   whole.Promise = "a drain ends"
 	PutsWork    whole.Promise = "puts and 404s work again"
+	NoOperator  whole.Promise = "a margin of 3 needs no operator"
 )
 
 // Outcome is what one seed showed.
@@ -117,6 +119,7 @@ func (s *storm) assemble() {
 	if s.Catalogue > 0 {
 		s.stock()
 	}
+	s.counts[fmt.Sprint("fleet: with a least margin of ", s.Lists().Margin())]++
 	s.WatchRepair()
 }
 

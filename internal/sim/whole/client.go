@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/quorum"
 )
 
 // Blob is the truth about one blob.
@@ -29,11 +28,13 @@ type Blob struct {
 	ackedAt   time.Duration // the first time
 	holders   []*Machine    // of copies, sound or not
 	changedAt time.Duration // when those last did
+	safeAt    time.Duration // when it last had three sound copies
 	syncedBy  []ring.ID     // all who have ever had a sound copy
 	destroyed []peer.Time
 	lost      bool
 	recorders []recorder
-	configs   []quorum.ConfigID // that were active where and when its key was recorded
+	lists     []listing
+	acks      []ack
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
@@ -83,14 +84,14 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 
 // Put has a running node put a blob, and judges its answer.
 func (m *Machine) Put(b *Blob, done func(Answer)) {
-	p, answer := m.Process, m.call("put", b, done)
+	p, answer, began := m.Process, m.call("put", b, done), m.w.now
 	p.bodies.spooled = append(p.bodies.spooled, b)
 	p.accept(func(now peer.Time) {
 		p.put(now, b, func(_ peer.Time, holders []ring.ID, err error) {
 			i := slices.Index(p.bodies.spooled, b)
 			p.bodies.spooled = slices.Delete(p.bodies.spooled, i, i+1)
 			if err == nil {
-				m.w.judgeAck(m, b, holders)
+				m.w.judgeAck(p, b, holders, began)
 			}
 			answer(Answer{Err: err})
 		})

@@ -2,104 +2,82 @@ package whole
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-	"time"
 
-	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
-	"driftwood/internal/peer"
-	"driftwood/internal/rpc"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/quorum"
 )
 
 // RingTime is promise T3: how long after a fault a node may still be unknown to the others.
 const RingTime = 40 * overlay.DefaultRound
 
 // A denial is a 404 for a blob that had been acknowledged when the get began. The contract excuses it "only when
-// every node that recorded the key is silent, written off, emptied or rolled back, and either a write-off names
-// one of them, or disks were rolled back on two campuses at once and no node that answers saw their later life".
+// every node that recorded the key is silent, written off, emptied or rolled back", and one of three things holds
+// as well. Each method that tests for one quotes it.
 type denial struct {
 	*World
 	*inquiry
-	recorders []recorder
-}
-
-// A life is some processes, each as far as one of its writes to the disk.
-type life map[*Process]time.Duration
-
-// A past is the life that has written a disk, and the open configurations that it learnt of.
-type past struct {
-	lived   life
-	configs map[quorum.ConfigID]bool
-}
-
-func (p past) clone() past { return past{maps.Clone(p.lived), maps.Clone(p.configs)} }
-
-// A rollback is a stretch of one machine's life that a disk with its identity knows nothing of.
-// A clone makes two, which never end: neither disk knows what the other goes on to do.
-type rollback struct {
-	of          *Machine
-	from, until time.Duration
-	kept, later past    // of the old disk, and of the one that it forgets
-	recorded    blobSet // by the old disk
-}
-
-// noteRollback is told of an old disk that is about to replace the machine's. It may be from a life that was
-// itself rolled back, and then it forgets more than what came after it.
-func (m *Machine) noteRollback(old disk) {
-	r := rollback{m, peer.Never, m.w.now, old.past, m.disk.past, old.recorded}
-	for p, at := range r.later.lived {
-		if at > r.kept.lived[p] {
-			r.from = min(r.from, max(r.kept.lived[p], p.startedAt))
-		}
-	}
-	if r.from != peer.Never {
-		m.w.rollbacks = append(m.w.rollbacks, r)
-	}
-}
-
-func (m *Machine) noteClone() {
-	old := m.disk.clone()
-	m.w.rollbacks = append(m.w.rollbacks, rollback{m, m.w.now, peer.Never, old.past, m.disk.past, old.recorded})
+	recorders   []recorder
+	unwitnessed []*rollback // whose old disks have run
 }
 
 func (w *World) judgeDenial(get *inquiry) {
 	b := get.blob
-	d := denial{w, get, slices.DeleteFunc(slices.Clone(b.recorders), func(r recorder) bool { return r.first > get.began })}
-	breach := func(why string) {
-		w.tellHistories(partition.Of(b.Key))
-		w.Break(NoFalse404, "%v said that %v does not exist, %s", get.asker.m, b, why)
+	d := denial{
+		World: w, inquiry: get,
+		recorders:   slices.DeleteFunc(slices.Clone(b.recorders), func(r recorder) bool { return r.first > get.began }),
+		unwitnessed: slices.DeleteFunc(slices.Clone(w.rollbacks), func(r *rollback) bool { return !w.keepsPast() || len(r.starts) == 0 || r.witnessed() }),
 	}
-	var excuse Excuse
-	switch unseen, unwarned := d.unwitnessed(saw), d.unwitnessed(couldWarn); {
-	case slices.ContainsFunc(d.recorders, func(r recorder) bool { return w.writtenOff(r.Machine) }):
-		excuse = WrittenOff
-	case onTwoCampusesAtOnce(unseen):
-		excuse = RolledBack
-	case d.undoneOnOneCampus(unseen):
-		excuse = UndoneOnOneCampus
-	case d.splitByWriteOff():
-		excuse = SplitByWriteOff
-	case onTwoCampusesAtOnce(unwarned) || d.undoneOnOneCampus(unwarned):
-		excuse = LateWitness
-	default:
-		breach(fmt.Sprint("which was recorded by ", d.recorders))
-		w.Tell("unwitnessed rollbacks: %v of %v", unwarned, w.rollbacks)
-		return
+	breach := func(why string) {
+		d.tell()
+		w.Break(NoFalse404, "%v said that %v does not exist, %s", get.asker.m, b, why)
 	}
 	if i := slices.IndexFunc(d.recorders, d.couldTell); i >= 0 {
 		breach(fmt.Sprint("though ", d.recorders[i], " could have told it"))
 		return
 	}
+	var excuse Excuse
+	for _, put := range slices.Backward(b.acks) { // each acknowledgement is a promise of its own
+		if put.at > get.began {
+			continue
+		}
+		if excuse = d.excuse(put); excuse == "" {
+			break
+		}
+	}
+	if excuse == "" {
+		breach(fmt.Sprint("which was recorded by ", d.recorders))
+		return
+	}
 	w.Excused[excuse]++
+}
+
+func (d denial) excuse(put ack) Excuse {
+	if slices.ContainsFunc(d.recorders, func(r recorder) bool { return d.writtenOff(r.ID) }) {
+		return WrittenOff
+	}
+	var changes []confirmation
+	for _, c := range put.quorums {
+		changes = append(changes, d.changesBehind(c)...)
+	}
+	switch {
+	case d.splitByWriteOff(put, changes):
+		return WrittenOff
+	case d.onTwoCampusesAtOnce():
+		return RolledBack
+	case slices.ContainsFunc(put.quorums, d.putUndone), slices.ContainsFunc(changes, d.changeUndone):
+		return UndoneOnOneCampus
+	}
+	return ""
 }
 
 // couldTell reports whether a recorder is neither silent, written off, emptied nor rolled back.
 func (d denial) couldTell(r recorder) bool {
-	forgetful := func(m *Machine) bool { return m.ID == r.ID && m.Process != nil && !m.disk.recorded.has(d.blob) }
-	return !d.silent(r.Machine) && !d.writtenOff(r.Machine) && r.latest <= d.began && !slices.ContainsFunc(d.Machines, forgetful)
+	forgetful := func(m *Machine) bool { // the recorder, or a twin that may have answered in its name
+		return m.ID == r.ID && (m == r.Machine || m.Process != nil || m.stoppedAt >= d.began) && !m.disk.recorded.has(d.blob)
+	}
+	return !d.silent(r.Machine) && !d.writtenOff(r.ID) && r.latest <= d.began && !slices.ContainsFunc(d.Machines, forgetful)
 }
 
 // silent reports whether a fault has kept a machine from the asker, during the get or too shortly before it
@@ -114,133 +92,104 @@ func (d denial) silent(m *Machine) bool {
 		d.severedSince(since, asker, m) || d.severedSince(since, m, asker)
 }
 
-// unwitnessed lists the rollbacks that bear on the key, and have no witness among those who answered.
-func (d denial) unwitnessed(witness func(*Machine, rollback) bool) []rollback {
-	return slices.DeleteFunc(slices.Clone(d.rollbacks), func(r rollback) bool {
-		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) || !r.erased(d.blob) ||
-			slices.ContainsFunc(d.Machines, func(m *Machine) bool { return d.answered(m) && witness(m, r) })
-	})
-}
-
-// erased reports whether the rollback took a blob's record from its machine, or a configuration in which the
-// key was recorded. Once the machine has recorded the key afresh, the rollback is mended and explains nothing.
-func (r rollback) erased(b *Blob) bool {
-	if i := slices.IndexFunc(b.recorders, func(made recorder) bool { return made.Machine == r.of }); i >= 0 {
-		if b.recorders[i].latest > r.until {
-			return false
+// splitByWriteOff is the rest of excuse 1: a write-off "named keepers that were only cut off, or that had confirmed
+// across a cut a change of keepers on which the put rests; the put was taken across that cut; and the cut has not
+// been healed for 40 rounds".
+func (d denial) splitByWriteOff(put ack, changes []confirmation) bool {
+	for _, c := range slices.Concat(d.cuts, d.healed) {
+		across := func(m *Machine) bool {
+			return slices.ContainsFunc(append(d.answerers, d.asker.m), func(other *Machine) bool {
+				return c.parts(m, other) && d.apartSince(put.at, m, other)
+			})
 		}
-		if !r.recorded.has(b) && b.recorders[i].latest >= r.from {
-			return true
+		onlyCutOff := func(m *Machine) bool {
+			return d.keeps(m.ID) && slices.ContainsFunc(d.orders, func(o *order) bool {
+				return slices.Contains(o.gone, m.ID) && (!m.Destroyed || m.stoppedAt > o.at) && c.parts(m, o.givenTo) && c.endsAt() > o.at
+			})
 		}
-	}
-	return slices.ContainsFunc(b.configs, func(c quorum.ConfigID) bool { return r.later.configs[c] && !r.kept.configs[c] })
-}
-
-// saw is the contract's witness: the machine saw the later life, and its own disk has not gone back since.
-func saw(m *Machine, r rollback) bool { return r.shownBy(m.disk.seen) }
-
-// couldWarn is a witness that has not restarted since, and has been in reach ever since the old disk was started.
-func couldWarn(m *Machine, r rollback) bool {
-	if m.Process == nil || !r.shownBy(m.Process.seen) {
-		return false
-	}
-	return !slices.ContainsFunc(m.w.Machines, func(old *Machine) bool {
-		if old.ID != r.of.ID || old == r.of && r.until == peer.Never {
-			return false
+		confirmedAcross := func(change confirmation) bool {
+			return c.lasts(change.at) && slices.ContainsFunc(change.confirmers, func(w write) bool { return d.writtenOff(w.by.m.ID) && across(w.by.m) })
 		}
-		since := max(old.revivedAt, r.from)
-		return m.w.foulAt > since || m.Process.resumedAt > since || m.w.severedSince(since+time.Second, m, old) || m.w.severedSince(since+time.Second, old, m)
-	})
-}
-
-func (r rollback) shownBy(seen life) bool {
-	for p, at := range r.later.lived {
-		if min(at, seen[p]) > max(r.kept.lived[p], r.restored(p)) {
+		if c.lasts(put.at) && across(put.by) && (slices.ContainsFunc(d.Machines, onlyCutOff) || slices.ContainsFunc(changes, confirmedAcross)) {
 			return true
 		}
 	}
 	return false
 }
 
-// restored is how much of an erased life the machine has since been given back, by another old disk.
-func (r rollback) restored(p *Process) time.Duration {
-	if r.until == peer.Never {
-		return 0
-	}
-	return r.of.disk.lived[p]
-}
-
-func onTwoCampusesAtOnce(rollbacks []rollback) bool {
-	return slices.ContainsFunc(rollbacks, func(a rollback) bool {
-		return slices.ContainsFunc(rollbacks, func(b rollback) bool { return a.of.Campus != b.of.Campus && a.from < b.until && b.from < a.until })
-	})
-}
-
-// undoneOnOneCampus reports whether the recorders are all on one campus, and a rollback has undone their records,
-// but for those who have lost their disks or whom nobody that answered has heard of. Nothing in reach is then any
-// different from a world without the put.
-func (d denial) undoneOnOneCampus(rollbacks []rollback) bool {
-	undone := 0
-	for _, r := range d.recorders {
-		switch {
-		case r.Campus != d.recorders[0].Campus:
-			return false
-		case slices.ContainsFunc(rollbacks, func(back rollback) bool {
-			return back.of == r.Machine && !back.recorded.has(d.blob) && r.first <= back.until
-		}):
-			undone++
-		case r.disk.recorded.has(d.blob) && slices.ContainsFunc(d.Machines, func(m *Machine) bool { return d.answered(m) && m.disk.seen.has(r.Machine) }):
-			return false
-		case !r.disk.recorded.has(d.blob) && r.emptiedAt < r.first: // its rollback has a witness
-			return false
-		}
-	}
-	return undone > 0
-}
-
-func (l life) has(m *Machine) bool {
-	for p := range l {
-		if p.m == m {
-			return true
-		}
-	}
-	return false
-}
-
-// splitByWriteOff reports whether an order has named machines that went on living, out of the other side's
-// hearing: one has answered this get, or a recorder has seen more of one's life than any who answered.
-// Each side then takes itself for the whole network, as the operator has told one of them to.
-func (d denial) splitByWriteOff() bool {
-	answerers := d.Select(d.answered)
-	if slices.ContainsFunc(d.recorders, func(r recorder) bool { return !d.silent(r.Machine) }) {
-		return false
-	}
-	return slices.ContainsFunc(answerers, d.writtenOff) || slices.ContainsFunc(d.recorders, func(r recorder) bool {
-		for p, at := range r.disk.seen {
-			if d.writtenOff(p.m) && !slices.ContainsFunc(answerers, func(m *Machine) bool { return m.disk.seen[p] >= at }) {
-				return true
+// keeps reports whether a node has been in any list of the key's keepers.
+func (d denial) keeps(id ring.ID) bool {
+	own, fallback := partition.Of(d.blob.Key), partition.Of(partition.Fallback(d.blob.Key))
+	for _, e := range d.histories {
+		for _, c := range e.Active {
+			for _, m := range c.Members {
+				if m.ID == id && c.Open && (e.span.Contains(own) || e.span.Contains(fallback)) {
+					return true
+				}
 			}
 		}
-		return false
+	}
+	return false
+}
+
+// onTwoCampusesAtOnce is excuse 2: "disks were rolled back or cloned on two campuses at once, unwitnessed".
+// Only those count that forgot something on which the key rests.
+func (d denial) onTwoCampusesAtOnce() bool {
+	bearing := slices.DeleteFunc(slices.Clone(d.unwitnessed), func(r *rollback) bool {
+		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) || !r.erased(d.blob, d.began)
+	})
+	return slices.ContainsFunc(bearing, func(a *rollback) bool {
+		return slices.ContainsFunc(bearing, func(b *rollback) bool { return a.of.Campus != b.of.Campus && a.from < b.until && b.from < a.until })
 	})
 }
 
-func (d denial) answered(m *Machine) bool { return d.asker.answeredAt[m] >= d.began }
-
-// overhear notes who has seen how much of whose life, and who has answered a quorum read.
-func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte) {
-	sender := p.m.w.byAddr[from.Addr]
-	if layer != mux.Storage || sender == nil || sender.Process == nil {
-		return
-	}
-	lived := sender.Process.shown[p.m]
-	p.m.disk.seen[sender.Process], p.seen[sender.Process] = lived, lived
-	if message[0] == replyFrame|byte(rpc.Read) {
-		p.answeredAt[sender] = p.m.w.now
-	}
-	p.noteAnswer(sender, message)
+// putUndone and changeUndone are excuse 3: "the put, or a change of keepers on which it rests, was confirmed on one
+// campus only, because the keepers were not spread and no other campus answered. Every confirmer was rolled back
+// or cloned, unwitnessed, and every other keeper of that time has answered since".
+func (d denial) putUndone(put confirmation) bool {
+	return d.undoneOnOneCampus(put, d.stillKnow(put, func(r *rollback, w write) bool {
+		return !r.recorded.has(d.blob) && r.from <= w.at && w.at <= r.until
+	}))
 }
 
-func (r rollback) String() string {
-	return fmt.Sprintf("%v from %.1f to %.1f s", r.of, r.from.Seconds(), min(r.until, r.of.w.now).Seconds())
+// changeUndone goes on: "or the keepers were all on one campus, all confirmed the change, and all but fewer than a
+// quorum were rolled back or cloned, unwitnessed".
+func (d denial) changeUndone(change confirmation) bool {
+	keepers, knowing := change.keepers, d.stillKnow(change, (*rollback).forgets)
+	return d.undoneOnOneCampus(change, knowing) ||
+		keepers.off(1) == 0 && change.confirmed().len() == keepers.len() && knowing < keepers.quorum()
+}
+
+func (d denial) undoneOnOneCampus(c confirmation, knowing int) bool {
+	confirmed := c.confirmed()
+	unheard := c.keepers.where(func(id ring.ID) bool {
+		return !confirmed.has(id) && !slices.ContainsFunc(d.Machines, func(m *Machine) bool { return m.ID == id && m.heardAt > c.at })
+	})
+	return confirmed.len() > 0 && confirmed.off(1) == 0 && !c.keepers.spread() && knowing == 0 && unheard.len() == 0
+}
+
+// stillKnow counts the confirmers whose word no unwitnessed rollback has undone.
+func (d denial) stillKnow(c confirmation, undoes func(*rollback, write) bool) int {
+	return c.confirmed().where(func(id ring.ID) bool {
+		return !slices.ContainsFunc(c.confirmers, func(w write) bool {
+			return w.by.m.ID == id && slices.ContainsFunc(d.unwitnessed, func(r *rollback) bool { return r.of == w.by.m && undoes(r, w) })
+		})
+	}).len()
+}
+
+// tell adds the evidence to the trace.
+func (d denial) tell() {
+	if d.Trace == nil {
+		return
+	}
+	d.tellHistories(partition.Of(d.blob.Key))
+	d.Tell("answered by %v; rollbacks %v, of which unwitnessed %v", d.answerers, d.rollbacks, d.unwitnessed)
+	for _, put := range d.blob.acks {
+		for _, q := range put.quorums {
+			for _, c := range append([]confirmation{q}, d.changesBehind(q)...) {
+				d.Tell("the put at %v rests on %v, at %.1f s, of list %v in partition %04x: %d keepers, margin %d",
+					put.by, c.confirmers, c.at.Seconds(), c.keepers.id, c.partition, c.keepers.len(), c.keepers.margin())
+			}
+		}
+	}
 }

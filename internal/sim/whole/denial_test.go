@@ -2,6 +2,7 @@ package whole
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,8 +39,10 @@ func (s *scene) enrol(count, campuses int) (machines []*Machine) {
 	return machines
 }
 
-func (s *scene) put() {
-	s.labs[0].Put(s.blob, func(Answer) {})
+func (s *scene) put() { s.putAt(s.labs[0]) }
+
+func (s *scene) putAt(m *Machine) {
+	m.Put(s.blob, func(Answer) {})
 	if s.Run(10 * time.Second); !s.blob.Acked {
 		s.t.Fatal("the put failed", s.Broken)
 	}
@@ -82,16 +85,73 @@ func (s *scene) deny() {
 	s.judgeDenial(get)
 }
 
+// isolate cuts some machines off from the rest.
+func (s *scene) isolate(machines []*Machine) (heal func()) {
+	return s.Sever(func(from, to *Machine) bool { return slices.Contains(machines, from) != slices.Contains(machines, to) })
+}
+
+func (s *scene) on(campus int) []*Machine {
+	return s.Select(func(m *Machine) bool { return m.Campus == campus })
+}
+
 // rollBackBehindAWitness rolls back every recorder. The last machine has seen their later life, but not the put.
+// Something befalls it once it has been cut off for the put's ten seconds, just before the old disks start.
 func (s *scene) rollBackBehindAWitness(befalls func(witness *Machine)) {
 	rest, witness := s.labs[:8], s.labs[8]
 	rollBack := snapshot(rest)
 	s.reboot(rest, untouched)
-	heal := s.Sever(func(from, to *Machine) bool { return from == witness || to == witness })
+	heal := s.isolate(rest)
 	s.put()
+	stopAll(rest)
 	heal()
 	befalls(witness)
 	s.reboot(rest, rollBack)
+}
+
+// putInACutOffCampus has the first campus take the put alone, and then roll back those of its machines that are
+// not spared.
+func (s *scene) putInACutOffCampus(spared int, meanwhile func()) {
+	inside := s.on(0)
+	heal := s.isolate(inside)
+	s.Run(time.Second)
+	rollBack := snapshot(inside)
+	s.put()
+	stopAll(inside)
+	heal()
+	meanwhile()
+	s.reboot(inside[spared:], rollBack)
+}
+
+// changeKeepersInACutOffCampus has the first campus take newcomers on alone. They take the put, and fall silent.
+func (s *scene) changeKeepersInACutOffCampus(spared int) {
+	old := s.on(0)
+	heal := s.Sever(func(from, to *Machine) bool { return (from.Campus == 1) != (to.Campus == 1) })
+	s.Run(time.Second)
+	rollBack := snapshot(old)
+	var newcomers []*Machine
+	for range 6 {
+		newcomers = append(newcomers, s.Add(Spec{Campus: 2, AlwaysOn: true}, old...))
+		newcomers[len(newcomers)-1].Start()
+	}
+	s.Run(time.Minute)
+	stopAll(old)
+	s.Run(time.Minute)
+	s.putAt(newcomers[0])
+	stopAll(newcomers)
+	heal()
+	s.reboot(old[spared:], rollBack)
+	s.asker = old[len(old)-1]
+}
+
+// writeOffAcrossACut has one side write the other off, and then take the put. The other side is asked.
+func (s *scene) writeOffAcrossACut() (heal func()) {
+	near, far := s.labs[:6], s.labs[6:]
+	heal = s.isolate(near)
+	s.Run(30 * time.Second)
+	near[0].Process.WriteOff([]ring.ID{far[0].ID, far[1].ID, far[2].ID})
+	s.put()
+	s.asker = far[0]
+	return heal
 }
 
 func TestAFalse404IsCondemned(t *testing.T) {
@@ -141,15 +201,98 @@ func TestAFalse404IsCondemned(t *testing.T) {
 			s.reboot(s.labs, (*Machine).Wipe)
 		},
 		"after rollbacks with a witness": func(s *scene) { s.rollBackBehindAWitness(untouched) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScene(t, 3)
-			play(s)
-			if s.deny(); s.Broken == nil || s.Broken.Promise != NoFalse404 {
-				t.Errorf("the verdict is %v, and excused are %v", s.Broken, s.Excused)
+		"after rollbacks with a witness that has restarted": func(s *scene) {
+			s.rollBackBehindAWitness(func(witness *Machine) { s.reboot([]*Machine{witness}, untouched) })
+		},
+		"after rollbacks with a witness that is cut off later": func(s *scene) {
+			s.rollBackBehindAWitness(func(witness *Machine) { s.After(10*time.Second, witness.CutPower) })
+		},
+		"after rollbacks whose old disks have never run": func(s *scene) {
+			rollBack := snapshot(s.labs)
+			s.put()
+			stopAll(s.labs)
+			for _, m := range s.labs {
+				rollBack(m)
 			}
-		})
+			s.asker = s.enrol(3, 3)[0]
+		},
+		"after one campus of three was rolled back, and the rest are silent": func(s *scene) {
+			rollBack := snapshot(s.on(1))
+			s.put()
+			stopAll(s.labs)
+			s.reboot(s.on(1), rollBack)
+		},
+		"after a write-off of machines that never kept the key": func(s *scene) {
+			s.put()
+			stopAll(s.labs)
+			others := s.enrol(3, 3)
+			others[0].Process.WriteOff([]ring.ID{others[1].ID})
+			s.asker = others[0]
+		},
+		"across a cut, after a write-off of a keeper that had died": func(s *scene) {
+			s.labs[8].Destroy()
+			s.isolate(s.labs[:6])
+			s.labs[0].Process.WriteOff([]ring.ID{s.labs[8].ID})
+			s.put()
+			s.asker = s.labs[6]
+		},
+		"after a write-off across a cut that has been healed for 40 rounds": func(s *scene) {
+			heal := s.writeOffAcrossACut()
+			stopAll(s.labs[:6])
+			heal()
+			s.Run(RingTime)
+		},
+		"after a write-off across a cut that came after the put": func(s *scene) {
+			stopAll(s.labs[6:])
+			s.put()
+			s.isolate(s.labs[:6])
+			s.reboot(s.labs[6:], untouched)
+			s.labs[0].Process.WriteOff([]ring.ID{s.labs[8].ID})
+			s.asker = s.labs[6]
+		},
+	} {
+		t.Run(name, func(t *testing.T) { newScene(t, 3).condemns(play) })
 	}
+}
+
+func (s *scene) condemns(play func(*scene)) {
+	play(s)
+	if s.deny(); s.Broken == nil || s.Broken.Promise != NoFalse404 {
+		s.t.Errorf("the verdict is %v, and excused are %v", s.Broken, s.Excused)
+	}
+}
+
+func TestAFalse404IsCondemnedThatLacksAnyPartOfTheThirdExcuse(t *testing.T) {
+	for name, play := range map[string]func(*scene){
+		"one confirmer of the put is only silent": func(s *scene) { s.putInACutOffCampus(1, func() {}) },
+		"another keeper has not answered since": func(s *scene) {
+			s.labs[3].CutPower()
+			s.putInACutOffCampus(0, func() {})
+		},
+		"the other campus saw the later life": func(s *scene) {
+			inside := s.on(0)
+			rollBack := snapshot(inside)
+			s.reboot(inside, untouched)
+			heal := s.isolate(inside)
+			s.put()
+			stopAll(inside)
+			heal()
+			s.reboot(inside, rollBack)
+		},
+		"the disks were emptied": func(s *scene) {
+			heal := s.isolate(s.on(0))
+			s.put()
+			stopAll(s.on(0))
+			heal()
+			s.reboot(s.on(0), (*Machine).Wipe)
+		},
+		"one confirmer of the change is only silent": func(s *scene) { s.changeKeepersInACutOffCampus(1) },
+	} {
+		t.Run(name, func(t *testing.T) { newScene(t, 2).condemns(play) })
+	}
+	t.Run("a quorum of the one campus is only silent", func(t *testing.T) {
+		newScene(t, 1).condemns(func(s *scene) { s.changeKeepersInACutOffCampus(3) })
+	})
 }
 
 func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
@@ -181,20 +324,48 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 			s.reboot(two, rollBack)
 			s.asker = two[0]
 		}},
-		{"one campus undone", 1, UndoneOnOneCampus, rollBackAll},
-		{"a written-off machine answers", 3, SplitByWriteOff, func(s *scene) {
-			s.put()
-			stopAll(s.labs)
-			others := s.enrol(3, 3)
-			others[0].Process.WriteOff([]ring.ID{others[1].ID})
-			s.asker = others[0]
+		{"keepers written off across a cut", 3, WrittenOff, func(s *scene) { s.writeOffAcrossACut() }},
+		{"that cut healed a moment ago", 3, WrittenOff, func(s *scene) {
+			heal := s.writeOffAcrossACut()
+			stopAll(s.labs[:6])
+			heal()
 		}},
-		{"the witness restarted", 3, LateWitness, func(s *scene) {
+		{"the witness is away when the old disks start", 3, RolledBack, func(s *scene) {
 			s.rollBackBehindAWitness(func(witness *Machine) {
 				witness.CutPower()
 				s.After(time.Second, witness.Start)
 			})
 		}},
+		{"the witness has lost its disk", 3, RolledBack, func(s *scene) {
+			s.rollBackBehindAWitness(func(witness *Machine) { s.reboot([]*Machine{witness}, (*Machine).Wipe) })
+		}},
+		{"the witness did not run for ten seconds more", 3, RolledBack, func(s *scene) {
+			rest, witness := s.labs[:8], s.labs[8:]
+			rollBack := snapshot(rest)
+			stopAll(rest)
+			for _, m := range rest {
+				m.Start()
+			}
+			s.Run(9 * time.Second)
+			stopAll(witness)
+			s.Run(30 * time.Second)
+			s.put()
+			stopAll(rest)
+			s.reboot(witness, untouched)
+			s.reboot(rest, rollBack)
+		}},
+		{"a recorder that lost the key answers, and dies during the get", 3, RolledBack, func(s *scene) {
+			rollBackAll(s)
+			s.After(2*time.Second, s.labs[2].CutPower)
+		}},
+		{"the blob is put again during the get", 3, RolledBack, func(s *scene) {
+			rollBackAll(s)
+			s.After(2*time.Second, func() { s.labs[0].Put(s.blob, func(Answer) {}) })
+		}},
+		{"the only campus undone", 1, UndoneOnOneCampus, rollBackAll},
+		{"a put on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.putInACutOffCampus(0, func() {}) }},
+		{"a change on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(0) }},
+		{"a change on the only campus undone but for two", 1, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScene(t, c.campuses)
@@ -217,7 +388,7 @@ func TestAWitnessSeesOnlyWhatCameBeforeTheSending(t *testing.T) {
 		t.Fatal("the sender has written nothing behind the cut")
 	}
 	witness.Process.overhear(mux.Storage, peer.Identity{Contact: peer.Contact{Addr: sender.addr}}, make([]byte, frameHeader))
-	if seen := witness.disk.seen[sender.Process]; seen == 0 || seen > cutAt {
+	if seen := witness.Process.seen[sender.Process]; seen == 0 || seen > cutAt {
 		t.Errorf("the witness has seen the sender's life as far as %v, and the cut came at %v", seen, cutAt)
 	}
 }

@@ -24,20 +24,19 @@ type disk struct {
 	orders     []*order
 	signed     []member.Order // in place of those, on a machine with a Host
 
-	// For the judge: the blobs whose keys are in the journal, the life that wrote it, and what it has seen of others'.
+	// For the judge: the blobs whose keys are in the journal, and the life that wrote it.
 	recorded blobSet
 	past
-	seen life
 }
 
 func newDisk() disk {
-	return disk{store: map[blob.Key][]byte{}, past: past{life{}, map[quorum.ConfigID]bool{}}, seen: life{}}
+	return disk{store: map[blob.Key][]byte{}, past: past{life{}, map[quorum.ConfigID]bool{}}}
 }
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
-	c.recorded, c.past, c.seen = slices.Clone(d.recorded), d.past.clone(), maps.Clone(d.seen)
+	c.recorded, c.past = slices.Clone(d.recorded), d.past.clone()
 	return c
 }
 
@@ -53,14 +52,14 @@ func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
 func (m *Machine) RollBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
 	m.noteRollback(image.disk)
-	m.mishaps++
+	m.noteMishap()
 	m.replaceDisk(image.disk.clone())
 }
 
 // Wipe empties the disk of a machine that is down.
 func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
-	m.mishaps, m.emptiedAt = m.mishaps+1, m.w.now
+	m.noteMishap()
 	empty := newDisk()
 	empty.past = m.disk.past.clone() // an old disk that is put back later forgets that life too
 	m.replaceDisk(empty)
@@ -73,20 +72,22 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 	m.w.Tell("%v is the twin of %v, disk copied: %v", twin, m, copyDisk)
 	if copyDisk {
 		twin.replaceDisk(m.disk.clone())
-		for _, each := range []*Machine{m, twin} {
-			each.mishaps++
-			each.noteClone()
-		}
+		m.cloned, twin.cloned = true, true
+		twin.inheritRecords(m)
+		m.noteClone(twin)
+		twin.noteClone(m)
 	}
 	return twin
 }
+
+func (m *Machine) noteMishap() { m.mishaps = append(m.mishaps, m.w.now) }
 
 // DamageJournal spoils a record of a machine that is down, so that it and all after it are lost.
 func (m *Machine) DamageJournal() {
 	m.w.Tell("%v has its journal damaged", m)
 	m.replaceLog(m.disk.records[:m.w.Rand.IntN(max(1, len(m.disk.records)))])
-	m.disk.damaged, m.disk.seen = true, life{}
-	m.mishaps, m.emptiedAt = m.mishaps+1, m.w.now
+	m.disk.damaged = true
+	m.noteMishap()
 }
 
 // Rot flips a bit in one of the machine's copies, if it has any.
@@ -107,23 +108,31 @@ func (m *Machine) Scrub() {
 }
 
 func (m *Machine) replaceDisk(with disk) {
-	lost := m.disk.keys()
-	for _, key := range lost {
-		m.erase(m.w.byKey[key])
+	var had []*Blob
+	for _, key := range m.disk.keys() {
+		b := m.w.byKey[key]
+		if m.hasSound(b) {
+			had = append(had, b)
+		}
+		m.erase(b)
 	}
-	m.disk, m.revivedAt = with, 0
+	m.disk = with
 	m.disk.store, m.disk.used = map[blob.Key][]byte{}, 0
 	for _, key := range with.keys() {
 		m.write(m.w.byKey[key], with.store[key])
 	}
-	for _, key := range lost {
-		m.w.noteDestruction(m.w.byKey[key])
+	for _, b := range had {
+		if !m.hasSound(b) {
+			m.w.noteDestruction(b)
+		}
 	}
 }
 
 func (m *Machine) destroyCopy(b *Blob) {
-	m.erase(b)
-	m.w.noteDestruction(b)
+	sound := m.hasSound(b)
+	if m.erase(b); sound {
+		m.w.noteDestruction(b)
+	}
 }
 
 func (m *Machine) write(b *Blob, content []byte) {
@@ -140,6 +149,9 @@ func (m *Machine) erase(b *Blob) {
 		return
 	}
 	if m.hasSound(b) {
+		if b.Sound >= 3 {
+			b.safeAt = m.w.now
+		}
 		b.Sound--
 	}
 	delete(m.disk.store, b.Key)

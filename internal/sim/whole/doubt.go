@@ -11,7 +11,7 @@ import (
 
 // LostDisks lists the nodes that have had a disk destroyed, emptied, damaged, rolled back or cloned.
 func (w *World) LostDisks() (ids []ring.ID) {
-	for _, m := range w.Select(func(m *Machine) bool { return m.mishaps > 0 }) {
+	for _, m := range w.Select(func(m *Machine) bool { return len(m.mishaps) > 0 || m.cloned }) {
 		ids = append(ids, m.ID)
 	}
 	slices.Sort(ids)
@@ -19,7 +19,7 @@ func (w *World) LostDisks() (ids []ring.ID) {
 }
 
 // DoubtIsFinal reports whether some leaders are in doubt, and none of more partitions than the quorum rule
-// itself cannot free. Every machine that is left must be running.
+// itself cannot free and the contract lets wait. Every machine that is left must be running.
 func (w *World) DoubtIsFinal() bool {
 	stuck, doubters := w.stuck(), 0
 	for _, m := range w.Members() {
@@ -54,7 +54,8 @@ func (f flag) Equal(other flag) bool { return f == other }
 func (w *World) stuck() (stuck partition.Map[flag]) {
 	running, lost := w.Select((*Machine).Running), w.LostDisks()
 	for _, span := range pieces(running) {
-		stuck.Set(span, flag(w.waitsForLostDisks(votes(running, span.First), lost)))
+		all := votes(running, span.First)
+		stuck.Set(span, flag(w.waitsForLostDisks(all, lost) && !w.MustBear(w.listsOf(merged(all)))))
 	}
 	return stuck
 }
@@ -105,8 +106,62 @@ func (w *World) waitsForLostDisks(votes []quorum.Vote, lost []ring.ID) bool {
 		h = v.Inherit()
 	}
 	return len(h.Active) > 1 && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
-		return slices.Contains(lost, m.ID) || w.writtenOff(&Machine{ID: m.ID})
+		return slices.Contains(lost, m.ID) || w.writtenOff(m.ID)
 	})
+}
+
+// MustBear reports whether the contract promises puts and 404s everywhere with no operator, after what has
+// befallen the keepers of these lists.
+func (w *World) MustBear(lists Lists) bool {
+	return len(lists) > 0 && !slices.ContainsFunc(lists, func(l list) bool { return !w.bears(l) })
+}
+
+// bears is the contract's promise. Where the margin is 3, no operator is needed after the restart or the loss of
+// any one campus, or the restart of all, with two dead machines besides.
+func (w *World) bears(l list) bool {
+	const besides = 2
+	dead, disturbed := map[ring.ID]bool{}, map[ring.ID]bool{}
+	for _, member := range l.members {
+		var now quorum.Member
+		m := w.byID[member.ID]
+		if m != nil && m.Running() {
+			now = m.Process.Storage.Index.Member
+		}
+		dead[member.ID] = now.Disk != member.Disk || m.cloned || w.writtenOff(member.ID)
+		disturbed[member.ID] = dead[member.ID] || now.Incarnation != member.Incarnation
+	}
+	return l.margin() == fullMargin &&
+		(l.where(func(id ring.ID) bool { return dead[id] }).len() <= besides || l.where(func(id ring.ID) bool { return disturbed[id] }).off(1) <= besides)
+}
+
+// Lists are lists of keepers.
+type Lists []list
+
+// Lists returns every list that the running nodes have not retired between them.
+func (w *World) Lists() (lists Lists) {
+	running := w.Select((*Machine).Running)
+	for _, span := range pieces(running) {
+		lists = append(lists, w.listsOf(merged(votes(running, span.First)))...)
+	}
+	return lists
+}
+
+func (w *World) listsOf(h quorum.History) (lists Lists) {
+	for _, c := range h.Active {
+		if c.Open {
+			lists = append(lists, w.listOf(c))
+		}
+	}
+	return lists
+}
+
+// Margin is the least of the lists' margins.
+func (lists Lists) Margin() int {
+	least := min(len(lists), 1) * fullMargin
+	for _, l := range lists {
+		least = min(least, l.margin())
+	}
+	return least
 }
 
 // TellDoubt adds to the trace what everybody knows of the partitions of the first leader that is in doubt.

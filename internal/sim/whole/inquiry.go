@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/mux"
+	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
 	"driftwood/internal/wire"
 )
@@ -40,6 +42,25 @@ func (p *Process) noteQuestion(frame []byte) {
 		if key == get.blob.Key || p.m.w.byAlias[key] == get.blob {
 			get.calls = append(get.calls, callNumber(frame))
 		}
+	}
+}
+
+// overhear notes who has seen how much of whose life, and who has answered what.
+func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte) {
+	w := p.m.w
+	sender := w.byAddr[from.Addr]
+	if layer != mux.Storage || sender == nil || sender.lastRun == nil {
+		return
+	}
+	if p.noteAnswer(sender, message); !w.keepsPast() {
+		return
+	}
+	sender.heardAt = w.now
+	if shown := (write{sender.lastRun, sender.lastRun.shown[p.m]}); shown.at > p.seen[shown.by] {
+		p.seen[shown.by], p.m.sightings = shown.at, append(p.m.sightings, sighting{shown, p, w.now})
+	}
+	if message[0] == replyFrame|byte(rpc.Write) {
+		p.confirmedAt[sender] = w.now
 	}
 }
 

@@ -15,6 +15,7 @@ const (
 	RightBytes   Promise = "right bytes"
 	NoFalse404   Promise = "no false 404"
 	ThreeCopies  Promise = "three synced copies"
+	PutHasQuorum Promise = "a put has a quorum"
 	SafeDeletion Promise = "safe deletion"
 	NothingLost  Promise = "nothing lost"
 	FreeDrain    Promise = "a drained machine is not missed"
@@ -25,15 +26,10 @@ const (
 type Excuse string
 
 const (
-	AllCopiesDestroyed Excuse = "blobs whose every copy was destroyed before repair could run"
-	WrittenOff         Excuse = "false 404s after a write-off that names a recorder"
-	RolledBack         Excuse = "false 404s after an unwitnessed rollback on two campuses at once"
-	// UndoneOnOneCampus is not in the contract. No system that takes puts on a lone campus can avoid it.
-	UndoneOnOneCampus Excuse = "false 404s after an unwitnessed rollback of every recorder, all on one campus"
-	// SplitByWriteOff is not in the contract either. No system in which a write-off ends doubt on one side of a cut can avoid it.
-	SplitByWriteOff Excuse = "false 404s across a cut, after one side wrote off living machines of the other, and no recorder"
-	// LateWitness is no excuse but a shortfall, counted so that it is not hidden: see docs/storms.md.
-	LateWitness Excuse = "SHORT OF THE CONTRACT: false 404s after such a rollback, whose every witness had restarted or been out of reach"
+	WrittenOff         Excuse = "false 404s by excuse 1: a write-off of a recorder, or across a cut"
+	RolledBack         Excuse = "false 404s by excuse 2: an unwitnessed rollback on two campuses at once"
+	UndoneOnOneCampus  Excuse = "false 404s by excuse 3: keepers that were not spread, and an unwitnessed rollback of the one campus that confirmed"
+	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
 )
 
 // Breach is a broken promise.
@@ -61,8 +57,9 @@ func (w *World) Break(promise Promise, format string, args ...any) {
 	}
 }
 
-func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
+func (w *World) judgeAck(p *Process, b *Blob, holders []ring.ID, began time.Duration) {
 	const promised = 3 // not the code's constant, which may be the bug
+	by := p.m
 	synced := slices.DeleteFunc(slices.Clone(b.syncedBy), func(id ring.ID) bool { return !slices.Contains(holders, id) })
 	if len(synced) < max(promised, len(holders)) {
 		w.Break(ThreeCopies, "%v acknowledged %v on %v, of which %v had synced it", by, b, holders, synced)
@@ -73,12 +70,16 @@ func (w *World) judgeAck(by *Machine, b *Blob, holders []ring.ID) {
 	if len(b.recorders) == 0 {
 		w.Break(ThreeCopies, "%v acknowledged %v, whose key no disk has synced", by, b)
 	}
+	w.judgeQuorum(p, b, began)
 }
+
+// longestVouch is for how long a node may rely on another's word that it has a copy.
+const longestVouch = 15 * time.Second
 
 // judgeDeletion demands that four copies are left, or three of a node that drains. Those that a fault
 // has destroyed since they may have vouched count too.
 func (w *World) judgeDeletion(by *Process, b *Blob) {
-	const promised, promisedByDrain, longestVouch = 4, 3, 15 * time.Second
+	const promised, promisedByDrain = 4, 3
 	since := w.now - longestVouch
 	if by.resumedAt > since {
 		since = by.pausedAt - longestVouch
@@ -94,11 +95,19 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 	}
 }
 
-// noteDestruction is told of each copy that a fault destroys. That repair had its chance is for WatchRepair to judge.
+// noteDestruction is told of each sound copy that a fault destroys. A blob may be lost only if faults have destroyed
+// three since it last had three. That repair had no chance between them is for judgeNeglect to say.
 func (w *World) noteDestruction(b *Blob) {
-	if b.destroyed = append(b.destroyed, w.now); b.Acked && b.Sound == 0 && !b.lost {
-		w.Tell("%v is lost", b)
-		b.lost = true
-		w.Excused[AllCopiesDestroyed]++
+	const promised = 3
+	if b.destroyed = append(b.destroyed, w.now); !b.Acked || b.Sound > 0 || b.lost {
+		return
 	}
+	w.Tell("%v is lost", b)
+	b.lost = true
+	first, _ := slices.BinarySearch(b.destroyed, b.safeAt-longestVouch)
+	if destroyed := len(b.destroyed) - first; destroyed < promised {
+		w.Break(NothingLost, "%v is lost, though faults destroyed only %d of its copies", b, destroyed)
+		return
+	}
+	w.Excused[AllCopiesDestroyed]++
 }

@@ -45,12 +45,14 @@ type Machine struct {
 	uplink, downlink pipe
 
 	// What the judges know of its past.
-	mishaps             int                        // to its disk
+	lastRun             *Process
+	mishaps             []time.Duration // when its disk was destroyed, emptied, damaged or rolled back
+	cloned              bool
+	sightings           []sighting
+	heardAt             time.Duration              // when a storage message of its last arrived
 	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
 	paths               []path                     // by the other machine's number
 	lastLimit           int64                      // of its store
-	revivedAt           time.Duration              // when it first started on its present disk
-	emptiedAt           time.Duration
 	stoppedAt, clonedAt time.Duration
 	unfitAt, freedAt    time.Duration // when it last could take no copy, and last gained room
 }
@@ -66,7 +68,7 @@ func (w *World) Add(spec Spec, join ...*Machine) *Machine {
 		m.pinholes = map[netip.AddrPort]peer.Time{}
 	}
 	m.Move()
-	w.Machines = append(w.Machines, m)
+	w.Machines, w.byID[m.ID] = append(w.Machines, m), m
 	return m
 }
 
@@ -97,6 +99,7 @@ func (m *Machine) stop(how string, unsyncedKept float64) {
 	if m.Process != nil {
 		m.w.Tell("%v %s", m, how)
 		m.Process.journal.crash(unsyncedKept)
+		m.Process.breaks = append(m.Process.breaks, m.w.now)
 		m.Process.dead, m.Process, m.stoppedAt = true, nil, m.w.now
 	}
 }
@@ -104,9 +107,8 @@ func (m *Machine) stop(how string, unsyncedKept float64) {
 // Destroy ends the machine and its disk for good.
 func (m *Machine) Destroy() {
 	if m.Process == nil || !m.Process.drained {
-		m.mishaps++
+		m.noteMishap()
 	}
-	m.emptiedAt = m.w.now
 	m.stop("is destroyed", 0)
 	m.replaceDisk(newDisk())
 	m.Destroyed = true

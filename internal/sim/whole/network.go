@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/link"
 	"driftwood/internal/overlay"
+	"driftwood/internal/peer"
 )
 
 // Weather is what happens to any datagram or body on its way.
@@ -32,8 +33,11 @@ const (
 )
 
 // Sever applies a cut until heal is called.
-func (w *World) Sever(stops Cut) (heal func()) {
-	c := &cut{stops: stops}
+func (w *World) Sever(stops Cut) (heal func()) { return w.Flap(stops, peer.Never) }
+
+// Flap applies a cut in every other period, until heal is called.
+func (w *World) Flap(stops Cut, period time.Duration) (heal func()) {
+	c := &cut{stops, period, w.now, peer.Never}
 	w.cuts = append(w.cuts, c)
 	return func() {
 		w.cuts, w.healed, c.healedAt = slices.DeleteFunc(w.cuts, func(other *cut) bool { return other == c }), append(w.healed, c), w.now
@@ -41,8 +45,29 @@ func (w *World) Sever(stops Cut) (heal func()) {
 }
 
 type cut struct {
-	stops    Cut
-	healedAt time.Duration
+	stops           Cut
+	period          time.Duration
+	began, healedAt time.Duration
+}
+
+func (c *cut) parts(a, b *Machine) bool { return c.stops(a, b) || c.stops(b, a) }
+
+// endsAt is when the cut will have been healed for 40 rounds.
+func (c *cut) endsAt() time.Duration { return min(c.healedAt, peer.Never-RingTime) + RingTime }
+
+func (c *cut) lasts(at time.Duration) bool { return c.began <= at && at < c.endsAt() }
+
+// apartSince reports whether, since a moment, two machines have never been free of cuts between them for 40 rounds.
+func (w *World) apartSince(at time.Duration, a, b *Machine) bool {
+	cuts := slices.Concat(w.cuts, w.healed)
+	for at <= w.now {
+		i := slices.IndexFunc(cuts, func(c *cut) bool { return c.lasts(at) && c.parts(a, b) })
+		if i < 0 {
+			return false
+		}
+		at = cuts[i].endsAt()
+	}
+	return true
 }
 
 func (w *World) severedSince(since time.Duration, from, to *Machine) bool {
@@ -51,7 +76,7 @@ func (w *World) severedSince(since time.Duration, from, to *Machine) bool {
 }
 
 func (w *World) severed(from, to *Machine) bool {
-	return slices.ContainsFunc(w.cuts, func(c *cut) bool { return c.stops(from, to) })
+	return slices.ContainsFunc(w.cuts, func(c *cut) bool { return w.now/c.period%2 == 0 && c.stops(from, to) })
 }
 
 func (w *World) newAddr() netip.AddrPort {
@@ -88,7 +113,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		from.lostAt[to] = w.now
 		return
 	}
-	if p := from.Process; p != nil {
+	if p := from.Process; p != nil && w.keepsPast() {
 		p.shown[to] = from.disk.lived[p]
 	}
 	source, datagram := from.addr, bytes.Clone(datagram)

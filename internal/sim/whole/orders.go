@@ -13,6 +13,9 @@ import (
 type order struct {
 	gone   []ring.ID
 	issued time.Time
+
+	givenTo *Machine
+	at      time.Duration
 }
 
 // Calendar is what a right calendar clock reads.
@@ -41,7 +44,7 @@ func (p *Process) WriteOff(gone []ring.ID) {
 		return
 	}
 	w.Tell("the operator writes off %.4s at %v", gone, p.m)
-	w.orders = append(w.orders, &order{gone, w.Calendar()})
+	w.orders = append(w.orders, &order{gone, w.Calendar(), p.m, w.now})
 	if p.m.Host != nil {
 		p.submitWriteOff(gone)
 		return
@@ -80,6 +83,6 @@ func (p *Process) obey(now peer.Time, o *order) {
 	}
 }
 
-func (w *World) writtenOff(m *Machine) bool {
-	return slices.ContainsFunc(w.orders, func(o *order) bool { return slices.Contains(o.gone, m.ID) })
+func (w *World) writtenOff(id ring.ID) bool {
+	return slices.ContainsFunc(w.orders, func(o *order) bool { return slices.Contains(o.gone, id) })
 }

@@ -1,10 +1,10 @@
 package whole
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"driftwood/internal/link"
@@ -41,12 +41,13 @@ type Process struct {
 	pausedAt, resumedAt peer.Time
 	backlog             []func(peer.Time)
 
-	startedAt  time.Duration
-	seen       life
-	shown      map[*Machine]time.Duration // how much it had lived when it last got a datagram off to each
-	answeredAt map[*Machine]time.Duration // when each last replied to a quorum read of its
-	inquiries  []*inquiry                 // under way
-	drained    bool
+	startedAt   time.Duration
+	breaks      []time.Duration // when it paused and resumed, by turns, and when it ended
+	seen        life
+	shown       map[*Machine]time.Duration // how much it had lived when it last got a datagram off to each
+	confirmedAt map[*Machine]time.Duration // when each last replied to a write of its
+	inquiries   []*inquiry                 // under way
+	drained     bool
 }
 
 const (
@@ -62,9 +63,10 @@ func (m *Machine) Start() {
 		return
 	}
 	w := m.w
-	p := &Process{m: m, startedAt: w.now, seen: life{}, shown: map[*Machine]time.Duration{}, answeredAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
+	p := &Process{m: m, startedAt: w.now, seen: life{}, shown: map[*Machine]time.Duration{}, confirmedAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
-	m.Process, m.revivedAt = p, cmp.Or(m.revivedAt, w.now)
+	m.Process, m.lastRun = p, p
+	p.noteStart()
 	founder := !w.founded
 	w.founded = true
 	w.Tell("%v starts: %+v, founder %v", m, m.Spec, founder)
@@ -159,6 +161,18 @@ func (p *Process) Do(call func(now peer.Time)) {
 // wokeAt is since when the process has run without a break.
 func (p *Process) wokeAt() time.Duration { return max(p.startedAt, p.resumedAt) }
 
+// ranFor is how long the process has run since a moment, leaving out its pauses.
+func (p *Process) ranFor(since time.Duration) (ran time.Duration) {
+	edges := slices.Concat([]time.Duration{p.startedAt}, p.breaks)
+	if !p.dead {
+		edges = append(edges, p.m.w.now)
+	}
+	for i := 1; i < len(edges); i += 2 {
+		ran += max(0, edges[i]-max(edges[i-1], since))
+	}
+	return ran
+}
+
 func (p *Process) clock() peer.Time { return p.m.w.now + p.epoch }
 
 func (p *Process) later(delay time.Duration, call func(peer.Time)) {
@@ -204,7 +218,7 @@ func (p *Process) tick() {
 func (p *Process) Pause() {
 	if !p.paused {
 		p.m.w.Tell("%v pauses", p.m)
-		p.paused, p.pausedAt = true, p.m.w.now
+		p.paused, p.pausedAt, p.breaks = true, p.m.w.now, append(p.breaks, p.m.w.now)
 	}
 }
 
@@ -215,7 +229,7 @@ func (p *Process) Resume() {
 	}
 	w, backlog := p.m.w, p.backlog
 	w.Tell("%v resumes", p.m)
-	p.paused, p.resumedAt, p.backlog = false, w.now, nil
+	p.paused, p.resumedAt, p.backlog, p.breaks = false, w.now, nil, append(p.breaks, w.now)
 	if w.Chance(0.5) {
 		p.Do(p.mux.Tick)
 	}

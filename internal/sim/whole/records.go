@@ -58,11 +58,8 @@ func (m *Machine) noteEntry(entry []byte, had blobSet) {
 		records.Read(r)
 		m.noteRecords(records, had)
 	case wal.History:
-		partition.ReadSpan(r)
-		for _, c := range keyindex.ReadState(r, quorum.Known{}).History.Active {
-			if c.Open {
-				m.disk.configs[c.ConfigID] = true
-			}
+		if m.w.keepsPast() {
+			m.noteHistory(partition.ReadSpan(r), keyindex.ReadState(r, quorum.Known{}).History)
 		}
 	}
 }
@@ -79,20 +76,17 @@ func (m *Machine) noteRecords(records keyindex.Records, had blobSet) {
 			} else {
 				b.recorders = append(b.recorders, recorder{m, m.w.now, m.w.now})
 			}
-			m.noteConfigs(b, partition.Of(record.Key))
+			m.noteLists(b, partition.Of(record.Key))
 		}
 		m.disk.recorded.add(b)
 	}
 }
 
-// noteConfigs adds the configurations in which the machine has just recorded b.
-func (m *Machine) noteConfigs(b *Blob, p partition.ID) {
-	if m.Process == nil {
-		return
-	}
-	for _, c := range m.Process.Storage.Index.Vote(p).History.Active {
-		if !slices.Contains(b.configs, c.ConfigID) {
-			b.configs = append(b.configs, c.ConfigID)
+// inheritRecords makes a clone a recorder of all that is on the disk that it was copied from.
+func (m *Machine) inheritRecords(original *Machine) {
+	for _, b := range m.w.Blobs {
+		if i := slices.IndexFunc(b.recorders, func(r recorder) bool { return r.Machine == original }); i >= 0 && m.disk.recorded.has(b) {
+			b.recorders = append(b.recorders, recorder{m, b.recorders[i].first, b.recorders[i].latest})
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 		Keep: func(o member.Order) { m.disk.signed = append(slices.Clip(m.disk.signed), o) },
 		Obey: func(now peer.Time, o member.Order) {
 			if o.Kind == member.WriteOff {
-				p.obey(now, &order{o.Nodes(), o.Time()})
+				p.obey(now, &order{gone: o.Nodes(), issued: o.Time()})
 			}
 		},
 	})

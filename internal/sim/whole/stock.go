@@ -42,7 +42,7 @@ func (w *World) Stock(count int, size int64) (blobs []*Blob) {
 		for _, k := range list {
 			records[k.ID] = append(records[k.ID], keyindex.Record{Key: b.Key, Location: keyindex.NewLocation(1, holders)})
 		}
-		b.Acked, b.ackedAt, blobs = true, w.now, append(blobs, b)
+		b.Acked, b.ackedAt, b.acks, blobs = true, w.now, []ack{{at: w.now}}, append(blobs, b)
 	}
 	for _, m := range keepers {
 		for page := range slices.Chunk(records[m.ID], keyset.MaxKeys) {

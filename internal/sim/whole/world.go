@@ -14,6 +14,8 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/quorum"
 )
 
 // World is a fleet, its network and its clock.
@@ -41,6 +43,7 @@ type World struct {
 	way       [2]*Uplink
 	agenda    agenda
 	byAddr    map[netip.AddrPort]*Machine
+	byID      map[ring.ID]*Machine // the first, of twins
 	byKey     map[blob.Key]*Blob
 	byAlias   map[blob.Key]*Blob
 	addresses uint32
@@ -48,18 +51,22 @@ type World struct {
 	healed    []*cut
 	founded   bool
 	orders    []*order
-	rollbacks []rollback
+	rollbacks []*rollback
+	histories []historyEntry
+	openings  map[quorum.ConfigID][]opening
 	foulAt    time.Duration // when the weather last was
 }
 
 // New returns a world with no machines.
 func New(seed uint64) *World {
 	return &World{
-		Rand:    rand.New(rand.NewPCG(seed, 0)),
-		Verdict: Verdict{Excused: map[Excuse]int{}},
-		byAddr:  map[netip.AddrPort]*Machine{},
-		byKey:   map[blob.Key]*Blob{},
-		byAlias: map[blob.Key]*Blob{},
+		Rand:     rand.New(rand.NewPCG(seed, 0)),
+		Verdict:  Verdict{Excused: map[Excuse]int{}},
+		byAddr:   map[netip.AddrPort]*Machine{},
+		byID:     map[ring.ID]*Machine{},
+		openings: map[quorum.ConfigID][]opening{},
+		byKey:    map[blob.Key]*Blob{},
+		byAlias:  map[blob.Key]*Blob{},
 	}
 }
 

@@ -1,0 +1,81 @@
+package storm
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/placement"
+)
+
+// A blow is what a margin of 3 must bear with no operator, and with two dead machines besides.
+type blow struct {
+	name   string
+	strike func(s *storm, campus []*whole.Machine)
+	away   bool // the campus takes no part afterwards
+}
+
+var blows = []blow{
+	{"a campus restarts", (*storm).reboot, false},
+	{"everybody restarts", func(s *storm, _ []*whole.Machine) { s.reboot(s.Machines) }, false},
+	{"a campus is reimaged", (*storm).reimage, false},
+	{"a campus is lost", func(_ *storm, campus []*whole.Machine) { each(campus, (*whole.Machine).CutPower) }, true},
+	{"a campus is cut off", (*storm).cutOffAndPut, true},
+}
+
+// drill ends a storm whose keepers have the margin for it with one blow. Puts and 404s must come back by themselves.
+func (s *storm) drill() {
+	if lists := s.Lists(); s.Broken == nil && lists.Margin() == 3 {
+		s.bear(oneOf(s, blows...), lists)
+	}
+}
+
+func (s *storm) bear(b blow, lists whole.Lists) {
+	const besides = 2
+	campus, keepers := s.campus(), s.Keepers()
+	outside := func(m *whole.Machine) bool { return m.Running() && !(b.away && slices.Contains(campus, m)) }
+	s.Tell("DRILL %s", b.name)
+	for range besides {
+		if m := oneOf(s, keepers...); !s.isLandmark(m) {
+			m.Destroy()
+		}
+	}
+	b.strike(s, campus)
+	roomy := s.Select(func(m *whole.Machine) bool { return outside(m) && !m.Guest && m.StoreSize == 0 })
+	if !s.MustBear(lists) || len(roomy) < placement.SafeCopies { // some list still had a member that the storm had killed
+		return
+	}
+	s.counts["drill: "+b.name]++
+	complaint := s.Await(serviceTime, func() error { return s.checkServiceAt(outside) })
+	if complaint != nil {
+		s.TellDoubt()
+	}
+	s.demand(NoOperator, complaint)
+}
+
+func each(machines []*whole.Machine, do ...func(*whole.Machine)) {
+	for _, step := range do {
+		for _, m := range machines {
+			step(m)
+		}
+	}
+}
+
+func (s *storm) reboot(machines []*whole.Machine) {
+	each(machines, (*whole.Machine).CutPower, (*whole.Machine).Start)
+}
+
+func (s *storm) reimage(machines []*whole.Machine) {
+	each(machines, (*whole.Machine).CutPower, (*whole.Machine).Wipe, (*whole.Machine).Start)
+}
+
+// cutOffAndPut goes on putting inside the campus. The world judges every acknowledgement, and none is due.
+func (s *storm) cutOffAndPut(campus []*whole.Machine) {
+	s.isolate(campus, time.Hour)
+	s.Poisson(0.5, func() {
+		if m := s.Pick(func(m *whole.Machine) bool { return m.Running() && slices.Contains(campus, m) }); m != nil {
+			m.Put(s.NewBlob(1<<10), func(whole.Answer) {})
+		}
+	})
+	s.Run(10 * time.Second)
+}

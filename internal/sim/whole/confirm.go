@@ -1,0 +1,172 @@
+package whole
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// smallFleet is the most machines for which the judge keeps who confirmed and who witnessed what.
+// In a larger fleet only a write-off of a recorder excuses a false 404.
+const smallFleet = 1000
+
+func (w *World) keepsPast() bool { return len(w.Machines) <= smallFleet }
+
+// A write is a moment at which a process synced something.
+type write struct {
+	by *Process
+	at time.Duration
+}
+
+// A confirmation is a put or a change of keepers, and the keepers on whose word it was made.
+type confirmation struct {
+	at         time.Duration
+	partition  partition.ID
+	keepers    list // of that time
+	confirmers []write
+}
+
+func (c confirmation) confirmed() list {
+	return c.keepers.where(func(id ring.ID) bool {
+		return slices.ContainsFunc(c.confirmers, func(w write) bool { return w.by.m.ID == id })
+	})
+}
+
+// An ack is one acknowledgement of a blob, with each list in which it had a quorum.
+type ack struct {
+	by      *Machine
+	at      time.Duration
+	quorums []confirmation
+}
+
+// A listing is a list that was open in a partition of a blob's, where and when its key was recorded.
+type listing struct {
+	partition partition.ID
+	quorum.Config
+}
+
+// noteLists adds the open lists that a machine knows of for a partition of b's.
+func (m *Machine) noteLists(b *Blob, p partition.ID) {
+	if m.Process == nil || !m.w.keepsPast() {
+		return
+	}
+	for _, c := range m.Process.Storage.Index.Vote(p).History.Active {
+		if c.Open && !slices.ContainsFunc(b.lists, func(l listing) bool { return l.ConfigID == c.ConfigID && l.partition == p }) {
+			b.lists = append(b.lists, listing{p, c})
+		}
+	}
+}
+
+// judgeQuorum demands that those who had synced the key, and then answered the put, are a quorum of one of its
+// lists, with the margin. So no campus takes a put alone whose keepers are spread.
+func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
+	put := ack{by: by.m, at: w.now}
+	defer func() { b.acks = append(b.acks, put) }()
+	if !w.keepsPast() || slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Conduct != Honest }) {
+		return
+	}
+	var confirmers []write
+	for _, r := range b.recorders {
+		if r.Machine == by.m || by.confirmedAt[r.Machine] >= max(began, r.first) {
+			confirmers = append(confirmers, write{r.lastRun, r.latest})
+			r.noteLists(b, partition.Of(b.Key))
+			r.noteLists(b, partition.Of(partition.Fallback(b.Key)))
+		}
+	}
+	for _, l := range b.lists {
+		c := confirmation{at: w.now, partition: l.partition, keepers: w.listOf(l.Config)}
+		c.confirmers = slices.DeleteFunc(slices.Clone(confirmers), func(w write) bool { return !c.keepers.has(w.by.m.ID) })
+		if c.keepers.isQuorum(c.confirmed()) {
+			put.quorums = append(put.quorums, c)
+		}
+	}
+	if len(put.quorums) == 0 {
+		w.tellHistories(partition.Of(b.Key))
+		w.Break(PutHasQuorum, "%v acknowledged %v on the word of %v, who are no quorum of its keepers with their margin", by.m, b, confirmers)
+	}
+}
+
+func (w write) String() string { return w.by.m.String() }
+
+// A historyEntry is one history as a machine synced it.
+type historyEntry struct {
+	write
+	span partition.Span
+	quorum.History
+}
+
+// An opening is the first time that any disk had a list as open, on some span.
+type opening struct {
+	entry int  // of the world's histories
+	heard life // what its writer had seen of others by then
+}
+
+func (m *Machine) noteHistory(span partition.Span, h quorum.History) {
+	w, p := m.w, m.lastRun
+	for _, c := range h.Active {
+		covers := func(o opening) bool {
+			return w.histories[o.entry].span.Contains(span.First) && w.histories[o.entry].span.Contains(span.Last)
+		}
+		if c.Open && !slices.ContainsFunc(w.openings[c.ConfigID], covers) {
+			w.openings[c.ConfigID] = append(w.openings[c.ConfigID], opening{len(w.histories), maps.Clone(p.seen)})
+		}
+		m.disk.configs[c.ConfigID] = m.disk.configs[c.ConfigID] || c.Open
+	}
+	w.histories = append(w.histories, historyEntry{write{p, w.now}, span, h})
+}
+
+// changesBehind lists every change of keepers on which a put rests: the one that opened its list, and so on back.
+func (w *World) changesBehind(put confirmation) (changes []confirmation) {
+	for todo := []quorum.ConfigID{put.keepers.id}; ; {
+		next := len(changes)
+		for _, id := range todo {
+			changes = append(changes, w.changesTo(id, put.partition)...)
+		}
+		todo = nil
+		for _, c := range changes[next:] {
+			if id := c.keepers.id; !slices.Contains(todo, id) && !slices.ContainsFunc(changes[:next], func(c confirmation) bool { return c.keepers.id == id }) {
+				todo = append(todo, id)
+			}
+		}
+		if len(todo) == 0 {
+			return changes
+		}
+	}
+}
+
+// changesTo finds who confirmed a list, in each older one that its opener knew: those keepers who had synced the
+// proposal, and had been heard since.
+func (w *World) changesTo(id quorum.ConfigID, p partition.ID) (changes []confirmation) {
+	i := slices.IndexFunc(w.openings[id], func(o opening) bool { return w.histories[o.entry].span.Contains(p) })
+	if i < 0 {
+		return nil
+	}
+	o := w.openings[id][i]
+	opened := w.histories[o.entry]
+	known := opened.Active
+	var backers []write
+	for _, e := range w.histories[:o.entry] {
+		if !e.span.Contains(p) {
+			continue
+		}
+		if e.by.m == opened.by.m { // the opening itself may have retired some
+			known = slices.Concat(opened.Active, e.Active)
+		}
+		if e.Knows(id) && (e.by == opened.by || o.heard[e.by] >= e.at) && !slices.ContainsFunc(backers, func(b write) bool { return b.by.m == e.by.m }) {
+			backers = append(backers, e.write)
+		}
+	}
+	backers = append(backers, opened.write)
+	for _, older := range known {
+		if older.Open && older.Compare(id) < 0 && !slices.ContainsFunc(changes, func(c confirmation) bool { return c.keepers.id == older.ConfigID }) {
+			c := confirmation{at: opened.at, partition: p, keepers: w.listOf(older)}
+			c.confirmers = slices.DeleteFunc(slices.Clone(backers), func(b write) bool { return !c.keepers.has(b.by.m.ID) })
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}

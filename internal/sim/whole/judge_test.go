@@ -1,0 +1,89 @@
+package whole
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/storage/quorum"
+)
+
+// listOfSizes makes machines that never run, so many on each campus, and a list of them all.
+func listOfSizes(sizes ...int) list {
+	w := New(1)
+	var c quorum.Config
+	for campus, size := range sizes {
+		for range size {
+			c.Members = append(c.Members, quorum.Member{ID: w.Add(Spec{Campus: campus}).ID})
+		}
+	}
+	return w.listOf(c)
+}
+
+func TestSpreadAndMarginAreTheContracts(t *testing.T) {
+	for _, c := range []struct {
+		sizes  []int
+		margin int
+	}{
+		{[]int{20}, 0}, {[]int{10, 10}, 0}, {[]int{1, 1, 1}, 0}, {[]int{14, 3, 3}, 0},
+		{[]int{2, 1, 1}, 1}, {[]int{3, 3, 3}, 1}, {[]int{9, 9, 2}, 1},
+		{[]int{4, 4, 4}, 2}, {[]int{8, 8, 4}, 2},
+		{[]int{7, 7, 6}, 3}, {[]int{8, 8, 8}, 3}, {[]int{4, 4, 4, 4, 4}, 3},
+	} {
+		if l := listOfSizes(c.sizes...); l.margin() != c.margin || l.spread() != (c.margin > 0) {
+			t.Errorf("campuses of %v: spread %v, margin %d", c.sizes, l.spread(), l.margin())
+		}
+	}
+}
+
+// The judge is told of an acknowledgement that only the putter's own campus had answered.
+func TestAPutThatOneCampusTookAloneIsCondemnedWhereTheKeepersAreSpread(t *testing.T) {
+	for campuses, condemned := range map[int]bool{2: false, 3: true} {
+		s := newScene(t, campuses)
+		s.put()
+		putter := s.labs[0].Process
+		clear(putter.confirmedAt)
+		for _, m := range s.on(0) {
+			putter.confirmedAt[m] = s.now
+		}
+		if s.judgeQuorum(putter, s.blob, s.now); (s.Broken != nil) != condemned {
+			t.Errorf("on %d campuses the verdict is %v", campuses, s.Broken)
+		}
+	}
+}
+
+func TestAMarginOfThreeMustBearACampusAndTwoMachines(t *testing.T) {
+	for name, c := range map[string]struct {
+		befalls func(*scene)
+		borne   bool
+	}{
+		"a campus and two":           {func(s *scene) { stopAll(append(s.on(0), s.on(1)[:2]...)) }, true},
+		"a campus and three":         {func(s *scene) { stopAll(append(s.on(0), s.on(1)[:3]...)) }, false},
+		"all restart, and two die":   {func(s *scene) { stopAll(s.labs[:2]); s.reboot(s.labs[2:], untouched) }, true},
+		"all restart, and three die": {func(s *scene) { stopAll(s.labs[:3]); s.reboot(s.labs[3:], untouched) }, false},
+	} {
+		s := &scene{World: New(1), t: t}
+		s.labs = s.enrol(18, 3)
+		s.Run(time.Minute)
+		lists := s.Lists()
+		if c.befalls(s); lists.Margin() != fullMargin || s.MustBear(lists) != c.borne {
+			t.Errorf("%s: margin %d, borne %v", name, lists.Margin(), s.MustBear(lists))
+		}
+	}
+}
+
+func TestALossIsExcusedOnlyByThreeDestroyedCopies(t *testing.T) {
+	for destroyed, excused := range map[int]bool{2: false, 3: true} {
+		s := newScene(t, 3)
+		s.put()
+		holders := s.blob.Holders()
+		for _, m := range holders[destroyed:] {
+			m.erase(s.blob) // as a node might, by a way that no other verdict watches
+		}
+		for _, m := range holders[:destroyed] {
+			m.Destroy()
+		}
+		if (s.Broken == nil) != excused || (s.Excused[AllCopiesDestroyed] == 1) != excused {
+			t.Errorf("with %d destroyed the verdict is %v, and excused are %v", destroyed, s.Broken, s.Excused)
+		}
+	}
+}

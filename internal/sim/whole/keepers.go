@@ -1,0 +1,83 @@
+package whole
+
+import (
+	"maps"
+	"slices"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/quorum"
+)
+
+// A list is one agreed list of a key's keepers. What the contract says of lists is worked out here afresh, from
+// the machines' true campuses, because package quorum is under test.
+type list struct {
+	id      quorum.ConfigID
+	members []quorum.Member
+	campus  map[ring.ID]int
+}
+
+func (w *World) listOf(c quorum.Config) list {
+	l := list{c.ConfigID, c.Members, map[ring.ID]int{}}
+	for _, member := range c.Members {
+		if l.campus[member.ID] = -1; w.byID[member.ID] != nil { // or a rogue made it up
+			l.campus[member.ID] = w.byID[member.ID].Campus
+		}
+	}
+	return l
+}
+
+func (l list) has(id ring.ID) bool {
+	_, found := l.campus[id]
+	return found
+}
+
+// where returns the keepers that pass a test.
+func (l list) where(test func(ring.ID) bool) list {
+	l.campus = maps.Clone(l.campus)
+	maps.DeleteFunc(l.campus, func(id ring.ID, _ int) bool { return !test(id) })
+	return l
+}
+
+func (l list) len() int { return len(l.campus) }
+
+// off counts the keepers that are left without the so many largest campuses.
+func (l list) off(largest int) (left int) {
+	counts := map[int]int{}
+	for _, campus := range l.campus {
+		counts[campus]++
+	}
+	sizes := slices.Sorted(maps.Values(counts))
+	for _, size := range sizes[:max(0, len(sizes)-largest)] {
+		left += size
+	}
+	return left
+}
+
+// quorum is about a third.
+func (l list) quorum() int {
+	switch n := l.len(); {
+	case n < 4:
+		return 1
+	case n == 4:
+		return 2
+	default:
+		return min(max((n+1)/3, 3), 7)
+	}
+}
+
+// spread is the contract's word: four or more, and without any one campus a quorum is left on two campuses.
+func (l list) spread() bool { return l.len() >= 4 && l.off(1) >= l.quorum() && l.off(2) > 0 }
+
+// fullMargin is the margin that lets a list spare a campus and two machines besides.
+const fullMargin = 3
+
+// margin is how many of a quorum must be off its largest campus.
+func (l list) margin() int {
+	if !l.spread() {
+		return 0
+	}
+	return min(fullMargin, l.quorum()/2, (l.off(2)+1)/2)
+}
+
+// isQuorum reports whether some of the list's keepers are enough to take a put.
+func (l list) isQuorum(some list) bool { return some.len() >= l.quorum() && some.off(1) >= l.margin() }
