@@ -14,6 +14,7 @@ type trialCommand struct {
 	Nodes    int     `default:"200" help:"Size of the fleet."`
 	AlwaysOn float64 `default:"20" help:"Percent of the nodes that are always on."`
 	Blobs    int     `default:"1000" help:"Blobs of 2 MB to put first."`
+	Crowd    float64 `default:"13.3" help:"Size of a crowd of newcomers, in percent of the nodes."`
 	Seed     uint64  `default:"1" help:"Decides everything that is random."`
 	Profile  string  `type:"path" placeholder:"FILE" help:"Write a CPU profile."`
 }
@@ -40,7 +41,7 @@ func (c *trialCommand) play() error {
 	preferHugePages(c.Nodes * heapPerNode)
 	for _, t := range trial.All {
 		if t.Name == c.Name {
-			return t.Run(trial.Config{Nodes: c.Nodes, AlwaysOn: c.AlwaysOn / 100, Blobs: c.Blobs, Seed: c.Seed}, os.Stdout)
+			return t.Run(trial.Config{Nodes: c.Nodes, AlwaysOn: c.AlwaysOn / 100, Blobs: c.Blobs, Crowd: c.Crowd / 100, Seed: c.Seed}, os.Stdout)
 		}
 	}
 	return fmt.Errorf("there is no trial %q; choose one of:\n%s", c.Name, c.Help())

@@ -69,6 +69,7 @@ func (f *fleet) hostile() {
 		return puts, gets
 	}
 	measure("all honest")
+	f.begin("hostile").unlimited = true // nobody can help what is sent to it
 	keepers := f.Keepers()
 	others := f.Select(func(m *whole.Machine) bool { return !slices.Contains(keepers, m) })
 	conduct := func(turn int) whole.Conduct { return 1 + whole.Conduct(turn)%(whole.Conducts-1) }

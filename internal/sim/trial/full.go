@@ -13,12 +13,13 @@ func (f *fleet) fullStores() {
 	stock := f.Config.Blobs
 	f.Config.Blobs = 0
 	f.assemble()
+	f.begin("the keepers restart with full stores")
 	f.stored = f.Stock(stock, usualBlobSize)
 	f.Run(settling)
 	f.churn()
 	measure := func(when string) {
-		f.say(" %s", when)
-		f.requireBudget(f.meter(phase))
+		f.begin(when)
+		f.Run(phase)
 	}
 	lab := func(m *whole.Machine) bool { return m.AlwaysOn && m.Running() }
 

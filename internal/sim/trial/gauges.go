@@ -7,7 +7,7 @@ import (
 	"driftwood/internal/sim/whole"
 )
 
-// window is what work is averaged over, and step how far apart the windows and the minutes start.
+// window is what work is averaged over, and step how far apart the windows start.
 const window, step = 15 * time.Second, 5 * time.Second
 
 // gauges watch a strained fleet.
@@ -15,8 +15,7 @@ type gauges struct {
 	bottlenecks []bottleneck
 	calmWork    []float64 // of each, in a second
 	siteLost    bool
-	minutes     map[*whole.Process]*[time.Minute / step]usage // the latest readings, oldest first
-	phases      []*phase
+	weighed     []*phase
 	current     *phase
 }
 
@@ -26,51 +25,57 @@ type phase struct {
 	due, inTime, turnedAway int     // gets that had a copy in reach
 	work, worstWork         float64 // of the busiest window against the calm's: of all bottlenecks that are up, and of one
 	profile                 profile // of that window
-	maintenance             usage   // of the busiest node, in any minute that ends in the phase
-	dropped, drafted        int
+
+	// Of the minutes that end in the phase.
+	busiest       whole.Minute
+	over, minutes int
+	sum           float64
+	unlimited     bool
+
+	dropped, drafted int
 }
 
 // profile is by the running node and second.
 type profile [whole.Causes]struct{ millis, handshakes, datagrams float64 }
 
 type reading struct {
-	done  []float64
-	costs [whole.Causes]whole.Cost
+	done, repair []float64
+	costs        [whole.Causes]whole.Cost
 }
 
 func (s *strained) read() reading {
 	r := reading{costs: s.Profile}
 	for _, b := range s.bottlenecks {
-		r.done = append(r.done, b.done())
+		done, repair := b.done()
+		r.done, r.repair = append(r.done, done), append(r.repair, repair)
 	}
 	return r
 }
 
-func (s *strained) pass(d time.Duration) {
-	for range d / step {
-		s.Run(step)
-		s.readMinutes()
-	}
+// since is one bottleneck's work in each second of a window, without repair's.
+func (r reading) since(from reading, i int) float64 {
+	return (r.done[i] - from.done[i] - r.repair[i] + from.repair[i]) / window.Seconds()
 }
 
 // calibrate measures the calm with no limits, and sizes each bottleneck by it.
 func (s *strained) calibrate(limited bool) {
 	before := s.read()
-	s.pass(window)
+	s.Run(window)
+	after := s.read()
 	for i, b := range s.bottlenecks {
-		s.calmWork = append(s.calmWork, (b.done()-before.done[i])/window.Seconds())
+		s.calmWork = append(s.calmWork, after.since(before, i))
 		if limited {
-			b.limit(s.calmWork[i] / calmLoad)
+			b.limit((after.done[i] - before.done[i]) / window.Seconds() / calmLoad)
 		}
 	}
 }
 
 func (s *strained) phase(name string, length time.Duration) {
-	p := &phase{name: name, dropped: -s.dropped()}
-	s.current, s.phases = p, append(s.phases, p)
+	p := s.begin(name)
+	s.current, s.weighed, p.dropped = p, append(s.weighed, p), -s.dropped()
 	readings := []reading{s.read()}
 	for range length / step {
-		s.pass(step)
+		s.Run(step)
 		if readings = append(readings, s.read()); len(readings) > int(window/step) {
 			s.weigh(readings[0], readings[len(readings)-1])
 			readings = readings[1:]
@@ -78,7 +83,7 @@ func (s *strained) phase(name string, length time.Duration) {
 	}
 	p.dropped += s.dropped()
 	p.drafted = len(s.Select(func(m *whole.Machine) bool { return m.Running() && !m.AlwaysOn && m.Process.Overlay.Self().Keeper }))
-	s.say(" %s: work %.2f, %s in time, %.0f B/s", name, p.work, percentOf(p.inTime, p.due), p.maintenance.counted()) // a large run takes hours
+	s.say(" %s: %.0f B/s, work %.2f, %d of %d gets in time", name, p.busiest.Rate(), p.work, p.inTime, p.due) // a large run takes hours
 }
 
 // weigh keeps a window if it is the phase's busiest so far.
@@ -86,11 +91,11 @@ func (s *strained) weigh(from, to reading) {
 	p := s.current
 	var work, calm float64
 	for i, b := range s.bottlenecks {
-		if own := (to.done[i] - from.done[i]) / window.Seconds(); s.calmWork[i] > 0 && !(s.siteLost && b.site == 0) {
+		if own := to.since(from, i); s.calmWork[i] > 0 && !(s.siteLost && b.site == 0) {
 			work, calm, p.worstWork = work+own, calm+s.calmWork[i], max(p.worstWork, own/s.calmWork[i])
 		}
 	}
-	if work/calm <= p.work {
+	if calm == 0 || work/calm <= p.work {
 		return
 	}
 	p.work = work / calm
@@ -99,30 +104,6 @@ func (s *strained) weigh(from, to reading) {
 		a, b, row := from.costs[cause], to.costs[cause], &p.profile[cause]
 		row.millis, row.handshakes = 1000*(b.Work-a.Work).Seconds()/nodeSeconds, 1000*(b.Handshakes-a.Handshakes).Seconds()/nodeSeconds
 		row.datagrams = float64(b.Datagrams-a.Datagrams) / nodeSeconds
-	}
-}
-
-// readMinutes counts the orders with the overlay. A process that starts later counts from zero.
-func (s *strained) readMinutes() {
-	first := s.minutes == nil
-	if first {
-		s.minutes = map[*whole.Process]*[time.Minute / step]usage{}
-	}
-	for _, m := range s.Select((*whole.Machine).Running) {
-		now, past := usageOf(m), s.minutes[m.Process]
-		now.overlay += float64(m.Process.OrdersBytes())
-		if past == nil {
-			past = new([time.Minute / step]usage)
-			s.minutes[m.Process] = past
-			for i := 0; first && i < len(past); i++ {
-				past[i] = now
-			}
-		}
-		if rate := (usage{}).plus(1/time.Minute.Seconds(), now.plus(-1, past[0])); s.current != nil && rate.counted() > s.current.maintenance.counted() {
-			s.current.maintenance = rate
-		}
-		copy(past[:], past[1:])
-		past[len(past)-1] = now
 	}
 }
 
@@ -141,7 +122,7 @@ func (s *strained) dropped() (count int) {
 func (s *strained) report() {
 	row := func(label string, cell func(*phase) string) {
 		line := fmt.Sprintf(" %-30s", label)
-		for _, p := range s.phases {
+		for _, p := range s.weighed {
 			line += fmt.Sprintf("%14s", cell(p))
 		}
 		s.say("%s", line)
@@ -151,8 +132,6 @@ func (s *strained) report() {
 	row("  on the worst bottleneck", func(p *phase) string { return fmt.Sprintf("%.2f", p.worstWork) })
 	row("gets in reach, in time", func(p *phase) string { return percentOf(p.inTime, p.due) })
 	row("  turned away", func(p *phase) string { return percentOf(p.turnedAway, p.due) })
-	row("busiest maintenance, B/s", func(p *phase) string { return fmt.Sprintf("%.0f", p.maintenance.counted()) })
-	row("  of which storage's", func(p *phase) string { return fmt.Sprintf("%.0f", p.maintenance.storage) })
 	row("datagrams dropped", func(p *phase) string { return fmt.Sprint(p.dropped) })
 	row("laptops that store", func(p *phase) string { return fmt.Sprint(p.drafted) })
 	s.say(" in the busiest 15 s, for each node and second: processor ms / datagrams sent")

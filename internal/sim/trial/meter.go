@@ -1,92 +1,69 @@
 package trial
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
+	"driftwood/internal/overlay"
 	"driftwood/internal/sim/whole"
 )
 
-// budget is the maintenance that promise T4 allows a node, in bytes a second.
-const budget = 5000
+const (
+	// budget is the maintenance that promise T4 allows a node, in bytes a second.
+	budget = 5000
+	// ringRounds is half of what promise T3 allows.
+	ringRounds = 20
+)
 
-// usage is bytes of maintenance: as the node's two layers count them, and all that crossed its wire.
-// Where no client is active, the wire adds only the messages that arrange repairs, and the link's own.
-type usage struct {
-	overlay, storage, wire float64
-	repair                 float64 // the messages of repair, without the bodies
+// begin starts a phase, which has every minute that ends in it.
+func (f *fleet) begin(name string) *phase {
+	f.phases = append(f.phases, &phase{name: name})
+	return f.phases[len(f.phases)-1]
 }
 
-func usageOf(m *whole.Machine) usage {
-	overlay, storage := m.Process.Maintenance()
-	return usage{float64(overlay), float64(storage), float64(m.WireBytes), float64(m.Process.Storage.Stats().RepairBytes)}
-}
-
-func (u usage) counted() float64 { return u.overlay + u.storage }
-
-// plus adds a multiple of another usage.
-func (u usage) plus(times float64, v usage) usage {
-	return usage{u.overlay + times*v.overlay, u.storage + times*v.storage, u.wire + times*v.wire, u.repair + times*v.repair}
-}
-
-// minutes sums up node-minutes, each given in bytes a second.
-type minutes struct {
-	count, over                         int
-	sum, busiest, mostStorage, mostWire usage
-}
-
-func (m *minutes) add(rate usage) {
-	m.count, m.sum = m.count+1, m.sum.plus(1, rate)
-	if rate.counted() > budget {
-		m.over++
+func (f *fleet) noteMinute(m *whole.Minute) {
+	p := f.phases[len(f.phases)-1]
+	if p.minutes, p.sum = p.minutes+1, p.sum+m.Counted; m.Rate() > budget {
+		p.over++
 	}
-	if rate.counted() > m.busiest.counted() {
-		m.busiest = rate
-	}
-	if rate.storage > m.mostStorage.storage {
-		m.mostStorage = rate
-	}
-	if rate.wire > m.mostWire.wire {
-		m.mostWire = rate
+	if m.Rate() > p.busiest.Rate() {
+		p.busiest = *m
 	}
 }
 
-// meter lets time pass, and reads every node over every minute that starts on a multiple of ten seconds.
-// It returns how many of those minutes were over the budget.
-func (f *fleet) meter(length time.Duration) (over int) {
-	const step, stepsAMinute = 10 * time.Second, 6
-	var seen minutes
-	readings := make(map[*whole.Machine][]usage)
-	for at := time.Duration(0); at <= length; at += step {
-		if at > 0 {
-			f.Run(step)
+// judgeUpkeep says for each phase what its busiest node spent, and on what.
+func (f *fleet) judgeUpkeep() {
+	const shown = 6
+	f.say(" maintenance in B/s, over every node's every sliding minute; a kind of message has its number in its layer")
+	for _, p := range f.phases {
+		m := &p.busiest
+		if p.unlimited || m.Machine == nil {
+			continue
 		}
-		for _, m := range f.Select(func(m *whole.Machine) bool { return !m.Destroyed }) {
-			if m.Process == nil { // the next one counts from zero
-				readings[m] = []usage{{wire: float64(m.WireBytes)}}
-				continue
-			}
-			if readings[m] == nil && at > 0 {
-				readings[m] = []usage{{}} // a newcomer's first minute has its joining too
-			}
-			list := append(readings[m], usageOf(m))
-			if readings[m] = list; len(list) > stepsAMinute {
-				used := list[len(list)-1].plus(-1, list[len(list)-1-stepsAMinute])
-				seen.add(usage{}.plus(1/time.Minute.Seconds(), used))
-			}
+		var shares []string
+		for _, share := range m.Shares()[:min(shown, len(m.Shares()))] {
+			shares = append(shares, fmt.Sprintf("%s %.0f", share.Kind, share.Rate))
+		}
+		f.say("  %s: mean %.0f, and %s over. The busiest was %v (keeper: %v) until %.0f s: %.0f on the wire, less %.0f forgiven; %.0f by its own count\n    %s",
+			p.name, p.sum/float64(p.minutes), percentOf(p.over, p.minutes), m.Machine, m.Keeper, m.Ends.Seconds(), m.Counted+m.Forgiven, m.Forgiven, m.Claimed, strings.Join(shares, ", "))
+		f.judge(p.over == 0, "no node passes %d B/s in any minute: %s, %.0f", budget, p.name, m.Rate())
+	}
+}
+
+// awaitRing judges how soon from now there is one ring. It lets no time pass.
+func (f *fleet) awaitRing() {
+	began, at := f.Now(), len(f.verdicts)
+	line := fmt.Sprintf("one ring within %d rounds: %s, ", ringRounds, f.phases[len(f.phases)-1].name)
+	f.require(false, line+"not in time")
+	var look func()
+	look = func() {
+		rounds := float64(f.Now()-began) / float64(overlay.DefaultRound)
+		if f.CheckRing() == nil {
+			f.verdicts[at] = verdict{true, line + fmt.Sprintf("%.1f", rounds)}
+		} else if rounds < ringRounds {
+			f.After(time.Second, look)
 		}
 	}
-	show := func(who string, u usage) {
-		f.say("  %-20s %5.0f B/s (overlay %4.0f, storage %4.0f); repair %4.0f; on its wire %5.0f",
-			who, u.counted(), u.overlay, u.storage, u.repair, u.wire)
-	}
-	show("mean", usage{}.plus(1/float64(seen.count), seen.sum))
-	show("busiest minute", seen.busiest)
-	show("busiest by storage", seen.mostStorage)
-	show("busiest by the wire", seen.mostWire)
-	f.say("  %d of %d node-minutes were over %d B/s", seen.over, seen.count, budget)
-	return seen.over
-}
-
-func (f *fleet) requireBudget(minutesOver int) {
-	f.require(minutesOver == 0, "maintenance stays under 5,000 B/s on every node")
+	look()
 }

@@ -2,7 +2,6 @@ package trial
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"driftwood/internal/sim/whole"
@@ -15,7 +14,8 @@ const (
 	getsPerNode, absentPerNode, putsPerNode = 0.49, 0.01, 0.005
 	nodesPerHost                            = 100
 	// Campus 0 is a site, and a fifth of the fleet. The other campuses lie in the other sites.
-	sites = 5
+	sites     = 5
+	phaseTime = time.Minute
 )
 
 // strained is a fleet on shared processors and uplinks, under load.
@@ -28,7 +28,7 @@ type strained struct {
 // A bottleneck is a processor or an uplink.
 type bottleneck struct {
 	site  int
-	done  func() float64 // work so far
+	done  func() (work, repair float64) // so far
 	limit func(perSecond float64)
 }
 
@@ -39,7 +39,7 @@ func (f *fleet) ampleHosts()  { f.overload((*strained).processors, false) }
 func (s *strained) processors() (all []bottleneck) {
 	for site, hosts := range s.hosts {
 		for _, h := range hosts {
-			all = append(all, bottleneck{site, func() float64 { return h.Work.Seconds() }, func(cores float64) { h.Cores = cores }})
+			all = append(all, bottleneck{site, func() (work, repair float64) { return h.Work.Seconds(), h.Repair.Seconds() }, func(cores float64) { h.Cores = cores }})
 		}
 	}
 	return all
@@ -48,7 +48,7 @@ func (s *strained) processors() (all []bottleneck) {
 func (s *strained) uplinks() (all []bottleneck) {
 	for campus := range s.Uplinks {
 		for _, u := range []*whole.Uplink{&s.Uplinks[campus].Out, &s.Uplinks[campus].In} {
-			all = append(all, bottleneck{siteOf(campus), func() float64 { return float64(u.Bytes) }, func(rate float64) { u.Rate = int64(rate) }})
+			all = append(all, bottleneck{siteOf(campus), func() (work, repair float64) { return float64(u.Bytes), 0 }, func(rate float64) { u.Rate = int64(rate) }})
 		}
 	}
 	return all
@@ -56,55 +56,146 @@ func (s *strained) uplinks() (all []bottleneck) {
 
 func siteOf(campus int) int { return min(campus, 1+campus%(sites-1)) }
 
-// overload measures what failures cost. Nodes do not withstand a bottleneck yet, so with one it only measures.
+// overload measures what failures cost under load.
 func (f *fleet) overload(bottlenecks func(*strained) []bottleneck, limited bool) {
-	const crowdShare, length = 8000.0 / 60000, time.Minute
-	s := &strained{fleet: f}
-	s.assemble()
-	stopLoad := s.load()
-	s.readMinutes()
-	s.pass(length) // for sessions to be opened
+	const mostWork = 1.4
+	s := f.strain()
+	stopLoad := s.calm(bottlenecks, limited)
+	s.crowd(s.anyThree)
+	s.loseAFifth()
+	s.split()
+	stopLoad()
+	s.judgeGets()
+	for _, p := range s.weighed {
+		if !limited {
+			s.judge(p.work <= mostWork, "the busiest 15 s take at most %g times the calm's work, without repair: %s, %.2f", mostWork, p.name, p.work)
+		}
+	}
+}
+
+// labRestart is patch night at its worst.
+func (f *fleet) labRestart() {
+	const putsBack, absenceBack, span = 30 * time.Second, 5 * time.Minute, 30 * time.Second
+	probes := max(4, putsPerNode*float64(f.Nodes)) // a second
+	s := f.strain()
+	stopLoad := s.calm((*strained).processors, false)
+	var puts, absent [absenceBack/span + 1]tally
+	for i := range puts {
+		f.After(time.Duration(i)*span, func() { f.repeat(span, probes, f.put(&puts[i]), f.getAbsent(&absent[i])) })
+	}
+	s.restartLabs()
+	s.phase("later", absenceBack+span-phaseTime)
+	stopLoad()
+	s.judgeGets()
+	worst := 100.0
+	for i := range puts {
+		from := time.Duration(i) * span
+		f.say("  from %3.0f s after the restart: puts %.1f%%, 404s %.1f%%", from.Seconds(), puts[i].percent(forEver), absent[i].percent(forEver))
+		if from >= putsBack {
+			worst = min(worst, puts[i].percent(forEver))
+		}
+	}
+	f.judge(worst >= 99, "99%% of puts are taken from 30 s after the restart: %.1f%% in the worst 30 s", worst)
+	last := absent[len(absent)-1].percent(forEver)
+	f.judge(last >= 99, "404s are back within five minutes: %.1f%%", last)
+}
+
+// shocks has no clients, and so takes nothing on a node's word.
+func (f *fleet) shocks() {
+	s := f.strain()
+	s.Run(phaseTime)
+	s.crowd(s.anyThree)
+	s.loseAFifth()
+	s.split()
+	s.restartLabs()
+	s.phase("later", phaseTime)
+}
+
+// threeAddresses is the contract's one exception.
+func (f *fleet) threeAddresses() {
+	const allowance = 3200
+	s := f.strain()
+	s.Run(phaseTime)
+	three := s.anyThree()
+	s.crowd(func() []*whole.Machine {
+		for _, m := range three {
+			m.Allow(allowance)
+		}
+		return three
+	})
+	s.phase("later", phaseTime)
+}
+
+// calm starts the load, and sizes the bottlenecks by it.
+func (s *strained) calm(bottlenecks func(*strained) []bottleneck, limited bool) (stopLoad func()) {
+	stopLoad = s.load()
+	s.Run(phaseTime) // for sessions to be opened
 	s.bottlenecks = bottlenecks(s)
 	s.calibrate(limited)
+	s.phase("calm", phaseTime/2)
+	return stopLoad
+}
 
-	s.phase("calm", length/2)
+func (s *strained) crowd(join func() []*whole.Machine) {
+	s.repeat(phaseTime, s.Crowd*float64(s.Nodes)/phaseTime.Seconds(), func() { s.add(s.isLab(len(s.Machines)), join()) })
+	s.phase("a crowd", phaseTime)
+	s.awaitRing()
+}
 
-	f.repeat(length, crowdShare*float64(f.Nodes)/length.Seconds(), func() { s.add(f.isLab(len(f.Machines))) })
-	s.phase("a crowd", length)
-
-	lost := f.Select(func(m *whole.Machine) bool { return m.Campus == 0 })
+func (s *strained) loseAFifth() {
+	lost := s.Select(func(m *whole.Machine) bool { return m.Campus == 0 })
 	for _, m := range lost {
 		m.Kill()
 	}
 	s.siteLost = true
-	s.phase("a fifth lost", length)
-
-	for _, m := range lost {
-		f.After(f.Between(0, 2*time.Second), m.Start)
-	}
+	s.After(0, s.awaitRing)
+	s.phase("a fifth lost", phaseTime)
 	s.siteLost = false
-	s.phase("it returns", length)
-
-	split := func(from, to *whole.Machine) bool { return siteOf(from.Campus)%2 != siteOf(to.Campus)%2 }
-	heal := f.Sever(split)
-	s.phase("a split", length)
-	heal()
-	s.phase("healed", length)
-
-	stopLoad()
-	f.Run(inTime)
-	s.report()
-	if limited {
-		return
-	}
-	for _, p := range s.phases {
-		f.require(p.due > 0 && 100*p.inTime >= 99*p.due, "99% of the gets with a copy in reach are in time: "+p.name)
-	}
-	s.priceCutOffGets(split)
+	s.startAll(lost)
+	s.phase("it returns", phaseTime)
 }
 
-func (s *strained) assemble() {
+func (s *strained) startAll(machines []*whole.Machine) {
+	const within = 2 * time.Second
+	for _, m := range machines {
+		s.After(s.Between(0, within), m.Start)
+	}
+	s.After(within, s.awaitRing)
+}
+
+func acrossTheSplit(from, to *whole.Machine) bool {
+	return siteOf(from.Campus)%2 != siteOf(to.Campus)%2
+}
+
+func (s *strained) split() {
+	heal := s.Sever(acrossTheSplit)
+	s.phase("a split", phaseTime)
+	heal()
+	s.After(0, s.awaitRing)
+	s.phase("healed", phaseTime)
+}
+
+func (s *strained) restartLabs() {
+	labs := s.Select(func(m *whole.Machine) bool { return m.AlwaysOn })
+	for _, m := range labs {
+		m.Kill()
+	}
+	s.startAll(labs)
+	s.phase("labs restart", phaseTime)
+}
+
+func (s *strained) judgeGets() {
+	s.Run(lastAnswer)
+	s.report()
+	for _, p := range s.weighed {
+		s.judge(p.due > 0 && 100*p.inTime >= 99*p.due, "99%% of the gets with a copy in reach are in time: %s, %s", p.name, percentOf(p.inTime, p.due))
+	}
+}
+
+// strain assembles a fleet whose machines have hosts, and restarts its keepers with full stores.
+func (f *fleet) strain() *strained {
 	const leastJoins, growth, settling = 10, 0.05, 30 * time.Second
+	s := &strained{fleet: f}
 	s.blobSize = 1000 // or bodies would hide all else
 	s.Uplinks = make([]whole.Uplinks, min(campuses, max(sites, s.Nodes/15)))
 	for site := range s.hosts {
@@ -113,23 +204,22 @@ func (s *strained) assemble() {
 		}
 	}
 	for i := range s.Nodes {
-		s.add(s.isLab(i))
+		s.add(s.isLab(i), s.anyThree())
 		s.Run(time.Duration(float64(time.Second) / max(leastJoins, growth*float64(i))))
 	}
+	s.awaitRing()
 	s.Run(settling)
+	s.begin("the keepers restart with full stores")
 	s.stored = s.Stock(s.Config.Blobs, s.blobSize)
 	s.Run(settling)
 	s.say(" assembled after %.0f s: %d keepers", s.Now().Seconds(), len(s.Keepers()))
+	return s
 }
 
-func (s *strained) add(alwaysOn bool) {
+func (s *strained) add(alwaysOn bool, join []*whole.Machine) {
 	spec := whole.Spec{AlwaysOn: alwaysOn}
 	if s.Rand.IntN(sites) > 0 {
 		spec.Campus = 1 + s.Rand.IntN(len(s.Uplinks)-1)
-	}
-	var join []*whole.Machine
-	for range min(3, len(s.Machines)) {
-		join = append(join, s.Pick((*whole.Machine).Running))
 	}
 	m, hosts := s.Add(spec, join...), s.hosts[siteOf(spec.Campus)]
 	m.Host = hosts[s.Rand.IntN(len(hosts))]
@@ -176,34 +266,4 @@ func (s *strained) get(m *whole.Machine) {
 			phase.inTime++
 		}
 	})
-}
-
-// priceCutOffGets splits a fleet that has no other clients, and takes the datagrams with such gets less those without.
-// The gets are so few that no node's allowances run out.
-func (s *strained) priceCutOffGets(split whole.Cut) {
-	const perNode, asking, settling = 0.02, 5 * time.Second, 20 * time.Second
-	s.Sever(split)
-	s.Run(settling)
-	datagrams := func() (count int64) {
-		before := s.Profile
-		s.Run(asking + lastAnswer)
-		for _, cause := range []whole.Cause{whole.Lookups, whole.Asks, whole.QuorumReads} {
-			count += s.Profile[cause].Datagrams - before[cause].Datagrams
-		}
-		return count
-	}
-	without := datagrams()
-	var waits []time.Duration
-	s.repeat(asking, max(2, perNode*float64(s.Nodes)), func() {
-		m := s.Pick((*whole.Machine).Serving)
-		from := s.Rand.IntN(len(s.stored))
-		if i := slices.IndexFunc(s.stored[from:], func(b *whole.Blob) bool { return !m.InReach(b) }); i >= 0 {
-			m.Get(s.stored[from+i], func(a whole.Answer) { waits = append(waits, a.Wait) })
-		}
-	})
-	if with := datagrams(); len(waits) > 0 {
-		slices.Sort(waits)
-		s.say(" a get whose holders are cut off: %d datagrams, and a median wait of %.1f s (%d gets; %d datagrams with them, %d without)",
-			(with-without)/int64(len(waits)), waits[len(waits)/2].Seconds(), len(waits), with, without)
-	}
 }

@@ -20,6 +20,7 @@ type Config struct {
 	Nodes    int
 	AlwaysOn float64 // share of the nodes
 	Blobs    int     // put before the trial begins
+	Crowd    float64 // how many newcomers a crowd has, as a share of the nodes
 	Seed     uint64
 }
 
@@ -43,6 +44,11 @@ var All = []Trial{
 	{"busy-hosts", "with processors 70% busy in the calm: a crowd, a lost fifth, its return, a split and its heal", (*fleet).busyHosts},
 	{"busy-uplinks", "the same, with the campuses' uplinks 70% busy in their place", (*fleet).busyUplinks},
 	{"ample-hosts", "the same with no limit, which shows what the failures themselves ask for", (*fleet).ampleHosts},
+	{"prices", "the datagrams and the work of a get, of a 404, and of a get whose holders are cut off", (*fleet).prices},
+	{"lab-restart", "under load, every lab machine restarts at once: puts are back in 30 s, and 404s in five minutes", (*fleet).labRestart},
+	{"shocks", "with no clients, so that all on the wire counts: a crowd, a lost fifth, a split, a restart of every lab", (*fleet).shocks},
+	{"three-addresses", "a crowd that has all been given the same three addresses", (*fleet).threeAddresses},
+	{"young", "a network of laptops only grows from its founder, and churns", (*fleet).young},
 }
 
 const (
@@ -60,31 +66,56 @@ type fleet struct {
 	out      io.Writer
 	blobSize int64
 	stored   []*whole.Blob
-	missed   []error
+	verdicts []verdict
+	phases   []*phase
 }
 
-// Run plays the trial and prints its figures. The error lists the promises that were missed.
+// Run plays the trial and prints its figures and its verdicts. It fails if one of those does.
 func (t Trial) Run(config Config, out io.Writer) error {
 	f := &fleet{World: whole.New(config.Seed), Config: config, out: out, blobSize: usualBlobSize}
 	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
 	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
+	f.begin("cold start")
+	f.WatchUpkeep(f.noteMinute)
 	t.play(f)
+	f.judgeUpkeep()
 	for _, excuse := range slices.Sorted(maps.Keys(f.Excused)) {
 		f.say("  %d excused, %s", f.Excused[excuse], excuse)
 		f.require(excuse == whole.AllCopiesDestroyed, "no false 404 is excusable here")
 	}
+	f.require(f.Broken == nil, "every answer is right")
+	missed := 0
+	for _, v := range f.verdicts {
+		if v.met {
+			f.say("PASS  %s", v.line)
+		} else {
+			f.say("FAIL  %s", v.line)
+			missed++
+		}
+	}
 	if f.Broken != nil {
 		return f.Broken
 	}
-	return errors.Join(f.missed...)
+	if missed > 0 {
+		return fmt.Errorf("%d of %d verdicts failed", missed, len(f.verdicts))
+	}
+	return nil
+}
+
+type verdict struct {
+	met  bool
+	line string
 }
 
 func (f *fleet) say(format string, args ...any) { fmt.Fprintf(f.out, format+"\n", args...) }
 
 func (f *fleet) require(met bool, promise string) {
-	if !met {
-		f.missed = append(f.missed, errors.New("missed: "+promise))
-	}
+	f.verdicts = append(f.verdicts, verdict{met, promise})
+}
+
+// judge is require with a figure.
+func (f *fleet) judge(met bool, format string, args ...any) {
+	f.require(met, fmt.Sprintf(format, args...))
 }
 
 // assemble grows the fleet from one node, by a twentieth each second, and fills its stores.
@@ -121,11 +152,15 @@ func (f *fleet) isLab(i int) bool {
 
 func (f *fleet) newcomer(alwaysOn bool) {
 	spec := whole.Spec{Campus: f.Rand.IntN(min(campuses, max(3, f.Nodes/15))), AlwaysOn: alwaysOn}
-	var join []*whole.Machine
+	f.Add(spec, f.anyThree()...).Start()
+}
+
+// anyThree is the addresses that enrolment gives a newcomer.
+func (f *fleet) anyThree() (join []*whole.Machine) {
 	for range min(3, len(f.Machines)) {
 		join = append(join, f.Pick((*whole.Machine).Running))
 	}
-	f.Add(spec, join...).Start()
+	return join
 }
 
 // churn replaces 4% of the fleet a minute. Those that leave are never always on, and never come back.

@@ -13,7 +13,8 @@ import (
 func (f *fleet) upkeep() {
 	f.assemble()
 	f.churn()
-	f.requireBudget(f.meter(8 * time.Minute))
+	f.begin("churn")
+	f.Run(8 * time.Minute)
 }
 
 // boot starts everybody at once. Laptops store until enough labs have arrived, so rosters are made and
@@ -24,24 +25,43 @@ func (f *fleet) boot() {
 		f.newcomer(f.isLab(i))
 		f.Run(within / time.Duration(f.Nodes))
 	}
+	f.awaitRing()
 	var puts, absent tally
 	f.repeat(grace/2, 40, f.put(&puts), f.getAbsent(&absent))
 	f.Run(grace)
 	f.say("  in the first %v: puts %v\n    404s %v", grace/2, &puts, &absent)
-	f.requireBudget(f.meter(3 * time.Minute))
+	f.Run(time.Minute)
+	f.begin("after it")
+	f.Run(2 * time.Minute)
+}
+
+// young is a network's first hour, before anybody has installed it in a lab.
+func (f *fleet) young() {
+	const joinGap = 500 * time.Millisecond
+	f.AlwaysOn = 0
+	for range f.Nodes {
+		f.newcomer(false)
+		f.Run(min(joinGap, 2*time.Minute/time.Duration(f.Nodes)))
+	}
+	f.awaitRing()
+	f.Run(time.Minute)
+	f.begin("puts")
+	f.fill()
+	f.begin("churn")
+	f.churn()
+	f.Run(3 * time.Minute)
 }
 
 // consortium is the run on real machines in small: tiny blobs, a trickle of puts, and its events one after another.
-// The budget must hold under churn and in the crowd. Through the faults it is only measured.
 func (f *fleet) consortium() {
 	const (
-		sites, crowdShare       = 5, 0.13
+		sites                   = 5
 		putsPerNode, absentGets = 0.005, 10 // a second
 	)
 	site := func(m *whole.Machine) int { return m.Campus % sites }
 	f.blobSize = 1000
 	f.assemble()
-	phase := func(name string, length time.Duration) (over int) {
+	phase := func(name string, length time.Duration) {
 		var puts, absent tally
 		f.repeat(length, putsPerNode*float64(f.Nodes), f.put(&puts))
 		began, doubtedAt := f.Now(), f.Now()
@@ -53,18 +73,17 @@ func (f *fleet) consortium() {
 				}
 			})
 		})
-		f.say(" %s", name)
-		over = f.meter(length)
-		f.say("  puts %.1f%%, 404s %.1f%%, and all of those from %.0f s on", puts.percent(forEver), absent.percent(forEver), (doubtedAt - began).Seconds())
-		return over
+		f.begin(name)
+		f.Run(length)
+		f.say(" %s: puts %.1f%%, 404s %.1f%%, and all of those from %.0f s on", name, puts.percent(forEver), absent.percent(forEver), (doubtedAt - began).Seconds())
 	}
 
 	stop := f.churn()
-	f.requireBudget(phase("churn", 2*time.Minute))
+	phase("churn", 2*time.Minute)
 	stop()
 
-	f.repeat(time.Minute, crowdShare*float64(f.Nodes)/60, func() { f.newcomer(f.isLab(len(f.Machines))) })
-	f.requireBudget(phase("a crowd joins", 100*time.Second))
+	f.repeat(time.Minute, f.Crowd*float64(f.Nodes)/60, func() { f.newcomer(f.isLab(len(f.Machines))) })
+	phase("a crowd joins", 100*time.Second)
 
 	for _, m := range f.Select(func(m *whole.Machine) bool { return site(m) == 0 }) {
 		m.Destroy()

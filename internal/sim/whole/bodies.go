@@ -112,11 +112,12 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 			s.fetched = content
 			s.keepInCache(key, content)
 		default:
-			s.commit(b, content, result, done)
+			s.commit(b, content, purpose, result, done)
 			return
 		}
 		done(now, result)
 	})
+	t.cause = label{Cause: Bodies, repairs: purpose == env.ForRepair}
 	switch own := s.read(key); {
 	case purpose != env.ForClient && !s.accepts(b):
 		t.end(nil, env.ErrNoRoom)
@@ -135,12 +136,19 @@ func (s *bodies) accepts(b *Blob) bool {
 }
 
 // commit syncs a body. A crash before then leaves nothing of it.
-func (s *bodies) commit(b *Blob, content []byte, result env.Fetched, done func(peer.Time, env.Fetched)) {
+func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env.Fetched, done func(peer.Time, env.Fetched)) {
 	m := s.p.m
-	m.chargeFor(Syncs, syncCost)
+	m.chargeFor(label{Cause: Syncs, repairs: purpose == env.ForRepair}, syncCost)
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
 		if s.accepts(b) {
 			m.w.Tell("%v stores %v", m, b)
+			var senders []*Machine
+			for _, id := range result.Senders {
+				senders = append(senders, m.w.byID[id])
+			}
+			if purpose == env.ForRepair && !slices.Contains(senders, m) { // or nothing crossed the wire
+				m.noteRepair(b, senders)
+			}
 			m.write(b, content)
 			b.noteSynced(m)
 		} else {

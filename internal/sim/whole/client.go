@@ -67,6 +67,7 @@ type Answer struct {
 func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Answer)) {
 	const limit, crawlRate = 10 * time.Second, 512 << 10
 	w, p, began, answered := m.w, m.Process, m.w.now, false
+	w.clientsUntil = w.now + clientsLinger
 	w.After(limit+timeFor(b.Size, crawlRate), func() {
 		if !answered && w.Punctual && !p.dead && !p.paused && p.resumedAt < began {
 			w.Break(AnswerInTime, "%v has not answered the %s of %v after %v", m, verb, b, w.now-began)

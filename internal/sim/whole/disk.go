@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/wal"
 )
 
 // disk is what a machine has synced.
@@ -203,6 +204,9 @@ type journalWrite struct {
 }
 
 func (j *journal) Append(record []byte) {
+	if record[0] == wal.Records {
+		j.p.m.noteKeys(len(record))
+	}
 	j.pending = append(j.pending, journalWrite{records: [][]byte{record}})
 }
 
@@ -212,7 +216,7 @@ func (j *journal) Rewrite(records [][]byte) {
 
 func (j *journal) Sync(done func(peer.Time, error)) {
 	upTo := j.written + len(j.pending)
-	j.p.m.chargeFor(Syncs, syncCost)
+	j.p.m.chargeFor(label{Cause: Syncs}, syncCost)
 	j.p.later(j.p.m.w.syncTime(), func(now peer.Time) {
 		if j.p.m.JournalHangs {
 			j.p.later(time.Second, func(peer.Time) { j.Sync(done) })

@@ -27,6 +27,7 @@ const (
 type Host struct {
 	Cores   float64       // zero is as many as it takes
 	Work    time.Duration // so far, in the time of one core
+	Repair  time.Duration // the part of that which went on repair's bodies and messages
 	Dropped int           // datagrams that found an inbox full, or had gone stale in it
 
 	freeAt  time.Duration
@@ -40,21 +41,23 @@ type chore struct {
 	do       func() // or else it is a datagram
 	from     netip.AddrPort
 	datagram []byte
-	cause    Cause
+	cause    label
 }
 
 // charge books work, for whatever cause is being served.
 func (m *Machine) charge(work time.Duration) {
 	if h, w := m.Host, m.w; h != nil {
-		h.Work += work
-		w.Profile[w.cause].Work += work
+		if h.Work += work; w.cause.repairs && !w.cause.serves() {
+			h.Repair += work
+		}
+		w.Profile[w.cause.Cause].Work += work
 		if h.Cores > 0 {
 			h.freeAt = max(h.freeAt, w.now) + time.Duration(float64(work)/h.Cores)
 		}
 	}
 }
 
-func (m *Machine) chargeFor(cause Cause, work time.Duration) {
+func (m *Machine) chargeFor(cause label, work time.Duration) {
 	outer := m.w.cause
 	m.w.cause = cause
 	m.charge(work)
@@ -63,13 +66,13 @@ func (m *Machine) chargeFor(cause Cause, work time.Duration) {
 
 func (p *Process) idle() {
 	if !p.dead {
-		p.m.chargeFor(Timers, idleCost)
+		p.m.chargeFor(label{}, idleCost)
 		p.m.w.After(time.Second, p.idle)
 	}
 }
 
 // inTurn calls do when the process has the processor, even if it has died by then.
-func (p *Process) inTurn(cause Cause, do func()) {
+func (p *Process) inTurn(cause label, do func()) {
 	if p == nil || p.m.Host == nil {
 		do()
 	} else {
@@ -115,7 +118,7 @@ func (h *Host) serve(w *World) {
 			}
 		}
 	}
-	w.cause = Timers
+	w.cause = label{}
 	if h.serving = len(h.turns) > 0; h.serving {
 		w.After(h.freeAt-w.now, func() { h.serve(w) })
 	}
@@ -144,7 +147,7 @@ type meteredSuite struct {
 
 func (s meteredSuite) spend(work time.Duration) {
 	s.m.charge(work)
-	s.m.w.Profile[s.m.w.cause].Handshakes += work
+	s.m.w.Profile[s.m.w.cause.Cause].Handshakes += work
 }
 
 func (s meteredSuite) Sign(key ed25519.PrivateKey, statement []byte) member.Signature {

@@ -80,7 +80,7 @@ func TestAnUplinkQueuesAndDropsOnlyWhatLeavesItsCampus(t *testing.T) {
 	expect("one that comes in", far, here, 0, true)
 
 	w.Run(time.Second)
-	if passed := w.haul(here, far, 100_000); passed != w.Now()+time.Second {
+	if passed := w.haul(here, far, 100_000, label{}); passed != w.Now()+time.Second {
 		t.Errorf("a body passed at %v", passed)
 	}
 	expect("one behind a body", here, far, bodyQueue+10*time.Millisecond, true)

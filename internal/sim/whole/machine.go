@@ -43,6 +43,7 @@ type Machine struct {
 	disk             disk
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
+	meter            *meter
 
 	// What the judges know of its past.
 	lastRun             *Process

@@ -95,9 +95,9 @@ func delay(a, b *Machine) time.Duration {
 
 func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	size, cause := int64(link.Cost(addr, datagram)), w.cause
-	from.WireBytes += size
+	from.noteWire(size)
 	from.charge(datagramCost)
-	w.Profile[cause].Datagrams++
+	w.Profile[cause.Cause].Datagrams++
 	if from.Guest {
 		from.pinholes[addr] = w.now
 	}
@@ -121,7 +121,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		if to.addr == addr {
 			w.cause = cause
 			to.receive(source, datagram)
-			w.cause = Timers
+			w.cause = label{}
 		}
 	}
 	w.After(wait+delay(from, to)+w.Between(0, w.Jitter), arrive)
@@ -137,7 +137,7 @@ func (m *Machine) receive(from netip.AddrPort, datagram []byte) {
 		}
 	}
 	if m.Process != nil {
-		m.WireBytes += int64(link.Cost(from, datagram))
+		m.noteWire(int64(link.Cost(from, datagram)))
 		m.Process.deliver(from, datagram)
 	}
 }

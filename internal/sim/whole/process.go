@@ -176,7 +176,7 @@ func (p *Process) ranFor(since time.Duration) (ran time.Duration) {
 func (p *Process) clock() peer.Time { return p.m.w.now + p.epoch }
 
 func (p *Process) later(delay time.Duration, call func(peer.Time)) {
-	p.m.w.After(delay, func() { p.inTurn(Timers, func() { p.Do(call) }) })
+	p.m.w.After(delay, func() { p.inTurn(label{}, func() { p.Do(call) }) })
 }
 
 func (p *Process) receive(from netip.AddrPort, datagram []byte) {
@@ -189,7 +189,9 @@ func (p *Process) receive(from netip.AddrPort, datagram []byte) {
 	case overlay.IsProbe(datagram):
 		p.Overlay.ReceiveProbe(p.clock(), datagram)
 	default:
+		p.m.w.sender = p.m.w.byAddr[from]
 		p.mux.Receive(p.clock(), from, datagram)
+		p.m.w.sender = nil
 	}
 	p.setAlarm()
 }
@@ -206,7 +208,7 @@ func (p *Process) tick() {
 	if p.wakeAt != p.m.w.now { // an earlier alarm has overtaken this one
 		return
 	}
-	p.inTurn(Timers, func() {
+	p.inTurn(label{}, func() {
 		if p.wakeAt = peer.Never; !p.dead && !p.paused {
 			p.mux.Tick(p.clock())
 			p.setAlarm()

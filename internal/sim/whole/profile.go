@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"fmt"
 	"time"
 
 	"driftwood/internal/mux"
@@ -71,6 +72,41 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 	return Holders
 }
 
+// A label is a cause, and the kind of message if it is one.
+type label struct {
+	Cause
+	message bool
+	kind    uint8
+	repairs bool // it may be done for repair
+}
+
+func labelOf(layer mux.LayerID, message []byte) label {
+	const frameBits = 3 << 6
+	l := label{Cause: causeOf(layer, message), message: true, kind: message[0]}
+	l.repairs = l.Cause == Lookups
+	if layer == mux.Storage {
+		l.kind &^= frameBits
+		switch rpc.Kind(l.kind) {
+		case rpc.Ask, rpc.Locate, rpc.Store, rpc.Relay, rpc.Publish, rpc.List, rpc.Share, rpc.Vouch:
+			l.repairs = true
+		}
+	}
+	return l
+}
+
+// serves reports whether clients' calls send such messages.
+func (l label) serves() bool {
+	return l.Cause == Lookups || l.Cause == Asks || l.Cause == QuorumReads || l.Cause == Puts
+}
+
+// String gives a kind of message the number that it has in its own layer.
+func (l label) String() string {
+	if !l.message {
+		return l.Cause.String()
+	}
+	return fmt.Sprintf("%v#%d", l.Cause, l.kind)
+}
+
 // labelling makes a layer's message the cause of all that the link does to send it.
 type labelling struct {
 	peer.Sender
@@ -80,7 +116,7 @@ type labelling struct {
 
 func (l labelling) Send(now peer.Time, to peer.Contact, message []byte) int {
 	outer := l.w.cause
-	l.w.cause = causeOf(l.layer, message)
+	l.w.cause = labelOf(l.layer, message)
 	cost := l.Sender.Send(now, to, message)
 	l.w.cause = outer
 	return cost

@@ -62,19 +62,13 @@ func (p *Process) submitWriteOff(gone []ring.ID) {
 	}
 }
 
-// OrdersBytes is the orders' part of the node's maintenance.
-func (p *Process) OrdersBytes() int64 {
-	meter := p.mux.Meter(mux.Orders)
-	return int64(meter.Sent + meter.Received)
-}
-
 func (p *Process) pressure(now peer.Time) admission.Pressure {
 	return admission.Pressure{Lag: p.lag.Recent(), Overloaded: p.Storage.Overloaded(now)}
 }
 
 // accept is Do for a client's call.
 func (p *Process) accept(call func(now peer.Time)) {
-	p.inTurn(Calls, func() {
+	p.inTurn(label{Cause: Calls}, func() {
 		p.m.charge(callCost)
 		p.Do(call)
 	})

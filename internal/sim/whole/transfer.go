@@ -15,10 +15,11 @@ import (
 // has sent its last, and at the end doubles a piece that another is slow with. Links are first come,
 // first served. There is no congestion control, and a lost datagram does not slow a body.
 type transfer struct {
-	p    *Process
-	blob *Blob
-	size int64 // as offered, which may be a lie
-	done func(now peer.Time, content []byte, result env.Fetched)
+	p     *Process
+	blob  *Blob
+	size  int64 // as offered, which may be a lie
+	cause label
+	done  func(now peer.Time, content []byte, result env.Fetched)
 
 	pieces  []piece
 	sources int // that are sending
@@ -73,8 +74,8 @@ func (t *transfer) Add(source env.Source) {
 	w := t.p.m.w
 	t.sources++
 	if from := w.byAddr[source.Addr]; from != nil && from.ID == source.ID && from != t.p.m {
-		t.p.m.chargeFor(Bodies, bodyCost)
-		w.After(2*delay(from, t.p.m), func() { from.Process.inTurn(Bodies, func() { t.open(from) }) })
+		t.p.m.chargeFor(t.cause, bodyCost)
+		w.After(2*delay(from, t.p.m), func() { from.Process.inTurn(t.cause, func() { t.open(from) }) })
 	} else {
 		w.After(time.Millisecond, t.dropSource)
 	}
@@ -122,7 +123,7 @@ func (t *transfer) pull(from *Machine) {
 	size := t.size / int64(len(t.pieces))
 	arrival := w.now + timeFor(size, dripRate)
 	if from.Conduct != Drips {
-		arrival = max(from.uplink.carry(w.now, size), t.p.m.downlink.carry(w.now, size), w.haul(from, t.p.m, size))
+		arrival = max(from.uplink.carry(w.now, size), t.p.m.downlink.carry(w.now, size), w.haul(from, t.p.m, size, t.cause))
 	}
 	w.After(arrival-w.now, func() {
 		if t.connected(from) && !next.arrived {

@@ -48,9 +48,9 @@ func (w *World) queue(from, to *Machine, size int64) (wait time.Duration, passes
 }
 
 // haul books a piece of a body on the processors and the uplinks, and returns when those will have passed it.
-func (w *World) haul(from, to *Machine, size int64) (passed time.Duration) {
-	from.chargeFor(Bodies, time.Duration(size))
-	to.chargeFor(Bodies, time.Duration(size))
+func (w *World) haul(from, to *Machine, size int64, cause label) (passed time.Duration) {
+	from.chargeFor(cause, time.Duration(size))
+	to.chargeFor(cause, time.Duration(size))
 	for _, u := range w.between(from, to) {
 		if u.Bytes += size; u.Rate > 0 {
 			u.freeAt = max(u.freeAt, w.now) + timeFor(size, u.Rate)

@@ -39,7 +39,8 @@ type World struct {
 	Accusations []string
 
 	now       peer.Time
-	cause     Cause // of what is being done now
+	cause     label    // of what is being done now
+	sender    *Machine // of the datagram that is being read
 	way       [2]*Uplink
 	agenda    agenda
 	byAddr    map[netip.AddrPort]*Machine
@@ -55,6 +56,10 @@ type World struct {
 	histories []historyEntry
 	openings  map[quorum.ConfigID][]opening
 	foulAt    time.Duration // when the weather last was
+
+	metered      bool
+	kinds        []label
+	clientsUntil time.Duration
 }
 
 // New returns a world with no machines.

@@ -1,0 +1,76 @@
+package trial
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+)
+
+// prices measures single calls, in a fleet that has no other clients.
+func (f *fleet) prices() {
+	const (
+		mostDatagrams = 40
+		// mostWork is half of what a 404 took in v0.2.0, on thousands of real nodes.
+		mostWork = 16 * time.Millisecond
+		settling = 20 * time.Second
+	)
+	s := f.strain()
+	s.Run(phaseTime)
+	s.begin("prices")
+	get := func(inReach bool) func(*tally) func() {
+		return func(t *tally) func() {
+			return func() {
+				m, from := s.Pick((*whole.Machine).Serving), s.Rand.IntN(len(s.stored))
+				if i := slices.IndexFunc(s.stored[from:], func(b *whole.Blob) bool { return m.InReach(b) == inReach && !m.Has(b) }); i >= 0 {
+					m.Get(s.stored[from+i], func(a whole.Answer) { t.waits = append(t.waits, a.Wait) })
+				}
+			}
+		}
+	}
+	s.price("a get", get(true))
+	var denied int
+	_, work, calls := s.price("a 404", func(t *tally) func() {
+		return func() {
+			s.Pick((*whole.Machine).Serving).Get(s.NewBlob(0), func(a whole.Answer) {
+				t.expect(env.ErrNotFound)(a)
+				denied = t.good
+			})
+		}
+	})
+	s.judge(calls > 0 && denied == calls && work <= mostWork, "a 404 takes at most %v of processor time: %.1f ms, and %d of %d were given", mostWork, 1000*work.Seconds(), denied, calls)
+
+	s.Sever(acrossTheSplit)
+	s.begin("a split")
+	s.Run(settling)
+	datagrams, _, calls := s.price("a get whose holders are cut off", get(false))
+	s.judge(calls > 0 && datagrams <= mostDatagrams, "a get whose holders are cut off costs at most %d datagrams: %.1f", mostDatagrams, datagrams)
+}
+
+// price takes what the kinds of work that serve clients cost with such calls, less what they cost without: the
+// lesser of the spells before and after. The calls are so few that no node's allowances run out.
+func (s *strained) price(name string, call func(*tally) func()) (datagrams float64, work time.Duration, calls int) {
+	const perNode, asking = 0.02, 5 * time.Second
+	spell := func() (cost whole.Cost) {
+		before := s.Profile
+		s.Run(asking + lastAnswer)
+		for _, cause := range []whole.Cause{whole.Calls, whole.Lookups, whole.Asks, whole.QuorumReads} {
+			cost.Datagrams += s.Profile[cause].Datagrams - before[cause].Datagrams
+			cost.Work += s.Profile[cause].Work - before[cause].Work
+		}
+		return cost
+	}
+	var t tally
+	before := spell()
+	s.repeat(asking, max(10, perNode*float64(s.Nodes)), call(&t))
+	with, after := spell(), spell()
+	if calls = len(t.waits); calls > 0 {
+		slices.Sort(t.waits)
+		datagrams = float64(with.Datagrams-min(before.Datagrams, after.Datagrams)) / float64(calls)
+		work = (with.Work - min(before.Work, after.Work)) / time.Duration(calls)
+		s.say(" %s: %.1f datagrams, %.1f ms of processor time, and a median wait of %.2f s (%d calls; %d datagrams with them, %d before, %d after)",
+			name, datagrams, 1000*work.Seconds(), t.waits[calls/2].Seconds(), calls, with.Datagrams, before.Datagrams, after.Datagrams)
+	}
+	return datagrams, work, calls
+}
