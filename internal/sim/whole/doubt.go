@@ -119,7 +119,6 @@ func (w *World) MustBear(lists Lists) bool {
 // bears is the contract's promise. Where the margin is 3, no operator is needed after the restart or the loss of
 // any one campus, or the restart of all, with two dead machines besides.
 func (w *World) bears(l list) bool {
-	const besides = 2
 	dead, disturbed := map[ring.ID]bool{}, map[ring.ID]bool{}
 	for _, member := range l.members {
 		var now quorum.Member

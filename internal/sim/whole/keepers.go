@@ -79,5 +79,15 @@ func (l list) margin() int {
 	return min(fullMargin, l.quorum()/2, (l.off(2)+1)/2)
 }
 
-// isQuorum reports whether some of the list's keepers are enough to take a put.
-func (l list) isQuorum(some list) bool { return some.len() >= l.quorum() && some.off(1) >= l.margin() }
+// besides is how many dead machines a full margin must bear beside a campus.
+const besides = 2
+
+// isQuorum reports whether some of the list's keepers are enough to take a put. With a full margin, those who are
+// left without the largest campus and two machines must be enough, even where they are fewer than a third.
+func (l list) isQuorum(some list) bool {
+	least := l.quorum()
+	if l.margin() == fullMargin {
+		least = min(least, l.off(1)-besides)
+	}
+	return some.len() >= least && some.off(1) >= l.margin()
+}
