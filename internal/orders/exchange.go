@@ -13,7 +13,7 @@ type pendingAsk struct {
 	to       peer.Contact
 	from     int
 	sentAt   peer.Time
-	fruitful bool // it follows a page that had something new
+	fruitful bool // it follows a page of which much was new
 }
 
 func (g *Gossip) ask(now peer.Time, a pendingAsk) {
@@ -67,18 +67,25 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Contact, p page) {
 	if i < 0 {
 		return
 	}
-	asked, before := g.asks[i], g.Len()
-	g.asks = slices.Delete(g.asks, i, i+1)
+	asked := g.asks[i]
+	var news wire.Writer
 	for _, order := range p.orders {
+		if g.book.has(order) {
+			continue
+		}
 		if !g.Submit(now, order) {
+			// The ask stays open, and unanswerable, so that a forger is not soon asked again: each forgery costs a signature check.
+			g.asks[i].nonce = g.config.Rand.Uint32()
 			return
 		}
+		order.Write(&news)
 	}
+	g.asks = slices.Delete(g.asks, i, i+1)
 	switch {
 	case p.next == p.length || g.book.startsWith(p.length, p.digest):
 		g.caughtUp(now, from.ID, p.informed)
 	case p.next > asked.from && !g.downloading(now):
-		fruitful := g.Len() > before
+		fruitful := len(news) >= pageRoom/2 // or a partner could keep the node from all others with one order at a time
 		if fruitful {
 			g.heardAt, g.settleAt = now, now+settleTime
 		}

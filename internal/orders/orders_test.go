@@ -363,3 +363,55 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+// impostor plays a partner by hand. It answers each ask of its victim's with the page that next makes, after a pause.
+func (f *fleet) impostor(victim *node, pause time.Duration, next func(ask) page) (act func()) {
+	self := f.add()
+	self.asleep = true
+	from, lastNonce := peer.Identity{Contact: peer.Contact{ID: self.id}}, uint32(0)
+	return func() {
+		i := slices.IndexFunc(victim.asks, func(a pendingAsk) bool { return a.to.ID == self.id })
+		if i < 0 { // it claims to have news, and so is asked
+			victim.Receive(f.now, from, ask{ladder: ladder{1, []uint32{1}}}.encode())
+		} else if a := victim.asks[i]; f.now-a.sentAt >= pause && a.nonce != lastNonce {
+			p := next(ask{from: a.from})
+			p.nonce = a.nonce
+			victim.Receive(f.now, from, p.encode())
+			if i < len(victim.asks) && victim.asks[i].to.ID == self.id && victim.asks[i].sentAt == a.sentAt {
+				lastNonce = victim.asks[i].nonce // which was never sent to it
+			}
+		}
+	}
+}
+
+func TestAPartnerThatDripsOrdersCannotKeepANodeBehind(t *testing.T) {
+	f, all := newFleet(10), takedowns(0, 600)
+	f.restoreEverywhere(all)
+	victim := f.add()
+	drip := f.impostor(victim, step, func(a ask) page {
+		return page{length: len(all), next: a.from + 1, orders: all[len(all)-1-a.from:][:1]}
+	})
+	for began := f.now; !victim.Informed(f.now); f.step() {
+		if drip(); f.now-began > 8*time.Second {
+			t.Fatalf("it is still behind, with %d orders", victim.Len())
+		}
+	}
+	if victim.Len() != len(all) {
+		t.Errorf("it stopped at %d orders", victim.Len())
+	}
+}
+
+func TestAForgerOfOrdersIsSeldomAsked(t *testing.T) {
+	f, forgeries := newFleet(3), 0
+	forge := f.impostor(f.nodes[0], 0, func(ask) page {
+		forgeries++
+		return page{length: 1, next: 1, orders: []member.Order{member.NewIssuer().Order(member.Revocation(1), fake.Wall(f.now))}}
+	})
+	for range 10 * time.Second / step {
+		forge()
+		f.step()
+	}
+	if forgeries == 0 || forgeries > 10 {
+		t.Errorf("in ten seconds it checked %d forgeries", forgeries)
+	}
+}
