@@ -233,6 +233,24 @@ func TestRenewalKeepsTheIDUntilTheMembershipEnds(t *testing.T) {
 	expectRefusal(t, "membership ended")(Renew(t.Context(), last))
 }
 
+func TestAMemberCannotRenewWithoutEnd(t *testing.T) {
+	o := openOffice(t)
+	greedy, other := o.member(), o.member()
+	for range renewalsPerMinute {
+		if _, err := Renew(t.Context(), greedy); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectRefusal(t, "too often")(Renew(t.Context(), greedy))
+	if _, err := Renew(t.Context(), other); err != nil {
+		t.Errorf("another member: %v", err)
+	}
+	o.pass(time.Minute)
+	if _, err := Renew(t.Context(), greedy); err != nil {
+		t.Errorf("a minute later: %v", err)
+	}
+}
+
 func TestOnlyAMemberInGoodStandingCanRenew(t *testing.T) {
 	o := openOffice(t)
 	c := o.member()

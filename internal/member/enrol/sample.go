@@ -51,7 +51,7 @@ func (s *Server) sample(ctx context.Context) (sample []netip.AddrPort) {
 		s.Log.Warn("found no members for a newcomer, so it starts from --join: check the node at --api", "error", failures[0])
 	}
 	for i, addr := range picked {
-		if failures[i] == nil && !slices.Contains(sample, addr) && s.named.take(s.Now(), addr.Addr()) {
+		if failures[i] == nil && !slices.Contains(sample, addr) && s.named.take(s.Now(), addr.Addr().Unmap(), namingsPerMinute) {
 			sample = append(sample, addr)
 		}
 	}
@@ -77,19 +77,19 @@ func (s *Server) pick(ctx context.Context) (netip.AddrPort, error) {
 	return addr, err
 }
 
-// quota counts how often each address has been named in this minute. Each naming has cost a use of a token.
-type quota struct {
+// quota counts how often each of some things has been used in this minute.
+type quota[K comparable] struct {
 	mu     sync.Mutex
 	minute time.Time
-	counts map[netip.Addr]int
+	counts map[K]int
 }
 
-func (q *quota) take(now time.Time, addr netip.Addr) bool {
+func (q *quota[K]) take(now time.Time, k K, limit int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if now.Sub(q.minute).Abs() >= time.Minute {
-		q.minute, q.counts = now, map[netip.Addr]int{}
+		q.minute, q.counts = now, map[K]int{}
 	}
-	q.counts[addr.Unmap()]++
-	return q.counts[addr.Unmap()] <= namingsPerMinute
+	q.counts[k]++
+	return q.counts[k] <= limit
 }

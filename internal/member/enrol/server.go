@@ -17,6 +17,7 @@ import (
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
+	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -28,7 +29,11 @@ const (
 	answerPatience = 5 * time.Minute
 	// maxConnections lets a lecture hall join at once.
 	maxConnections = 1024
+	// renewalsPerMinute keeps one member from filling the authority's disk with the record of them. A lab of clones tries again.
+	renewalsPerMinute = 10
 )
+
+var errTooOften = errors.New("this credential is renewed too often: try again in a minute")
 
 // Server redeems invitations and renews certificates.
 type Server struct {
@@ -39,8 +44,9 @@ type Server struct {
 	Now  func() time.Time
 	Log  *slog.Logger
 
-	pool  [PoolSize]atomic.Pointer[draw]
-	named quota
+	pool    [PoolSize]atomic.Pointer[draw]
+	named   quota[netip.Addr] // each naming has cost a use of a token
+	renewed quota[ring.ID]
 }
 
 // Serve answers on listener until ctx ends, and then finishes the calls that it has begun.
@@ -80,6 +86,9 @@ func (s *Server) renew(key member.PublicKey, r *wire.Reader) (authority.Grant, e
 	if !r.OK() || old.Key != key {
 		return authority.Grant{}, authority.Refusal("that is not the certificate of the key that was shown")
 	}
+	if s.Authority.Network().Certified(old) && !s.renewed.take(s.Now(), old.ID, renewalsPerMinute) {
+		return authority.Grant{}, errTooOften
+	}
 	return s.Authority.Renew(old, s.Now())
 }
 
@@ -92,6 +101,10 @@ func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Read
 			return
 		}
 		grant, err := decide(key, wire.NewReader(body))
+		if errors.Is(err, errTooOften) { // which is not logged, for the same reason
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
 		if refusal, ok := errors.AsType[authority.Refusal](err); ok {
 			s.Log.Info("refused", "from", r.RemoteAddr, "why", refusal)
 			http.Error(w, refusal.Error(), http.StatusForbidden)
