@@ -167,3 +167,8 @@
 | reach: a helper could tell a node that any address was its own, and so divert the answers to all its lookups | An independent review | `TestAHelperCannotGiveANodeAnotherAddress` |
 | reach: a helper could make a guest believe that it could be dialled | An independent review | `TestAReaderCannotMakeAGuestAMember` |
 | pull: each new stream had the holder hash the whole blob again, so 86 KB/s from a reader took both its cores | An independent review | `TestAReaderCannotHaveAHolderHashWithoutEnd` |
+| orders: a partner that gave a node its orders one at a time kept it from all others, and deaf to storage, for a quarter of a second an order | An independent review | `TestAPartnerThatDripsOrdersCannotKeepANodeBehind` |
+| orders: a member could have a node ask it, and check a forged order, as fast as it could answer | An independent review | `TestAForgerOfOrdersIsSeldomAsked` |
+| mux: a reader's gossip could use up the ceiling on maintenance, and so stop a keeper's heartbeats and reports | An independent review | `TestAReadersGossipCannotUseUpTheCeiling` |
+| mux: 60 bytes from a reader could draw a reply of 20 KB again and again, outside the sharing of the uplink | An independent review | `TestAReaderCannotFillTheUplinkWithReplies` |
+| enrol: a member could renew without end, and fill the authority's disk with the record of it | An independent review | `TestAMemberCannotRenewWithoutEnd` |

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/link"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
+	"driftwood/internal/upkeep"
 )
 
 // LayerID is the first byte of a message, and says which layer it is for.
@@ -32,16 +33,21 @@ type Meter struct{ Sent, Received uint64 }
 
 // Mux carries the messages of several layers over one link. Calls must not be concurrent.
 type Mux struct {
+	// Ceiling is for the layers to charge. The Mux only reads it.
+	Ceiling *upkeep.Ceiling
+
 	link     *link.Link
 	transmit func(to netip.AddrPort, datagram []byte)
 	layers   [layerCount]peer.Layer
 	meters   [layerCount]Meter
 	message  []byte // the one being sent
+
+	upkeep, replies debtors
 }
 
 // New returns a Mux with no layers. transmit must neither keep the datagram nor call the Mux.
 func New(l *link.Link, transmit func(to netip.AddrPort, datagram []byte)) *Mux {
-	return &Mux{link: l, transmit: transmit}
+	return &Mux{Ceiling: new(upkeep.Ceiling), link: l, transmit: transmit}
 }
 
 // Sender is what the layer id is to be made with.
@@ -111,6 +117,10 @@ func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
 	}
 	if id := LayerID(message[0]); id < layerCount && p.layers[id] != nil && len(message) <= 1+peer.MaxMessage {
 		p.meters[id].Received += uint64(from.Cost)
-		p.layers[id].Receive(now, from, message[1:])
+		if from.MayStore {
+			p.layers[id].Receive(now, from, message[1:])
+		} else {
+			p.deliverWithinShares(now, id, from, message[1:])
+		}
 	}
 }

@@ -159,7 +159,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		Addresses: n.ownAddresses(host.Addresses()), Trusted: n.config.Join,
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
-	n.ceiling = new(upkeep.Ceiling)
+	n.ceiling = n.mux.Ceiling
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(), Round: n.config.Round,

@@ -121,7 +121,7 @@ func (p *Process) build(now peer.Time) {
 	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{m.addr}, join
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	p.mux = mux.New(link.New(now, linkConfig), send)
-	p.Ceiling = new(upkeep.Ceiling)
+	p.Ceiling = p.mux.Ceiling
 	p.Overlay = overlay.New(now, overlay.Config{
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
 		Rand: random(), Ceiling: p.Ceiling, Sender: p.sender(mux.Overlay), SendProbe: send,

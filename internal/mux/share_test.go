@@ -1,0 +1,75 @@
+package mux
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"driftwood/internal/link"
+	"driftwood/internal/link/fake"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
+)
+
+// server is a layer that counts whom it hears, and then does some work.
+type server struct {
+	recorder
+	heard map[ring.ID]int
+	work  func(now peer.Time, from peer.Identity)
+}
+
+func (s *server) Receive(now peer.Time, from peer.Identity, _ []byte) {
+	s.heard[from.ID]++
+	s.work(now, from)
+}
+
+const greedy = ring.ID(2)
+
+// crowd has one reader send a message in every step of a minute, and a new reader in every hundredth.
+// It checks that all of those others are heard, and returns how often the first was.
+func crowd(t *testing.T, m *Mux, id LayerID, step time.Duration, work func(peer.Time, peer.Identity)) int {
+	s := &server{heard: map[ring.ID]int{}, work: work}
+	m.Attach(id, s)
+	for i := range int(time.Minute / step) {
+		say := func(from ring.ID) {
+			contact := peer.Contact{ID: from, Addr: netip.MustParseAddrPort("10.0.0.1:1")}
+			port{m}.Deliver(time.Duration(i)*step, peer.Identity{Contact: contact, Cost: 60}, []byte{byte(id), 0})
+		}
+		if say(greedy); i%100 == 0 {
+			if say(ring.ID(100 + i)); s.heard[ring.ID(100+i)] == 0 {
+				t.Fatalf("step %d: a modest reader was not heard", i)
+			}
+		}
+	}
+	return s.heard[greedy]
+}
+
+func newMux() *Mux {
+	return New(link.New(0, fake.Config(1, "north", 0)), func(netip.AddrPort, []byte) {})
+}
+
+func TestAReadersGossipCannotUseUpTheCeiling(t *testing.T) {
+	m := newMux()
+	crowd(t, m, Overlay, 10*time.Millisecond, func(now peer.Time, _ peer.Identity) {
+		if m.Ceiling.Charge(now, 300); !m.Ceiling.Fits(now, upkeep.AntiEntropy, 1000) {
+			t.Fatalf("after %v there is no room for the least urgent work", now)
+		}
+	})
+}
+
+func TestAReaderMayGossipFreelyWhileThereIsRoom(t *testing.T) {
+	m := newMux()
+	if heard := crowd(t, m, Overlay, 100*time.Millisecond, func(now peer.Time, _ peer.Identity) { m.Ceiling.Charge(now, 200) }); heard != 600 {
+		t.Errorf("%d of its 600 messages were heard", heard)
+	}
+}
+
+func TestAReaderCannotFillTheUplinkWithReplies(t *testing.T) {
+	const reply = 20_000
+	m := newMux()
+	heard := crowd(t, m, Storage, time.Millisecond, func(peer.Time, peer.Identity) { m.meters[Storage].Sent += reply })
+	if rate := heard * reply / 60; rate > replyShare.rate*11/10 || rate < replyShare.rate {
+		t.Errorf("it drew %d bytes a second", rate)
+	}
+}
