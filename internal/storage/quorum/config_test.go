@@ -90,6 +90,7 @@ func TestWhoeverRetiresMeetsWhoeverOpened(t *testing.T) {
 		ways := speakers(n)
 		for _, campuses := range layouts(n, n) {
 			c := configOn(campuses)
+			naive := naiveMargin(c)
 			var opening, retiring [][]speaker
 			for _, spoke := range ways {
 				if t := tally(c.votes(spoke, Found(c).With(proposal))); t.MayOpen(proposal.ConfigID, nil) {
@@ -104,7 +105,7 @@ func TestWhoeverRetiresMeetsWhoeverOpened(t *testing.T) {
 				for _, opened := range opening {
 					backers, sure := c.all()&^c.leftBy(opened).pending(), c.believed(opened, restored)
 					for _, left := range retiring {
-						looksLikeARestart := backers&^there == 0 && (!slices.Contains(left, nobody) || there == c.all())
+						looksLikeARestart := naive == 0 && backers&^there == 0 && (!slices.Contains(left, nobody) || there == c.all())
 						if pairs++; sure&c.believed(left, restored) == 0 && !looksLikeARestart {
 							t.Fatalf("campuses %v with %d restored: %v opened, and %v retired", campuses, restored, opened, left)
 						}

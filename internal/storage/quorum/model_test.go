@@ -73,6 +73,8 @@ var networks = map[string]bounds{
 	"clone of 4": {"XYYY", 4, proposing(3, 2, 1), allowance{clones: 1}},
 	"two clones": {"XXYY", 4, inTurn(cloning(0, 1), proposing(4, 5, 2)), allowance{}},
 	"campus":     {"XXXY", 4, inTurn(cloning(0, 1, 2), proposing(4, 5, 3)), allowance{}},
+	"spread":     {"XXAB", 4, cloning(0, 1), allowance{proposals: 1}},
+	"spread off": {"XXABC", 4, inTurn(cloning(0, 1), proposing(5, 6, 4)), allowance{writeOffs: 1}},
 	"emptied":    {"YYY", 3, nil, allowance{proposals: 1, emptied: 1}},
 	"rivals":     {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 3)), allowance{}},
 	"write-off":  {"YYYYY", 3, proposing(3, 4, 2), allowance{writeOffs: 1}},

@@ -2,6 +2,8 @@ package quorum
 
 import (
 	"testing"
+
+	"driftwood/internal/ring"
 )
 
 // These histories broke the rule as first written, or need more nodes than a search has.
@@ -157,4 +159,46 @@ func TestAMemberThatForgetsNeverServesAgain(t *testing.T) {
 	w.store(3)
 	w.acknowledge()
 	w.mustNotDeny(t)
+}
+
+// The order's side must go on, or no write-off would ever end a doubt. The other side must go on, or one dead machine
+// would stop every 404. And nobody is alive who could tell either of the other.
+func TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo(t *testing.T) {
+	w := newWorld("YYYYYYYYY", 4, "")
+	proposing(4, 5, 6)(w)
+	w.elect(4, 0, 1)
+	w.talk(4, 0, 1, 2, 5, 6)
+	for dead := range ring.ID(3) {
+		w.writeOff(dead)
+	}
+	proposing(3, 7, 8)(w)
+	w.elect(3)
+	w.mustPut(t, 3)
+	w.mustDenyWith(t, confirmedByOrder)
+}
+
+// To the living this is a power cut that killed two machines, and their write-off must end that doubt.
+// Had the two lived and answered, they would have known nothing either.
+func TestAWriteOffCannotTellARollbackFromAPowerCut(t *testing.T) {
+	w := newWorld("XXYYX", 4, "")
+	cloning(0, 1)(w)
+	w.mustPut(t, 0, 1)
+	w.writeOff(2)
+	w.writeOff(3)
+	proposing(4, 5, 6)(w)
+	w.elect(4, 5, 6)
+	w.talk(4, 5, 6)
+	w.inherit(5)
+	w.inherit(6)
+	w.talk(4, 5, 6)
+	w.mustDenyWith(t, answeredByOrder)
+}
+
+func (w *world) mustDenyWith(t *testing.T, want excuse) {
+	t.Helper()
+	found := map[excuse]bool{}
+	denials(Tally{}, w.runs, func(read []Vote) { found[w.excuseFor(0, read)] = true })
+	if len(found) != 1 || !found[want] {
+		t.Errorf("the denials have the excuses %v", found)
+	}
 }

@@ -23,36 +23,41 @@ type walk struct {
 }
 
 // troubles differ from walk to walk, since one kind hides another.
-type troubles struct{ rollbacks, emptying, writeOffs, forgetting bool }
+type troubles struct{ rollbacks, emptying, writeOffs, rashWriteOffs, forgetting bool }
 
 type walkTotals struct {
 	acknowledged, notFound, opened, retiredEpochs int
+	margins                                       [maxMargin + 1]int // of the configurations that took a write
 	excused                                       map[excuse]int
 }
 
 func newWalk(seed uint64, size int, m mistake, totals *walkTotals) *walk {
 	w := &walk{Rand: rand.New(rand.NewPCG(seed, uint64(size))), walkTotals: totals, size: size}
 	campuses, share := make([]byte, size+1+w.IntN(size)), w.Float64()
+	if size > 8 && w.IntN(4) > 0 { // most of the large ones are spread
+		share /= 2
+	}
 	for i := range campuses {
 		if campuses[i] = "ABC"[w.IntN(3)]; w.Float64() < share {
 			campuses[i] = restoring
 		}
 	}
 	w.world = newWorld(string(campuses), []int{1, size, size}[w.IntN(3)], m)
-	w.writeOffs, w.emptying, w.forgetting = w.IntN(5) == 0, w.IntN(4) == 0, w.IntN(2) == 0
-	w.rollbacks = !w.writeOffs
+	w.writeOffs, w.emptying, w.forgetting = w.IntN(3) == 0, w.IntN(4) == 0, w.IntN(2) == 0
+	w.rollbacks, w.rashWriteOffs = !w.writeOffs || w.IntN(2) == 0, w.writeOffs && w.IntN(2) == 0
 	w.backups = [][]run{slices.Clone(w.runs)}
 	w.cut()
 	return w
 }
 
-// cut draws new sides, at random or along the edge of the restoring campus.
+// cut draws new sides, at random or along the edge of the restoring campus, which may take a few others with it.
 func (w *walk) cut() {
 	share, byCampus := w.Float64(), w.IntN(3) == 0
+	strays := w.Float64() * float64(w.IntN(2)) / 3
 	w.side = w.side[:0]
 	for _, r := range w.runs {
 		side := 0
-		if byCampus && w.campuses[r.ID] == restoring || !byCampus && w.Float64() < share {
+		if byCampus && (w.campuses[r.ID] == restoring || w.Float64() < strays) || !byCampus && w.Float64() < share {
 			side = 1
 		}
 		w.side = append(w.side, side)
@@ -210,8 +215,16 @@ func (w *walk) trouble(group []int) {
 			w.empty(group[0])
 		}
 	case 6:
-		for _, i := range group[:w.IntN(len(group))] {
-			if w.writeOffs && len(w.gone) < len(w.campuses)-MinMembers {
+		missing := group[:w.IntN(len(group))]
+		if w.IntN(2) == 0 { // as an operator would
+			missing = slices.DeleteFunc(w.Perm(len(w.runs)), func(i int) bool { return w.side[i] == w.side[group[0]] })
+		}
+		for _, i := range missing {
+			switch {
+			case !w.writeOffs || len(w.gone) == len(w.campuses)-MinMembers:
+			case w.rashWriteOffs:
+				w.name(w.runs[i].ID)
+			default:
 				w.writeOff(w.runs[i].ID)
 			}
 		}
@@ -222,7 +235,7 @@ func (w *walk) trouble(group []int) {
 func (w *walk) restore() {
 	backup, share, cloning := w.backups[w.IntN(len(w.backups))], min(1, 2*w.Float64()), w.IntN(2) == 0
 	for i, disk := range backup {
-		if w.campuses[disk.ID] == restoring && !disk.stopped && w.Float64() < share {
+		if w.campuses[disk.ID] == restoring && !disk.stopped && (w.rashWriteOffs || w.gone[disk.ID] == 0) && w.Float64() < share {
 			w.clone(disk)
 			w.runs[i].stopped = w.runs[i].stopped || !cloning
 		}
@@ -234,12 +247,14 @@ func (w *walk) run(steps int) error {
 		err := w.step()
 		// Write-offs can take all who know the floor, as emptied disks can, and then those who forgot are no help.
 		if err == nil && step%50 == 49 && !w.emptying && !(w.writeOffs && w.forgetting) && !w.mistake.unsafe() {
-
 			err = w.recovers()
 		}
 		if err != nil {
 			return fmt.Errorf("step %d, with %+v: %w", step, w.troubles, err)
 		}
+	}
+	for _, b := range w.backings {
+		w.margins[b.in.Margin()]++
 	}
 	w.retiredEpochs += int(slices.MaxFunc(w.runs, func(a, b run) int { return int(a.History.Floor) - int(b.History.Floor) }).History.Floor)
 	return nil
@@ -257,8 +272,9 @@ func walks(count, size, steps int, m mistake) (*walkTotals, error) {
 
 func TestRandomWalks(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ count, size, steps int }{
-		{1000, 3, 100}, {1000, 4, 100}, {500, 5, 100}, {100, 8, 200}, {4, peer.WindowSize, 1000},
+	for _, c := range []struct{ count, size, steps, margin int }{
+		{1000, 3, 100, 0}, {1000, 4, 100, 1}, {500, 5, 100, 1}, {100, 8, 200, 1},
+		{200, 12, 200, 2}, {100, 18, 200, 3}, {4, peer.WindowSize, 1000, 0},
 	} {
 		t.Run(fmt.Sprint(c.size, " members"), func(t *testing.T) {
 			t.Parallel()
@@ -266,7 +282,7 @@ func TestRandomWalks(t *testing.T) {
 			if t.Logf("%+v", *totals); err != nil {
 				t.Fatal(err)
 			}
-			if totals.acknowledged == 0 || totals.notFound == 0 || totals.opened == 0 {
+			if totals.acknowledged == 0 || totals.notFound == 0 || totals.opened == 0 || c.margin > 0 && totals.margins[c.margin] == 0 {
 				t.Fatal("the walks went nowhere")
 			}
 		})
@@ -283,5 +299,16 @@ func TestTheWalksNoticeMistakes(t *testing.T) {
 				t.Fatal("unnoticed")
 			}
 		})
+	}
+}
+
+func TestTheWalksNoticeAWriteWithoutItsMargin(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{6, 12, 18} {
+		if _, err := walks(20_000, size, 200, noMargin); !errors.Is(err, errWrong404) {
+			t.Errorf("unnoticed among %d members: %v", size, err)
+		} else {
+			t.Log(size, err)
+		}
 	}
 }

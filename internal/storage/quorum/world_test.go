@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"driftwood/internal/peer"
@@ -33,6 +34,7 @@ const (
 	openAtOnce       mistake = "open at once"
 	heirsAsMembers   mistake = "count heirs as members"
 	noCampuses       mistake = "drop the campus discount"
+	noMargin         mistake = "write without the margin"
 	emptiedAsHeir    mistake = "let an emptied disk inherit"
 	noMinEpoch       mistake = "forget without a minimum epoch"
 	forgetUntold     mistake = "forget before the current members know"
@@ -68,13 +70,6 @@ func (s *writes) addAll(other writes) {
 
 func writeOf(id ConfigID) int { return maxKeys + int(uint8(id.Nonce)) }
 
-// backing is the voters of one configuration on whose word a key was acknowledged or a proposal opened.
-type backing struct {
-	write  int
-	in     Config
-	takers []Member
-}
-
 // newWorld has a first configuration of the first few nodes, which every node knows.
 func newWorld(campuses string, members int, m mistake) *world {
 	w := &world{campuses: campuses, mistake: m}
@@ -108,6 +103,14 @@ func tally(votes []Vote) (t Tally) {
 		t.Add(v)
 	}
 	return t
+}
+
+func (w *world) writersTally(votes []Vote) *Tally {
+	t := tally(votes)
+	for i := range t.History.Active {
+		t.History.Active[i].Marginless = w.mistake == noMargin
+	}
+	return &t
 }
 
 func (r *run) learn(h History) {
@@ -161,12 +164,11 @@ func (w *world) canvass(leader, voter int) {
 
 func (w *world) open(leader int) bool {
 	l := &w.runs[leader]
-	if t := tally(l.ballots); !t.MayOpen(l.proposal.ConfigID, w.gone) {
+	t := w.writersTally(l.ballots)
+	if !t.MayOpen(l.proposal.ConfigID, w.goneFor(leader)) {
 		return false
 	}
-	w.noteBackings(writeOf(l.proposal.ConfigID), l.ballots, func(v Vote, c Config) bool {
-		return c.Compare(l.proposal.ConfigID) < 0 && c.Includes(v.Member)
-	})
+	w.noteBackings(writeOf(l.proposal.ConfigID), t, l.proposal, w.goneFor(leader))
 	l.proposal.Open = true
 	l.learn(History{Active: []Config{l.proposal}})
 	l.proposal, l.ballots = Config{}, nil
@@ -182,36 +184,17 @@ func (w *world) store(i int) {
 
 // acknowledge ends the put on the weakest terms that a caller may use.
 func (w *world) acknowledge() bool {
-	t := tally(w.put)
-	recorded, _ := t.Recorded()
-	if seconded, _ := t.Seconded().Recorded(); !recorded && !seconded {
+	t := w.writersTally(w.put)
+	if recorded, _ := t.Recorded(); !recorded {
+		t = t.Seconded()
+	}
+	if recorded, _ := t.Recorded(); !recorded {
 		return false
 	}
-	w.noteBackings(w.keys, w.put, func(v Vote, c Config) bool { return c.Includes(v.Member) })
+	w.noteBackings(w.keys, t, Config{}, nil)
 	w.acknowledged.add(w.keys)
 	w.keys, w.put = w.keys+1, nil
 	return true
-}
-
-func (w *world) noteBackings(write int, votes []Vote, counts func(Vote, Config) bool) {
-	var noted []ConfigID
-	for _, witness := range votes {
-		for _, c := range witness.History.Active {
-			if !c.Open || slices.Contains(noted, c.ConfigID) {
-				continue
-			}
-			noted = append(noted, c.ConfigID)
-			b := backing{write: write, in: c}
-			for _, v := range votes {
-				if counts(v, c) && v.serves(c) {
-					b.takers = append(b.takers, v.Member)
-				}
-			}
-			if len(b.takers)+w.gone.Among(c).len() >= c.Quorum() {
-				w.backings = plus(w.backings, b)
-			}
-		}
-	}
 }
 
 // forget drops the partition if the rule allows it and a current member that will not be rolled back has it.
@@ -263,64 +246,30 @@ func (w *world) empty(i int) {
 	w.runs = plus(w.runs, fresh)
 }
 
-// writeOff stops a machine for good.
+// writeOff stops a machine for good, and names it.
 func (w *world) writeOff(id ring.ID) {
-	gone := WriteOffs{id: 1}
 	for i, r := range w.runs {
-		if r.ID == id || w.gone[r.ID] > 0 {
-			gone[r.ID], w.runs[i].stopped = 1, true
-		}
+		w.runs[i].stopped = r.stopped || r.ID == id
 	}
+	w.name(id)
+}
+
+// name writes a machine off, whether or not it is gone.
+func (w *world) name(id ring.ID) {
+	gone := WriteOffs{id: 1}
+	maps.Copy(gone, w.gone)
 	w.gone = gone
 }
 
-func (w *world) applyWriteOffs(i int) { w.runs[i].History = w.runs[i].History.WriteOff(w.gone) }
-
-// excuse is why a 404 for an acknowledged key is outside the promise.
-type excuse string
-
-const (
-	inexcusable        excuse = ""
-	keyRolledBack      excuse = "key rolled back"
-	proposalRolledBack excuse = "proposal rolled back"
-	writtenOff         excuse = "written off" // a write-off names a voter that counted, or all that could have
-)
-
-// excuseFor looks at a key's voters, then at those who opened the configuration that recorded it, and so on back.
-func (w *world) excuseFor(write int, read []Vote) excuse {
-	for _, b := range w.backings {
-		switch {
-		case b.write != write:
-			continue
-		case len(b.takers) == 0 || slices.ContainsFunc(b.takers, func(m Member) bool { return w.gone[m.ID] > 0 }):
-			return writtenOff
-		case w.looksLikeARestart(b, read) && write < maxKeys:
-			return keyRolledBack
-		case w.looksLikeARestart(b, read):
-			return proposalRolledBack
-		}
-		if e := w.excuseFor(writeOf(b.in.ConfigID), read); e != inexcusable {
-			return e
-		}
+// goneFor is the orders that a run has. One that they name was cut off, and has none.
+func (w *world) goneFor(i int) WriteOffs {
+	if w.gone[w.runs[i].ID] > 0 {
+		return nil
 	}
-	return inexcusable
+	return w.gone
 }
 
-// looksLikeARestart reports whether no rule could have noticed the loss of a write. Each voter that counted has
-// a rolled-back or cloned self that never voted on it, and there was nobody else to wait for: every member has
-// handed off or answered the read, or the whole configuration is on that campus.
-func (w *world) looksLikeARestart(b backing, read []Vote) bool {
-	remembers := func(m Member) bool {
-		return !slices.ContainsFunc(w.runs, func(r run) bool { return r.actsFor(m) && !r.took.has(b.write) })
-	}
-	silent := func(m Member) bool {
-		return !slices.ContainsFunc(read, func(v Vote) bool { return v.actsFor(m) }) &&
-			!slices.ContainsFunc(w.runs, func(r run) bool { return r.actsFor(m) && r.left.has(writeOf(b.in.ConfigID)) })
-	}
-	elsewhere := func(m Member) bool { return w.campuses[m.ID] != restoring }
-	return !slices.ContainsFunc(b.takers, remembers) &&
-		(!slices.ContainsFunc(b.in.Members, silent) || b.write >= maxKeys && !slices.ContainsFunc(b.in.Members, elsewhere))
-}
+func (w *world) applyWriteOffs(i int) { w.runs[i].History = w.runs[i].History.WriteOff(w.goneFor(i)) }
 
 // recovers lets one run of each node talk to all the others, and fails unless a put and a 404 then work.
 // The run is the newest, which makes every clone a rollback.
@@ -329,7 +278,7 @@ func (w *world) recovers() error {
 	var live []int
 	var members []Member
 	for i, r := range slices.Backward(w.runs) {
-		if !r.stopped && !slices.ContainsFunc(members, func(m Member) bool { return m.ID == r.ID }) {
+		if !r.stopped && w.gone[r.ID] == 0 && !slices.ContainsFunc(members, func(m Member) bool { return m.ID == r.ID }) {
 			live, members = append(live, i), append(members, r.Member)
 		}
 	}

@@ -1,0 +1,110 @@
+package quorum
+
+import (
+	"math/bits"
+	"slices"
+	"testing"
+
+	"driftwood/internal/peer"
+)
+
+// everyLayout visits a configuration for each way to cut 1 to 24 members into campuses.
+func everyLayout(visit func(Config, []Set)) {
+	for n := 1; n <= peer.WindowSize; n++ {
+		for _, campuses := range layouts(n, n) {
+			c := configOn(campuses)
+			visit(c, c.rule().campuses)
+		}
+	}
+}
+
+func (c Config) retiredBy(members, heirs Set) bool {
+	c.HandedOff, c.Inherited = members, heirs
+	return c.retired()
+}
+
+func lowest(s Set) Set { return s & -s }
+
+func TestACampusRecordsByItselfOnlyWhereTheKeepersAreNotSpread(t *testing.T) {
+	everyLayout(func(c Config, campuses []Set) {
+		spread := len(c.Members) >= 4 // in the words of the promise
+		for _, lost := range campuses {
+			left := c.all() &^ lost
+			spread = spread && left.len() >= c.Quorum() && len(campuses) > 2
+		}
+		if spread != (c.Margin() > 0) || c.Margin() != naiveMargin(c) {
+			t.Fatalf("campuses %b have a margin of %d", campuses, c.Margin())
+		}
+		for _, campus := range campuses {
+			alone, without := c.rule().records(campus, 0), c.rule().records(c.all()&^campus, 0)
+			if spread && (alone || !without) || !spread && alone != (campus.len() >= c.Quorum()) {
+				t.Fatalf("of campuses %b, %b records: %t, and the rest do: %t", campuses, campus, alone, without)
+			}
+		}
+	})
+}
+
+func TestAFullMarginBearsAnyCampusAndTwoDeadMachines(t *testing.T) {
+	t.Parallel()
+	full := 0
+	everyLayout(func(c Config, campuses []Set) {
+		r := c.rule()
+		if r.margin < 3 {
+			return
+		}
+		full++
+		for _, campus := range slices.CompactFunc(slices.Clone(campuses), func(a, b Set) bool { return a.len() == b.len() }) {
+			for i, first := range campuses {
+				for _, second := range campuses[i:] {
+					live := c.all() &^ lowest(first) &^ lowest(second&^lowest(first))
+					// The campus is lost, or restarts, or all do.
+					for _, left := range [][2]Set{{live &^ campus, 0}, {live &^ campus, live & campus}, {0, live}} {
+						if members, heirs := left[0], left[1]; !r.records(members|heirs, heirs) || !c.retiredBy(members, heirs) {
+							t.Fatalf("of campuses %b, members %b and heirs %b cannot go on", campuses, members, heirs)
+						}
+					}
+				}
+			}
+		}
+	})
+	t.Logf("%d layouts", full)
+}
+
+// cuts visits each way to part the campuses' members in two. Members of a campus are alike, and so are campuses of a size.
+func cuts(campuses []Set, side Set, most int, visit func(side Set)) {
+	if len(campuses) == 0 {
+		visit(side)
+		return
+	}
+	campus := campuses[0]
+	for count := range min(most, campus.len()) + 1 {
+		next := peer.WindowSize
+		if len(campuses) > 1 && campuses[1].len() == campus.len() {
+			next = count
+		}
+		cuts(campuses[1:], side|(1<<count-1)<<bits.TrailingZeros32(uint32(campus)), next, visit)
+	}
+}
+
+// The worst case is a cut with old copies of one campus's disks running on each side, wherever their originals are not.
+// TestWhoeverRetiresMeetsWhoeverOpened tries every other case too, but reaches only a margin of 1.
+func TestNoCutOfASpreadConfigurationRecordsOnOneSideAndDeniesOnTheOther(t *testing.T) {
+	t.Parallel()
+	var tried [maxMargin + 1]int
+	everyLayout(func(c Config, campuses []Set) {
+		r := c.rule()
+		if r.margin == 0 || len(c.Members) > 12 && len(campuses) > 4+effort(20)/20 {
+			return
+		}
+		cuts(campuses, 0, peer.WindowSize, func(side Set) {
+			for _, cloned := range campuses {
+				if tried[r.margin]++; r.records(side|cloned, cloned&^side) && c.retiredBy(c.all()&^side, cloned&side) {
+					t.Fatalf("of campuses %b, with %b cloned, %b record and the rest deny", campuses, cloned, side)
+				}
+			}
+		})
+	})
+	if t.Logf("cuts tried, by margin: %v", tried); tried[1] == 0 || tried[2] == 0 || tried[3] == 0 {
+		t.Error("a margin was missed")
+	}
+}
