@@ -29,6 +29,7 @@ type runCommand struct {
 	Driftwood string   `default:"driftwood" help:"The program under test."`
 	Nodes     int      `help:"Nodes on all hosts together, in place of the scenario's."`
 	Seed      uint64   `help:"In place of the scenario's."`
+	Load      float64  `default:"1" help:"Multiplies the rate of gets in every phase."`
 	NodeArg   []string `sep:"none" help:"An argument for every node, as --node-arg=--cache-size=8MiB."`
 	NodeEnv   []string `sep:"none" help:"A variable for every node, as GOMAXPROCS=2."`
 	Nice      bool     `help:"Run the nodes under nice, so that a busy machine still sends and times their load."`
@@ -80,6 +81,9 @@ func (c *runCommand) scenario() (*scenario.Scenario, error) {
 	}
 	if c.Seed != 0 {
 		s.Seed = c.Seed
+	}
+	for i := range s.Phases {
+		s.Phases[i].Load.Gets *= c.Load
 	}
 	if s.Fleet.Nodes < len(c.Hosts) {
 		return nil, errors.New("there are more hosts than nodes")

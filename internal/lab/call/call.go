@@ -29,6 +29,7 @@ const (
 	maxJSON = 1 << 20
 	// maintenanceMetric is summed over all its labels.
 	maintenanceMetric = "driftwood_maintenance_bytes_total"
+	repairedMetric    = "driftwood_repaired_copies_total"
 )
 
 // A Key names a blob.
@@ -218,17 +219,20 @@ func (c *Client) Ready(ctx context.Context) bool {
 	return c.do(ctx, http.MethodGet, "/readyz", nil, func(*http.Response) Answer { return Answer{} }).Outcome == record.OK
 }
 
-// Maintenance reads the node's meter. N is its bytes since the process started.
+// Maintenance reads the node's meter. N is its bytes since the process started, and IDs[0] the copies
+// that repair has brought it.
 func (c *Client) Maintenance(ctx context.Context) Answer {
 	return c.do(ctx, http.MethodGet, "/metrics", nil, func(r *http.Response) Answer {
-		total, found, err := sumMetric(r.Body, maintenanceMetric)
+		var page bytes.Buffer
+		total, found, err := sumMetric(io.TeeReader(r.Body, &page), maintenanceMetric)
+		repaired, _, _ := sumMetric(&page, repairedMetric)
 		switch {
 		case err != nil:
 			return silence(err)
 		case !found:
 			return malformed("no readable %s", maintenanceMetric)
 		}
-		return Answer{N: int64(total)}
+		return Answer{N: int64(total), IDs: [3]record.ID{record.ID(repaired)}}
 	})
 }
 

@@ -133,6 +133,44 @@ func (y *story) judge(t *testing.T, digest bool) *Report {
 	return run.Judge(100 * ms)
 }
 
+// crowdCosts has ten newcomers join through a node that spends so much in 100 s.
+func (y *story) crowdCosts(bytes int64) {
+	load := &y.header.Scenario.Phases[1]
+	load.Events = append(load.Events, scenario.Event{At: 20, Do: scenario.Join, Count: 10, For: 10})
+	y.add(0, record.Entry{Kind: record.Fault, At: 30 * s, Node: 1, N: 10})
+	e := y.first(1, record.Upkeep)
+	e.N, e.Flags = bytes, record.Named
+}
+
+func (y *story) missesWithCopyAt(holder int, at time.Duration) {
+	want := &y.header.Scenario.Phases[1].Expect
+	want.GetsInTime, want.GetsInReach = 0, 99
+	y.node(holder, record.Entry{Kind: record.Holds, At: s})
+	y.gets(record.Entry{At: at, Outcome: record.RetryLater})
+}
+
+// sendsIn15s adds a calm of 100 datagrams a second, and a burst before it.
+func (y *story) sendsIn15s(datagrams, repaired record.ID) {
+	sc := y.header.Scenario
+	sc.Phases[1].Expect.Datagrams = 2
+	sc.Phases = append(sc.Phases, scenario.Phase{Name: scenario.Calm, Length: 20})
+	y.add(0, record.Entry{Kind: record.Beat, At: 140 * s, Wait: 20 * s, IDs: [3]record.ID{1: 2000}},
+		record.Entry{Kind: record.Beat, At: 45 * s, Wait: 15 * s, IDs: [3]record.ID{1: datagrams}},
+		record.Entry{Kind: record.Upkeep, At: 45 * s, Wait: 15 * s, IDs: [3]record.ID{repaired}})
+}
+
+// overloads fills the last ten seconds, in which the best phase would have served twenty gets.
+func (y *story) overloads(served, refused int) {
+	y.header.Scenario.Phases[2].Expect.ShareOfBest = 80
+	for i := range served + refused {
+		e := record.Entry{Kind: record.Get, At: 115 * s}
+		if i >= served {
+			e.Outcome = record.RetryLater
+		}
+		y.add(1, e)
+	}
+}
+
 // Each case spoils the story in one way, and names exactly what must be found broken.
 var cases = []struct {
 	name   string
@@ -201,6 +239,31 @@ var cases = []struct {
 	{"many hops", func(y *story) { y.first(0, record.Lookup).N = 4 }, FewHops + " (load)"},
 	{"nothing to measure", func(y *story) { y.drop(0, record.Lookup) }, RightOwners + " (load), " + FewHops + " (load)"},
 	{"one busy node", func(y *story) { y.first(1, record.Upkeep).N = 501_000 }, Maintenance + " (load)"},
+	{"one busy minute in a phase that is quiet on the whole", func(y *story) {
+		y.drop(1, record.Upkeep)
+		for at := 20 * s; at <= 110*s; at += 10 * s {
+			y.node(1, record.Entry{Kind: record.Upkeep, At: at, Wait: 10 * s, N: map[bool]int64{true: 301_000}[at == 50*s]})
+		}
+	}, Maintenance + " (load)"},
+	{"a crowd's address within its allowance", func(y *story) { y.crowdCosts(499_000 + 32_000) }, ""},
+	{"a crowd's address beyond its allowance", func(y *story) { y.crowdCosts(501_000 + 32_000) }, Maintenance + " (load)"},
+	{"misses with a copy in reach", func(y *story) { y.missesWithCopyAt(3, 30*s) }, GetsInReach + " (load)"},
+	{"misses while the only copy's node was frozen", func(y *story) { y.missesWithCopyAt(3, 11*s) }, ""},
+	{"misses with no known copy", func(y *story) { y.missesWithCopyAt(3, 11*s); y.drop(1, record.Holds) }, GetsInReach + " (load)"},
+	{"misses with the only copy across a cut", func(y *story) {
+		y.missesWithCopyAt(0, 30*s)
+		y.mark(record.MarkCut, 20*s, 30*s, 0)
+	}, OwnRings},
+	{"misses with a copy on their own side of a cut", func(y *story) {
+		y.missesWithCopyAt(1, 30*s)
+		y.mark(record.MarkCut, 20*s, 30*s, 0)
+	}, OwnRings + ", " + GetsInReach + " (load)"},
+	{"twice the calm's datagrams", func(y *story) { y.sendsIn15s(2990, 0) }, ""},
+	{"more than twice the calm's datagrams", func(y *story) { y.sendsIn15s(3010, 0) }, FewDatagrams + " (load)"},
+	{"more than twice, but for repair's bodies", func(y *story) { y.sendsIn15s(3010, 10) }, ""},
+	{"most of the best under overload", func(y *story) { y.overloads(17, 24) }, ""},
+	{"too little of the best under overload", func(y *story) { y.overloads(15, 26) }, Overloaded + " (end)"},
+	{"an overload that is none", func(y *story) { y.overloads(17, 20) }, Overloaded + " (end)"},
 	{"no meter", func(y *story) { y.first(1, record.Upkeep).Outcome = record.Malformed }, Maintenance + " (load)"},
 
 	{"two rings", func(y *story) { y.follows(1, 5*s, 0); y.follows(3, 5*s, 2) }, OneRing + " (load)"},

@@ -10,10 +10,6 @@ import (
 	"driftwood/internal/lab/record"
 )
 
-// meterFloor is the least time that a node's maintenance is averaged over, so
-// that the cost of joining is not taken for a rate.
-const meterFloor = time.Minute
-
 // Waits is a distribution. A miss waits forever.
 type Waits struct{ bins map[time.Duration]int64 }
 
@@ -102,7 +98,9 @@ type Figures struct {
 	Gets        Waits  `json:"gets"` // for acknowledged blobs
 	FirstReads  Waits  `json:"first_reads"`
 	LargeGets   Waits  `json:"large_gets"`
-	GetHops     Mean   `json:"get_hops"` // of those in time that asked another node
+	GetHops     Mean   `json:"get_hops"`          // of those in time that asked another node
+	OutOfReach  int64  `json:"gets_out_of_reach"` // misses for which no copy was in reach
+	Datagrams   Mean   `json:"datagrams_s"`       // of all hosts, over each 15 s, without repair's bodies
 	Excluded    int64  `json:"gets_excluded"`
 	Absent      Share  `json:"absent_not_found"`
 	Puts        Waits  `json:"puts"` // first tries
@@ -131,6 +129,13 @@ func (f *Figures) addGets(wait time.Duration, flags record.Flags, n int64) {
 	}
 }
 
+// InReach is the gets in time, of those that had a copy in reach.
+func (f *Figures) InReach() Share {
+	s := f.Gets.Within(record.Deadline)
+	s.Of -= f.OutOfReach
+	return s
+}
+
 func (f *Figures) trouble(what string, e record.Entry) {
 	if e.Outcome == record.OK {
 		return
@@ -147,12 +152,11 @@ func (j *judge) measure() {
 		_, end := j.Span(i)
 		j.report.Phases = append(j.report.Phases, &Figures{Name: p.Name, Nodes: j.rings[end/time.Second].live})
 	}
+	j.locateCopies()
+	j.measureDatagrams()
 	for _, h := range j.hosts {
+		j.measureUpkeep(h)
 		for _, e := range h.entries {
-			if e.Kind == record.Upkeep {
-				j.countUpkeep(h, e)
-				continue
-			}
 			j.count(j.report.Phases[j.PhaseAt(e.At)], h, e)
 			if e.Kind == record.Get || e.Kind == record.Put || e.Kind == record.Waits || e.Kind == record.Beat {
 				j.count(j.step(e.At), h, e)
@@ -231,26 +235,15 @@ func (j *judge) countGet(f *Figures, h *host, e record.Entry) {
 		f.Absent.add(e.Outcome == record.NotFound, 1)
 	case !j.owed(h, e):
 	case e.Outcome == record.OK:
-		f.addGets(roundUp(e.Wait), e.Flags, 1)
+		if f.addGets(roundUp(e.Wait), e.Flags, 1); j.outOfReach(h, e) {
+			f.OutOfReach++
+		}
 	default:
 		f.addGets(forever, e.Flags, 1)
-		f.trouble("get", e)
-	}
-}
-
-// countUpkeep counts a meter reading in the phase that it ends.
-func (j *judge) countUpkeep(h *host, e record.Entry) {
-	phase := j.PhaseAt(e.At - time.Millisecond)
-	f := j.report.Phases[phase]
-	switch {
-	case e.Outcome == record.OK:
-		rate := float64(e.N) / max(e.Wait, min(meterFloor, j.Phases[phase].Length.Duration())).Seconds()
-		f.Maintenance.add(rate, 1)
-		if e.Flags.Has(record.Named) {
-			f.Named.add(rate, 1)
+		if j.outOfReach(h, e) {
+			f.OutOfReach++
+		} else {
+			f.trouble("get", e)
 		}
-	case !h.excuses(span{e.At, e.At}) && h.node(e.Node).readyThrough(span{e.At, e.At}):
-		f.Unmetered++
-		f.trouble("metrics", e)
 	}
 }

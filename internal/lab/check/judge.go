@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/lab/record"
+	"driftwood/internal/lab/scenario"
 )
 
 // The promises, by the names that reports and docs/promises.md use. Those that
@@ -25,6 +26,10 @@ const (
 	RightOwners     = "right owners"
 	FewHops         = "few hops"
 	Maintenance     = "maintenance"
+	GetsInReach     = "gets in reach"
+	FewDatagrams    = "few datagrams"
+	Overloaded      = "work under overload"
+	AmpleHosts      = "ample hosts"
 )
 
 // maxExamples of a violation are kept: enough to see a pattern.
@@ -43,6 +48,8 @@ func (v *Verdict) fail(format string, args ...any) {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
 }
+
+func (v *Verdict) describe(format string, args ...any) { v.Evidence = fmt.Sprintf(format, args...) }
 
 // A Report is what a run showed.
 type Report struct {
@@ -73,6 +80,7 @@ type judge struct {
 	round     time.Duration // the shortest that any node reported
 	rings     []ringState   // for each second
 	splits    []split
+	holdings  map[scenario.Blob][]holding
 	steps     map[time.Duration]*Figures
 }
 
@@ -92,6 +100,12 @@ func (r *Run) Judge(clockSkew time.Duration) *Report {
 		j.limits(i)
 		if p.Expect.RingRounds > 0 {
 			j.oneRing(i)
+		}
+		if p.Expect.Datagrams > 0 {
+			j.datagrams(i)
+		}
+		if p.Expect.ShareOfBest > 0 {
+			j.overload(i)
 		}
 		if p.Expect.ReadBack > 0 {
 			j.readBack(i)
@@ -128,9 +142,11 @@ func (j *judge) limits(phase int) {
 		hold(promise, limit, m.Count > 0 && unmeasured == 0 && got <= limit, fmt.Sprintf("mean %.2f, at most %.0f, of %d", m.Mean, m.Max, m.Count))
 	}
 	atLeast(GetsInTime, want.GetsInTime, f.Gets.Within(record.Deadline))
+	atLeast(GetsInReach, want.GetsInReach, f.InReach())
 	atLeast(PutsTaken, want.PutsAcked, f.Puts.Succeeded())
 	atLeast(AbsentNotFound, want.AbsentNotFound, f.Absent)
 	atLeast(RightOwners, want.LookupsRight, f.Lookups)
 	atMost(FewHops, want.MeanHops, f.LookupHops.Mean, f.LookupHops, 0)
 	atMost(Maintenance, want.Maintenance, f.Maintenance.Max, f.Maintenance, f.Unmetered)
+	atMost(AmpleHosts, want.HostCPU, f.CPU.Mean, f.CPU, 0)
 }

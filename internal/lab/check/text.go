@@ -18,16 +18,16 @@ const shownTroubles = 3
 // String lays the report out for a terminal. Its last line is the verdict.
 func (r *Report) String() string {
 	var b strings.Builder
-	r.table(&b, "phase\tnodes\tgets\tin 2 s\tp50/p99/p99.9 ms\tfirst reads\tlarge\tin 2 s\tp50/p99/p99.9 ms\thops\texcluded", func(f *Figures) []any {
+	r.table(&b, "phase\tnodes\tgets\tin 2 s\tp50/p99/p99.9 ms\tfirst reads\tlarge\tin 2 s\tp50/p99/p99.9 ms\thops\texcluded\tout of reach", func(f *Figures) []any {
 		return []any{
 			f.Nodes, f.Gets.Succeeded().Of, f.Gets.Within(record.Deadline), f.Gets, f.FirstReads,
-			f.LargeGets.Succeeded().Of, f.LargeGets.Within(record.Deadline), f.LargeGets, f.GetHops.text(2), f.Excluded,
+			f.LargeGets.Succeeded().Of, f.LargeGets.Within(record.Deadline), f.LargeGets, f.GetHops.text(2), f.Excluded, f.OutOfReach,
 		}
 	})
-	r.table(&b, "phase\tputs\ttaken\tp50/p99/p99.9 ms\tabsent: 404\towners right\thops\tms until ready\tupkeep B/s\tof --join nodes\tcpu %\tmemory %", func(f *Figures) []any {
+	r.table(&b, "phase\tputs\ttaken\tp50/p99/p99.9 ms\tabsent: 404\towners right\thops\tms until ready\tupkeep B/s\tof --join nodes\tdatagrams/s\tcpu %\tmemory %", func(f *Figures) []any {
 		return []any{
 			f.Puts.Succeeded().Of, f.Puts.Succeeded(), f.Puts, f.Absent, f.Lookups,
-			f.LookupHops.text(2), f.UntilReady, f.Maintenance.text(0), f.Named.text(0), f.CPU.text(0), f.Memory.text(0),
+			f.LookupHops.text(2), f.UntilReady, f.Maintenance.text(0), f.Named.text(0), f.Datagrams.text(0), f.CPU.text(0), f.Memory.text(0),
 		}
 	})
 	b.WriteString("Waits are rounded up, by 9% at most. A mean has its largest term in brackets.\n\n")

@@ -106,6 +106,7 @@ func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
 
 func (d *driver) play() {
 	d.tasks.Go(d.survey)
+	d.tasks.Go(d.takeStock)
 	for _, e := range d.Events() {
 		if e.Due >= d.begun {
 			d.try(func() error { return d.inject(e) })

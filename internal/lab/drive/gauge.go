@@ -1,13 +1,15 @@
 package drive
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"strings"
 )
 
 // A hostGauge tells how busy the machine is, so that a slow run can be told
 // from a starved one. Without Linux's /proc it reads zero.
-type hostGauge struct{ busy, total int64 }
+type hostGauge struct{ busy, total, sent int64 }
 
 // read returns the percent of processor time used since the last call, and of memory.
 func (g *hostGauge) read() (cpu, memory int64) {
@@ -23,6 +25,20 @@ func (g *hostGauge) read() (cpu, memory int64) {
 		memory = 100 * (all - available) / max(1, all)
 	}
 	return cpu, memory
+}
+
+// datagrams returns how many the machine has sent since the last call, by the kernel's count.
+func (g *hostGauge) datagrams() int64 {
+	text, _ := os.ReadFile("/proc/net/snmp")
+	for line := range strings.Lines(string(text)) {
+		var in, noPorts, failed, out int64
+		if _, err := fmt.Sscanf(line, "Udp: %d %d %d %d", &in, &noPorts, &failed, &out); err == nil {
+			before := cmp.Or(g.sent, out)
+			g.sent = out
+			return out - before
+		}
+	}
+	return 0
 }
 
 func scan(path, format string, into ...any) bool {

@@ -24,9 +24,12 @@ const (
 func (d *driver) survey() {
 	var last sync.Map // *call.Client → call.Answer
 	var gauge hostGauge
+	beat := d.now()
 	for due := d.begun; d.sleepUntil(due); due = max(due+d.Fleet.Survey.Duration(), d.now()) {
 		cpu, memory := gauge.read()
-		d.log.Add(record.Entry{Kind: record.Beat, At: d.now(), N: cpu, IDs: [3]record.ID{record.ID(memory)}})
+		now := d.now()
+		d.log.Add(record.Entry{Kind: record.Beat, At: now, Wait: now - beat, N: cpu, IDs: [3]record.ID{record.ID(memory), record.ID(gauge.datagrams())}})
+		beat = now
 		d.askAwake(func(t fleet.Target) {
 			ctx, cancel := context.WithTimeout(d.ctx, statusPatience)
 			defer cancel()
@@ -59,31 +62,42 @@ func (d *driver) askAwake(ask func(fleet.Target)) {
 }
 
 type meterReading struct {
-	at    time.Duration
-	bytes int64
+	at       time.Duration
+	bytes    int64
+	repaired record.ID
 }
 
-// meter records each node's maintenance bytes since its last reading, as a phase ends.
+// meterGap is how far apart the minutes start in which maintenance is judged.
+const meterGap = 10 * time.Second
+
+// meter reads the nodes' meters through a phase, and as it ends.
 func (d *driver) meter(phase int) {
-	_, end := d.Span(phase)
-	if !d.sleepUntil(end) {
-		return
-	}
-	d.askAwake(func(t fleet.Target) {
-		a := t.Maintenance(d.ctx)
-		if _, hit := d.fleet.HitSince(t.Node, end); hit {
+	from, end := d.Span(phase)
+	for due := from; due < end; {
+		if due = min(max(due+meterGap, d.now()), end); !d.sleepUntil(due) {
 			return
 		}
-		e := record.Entry{Kind: record.Upkeep, At: end, Node: t.Index, Outcome: a.Outcome, Text: a.Text}
+		d.readMeters(due)
+	}
+}
+
+// readMeters records each node's maintenance bytes since its last reading.
+func (d *driver) readMeters(due time.Duration) {
+	d.askAwake(func(t fleet.Target) {
+		a := t.Maintenance(d.ctx)
+		if _, hit := d.fleet.HitSince(t.Node, due); hit {
+			return
+		}
+		e := record.Entry{Kind: record.Upkeep, At: due, Node: t.Index, Outcome: a.Outcome, Text: a.Text}
 		if slices.Contains(d.crowdDoors(), d.fleet.AddressOf(t.Node)) {
 			e.Flags = record.Named
 		}
 		if a.Outcome == record.OK {
-			before, now := meterReading{at: t.Since}, meterReading{d.now(), a.N}
+			before, now := meterReading{at: t.Since}, meterReading{d.now(), a.N, a.IDs[0]}
 			if reading, ok := d.lastMeter.Swap(t.Client, now); ok {
 				before = reading.(meterReading)
 			}
-			e.Wait, e.N = now.at-before.at, now.bytes-before.bytes
+			e.Wait, e.N, e.IDs[0] = now.at-before.at, now.bytes-before.bytes, now.repaired-before.repaired
 		}
 		d.log.Add(e)
 	})

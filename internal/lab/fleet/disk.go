@@ -3,9 +3,12 @@ package fleet
 import (
 	"errors"
 	"io/fs"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"driftwood/internal/lab/record"
 )
@@ -32,8 +35,28 @@ func (f *Fleet) RollBack(n *Node) error {
 	return os.Rename(f.path(n, "old"), f.path(n, "data"))
 }
 
+// Copies yields the keys of n's durable copies, each with a function that tells its age. It goes by the names
+// of the files, which docs/running-a-node.md gives as store/KEY.SIZE.
+func (f *Fleet) Copies(n *Node) iter.Seq2[string, func() time.Duration] {
+	return func(yield func(string, func() time.Duration) bool) {
+		files, _ := os.ReadDir(filepath.Join(f.path(n, "data"), "store")) // a blob with no known copy is taken to be in reach
+		for _, file := range files {
+			key, _, _ := strings.Cut(file.Name(), ".")
+			age := func() time.Duration {
+				if info, err := file.Info(); err == nil {
+					return time.Since(info.ModTime())
+				}
+				return 0
+			}
+			if !yield(key, age) {
+				return
+			}
+		}
+	}
+}
+
 // Corrupt flips a bit in half of the files on n's disk, whatever they are for:
-// the lab knows nothing of the layout, and neither does a failing drive.
+// a failing drive knows nothing of the layout.
 func (f *Fleet) Corrupt(n *Node, r *rand.Rand) error {
 	f.note(record.Wiped, n)
 	return filepath.WalkDir(f.path(n, "data"), func(path string, entry fs.DirEntry, err error) error {

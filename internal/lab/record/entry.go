@@ -65,11 +65,11 @@ const (
 	Exited // by itself; Text: its last words
 
 	Status // its first successor changed. IDs[0]: to whom; N: round_ms
-	Upkeep // N: maintenance bytes in the Wait before At
+	Upkeep // N: maintenance bytes in the Wait before At; IDs[0]: copies fetched by repair
 	Copies // N: this host's nodes that have Blob on disk
 
 	Fault    // scenario event number Node hit N nodes
-	Beat     // the host lives. N: percent of its processors busy; IDs[0]: percent of memory used
+	Beat     // the host lives. N: percent of its processors busy; IDs[0]: percent of memory used; IDs[1]: datagrams sent in the Wait before At
 	Resumed  // the lab started again, after dying with its nodes
 	Finished // the run came to its end
 
@@ -77,6 +77,8 @@ const (
 	Died  // the last sign of life before the lab died with its nodes
 	Waits // N folded gets from At on, which each took up to Wait
 	Hops  // N folded gets from At on, which each took Node hops
+
+	Holds // Node has had a durable copy of Blob since At
 )
 
 // IsRequest says whether entries of this kind are calls with an Outcome.

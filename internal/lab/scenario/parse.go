@@ -65,7 +65,11 @@ func (s *Scenario) Validate() error {
 	case len(s.Phases) == 0:
 		return errors.New("no phases")
 	}
+	hasCalm := slices.ContainsFunc(s.Phases, func(p Phase) bool { return p.Name == Calm })
 	for _, p := range s.Phases {
+		if p.Expect.Datagrams > 0 && !hasCalm {
+			return fmt.Errorf("datagrams_times_calm needs a phase named %q", Calm)
+		}
 		if err := p.validate(); err != nil {
 			return fmt.Errorf("phase %q: %w", p.Name, err)
 		}

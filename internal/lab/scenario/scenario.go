@@ -99,13 +99,14 @@ const (
 )
 
 // An Event is one fault. Its victims are Count nodes or a Share of the running
-// ones, of one campus if it names one.
+// ones, of one campus if it names one, and only of the always-on if it says so.
 type Event struct {
 	At         Seconds `json:"at_s"`
 	Do         Action  `json:"do"`
 	Count      int     `json:"count"`
 	Share      float64 `json:"share"`
 	Campus     *int    `json:"campus"`
+	AlwaysOn   bool    `json:"always_on"`
 	For        Seconds `json:"for_s"`
 	Disk       Disk    `json:"disk"`
 	NewAddress bool    `json:"new_address"`
@@ -120,7 +121,15 @@ type Expect struct {
 	LookupsRight   float64 `json:"lookups_right_percent"`
 	MeanHops       float64 `json:"mean_hops"`
 	RingRounds     int     `json:"ring_within_rounds"`
-	Maintenance    float64 `json:"maintenance_bytes_s"`
+	Maintenance    float64 `json:"maintenance_bytes_s"` // of any node, in any minute that ends in the phase
+	HostCPU        float64 `json:"host_cpu_percent"`    // the hosts' mean, at most
+	// GetsInReach is GetsInTime without the misses for which no copy was in reach.
+	GetsInReach float64 `json:"gets_in_reach_percent"`
+	// Datagrams bounds those of any 15 s, without repair's bodies, as a multiple of the phase named Calm's.
+	Datagrams float64 `json:"datagrams_times_calm"`
+	// ShareOfBest is for a phase that offers at least twice the gets a second that the run's best phase served in
+	// time. It must serve this much of that best.
+	ShareOfBest float64 `json:"share_of_best_percent"`
 	// ReadBack has that many hosts each read every earlier blob. Two or more
 	// keep the proof whole when a host is destroyed.
 	ReadBack int `json:"read_back_by_hosts"`
@@ -130,6 +139,9 @@ type Expect struct {
 	// promised: a blob may be lost if all its acknowledged holders were.
 	BeyondTwoCrashes bool `json:"beyond_two_crashes"`
 }
+
+// Calm is the name of the phase against which others' datagrams are measured.
+const Calm = "calm"
 
 // Span returns when phase i begins and ends, counted from the run's start.
 func (s *Scenario) Span(i int) (from, to time.Duration) {
