@@ -35,6 +35,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [hung-disks.md](hung-disks.md) | Answering in time when the disk does not. |
 | [disk.md](disk.md), [node-shell.md](node-shell.md) | The store, and the shell around the protocols. |
 | [forged-ledgers.md](forged-ledgers.md) | What a lying member could do to the first design. |
+| [readers.md](readers.md) | A review of all that one reader can do to others. |
 | [rogues.md](rogues.md) | Whom a keeper believes, quotas for each member, and signed note keys. |
 | **Breaking it** | |
 | [bugs.md](bugs.md) | Every bug, what found it, and its test. |
