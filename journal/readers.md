@@ -10,7 +10,7 @@ No way was found to lose a blob, change one, or cause a 404. Several were found 
 |---|---|---|
 | Link | Become another node's address. An earlier review had found this. | [relays.md](relays.md) |
 | Reachability | As a helper it knows the test's nonce, so it could send a probe that named any address. The node took that for its own, and asked for its lookups' answers there. | The link must count the address as its own. |
-| Reachability | A guest's firewall lets in what its helper sends from the usual port. So a helper could make a guest believe that it could be dialled, and wait for answers that never came. | A guest that passes repeats the test with a keeper. Always asking keepers would have cost each about 470 B/s, by calculation. |
+| Reachability | A guest's firewall lets in what its helper sends from the usual port. So a helper could make a guest believe that it could be dialled, and wait for answers that never came. | A guest that passes repeats the test with a keeper. A newcomer knows none yet, so a member does that once a lookup goes unanswered. Always asking keepers would have cost each about 470 B/s, by calculation. |
 | Gossip, orders | Every request is charged to the node's ceiling on maintenance, so 4 KB/s would have left nothing for heartbeats and reports. | A share for each reader, in the mux. |
 | Storage calls | A frame of 7 bytes draws a remembered reply again, and a list of notes with proofs is 20 KB. None of that is paced like bodies. | The same. |
 | Orders | One new order in each page made a node ask nobody else, and stay deaf to storage: a quarter of a second for each order that it lacked. | Only a page that is half new counts as a download. |

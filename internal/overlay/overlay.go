@@ -232,7 +232,12 @@ func (o *Overlay) becomeRoutable(now peer.Time) {
 // It calls done exactly once, within two seconds, and perhaps before it returns.
 func (o *Overlay) Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found)) {
 	o.noteTime(now)
-	o.router.Lookup(now, target, withWindow, done)
+	o.router.Lookup(now, target, withWindow, func(now peer.Time, found peer.Found) {
+		if !found.OK {
+			o.reach.Doubt(now)
+		}
+		done(now, found)
+	})
 }
 
 // SetRole declares the node's part in storage. A guest is no keeper, whatever it declares.

@@ -64,6 +64,7 @@ type Tester struct {
 	nextAt      peer.Time // of the next request, or the next test
 	retest      time.Duration
 	hintsFrom   peer.Time
+	doubtsFrom  peer.Time
 	currentTest // zero between tests
 }
 
@@ -73,12 +74,12 @@ type currentTest struct {
 	evidence    int
 	witness     ring.ID
 	seconded    bool // the evidence is from more than one helper
-	rechecking  bool // it repeats, with a keeper's help, a test that a guest has passed
+	rechecking  bool // it repeats, with keepers as helpers, a test that was passed
 }
 
 // New makes a tester. A node of unknown standing starts its first test at the first tick.
 func New(now peer.Time, port *gossip.Port, host Host) *Tester {
-	t := &Tester{port: port, host: host, nextAt: now, retest: firstRetest, hintsFrom: now}
+	t := &Tester{port: port, host: host, nextAt: now, retest: firstRetest, hintsFrom: now, doubtsFrom: now}
 	if port.Standing == gossip.Member {
 		t.nextAt += memberRetest
 	}
@@ -89,6 +90,14 @@ func New(now peer.Time, port *gossip.Port, host Host) *Tester {
 func (t *Tester) Retest(now peer.Time) {
 	if t.nonce == 0 {
 		t.retest, t.nextAt = firstRetest, now
+		t.port.WakeAt(now)
+	}
+}
+
+// Doubt has a member repeat its test with a keeper, since its last helper may have lied. It is for when a lookup's answer has not come.
+func (t *Tester) Doubt(now peer.Time) {
+	if t.port.Standing == gossip.Member && t.nonce == 0 && now >= t.doubtsFrom {
+		t.rechecking, t.nextAt, t.doubtsFrom = true, now, now+hintPause
 		t.port.WakeAt(now)
 	}
 }

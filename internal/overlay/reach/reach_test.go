@@ -73,3 +73,13 @@ func TestAReaderCannotMakeAGuestAMember(t *testing.T) {
 		t.Error("a keeper's probe did not make it a member")
 	}
 }
+
+func TestAMemberInDoubtAsksAKeeper(t *testing.T) {
+	s := newSubject(gossip.Untested)
+	s.probed(s.nonce, home)
+	s.port.Standing = gossip.Member
+	s.Doubt(0)
+	if s.Tick(0); s.asked != keeper {
+		t.Errorf("it last asked %v", s.asked)
+	}
+}
