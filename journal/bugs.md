@@ -44,7 +44,7 @@
 | replica: callers waited for a hung disk's sync in a list with no bound | An independent review | `TestAHungDiskDoesNotGatherWaitersWithoutBound` |
 | replica: once the allowance for asking about lost blobs was spent, the whole sweep waited for it, and so did the repair of blobs that could be had | Storm seed 1981 | `TestLostBlobsDoNotHoldUpTheRepairOfOthers` |
 | lookup, replica, node: late hops forked queries that outlived their lookups, and polls fed them, so overload sustained itself (eased, not cured: [overload.md](overload.md)) | An independent check, starving 100 nodes of CPU | `TestCopiesOfAQueryDieWithTheirLookup`, `TestANodeThatFallsBehindSkipsItsBacklog` |
-| replica, lookup: a split under load left 6,000 nodes overloaded for good, by retries, polls and laptops that drafted themselves ([overload.md](overload.md)) | 6,000 nodes on 15 machines | `TestRetriesAreBoundedWhenNobodyAcknowledges`, `TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers` |
+| replica, lookup: a split under load left 6,000 nodes overloaded for good, by retries, polls and laptops that drafted themselves ([overload.md](overload.md)) | 6,000 nodes on 15 machines | `TestRetriesAreBoundedWhenNobodyAcknowledges`, `TestFailoversBeyondTheFirstRunOutAndSuccessesRefillThem` |
 | enrol: when the authority's disk took over 10 s, or the server was stopped, both ends hung up on a call that had already spent a use of the token; and every loser of a race synced a file for each use that it lost | `TestATokenIsUsedNoMoreOftenThanItSaysEvenInARace`, on a swamped machine: 3 of 5 joined | `TestASlowDiskDoesNotWasteAToken`, `TestStoppingTheServerDoesNotWasteAToken` |
 | files, lfs: an upload that stalled kept its connection and some megabytes of parts for ever; only blobs had the limit on silence | Reading the gateways side by side | `TestAnUploadThatStallsIsRefusedByEveryGateway` |
 | replica: a census named only the strays of its first key, so a last copy on a stray was never repaired if a lost blob came just before it | Storm seed 8612 | `TestALastCopyFarFromItsKeepersIsRepaired` |

@@ -38,7 +38,7 @@ func TestLookupsCannotBeAimed(t *testing.T) {
 		for i := range 60 {
 			origin := peer.Contact{ID: ring.ID(rand.Uint64()), Addr: victim.addr}
 			q := query{id: rand.Uint64(), target: contactOf(n.keepers[i%len(n.keepers)]).ID, origin: origin, size: size}
-			attacker.send(mux.Overlay, entry, q.bytes())
+			attacker.send(mux.Lookups, entry, q.bytes())
 		}
 	}
 	for size, attacker := range attackers {

@@ -166,7 +166,7 @@ func (n *network) addRogue(terms member.Terms) *rogue {
 	}
 	r.do(func() {
 		r.mux = mux.New(link.New(host.Steady(), config), r.transmit)
-		for _, id := range []mux.LayerID{mux.Overlay, mux.Storage, mux.Orders} {
+		for _, id := range []mux.LayerID{mux.Overlay, mux.Storage, mux.Orders, mux.Lookups} {
 			r.mux.Attach(id, layer{r, id})
 		}
 		r.handle = func(d datagram) { r.mux.Receive(host.Steady(), d.peer, d.bytes) }

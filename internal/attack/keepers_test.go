@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/wire"
 )
 
@@ -84,13 +85,14 @@ func lieAboutKeepers(t *testing.T, list func(*rogue) []peer.Info) {
 	keeper, lies := attacker.poseAsKeeper(), 0
 	attacker.do(func() {
 		attacker.answer = func(m message) {
-			if q, is := bodyOf(gossip.Query, m.bytes); is {
-				id := wire.Writer(bytes.Clone(q.Raw(8)))
-				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.QueryAck, id))
-				answer := append(id, 1)
+			if number, q, is := unframe(rpc.Query, m.bytes); is && m.layer == mux.Lookups {
+				q.Raw(8 + 1)           // the target, and its flags
+				q.Raw(8 * q.Count(12)) // those passed over
+				attacker.say(mux.Lookups, m.from, frame(replyBit|rpc.Query, number, []byte{1}))
+				answer := append(wire.Writer(bytes.Clone(q.Raw(8))), 1, 1) // found, in one hop
 				keeper.Self.Write(&answer)
 				writeInfos(&answer, list(attacker))
-				attacker.say(mux.Overlay, relay, keeper.gossip(gossip.Answer, answer))
+				attacker.say(mux.Lookups, relay, frame(rpc.Answer, number, answer))
 				lies++
 			}
 		}

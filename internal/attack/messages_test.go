@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/wire"
 )
 
@@ -47,35 +48,58 @@ func (p pose) gossip(kind gossip.Kind, body []byte) (message []byte) {
 // bodyOf returns what follows the header, if the message is gossip of that kind.
 func bodyOf(kind gossip.Kind, message []byte) (*wire.Reader, bool) {
 	var m gossip.Message
-	opened := new(gossip.Port).Open(0, peer.Identity{Contact: peer.Contact{ID: 1}}, message, &m)
+	opened := (&gossip.Port{Peers: new(rpc.Peers)}).Open(0, peer.Identity{Contact: peer.Contact{ID: 1}}, message, &m)
 	return &m.Body, opened && m.Kind == kind
 }
 
 // emptyExchange asks a view for nothing.
 var emptyExchange = make([]byte, 7)
 
-// query asks for the keepers from target on.
+// frame is a whole request or reply of the request layer, with no stamps. A reply's kind has replyBit set.
+func frame(kind rpc.Kind, number uint32, body []byte) []byte {
+	w := wire.Writer{byte(kind)}
+	w.U32(number)
+	w.Raw([]byte{0, 1, 0, 0}) // the first part of one, and no stamps
+	return append(w, body...)
+}
+
+const replyBit = 1 << 6
+
+// unframe returns the number and the body of a frame, if it is of that kind.
+func unframe(kind rpc.Kind, m []byte) (number uint32, body *wire.Reader, is bool) {
+	r := wire.NewReader(m)
+	head, number := r.U8(), r.U32()
+	r.Raw(4)
+	return number, r, r.OK() && rpc.Kind(head) == kind
+}
+
+// keepersFrom is the question for the keepers from target on.
+func keepersFrom(target ring.ID) (w wire.Writer) {
+	w.U64(uint64(target))
+	w.Flags(true)
+	w.U8(0) // nobody passed over
+	return w
+}
+
+// query is that question on its way.
 type query struct {
 	id     uint64
 	target ring.ID
-	relay  bool
 	origin peer.Contact
 	campus peer.Campus
 	size   int // with padding
 }
 
 func (q query) bytes() []byte {
-	var w wire.Writer
+	w := keepersFrom(q.target)
 	w.U64(q.id)
 	w.U8(1) // attempt
 	w.U8(2) // hops
-	w.U64(uint64(q.target))
-	w.Flags(true, q.relay)
 	w.U64(uint64(q.origin.ID))
 	w.Addr(q.origin.Addr)
 	w.U16(uint16(q.campus))
-	w.Raw([]byte{0, 0}) // nobody passed over, and no age
-	return pose{}.gossip(gossip.Query, append(w, make([]byte, max(0, q.size-len(w)))...))
+	w.U8(0) // no age
+	return frame(rpc.Query, rand.Uint32(), append(w, make([]byte, max(0, q.size-len(w)))...))
 }
 
 func writeInfos(w *wire.Writer, list []peer.Info) {
@@ -87,12 +111,16 @@ func writeInfos(w *wire.Writer, list []peer.Info) {
 
 // window has a node look up the keepers from target on. For its own id that is its own list.
 func (r *rogue) window(at peer.Contact, target ring.ID) (keepers []ring.ID) {
-	q := query{id: rand.Uint64(), target: target, relay: true, origin: r.Contact, size: ampleQuery}
 	var answer *wire.Reader
-	r.request(mux.Overlay, at, q.bytes(), func(m []byte) (is bool) {
-		answer, is = bodyOf(gossip.Answer, m)
-		return is && answer.U64() == q.id
-	})
+	for found := false; !found; answer.Flags(&found) {
+		asked := rand.Uint32()
+		r.request(mux.Lookups, at, frame(rpc.LookUp, asked, keepersFrom(target)), func(m []byte) bool {
+			number, body, is := unframe(replyBit|rpc.LookUp, m)
+			answer = body
+			return is && number == asked
+		})
+		answer.U64()
+	}
 	answer.U8()
 	peer.ReadInfo(answer)
 	for range answer.Count(peer.WindowSize) {

@@ -23,12 +23,12 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -48,7 +48,7 @@ func (f addressedFunc) Send(_ peer.Time, to peer.Contact, message []byte) int {
 func (n *network) addCaller(terms member.Terms) *caller {
 	c, alarms := &caller{rogue: n.addRogue(terms)}, new(rpc.Alarms)
 	c.calls = rpc.NewEndpoint(rpc.Config{
-		Self: peer.Identity{Contact: c.Contact}, Alarms: alarms, Overload: new(budget.Overload), Quotas: new(budget.Quotas),
+		Self: peer.Identity{Contact: c.Contact}, Alarms: alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
 		Sender: addressedFunc(func(to peer.Contact, m []byte) { c.say(mux.Storage, to, m) }),
 	})
 	c.do(func() {
@@ -74,7 +74,7 @@ func (n *network) addCaller(terms member.Terms) *caller {
 func (c *caller) call(to *localnet.Node, kind rpc.Kind, request rpc.Message) *wire.Reader {
 	ended := make(chan *wire.Reader, 1)
 	c.do(func() {
-		rpc.Call(c.calls, host.Steady(), contactOf(to), kind, request, budget.Settle, func(_ peer.Time, body rpc.Raw, reply rpc.Reply) {
+		rpc.Call(c.calls, host.Steady(), contactOf(to), kind, request, func(_ peer.Time, body rpc.Raw, reply rpc.Reply) {
 			if reply.OK {
 				ended <- wire.NewReader(slices.Clone(body))
 			}

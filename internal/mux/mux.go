@@ -7,8 +7,8 @@ import (
 	"net/netip"
 
 	"driftwood/internal/link"
-	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/upkeep"
 )
 
@@ -19,11 +19,14 @@ const (
 	Overlay LayerID = iota
 	Storage
 	Orders
+	Lookups
 
 	layerCount
 )
 
-func (id LayerID) String() string { return [layerCount]string{"overlay", "storage", "orders"}[id] }
+func (id LayerID) String() string {
+	return [layerCount]string{"overlay", "storage", "orders", "lookups"}[id]
+}
 
 // This fails to compile if a layer's largest message and its first byte do not fit a datagram.
 const _ = uint(link.MaxMessage - (1 + peer.MaxMessage))
@@ -104,9 +107,9 @@ type port struct{ *Mux }
 
 func (p port) Transmit(to netip.AddrPort, datagram []byte) { p.transmit(to, datagram) }
 
-// IsPublic is true only of gossip: whatever the other layers say may hold a key.
+// IsPublic is true only of gossip and of a lookup's answer: whatever else is said may hold a key, or the start of one.
 func (port) IsPublic(message []byte) bool {
-	return LayerID(message[0]) == Overlay && len(message) > 1 && gossip.Kind(message[1]).IsPublic()
+	return LayerID(message[0]) == Overlay || LayerID(message[0]) == Lookups && rpc.IsPublic(message[1:])
 }
 
 // Deliver drops messages for layers that we lack, as a later version may have more.

@@ -154,7 +154,7 @@ func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err er
 }
 
 func (n *Node) pressure(now peer.Time) admission.Pressure {
-	return admission.Pressure{Lag: time.Duration(n.sockets.lag.Load()), Overloaded: n.storage.Overloaded(now)}
+	return admission.Pressure{Lag: time.Duration(n.sockets.lag.Load()), Overloaded: n.peers.Congested(now)}
 }
 
 func (n *Node) leave(f *flight) {

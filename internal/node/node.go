@@ -30,6 +30,7 @@ import (
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/upkeep"
@@ -87,6 +88,7 @@ type Node struct {
 	// The rest is only touched inside loop.enter.
 	link     *link.Link
 	ceiling  *upkeep.Ceiling
+	peers    *rpc.Peers
 	mux      *mux.Mux
 	overlay  *overlay.Overlay
 	storage  *storage.Node
@@ -159,16 +161,17 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		Addresses: n.ownAddresses(host.Addresses()), Trusted: n.config.Join,
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
-	n.ceiling = n.mux.Ceiling
+	n.ceiling, n.peers = n.mux.Ceiling, new(rpc.Peers)
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(), Round: n.config.Round,
-		Rand: newRand(), Ceiling: n.ceiling, Sender: n.mux.Sender(mux.Overlay), SendProbe: n.sockets.sendProbe,
+		Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers,
+		Sender: n.mux.Sender(mux.Overlay), Lookups: n.mux.Sender(mux.Lookups), SendProbe: n.sockets.sendProbe,
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
 		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal, Notary: notary.Notary{Self: credential},
-		Rand: newRand(), Ceiling: n.ceiling, Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
+		Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers, Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
 		Offence: func(id ring.ID, what string) {
 			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
 		},
@@ -191,6 +194,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.storage.Witness.Load(remembered.stamps)
 	n.storage.Start(now, storage.Boot{Founder: founder, Damaged: damaged})
 	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses})
+	n.mux.Attach(mux.Lookups, overhearing{n.overlay.Router(), n.campuses})
 	if err := n.startOrders(now, founder); err != nil {
 		return err
 	}

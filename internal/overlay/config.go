@@ -7,6 +7,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/upkeep"
 )
 
@@ -39,8 +40,10 @@ type Config struct {
 
 	// Ceiling limits the maintenance of all the node's layers together.
 	Ceiling *upkeep.Ceiling
-	// Sender carries the overlay's messages.
-	Sender peer.Sender
+	// Peers is what the node's calls have taught it about others.
+	Peers *rpc.Peers
+	// Sender carries the overlay's gossip, and Lookups the messages of its Router.
+	Sender, Lookups peer.Sender
 	// SendProbe sends a datagram, as it is, from a second socket that is used for nothing else.
 	// A firewall that only lets replies in will drop it, which is the point.
 	SendProbe func(to netip.AddrPort, datagram []byte)

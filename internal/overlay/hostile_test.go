@@ -12,7 +12,9 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/sim/engine"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -76,10 +78,11 @@ func TestALiarNeitherFillsViewsNorEvicts(t *testing.T) {
 
 // bare is a fleet with no link, loss or delay, on IPv6 and with advertised addresses: its messages are the largest.
 type bare struct {
-	now    peer.Time
-	nodes  []*overlay.Overlay
-	queue  []func()
-	onSend func(message []byte)
+	now           peer.Time
+	nodes         []*overlay.Overlay
+	queue         []func()
+	longestLookup int
+	onSend        func(message []byte)
 }
 
 func bareAddr(i int) netip.AddrPort {
@@ -97,6 +100,13 @@ func newBare(nodes int, onSend func([]byte)) *bare {
 		}
 		b.nodes = append(b.nodes, overlay.New(b.now, overlay.Config{
 			ID: self.ID, Role: peer.Role{Keeper: i%4 != 1}, Advertise: self.Addr, Join: []netip.AddrPort{bareAddr(0)}, Rand: random,
+			Ceiling: new(upkeep.Ceiling), Peers: new(rpc.Peers),
+			Lookups: senderFunc(func(to peer.Contact, message []byte) {
+				b.longestLookup, message = max(b.longestLookup, len(message)), bytes.Clone(message)
+				at(to.Addr, func(o *overlay.Overlay) {
+					o.Router().Receive(b.now, peer.Identity{Contact: self, MayStore: true}, message)
+				})
+			}),
 			Sender: senderFunc(func(to peer.Contact, message []byte) {
 				b.onSend(message)
 				message = bytes.Clone(message)
@@ -121,6 +131,7 @@ func (b *bare) run(d time.Duration) {
 		b.now += beat
 		for _, o := range b.nodes {
 			o.Tick(b.now)
+			o.Router().Tick(b.now)
 		}
 		for ; len(b.queue) > 0; b.queue = b.queue[1:] {
 			b.queue[0]()
@@ -130,11 +141,11 @@ func (b *bare) run(d time.Duration) {
 
 func TestTheLargestMessagesFit(t *testing.T) {
 	largest := map[gossip.Kind]int{}
-	newBare(80, func(message []byte) {
+	b := newBare(80, func(message []byte) {
 		largest[gossip.Kind(message[0])] = max(largest[gossip.Kind(message[0])], len(message))
 	})
 	const keeperOnIPv6 = 31
-	if largest[gossip.Answer] < 24*keeperOnIPv6 || largest[gossip.CopyReply] < 27*keeperOnIPv6 {
+	if b.longestLookup < 24*keeperOnIPv6 || b.longestLookup >= peer.MaxMessage || largest[gossip.CopyReply] < 27*keeperOnIPv6 {
 		t.Errorf("no full window or copy was sent: %v", largest)
 	}
 	for kind, size := range largest {

@@ -63,7 +63,7 @@ func New(now peer.Time, config Config) *Overlay {
 	o.port = gossip.Port{
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, Alarm: now,
-		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender,
+		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender, Peers: config.Peers,
 	}
 	o.seeds = newSeeds(&config)
 	if o.seeds.none() {
@@ -73,7 +73,9 @@ func New(now peer.Time, config Config) *Overlay {
 	o.samples = sampling.New(&o.port, wiring)
 	o.topology = topology.New(&o.port, wiring, wiring.hint)
 	o.keepers = keepers.New(&o.port, wiring)
-	o.router = lookup.New(&o.port, o.topology, o.keepers.Window)
+	o.router = lookup.New(lookup.Config{
+		Self: o.Self, Routes: o.topology, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
+	})
 	o.reach = reach.New(now, &o.port, wiring)
 	o.clones = clones.New(now, &o.port, wiring)
 	o.recall(now, config.Remembered)
@@ -106,8 +108,6 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		o.samples.Receive(now, &m)
 	case gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply:
 		o.keepers.Receive(now, &m)
-	case gossip.Query, gossip.QueryAck, gossip.Answer, gossip.AnswerAck:
-		o.router.Receive(now, &m)
 	case gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone:
 		o.reach.Receive(now, &m)
 	default:
@@ -180,7 +180,6 @@ func (o *Overlay) Tick(now peer.Time) {
 		o.doRound(now)
 	}
 	o.port.WakeAt(o.roundAt)
-	o.router.Tick(now)
 	o.settle(now)
 }
 
@@ -239,6 +238,9 @@ func (o *Overlay) Lookup(now peer.Time, target ring.ID, withWindow bool, done fu
 		done(now, found)
 	})
 }
+
+// Router is the layer that carries lookups.
+func (o *Overlay) Router() peer.Layer { return o.router }
 
 // SetRole declares the node's part in storage. A guest is no keeper, whatever it declares.
 func (o *Overlay) SetRole(now peer.Time, role peer.Role) {

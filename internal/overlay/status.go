@@ -88,7 +88,7 @@ func (o *Overlay) Traffic() Traffic {
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
 		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply),
 		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
-		Lookups:  sum(gossip.Query, gossip.QueryAck, gossip.Answer, gossip.AnswerAck),
+		Lookups:  uint64(o.router.Bytes()),
 	}
 }
 

@@ -1,266 +1,312 @@
-// Package rpc makes requests and replies out of unreliable messages: it repeats a request until it is
-// answered, cuts long ones into parts, and tells a slow peer from a silent one. It does no I/O.
+// Package rpc is the request layer under lookups and storage. It makes requests and replies out of unreliable
+// messages, and it alone decides how long to wait, when to ask again, and whom to ask next. It does no I/O.
+//
+//	Call      asks one peer, and gives up on silence or on work that has stalled, never on slowness
+//	Canvass   asks peers from a ranked list, as few at a time as will do
+//	Maintain  is Call for upkeep, which must fit under the ceilings at both ends
+//	Peers     is who is silent, the round trips, the gauge of overload, and the one budget for extra work
+//
+// So a failure costs little more than the calm. A request's first attempt and its first failover are free.
+// Whatever else it does because of silence is paid for by the calls that succeed.
 package rpc
 
 import (
-	"bytes"
 	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/budget"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
-// A frame is: type (2 bits) and kind (6), call number (4 bytes), part (1), parts (1), and the part's bytes.
-const (
-	frameRequest = iota << 6
-	frameReply
-	frameWorking // "I have your request, and no answer yet"
-	frameWaiting // "I still want that answer", in place of a repeat of the whole request; with a byte, "no longer"
-
-	kindMask   = 1<<6 - 1
-	headerSize = 7
-	partSize   = peer.MaxMessage - headerSize
-	maxParts   = 96
-	// The callee is told when a reply of so many parts has arrived, or a run of them would use up the caller's room there.
-	longReply = 4
-	// MaxBody bounds a request or a reply.
-	MaxBody = maxParts * partSize
-)
-
-const (
-	// firstRetry is well above a round trip between campuses, with full queues at both ends.
-	firstRetry = 200 * time.Millisecond
-	laterRetry = 300 * time.Millisecond
-	// patience is counted in tries and not in time, so that a node that has slept blames nobody for it.
-	patience = 4
-	// A call is late once its second try has gone unanswered too.
-	lateAfterTries = 2
-)
-
-// Reply is how a call ended.
-type Reply struct {
-	OK   bool // else the peer was silent, worked for too long, or has no right to answer
-	From peer.Identity
-	Body []byte
-	RTT  time.Duration // without any handshake; zero if the request had to be repeated
-	Cost int           // IP bytes, both ways
-}
-
-// Config joins an Endpoint to its surroundings.
+// Config joins an Endpoint to its surroundings. All of a node's endpoints share its Peers and its Ceiling.
 type Config struct {
-	Self     peer.Identity
-	Sender   peer.Sender
-	Alarms   *Alarms
-	Overload *budget.Overload
-	Quotas   *budget.Quotas
+	Self    peer.Identity
+	Sender  peer.Sender
+	Alarms  *Alarms
+	Peers   *Peers
+	Ceiling *upkeep.Ceiling
+	// Offence, if set, is told what a member has done that no honest one does.
+	Offence func(now peer.Time, id ring.ID, what string)
 	// First is the number of its first call. It should be random: a peer may remember those of an earlier process.
 	First uint32
 }
 
-// Endpoint makes one node's calls, and takes those of others.
+// Endpoint makes the calls of one layer of a node, and takes those of others.
 type Endpoint struct {
 	Config
 	// Witness is empty until its owner sets it.
 	Witness
-	handlers [kinds]handler
+	handlers map[Kind]handler
 	number   uint32
 	open     map[uint32]*outgoing
 	served   served
 	bytes    [classes]int64
 }
 
-// handler answers a request by calling respond once, at once or later, or never. It may keep request.
-type handler func(now peer.Time, from peer.Identity, request []byte, respond func(now peer.Time, reply []byte))
-
-type outgoing struct {
-	to         peer.Contact
-	kind       Kind
-	request    []byte
-	began      peer.Time
-	giveUp     peer.Time
-	triedAt    peer.Time
-	tries      int
-	cost       int
-	unanswered int
-	gauged     bool // it has been counted as late or as timely
-	heard      bool
-	reply      assembly
-	done       func(peer.Time, Reply)
-}
-
 // NewEndpoint returns one that answers nothing until it is told to Handle something.
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
-		Config: config, number: config.First,
-		open:   map[uint32]*outgoing{},
+		Config: config, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
 		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}},
+	}
+}
+
+// Reply is how a call ended.
+type Reply struct {
+	OK    bool // else the peer was silent, had stalled, has no right to answer, or said Later
+	Later bool // the peer is there, but has no room for this upkeep now
+	From  peer.Identity
+	Body  []byte
+	RTT   time.Duration // without any handshake; zero if the request had to be repeated
+	Cost  int           // IP bytes, both ways
+}
+
+// Receive takes a frame from a member.
+func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
+	f, ok := readFrame(message)
+	switch {
+	case !ok:
+	case f.typ == frameReply || f.typ == frameWorking:
+		e.receiveReply(now, from, f)
+	case e.handlers[f.kind] == nil:
+	// Room is set aside for all of a request's parts, and nothing that a reader may ask takes two.
+	case !rules[f.kind].mayAsk(from) || f.of > 1 && !publisher(from) && !keeper(from):
+		if e.Offence != nil {
+			e.Offence(now, from.ID, "it asks for what its certificate gives no right to")
+		}
+	default:
+		e.receiveRequest(now, from, f)
 	}
 }
 
 // Bytes counts the IP bytes, sent and received, of one class of calls.
 func (e *Endpoint) Bytes(class Class) int64 { return e.bytes[class] }
 
-// CountAsMaintenance adds bytes that the kind of their call does not show to be: a lookup's, or those of
-// a pull that delivered nothing.
-func (e *Endpoint) CountAsMaintenance(bytes int) { e.bytes[Maintenance] += int64(bytes) }
-
-// call sends a request, to this node itself if need be. It calls done once and later: with the reply,
-// after about a second of silence, or when the peer has worked for longer than limit.
-func (e *Endpoint) call(now peer.Time, to peer.Contact, kind Kind, request []byte, limit time.Duration, done func(peer.Time, Reply)) {
-	e.number++
-	c := &outgoing{to: to, kind: kind, request: request, began: now, triedAt: now, giveUp: now + limit, done: done}
-	e.open[e.number] = c
-	e.try(now, e.number, c)
+func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
+	class := rules[kind].class
+	if e.bytes[class] += int64(bytes); class == Maintenance {
+		e.Ceiling.Charge(now, bytes)
+	}
 }
 
-func (e *Endpoint) try(now peer.Time, number uint32, c *outgoing) {
-	if c.unanswered == patience || now >= c.giveUp && c.unanswered == 0 && c.tries > 0 {
-		delete(e.open, number)
-		c.done(now, Reply{Cost: c.cost})
+// outgoing is a call that has not ended.
+type outgoing struct {
+	to      peer.Info // its campus is needed only for a prompt kind
+	kind    Kind
+	request []byte
+	done    func(peer.Time, Reply)
+	// overdue, if set, is called once when another peer had better be asked. It reports whether one was.
+	overdue func(peer.Time) bool
+	// pace, if set, is the least progress in a second that is not overdue.
+	pace func() int64
+	// unwanted, if set, reports that the caller has lost interest, so the request is not sent again.
+	unwanted func() bool
+
+	announce []byte // is sent in place of the request, until the callee has room for that
+	invited  int    // bytes set aside under the ceiling
+
+	number         uint32
+	began, triedAt peer.Time
+	tries, sent    int
+	unanswered     int // tries since the peer was last heard
+	heard          bool
+	replaced       bool
+	progress       uint64
+	movedAt        peer.Time // when the progress last grew
+	reply          assembly
+	cost           int
+}
+
+const (
+	// firstWait is well above a handshake and a round trip between campuses, and laterWait allows for full queues too.
+	firstWait, laterWait = 200 * time.Millisecond, 300 * time.Millisecond
+	// patience is counted in tries and not in time, so that a node that has slept blames nobody for it.
+	patience = 4
+	// leastPatience is longer than a busy machine's pause, which four round trips on one campus are not.
+	leastPatience = 250 * time.Millisecond
+	// stall is how long a peer that is at work may show no progress before another is asked as well.
+	stall = time.Second
+	// The callee is told when a reply of so many parts has arrived, or a run of them would use up the caller's room there.
+	longReply = 4
+)
+
+func (e *Endpoint) begin(now peer.Time, c *outgoing) {
+	c.began, c.triedAt, c.movedAt = now, now, now
+	e.renumber(c)
+	e.try(now, c)
+}
+
+// try looks at a call whose wait is over. It ends it, or sends it again if that is worth it, and waits once more.
+func (e *Endpoint) try(now peer.Time, c *outgoing) {
+	rule, congested := rules[c.kind], e.Peers.Congested(now)
+	unwanted := c.unwanted != nil && c.unwanted()
+	if c.unanswered == patience || c.heard && c.unanswered == 0 && now-c.movedAt > max(rule.work, stall) || unwanted {
+		if c.unanswered == patience || !c.heard && (c.overdue == nil || c.unanswered > 1) && !congested {
+			e.Peers.noteSilence(now, c.to.ID)
+		}
+		e.end(now, c, Reply{})
 		return
 	}
-	wait := laterRetry
-	if c.tries == 0 {
-		wait = firstRetry
+	if overdue := c.overdue; overdue != nil && !congested && c.isOverdue(now) {
+		c.overdue = nil
+		c.replaced = overdue(now)
 	}
-	wait = e.Overload.Patience(now, wait)
-	if c.unanswered == lateAfterTries {
-		e.gauge(now, c, true)
-	}
+	switch {
 	// The peer has shown that it has the request: just now, or with a part of its reply.
-	if c.tries > 0 && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1 {
-		c.cost += e.send(now, c.to, frameWaiting, c.kind, number, nil)
-	} else {
-		if c.reply.have > 0 || now-c.triedAt > budget.Call/2 {
-			number = e.renumber(number, c)
+	case c.heard && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1:
+		e.transmit(now, c, frameWaiting, nil)
+	case e.mayRepeat(now, c):
+		if c.reply.have > 0 || now-c.triedAt > remembered/2 {
+			e.renumber(c)
 		}
-		c.cost += e.send(now, c.to, frameRequest, c.kind, number, c.request)
+		e.sendRequest(now, c)
 	}
 	c.triedAt = now
 	c.tries++
 	c.unanswered++
-	e.Alarms.SetUnless(now+wait, func() bool { return e.open[number] != c }, func(now peer.Time) { e.try(now, number, c) })
+	number := c.number
+	moot := func() bool { return e.open[number] != c }
+	e.Alarms.SetUnless(now+e.wait(now, c, congested), moot, func(now peer.Time) { e.try(now, c) })
 }
 
-func (e *Endpoint) gauge(now peer.Time, c *outgoing, late bool) {
-	// A heartbeat goes to those that are thought to be silent, too.
-	if !c.gauged && c.to.ID != e.Self.ID && c.kind != Heartbeat {
-		c.gauged = true
-		e.Overload.NoteCall(now, late)
+func (c *outgoing) isOverdue(now peer.Time) bool {
+	switch {
+	case !c.heard && rules[c.kind].work == 0:
+		return c.unanswered > 0
+	case c.unanswered > 0:
+		return c.unanswered > 1 // a peer that is at work says so only when it is asked again
 	}
+	slow := c.pace != nil && now-c.began > 2*stall && float64(c.progress) < float64(c.pace())*(now-c.began-stall).Seconds()
+	return c.heard && (now-c.movedAt > min(stall, rules[c.kind].work/4) || slow)
+}
+
+// mayRepeat lets every request go twice. More is extra work, if it is for a client.
+func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
+	switch rule := rules[c.kind]; {
+	case c.sent == 0:
+		return true
+	case rule.prompt && c.replaced: // a query that was only late would be answered twice
+		return false
+	case c.sent == 1 || c.heard:
+		return true
+	case rule.public, e.Peers.Silent(now, c.to.ID):
+		return false
+	default:
+		return rule.class != Client || e.Peers.Afford(now, 1)
+	}
+}
+
+func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.Duration) {
+	switch {
+	case rules[c.kind].prompt && c.unanswered == patience:
+		return max(0, c.began+leastPatience-now)
+	case rules[c.kind].prompt:
+		return e.Peers.Timeout(c.to.Campus) << (c.unanswered / 3)
+	case c.tries == 1:
+		wait = firstWait
+	case c.unanswered == 1 && now-c.began > 2*stall: // long work is asked after less often
+		wait = 2 * laterWait
+	default:
+		wait = laterWait
+	}
+	if congested {
+		wait *= 3
+	}
+	return wait
+}
+
+func (e *Endpoint) sendRequest(now peer.Time, c *outgoing) {
+	if c.sent++; c.announce != nil {
+		e.transmit(now, c, frameWaiting, c.announce)
+	} else {
+		e.transmit(now, c, frameRequest, c.request)
+	}
+}
+
+func (e *Endpoint) transmit(now peer.Time, c *outgoing, typ frameType, body []byte) {
+	e.spend(now, c, e.send(now, c.to.Contact, typ, c.kind, c.number, body))
+}
+
+// spend counts a call's bytes, first against what was set aside for it.
+func (e *Endpoint) spend(now peer.Time, c *outgoing, bytes int) {
+	c.cost += bytes
+	e.count(now, c.kind, bytes)
+	e.settle(&c.invited, bytes)
 }
 
 // renumber starts a call afresh. A peer that has restarted, or has forgotten the call while this node
 // slept, answers anew, and the parts of that answer must not be joined to those of its first.
-func (e *Endpoint) renumber(old uint32, c *outgoing) uint32 {
-	delete(e.open, old)
+func (e *Endpoint) renumber(c *outgoing) {
+	if e.open[c.number] == c {
+		delete(e.open, c.number)
+	}
 	e.number++
-	e.open[e.number], c.reply = c, assembly{}
-	return e.number
+	e.open[e.number], c.number, c.reply = c, e.number, assembly{}
 }
 
-func (e *Endpoint) send(now peer.Time, to peer.Contact, frame uint8, kind Kind, number uint32, body []byte) (cost int) {
-	parts := max(1, (len(body)+partSize-1)/partSize)
-	if parts > maxParts {
-		return 0 // to the peer it is as if it were lost
-	}
-	for part := range parts {
-		piece := body[part*partSize : min(len(body), (part+1)*partSize)]
-		w := make(wire.Writer, 0, headerSize+len(piece))
-		w.U8(frame | uint8(kind))
-		w.U32(number)
-		w.U8(uint8(part))
-		w.U8(uint8(parts))
-		w.Raw(piece)
-		if to.ID == e.Self.ID {
-			e.Alarms.Set(now, func(now peer.Time) { e.Receive(now, e.Self, w) })
-		} else {
-			cost += e.Sender.Send(now, to, w)
-		}
-	}
-	e.bytes[rules[kind].class] += int64(cost)
-	return cost
+func (e *Endpoint) end(now peer.Time, c *outgoing, reply Reply) {
+	delete(e.open, c.number)
+	e.settle(&c.invited, c.invited)
+	reply.Cost = c.cost
+	c.done(now, reply)
 }
 
-// Receive takes a frame from a member.
-func (e *Endpoint) Receive(now peer.Time, from peer.Identity, message []byte) {
-	r := wire.NewReader(message)
-	head, number := r.U8(), r.U32()
-	p := part{index: int(r.U8()), of: int(r.U8()), bytes: r.Rest()}
-	if !r.OK() || p.index >= p.of || p.of > maxParts || len(p.bytes) > partSize {
+func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
+	c := e.open[f.number]
+	if c == nil || c.to.ID != from.ID || c.kind != f.kind {
+		e.turnAway(now, f.kind, from.Cost)
 		return
 	}
-	frame, kind := head&^kindMask, Kind(head&kindMask)
-	if kind >= kinds || frame == frameRequest && e.handlers[kind] == nil {
+	if e.spend(now, c, from.Cost); !rules[f.kind].mayAnswer(from) {
+		e.end(now, c, Reply{})
 		return
 	}
-	// Room is set aside for all of a request's parts, and nothing that a reader may ask takes two.
-	if frame == frameRequest && (!rules[kind].mayAsk(from) || p.of > 1 && !publisher(from) && !keeper(from)) {
-		e.Quotas.Complain(now, from.ID, "it asks for what its certificate gives no right to")
+	first, took := !c.heard, now-max(c.began, from.Welcomed)
+	c.unanswered, c.heard = 0, true
+	if e.Peers.noteHeard(now, from.ID); first && from.ID != e.Self.ID {
+		e.noteFirstWord(now, c, from, f.typ, took)
+	}
+	if f.typ == frameWorking {
+		e.receiveNote(now, c, from, wire.NewReader(f.bytes))
 		return
 	}
-	e.bytes[rules[kind].class] += int64(from.Cost)
-	if frame == frameWaiting && len(p.bytes) > 0 {
-		e.served.forget(callID{from.Contact, number})
+	body, whole := c.reply.add(f.part)
+	if !whole {
 		return
 	}
-	if frame == frameRequest || frame == frameWaiting && e.served.handled(from, number) {
-		e.receiveRequest(now, from, kind, number, p)
-		return
+	if f.of >= longReply {
+		e.transmit(now, c, frameWaiting, []byte{noteReceived})
 	}
-	c := e.open[number]
-	if c == nil || frame == frameWaiting || c.to.ID != from.ID || c.kind != kind {
-		return
+	reply := Reply{OK: true, From: from, Body: body}
+	if c.tries == 1 {
+		reply.RTT = took
 	}
-	if !rules[kind].mayAnswer(from) {
-		delete(e.open, number)
-		c.done(now, Reply{Cost: c.cost})
-		return
+	e.end(now, c, reply)
+}
+
+// noteFirstWord learns from a peer's first sign of life. After it, the time is the work's and not the network's.
+func (e *Endpoint) noteFirstWord(now peer.Time, c *outgoing, from peer.Identity, typ frameType, took time.Duration) {
+	rule := rules[c.kind]
+	if rule.class == Client {
+		e.Peers.earn()
 	}
-	// After a sign that the peer is at work, the time is the work's and not the network's.
-	if frame == frameReply && !c.heard && c.to.ID != e.Self.ID {
-		e.Overload.NoteReply(now, now-c.began)
-	}
-	c.unanswered, c.heard, c.cost = 0, true, c.cost+from.Cost
-	e.gauge(now, c, now-c.began > firstRetry+laterRetry)
-	if frame != frameReply {
-		return
-	}
-	if body, whole := c.reply.add(p); whole {
-		if delete(e.open, number); p.of >= longReply {
-			c.cost += e.send(now, c.to, frameWaiting, kind, number, []byte{0})
-		}
-		reply := Reply{OK: true, From: from, Body: body, Cost: c.cost}
-		if c.tries == 1 {
-			reply.RTT = now - max(c.began, from.Welcomed)
-		}
-		c.done(now, reply)
+	if typ == frameReply && rule.work == 0 && c.sent == 1 {
+		e.Peers.NoteRoundTrip(now, from, took)
+	} else if typ == frameReply && from.MayStore {
+		e.Peers.gauge.note(now, took)
 	}
 }
 
-type part struct {
-	index, of int
-	bytes     []byte
-}
-
-// assembly collects the parts of a body, from as many tries as it takes.
-type assembly struct {
-	parts [][]byte
-	have  int
-}
-
-func (a *assembly) add(p part) (body []byte, whole bool) {
-	if len(a.parts) != p.of {
-		*a = assembly{parts: make([][]byte, p.of)}
+func (e *Endpoint) receiveNote(now peer.Time, c *outgoing, from peer.Identity, r *wire.Reader) {
+	switch what, number := r.U8(), r.Uvarint(); {
+	case what == noteProgress && number > c.progress && rules[c.kind].progresses:
+		c.progress, c.movedAt = number, now
+	case what == noteGoOn && c.announce != nil:
+		c.announce, c.movedAt = nil, now
+		e.transmit(now, c, frameRequest, c.request)
+	case what == noteLater && rules[c.kind].class == Maintenance:
+		e.Peers.note(now, from.ID, trouble{turn: now + time.Duration(min(number, uint64(longestTurn.Milliseconds())))*time.Millisecond})
+		e.end(now, c, Reply{Later: true, From: from})
 	}
-	if a.parts[p.index] == nil {
-		a.parts[p.index] = append([]byte{}, p.bytes...)
-		a.have++
-	}
-	if a.have < p.of {
-		return nil, false
-	}
-	return bytes.Join(a.parts, nil), true
 }

@@ -9,7 +9,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/budget"
+	"driftwood/internal/upkeep"
 )
 
 // pair is a caller and a callee with one clock, 10 ms apart.
@@ -48,15 +48,20 @@ func newPair(serve handler) *pair {
 }
 
 func (p *pair) endpoint(self peer.Identity, alarms *Alarms, serve handler) *Endpoint {
-	e := NewEndpoint(Config{Self: self, Sender: p, Alarms: alarms, Overload: new(budget.Overload), Quotas: new(budget.Quotas)})
+	e := NewEndpoint(Config{Self: self, Sender: p, Alarms: alarms, Peers: new(Peers), Ceiling: new(upkeep.Ceiling)})
 	e.handlers[kind] = serve
 	return e
 }
 
+// call sends a request as it is.
+func (e *Endpoint) call(now peer.Time, to peer.Contact, kind Kind, request []byte, done func(peer.Time, Reply)) {
+	e.begin(now, &outgoing{to: peer.Info{Contact: to}, kind: kind, request: request, done: done})
+}
+
 // call runs one call until nothing is left to do.
-func (p *pair) call(t *testing.T, to peer.Identity, request []byte, limit time.Duration) (reply Reply, took time.Duration) {
+func (p *pair) call(t *testing.T, to peer.Identity, request []byte) (reply Reply, took time.Duration) {
 	ends := 0
-	p.caller.call(0, to.Contact, kind, request, limit, func(now peer.Time, r Reply) { reply, took, ends = r, now, ends+1 })
+	p.caller.call(0, to.Contact, kind, request, func(now peer.Time, r Reply) { reply, took, ends = r, now, ends+1 })
 	for p.alarms.Next() != peer.Never {
 		p.alarms.Ring(p.alarms.Next())
 	}
@@ -73,34 +78,14 @@ func TestLongBodiesSurviveLossAndAreHandledOnce(t *testing.T) {
 		request[i] = byte(random.Int())
 	}
 	handled := 0
-	p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond) {
+	p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond, _ *Progress) {
 		handled++
 		respond(now, request)
 	})
 	sent := 0
 	p.lose = func() bool { sent++; return sent%10 == 0 }
-	if reply, _ := p.call(t, calleeID, request, 5*time.Second); !bytes.Equal(reply.Body, request) || handled != 1 {
+	if reply, _ := p.call(t, calleeID, request); !bytes.Equal(reply.Body, request) || handled != 1 {
 		t.Errorf("got %d bytes, handled %d times", len(reply.Body), handled)
-	}
-}
-
-func TestSlowIsNotSilent(t *testing.T) {
-	var p *pair
-	slow := func(now peer.Time, _ peer.Identity, _ []byte, respond respond) {
-		p.alarms.Set(now+5*time.Second, func(now peer.Time) { respond(now, []byte("done")) })
-	}
-	p = newPair(slow)
-	if reply, _ := p.call(t, calleeID, nil, 10*time.Second); string(reply.Body) != "done" {
-		t.Error("a peer that was working was given up")
-	}
-	p = newPair(slow)
-	if reply, took := p.call(t, calleeID, nil, 2*time.Second); reply.OK || took > 3*time.Second {
-		t.Errorf("a peer that worked past the limit held the call for %v", took)
-	}
-	p = newPair(slow)
-	p.lose = func() bool { return true }
-	if reply, took := p.call(t, calleeID, nil, 10*time.Second); reply.OK || took > 1500*time.Millisecond {
-		t.Errorf("a silent peer held the call for %v", took)
 	}
 }
 
@@ -109,56 +94,58 @@ func TestAHandshakeIsNoPartOfTheRoundTrip(t *testing.T) {
 	p, callee := newPair(nil), calleeID
 	p.lose, callee.Welcomed = func() bool { return true }, trip
 	p.alarms.Set(2*trip, func(now peer.Time) {
-		p.caller.Receive(now, callee, []byte{frameReply | byte(kind), 0, 0, 0, 1, 0, 1})
+		p.caller.Receive(now, callee, []byte{byte(frameReply) | byte(kind), 0, 0, 0, 1, 0, 1})
 	})
-	if reply, _ := p.call(t, callee, nil, time.Second); reply.RTT != trip {
+	if reply, _ := p.call(t, callee, nil); reply.RTT != trip {
 		t.Errorf("the round trip is put at %v", reply.RTT)
 	}
 }
 
 func TestCallToSelfNeedsNoNetwork(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond) { respond(now, request) })
+	p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond, _ *Progress) {
+		respond(now, request)
+	})
 	p.lose = func() bool { return true }
-	if reply, _ := p.call(t, callerID, []byte("me"), time.Second); string(reply.Body) != "me" {
+	if reply, _ := p.call(t, callerID, []byte("me")); string(reply.Body) != "me" {
 		t.Errorf("reply %+v", reply)
 	}
 }
 
 func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) { respond(now, nil) })
 	flooder := peer.Identity{Contact: peer.Contact{ID: 3}, MayStore: true}
 	for i := range 10_000 {
-		p.callee.Receive(0, flooder, []byte{frameRequest | byte(kind), 0, 0, byte(i >> 8), byte(i), 0, maxParts})
+		p.callee.Receive(0, flooder, []byte{byte(frameRequest) | byte(kind), 0, 0, byte(i >> 8), byte(i), 0, maxParts})
 	}
 	if p.callee.served.total > maxLoadPerPeer+maxParts {
 		t.Errorf("one peer tied up %d parts", p.callee.served.total)
 	}
-	if reply, _ := p.call(t, calleeID, nil, time.Second); !reply.OK {
+	if reply, _ := p.call(t, calleeID, nil); !reply.OK {
 		t.Error("an honest call was refused")
 	}
 }
 
 func TestADozenReadersCannotFillTheTableWithRequestsThatTheyNeverFinish(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) { respond(now, nil) })
 	for id := range ring.ID(12) {
 		for i := range byte(22) {
-			p.callee.Receive(0, peer.Identity{Contact: peer.Contact{ID: 3 + id}}, []byte{frameRequest | byte(kind), 0, 0, 0, i, 0, maxParts})
+			p.callee.Receive(0, peer.Identity{Contact: peer.Contact{ID: 3 + id}}, []byte{byte(frameRequest) | byte(kind), 0, 0, 0, i, 0, maxParts})
 		}
 	}
-	if reply, _ := p.call(t, calleeID, nil, time.Second); !reply.OK {
+	if reply, _ := p.call(t, calleeID, nil); !reply.OK {
 		t.Error("an honest call was refused")
 	}
 }
 
 func TestAKeepersRunOfCallsNeverUsesUpItsRoom(t *testing.T) {
 	for name, c := range map[string]struct{ atOnce, replySize int }{"long replies": {1, MaxBody}, "many calls": {64, 10}} {
-		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) {
+		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) {
 			respond(now, make([]byte, c.replySize))
 		})
 		left, repeated := 128*c.atOnce, 0
 		var next func(peer.Time)
 		next = func(now peer.Time) {
-			p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(now peer.Time, r Reply) {
+			p.caller.call(now, calleeID.Contact, kind, nil, func(now peer.Time, r Reply) {
 				if r.RTT == 0 {
 					repeated++
 				}
@@ -180,16 +167,18 @@ func TestAKeepersRunOfCallsNeverUsesUpItsRoom(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add([]byte{frameRequest | byte(kind), 0, 0, 0, 1, 0, 2, 9}, []byte{frameReply | byte(kind), 0, 0, 0, 1, 1, 2, 9})
+	f.Add([]byte{byte(frameRequest) | byte(kind), 0, 0, 0, 1, 0, 2, 9}, []byte{byte(frameReply) | byte(kind), 0, 0, 0, 1, 1, 2, 9})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond) { respond(now, request) })
+		p := newPair(func(now peer.Time, _ peer.Identity, request []byte, respond respond, _ *Progress) {
+			respond(now, request)
+		})
 		for _, message := range [][]byte{first, second} {
 			p.alarms.Set(1, func(now peer.Time) {
 				p.callee.Receive(now, callerID, message)
 				p.caller.Receive(now, calleeID, message)
 			})
 		}
-		p.call(t, calleeID, nil, time.Second)
+		p.call(t, calleeID, nil)
 	})
 }
 
@@ -200,17 +189,17 @@ func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
 		sleep     time.Duration
 	}{
 		"restart": {meanwhile: func(p *pair) { p.callee = p.endpoint(calleeID, &p.alarms, p.callee.handlers[kind]) }},
-		"sleep":   {meanwhile: func(p *pair) { clear(p.callee.served.calls) }, sleep: 2 * budget.Call},
+		"sleep":   {meanwhile: func(p *pair) { clear(p.callee.served.calls) }, sleep: 2 * remembered},
 	} {
 		var answers byte
-		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) {
+		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) {
 			answers++
 			respond(now, bytes.Repeat([]byte{answers}, 2*partSize))
 		})
 		sent := 0
 		p.lose = func() bool { sent++; return sent == 2 } // the first part of the first answer
 		var reply Reply
-		p.caller.call(0, calleeID.Contact, kind, nil, time.Minute, func(_ peer.Time, r Reply) { reply = r })
+		p.caller.call(0, calleeID.Contact, kind, nil, func(_ peer.Time, r Reply) { reply = r })
 		p.alarms.Ring(10 * time.Millisecond)
 		c.meanwhile(p)
 		for now := c.sleep; p.alarms.Next() != peer.Never; p.alarms.Ring(now) {
@@ -219,38 +208,6 @@ func TestPartsOfTwoAnswersAreNeverJoined(t *testing.T) {
 		if !bytes.Equal(reply.Body, bytes.Repeat([]byte{2}, 2*partSize)) {
 			t.Errorf("%s: the reply is made of the answers %v", name, slices.Compact(reply.Body))
 		}
-	}
-}
-
-func TestANodeWhoseCallsAreAllLateSlowsDownAndThenRecovers(t *testing.T) {
-	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
-	var now peer.Time
-	calls := func(count int) (last time.Duration) {
-		for range count {
-			began, over := now, false
-			p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(peer.Time, Reply) { over = true })
-			for !over {
-				now = p.alarms.Next()
-				p.alarms.Ring(now)
-			}
-			last = now - began
-		}
-		return last
-	}
-	p.lose = func() bool { return true }
-	usual := calls(1)
-	if p.caller.Overload.TimingOut(now) {
-		t.Fatal("one dead peer is no overload")
-	}
-	for range 40 {
-		p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(peer.Time, Reply) {})
-	}
-	if took := calls(2); !p.caller.Overload.TimingOut(now) || took < 2*usual {
-		t.Errorf("with nobody answering, a call still gives up after %v", took)
-	}
-	p.lose = func() bool { return false }
-	if calls(8); p.caller.Overload.TimingOut(now) {
-		t.Error("it is still timing out though peers answer")
 	}
 }
 
@@ -263,18 +220,18 @@ func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
 		"it has become slow":     {func(call, datagram int) bool { return call >= 20 && datagram == 1 }, true},
 		"it was always slow":     {func(_, datagram int) bool { return datagram == 1 }, false},
 	} {
-		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
+		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) { respond(now, nil) })
 		var now peer.Time
 		for call := range 40 {
 			datagrams, over := 0, false
 			p.lose = func() bool { datagrams++; return c.lost(call, datagrams) }
-			p.caller.call(now, calleeID.Contact, kind, nil, time.Second, func(peer.Time, Reply) { over = true })
+			p.caller.call(now, calleeID.Contact, kind, nil, func(peer.Time, Reply) { over = true })
 			for !over {
 				now = p.alarms.Next()
 				p.alarms.Ring(now)
 			}
 		}
-		if p.caller.Overload.Congested(now) != c.congested {
+		if p.caller.Peers.Congested(now) != c.congested {
 			t.Errorf("%s: congested is %v", name, !c.congested)
 		}
 	}
@@ -282,9 +239,9 @@ func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
 
 func TestAnAnsweredCallWakesNobody(t *testing.T) {
 	var own Alarms
-	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond) { respond(now, nil) })
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) { respond(now, nil) })
 	p.caller = p.endpoint(callerID, &own, nil)
-	if p.call(t, calleeID, nil, time.Second); own.Next() != peer.Never {
+	if p.call(t, calleeID, nil); own.Next() != peer.Never {
 		t.Errorf("the caller is to be woken at %v", own.Next())
 	}
 }

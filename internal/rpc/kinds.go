@@ -1,6 +1,10 @@
 package rpc
 
-import "driftwood/internal/peer"
+import (
+	"time"
+
+	"driftwood/internal/peer"
+)
 
 // Kind is what a request asks for. docs/protocol.md has the bytes of each.
 type Kind uint8
@@ -27,6 +31,9 @@ const (
 	Write                 // sync this record, and vote
 	Report                // let us merge histories
 	Read                  // your vote, and this key's record under either name
+	Query                 // pass this lookup on, or answer it
+	Answer                // here is the answer to your lookup
+	LookUp                // look this up for me, who have no place on the ring
 
 	kinds
 )
@@ -45,29 +52,50 @@ const (
 func anybody(peer.Identity) bool        { return true }
 func publisher(from peer.Identity) bool { return from.MayPublish }
 func keeper(from peer.Identity) bool    { return from.MayStore }
+func writer(from peer.Identity) bool    { return from.MayPublish || from.MayStore }
 
-// rules says who is heard on what, as a caller and as a callee. A member that may only read can ask, and offer
-// a body that it has read, and change nothing.
-var rules = [kinds]struct {
+// A rule is all that this layer knows of one kind.
+type rule struct {
+	// A member that may only read can ask, look up, and offer a body that it has read, and change nothing.
 	mayAsk, mayAnswer func(peer.Identity) bool
 	class             Class
-}{
-	Ask:       {anybody, anybody, Client},
-	Suspect:   {anybody, anybody, Client},
-	Read:      {anybody, keeper, Client},
-	Notes:     {anybody, keeper, Client},
-	Locate:    {anybody, keeper, Client},
-	Write:     {publisher, keeper, Client},
-	Store:     {func(from peer.Identity) bool { return publisher(from) || keeper(from) }, keeper, Client},
-	Relay:     {keeper, keeper, Repair},
-	Publish:   {keeper, keeper, Repair},
-	Report:    {keeper, keeper, Maintenance},
-	Split:     {keeper, keeper, Maintenance},
-	List:      {keeper, keeper, Repair},
-	Heartbeat: {keeper, keeper, Maintenance},
-	Compare:   {keeper, keeper, Maintenance},
-	Share:     {keeper, keeper, Repair},
-	Vouch:     {keeper, keeper, Repair},
-	Greet:     {keeper, anybody, Maintenance},
-	Attest:    {publisher, keeper, Client},
+	// work is how long the callee may be at work with no progress to show. Zero is for one that answers at once.
+	work time.Duration
+	// progresses is set if the callee's Progress is believed.
+	progresses bool
+	// A prompt call is a hop of a lookup. It waits for one round trip to the callee's campus, and no longer.
+	prompt bool
+	// A public request holds no key, so it can ride in a handshake. It goes to strangers, so it is sent only twice.
+	public bool
+}
+
+const (
+	// brief is for a sync or a lookup, and long for a body that waits behind clients' traffic, or for its hash.
+	brief, long = 2 * time.Second, time.Minute
+)
+
+var rules = [kinds]rule{
+	Query:   {mayAsk: anybody, mayAnswer: anybody, prompt: true},
+	Answer:  {mayAsk: anybody, mayAnswer: anybody, prompt: true, public: true},
+	LookUp:  {mayAsk: anybody, mayAnswer: anybody, work: brief},
+	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Ask:     {mayAsk: anybody, mayAnswer: anybody},
+	Suspect: {mayAsk: anybody, mayAnswer: anybody},
+	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
+	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
+	Store:   {mayAsk: writer, mayAnswer: keeper, work: long, progresses: true},
+
+	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
+	Publish: {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
+	List:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
+	Share:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
+	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
+
+	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Greet:     {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: brief},
 }

@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"time"
-
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -21,14 +19,22 @@ type Readable[M any] interface {
 // Respond sends a reply. A request that cannot be answered truthfully gets none.
 type Respond func(peer.Time, Message)
 
-// Call sends a request and decodes its reply. It calls done once, and later. A reply that is malformed
-// counts as silence, and so does one that takes the callee longer than limit.
-func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kind Kind, request Message,
-	limit time.Duration, done func(peer.Time, M, Reply),
-) {
-	w := e.Witness.begin(e.Witness.latest(to.ID))
+// Progress is given to Respond ahead of the reply, by a handler with long work. For as long as its count grows,
+// the caller neither gives up nor asks another.
+type Progress func() int64
+
+func (Progress) Write(*wire.Writer) {}
+
+// Call sends a request, to this node itself if need be, and decodes its reply. It calls done once, and later: with the
+// reply, after about a second of silence, or when the peer's work has stalled. A malformed reply counts as none.
+func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kind Kind, request Message, done func(peer.Time, M, Reply)) {
+	e.begin(now, newCall[M, P](e, peer.Info{Contact: to}, kind, request, done))
+}
+
+func newCall[M any, P Readable[M]](e *Endpoint, to peer.Info, kind Kind, request Message, done func(peer.Time, M, Reply)) *outgoing {
+	w := append(opening(kind), e.Witness.begin(e.Witness.latest(to.ID))...)
 	request.Write(&w)
-	e.call(now, to, kind, w, limit, func(now peer.Time, reply Reply) {
+	return &outgoing{to: to, kind: kind, request: w, done: func(now peer.Time, reply Reply) {
 		var m M
 		if reply.OK {
 			r := wire.NewReader(reply.Body)
@@ -38,27 +44,40 @@ func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kin
 			}
 		}
 		done(now, m, reply)
-	})
+	}}
+}
+
+// opening leaves room for the terms of upkeep.
+func opening(kind Kind) wire.Writer {
+	if rules[kind].class == Maintenance {
+		return make(wire.Writer, termsSize)
+	}
+	return nil
 }
 
 // Tell sends a request once, and expects no reply.
 func (e *Endpoint) Tell(now peer.Time, to peer.Contact, kind Kind, request Message) {
-	w := wire.Writer{0, 0} // no stamps, for the peer could not send the last one back
+	w := append(opening(kind), 0, 0) // no stamps, for the peer could not send the last one back
 	request.Write(&w)
 	e.number++
-	e.send(now, to, frameRequest, kind, e.number, w)
+	e.count(now, kind, e.send(now, to, frameRequest, kind, e.number, w))
 }
 
 // Handle has serve answer the requests of one kind that are well formed, from those who may make them.
 func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, peer.Identity, M, Respond)) {
-	e.handlers[kind] = func(now peer.Time, from peer.Identity, body []byte, respond func(peer.Time, []byte)) {
+	e.handlers[kind] = func(now peer.Time, from peer.Identity, body []byte, respond func(peer.Time, []byte), progress *Progress) {
 		var m M
 		r := wire.NewReader(body)
+		r.Raw(len(opening(kind)))
 		former := e.Witness.take(now, from, r)
 		if P(&m).Read(r); !r.OK() {
 			return
 		}
 		serve(now, from, m, func(now peer.Time, reply Message) {
+			if p, is := reply.(Progress); is {
+				*progress = p
+				return
+			}
 			w := e.Witness.begin(former)
 			reply.Write(&w)
 			respond(now, w)
@@ -68,10 +87,9 @@ func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, 
 
 // Size is about the IP bytes that a message takes.
 func Size(m Message) int {
-	const envelope = 62 // of each datagram
 	var w wire.Writer
 	m.Write(&w)
-	return len(w) + (len(w)/partSize+1)*envelope
+	return onTheWire(len(w))
 }
 
 // Raw is a message that its reader decodes later, or an empty one.

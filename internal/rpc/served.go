@@ -5,22 +5,24 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/budget"
+	"driftwood/internal/upkeep"
+	"driftwood/internal/wire"
 )
 
 // A request is remembered with its reply, so that a repeat is not handled twice and gets the same parts.
 const (
-	// maxLife ends a request that a caller keeps alive for ever.
-	maxLife = 5 * time.Minute
+	// remembered is how long after the caller was last heard, at the least. maxLife ends a request that it keeps alive for ever.
+	remembered, maxLife = 2 * time.Second, 30 * time.Minute
 	// Load is counted in parts. These bound the memory that all callers, and any one, can tie up.
 	maxLoad        = 16384
 	maxLoadPerPeer = 2048
 )
 
 type served struct {
-	calls map[callID]*incoming
-	load  map[ring.ID]int
-	total int
+	calls    map[callID]*incoming
+	load     map[ring.ID]int
+	total    int
+	nextTurn [upkeep.AntiEntropy + 1]peer.Time
 }
 
 type callID struct {
@@ -28,87 +30,125 @@ type callID struct {
 	number uint32
 }
 
+// handler answers a request by calling respond once, at once or later, or never. It may keep request.
+type handler func(now peer.Time, from peer.Identity, request []byte, respond func(now peer.Time, reply []byte), progress *Progress)
+
 type incoming struct {
+	callID
 	kind     Kind
 	request  assembly
 	handled  bool
 	answered bool
 	reply    []byte
+	progress Progress
 	load     int
+	invited  int
 	began    peer.Time
 	heard    peer.Time
 }
 
-func (s *served) charge(id callID, c *incoming, parts int) {
+func (s *served) charge(c *incoming, parts int) {
 	c.load += parts
 	s.total += parts
-	if s.load[id.from.ID] += parts; s.load[id.from.ID] == 0 {
-		delete(s.load, id.from.ID)
+	if s.load[c.from.ID] += parts; s.load[c.from.ID] == 0 {
+		delete(s.load, c.from.ID)
 	}
 }
 
-func (s *served) forget(id callID) {
-	if c := s.calls[id]; c != nil {
-		s.charge(id, c, -c.load)
-		delete(s.calls, id)
-	}
+func (e *Endpoint) forget(c *incoming) {
+	e.served.charge(c, -c.load)
+	e.settle(&c.invited, c.invited)
+	delete(e.served.calls, c.callID)
 }
 
-func (s *served) handled(from peer.Identity, number uint32) bool {
-	c := s.calls[callID{from.Contact, number}]
-	return c != nil && c.handled
-}
-
-func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, kind Kind, number uint32, p part) {
-	s, id := &e.served, callID{from.Contact, number}
-	c := s.calls[id]
+func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, f frame) {
+	c := e.served.calls[callID{from.Contact, f.number}]
 	if c == nil {
-		if s.load[from.ID] >= min(maxLoadPerPeer, maxLoad-s.total) { // so the greedy leave room for the rest
+		if c = e.accept(now, from, f); c == nil {
 			return
 		}
-		c = &incoming{kind: kind, began: now, request: assembly{parts: make([][]byte, p.of)}}
-		s.calls[id] = c
-		s.charge(id, c, p.of)
-		e.forgetLater(now, id, c)
 	}
 	c.heard = now
-	switch {
-	case c.kind != kind:
-	case c.handled && p.index > 0: // one part of a repeat is enough to act on
+	e.Peers.noteHeard(now, from.ID)
+	e.count(now, f.kind, from.Cost)
+	e.settle(&c.invited, from.Cost)
+	switch waiting := f.typ == frameWaiting; {
+	case c.kind != f.kind:
+	case waiting && len(f.bytes) > 0 && f.bytes[0] == noteReceived:
+		e.forget(c)
+	case c.handled && f.index > 0: // one part of a repeat is enough to act on
 	case c.answered:
-		e.send(now, from.Contact, frameReply, kind, number, c.reply)
+		e.answer(now, c, frameReply, c.reply)
+	case c.handled && c.progress != nil:
+		e.answer(now, c, frameWorking, note(noteProgress, uint64(c.progress())))
 	case c.handled:
-		e.send(now, from.Contact, frameWorking, kind, number, nil)
-	case p.of == len(c.request.parts):
-		request, whole := c.request.add(p)
-		if !whole {
-			return
+		e.answer(now, c, frameWorking, nil)
+	case waiting && len(f.bytes) > 0:
+		e.answer(now, c, frameWorking, note(noteGoOn, 0))
+	case !waiting && (c.request.parts == nil || f.of == len(c.request.parts)):
+		e.served.charge(c, f.of-c.load)
+		if request, whole := c.request.add(f.part); whole {
+			e.handle(now, from, c, request)
 		}
-		c.handled, c.request = true, assembly{}
-		e.handlers[kind](now, from, request, func(now peer.Time, reply []byte) {
-			if s.calls[id] == c {
-				c.answered, c.reply = true, reply
-				s.charge(id, c, len(reply)/partSize)
-				e.send(now, from.Contact, frameReply, kind, number, reply)
-				// A repair makes thousands of calls a second, and must leave the keeper room for its clients'.
-				// A reply of one part cannot be mixed with another, so a repeat may as well be handled anew.
-				if from.MayStore && len(reply) <= partSize && s.load[from.ID] > maxLoadPerPeer/4 {
-					s.forget(id)
-				}
-			}
-		})
 	}
 }
 
-func (e *Endpoint) forgetLater(now peer.Time, id callID, c *incoming) {
-	const step = budget.Call / 4 // so that one wake-up forgets many
-	e.Alarms.Set((now + budget.Call + step).Truncate(step), func(now peer.Time) {
+// accept opens a call, if the frame can begin one and there is room.
+func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming {
+	s, r := &e.served, wire.NewReader(f.bytes)
+	isUpkeep := rules[f.kind].class == Maintenance
+	begins := f.typ == frameRequest && (f.index == 0 || !isUpkeep) || f.typ == frameWaiting && isUpkeep && r.U8() == noteAnnounce
+	if !begins || s.load[from.ID] >= min(maxLoadPerPeer, maxLoad-s.total) { // so the greedy leave room for the rest
+		e.turnAway(now, f.kind, from.Cost)
+		return nil
+	}
+	c := &incoming{callID: callID{from.Contact, f.number}, kind: f.kind, began: now}
+	if isUpkeep {
+		var admitted bool
+		if c.invited, admitted = e.admit(now, from, f, readTerms(r)); !admitted {
+			return nil
+		}
+	}
+	s.calls[c.callID] = c
+	s.charge(c, 1)
+	e.forgetLater(now, c)
+	return c
+}
+
+func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, request []byte) {
+	s := &e.served
+	c.handled, c.request = true, assembly{}
+	e.handlers[c.kind](now, from, request, func(now peer.Time, reply []byte) {
+		if s.calls[c.callID] != c {
+			return
+		}
+		c.answered, c.reply, c.progress = true, reply, nil
+		s.charge(c, len(reply)/partSize)
+		e.answer(now, c, frameReply, reply)
+		e.settle(&c.invited, c.invited)
+		// A repair makes thousands of calls a second, and must leave the keeper room for its clients'.
+		// A reply of one part cannot be mixed with another, so a repeat may as well be handled anew.
+		if from.MayStore && len(reply) <= partSize && s.load[from.ID] > maxLoadPerPeer/4 {
+			e.forget(c)
+		}
+	}, &c.progress)
+}
+
+func (e *Endpoint) answer(now peer.Time, c *incoming, typ frameType, body []byte) {
+	cost := e.send(now, c.from, typ, c.kind, c.number, body)
+	e.count(now, c.kind, cost)
+	e.settle(&c.invited, cost)
+}
+
+func (e *Endpoint) forgetLater(now peer.Time, c *incoming) {
+	const step = remembered / 4 // so that one wake-up forgets many
+	e.Alarms.Set((now + remembered + step).Truncate(step), func(now peer.Time) {
 		switch {
-		case e.served.calls[id] != c:
-		case now-c.heard < budget.Call/2 && now-c.began < maxLife:
-			e.forgetLater(now, id, c)
+		case e.served.calls[c.callID] != c:
+		case now-c.heard < remembered && now-c.began < maxLife:
+			e.forgetLater(now, c)
 		default:
-			e.served.forget(id)
+			e.forget(c)
 		}
 	})
 }

@@ -58,7 +58,7 @@ func (h *host) start(boot Boot) {
 }
 
 func (h *host) load() {
-	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Ceiling: new(upkeep.Ceiling), Bodies: h, Journal: h, Notary: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
+	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Ceiling: new(upkeep.Ceiling), Peers: new(rpc.Peers), Bodies: h, Journal: h, Notary: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
 	for _, record := range h.journal {
 		h.Restore(record)
 	}

@@ -46,6 +46,7 @@ type Config struct {
 	Overlay env.Overlay
 	Sender  peer.Sender
 	Ceiling *upkeep.Ceiling
+	Peers   *rpc.Peers
 	Bodies  env.Bodies
 	Journal env.Journal
 	Notary  env.Notary
@@ -84,10 +85,10 @@ type Node struct {
 
 // New returns a node with nothing on its disk.
 func New(c Config) *Node {
-	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Notary: c.Notary, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New(), Ceiling: c.Ceiling}
+	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Notary: c.Notary, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New(), Ceiling: c.Ceiling, Peers: c.Peers}
 	e.Budget.Offence = c.Offence
 	e.Calls = rpc.NewEndpoint(rpc.Config{
-		Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Overload: &e.Budget.Overload, Quotas: &e.Budget.Quotas, First: c.Rand.Uint32(),
+		Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Peers: c.Peers, Ceiling: c.Ceiling, Offence: e.Budget.Complain, First: c.Rand.Uint32(),
 	})
 	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e)}
 	dir := directory.New(e)
@@ -162,7 +163,7 @@ func (n *Node) beat(now peer.Time) {
 	n.relay.Flush(now)
 	n.partners.Beat(now)
 	n.repair.Beat(now)
-	if !n.env.Overlay.Guest() && !n.env.Budget.TimingOut(now) {
+	if !n.env.Overlay.Guest() && !n.env.Peers.Congested(now) {
 		n.puller.Advance(now)
 		n.reconfig.Beat(now)
 	}
@@ -233,11 +234,6 @@ func (n *Node) Margin() (least int) {
 // Drained reports whether switching the machine off would cost nothing: no copy, and no vote.
 func (n *Node) Drained() bool {
 	return n.Role.Draining && n.Inventory.Len() == 0 && !n.Role.KeptLately() && n.reconfig.Released()
-}
-
-// Overloaded reports whether most calls are late, and not just because their peers are gone or cut off.
-func (n *Node) Overloaded(now peer.Time) bool {
-	return n.env.Budget.TimingOut(now) && n.env.Budget.Congested(now)
 }
 
 // Stats is a snapshot for status pages and metrics.

@@ -21,6 +21,8 @@ const (
 	MaxExchange = (depth - leaveForAntiEntropy) / 2
 
 	leaveForAntiEntropy = 40_000
+	// headStart is room for a dozen heartbeats, or a long report.
+	headStart = 4000
 )
 
 // This fails to compile unless a twelfth of the limit is left for requests that have to be turned away.
@@ -56,6 +58,20 @@ func (c *Ceiling) Room(now peer.Time, p Priority) int {
 
 // Fits reports whether an exchange that costs so many bytes in all may go ahead.
 func (c *Ceiling) Fits(now peer.Time, p Priority, bytes int) bool { return bytes <= c.Room(now, p) }
+
+// FitsAnswer is Fits for an exchange that another node has begun. It leaves a little more room, so that no stream
+// of requests keeps this node from making its own.
+func (c *Ceiling) FitsAnswer(now peer.Time, p Priority, bytes int) bool {
+	return c.Fits(now, p, bytes+headStart)
+}
+
+// TurnAway counts the bytes of a request that was refused or ignored. They hold up less urgent work, but a flood
+// of them can stop neither the ring's gossip nor this node's watch on its copies.
+func (c *Ceiling) TurnAway(now peer.Time, bytes int) {
+	charged := max(0, min(bytes, c.Room(now, Holders)-headStart/2))
+	c.Charge(now, charged)
+	c.total += int64(bytes - charged)
+}
 
 // Charge counts bytes that were sent or received. A negative number takes back bytes that turned out
 // to be repair, because they delivered something.

@@ -23,10 +23,6 @@ const (
 	KeeperReply
 	Copy
 	CopyReply
-	Query
-	QueryAck
-	Answer
-	AnswerAck
 
 	// These have no replies.
 	Stranger
@@ -42,18 +38,13 @@ const (
 	Kinds // how many there are
 )
 
-func (k Kind) isReply() bool  { return k < Stranger && k%2 == 1 }
-func (k Kind) isLookup() bool { return k >= Query && k <= AnswerAck }
+func (k Kind) isReply() bool { return k < Stranger && k%2 == 1 }
 
 // mayComeFrom keeps apart what clones say to each other and what other members may say. A shuffle is
 // for both, since a clone's one --join address may be its original's.
 func (k Kind) mayComeFrom(clone bool) bool {
 	return k == Shuffle || k == ShuffleReply || clone == (k == CloneAsk || k == CloneAnswer)
 }
-
-// IsPublic reports whether a message of this kind may open a session, and so be overheard. A query holds
-// the start of a key, and its acknowledgement the id with which to answer it.
-func (k Kind) IsPublic() bool { return k != Query && k != QueryAck }
 
 // Standing is whether others can dial a node.
 type Standing uint8

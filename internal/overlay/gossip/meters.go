@@ -1,9 +1,6 @@
 package gossip
 
 import (
-	"slices"
-	"time"
-
 	"driftwood/internal/peer"
 )
 
@@ -66,62 +63,3 @@ func (c *Crowding) EndRound() {
 
 func (c *Crowding) crowded() bool { return c.perRound > 2.5 }
 func (c *Crowding) overrun() bool { return c.perRound > 3.2 }
-
-const (
-	// maxCampuses bounds the table of round trips. The consortium has 40.
-	maxCampuses = 128
-	// maxRoundTrip caps a sample, so that a stall or a lie cannot make the node wait for long.
-	maxRoundTrip = time.Second
-	// unknownTimeout serves for a campus never heard from: a slow path across the country, and half again.
-	unknownTimeout = 100 * time.Millisecond
-	// timeoutSlack covers scheduling at both ends.
-	timeoutSlack = 10 * time.Millisecond
-)
-
-// RoundTrips estimates the round trip to each campus, as TCP does for a connection. Keeping it by campus
-// gives a good timeout for a peer never met, which is who a lookup's answer goes to.
-type RoundTrips struct{ campuses []roundTrip }
-
-type roundTrip struct {
-	campus       peer.Campus
-	mean, spread float32 // in seconds
-}
-
-// Timeout is how long to wait before thinking a message to that campus lost.
-func (r *RoundTrips) Timeout(campus peer.Campus) time.Duration {
-	i, known := r.find(campus)
-	if !known {
-		return unknownTimeout
-	}
-	c := r.campuses[i]
-	seconds := c.mean + max(c.mean/4, 4*c.spread)
-	return min(time.Duration(seconds*float32(time.Second)), maxRoundTrip) + timeoutSlack
-}
-
-// OneWay is how long a message to that campus usually takes, or zero if that is not known.
-func (r *RoundTrips) OneWay(campus peer.Campus) time.Duration {
-	i, known := r.find(campus)
-	if !known {
-		return 0
-	}
-	return time.Duration(r.campuses[i].mean / 2 * float32(time.Second))
-}
-
-func (r *RoundTrips) find(campus peer.Campus) (int, bool) {
-	return slices.BinarySearchFunc(r.campuses, campus, func(c roundTrip, campus peer.Campus) int {
-		return int(c.campus) - int(campus)
-	})
-}
-
-func (r *RoundTrips) add(campus peer.Campus, sample time.Duration) {
-	seconds := float32(min(sample, maxRoundTrip).Seconds())
-	if i, known := r.find(campus); known {
-		c := &r.campuses[i]
-		// One stalled peer says little about its campus, so a sample counts as twice the mean at most.
-		seconds = min(seconds, 2*c.mean+float32(timeoutSlack.Seconds()))
-		c.spread += (max(seconds-c.mean, c.mean-seconds) - c.spread) / 4
-		c.mean += (seconds - c.mean) / 8
-	} else if len(r.campuses) < maxCampuses {
-		r.campuses = slices.Insert(r.campuses, i, roundTrip{campus: campus, mean: seconds})
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/wire"
 )
 
@@ -26,9 +27,9 @@ type Port struct {
 	Round     time.Duration
 	Rand      *rand.Rand
 	Sender    peer.Sender
+	Peers     *rpc.Peers
 
 	Budget   Budget
-	RTT      RoundTrips
 	Crowding Crowding
 	Credit   Credit
 	Traffic  [Kinds]uint64 // IP bytes, sent plus received
@@ -44,7 +45,7 @@ func (p *Port) WakeAt(at peer.Time) { p.Alarm = min(p.Alarm, at) }
 
 // Patience is how long gossip waits for a reply from a campus.
 func (p *Port) Patience(campus peer.Campus) time.Duration {
-	return max(minPatience, p.RTT.Timeout(campus))
+	return max(minPatience, p.Peers.Timeout(campus))
 }
 
 // strained reports whether the node is a keeper that has lately spent more than its share. A keeper's view
@@ -110,14 +111,12 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	}
 	p.charge(now, m.Kind, from.Cost)
 	if m.Kind.isReply() {
-		p.RTT.add(from.Campus, time.Duration(Stamp(now)-m.Stamp)*time.Millisecond)
+		p.Peers.NoteRoundTrip(now, from, time.Duration(Stamp(now)-m.Stamp)*time.Millisecond)
 	}
 	return true
 }
 
 func (p *Port) charge(now peer.Time, kind Kind, bytes int) {
 	p.Traffic[kind] += uint64(bytes)
-	if !kind.isLookup() { // lookups are clients' traffic, not maintenance
-		p.Budget.spend(now, bytes)
-	}
+	p.Budget.spend(now, bytes)
 }

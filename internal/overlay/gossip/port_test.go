@@ -23,7 +23,6 @@ func TestAKeeperSavesUntilItHasMadeUpForABurst(t *testing.T) {
 		var p Port
 		p.Self.Keeper = c.keeper
 		p.charge(burstAt, Keeper, c.bytes)
-		p.charge(burstAt, Query, maxStrain) // not maintenance
 		var saved time.Duration
 		for p.Saving(burstAt + saved) {
 			saved += time.Second

@@ -1,198 +1,126 @@
 package lookup
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"driftwood/internal/overlay/gossip"
-	"driftwood/internal/overlay/topology"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/wire"
+	"driftwood/internal/rpc"
 )
 
 const (
-	// A presumed owner is passed over only after ownerTries misses and ownerTime, since that changes the
-	// answer and not just the way. On a LAN three timeouts are shorter than a busy machine's pause.
-	ownerTries = 3
-	ownerTime  = 250 * time.Millisecond
-	// maxSends bounds what one node spends on one query.
-	maxSends = 12
-	// answerTries is enough at 20% loss, given that the origin also starts again.
-	answerTries = 3
+	// maxHops ends a lookup that goes round in circles while two rings merge.
+	maxHops = 20
+	// maxAsked bounds what one node spends on one query.
+	maxAsked = 12
 )
 
-// forwarding is a query that has yet to be acknowledged by a next hop.
-type forwarding struct {
+// A hop is a query that no next node has yet taken over.
+type hop struct {
 	query
-	from  ring.ID   // who passed it to this node
-	began peer.Time // when the lookup did, by this node's clock
-	avoid []ring.ID // who has been tried as a step on the way
-
-	hop     topology.Hop
-	tries   int // of this hop
-	sends   int // in all
-	since   peer.Time
-	retryAt peer.Time
+	began  peer.Time // when the lookup did, by this node's clock
+	avoid  []ring.ID // who has been tried as a step on the way
+	failed []ring.ID // whose call has ended without their taking it
+	next   peer.Info
+	own    *started // if this node is the origin
+	from   ring.ID  // or else who passed it on
 }
 
-// sentTo also takes a late acknowledgement from an earlier choice: that one has the query too.
-func (f *forwarding) sentTo(id ring.ID) bool {
-	return f.hop.To.ID == id || slices.Contains(f.avoid, id)
+// serveQuery says whether it takes a query over. If not, the sender goes elsewhere.
+func (r *Router) serveQuery(now peer.Time, from peer.Identity, q query, respond rpc.Respond) {
+	if slices.Contains(r.seen[:], q.identity()) {
+		respond(now, rpc.Yes(true))
+		return
+	}
+	takes := r.Routes.Placed() && r.hold(from.ID)
+	if respond(now, rpc.Yes(takes)); !takes {
+		return
+	}
+	r.seen[r.seenNext], r.seenNext = q.identity(), (r.seenNext+1)%len(r.seen)
+	if q.origin.ID == from.ID {
+		q.origin = from.Contact // which is proved; and a founder may not know its own address yet
+	}
+	r.forward(now, &hop{query: q, from: from.ID, began: now - q.age})
 }
 
-// forward sends a query to its next hop, or answers it if that is this node.
-func (r *Router) forward(now peer.Time, f *forwarding) (to ring.ID, sent bool) {
-	hop, ok := r.nextHop(f)
-	switch {
-	case !ok:
-		return 0, false
-	case hop.To.ID == r.port.Self.ID:
-		r.own(now, f)
-		return 0, false
-	case f.hops >= maxHops || f.sends >= maxSends:
-		return 0, false
+// forward passes a query on, or answers it if this node turns out to be the owner.
+//
+// A step on the way is replaced as soon as it is overdue. A presumed owner is passed over only once its call has
+// failed, since that changes the answer and not just the way.
+func (r *Router) forward(now peer.Time, h *hop) {
+	c := &rpc.Canvass[rpc.Yes, *rpc.Yes]{Endpoint: r.calls, Kind: rpc.Query, Width: func() int { return 1 }}
+	if h.own == nil {
+		c.Failovers = 1
 	}
-	// A hop that was only late has the query too, so each retry may fork it. The copies must not outlive
-	// the lookup, or they go on multiplying in the very queues that they fill (journal/overload.md).
-	if f.age = now - f.began + r.port.RTT.OneWay(hop.To.Campus); f.age >= Patience {
-		return 0, false
+	c.Ranked = func(now peer.Time) []peer.Info {
+		// A hop that was only late has the query too, so each failover may fork it. The copies must not outlive
+		// the lookup, or they go on multiplying in the very queues that they fill (journal/overload.md).
+		h.next = r.next(now, h)
+		h.age = now - h.began + r.Peers.OneWay(h.next.Campus)
+		if h.next.ID == r.Self().ID || h.age >= Patience || h.hops >= maxHops || c.Count() >= maxAsked {
+			return nil
+		}
+		return []peer.Info{h.next}
 	}
-	if hop.To.ID != f.hop.To.ID {
-		f.tries, f.since = 0, now
+	c.Request = func(to peer.Contact) rpc.Message {
+		if h.own != nil {
+			h.own.firstHops = append(h.own.firstHops, to.ID)
+		}
+		onward := h.query
+		onward.hops++
+		return onward
 	}
-	f.hop, f.retryAt = hop, now+r.port.RTT.Timeout(hop.To.Campus)<<max(f.tries-1, 0)
-	f.tries++
-	f.sends++
-	r.forwarding = append(r.forwarding, f)
-	r.port.WakeAt(f.retryAt)
-	onward := f.query
-	onward.hops++
-	for range r.copies(now, hop.To.Campus) {
-		r.port.Send(now, hop.To.Contact, gossip.Query, onward.write)
+	c.Overdue = func(now peer.Time, to peer.Info) {
+		h.avoid = append(h.avoid, to.ID)
+		r.Routes.Doubt(now, to.ID)
 	}
-	return hop.To.ID, true
+	end := func() {
+		if c.Close(); h.own == nil {
+			r.release(h.from)
+		}
+	}
+	c.Heard = func(_ peer.Time, to peer.Info, taken rpc.Yes, _ rpc.Reply) {
+		if h.avoid, h.failed = append(h.avoid, to.ID), append(h.failed, to.ID); taken {
+			end()
+		}
+	}
+	c.Changed = func(now peer.Time) {
+		if isOwner := h.next.ID == r.Self().ID; isOwner || len(c.Waiting()) == 0 || h.age >= Patience || h.own != nil && h.own.over {
+			if end(); isOwner {
+				r.answer(now, h)
+			}
+		}
+	}
+	c.Advance(now)
 }
 
-func (r *Router) nextHop(f *forwarding) (topology.Hop, bool) {
-	if f.relay {
-		to, ok := r.routes.Relay(f.target, slices.Concat(f.avoid, f.dead))
-		return topology.Hop{To: to}, ok
-	}
-	if !r.routes.Placed() {
-		return topology.Hop{}, false
-	}
+// next is Chord's choice among the peers that have not been found wanting.
+func (r *Router) next(now peer.Time, h *hop) peer.Info {
 	for {
-		hop := r.routes.Route(f.target, f.avoid, f.dead)
-		if !hop.Silent || !f.passOver(hop.To.ID) {
-			return hop, true
+		switch next := r.Routes.Route(h.target, h.avoid, h.dead); {
+		case !next.Owner && r.Peers.Silent(now, next.To.ID):
+			h.avoid = append(h.avoid, next.To.ID)
+		case next.Owner && (next.Silent || slices.Contains(h.failed, next.To.ID)) && h.passOver(next.To.ID):
+		default:
+			return next.To
 		}
 	}
 }
 
-func (q *query) passOver(id ring.ID) bool {
-	if len(q.dead) == maxDead || slices.Contains(q.dead, id) {
-		return false
+// answer tells the origin that the target is this node's.
+func (r *Router) answer(now peer.Time, h *hop) {
+	found := peer.Found{OK: true, Owner: r.Self(), Hops: int(h.hops)}
+	if h.window {
+		found.Window = r.Window(h.target)
 	}
-	q.dead = append(slices.Clip(q.dead), id)
-	return true
-}
-
-func (r *Router) tickForwarding(now peer.Time) {
-	var missed []*forwarding
-	r.forwarding = slices.DeleteFunc(r.forwarding, func(f *forwarding) bool {
-		if now < f.retryAt {
-			r.port.WakeAt(f.retryAt)
-			return false
+	if s := r.started[h.id]; s != nil && h.origin.ID == found.Owner.ID {
+		r.finish(now, s, found)
+	} else if h.origin.ID != found.Owner.ID && gossip.Dialable(h.origin.Addr) {
+		c := rpc.Canvass[rpc.Raw, *rpc.Raw]{
+			Endpoint: r.calls, Kind: rpc.Answer, Request: func(peer.Contact) rpc.Message { return answer{h.id, found} },
+			Heard: func(peer.Time, peer.Info, rpc.Raw, rpc.Reply) {},
 		}
-		missed = append(missed, f)
-		return true
-	})
-	for _, f := range missed {
-		id := f.hop.To.ID
-		r.routes.Doubt(now, id)
-		if !f.hop.Owner {
-			f.avoid = append(f.avoid, id)
-		} else if f.tries >= ownerTries && now-f.since >= ownerTime {
-			f.passOver(id)
-		}
-		if r.retries.take(now) {
-			r.forward(now, f)
-		}
+		c.Ask(now, peer.Info{Contact: h.origin, Campus: h.originCampus})
 	}
-}
-
-// own answers a query whose target is this node's.
-func (r *Router) own(now peer.Time, f *forwarding) {
-	q := &f.query
-	found := peer.Found{OK: true, Owner: r.port.Self, Hops: int(q.hops)}
-	if q.window {
-		found.Window = r.window(q.target)
-	}
-	if q.origin.ID == r.port.Self.ID {
-		r.finish(now, q.id, found)
-	} else if gossip.Dialable(q.origin.Addr) {
-		a := &answering{answer: answer{q.id, found}, from: f.from, to: q.origin, campus: q.originCampus, credit: q.credit()}
-		if q.origin.ID == f.from {
-			a.credit = math.MaxInt // the link has proved that address
-		}
-		r.answer(now, a)
-	}
-}
-
-// answering is an answer that has yet to be acknowledged.
-type answering struct {
-	answer
-	from         ring.ID // who passed on the query
-	to           peer.Contact
-	campus       peer.Campus
-	tries        int
-	retryAt      peer.Time
-	credit, cost int // IP bytes: what may still be sent, and what the last copy took
-}
-
-func (r *Router) answer(now peer.Time, a *answering) {
-	r.sendAnswer(now, a)
-	if len(r.answering) < maxOpen {
-		r.answering = append(r.answering, a)
-	}
-}
-
-func (r *Router) sendAnswer(now peer.Time, a *answering) {
-	a.tries++
-	a.retryAt = now + r.port.RTT.Timeout(a.campus)
-	r.port.WakeAt(a.retryAt)
-	for range r.copies(now, a.campus) {
-		if a.cost <= a.credit {
-			a.cost = r.port.Send(now, a.to, gossip.Answer, a.write)
-			a.credit -= a.cost
-		}
-	}
-}
-
-func (r *Router) tickAnswering(now peer.Time) {
-	for _, a := range r.answering {
-		if now < a.retryAt {
-			r.port.WakeAt(a.retryAt)
-		} else if a.cost <= a.credit && r.retries.take(now) {
-			r.sendAnswer(now, a)
-		} else {
-			a.tries = answerTries
-		}
-	}
-	r.answering = slices.DeleteFunc(r.answering, func(a *answering) bool { return a.tries >= answerTries })
-}
-
-// copies is two for another campus. A loss there costs a long timeout, and at 1% loss those timeouts are
-// the slowest 1% of lookups (journal/lookup-tail.md).
-func (r *Router) copies(now peer.Time, campus peer.Campus) int {
-	if campus != r.port.Self.Campus && r.retries.ample(now) {
-		return 2
-	}
-	return 1
-}
-
-func (r *Router) acknowledge(now peer.Time, m *gossip.Message, id uint64) {
-	r.port.Reply(now, m, func(w *wire.Writer) { w.U64(id) })
 }

@@ -1,12 +1,13 @@
 // Package lookup finds the owner of a position on the ring, after Stoica et al., "Chord" (2001).
 //
-// Lookups are recursive, and the owner answers straight to the origin (Dabek et al., 2004). Each hop is
-// acknowledged, so a lost datagram or a dead finger costs one timeout on that hop alone. A member that
+// Lookups are recursive, and the owner answers straight to the origin (Dabek et al., 2004). Each hop is a call of
+// package rpc, so a lost datagram or a dead finger costs one round trip on that hop alone. A member that
 // acknowledges a lookup and then drops it costs more: the origin starts again by another first hop.
+// A node with no place on the ring has a member look up for it.
 package lookup
 
 import (
-	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"driftwood/internal/overlay/topology"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/upkeep"
 )
 
 const (
@@ -21,15 +24,15 @@ const (
 	Patience = 2 * time.Second
 	// attemptTime is when the origin starts again. Under churn 99.9% of lookups are answered sooner.
 	attemptTime = 400 * time.Millisecond
-	// maxHops ends a lookup that goes round in circles while two rings merge.
-	maxHops = 20
-	// maxOpen bounds each table of lookups in progress. It allows 30,000 a second.
+	// Calls is about what a lookup costs the network, in the units of the budget for extra work.
+	Calls = 6
+	// maxOpen bounds the lookups that a node has started, and those that it is passing on. It allows 30,000 a second.
 	maxOpen = 2048
-	// maxOpenEach is one peer's share of all three.
+	// maxOpenEach is one peer's share.
 	maxOpenEach = maxOpen / 8
 )
 
-// Routes is what lookups need of the topology.
+// Routes is what lookups need of the ring.
 type Routes interface {
 	Placed() bool
 	Route(target ring.ID, avoid, dead []ring.ID) topology.Hop
@@ -37,184 +40,181 @@ type Routes interface {
 	Doubt(now peer.Time, id ring.ID)
 }
 
-// Router starts, forwards and answers lookups.
-type Router struct {
-	port   *gossip.Port
-	routes Routes
-	window func(target ring.ID) []peer.Info
+// Config joins a Router to its node.
+type Config struct {
+	Self   func() peer.Info
+	Routes Routes
+	// Window is the keepers from a target on, with which an owner answers if it is asked for them.
+	Window func(target ring.ID) []peer.Info
+	Sender peer.Sender
+	Peers  *rpc.Peers
+	Rand   *rand.Rand
+}
 
-	started    []*started
-	forwarding []*forwarding
-	answering  []*answering
-	seen       [32]uint64 // the latest queries: a lost acknowledgement must not make two of one
+// Router starts, forwards and answers lookups. It is a peer.Layer.
+type Router struct {
+	Config
+	alarms rpc.Alarms
+	calls  *rpc.Endpoint
+
+	started    map[uint64]*started
+	held       map[ring.ID]int // the lookups in progress that each peer has handed to this node
+	holding    int
+	seen       [32]uint64 // the latest queries: one that has come by two ways must not go on twice
 	seenNext   int
-	retries    retryBudget
 	informants informants
 }
 
 // started is a lookup whose origin is this node.
 type started struct {
 	query
-	from            ring.ID // the guest that it is for, if any
-	done            func(peer.Time, peer.Found)
-	firstHops       []ring.ID
-	retryAt, expiry peer.Time
+	done      func(peer.Time, peer.Found)
+	began     peer.Time
+	firstHops []ring.ID
+	over      bool
 }
 
-// New makes a router. An owner answers with window(target) when it is asked for the keepers.
-func New(port *gossip.Port, routes Routes, window func(target ring.ID) []peer.Info) *Router {
-	return &Router{port: port, routes: routes, window: window}
+func (s *started) isOver() bool { return s.over }
+
+// New makes a router.
+func New(config Config) *Router {
+	r := &Router{Config: config, started: map[uint64]*started{}, held: map[ring.ID]int{}}
+	r.calls = rpc.NewEndpoint(rpc.Config{
+		Self: peer.Identity{Contact: r.Self().Contact}, Sender: r.Sender, Alarms: &r.alarms, Peers: r.Peers,
+		Ceiling: new(upkeep.Ceiling), First: r.Rand.Uint32(), // no lookup waits for the ceiling
+	})
+	rpc.Handle(r.calls, rpc.Query, r.serveQuery)
+	rpc.Handle(r.calls, rpc.Answer, r.serveAnswer)
+	rpc.Handle(r.calls, rpc.LookUp, r.serveLookUp)
+	return r
 }
+
+// Receive implements peer.Layer.
+func (r *Router) Receive(now peer.Time, from peer.Identity, message []byte) {
+	r.calls.Receive(now, from, message)
+}
+
+// Tick implements peer.Layer.
+func (r *Router) Tick(now peer.Time) { r.alarms.Ring(now) }
+
+// Deadline implements peer.Layer.
+func (r *Router) Deadline() peer.Time { return r.alarms.Next() }
+
+// Bytes counts the IP bytes of lookups' messages, sent and received.
+func (r *Router) Bytes() int64 { return r.calls.Bytes(rpc.Client) }
 
 // Lookup calls done exactly once, within Patience, and perhaps before it returns.
 func (r *Router) Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found)) {
-	s := &started{query: query{target: target, window: withWindow}, done: done}
+	q := question{target: target, window: withWindow}
 	if withWindow {
-		s.dead = r.informants.about(now, target)
+		q.dead = r.informants.about(now, target)
 	}
-	r.start(now, s)
+	r.start(now, q, done)
 }
 
-func (r *Router) start(now peer.Time, s *started) {
+func (r *Router) start(now peer.Time, q question, done func(peer.Time, peer.Found)) {
 	if len(r.started) >= maxOpen {
-		s.done(now, peer.Found{})
+		done(now, peer.Found{})
 		return
 	}
-	s.id, s.expiry = r.port.Rand.Uint64(), now+Patience
-	r.started = append(r.started, s)
+	s := &started{query: query{question: q, id: r.Rand.Uint64()}, done: done, began: now}
+	r.started[s.id] = s
+	r.alarms.SetUnless(now+Patience, s.isOver, func(now peer.Time) { r.finish(now, s, peer.Found{}) })
 	r.attempt(now, s)
 }
 
+// attempt sends a lookup off by a new first hop. The second attempt is free, unless the network is only slow.
 func (r *Router) attempt(now peer.Time, s *started) {
 	s.attempt++
-	s.origin, s.originCampus, s.relay = r.port.Self.Contact, r.port.Self.Campus, !r.routes.Placed()
-	s.retryAt = min(now+attemptTime, s.expiry)
-	r.port.WakeAt(s.retryAt)
-	if to, sent := r.forward(now, &forwarding{query: s.query, began: s.expiry - Patience, avoid: slices.Clone(s.firstHops)}); sent {
-		s.firstHops = append(s.firstHops, to)
-	}
-}
-
-// finish ends the lookup with that id, if it is still open.
-func (r *Router) finish(now peer.Time, id uint64, found peer.Found) {
-	i := slices.IndexFunc(r.started, func(s *started) bool { return s.id == id })
-	if i < 0 {
-		return
-	}
-	done := r.started[i].done
-	r.started = slices.Delete(r.started, i, i+1)
-	r.forwarding = slices.DeleteFunc(r.forwarding, func(f *forwarding) bool { return f.id == id })
-	done(now, found) // last, for it may start another lookup
-}
-
-// Tick handles timeouts.
-func (r *Router) Tick(now peer.Time) {
-	r.tickForwarding(now)
-	r.tickAnswering(now)
-	for _, s := range slices.Clone(r.started) {
-		switch {
-		case now >= s.expiry:
-			r.finish(now, s.id, peer.Found{})
-		case now >= s.retryAt && r.retries.take(now):
+	r.alarms.SetUnless(now+attemptTime, s.isOver, func(now peer.Time) {
+		if !r.Peers.Congested(now) && (s.attempt == 1 || r.Peers.Afford(now, Calls)) {
 			r.attempt(now, s)
-		case now >= s.retryAt:
-			s.retryAt = s.expiry
-			r.port.WakeAt(s.expiry)
-		default:
-			r.port.WakeAt(s.retryAt)
 		}
+	})
+	if r.Routes.Placed() {
+		self := r.Self()
+		s.origin, s.originCampus = self.Contact, self.Campus
+		r.forward(now, &hop{query: s.query, began: s.began, avoid: slices.Clone(s.firstHops), own: s})
+	} else if to, found := r.Routes.Relay(s.target, slices.Concat(s.firstHops, s.dead)); found {
+		s.firstHops = append(s.firstHops, to.ID)
+		rpc.Call(r.calls, now, to.Contact, rpc.LookUp, s.question, func(now peer.Time, a answer, reply rpc.Reply) {
+			if !reply.OK {
+				r.Routes.Doubt(now, to.ID)
+			} else if a.OK {
+				r.take(now, s, reply.From, a.Found)
+			}
+		})
 	}
 }
 
-// Receive handles queries, answers and their acknowledgements.
-func (r *Router) Receive(now peer.Time, m *gossip.Message) {
-	switch m.Kind {
-	case gossip.Query:
-		if q, ok := readQuery(&m.Body); ok {
-			r.receiveQuery(now, m, q)
-		}
-	case gossip.Answer:
-		if a, ok := readAnswer(&m.Body); ok {
-			r.receiveAnswer(now, m, a)
-		}
-	case gossip.QueryAck:
-		id := m.Body.U64()
-		r.retries.earn()
-		r.forwarding = slices.DeleteFunc(r.forwarding, func(f *forwarding) bool { return f.id == id && f.sentTo(m.From.ID) })
-	case gossip.AnswerAck:
-		id := m.Body.U64()
-		r.answering = slices.DeleteFunc(r.answering, func(a *answering) bool { return a.id == id && a.to.ID == m.From.ID })
-	}
-}
-
-func (r *Router) receiveAnswer(now peer.Time, m *gossip.Message, a answer) {
-	r.acknowledge(now, m, a.id)
-	i := slices.IndexFunc(r.started, func(s *started) bool { return s.id == a.id })
-	if i < 0 {
+// serveLookUp looks up for a guest, whose firewall would drop an answer from an owner to whom it has sent nothing.
+func (r *Router) serveLookUp(now peer.Time, from peer.Identity, q question, respond rpc.Respond) {
+	if !r.Routes.Placed() || len(r.started) >= maxOpen/2 || !r.hold(from.ID) {
+		respond(now, answer{})
 		return
 	}
-	if a.Owner.ID == m.From.ID {
-		a.Owner = m.From // what it has proved counts for more than what it says
+	r.start(now, q, func(now peer.Time, found peer.Found) {
+		r.release(from.ID)
+		found.Hops++
+		respond(now, answer{Found: found})
+	})
+}
+
+func (r *Router) serveAnswer(now peer.Time, from peer.Identity, a answer, respond rpc.Respond) {
+	respond(now, rpc.Raw{})
+	if s := r.started[a.id]; s != nil && a.OK {
+		r.take(now, s, from, a.Found)
 	}
-	if s := r.started[i]; s.window {
+}
+
+// take ends a lookup with another member's answer, unless that is plainly false.
+func (r *Router) take(now peer.Time, s *started, from peer.Identity, found peer.Found) {
+	if owner := &found.Owner; owner.ID == from.ID { // what it has proved counts for more than what it says
+		if owner.Campus = from.Campus; !from.MayStore {
+			owner.Role = peer.Role{}
+		}
+		if !gossip.Dialable(owner.Addr) {
+			owner.Addr = from.Addr
+		}
+	}
+	if s.window && !s.over {
 		// The zero id is whoever answers at an address, and so may be the sender too.
-		if !m.MayStore && slices.ContainsFunc(a.Window, func(keeper peer.Info) bool { return keeper.ID == m.From.ID || keeper.ID == 0 }) {
-			if s.passOver(m.From.ID) { // it poses as a keeper
+		if !from.MayStore && slices.ContainsFunc(found.Window, func(keeper peer.Info) bool { return keeper.ID == from.ID || keeper.ID == 0 }) {
+			if s.passOver(from.ID) { // it poses as a keeper
 				r.attempt(now, s)
 			}
 			return
 		}
-		if !m.MayStore {
-			r.informants.add(now, s.target, m.From.ID)
+		if !from.MayStore {
+			r.informants.add(now, s.target, from.ID)
 		}
-		if s.relay && a.Owner.ID != m.From.ID && !a.Owner.Keeper {
-			r.informants.add(now, s.target, a.Owner.ID)
+		if found.Owner.ID != from.ID && !found.Owner.Keeper {
+			r.informants.add(now, s.target, found.Owner.ID)
 		}
 	}
-	r.finish(now, a.id, a.Found)
+	r.finish(now, s, found)
 }
 
-// heldFor counts the lookups in progress that a peer has handed to this node.
-func (r *Router) heldFor(id ring.ID) int {
-	return count(r.started, func(s *started) bool { return s.from == id }) +
-		count(r.forwarding, func(f *forwarding) bool { return f.from == id }) +
-		count(r.answering, func(a *answering) bool { return a.from == id })
+func (r *Router) finish(now peer.Time, s *started, found peer.Found) {
+	if !s.over {
+		s.over = true
+		delete(r.started, s.id)
+		s.done(now, found)
+	}
 }
 
-func count[T any](list []T, counts func(T) bool) (n int) {
-	for _, item := range list {
-		if counts(item) {
-			n++
-		}
+func (r *Router) hold(from ring.ID) bool {
+	if r.holding >= maxOpen || r.held[from] >= maxOpenEach {
+		return false
 	}
-	return n
+	r.holding++
+	r.held[from]++
+	return true
 }
 
-func (r *Router) receiveQuery(now peer.Time, m *gossip.Message, q query) {
-	// Without an acknowledgement the sender tries again, by when a newcomer has found its place, or goes elsewhere.
-	if !r.routes.Placed() || len(r.forwarding) >= maxOpen || q.relay && len(r.started) >= maxOpen/2 ||
-		r.heldFor(m.From.ID) >= maxOpenEach {
-		return
+func (r *Router) release(from ring.ID) {
+	r.holding--
+	if r.held[from]--; r.held[from] == 0 {
+		delete(r.held, from)
 	}
-	r.acknowledge(now, m, q.id)
-	if slices.Contains(r.seen[:], q.identity()) {
-		return
-	}
-	r.seen[r.seenNext], r.seenNext = q.identity(), (r.seenNext+1)%len(r.seen)
-	if q.origin.ID == m.From.ID {
-		q.origin = m.ReplyTo // which is proved; and a founder may not know its own address yet
-	}
-	if !q.relay {
-		r.forward(now, &forwarding{query: q, from: m.From.ID, began: now - q.age})
-		return
-	}
-	// A guest's firewall would drop an answer from the owner, to whom it has sent nothing.
-	guest, campus := m.ReplyTo, m.From.Campus
-	s := &started{query: query{target: q.target, window: q.window, dead: q.dead}, from: guest.ID}
-	s.done = func(now peer.Time, found peer.Found) {
-		if found.Hops++; found.OK {
-			r.answer(now, &answering{answer: answer{q.id, found}, from: guest.ID, to: guest, campus: campus, credit: math.MaxInt})
-		}
-	}
-	r.start(now, s)
 }

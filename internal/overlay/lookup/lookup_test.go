@@ -1,32 +1,35 @@
 package lookup
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/overlay/topology"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/wire"
 )
 
 // rig is one router, whose next hops are peers 1, 2, 3 and so on, in order of preference.
 type rig struct {
 	*Router
-	now     peer.Time
-	owners  bool // the next hops are presumed owners, not steps on the way
-	queries []sentQuery
-	results []peer.Found
+	now      peer.Time
+	owners   bool // the next hops are presumed owners, not steps on the way
+	queries  []sentQuery
+	received uint32
+	results  []peer.Found
 }
 
 type sentQuery struct {
 	query
-	to ring.ID
-	at peer.Time
+	to     ring.ID
+	at     peer.Time
+	number uint32
 }
 
 func info(id ring.ID) peer.Info {
@@ -35,7 +38,7 @@ func info(id ring.ID) peer.Info {
 
 func newRig() *rig {
 	r := &rig{}
-	r.Router = New(&gossip.Port{Self: info(1000), Standing: gossip.Member, Rand: rand.New(rand.NewPCG(1, 1)), Sender: r}, r, nil)
+	r.Router = New(Config{Self: func() peer.Info { return info(1000) }, Routes: r, Sender: r, Peers: new(rpc.Peers), Rand: rand.New(rand.NewPCG(1, 1))})
 	return r
 }
 
@@ -51,11 +54,14 @@ func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) topology.Hop {
 	return topology.Hop{To: info(id), Owner: r.owners}
 }
 
-func (r *rig) Send(now peer.Time, to peer.Contact, message []byte) int {
-	var m gossip.Message
-	if new(gossip.Port).Open(now, peer.Identity{Contact: r.port.Self.Contact, MayStore: true}, message, &m) && m.Kind == gossip.Query {
-		q, _ := readQuery(&m.Body)
-		r.queries = append(r.queries, sentQuery{q, to.ID, now})
+// frameHead is the bytes of a frame before its message, and replyBit is in the first of them (docs/protocol.md).
+const frameHead, replyBit = 9, 1 << 6
+
+func (r *rig) Send(now peer.Time, to peer.Contact, frame []byte) int {
+	if rpc.Kind(frame[0]) == rpc.Query {
+		sent := sentQuery{to: to.ID, at: now, number: binary.BigEndian.Uint32(frame[1:])}
+		sent.query.Read(wire.NewReader(frame[frameHead:]))
+		r.queries = append(r.queries, sent)
 	}
 	return 0
 }
@@ -65,23 +71,28 @@ func (r *rig) start() uint64 {
 	return r.queries[0].id
 }
 
-func (r *rig) receive(from ring.ID, kind gossip.Kind, body func(*wire.Writer)) {
-	var w wire.Writer
+func (r *rig) deliver(from ring.ID, kind rpc.Kind, number uint32, body func(*wire.Writer)) {
+	w := wire.Writer{byte(kind)}
+	w.U32(number)
+	w.Raw([]byte{0, 1, 0, 0})
 	body(&w)
-	r.Receive(r.now, &gossip.Message{Header: gossip.Header{Kind: kind}, From: info(from), ReplyTo: info(from).Contact, Body: *wire.NewReader(w)})
+	r.Receive(r.now, peer.Identity{Contact: info(from).Contact}, w)
 }
 
-func (r *rig) ack(from ring.ID, id uint64) {
-	r.receive(from, gossip.QueryAck, func(w *wire.Writer) { w.U64(id) })
+func (r *rig) receive(from ring.ID, kind rpc.Kind, body func(*wire.Writer)) {
+	r.received++
+	r.deliver(from, kind, r.received, body)
 }
 
-// run ticks only when the router has asked to be woken.
+// ack has a peer say that it takes the first query over.
+func (r *rig) ack(from ring.ID) {
+	r.deliver(from, replyBit|rpc.Query, r.queries[0].number, rpc.Yes(true).Write)
+}
+
 func (r *rig) run(d time.Duration) {
 	for range d / time.Millisecond {
-		if r.now += time.Millisecond; r.now >= r.port.Alarm {
-			r.port.Alarm = peer.Never
-			r.Tick(r.now)
-		}
+		r.now += time.Millisecond
+		r.Tick(r.now)
 	}
 }
 
@@ -98,21 +109,21 @@ func (r *rig) expectSentTo(t *testing.T, want ...ring.ID) {
 
 func TestASilentHopIsReplacedAfterOneTimeout(t *testing.T) {
 	r := newRig()
-	id := r.start()
-	r.ack(7, id) // from a peer that was never asked
-	r.run(r.port.RTT.Timeout(0))
+	r.start()
+	r.ack(7) // from a peer that was never asked
+	r.run(r.Peers.Timeout(0))
 	r.expectSentTo(t, 1, 2)
 }
 
 func TestAMemberThatSwallowsALookupIsGoneRound(t *testing.T) {
 	r := newRig()
 	id := r.start()
-	r.ack(1, id)
+	r.ack(1)
 	r.run(attemptTime)
 	r.expectSentTo(t, 1, 2)
-	a := answer{id, peer.Found{Owner: info(9), Hops: 3}}
-	r.receive(9, gossip.Answer, a.write)
-	r.receive(9, gossip.Answer, a.write)
+	a := answer{id, peer.Found{OK: true, Owner: info(9), Hops: 3}}
+	r.receive(9, rpc.Answer, a.Write)
+	r.receive(9, rpc.Answer, a.Write)
 	r.run(2 * Patience)
 	if len(r.results) != 1 || !r.results[0].OK || r.results[0].Owner != info(9) {
 		t.Errorf("results: %+v", r.results)
@@ -121,23 +132,24 @@ func TestAMemberThatSwallowsALookupIsGoneRound(t *testing.T) {
 
 func TestALookupThatNobodyAnswersFailsOnceAndLeavesNothing(t *testing.T) {
 	r := newRig()
-	forged := answer{r.start() + 1, peer.Found{Owner: info(9)}}
-	r.receive(9, gossip.Answer, forged.write)
+	forged := answer{r.start() + 1, peer.Found{OK: true, Owner: info(9)}}
+	r.receive(9, rpc.Answer, forged.Write)
 	r.run(Patience)
-	if len(r.results) != 1 || r.results[0].OK || len(r.started)+len(r.forwarding) > 0 {
-		t.Errorf("results %+v, with %d and %d left", r.results, len(r.started), len(r.forwarding))
+	failed := len(r.results) == 1 && !r.results[0].OK
+	if r.run(2 * Patience); !failed || len(r.results) != 1 || len(r.started) > 0 || r.Deadline() != peer.Never {
+		t.Errorf("results %+v, with %d left, and an alarm at %v", r.results, len(r.started), r.Deadline())
 	}
 }
 
-func TestAPresumedOwnerIsPassedOverOnlyAfterThreeTries(t *testing.T) {
+func TestAPresumedOwnerIsPassedOverOnlyAfterFourTries(t *testing.T) {
 	r := newRig()
 	r.owners = true
 	q := query{id: 1, origin: info(50).Contact}
-	r.receive(50, gossip.Query, q.write)
-	r.receive(51, gossip.Query, q.write) // a copy, after a lost acknowledgement
-	r.run(4 * r.port.RTT.Timeout(0))
-	r.expectSentTo(t, 1, 1, 1, 2)
-	if last := r.queries[3]; !slices.Equal(last.dead, []ring.ID{1}) || last.at < ownerTime {
+	r.receive(50, rpc.Query, q.Write)
+	r.receive(51, rpc.Query, q.Write) // a copy, after a lost acknowledgement
+	r.run(4 * r.Peers.Timeout(0))
+	r.expectSentTo(t, 1, 1, 1, 1, 2)
+	if last := r.queries[4]; !slices.Equal(last.dead, []ring.ID{1}) || last.at < 250*time.Millisecond {
 		t.Errorf("the next owner got %+v", last)
 	}
 }
@@ -147,10 +159,10 @@ func TestAFloodOfQueriesIsBoundedInAllAndForEachPeer(t *testing.T) {
 		r := newRig()
 		for id := range uint64(2 * maxOpen) {
 			q := query{id: id + 1, origin: info(50).Contact}
-			r.receive(ring.ID(50+id%peers), gossip.Query, q.write)
+			r.receive(ring.ID(50+id%peers), rpc.Query, q.Write)
 		}
-		if len(r.forwarding) != want {
-			t.Errorf("%d queries of %d peers are held, want %d", len(r.forwarding), peers, want)
+		if r.holding != want {
+			t.Errorf("%d queries of %d peers are held, want %d", r.holding, peers, want)
 		}
 	}
 }
@@ -160,20 +172,20 @@ func TestCopiesOfAQueryDieWithTheirLookup(t *testing.T) {
 	const age = Patience - 250*time.Millisecond
 	first := newRig()
 	q := query{id: 1, origin: info(50).Contact, age: age}
-	first.receive(50, gossip.Query, q.write)
+	first.receive(50, rpc.Query, q.Write)
 	first.run(2 * Patience)
 	first.expectSentTo(t, 1, 2, 3) // one for each timeout that it had left
 
 	second := newRig()
-	second.receive(50, gossip.Query, first.queries[2].write)
+	second.receive(50, rpc.Query, first.queries[2].Write)
 	second.run(2 * Patience)
 	second.expectSentTo(t, 1)
 }
 
 func TestAQueryThatHasNotPaidForItsAnswerIsDropped(t *testing.T) {
 	r := newRig()
-	r.receive(50, gossip.Query, func(w *wire.Writer) {
-		(&query{id: 1, origin: info(60).Contact}).write(w)
+	r.receive(50, rpc.Query, func(w *wire.Writer) {
+		(&query{id: 1, origin: info(60).Contact}).Write(w)
 		*w = (*w)[:len(*w)-1]
 	})
 	r.expectSentTo(t)
@@ -183,8 +195,8 @@ func TestAReaderThatListsItselfAsAKeeperIsPassedOver(t *testing.T) {
 	r := newRig()
 	r.owners = true
 	r.Lookup(r.now, 5000, true, func(_ peer.Time, found peer.Found) { r.results = append(r.results, found) })
-	lie := answer{r.queries[0].id, peer.Found{Owner: info(1), Window: []peer.Info{info(1)}}}
-	r.receive(1, gossip.Answer, lie.write)
+	lie := answer{r.queries[0].id, peer.Found{OK: true, Owner: info(1), Window: []peer.Info{info(1)}}}
+	r.receive(1, rpc.Answer, lie.Write)
 	if r.expectSentTo(t, 1, 2); len(r.results) > 0 {
 		t.Errorf("results: %+v", r.results)
 	}
@@ -196,7 +208,7 @@ func TestAWindowThatIsAskedForAgainComesFromAnotherReader(t *testing.T) {
 	for range 3 {
 		r.Lookup(r.now, 5000, true, func(peer.Time, peer.Found) {})
 		q := r.queries[len(r.queries)-1]
-		r.receive(q.to, gossip.Answer, (&answer{q.id, peer.Found{Owner: info(q.to), Window: []peer.Info{info(99)}}}).write)
+		r.receive(q.to, rpc.Answer, (&answer{q.id, peer.Found{OK: true, Owner: info(q.to), Window: []peer.Info{info(99)}}}).Write)
 	}
 	r.Lookup(r.now, 5000, false, func(peer.Time, peer.Found) {}) // this one wants the true owner
 	r.expectSentTo(t, 1, 2, 3, 1)
@@ -206,10 +218,11 @@ func TestRetriesAreBoundedWhenNobodyAcknowledges(t *testing.T) {
 	const lookups = 200
 	r := newRig()
 	for id := range uint64(lookups) {
-		r.receive(50, gossip.Query, (&query{id: id + 1, origin: info(50).Contact}).write)
+		r.receive(50, rpc.Query, (&query{id: id + 1, origin: info(50).Contact}).Write)
 	}
 	r.run(2 * Patience)
-	if most := lookups + retryBurst + int(Patience/retryGap); len(r.queries) > most {
+	// Each is sent twice, and the budget for extra work buys sixty more calls.
+	if most := 2*lookups + 2*60; len(r.queries) > most {
 		t.Errorf("%d queries were sent for %d lookups, want at most %d", len(r.queries), lookups, most)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 )
 
 func TestSlotsTileTheDistances(t *testing.T) {
@@ -44,7 +45,7 @@ type rig struct {
 
 func newRig(verified ...ring.ID) *rig {
 	r := &rig{asked: map[ring.ID]int{}}
-	port := &gossip.Port{Self: info(1000), Standing: gossip.Member, Round: time.Hour, Sender: r}
+	port := &gossip.Port{Self: info(1000), Standing: gossip.Member, Round: time.Hour, Sender: r, Peers: new(rpc.Peers)}
 	r.View = NewView(Shape{Kind: gossip.Ring, Side: 4, Batch: 2, Parallel: 8, Tries: hearsayTries}, port, rumours{r}, &gossip.Tombstones{})
 	for _, id := range verified {
 		r.hear(id, gossip.RingReply)

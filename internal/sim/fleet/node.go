@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/sim/engine"
 )
 
@@ -62,10 +63,12 @@ func (n *Node) boot(now peer.Time, seed uint64, config overlay.Config) {
 	config.ID, config.Campus, config.Role = n.ID, n.Info().Campus, n.Role
 	config.Listen = netip.AddrPortFrom(netip.IPv4Unspecified(), engine.Port) // so it must learn its address
 	config.Rand = rand.New(rand.NewPCG(seed, uint64(n.ID)))
-	config.Sender = n.mux.Sender(mux.Overlay)
+	config.Ceiling, config.Peers = n.mux.Ceiling, new(rpc.Peers)
+	config.Sender, config.Lookups = n.mux.Sender(mux.Overlay), n.mux.Sender(mux.Lookups)
 	config.SendProbe = func(to netip.AddrPort, datagram []byte) { n.Host.SendFromSpare(to, datagram) }
 	n.Overlay = overlay.New(now, config)
 	n.mux.Attach(mux.Overlay, n.Overlay)
+	n.mux.Attach(mux.Lookups, n.Overlay.Router())
 }
 
 // program is a node as its host sees it.

@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/keyindex"
@@ -16,6 +15,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -34,7 +34,7 @@ func (p *Process) saboteur() *saboteur {
 		s := &saboteur{Process: p}
 		s.calls = rpc.NewEndpoint(rpc.Config{
 			Self: peer.Identity{Contact: p.Overlay.Self().Contact}, Sender: p.mux.Sender(mux.Storage), Alarms: &s.alarms,
-			Overload: new(budget.Overload), Quotas: new(budget.Quotas), First: p.m.w.Rand.Uint32(),
+			Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling), First: p.m.w.Rand.Uint32(),
 		})
 		for _, kind := range []rpc.Kind{rpc.Read, rpc.Write} {
 			rpc.Handle(s.calls, kind, s.vote)

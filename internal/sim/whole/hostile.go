@@ -6,9 +6,9 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/mux"
-	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 )
 
 // Conduct is how a member misbehaves. A hostile one runs the honest code, and tampers with what goes in and out.
@@ -50,7 +50,7 @@ func (s *bodies) serve(b *Blob) []byte {
 // Where the fields lie that a hostile member tampers with (docs/protocol.md).
 const (
 	frameHeader = 7
-	queryTarget = 6 + 10
+	queryTarget = frameHeader + 2
 	// floodCopies of each forged message go to random members.
 	floodCopies = 4
 )
@@ -71,8 +71,8 @@ func (p *Process) attach(id mux.LayerID, layer peer.Layer) {
 	p.mux.Attach(id, &tamperer{Layer: layer, id: id, m: p.m})
 }
 
-func (t tamperer) is(message []byte, kind gossip.Kind) bool {
-	return t.id == mux.Overlay && gossip.Kind(message[0]) == kind
+func (t tamperer) is(message []byte, kind rpc.Kind) bool {
+	return t.id == mux.Lookups && rpc.Kind(message[0]) == kind
 }
 
 func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
@@ -85,7 +85,7 @@ func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 	case conduct == Sabotages && t.m.Process.saboteur().takes(message):
 		t.m.Process.saboteur().calls.Receive(now, from, message)
 		return
-	case conduct == Usurps && t.is(message, gossip.Query):
+	case conduct == Usurps && (t.is(message, rpc.Query) || t.is(message, rpc.LookUp)):
 		binary.BigEndian.PutUint64(message[queryTarget:], uint64(t.m.ID))
 	}
 	t.Layer.Receive(now, from, message)
@@ -96,13 +96,13 @@ func (t tamperer) Send(now peer.Time, to peer.Contact, message []byte) int {
 		t.m.Process.noteQuestion(message)
 	}
 	switch conduct := t.m.Conduct; {
-	case conduct == Swallows && (t.is(message, gossip.Query) || t.is(message, gossip.Answer)):
+	case conduct == Swallows && (t.is(message, rpc.Query) || t.is(message, rpc.Answer) || t.is(message, replyFrame|rpc.LookUp)):
 		return 0
-	case conduct == Misroutes && t.is(message, gossip.Query):
+	case conduct == Misroutes && t.is(message, rpc.Query):
 		to = t.victim()
 	case conduct == Forges:
 		forged, changed := t.forge(message, to.ID)
-		for i := 0; changed && t.id == mux.Overlay && i < floodCopies; i++ {
+		for i := 0; changed && (t.id == mux.Overlay || t.id == mux.Lookups) && i < floodCopies; i++ {
 			victim := t.victim()
 			flood, _ := t.forge(message, victim.ID)
 			t.sender.Send(now, victim, flood)

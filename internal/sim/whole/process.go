@@ -26,6 +26,7 @@ type Process struct {
 	Storage *storage.Node
 
 	m       *Machine
+	peers   *rpc.Peers
 	mux     *mux.Mux
 	journal *journal
 	bodies  *bodies
@@ -121,19 +122,20 @@ func (p *Process) build(now peer.Time) {
 	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{m.addr}, join
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
 	p.mux = mux.New(link.New(now, linkConfig), send)
-	p.Ceiling = p.mux.Ceiling
+	p.Ceiling, p.peers = p.mux.Ceiling, new(rpc.Peers)
 	p.Overlay = overlay.New(now, overlay.Config{
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
-		Rand: random(), Ceiling: p.Ceiling, Sender: p.sender(mux.Overlay), SendProbe: send,
+		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send,
 	})
 	p.Storage = storage.New(storage.Config{
 		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
-		Rand: random(), Ceiling: p.Ceiling, Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, OutAfter: w.OutAfter,
+		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, OutAfter: w.OutAfter,
 		Offence: func(id ring.ID, what string) {
 			w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
 		},
 	})
 	p.attach(mux.Overlay, p.Overlay)
+	p.attach(mux.Lookups, p.Overlay.Router())
 	p.attach(mux.Storage, p.Storage)
 }
 

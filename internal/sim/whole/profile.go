@@ -48,10 +48,10 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 	switch layer {
 	case mux.Orders:
 		return Orders
+	case mux.Lookups:
+		return Lookups
 	case mux.Overlay:
 		switch gossip.Kind(message[0]) {
-		case gossip.Query, gossip.QueryAck, gossip.Answer, gossip.AnswerAck:
-			return Lookups
 		case gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply:
 			return KeeperViews
 		}
@@ -84,7 +84,7 @@ func labelOf(layer mux.LayerID, message []byte) label {
 	const frameBits = 3 << 6
 	l := label{Cause: causeOf(layer, message), message: true, kind: message[0]}
 	l.repairs = l.Cause == Lookups
-	if layer == mux.Storage {
+	if layer == mux.Storage || layer == mux.Lookups {
 		l.kind &^= frameBits
 		switch rpc.Kind(l.kind) {
 		case rpc.Ask, rpc.Locate, rpc.Store, rpc.Relay, rpc.Publish, rpc.List, rpc.Share, rpc.Vouch:

@@ -63,7 +63,7 @@ func (p *Process) submitWriteOff(gone []ring.ID) {
 }
 
 func (p *Process) pressure(now peer.Time) admission.Pressure {
-	return admission.Pressure{Lag: p.lag.Recent(), Overloaded: p.Storage.Overloaded(now)}
+	return admission.Pressure{Lag: p.lag.Recent(), Overloaded: p.peers.Congested(now)}
 }
 
 // accept is Do for a client's call.

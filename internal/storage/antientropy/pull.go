@@ -166,7 +166,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 	d := next.todo[len(next.todo)-1]
 	next.todo, next.calling = next.todo[:len(next.todo)-1], true
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Digest(arc, next.depth), d.theirs) {
-		rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(arc), next.depth}, budget.Call, func(now peer.Time, m parts, reply rpc.Reply) {
+		rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(arc), next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
 			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
 		})
 		return
@@ -178,7 +178,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		}
 		have, l.have = append(have, record), append(l.have, fingerprint(record, next.depth))
 	}
-	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, budget.Call, func(now peer.Time, m page, reply rpc.Reply) {
+	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, func(now peer.Time, m page, reply rpc.Reply) {
 		// Another serial is another process, which may have another disk, or one that has forgotten the span.
 		ok := reply.OK && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !d.contains(r.Key) })
 		var news keyindex.Records
@@ -186,7 +186,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
 		}
 		wasted := max(0, reply.Cost-worth(news))
-		p.Calls.CountAsMaintenance(wasted)
+		p.Calls.Wasted(now, wasted)
 		p.stepped(now, next, now-began, wasted, ok && next.takePage(d, have, m))
 	})
 }
@@ -282,6 +282,6 @@ func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rp
 		}
 	}
 	m.withheld = withheld.Digest()
-	p.Calls.CountAsMaintenance(max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
+	p.Calls.Wasted(now, max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
 	respond(now, m)
 }

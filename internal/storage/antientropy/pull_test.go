@@ -19,6 +19,7 @@ import (
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/upkeep"
 )
 
 // pair is two keepers on one clock, 10 ms apart.
@@ -41,7 +42,7 @@ func newPair() *pair {
 	for i, k := range []*keeper{p.taker, p.giver} {
 		self := peer.Identity{Contact: peer.Contact{ID: ring.ID(1 + i)}, MayStore: true}
 		e := &env.Env{Self: self, Notary: trusting{}, Rand: rand.New(rand.NewPCG(1, 1)), Wall: fake.Wall, Alarms: &p.alarms, Budget: budget.New()}
-		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Overload: &e.Budget.Overload, Quotas: &e.Budget.Quotas})
+		e.Calls = rpc.NewEndpoint(rpc.Config{Self: self, Sender: k, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
 		k.Puller = NewPuller(e, keyindex.New(e, wal.New(k)))
 	}
 	return p

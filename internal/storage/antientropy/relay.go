@@ -100,7 +100,7 @@ func (r *Relay) publish(now peer.Time) {
 			return
 		}
 		to, batch := keepers[r.Rand.IntN(len(keepers))], r.take(partition.LedFrom(span.First, keepers[0].ID).Arc())
-		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, budget.Call, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
+		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
 			r.calling--
 			r.index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
 				return !slices.ContainsFunc(batch, func(sent keyindex.Record) bool { return sent.Key == t.Key })

@@ -84,7 +84,7 @@ func (g *get) askLikely(now peer.Time, found directory.Located) {
 
 // hedge stops waiting for the usual way, unless that is slow for most gets.
 func (g *get) hedge(now peer.Time) {
-	if !g.Over() && !g.Transferring() && g.search == nil && !g.Budget.Troubled(now) && g.Budget.Admit(now, budget.Extra, budget.QuorumRead) {
+	if !g.Over() && !g.Transferring() && g.search == nil && !g.Peers.Congested(now) && g.Budget.Admit(now, budget.Extra, budget.QuorumRead) {
 		g.startSearch(now)
 	}
 }
@@ -94,7 +94,7 @@ func (g *get) askAll(now peer.Time) {
 	switch {
 	case now-g.began >= timeLimit: // a transfer that was let run on has failed
 		g.expire(now)
-	case g.search == nil && g.Budget.Troubled(now) && !g.Budget.Admit(now, budget.Extra, budget.QuorumRead):
+	case g.search == nil && g.Peers.Congested(now) && !g.Budget.Admit(now, budget.Extra, budget.QuorumRead):
 		g.Finish(now, errors.New("most machines are answering late or not at all"))
 	case g.search == nil:
 		g.startSearch(now)

@@ -87,7 +87,7 @@ func (p *poll) ask(now peer.Time, list rpc.Contacts) {
 		}
 		p.asked[to], p.lastAsk = true, now
 		p.waiting++
-		rpc.Call(p.Calls, now, to, p.kind, p.request(to), budget.Call, p.hear)
+		rpc.Call(p.Calls, now, to, p.kind, p.request(to), p.hear)
 	}
 }
 
@@ -107,7 +107,7 @@ func (p *poll) nudge(now peer.Time) {
 		return
 	}
 	p.Alarms.SetUnless(now+budget.Beat/2, p.isClosed, p.nudge)
-	if !p.Budget.Congested(now) {
+	if !p.Peers.Congested(now) {
 		p.widen(now)
 	}
 	p.step(now)

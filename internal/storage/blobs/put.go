@@ -101,7 +101,7 @@ func (p *put) findKeepers(now peer.Time) {
 // doubtList turns to another node's preference list if this one's has brought nothing, and is mostly different.
 // A hostile member on the route may have made it up.
 func (p *put) doubtList(now peer.Time) {
-	if len(p.holders) > 0 || p.Budget.Congested(now) {
+	if len(p.holders) > 0 || p.Peers.Congested(now) {
 		return
 	}
 	p.Directory.SecondOpinions(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
@@ -172,7 +172,7 @@ func (p *put) store(now peer.Time, keeper peer.Info) {
 	p.storing = append(p.storing, s)
 	p.unasked = slices.DeleteFunc(p.unasked, func(k peer.Info) bool { return k.ID == keeper.ID })
 	p.Alarms.SetUnless(now+slowKeeper+p.timeAt(slowRate), p.isOver, func(now peer.Time) {
-		s.overdue = !p.Budget.Troubled(now)
+		s.overdue = !p.Peers.Congested(now)
 		p.place(now)
 	})
 	request := intake.Request{Key: p.key, Size: p.size, Reason: placement.Put, Pass: p.Fetcher.PassFor(p.key)}
@@ -181,7 +181,7 @@ func (p *put) store(now peer.Time, keeper peer.Info) {
 			request.Holders = append(request.Holders, fetch.Referral{Contact: h.Contact})
 		}
 	}
-	rpc.Call(p.Calls, now, keeper.Contact, rpc.Store, request, p.limit(), func(now peer.Time, receipt intake.Receipt, _ rpc.Reply) {
+	rpc.Call(p.Calls, now, keeper.Contact, rpc.Store, request, func(now peer.Time, receipt intake.Receipt, _ rpc.Reply) {
 		p.storing = slices.DeleteFunc(p.storing, func(other *storing) bool { return other == s })
 		switch {
 		case receipt != intake.Stored:
@@ -231,7 +231,7 @@ func (p *put) record(now peer.Time) {
 			return w
 		}
 	}
-	p.Alarms.SetUnless(now+p.Budget.Patience(now, slowKeeper), p.isOver, p.recordInFallback)
+	p.Alarms.SetUnless(now+slowKeeper, p.isOver, p.recordInFallback)
 	p.own.startWith(now, voters[:first], voters[first:])
 }
 

@@ -56,7 +56,6 @@ var limits = [accounts]peer.Allowance{
 
 // Budget is one node's.
 type Budget struct {
-	Overload
 	Quotas
 	buckets [accounts]peer.Allowance
 }

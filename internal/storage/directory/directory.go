@@ -59,11 +59,6 @@ func (d *Directory) Locate(now peer.Time, p partition.ID, done func(peer.Time, L
 		return
 	}
 	d.Overlay.Lookup(now, p.Start(), true, func(now peer.Time, found peer.Found) {
-		if !found.OK {
-			for range placement.Copies { // the calls that could not be made
-				d.Budget.NoteCall(now, true)
-			}
-		}
 		if len(found.Window) >= enoughToGuess {
 			keepers := peer.Keepers{List: found.Window}
 			keepers.Arc.First, keepers.Arc.Last = p.Start(), found.Window[len(found.Window)-1].ID

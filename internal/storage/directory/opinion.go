@@ -20,7 +20,7 @@ func (d *Directory) SecondOpinions(now peer.Time, p partition.ID, done func(peer
 	}
 	asked = min(len(view.List), opinions)
 	for _, i := range d.Rand.Perm(len(view.List))[:asked] {
-		rpc.Call(d.Calls, now, view.List[i].Contact, rpc.Locate, locate(p), budget.Call, func(now peer.Time, list opinion, _ rpc.Reply) { done(now, list) })
+		rpc.Call(d.Calls, now, view.List[i].Contact, rpc.Locate, locate(p), func(now peer.Time, list opinion, _ rpc.Reply) { done(now, list) })
 	}
 	return asked
 }

@@ -24,6 +24,7 @@ type Env struct {
 	// Wall is the calendar clock, which may be wrong. No answer depends on it.
 	Wall func(peer.Time) time.Time
 
+	Peers   *rpc.Peers
 	Calls   *rpc.Endpoint
 	Alarms  *rpc.Alarms
 	Budget  *budget.Budget

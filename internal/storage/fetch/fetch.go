@@ -13,7 +13,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 )
 
@@ -95,7 +94,7 @@ func (f *Fetch) Ask(now peer.Time, to Referral) {
 	f.waiting++
 	q := f.Question()
 	q.pass = to.Pass
-	rpc.Call(f.n.Calls, now, to.Contact, rpc.Ask, q, budget.Call, func(now peer.Time, a Answer, reply rpc.Reply) {
+	rpc.Call(f.n.Calls, now, to.Contact, rpc.Ask, q, func(now peer.Time, a Answer, reply rpc.Reply) {
 		f.waiting--
 		f.Consider(now, a, reply)
 		f.Advance(now)
@@ -241,7 +240,7 @@ func (f *Fetch) blame(now peer.Time, source candidate, senders []ring.ID) {
 	const convicted = 10
 	sent := slices.Contains(senders, source.ID) || len(senders) == 0
 	if sent {
-		rpc.Call(f.n.Calls, now, source.Contact, rpc.Suspect, rpc.Key(f.key), budget.Call, func(peer.Time, rpc.Raw, rpc.Reply) {})
+		rpc.Call(f.n.Calls, now, source.Contact, rpc.Suspect, rpc.Key(f.key), func(peer.Time, rpc.Raw, rpc.Reply) {})
 		f.n.strike(now, source.ID, 1)
 	}
 	// A reader gets no benefit of the doubt, or it could spoil one chunk in order to be left sending alone, slowly.

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/upkeep"
 )
 
 // host notes who is given each transfer, and sends nothing.
@@ -30,7 +31,7 @@ func (h *host) Send(peer.Time, peer.Contact, []byte) int { return 0 }
 // A suspect sends alone, and may take minutes. A reader could earn that place by spoiling one chunk.
 func TestAReaderThatSpoilsABodyIsNotLeftToSendItAlone(t *testing.T) {
 	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New()}
-	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Overload: &e.Budget.Overload})
+	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
 	n := &Fetcher{Parts: Parts{Env: e, Private: true}, strikes: map[ring.ID]strike{}}
 	holder, reader := peer.Identity{Contact: peer.Contact{ID: 1}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2}}
 	offer := func(f *Fetch, now peer.Time, from ...peer.Identity) {

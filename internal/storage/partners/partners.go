@@ -291,7 +291,7 @@ func (t *Table) sendHeartbeat(now peer.Time, p *partner) {
 	}
 	if !p.inView {
 		t.Budget.Spend(now, p.account(), budget.LookupBytes)
-		t.Calls.CountAsMaintenance(budget.LookupBytes)
+		t.Calls.Wasted(now, budget.LookupBytes)
 	}
 	t.Directory.Search(now, p.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {
@@ -306,7 +306,7 @@ func (t *Table) sendHeartbeat(now peer.Time, p *partner) {
 }
 
 func (t *Table) callPartner(now peer.Time, p *partner, at peer.Contact) {
-	rpc.Call(t.Calls, now, at, rpc.Heartbeat, t.heartbeatFor(p.ID), budget.Call, func(now peer.Time, m heartbeat, reply rpc.Reply) {
+	rpc.Call(t.Calls, now, at, rpc.Heartbeat, t.heartbeatFor(p.ID), func(now peer.Time, m heartbeat, reply rpc.Reply) {
 		t.Budget.Spend(now, p.account(), reply.Cost)
 		if !reply.OK {
 			t.missed(now, p)

@@ -5,7 +5,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/wire"
@@ -73,7 +72,7 @@ func (t *Table) Ask(now peer.Time, key blob.Key, id ring.ID, done func(peer.Time
 }
 
 func (t *Table) exchange(now peer.Time, to peer.Contact, keys keyset.Keys, done func(now peer.Time, ok bool)) {
-	rpc.Call(t.Calls, now, to, rpc.Share, holdings{keys, t.heldOf(keys)}, budget.Call, func(now peer.Time, theirs holdings, reply rpc.Reply) {
+	rpc.Call(t.Calls, now, to, rpc.Share, holdings{keys, t.heldOf(keys)}, func(now peer.Time, theirs holdings, reply rpc.Reply) {
 		if reply.OK {
 			for i, key := range keys {
 				t.Note(now, key, to.ID, theirs.has(i))
@@ -104,7 +103,7 @@ func (t *Table) reconcile(now peer.Time, p *partner) {
 		}
 		arc := keyset.Arc(todo[len(todo)-1])
 		todo = todo[:len(todo)-1]
-		rpc.Call(t.Calls, now, p.Contact, rpc.Compare, arc, budget.Call, func(now peer.Time, theirs keyset.Digests, _ rpc.Reply) {
+		rpc.Call(t.Calls, now, p.Contact, rpc.Compare, arc, func(now peer.Time, theirs keyset.Digests, _ rpc.Reply) {
 			parts, mine := arc.Split(), digests(t.Inventory, p.ID, arc)
 			if len(theirs) != len(parts) {
 				p.reconciling, p.reconcileAt = false, 0

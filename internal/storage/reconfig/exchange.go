@@ -74,7 +74,7 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 			done(now, nil)
 			return
 		}
-		rpc.Call(x.Calls, now, to, rpc.Report, mine, budget.Call, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
+		rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 			x.Budget.Spend(now, budget.Reports, reply.Cost)
 			theirs, ok := x.read(now, reply.From, body)
 			if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {

@@ -199,7 +199,7 @@ func (l *leader) contact(now peer.Time, f *follower) {
 		return
 	}
 	l.Budget.Spend(now, budget.Reports, budget.LookupBytes)
-	l.Calls.CountAsMaintenance(budget.LookupBytes)
+	l.Calls.Wasted(now, budget.LookupBytes)
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {
 			l.heard(now, f, nil)

@@ -112,7 +112,7 @@ func (m *member) greet(now peer.Time) {
 	for range greeted {
 		if to, ok := m.Overlay.RandomMember(); ok && !asked[to.Contact] {
 			asked[to.Contact] = true
-			rpc.Call(m.Calls, now, to.Contact, rpc.Greet, rpc.Raw{}, budget.Call, func(peer.Time, rpc.Raw, rpc.Reply) {})
+			rpc.Call(m.Calls, now, to.Contact, rpc.Greet, rpc.Raw{}, func(peer.Time, rpc.Raw, rpc.Reply) {})
 		}
 	}
 }
@@ -143,7 +143,7 @@ func (m *member) report(now peer.Time) {
 		m.locating = false
 		if !found.FirstHand {
 			m.Budget.Spend(now, budget.Reports, budget.LookupBytes)
-			m.Calls.CountAsMaintenance(budget.LookupBytes)
+			m.Calls.Wasted(now, budget.LookupBytes)
 		}
 		if len(found.Keepers) == 0 {
 			m.lookAt = now + budget.Call

@@ -128,7 +128,7 @@ func (j *job) askNext(now peer.Time) {
 		return
 	}
 	target := j.targets[0]
-	rpc.Call(j.Calls, now, target.Contact, rpc.Store, j.request(), copyLimit, func(now peer.Time, receipt intake.Receipt, _ rpc.Reply) {
+	rpc.Call(j.Calls, now, target.Contact, rpc.Store, j.request(), func(now peer.Time, receipt intake.Receipt, _ rpc.Reply) {
 		switch {
 		case receipt == intake.Stored:
 			j.Partners.Add(now, j.key, target)

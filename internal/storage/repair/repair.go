@@ -223,7 +223,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 // work starts jobs for as long as there is room, the riskiest blobs first.
 func (r *Repairer) work(now peer.Time) {
 	limit := places
-	if r.Budget.Congested(now) {
+	if r.Peers.Congested(now) {
 		limit = 2 * largeJob
 	}
 	for p := critical; p > nothing && now >= r.startAt; p-- {

@@ -72,7 +72,7 @@ func (j *job) giveUp(now peer.Time, enough int) {
 	var vouched []placement.Copy
 	waiting, asked := len(others), now
 	for _, c := range others {
-		rpc.Call(j.Calls, now, c.Contact, rpc.Vouch, rpc.Key(j.key), copyLimit, func(now peer.Time, yes rpc.Yes, _ rpc.Reply) {
+		rpc.Call(j.Calls, now, c.Contact, rpc.Vouch, rpc.Key(j.key), func(now peer.Time, yes rpc.Yes, _ rpc.Reply) {
 			if yes {
 				vouched = append(vouched, c)
 			} else {

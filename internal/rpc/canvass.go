@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+)
+
+// A Canvass puts one kind of request to peers, and none of them twice. Its owner fills in the exported fields.
+// It asks whomever it is told to Ask, and keeps Width calls going to the best of Ranked.
+//
+// A peer that is overdue no longer counts, so the next is asked too, and whichever answers is heard. The first such
+// failover is free, and the rest wait for the budget for extra work. Peers that were silent a moment ago are asked last.
+type Canvass[M any, P Readable[M]] struct {
+	*Endpoint
+	Kind    Kind
+	Request func(to peer.Contact) Message
+	// Ranked and Width may be nil. Ranked is whom to ask next, best first. It may have those who were asked already.
+	Ranked func(now peer.Time) []peer.Info
+	Width  func() int
+	// Pace may be nil. It is the least progress in a second with which a peer at work is not overdue.
+	Pace func() int64
+	// Heard is called as each call ends, Overdue (which may be nil) as one becomes so, and Changed after either.
+	Heard   func(now peer.Time, to peer.Info, m M, reply Reply)
+	Overdue func(now peer.Time, to peer.Info)
+	Changed func(now peer.Time)
+	// Failovers counts those made. It starts at 1 for a request that is another node's, and may have had its free one.
+	Failovers int
+
+	asked  []peer.Contact
+	calls  []*outgoing // under way
+	missed int         // calls that were overdue or silent, and whose place nobody has taken
+	closed bool
+}
+
+// Ask calls a peer, unless it has been asked or has no address, and reports whether it did.
+func (c *Canvass[M, P]) Ask(now peer.Time, to peer.Info) bool {
+	if c.closed || c.Asked(to.Contact) || !to.Addr.IsValid() && to.ID != c.Self.ID {
+		return false
+	}
+	var call *outgoing
+	call = newCall[M, P](c.Endpoint, to, c.Kind, c.Request(to.Contact), func(now peer.Time, m M, reply Reply) {
+		c.calls = slices.DeleteFunc(c.calls, func(other *outgoing) bool { return other == call })
+		if !reply.OK && call.overdue != nil {
+			c.missed++
+		}
+		if !c.closed {
+			c.Heard(now, to, m, reply)
+			c.Advance(now)
+		}
+	})
+	call.pace, call.unwanted = c.Pace, c.Closed
+	call.overdue = func(now peer.Time) bool {
+		asked := len(c.asked)
+		if c.missed++; c.Overdue != nil {
+			c.Overdue(now, to)
+		}
+		c.Advance(now)
+		return len(c.asked) > asked || c.closed
+	}
+	c.asked, c.calls = append(c.asked, to.Contact), append(c.calls, call)
+	c.begin(now, call)
+	return true
+}
+
+// Advance asks as many of Ranked as are wanted, and then calls Changed.
+func (c *Canvass[M, P]) Advance(now peer.Time) {
+	for c.Ranked != nil && !c.closed && len(c.Expected()) < c.Width() {
+		to, silent, found := c.next(now)
+		if !found {
+			break
+		}
+		if c.missed > 0 || silent {
+			if c.Failovers > 0 && !c.Peers.Afford(now, 1) {
+				break
+			}
+			c.Failovers, c.missed = c.Failovers+1, max(0, c.missed-1)
+		}
+		c.Ask(now, to)
+	}
+	if !c.closed && c.Changed != nil {
+		c.Changed(now)
+	}
+}
+
+func (c *Canvass[M, P]) next(now peer.Time) (best peer.Info, silent, found bool) {
+	for _, to := range c.Ranked(now) {
+		switch {
+		case c.Asked(to.Contact) || !to.Addr.IsValid() && to.ID != c.Self.ID:
+		case !c.Peers.Silent(now, to.ID):
+			return to, false, true
+		case !found:
+			best, found = to, true
+		}
+	}
+	return best, found, found
+}
+
+// Asked reports whether a peer has been called, and Count how many have.
+func (c *Canvass[M, P]) Asked(to peer.Contact) bool { return slices.Contains(c.asked, to) }
+func (c *Canvass[M, P]) Count() int                 { return len(c.asked) }
+
+// Again lets a peer be asked once more.
+func (c *Canvass[M, P]) Again(to peer.Contact) {
+	c.asked = slices.DeleteFunc(c.asked, func(other peer.Contact) bool { return other == to })
+}
+
+// Waiting lists the peers whose calls have not ended, and Expected those of them that are not overdue.
+func (c *Canvass[M, P]) Waiting() []peer.Info  { return c.underWay(true) }
+func (c *Canvass[M, P]) Expected() []peer.Info { return c.underWay(false) }
+
+func (c *Canvass[M, P]) underWay(evenOverdue bool) (peers []peer.Info) {
+	for _, call := range c.calls {
+		if evenOverdue || call.overdue != nil {
+			peers = append(peers, call.to)
+		}
+	}
+	return peers
+}
+
+// Moving reports whether a peer has shown progress within the last few seconds.
+func (c *Canvass[M, P]) Moving(now peer.Time) bool {
+	return slices.ContainsFunc(c.calls, func(call *outgoing) bool { return call.progress > 0 && now-call.movedAt < 3*stall })
+}
+
+// Close ends it: nothing more is sent or heard.
+func (c *Canvass[M, P]) Close()       { c.closed = true }
+func (c *Canvass[M, P]) Closed() bool { return c.closed }

@@ -1,0 +1,113 @@
+package rpc
+
+import (
+	"bytes"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+// A frame is one datagram's share of a call: type (2 bits) and kind (6), call number (4 bytes), part (1), parts (1),
+// and the part's bytes.
+type frame struct {
+	typ    frameType
+	kind   Kind
+	number uint32
+	part
+}
+
+type frameType uint8
+
+const (
+	frameRequest frameType = iota << 6
+	frameReply
+	frameWorking // "I have your request, and no answer yet", with how far the work has got
+	frameWaiting // "I still want that answer", in place of a repeat of the whole request
+
+	kindMask   = 1<<6 - 1
+	headerSize = 7
+	partSize   = peer.MaxMessage - headerSize
+	maxParts   = 96
+	// MaxBody bounds a request or a reply.
+	MaxBody = maxParts * partSize
+)
+
+// A working or a waiting frame may say more, in its first byte.
+const (
+	noteProgress = iota // working: a count that grows
+	noteLater           // working: "I have no room for that: come back in so many milliseconds"
+	noteGoOn            // working: "send the request that you have announced"
+
+	noteReceived = 0 // waiting: "no longer, so forget the reply"
+	noteAnnounce = 1 // waiting: "I have a large request for you", with its terms
+)
+
+func readFrame(message []byte) (f frame, ok bool) {
+	r := wire.NewReader(message)
+	head := r.U8()
+	f = frame{frameType(head &^ kindMask), Kind(head & kindMask), r.U32(), part{index: int(r.U8()), of: int(r.U8()), bytes: r.Rest()}}
+	return f, r.OK() && f.kind < kinds && f.index < f.of && f.of <= maxParts && len(f.bytes) <= partSize
+}
+
+// IsPublic reports whether a frame may open a session, and so be overheard.
+func IsPublic(message []byte) bool {
+	f, ok := readFrame(message)
+	return ok && f.typ == frameRequest && rules[f.kind].public
+}
+
+// send cuts a body into frames, and returns the IP bytes that they cost.
+func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind, number uint32, body []byte) (cost int) {
+	parts := max(1, (len(body)+partSize-1)/partSize)
+	if parts > maxParts {
+		return 0 // to the peer it is as if it were lost
+	}
+	for part := range parts {
+		piece := body[part*partSize : min(len(body), (part+1)*partSize)]
+		w := make(wire.Writer, 0, headerSize+len(piece))
+		w.U8(uint8(typ) | uint8(kind))
+		w.U32(number)
+		w.U8(uint8(part))
+		w.U8(uint8(parts))
+		w.Raw(piece)
+		if to.ID == e.Self.ID {
+			e.Alarms.Set(now, func(now peer.Time) { e.Receive(now, e.Self, w) })
+		} else {
+			cost += e.Sender.Send(now, to, w)
+		}
+	}
+	return cost
+}
+
+func note(what uint8, number uint64) (w wire.Writer) {
+	w.U8(what)
+	w.Uvarint(number)
+	return w
+}
+
+type part struct {
+	index, of int
+	bytes     []byte
+}
+
+// assembly collects the parts of a body, from as many tries as it takes.
+type assembly struct {
+	parts [][]byte
+	have  int
+}
+
+func (a *assembly) add(p part) (body []byte, whole bool) {
+	if p.of == 1 {
+		return bytes.Clone(p.bytes), true
+	}
+	if len(a.parts) != p.of {
+		*a = assembly{parts: make([][]byte, p.of)}
+	}
+	if a.parts[p.index] == nil {
+		a.parts[p.index] = append([]byte{}, p.bytes...)
+		a.have++
+	}
+	if a.have < p.of {
+		return nil, false
+	}
+	return bytes.Join(a.parts, nil), true
+}
