@@ -161,7 +161,7 @@
 | role: when every journal failed, every keeper resigned, and gets found nobody | An independent check | `TestGetsGoOnWhileEveryDiskIsFull` |
 | role: a store that refused files kept its weight, and was offered every blob again and again | An independent check | `TestAStoreThatRefusesACopySaysSoUntilItIsMended` |
 | keyset: a publisher could make a twin of a key, with the same part in a digest, and hide the key from every pull. That ended in a false 404 | An independent review | `TestATwinOfAKeyDoesNotHideIt` |
-| journal: zeros after the last synced record were taken for damage, so a power cut cost a campus its histories | A case on real processes | `TestATornEndIsNotDamage` |
+| journal: zeros after the last synced record were taken for damage, so a power cut cost a campus its histories | A case on real processes | `TestATornEndIsNotDamage`, `TestAPowerCutThatTearsTheJournalCostsNoHistory` |
 | journal: synced records that were missing from the end of the file went unnoticed | Mending the last | `TestASyncedEndThatIsZeroedOrMissingIsDamage` |
 | link: a reader could pass two nodes' hellos on and become their address. With 87 KB/s it failed 14 of 20 puts | An independent review | `TestAReaderCannotBecomeAKeepersAddress`, `TestAHelloThatIsPassedOnOpensNothing` |
 | reach: a helper could tell a node that any address was its own, and so divert the answers to all its lookups | An independent review | `TestAHelperCannotGiveANodeAnotherAddress` |

@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
+	"driftwood/internal/peer"
 )
 
 func TestPutsAreRefusedUntilAThirdNodeArrives(t *testing.T) {
@@ -133,6 +134,22 @@ func TestADamagedJournalDoesNotStopAStart(t *testing.T) {
 	later := randomBlob(100)
 	f.put(n, later)
 	f.get(n, later)
+}
+
+func TestAPowerCutThatTearsTheJournalCostsNoHistory(t *testing.T) {
+	f, data := newFleet(t).grow(4), randomBlob(100)
+	f.put(f.nodes[0], data)
+	diskOf := func(n *Node) (disk uint32) {
+		n.loop.enter(func(peer.Time) { disk = n.storage.Index.Member.Disk })
+		return disk
+	}
+	victim := f.nodes[0]
+	before, config := diskOf(victim), f.cutPower(victim)
+	synced, _ := vfs.ReadFile(config.Disk, journalFile, 1<<30)
+	vfs.WriteFile(config.Disk, journalFile, append(synced, make([]byte, 60)...))
+	if n := f.restart(config); diskOf(n) != before {
+		t.Error("the node came back as if with a new disk")
+	}
 }
 
 func TestHoldersWithFailingOrFullDisksArePassedOver(t *testing.T) {

@@ -121,10 +121,11 @@ func (p *Process) build(now peer.Time) {
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
 	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{m.addr}, join
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
-	p.mux = mux.New(link.New(now, linkConfig), send)
+	l := link.New(now, linkConfig)
+	p.mux = mux.New(l, send)
 	p.Ceiling, p.peers = p.mux.Ceiling, new(rpc.Peers)
 	p.Overlay = overlay.New(now, overlay.Config{
-		ID: m.ID, Campus: self.Campus, Listen: m.addr, Join: join, Remembered: m.disk.remembered,
+		ID: m.ID, Campus: self.Campus, Listen: m.addr, Owns: l.Owns, Join: join, Remembered: m.disk.remembered,
 		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send,
 	})
 	p.Storage = storage.New(storage.Config{
