@@ -18,13 +18,14 @@ It adds no round trip, 9 bytes to a hello and 8 to a welcome: 3% of a first cont
 | Who is called where | How it knows |
 |---|---|
 | Most nodes, at an address of their machine or at `--advertise` | From its configuration, renewed when the machine's addresses change. |
-| A node whose NAT forwards a port, without `--advertise` | Each welcome says where the caller was seen. It believes two keepers that agree. One reader could lie, and so could one keeper. Until then it is a guest. |
+| A node whose NAT forwards a port, without `--advertise` | Each welcome says where the caller was seen. It believes a member at a `--join` address, or two keepers that agree. Any one other member could lie. Until then it is a guest. |
 | A guest, at a port that its NAT shows to only one peer | That peer has said so, and is believed for its own calls. By lying it can misplace only itself. |
 | A founder behind a forwarded port, who has nobody to call | The caller flags a hello to a `--join` address. The operator chose that address, so it is not the attacker's. |
 
 **My wrong guesses.** I first wanted a node with no keeper's word yet to answer anywhere. But every restart would then have been a race that the attacker could enter,
 and an address once accepted would have vouched for itself. And a callee whose first reply is too large for an unproved address calls back before it has sent
-its welcome, so a guest would not yet have known the port. A bare welcome now goes first.
+its welcome, so a guest would not yet have known the port. A bare welcome now goes first. Last, I asked for two keepers in every case. In a new network of machines that are all behind
+forwarded ports, each newcomer would then have met only the founder, and stayed a guest for good.
 
 **What is left.** Whoever is on the path, or has taken over a `--join` address or a node's former outside address, can still relay. So can two keepers together.
 A fleet in which every machine is behind a forwarded port needs `--advertise`, or a live `--join` address, to come back from a restart of all.

@@ -97,7 +97,7 @@ func (l *Link) answer(in arrival, h *hello) *session {
 	}
 	s := l.open(in, key, h.caller, in.from)
 	if s != nil {
-		l.seen(s, h.dialled)
+		l.seen(s, h.dialled, false)
 		v := &welcome{share: secret.Share(), seenAt: from, callee: l.Credential.Certificate, signature: l.Suite.Sign(l.Credential.PrivateKey, script)}
 		v.tag = l.memberTag(v.tagged(s.id))
 		l.greeting[s.id] = v

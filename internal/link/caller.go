@@ -196,7 +196,7 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	}
 	s.weCalled, s.proved, s.next, s.burstFirst = true, true, c.next, c.next
 	s.greetedAt = in.now
-	l.seen(s, v.seenAt)
+	l.seen(s, v.seenAt, slices.Contains(l.Trusted, c.to.Addr))
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.stats.Refusals, l.stats.Refusal = 0, 0
 	for _, message := range c.waiting {

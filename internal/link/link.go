@@ -28,7 +28,8 @@ type Config struct {
 	Wall func(now peer.Time) time.Time
 	// Addresses are those at which the node knows that it can be called. With none it answers at any.
 	Addresses []netip.AddrPort
-	// Trusted are the addresses that the operator has given. Whoever has one is believed not to pass calls on.
+	// Trusted are the addresses that the operator has given. Whoever has one is believed not to pass calls on,
+	// nor to lie about where it sees us.
 	Trusted []netip.AddrPort
 }
 

@@ -23,9 +23,9 @@ const maxOutside = 4
 // ownPlaces is where a node can be called.
 type ownPlaces struct {
 	configured []place
-	outside    []place // where two keepers have seen it, the latest last
+	outside    []place // where two keepers or a trusted member have seen it, the latest last
 
-	sighting place // where only one has so far
+	sighting place // where only one keeper has so far
 	witness  ring.ID
 }
 
@@ -61,11 +61,12 @@ func (l *Link) dialledUs(h *hello) bool {
 	return h.trusted || l.own.has(h.dialled)
 }
 
-// seen takes a new session's peer at its word about our address.
-func (l *Link) seen(s *session, at place) {
+// seen takes a new session's peer at its word about our address. One at a trusted address needs no second,
+// or a new network of which all are behind NATs would never have two.
+func (l *Link) seen(s *session, at place, trusted bool) {
 	switch o := &l.own; {
-	case !s.mayStore || o.has(at):
-	case o.sighting == at && o.witness != s.peer:
+	case o.has(at), !s.mayStore && !trusted:
+	case trusted, o.sighting == at && o.witness != s.peer:
 		o.outside = append(o.outside[max(0, len(o.outside)+1-maxOutside):], at)
 	default:
 		o.sighting, o.witness = at, s.peer

@@ -129,3 +129,13 @@ func TestAFounderBehindAForwardedPortIsCalledAtTheOperatorsAddress(t *testing.T)
 		t.Error("it has not learnt its address")
 	}
 }
+
+func TestANewcomerBehindAForwardedPortBelievesTheMemberThatItJoinsThrough(t *testing.T) {
+	w := newWorld(t)
+	newcomer, founder := w.pair()
+	newcomer.Trusted = []netip.AddrPort{founder.addr}
+	newcomer.Send(w.now, peer.Contact{Addr: founder.addr}, []byte("hello"), newcomer)
+	if w.through(natOf(newcomer, fixed)); !newcomer.Owns(elsewhere) {
+		t.Error("it has not learnt its address")
+	}
+}
