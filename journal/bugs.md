@@ -172,3 +172,5 @@
 | mux: a reader's gossip could use up the ceiling on maintenance, and so stop a keeper's heartbeats and reports | An independent review | `TestAReadersGossipCannotUseUpTheCeiling` |
 | mux: 60 bytes from a reader could draw a reply of 20 KB again and again, outside the sharing of the uplink | An independent review | `TestAReaderCannotFillTheUplinkWithReplies` |
 | enrol: a member could renew without end, and fill the authority's disk with the record of it | An independent review | `TestAMemberCannotRenewWithoutEnd` |
+| rpc: a reader could have any node pass any peer over as silent, by naming it as a query's origin at a dead address | An independent review | `TestAnAnswerThatGoesAstrayMakesNobodySilent` |
+| rpc: a reader could stretch the time-out for its whole campus to a second, by answering late | An independent review | `TestOneReaderCannotStretchItsCampusTimeout` |

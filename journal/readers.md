@@ -15,6 +15,8 @@ No way was found to lose a blob, change one, or cause a 404. Several were found 
 | Storage calls | A frame of 7 bytes draws a remembered reply again, and a list of notes with proofs is 20 KB. None of that is paced like bodies. | The same. |
 | Orders | One new order in each page made a node ask nobody else, and stay deaf to storage: a quarter of a second for each order that it lacked. | Only a page that is half new counts as a download. |
 | Orders | A claim to have news draws an ask, and a forged page a signature check, once in each round trip. | After a forgery that member is not asked for two seconds. |
+| Lookups | Name a keeper as a query's origin, at a dead address. The owner's answer failed, and it then passed that keeper over as silent, for up to a minute. | An answer's failure says nothing of its origin. |
+| Gossip, lookups | Answer late, or with a false stamp, until the time-out for its whole campus was a second, at any node. | One reader raises an estimate once in ten seconds. |
 | Bodies | Have a holder hash without end. An earlier review had found this. | See below. |
 | Enrolment | Renew without end. Each renewal adds a line to the authority's record, on the disk that a revocation must be written to. | Ten a minute. |
 

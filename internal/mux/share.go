@@ -58,8 +58,11 @@ func (d *debtors) charge(now peer.Time, id ring.ID, s share, bytes int) {
 
 // deliverWithinShares hands a reader's message to a layer, and charges the reader for what that costs at once.
 func (m *Mux) deliverWithinShares(now peer.Time, id LayerID, from peer.Identity, message []byte) {
-	short := !m.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.MaxExchange)
-	if m.replies.overdrawn(now, from.ID, replyShare) || short && (id == Overlay || id == Orders) && m.upkeep.overdrawn(now, from.ID, upkeepShare) {
+	short, upkeepShare := !m.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.MaxExchange), upkeepShare
+	if id != Overlay && id != Orders {
+		upkeepShare.burst *= 2 // so that gossip alone never stops its gets
+	}
+	if m.replies.overdrawn(now, from.ID, replyShare) || short && m.upkeep.overdrawn(now, from.ID, upkeepShare) {
 		return
 	}
 	sent, spent := m.meters[id].Sent, m.Ceiling.Total()

@@ -58,6 +58,15 @@ func TestAReadersGossipCannotUseUpTheCeiling(t *testing.T) {
 	})
 }
 
+func TestAReadersStorageFramesCannotUseUpTheCeiling(t *testing.T) {
+	m := newMux()
+	crowd(t, m, Storage, 10*time.Millisecond, func(now peer.Time, _ peer.Identity) {
+		if m.Ceiling.Charge(now, 300); !m.Ceiling.Fits(now, upkeep.Absence, 1000) {
+			t.Fatalf("after %v there is no room for reports", now)
+		}
+	})
+}
+
 func TestAReaderMayGossipFreelyWhileThereIsRoom(t *testing.T) {
 	m := newMux()
 	if heard := crowd(t, m, Overlay, 100*time.Millisecond, func(now peer.Time, _ peer.Identity) { m.Ceiling.Charge(now, 200) }); heard != 600 {

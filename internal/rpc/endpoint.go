@@ -142,7 +142,8 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	rule, congested := rules[c.kind], e.Peers.Congested(now)
 	unwanted := c.unwanted != nil && c.unwanted()
 	if c.unanswered == patience || c.heard && c.unanswered == 0 && now-c.movedAt > max(rule.work, stall) || unwanted {
-		if c.unanswered == patience || !c.heard && (c.overdue == nil || c.unanswered > 1) && !congested {
+		silent := c.unanswered == patience || !c.heard && (c.overdue == nil || c.unanswered > 1) && !congested
+		if silent && !rule.public { // which goes to an id and an address that any member can have named
 			e.Peers.noteSilence(now, c.to.ID)
 		}
 		e.end(now, c, Reply{})

@@ -102,6 +102,8 @@ func (p *Peers) earn() { p.spent = max(0, p.spent-earnedByAnswer) }
 type roundTrip struct {
 	campus       peer.Campus
 	mean, spread float32 // in seconds
+	raisedBy     ring.ID // the last reader whose sample was above the mean
+	raisedAt     peer.Time
 }
 
 const (
@@ -113,6 +115,8 @@ const (
 	unknownTimeout = 100 * time.Millisecond
 	// timeoutSlack covers scheduling at both ends.
 	timeoutSlack = 10 * time.Millisecond
+	// raiseGap is how often one reader may raise an estimate by itself. It can draw any number of calls, and answer them late.
+	raiseGap = 10 * time.Second
 )
 
 // Timeout is how long to wait before thinking a message to that campus lost.
@@ -146,6 +150,12 @@ func (p *Peers) NoteRoundTrip(now peer.Time, from peer.Identity, took time.Durat
 	campus, seconds := from.Campus, float32(min(took, maxRoundTrip).Seconds())
 	if i, known := p.find(campus); known {
 		c := &p.campuses[i]
+		if !from.MayStore && seconds > c.mean {
+			if from.ID == c.raisedBy && now-c.raisedAt < raiseGap {
+				return
+			}
+			c.raisedBy, c.raisedAt = from.ID, now
+		}
 		// One stalled peer says little about its campus, so a sample counts as twice the mean at most.
 		seconds = min(seconds, 2*c.mean+float32(timeoutSlack.Seconds()))
 		c.spread += (max(seconds-c.mean, c.mean-seconds) - c.spread) / 4
