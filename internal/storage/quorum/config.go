@@ -48,11 +48,12 @@ func (m Member) HeirOf(other Member) bool {
 type ConfigID struct {
 	Epoch uint32
 	Nonce uint32 // two leaders may propose the same epoch
+	Line  uint32 // the Nonce of the configuration that began its line: see history.go
 }
 
 // Compare puts older configurations first.
 func (id ConfigID) Compare(other ConfigID) int {
-	return cmp.Or(cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Nonce, other.Nonce))
+	return cmp.Or(cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Nonce, other.Nonce), cmp.Compare(id.Line, other.Line))
 }
 
 // Config is an unchanging list of members, and what is known of it, which only grows.

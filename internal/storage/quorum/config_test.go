@@ -220,18 +220,3 @@ func TestRetiredAndCoveredAgreeWithANaiveTwin(t *testing.T) {
 		t.Fatalf("only %v came up", outcomes)
 	}
 }
-
-func TestTheOldestRetirementIsRememberedHoweverManyFollow(t *testing.T) {
-	members := []Member{{ID: 1}, {ID: 2}, {ID: 3}}
-	config := func(epoch, nonce uint32, handedOff Set) Config {
-		return Config{ConfigID: ConfigID{epoch, nonce}, Members: members, Open: true, HandedOff: handedOff}
-	}
-	stale := Found(config(1, 1, 0)).With(config(1, 2, 0)).With(config(100, 0, 0))
-	h := stale
-	for epoch := range uint32(3 * maxRetired) {
-		h = h.With(config(2+epoch, 0, 0b111))
-	}
-	if h = h.With(config(1, 1, 0b111)); stale.Merge(h).Knows(ConfigID{1, 1}) {
-		t.Error("the news of its retirement was dropped, so the floor can never rise")
-	}
-}

@@ -60,9 +60,18 @@ func (c Config) writeMembers(w *wire.Writer, before []Member) {
 	}
 }
 
+// hasLine is added to the epoch of an id whose line is not zero, and follows its nonce.
+const hasLine = 1 << 32
+
 func (id ConfigID) write(w *wire.Writer) {
-	w.Uvarint(uint64(id.Epoch))
+	if id.Line == 0 {
+		w.Uvarint(uint64(id.Epoch))
+		w.U32(id.Nonce)
+		return
+	}
+	w.Uvarint(uint64(id.Epoch) + hasLine)
 	w.U32(id.Nonce)
+	w.U32(id.Line)
 }
 
 // Read takes what Write wrote, if an honest node could have. The result is not Complete if the writer took
@@ -115,7 +124,16 @@ func (c *Config) readMembers(r *wire.Reader, before []Member) {
 	}
 }
 
-func readID(r *wire.Reader) ConfigID { return ConfigID{readNumber(r), r.U32()} }
+func readID(r *wire.Reader) ConfigID {
+	epoch := r.Uvarint()
+	id := ConfigID{Epoch: uint32(epoch), Nonce: r.U32()}
+	if epoch >= 2*hasLine {
+		r.Fail()
+	} else if epoch >= hasLine {
+		id.Line = r.U32()
+	}
+	return id
+}
 
 func readNumber(r *wire.Reader) uint32 {
 	n := r.Uvarint()

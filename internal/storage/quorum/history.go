@@ -2,13 +2,23 @@ package quorum
 
 import "slices"
 
+// A history must remember that a configuration is retired, or a stale one would bring it back. A floor does that
+// for all that are older than the oldest active one: whatever opens is first known to a quorum of an older
+// configuration, so an unknown one can only descend from one that is not retired.
+//
+// A configuration in doubt holds the floor down, for as long as the doubt lasts. So configurations form lines,
+// and each line has a floor of its own. The first of a line may be opened by any older configuration, and the rest
+// only by one of the same line. A leader starts a new line once the present one is held up. A doubt therefore
+// costs its configuration and a few ids, however many others are retired after it.
+
 const (
-	// MaxActive bounds the configurations of a partition that are not retired. A cut forty ways makes a few.
-	MaxActive = 32
-	// maxRetired bounds those that are remembered above a floor that is stuck. One that is forgotten may come
-	// back from a stale history, which costs doubt but never a wrong answer. The oldest are kept, for the
-	// floor cannot rise until all agree on them, and the newest, which stale histories are likeliest to have.
-	maxRetired = 16
+	// heldUpAfter is how many retirements a line may have above its floor before it is left.
+	heldUpAfter = 4
+	// MaxActive is the most configurations that a history can have. Leaders stop at a quarter of it, which leaves
+	// room for what the other sides of a cut have made.
+	MaxActive = 128
+	// maxRetired is far more than the lines of so many leave.
+	maxRetired = 16 * MaxActive
 )
 
 // History is what a node knows of one partition's configurations. It is a value: methods return a changed copy.
@@ -16,7 +26,7 @@ const (
 type History struct {
 	Floor   uint32     // every configuration of a lower epoch is retired
 	Active  []Config   // oldest first
-	Retired []ConfigID // from the floor up, oldest first
+	Retired []ConfigID // from the floor of each one's line up, oldest first
 }
 
 // Found starts a history with one open configuration, which overrules all lower epochs.
@@ -67,6 +77,9 @@ func (h History) Complete() bool {
 	return !slices.ContainsFunc(h.Active, func(c Config) bool { return c.Members == nil })
 }
 
+// Fits reports whether the history is within the limits of its encoding.
+func (h History) Fits() bool { return len(h.Active) <= MaxActive && len(h.Retired) <= maxRetired }
+
 // Equal reports whether merging would teach neither history anything.
 func (h History) Equal(other History) bool {
 	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) &&
@@ -91,6 +104,7 @@ func (h History) Valid() bool {
 func (h History) Merge(other History) History {
 	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired)}
 	all := slices.Concat(h.Active, other.Active)
+	all = slices.DeleteFunc(all, func(c Config) bool { return c.Epoch < max(h.floorOf(c.Line), other.floorOf(c.Line)) })
 	slices.SortStableFunc(all, func(a, b Config) int { return a.Compare(b.ConfigID) })
 	for _, c := range all {
 		last := len(merged.Active) - 1
@@ -107,24 +121,51 @@ func (h History) Merge(other History) History {
 	return merged.tidy()
 }
 
-// tidy retires what can be retired and raises the floor. The history must not share its lists.
+// floorOf is the epoch below which every configuration of a line is retired.
+func (h History) floorOf(line uint32) (floor uint32) {
+	for _, id := range h.Retired {
+		if id.Line == line {
+			floor = max(floor, id.Epoch)
+		}
+	}
+	for _, c := range h.Active {
+		if c.Line == line {
+			floor = min(floor, c.Epoch)
+		}
+	}
+	return max(floor, h.Floor)
+}
+
+// tidy retires what can be retired and raises the floors. The history must not share its lists.
 func (h History) tidy() History {
 	h.Active = slices.DeleteFunc(h.Active, func(c Config) bool {
 		if c.retired() {
 			h.Retired = append(h.Retired, c.ConfigID)
 		}
-		return c.Epoch < h.Floor || slices.Contains(h.Retired, c.ConfigID)
+		return slices.Contains(h.Retired, c.ConfigID)
 	})
 	if !h.Empty() {
 		h.Floor = h.Active[0].Epoch
 	}
-	h.Retired = slices.DeleteFunc(h.Retired, func(id ConfigID) bool { return id.Epoch < h.Floor })
 	slices.SortFunc(h.Retired, ConfigID.Compare)
-	h.Retired = slices.Compact(h.Retired)
-	if excess := len(h.Retired) - maxRetired; excess > 0 {
-		h.Retired = slices.Delete(h.Retired, maxRetired/4, maxRetired/4+excess)
-	}
+	h.Retired = slices.DeleteFunc(slices.Compact(slices.Clone(h.Retired)), func(id ConfigID) bool { return id.Epoch < h.floorOf(id.Line) })
 	return h
+}
+
+// Line is the one that a proposal should continue. If it is held up, the proposal should start its own.
+func (h History) Line() (line uint32, heldUp bool) {
+	line, retired := h.Current().Line, 0
+	for _, id := range h.Retired {
+		if id.Line == line {
+			retired++
+		}
+	}
+	return line, retired >= heldUpAfter
+}
+
+// mayOpen reports whether the lines allow a configuration's members to open a proposal.
+func (id ConfigID) mayOpen(proposal ConfigID) bool {
+	return proposal.Line == id.Line || proposal.Line == proposal.Nonce
 }
 
 // With adds a configuration, or news of one.

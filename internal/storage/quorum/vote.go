@@ -125,11 +125,12 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		}
 		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) })
 		backers := (members | heirs) & c.pending()
-		if c.Open && c.rule().records(backers, heirs) {
+		opens := c.Open && c.mayOpen(proposal)
+		if opens && c.rule().records(backers, heirs) {
 			return true
 		}
 		backers |= gone.Among(c) & c.pending()
-		enough = enough || c.Open && backers.len() >= c.Quorum()
+		enough = enough || opens && backers.len() >= c.Quorum()
 		unanimous = unanimous && c.Members != nil && backers == c.pending()
 	}
 	// If every member is here, or its heir, or is gone, then nobody is left who could remember more. But a newer

@@ -144,7 +144,10 @@ func (w *world) inherit(i int) {
 func (w *world) propose(i int, members []Member, rank uint32) {
 	r := &w.runs[i]
 	w.proposals++
-	id := ConfigID{r.History.Newest().Epoch + 1, rank<<8 | uint32(w.proposals)}
+	id := ConfigID{Epoch: r.History.Newest().Epoch + 1, Nonce: rank<<8 | uint32(w.proposals), Line: r.History.Current().Line}
+	if rank%2 == 0 { // a leader may start a line whenever it likes
+		id.Line = id.Nonce
+	}
 	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce}, nil
 	r.learn(History{Active: []Config{r.proposal}})
 }
