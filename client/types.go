@@ -34,6 +34,7 @@ type Status struct {
 	Peer
 	Guest    bool   `json:"guest,omitempty"` // others cannot dial it, so it owns and keeps nothing
 	Ready    bool   `json:"ready"`
+	Voting   bool   `json:"voting"`             // it has its votes back after a restart, or needs none
 	Resting  string `json:"resting,omitempty"`  // why it spares the machine, such as "on battery"
 	Draining bool   `json:"draining,omitempty"` // it is handing its copies over
 	Drained  bool   `json:"drained,omitempty"`  // switching it off now costs nothing

@@ -130,7 +130,7 @@
 | keyindex: a disk that was proved old dropped its history, which could be the last | Storms | The same |
 | quorum: such a proof also cost a node the votes of its own run, so a late one needed a second order | Storms | The same |
 | antientropy: hand-offs waited, at 600 B/s, for locations that a repair had changed by the thousand | Storms with large catalogues | `TestAPullDoesNotWaitForLocationsThatDiffer` |
-| quorum: of many retirements the oldest were forgotten first, so the floor could never rise | Storms | `TestTheOldestRetirementIsRememberedHoweverManyFollow` |
+| quorum: of many retirements the oldest were forgotten first, so the floor could never rise | Storms | `TestAHistoryStaysSmallAndForgetsNothingHoweverLongADoubtLasts` |
 | quorum: an order that named some of a cut-off side gave 404 for keys that only the others had recorded | Storms | `TestAWriteOffRetiresNothingWhileAnotherMemberIsSilent` |
 | reconfig: any order nearby started an emptied fleet's history afresh, and denied its keys | Storms | None but the storms |
 | reconfig: a leader with a wrong clock never started afresh | Storms | The same |

@@ -28,7 +28,7 @@ func (n *Node) Status() (status client.Status) {
 	n.loop.enter(func(now peer.Time) {
 		ring, storage := n.overlay.Status(), n.storage.Stats()
 		status = client.Status{
-			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Resting: n.resting, Draining: n.storage.Role.Draining, Drained: n.storage.Drained(),
+			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.storage.Voting(), Resting: n.resting, Draining: n.storage.Role.Draining, Drained: n.storage.Drained(),
 			Round: ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:   n.describeAll(ring.Successors),
 			Predecessors: n.describeAll(ring.Predecessors),

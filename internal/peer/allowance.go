@@ -23,6 +23,12 @@ func (a *Allowance) Allows(now Time) bool {
 	return a.spent < a.Burst
 }
 
+// Left is what may still be taken without going into debt.
+func (a *Allowance) Left(now Time) int {
+	a.Spend(now, 0)
+	return int(a.Burst - a.spent)
+}
+
 // Wait is how long it takes to pay off the debt, if there is one.
 func (a *Allowance) Wait(now Time) time.Duration {
 	a.Spend(now, 0)

@@ -236,6 +236,9 @@ func (n *Node) Drained() bool {
 	return n.Role.Draining && n.Inventory.Len() == 0 && !n.Role.KeptLately() && n.reconfig.Released()
 }
 
+// Voting reports whether the node has its votes back after a restart, or needs none.
+func (n *Node) Voting() bool { return n.reconfig.Voting() }
+
 // Stats is a snapshot for status pages and metrics.
 type Stats struct {
 	Reconfig reconfig.Stats

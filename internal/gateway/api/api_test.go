@@ -112,6 +112,7 @@ func TestReads(t *testing.T) {
 		{name: "where", call: "GET /v1/where/" + storedKey, status: 200, text: `"campus":"reef"`},
 		{name: "alone", call: "GET /v1/status", status: 200, text: `"successors":[]`},
 		{name: "ready", call: "GET /readyz", status: 200},
+		{name: "ready, but without its votes", call: "GET /readyz?voting", status: 503, text: "votes"},
 		{name: "the node's metrics", call: "GET /metrics", status: 200, text: "driftwood_round 7\n"},
 		{name: "the API's metrics", call: "GET /metrics", status: 200, text: `driftwood_api_get_seconds_count{status="404"} 1`},
 		{name: "waits", call: "GET /v1/waits", status: 200, text: `"hops":3,"status":404}]`},

@@ -142,9 +142,12 @@ func (s *Server) status(w http.ResponseWriter, _ *http.Request) error {
 	return WriteJSON(w, http.StatusOK, status)
 }
 
-func (s *Server) ready(w http.ResponseWriter, _ *http.Request) error {
+func (s *Server) ready(w http.ResponseWriter, r *http.Request) error {
 	if !s.node.Ready() {
 		return Errorf(client.ErrRetryLater, "this node has not found its place on the ring yet: wait, or check its --join addresses")
+	}
+	if r.URL.Query().Has("voting") && !s.node.Status().Voting {
+		return Errorf(client.ErrRetryLater, "this node does not have its votes back yet: wait before you restart the next, and if this lasts for minutes run `driftwood doctor`")
 	}
 	return WriteJSON(w, http.StatusOK, map[string]bool{"ready": true})
 }

@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 // Source is a keeper's records of a span, as it described them at some instant.
@@ -44,6 +45,7 @@ type pull struct {
 	turn    time.Duration // spent in calls since it came to the front
 	wasted  int           // bytes that delivered nothing
 	flowing bool          // its last call wasted none
+	seconds int           // how many of the preference list have been asked to second the source
 }
 
 type difference struct {
@@ -59,6 +61,8 @@ const (
 	listBelow = 96
 	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
 	freeWaste = 6000
+	// lowQuota is the records of a few pages of notes.
+	lowQuota = 16 * keyset.MaxKeys
 	// recordBytes is what the promise on maintenance allows for a key that is delivered: its bytes and a quarter.
 	recordBytes = 40
 )
@@ -163,6 +167,9 @@ func (p *Puller) complete(next *pull) bool {
 
 // step makes one call about the next difference.
 func (p *Puller) step(began peer.Time, next *pull) {
+	if p.seekSecond(began, next) {
+		return
+	}
 	d := next.todo[len(next.todo)-1]
 	next.todo, next.calling = next.todo[:len(next.todo)-1], true
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Digest(arc, next.depth), d.theirs) {
@@ -189,6 +196,32 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		p.Calls.Wasted(now, wasted)
 		p.stepped(now, next, now-began, wasted, ok && next.takePage(d, have, m))
 	})
+}
+
+// seekSecond keeps the quota on made-up keys from slowing a true catch-up. When the source's runs low, another
+// keeper is asked how many keys the span has, and those that this node still lacks are allowed for.
+func (p *Puller) seekSecond(began peer.Time, next *pull) (calling bool) {
+	if p.Budget.Left(began, next.ID, budget.Hearsay) > lowQuota {
+		return false
+	}
+	list, _ := placement.PreferenceList(p.Overlay.Keepers(), next.Span.First)
+	list = slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return k.ID == p.Self.ID || k.ID == next.ID })
+	if next.seconds >= len(list) {
+		return false
+	}
+	arc := next.Span.Arc()
+	next.calling = true
+	rpc.Call(p.Calls, began, list[next.seconds].Contact, rpc.Split, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) {
+		lacking := -int(p.index.Digest(arc, keyset.KeysAlone).Count)
+		for _, d := range m.digests {
+			lacking += int(d.Count)
+		}
+		if p.Budget.Charge(now, next.ID, budget.Hearsay, -max(0, lacking)); lacking < lowQuota {
+			next.seconds++
+		}
+		p.stepped(now, next, now-began, reply.Cost, true)
+	})
+	return true
 }
 
 // worth is the bytes that count as repair when records are delivered. A note's proof is part of its key.
@@ -250,7 +283,7 @@ func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted i
 
 func (p *Puller) end(now peer.Time, ended *pull, ok bool) {
 	p.pulls = slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == ended })
-	if ok && ended.depth == keyset.KeysAlone {
+	if ok = ok && p.index.MayInclude(ended.Span, ended.Keys); ok && ended.depth == keyset.KeysAlone { // else its digest was a lie
 		p.pullLocations(now, ended.Source)
 	}
 	ended.done(now, ok)

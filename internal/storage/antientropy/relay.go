@@ -28,6 +28,8 @@ type Relay struct {
 	waiting   keyset.Table[keyindex.Location]
 	at        peer.Time // the earliest time of the next batch
 	calling   int
+	// orphans counts how often a keeper has not known a note that this node holds. Its put may have been refused.
+	orphans map[blob.Key]int
 }
 
 const (
@@ -35,19 +37,27 @@ const (
 	relayGap = time.Second
 	// maxWaiting is more than a keeper can sync, or a holder can repair, between two batches.
 	maxWaiting = 64 * keyset.MaxKeys
+	// A note is given up after so many keepers have not known it. One or two may be catching up.
+	orphanAfter = 5
 )
 
 // NewRelay begins to serve.
 func NewRelay(e *env.Env, index *keyindex.Index, role *role.Role, directory *directory.Directory) *Relay {
-	r := &Relay{Env: e, index: index, role: role, directory: directory}
+	r := &Relay{Env: e, index: index, role: role, directory: directory, orphans: map[blob.Key]int{}}
 	rpc.Handle(e.Calls, rpc.Relay, r.serveRelay)
 	rpc.Handle(e.Calls, rpc.Publish, r.servePublish)
 	return r
 }
 
 // Send has a record go to its keepers. This node's own index has it only once one of them does,
-// so whoever finds the old one there later knows to send it again.
+// so whoever finds the old one there later knows to send it again. A note's record needs the proof that only
+// its put brings, so nothing is sent about a note that its keepers do not know.
 func (r *Relay) Send(record keyindex.Record) {
+	if _, known := r.index.Get(record.Key); !known && record.Key.IsNote() {
+		if r.role.Ranges().At(partition.Of(record.Key)) != nil || r.orphans[record.Key] >= orphanAfter {
+			return
+		}
+	}
 	if r.waiting.Len() < maxWaiting {
 		r.waiting.Put(record.Key, record.Location)
 	}
@@ -100,11 +110,16 @@ func (r *Relay) publish(now peer.Time) {
 			return
 		}
 		to, batch := keepers[r.Rand.IntN(len(keepers))], r.take(partition.LedFrom(span.First, keepers[0].ID).Arc())
-		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, func(now peer.Time, theirs keyindex.Records, _ rpc.Reply) {
+		rpc.Call(r.Calls, now, to.Contact, rpc.Publish, batch, func(now peer.Time, theirs keyindex.Records, reply rpc.Reply) {
 			r.calling--
 			r.index.Learn(now, to.ID, budget.Hearsay, slices.DeleteFunc(theirs, func(t keyindex.Record) bool {
 				return !slices.ContainsFunc(batch, func(sent keyindex.Record) bool { return sent.Key == t.Key })
 			})...)
+			for _, sent := range batch {
+				if _, known := r.index.Get(sent.Key); reply.OK && !known && sent.Key.IsNote() {
+					r.orphans[sent.Key]++
+				}
+			}
 			r.publish(now)
 		})
 	})

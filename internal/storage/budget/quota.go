@@ -94,6 +94,11 @@ func (q *Quotas) Grant(now peer.Time, id ring.ID, quota Quota, amount int) bool 
 	return false
 }
 
+// Left is what remains of a member's quota.
+func (q *Quotas) Left(now peer.Time, id ring.ID, quota Quota) int {
+	return q.bucket(quotaOf{id, quota}).Left(now)
+}
+
 // Charge takes an amount that was not known beforehand, or gives one back.
 func (q *Quotas) Charge(now peer.Time, id ring.ID, quota Quota, amount int) {
 	q.bucket(quotaOf{id, quota}).Spend(now, amount)

@@ -173,12 +173,31 @@ func (x *Index) vote(s State) quorum.Vote {
 	return quorum.Vote{Member: x.Member, History: s.History, MinEpoch: s.MinEpoch}
 }
 
+// MayInclude reports whether this node can have all the keys of a span that a digest stands for. If not, it surely lacks one.
+func (x *Index) MayInclude(span partition.Span, theirs keyset.Digest) bool {
+	mine := x.Digest(span.Arc(), keyset.KeysAlone)
+	return theirs.Count == 0 || mine.Count > theirs.Count || mine == theirs
+}
+
+// Merge takes over some of the histories that another node had on a span, when these were its keys.
+// Those must have been pulled first: every 404 rests on that order.
+func (x *Index) Merge(span partition.Span, theirKeys keyset.Digest, theirs ...partition.Run[State]) (whole bool) {
+	env.Assert(x.MayInclude(span, theirKeys), "keys before history")
+	whole = true
+	for _, run := range theirs {
+		whole = x.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) }) && whole
+	}
+	return whole
+}
+
 // Amend is the one way in which a history changes. It hands off whatever the change has superseded.
-// Whoever merges another node's history here must have had its records learnt first.
-func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.History) {
+// It reports whether the change was made everywhere: a result that no honest node could have is not.
+func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.History) (whole bool) {
+	whole = true
 	for _, run := range x.states.In(span) {
 		s := run.Value
-		if s.History = change(s.History); !s.History.Complete() || !s.History.Valid() || len(s.History.Active) > quorum.MaxActive {
+		if s.History = change(s.History); !s.History.Complete() || !s.History.Valid() || !s.History.Fits() {
+			whole = false
 			continue
 		}
 		if s.History = x.vote(s).HandOff(); x.inheriting {
@@ -191,6 +210,7 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 			x.Revision++
 		}
 	}
+	return whole
 }
 
 // Inheriting reports whether the node speaks for its former runs yet.

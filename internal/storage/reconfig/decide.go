@@ -24,6 +24,8 @@ const (
 	stillFor = 3 * time.Second
 	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
 	smallestConfig = 12
+	// With so many configurations in doubt, one more is added only to keep puts going. At maxInDoubt none is.
+	manyInDoubt, maxInDoubt = 8, quorum.MaxActive / 4
 )
 
 // A piece is partitions on which the leader and all its followers each have one vote.
@@ -98,7 +100,8 @@ func (l *leader) decide(now peer.Time) {
 			newest.Open = true
 			l.enter(p.span, newest)
 			l.stats.Opened++
-		case newest.Open && p.tally(next).MayOpen(next.ConfigID, gone): // a proposal that cannot open only adds to the doubt
+		case !newest.Open && p.tally(newest).MayOpen(newest.ConfigID, gone): // it is on its way
+		case p.hasRoom(gone) && p.tally(next).MayOpen(next.ConfigID, gone): // a proposal that cannot open only adds to the doubt
 			replaceable = append(replaceable, p)
 		}
 	}
@@ -113,10 +116,40 @@ func (l *leader) decide(now peer.Time) {
 		}
 	} else if l.due(now, replaceable, next) && (differsLittle(replaceable, next) || l.reportsFresh(now)) {
 		l.openedAt, l.outgrownAt = now, 0
+		next = inLine(next, replaceable, gone)
 		for _, p := range replaceable { // all of them, so that they become one run
 			l.enter(p.span, next)
 		}
 	}
+}
+
+// hasRoom reports whether the history may grow. It always may if the current configuration would then be retired.
+func (p piece) hasRoom(gone quorum.WriteOffs) bool {
+	h, voters := p.history(), []quorum.Member(nil)
+	for _, v := range p.votes {
+		voters = append(voters, v.Member)
+	}
+	current := h.Current()
+	current.HandedOff = gone.Among(current)
+	if len(h.Active) < manyInDoubt || len(h.Active) <= maxInDoubt && current.RetirableBy(voters) {
+		return true
+	}
+	const spare = 3
+	_, final := piece{votes: p.votes[:max(1, len(p.votes)-spare)]}.tally().Recorded()
+	present := slices.DeleteFunc(voters, func(m quorum.Member) bool { return !current.Includes(m) })
+	return len(h.Active) < maxInDoubt && (!final || 3*len(present) < 2*len(current.Members))
+}
+
+// inLine has a proposal continue the line of the configurations that it replaces, if it can. Else it starts its own.
+func inLine(next quorum.Config, pieces []piece, gone quorum.WriteOffs) quorum.Config {
+	continued := next
+	continued.Line = pieces[0].history().Current().Line
+	for _, p := range pieces {
+		if line, heldUp := p.history().Line(); heldUp || line != continued.Line || !p.tally(continued).MayOpen(continued.ConfigID, gone) {
+			return next
+		}
+	}
+	return continued
 }
 
 func (l *leader) enter(span partition.Span, c quorum.Config) {
@@ -137,7 +170,8 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 			next.Epoch = max(next.Epoch, v.History.Newest().Epoch, v.MinEpoch)
 		}
 	}
-	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()
+	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
+	next.Line = next.Nonce
 	return next
 }
 
@@ -148,7 +182,7 @@ func (l *leader) isCurrent(pieces []piece, m quorum.Member) bool {
 // due lets large configurations wait while the list is still moving, as it is for some seconds after many
 // have died. Each wave of proposals costs a keeper as much, whatever it changes.
 func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
-	if len(l.Index.In(l.span)) > maxRuns/2 && now-l.openedAt > budget.Call { // to make them one, before they outgrow a report
+	if len(pieces) > 0 && len(l.Index.In(l.span)) > maxRuns/2 && now-l.openedAt > budget.Call { // to make them one, before they outgrow a report
 		return true
 	}
 	if !slices.ContainsFunc(pieces, func(p piece) bool { return l.outgrown(now, p.history().Newest(), next) }) {
@@ -162,6 +196,9 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 
 // outgrown reports whether a configuration should make way for the next.
 func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
+	if !c.Open {
+		return true
+	}
 	dead, added := 0, 0
 	for _, m := range c.Members {
 		f := find(l.followers, m.ID)

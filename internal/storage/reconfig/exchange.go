@@ -123,7 +123,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		case !ok || serial != x.Index.Serial: // it has forgotten some of them meanwhile
 			done(now, false)
 		case r == nil:
-			done(now, x.adopt(now, from.ID, theirs.runs...))
+			done(now, x.adopt(now, theirs, theirs.runs...))
 		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
 			done(now, false)
 		default:
@@ -131,7 +131,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 				if !confirmed {
 					x.refused(r)
 				}
-				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, from.ID, r.run))
+				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, theirs, r.run))
 			})
 		}
 	}
@@ -140,14 +140,13 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 	x.Puller.Pull(now, source, urgent, proceed)
 }
 
-func (x *exchanger) adopt(now peer.Time, from ring.ID, runs ...run) bool {
+func (x *exchanger) adopt(now peer.Time, theirs *report, runs ...run) bool {
+	from := theirs.member.ID
 	if !x.Budget.Grant(now, from, budget.Cuts, 0) {
 		return false
 	}
 	before := x.Index.Runs()
-	for _, run := range runs {
-		x.Index.Amend(run.Span, func(mine quorum.History) quorum.History { return mine.Merge(run.Value.History) })
-	}
+	x.Index.Merge(theirs.span, theirs.keys, runs...)
 	x.noteUntold(runs...)
 	x.Budget.Charge(now, from, budget.Cuts, x.Index.Runs()-before)
 	return true

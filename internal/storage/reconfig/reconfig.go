@@ -126,6 +126,27 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 	return len(r.Role.Ranges()) == 0
 }
 
+// Voting reports whether a restart has left no trace: this run is a member wherever the node keeps, and the
+// configurations of its former runs are retired. The next machine can then restart, or fail, at no more than its own cost.
+func (r *Reconfigurer) Voting() bool {
+	self := r.Index.Member
+	for _, run := range r.Index.In(partition.Everything) {
+		for _, c := range run.Value.History.Active {
+			if slices.ContainsFunc(c.Members, self.HeirOf) && (r.Role.Ranges().At(run.First) != nil || run.Value.History.Awaits(self)) {
+				return false
+			}
+		}
+	}
+	for _, own := range r.Role.Ranges() {
+		for _, run := range r.Index.In(own.Span) {
+			if !slices.ContainsFunc(run.Value.History.Current().Members, self.Is) {
+				return false
+			}
+		}
+	}
+	return r.Role.Idle() || len(r.Role.Ranges()) > 0
+}
+
 // Released reports whether no configuration that is still active has this node, and the leaders know it,
 // so that it will not be missed.
 func (r *Reconfigurer) Released() bool {

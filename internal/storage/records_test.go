@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// The emptied keeper has all but used up what each of the others may tell it, as a long catch-up does.
+func TestNoQuotaSlowsATrueCatchUpOrBlamesItsSource(t *testing.T) {
+	const count = 200 * keyset.MaxKeys
+	b := newBench()
+	b.run(10 * time.Second)
+	var page keyindex.Records
+	for i := range uint64(count) {
+		key := blob.KeyOf(binary.BigEndian.AppendUint64(nil, i))
+		if page = append(page, keyindex.Record{Key: key, Location: keyindex.NewLocation(1, []ring.ID{1})}); page.Full() {
+			for _, h := range b.hosts {
+				h.Index.Learn(b.now, 0, budget.Writes, page...)
+			}
+			page = nil
+		}
+	}
+	emptied := b.hosts[2]
+	emptied.journal = nil
+	emptied.start(Boot{})
+	emptied.env.Budget.Offence = func(id ring.ID, what string) { t.Errorf("%v is accused: %s", id, what) }
+	for _, h := range b.hosts {
+		emptied.env.Budget.Charge(b.now, h.self.ID, budget.Hearsay, emptied.env.Budget.Left(b.now, h.self.ID, budget.Hearsay)-1000)
+	}
+	if b.run(20 * time.Second); emptied.Index.Len() != count {
+		t.Errorf("it has %d of %d records", emptied.Index.Len(), count)
+	}
+}
+
+func TestANoteWhosePutWasRefusedIsNotRelayedForEver(t *testing.T) {
+	for name, kind := range map[string]rpc.Kind{"by its keepers": rpc.Relay, "by a holder off its list": rpc.Publish} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench()
+			b.run(10 * time.Second)
+			key := blob.NoteKey(blob.NewNote(blob.LabelFor("x"), b.hosts[0].self.ID, 1, []byte("x")))
+			var holder *host
+			b.hosts[0].Blobs.Put(b.now, key, 1, true, func(_ peer.Time, _ []ring.ID, err error) {
+				if err == nil {
+					t.Error("the put was taken without witnesses")
+				}
+				for _, h := range b.hosts {
+					if h.store[key] {
+						holder = h
+					}
+				}
+			})
+			b.run(time.Minute)
+			holder.Role.Resting = kind == rpc.Publish
+			b.run(20 * time.Minute)
+			b.tap = func(_, _ *host, frame []byte) []byte {
+				if frame[0] == byte(kind) {
+					t.Fatal("it is still sent")
+				}
+				return frame
+			}
+			b.run(5 * time.Minute)
+		})
+	}
+}
+
+func TestMergingAHistoryWithoutItsKeysStopsTheNode(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	taker, giver := b.hosts[0], b.hosts[1]
+	giver.Index.Learn(b.now, 0, budget.Writes, keyindex.Record{Key: blob.KeyOf(nil)})
+	defer func() {
+		if recover() == nil {
+			t.Error("it went on")
+		}
+	}()
+	theirs := partition.Run[keyindex.State]{Span: partition.Everything, Value: keyindex.State{History: quorum.History{}}}
+	taker.Index.Merge(partition.Everything, giver.Index.Digest(ring.Whole, keyset.KeysAlone), theirs)
+}
