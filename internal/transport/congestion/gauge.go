@@ -129,7 +129,7 @@ func (g *Gauge) learn(now peer.Time) {
 	}
 	switch {
 	case binds && g.queue > gaugeQueue:
-		g.headroom, g.mark = leastHeadroom, g.peak
+		g.headroom, g.mark, g.probedAt = leastHeadroom, g.peak, now-feedbackTime // a full link needs no more measuring
 	case g.peak > g.mark*(1+g.headroom*2/3):
 		g.headroom, g.mark, g.probedAt = min(2*g.headroom, mostHeadroom), g.peak, now
 	}
