@@ -174,3 +174,4 @@
 | enrol: a member could renew without end, and fill the authority's disk with the record of it | An independent review | `TestAMemberCannotRenewWithoutEnd` |
 | rpc: a reader could have any node pass any peer over as silent, by naming it as a query's origin at a dead address | An independent review | `TestAnAnswerThatGoesAstrayMakesNobodySilent` |
 | rpc: a reader could stretch the time-out for its whole campus to a second, by answering late | An independent review | `TestOneReaderCannotStretchItsCampusTimeout` |
+| transport: a repair took the whole link for its first quarter second, though a get had just measured it | Restoring a test that had been loosened to allow it | `TestRepairYieldsAtBothEnds` |

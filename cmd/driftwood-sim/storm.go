@@ -32,7 +32,7 @@ func (c *stormCommand) Run() error {
 		return nil
 	}
 	debug.SetGCPercent(800) // a seed's heap is a few megabytes, and collecting it took a third of the time
-	summary := storm.Sweep(c.Seed, c.Seeds, cmp.Or(c.Threads, runtime.GOMAXPROCS(0)))
+	summary := storm.Sweep(c.Seed, c.Seeds, cmp.Or(c.Threads, runtime.GOMAXPROCS(0)), os.Stderr)
 	summary.Print(os.Stdout)
 	if len(summary.Failures) > 0 {
 		return fmt.Errorf("a promise was broken: replay it with `driftwood-sim storm --seed %d`", summary.Failures[0].Seed)

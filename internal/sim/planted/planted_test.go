@@ -36,6 +36,12 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/quorum/vote.go", "return len(t.Uncovered()) == 0", "return true"}, whole.NoFalse404},
 		"an emptied disk is an heir": {
 			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "}, whole.NoFalse404},
+		"one write-off retires a whole configuration": {
+			bug{"storage/quorum/history.go", "c.pending()&^named == 0 {\n\t\t\tc.HandedOff |= named", "named != 0 {\n\t\t\tc.HandedOff = c.all()"}, whole.NoFalse404},
+		"no witnesses": {
+			bug{"storage/keyindex/identity.go", "synced > x.startedAt &&", "synced > x.startedAt && false &&"}, whole.NoFalse404},
+		"a put needs no margin": {
+			bug{"storage/quorum/rule.go", "(s &^ campus).len() < r.margin", "false"}, whole.PutHasQuorum},
 		"wait for lab machines with one copy left": {
 			bug{"storage/placement/need.go", "if c.State >= Leaving {", "if c.State >= Down {"}, whole.NothingLost},
 		"drained with copies left": {
@@ -59,7 +65,7 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			caught := regexp.MustCompile(fmt.Sprintf(`seed \d+: "%s" broken.*`, c.breaks))
 			for first := 1; first <= seeds; first += batch {
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
-				out, _ := exec.CommandContext(ctx, simulator, "storm", fmt.Sprint("--seed=", first), fmt.Sprint("--seeds=", batch)).Output()
+				out, _ := exec.CommandContext(ctx, simulator, "storm", fmt.Sprint("--seed=", first), fmt.Sprint("--seeds=", batch)).CombinedOutput()
 				cancel()
 				if line := caught.Find(out); line != nil {
 					t.Logf("%s", line)

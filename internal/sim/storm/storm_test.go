@@ -9,7 +9,7 @@ import (
 // The race detector makes a seed ten times dearer and has nothing to find in one, so `make test` plays
 // its hundreds of seeds apart from these.
 func TestAFewSeedsKeepEveryPromise(t *testing.T) {
-	summary := Sweep(1, 8, runtime.GOMAXPROCS(0))
+	summary := Sweep(1, 8, runtime.GOMAXPROCS(0), t.Output())
 	for _, failure := range summary.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Broken)
 	}

@@ -21,8 +21,8 @@ type Summary struct {
 	SeedsExcused map[whole.Excuse]int
 }
 
-// Sweep plays count seeds from first on, so many at a time.
-func Sweep(first uint64, count, parallel int) Summary {
+// Sweep plays count seeds from first on, so many at a time. It tells news of each that fails, at once.
+func Sweep(first uint64, count, parallel int, news io.Writer) Summary {
 	sum := Summary{Seeds: count, Counts: map[string]int{}, Excused: map[whole.Excuse]int{}, SeedsExcused: map[whole.Excuse]int{}}
 	var (
 		workers sync.WaitGroup
@@ -34,7 +34,9 @@ func Sweep(first uint64, count, parallel int) Summary {
 			for n := taken.Add(1); n <= uint64(count); n = taken.Add(1) {
 				outcome := Run(first+n-1, nil)
 				adding.Lock()
-				sum.add(outcome)
+				if sum.add(outcome); outcome.Broken != nil {
+					fmt.Fprintf(news, "seed %d: %v\n", outcome.Seed, outcome.Broken)
+				}
 				adding.Unlock()
 			}
 		})
