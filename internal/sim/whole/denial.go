@@ -20,6 +20,8 @@ type denial struct {
 	*inquiry
 	recorders   []recorder
 	unwitnessed []*rollback // whose old disks have run
+	// orderAnswers lets a write-off stand for a keeper's answer, which the contract does not.
+	orderAnswers bool
 }
 
 func (w *World) judgeDenial(get *inquiry) {
@@ -61,13 +63,19 @@ func (d denial) excuse(put ack) Excuse {
 	for _, c := range put.quorums {
 		changes = append(changes, d.changesBehind(c)...)
 	}
+	undone := func() bool {
+		return slices.ContainsFunc(put.quorums, d.putUndone) || slices.ContainsFunc(changes, d.changeUndone)
+	}
 	switch {
 	case d.splitByWriteOff(put, changes):
 		return WrittenOff
 	case d.onTwoCampusesAtOnce():
 		return RolledBack
-	case slices.ContainsFunc(put.quorums, d.putUndone), slices.ContainsFunc(changes, d.changeUndone):
+	case undone():
 		return UndoneOnOneCampus
+	}
+	if d.orderAnswers = true; undone() {
+		return Unavoidable
 	}
 	return ""
 }
@@ -163,7 +171,8 @@ func (d denial) changeUndone(change confirmation) bool {
 func (d denial) undoneOnOneCampus(c confirmation, knowing int) bool {
 	confirmed := c.confirmed()
 	unheard := c.keepers.where(func(id ring.ID) bool {
-		return !confirmed.has(id) && !slices.ContainsFunc(d.Machines, func(m *Machine) bool { return m.ID == id && m.heardAt > c.at })
+		return !confirmed.has(id) && !(d.orderAnswers && d.writtenOff(id)) &&
+			!slices.ContainsFunc(d.Machines, func(m *Machine) bool { return m.ID == id && m.heardAt > c.at })
 	})
 	return confirmed.len() > 0 && confirmed.off(1) == 0 && !c.keepers.spread() && knowing == 0 && unheard.len() == 0
 }

@@ -364,6 +364,10 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 		}},
 		{"the only campus undone", 1, UndoneOnOneCampus, rollBackAll},
 		{"a put on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.putInACutOffCampus(0, func() {}) }},
+		{"that put, and another keeper died and is written off", 2, Unavoidable, func(s *scene) {
+			s.labs[3].Destroy()
+			s.putInACutOffCampus(0, func() { s.labs[1].Process.WriteOff([]ring.ID{s.labs[3].ID}) })
+		}},
 		{"a change on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(0) }},
 		{"a change on the only campus undone but for two", 1, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
 	} {

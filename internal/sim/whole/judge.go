@@ -30,6 +30,10 @@ const (
 	RolledBack         Excuse = "false 404s by excuse 2: an unwitnessed rollback on two campuses at once"
 	UndoneOnOneCampus  Excuse = "false 404s by excuse 3: keepers that were not spread, and an unwitnessed rollback of the one campus that confirmed"
 	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
+
+	// Unavoidable is no excuse of the contract's, and is counted apart. To the living it looks like a power cut that
+	// killed some keepers, whose write-off must end the doubt. journal/storms-third.md has the argument.
+	Unavoidable Excuse = "BEYOND THE CONTRACT: false 404s as in excuse 3, but some other keeper was written off before it answered"
 )
 
 // Breach is a broken promise.
