@@ -1,0 +1,48 @@
+# The storms judge by the contract
+
+All figures here are simulated.
+
+## The problem
+
+The judge had grown five excuses for a false 404, of which the contract allowed two. It took the quorum rule's word for what needs an operator, never looked at
+an acknowledged put's quorum, and excused any lost blob. Two planted bugs passed every storm. Ten of the thirty failing seeds of the last sweep were its own mistakes.
+
+## What it judges now
+
+[The manual](../docs/storms.md) has the rules. Three choices are worth their reasons.
+
+**Who confirmed what is read from the disks and the wire.** Excuse 3 speaks of the confirmers of a put, and of every change of keepers behind it. We could have asked the
+nodes for their tallies, which is less code, but a wrong tally would then excuse its own 404. So the world keeps each history that any disk syncs. A confirmer is a keeper that had synced
+the key or the proposal, and whose later message reached the node that decided. The same evidence judges every acknowledged put, which is how a cut-off campus is held to its refusal.
+
+**Where the contract's words are loose, the judge reads them against the system.** A rollback that erased nothing on which the key rests excuses nothing, and nor does an old disk that
+has never run. There are three exceptions. A witness must stay in reach for five seconds, since nobody can be asked in no time. A guest is never in reach, since nobody can dial it. And where one campus has two
+thirds of a list with a full margin, fewer than a third may take a put, since otherwise that campus and two dead machines would stop it.
+
+**The seeds keep their fleets and faults.** We expected to need a new kind of fleet to reach the larger margins. In seeds 1 to 600 the least margin was 0 in 332, 1 in 118, 2 in 59 and 3 in 91, so we
+only added a last blow to the storms that end with a margin of 3. It struck in 49 of them.
+
+Its mistakes, each now a case in `denial_test.go`:
+
+- A recorder that had lost the key answered, and then died during the get. It was taken for one that could have told.
+- A put that was repeated during the get made a rollback look mended.
+- Our own, in the first run: a clone was no recorder of what its disk was copied with, so three of 300 seeds seemed to take a repeated put without a quorum.
+
+## The false 404 that is counted apart
+
+Seed 395 found it on the first day, and so did the quorum rule's own check. The network has two campuses, so its keepers are not spread.
+
+1. Campus A is cut off, and takes a put alone, as the contract requires.
+2. All of A is rolled back, unwitnessed, and the cut heals. A keeper on B, which never saw the put, is dead.
+3. The keepers are in doubt, because the dead one has not answered. The operator writes it off, and the key gets 404.
+
+Excuse 3 asks that every other keeper has answered, and excuse 1 that the order names a recorder. Neither holds. Now take the same history without the put and with a power cut in place of the rollback. Every
+living disk is the same, byte for byte, and so is every message from then on. There the write-off must end the doubt, for nothing else can. No rule can tell the two apart, and waiting does not help:
+the dead keeper knew nothing, so its answer would have led to the same 404, which excuse 3 allows.
+
+The judge counts this case on a line of its own, and only where all the rest of excuse 3 holds. It cannot arise where the keepers are spread.
+
+## The limit on maintenance
+
+The trials used to read the nodes' own counters, every ten seconds and only in some phases. They now count the wire, every second. With 200 nodes and no clients, before there was one ceiling, the
+busiest minute of a heal took 16,560 B/s on the wire and 13,277 by the node's own count, and that of a cold start 13,042 and 12,258.
