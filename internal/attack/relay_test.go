@@ -36,7 +36,7 @@ func between(t *testing.T, a, b peer.Contact) wormhole {
 // lure sends a a lookup of its own id "from b, at the wormhole", so that it calls b there.
 func (w wormhole) lure(r *rogue) {
 	q := query{id: rand.Uint64(), target: w.a.ID, origin: peer.Contact{ID: w.b.ID, Addr: w.addr}, size: ampleQuery}
-	r.send(mux.Overlay, w.a, q.bytes())
+	r.send(mux.Lookups, w.a, q.bytes())
 }
 
 func (w wormhole) hasHeardFrom(node peer.Contact) bool {
