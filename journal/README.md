@@ -24,7 +24,8 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [hogs.md](hogs.md) | A reader that ignores loss, and why there is no proof of receipt. |
 | **Storage** | |
 | [second-design.md](second-design.md) | Repair by the holders, and records that say where a blob is. It replaces the first design, whose pages below use its words: roster, ledger, clerk, slice, annex. |
-| [restarts.md](restarts.md) | Old disks and clones: why a restarted node has no vote. |
+| [restarts.md](restarts.md) | Old disks and clones: why a restarted node is only an heir. |
+| [margin.md](margin.md) | Why a cut-off campus refuses puts, what that buys, and the one check behind a 404. |
 | [placement.md](placement.md) | Why not three successors, how disks are kept even, and how long a silent machine is waited for. |
 | [full-stores.md](full-stores.md) | Keeping four copies when the holders have no room. |
 | [founding.md](founding.md) | Founding a network once, and naming the machines of a write-off. |

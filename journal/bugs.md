@@ -175,3 +175,8 @@
 | rpc: a reader could have any node pass any peer over as silent, by naming it as a query's origin at a dead address | An independent review | `TestAnAnswerThatGoesAstrayMakesNobodySilent` |
 | rpc: a reader could stretch the time-out for its whole campus to a second, by answering late | An independent review | `TestOneReaderCannotStretchItsCampusTimeout` |
 | transport: a repair took the whole link for its first quarter second, though a get had just measured it | Restoring a test that had been loosened to allow it | `TestRepairYieldsAtBothEnds` |
+| quorum: a campus's power cut and one dead machine left absent keys in doubt for good | An independent check, on real processes | `TestOneCampusAndTwoDeadMachinesNeedNoOperator` |
+| quorum: a cut-off campus took puts that a rollback of its disks turned into 404s | Storm 14417 | `TestACutOffCampusRefusesPutsWhileTheOthersGoOn` |
+| rpc: a witness forgot its stamps when it restarted | Storms | `TestAWitnessRemembersAcrossARestart` |
+| blobs: a recorder that was asked about a key's other name said that it had no record | Storms 5561 and 12094 | `TestARecorderAnswersUnderEitherName` |
+| blobs: one keeper could make a laptop say 404, with the votes of two far keepers | An independent review | `TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers` |
