@@ -24,56 +24,75 @@ so recovery is not checked in walks that empty disks, or that both forget and wr
 
 ## What is excused
 
-A key depends on its own voters, on those who opened the configuration that recorded it, and so on back. A 404 is excused if,
-for one of those writes, either a write-off names a voter that counted (or every member), or both of these hold:
+A key depends on its own voters, on those who opened the configuration that recorded it, and so on back. A 404 is excused only if one of those writes
+has one of the promise's excuses, in every configuration that took it (`excuse_test.go`). The model rolls back one campus, so it never needs the second excuse.
+The third is never allowed in a [spread](margin.md) configuration. The model has no witnesses, and its puts do not wait for a second campus, so it meets the third far more often than nodes do.
 
-1. Every voter that counted has a rolled-back or cloned self that never voted on it. So all are on one campus.
-2. There was nobody left to wait for: every member of that configuration, or its heir, handed off or answered the read.
-   For a proposal it is also enough that the whole configuration is on that campus.
+At first a walk had either rollbacks or write-offs, and a machine that was written off was always dead. Both limits are gone.
 
-The second kind cannot be told from a plain restart. A leader makes it rarer by asking everybody before it opens, as a put does.
-Walks have either rollbacks or write-offs, never both.
+## Two wrong answers that no rule can avoid
+
+In both a write-off is true, and stands in for dead machines. The words of the excuses cover neither, so they are counted apart. Each has a story.
+
+**A write-off answers for the dead.** The keepers are not spread. One campus confirms a put and is rolled back, unwitnessed. Another keeper, who never had the key, dies and is written off.
+The third excuse asks that every other keeper has answered, and that one has not. But the living see exactly what they would after a power cut that killed one machine, and
+a write-off must end that doubt. Waiting cannot help, for nobody else will ever speak. The walks found this one (`TestAWriteOffCannotTellARollbackFromAPowerCut`).
+
+**A write-off confirms a change for the dead.** Of four keepers, three agree to a new configuration across a cut, hand off, and die. The fourth gets their write-off, opens another, and takes a put.
+The first side denies it. The first excuse has the opposite case, in which the put rests on the change that the dead confirmed. The fourth keeper must go on, or no write-off would end a doubt.
+The first side must go on, or one silent machine would stop every 404. Nobody alive knows of both, until the cut heals. This one was found by reading, and
+no walk has met it (`TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo`).
 
 ## Bounds and counts
 
 **Quorums meet.** For every configuration of 1 to 7 members, every layout of campuses and each campus as the restored one, every set
-of members and heirs that opens meets every set that retires, or the case is excused as above: 39,284,637 pairs.
+of members and heirs that opens meets every set that retires, or the configuration is not spread and has the third excuse: 41,459,648 pairs.
+That reaches a margin of 1. Up to 24 members only the worst case is tried: every cut, with clones of one campus on whichever side their originals are not.
+With `-scale 40` that is every spread layout: 156,089 cuts with a margin of 1, 1,660,532 with 2, and 80,982,099 with 3. None has a write on one side and a 404 on the other.
 
 **Breadth-first search,** with 64-bit fingerprints, and nodes of one campus taken as alike. Each network has one put, one read and any
 gossip. Votes for the put and for a proposal come one by one. The read ends with any set of nodes at once, after the early votes shown.
 A clone whose original stops is a rollback. Every history that is reached must also recover, unless a disk is emptied. Only `X` is cloned.
-These are from `-scale 40`, which stops at a million states. The default stops at 25,000, which exhausts only `emptied` and `forget`.
+These are from `-scale 10`, which stops at 250,000 states. The default stops at 25,000, which exhausts only `emptied` and `forget`.
 
 | Network | Nodes, first members | What else may happen | States | Steps covered | Excused 404s |
 |---|---|---|---|---|---|
 | emptied | YYY, 3 | any proposal, an emptied disk | 1,265 | **all** | 0 |
 | forget | YYYY, 3 | a given proposal, a node forgets | 10,834 | **all** | 0 |
 | restart | YYYY, 3 | a given proposal, a restart | 50,702 | **all** | 0 |
-| founder | XYYY, 1 | any proposal, a clone | 242,472 | **all** | 0 |
-| clone | XYY, 3 | any proposal, a clone | 343,322 | **all** | 1,684 |
-| move | YYYY, 3 | any proposal, two early votes | 539,791 | **all** | 0 |
-| move of 5 | YYYYY, 4 | a given proposal, an early vote | 1,000,000 | 12 | 0 |
-| clone of 4 | XYYY, 4 | a given proposal, a clone | 1,000,000 | 11 | 0 |
-| rivals | YYYY, 3 | two given proposals | 1,000,000 | 10 | 0 |
-| write-off | YYYYY, 3 | a given proposal, a write-off | 1,000,000 | 10 | 24,919 |
-| two clones | XXYY, 4 | a given proposal, both cloned | 1,000,000 | 8 | 17 |
-| campus | XXXY, 4 | a given proposal, all three cloned | 1,000,000 | 7 | 0 |
-| late rival | YYYY, 3 | two given proposals and any third, a node forgets | 1,000,000 | 5 | 0 |
+| founder | XYYY, 1 | any proposal, a clone | 240,864 | **all** | 1,639 |
+| clone | XYY, 3 | any proposal, a clone | 250,000 | 12 | 14,656 |
+| move | YYYY, 3 | any proposal, two early votes | 250,000 | 10 | 0 |
+| move of 5 | YYYYY, 4 | a given proposal, an early vote | 250,000 | 10 | 0 |
+| clone of 4 | XYYY, 4 | a given proposal, a clone | 250,000 | 9 | 0 |
+| rivals | YYYY, 3 | two given proposals | 250,000 | 8 | 0 |
+| write-off | YYYYY, 3 | a given proposal, a write-off | 250,000 | 8 | 556 |
+| two clones | XXYY, 4 | a given proposal, both cloned | 250,000 | 7 | 6,397 |
+| campus | XXXY, 4 | a given proposal, all three cloned | 250,000 | 5 | 8,457 |
+| spread off | XXABC, 4 | a given proposal of three, both cloned, a write-off | 250,000 | 5 | 395 |
+| spread | XXAB, 4 | any proposal, both cloned | 250,000 | 4 | 30 |
+| late rival | YYYY, 3 | two given proposals and any third, a node forgets | 250,000 | 4 | 0 |
 
-**Random walks,** from `-scale 20`. They lean towards one large campus. A read is of every key at once, so the last three columns count a key again
+The third excuse comes up more often since heirs vote. It used to take a new configuration before they could deny what their old disks lacked, and so more steps.
+
+**Random walks,** from `-scale 40`. They lean towards one large campus. A read is of every key at once, so the last three columns count a key again
 each time that it is denied.
 
-| Members | Walks × steps | Puts | Opened | Reads that could say 404 | Key rolled back | Proposal rolled back | Written off |
-|---|---|---|---|---|---|---|---|
-| 3 | 20,000 × 100 | 126,122 | 67,376 | 83,214 | 1,193 | 174 | 110 |
-| 4 | 20,000 × 100 | 105,207 | 71,731 | 110,156 | 363 | 201 | 38 |
-| 5 | 10,000 × 100 | 45,961 | 36,366 | 62,468 | 184 | 86 | 35 |
-| 8 | 2,000 × 200 | 23,852 | 15,627 | 16,289 | 168 | 60 | 36 |
-| 24 | 80 × 1,000 | 4,076 | 2,128 | 1,580 | 0 | 3 | 0 |
+| Members | Walks × steps | Writes with a margin of 0, 1, 2, 3 | Reads that could say 404 | First excuse | Third excuse | Apart |
+|---|---|---|---|---|---|---|
+| 3 | 40,000 × 100 | 427,012; 0; 0; 0 | 194,768 | 851 | 19,530 | 49 |
+| 4 | 40,000 × 100 | 258,193; 119,839; 0; 0 | 259,378 | 581 | 9,595 | 5 |
+| 5 | 20,000 × 100 | 127,010; 48,926; 0; 0 | 148,778 | 176 | 3,088 | 0 |
+| 8 | 4,000 × 200 | 38,759; 47,887; 0; 0 | 53,214 | 567 | 2,596 | 0 |
+| 12 | 8,000 × 200 | 42,028; 76,736; 86,030; 0 | 110,278 | 1,081 | 1,019 | 0 |
+| 18 | 4,000 × 200 | 18,316; 19,594; 29,056; 37,275 | 54,851 | 484 | 318 | 0 |
+| 24 | 160 × 1,000 | 2,680; 2,366; 3,143; 8,730 | 9,875 | 301 | 240 | 0 |
 
-No 404 was without an excuse.
+There was no other wrong 404.
 
 ## It can fail
+
+A write without its margin is noticed within 70 walks, among 6, 12 or 18 members. The table is from before the margin, and each of its mistakes is still noticed.
 
 | Planted in the caller | States until the search noticed | Walks until one did |
 |---|---|---|

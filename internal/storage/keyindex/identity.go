@@ -63,7 +63,7 @@ func (x *Index) reincarnate() {
 	x.incarnations = append(x.incarnations, x.Member.Incarnation)
 }
 
-// Resign ends the node's memberships as a restart would, so that it takes no more writes for them and is their heir.
+// Resign ends the node's memberships as a restart would, so that it is only their heir, and a new configuration is due.
 func (x *Index) Resign() {
 	x.reincarnate()
 	x.Revision++

@@ -2,7 +2,7 @@ package quorum
 
 import "slices"
 
-// excuse is why a 404 for an acknowledged key is outside the promise. The numbers are those of docs/promises.md.
+// excuse is why a 404 for an acknowledged key is outside the promise. The numbers are those of its three excuses.
 // The second needs rollbacks on two campuses, and the model has them on one.
 type excuse string
 
