@@ -12,14 +12,14 @@ type Kind uint8
 const (
 	Ask       Kind = iota // can you send this body?
 	Suspect               // your copy may be bad
-	_                     // was Read in data format 2
+	Read                  // your vote, and this key's record under either name
 	Notes                 // your vote, and the keys under this label
 	Locate                // look this key's preference list up for me
-	_                     // was Write: nodes of that format count votes without a margin
+	Write                 // sync this record, and vote
 	Store                 // fetch this body and keep it
 	Relay                 // these records are new (no reply)
 	Publish               // these blobs have new holders: relay that
-	_                     // was Report
+	Report                // let us merge histories
 	Split                 // the digests of your records on this arc
 	List                  // your records on this arc, but for those that I have
 	Heartbeat             // are you there, and do we agree on what we share?
@@ -28,9 +28,6 @@ const (
 	Vouch                 // is your copy sound, and staying?
 	Greet                 // I have restarted: what did you last see of me?
 	Attest                // sign that I file this note
-	Write                 // sync this record, and vote
-	Report                // let us merge histories
-	Read                  // your vote, and this key's record under either name
 	Query                 // pass this lookup on, or answer it
 	Answer                // here is the answer to your lookup
 	LookUp                // look this up for me, who have no place on the ring
