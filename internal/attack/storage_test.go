@@ -60,6 +60,7 @@ func TestAReaderCanChangeNothing(t *testing.T) {
 	}{
 		{rpc.Report, histories(span, 0, forged(peer.WindowSize))},
 		{rpc.Store, intake.Request{Key: key, Size: 1, Reason: placement.Critical}},
+		{rpc.Copy, intake.Requests{{Key: key, Size: 1, Reason: placement.Critical}}},
 		{rpc.Store, intake.Request{Key: key, Size: 1, Reason: placement.Put}},
 		{rpc.Write, rpc.Raw(write)},
 		{rpc.Publish, records},

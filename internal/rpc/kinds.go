@@ -16,7 +16,7 @@ const (
 	Notes                 // your vote, and the keys under this label
 	Locate                // look this key's preference list up for me
 	Write                 // sync this record, and vote
-	Store                 // fetch this body and keep it
+	Store                 // fetch this new body and keep it
 	Relay                 // these records are new (no reply)
 	Publish               // these blobs have new holders: relay that
 	Report                // let us merge histories
@@ -25,12 +25,13 @@ const (
 	Heartbeat             // are you there, and do we agree on what we share?
 	Compare               // the digests of what we share on this arc
 	Share                 // I hold these, or no longer do: do you?
-	Vouch                 // is your copy sound, and staying?
+	Vouch                 // are your copies sound, and staying?
 	Greet                 // I have restarted: what did you last see of me?
 	Attest                // sign that I file this note
 	Query                 // pass this lookup on, or answer it
 	Answer                // here is the answer to your lookup
 	LookUp                // look this up for me, who have no place on the ring
+	Copy                  // fetch these bodies and keep them
 
 	kinds
 )
@@ -49,7 +50,6 @@ const (
 func anybody(peer.Identity) bool        { return true }
 func publisher(from peer.Identity) bool { return from.MayPublish }
 func keeper(from peer.Identity) bool    { return from.MayStore }
-func writer(from peer.Identity) bool    { return from.MayPublish || from.MayStore }
 
 // A rule is all that this layer knows of one kind.
 type rule struct {
@@ -82,12 +82,13 @@ var rules = [kinds]rule{
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
-	Store:   {mayAsk: writer, mayAnswer: keeper, work: long, progresses: true},
+	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},
 
 	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	Publish: {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	List:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	Share:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
+	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
 	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},

@@ -130,6 +130,7 @@ func (h *host) Size(blob.Key) int64                             { return 1 }
 func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }
 func (h *host) Space() (used, limit int64)                      { return 0, 1 << 30 }
 func (h *host) Writable() bool                                  { return true }
+func (h *host) Received() int64                                 { return 0 }
 func (h *host) Add(env.Source)                                  {}
 func (h *host) Cancel()                                         {}
 

@@ -101,17 +101,12 @@ func New(c Config) *Node {
 	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir, Private: c.Private})
 	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role})
 	n.repair = repair.New(repair.Parts{
-		Env: e, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
+		Env: e, Inventory: n.Inventory, Partners: n.partners, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
 	})
 	n.Blobs = blobs.New(blobs.Parts{
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
 		Settling: n.reconfig.Settling,
 	})
-	n.Inventory.Dropped = func(_ peer.Time, key blob.Key, others []ring.ID) {
-		for _, id := range others {
-			n.partners.Tell(key, id)
-		}
-	}
 	n.Witness = &e.Calls.Witness
 	e.Calls.Stamp = n.Index.Stamp
 	e.Calls.Shown = func(_ peer.Time, stamp []byte) { n.Index.Shown(stamp) }
@@ -181,18 +176,18 @@ func (n *Node) Tick(now peer.Time) { n.env.Alarms.Ring(now) }
 func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
 
 // Lost tells the node that the host has dropped a copy from the store, because it was bad.
-func (n *Node) Lost(now peer.Time, key blob.Key) { n.Inventory.Lost(now, key) }
+func (n *Node) Lost(now peer.Time, key blob.Key) { n.Inventory.Lost(key) }
 
 // Found tells the node that a copy which was lost can be read again.
 func (n *Node) Found(now peer.Time, key blob.Key) {
 	if n.Inventory.Add(key); n.Inventory.Banned(key) {
-		n.Inventory.Delete(now, key)
+		n.Inventory.Delete(key)
 	}
 }
 
 // Ban erases a blob from the store for good, on the authority's order. The host empties its cache.
 // The record stays, so that keepers agree on their records whether or not they have the order yet.
-func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(now, key) }
+func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(key) }
 
 // WriteOff takes the operator's word, given at the time issued, that a machine will not come back.
 // It is to be told of every such order, however old.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"driftwood/internal/blob"
@@ -45,6 +46,7 @@ type fetch struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
+	sink      watchedWriter
 	senders   []ring.ID
 	firstByte time.Duration // after the transfer began
 }
@@ -81,6 +83,8 @@ func (f *fetch) Add(source env.Source) {
 }
 
 func (f *fetch) Cancel() { f.cancel() }
+
+func (f *fetch) Received() int64 { return f.sink.written.Load() }
 
 // forClient answers before it caches: the client waits for no disk.
 func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
@@ -201,16 +205,16 @@ func (f *fetch) pull(w io.Writer) error {
 		return f.blame(spool.ErrBusy)
 	}
 
-	sink := &watchedWriter{Writer: w}
+	f.sink.Writer = w
 	request := bulk.Request{Key: f.key, Size: f.size, Sources: f.sources, Background: f.purpose == env.ForRepair}
-	report, err := f.Transport.Fetch(f.ctx, request, sink)
+	report, err := f.Transport.Fetch(f.ctx, request, &f.sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {
 		if share.Bytes > 0 {
 			f.senders = append(f.senders, share.ID)
 		}
 	}
-	return cmp.Or(f.blame(sink.err), err)
+	return cmp.Or(f.blame(f.sink.err), err)
 }
 
 // blame sorts an error of the disk's side into the sources' fault and this node's.
@@ -233,11 +237,13 @@ func (f *fetch) outcome(err error) env.Fetched {
 // watchedWriter tells the disk's failures from the transport's.
 type watchedWriter struct {
 	io.Writer
-	err error
+	err     error
+	written atomic.Int64
 }
 
 func (w *watchedWriter) Write(p []byte) (int, error) {
 	n, err := w.Writer.Write(p)
 	w.err = cmp.Or(w.err, err)
+	w.written.Add(int64(n))
 	return n, err
 }

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
 )
 
 // Stories of holders that are misjudged: as asleep, as worth waiting for, as liars, or as useless.
@@ -112,4 +114,71 @@ func TestGetsGoOnWhileEveryDiskIsFull(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Stories of repair that is slow, or wasteful.
+
+// Storm 11682 left one machine the last copies of 20,000 blobs, and it made 265 copies a second.
+func TestOneHolderOfManyLastCopiesIsNotHeldUpByRoundTrips(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		blobs := s.stocked(20_000)
+		s.Weather.Loss = 0.03
+		s.enrol(2, whole.Spec{AlwaysOn: true})
+		s.Run(15 * time.Second)
+		each(s.Machines[1:4], destroy)
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}
+
+// busiestAtRest is the most bytes a second that any machine sends and receives in the next minute.
+func (s *storm) busiestAtRest() (rate int64) {
+	before := map[*whole.Machine]int64{}
+	each(s.Members(), func(m *whole.Machine) { before[m] = m.WireBytes })
+	s.Run(time.Minute)
+	each(s.Members(), func(m *whole.Machine) { rate = max(rate, (m.WireBytes-before[m])/60) })
+	return rate
+}
+
+func TestAFullFleetThatCannotRepairIsQuiet(t *testing.T) {
+	const perStore = 2000
+	s := storyOf(t, 1, 0, shape{Campuses: 3})
+	s.enrol(10, whole.Spec{AlwaysOn: true, StoreSize: perStore * stockedBlob})
+	s.Run(30 * time.Second)
+	blobs := s.stocked(3 * perStore)
+	each(s.Machines[3:5], destroy)
+	s.Run(2 * time.Minute)
+	if rate := s.busiestAtRest(); rate > upkeep.Limit || safe(blobs)() == nil {
+		t.Errorf("the busiest spends %d B/s; blobs at risk: %v", rate, safe(blobs)())
+	}
+	s.enrol(2, whole.Spec{AlwaysOn: true})
+	s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+}
+
+func TestTheOnlyStoreOfACampusMayRefuseWritesInPeace(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Campuses: 2})
+	well := s.enrol(8, whole.Spec{AlwaysOn: true})
+	s.Run(30 * time.Second)
+	s.stocked(2000)
+	sick := s.Add(whole.Spec{AlwaysOn: true, Campus: 2}, well[0])
+	sick.StoreFails = true
+	sick.Start()
+	s.Run(2 * time.Minute)
+	if rate := s.busiestAtRest(); rate > upkeep.Limit {
+		t.Errorf("the busiest spends %d B/s", rate)
+	}
+	sick.StoreFails = false
+	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+}
+
+func TestLecturesOnSlowLinksAreSentOnce(t *testing.T) {
+	const lectures, rate = 16, 2e6
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		blobs := s.Stock(lectures, blob.MaxSize)
+		s.enrol(24, whole.Spec{AlwaysOn: true})
+		each(s.Machines, func(m *whole.Machine) { m.LimitUpload(rate) })
+		s.Run(time.Minute)
+		each(s.Machines[1:3], destroy)
+		floor := lectures * blob.MaxSize * time.Second / (2 * rate)
+		s.demand(FullCopies, s.Await(floor*4/3, safe(blobs)))
+	})
 }

@@ -99,7 +99,7 @@ func (s *bodies) Delete(key blob.Key) {
 
 func (s *bodies) Space() (used, limit int64) { return s.p.m.disk.used, s.p.m.storeLimit() }
 
-func (s *bodies) Writable() bool { return !s.p.m.DiskFails }
+func (s *bodies) Writable() bool { return !s.p.m.DiskFails && !s.p.m.StoreFails }
 
 func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	m, b := s.p.m, s.p.m.w.byKey[key]
@@ -132,7 +132,7 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 
 func (s *bodies) accepts(b *Blob) bool {
 	m := s.p.m
-	return !m.DiskFails && (m.Stores(b) || m.HasRoomFor(b))
+	return s.Writable() && (m.Stores(b) || m.HasRoomFor(b))
 }
 
 // commit syncs a body. A crash before then leaves nothing of it.

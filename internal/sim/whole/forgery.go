@@ -40,6 +40,7 @@ func (p *Process) saboteur() *saboteur {
 			rpc.Handle(s.calls, kind, s.vote)
 		}
 		rpc.Handle(s.calls, rpc.Store, func(peer.Time, peer.Identity, rpc.Raw, rpc.Respond) {}) // it is for ever at work
+		rpc.Handle(s.calls, rpc.Copy, func(peer.Time, peer.Identity, rpc.Raw, rpc.Respond) {})
 		rpc.Handle(s.calls, rpc.Split, s.split)
 		p.sabotage = s
 		p.later(0, s.beat)
@@ -54,7 +55,7 @@ func (*saboteur) takes(frame []byte) bool {
 	if frame[0]&waiting == waiting {
 		kind &^= waiting
 	}
-	return kind == rpc.Read || kind == rpc.Write || kind == rpc.Store || kind == rpc.Split
+	return kind == rpc.Read || kind == rpc.Write || kind == rpc.Store || kind == rpc.Copy || kind == rpc.Split
 }
 
 // Ghosts is a history that overrules all lower epochs, with members that do not exist.
@@ -120,7 +121,7 @@ func (s *saboteur) lieAbout(now peer.Time, to peer.Contact, key blob.Key) {
 	w := s.m.w
 	ghost := ring.ID(w.Rand.Uint64())
 	s.calls.Tell(now, to, rpc.Publish, keyindex.Records{{Key: key, Location: keyindex.NewLocation(uint32(w.Calendar().Unix()), []ring.ID{ghost})}})
-	s.calls.Tell(now, to, rpc.Store, intake.Request{Key: key, Size: blob.MaxSize, Reason: placement.Critical, Holders: fetch.Referrals{{Contact: peer.Contact{ID: ghost}}}})
+	s.calls.Tell(now, to, rpc.Copy, intake.Requests{{Key: key, Size: blob.MaxSize, Reason: placement.Critical, Holders: fetch.Referrals{{Contact: peer.Contact{ID: ghost}}}}})
 	var holds wire.Writer
 	keyset.Keys{key}.Write(&holds)
 	holds.Bytes([]byte{1})

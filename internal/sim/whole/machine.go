@@ -33,6 +33,7 @@ type Machine struct {
 	ClockError time.Duration
 	// DiskFails makes every write fail.
 	DiskFails    bool
+	StoreFails   bool // only those of new copies do
 	JournalHangs bool // no sync of it ends
 	// WireBytes counts the IP bytes of the datagrams that it has sent and received.
 	WireBytes int64
@@ -74,6 +75,9 @@ func (w *World) Add(spec Spec, join ...*Machine) *Machine {
 }
 
 func (m *Machine) String() string { return fmt.Sprintf("n%d/%.4s", m.number, m.ID) }
+
+// LimitUpload caps the bytes of bodies that the machine sends in a second.
+func (m *Machine) LimitUpload(rate int64) { m.uplink.rate = rate }
 
 // Move gives a machine that is down a new address.
 func (m *Machine) Move() {

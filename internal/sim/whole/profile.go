@@ -87,7 +87,7 @@ func labelOf(layer mux.LayerID, message []byte) label {
 	if layer == mux.Storage || layer == mux.Lookups {
 		l.kind &^= frameBits
 		switch rpc.Kind(l.kind) {
-		case rpc.Ask, rpc.Locate, rpc.Store, rpc.Relay, rpc.Publish, rpc.List, rpc.Share, rpc.Vouch:
+		case rpc.Ask, rpc.Locate, rpc.Copy, rpc.Relay, rpc.Publish, rpc.List, rpc.Share, rpc.Vouch:
 			l.repairs = true
 		}
 	}

@@ -21,11 +21,12 @@ type transfer struct {
 	cause label
 	done  func(now peer.Time, content []byte, result env.Fetched)
 
-	pieces  []piece
-	sources int // that are sending
-	senders []ring.ID
-	garbled bool
-	over    bool
+	pieces   []piece
+	received int64
+	sources  int // that are sending
+	senders  []ring.ID
+	garbled  bool
+	over     bool
 }
 
 type piece struct {
@@ -67,6 +68,8 @@ func (t *transfer) begin(first env.Source) {
 	t.p.m.w.After(transferGrace+timeFor(t.size, slowestRate), t.Cancel)
 	t.Add(first)
 }
+
+func (t *transfer) Received() int64 { return t.received }
 
 func (t *transfer) Cancel() { t.end(nil, errCancelled) }
 
@@ -134,7 +137,7 @@ func (t *transfer) pull(from *Machine) {
 }
 
 func (t *transfer) take(p *piece, from *Machine, content []byte) {
-	p.arrived = true
+	p.arrived, t.received = true, t.received+t.size/int64(len(t.pieces))
 	t.garbled = t.garbled || !bytes.Equal(content, t.blob.body) || t.size != t.blob.Size || from.w.Chance(from.w.Garbling)
 	if !slices.Contains(t.senders, from.ID) {
 		t.senders = append(t.senders, from.ID)

@@ -21,10 +21,6 @@ const (
 	AntiEntropy
 	// Locations is the same for records that differ only in where they say their blobs are.
 	Locations
-	// Heartbeats is the bytes spent on watching the other holders of this node's blobs.
-	Heartbeats
-	// Absentees is the same for those that do not answer, or of which there is news, so that the dead cannot hide the next death.
-	Absentees
 	// Reweighing is changes of this keeper's weight, each of which goes to its whole view.
 	Reweighing
 
@@ -49,8 +45,6 @@ var limits = [accounts]peer.Allowance{
 	Reports:     {Rate: 1000, Burst: 1_000_000},
 	AntiEntropy: {Rate: 600, Burst: 48_000},
 	Locations:   {Rate: 150, Burst: 16_000},
-	Heartbeats:  {Rate: 300, Burst: 64_000},
-	Absentees:   {Rate: 100, Burst: 64_000},
 	Reweighing:  {Rate: 1.0 / 30, Burst: 1},
 }
 

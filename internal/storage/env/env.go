@@ -132,6 +132,8 @@ type Transfer interface {
 	Add(Source)
 	// Cancel makes it end soon, with an error unless it had all the bytes.
 	Cancel()
+	// Received counts the bytes that have arrived.
+	Received() int64
 }
 
 // Fetched is how a Fetch ended.

@@ -43,6 +43,7 @@ type Fetch struct {
 	sources  []candidate // of the transfer
 	yielding bool        // it was cancelled for a smaller offer, through no known fault of theirs
 	attempts int
+	received int64 // by the transfers that have ended
 	over     bool
 }
 
@@ -72,6 +73,14 @@ func (f *Fetch) Over() bool { return f.over }
 
 // Transferring reports whether bytes may be flowing.
 func (f *Fetch) Transferring() bool { return f.transfer != nil }
+
+// Received counts the bytes that have arrived, in all its transfers.
+func (f *Fetch) Received() int64 {
+	if f.transfer == nil {
+		return f.received
+	}
+	return f.received + f.transfer.Received()
+}
 
 // LastAttempt has the fetch end with the transfer that is under way.
 func (f *Fetch) LastAttempt() { f.attempts = maxAttempts }
@@ -212,6 +221,7 @@ func (f *Fetch) reinforce(now peer.Time) {
 
 func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	sources := f.sources
+	f.received = f.Received()
 	f.transfer, f.sources = nil, nil
 	if result.Err == nil {
 		for _, id := range result.Senders {

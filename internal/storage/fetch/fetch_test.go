@@ -51,3 +51,5 @@ func TestAReaderThatSpoilsABodyIsNotLeftToSendItAlone(t *testing.T) {
 		t.Errorf("the next get is left to %v", h.sources)
 	}
 }
+
+func (h *host) Received() int64 { return 0 }

@@ -1,5 +1,5 @@
 // Package intake is a keeper's side of a put or a repair: it decides whether to take a copy, fetches it,
-// and learns who else holds it.
+// and learns who else holds it. A put's copy is fetched at once. Repairs come in batches, which wait in line by risk.
 package intake
 
 import (
@@ -36,12 +36,36 @@ type Intake struct {
 	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
 	RepairedCopies, RepairedBytes int64
 
-	arriving      map[blob.Key][]func(peer.Time, Receipt) // all who have asked for the same copy
+	arriving      map[blob.Key]*arrival
 	puts, repairs load
-	putting       map[blob.Key]bool // copies whose put has not ended
+	waiting       load // repairs in line
+	line          []*batch
+	ended         int64 // the progress of the arrivals that are over
 }
 
-// load is the requests of one kind that are under way.
+// An arrival is one copy on its way, for all who have asked for it.
+type arrival struct {
+	fetch   *fetch.Fetch // nil while a copy that was here already is hashed
+	waiters []func(peer.Time, Receipt)
+}
+
+func (a *arrival) progress() int64 {
+	if a.fetch == nil {
+		return 0
+	}
+	return a.fetch.Received()
+}
+
+// batch is one call's repairs.
+type batch struct {
+	Requests
+	Receipted
+	from          peer.Identity
+	started, done int
+	respond       rpc.Respond
+}
+
+// load is some requests, counted by their senders.
 type load struct {
 	senders map[ring.ID]int
 	count   int
@@ -55,175 +79,250 @@ func (l *load) add(sender ring.ID, size int64, change int) {
 	l.count, l.bytes = l.count+change, l.bytes+int64(change)*size
 }
 
-// hogged reports whether all of it is one other sender's, which may be sending slowly on purpose.
-func (l *load) hogged(asker ring.ID) bool { return len(l.senders) == 1 && l.senders[asker] == 0 }
-
 const (
 	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
-	// so that they never hold up those that cannot.
+	// so that they never hold up those that cannot, and a congested node does an eighth.
 	maxOfAKind, maxRepairBytes = 64, 32 << 20 // puts, and repairs
 	// No one sender may take all the places.
 	maxPerSender = 48
+	// The line has room for all that a hundred honest holders have under way.
+	maxWaitingEach, maxWaiting = 1024, 64 * 1024
 )
 
 var errNoSource = errors.New("no holder could send it")
 
 // New begins to serve.
 func New(parts Parts) *Intake {
-	n := &Intake{Parts: parts, arriving: map[blob.Key][]func(peer.Time, Receipt){}, putting: map[blob.Key]bool{}}
-	n.puts.senders, n.repairs.senders = map[ring.ID]int{}, map[ring.ID]int{}
-	rpc.Handle(n.Calls, rpc.Store, n.serve)
+	n := &Intake{Parts: parts, arriving: map[blob.Key]*arrival{}}
+	n.puts.senders, n.repairs.senders, n.waiting.senders = map[ring.ID]int{}, map[ring.ID]int{}, map[ring.ID]int{}
+	rpc.Handle(n.Calls, rpc.Store, n.servePut)
+	rpc.Handle(n.Calls, rpc.Copy, n.serveRepairs)
 	return n
 }
 
-func (n *Intake) serve(now peer.Time, from peer.Identity, r Request, respond rpc.Respond) {
-	if refusal, refused := n.refusal(from, r); refused {
+func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond rpc.Respond) {
+	switch refusal := n.refusal(r); {
+	case r.Reason != placement.Put || !from.MayPublish || !n.Index.MayFile(r.Key, from.ID):
+		respond(now, NoRight)
+	case refusal != Stored:
 		respond(now, refusal)
-		return
-	}
-	r.Holders = slices.DeleteFunc(r.Holders, func(h fetch.Referral) bool { return !n.Partners.Introduce(now, from.ID, h.ID) })
-	load := &n.repairs
-	if r.Reason == placement.Put {
-		load = &n.puts
-	}
-	load.add(from.ID, r.Size, 1)
-	waiters, underWay := n.arriving[r.Key]
-	n.arriving[r.Key] = append(waiters, func(now peer.Time, receipt Receipt) {
-		load.add(from.ID, r.Size, -1)
-		if receipt == Stored && r.Reason != placement.Put {
-			n.Partners.Note(now, r.Key, from.ID, true)
-		}
-		respond(now, receipt)
-	})
-	if !underWay {
-		n.store(now, from, r, func(now peer.Time, receipt Receipt) {
-			waiters := n.arriving[r.Key]
-			delete(n.arriving, r.Key)
-			for _, done := range waiters {
-				done(now, receipt)
-			}
-		})
+	case n.puts.count >= maxOfAKind || n.puts.senders[from.ID] >= maxPerSender:
+		respond(now, Busy)
+	default:
+		a := n.take(now, from, r, &n.puts, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
+		respond(now, rpc.Progress(a.progress))
 	}
 }
 
-func (n *Intake) refusal(from peer.Identity, r Request) (Receipt, bool) {
-	used, limit := n.Bodies.Space()
-	share := 2
-	if r.Reason >= placement.Urgent {
-		share = 1
+func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Requests, respond rpc.Respond) {
+	b := &batch{Requests: requests, from: from, respond: respond}
+	b.Receipts = make([]Receipt, len(requests))
+	if n.waiting.count >= maxWaiting || n.waiting.senders[from.ID] >= maxWaitingEach {
+		respond(now, Receipted{}) // which refuses them all
+		return
 	}
-	switch put := r.Reason == placement.Put; {
-	case put && !(from.MayPublish && n.Index.MayFile(r.Key, from.ID)), !put && !from.MayStore:
-		return NoRight, true
+	respond(now, rpc.Progress(n.progress))
+	n.waiting.add(from.ID, 0, len(requests))
+	behind := slices.IndexFunc(n.line, func(other *batch) bool { return other.Requests[0].Reason < requests[0].Reason })
+	if behind < 0 {
+		behind = len(n.line)
+	}
+	n.line = slices.Insert(n.line, behind, b)
+	n.advance(now)
+}
+
+// progress grows while any body arrives, so a batch that waits its turn is not given up.
+func (n *Intake) progress() int64 {
+	sum := n.ended
+	for _, a := range n.arriving {
+		sum += a.progress()
+	}
+	return sum
+}
+
+// advance starts the repairs that there is room for.
+func (n *Intake) advance(now peer.Time) {
+	n.line = slices.DeleteFunc(n.line, func(b *batch) bool {
+		for b.started < len(b.Requests) && n.hasPlace(now, b.from.ID, b.Requests[b.started].Reason) {
+			n.startNext(now, b)
+		}
+		return b.started == len(b.Requests)
+	})
+}
+
+func (n *Intake) hasPlace(now peer.Time, sender ring.ID, reason placement.Reason) bool {
+	l, share := &n.repairs, 1
+	if reason < placement.Urgent {
+		share = 2
+	}
+	hogged := len(l.senders) == 1 && l.senders[sender] == 0 // by one that may be sending slowly on purpose
+	if l.count >= maxOfAKind/share && !hogged || l.senders[sender] >= maxPerSender {
+		return false
+	}
+	return hogged || l.bytes < maxRepairBytes/int64(share) && (l.count < maxOfAKind/8 || !n.Peers.Congested(now))
+}
+
+func (n *Intake) startNext(now peer.Time, b *batch) {
+	i, r := b.started, b.Requests[b.started]
+	b.started++
+	n.waiting.add(b.from.ID, 0, -1)
+	end := func(now peer.Time, receipt Receipt) {
+		if b.Receipts[i] = receipt; receipt == Stored {
+			n.Partners.Note(r.Key, b.from.ID, true)
+		}
+		if b.done++; b.done == len(b.Requests) {
+			b.Used, b.Limit = n.Bodies.Space()
+			b.respond(now, b.Receipted)
+			n.Calls.Wasted(now, b.Waste(rpc.Size(b.Requests)+rpc.Size(b.Receipted), len(b.Requests)))
+		}
+	}
+	if refusal := n.refusal(r); refusal != Stored {
+		end(now, refusal)
+		return
+	}
+	n.take(now, b.from, r, &n.repairs, func(now peer.Time, receipt Receipt) {
+		end(now, receipt)
+		n.Alarms.Set(now, n.advance)
+	})
+}
+
+// refusal is Stored if there is none.
+func (n *Intake) refusal(r Request) Receipt {
+	switch used, limit := n.Bodies.Space(); {
 	case n.Inventory.Banned(r.Key):
-		return Banned, true
+		return Banned
 	case !n.Role.Current().Keeper:
-		return NotKeeper, true
+		return NotKeeper
 	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit)):
-		return NoRoom, true
-	case n.puts.senders[from.ID]+n.repairs.senders[from.ID] >= maxPerSender, put && n.puts.count >= maxOfAKind,
-		!put && !n.repairs.hogged(from.ID) && (n.repairs.count >= maxOfAKind/share || n.repairs.bytes >= maxRepairBytes/int64(share)):
-		return Busy, true
+		return NoRoom
 	}
-	return Stored, false
+	return Stored
+}
+
+// take sees to it that there is a sound copy, and calls done later.
+func (n *Intake) take(now peer.Time, from peer.Identity, r Request, l *load, done func(peer.Time, Receipt)) *arrival {
+	a := n.arriving[r.Key]
+	if a == nil {
+		a = new(arrival)
+		n.arriving[r.Key] = a
+		n.store(now, from, r, a)
+	}
+	l.add(from.ID, r.Size, 1)
+	a.waiters = append(a.waiters, func(now peer.Time, receipt Receipt) {
+		l.add(from.ID, r.Size, -1)
+		done(now, receipt)
+	})
+	return a
+}
+
+func (n *Intake) finish(now peer.Time, key blob.Key, receipt Receipt) {
+	a := n.arriving[key]
+	delete(n.arriving, key)
+	n.ended += a.progress() + 1
+	for _, done := range a.waiters {
+		done(now, receipt)
+	}
 }
 
 // store hashes the copy that the node has, or else fetches one.
-func (n *Intake) store(now peer.Time, from peer.Identity, r Request, done func(peer.Time, Receipt)) {
-	if n.Inventory.Has(r.Key) {
-		n.Inventory.SetLeaving(r.Key, false)
-		n.Inventory.Check(r.Key, func(now peer.Time, sound bool) {
-			if !sound && n.Inventory.Has(r.Key) {
-				done(now, Busy)
-				return
-			} else if !sound {
-				n.store(now, from, r, done)
-				return
-			}
-			n.Inventory.SetLeaving(r.Key, false)
-			for _, holder := range r.Holders {
-				n.introduce(r.Key, holder.ID)
-			}
-			done(now, Stored)
-		})
+func (n *Intake) store(now peer.Time, from peer.Identity, r Request, a *arrival) {
+	if !n.Inventory.Has(r.Key) {
+		n.pull(now, from, r, a)
 		return
 	}
+	n.Inventory.SetLeaving(r.Key, false)
+	n.Inventory.Check(r.Key, func(now peer.Time, sound bool) {
+		switch {
+		case sound:
+			n.Inventory.SetLeaving(r.Key, false)
+			for _, holder := range r.Holders {
+				n.consult(now, from.ID, r.Key, holder.Contact)
+			}
+			n.finish(now, r.Key, Stored)
+		case n.Inventory.Has(r.Key): // it cannot be read just now
+			n.finish(now, r.Key, Busy)
+		default:
+			n.pull(now, from, r, a)
+		}
+	})
+}
+
+// pull uses the sender's ticket, if it has sent one. Otherwise, or if that fails, it asks every holder.
+func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) {
 	purpose := env.ForRepair
 	if r.Reason == placement.Put {
 		purpose = env.ForPut
 	}
 	f := n.Fetcher.New(r.Key, purpose)
-	f.Dry = func(now peer.Time) { f.Finish(now, errNoSource) }
+	a.fetch = f
+	f.Dry = func(now peer.Time) {
+		f.Dry = func(now peer.Time) { f.Finish(now, errNoSource) }
+		for _, source := range append(r.Holders, fetch.Referral{Contact: from.Contact, Pass: r.Pass}) {
+			if source.Addr.IsValid() {
+				f.Ask(now, source)
+			}
+		}
+		f.Advance(now)
+	}
 	f.Done = func(now peer.Time, err error) {
 		switch {
 		case errors.Is(err, env.ErrNoRoom):
-			done(now, NoRoom)
+			n.finish(now, r.Key, NoRoom)
 		case err != nil:
-			done(now, NoBody)
+			n.finish(now, r.Key, NoBody)
 		case n.Inventory.Banned(r.Key):
-			n.Inventory.Delete(now, r.Key)
-			done(now, Banned)
+			n.Inventory.Delete(r.Key)
+			n.finish(now, r.Key, Banned)
 		default:
 			n.arrived(now, from.ID, r, f.Size)
-			done(now, Stored)
+			n.finish(now, r.Key, Stored)
 		}
 	}
-	for _, source := range append(r.Holders, fetch.Referral{Contact: from.Contact, Pass: r.Pass}) {
-		if source.Addr.IsValid() {
-			f.Ask(now, source)
-		}
+	if len(r.Ticket) > 0 {
+		f.Consider(now, fetch.Answer{Has: true, Offer: env.Offer{Size: r.Size, Ticket: r.Ticket}}, rpc.Reply{From: from})
 	}
 	f.Advance(now)
 }
 
 // arrived takes the sender's word for who else holds a new copy. Heartbeats will show if that is wrong.
 func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
-	n.Inventory.Add(r.Key)
-	if r.Reason == placement.Put {
-		n.putting[r.Key] = true // but not for ever: its publisher may go
-		n.Alarms.SetUnless(now+2*budget.Settle, func() bool { return !n.putting[r.Key] }, func(now peer.Time) { n.release(now, r.Key) })
+	if n.Inventory.Add(r.Key); r.Reason == placement.Put {
+		n.Inventory.SetPutting(r.Key, true) // but not for ever: its publisher may go
+		ended := func() bool { return !n.Inventory.Putting(r.Key) }
+		n.Alarms.SetUnless(now+2*budget.Settle, ended, func(peer.Time) { n.Inventory.SetPutting(r.Key, false) })
 		return
 	}
 	n.RepairedCopies++
 	n.RepairedBytes += size
-	n.Partners.Note(now, r.Key, sender, true)
 	for _, holder := range r.Holders {
-		n.Partners.Note(now, r.Key, holder.ID, true)
-		n.Partners.Tell(r.Key, holder.ID)
+		if n.Partners.Introduce(now, sender, holder.Contact) {
+			n.Partners.Note(r.Key, holder.ID, true)
+			n.Partners.Tell(r.Key, holder.ID)
+		}
 	}
 }
 
-// introduce has a node that is said to hold an old copy asked whether it does.
-func (n *Intake) introduce(key blob.Key, id ring.ID) {
-	if !slices.Contains(n.Inventory.Others(key), id) {
-		n.Partners.Tell(key, id)
+// consult has a node that is said to hold an old copy asked whether it does.
+func (n *Intake) consult(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact) {
+	if !slices.Contains(n.Inventory.Others(key), holder.ID) && n.Partners.Introduce(now, by, holder) {
+		n.Partners.Tell(key, holder.ID)
 	}
 }
-
-// Putting reports whether a copy's put is still under way, and so must not be helped along by repair.
-func (n *Intake) Putting(key blob.Key) bool { return n.putting[key] }
 
 // Written is told of each record that a publisher brings. It ends a put, and names the holders to each other.
 func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Record) {
 	if !n.Inventory.Has(record.Key) {
 		return
 	}
+	ends := n.Inventory.Putting(record.Key) && slices.Contains(record.Holders(), n.Self.ID)
 	for _, id := range record.Holders() {
-		if !n.Partners.Introduce(now, publisher, id) {
-			continue
-		}
-		if n.putting[record.Key] && slices.Contains(record.Holders(), n.Self.ID) {
-			n.Partners.Note(now, record.Key, id, true)
-		} else {
-			n.introduce(record.Key, id)
+		if holder := (peer.Contact{ID: id}); !ends {
+			n.consult(now, publisher, record.Key, holder)
+		} else if n.Partners.Introduce(now, publisher, holder) {
+			n.Partners.Note(record.Key, id, true)
 		}
 	}
-	if slices.Contains(record.Holders(), n.Self.ID) {
-		n.release(now, record.Key)
+	if ends {
+		n.Inventory.SetPutting(record.Key, false)
 	}
-}
-
-func (n *Intake) release(now peer.Time, key blob.Key) {
-	delete(n.putting, key)
-	n.Partners.Review(now, key)
 }

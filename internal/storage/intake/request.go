@@ -13,6 +13,8 @@ type Request struct {
 	Size   int64
 	Reason placement.Reason
 	Pass   fetch.Pass // the sender's, if it has no durable copy
+	// Ticket, if there is one, admits the keeper to the sender's copy without asking.
+	Ticket []byte
 	// Holders are the others that have a copy. Those that cannot be reached have no address.
 	Holders fetch.Referrals
 }
@@ -22,14 +24,82 @@ func (m Request) Write(w *wire.Writer) {
 	w.Uvarint(uint64(m.Size))
 	w.U8(uint8(m.Reason))
 	w.Uvarint(uint64(m.Pass))
+	w.Bytes(m.Ticket)
 	m.Holders.Write(w)
 }
 
 func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
 	m.Size, m.Reason, m.Pass = fetch.ReadSize(r), placement.Reason(r.U8()), fetch.Pass(r.Uvarint())
+	m.Ticket = r.Bytes()
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()
+	}
+}
+
+// Requests is a batch of repairs, the most urgent first.
+type Requests []Request
+
+// MaxRequests fill three or four datagrams.
+const MaxRequests = 32
+
+func (m Requests) Write(w *wire.Writer) {
+	w.Uvarint(uint64(len(m)))
+	for _, request := range m {
+		request.Write(w)
+	}
+}
+
+func (m *Requests) Read(r *wire.Reader) {
+	if *m = make(Requests, r.Count(MaxRequests)); len(*m) == 0 {
+		r.Fail()
+	}
+	for i := range *m {
+		if (*m)[i].Read(r); (*m)[i].Reason == placement.Put {
+			r.Fail()
+		}
+	}
+}
+
+// Receipted is the reply to Requests, with how full the store is now.
+type Receipted struct {
+	Receipts    []Receipt
+	Used, Limit int64
+}
+
+// Of is the receipt for one request.
+func (m Receipted) Of(i int) Receipt {
+	if i < len(m.Receipts) {
+		return m.Receipts[i]
+	}
+	return Silent
+}
+
+// Waste is the part of a batch's bytes that delivered nothing.
+func (m Receipted) Waste(bytes, requests int) (waste int) {
+	for i := range requests {
+		if m.Of(i) != Stored {
+			waste += bytes / requests
+		}
+	}
+	return waste
+}
+
+func (m Receipted) Write(w *wire.Writer) {
+	w.Uvarint(uint64(m.Used))
+	w.Uvarint(uint64(m.Limit))
+	w.Uvarint(uint64(len(m.Receipts)))
+	for _, receipt := range m.Receipts {
+		receipt.Write(w)
+	}
+}
+
+func (m *Receipted) Read(r *wire.Reader) {
+	const most = 1 << 60 // so that no sum overflows
+	m.Used, m.Limit = int64(min(r.Uvarint(), most)), int64(min(r.Uvarint(), most))
+	m.Receipts = make([]Receipt, r.Count(MaxRequests))
+	for i := range m.Receipts {
+		m.Receipts[i].Read(r)
 	}
 }
 

@@ -30,8 +30,6 @@ func (others) Hash() uint64 { return 0 }
 
 // Inventory is one node's.
 type Inventory struct {
-	// Dropped is told of each copy that leaves the store, with its other holders.
-	Dropped func(now peer.Time, key blob.Key, others []ring.ID)
 	// Bad counts the copies that were found corrupt.
 	Bad int64
 
@@ -40,7 +38,10 @@ type Inventory struct {
 	copies   keyset.Table[others]
 	shared   map[ring.ID]*keyset.Sum
 	leaving  map[blob.Key]bool
+	putting  map[blob.Key]bool
 	banned   map[blob.Key]bool
+	changed  keyset.Table[keyset.None]
+	dropped  []Dropped
 	restored map[blob.Key]others // until Open
 	checking int
 	waiting  []func(peer.Time) // to be checked
@@ -50,7 +51,7 @@ type Inventory struct {
 func New(bodies env.Bodies, log *wal.Log) *Inventory {
 	v := &Inventory{
 		bodies: bodies, log: log, shared: map[ring.ID]*keyset.Sum{},
-		leaving: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, restored: map[blob.Key]others{},
+		leaving: map[blob.Key]bool{}, putting: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, restored: map[blob.Key]others{},
 	}
 	log.Attach(v)
 	return v
@@ -86,6 +87,7 @@ func (v *Inventory) Keys(first blob.Key, limit int) []blob.Key {
 func (v *Inventory) Add(key blob.Key) {
 	if delete(v.leaving, key); !v.Has(key) {
 		v.set(key, nil)
+		v.changed.Put(key, keyset.None{})
 	}
 }
 
@@ -102,6 +104,7 @@ func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) bool {
 		list = slices.Delete(slices.Clone(list), i, i+1)
 	}
 	v.set(key, list)
+	v.changed.Put(key, keyset.None{})
 	v.log.Append(Entry(key, list))
 	return true
 }
@@ -126,6 +129,39 @@ func (v *Inventory) unshare(key blob.Key) {
 	}
 }
 
+// TakeChanged returns up to limit of the copies that are new, or have other holders, since it last did.
+func (v *Inventory) TakeChanged(limit int) []blob.Key {
+	keys := v.changed.Keys(blob.Key{}, ring.Whole.Last, limit)
+	for _, key := range keys {
+		v.changed.Remove(key)
+	}
+	return keys
+}
+
+// Dropped is a copy that has left the store, with its other holders.
+type Dropped struct {
+	Key    blob.Key
+	Others []ring.ID
+}
+
+// TakeDropped returns some of those that it has not returned before.
+func (v *Inventory) TakeDropped() (some []Dropped) {
+	count := min(len(v.dropped), 8*keyset.MaxKeys)
+	some, v.dropped = v.dropped[:count], v.dropped[count:]
+	return some
+}
+
+// SetPutting marks a copy whose put is under way, and so must not be helped along by repair, or ends that.
+func (v *Inventory) SetPutting(key blob.Key, putting bool) {
+	if v.putting[key] = true; !putting {
+		delete(v.putting, key)
+		v.changed.Put(key, keyset.None{})
+	}
+}
+
+// Putting reports whether a copy is still marked.
+func (v *Inventory) Putting(key blob.Key) bool { return v.putting[key] }
+
 // Partners lists the nodes that hold any of the same blobs.
 func (v *Inventory) Partners() []ring.ID { return slices.Sorted(maps.Keys(v.shared)) }
 
@@ -144,19 +180,18 @@ func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq[blob.Key] {
 }
 
 // Lost notes that the host has dropped a copy, because it was bad.
-func (v *Inventory) Lost(now peer.Time, key blob.Key) {
+func (v *Inventory) Lost(key blob.Key) {
 	if v.Has(key) {
 		v.Bad++
-		v.drop(now, key)
+		v.drop(key)
 	}
 }
 
-func (v *Inventory) drop(now peer.Time, key blob.Key) {
-	list := v.Others(key)
+func (v *Inventory) drop(key blob.Key) {
+	v.dropped = append(v.dropped, Dropped{key, v.Others(key)})
 	v.unshare(key)
 	v.copies.Remove(key)
 	delete(v.leaving, key)
-	v.Dropped(now, key, list)
 }
 
 // Check hashes a copy again. If it is bad, the host drops it. One that is not found sound may still be there.
@@ -195,17 +230,17 @@ func (v *Inventory) SetLeaving(key blob.Key, leaving bool) {
 func (v *Inventory) Leaving(key blob.Key) bool { return v.leaving[key] }
 
 // Delete removes a copy from the store.
-func (v *Inventory) Delete(now peer.Time, key blob.Key) {
+func (v *Inventory) Delete(key blob.Key) {
 	env.Assert(v.leaving[key] || v.banned[key], "a copy is marked before it is deleted")
 	if v.bodies.Delete(key); v.Has(key) {
-		v.drop(now, key)
+		v.drop(key)
 	}
 }
 
 // Ban erases a blob for good, on the authority's order.
-func (v *Inventory) Ban(now peer.Time, key blob.Key) {
+func (v *Inventory) Ban(key blob.Key) {
 	if v.banned[key] = true; v.Has(key) {
-		v.Delete(now, key)
+		v.Delete(key)
 	}
 }
 

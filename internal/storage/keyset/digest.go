@@ -133,3 +133,23 @@ func (m *Keys) Read(r *wire.Reader) {
 		r.Fill((*m)[i][:])
 	}
 }
+
+// Where asks one question of each key.
+func (m Keys) Where(test func(blob.Key) bool) Bits {
+	bits := make(Bits, (len(m)+7)/8)
+	for i, key := range m {
+		if test(key) {
+			bits[i/8] |= 1 << (i % 8)
+		}
+	}
+	return bits
+}
+
+// Bits is a yes or no for each of some Keys. Silence reads as no.
+type Bits []byte
+
+// Has is the answer for the key at one place.
+func (m Bits) Has(i int) bool { return i/8 < len(m) && m[i/8]&(1<<(i%8)) != 0 }
+
+func (m Bits) Write(w *wire.Writer) { w.Bytes(m) }
+func (m *Bits) Read(r *wire.Reader) { *m = r.Bytes() }

@@ -1,8 +1,8 @@
 // Package partners watches the other holders of this node's blobs: whether they are there, and whether they
 // still hold what they are thought to.
 //
-// A heartbeat carries a digest of the blobs that two nodes share. While the digests agree, that is all. When they
-// do not, as after rot, a rollback or an emptied disk, each side finds the blobs that differ (reconcile.go).
+// A heartbeat (heartbeat.go) carries a digest of the blobs that two nodes share. While the digests agree, that is all.
+// When they do not, as after rot, a rollback or an emptied disk, each side finds the blobs that differ (reconcile.go).
 package partners
 
 import (
@@ -18,7 +18,6 @@ import (
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/inventory"
-	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
@@ -39,69 +38,50 @@ type Parts struct {
 // Table is one node's partners.
 type Table struct {
 	Parts
-	// Changed is told when some partner's copies are worth more or less than before, and Review when one blob's holders change.
-	Changed func(now peer.Time)
-	Review  func(now peer.Time, key blob.Key)
+	// ChangedAt is when some partner's copies last became worth more or less.
+	ChangedAt peer.Time
 
-	list    []*partner // by id
-	revoked map[ring.ID]bool
-	now     peer.Time // of the last beat
+	list     []*partner // by id
+	revoked  map[ring.ID]bool
+	now      peer.Time // of the last beat
+	compared int       // bytes of comparisons that have yet to find anything
 }
 
 type partner struct {
 	peer.Info
-	off   placement.Hours
-	state placement.State
-	tried bool // in this run; until then its state is a guess
-
+	off        placement.Hours
+	state      placement.State
+	tried      bool      // in this run; until then its state is a guess
+	silent     bool      // the last heartbeat got no reply
+	absentFrom peer.Time // since when it has been silent, or a lab machine that does not keep; or zero
 	heardAt    time.Time // by the calendar
 	writtenOff bool      // since then
 
-	silent      bool      // the last heartbeat got no reply
-	absentFrom  peer.Time // since when it has been silent, or a lab machine that does not keep; or zero
-	inView      bool
-	prompted    bool // by news, and not by the time
-	calling     bool
-	beatAt      peer.Time
-	disagreed   bool // on the digest, at the last heartbeat
-	reconciling bool
-	reconcileAt peer.Time // not again before
-
-	outbox  keyset.Table[keyset.None] // to share
-	sharing bool
+	pulse
+	books
 }
 
-const (
-	// heartbeatGap bounds how long a death or a lost copy goes unseen. The keepers' view tells of most within seconds.
-	heartbeatGap = budget.Refresh / 2
-	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
-	longestGap  = 10 * time.Minute
-	maxPartners = 4096
-)
+const maxPartners = 4096
 
 // New begins to serve.
 func New(parts Parts) *Table {
 	t := &Table{Parts: parts, revoked: map[ring.ID]bool{}}
 	t.Log.Attach(t)
-	rpc.Handle(t.Calls, rpc.Heartbeat, t.serveHeartbeat)
-	rpc.Handle(t.Calls, rpc.Compare, func(now peer.Time, from peer.Identity, arc keyset.Arc, respond rpc.Respond) {
-		respond(now, digests(t.Inventory, from.ID, arc))
-	})
-	rpc.Handle(t.Calls, rpc.Share, t.serveShare)
+	rpc.Handle(t.Calls, rpc.Heartbeat, watcher{t}.serve)
+	rpc.Handle(t.Calls, rpc.Compare, reconciler{t}.serveCompare)
+	rpc.Handle(t.Calls, rpc.Share, reconciler{t}.serveShare)
 	return t
 }
 
 // Open ends the loading. The waits for absent partners go on from where they were.
 func (t *Table) Open(now peer.Time) {
 	t.now = now
-	for _, p := range t.list {
-		if p.absentFrom != 0 {
+	for _, id := range t.Inventory.Partners() {
+		if p := t.meet(id); p != nil && p.absentFrom != 0 {
 			p.absentFrom += now
 		}
 	}
-	for _, id := range t.Inventory.Partners() {
-		t.meet(id)
-	}
+	t.list = slices.DeleteFunc(t.list, func(p *partner) bool { return t.Inventory.Shared(p.ID).Count == 0 })
 }
 
 func (t *Table) search(id ring.ID) (int, bool) {
@@ -123,7 +103,7 @@ func (t *Table) meet(id ring.ID) *partner {
 			return nil
 		}
 		p := &partner{state: placement.Down}
-		p.Info, _ = t.Directory.InView(id)
+		p.Info, p.inView = t.Directory.InView(id)
 		p.ID = id
 		t.list = slices.Insert(t.list, i, p)
 	}
@@ -131,36 +111,51 @@ func (t *Table) meet(id ring.ID) *partner {
 }
 
 // Introduce takes a holder that another member names, unless that one has named too many strangers.
-func (t *Table) Introduce(now peer.Time, by, id ring.ID) bool {
-	_, inView := t.Directory.InView(id)
-	return inView || t.find(id) != nil || t.Budget.Grant(now, by, budget.Introductions, 1) && t.meet(id) != nil
+func (t *Table) Introduce(now peer.Time, by ring.ID, holder peer.Contact) bool {
+	if _, inView := t.Directory.InView(holder.ID); inView || t.find(holder.ID) != nil {
+		return true
+	}
+	if !t.Budget.Grant(now, by, budget.Introductions, 1) || t.meet(holder.ID) == nil {
+		return false
+	}
+	t.find(holder.ID).Addr = holder.Addr
+	return true
 }
 
-// Note says whether another node holds a blob that this one does.
-func (t *Table) Note(now peer.Time, key blob.Key, id ring.ID, holds bool) {
-	if holds && !t.Inventory.Has(key) || holds && t.meet(id) == nil {
-		return
+// Note says whether another node holds a blob that this one does. It reports whether that is news.
+func (t *Table) Note(key blob.Key, id ring.ID, holds bool) bool {
+	if holds && (!t.Inventory.Has(key) || t.meet(id) == nil) {
+		return false
 	}
 	if others := t.Inventory.Others(key); holds && len(others) == inventory.MaxOthers && !slices.Contains(others, id) {
-		t.Inventory.Note(key, slices.MinFunc(others, func(a, b ring.ID) int { return int(t.StateOf(a)) - int(t.StateOf(b)) }), false)
+		t.Inventory.Note(key, slices.MinFunc(others, func(a, b ring.ID) int { return int(t.stateOf(a)) - int(t.stateOf(b)) }), false)
 	}
-	if t.Inventory.Note(key, id, holds) {
-		t.Review(now, key)
-	}
+	return t.Inventory.Note(key, id, holds)
 }
 
-// StateOf says what a partner's copies are worth. A stranger's are Out.
-func (t *Table) StateOf(id ring.ID) placement.State {
+// Add notes a keeper that has just said that it has stored a blob, which shows as much as a heartbeat would.
+func (t *Table) Add(now peer.Time, key blob.Key, keeper peer.Info) {
+	if p := t.meet(keeper.ID); p != nil && !p.tried {
+		p.Info, p.state, p.tried = keeper, placement.Live, true
+	} else if p != nil && p.state != placement.Live {
+		watcher{t}.heard(now, p, peer.Identity{Contact: keeper.Contact, Campus: keeper.Campus}, keeper.Role, p.off)
+	}
+	t.Note(key, keeper.ID, true)
+}
+
+func (t *Table) stateOf(id ring.ID) placement.State {
 	if p := t.find(id); p != nil {
 		return p.state
 	}
 	return placement.Out
 }
 
-// Absent reports whether a node is a partner that does not answer.
-func (t *Table) Absent(id ring.ID) bool {
-	p := t.find(id)
-	return p != nil && p.silent
+// Absent reports whether a node is a partner that does not answer, and for how long it has not.
+func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
+	if p := t.find(id); p != nil && p.silent {
+		return true, t.now - p.absentFrom
+	}
+	return false, 0
 }
 
 // Others appends a blob's other copies that are not Out. It is not sure until each of their holders has been tried.
@@ -177,41 +172,24 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 	return copies, sure
 }
 
-// Follow takes up a change of the view: whoever has come or gone, or has another role, is asked at once.
-func (t *Table) Follow() {
-	for _, p := range t.list {
-		k, inView := t.Directory.InView(p.ID)
-		if inView != p.inView || inView && (k.Addr != p.Addr || k.Stable != p.Stable || k.Nightly != p.Nightly) {
-			p.inView, p.beatAt = inView, 0
-		}
-	}
-}
-
-// Suspect has a partner asked at once.
-func (t *Table) Suspect(id ring.ID) {
-	if p := t.find(id); p != nil {
-		p.beatAt, p.reconcileAt = 0, 0
-	}
-}
-
 // Beat sends what is due, and lets time tell on those that are absent.
 func (t *Table) Beat(now peer.Time) {
 	t.now = now
+	for _, gone := range t.Inventory.TakeDropped() {
+		for _, id := range gone.Others {
+			t.Tell(gone.Key, id)
+		}
+	}
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
-		idle := p.tried && t.Inventory.Shared(p.ID).Count == 0 && p.outbox.Len() == 0 && !p.disagreed && now >= p.beatAt && p.beatAt != 0
+		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.outbox.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
 		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > p.remembered(t.OutAfter))
 	})
+	watcher{t}.beat(now)
 	for _, p := range t.list {
 		if p.absentFrom != 0 {
 			t.judge(now, p)
 		}
-		p.prompted = p.prompted && p.calling
-		news := p.beatAt == 0 || p.disagreed
-		if !p.calling && now >= p.beatAt && (news || t.Budget.Allows(now, p.account())) {
-			p.prompted = news
-			t.sendHeartbeat(now, p)
-		}
-		t.share(now, p)
+		reconciler{t}.advance(now, p)
 	}
 }
 
@@ -222,13 +200,6 @@ func (p *partner) remembered(outAfter time.Duration) time.Duration {
 		return outAfter + time.Hour
 	}
 	return time.Hour
-}
-
-func (p *partner) account() budget.Account {
-	if p.silent || p.prompted {
-		return budget.Absentees
-	}
-	return budget.Heartbeats
 }
 
 func (t *Table) judge(now peer.Time, p *partner) {
@@ -242,8 +213,7 @@ func (t *Table) judge(now peer.Time, p *partner) {
 		state = placement.Leaving
 	}
 	if state != p.state || !p.tried {
-		p.state, p.tried = state, true
-		t.Changed(now)
+		p.state, p.tried, t.ChangedAt = state, true, now
 	}
 }
 
@@ -259,126 +229,19 @@ func (t *Table) labs(yield func(placement.Habit, bool) bool) {
 	}
 }
 
-// heartbeat goes both ways.
-type heartbeat struct {
-	role   peer.Role
-	off    placement.Hours
-	shared keyset.Digest
+// Revoke has a member's copies count for nothing, at once and for good.
+func (t *Table) Revoke(now peer.Time, id ring.ID) {
+	t.revoked[id] = true
+	if i, found := t.search(id); found {
+		t.list, t.ChangedAt = slices.Delete(t.list, i, i+1), now
+	}
 }
 
-func (m heartbeat) Write(w *wire.Writer) {
-	m.role.Write(w)
-	w.Uvarint(uint64(m.off))
-	m.shared.Write(w)
-}
-
-func (m *heartbeat) Read(r *wire.Reader) {
-	m.role, m.off = peer.ReadRole(r), placement.Hours(r.Uvarint())
-	m.shared.Read(r)
-}
-
-func (t *Table) heartbeatFor(id ring.ID) heartbeat {
-	return heartbeat{t.Role.Current(), t.Role.Off, t.Inventory.Shared(id)}
-}
-
-// sendHeartbeat looks the partner up first, if the view does not have it and it is not known to be at its address.
-func (t *Table) sendHeartbeat(now peer.Time, p *partner) {
-	p.calling, p.beatAt = true, now+heartbeatGap
-	_, p.inView = t.Directory.InView(p.ID)
-	if !p.inView && p.Addr.IsValid() && !p.silent {
-		t.callPartner(now, p, p.Contact)
-		return
+// WriteOff has a partner not waited for, unless it has answered since the order was issued.
+func (t *Table) WriteOff(id ring.ID, issued time.Time) {
+	if p := t.find(id); p != nil && issued.After(p.heardAt) {
+		p.writtenOff = true
 	}
-	if !p.inView {
-		t.Budget.Spend(now, p.account(), budget.LookupBytes)
-		t.Calls.Wasted(now, budget.LookupBytes)
-	}
-	t.Directory.Search(now, p.ID, func(now peer.Time, at peer.Contact, found bool) {
-		if !found {
-			at = p.Contact // the ring may be wrong
-		}
-		if at.Addr.IsValid() {
-			t.callPartner(now, p, at)
-		} else {
-			t.missed(now, p)
-		}
-	})
-}
-
-func (t *Table) callPartner(now peer.Time, p *partner, at peer.Contact) {
-	rpc.Call(t.Calls, now, at, rpc.Heartbeat, t.heartbeatFor(p.ID), func(now peer.Time, m heartbeat, reply rpc.Reply) {
-		t.Budget.Spend(now, p.account(), reply.Cost)
-		if !reply.OK {
-			t.missed(now, p)
-			return
-		}
-		p.calling = false
-		t.heard(now, p, reply.From, m.role, m.off)
-		switch agree := m.shared == t.Inventory.Shared(p.ID); {
-		case agree || p.reconciling || p.outbox.Len() > 0:
-			p.disagreed = false
-		case now < p.reconcileAt: // while a repair runs, copies on their way always make the digests differ
-			p.disagreed, p.beatAt = false, min(p.beatAt, p.reconcileAt)
-		case !p.disagreed:
-			p.disagreed, p.beatAt = true, now+budget.Call
-		default:
-			p.disagreed, p.reconcileAt = false, now+heartbeatGap
-			t.reconcile(now, p)
-		}
-	})
-}
-
-func (t *Table) missed(now peer.Time, p *partner) {
-	if p.absentFrom == 0 {
-		p.absentFrom = now
-	}
-	if p.beatAt != 0 {
-		p.beatAt = now + min(max(now-p.absentFrom, budget.Call), longestGap)
-		if p.inView {
-			p.beatAt = min(p.beatAt, now+heartbeatGap)
-		}
-	}
-	p.calling, p.silent, p.disagreed, p.outbox = false, true, false, keyset.Table[keyset.None]{}
-	if p.Stable && p.state != placement.Out {
-		t.Log.Append(p.entry(now))
-	}
-	t.judge(now, p)
-}
-
-func (t *Table) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {
-	changed := p.Stable != role.Stable || p.Nightly != role.Nightly || p.off != off || p.Campus != from.Campus
-	unsaved := changed || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff || p.heardAt.IsZero()
-	p.Contact, p.Campus, p.Role, p.off, p.silent = from.Contact, from.Campus, role, off, false
-	p.heardAt, p.writtenOff = t.Wall(now), false
-	if resting := role.Stable && !role.Keeper; !resting {
-		p.absentFrom = 0
-	} else if p.absentFrom == 0 {
-		p.absentFrom = now
-	}
-	if unsaved {
-		t.Log.Append(p.entry(now))
-	}
-	if changed {
-		t.Changed(now)
-	}
-	t.judge(now, p)
-}
-
-// serveHeartbeat counts as this side's too, if all is well. Otherwise this side has its own look.
-func (t *Table) serveHeartbeat(now peer.Time, from peer.Identity, m heartbeat, respond rpc.Respond) {
-	mine := t.heartbeatFor(from.ID)
-	if p := t.find(from.ID); p != nil {
-		// A request does not show that the partner can hear this node, so it brings none back to life.
-		if p.tried && !p.silent && m.shared == mine.shared && m.role == p.Role && from.Addr == p.Addr && p.beatAt != 0 {
-			p.beatAt, p.disagreed = now+heartbeatGap+budget.Call, false
-		} else {
-			p.beatAt = min(p.beatAt, now)
-		}
-		if p.silent {
-			p.Addr = from.Addr
-		}
-	}
-	respond(now, mine)
 }
 
 // entry has how long this node has waited for the partner. Only its own running time counts, so that the first
@@ -412,29 +275,5 @@ func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 func (t *Table) Snapshot(emit func(wire.Writer)) {
 	for _, p := range t.list {
 		emit(p.entry(t.now))
-	}
-}
-
-// Add notes a keeper that has just said that it has stored a blob, which shows as much as a heartbeat would.
-func (t *Table) Add(now peer.Time, key blob.Key, keeper peer.Info) {
-	if p := t.meet(keeper.ID); p != nil && !p.tried {
-		p.Info, p.state, p.tried = keeper, placement.Live, true
-	}
-	t.Note(now, key, keeper.ID, true)
-}
-
-// Revoke has a member's copies count for nothing, at once and for good.
-func (t *Table) Revoke(now peer.Time, id ring.ID) {
-	t.revoked[id] = true
-	if i, found := t.search(id); found {
-		t.list = slices.Delete(t.list, i, i+1)
-		t.Changed(now)
-	}
-}
-
-// WriteOff has a partner not waited for, unless it has answered since the order was issued.
-func (t *Table) WriteOff(id ring.ID, issued time.Time) {
-	if p := t.find(id); p != nil && issued.After(p.heardAt) {
-		p.writtenOff = true
 	}
 }

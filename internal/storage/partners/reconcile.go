@@ -1,38 +1,54 @@
 package partners
 
 import (
+	"time"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
-	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
-// shareBelow is the count of keys that cost as much as one more comparison.
-const shareBelow = 16
+// reconciler keeps two holders agreed on which blobs they share. It narrows a disagreement down to short arcs, and
+// shares this side's blobs there. The partner does the same for those that only it lists.
+type reconciler struct{ *Table }
 
-// holdings is what two nodes tell each other first hand: some keys, and which of them the sender holds.
-// A reply has only the bits.
-type holdings struct {
-	keys keyset.Keys
-	held []byte
+// books is what is still to be settled with one partner.
+type books struct {
+	arcs      []ring.Arc                // to compare, the next one last
+	wholesale bool                      // so much is missing that the arcs are shared unseen, which does not wait for the ceiling
+	outbox    keyset.Table[keyset.None] // to share
+	waiting   bool                      // for the reply to either
+	compareAt peer.Time                 // no new comparison begins before
+	shareAt   peer.Time                 // nor does a page go that is not full
 }
 
-func (m holdings) Write(w *wire.Writer) { m.keys.Write(w); w.Bytes(m.held) }
-func (m *holdings) Read(r *wire.Reader) { m.keys.Read(r); m.held = r.Bytes() }
+const (
+	// shareBelow is the count of keys that cost as much as one more comparison.
+	shareBelow = 16
+	// shareGap gathers the news of a repair into full datagrams.
+	shareGap = time.Second
+	// digestsSize is the reply to a comparison, and compareCost about all its IP bytes.
+	digestsSize, compareCost = 300, 550
+	// creditPerFind is the bytes of comparisons that count as repair for each copy that they find missing.
+	creditPerFind = 1000
+	// sumAtOnce is as many blobs as can be summed up without holding the node up.
+	sumAtOnce = 10_000
+)
 
-func (m holdings) has(i int) bool { return i/8 < len(m.held) && m.held[i/8]&(1<<(i%8)) != 0 }
+func (b *books) busy() bool { return b.waiting || len(b.arcs) > 0 || b.outbox.Len() > 0 }
 
-func (t *Table) heldOf(keys []blob.Key) []byte {
-	held := make([]byte, (len(keys)+7)/8)
-	for i, key := range keys {
-		if t.Inventory.Has(key) {
-			held[i/8] |= 1 << (i % 8)
-		}
+// mostlyMissing reports whether comparing would cost more than it saves.
+func mostlyMissing(mine, theirs keyset.Digest) bool { return 2*theirs.Count <= mine.Count }
+
+func (b *books) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
+	b.arcs, b.wholesale, b.compareAt = []ring.Arc{ring.Whole}, mostlyMissing(mine, theirs), now+leastGap
+	if mine.Count > sumAtOnce {
+		b.arcs = keyset.Arc(ring.Whole).Split()
 	}
-	return held
 }
 
 // Tell has a node told, with the next batch, whether this one holds a blob, and asked whether it does.
@@ -42,99 +58,129 @@ func (t *Table) Tell(key blob.Key, id ring.ID) {
 	}
 }
 
-func (t *Table) share(now peer.Time, p *partner) {
-	if p.sharing || p.outbox.Len() == 0 || !p.tried || p.silent {
+// Ask is Tell at once, for a node that need not be a partner. It calls done later.
+func (t *Table) Ask(now peer.Time, keys keyset.Keys, id ring.ID, done func(peer.Time)) {
+	t.Directory.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
+		if found {
+			reconciler{t}.share(now, at, keys, func(now peer.Time, _ bool) { done(now) })
+		} else {
+			done(now)
+		}
+	})
+}
+
+// advance makes the next call to a partner, if one is due. They go one at a time.
+func (r reconciler) advance(now peer.Time, p *partner) {
+	if p.waiting || !p.tried || p.silent {
 		return
 	}
-	keys := p.outbox.Keys(blob.Key{}, ring.Whole.Last, keyset.MaxKeys)
-	for _, key := range keys {
-		p.outbox.Remove(key)
-	}
-	p.sharing = true
-	t.exchange(now, p.Contact, keys, func(now peer.Time, ok bool) {
-		if p.sharing = false; ok {
-			t.share(now, p)
-		} else {
-			p.beatAt = 0
+	next := func(now peer.Time, ok bool) {
+		if p.waiting = false; ok {
+			r.advance(now, p)
+		} else if !p.silent {
+			p.arcs, p.compareAt, p.beatAt = nil, 0, 0
 		}
-	})
+	}
+	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && p.outbox.Len() < keyset.MaxKeys {
+		r.shareAll(p, p.arcs[last])
+		p.arcs = p.arcs[:last]
+	}
+	switch waiting := p.outbox.Len(); {
+	case waiting >= keyset.MaxKeys || waiting > 0 && now >= p.shareAt:
+		keys := p.outbox.Keys(blob.Key{}, ring.Whole.Last, keyset.MaxKeys)
+		for _, key := range keys {
+			p.outbox.Remove(key)
+		}
+		p.waiting, p.shareAt = true, now+shareGap
+		r.share(now, p.Contact, keys, next)
+	case len(p.arcs) > 0 && !p.wholesale:
+		r.compare(now, p, next)
+	}
 }
 
-// Ask is Tell at once, for a node that need not be a partner. It calls done later.
-func (t *Table) Ask(now peer.Time, key blob.Key, id ring.ID, done func(peer.Time)) {
-	t.Directory.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
-		if !found {
-			done(now)
+func (r reconciler) shareAll(p *partner, arc ring.Arc) {
+	for key := range r.Inventory.SharedOn(p.ID, arc) {
+		p.outbox.Put(key, keyset.None{})
+	}
+}
+
+func (r reconciler) compare(now peer.Time, p *partner, done func(now peer.Time, ok bool)) {
+	last := len(p.arcs) - 1
+	arc := keyset.Arc(p.arcs[last])
+	p.waiting = rpc.Maintain(r.Calls, now, p.Contact, rpc.Compare, upkeep.Holders, arc, digestsSize, func(now peer.Time, theirs keyset.Digests, reply rpc.Reply) {
+		parts := arc.Split()
+		if len(theirs) != len(parts) || len(p.arcs) != last+1 {
+			done(now, reply.Later)
 			return
 		}
-		t.exchange(now, at, keyset.Keys{key}, func(now peer.Time, _ bool) { done(now) })
+		p.arcs, p.compareAt, r.compared = p.arcs[:last], now+leastGap, r.compared+reply.Cost
+		for i, mine := range r.digests(p.ID, arc) {
+			switch part := parts[i]; {
+			case mine == theirs[i]:
+			case mine.Count > shareBelow && !mostlyMissing(mine, theirs[i]) && part.First != part.Last:
+				p.arcs = append(p.arcs, part)
+			default:
+				r.shareAll(p, part)
+			}
+		}
+		done(now, true)
 	})
 }
 
-func (t *Table) exchange(now peer.Time, to peer.Contact, keys keyset.Keys, done func(now peer.Time, ok bool)) {
-	rpc.Call(t.Calls, now, to, rpc.Share, holdings{keys, t.heldOf(keys)}, func(now peer.Time, theirs holdings, reply rpc.Reply) {
+func (r reconciler) digests(id ring.ID, arc keyset.Arc) keyset.Digests {
+	parts := arc.Split()
+	digests := make(keyset.Digests, len(parts))
+	if r.Inventory.Shared(id).Count == 0 {
+		return digests
+	}
+	for i, part := range parts {
+		var sum keyset.Sum
+		for key := range r.Inventory.SharedOn(id, part) {
+			sum.Add(key, 0)
+		}
+		digests[i] = sum.Digest()
+	}
+	return digests
+}
+
+func (r reconciler) serveCompare(now peer.Time, from peer.Identity, arc keyset.Arc, respond rpc.Respond) {
+	r.compared += compareCost
+	respond(now, r.digests(from.ID, arc))
+}
+
+// holdings is what two nodes tell each other first hand: some keys, and which of them the sender holds.
+// A reply has only the bits.
+type holdings struct {
+	keys keyset.Keys
+	held keyset.Bits
+}
+
+func (m holdings) Write(w *wire.Writer) { m.keys.Write(w); m.held.Write(w) }
+func (m *holdings) Read(r *wire.Reader) { m.keys.Read(r); m.held.Read(r) }
+
+func (r reconciler) share(now peer.Time, to peer.Contact, keys keyset.Keys, done func(now peer.Time, ok bool)) {
+	rpc.Call(r.Calls, now, to, rpc.Share, holdings{keys, keys.Where(r.Inventory.Has)}, func(now peer.Time, held keyset.Bits, reply rpc.Reply) {
 		if reply.OK {
-			for i, key := range keys {
-				t.Note(now, key, to.ID, theirs.has(i))
-			}
+			r.take(now, to.ID, holdings{keys, held})
 		}
 		done(now, reply.OK)
 	})
 }
 
-func (t *Table) serveShare(now peer.Time, from peer.Identity, theirs holdings, respond rpc.Respond) {
+func (r reconciler) serveShare(now peer.Time, from peer.Identity, theirs holdings, respond rpc.Respond) {
+	r.take(now, from.ID, theirs)
+	respond(now, theirs.keys.Where(r.Inventory.Has))
+}
+
+// take notes what a node holds. Comparisons that lead to a missing copy were repair after all, and give their room back.
+func (r reconciler) take(now peer.Time, id ring.ID, theirs holdings) {
+	found := 0
 	for i, key := range theirs.keys {
-		t.Note(now, key, from.ID, theirs.has(i))
-	}
-	respond(now, holdings{held: t.heldOf(theirs.keys)})
-}
-
-// reconcile narrows a disagreement down to short arcs, and shares this side's blobs there. The partner does the
-// same for those that only it lists. It is on no budget, for it is how a lost copy is noticed.
-func (t *Table) reconcile(now peer.Time, p *partner) {
-	todo := []ring.Arc{ring.Whole}
-	if t.Inventory.Shared(p.ID).Count > 10_000 { // to sum them all up at once would hold up the node
-		todo = keyset.Arc(ring.Whole).Split()
-	}
-	var step func(peer.Time)
-	step = func(now peer.Time) {
-		if p.reconciling = len(todo) > 0; !p.reconciling {
-			return
+		if r.Note(key, id, theirs.held.Has(i)); theirs.held.Has(i) != r.Inventory.Has(key) {
+			found++
 		}
-		arc := keyset.Arc(todo[len(todo)-1])
-		todo = todo[:len(todo)-1]
-		rpc.Call(t.Calls, now, p.Contact, rpc.Compare, arc, func(now peer.Time, theirs keyset.Digests, _ rpc.Reply) {
-			parts, mine := arc.Split(), digests(t.Inventory, p.ID, arc)
-			if len(theirs) != len(parts) {
-				p.reconciling, p.reconcileAt = false, 0
-				return
-			}
-			for i, part := range parts {
-				switch {
-				case mine[i] == theirs[i]:
-				case mine[i].Count > shareBelow && 2*theirs[i].Count > mine[i].Count && part.First != part.Last:
-					todo = append(todo, part)
-				default:
-					for key := range t.Inventory.SharedOn(p.ID, part) {
-						p.outbox.Put(key, keyset.None{})
-					}
-				}
-			}
-			step(now)
-		})
 	}
-	step(now)
-}
-
-func digests(copies *inventory.Inventory, id ring.ID, arc keyset.Arc) (digests keyset.Digests) {
-	for _, part := range arc.Split() {
-		var sum keyset.Sum
-		if copies.Shared(id).Count > 0 {
-			for key := range copies.SharedOn(id, part) {
-				sum.Add(key, 0)
-			}
-		}
-		digests = append(digests, sum.Digest())
-	}
-	return digests
+	credit := min(r.compared, found*creditPerFind)
+	r.compared -= credit
+	r.Calls.Delivered(now, credit)
 }

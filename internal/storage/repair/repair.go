@@ -1,11 +1,12 @@
 // Package repair keeps every blob at the copies that package placement asks for. It starts from the machines
-// that have them: one holder of each blob acts, the riskiest blobs first, and waits for no index and no budget.
+// that have them: one holder of each blob acts, the riskiest blobs first, and waits for no index and no ceiling.
 //
 // A sweep compares what is with what should be, so no lost message or odd order of events can leave work undone.
-// What it finds is done in job.go, and copies are given up in shed.go.
+// What it finds is done in batches (batch.go), and copies are given up in shed.go.
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -16,7 +17,6 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
@@ -31,7 +31,6 @@ type Parts struct {
 	*env.Env
 	Inventory *inventory.Inventory
 	Partners  *partners.Table
-	Intake    *intake.Intake
 	Index     *keyindex.Index
 	Relay     *antientropy.Relay
 	Role      *role.Role
@@ -53,11 +52,13 @@ type Repairer struct {
 
 	queues  [priorities]keyset.Table[keyset.None]
 	next    [priorities]blob.Key // each queue is served round and round, so that no key waits for ever behind lower ones
-	working map[blob.Key]int     // the places that each job takes
-	taken   int
+	working map[blob.Key]int64   // the part of the window that each blob takes
+	taken   int64
+	waking  bool
+	stores  stores
 
 	startAt    peer.Time
-	changedAt  peer.Time // when a partner's state last did
+	changedAt  peer.Time // the last change among the partners that it has taken up
 	standingAt peer.Time // when no blob last waited for its primary
 	backingAt  peer.Time // the same for blobs that are short of live copies
 	sweep      *sweep    // nil between sweeps
@@ -97,15 +98,18 @@ type sweep struct {
 const (
 	// sweepStep is the blobs that one beat looks at: a few milliseconds' work, and a full store in ten seconds.
 	sweepStep = 3072
-	// A job for a small blob spends its time on round trips, so it takes one place, and any other largeJob.
-	// So many keep a fast link full. The keepers that take the copies say when they are busy.
-	places, largeJob, smallBlob = 64, 4, 64 << 10
+	// window is the bytes that may be under way at once, which keep a fast link full. A small blob spends its time
+	// on round trips, so it counts as leastLoad. Four of the largest can go together, so one that is stuck does little harm.
+	window, leastLoad, mostLoad = 32 << 20, 64 << 10, window / 4
+	// rest is the pause between rounds of work, each of which holds the node for a few milliseconds.
+	rest = 20 * time.Millisecond
 )
+
+func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]int{}}
-	r.Partners.Changed, r.Partners.Review = r.partnersChanged, r.review
+	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, stores: stores{}}
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
 }
@@ -116,26 +120,26 @@ func (r *Repairer) Follow(now peer.Time) {
 	r.sweepAt = min(r.sweepAt, now+budget.Call)
 }
 
-func (r *Repairer) partnersChanged(now peer.Time) { r.changedAt, r.sweepAt, r.retryGap = now, now, 0 }
-
 // review looks at one blob whose holders have changed. Unless it is short of live copies, only a sweep stands in for another holder.
-func (r *Repairer) review(now peer.Time, key blob.Key) {
-	if r.startAt == 0 || r.working[key] > 0 {
-		return
-	}
-	if a := r.assess(key); a.priority > relocating {
+func (r *Repairer) review(key blob.Key) {
+	if a := r.assess(key); a.priority > relocating && r.working[key] == 0 {
 		r.queues[a.priority].Put(key, keyset.None{})
-		r.Alarms.Set(now, r.work)
 	}
 }
 
-// Beat goes on with the sweep, the jobs and the scrub.
+// Beat goes on with the sweep, the work and the scrub.
 func (r *Repairer) Beat(now peer.Time) {
 	if r.startAt == 0 {
 		r.startAt = now
 		if r.Inventory.Len() > 0 { // let the machines that were switched on together with this one come up
 			r.startAt += budget.Settle
 		}
+	}
+	if r.changedAt != r.Partners.ChangedAt {
+		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, now, 0
+	}
+	for _, key := range r.Inventory.TakeChanged(sweepStep) {
+		r.review(key)
 	}
 	if r.queues[standingIn].Len() == 0 {
 		r.standingAt = now
@@ -146,6 +150,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
 		r.mistrusts, r.resets = false, r.Index.Resets
+		r.stores.forgetIdle(now)
 	}
 	if r.sweep != nil {
 		r.advanceSweep()
@@ -193,7 +198,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	}
 	var sure bool
 	a.copies, sure = r.Partners.Others(key, append(make([]placement.Copy, 0, placement.Copies+1), self))
-	if !sure || r.Intake.Putting(key) || !r.Inventory.Has(key) {
+	if !sure || r.Inventory.Putting(key) || !r.Inventory.Has(key) {
 		return a
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
@@ -220,37 +225,80 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	return a
 }
 
-// work starts jobs for as long as there is room, the riskiest blobs first.
+// work fills the window, the riskiest blobs first. Under congestion it takes what clients leave: a sixteenth.
 func (r *Repairer) work(now peer.Time) {
-	limit := places
+	limit, looks := int64(window), 2*window/leastLoad
 	if r.Peers.Congested(now) {
-		limit = 2 * largeJob
+		limit /= 16
 	}
+	var keys []blob.Key
 	for p := critical; p > nothing && now >= r.startAt; p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
-		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.standingAt+budget.Refresh) {
-			return
-		}
-		if p == backingUp && now < r.backingAt+2*budget.Settle {
+		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.standingAt+budget.Refresh) || p == backingUp && now < r.backingAt+2*budget.Settle {
 			continue
 		}
 		if p < urgent {
-			limit = min(limit, places*3/4) // the rest is kept for what may come
+			limit = min(limit, window*3/4) // the rest is kept for what may come
 		}
-		for queue := &r.queues[p]; queue.Len() > 0 && r.taken < limit; {
-			keys := queue.Keys(r.next[p], ring.Whole.Last, 1)
-			if len(keys) == 0 {
-				keys = queue.Keys(blob.Key{}, ring.Whole.Last, 1)
-			}
-			key := keys[0]
+		for queue := &r.queues[p]; queue.Len() > 0 && r.taken < limit && looks > 0; looks-- {
+			key := append(queue.Keys(r.next[p], ring.Whole.Last, 1), queue.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 			r.next[p] = key
 			queue.Remove(key)
 			if a := r.assess(key); a.priority >= p && r.working[key] == 0 {
-				r.start(now, key)
+				if r.working[key] = loadOf(r.Bodies.Size(key)); p == shedding { // which has four others hash it
+					r.working[key] = max(r.working[key], 8*leastLoad)
+				}
+				r.taken, keys = r.taken+r.working[key], append(keys, key)
 			} else if a.priority != nothing && a.priority < p {
 				r.queues[a.priority].Put(key, keyset.None{})
 			}
 		}
+	}
+	if looks == 0 {
+		r.wake(now)
+	}
+	r.divide(now, keys)
+}
+
+// divide makes one batch of the blobs that can be decided on at once, and a few of those that must wait for lookups or strangers.
+func (r *Repairer) divide(now peer.Time, keys []blob.Key) {
+	var near, far []blob.Key
+	for _, key := range keys {
+		if r.Role.Ranges().At(partition.Of(key)) != nil && len(r.strangers(key)) == 0 {
+			near = append(near, key)
+		} else {
+			far = append(far, key)
+		}
+	}
+	r.start(now, near)
+	for some := range slices.Chunk(far, max(16, len(far)/8)) {
+		r.start(now, some)
+	}
+}
+
+// wake has the window filled again before the next beat. It waits until half is free, so that the batches are large.
+func (r *Repairer) wake(now peer.Time) {
+	if !r.waking && r.taken <= window/2 {
+		r.waking = true
+		r.Alarms.Set(now+rest, func(now peer.Time) {
+			r.waking = false
+			r.work(now)
+		})
+	}
+}
+
+// release ends a blob's step.
+func (r *Repairer) release(now peer.Time, key blob.Key) {
+	r.taken -= r.working[key]
+	delete(r.working, key)
+	r.wake(now)
+}
+
+// postpone leaves a blob to a later sweep: ever later, while no step succeeds.
+func (r *Repairer) postpone(now peer.Time, key blob.Key) {
+	if r.release(now, key); r.sweepAt > now+r.retryGap {
+		r.retryGap = min(max(2*r.retryGap, budget.Call), budget.Refresh)
+		r.sweepAt = min(r.sweepAt, now+r.retryGap)
 	}
 }
 

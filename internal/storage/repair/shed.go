@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
 )
 
@@ -44,61 +45,66 @@ func (r *Repairer) wouldShed(copies []placement.Copy) placement.Reason {
 	return placement.None
 }
 
-// shed deletes the copy if the others are enough, and else adds to them.
-func (j *job) shed(now peer.Time, copies []placement.Copy) {
-	others := liveOthers(copies)
-	if j.need = j.needWithout(others); j.need.Reason == placement.None {
-		j.giveUp(now, placement.Copies)
-		return
-	}
-	// Those that are not live are no targets, for they have a copy, but they do not count either.
-	for _, c := range copies[1:] {
-		if c.State != placement.Live {
-			j.tried = append(j.tried, c.Info)
-		}
-	}
-	j.need.Reason, j.copies = j.wouldShed(copies), others
-	j.copy(now)
+// A deletion waits for the other holders' word.
+type deletion struct {
+	key             blob.Key
+	asked           peer.Time
+	enough, waiting int
+	vouched         []placement.Copy
 }
 
 // giveUp deletes the copy if so many others vouch for theirs.
-func (j *job) giveUp(now peer.Time, enough int) {
-	others := liveOthers(j.assess(j.key).copies)
+func (b *batch) giveUp(now peer.Time, key blob.Key, others []placement.Copy, enough int) {
 	if len(others) < enough {
-		j.end(now, false)
+		b.postpone(now, key)
 		return
 	}
-	j.Inventory.SetLeaving(j.key, true)
-	var vouched []placement.Copy
-	waiting, asked := len(others), now
+	b.Inventory.SetLeaving(key, true)
+	d := &deletion{key: key, asked: now, enough: enough, waiting: len(others)}
 	for _, c := range others {
-		rpc.Call(j.Calls, now, c.Contact, rpc.Vouch, rpc.Key(j.key), func(now peer.Time, yes rpc.Yes, _ rpc.Reply) {
-			if yes {
-				vouched = append(vouched, c)
-			} else {
-				j.Partners.Tell(j.key, c.ID)
-			}
-			if waiting--; waiting > 0 {
-				return
-			}
-			safe := len(vouched) >= enough && (enough < placement.Copies || j.needWithout(vouched).Reason == placement.None)
-			if safe = safe && j.Inventory.Leaving(j.key) && now-asked < budget.Refresh; safe { // and this node has not slept on their word
-				j.Inventory.Delete(now, j.key)
-				j.stats.Deleted++
-			}
-			j.Inventory.SetLeaving(j.key, false)
-			j.end(now, safe)
-		})
+		b.vouches.add(c.Info, d, keyset.MaxKeys)
 	}
 }
 
-func (r *Repairer) serveVouch(now peer.Time, _ peer.Identity, m rpc.Key, respond rpc.Respond) {
-	key := blob.Key(m)
-	if !r.Inventory.Has(key) {
-		respond(now, rpc.Yes(false))
-		return
+func (r *Repairer) askToVouch(now peer.Time, holder peer.Info, deletions []*deletion) {
+	var keys keyset.Keys
+	for _, d := range deletions {
+		keys = append(keys, d.key)
 	}
-	r.Inventory.CheckForPeer(now, key, func(now peer.Time, sound bool) {
-		respond(now, rpc.Yes(sound && !r.Inventory.Leaving(key) && !r.Role.Draining))
+	rpc.Call(r.Calls, now, holder.Contact, rpc.Vouch, keys, func(now peer.Time, staying keyset.Bits, _ rpc.Reply) {
+		for i, d := range deletions {
+			if staying.Has(i) {
+				d.vouched = append(d.vouched, placement.Copy{Info: holder, State: placement.Live})
+			} else {
+				r.Partners.Tell(d.key, holder.ID)
+			}
+			if d.waiting--; d.waiting == 0 {
+				r.conclude(now, d)
+			}
+		}
 	})
+}
+
+func (r *Repairer) conclude(now peer.Time, d *deletion) {
+	safe := len(d.vouched) >= d.enough && (d.enough < placement.Copies || r.needWithout(d.vouched).Reason == placement.None)
+	if safe && r.Inventory.Leaving(d.key) && now-d.asked < budget.Refresh { // and this node has not slept on their word
+		r.Inventory.Delete(d.key)
+		r.stats.Deleted, r.retryGap = r.stats.Deleted+1, 0
+		r.release(now, d.key)
+	} else {
+		r.Inventory.SetLeaving(d.key, false)
+		r.postpone(now, d.key)
+	}
+}
+
+func (r *Repairer) serveVouch(now peer.Time, _ peer.Identity, keys keyset.Keys, respond rpc.Respond) {
+	checked, waiting := map[blob.Key]bool{}, len(keys)
+	for _, key := range keys {
+		r.Inventory.CheckForPeer(now, key, func(now peer.Time, sound bool) {
+			checked[key] = sound && !r.Inventory.Leaving(key) && !r.Role.Draining
+			if waiting--; waiting == 0 {
+				respond(now, keys.Where(func(key blob.Key) bool { return checked[key] && r.Inventory.Has(key) }))
+			}
+		})
+	}
 }

@@ -1,0 +1,229 @@
+package partners
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
+	"driftwood/internal/wire"
+)
+
+// watcher finds out which partners are there.
+type watcher struct{ *Table }
+
+// pulse is how one partner is watched.
+type pulse struct {
+	beatAt    peer.Time // zero if there is news of it
+	heldFrom  peer.Time // since when that news has waited for the ceiling, or zero
+	inView    bool
+	calling   bool
+	sought    bool // its address, since it last missed a heartbeat
+	disagreed bool // on the digest, at the last heartbeat
+}
+
+const (
+	// leastGap bounds how long a death or a lost copy goes unseen. The keepers' view tells of most within seconds.
+	// With over sixty partners the gap is longer, so that heartbeats take about 500 B/s at most.
+	leastGap, gapPerPartner = budget.Refresh / 2, 500 * time.Millisecond
+	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
+	longestGap = 10 * time.Minute
+)
+
+// heartbeat goes both ways.
+type heartbeat struct {
+	role   peer.Role
+	off    placement.Hours
+	shared keyset.Digest
+}
+
+const heartbeatSize = 26
+
+func (m heartbeat) Write(w *wire.Writer) {
+	m.role.Write(w)
+	w.Uvarint(uint64(m.off))
+	m.shared.Write(w)
+}
+
+func (m *heartbeat) Read(r *wire.Reader) {
+	m.role, m.off = peer.ReadRole(r), placement.Hours(r.Uvarint())
+	m.shared.Read(r)
+}
+
+// Follow takes up a change of the view: whoever has come, is missing from it, or has another role, is asked at once.
+func (t *Table) Follow() {
+	for _, p := range t.list {
+		k, inView := t.Directory.InView(p.ID)
+		switch {
+		case inView && (p.silent && !p.inView || k.Addr != p.Addr || k.Keeper != p.Keeper || k.Stable != p.Stable || k.Nightly != p.Nightly),
+			!inView && p.inView && t.Overlay.Keepers().Arc.Contains(p.ID): // else newcomers have only pushed it out
+			p.beatAt = 0
+		}
+		p.inView = inView
+	}
+}
+
+// Suspect has a partner asked at once, and its blobs compared.
+func (t *Table) Suspect(id ring.ID) {
+	if p := t.find(id); p != nil {
+		p.beatAt, p.compareAt = 0, 0
+	}
+}
+
+func (w watcher) gap() time.Duration { return max(leastGap, time.Duration(len(w.list))*gapPerPartner) }
+
+func (w watcher) heartbeatFor(id ring.ID) heartbeat {
+	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id)}
+}
+
+// beat calls those that are due: news first, and then whoever has waited longest.
+func (w watcher) beat(now peer.Time) {
+	var due []*partner
+	for _, p := range w.list {
+		if !p.calling && now >= p.beatAt {
+			due = append(due, p)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *partner) int { return cmp.Compare(a.beatAt, b.beatAt) })
+	for _, p := range due {
+		if !w.call(now, p) && p.beatAt == 0 {
+			w.presume(now, p)
+		}
+	}
+}
+
+// call reports whether the ceiling had room. A partner that may have moved beyond the view is looked up first.
+func (w watcher) call(now peer.Time, p *partner) bool {
+	at, priority := p.Contact, upkeep.Holders
+	if k, inView := w.Directory.InView(p.ID); inView {
+		at = k.Contact
+	} else if p.silent && p.beatAt != 0 && now-p.absentFrom > budget.Settle {
+		priority = upkeep.AntiEntropy
+	}
+	beyond := !w.Overlay.Keepers().Arc.Contains(p.ID)
+	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {
+		return w.seek(now, p, priority)
+	}
+	if !at.Addr.IsValid() {
+		w.missed(now, p)
+		return true
+	}
+	due := p.beatAt
+	p.beatAt = now + w.gap()
+	p.calling = rpc.Maintain(w.Calls, now, at, rpc.Heartbeat, priority, w.heartbeatFor(p.ID), heartbeatSize, func(now peer.Time, m heartbeat, reply rpc.Reply) {
+		switch p.calling = false; {
+		case reply.OK:
+			w.heard(now, p, reply.From, m.role, m.off)
+			w.checkDigest(now, p, m.shared)
+		case reply.Later: // it is there, and the view may know the rest
+			if k, inView := w.Directory.InView(p.ID); inView {
+				p.Role = k.Role
+			}
+			w.heard(now, p, reply.From, p.Role, p.off)
+			p.beatAt = min(p.beatAt, now)
+		default:
+			w.missed(now, p)
+		}
+	})
+	if !p.calling {
+		p.beatAt = due
+	}
+	return p.calling
+}
+
+func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool {
+	if !w.Ceiling.Fits(now, priority, budget.LookupBytes) {
+		return false
+	}
+	w.Calls.Wasted(now, budget.LookupBytes)
+	p.calling = true
+	w.Directory.Search(now, p.ID, func(now peer.Time, at peer.Contact, found bool) {
+		if p.calling, p.sought = false, true; found { // else the ring may be wrong, and the old address right
+			p.Addr = at.Addr
+		}
+	})
+	return true
+}
+
+// presume takes the view's word for a partner that cannot be asked just now, so that no repair waits for the ceiling.
+func (w watcher) presume(now peer.Time, p *partner) {
+	p.heldFrom = cmp.Or(p.heldFrom, now)
+	k, inView := w.Directory.InView(p.ID)
+	missing := !inView && p.Keeper && w.Overlay.Keepers().Arc.Contains(p.ID)
+	switch held := now - p.heldFrom; {
+	case inView && !p.tried:
+		p.Info = k
+		w.judge(now, p)
+	case !p.silent && (missing && held > budget.Call || !p.tried && held > budget.Settle):
+		w.missed(now, p)
+	}
+}
+
+// checkDigest begins a comparison once two heartbeats in a row disagree, since a copy on its way spoils one.
+func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
+	mine, again := w.Inventory.Shared(p.ID), p.disagreed
+	switch p.disagreed = false; {
+	case theirs == mine || len(p.arcs) > 0 || p.outbox.Len() > 0 && !mostlyMissing(mine, theirs):
+	case now < p.compareAt: // while a repair runs, copies are always on their way
+		p.beatAt = min(p.beatAt, p.compareAt)
+	case again || mostlyMissing(mine, theirs):
+		p.beginComparing(now, mine, theirs)
+	default:
+		p.disagreed, p.beatAt = true, min(p.beatAt, now+budget.Call)
+	}
+}
+
+func (w watcher) missed(now peer.Time, p *partner) {
+	p.absentFrom = cmp.Or(p.absentFrom, now)
+	gap := min(max(3*(now-p.absentFrom), budget.Call), longestGap)
+	if p.inView {
+		gap = min(gap, w.gap())
+	}
+	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
+		p.beatAt = now + gap
+	}
+	p.silent, p.sought, p.disagreed, p.heldFrom, p.books = true, false, false, 0, books{}
+	if p.Stable && p.state != placement.Out {
+		w.Log.Append(p.entry(now))
+	}
+	w.judge(now, p)
+}
+
+func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {
+	if p.Stable != role.Stable || p.Nightly != role.Nightly || p.off != off || p.Campus != from.Campus {
+		w.ChangedAt, p.heardAt = now, time.Time{}
+	}
+	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff
+	p.Contact, p.Campus, p.Role, p.off = from.Contact, from.Campus, role, off
+	p.heardAt, p.silent, p.writtenOff, p.heldFrom = w.Wall(now), false, false, 0
+	if resting := role.Stable && !role.Keeper; resting {
+		p.absentFrom = cmp.Or(p.absentFrom, now)
+	} else {
+		p.absentFrom = 0
+	}
+	if unsaved {
+		w.Log.Append(p.entry(now))
+	}
+	w.judge(now, p)
+}
+
+// serve counts a heartbeat as this side's too, if all is well. Otherwise this side has its own look.
+func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond rpc.Respond) {
+	mine := w.heartbeatFor(from.ID)
+	switch p := w.find(from.ID); {
+	case p == nil:
+	case p.silent: // A request does not show that the partner can hear this node, so it brings none back to life.
+		p.Addr, p.beatAt = from.Addr, 0
+	case p.tried && p.beatAt != 0 && m.shared == mine.shared && m.role.Keeper == p.Keeper && m.role.Stable == p.Stable && m.off == p.off && from.Addr == p.Addr:
+		p.beatAt, p.disagreed = now+w.gap()+budget.Call, false
+	case m.shared == mine.shared || now >= p.compareAt && !p.disagreed && !p.busy():
+		p.beatAt = min(p.beatAt, now)
+	}
+	respond(now, mine)
+}

@@ -1,0 +1,255 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/intake"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
+)
+
+// A batch takes one step for each of some blobs: a new copy, a deletion, or a new record. Each then gets in line
+// again. The blobs share their lookups, and each other node gets one call for all that concerns it.
+type batch struct {
+	*Repairer
+	keys []blob.Key // yet to be decided on, in order
+
+	span    partition.Span // that has these candidates
+	list    []peer.Info
+	located bool
+
+	copies  calls[intake.Request]
+	vouches calls[*deletion]
+}
+
+const (
+	// A body under ticketBelow is fetched from the sender alone, which saves asking the holders. A larger one is worth their help.
+	ticketBelow = 1 << 20
+	// A holder that has been silent for under briefAbsence is probably rebooting, and is no reason for a new record.
+	briefAbsence = 10 * time.Minute
+)
+
+// strangers are the holders that the key's record names and this node has not heard of. They may have made copies
+// on the other side of a cut.
+func (r *Repairer) strangers(key blob.Key) []ring.ID {
+	record, _ := r.Index.Get(key)
+	return slices.DeleteFunc(slices.Clone(record.Holders()), func(id ring.ID) bool {
+		absent, _ := r.Partners.Absent(id)
+		return absent || id == r.Self.ID || slices.Contains(r.Inventory.Others(key), id)
+	})
+}
+
+// start first asks the strangers.
+func (r *Repairer) start(now peer.Time, keys []blob.Key) {
+	b := &batch{Repairer: r, keys: keys}
+	var ask calls[blob.Key]
+	for _, key := range keys {
+		for _, id := range r.strangers(key) {
+			ask.add(peer.Info{Contact: peer.Contact{ID: id}}, key, keyset.MaxKeys)
+		}
+	}
+	waiting := len(ask) + 1
+	asked := func(now peer.Time) {
+		if waiting--; waiting == 0 {
+			b.decide(now)
+		}
+	}
+	for _, c := range ask {
+		r.Partners.Ask(now, c.items, c.to.ID, asked)
+	}
+	asked(now)
+}
+
+func (b *batch) decide(now peer.Time) {
+	for ; len(b.keys) > 0; b.keys = b.keys[1:] {
+		key := b.keys[0]
+		a := b.assess(key)
+		counted := a.copies
+		if a.priority == shedding { // the others must be enough without this node
+			counted = liveOthers(a.copies)
+			if a.need = b.needWithout(counted); a.need.Reason != placement.None {
+				a.need.Reason = b.wouldShed(a.copies)
+			}
+		} else if b.Role.Draining && a.need.Reason != placement.None {
+			a.need.Reason = max(a.need.Reason, placement.Drain)
+		}
+		switch {
+		case a.priority == nothing:
+			b.release(now, key)
+		case a.need.Reason == placement.None && a.priority == shedding:
+			b.giveUp(now, key, counted, placement.Copies)
+		case a.need.Reason == placement.None:
+			b.relocate(key)
+			b.release(now, key)
+		case !b.located || !b.span.Contains(partition.Of(key)):
+			b.locate(now, partition.Of(key))
+			return
+		default:
+			b.copy(now, key, a, counted)
+		}
+	}
+	for _, c := range b.copies {
+		b.send(now, c.to, c.items)
+	}
+	for _, c := range b.vouches {
+		b.askToVouch(now, c.to, c.items)
+	}
+}
+
+// calls is what a batch has for each other node.
+type calls[T any] []call[T]
+
+type call[T any] struct {
+	to    peer.Info
+	items []T
+}
+
+func (all *calls[T]) add(to peer.Info, item T, most int) {
+	i := slices.IndexFunc(*all, func(c call[T]) bool { return c.to.ID == to.ID && len(c.items) < most })
+	if i < 0 {
+		i, *all = len(*all), append(*all, call[T]{to: to})
+	}
+	(*all)[i].items = append((*all)[i].items, item)
+}
+
+// locate finds the candidates for a run of keys, and goes on deciding. While nothing comes of this node's repairs,
+// their lookups are maintenance, and the keepers in view must do if there is no room for that.
+func (b *batch) locate(now peer.Time, p partition.ID) {
+	found := func(now peer.Time, list []peer.Info) {
+		if b.located, b.list, b.span = true, list, partition.Everything; len(list) > 0 {
+			b.span = partition.LedFrom(p, list[0].ID)
+		}
+		b.decide(now)
+	}
+	vain, lookedUp := b.retryGap > 0, false
+	if vain && !b.Ceiling.Fits(now, upkeep.AntiEntropy, budget.LookupBytes) {
+		list, _ := placement.PreferenceList(b.Overlay.Keepers(), p)
+		found(now, list)
+		return
+	}
+	b.Directory.Candidates(now, p, func(now peer.Time, list []peer.Info) {
+		if vain && lookedUp {
+			b.Calls.Wasted(now, budget.LookupBytes*max(1, len(list)/peer.WindowSize))
+		}
+		found(now, list)
+	})
+	lookedUp = true
+}
+
+// copy chooses the keeper for one more copy. If there is none, a drain makes do with three, and any other step has failed for now.
+func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placement.Copy) {
+	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason}
+	unfit := func(k peer.Info) bool {
+		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) ||
+			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
+	}
+	var targets []peer.Info
+	view := b.Overlay.Keepers().List
+	for _, keepers := range [][]peer.Info{placement.Widen(b.list, view, counted), view} {
+		if len(targets) == 0 {
+			targets = placement.Targets(key, a.need, counted, slices.DeleteFunc(slices.Clone(keepers), unfit), 2)
+		}
+	}
+	if len(targets) == 0 {
+		if b.relocate(key); b.Role.Draining {
+			b.giveUp(now, key, liveOthers(a.copies), placement.SafeCopies)
+		} else {
+			b.postpone(now, key)
+		}
+		return
+	}
+	to := targets[0]
+	if b.stores[to.ID].swamped() { // one slow keeper must not hold all up
+		to = targets[len(targets)-1]
+	}
+	if r.Size < ticketBelow {
+		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
+		r.Ticket = offer.Ticket
+	}
+	for _, c := range a.copies[1:] {
+		if absent, _ := b.Partners.Absent(c.ID); absent {
+			c.Contact = peer.Contact{ID: c.ID}
+		}
+		r.Holders = append(r.Holders, fetch.Referral{Contact: c.Contact})
+	}
+	b.stores.promise(now, to, r)
+	b.copies.add(to, r, intake.MaxRequests)
+}
+
+func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
+	rpc.Call(r.Calls, now, to.Contact, rpc.Copy, requests, func(now peer.Time, m intake.Receipted, reply rpc.Reply) {
+		if r.Calls.Wasted(now, m.Waste(reply.Cost, len(requests))); !reply.OK {
+			r.Overlay.Doubt(now, to.ID)
+		}
+		if r.stores.learn(now, to, requests, m) {
+			r.sweepAt = now
+		}
+		for i, request := range requests {
+			if m.Of(i) == intake.Stored {
+				r.Partners.Add(now, request.Key, to)
+				r.relocate(request.Key)
+				r.retryGap = 0
+			}
+			r.release(now, request.Key)
+			r.review(request.Key) // after a refusal, for the next keeper
+		}
+	})
+}
+
+// misplaced reports whether the key's record would mislead a get: it names a holder that is gone, or too few
+// that are live, or none that stays on at night although there is one.
+func (r *Repairer) misplaced(key blob.Key, copies []placement.Copy) bool {
+	record, _ := r.Index.Get(key)
+	named := record.Holders()
+	var live, liveNamed, backSoon, known int
+	var stayOn, stayOnNamed bool
+	for _, c := range copies {
+		isLive := c.State >= placement.Asleep
+		if isLive {
+			live, stayOn = live+1, stayOn || placement.StaysOn(c.Role)
+		}
+		if !slices.Contains(named, c.ID) {
+			continue
+		}
+		if known++; isLive {
+			liveNamed, stayOnNamed = liveNamed+1, stayOnNamed || placement.StaysOn(c.Role)
+		} else if absent, since := r.Partners.Absent(c.ID); absent && since < briefAbsence {
+			backSoon++
+		}
+	}
+	return known == 0 || known < len(named) || liveNamed < min(live, 1) || liveNamed+backSoon < min(live, placement.SafeCopies-1) || stayOn && !stayOnNamed
+}
+
+// relocate sends the key's keepers a new record, if the old one would mislead.
+func (r *Repairer) relocate(key blob.Key) {
+	copies := r.assess(key).copies
+	if !r.Inventory.Has(key) || !r.misplaced(key, copies) {
+		return
+	}
+	stayOn := func(c placement.Copy) int {
+		if c.State == placement.Live && placement.StaysOn(c.Role) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(copies, func(a, b placement.Copy) int {
+		return cmp.Or(stayOn(b)-stayOn(a), int(b.State)-int(a.State), cmp.Compare(placement.Hash(key, a.ID), placement.Hash(key, b.ID)))
+	})
+	var ids []ring.ID
+	for _, c := range copies {
+		ids = append(ids, c.ID)
+	}
+	old, _ := r.Index.Get(key)
+	r.Relay.Send(keyindex.Record{Key: key, Location: keyindex.NewLocation(old.Version+1, ids)})
+}
