@@ -182,3 +182,15 @@ func TestLecturesOnSlowLinksAreSentOnce(t *testing.T) {
 		s.demand(FullCopies, s.Await(floor*4/3, safe(blobs)))
 	})
 }
+
+func TestANewHolderWaitsForThoseThatAreDownToo(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		blobs := s.stocked(200)
+		each(s.Machines[1:3], kill)
+		s.Run(20 * time.Second)
+		s.enrol(8, whole.Spec{AlwaysOn: true})
+		if s.Run(2 * time.Minute); s.moved() > int64(len(blobs)*11/10) {
+			t.Errorf("%d copies were made for %d blobs that lacked one", s.moved(), len(blobs))
+		}
+	})
+}

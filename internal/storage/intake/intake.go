@@ -296,7 +296,9 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	n.RepairedBytes += size
 	for _, holder := range r.Holders {
 		if n.Partners.Introduce(now, sender, holder.Contact) {
-			n.Partners.Note(r.Key, holder.ID, true)
+			if n.Partners.Note(r.Key, holder.ID, true); !holder.Addr.IsValid() {
+				n.Partners.Await(now, holder.ID)
+			}
 			n.Partners.Tell(r.Key, holder.ID)
 		}
 	}

@@ -122,6 +122,15 @@ func (t *Table) Introduce(now peer.Time, by ring.ID, holder peer.Contact) bool {
 	return true
 }
 
+// Await takes another holder's word that a stranger is a lab machine that is down, and so is waited for.
+func (t *Table) Await(now peer.Time, id ring.ID) {
+	if p := t.find(id); p != nil && !p.tried && !p.inView && !p.calling {
+		p.Stable = true
+		watcher{t}.missed(now, p)
+		p.beatAt = now + leastGap
+	}
+}
+
 // Note says whether another node holds a blob that this one does. It reports whether that is news.
 func (t *Table) Note(key blob.Key, id ring.ID, holds bool) bool {
 	if holds && (!t.Inventory.Has(key) || t.meet(id) == nil) {
