@@ -34,10 +34,6 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/wal/wal.go", "if l.synced == upTo || l.waiting >= maxWaiting {", "if l.synced = upTo; true {"}, whole.ThreeCopies},
 		"404 in doubt": {
 			bug{"storage/quorum/vote.go", "return len(t.Uncovered()) == 0", "return true"}, whole.NoFalse404},
-		"an emptied disk is an heir": {
-			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "}, whole.NoFalse404},
-		"one write-off retires a whole configuration": {
-			bug{"storage/quorum/history.go", "c.pending()&^named == 0 {\n\t\t\tc.HandedOff |= named", "named != 0 {\n\t\t\tc.HandedOff = c.all()"}, whole.NoFalse404},
 		"no witnesses": {
 			bug{"storage/keyindex/identity.go", "synced > x.startedAt &&", "synced > x.startedAt && false &&"}, whole.NoFalse404},
 		"a put needs no margin": {
@@ -77,8 +73,8 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 	}
 }
 
-// Storms model the store, so its syncs are for its own crash test to guard. And they catch the race of two
-// deletions only once in some hundred seeds, so a story sets it up.
+// Storms model the store, so its syncs are for its own crash test to guard. And they catch the others here
+// only once in many hundred seeds, so stories set those up.
 func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 	const crashes = "TestAcknowledgedCopiesSurviveAFaultAtEveryOperation"
 	for name, c := range map[string]struct {
@@ -92,6 +88,12 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 		"404 without asking the fallback": {
 			bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
 			"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
+		"an emptied disk is an heir": {
+			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},
+			"sim/storm", "TestEmptiedDisksDenyNothingWithThoseThatMissedThePut", string(whole.NoFalse404)},
+		"one write-off retires a whole configuration": {
+			bug{"storage/quorum/history.go", "c.pending()&^named == 0 {\n\t\t\tc.HandedOff |= named", "named != 0 {\n\t\t\tc.HandedOff = c.all()"},
+			"sim/storm", "TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut", string(whole.NoFalse404)},
 		"delete the last surplus copies together": {
 			bug{"storage/repair/shed.go", "sound && !r.Inventory.Leaving(key) && ", "sound && "},
 			"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},

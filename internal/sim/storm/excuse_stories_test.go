@@ -1,0 +1,43 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/sim/whole"
+)
+
+// These stories come near to an excuse without having one. Only the world judges their answers, so that a bug
+// planted in the quorum rule shows that it does not excuse too much. Storms seldom come so near.
+
+func (s *storm) keepAsking(machines []*whole.Machine, blobs []*whole.Blob, d time.Duration) {
+	stop := s.Poisson(5, func() { oneOf(s, machines...).Get(oneOf(s, blobs...), func(whole.Answer) {}) })
+	s.Run(d)
+	stop()
+}
+
+func TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut(t *testing.T) {
+	university(t, 13, 3, func(t *testing.T, s *storm) {
+		near, far, dead := s.Machines[:6], s.Machines[6:12], s.Machines[12]
+		dead.Destroy()
+		s.isolate(near, time.Hour)
+		s.Run(time.Minute)
+		blobs := s.mustPut(near, 20)
+		far[0].Process.WriteOff([]ring.ID{dead.ID})
+		s.keepAsking(far, blobs, time.Minute)
+	})
+}
+
+func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		unaware, knowing := s.Machines[:3], s.Machines[3:]
+		each(unaware, pause)
+		blobs := s.mustPut(knowing, 20)
+		each(knowing, kill, wipe)
+		each(unaware, kill, start)
+		each(knowing, start)
+		s.Run(10 * time.Second)
+		s.keepAsking(s.Machines, blobs, time.Minute)
+	})
+}
