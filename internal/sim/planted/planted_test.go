@@ -53,8 +53,12 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			bugs := []bug{c.bug}
+			if c.breaks == storm.SameRecords { // the node's own assertion would stop it first
+				bugs = append(bugs, bug{"storage/keyindex/index.go", "env.Assert(x.MayInclude(span, theirKeys), ", "env.Assert(true, "})
+			}
 			simulator := filepath.Join(t.TempDir(), "sim.exe")
-			if out, err := goCommand("build", "-overlay", c.plant(t), "-o", simulator, "./cmd/driftwood-sim"); err != nil {
+			if out, err := goCommand("build", "-overlay", plant(t, bugs...), "-o", simulator, "./cmd/driftwood-sim"); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
 			const batch, seeds, patience = 8, 1000, 15 * time.Second // a seed with a large catalogue can take minutes, and is passed over
@@ -100,7 +104,7 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			out, _ := goCommand("test", "-overlay", c.plant(t), "-vet=off", "-count=1", "-run", c.test, "./internal/"+c.in)
+			out, _ := goCommand("test", "-overlay", plant(t, c.bug), "-vet=off", "-count=1", "-run", c.test, "./internal/"+c.in)
 			if !strings.Contains(string(out), "--- FAIL: "+c.test) || !strings.Contains(string(out), c.says) {
 				t.Errorf("it was not caught:\n%s", out)
 			}
@@ -109,20 +113,25 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 }
 
 // plant returns the name of a file for the go command's -overlay.
-func (b bug) plant(t *testing.T) string {
+func plant(t *testing.T, bugs ...bug) string {
 	if testing.Short() {
 		t.Skip("it builds a program for each bug")
 	}
-	original, pathErr := filepath.Abs(filepath.Join(root, "internal", b.file))
-	source, readErr := os.ReadFile(original)
-	if count := strings.Count(string(source), b.right); count != 1 {
-		t.Fatalf("%s has %q %d times: plant the bug anew (%v)", b.file, b.right, count, readErr)
+	replace := map[string]string{}
+	for _, b := range bugs {
+		original, pathErr := filepath.Abs(filepath.Join(root, "internal", b.file))
+		source, readErr := os.ReadFile(original)
+		if count := strings.Count(string(source), b.right); count != 1 {
+			t.Fatalf("%s has %q %d times: plant the bug anew (%v)", b.file, b.right, count, readErr)
+		}
+		replace[original] = filepath.Join(t.TempDir(), "spoilt.go")
+		if err := errors.Join(pathErr, os.WriteFile(replace[original], []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600)); err != nil {
+			t.Fatal(err)
+		}
 	}
-	spoilt, overlay := filepath.Join(t.TempDir(), "spoilt.go"), filepath.Join(t.TempDir(), "overlay.json")
-	text, jsonErr := json.Marshal(map[string]any{"Replace": map[string]string{original: spoilt}})
-	err := errors.Join(pathErr, jsonErr, os.WriteFile(overlay, text, 0o600),
-		os.WriteFile(spoilt, []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600))
-	if err != nil {
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	text, jsonErr := json.Marshal(map[string]any{"Replace": replace})
+	if err := errors.Join(jsonErr, os.WriteFile(overlay, text, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	return overlay
