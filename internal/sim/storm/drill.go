@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -25,9 +26,17 @@ var blows = []blow{
 
 // drill ends a storm whose keepers have the margin for it with one blow. Puts and 404s must come back by themselves.
 func (s *storm) drill() {
-	if lists := s.Lists(); s.Broken == nil && lists.Margin() == 3 {
-		s.bear(oneOf(s, blows...), lists)
+	if s.Broken != nil || s.Lists().Margin() < 3 {
+		return
 	}
+	// Until the keepers that the storm restarted are members again, a blow would be a second event.
+	_ = s.Await(serviceTime, func() error {
+		if !s.Settled() {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	s.bear(oneOf(s, blows...), s.Lists())
 }
 
 func (s *storm) bear(b blow, lists whole.Lists) {
@@ -42,7 +51,7 @@ func (s *storm) bear(b blow, lists whole.Lists) {
 	}
 	b.strike(s, campus)
 	roomy := s.Select(func(m *whole.Machine) bool { return outside(m) && !m.Guest && m.StoreSize == 0 })
-	if !s.MustBear(lists) || len(roomy) < placement.SafeCopies { // some list still had a member that the storm had killed
+	if !s.MustBear(lists, outside) || len(roomy) < placement.SafeCopies { // or the blow comes on top of the storm's
 		return
 	}
 	s.counts["drill: "+b.name]++

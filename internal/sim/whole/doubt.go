@@ -55,7 +55,7 @@ func (w *World) stuck() (stuck partition.Map[flag]) {
 	running, lost := w.Select((*Machine).Running), w.LostDisks()
 	for _, span := range pieces(running) {
 		all := votes(running, span.First)
-		stuck.Set(span, flag(w.waitsForLostDisks(all, lost) && !w.MustBear(w.listsOf(merged(all)))))
+		stuck.Set(span, flag(w.waitsForLostDisks(all, lost) && !w.MustBear(w.listsOf(merged(all)), (*Machine).Running)))
 	}
 	return stuck
 }
@@ -111,19 +111,19 @@ func (w *World) waitsForLostDisks(votes []quorum.Vote, lost []ring.ID) bool {
 }
 
 // MustBear reports whether the contract promises puts and 404s everywhere with no operator, after what has
-// befallen the keepers of these lists.
-func (w *World) MustBear(lists Lists) bool {
-	return len(lists) > 0 && !slices.ContainsFunc(lists, func(l list) bool { return !w.bears(l) })
+// befallen the keepers of these lists. Those that are not present count as lost.
+func (w *World) MustBear(lists Lists, present func(*Machine) bool) bool {
+	return len(lists) > 0 && !slices.ContainsFunc(lists, func(l list) bool { return !w.bears(l, present) })
 }
 
 // bears is the contract's promise. Where the margin is 3, no operator is needed after the restart or the loss of
 // any one campus, or the restart of all, with two dead machines besides.
-func (w *World) bears(l list) bool {
+func (w *World) bears(l list, present func(*Machine) bool) bool {
 	dead, disturbed := map[ring.ID]bool{}, map[ring.ID]bool{}
 	for _, member := range l.members {
 		var now quorum.Member
 		m := w.byID[member.ID]
-		if m != nil && m.Running() {
+		if m != nil && present(m) {
 			now = m.Process.Storage.Index.Member
 		}
 		dead[member.ID] = now.Disk != member.Disk || m.cloned || w.writtenOff(member.ID)
@@ -131,6 +131,16 @@ func (w *World) bears(l list) bool {
 	}
 	return l.margin() == fullMargin &&
 		(l.where(func(id ring.ID) bool { return dead[id] }).len() <= besides || l.where(func(id ring.ID) bool { return disturbed[id] }).off(1) <= besides)
+}
+
+// Settled reports whether every keeper of every list is running, and has not restarted since it was listed.
+func (w *World) Settled() bool {
+	return !slices.ContainsFunc(w.Lists(), func(l list) bool {
+		return slices.ContainsFunc(l.members, func(member quorum.Member) bool {
+			m := w.byID[member.ID]
+			return m == nil || !m.Running() || !m.Process.Storage.Index.Member.Is(member)
+		})
+	})
 }
 
 // Lists are lists of keepers.

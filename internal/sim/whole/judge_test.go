@@ -65,8 +65,8 @@ func TestAMarginOfThreeMustBearACampusAndTwoMachines(t *testing.T) {
 		s.labs = s.enrol(18, 3)
 		s.Run(time.Minute)
 		lists := s.Lists()
-		if c.befalls(s); lists.Margin() != fullMargin || s.MustBear(lists) != c.borne {
-			t.Errorf("%s: margin %d, borne %v", name, lists.Margin(), s.MustBear(lists))
+		if c.befalls(s); lists.Margin() != fullMargin || s.MustBear(lists, (*Machine).Running) != c.borne {
+			t.Errorf("%s: margin %d, borne %v", name, lists.Margin(), s.MustBear(lists, (*Machine).Running))
 		}
 	}
 }
