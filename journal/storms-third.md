@@ -46,3 +46,31 @@ The judge counts this case on a line of its own, and only where all the rest of 
 
 The trials used to read the nodes' own counters, every ten seconds and only in some phases. They now count the wire, every second. With 200 nodes and no clients, before there was one ceiling, the
 busiest minute of a heal took 16,560 B/s on the wire and 13,277 by the node's own count, and that of a cold start 13,042 and 12,258.
+
+## An independent check
+
+Somebody who wrote none of the judge read it against the promise's words. It had only the three excuses, but was wider than their words in six places. Each was shown by a case
+in `denial_test.go` that the judge let through, and is now closed.
+
+| Verdict | What it let through |
+|---|---|
+| Excuse 1, "only cut off" | A write-off of a keeper that had lost power, and never ran again. |
+| | A write-off that came long before the cut. |
+| | A write-off of a machine that had long ceased to be a keeper. |
+| Excuse 3, "has answered since" | Any message counted, even one to a neighbour behind the cut. The keeper must now answer the get, or hand the list off. |
+| Excuse 3, "on one campus only" | One small list that was undone excused a put or a change that a spread list had confirmed too. |
+| A put has a quorum | A list counted that its keepers had already left, such as the network's first three machines. |
+
+A 404 that is counted apart could also be booked under an excuse, if the blob had been put twice.
+
+The argument for counting it apart holds. The put cannot be refused, since the keepers are not spread and the dead one may die after it. And to say 503 for ever after the write-off
+would do the same after every power cut that kills a machine.
+
+Three things remain wider than the words. The judge sees that no other campus confirmed, but not that the others were asked. Nobody is a witness while more than a tenth of the
+datagrams are lost, or they are delayed by over 100 ms. And no put's quorum is judged in a fleet with a hostile member, or of over 1,000 machines.
+
+The tests that were edited along with the request layer were read too. Three checks had been lost, and are back: a router asks to be woken, a failed lookup holds no query, and repair keeps
+its pace after its first half second. Two limits are looser, since every call now has one free repeat. 200 queries that nobody acknowledges may cost 520 datagrams and take 460, where 248 were allowed.
+And a presumed owner is tried four times, not three.
+
+The trials' test passes over the verdicts in `notYetMet`. Nearly all are new, but one hides what used to be demanded: in `boot`, the limit on maintenance in the minute from the 13th second on, which was then read from the nodes' own counters.

@@ -28,6 +28,21 @@ type confirmation struct {
 	partition  partition.ID
 	keepers    list // of that time
 	confirmers []write
+	sufficed   bool // those who had not left the list were a quorum of it
+}
+
+// leaves reports whether a history has a newer open list than the one that confirmed.
+func (e historyEntry) leaves(c confirmation) bool {
+	return e.span.Contains(c.partition) && e.Current().Compare(c.keepers.id) > 0
+}
+
+// suffices reports whether the confirmers are a quorum, without those whose process had left the list before they were asked.
+func (c confirmation) suffices(asked func(write) time.Duration) bool {
+	return c.keepers.isQuorum(c.keepers.where(func(id ring.ID) bool {
+		return slices.ContainsFunc(c.confirmers, func(w write) bool {
+			return w.by.m.ID == id && !slices.ContainsFunc(w.by.m.histories, func(e historyEntry) bool { return e.by == w.by && e.at < asked(w) && e.leaves(c) })
+		})
+	}))
 }
 
 func (c confirmation) confirmed() list {
@@ -80,7 +95,7 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 	for _, l := range b.lists {
 		c := confirmation{at: w.now, partition: l.partition, keepers: w.listOf(l.Config)}
 		c.confirmers = slices.DeleteFunc(slices.Clone(confirmers), func(w write) bool { return !c.keepers.has(w.by.m.ID) })
-		if c.keepers.isQuorum(c.confirmed()) {
+		if c.sufficed = c.suffices(func(write) time.Duration { return began }); c.sufficed {
 			put.quorums = append(put.quorums, c)
 		}
 	}
@@ -116,7 +131,8 @@ func (m *Machine) noteHistory(span partition.Span, h quorum.History) {
 		}
 		m.disk.configs[c.ConfigID] = m.disk.configs[c.ConfigID] || c.Open
 	}
-	w.histories = append(w.histories, historyEntry{write{p, w.now}, span, h})
+	entry := historyEntry{write{p, w.now}, span, h}
+	w.histories, m.histories = append(w.histories, entry), append(m.histories, entry)
 }
 
 // changesBehind lists every change of keepers on which a put rests: the one that opened its list, and so on back.
@@ -165,6 +181,7 @@ func (w *World) changesTo(id quorum.ConfigID, p partition.ID) (changes []confirm
 		if older.Open && older.Compare(id) < 0 && !slices.ContainsFunc(changes, func(c confirmation) bool { return c.keepers.id == older.ConfigID }) {
 			c := confirmation{at: opened.at, partition: p, keepers: w.listOf(older)}
 			c.confirmers = slices.DeleteFunc(slices.Clone(backers), func(b write) bool { return !c.keepers.has(b.by.m.ID) })
+			c.sufficed = c.suffices(func(b write) time.Duration { return b.at })
 			changes = append(changes, c)
 		}
 	}

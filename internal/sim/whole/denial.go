@@ -3,10 +3,12 @@ package whole
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"driftwood/internal/overlay"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // RingTime is promise T3: how long after a fault a node may still be unknown to the others.
@@ -44,7 +46,10 @@ func (w *World) judgeDenial(get *inquiry) {
 		if put.at > get.began {
 			continue
 		}
-		if excuse = d.excuse(put); excuse == "" {
+		if e := d.excuse(put); excuse != Unavoidable || e == "" {
+			excuse = e
+		}
+		if excuse == "" {
 			break
 		}
 	}
@@ -63,9 +68,7 @@ func (d denial) excuse(put ack) Excuse {
 	for _, c := range put.quorums {
 		changes = append(changes, d.changesBehind(c)...)
 	}
-	undone := func() bool {
-		return slices.ContainsFunc(put.quorums, d.putUndone) || slices.ContainsFunc(changes, d.changeUndone)
-	}
+	undone := func() bool { return d.allUndone(put.quorums, d.putUndone) }
 	switch {
 	case d.splitByWriteOff(put, changes):
 		return WrittenOff
@@ -111,9 +114,9 @@ func (d denial) splitByWriteOff(put ack, changes []confirmation) bool {
 			})
 		}
 		onlyCutOff := func(m *Machine) bool {
-			return d.keeps(m.ID) && slices.ContainsFunc(d.orders, func(o *order) bool {
-				return slices.Contains(o.gone, m.ID) && (!m.Destroyed || m.stoppedAt > o.at) && c.parts(m, o.givenTo) && c.endsAt() > o.at
-			})
+			return slices.ContainsFunc(d.orders, func(o *order) bool {
+				return slices.Contains(o.gone, m.ID) && (m.Process != nil || m.stoppedAt > o.at) && c.parts(m, o.givenTo) && c.lasts(o.at)
+			}) && d.keeps(m, c.began-RingTime)
 		}
 		confirmedAcross := func(change confirmation) bool {
 			return c.lasts(change.at) && slices.ContainsFunc(change.confirmers, func(w write) bool { return d.writtenOff(w.by.m.ID) && across(w.by.m) })
@@ -125,16 +128,22 @@ func (d denial) splitByWriteOff(put ack, changes []confirmation) bool {
 	return false
 }
 
-// keeps reports whether a node has been in any list of the key's keepers.
-func (d denial) keeps(id ring.ID) bool {
-	own, fallback := partition.Of(d.blob.Key), partition.Of(partition.Fallback(d.blob.Key))
-	for _, e := range d.histories {
-		for _, c := range e.Active {
-			for _, m := range c.Members {
-				if m.ID == id && c.Open && (e.span.Contains(own) || e.span.Contains(fallback)) {
-					return true
+// keeps reports whether a machine has been in a list of the key's keepers, and had not seen the last of them retired by a moment.
+func (d denial) keeps(m *Machine, at time.Duration) bool {
+	for _, p := range []partition.ID{partition.Of(d.blob.Key), partition.Of(partition.Fallback(d.blob.Key))} {
+		lists := func(e historyEntry) bool {
+			return e.span.Contains(p) && slices.ContainsFunc(e.Active, func(c quorum.Config) bool { return c.Open && d.listOf(c).has(m.ID) })
+		}
+		var left time.Duration
+		for _, e := range m.histories {
+			if e.at < at && e.span.Contains(p) {
+				if left = e.at; lists(e) {
+					left = 0
 				}
 			}
+		}
+		if slices.ContainsFunc(d.histories, func(e historyEntry) bool { return (left == 0 || e.at > at) && lists(e) }) {
+			return true
 		}
 	}
 	return false
@@ -149,6 +158,22 @@ func (d denial) onTwoCampusesAtOnce() bool {
 	return slices.ContainsFunc(bearing, func(a *rollback) bool {
 		return slices.ContainsFunc(bearing, func(b *rollback) bool { return a.of.Campus != b.of.Campus && a.from < b.until && b.from < a.until })
 	})
+}
+
+// allUndone reports whether a write was undone in every list that confirmed it, or else the change that opened that
+// list was. Any one list that stands should have kept the key from being denied.
+func (d denial) allUndone(confirmations []confirmation, undone func(confirmation) bool) bool {
+	return len(confirmations) > 0 && !slices.ContainsFunc(confirmations, func(c confirmation) bool {
+		return !undone(c) && !d.allUndone(decisive(d.changesTo(c.keepers.id, c.partition)), d.changeUndone)
+	})
+}
+
+// decisive leaves out the lists that were not enough to open a change, unless none was and it took them all.
+func decisive(changes []confirmation) []confirmation {
+	if slices.ContainsFunc(changes, func(c confirmation) bool { return c.sufficed }) {
+		return slices.DeleteFunc(changes, func(c confirmation) bool { return !c.sufficed })
+	}
+	return slices.DeleteFunc(changes, func(c confirmation) bool { return len(c.confirmers) == 0 })
 }
 
 // putUndone and changeUndone are excuse 3: "the put, or a change of keepers on which it rests, was confirmed on one
@@ -172,9 +197,17 @@ func (d denial) undoneOnOneCampus(c confirmation, knowing int) bool {
 	confirmed := c.confirmed()
 	unheard := c.keepers.where(func(id ring.ID) bool {
 		return !confirmed.has(id) && !(d.orderAnswers && d.writtenOff(id)) &&
-			!slices.ContainsFunc(d.Machines, func(m *Machine) bool { return m.ID == id && m.heardAt > c.at })
+			!slices.ContainsFunc(d.Machines, func(m *Machine) bool { return m.ID == id && d.answeredSince(m, c) })
 	})
 	return confirmed.len() > 0 && confirmed.off(1) == 0 && !c.keepers.spread() && knowing == 0 && unheard.len() == 0
+}
+
+// answeredSince reports whether a keeper has answered this get, or has been heard since it left the list for a newer one.
+// To have talked of other things, behind a cut, is no answer.
+func (d denial) answeredSince(m *Machine, c confirmation) bool {
+	return m == d.asker.m || slices.Contains(d.answerers, m) || m.heardAt > c.at && slices.ContainsFunc(m.histories, func(e historyEntry) bool {
+		return e.at <= m.heardAt && e.leaves(c)
+	})
 }
 
 // stillKnow counts the confirmers whose word no unwitnessed rollback has undone.

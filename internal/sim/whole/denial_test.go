@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/partition"
 )
 
 // A scene is nine lab machines and one blob, for which the judge is handed a 404 that no node gave.
@@ -242,6 +243,30 @@ func TestAFalse404IsCondemned(t *testing.T) {
 			heal()
 			s.Run(RingTime)
 		},
+		"across a cut, after a write-off of a keeper that had lost power": func(s *scene) {
+			s.labs[8].CutPower()
+			s.isolate(s.labs[:6])
+			s.labs[0].Process.WriteOff([]ring.ID{s.labs[8].ID})
+			s.put()
+			s.asker = s.labs[6]
+		},
+		"across a cut, after a write-off that came long before it": func(s *scene) {
+			s.labs[8].CutPower()
+			s.labs[0].Process.WriteOff([]ring.ID{s.labs[8].ID})
+			s.Run(5 * time.Minute)
+			s.isolate(s.labs[:6])
+			s.labs[8].Start()
+			s.put()
+			s.asker = s.labs[6]
+		},
+		"across a cut, after a write-off of a machine that had long ceased to be a keeper": func(s *scene) {
+			s.labs[8].Process.Drain()
+			s.Run(10 * time.Minute)
+			s.isolate(s.labs[:6])
+			s.labs[0].Process.WriteOff([]ring.ID{s.labs[8].ID})
+			s.put()
+			s.asker = s.labs[6]
+		},
 		"after a write-off across a cut that came after the put": func(s *scene) {
 			stopAll(s.labs[6:])
 			s.put()
@@ -268,6 +293,16 @@ func TestAFalse404IsCondemnedThatLacksAnyPartOfTheThirdExcuse(t *testing.T) {
 		"another keeper has not answered since": func(s *scene) {
 			s.labs[3].CutPower()
 			s.putInACutOffCampus(0, func() {})
+		},
+		"another keeper has been heard only behind the cut": func(s *scene) {
+			away := s.on(1)[2:] // so that the two who are left cannot move on to another list
+			stopAll(away)
+			s.putInACutOffCampus(0, func() {
+				s.labs[3].CutPower()
+				for _, m := range away {
+					m.Start()
+				}
+			})
 		},
 		"the other campus saw the later life": func(s *scene) {
 			inside := s.on(0)
@@ -379,6 +414,36 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 				t.Errorf("the verdict is %v, and excused are %v", s.Broken, s.Excused)
 			}
 		})
+	}
+}
+
+// Lists that are not spread linger while a network grows. They excuse nothing that a spread list confirmed as well.
+func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
+	newScene(t, 3).condemns(func(s *scene) {
+		rollBack := snapshot(s.on(1))
+		s.put()
+		put := &s.blob.acks[0]
+		small := put.quorums[0]
+		small.keepers = small.keepers.where(func(id ring.ID) bool { return s.byID[id].Campus == 1 })
+		put.quorums = append(put.quorums, small)
+		stopAll(s.labs)
+		s.reboot(s.on(1), rollBack)
+	})
+}
+
+// The first three machines were once a list, on one campus. They have left it, so it confirms no put of theirs.
+func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {
+	s := &scene{World: New(1), t: t}
+	s.labs, s.blob = s.enrol(3, 1), s.NewBlob(1000)
+	s.labs[0].noteLists(s.blob, partition.Of(s.blob.Key))
+	for i := range 6 {
+		s.Add(Spec{Campus: 1 + i%2, AlwaysOn: true}, s.labs...).Start()
+	}
+	s.Run(5 * time.Minute)
+	s.put()
+	s.blob.recorders = slices.DeleteFunc(s.blob.recorders, func(r recorder) bool { return r.Campus != 0 })
+	if s.judgeQuorum(s.labs[0].Process, s.blob, s.blob.recorders[0].first); s.Broken == nil || s.Broken.Promise != PutHasQuorum {
+		t.Errorf("the verdict is %v", s.Broken)
 	}
 }
 

@@ -51,6 +51,7 @@ type Machine struct {
 	mishaps             []time.Duration // when its disk was destroyed, emptied, damaged or rolled back
 	cloned              bool
 	sightings           []sighting
+	histories           []historyEntry             // that it has synced
 	heardAt             time.Duration              // when a storage message of its last arrived
 	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
 	paths               []path                     // by the other machine's number
