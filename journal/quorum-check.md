@@ -43,6 +43,17 @@ The first side denies it. The first excuse has the opposite case, in which the p
 The first side must go on, or one silent machine would stop every 404. Nobody alive knows of both, until the cut heals. This one was found by reading, and
 no walk has met it (`TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo`).
 
+**An independent check** tried to refute both, and could not. The second story alone was not enough: four keepers on one campus are allowed to wait for a write-off, and if the first side
+waited for every member there would be no wrong answer. But with a margin of 3 it must go on without a campus, and the same happens (`TestAWriteOffCannotKnowItEvenWithAFullMargin`). Nor can the order's side
+wait, for it sees just what it would if the dead had agreed to nothing. In a smaller network it is a choice: to avoid it, each dead machine would have to stop every 404 until it was written off.
+
+The judge had counted apart *any* 404 that rested on a change that a write-off confirmed. It now asks that one of the dead had handed off to a rival. It still takes silence for a cut, having no network, so its
+first excuse is wider than the storms'.
+
+The check also went over two changes to the rule. Without the heirs of the campus that was rolled back, a write's voters are a quorum, and those whom a read has not heard are none even with them. So the two share a voter
+whose disk has not gone back, and heirs may vote. That holds for any test of a quorum that both sides share and that a larger set passes too, so the smaller quorum is safe as well. Three planted mistakes were each noticed within
+seconds: heirs that read as members, heirs that write as members, and reads that keep the larger quorum.
+
 ## Bounds and counts
 
 **Quorums meet.** For every configuration of 1 to 7 members, every layout of campuses and each campus as the restored one, every set

@@ -82,9 +82,11 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 		return restored(m) && someRun(m, func(r run) bool { return !r.took.has(b.write) })
 	}
 	confirmed := func(m Member) bool { return slices.ContainsFunc(b.takers, m.actsFor) }
+	handedOff := func(m Member) bool {
+		return someRun(m, func(r run) bool { return r.left.has(writeOf(b.in.ConfigID)) })
+	}
 	answered := func(m Member) bool {
-		return confirmed(m) || slices.ContainsFunc(read, func(v Vote) bool { return v.actsFor(m) }) ||
-			someRun(m, func(r run) bool { return r.left.has(writeOf(b.in.ConfigID)) })
+		return confirmed(m) || slices.ContainsFunc(read, func(v Vote) bool { return v.actsFor(m) }) || handedOff(m)
 	}
 	put, spread, members := b.write < maxKeys, naiveMargin(b.in) > 0, b.in.Members
 	switch {
@@ -102,7 +104,7 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 		return mostWereCloned
 	case !spread && len(b.takers) > 0 && every(b.takers, forgot) && every(members, func(m Member) bool { return answered(m) || named(m) }):
 		return answeredByOrder
-	case b.byOrder != nil:
+	case slices.ContainsFunc(b.byOrder, handedOff): // to a rival, of which nobody alive on the order's side has heard
 		return confirmedByOrder
 	}
 	return inexcusable

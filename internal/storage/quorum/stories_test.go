@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"strings"
 	"testing"
 
 	"driftwood/internal/ring"
@@ -175,6 +176,39 @@ func TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo(t *testing.T) {
 	w.elect(3)
 	w.mustPut(t, 3)
 	w.mustDenyWith(t, confirmedByOrder)
+}
+
+// Four keepers could have waited for the silent one. These have a margin of 3, so the first side is bound to go on
+// without the campus that is cut off.
+func TestAWriteOffCannotKnowItEvenWithAFullMargin(t *testing.T) {
+	w := newWorld(strings.Repeat("A", 8)+strings.Repeat("B", 8)+strings.Repeat("C", 8)+"ABC", 24, "")
+	firstSide := []int{24, 25, 26, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+	cutOff := []int{16, 17, 18, 19, 20, 21, 22, 23}
+	proposing(24, 25, 26)(w)
+	w.elect(firstSide...)
+	w.talk(firstSide...)
+	for dead := range ring.ID(16) {
+		w.writeOff(dead)
+	}
+	proposing(cutOff...)(w)
+	w.elect(cutOff...)
+	w.talk(cutOff...)
+	w.mustPut(t, cutOff...)
+	w.mustDenyWith(t, confirmedByOrder)
+}
+
+// The write-off of the dead stands for no more than their word. It is no blanket excuse for what comes after.
+func TestAChangeThatAWriteOffConfirmedExcusesNothingByItself(t *testing.T) {
+	w := newWorld("YYYYYY", 4, "")
+	for dead := range ring.ID(3) {
+		w.writeOff(dead)
+	}
+	proposing(3, 4, 5)(w)
+	w.elect(3)
+	w.mustPut(t, 3)
+	if e := w.excuseFor(0, nil); e != inexcusable {
+		t.Errorf("any 404 would have the excuse %q", e)
+	}
 }
 
 // To the living this is a power cut that killed two machines, and their write-off must end that doubt.
