@@ -89,10 +89,12 @@ func (r *rig) ack(from ring.ID) {
 	r.deliver(from, replyBit|rpc.Query, r.queries[0].number, rpc.Yes(true).Write)
 }
 
+// run ticks only when the router has asked to be woken.
 func (r *rig) run(d time.Duration) {
 	for range d / time.Millisecond {
-		r.now += time.Millisecond
-		r.Tick(r.now)
+		if r.now += time.Millisecond; r.now >= r.Deadline() {
+			r.Tick(r.now)
+		}
 	}
 }
 
@@ -136,7 +138,7 @@ func TestALookupThatNobodyAnswersFailsOnceAndLeavesNothing(t *testing.T) {
 	r.receive(9, rpc.Answer, forged.Write)
 	r.run(Patience)
 	failed := len(r.results) == 1 && !r.results[0].OK
-	if r.run(2 * Patience); !failed || len(r.results) != 1 || len(r.started) > 0 || r.Deadline() != peer.Never {
+	if r.run(2 * Patience); !failed || len(r.results) != 1 || len(r.started)+r.holding > 0 || r.Deadline() != peer.Never {
 		t.Errorf("results %+v, with %d left, and an alarm at %v", r.results, len(r.started), r.Deadline())
 	}
 }

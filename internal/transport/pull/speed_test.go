@@ -182,9 +182,13 @@ func TestRepairYieldsAtBothEnds(t *testing.T) {
 	n := newNetwork(1)
 	a, b, c := n.warm(laptop, 10*ms), n.warm(laptop, 10*ms), n.warm(laptop, 10*ms)
 	repair := a.start(10*twoMB, true, b)
-	n.runFor(500 * ms)
-	if limit := int(laptop / 8 / 2 * 0.6); repair.got > limit {
-		t.Errorf("repair alone took %d bytes in half a second, want at most %d", repair.got, limit)
+	n.runFor(300 * ms)
+	early := repair.got
+	n.runFor(200 * ms)
+	first := repair.got
+	n.runFor(300 * ms)
+	if limit := int(laptop / 8 / 2 * 0.6); max(first, repair.got-early) > limit {
+		t.Errorf("repair alone took %d and then %d bytes in half a second, want at most %d", first, repair.got-early, limit)
 	}
 	endsWithin(t, a.get(twoMB, c), floor(twoMB, 20*ms)*12/10)
 	endsWithin(t, c.get(twoMB, b), floor(twoMB, 20*ms)*12/10)
