@@ -71,7 +71,7 @@ func (t *Table) Ask(now peer.Time, keys keyset.Keys, id ring.ID, done func(peer.
 
 // advance makes the next call to a partner, if one is due. They go one at a time.
 func (r reconciler) advance(now peer.Time, p *partner) {
-	if p.waiting || !p.tried || p.silent {
+	if p.waiting || p.calling || !p.tried || p.silent {
 		return
 	}
 	next := func(now peer.Time, ok bool) {

@@ -135,8 +135,8 @@ func (r *Repairer) Beat(now peer.Time) {
 			r.startAt += budget.Settle
 		}
 	}
-	if r.changedAt != r.Partners.ChangedAt {
-		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, now, 0
+	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
+		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
 	}
 	for _, key := range r.Inventory.TakeChanged(sweepStep) {
 		r.review(key)
