@@ -45,6 +45,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [storms-second.md](storms-second.md) | Judging the second design of storage by the contract: the bugs, and what is left. |
 | [quorum-check.md](quorum-check.md) | Checking the quorum rule on a model: four flaws, and what no rule can promise. |
 | [scale.md](scale.md) | On real machines, and what gave way there. |
+| [copies.md](copies.md) | Holders that were misjudged, and repair in batches under the ceiling. |
 | [large-catalogue.md](large-catalogue.md) | Repair, catching up and growth with half a million blobs, on real processes. |
 | [cost.md](cost.md) | The profile: what a get and a put cost. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |

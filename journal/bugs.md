@@ -180,3 +180,8 @@
 | rpc: a witness forgot its stamps when it restarted | Storms | `TestAWitnessRemembersAcrossARestart` |
 | blobs: a recorder that was asked about a key's other name said that it had no record | Storms 5561 and 12094 | `TestARecorderAnswersUnderEitherName` |
 | blobs: one keeper could make a laptop say 404, with the votes of two far keepers | An independent review | `TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers` |
+| repair: one call and one question for each blob held a holder to 265 copies a second, so 20,000 last copies took over a minute | Storm 11682 | `TestOneHolderOfManyLastCopiesIsNotHeldUpByRoundTrips` |
+| repair: a transfer that took over two minutes was begun again at another keeper | An independent check | `TestLecturesOnSlowLinksAreSentOnce` |
+| repair: every full or failing keeper was asked about every blob, at every sweep | An independent check | `TestAFullFleetThatCannotRepairIsQuiet`, `TestTheOnlyStoreOfACampusMayRefuseWritesInPeace` |
+| intake: a new holder took the holders that were down for out, and made a fourth copy in vain | The slow links' case | `TestANewHolderWaitsForThoseThatAreDownToo` |
+| wal, repair: a rewrite of the log and a sweep's step held a full machine up for 200 and 27 ms | An independent check | `TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile`, `BenchmarkStalls` |

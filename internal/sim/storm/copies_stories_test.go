@@ -121,7 +121,7 @@ func TestGetsGoOnWhileEveryDiskIsFull(t *testing.T) {
 // Storm 11682 left one machine the last copies of 20,000 blobs, and it made 265 copies a second.
 func TestOneHolderOfManyLastCopiesIsNotHeldUpByRoundTrips(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {
-		blobs := s.stocked(20_000)
+		blobs := s.stocked(30_000)
 		s.Weather.Loss = 0.03
 		s.enrol(2, whole.Spec{AlwaysOn: true})
 		s.Run(15 * time.Second)
