@@ -74,3 +74,6 @@ its pace after its first half second. Two limits are looser, since every call no
 And a presumed owner is tried four times, not three.
 
 The trials' test passes over the verdicts in `notYetMet`. Nearly all are new, but one hides what used to be demanded: in `boot`, the limit on maintenance in the minute from the 13th second on, which was then read from the nodes' own counters.
+
+The last blow was changed after seeds 243, 327 and 50132 had failed it. To count a cut-off campus as lost is right, for on top of earlier faults that is more than the promise. The wait for restarted keepers is
+a change of timing, but those seeds now pass without it too. The storms do not try a blow that closely follows a restart.
