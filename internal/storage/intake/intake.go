@@ -38,7 +38,6 @@ type Intake struct {
 
 	arriving      map[blob.Key]*arrival
 	puts, repairs load
-	waiting       load // repairs in line
 	line          []*batch
 	ended         int64 // the progress of the arrivals that are over
 }
@@ -59,10 +58,9 @@ func (a *arrival) progress() int64 {
 // batch is one call's repairs.
 type batch struct {
 	Requests
-	Receipted
-	from          peer.Identity
-	started, done int
-	respond       rpc.Respond
+	from    peer.Identity
+	started int
+	ended   func(now peer.Time, key blob.Key, receipt Receipt)
 }
 
 // load is some requests, counted by their senders.
@@ -85,8 +83,8 @@ const (
 	maxOfAKind, maxRepairBytes = 64, 32 << 20 // puts, and repairs
 	// No one sender may take all the places.
 	maxPerSender = 48
-	// The line has room for all that a hundred honest holders have under way.
-	maxWaitingEach, maxWaiting = 1024, 64 * 1024
+	// maxLine is the batches that a hundred honest holders may have waiting, and maxLineEach the most that one could.
+	maxLine, maxLineEach = 4096, 512
 )
 
 var errNoSource = errors.New("no holder could send it")
@@ -94,7 +92,7 @@ var errNoSource = errors.New("no holder could send it")
 // New begins to serve.
 func New(parts Parts) *Intake {
 	n := &Intake{Parts: parts, arriving: map[blob.Key]*arrival{}}
-	n.puts.senders, n.repairs.senders, n.waiting.senders = map[ring.ID]int{}, map[ring.ID]int{}, map[ring.ID]int{}
+	n.puts.senders, n.repairs.senders = map[ring.ID]int{}, map[ring.ID]int{}
 	rpc.Handle(n.Calls, rpc.Store, n.servePut)
 	rpc.Handle(n.Calls, rpc.Copy, n.serveRepairs)
 	return n
@@ -115,19 +113,32 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 }
 
 func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Requests, respond rpc.Respond) {
-	b := &batch{Requests: requests, from: from, respond: respond}
-	b.Receipts = make([]Receipt, len(requests))
-	if n.waiting.count >= maxWaiting || n.waiting.senders[from.ID] >= maxWaitingEach {
-		respond(now, Receipted{}) // which refuses them all
+	behind, own := 0, 0
+	for _, b := range n.line {
+		if b.Requests[0].Reason >= requests[0].Reason {
+			behind++
+		}
+		if b.from.ID == from.ID {
+			own++
+		}
+	}
+	if len(n.line) >= maxLine || own >= maxLineEach {
+		respond(now, Outcome{})
 		return
 	}
 	respond(now, rpc.Progress(n.progress))
-	n.waiting.add(from.ID, 0, len(requests))
-	behind := slices.IndexFunc(n.line, func(other *batch) bool { return other.Requests[0].Reason < requests[0].Reason })
-	if behind < 0 {
-		behind = len(n.line)
-	}
-	n.line = slices.Insert(n.line, behind, b)
+	stored, waiting := map[blob.Key]bool{}, len(requests)
+	n.line = slices.Insert(n.line, behind, &batch{Requests: requests, from: from, ended: func(now peer.Time, key blob.Key, receipt Receipt) {
+		if stored[key] = receipt == Stored; stored[key] {
+			n.Partners.Note(key, from.ID, true)
+		}
+		if waiting--; waiting == 0 {
+			m := Outcome{Stored: requests.Keys().Where(func(key blob.Key) bool { return stored[key] })}
+			m.Used, m.Limit = n.Bodies.Space()
+			respond(now, m)
+			n.Calls.Wasted(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
+		}
+	}})
 	n.advance(now)
 }
 
@@ -143,8 +154,16 @@ func (n *Intake) progress() int64 {
 // advance starts the repairs that there is room for.
 func (n *Intake) advance(now peer.Time) {
 	n.line = slices.DeleteFunc(n.line, func(b *batch) bool {
-		for b.started < len(b.Requests) && n.hasPlace(now, b.from.ID, b.Requests[b.started].Reason) {
-			n.startNext(now, b)
+		for ; b.started < len(b.Requests) && n.hasPlace(now, b.from.ID, b.Requests[b.started].Reason); b.started++ {
+			r := b.Requests[b.started]
+			if refusal := n.refusal(r); refusal != Stored {
+				b.ended(now, r.Key, refusal)
+				continue
+			}
+			n.take(now, b.from, r, &n.repairs, func(now peer.Time, receipt Receipt) {
+				b.ended(now, r.Key, receipt)
+				n.Alarms.Set(now, n.advance)
+			})
 		}
 		return b.started == len(b.Requests)
 	})
@@ -160,30 +179,6 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, reason placement.Reason
 		return false
 	}
 	return hogged || l.bytes < maxRepairBytes/int64(share) && (l.count < maxOfAKind/8 || !n.Peers.Congested(now))
-}
-
-func (n *Intake) startNext(now peer.Time, b *batch) {
-	i, r := b.started, b.Requests[b.started]
-	b.started++
-	n.waiting.add(b.from.ID, 0, -1)
-	end := func(now peer.Time, receipt Receipt) {
-		if b.Receipts[i] = receipt; receipt == Stored {
-			n.Partners.Note(r.Key, b.from.ID, true)
-		}
-		if b.done++; b.done == len(b.Requests) {
-			b.Used, b.Limit = n.Bodies.Space()
-			b.respond(now, b.Receipted)
-			n.Calls.Wasted(now, b.Waste(rpc.Size(b.Requests)+rpc.Size(b.Receipted), len(b.Requests)))
-		}
-	}
-	if refusal := n.refusal(r); refusal != Stored {
-		end(now, refusal)
-		return
-	}
-	n.take(now, b.from, r, &n.repairs, func(now peer.Time, receipt Receipt) {
-		end(now, receipt)
-		n.Alarms.Set(now, n.advance)
-	})
 }
 
 // refusal is Stored if there is none.
@@ -236,7 +231,7 @@ func (n *Intake) store(now peer.Time, from peer.Identity, r Request, a *arrival)
 		case sound:
 			n.Inventory.SetLeaving(r.Key, false)
 			for _, holder := range r.Holders {
-				n.consult(now, from.ID, r.Key, holder.Contact)
+				n.Partners.Believe(now, from.ID, r.Key, holder.Contact, true)
 			}
 			n.finish(now, r.Key, Stored)
 		case n.Inventory.Has(r.Key): // it cannot be read just now
@@ -295,34 +290,17 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	n.RepairedCopies++
 	n.RepairedBytes += size
 	for _, holder := range r.Holders {
-		if n.Partners.Introduce(now, sender, holder.Contact) {
-			if n.Partners.Note(r.Key, holder.ID, true); !holder.Addr.IsValid() {
-				n.Partners.Await(now, holder.ID)
-			}
-			n.Partners.Tell(r.Key, holder.ID)
+		if n.Partners.Believe(now, sender, r.Key, holder.Contact, true); !holder.Addr.IsValid() {
+			n.Partners.Await(now, holder.ID)
 		}
-	}
-}
-
-// consult has a node that is said to hold an old copy asked whether it does.
-func (n *Intake) consult(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact) {
-	if !slices.Contains(n.Inventory.Others(key), holder.ID) && n.Partners.Introduce(now, by, holder) {
-		n.Partners.Tell(key, holder.ID)
 	}
 }
 
 // Written is told of each record that a publisher brings. It ends a put, and names the holders to each other.
 func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Record) {
-	if !n.Inventory.Has(record.Key) {
-		return
-	}
 	ends := n.Inventory.Putting(record.Key) && slices.Contains(record.Holders(), n.Self.ID)
 	for _, id := range record.Holders() {
-		if holder := (peer.Contact{ID: id}); !ends {
-			n.consult(now, publisher, record.Key, holder)
-		} else if n.Partners.Introduce(now, publisher, holder) {
-			n.Partners.Note(record.Key, id, true)
-		}
+		n.Partners.Believe(now, publisher, record.Key, peer.Contact{ID: id}, !ends)
 	}
 	if ends {
 		n.Inventory.SetPutting(record.Key, false)

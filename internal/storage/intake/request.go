@@ -3,6 +3,7 @@ package intake
 import (
 	"driftwood/internal/blob"
 	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/wire"
 )
@@ -61,46 +62,40 @@ func (m *Requests) Read(r *wire.Reader) {
 	}
 }
 
-// Receipted is the reply to Requests, with how full the store is now.
-type Receipted struct {
-	Receipts    []Receipt
+// Keys lists the blobs.
+func (m Requests) Keys() (keys keyset.Keys) {
+	for _, r := range m {
+		keys = append(keys, r.Key)
+	}
+	return keys
+}
+
+// Outcome is the reply to Requests, with how full the store is now.
+type Outcome struct {
+	Stored      keyset.Bits
 	Used, Limit int64
 }
 
-// Of is the receipt for one request.
-func (m Receipted) Of(i int) Receipt {
-	if i < len(m.Receipts) {
-		return m.Receipts[i]
-	}
-	return Silent
-}
-
 // Waste is the part of a batch's bytes that delivered nothing.
-func (m Receipted) Waste(bytes, requests int) (waste int) {
+func (m Outcome) Waste(bytes int, requests Requests) (waste int) {
 	for i := range requests {
-		if m.Of(i) != Stored {
-			waste += bytes / requests
+		if !m.Stored.Has(i) {
+			waste += bytes / len(requests)
 		}
 	}
 	return waste
 }
 
-func (m Receipted) Write(w *wire.Writer) {
+func (m Outcome) Write(w *wire.Writer) {
+	m.Stored.Write(w)
 	w.Uvarint(uint64(m.Used))
 	w.Uvarint(uint64(m.Limit))
-	w.Uvarint(uint64(len(m.Receipts)))
-	for _, receipt := range m.Receipts {
-		receipt.Write(w)
-	}
 }
 
-func (m *Receipted) Read(r *wire.Reader) {
+func (m *Outcome) Read(r *wire.Reader) {
 	const most = 1 << 60 // so that no sum overflows
+	m.Stored.Read(r)
 	m.Used, m.Limit = int64(min(r.Uvarint(), most)), int64(min(r.Uvarint(), most))
-	m.Receipts = make([]Receipt, r.Count(MaxRequests))
-	for i := range m.Receipts {
-		m.Receipts[i].Read(r)
-	}
 }
 
 // Receipt is yes, or the reason why not.

@@ -28,6 +28,11 @@ type others []ring.ID
 
 func (others) Hash() uint64 { return 0 }
 
+type entry struct {
+	others
+	heeded uint64 // see Heed
+}
+
 // Inventory is one node's.
 type Inventory struct {
 	// Bad counts the copies that were found corrupt.
@@ -35,13 +40,12 @@ type Inventory struct {
 
 	bodies   env.Bodies
 	log      *wal.Log
-	copies   keyset.Table[others]
+	copies   keyset.Table[entry]
 	shared   map[ring.ID]*keyset.Sum
 	leaving  map[blob.Key]bool
 	putting  map[blob.Key]bool
 	banned   map[blob.Key]bool
-	changed  keyset.Table[keyset.None]
-	dropped  []Dropped
+	changed  keyset.Table[others]
 	restored map[blob.Key]others // until Open
 	checking int
 	waiting  []func(peer.Time) // to be checked
@@ -74,8 +78,8 @@ func (v *Inventory) Has(key blob.Key) bool {
 
 // Others returns a copy's other holders. The caller must not change the list.
 func (v *Inventory) Others(key blob.Key) []ring.ID {
-	list, _ := v.copies.Get(key)
-	return list
+	c, _ := v.copies.Get(key)
+	return c.others
 }
 
 // Keys returns up to limit of the copies, from a key on.
@@ -87,29 +91,29 @@ func (v *Inventory) Keys(first blob.Key, limit int) []blob.Key {
 func (v *Inventory) Add(key blob.Key) {
 	if delete(v.leaving, key); !v.Has(key) {
 		v.set(key, nil)
-		v.changed.Put(key, keyset.None{})
+		v.changed.Put(key, nil)
 	}
 }
 
-// Note says whether another node holds a blob that this one does. It reports whether that is news.
-func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) bool {
-	list, has := v.copies.Get(key)
+// Note says whether another node holds a blob that this one does.
+func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) {
+	list, has := v.Others(key), v.Has(key)
 	i := slices.Index(list, id)
 	switch {
 	case !has || holds == (i >= 0) || holds && len(list) == MaxOthers:
-		return false
+		return
 	case holds:
 		list = append(slices.Clip(list), id)
 	default:
 		list = slices.Delete(slices.Clone(list), i, i+1)
 	}
 	v.set(key, list)
-	v.changed.Put(key, keyset.None{})
+	v.changed.Put(key, nil)
 	v.log.Append(Entry(key, list))
-	return true
 }
 
 func (v *Inventory) set(key blob.Key, list others) {
+	old, _ := v.copies.Get(key)
 	v.unshare(key)
 	for _, id := range list {
 		if v.shared[id] == nil {
@@ -117,7 +121,7 @@ func (v *Inventory) set(key blob.Key, list others) {
 		}
 		v.shared[id].Add(key, 0)
 	}
-	v.copies.Put(key, list)
+	v.copies.Put(key, entry{list, old.heeded})
 }
 
 func (v *Inventory) unshare(key blob.Key) {
@@ -129,33 +133,32 @@ func (v *Inventory) unshare(key blob.Key) {
 	}
 }
 
-// TakeChanged returns up to limit of the copies that are new, or have other holders, since it last did.
-func (v *Inventory) TakeChanged(limit int) []blob.Key {
-	keys := v.changed.Keys(blob.Key{}, ring.Whole.Last, limit)
-	for _, key := range keys {
+// TakeChanged visits up to limit of the copies that have come, gone or got other holders since it last did.
+// Of one that has gone, it gives the other holders.
+func (v *Inventory) TakeChanged(limit int, visit func(key blob.Key, left []ring.ID)) {
+	for _, key := range v.changed.Keys(blob.Key{}, ring.Whole.Last, limit) {
+		left, _ := v.changed.Get(key)
 		v.changed.Remove(key)
+		visit(key, left)
 	}
-	return keys
 }
 
-// Dropped is a copy that has left the store, with its other holders.
-type Dropped struct {
-	Key    blob.Key
-	Others []ring.ID
-}
-
-// TakeDropped returns some of those that it has not returned before.
-func (v *Inventory) TakeDropped() (some []Dropped) {
-	count := min(len(v.dropped), 8*keyset.MaxKeys)
-	some, v.dropped = v.dropped[:count], v.dropped[count:]
-	return some
+// Heed reports whether a copy's key record, given by its hash, is another than the last time in this run.
+func (v *Inventory) Heed(key blob.Key, record uint64) bool {
+	c, has := v.copies.Get(key)
+	if has && c.heeded != record {
+		v.copies.Put(key, entry{c.others, record})
+	}
+	return has && c.heeded != record
 }
 
 // SetPutting marks a copy whose put is under way, and so must not be helped along by repair, or ends that.
 func (v *Inventory) SetPutting(key blob.Key, putting bool) {
 	if v.putting[key] = true; !putting {
 		delete(v.putting, key)
-		v.changed.Put(key, keyset.None{})
+	}
+	if v.Has(key) {
+		v.changed.Put(key, nil)
 	}
 }
 
@@ -171,8 +174,8 @@ func (v *Inventory) Shared(id ring.ID) keyset.Digest { return v.shared[id].Diges
 // SharedOn yields those blobs on an arc.
 func (v *Inventory) SharedOn(id ring.ID, arc ring.Arc) iter.Seq[blob.Key] {
 	return func(yield func(blob.Key) bool) {
-		for key, list := range v.copies.On(arc) {
-			if slices.Contains(list, id) && !yield(key) {
+		for key, c := range v.copies.On(arc) {
+			if slices.Contains(c.others, id) && !yield(key) {
 				return
 			}
 		}
@@ -188,7 +191,7 @@ func (v *Inventory) Lost(key blob.Key) {
 }
 
 func (v *Inventory) drop(key blob.Key) {
-	v.dropped = append(v.dropped, Dropped{key, v.Others(key)})
+	v.changed.Put(key, v.Others(key))
 	v.unshare(key)
 	v.copies.Remove(key)
 	delete(v.leaving, key)

@@ -110,16 +110,21 @@ func (t *Table) meet(id ring.ID) *partner {
 	return t.list[i]
 }
 
-// Introduce takes a holder that another member names, unless that one has named too many strangers.
-func (t *Table) Introduce(now peer.Time, by ring.ID, holder peer.Contact) bool {
-	if _, inView := t.Directory.InView(holder.ID); inView || t.find(holder.ID) != nil {
-		return true
+// Believe takes a member's word that another node holds a blob, unless it has named too many strangers. If that is news,
+// and the holder is to be asked, it soon is. Otherwise heartbeats will show if the word was wrong.
+func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact, ask bool) {
+	_, inView := t.Directory.InView(holder.ID)
+	stranger := !inView && t.find(holder.ID) == nil
+	known := holder.ID == t.Self.ID || !t.Inventory.Has(key) || slices.Contains(t.Inventory.Others(key), holder.ID)
+	if known || stranger && !t.Budget.Grant(now, by, budget.Introductions, 1) {
+		return
 	}
-	if !t.Budget.Grant(now, by, budget.Introductions, 1) || t.meet(holder.ID) == nil {
-		return false
+	if t.Note(key, holder.ID, true); ask {
+		t.Tell(key, holder.ID)
 	}
-	t.find(holder.ID).Addr = holder.Addr
-	return true
+	if p := t.find(holder.ID); stranger && p != nil {
+		p.Addr = holder.Addr
+	}
 }
 
 // Await takes another holder's word that a stranger is a lab machine that is down, and so is waited for.
@@ -131,15 +136,15 @@ func (t *Table) Await(now peer.Time, id ring.ID) {
 	}
 }
 
-// Note says whether another node holds a blob that this one does. It reports whether that is news.
-func (t *Table) Note(key blob.Key, id ring.ID, holds bool) bool {
+// Note says whether another node holds a blob that this one does.
+func (t *Table) Note(key blob.Key, id ring.ID, holds bool) {
 	if holds && (!t.Inventory.Has(key) || t.meet(id) == nil) {
-		return false
+		return
 	}
 	if others := t.Inventory.Others(key); holds && len(others) == inventory.MaxOthers && !slices.Contains(others, id) {
 		t.Inventory.Note(key, slices.MinFunc(others, func(a, b ring.ID) int { return int(t.stateOf(a)) - int(t.stateOf(b)) }), false)
 	}
-	return t.Inventory.Note(key, id, holds)
+	t.Inventory.Note(key, id, holds)
 }
 
 // Add notes a keeper that has just said that it has stored a blob, which shows as much as a heartbeat would.
@@ -184,11 +189,6 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 // Beat sends what is due, and lets time tell on those that are absent.
 func (t *Table) Beat(now peer.Time) {
 	t.now = now
-	for _, gone := range t.Inventory.TakeDropped() {
-		for _, id := range gone.Others {
-			t.Tell(gone.Key, id)
-		}
-	}
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.outbox.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
 		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > p.remembered(t.OutAfter))

@@ -58,17 +58,6 @@ func (t *Table) Tell(key blob.Key, id ring.ID) {
 	}
 }
 
-// Ask is Tell at once, for a node that need not be a partner. It calls done later.
-func (t *Table) Ask(now peer.Time, keys keyset.Keys, id ring.ID, done func(peer.Time)) {
-	t.Directory.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
-		if found {
-			reconciler{t}.share(now, at, keys, func(now peer.Time, _ bool) { done(now) })
-		} else {
-			done(now)
-		}
-	})
-}
-
 // advance makes the next call to a partner, if one is due. They go one at a time.
 func (r reconciler) advance(now peer.Time, p *partner) {
 	if p.waiting || p.calling || !p.tried || p.silent {
@@ -87,12 +76,7 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 	}
 	switch waiting := p.outbox.Len(); {
 	case waiting >= keyset.MaxKeys || waiting > 0 && now >= p.shareAt:
-		keys := p.outbox.Keys(blob.Key{}, ring.Whole.Last, keyset.MaxKeys)
-		for _, key := range keys {
-			p.outbox.Remove(key)
-		}
-		p.waiting, p.shareAt = true, now+shareGap
-		r.share(now, p.Contact, keys, next)
+		r.share(now, p, next)
 	case len(p.arcs) > 0 && !p.wholesale:
 		r.compare(now, p, next)
 	}
@@ -158,10 +142,15 @@ type holdings struct {
 func (m holdings) Write(w *wire.Writer) { m.keys.Write(w); m.held.Write(w) }
 func (m *holdings) Read(r *wire.Reader) { m.keys.Read(r); m.held.Read(r) }
 
-func (r reconciler) share(now peer.Time, to peer.Contact, keys keyset.Keys, done func(now peer.Time, ok bool)) {
-	rpc.Call(r.Calls, now, to, rpc.Share, holdings{keys, keys.Where(r.Inventory.Has)}, func(now peer.Time, held keyset.Bits, reply rpc.Reply) {
+func (r reconciler) share(now peer.Time, p *partner, done func(now peer.Time, ok bool)) {
+	keys := keyset.Keys(p.outbox.Keys(blob.Key{}, ring.Whole.Last, keyset.MaxKeys))
+	for _, key := range keys {
+		p.outbox.Remove(key)
+	}
+	p.waiting, p.shareAt = true, now+shareGap
+	rpc.Call(r.Calls, now, p.Contact, rpc.Share, holdings{keys, keys.Where(r.Inventory.Has)}, func(now peer.Time, held keyset.Bits, reply rpc.Reply) {
 		if reply.OK {
-			r.take(now, to.ID, holdings{keys, held})
+			r.take(now, p.ID, holdings{keys, held})
 		}
 		done(now, reply.OK)
 	})

@@ -13,7 +13,6 @@ import (
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/keyindex"
-	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/upkeep"
@@ -40,37 +39,6 @@ const (
 	briefAbsence = 10 * time.Minute
 )
 
-// strangers are the holders that the key's record names and this node has not heard of. They may have made copies
-// on the other side of a cut.
-func (r *Repairer) strangers(key blob.Key) []ring.ID {
-	record, _ := r.Index.Get(key)
-	return slices.DeleteFunc(slices.Clone(record.Holders()), func(id ring.ID) bool {
-		absent, _ := r.Partners.Absent(id)
-		return absent || id == r.Self.ID || slices.Contains(r.Inventory.Others(key), id)
-	})
-}
-
-// start first asks the strangers.
-func (r *Repairer) start(now peer.Time, keys []blob.Key) {
-	b := &batch{Repairer: r, keys: keys}
-	var ask calls[blob.Key]
-	for _, key := range keys {
-		for _, id := range r.strangers(key) {
-			ask.add(peer.Info{Contact: peer.Contact{ID: id}}, key, keyset.MaxKeys)
-		}
-	}
-	waiting := len(ask) + 1
-	asked := func(now peer.Time) {
-		if waiting--; waiting == 0 {
-			b.decide(now)
-		}
-	}
-	for _, c := range ask {
-		r.Partners.Ask(now, c.items, c.to.ID, asked)
-	}
-	asked(now)
-}
-
 func (b *batch) decide(now peer.Time) {
 	for ; len(b.keys) > 0; b.keys = b.keys[1:] {
 		key := b.keys[0]
@@ -94,17 +62,23 @@ func (b *batch) decide(now peer.Time) {
 			b.release(now, key)
 		case !b.located || !b.span.Contains(partition.Of(key)):
 			b.locate(now, partition.Of(key))
+			b.flush(now) // what is decided need not wait for a lookup
 			return
 		default:
 			b.copy(now, key, a, counted)
 		}
 	}
+	b.flush(now)
+}
+
+func (b *batch) flush(now peer.Time) {
 	for _, c := range b.copies {
 		b.send(now, c.to, c.items)
 	}
 	for _, c := range b.vouches {
 		b.askToVouch(now, c.to, c.items)
 	}
+	b.copies, b.vouches = nil, nil
 }
 
 // calls is what a batch has for each other node.
@@ -183,20 +157,20 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		}
 		r.Holders = append(r.Holders, fetch.Referral{Contact: c.Contact})
 	}
-	b.stores.promise(now, to, r)
+	b.stores.promise(to, r)
 	b.copies.add(to, r, intake.MaxRequests)
 }
 
 func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
-	rpc.Call(r.Calls, now, to.Contact, rpc.Copy, requests, func(now peer.Time, m intake.Receipted, reply rpc.Reply) {
-		if r.Calls.Wasted(now, m.Waste(reply.Cost, len(requests))); !reply.OK {
+	rpc.Call(r.Calls, now, to.Contact, rpc.Copy, requests, func(now peer.Time, m intake.Outcome, reply rpc.Reply) {
+		if r.Calls.Wasted(now, m.Waste(reply.Cost, requests)); !reply.OK {
 			r.Overlay.Doubt(now, to.ID)
 		}
 		if r.stores.learn(now, to, requests, m) {
 			r.sweepAt = now
 		}
 		for i, request := range requests {
-			if m.Of(i) == intake.Stored {
+			if m.Stored.Has(i) {
 				r.Partners.Add(now, request.Key, to)
 				r.relocate(request.Key)
 				r.retryGap = 0

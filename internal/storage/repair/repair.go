@@ -6,7 +6,6 @@
 package repair
 
 import (
-	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -138,9 +137,12 @@ func (r *Repairer) Beat(now peer.Time) {
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
 	}
-	for _, key := range r.Inventory.TakeChanged(sweepStep) {
+	r.Inventory.TakeChanged(sweepStep, func(key blob.Key, left []ring.ID) {
+		for _, id := range left {
+			r.Partners.Tell(key, id)
+		}
 		r.review(key)
-	}
+	})
 	if r.queues[standingIn].Len() == 0 {
 		r.standingAt = now
 	}
@@ -153,19 +155,20 @@ func (r *Repairer) Beat(now peer.Time) {
 		r.stores.forgetIdle(now)
 	}
 	if r.sweep != nil {
-		r.advanceSweep()
+		r.advanceSweep(now)
 	}
 	r.work(now)
 	r.scrubber.beat(now, r.Env, r.Inventory)
 }
 
-func (r *Repairer) advanceSweep() {
+func (r *Repairer) advanceSweep(now peer.Time) {
 	s := r.sweep
 	keys := r.Inventory.Keys(s.next, sweepStep)
 	for _, key := range keys {
 		if s.mistrusts && r.Role.Ranges().At(partition.Of(key)) == nil {
 			r.Index.Mistrust(key)
 		}
+		r.heed(now, key)
 		a := r.assess(key)
 		if a.priority != nothing && r.working[key] == 0 {
 			r.queues[a.priority].Put(key, keyset.None{})
@@ -244,6 +247,7 @@ func (r *Repairer) work(now peer.Time) {
 			key := append(queue.Keys(r.next[p], ring.Whole.Last, 1), queue.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 			r.next[p] = key
 			queue.Remove(key)
+			r.heed(now, key)
 			if a := r.assess(key); a.priority >= p && r.working[key] == 0 {
 				if r.working[key] = loadOf(r.Bodies.Size(key)); p == shedding { // which has four others hash it
 					r.working[key] = max(r.working[key], 8*leastLoad)
@@ -257,22 +261,16 @@ func (r *Repairer) work(now peer.Time) {
 	if looks == 0 {
 		r.wake(now)
 	}
-	r.divide(now, keys)
+	(&batch{Repairer: r, keys: keys}).decide(now)
 }
 
-// divide makes one batch of the blobs that can be decided on at once, and a few of those that must wait for lookups or strangers.
-func (r *Repairer) divide(now peer.Time, keys []blob.Key) {
-	var near, far []blob.Key
-	for _, key := range keys {
-		if r.Role.Ranges().At(partition.Of(key)) != nil && len(r.strangers(key)) == 0 {
-			near = append(near, key)
-		} else {
-			far = append(far, key)
+// heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
+// on the other side of a cut. It does so once for each record, or a holder that has said no would be believed again.
+func (r *Repairer) heed(now peer.Time, key blob.Key) {
+	if record, _ := r.Index.Get(key); r.Inventory.Heed(key, record.Location.Hash()) {
+		for _, id := range record.Holders() {
+			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
 		}
-	}
-	r.start(now, near)
-	for some := range slices.Chunk(far, max(16, len(far)/8)) {
-		r.start(now, some)
 	}
 }
 

@@ -43,9 +43,9 @@ func (all stores) mayTake(now peer.Time, k peer.Info, r intake.Request) bool {
 	return s == nil || s.hasRoom(k, r) || s.promised == 0 && (now >= s.tryAt || k.Weight > s.weight)
 }
 
-func (all stores) promise(now peer.Time, k peer.Info, r intake.Request) {
+func (all stores) promise(k peer.Info, r intake.Request) {
 	if all[k.ID] == nil {
-		all[k.ID] = &store{tryAt: now}
+		all[k.ID] = new(store)
 	}
 	all[k.ID].count(r, 1)
 }
@@ -56,11 +56,11 @@ func (s *store) count(r intake.Request, change int64) {
 }
 
 // learn takes a keeper's reply, and reports whether it has room that it seemed not to have.
-func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m intake.Receipted) (opened bool) {
+func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m intake.Outcome) (opened bool) {
 	s, stored, unexplained := all[k.ID], false, false
 	for i, r := range requests {
 		s.count(r, -1)
-		if m.Of(i) == intake.Stored {
+		if m.Stored.Has(i) {
 			stored, opened = true, opened || !s.hasRoom(k, r)
 		} else {
 			unexplained = unexplained || placement.Takes(r.Reason, r.Size, m.Used, m.Limit)

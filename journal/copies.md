@@ -1,0 +1,69 @@
+# Holders that were misjudged, and repair in batches
+
+An independent check played things that happen at a university on real processes. Two of them lost blobs, and four wasted a link or blamed
+the innocent. Each is now a test ([bugs.md](bugs.md)). Figures are measured on loopback, on a machine that other work kept busy, unless they are called simulated.
+
+## Asleep, or dead?
+
+A machine that fell silent within an hour of its usual night counted as live. Two that died before closing time were not replaced, and two more deaths lost 8 to 15 of 2,000 blobs.
+
+| Option | Why, or why not |
+|---|---|
+| Drop the state | Every night, each blob with two copies on closed machines would be copied. |
+| Narrow the hour's slack | A machine knows its habit only by the hour, and one that dies in that hour is still missed. |
+| Asleep if most machines that are due to be off are silent | A campus that closes at three vouches for a death on one that closes at six. |
+| **Asleep if most with the same hours are silent, and at least three; its own campus decides if it has four** | Chosen. Two crashes can never vouch for each other. |
+
+It must also have fallen silent in those hours, or a machine that died at noon would come back to life at dusk. The first to close is believed for 20 s.
+Simulated, with 600 lab machines and half the campuses off at night, ten nights move 16.0 TB where they moved 15.7.
+That model closes every campus in the same minute. Where a campus has under four machines among a node's partners and closes well before the others, its copies count as down until they follow.
+A machine that dies during the night is still not missed until morning. Nothing can tell.
+
+## The wait for a dead holder
+
+It began again at each restart. Saving the date of the silence is simplest, but the first machine to be switched on after a weekend would then find all its partners out.
+So a node saves how long it has itself waited. A write-off holds until the machine has answered since the order's date, which makes old orders harmless when they are read again at a start.
+
+## Files that go, and errors that pass
+
+Sampling one file every two seconds would find a swept store at once, and a few missing files only in days. Listing the folder finds both for a microsecond a name, so that is done,
+at a thousandth of the node's time. With it, 3,000 blobs had three copies again within seconds, where 90 had been lost.
+A file that cannot be read used to be deleted. A fault of a shared volume would have done that on many holders at once. It is now replaced but kept, and counts again if it recovers.
+
+## Full disks
+
+A keeper whose journal fails resigned, for as a leader it blocks its partitions. When all failed together there were no keepers, and up to 90% of gets failed.
+"Stay if few are left" does not work: all see the others well, and go together. So a keeper first gossips that it is failing, and goes 5 s later only if a quarter of its view, and three, are not.
+
+## Two storms
+
+- **11682.** One machine had the last copies of 20,000 blobs. It had 64 jobs, each of three round trips, and made 265 copies a second (simulated). Batches mend that: the like story takes 25 s where it took 55.
+- **3295.** A node was cut onto an island with two others that it had given up for dead 40 s before. It had no successor for 65 s, and tried only its seeds. Repair had no target: the fault was the overlay's.
+
+## Repair in batches
+
+A job for each blob asked one keeper after another, and the keeper asked every holder for an offer. Now a holder decides on up to 512 blobs at once, and sends each keeper one call with tickets.
+
+| | Before | After |
+|---|---|---|
+| A full fleet that cannot repair, busiest node | 16,000 B/s | 1,900 |
+| A store that refuses files, busiest node | 238,000 B/s | 1,700 |
+| A split of 300 nodes, datagrams a second on each (simulated): offers, calls to copy, new records | 5, 3.1, 9.2 | 0, 1.7, 2.9 |
+
+- **Who is full** comes with each reply, as the store's use and limit, so the holder can apply the keeper's own rule. A plain back-off for each keeper would have kept small blobs from a store that had refused a large one.
+- **A busy keeper queues** and does not refuse. Refusals were bytes that delivered nothing, and sent a primary and its backer to different keepers with the same blob.
+- **A new record** was due as soon as under two of the named holders were live, which is a quarter of all blobs in a split. One live holder serves a get, so the second may now be away for ten minutes.
+- We guessed that repair made most of a split's lookups. It made none: they were gets' searches for holders on the other side.
+- With 200 blobs on a machine a batch holds one or two. Waiting 2 s for the rest of a failure's news saved three calls in ten.
+- A new holder took the holders that were down for out, as it had never met them, and made a fourth copy. On slow links that held third copies up. It now takes the sender's word.
+
+**Under the ceiling.** Heartbeats and comparisons are maintenance. Comparisons that find a missing copy give their bytes back, and when half of what two nodes share is missing, it is listed without any.
+The price is that a node whose ceiling is in debt is blind to an emptied partner. While reports could still overdraw it, that failed one storm in fifty.
+
+**It is not smaller.** The four packages had 1,688 lines and have about 2,190. The three callbacks between them are gone, and so are the job's own retries, time limits and two byte budgets.
+One call for each blob would save some 200 lines, and cost two more datagrams for each blob, and two for each half second that it waits.
+
+## Stalls
+
+Rewriting a full machine's log held the protocols up for 200 ms. Encoding it on another goroutine needs a table that is copied on write, and a journal that learns its length late.
+The log is instead read in steps while it changes, and all that was appended meanwhile follows. That is right because a record overwrites.
