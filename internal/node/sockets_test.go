@@ -27,7 +27,7 @@ func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
 }
 
 func TestAFloodOfHellosHoldsUpNoSession(t *testing.T) {
-	const hello, data = 0x30, 0x32
+	const hello, data = 0x40, 0x42
 	inbox := newInbox()
 	for inbox.put(&arrival{datagram: []byte{hello}}) {
 	}

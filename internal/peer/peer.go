@@ -124,4 +124,6 @@ type Found struct {
 	Owner  Info // the first live member at or after the target
 	Hops   int
 	Window []Info // if asked for: up to WindowSize keepers, clockwise from the target
+	// Hearsay is set if Window rests on the word of a member that may only read.
+	Hearsay bool
 }

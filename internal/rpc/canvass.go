@@ -35,7 +35,7 @@ type Canvass[M any, P Readable[M]] struct {
 
 // Ask calls a peer, unless it has been asked or has no address, and reports whether it did.
 func (c *Canvass[M, P]) Ask(now peer.Time, to peer.Info) bool {
-	if c.closed || c.Asked(to.Contact) || !to.Addr.IsValid() && to.ID != c.Self.ID {
+	if !c.mayAsk(to.Contact) {
 		return false
 	}
 	var call *outgoing
@@ -63,14 +63,19 @@ func (c *Canvass[M, P]) Ask(now peer.Time, to peer.Info) bool {
 	return true
 }
 
+func (c *Canvass[M, P]) mayAsk(to peer.Contact) bool {
+	return !c.closed && !c.Asked(to) && (to.Addr.IsValid() || to.ID == c.Self.ID)
+}
+
 // Advance asks as many of Ranked as are wanted, and then calls Changed.
 func (c *Canvass[M, P]) Advance(now peer.Time) {
 	for c.Ranked != nil && !c.closed && len(c.Expected()) < c.Width() {
-		to, silent, found := c.next(now)
-		if !found {
+		left := slices.DeleteFunc(slices.Clone(c.Ranked(now)), func(to peer.Info) bool { return !c.mayAsk(to.Contact) })
+		if len(left) == 0 {
 			break
 		}
-		if c.missed > 0 || silent {
+		to := c.Peers.SilentLast(now, left)[0]
+		if c.missed > 0 || c.Peers.Silent(now, to.ID) {
 			if c.Failovers > 0 && !c.Peers.Afford(now, 1) {
 				break
 			}
@@ -83,22 +88,16 @@ func (c *Canvass[M, P]) Advance(now peer.Time) {
 	}
 }
 
-func (c *Canvass[M, P]) next(now peer.Time) (best peer.Info, silent, found bool) {
-	for _, to := range c.Ranked(now) {
-		switch {
-		case c.Asked(to.Contact) || !to.Addr.IsValid() && to.ID != c.Self.ID:
-		case !c.Peers.Silent(now, to.ID):
-			return to, false, true
-		case !found:
-			best, found = to, true
-		}
-	}
-	return best, found, found
-}
-
 // Asked reports whether a peer has been called, and Count how many have.
 func (c *Canvass[M, P]) Asked(to peer.Contact) bool { return slices.Contains(c.asked, to) }
 func (c *Canvass[M, P]) Count() int                 { return len(c.asked) }
+
+// Doubt says that a peer which has been asked is probably gone, so its call is repeated only once.
+func (c *Canvass[M, P]) Doubt(to peer.Contact) {
+	for _, call := range c.calls {
+		call.doubted = call.doubted || call.to.Contact == to
+	}
+}
 
 // Again lets a peer be asked once more.
 func (c *Canvass[M, P]) Again(to peer.Contact) {

@@ -111,6 +111,7 @@ type outgoing struct {
 	tries, sent    int
 	unanswered     int // tries since the peer was last heard
 	heard          bool
+	doubted        bool
 	replaced       bool
 	progress       uint64
 	movedAt        peer.Time // when the progress last grew
@@ -140,6 +141,9 @@ func (e *Endpoint) begin(now peer.Time, c *outgoing) {
 // try looks at a call whose wait is over. It ends it, or sends it again if that is worth it, and waits once more.
 func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	rule, congested := rules[c.kind], e.Peers.Congested(now)
+	if now-c.triedAt > remembered { // this node has slept, which is no stall of the peer's
+		c.movedAt = now
+	}
 	unwanted := c.unwanted != nil && c.unwanted()
 	if c.unanswered == patience || c.heard && c.unanswered == 0 && now-c.movedAt > max(rule.work, stall) || unwanted {
 		silent := c.unanswered == patience || !c.heard && (c.overdue == nil || c.unanswered > 1) && !congested
@@ -191,7 +195,7 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 		return false
 	case c.sent == 1 || c.heard:
 		return true
-	case rule.public, e.Peers.Silent(now, c.to.ID):
+	case rule.public, c.doubted, e.Peers.Silent(now, c.to.ID):
 		return false
 	default:
 		return rule.class != Client || e.Peers.Afford(now, 1)

@@ -16,6 +16,7 @@ import (
 type pair struct {
 	alarms         Alarms
 	caller, callee *Endpoint
+	keepers        bool // the callee may store too
 	lose           func() bool
 }
 
@@ -28,6 +29,7 @@ func (p *pair) Send(now peer.Time, to peer.Contact, message []byte) int {
 	from, endpoint := callerID, p.callee
 	if to == callerID.Contact {
 		from, endpoint = calleeID, p.caller
+		from.MayStore = p.keepers
 	}
 	if !p.lose() {
 		p.alarms.Set(now+10*time.Millisecond, func(now peer.Time) { endpoint.Receive(now, from, message) })
@@ -221,6 +223,7 @@ func TestSlowRepliesAreCongestionAndSilenceIsNot(t *testing.T) {
 		"it was always slow":     {func(_, datagram int) bool { return datagram == 1 }, false},
 	} {
 		p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) { respond(now, nil) })
+		p.keepers = true
 		var now peer.Time
 		for call := range 40 {
 			datagrams, over := 0, false

@@ -39,6 +39,13 @@ const (
 // That is a reason to ask others first. It is no proof that the peer is gone.
 func (p *Peers) Silent(now peer.Time, id ring.ID) bool { return now < p.trouble[id].silentUntil }
 
+// SilentLast reorders a ranked list, and returns it.
+func (p *Peers) SilentLast(now peer.Time, ranked []peer.Info) []peer.Info {
+	silence := func(k peer.Info) peer.Time { return max(now, p.trouble[k.ID].silentUntil) }
+	slices.SortStableFunc(ranked, func(a, b peer.Info) int { return cmp.Compare(silence(a), silence(b)) })
+	return ranked
+}
+
 func (p *Peers) noteSilence(now peer.Time, id ring.ID) {
 	if t := p.trouble[id]; now >= t.silentUntil { // calls that miss together count once
 		t.silentUntil, t.misses = now+min(firstSilence<<t.misses, longestSilence), min(t.misses+1, 8)
@@ -78,6 +85,9 @@ const (
 	// extraReserve is kept for single calls, which are likelier to rescue a request than dear work is.
 	extraReserve = 24
 )
+
+// LookupCalls is about what a lookup costs the network.
+const LookupCalls = 6
 
 // Afford takes the cost of some extra work from the budget, if there is as much, and reports whether it did.
 func (p *Peers) Afford(now peer.Time, calls int) bool {

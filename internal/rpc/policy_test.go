@@ -36,7 +36,7 @@ func (s meshSender) Send(now peer.Time, to peer.Contact, message []byte) int {
 func newMesh(size int, kind Kind, serve func(peer.Time, peer.Identity, Raw, Respond)) *mesh {
 	m := &mesh{dead: map[ring.ID]bool{}, datagrams: map[ring.ID]int{}}
 	for i := range size {
-		self := peer.Identity{Contact: member(ring.ID(i + 1)).Contact, MayStore: true}
+		self := peer.Identity{Contact: member(ring.ID(i + 1)).Contact, MayStore: true, MayPublish: true}
 		m.nodes = append(m.nodes, NewEndpoint(Config{Self: self, Sender: meshSender{m, self}, Alarms: &m.Alarms, Peers: new(Peers), Ceiling: new(upkeep.Ceiling)}))
 		Handle(m.nodes[i], kind, serve)
 	}

@@ -73,14 +73,15 @@ type Node struct {
 	Index     *keyindex.Index
 	Inventory *inventory.Inventory
 
-	env      *env.Env
-	log      *wal.Log
-	puller   *antientropy.Puller
-	relay    *antientropy.Relay
-	reconfig *reconfig.Reconfigurer
-	partners *partners.Table
-	intake   *intake.Intake
-	repair   *repair.Repairer
+	env       *env.Env
+	log       *wal.Log
+	directory *directory.Directory
+	puller    *antientropy.Puller
+	relay     *antientropy.Relay
+	reconfig  *reconfig.Reconfigurer
+	partners  *partners.Table
+	intake    *intake.Intake
+	repair    *repair.Repairer
 }
 
 // New returns a node with nothing on its disk.
@@ -92,6 +93,7 @@ func New(c Config) *Node {
 	})
 	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e)}
 	dir := directory.New(e)
+	n.directory = dir
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
 	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
 	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir})
@@ -142,6 +144,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 // events can leave work undone.
 func (n *Node) beat(now peer.Time) {
 	if n.Role.Review(now, n.log.Healthy()) {
+		n.directory.Follow(now)
 		n.reconfig.Follow(now)
 		n.partners.Follow()
 		n.repair.Follow(now)

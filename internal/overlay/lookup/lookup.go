@@ -24,8 +24,6 @@ const (
 	Patience = 2 * time.Second
 	// attemptTime is when the origin starts again. Under churn 99.9% of lookups are answered sooner.
 	attemptTime = 400 * time.Millisecond
-	// Calls is about what a lookup costs the network, in the units of the budget for extra work.
-	Calls = 6
 	// maxOpen bounds the lookups that a node has started, and those that it is passing on. It allows 30,000 a second.
 	maxOpen = 2048
 	// maxOpenEach is one peer's share.
@@ -127,7 +125,7 @@ func (r *Router) start(now peer.Time, q question, done func(peer.Time, peer.Foun
 func (r *Router) attempt(now peer.Time, s *started) {
 	s.attempt++
 	r.alarms.SetUnless(now+attemptTime, s.isOver, func(now peer.Time) {
-		if !r.Peers.Congested(now) && (s.attempt == 1 || r.Peers.Afford(now, Calls)) {
+		if !r.Peers.Congested(now) && (s.attempt == 1 || r.Peers.Afford(now, rpc.LookupCalls)) {
 			r.attempt(now, s)
 		}
 	})
@@ -186,6 +184,7 @@ func (r *Router) take(now peer.Time, s *started, from peer.Identity, found peer.
 			return
 		}
 		if !from.MayStore {
+			found.Hearsay = true
 			r.informants.add(now, s.target, from.ID)
 		}
 		if found.Owner.ID != from.ID && !found.Owner.Keeper {

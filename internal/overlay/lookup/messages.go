@@ -105,7 +105,7 @@ type answer struct {
 
 func (a answer) Write(w *wire.Writer) {
 	w.U64(a.id)
-	w.Flags(a.OK)
+	w.Flags(a.OK, a.Hearsay)
 	w.U8(uint8(a.Hops))
 	a.Owner.Write(w)
 	w.Uvarint(uint64(len(a.Window)))
@@ -116,7 +116,7 @@ func (a answer) Write(w *wire.Writer) {
 
 func (a *answer) Read(r *wire.Reader) {
 	a.id = r.U64()
-	r.Flags(&a.OK)
+	r.Flags(&a.OK, &a.Hearsay)
 	a.Hops, a.Owner = int(r.U8()), peer.ReadInfo(r)
 	for range r.Count(peer.WindowSize) {
 		a.Window = append(a.Window, peer.ReadInfo(r))

@@ -52,8 +52,8 @@ func (s *search) read(now peer.Time, name blob.Key, absent func(peer.Time)) {
 	}
 	p.progress = func(now peer.Time) {
 		switch {
-		case !s.recorded && p.conclusive(now):
-			p.closed = true
+		case !s.recorded && p.conclusive():
+			p.calls.Close()
 			absent(now)
 		case p.exhausted():
 			s.finish(now, s.soFar())
@@ -79,7 +79,7 @@ func (s *search) finish(now peer.Time, verdict error) {
 
 func (s *search) close() {
 	if s.poll != nil {
-		s.poll.closed = true
+		s.poll.calls.Close()
 	}
 }
 
@@ -132,13 +132,13 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 	from, lone := l.first, map[blob.Key]ring.ID{}
 	p := s.newPoll(from, rpc.Notes, l)
 	end := func(now peer.Time) {
-		switch p.closed = true; {
+		switch p.calls.Close(); {
 		case p.tally.Len() == 0:
 			done(now, nil, false, errors.New(p.doubt()))
 		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return lone[key] != 0 }):
 			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
 		default:
-			done(now, keys, p.conclusive(now), nil)
+			done(now, keys, p.conclusive(), nil)
 		}
 	}
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
@@ -153,10 +153,10 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 		keys = blob.NotesPage(from, keys)
 	}
 	p.progress = func(now peer.Time) {
-		if p.exhausted() || p.conclusive(now) {
+		if p.exhausted() || p.conclusive() {
 			end(now)
 		}
 	}
-	s.Alarms.SetUnless(until, p.isClosed, end)
+	s.Alarms.SetUnless(until, p.calls.Closed, end)
 	p.start(now)
 }

@@ -20,10 +20,11 @@ func (p *put) attest(now peer.Time, first, reserve rpc.Contacts) {
 	poll.progress = func(now peer.Time) {
 		switch {
 		case len(signed) == blob.NoteWitnesses:
-			poll.closed, p.own, p.proof = true, nil, proof
+			poll.calls.Close()
+			p.own, p.proof = nil, proof
 			p.record(now)
 		case poll.exhausted():
-			poll.closed = true
+			poll.calls.Close()
 			p.again(now, p.record)
 		}
 	}

@@ -38,11 +38,14 @@ type Parts struct {
 }
 
 // Service makes one node's requests, and votes in those of others.
-type Service struct{ Parts }
+type Service struct {
+	Parts
+	putting int // the puts under way, which share this node's uplink
+}
 
 // New begins to serve.
 func New(parts Parts) *Service {
-	s := &Service{parts}
+	s := &Service{Parts: parts}
 	rpc.Handle(s.Calls, rpc.Read, s.serveRead)
 	rpc.Handle(s.Calls, rpc.Notes, s.serveNotes)
 	rpc.Handle(s.Calls, rpc.Attest, s.serveAttest)

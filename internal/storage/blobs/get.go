@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -24,24 +25,35 @@ type Got struct {
 }
 
 const (
-	// hedgeAfter is how long the likely holders have to make an offer before everybody is asked: three round trips.
-	hedgeAfter = 180 * time.Millisecond
 	// timeLimit leaves slack within the ten seconds in which every call must be answered.
 	timeLimit = 7 * time.Second
-	// A search that fails is repeated, for views mend within a second or two.
-	maxSearches = 3
+	// A quorum read that decides nothing may be repeated, for views mend within a second or two.
+	maxReads = 3
+	// readCalls is what one costs the budget for extra work.
+	readCalls = peer.WindowSize
 )
 
-// A get asks the keepers that are likeliest to hold the blob. Any that does not names those who do.
-// Only if that brings no body does it ask them all, which may also prove that there is none.
+var errNoKeeper = errors.New("none of the machines that keep this key can be reached")
+
+// A get takes these steps, and ends at the first that brings a body:
+//
+//  1. It finds the key's keepers, and asks the four that are likeliest to hold the blob.
+//  2. Any that does not hold it names those who do, and they are asked.
+//  3. If those are silent, it fails: the blob exists, and nobody else would know where.
+//  4. If they deny having it, or nobody has its record, all the keepers are asked. That finds it, or may prove it absent.
+//
+// If the keepers themselves cannot be found or are silent, other nodes are asked who they are. Step 4 is then
+// extra work, and is done only if it can be afforded.
 type get struct {
 	*Service
 	*fetch.Fetch
-	key      blob.Key
-	began    peer.Time
-	result   Got
-	search   *search // the latest
-	searches int
+	key     blob.Key
+	began   peer.Time
+	result  Got
+	search  *search // the latest quorum read
+	reads   int
+	lookups int  // under way
+	doubted bool // the route to the keepers
 }
 
 // Get finds a blob and has the host fetch it ForClient. It calls done once.
@@ -50,9 +62,8 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 		done(now, Got{Err: env.ErrGone})
 		return
 	}
-	s.Budget.Spend(now, budget.Extra, budget.Get)
 	g := &get{Service: s, Fetch: s.Fetcher.New(key, env.ForClient), key: key, began: now}
-	g.Dry = g.askAll
+	g.Slow, g.Dry = g.widen, g.giveUp
 	g.Done = func(now peer.Time, err error) {
 		if g.search != nil {
 			g.search.close()
@@ -66,49 +77,71 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 		g.askLikely(now, directory.Located{Keepers: keepers})
 		return
 	}
-	s.Alarms.SetUnless(now+budget.Answer, func() bool { return g.result.Located != 0 }, g.hedge)
-	s.Directory.Locate(now, partition.Of(key), g.askLikely)
+	g.lookups++
+	s.Alarms.SetUnless(now+budget.Answer, func() bool { return g.result.Located != 0 }, g.widen)
+	s.Directory.Locate(now, partition.Of(key), func(now peer.Time, found directory.Located) {
+		g.lookups--
+		g.askLikely(now, found)
+	})
 }
 
 func (g *get) askLikely(now peer.Time, found directory.Located) {
-	g.result.Hops, g.result.Located = found.Hops, now
+	g.result.Hops, g.result.Located = max(g.result.Hops, found.Hops), cmp.Or(g.result.Located, now)
 	if record, known := g.Index.Get(g.key); known {
-		g.Follow(now, g.Fetcher.Holders(record))
+		g.Follow(now, g.Fetcher.Holders(now, record))
 	}
-	for _, keeper := range placement.Rank(g.key, found.Keepers, nil, placement.Copies) {
+	if g.FirstOffer != 0 {
+		found.Keepers = nil
+	}
+	ranked := placement.Rank(g.key, found.Keepers, nil, 2*placement.Copies)
+	likely := min(len(ranked), placement.Copies)
+	for _, keeper := range ranked[:likely] {
 		g.Ask(now, fetch.Referral{Contact: keeper.Contact})
 	}
-	g.Alarms.SetUnless(now+hedgeAfter, g.Over, g.hedge)
+	g.Reserve = ranked[likely:]
 	g.Advance(now)
 }
 
-// hedge stops waiting for the usual way, unless that is slow for most gets.
-func (g *get) hedge(now peer.Time) {
-	if !g.Over() && !g.Transferring() && g.search == nil && !g.Peers.Congested(now) && g.Budget.Admit(now, budget.Extra, budget.QuorumRead) {
-		g.startSearch(now)
-	}
-}
-
-// askAll is for a get with nobody left to ask. Its first search is free, unless most calls are failing.
-func (g *get) askAll(now peer.Time) {
+// widen is for a get that has no offer, and expects none from those whom it has asked.
+func (g *get) widen(now peer.Time) {
 	switch {
-	case now-g.began >= timeLimit: // a transfer that was let run on has failed
-		g.expire(now)
-	case g.search == nil && g.Peers.Congested(now) && !g.Budget.Admit(now, budget.Extra, budget.QuorumRead):
-		g.Finish(now, errors.New("most machines are answering late or not at all"))
-	case g.search == nil:
-		g.startSearch(now)
-	case g.search.verdict == nil: // it is still going on
-	case g.searches < maxSearches && g.Budget.Admit(now, budget.Extra, budget.QuorumRead):
-		g.search = new(search)
-		g.Alarms.SetUnless(now+budget.Answer, g.Over, g.startSearch)
-	default:
-		g.Finish(now, g.search.verdict)
+	case g.search != nil || g.Over():
+	case g.Denied():
+		g.read(now)
+	case !g.Recorded() && !g.doubted && !g.Peers.Congested(now):
+		g.doubted = true
+		g.lookups += g.Directory.SecondOpinions(now, partition.Of(g.key), func(now peer.Time, keepers []peer.Info) {
+			g.lookups--
+			g.askLikely(now, directory.Located{Keepers: keepers})
+		})
 	}
 }
 
-func (g *get) startSearch(now peer.Time) {
-	g.searches++
+// giveUp is for a get with nobody left to ask.
+func (g *get) giveUp(now peer.Time) {
+	if now-g.began >= timeLimit { // a transfer that was let run on has failed
+		g.expire(now)
+		return
+	}
+	switch g.widen(now); {
+	case g.Over() || g.search != nil && g.search.verdict == nil: // a read is going on
+	case g.Recorded() && !g.Denied() && !g.Missing():
+		g.Finish(now, errNoHolder)
+	case g.search == nil && g.lookups > 0:
+	case g.reads < maxReads && !g.Peers.Congested(now) && g.Peers.Afford(now, readCalls):
+		g.search = new(search)
+		g.Alarms.SetUnless(now+time.Duration(min(g.reads, 1))*budget.Answer, g.Over, g.read)
+	case g.search != nil:
+		g.Finish(now, g.search.verdict)
+	case g.Recorded():
+		g.Finish(now, errNoHolder)
+	default:
+		g.Finish(now, errNoKeeper)
+	}
+}
+
+func (g *get) read(now peer.Time) {
+	g.reads++
 	g.search = &search{
 		Service: g.Service, question: g.Question(),
 		heard: func(now peer.Time, b ballot, reply rpc.Reply) {
@@ -117,9 +150,9 @@ func (g *get) startSearch(now peer.Time) {
 			g.Advance(now)
 		},
 		done: func(now peer.Time, verdict error) {
-			if errors.Is(verdict, env.ErrNotFound) && g.FirstOffer == 0 {
+			if errors.Is(verdict, env.ErrNotFound) && g.FirstOffer == 0 && !g.Recorded() {
 				g.Finish(now, verdict)
-			} else if errors.Is(verdict, env.ErrNotFound) { // but somebody has offered it
+			} else if errors.Is(verdict, env.ErrNotFound) { // but somebody has offered it, or has its record
 				g.search.verdict = errNoHolder
 			}
 			g.Advance(now)

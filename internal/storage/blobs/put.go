@@ -23,20 +23,25 @@ const (
 	// chainAbove is the size from which a body leaves the publisher only once, and the other holders
 	// take it from the first. Below it, the extra round trips would cost more than the uplink.
 	chainAbove = 256 << 10
-	// A keeper is overdue after slowKeeper plus its bytes' time at slowRate, and one more is asked.
-	// So is the key's own partition, and the fallback is tried as well.
-	slowKeeper, slowRate = 700 * time.Millisecond, 5 << 20 // bytes a second
-	// maxStoring bounds the keepers that share the publisher's uplink when that is what is slow.
+	// maxStoring bounds the keepers that have been asked for one blob and may yet store it.
 	maxStoring = 5
-	// A put may take timeLimit beyond its bytes' time at crawlRate.
-	crawlRate = 512 << 10
+	// A put may take timeLimit beyond its bytes' time at crawlRate, and longer while they keep flowing at slowestRate.
+	// A keeper that gets under half of its share of crawlRate is slow by its own fault, and one more is asked.
+	crawlRate, slowestRate = 512 << 10, 16 << 10 // bytes a second
+	// slowStep is when a step that should be over is doubted: the list of keepers, or the key's own partition.
+	slowStep = 700 * time.Millisecond
 	// firstVoters is a full configuration's quorum and two to spare. Each costs a handshake and a sync,
 	// so the rest hear of the key by relay.
 	firstVoters = 9
 )
 
-// A put has three keepers sync the body, and then a quorum sync the key's record. In that order, a put that
-// is refused leaves no record that no get can satisfy.
+// A put takes these steps. One that fails is tried again, ever later, until the put's time is up.
+//
+//  1. It finds the key's keepers, and has the three that rank first sync the body.
+//  2. For a note, two keepers sign its key (attest.go).
+//  3. A quorum syncs the key's record: in its own partition, or else in its fallback.
+//
+// In that order, a put that is refused leaves no record that no get can satisfy.
 type put struct {
 	*Service
 	key   blob.Key
@@ -45,22 +50,16 @@ type put struct {
 	began peer.Time
 	done  func(peer.Time, []ring.ID, error)
 	over  bool
+	until peer.Time // its deadline
+	tries int       // of a step that has failed
 
 	candidates []peer.Info // the preference list first
-	unasked    []peer.Info
-	storing    []*storing
+	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
 	holders    []peer.Info
 	refusals   [intake.Receipts]int
-	pausing    bool
-	misled     bool   // by its own lookup: the candidates are another node's
 	proof      string // of a note
 	own        *poll
 	fallback   *poll
-}
-
-type storing struct {
-	peer.Info
-	overdue bool
 }
 
 // Put stores a blob that the host can Offer until done is called, which happens once. Without an error,
@@ -68,134 +67,122 @@ type storing struct {
 // record cannot go to the fallback partition.
 func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done func(peer.Time, []ring.ID, error)) {
 	p := &put{Service: s, key: key, size: size, note: note, began: now, done: done}
+	s.putting++
 	if s.Inventory.Banned(key) {
 		p.finish(now, env.ErrGone)
 		return
 	}
-	s.Alarms.SetUnless(now+p.limit(), p.isOver, p.fail)
-	s.Alarms.SetUnless(now+2*slowKeeper+p.timeAt(slowRate), p.isOver, p.doubtList)
+	p.until = now + timeLimit + p.timeAt(crawlRate)
+	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
 	p.findKeepers(now)
 }
 
 func (p *put) isOver() bool { return p.over }
 
-func (p *put) limit() time.Duration { return timeLimit + p.timeAt(crawlRate) }
-
 func (p *put) timeAt(rate int64) time.Duration {
 	return time.Duration(p.size * int64(time.Second) / rate)
 }
 
+// watch ends a put whose time is up. Its time is never up while its bytes are flowing.
+func (p *put) watch(now peer.Time) {
+	if p.stores.Moving(now) {
+		p.until = max(p.until, min(now+timeLimit, p.began+timeLimit+p.timeAt(slowestRate)))
+	}
+	if now >= p.until {
+		p.fail(now)
+	} else {
+		p.Alarms.SetUnless(min(now+budget.Call, p.until), p.isOver, p.watch)
+	}
+}
+
 func (p *put) findKeepers(now peer.Time) {
-	if p.misled {
-		p.turnTo(now, p.candidates)
-		return
-	}
-	p.pausing = true
-	p.Directory.Candidates(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
-		if !p.misled {
-			p.turnTo(now, keepers)
-		}
-	})
-}
-
-// doubtList turns to another node's preference list if this one's has brought nothing, and is mostly different.
-// A hostile member on the route may have made it up.
-func (p *put) doubtList(now peer.Time) {
-	if len(p.holders) > 0 || p.Peers.Congested(now) {
-		return
-	}
-	p.Directory.SecondOpinions(now, partition.Of(p.key), func(now peer.Time, keepers []peer.Info) {
-		news := slices.DeleteFunc(slices.Clone(keepers), func(k peer.Info) bool { return placement.Includes(p.candidates, k.ID) })
-		if len(p.holders) == 0 && len(news) > peer.WindowSize/2 && !p.misled {
-			p.misled = true
-			p.turnTo(now, keepers)
-		}
-	})
-}
-
-func (p *put) turnTo(now peer.Time, keepers []peer.Info) {
-	p.pausing, p.candidates, p.unasked, p.refusals = false, keepers, nil, [intake.Receipts]int{}
-	if len(keepers) >= placement.SafeCopies { // else it would only leave copies of a blob that was refused
-		p.unasked = slices.Clone(keepers)
-	}
-	p.place(now)
-}
-
-// place keeps as many keepers storing as copies are missing, not counting those that are overdue.
-// Those still take up their campus's turn, since its machines may all keep their data on one volume that hangs.
-func (p *put) place(now peer.Time) {
-	if p.over || p.pausing || p.own != nil {
-		return
-	}
-	if len(p.holders) >= placement.SafeCopies {
-		if p.pausing = p.Settling(now); p.pausing {
+	p.candidates, p.refusals = nil, [intake.Receipts]int{}
+	stores, looking := p.newStores(), 1
+	stores.Changed = func(now peer.Time) {
+		switch {
+		case len(p.holders) >= placement.SafeCopies:
+			stores.Close()
 			p.awaitRelief(now)
-		} else {
-			p.record(now)
+		case len(stores.Waiting())+looking == 0:
+			stores.Close()
+			p.again(now, p.findKeepers)
 		}
-		return
 	}
-	for len(p.storing) < maxStoring {
-		asked, expected, outbound := slices.Clone(p.holders), len(p.holders), false
-		for _, s := range p.storing {
-			if asked = append(asked, s.Info); !s.overdue {
-				expected, outbound = expected+1, outbound || s.ID != p.Self.ID
-			}
+	take := func(now peer.Time, keepers []peer.Info) {
+		news := slices.DeleteFunc(slices.Clone(keepers), func(k peer.Info) bool { return placement.Includes(p.candidates, k.ID) })
+		if looking--; !stores.Closed() && (p.candidates == nil || len(p.holders) == 0 && len(news) > peer.WindowSize/2) {
+			p.candidates = keepers
 		}
-		next := placement.Rank(p.key, p.unasked, asked, max(0, placement.SafeCopies-expected))
-		if len(next) == 0 || outbound && p.mustChain() {
-			break
+		stores.Advance(now)
+	}
+	// If this node's own list has brought nothing, a hostile member on the route may have made it up.
+	p.Alarms.SetUnless(now+2*slowStep, stores.Closed, func(now peer.Time) {
+		if len(p.holders) == 0 && !stores.Moving(now) && !p.Peers.Congested(now) {
+			looking += p.Directory.SecondOpinions(now, partition.Of(p.key), take)
 		}
-		p.store(now, p.nearest(next))
-	}
-	if len(p.storing) == 0 {
-		p.again(now, p.findKeepers)
-	}
-}
-
-// mustChain reports whether the publisher is still the only source of a large body.
-func (p *put) mustChain() bool {
-	return p.size > chainAbove && !slices.ContainsFunc(p.holders, func(h peer.Info) bool { return h.ID != p.Self.ID })
-}
-
-// nearest picks among keepers that will all be asked in the end.
-func (p *put) nearest(keepers []peer.Info) peer.Info {
-	i := slices.IndexFunc(keepers, func(k peer.Info) bool { return k.ID == p.Self.ID })
-	if i < 0 {
-		i = max(0, slices.IndexFunc(keepers, func(k peer.Info) bool { return k.Campus == p.Self.Campus }))
-	}
-	return keepers[i]
-}
-
-func (p *put) store(now peer.Time, keeper peer.Info) {
-	s := &storing{Info: keeper}
-	p.storing = append(p.storing, s)
-	p.unasked = slices.DeleteFunc(p.unasked, func(k peer.Info) bool { return k.ID == keeper.ID })
-	p.Alarms.SetUnless(now+slowKeeper+p.timeAt(slowRate), p.isOver, func(now peer.Time) {
-		s.overdue = !p.Peers.Congested(now)
-		p.place(now)
 	})
+	p.Directory.Candidates(now, partition.Of(p.key), take)
+}
+
+// newStores keeps as many keepers storing as copies are missing, not counting those that are overdue.
+func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
+	p.stores = &rpc.Canvass[intake.Receipt, *intake.Receipt]{
+		Endpoint: p.Calls, Kind: rpc.Store, Request: p.storeRequest, Ranked: p.ranked, Width: p.width,
+		Pace: func() int64 { return crawlRate / 2 / int64(max(1, p.putting)) },
+		Heard: func(_ peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
+			if receipt != intake.Stored {
+				p.refusals[receipt]++
+			} else if !placement.Includes(p.holders, keeper.ID) {
+				p.holders = append(p.holders, keeper)
+			}
+		},
+	}
+	return p.stores
+}
+
+func (p *put) width() int {
+	other := func(k peer.Info) bool { return k.ID != p.Self.ID }
+	switch {
+	case len(p.candidates) < placement.SafeCopies: // it would only leave copies of a blob that was refused
+		return 0
+	case len(p.stores.Waiting()) >= maxStoring:
+		return 0
+	case p.size > chainAbove && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
+		return 0
+	}
+	return placement.SafeCopies - len(p.holders)
+}
+
+// ranked puts the nearest first among the keepers that will all be asked in the end. Those that are overdue still take
+// up their campus's turn, since its machines may all keep their data on one volume that hangs.
+func (p *put) ranked(peer.Time) []peer.Info {
+	unasked := slices.DeleteFunc(slices.Clone(p.candidates), func(k peer.Info) bool { return p.stores.Asked(k.Contact) })
+	ranked := placement.Rank(p.key, unasked, slices.Concat(p.holders, p.stores.Waiting()), peer.WindowSize)
+	distance := func(k peer.Info) int {
+		return slices.Index([]bool{k.ID == p.Self.ID, k.Campus == p.Self.Campus, true}, true)
+	}
+	missing := placement.SafeCopies - len(p.holders) - len(p.stores.Expected())
+	slices.SortStableFunc(ranked[:min(len(ranked), missing)], func(a, b peer.Info) int { return distance(a) - distance(b) })
+	return ranked
+}
+
+func (p *put) storeRequest(peer.Contact) rpc.Message {
 	request := intake.Request{Key: p.key, Size: p.size, Reason: placement.Put, Pass: p.Fetcher.PassFor(p.key)}
 	for _, h := range p.holders {
 		if h.ID != p.Self.ID {
 			request.Holders = append(request.Holders, fetch.Referral{Contact: h.Contact})
 		}
 	}
-	rpc.Call(p.Calls, now, keeper.Contact, rpc.Store, request, func(now peer.Time, receipt intake.Receipt, _ rpc.Reply) {
-		p.storing = slices.DeleteFunc(p.storing, func(other *storing) bool { return other == s })
-		switch {
-		case receipt != intake.Stored:
-			p.refusals[receipt]++
-		case !placement.Includes(p.holders, keeper.ID):
-			p.holders = append(p.holders, keeper)
-		}
-		p.place(now)
-	})
+	return request
 }
 
 // awaitRelief holds a young network's first puts back until its founder is no more needed than any other node.
 // This node may be the first to know that, so the others are then given time to hear.
 func (p *put) awaitRelief(now peer.Time) {
+	if !p.Settling(now) {
+		p.record(now)
+		return
+	}
 	p.Alarms.SetUnless(now+budget.Answer, p.isOver, func(now peer.Time) {
 		if p.Settling(now) && now-p.began < timeLimit-budget.Call {
 			p.awaitRelief(now)
@@ -209,7 +196,7 @@ func (p *put) awaitRelief(now peer.Time) {
 func (p *put) record(now peer.Time) {
 	retry := p.own != nil
 	list := p.candidates[:min(len(p.candidates), peer.WindowSize)]
-	voters := rpc.ContactsOf(slices.Concat(p.holders, placement.Rank(p.key, list, p.holders, len(list))))
+	voters := rpc.ContactsOf(slices.Concat(p.holders, p.Peers.SilentLast(now, placement.Rank(p.key, list, p.holders, len(list)))))
 	first := min(len(voters), firstVoters)
 	if p.note && p.proof == "" {
 		p.attest(now, voters[:first], voters[first:])
@@ -224,19 +211,21 @@ func (p *put) record(now peer.Time) {
 		return
 	}
 	if i := slices.IndexFunc(voters, func(c peer.Contact) bool { return placement.Includes(list, c.ID) }); i >= 0 {
-		request := p.own.request
-		p.own.request = func(to peer.Contact) rpc.Message {
+		request := p.own.calls.Request
+		p.own.calls.Request = func(to peer.Contact) rpc.Message {
 			w := request(to).(write)
 			w.relay = to == voters[i]
 			return w
 		}
 	}
-	p.Alarms.SetUnless(now+slowKeeper, p.isOver, p.recordInFallback)
+	if !p.Peers.Congested(now) {
+		p.Alarms.SetUnless(now+slowStep, p.isOver, p.recordInFallback)
+	}
 	p.own.startWith(now, voters[:first], voters[first:])
 }
 
 func (p *put) recordInFallback(now peer.Time) {
-	if recorded, _ := p.own.tally.Recorded(); p.over || p.note || recorded || p.fallback != nil && !p.fallback.closed {
+	if recorded, _ := p.own.tally.Recorded(); p.over || p.note || recorded || p.fallback != nil && !p.fallback.calls.Closed() {
 		return
 	}
 	p.fallback = p.write(partition.Fallback(p.key), func(peer.Time) {})
@@ -257,7 +246,7 @@ func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 		case final, poll.exhausted() && recorded:
 			p.finish(now, nil)
 		case poll.exhausted():
-			poll.closed = true
+			poll.calls.Close()
 			refused(now)
 		}
 	}
@@ -271,13 +260,20 @@ func (p *put) holderIDs() (ids []ring.ID) {
 	return ids
 }
 
-func (p *put) again(now peer.Time, try func(peer.Time)) {
-	if now-p.began > timeLimit-budget.Call+p.timeAt(slowRate) {
+// again tries a step once more after a pause. All but the first such try are extra work, and are skipped if that cannot be afforded.
+func (p *put) again(now peer.Time, step func(peer.Time)) {
+	pause := budget.Answer << min(p.tries/2, 2)
+	if p.tries++; now+pause+slowStep > p.until {
 		p.fail(now)
 		return
 	}
-	p.pausing = true
-	p.Alarms.SetUnless(now+budget.Answer, p.isOver, try)
+	p.Alarms.SetUnless(now+pause, p.isOver, func(now peer.Time) {
+		if p.tries == 1 || p.Peers.Afford(now, rpc.LookupCalls) {
+			step(now)
+		} else {
+			p.again(now, step)
+		}
+	})
 }
 
 func (p *put) fail(now peer.Time) {
@@ -293,8 +289,8 @@ func (p *put) fail(now peer.Time) {
 
 func (p *put) excuses() string {
 	var excuses []string
-	if len(p.storing) > 0 {
-		excuses = append(excuses, fmt.Sprint(len(p.storing), " too slow"))
+	if storing := len(p.stores.Waiting()); storing > 0 {
+		excuses = append(excuses, fmt.Sprint(storing, " too slow"))
 	}
 	for receipt, count := range p.refusals {
 		if count > 0 {
@@ -309,9 +305,12 @@ func (p *put) finish(now peer.Time, err error) {
 		return
 	}
 	p.over = true
+	if p.putting--; p.stores != nil {
+		p.stores.Close()
+	}
 	for _, poll := range []*poll{p.own, p.fallback} {
 		if poll != nil {
-			poll.closed = true
+			poll.calls.Close()
 		}
 	}
 	if err != nil {

@@ -12,11 +12,8 @@ import (
 type Account uint8
 
 const (
-	// Extra is work for clients beyond the usual: hedges, repeated quorum reads, and searches that find nobody.
-	// Each get adds to it, so that it stays a small share of the useful work however much fails.
-	Extra Account = iota
 	// Reports is the bytes of the exchanges between leaders and members that this node starts.
-	Reports
+	Reports Account = iota
 	// AntiEntropy is the bytes spent on finding key records that differ. The records themselves are free.
 	AntiEntropy
 	// Locations is the same for records that differ only in where they say their blobs are.
@@ -27,20 +24,12 @@ const (
 	accounts
 )
 
-// What things cost, in the units of Extra.
-const (
-	Get        = -1 // it pays
-	QuorumRead = 20
-	VainSearch = 3
-)
-
 // LookupBytes is about what a lookup costs the node that starts it, with its first contacts.
 const LookupBytes = 1000
 
 // The rates of maintenance are those at the node that starts the work. As much again arrives from others,
 // and with the overlay's gossip it must all stay under 5,000 bytes a second.
 var limits = [accounts]peer.Allowance{
-	Extra: {Rate: 2, Burst: 12 * QuorumRead},
 	// The burst is for a boot or a mass failure: puts and 404s wait for this work, and put off it only grows.
 	Reports:     {Rate: 1000, Burst: 1_000_000},
 	AntiEntropy: {Rate: 600, Burst: 48_000},

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
@@ -16,15 +17,18 @@ import (
 // Directory is one node's.
 type Directory struct {
 	*env.Env
-	learnt   []learnt // the latest last
-	searches []*search
-	running  int
+	learnt      []learnt    // the latest last
+	view        []peer.Info // as of the last Follow
+	whereabouts map[ring.ID]*whereabouts
+	queue       []ring.ID // searches that wait for one of the running to end
+	running     int
 }
 
 // learnt is a preference list that a lookup brought.
 type learnt struct {
 	keepers peer.Keepers
 	at      peer.Time
+	hearsay bool
 }
 
 const (
@@ -40,7 +44,7 @@ const (
 
 // New returns a directory that has learnt nothing, and begins to serve.
 func New(e *env.Env) *Directory {
-	d := &Directory{Env: e}
+	d := &Directory{Env: e, whereabouts: map[ring.ID]*whereabouts{}}
 	rpc.Handle(e.Calls, rpc.Locate, d.serveLocate)
 	return d
 }
@@ -50,6 +54,7 @@ type Located struct {
 	Keepers   []peer.Info
 	Hops      int
 	FirstHand bool // from this node's own view, and not from another's word
+	hearsay   bool // from a member that may only read
 }
 
 // Locate finds a partition's preference list. It may call done before it returns.
@@ -59,15 +64,19 @@ func (d *Directory) Locate(now peer.Time, p partition.ID, done func(peer.Time, L
 		return
 	}
 	d.Overlay.Lookup(now, p.Start(), true, func(now peer.Time, found peer.Found) {
-		if len(found.Window) >= enoughToGuess {
-			keepers := peer.Keepers{List: found.Window}
-			keepers.Arc.First, keepers.Arc.Last = p.Start(), found.Window[len(found.Window)-1].ID
-			if keepers.Arc.Share() <= maxSpread*d.Overlay.Keepers().Arc.Share() {
-				d.learnt = append(d.learnt[max(0, len(d.learnt)+1-maxLearnt):], learnt{keepers, now})
-			}
-		}
-		done(now, Located{Keepers: found.Window, Hops: found.Hops})
+		d.learn(now, p, found.Window, found.Hearsay)
+		done(now, Located{Keepers: found.Window, Hops: found.Hops, hearsay: found.Hearsay})
 	})
+}
+
+func (d *Directory) learn(now peer.Time, p partition.ID, list []peer.Info, hearsay bool) {
+	if len(list) < enoughToGuess {
+		return
+	}
+	keepers := peer.Keepers{Arc: ring.Arc{First: p.Start(), Last: list[len(list)-1].ID}, List: list}
+	if keepers.Arc.Share() <= maxSpread*d.Overlay.Keepers().Arc.Share() {
+		d.learnt = append(d.learnt[max(0, len(d.learnt)+1-maxLearnt):], learnt{keepers, now, hearsay})
+	}
 }
 
 // Guess returns much of a partition's preference list without asking anybody, or nothing.
@@ -76,27 +85,34 @@ func (d *Directory) Guess(now peer.Time, p partition.ID) []peer.Info {
 	if list, complete := placement.PreferenceList(d.Overlay.Keepers(), p); complete || len(list) >= enoughToGuess {
 		return list
 	}
-	return d.recall(now-2*budget.Refresh, p, enoughToGuess)
+	return d.recall(now-2*budget.Refresh, p, enoughToGuess, true)
 }
 
-func (d *Directory) recall(since peer.Time, p partition.ID, atLeast int) []peer.Info {
+func (d *Directory) recall(since peer.Time, p partition.ID, atLeast int, evenHearsay bool) []peer.Info {
 	for _, l := range slices.Backward(d.learnt) {
-		if list, _ := placement.PreferenceList(l.keepers, p); l.at > since && len(list) >= atLeast {
+		if list, _ := placement.PreferenceList(l.keepers, p); l.at > since && len(list) >= atLeast && (evenHearsay || !l.hearsay) {
 			return list
 		}
 	}
 	return nil
 }
 
-// Fresh is Locate, unless a lookup has just brought the list.
+// Fresh finds a preference list to which copies and records can be sent: one that a keeper has just given.
+// On a reader's word alone, all of a blob's copies could be steered to one campus.
 func (d *Directory) Fresh(now peer.Time, p partition.ID, done func(peer.Time, []peer.Info)) {
 	if _, own := placement.PreferenceList(d.Overlay.Keepers(), p); !own {
-		if list := d.recall(now-budget.Call, p, peer.WindowSize); list != nil {
+		if list := d.recall(now-budget.Call, p, peer.WindowSize, false); list != nil {
 			done(now, list)
 			return
 		}
 	}
-	d.Locate(now, p, func(now peer.Time, found Located) { done(now, found.Keepers) })
+	d.Locate(now, p, func(now peer.Time, found Located) {
+		if found.hearsay {
+			d.confirm(now, p, found.Keepers, done)
+		} else {
+			done(now, found.Keepers)
+		}
+	})
 }
 
 // Candidates finds the keepers that a partition's copies may go to: its preference list, and then the keepers

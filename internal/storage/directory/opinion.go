@@ -10,7 +10,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-// SecondOpinions has other keepers look a preference list up, so that no one route decides who is asked.
+// SecondOpinions has other keepers look a preference list up, for when this node's own lookup has not led to the keepers.
 // It returns how many: none if this node's own view has the list. Each calls done once, and later.
 func (d *Directory) SecondOpinions(now peer.Time, p partition.ID, done func(peer.Time, []peer.Info)) (asked int) {
 	const opinions = 2
@@ -20,27 +20,60 @@ func (d *Directory) SecondOpinions(now peer.Time, p partition.ID, done func(peer
 	}
 	asked = min(len(view.List), opinions)
 	for _, i := range d.Rand.Perm(len(view.List))[:asked] {
-		rpc.Call(d.Calls, now, view.List[i].Contact, rpc.Locate, locate(p), func(now peer.Time, list opinion, _ rpc.Reply) { done(now, list) })
+		rpc.Call(d.Calls, now, view.List[i].Contact, rpc.Locate, locate{p, true}, func(now peer.Time, list opinion, _ rpc.Reply) { done(now, list) })
 	}
 	return asked
 }
 
-// serveLocate aims a little before the partition, so that its lookup ends at another node than the asker's did.
-func (d *Directory) serveLocate(now peer.Time, from peer.Identity, p locate, respond rpc.Respond) {
-	if !d.Budget.Grant(now, from.ID, budget.Lookups, 1) {
+// confirm asks those whom a reader has named for the list as they themselves see it. It brings none if they are not on it.
+func (d *Directory) confirm(now peer.Time, p partition.ID, named []peer.Info, done func(peer.Time, []peer.Info)) {
+	c := &rpc.Canvass[opinion, *opinion]{
+		Endpoint: d.Calls, Kind: rpc.Locate, Request: func(peer.Contact) rpc.Message { return locate{p, false} },
+		Width: func() int { return 1 },
+	}
+	var confirmed []peer.Info
+	c.Heard = func(_ peer.Time, _ peer.Info, list opinion, _ rpc.Reply) { confirmed = list }
+	c.Changed = func(now peer.Time) {
+		if confirmed != nil || len(c.Waiting()) == 0 {
+			c.Close()
+			d.learn(now, p, confirmed, false)
+			done(now, confirmed)
+		}
+	}
+	c.Ranked = func(peer.Time) []peer.Info {
+		if confirmed != nil {
+			return nil
+		}
+		return named[:min(len(named), placement.Copies)]
+	}
+	c.Advance(now)
+}
+
+// serveLocate answers from this node's own view, or else looks the list up if it is asked to. That lookup aims
+// a little before the partition, so that it ends at another node than the asker's did.
+func (d *Directory) serveLocate(now peer.Time, from peer.Identity, m locate, respond rpc.Respond) {
+	view := d.Overlay.Keepers()
+	if list, complete := placement.PreferenceList(view, m.partition); !view.Copied && (complete || !m.lookUp) {
+		respond(now, opinion(list))
+		return
+	}
+	if !m.lookUp || !d.Budget.Grant(now, from.ID, budget.Lookups, 1) {
 		respond(now, opinion{})
 		return
 	}
 	const maxLead = 6 // nodes; most of the list is still the partition's
 	gap := float64(1<<64) / max(d.Overlay.Population(), peer.WindowSize)
-	target := partition.ID(p).Start() - ring.ID(d.Rand.Float64()*maxLead*gap)
+	target := m.partition.Start() - ring.ID(d.Rand.Float64()*maxLead*gap)
 	d.Overlay.Lookup(now, target, true, func(now peer.Time, found peer.Found) { respond(now, opinion(found.Window)) })
 }
 
-type locate partition.ID
+type locate struct {
+	partition partition.ID
+	lookUp    bool
+}
 
-func (m locate) Write(w *wire.Writer) { w.U16(uint16(m)) }
-func (m *locate) Read(r *wire.Reader) { *m = locate(r.U16()) }
+func (m locate) Write(w *wire.Writer) { w.U16(uint16(m.partition)); w.Flags(m.lookUp) }
+func (m *locate) Read(r *wire.Reader) { m.partition = partition.ID(r.U16()); r.Flags(&m.lookUp) }
 
 type opinion []peer.Info
 

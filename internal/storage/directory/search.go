@@ -1,20 +1,38 @@
 package directory
 
 import (
+	"maps"
+	"net/netip"
 	"slices"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/placement"
 )
 
-// A search looks one id up, for all who want it. A few run at a time, since a cut can make hundreds due at once.
-type search struct {
-	id      ring.ID
-	started bool
+// whereabouts is what is known of a member that is not in the view. Most searches in a split or after a mass failure
+// would be for the same few machines, so that they were not found is remembered too.
+type whereabouts struct {
+	addr   netip.AddrPort // where it last was, if that is known
+	seenAt peer.Time
+	found  bool      // by the last search
+	until  peer.Time // when that search is out of date
+	misses int
+	// waiters is not empty while a search is under way.
 	waiters []func(peer.Time, peer.Contact, bool)
 }
 
-const maxRunning, maxSearches = 8, 256
+const (
+	// A few searches run at a time, since a cut can make hundreds due at once.
+	maxRunning, maxWhereabouts = 8, 1024
+	// A vain search is not repeated for firstMiss, and twice as long each time, up to a minute.
+	firstMiss = budget.Call
+	// lastAddressLife is long enough for repair to have replaced a holder that has gone or resigned.
+	lastAddressLife = 5 * time.Minute
+)
 
 // InView returns a keeper as this node's own view has it.
 func (d *Directory) InView(id ring.ID) (peer.Info, bool) {
@@ -25,34 +43,96 @@ func (d *Directory) InView(id ring.ID) (peer.Info, bool) {
 	return peer.Info{}, false
 }
 
+// Follow notes the addresses of the keepers that have left the view since it was last called.
+func (d *Directory) Follow(now peer.Time) {
+	view := d.Overlay.Keepers().List
+	for _, k := range d.view {
+		if !placement.Includes(view, k.ID) {
+			if w := d.entry(now, k.ID); w != nil {
+				w.addr, w.seenAt, w.found, w.until, w.misses = k.Addr, now, false, 0, 0
+			}
+		}
+	}
+	d.view = slices.Clone(view)
+}
+
+// Address is where a member is, or was within the last few minutes. It is not valid if that is unknown.
+func (d *Directory) Address(now peer.Time, id ring.ID) (addr netip.AddrPort, gone bool) {
+	keeper, inView := d.InView(id)
+	if w := d.whereabouts[id]; !inView && w != nil && now-w.seenAt < lastAddressLife {
+		return w.addr, !w.found
+	}
+	return keeper.Addr, false
+}
+
+func (d *Directory) entry(now peer.Time, id ring.ID) *whereabouts {
+	if len(d.whereabouts) >= maxWhereabouts && d.whereabouts[id] == nil {
+		maps.DeleteFunc(d.whereabouts, func(_ ring.ID, w *whereabouts) bool { return now >= w.until && w.waiters == nil })
+	}
+	if len(d.whereabouts) < maxWhereabouts && d.whereabouts[id] == nil {
+		d.whereabouts[id] = new(whereabouts)
+	}
+	return d.whereabouts[id]
+}
+
+// NeedsLookup reports whether a Search would begin one.
+func (d *Directory) NeedsLookup(now peer.Time, id ring.ID) bool {
+	_, inView := d.InView(id)
+	w := d.whereabouts[id]
+	return !inView && (w == nil || w.waiters == nil && (now >= w.until || w.found && d.Peers.Silent(now, id)))
+}
+
 // Search finds a member's address. It calls done once, and later.
 func (d *Directory) Search(now peer.Time, id ring.ID, done func(now peer.Time, at peer.Contact, found bool)) {
-	keeper, inView := d.InView(id)
-	switch i := slices.IndexFunc(d.searches, func(s *search) bool { return s.id == id }); {
-	case inView || i < 0 && len(d.searches) == maxSearches:
-		d.Alarms.Set(now, func(now peer.Time) { done(now, keeper.Contact, inView) })
-	case i >= 0:
-		d.searches[i].waiters = append(d.searches[i].waiters, done)
-	default:
-		d.searches = append(d.searches, &search{id: id, waiters: []func(peer.Time, peer.Contact, bool){done}})
+	keeper, found := d.InView(id)
+	if w := d.whereabouts[id]; !found && w != nil && w.waiters != nil {
+		w.waiters = append(w.waiters, done)
+		return
+	} else if d.NeedsLookup(now, id) && d.entry(now, id) != nil {
+		d.whereabouts[id].waiters, d.queue = append(d.whereabouts[id].waiters, done), append(d.queue, id)
 		d.Alarms.Set(now, d.startSearch)
+		return
+	} else if !found && w != nil {
+		keeper.Contact, found = peer.Contact{ID: id, Addr: w.addr}, w.found
 	}
+	d.Alarms.Set(now, func(now peer.Time) { done(now, keeper.Contact, found) })
+}
+
+// SearchForClient is Search at the expense of the budget for extra work, which gets it back if the member is found.
+// It reports false, and does nothing, if that cannot be afforded.
+func (d *Directory) SearchForClient(now peer.Time, id ring.ID, done func(now peer.Time, at peer.Contact, found bool)) bool {
+	pays := d.NeedsLookup(now, id)
+	if pays && !d.Peers.Afford(now, rpc.LookupCalls) {
+		return false
+	}
+	d.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
+		if pays && found {
+			d.Peers.Refund(rpc.LookupCalls)
+		}
+		done(now, at, found)
+	})
+	return true
 }
 
 func (d *Directory) startSearch(now peer.Time) {
-	i := slices.IndexFunc(d.searches, func(s *search) bool { return !s.started })
-	if i < 0 || d.running == maxRunning {
+	if len(d.queue) == 0 || d.running == maxRunning {
 		return
 	}
-	s := d.searches[i]
-	s.started = true
-	d.running++
-	d.Overlay.Lookup(now, s.id, false, func(now peer.Time, found peer.Found) {
+	id := d.queue[0]
+	d.queue, d.running = d.queue[1:], d.running+1
+	d.Overlay.Lookup(now, id, false, func(now peer.Time, found peer.Found) {
 		d.running--
-		d.searches = slices.DeleteFunc(d.searches, func(other *search) bool { return other == s })
 		d.Alarms.Set(now, d.startSearch)
-		for _, done := range s.waiters {
-			done(now, found.Owner.Contact, found.OK && found.Owner.ID == s.id)
+		w := d.whereabouts[id]
+		if w.found = found.OK && found.Owner.ID == id; w.found {
+			w.addr, w.seenAt, w.until, w.misses = found.Owner.Addr, now, now+budget.Refresh, 0
+		} else {
+			w.until, w.misses = now+min(firstMiss<<w.misses, budget.Refresh), min(w.misses+1, 8)
+		}
+		waiters := w.waiters
+		w.waiters = nil
+		for _, done := range waiters {
+			done(now, peer.Contact{ID: id, Addr: w.addr}, w.found)
 		}
 	})
 }

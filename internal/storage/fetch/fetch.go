@@ -20,7 +20,10 @@ import (
 // those that sent wrong bytes.
 type Fetch struct {
 	// Dry is called whenever nothing is under way and nobody is left to try. It may Ask others, or Finish.
-	Dry func(peer.Time)
+	// Slow, which may be nil, is the same for when all who have yet to answer are overdue.
+	Dry, Slow func(peer.Time)
+	// Reserve is asked, two at a time, if all who were asked first are silent.
+	Reserve []peer.Info
 	// Done is called once.
 	Done func(peer.Time, error)
 	// FirstOffer is when the first source was found, or zero. Size is that of the body being fetched.
@@ -31,10 +34,12 @@ type Fetch struct {
 	key     blob.Key
 	purpose env.Purpose
 
-	asked     map[peer.Contact]bool
-	waiting   int       // for answers
+	asks      rpc.Canvass[Answer, *Answer]
+	answered  []ring.ID
+	named     []ring.ID // as holders, by a key's record
 	referrals int       // asked on another's suggestion
 	unplaced  []ring.ID // holders that were named without an address
+	searching bool
 	passes    map[ring.ID]Pass
 	offers    []candidate
 	liars     []ring.ID
@@ -44,7 +49,6 @@ type Fetch struct {
 	yielding bool        // it was cancelled for a smaller offer, through no known fault of theirs
 	attempts int
 	received int64 // by the transfers that have ended
-	over     bool
 }
 
 type candidate struct {
@@ -65,11 +69,35 @@ const (
 
 // New returns a fetch that has asked nobody.
 func (n *Fetcher) New(key blob.Key, purpose env.Purpose) *Fetch {
-	return &Fetch{n: n, key: key, purpose: purpose, asked: map[peer.Contact]bool{}, passes: map[ring.ID]Pass{}}
+	f := &Fetch{n: n, key: key, purpose: purpose, passes: map[ring.ID]Pass{}}
+	f.asks = rpc.Canvass[Answer, *Answer]{
+		Endpoint: n.Calls, Kind: rpc.Ask, Changed: f.advance,
+		Request: func(to peer.Contact) rpc.Message {
+			q := f.Question()
+			q.pass = f.passes[to.ID]
+			return q
+		},
+		Heard:  func(now peer.Time, _ peer.Info, a Answer, reply rpc.Reply) { f.Consider(now, a, reply) },
+		Ranked: func(peer.Time) []peer.Info { return f.Reserve },
+		Width:  func() int { return 2 },
+	}
+	return f
 }
 
+// Denied reports whether those who have answered contradict the key's record, or have none. The body may then be with
+// any of the key's keepers, or not exist. If not, its holders are known, and are only out of reach.
+func (f *Fetch) Denied() bool {
+	return len(f.answered) > 0 && len(f.named) == 0 || slices.ContainsFunc(f.named, func(id ring.ID) bool { return slices.Contains(f.answered, id) })
+}
+
+// Missing reports whether nobody knows an address of any holder that the record names. It may be old, or forged.
+func (f *Fetch) Missing() bool { return f.referrals == 0 }
+
+// Recorded reports whether anybody has named the key's holders.
+func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
+
 // Over reports whether Done has been called.
-func (f *Fetch) Over() bool { return f.over }
+func (f *Fetch) Over() bool { return f.asks.Closed() }
 
 // Transferring reports whether bytes may be flowing.
 func (f *Fetch) Transferring() bool { return f.transfer != nil }
@@ -96,25 +124,28 @@ func (f *Fetch) Question() Question {
 
 // Ask asks a node for an offer, unless it has been asked. The caller then calls Advance.
 func (f *Fetch) Ask(now peer.Time, to Referral) {
-	if f.asked[to.Contact] || f.over {
-		return
+	if !f.asks.Asked(to.Contact) {
+		f.passes[to.ID] = to.Pass
+		if f.asks.Ask(now, peer.Info{Contact: to.Contact}) && to.Gone {
+			f.asks.Doubt(to.Contact)
+		}
 	}
-	f.asked[to.Contact], f.passes[to.ID] = true, to.Pass
-	f.waiting++
-	q := f.Question()
-	q.pass = to.Pass
-	rpc.Call(f.n.Calls, now, to.Contact, rpc.Ask, q, func(now peer.Time, a Answer, reply rpc.Reply) {
-		f.waiting--
-		f.Consider(now, a, reply)
-		f.Advance(now)
-	})
 }
 
 // Consider notes a node's answer. The caller then calls Advance.
 func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
-	// A holder names other readers, and to ask them is to tell them what this node reads.
-	if f.purpose == env.ForClient && reply.From.MayStore && !(a.Durable && f.n.Private) {
+	if !reply.OK {
+		return
+	}
+	f.answered, f.Reserve = append(f.answered, reply.From.ID), nil
+	switch {
+	case f.purpose != env.ForClient || !reply.From.MayStore:
+	case !a.Durable:
 		f.Follow(now, a.Others)
+	case !f.n.Private: // a holder names other readers, and to ask them is to tell them what this node reads
+		for _, reader := range a.Others {
+			f.refer(now, reader)
+		}
 	}
 	same := func(c candidate) bool { return c.ID == reply.From.ID }
 	if !a.Has || slices.Contains(f.liars, reply.From.ID) || slices.ContainsFunc(f.offers, same) || slices.ContainsFunc(f.sources, same) {
@@ -125,33 +156,41 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	f.offers = append(f.offers, candidate{source, a.Offer.Size, a.Offer.Busy, reply.From.MayStore})
 }
 
-// Follow asks those whom a keeper has named. Any without an address are looked up only while there is no offer.
-func (f *Fetch) Follow(now peer.Time, others []Referral) {
-	for _, other := range others {
-		switch {
-		case f.referrals == maxReferrals, f.asked[other.Contact]:
-		case other.Addr.IsValid():
-			f.referrals++
-			f.Ask(now, other)
-		default:
-			f.referrals++
-			f.asked[other.Contact], f.unplaced = true, append(f.unplaced, other.ID)
+// Follow asks the holders that a key's record names.
+func (f *Fetch) Follow(now peer.Time, holders []Referral) {
+	for _, holder := range holders {
+		known := slices.Contains(f.named, holder.ID)
+		if !known && len(f.named) < maxReferrals {
+			f.named = append(f.named, holder.ID)
+		}
+		if holder.Addr.IsValid() {
+			f.unplaced = slices.DeleteFunc(f.unplaced, func(id ring.ID) bool { return id == holder.ID })
+			f.refer(now, holder)
+		} else if !known && len(f.unplaced) < maxReferrals {
+			f.unplaced = append(f.unplaced, holder.ID)
 		}
 	}
 }
 
-// search looks up the holders that were named without an address.
+func (f *Fetch) refer(now peer.Time, to Referral) {
+	if f.referrals < maxReferrals && !f.asks.Asked(to.Contact) {
+		f.referrals++
+		f.Ask(now, to)
+	}
+}
+
+// search looks up one of the holders whose address nobody has given. It is the last resort, for it is dear.
 func (f *Fetch) search(now peer.Time) {
-	for _, id := range f.unplaced {
-		f.waiting++
-		f.n.Directory.Search(now, id, func(now peer.Time, at peer.Contact, found bool) {
-			if f.waiting--; found {
+	for !f.searching && len(f.unplaced) > 0 {
+		id := f.unplaced[0]
+		f.unplaced = f.unplaced[1:]
+		f.searching = !slices.Contains(f.answered, id) && f.n.Directory.SearchForClient(now, id, func(now peer.Time, at peer.Contact, found bool) {
+			if f.searching = false; found {
 				f.Ask(now, Referral{Contact: at})
 			}
 			f.Advance(now)
 		})
 	}
-	f.unplaced = nil
 }
 
 // rank is lower for a better source.
@@ -167,20 +206,25 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 }
 
 // Advance starts or strengthens the transfer, as far as the offers allow.
-func (f *Fetch) Advance(now peer.Time) {
+func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
+
+func (f *Fetch) advance(now peer.Time) {
+	expected := len(f.asks.Expected()) > 0
 	switch {
-	case f.over:
 	case f.transfer != nil:
 		f.reinforce(now)
+	case len(f.offers) == 0 && expected:
 	case len(f.offers) == 0:
-		if f.search(now); f.waiting == 0 {
+		if f.search(now); !f.searching && len(f.asks.Waiting()) == 0 {
 			f.Dry(now)
+		} else if f.Slow != nil {
+			f.Slow(now)
 		}
 	default:
 		slices.SortStableFunc(f.offers, func(a, b candidate) int {
 			return cmp.Or(f.rank(now, a)-f.rank(now, b), cmp.Compare(a.size, b.size))
 		})
-		if wait := f.FirstOffer + choosiness; f.rank(now, f.offers[0]) > 0 && f.waiting > 0 && now < wait {
+		if wait := f.FirstOffer + choosiness; f.rank(now, f.offers[0]) > 0 && expected && now < wait {
 			f.n.Alarms.Set(wait, f.Advance)
 			return
 		}
@@ -259,14 +303,14 @@ func (f *Fetch) blame(now peer.Time, source candidate, senders []ring.ID) {
 		f.liars = append(f.liars, source.ID)
 		return
 	}
-	delete(f.asked, source.Contact) // for a new ticket
-	f.Ask(now, Referral{source.Contact, f.passes[source.ID]})
+	f.asks.Again(source.Contact) // for a new ticket
+	f.Ask(now, Referral{Contact: source.Contact, Pass: f.passes[source.ID]})
 }
 
 // Finish ends the fetch, unless it is over.
 func (f *Fetch) Finish(now peer.Time, err error) {
-	if !f.over {
-		f.over = true
+	if !f.Over() {
+		f.asks.Close()
 		f.Done(now, err)
 	}
 }

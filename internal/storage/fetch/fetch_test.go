@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"net/netip"
 	"testing"
 
 	"driftwood/internal/blob"
@@ -33,7 +34,8 @@ func TestAReaderThatSpoilsABodyIsNotLeftToSendItAlone(t *testing.T) {
 	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New()}
 	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
 	n := &Fetcher{Parts: Parts{Env: e, Private: true}, strikes: map[ring.ID]strike{}}
-	holder, reader := peer.Identity{Contact: peer.Contact{ID: 1}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2}}
+	addr := netip.MustParseAddrPort("192.0.2.1:1")
+	holder, reader := peer.Identity{Contact: peer.Contact{ID: 1, Addr: addr}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2, Addr: addr}}
 	offer := func(f *Fetch, now peer.Time, from ...peer.Identity) {
 		for _, id := range from {
 			f.Consider(now, Answer{Has: true, Offer: env.Offer{Size: 1 << 20}}, rpc.Reply{OK: true, From: id})

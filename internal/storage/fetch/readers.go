@@ -55,7 +55,7 @@ func (rs readers) note(now peer.Time, key blob.Key, from peer.Identity, pass Pas
 		if count == readersPerCampus || len(list) == maxHot {
 			list = slices.Delete(list, oldest, oldest+1)
 		}
-		list = append(list, reader{Referral{from.Contact, pass}, from.Campus, now})
+		list = append(list, reader{Referral{Contact: from.Contact, Pass: pass}, from.Campus, now})
 	}
 	rs[key] = list
 }

@@ -80,7 +80,7 @@ func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question) (a Answe
 	}
 	if a.Durable = held && a.Has; !a.Durable {
 		if location, known := n.Index.Locate(q.Key); known {
-			a.Others = n.Holders(keyindex.Record{Location: location})
+			a.Others = n.Holders(now, keyindex.Record{Location: location})
 		}
 		return a
 	}
@@ -93,11 +93,11 @@ func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question) (a Answe
 	return a
 }
 
-// Holders turns a record into referrals, with the addresses that this node's view has.
-func (n *Fetcher) Holders(record keyindex.Record) (list []Referral) {
+// Holders turns a record into referrals, with the addresses that this node knows.
+func (n *Fetcher) Holders(now peer.Time, record keyindex.Record) (list []Referral) {
 	for _, id := range record.Holders() {
-		keeper, _ := n.Directory.InView(id)
-		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: keeper.Addr}})
+		addr, gone := n.Directory.Address(now, id)
+		list = append(list, Referral{Contact: peer.Contact{ID: id, Addr: addr}, Gone: gone})
 	}
 	return list
 }
@@ -161,6 +161,7 @@ func ReadSize(r *wire.Reader) int64 {
 type Referral struct {
 	peer.Contact
 	Pass Pass
+	Gone bool // it has probably left that address
 }
 
 // Referrals is a list of them in a message.
@@ -172,12 +173,14 @@ func (m Referrals) Write(w *wire.Writer) {
 		w.U64(uint64(to.ID))
 		w.Addr(to.Addr)
 		w.Uvarint(uint64(to.Pass))
+		w.Flags(to.Gone)
 	}
 }
 
 func (m *Referrals) Read(r *wire.Reader) {
 	for range r.Count(inventory.MaxOthers + 1) {
-		if to := (Referral{peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, Pass(r.Uvarint())}); to.ID != 0 {
+		to := Referral{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, Pass: Pass(r.Uvarint())}
+		if r.Flags(&to.Gone); to.ID != 0 {
 			*m = append(*m, to)
 		}
 	}
