@@ -17,6 +17,8 @@ No way was found to lose a blob, change one, or cause a 404. Several were found 
 | Orders | A claim to have news draws an ask, and a forged page a signature check, once in each round trip. | After a forgery that member is not asked for two seconds. |
 | Lookups | Name a keeper as a query's origin, at a dead address. The owner's answer failed, and it then passed that keeper over as silent, for up to a minute. | An answer's failure says nothing of its origin. |
 | Gossip, lookups | Answer late, or with a false stamp, until the time-out for its whole campus was a second, at any node. | One reader raises an estimate once in ten seconds. |
+| Lookups | Send a neighbour queries for its own id, and leave them unanswered. The repeats used up the budget for extra work, and the neighbour's own gets could then not hedge. | Work for others has a budget of its own. |
+| Puts, repair | As the owner of a partition's start, list real keepers of one campus under false labels, and so choose where all three copies went. | A reader's list is confirmed by a keeper before copies are sent. |
 | Bodies | Have a holder hash without end. An earlier review had found this. | See below. |
 | Enrolment | Renew without end. Each renewal adds a line to the authority's record, on the disk that a revocation must be written to. | Ten a minute. |
 

@@ -24,13 +24,14 @@ type Canvass[M any, P Readable[M]] struct {
 	Heard   func(now peer.Time, to peer.Info, m M, reply Reply)
 	Overdue func(now peer.Time, to peer.Info)
 	Changed func(now peer.Time)
-	// Failovers counts those made. It starts at 1 for a request that is another node's, and may have had its free one.
-	Failovers int
+	// ForOther is set for a request that is another node's, and may have had its free failover already.
+	ForOther bool
 
-	asked  []peer.Contact
-	calls  []*outgoing // under way
-	missed int         // calls that were overdue or silent, and whose place nobody has taken
-	closed bool
+	asked     []peer.Contact
+	calls     []*outgoing // under way
+	missed    int         // calls that were overdue or silent, and whose place nobody has taken
+	failovers int
+	closed    bool
 }
 
 // Ask calls a peer, unless it has been asked or has no address, and reports whether it did.
@@ -49,7 +50,7 @@ func (c *Canvass[M, P]) Ask(now peer.Time, to peer.Info) bool {
 			c.Advance(now)
 		}
 	})
-	call.pace, call.unwanted = c.Pace, c.Closed
+	call.pace, call.unwanted, call.forOther = c.Pace, c.Closed, c.ForOther
 	call.overdue = func(now peer.Time) bool {
 		asked := len(c.asked)
 		if c.missed++; c.Overdue != nil {
@@ -76,10 +77,10 @@ func (c *Canvass[M, P]) Advance(now peer.Time) {
 		}
 		to := c.Peers.SilentLast(now, left)[0]
 		if c.missed > 0 || c.Peers.Silent(now, to.ID) {
-			if c.Failovers > 0 && !c.Peers.Afford(now, 1) {
+			if (c.failovers > 0 || c.ForOther) && !c.Peers.AffordFor(now, c.ForOther, 1) {
 				break
 			}
-			c.Failovers, c.missed = c.Failovers+1, max(0, c.missed-1)
+			c.failovers, c.missed = c.failovers+1, max(0, c.missed-1)
 		}
 		c.Ask(now, to)
 	}

@@ -102,6 +102,8 @@ type outgoing struct {
 	pace func() int64
 	// unwanted, if set, reports that the caller has lost interest, so the request is not sent again.
 	unwanted func() bool
+	// forOther is as in Canvass.
+	forOther bool
 
 	announce []byte // is sent in place of the request, until the callee has room for that
 	invited  int    // bytes set aside under the ceiling
@@ -198,7 +200,7 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 	case rule.public, c.doubted, e.Peers.Silent(now, c.to.ID):
 		return false
 	default:
-		return rule.class != Client || e.Peers.Afford(now, 1)
+		return rule.class != Client || e.Peers.AffordFor(now, c.forOther, 1)
 	}
 }
 

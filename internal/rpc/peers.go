@@ -17,8 +17,8 @@ type Peers struct {
 	trouble  map[ring.ID]trouble
 	campuses []roundTrip
 	gauge    gauge
-	spent    float64 // of the budget for extra work
-	spentAt  peer.Time
+	// Extra work for other nodes has a budget of its own, or a member could use up the one that this node's clients need.
+	own, forOthers extra
 }
 
 // trouble is why a peer should be left alone for now. Most peers have none.
@@ -90,23 +90,40 @@ const (
 const LookupCalls = 6
 
 // Afford takes the cost of some extra work from the budget, if there is as much, and reports whether it did.
-func (p *Peers) Afford(now peer.Time, calls int) bool {
-	p.spent, p.spentAt = max(0, p.spent-earnedBySecond*(now-p.spentAt).Seconds()), now
+func (p *Peers) Afford(now peer.Time, calls int) bool { return p.own.afford(now, calls) }
+
+// AffordFor is Afford for a request that may be another node's.
+func (p *Peers) AffordFor(now peer.Time, other bool, calls int) bool {
+	if other {
+		return p.forOthers.afford(now, calls)
+	}
+	return p.own.afford(now, calls)
+}
+
+type extra struct {
+	spent   float64
+	spentAt peer.Time
+}
+
+func (e *extra) afford(now peer.Time, calls int) bool {
+	e.spent, e.spentAt = max(0, e.spent-earnedBySecond*(now-e.spentAt).Seconds()), now
 	limit := extraBurst
 	if calls > 1 {
 		limit -= extraReserve
 	}
-	if p.spent+float64(calls) > float64(limit) {
+	if e.spent+float64(calls) > float64(limit) {
 		return false
 	}
-	p.spent += float64(calls)
+	e.spent += float64(calls)
 	return true
 }
 
 // Refund gives back what Afford took, for work that proved to be useful.
-func (p *Peers) Refund(calls int) { p.spent = max(0, p.spent-float64(calls)) }
+func (p *Peers) Refund(calls int) { p.own.spent = max(0, p.own.spent-float64(calls)) }
 
-func (p *Peers) earn() { p.spent = max(0, p.spent-earnedByAnswer) }
+func (p *Peers) earn() {
+	p.own.spent, p.forOthers.spent = max(0, p.own.spent-earnedByAnswer), max(0, p.forOthers.spent-earnedByAnswer)
+}
 
 // roundTrip is estimated as TCP does it. Keeping it by campus gives a good time-out for a peer never met.
 type roundTrip struct {

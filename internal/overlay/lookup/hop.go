@@ -50,9 +50,7 @@ func (r *Router) serveQuery(now peer.Time, from peer.Identity, q query, respond 
 // failed, since that changes the answer and not just the way.
 func (r *Router) forward(now peer.Time, h *hop) {
 	c := &rpc.Canvass[rpc.Yes, *rpc.Yes]{Endpoint: r.calls, Kind: rpc.Query, Width: func() int { return 1 }}
-	if h.own == nil {
-		c.Failovers = 1
-	}
+	c.ForOther = h.own == nil || h.own.forGuest
 	c.Ranked = func(now peer.Time) []peer.Info {
 		// A hop that was only late has the query too, so each failover may fork it. The copies must not outlive
 		// the lookup, or they go on multiplying in the very queues that they fill (journal/overload.md).

@@ -69,6 +69,7 @@ type started struct {
 	done      func(peer.Time, peer.Found)
 	began     peer.Time
 	firstHops []ring.ID
+	forGuest  bool
 	over      bool
 }
 
@@ -107,15 +108,15 @@ func (r *Router) Lookup(now peer.Time, target ring.ID, withWindow bool, done fun
 	if withWindow {
 		q.dead = r.informants.about(now, target)
 	}
-	r.start(now, q, done)
+	r.start(now, q, false, done)
 }
 
-func (r *Router) start(now peer.Time, q question, done func(peer.Time, peer.Found)) {
+func (r *Router) start(now peer.Time, q question, forGuest bool, done func(peer.Time, peer.Found)) {
 	if len(r.started) >= maxOpen {
 		done(now, peer.Found{})
 		return
 	}
-	s := &started{query: query{question: q, id: r.Rand.Uint64()}, done: done, began: now}
+	s := &started{query: query{question: q, id: r.Rand.Uint64()}, done: done, began: now, forGuest: forGuest}
 	r.started[s.id] = s
 	r.alarms.SetUnless(now+Patience, s.isOver, func(now peer.Time) { r.finish(now, s, peer.Found{}) })
 	r.attempt(now, s)
@@ -125,7 +126,7 @@ func (r *Router) start(now peer.Time, q question, done func(peer.Time, peer.Foun
 func (r *Router) attempt(now peer.Time, s *started) {
 	s.attempt++
 	r.alarms.SetUnless(now+attemptTime, s.isOver, func(now peer.Time) {
-		if !r.Peers.Congested(now) && (s.attempt == 1 || r.Peers.Afford(now, rpc.LookupCalls)) {
+		if !r.Peers.Congested(now) && (s.attempt == 1 || r.Peers.AffordFor(now, s.forGuest, rpc.LookupCalls)) {
 			r.attempt(now, s)
 		}
 	})
@@ -151,7 +152,7 @@ func (r *Router) serveLookUp(now peer.Time, from peer.Identity, q question, resp
 		respond(now, answer{})
 		return
 	}
-	r.start(now, q, func(now peer.Time, found peer.Found) {
+	r.start(now, q, true, func(now peer.Time, found peer.Found) {
 		r.release(from.ID)
 		found.Hops++
 		respond(now, answer{Found: found})

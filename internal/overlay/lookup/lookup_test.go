@@ -228,3 +228,16 @@ func TestRetriesAreBoundedWhenNobodyAcknowledges(t *testing.T) {
 		t.Errorf("%d queries were sent for %d lookups, want at most %d", len(r.queries), lookups, most)
 	}
 }
+
+func TestLookupsForOthersLeaveTheNodesOwnBudgetAlone(t *testing.T) {
+	r := newRig()
+	r.owners = true // and none of them answers
+	for i := range 100 {
+		r.receive(1, rpc.Query, query{question: question{target: 5000}, id: uint64(1 + i), origin: info(1).Contact}.Write)
+		r.receive(1, rpc.LookUp, question{target: 5000}.Write)
+	}
+	r.run(Patience)
+	if len(r.queries) < 200 || !r.Peers.Afford(r.now, peer.WindowSize) {
+		t.Errorf("after %d queries for a reader it cannot afford a quorum read", len(r.queries))
+	}
+}
