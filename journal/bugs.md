@@ -186,3 +186,4 @@
 | intake: a new holder took the holders that were down for out, and made a fourth copy in vain | The slow links' case | `TestANewHolderWaitsForThoseThatAreDownToo` |
 | wal, repair: a rewrite of the log and a sweep's step held a full machine up for 200 and 27 ms | An independent check | `TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile`, `BenchmarkStalls` |
 | lookup: a reader's queries that it then left unanswered used up the budget from which a node's own gets hedge | An independent review | `TestLookupsForOthersLeaveTheNodesOwnBudgetAlone` |
+| directory: the reader that owned a partition's start could steer all copies of its blobs to keepers of one campus | An independent review | `TestCopiesAreNotSentOnAReadersWord` |

@@ -27,5 +27,9 @@ and an address once accepted would have vouched for itself. And a callee whose f
 its welcome, so a guest would not yet have known the port. A bare welcome now goes first. Last, I asked for two keepers in every case. In a new network of machines that are all behind
 forwarded ports, each newcomer would then have met only the founder, and stayed a guest for good.
 
+**Checked on real processes.** Under the review's attack none of 132 entries in twelve keepers' views took the attacker's address, and all 20 puts and gets succeeded.
+The audit's `behind-nat` passed at 30 nodes and 0.3 of its length, with NATs that rewrite ports, and so did a fleet that restarts three times at new addresses.
+A forwarded port without `--advertise` has been tested only at the link.
+
 **What is left.** Whoever is on the path, or has taken over a `--join` address or a node's former outside address, can still relay. So can two keepers together.
 A fleet in which every machine is behind a forwarded port needs `--advertise`, or a live `--join` address, to come back from a restart of all.

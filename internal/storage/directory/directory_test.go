@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 )
@@ -22,7 +23,8 @@ func keepersFrom(first ring.ID) (list []peer.Info) {
 // overlay is that of a node at zero, whose lookups bring whatever answer says.
 type overlay struct {
 	env.Overlay
-	answer func(target ring.ID) []peer.Info
+	answer  func(target ring.ID) []peer.Info
+	hearsay bool
 }
 
 func (overlay) Keepers() peer.Keepers {
@@ -30,7 +32,7 @@ func (overlay) Keepers() peer.Keepers {
 }
 
 func (o overlay) Lookup(now peer.Time, target ring.ID, _ bool, done func(peer.Time, peer.Found)) {
-	done(now, peer.Found{OK: true, Window: o.answer(target)})
+	done(now, peer.Found{OK: true, Hearsay: o.hearsay, Window: o.answer(target)})
 }
 
 func TestOneAnswerCannotSpeakForTheWholeRing(t *testing.T) {
@@ -47,5 +49,22 @@ func TestOneAnswerCannotSpeakForTheWholeRing(t *testing.T) {
 	}
 	if d.Locate(0, asked, func(peer.Time, Located) {}); d.Guess(0, far) != nil {
 		t.Error("a made-up list is used for a partition that it was never asked about")
+	}
+}
+
+func TestCopiesAreNotSentOnAReadersWord(t *testing.T) {
+	const asked partition.ID = 0x4000
+	truth := keepersFrom(asked.Start())
+	steered := append([]peer.Info{truth[0]}, keepersFrom(0xc000 << 48)[1:]...)
+	// The first keeper on the reader's list is reached without a network, and knows the true one.
+	alarms, self := new(rpc.Alarms), peer.Identity{Contact: truth[0].Contact, MayStore: true}
+	calls := rpc.NewEndpoint(rpc.Config{Self: self, Alarms: alarms, Peers: new(rpc.Peers)})
+	rpc.Handle(calls, rpc.Locate, func(now peer.Time, _ peer.Identity, _ locate, respond rpc.Respond) { respond(now, opinion(truth)) })
+	d := &Directory{Env: &env.Env{Calls: calls, Overlay: overlay{answer: func(ring.ID) []peer.Info { return steered }, hearsay: true}}}
+
+	var got []peer.Info
+	d.Fresh(0, asked, func(_ peer.Time, list []peer.Info) { got = list })
+	if alarms.Ring(0); len(got) != len(truth) || got[1].ID != truth[1].ID {
+		t.Errorf("copies would go to %v", got)
 	}
 }
