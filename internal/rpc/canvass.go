@@ -18,8 +18,9 @@ type Canvass[M any, P Readable[M]] struct {
 	// Ranked and Width may be nil. Ranked is whom to ask next, best first. It may have those who were asked already.
 	Ranked func(now peer.Time) []peer.Info
 	Width  func() int
-	// Pace may be nil. It is the least progress in a second with which a peer at work is not overdue.
-	Pace func() int64
+	// Sharing may be nil. It is how many transfers share the link on which the peers' progress depends.
+	// A peer at work is then overdue if it gets far less than its share of a slow link.
+	Sharing func() int
 	// Heard is called as each call ends, Overdue (which may be nil) as one becomes so, and Changed after either.
 	Heard   func(now peer.Time, to peer.Info, m M, reply Reply)
 	Overdue func(now peer.Time, to peer.Info)
@@ -50,7 +51,7 @@ func (c *Canvass[M, P]) Ask(now peer.Time, to peer.Info) bool {
 			c.Advance(now)
 		}
 	})
-	call.pace, call.unwanted, call.forOther = c.Pace, c.Closed, c.ForOther
+	call.sharing, call.unwanted, call.forOther = c.Sharing, c.Closed, c.ForOther
 	call.overdue = func(now peer.Time) bool {
 		asked := len(c.asked)
 		if c.missed++; c.Overdue != nil {
@@ -120,7 +121,7 @@ func (c *Canvass[M, P]) underWay(evenOverdue bool) (peers []peer.Info) {
 
 // Moving reports whether a peer has shown progress within the last few seconds.
 func (c *Canvass[M, P]) Moving(now peer.Time) bool {
-	return slices.ContainsFunc(c.calls, func(call *outgoing) bool { return call.progress > 0 && now-call.movedAt < 3*stall })
+	return slices.ContainsFunc(c.calls, func(call *outgoing) bool { return call.progress > 0 && now-call.movedAt < longestStall })
 }
 
 // Close ends it: nothing more is sent or heard.

@@ -98,8 +98,7 @@ type outgoing struct {
 	done    func(peer.Time, Reply)
 	// overdue, if set, is called once when another peer had better be asked. It reports whether one was.
 	overdue func(peer.Time) bool
-	// pace, if set, is the least progress in a second that is not overdue.
-	pace func() int64
+	sharing func() int // as in a Canvass
 	// unwanted, if set, reports that the caller has lost interest, so the request is not sent again.
 	unwanted func() bool
 	// forOther is as in Canvass.
@@ -129,7 +128,10 @@ const (
 	// leastPatience is longer than a busy machine's pause, which four round trips on one campus are not.
 	leastPatience = 250 * time.Millisecond
 	// stall is how long a peer that is at work may show no progress before another is asked as well.
-	stall = time.Second
+	// Transfers that share a link take turns, so each may pause for longer.
+	stall, longestStall = time.Second, 5 * time.Second
+	// slowLink is half of the slowest uplink from which puts are promised, in bytes a second.
+	slowLink = 256 << 10
 	// The callee is told when a reply of so many parts has arrived, or a run of them would use up the caller's room there.
 	longReply = 4
 )
@@ -184,8 +186,12 @@ func (c *outgoing) isOverdue(now peer.Time) bool {
 	case c.unanswered > 0:
 		return c.unanswered > 1 // a peer that is at work says so only when it is asked again
 	}
-	slow := c.pace != nil && now-c.began > 2*stall && float64(c.progress) < float64(c.pace())*(now-c.began-stall).Seconds()
-	return c.heard && (now-c.movedAt > min(stall, rules[c.kind].work/4) || slow)
+	if c.sharing == nil {
+		return c.heard && now-c.movedAt > min(stall, rules[c.kind].work/4)
+	}
+	sharing := max(1, c.sharing())
+	grace := min(stall*time.Duration(sharing), longestStall)
+	return c.heard && (now-c.movedAt > grace || float64(c.progress) < slowLink/float64(sharing)*(now-c.began-2*grace).Seconds())
 }
 
 // mayRepeat lets every request go twice. More is extra work, if it is for a client.

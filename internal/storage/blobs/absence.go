@@ -26,6 +26,7 @@ var errNoHolder = errors.New("no machine that holds the blob can be reached")
 type search struct {
 	*Service
 	question fetch.Question
+	keepers  []peer.Info // if they have just been found
 	heard    func(peer.Time, ballot, rpc.Reply)
 	done     func(now peer.Time, verdict error)
 
@@ -35,8 +36,8 @@ type search struct {
 }
 
 func (s *search) start(now peer.Time) {
-	s.read(now, s.question.Key, func(now peer.Time) {
-		s.read(now, partition.Fallback(s.question.Key), func(now peer.Time) {
+	s.read(now, s.question.Key, s.keepers, func(now peer.Time) {
+		s.read(now, partition.Fallback(s.question.Key), nil, func(now peer.Time) {
 			env.Assert(!s.recorded && s.poll.tally.Covered(), "a 404 rests on a quorum")
 			s.finish(now, env.ErrNotFound)
 		})
@@ -44,7 +45,7 @@ func (s *search) start(now peer.Time) {
 }
 
 // read calls absent if the partition of one of the key's names proves not to have it, and else finishes the search.
-func (s *search) read(now peer.Time, name blob.Key, absent func(peer.Time)) {
+func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent func(peer.Time)) {
 	p := s.newPoll(name, rpc.Read, read{s.question, name != s.question.Key})
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
 		s.recorded = s.recorded || len(b.records) > 0
@@ -60,7 +61,7 @@ func (s *search) read(now peer.Time, name blob.Key, absent func(peer.Time)) {
 		}
 	}
 	s.poll = p
-	p.start(now)
+	p.start(now, keepers)
 }
 
 // soFar is why the search has not proved the key absent.
@@ -158,5 +159,5 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 		}
 	}
 	s.Alarms.SetUnless(until, p.calls.Closed, end)
-	p.start(now)
+	p.start(now, nil)
 }

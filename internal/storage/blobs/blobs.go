@@ -40,7 +40,7 @@ type Parts struct {
 // Service makes one node's requests, and votes in those of others.
 type Service struct {
 	Parts
-	putting int // the puts under way, which share this node's uplink
+	largePuts int // under way, which share this node's uplink
 }
 
 // New begins to serve.

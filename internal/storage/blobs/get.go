@@ -50,6 +50,7 @@ type get struct {
 	key     blob.Key
 	began   peer.Time
 	result  Got
+	keepers []peer.Info
 	search  *search // the latest quorum read
 	reads   int
 	lookups int  // under way
@@ -90,7 +91,7 @@ func (g *get) askLikely(now peer.Time, found directory.Located) {
 	if record, known := g.Index.Get(g.key); known {
 		g.Follow(now, g.Fetcher.Holders(now, record))
 	}
-	if g.FirstOffer != 0 {
+	if g.keepers = found.Keepers; g.FirstOffer != 0 {
 		found.Keepers = nil
 	}
 	ranked := placement.Rank(g.key, found.Keepers, nil, 2*placement.Copies)
@@ -143,7 +144,7 @@ func (g *get) giveUp(now peer.Time) {
 func (g *get) read(now peer.Time) {
 	g.reads++
 	g.search = &search{
-		Service: g.Service, question: g.Question(),
+		Service: g.Service, question: g.Question(), keepers: g.keepers,
 		heard: func(now peer.Time, b ballot, reply rpc.Reply) {
 			g.result.Hops = max(g.result.Hops, g.search.poll.hops)
 			g.Consider(now, b.answer, reply)
@@ -158,6 +159,7 @@ func (g *get) read(now peer.Time) {
 			g.Advance(now)
 		},
 	}
+	g.keepers = nil // a repeat finds them afresh
 	g.search.start(now)
 }
 

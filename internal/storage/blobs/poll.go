@@ -43,11 +43,15 @@ func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *pol
 	return p
 }
 
-// start finds the preference list and asks it.
-func (p *poll) start(now peer.Time) {
+// start asks the preference list, and first finds it unless the caller has a whole one.
+func (p *poll) start(now peer.Time, keepers []peer.Info) {
 	p.routed = true
-	p.lookups++
 	p.Alarms.SetUnless(now+budget.Answer, p.calls.Closed, p.doubtRoute)
+	if len(keepers) == peer.WindowSize {
+		p.startWith(now, rpc.ContactsOf(keepers), nil)
+		return
+	}
+	p.lookups++
 	p.Directory.Locate(now, partition.Of(p.key), func(now peer.Time, found directory.Located) {
 		p.lookups--
 		p.hops = found.Hops

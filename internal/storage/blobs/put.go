@@ -26,7 +26,6 @@ const (
 	// maxStoring bounds the keepers that have been asked for one blob and may yet store it.
 	maxStoring = 5
 	// A put may take timeLimit beyond its bytes' time at crawlRate, and longer while they keep flowing at slowestRate.
-	// A keeper that gets under half of its share of crawlRate is slow by its own fault, and one more is asked.
 	crawlRate, slowestRate = 512 << 10, 16 << 10 // bytes a second
 	// slowStep is when a step that should be over is doubted: the list of keepers, or the key's own partition.
 	slowStep = 700 * time.Millisecond
@@ -67,7 +66,9 @@ type put struct {
 // record cannot go to the fallback partition.
 func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done func(peer.Time, []ring.ID, error)) {
 	p := &put{Service: s, key: key, size: size, note: note, began: now, done: done}
-	s.putting++
+	if size > chainAbove {
+		s.largePuts++
+	}
 	if s.Inventory.Banned(key) {
 		p.finish(now, env.ErrGone)
 		return
@@ -128,7 +129,6 @@ func (p *put) findKeepers(now peer.Time) {
 func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 	p.stores = &rpc.Canvass[intake.Receipt, *intake.Receipt]{
 		Endpoint: p.Calls, Kind: rpc.Store, Request: p.storeRequest, Ranked: p.ranked, Width: p.width,
-		Pace: func() int64 { return crawlRate / 2 / int64(max(1, p.putting)) },
 		Heard: func(_ peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
 			if receipt != intake.Stored {
 				p.refusals[receipt]++
@@ -136,6 +136,9 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 				p.holders = append(p.holders, keeper)
 			}
 		},
+	}
+	if p.size > chainAbove {
+		p.stores.Sharing = func() int { return p.largePuts }
 	}
 	return p.stores
 }
@@ -207,7 +210,7 @@ func (p *put) record(now peer.Time) {
 		p.again(now, p.record)
 	})
 	if retry {
-		p.own.start(now)
+		p.own.start(now, nil)
 		return
 	}
 	if i := slices.IndexFunc(voters, func(c peer.Contact) bool { return placement.Includes(list, c.ID) }); i >= 0 {
@@ -229,7 +232,7 @@ func (p *put) recordInFallback(now peer.Time) {
 		return
 	}
 	p.fallback = p.write(partition.Fallback(p.key), func(peer.Time) {})
-	p.fallback.start(now)
+	p.fallback.start(now, nil)
 }
 
 // write prepares a poll that ends the put if a quorum records a key. Where the keepers are not spread, a quorum may be
@@ -305,7 +308,10 @@ func (p *put) finish(now peer.Time, err error) {
 		return
 	}
 	p.over = true
-	if p.putting--; p.stores != nil {
+	if p.size > chainAbove {
+		p.largePuts--
+	}
+	if p.stores != nil {
 		p.stores.Close()
 	}
 	for _, poll := range []*poll{p.own, p.fallback} {

@@ -1,0 +1,67 @@
+package storm
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+)
+
+// Stories of what a request costs when peers are slow or silent.
+
+func TestASlowPublishersPutsAreTakenAndLeaveItOnce(t *testing.T) {
+	const size, rate, atOnce = 16 << 20, 1_000_000, 3
+	s := story(t, shape{Size: 9, Campuses: 3, AlwaysOn: 1})
+	s.Run(time.Minute)
+	publisher := s.Add(whole.Spec{Guest: true}, s.Machines[:3]...)
+	publisher.LimitUpload(rate)
+	publisher.Start()
+	s.Run(15 * time.Second)
+	for _, count := range []int{1, atOnce} {
+		s.Punctual = false // the judge's limit is for links of 512 KiB/s, and these puts share one
+		began, waiting := s.Now(), count
+		for range count {
+			b := s.NewBlob(size)
+			publisher.Put(b, func(a whole.Answer) {
+				copies := len(s.Select(func(m *whole.Machine) bool { return m.Stores(b) }))
+				if waiting--; a.Err != nil || copies > 4 {
+					t.Errorf("one of %d puts made %d copies: %v", count, copies, a.Err)
+				}
+			})
+		}
+		for waiting > 0 {
+			s.Run(time.Second)
+		}
+		// The last piece may be sent twice, and the other holders ask the publisher for a few.
+		if took, floor := s.Now()-began, time.Duration(count)*size*time.Second/rate; took > floor*13/10 {
+			t.Errorf("%d puts took %v, and their bytes need %v", count, took, floor)
+		}
+	}
+}
+
+func TestAGetWhoseHoldersAreCutOffFailsWithoutAQuorumRead(t *testing.T) {
+	s := story(t, shape{Size: 60, Campuses: 5})
+	s.Run(2 * time.Minute)
+	b := s.NewBlob(smallBlob)
+	if err := s.answerOf(s.Pick(member).Put, b); err != nil {
+		t.Fatal(err)
+	}
+	s.Run(10 * time.Second)
+	holders := s.Select(func(m *whole.Machine) bool { return m.Stores(b) })
+	s.Sever(func(from, to *whole.Machine) bool {
+		return slices.Contains(holders, from) != slices.Contains(holders, to)
+	})
+	s.Run(30 * time.Second)
+	for _, reader := range s.Select(func(m *whole.Machine) bool { return !m.InReach(b) && !m.Has(b) })[:10] {
+		began, reads := s.Now(), s.Profile[whole.QuorumReads].Datagrams
+		var answer whole.Answer
+		reader.Get(b, func(a whole.Answer) { answer = a })
+		s.Run(3 * time.Second)
+		if reads = s.Profile[whole.QuorumReads].Datagrams - reads; answer.Err == nil || errors.Is(answer.Err, env.ErrNotFound) || reads > 0 {
+			t.Errorf("at %v, %v answered %v after %d datagrams of quorum reads", began, reader, answer.Err, reads)
+		}
+	}
+}
