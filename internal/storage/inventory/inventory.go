@@ -112,25 +112,25 @@ func (v *Inventory) Note(key blob.Key, id ring.ID, holds bool) {
 	v.log.Append(Entry(key, list))
 }
 
+// set keeps the digests in step with a copy's other holders.
 func (v *Inventory) set(key blob.Key, list others) {
 	old, _ := v.copies.Get(key)
-	v.unshare(key)
+	for _, id := range old.others {
+		if !slices.Contains(list, id) {
+			if v.shared[id].Remove(key, 0); v.shared[id].Count == 0 {
+				delete(v.shared, id)
+			}
+		}
+	}
 	for _, id := range list {
 		if v.shared[id] == nil {
 			v.shared[id] = new(keyset.Sum)
 		}
-		v.shared[id].Add(key, 0)
-	}
-	v.copies.Put(key, entry{list, old.heeded})
-}
-
-func (v *Inventory) unshare(key blob.Key) {
-	for _, id := range v.Others(key) {
-		env.Assert(v.shared[id] != nil, "the digests follow the copies")
-		if v.shared[id].Remove(key, 0); v.shared[id].Count == 0 {
-			delete(v.shared, id)
+		if !slices.Contains(old.others, id) {
+			v.shared[id].Add(key, 0)
 		}
 	}
+	v.copies.Put(key, entry{list, old.heeded})
 }
 
 // TakeChanged visits up to limit of the copies that have come, gone or got other holders since it last did.
@@ -192,7 +192,7 @@ func (v *Inventory) Lost(key blob.Key) {
 
 func (v *Inventory) drop(key blob.Key) {
 	v.changed.Put(key, v.Others(key))
-	v.unshare(key)
+	v.set(key, nil)
 	v.copies.Remove(key)
 	delete(v.leaving, key)
 }

@@ -138,10 +138,12 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 }
 
 func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool {
-	if !w.Ceiling.Fits(now, priority, budget.LookupBytes) {
-		return false
+	if w.Directory.NeedsLookup(now, p.ID) {
+		if !w.Ceiling.Fits(now, priority, budget.LookupBytes) {
+			return false
+		}
+		w.Calls.Wasted(now, budget.LookupBytes)
 	}
-	w.Calls.Wasted(now, budget.LookupBytes)
 	p.calling = true
 	w.Directory.Search(now, p.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if p.calling, p.sought = false, true; found { // else the ring may be wrong, and the old address right

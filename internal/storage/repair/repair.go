@@ -6,6 +6,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -95,8 +96,8 @@ type sweep struct {
 }
 
 const (
-	// sweepStep is the blobs that one beat looks at: a few milliseconds' work, and a full store in ten seconds.
-	sweepStep = 3072
+	// sweepStep is the blobs that are looked at in one go: a millisecond or two of work, and a full store in three seconds.
+	sweepStep = 1024
 	// window is the bytes that may be under way at once, which keep a fast link full. A small blob spends its time
 	// on round trips, so it counts as leastLoad. Four of the largest can go together, so one that is stuck does little harm.
 	window, leastLoad, mostLoad = 32 << 20, 64 << 10, window / 4
@@ -137,7 +138,7 @@ func (r *Repairer) Beat(now peer.Time) {
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
 	}
-	r.Inventory.TakeChanged(sweepStep, func(key blob.Key, left []ring.ID) {
+	r.Inventory.TakeChanged(2*sweepStep, func(key blob.Key, left []ring.ID) {
 		for _, id := range left {
 			r.Partners.Tell(key, id)
 		}
@@ -153,8 +154,6 @@ func (r *Repairer) Beat(now peer.Time) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
 		r.mistrusts, r.resets = false, r.Index.Resets
 		r.stores.forgetIdle(now)
-	}
-	if r.sweep != nil {
 		r.advanceSweep(now)
 	}
 	r.work(now)
@@ -184,6 +183,8 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 	}
 	if len(keys) < sweepStep || s.next == (blob.Key{}) {
 		r.sweep, r.stats.AtRisk, r.stats.Short = nil, s.atRisk, s.short
+	} else {
+		r.Alarms.Set(now+rest, r.advanceSweep)
 	}
 }
 
@@ -268,8 +269,11 @@ func (r *Repairer) work(now peer.Time) {
 // on the other side of a cut. It does so once for each record, or a holder that has said no would be believed again.
 func (r *Repairer) heed(now peer.Time, key blob.Key) {
 	if record, _ := r.Index.Get(key); r.Inventory.Heed(key, record.Location.Hash()) {
+		others := r.Inventory.Others(key)
 		for _, id := range record.Holders() {
-			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
+			if id != r.Self.ID && !slices.Contains(others, id) {
+				r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
+			}
 		}
 	}
 }

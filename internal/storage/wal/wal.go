@@ -33,8 +33,8 @@ const (
 	slack = 1 << 20
 	// maxWaiting is seconds of the busiest keeper's calls. A disk that is further behind has hung.
 	maxWaiting = 8192
-	// pagesPerStep is a few milliseconds' work. A full lab machine's log takes 15 s of them.
-	pagesPerStep = 128
+	// pagesPerStep is a few milliseconds' work. A full lab machine's log takes 30 s of them.
+	pagesPerStep = 64
 )
 
 // Keeper is a package that has state in the log.

@@ -197,7 +197,7 @@ func TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile(t *testi
 	for _, record := range d.records {
 		again.Restore(record)
 	}
-	if restored.numbers != live.numbers || small.number != d.number || again.Appended() != l.Appended() || len(d.records) > 2*len(live.numbers) {
-		t.Errorf("%d records restore another state", len(d.records))
+	if restored.numbers != live.numbers || small.number != d.number || again.Appended() != l.Appended() || len(d.records) > len(live.numbers)+5*101 {
+		t.Errorf("%d records are more than the table and five steps' changes, or restore another state", len(d.records))
 	}
 }
