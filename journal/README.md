@@ -48,6 +48,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [copies.md](copies.md) | Holders that were misjudged, and repair in batches under the ceiling. |
 | [large-catalogue.md](large-catalogue.md) | Repair, catching up and growth with half a million blobs, on real processes. |
 | [cost.md](cost.md) | The profile: what a get and a put cost. |
+| [request-layer.md](request-layer.md) | One way to ask, one budget for extra work, and one ceiling for upkeep. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |
 | [overload-simulator.md](overload-simulator.md) | Processors and uplinks in the simulator, and the collapse that they show. |
 | [storms-third.md](storms-third.md) | The storms judge by the contract alone, and the one false 404 that no rule can avoid. |

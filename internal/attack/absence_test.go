@@ -70,6 +70,11 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 			}
 			storage(m)
 		}
+		// It alone has room, so a get asks it first, and it denies having heard of the key.
+		list[0].Weight = 1
+		rpc.Handle(attacker.calls, rpc.Ask, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
+			respond(now, fetch.Answer{})
+		})
 		// Asked about a key, it has two honest keepers on the far side of the ring take a configuration
 		// of the three of them, and names those as the others to ask.
 		rpc.Handle(attacker.calls, rpc.Read, func(_ peer.Time, _ peer.Identity, request rpc.Raw, respond rpc.Respond) {
