@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/keepers"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -51,22 +53,21 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 		return n.keepers[(i+skip)%fleet]
 	}
 
-	// Any laptop whose list of keepers reaches as far as the attacker's id can be its victim.
+	// Any laptop that draws the attacker as the source of its list can be its victim.
 	attacker := n.addCaller(storer)
-	for laptop.ID.DistanceTo(attacker.ID) > laptop.ID.DistanceTo(contactOf(after(laptop.ID, 20)).ID) {
+	for !drawsAsSource(laptop.ID, attacker.ID, func(i int) ring.ID { return contactOf(after(laptop.ID, i)).ID }) {
 		attacker = n.addCaller(storer)
 	}
 	var lies atomic.Int64
 	keeper, list := attacker.poseAsKeeper(), attacker.inventions()
+	for !drawsAsSource(laptop.ID, attacker.ID, func(i int) ring.ID { return list[i].ID }) {
+		list = attacker.inventions()
+	}
 	attacker.do(func() {
 		storage := attacker.answer
 		attacker.answer = func(m message) {
 			if _, is := bodyOf(gossip.Copy, m.bytes); is && m.layer == mux.Overlay {
-				var listing wire.Writer
-				listing.Flags(true, true) // it covers the laptop's place, and is every keeper there is
-				listing.U8(120)           // ask again in two minutes
-				writeInfos(&listing, list)
-				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.CopyReply, listing))
+				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.CopyReply, listing(list, 120)))
 			}
 			storage(m)
 		}
@@ -105,8 +106,13 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 		})
 	})
 	eventually(t, "the laptop has copied the attacker's list", func() bool {
-		attacker.send(mux.Overlay, laptop, keeper.gossip(gossip.KeeperNews, []byte{0}))
-		time.Sleep(200 * time.Millisecond)
+		attacker.announce(n.keepers)
+		node = n.restart(node) // since by now it may have drawn lots again
+		laptop = contactOf(node)
+		for range 20 {
+			attacker.announce(n.keepers)
+			time.Sleep(200 * time.Millisecond)
+		}
 		return slices.Contains(witness.window(laptop, laptop.ID), list[1].ID)
 	})
 
@@ -118,4 +124,14 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 	if lies.Load() == 0 {
 		t.Error("the attacker was never asked")
 	}
+}
+
+// drawsAsSource reports whether a laptop that has just started would copy its list from a new keeper.
+func drawsAsSource(laptop, keeper ring.ID, honest func(i int) ring.ID) bool {
+	list := []peer.Info{{Contact: peer.Contact{ID: keeper}}}
+	for i := range peer.WindowSize {
+		list = append(list, peer.Info{Contact: peer.Contact{ID: honest(i)}})
+	}
+	slices.SortFunc(list, func(a, b peer.Info) int { return cmp.Compare(laptop.DistanceTo(a.ID), laptop.DistanceTo(b.ID)) })
+	return keepers.Source(list, laptop, 0).ID == keeper
 }

@@ -63,6 +63,11 @@ func (n *network) addLaptop(flags ...string) *localnet.Node {
 	return laptop
 }
 
+func (n *network) restart(node *localnet.Node) *localnet.Node {
+	n.Kill(node)
+	return must(n.Add(localtest.Context(n.t), node.Spec))
+}
+
 func contactOf(node *localnet.Node) peer.Contact {
 	return peer.Contact{ID: ring.ID(must(strconv.ParseUint(node.ID, 16, 64))), Addr: netip.MustParseAddrPort(node.Addr)}
 }

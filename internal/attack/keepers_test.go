@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/host"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay/gossip"
@@ -39,30 +38,31 @@ func (n *network) expectTrueKeepers(list []ring.ID) {
 
 func TestAReaderCannotCaptureALaptopsListOfKeepers(t *testing.T) {
 	n := start(t, 3)
-	laptop, attacker, witness := contactOf(n.addLaptop()), n.addRogue(reader), n.addRogue(reader)
-	eventually(t, "the laptop knows the keepers", func() bool { return len(witness.window(laptop, laptop.ID)) == len(n.keepers) })
-
-	keeper, handedOut := attacker.poseAsKeeper(), 0
+	node, attacker, witness := n.addLaptop(), n.addRogue(reader), n.addRogue(reader)
+	keeper, victim, handedOut := attacker.poseAsKeeper(), contactOf(node).ID, 0
 	attacker.do(func() {
 		attacker.answer = func(m message) {
-			if _, is := bodyOf(gossip.Copy, m.bytes); is && m.from == laptop {
-				var listing wire.Writer
-				listing.Flags(true, true) // it covers the laptop's place, and is every keeper there is
-				listing.U8(2)
-				writeInfos(&listing, attacker.inventions())
-				attacker.say(mux.Overlay, laptop, keeper.gossip(gossip.CopyReply, listing))
+			if _, is := bodyOf(gossip.Copy, m.bytes); is && m.from.ID == victim {
+				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.CopyReply, listing(attacker.inventions(), 2)))
 				handedOut++
+			} else if _, is := bodyOf(gossip.Ring, m.bytes); is {
+				attacker.say(mux.Overlay, m.from, keeper.gossip(gossip.RingReply, nil))
 			}
 		}
 	})
-	eventually(t, "the laptop has asked the attacker for lists", func() (has bool) {
-		var rumour wire.Writer
-		gossip.WriteDescriptors(&rumour, host.Steady(), []gossip.Descriptor{{Info: keeper.Self, Heard: host.Steady()}})
-		attacker.send(mux.Overlay, laptop, keeper.gossip(gossip.Shuffle, rumour))
-		attacker.do(func() { has = handedOut >= 2 })
-		n.expectTrueKeepers(witness.window(laptop, laptop.ID))
-		return has
-	})
+	// A laptop asks a ring neighbour for its first list, so it is started until that has been the attacker.
+	for asked := 0; asked < 2; attacker.do(func() { asked = handedOut }) {
+		for _, other := range n.keepers {
+			attacker.send(mux.Overlay, contactOf(other), keeper.gossip(gossip.Ring, emptyExchange))
+		}
+		node = n.restart(node)
+		laptop := contactOf(node)
+		eventually(t, "the laptop knows the keepers", func() bool {
+			list := witness.window(laptop, laptop.ID)
+			n.expectTrueKeepers(list)
+			return len(list) == len(n.keepers)
+		})
+	}
 }
 
 func TestAReaderThatOwnsAKeyCannotNameItselfItsKeeper(t *testing.T) {

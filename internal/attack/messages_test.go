@@ -53,7 +53,7 @@ func bodyOf(kind gossip.Kind, message []byte) (*wire.Reader, bool) {
 }
 
 // emptyExchange asks a view for nothing.
-var emptyExchange = make([]byte, 7)
+var emptyExchange []byte
 
 // frame is a whole request or reply of the request layer, with no stamps. A reply's kind has replyBit set.
 func frame(kind rpc.Kind, number uint32, body []byte) []byte {
@@ -107,6 +107,19 @@ func writeInfos(w *wire.Writer, list []peer.Info) {
 	for _, info := range list {
 		info.Write(w)
 	}
+}
+
+// listing answers a laptop's poll with a list that covers its place, and is every keeper there is.
+func listing(list []peer.Info, pauseSeconds uint8) (w wire.Writer) {
+	const spelledOut = 255
+	w.Flags(true, false, true)
+	w.U8(pauseSeconds)
+	w.Uvarint(uint64(len(list)))
+	for _, info := range list {
+		w.U8(spelledOut)
+		info.Write(&w)
+	}
+	return w
 }
 
 // window has a node look up the keepers from target on. For its own id that is its own list.

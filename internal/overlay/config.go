@@ -11,7 +11,7 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// DefaultRound is the longest that promise T3 allows. Repairs do not wait for rounds, so a shorter
+// DefaultRound is the longest that promise T3 allows. Gossip goes faster when there is news, so a shorter
 // one buys little but traffic (journal/round-length.md).
 const DefaultRound = 2 * time.Second
 

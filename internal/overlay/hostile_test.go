@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/sim/engine"
+	"driftwood/internal/sim/fleet"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
@@ -41,16 +42,24 @@ func TestALiarNeitherFillsViewsNorEvicts(t *testing.T) {
 		}
 		return list
 	}
-	slandered := []ring.ID{w.Running()[8].ID, w.Running()[9].ID, w.Running()[12].ID}
+	slandered := []*fleet.Node{w.Running()[8], w.Running()[9], w.Running()[12]}
+	wholeRing := []byte{0, 0, 0, 0, 255, 255, 255, 255}
 	lie := func() {
 		to := victim.Info().Contact
 		port.Send(w.Now(), to, gossip.Shuffle, func(m *wire.Writer) { gossip.WriteDescriptors(m, w.Now(), inventions(5)) })
-		port.Send(w.Now(), to, gossip.KeeperNews, func(m *wire.Writer) { gossip.WriteIDs(m, slandered) })
+		port.Send(w.Now(), to, gossip.Keeper, func(m *wire.Writer) { m.Raw(wholeRing); m.Raw(wholeRing) }) // there is nobody at all
 		for _, kind := range []gossip.Kind{gossip.RingReply, gossip.KeeperReply, gossip.FingerReply} {
 			port.Send(w.Now(), to, kind, func(m *wire.Writer) {
-				gossip.WriteDescriptors(m, w.Now(), inventions(16))
-				gossip.WriteIDs(m, slandered)
 				m.U8(0)
+				gossip.WriteDescriptors(m, w.Now(), inventions(16))
+				m.Raw(wholeRing)
+				m.Flags(true)
+				var lacking gossip.Fingerprints
+				for _, n := range slandered {
+					info := n.Info()
+					lacking = lacking.With(&info, gossip.Stamp(w.Now()))
+				}
+				m.Raw(lacking)
 			})
 		}
 	}
@@ -214,8 +223,8 @@ func TestInventedPeersAreSoonNoLongerAsked(t *testing.T) {
 					list = append(list, gossip.Descriptor{Info: peer.Info{Contact: contact, Role: peer.Role{Keeper: true}}, Heard: w.Now()})
 				}
 				port.Send(w.Now(), tool.Info().Contact, gossip.RingReply, func(m *wire.Writer) {
+					m.U8(0)
 					gossip.WriteDescriptors(m, w.Now(), list)
-					m.Raw([]byte{0, 0})
 				})
 				return w.ringRight()
 			}

@@ -17,28 +17,28 @@ func TestMostKeepersResignAfterABoot(t *testing.T) {
 		w.SetRole(n, peer.Role{Keeper: stays, Stable: stays})
 		w.Run(10 * time.Millisecond)
 	}
-	w.within(2*time.Second, "the keepers know each other", w.keepersOwnViewsRight)
+	w.within(20*w.Round, "the keepers know each other", w.keepersOwnViewsRight)
 	w.within(6*time.Second, "everybody knows the keepers", w.keepersRight)
 	w.lookUpFromEverywhere()
 }
 
-func TestAChangeOfRoleReachesTheOtherKeepersWithinASecond(t *testing.T) {
+func TestAChangeOfRoleReachesTheOtherKeepersWithinSeconds(t *testing.T) {
 	w := grown(t, 120, 0.7, 0)
 	w.Engine.Network.Loss = 0
 	n := w.Pick(func(n *fleet.Node) bool { return !n.Role.Keeper })
 	for _, role := range []peer.Role{{Keeper: true}, {Keeper: true, Stable: true}, {Keeper: true, Weight: 40}, {}} {
 		w.SetRole(n, role)
-		w.within(time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(5*time.Second, "the keepers know", w.keepersOwnViewsRight)
 		w.within(5*time.Second, "everybody knows", w.keepersRight)
 		w.Run(time.Second)
 	}
 }
 
-func TestASilentKeeperIsMissedWithinTenSeconds(t *testing.T) {
+func TestASilentKeeperIsMissedWithinFifteenSeconds(t *testing.T) {
 	w := grown(t, 120, 0.7, 0)
 	for range 5 {
 		w.Kill(w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper }))
-		w.within(10*time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(15*time.Second, "the keepers know", w.keepersOwnViewsRight)
 	}
 }
 
@@ -49,11 +49,11 @@ func TestWhenAllKeepersDieTheListsEmptyAndFillAgain(t *testing.T) {
 			w.Kill(n)
 		}
 	}
-	w.within(10*time.Second, "no list has anybody", w.keepersRight)
+	w.within(15*time.Second, "no list has anybody", w.keepersRight)
 	for _, n := range w.Members() {
 		w.SetRole(n, peer.Role{Keeper: true})
 	}
-	w.within(10*time.Second, "everybody knows the new keepers", w.keepersRight)
+	w.within(20*w.Round, "everybody knows the new keepers", w.keepersRight)
 }
 
 func TestTheVersionChangesWithThePictureAlone(t *testing.T) {

@@ -1,9 +1,10 @@
 // Package overlay keeps a Chord ring by gossip alone. Its sub-packages are its layers:
 //
 //	sampling   a stream of random members, which feeds
-//	topology   T-Man, which pulls successors, predecessors and fingers toward correct, over which
-//	lookup     routes a key to its owner.
-//	keepers    is a second T-Man view, of the members that store blobs,
+//	tman       T-Man, which pulls successors, predecessors and fingers toward correct, by which
+//	chord      picks the next hop, as
+//	lookup     takes a key to its owner.
+//	keepers    is one more T-Man view, of the members that store blobs,
 //	reach      decides whether the node has a place on the ring at all, and
 //	clones     whether another process with its credential has the better claim to that place.
 //
@@ -16,13 +17,14 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/overlay/chord"
 	"driftwood/internal/overlay/clones"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/overlay/keepers"
 	"driftwood/internal/overlay/lookup"
 	"driftwood/internal/overlay/reach"
 	"driftwood/internal/overlay/sampling"
-	"driftwood/internal/overlay/topology"
+	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -31,12 +33,16 @@ import (
 // It is about when neighbours give up on it.
 const sleepGap = 1500 * time.Millisecond
 
+// readyWait is how long a node that has met a member may wait for its place and its first list of keepers.
+// After that it serves its user all the same, and has others look up for it until it has its place.
+const readyWait = time.Second
+
 // Overlay is one node's part in the ring. It is a peer.Layer.
 type Overlay struct {
 	port      gossip.Port
 	samples   *sampling.View
 	reservoir sampling.Reservoir
-	topology  *topology.Topology
+	table     *chord.Table
 	router    *lookup.Router
 	keepers   *keepers.Keepers
 	reach     *reach.Tester
@@ -54,16 +60,18 @@ type Overlay struct {
 	routable  bool
 	readyBy   peer.Time
 	ready     bool
+	known     [3]tman.Table
 	lookingUp bool // a guest is looking up the keepers after it
 }
 
 // New makes a node that will start to gossip at its first tick.
 func New(now peer.Time, config Config) *Overlay {
-	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, owns: config.Owns, now: now, roundAt: now, seekAt: now}
+	o := &Overlay{role: config.Role, sendProbe: config.SendProbe, owns: config.Owns, now: now, roundAt: now, seekAt: now, readyBy: peer.Never}
 	o.port = gossip.Port{
 		Self:      peer.Info{Contact: peer.Contact{ID: config.ID, Addr: cmp.Or(config.Advertise, config.Listen)}, Campus: config.Campus, Role: config.Role},
 		Advertise: config.Advertise, Started: now, Alarm: now,
 		Round: cmp.Or(config.Round, DefaultRound), Rand: config.Rand, Sender: config.Sender, Peers: config.Peers,
+		Ceiling: config.Ceiling, Answered: now,
 	}
 	o.seeds = newSeeds(&config)
 	if o.seeds.none() {
@@ -71,16 +79,17 @@ func New(now peer.Time, config Config) *Overlay {
 	}
 	wiring := (*wiring)(o)
 	o.samples = sampling.New(&o.port, wiring)
-	o.topology = topology.New(&o.port, wiring, wiring.hint)
-	o.keepers = keepers.New(&o.port, wiring)
+	o.table = chord.New(now, &o.port, wiring)
+	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour)
 	o.router = lookup.New(lookup.Config{
-		Self: o.Self, Routes: o.topology, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
+		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
 	})
 	o.reach = reach.New(now, &o.port, wiring)
 	o.clones = clones.New(now, &o.port, wiring)
 	o.recall(now, config.Remembered)
 	if o.seeds.none() {
-		o.topology.Found(now)
+		o.table.Found()
+		o.readyBy = now
 		o.settle(now)
 	}
 	return o
@@ -106,12 +115,14 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		o.clones.Receive(now, &m)
 	case gossip.Shuffle, gossip.ShuffleReply:
 		o.samples.Receive(now, &m)
-	case gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply:
+	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply:
 		o.keepers.Receive(now, &m)
 	case gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone:
-		o.reach.Receive(now, &m)
+		if !m.Refused || m.Kind == gossip.DialSent {
+			o.reach.Receive(now, &m)
+		}
 	default:
-		o.topology.Receive(now, &m)
+		o.table.Receive(now, &m)
 	}
 	o.settle(now)
 }
@@ -121,15 +132,16 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	if known, ok := o.displacedBy(m); ok && known.Addr != m.From.Addr {
 		o.clones.Hint(now, m, known.Addr)
 	}
-	switch m.Standing {
-	case gossip.Member:
-		o.topology.Heard(now, m)
-		if m.Kind == gossip.WalkReply && o.reservoir.Answered(m.From.Contact) {
-			o.samples.Add(gossip.Descriptor{Info: m.From, Heard: now})
-		}
-	case gossip.Guest:
-		o.topology.Drop(now, m.From.ID)
+	if o.port.Standing == gossip.Member {
+		o.table.Ring.Heard(now, m)
+	}
+	if m.Kind != gossip.CopyReply { // or keepers would be the fingers of all their followers
+		o.table.Fingers.Heard(now, m)
+	}
+	if m.Standing == gossip.Guest {
 		o.samples.Drop(m.From.ID)
+	} else if m.Standing == gossip.Member && m.Kind == gossip.ShuffleReply {
+		o.reservoir.Answered(m.From.Contact)
 	}
 	if m.Standing == gossip.Untested || m.Standing == gossip.Member && !o.routable {
 		o.seeds.caller = m.ReplyTo
@@ -147,8 +159,10 @@ func (o *Overlay) displacedBy(m *gossip.Message) (peer.Info, bool) {
 			return list[i], true
 		}
 	}
-	known, ok := o.topology.Neighbour(m.From.ID)
-	return known, ok && (m.Standing == gossip.Member || m.Standing == gossip.Guest)
+	if e := o.table.Ring.Members().Find(o.port.Self.ID, m.From.ID); e != nil {
+		return e.Info, m.Standing == gossip.Member || m.Standing == gossip.Guest
+	}
+	return peer.Info{}, false
 }
 
 // IsProbe picks out the datagrams that go to ReceiveProbe, and not to the link.
@@ -173,9 +187,15 @@ func (o *Overlay) Tick(now peer.Time) {
 	o.port.Alarm = peer.Never
 	o.clones.Tick(now)
 	o.reach.Tick(now)
-	o.samples.Tick(now)
-	o.topology.Tick(now)
-	o.keepers.Tick(now)
+	if o.port.Standing == gossip.Member {
+		o.table.Ring.Tick(now)
+	}
+	if o.routable {
+		o.table.Fingers.Tick(now)
+	}
+	if o.routable {
+		o.keepers.Tick(now)
+	}
 	if now >= o.roundAt {
 		o.doRound(now)
 	}
@@ -193,38 +213,34 @@ func (o *Overlay) noteTime(now peer.Time) {
 	}
 }
 
+// refresh makes the node known again to those who list it.
 func (o *Overlay) refresh(now peer.Time) {
-	o.topology.Refresh()
+	o.table.Ring.Refresh(now)
+	o.table.Fingers.Forgive()
 	o.keepers.Refresh(now)
 }
 
-// settle follows up every event: it starts the repairs that have become due, and sees if the node is ready.
+// settle follows up every event, and sees if the node is ready.
 func (o *Overlay) settle(now peer.Time) {
 	if o.port.Standing == gossip.Untested {
 		return
 	}
 	o.seek(now)
-	o.topology.Repair(now)
-	if !o.routable && (o.topology.Placed() || o.Guest() && !o.topology.Lonely()) {
-		o.becomeRoutable(now)
+	if o.readyBy == peer.Never && !o.lonely() {
+		o.readyBy = now + readyWait
 	}
-	if !o.routable {
-		return
+	if !o.routable && (o.table.Placed() || o.Guest() && !o.lonely() || now >= o.readyBy) {
+		o.routable, o.roundAt = true, now
+		o.port.WakeAt(now)
+		o.findKeepers(now)
 	}
-	o.keepers.Keep(now, o.port.Self.Keeper && o.topology.Placed(), o.topology.Ring)
-	o.keepers.Repair(now)
+	if o.routable {
+		o.keepers.Keep(now, o.port.Self.Keeper && o.table.Placed())
+	}
 	if !o.ready {
-		o.ready = now >= o.readyBy || !o.keepers.Busy() && !o.lookingUp
+		o.ready = now >= o.readyBy || o.routable && !o.keepers.Busy() && !o.lookingUp
 		o.port.WakeAt(max(o.readyBy, now+time.Millisecond))
 	}
-}
-
-func (o *Overlay) becomeRoutable(now peer.Time) {
-	// keepersWait is how long readiness may wait for a first list of keepers.
-	const keepersWait = time.Second
-	o.routable, o.readyBy, o.roundAt = true, now+keepersWait, now
-	o.port.WakeAt(now)
-	o.findKeepers(now)
 }
 
 // Lookup finds the first live member at or after target, and with withWindow the keepers from there on.
@@ -246,23 +262,23 @@ func (o *Overlay) Router() peer.Layer { return o.router }
 func (o *Overlay) SetRole(now peer.Time, role peer.Role) {
 	o.noteTime(now)
 	o.role = role
-	o.applyRole()
+	o.applyRole(now)
 	o.settle(now)
 }
 
-func (o *Overlay) applyRole() {
+func (o *Overlay) applyRole(now peer.Time) {
 	role := o.role
 	role.Keeper = role.Keeper && !o.Guest()
 	if role != o.port.Self.Role {
 		o.port.Self.Role = role
-		o.keepers.RoleChanged()
+		o.keepers.Refresh(now)
 	}
 }
 
 // Doubt says that a peer was silent. The overlay checks for itself.
 func (o *Overlay) Doubt(now peer.Time, id ring.ID) {
 	o.noteTime(now)
-	o.topology.Doubt(now, id)
+	o.table.Doubt(now, id)
 	o.keepers.Doubt(now, id)
 	o.settle(now)
 }
@@ -272,7 +288,8 @@ func (o *Overlay) Forget(now peer.Time, id ring.ID) {
 	o.noteTime(now)
 	o.samples.Drop(id)
 	o.reservoir.Drop(id)
-	o.topology.Drop(now, id)
+	o.table.Ring.Drop(now, id)
+	o.table.Fingers.Drop(now, id)
 	o.keepers.Drop(now, id)
 	o.settle(now)
 }

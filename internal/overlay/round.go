@@ -9,17 +9,14 @@ import (
 
 const (
 	// knockPace is the rounds between knocks on the doors of silent peers, which find the far side of a healed cut.
-	knockPace = 3
-	// walkOdds is the mean number of rounds between walks from a random sample. They untangle a ring that
-	// looks right from everywhere, and yet winds round twice.
-	walkOdds = 60
-	// fewSamples is when the sample view borrows from the topology.
+	knockPace = 5
+	// fewSamples is when the sample view borrows from the routing table.
 	fewSamples = 3
-	// seekPause is how often a node that has never found anybody looks. Later it looks once a round.
+	// seekPause is how often a node that knows nobody looks, while it has bytes to spare.
 	seekPause = 300 * time.Millisecond
 )
 
-// doRound is the gossip that goes on however quiet things are.
+// doRound is peer sampling's turn. T-Man's views keep their own time.
 func (o *Overlay) doRound(now peer.Time) {
 	o.round++
 	// A little jitter keeps nodes that started together from staying in step. It only ever shortens a round.
@@ -28,65 +25,62 @@ func (o *Overlay) doRound(now peer.Time) {
 	if o.port.Standing == gossip.Untested {
 		return
 	}
-	if o.topology.Vacant() || o.topology.Lonely() {
+	if !o.table.Ring.Full() {
 		for i := range o.samples.Len() {
 			d := o.samples.At(i)
-			o.topology.Offer(d, d.ID)
+			(*wiring)(o).Offer(now, d, d.ID)
 		}
 	}
-	o.topology.Round(now)
+	o.table.Round(now)
 	if !o.routable {
 		return
 	}
-	o.keepers.Round(now)
 	o.findKeepers(now)
-	if d, ok := o.topology.Random(); ok && o.samples.Len() <= fewSamples {
+	if d, ok := o.table.Random(); ok && o.samples.Len() <= fewSamples {
 		o.samples.Add(d)
 	}
 	o.samples.Round(now, o.round)
-	if o.topology.Placed() {
-		o.lookForOtherRings(now)
+	if o.table.Placed() && o.port.Affords(now) {
+		o.knock(now)
 	}
 }
 
-// lookForOtherRings is what merges the ring after a split, however long that lasted.
-func (o *Overlay) lookForOtherRings(now peer.Time) {
-	random := o.port.Rand
-	if d, ok := o.samples.Random(); ok {
-		o.topology.TellOfStranger(now, d.Contact)
-		if random.IntN(walkOdds) == 0 {
-			o.topology.Walk(now, d.Info)
-		}
-	}
-	if o.round%knockPace != 0 {
-		return
-	}
-	if silent, ok := o.reservoir.Random(random); ok {
-		o.topology.Knock(now, peer.Contact{Addr: silent.Addr}) // whoever is there now
-	}
+// knock keeps peer sampling from forgetting the far side of a cut, however long that lasts.
+func (o *Overlay) knock(now peer.Time) {
 	// After a long cut, churn has replaced all who remember the other side, and only the join addresses are
 	// common ground. A whole ring knocks there about once a round.
-	if len(o.seeds.join) > 0 && random.Float64()*max(4, o.Population()) < knockPace {
-		o.topology.Knock(now, peer.Contact{Addr: o.seeds.join[random.IntN(len(o.seeds.join))]})
+	if join := o.seeds.join; len(join) > 0 && o.port.Rand.Float64()*max(8, o.Population()) < 1 {
+		o.samples.Knock(now, join[o.port.Rand.IntN(len(join))])
+	} else if o.round%knockPace == knockPace/2 || len(o.table.Ring.Members()) <= fewSamples {
+		if silent, ok := o.reservoir.Next(); ok {
+			o.samples.Knock(now, silent.Addr)
+		}
 	}
 }
 
-// seek starts a walk for a node that knows no live peer. This is all that a newcomer does to join.
+// lonely reports whether the node knows no live peer.
+func (o *Overlay) lonely() bool {
+	if o.Guest() {
+		return len(o.table.Fingers.Members()) == 0
+	}
+	return len(o.table.Ring.Members()) == 0
+}
+
+// seek gives a lonely node's empty view a partner. This is all that a newcomer does to join.
 func (o *Overlay) seek(now peer.Time) {
-	if !o.topology.Lonely() {
+	if !o.lonely() {
 		return
 	}
 	if now >= o.seekAt {
-		o.seekAt = now + o.port.Round
-		if !o.routable {
-			o.seekAt = now + seekPause
+		if o.seekAt = now + seekPause; o.port.Spare(now) < 0.5 || o.port.Peers.Congested(now) {
+			o.seekAt = now + o.port.Round
 		}
 		switch to, ok := o.anybody(); {
-		case !ok:
+		case !ok || !o.port.Affords(now):
 		case o.Guest():
-			o.topology.Knock(now, to)
+			o.table.Fingers.Introduce(now, to)
 		default:
-			o.topology.Walk(now, peer.Info{Contact: to})
+			o.table.Ring.Introduce(now, to)
 		}
 	}
 	o.port.WakeAt(o.seekAt)
@@ -96,39 +90,26 @@ func (o *Overlay) seek(now peer.Time) {
 func (o *Overlay) anybody() (peer.Contact, bool) {
 	// A node that has yet to find its place does not check on its fingers. Its one acquaintance may die, and
 	// nothing would tell it: so it also keeps trying the others.
-	checked := o.topology.Placed() || o.Guest()
-	if d, ok := o.topology.Random(); ok && (checked || o.port.Rand.IntN(2) == 0) {
+	if d, ok := o.table.Random(); ok && (o.routable || o.port.Rand.IntN(2) == 0) {
 		return d.Contact, true
 	}
-	if o.routable {
-		switch o.port.Rand.IntN(3) {
-		case 0:
-			if d, ok := o.samples.Random(); ok {
-				return d.Contact, true
-			}
-		case 1:
-			if silent, ok := o.reservoir.Random(o.port.Rand); ok {
-				return silent.Contact, true
-			}
+	if o.routable && o.port.Rand.IntN(4) > 0 {
+		if silent, ok := o.reservoir.Next(); ok {
+			return peer.Contact{Addr: silent.Addr}, true
 		}
 	}
 	return o.nextSeed()
 }
 
-// findKeepers gives a guest its first keepers. It has no ring neighbours to bring it a hint.
+// findKeepers gives a guest a keeper to copy from.
 func (o *Overlay) findKeepers(now peer.Time) {
-	picture := o.keepers.Current()
-	if !o.Guest() || o.lookingUp || picture.Arc.IsWhole() || len(picture.List) >= peer.WindowSize {
+	if !o.Guest() || o.lookingUp || !o.keepers.Lost() {
 		return
 	}
 	o.lookingUp = true
 	o.router.Lookup(now, o.port.Self.ID, true, func(now peer.Time, found peer.Found) {
 		o.lookingUp = false
 		(*wiring)(o).foundSelf(now, found)
-		for _, keeper := range found.Window {
-			if gossip.Dialable(keeper.Addr) {
-				o.keepers.Offer(gossip.Descriptor{Info: keeper, Heard: now}, found.Owner.ID)
-			}
-		}
+		o.keepers.Suggest(now, found.Window)
 	})
 }

@@ -116,15 +116,15 @@ func (o *Overlay) recall(now peer.Time, remembered []peer.Info) {
 			d := gossip.Descriptor{Info: info, Heard: now - rememberedAge}
 			o.samples.Add(d)
 			o.reservoir.Add(info, o.port.Rand)
-			o.topology.Offer(d, d.ID)
+			o.table.Ring.Offer(now, d, d.ID)
 		}
 	}
 }
 
 // Remember lists the peers worth trying after a restart, for Config.Remembered. Stable ones come first.
 func (o *Overlay) Remember() []peer.Info {
-	successors, predecessors := o.topology.Neighbours()
-	known := slices.Concat(successors, predecessors, o.Keepers().List, o.topology.Fingers(), o.reservoir.Peers())
+	successors, predecessors := o.table.Neighbours()
+	known := slices.Concat(successors, predecessors, o.Keepers().List, o.table.Fingers.Members().Infos(), o.reservoir.Peers())
 	var list []peer.Info
 	for _, stable := range []bool{true, false} {
 		for _, info := range known {

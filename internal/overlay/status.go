@@ -32,15 +32,15 @@ func (o *Overlay) Keepers() peer.Keepers { return o.keepers.Current() }
 func (o *Overlay) KeepersVersion() uint64 { return o.keepers.Version() }
 
 // Population estimates the number of members, without guests.
-func (o *Overlay) Population() float64 { return o.topology.Population() }
+func (o *Overlay) Population() float64 { return o.table.Population() }
 
 // Successor is the next member clockwise, or the node itself if it knows none.
-func (o *Overlay) Successor() ring.ID { return o.topology.Successor() }
+func (o *Overlay) Successor() ring.ID { return o.table.Successor() }
 
 // RandomMember picks a member that has been heard from lately, for other layers to gossip with.
 // It is a neighbour or a finger, so news spreads over the ring in O(log N) steps.
 func (o *Overlay) RandomMember() (peer.Info, bool) {
-	d, ok := o.topology.Random()
+	d, ok := o.table.Random()
 	return d.Info, ok
 }
 
@@ -62,9 +62,9 @@ type Status struct {
 func (o *Overlay) Status() Status {
 	s := Status{
 		Self: o.Self(), Ready: o.Ready(), Guest: o.Guest(), Round: o.round, RoundLength: o.port.Round,
-		Population: o.Population(), Fingers: o.topology.Fingers(), Traffic: o.Traffic(),
+		Population: o.Population(), Fingers: o.table.Fingers.Members().Infos(), Traffic: o.Traffic(),
 	}
-	s.Successors, s.Predecessors = o.topology.Neighbours()
+	s.Successors, s.Predecessors = o.table.Neighbours()
 	for i := range o.samples.Len() {
 		s.Samples = append(s.Samples, o.samples.At(i).Info)
 	}
@@ -84,9 +84,9 @@ func (o *Overlay) Traffic() Traffic {
 	}
 	return Traffic{
 		Sampling: sum(gossip.Shuffle, gossip.ShuffleReply),
-		Ring:     sum(gossip.Ring, gossip.RingReply, gossip.Walk, gossip.WalkReply, gossip.Stranger),
+		Ring:     sum(gossip.Ring, gossip.RingReply),
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
-		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.KeeperNews, gossip.Copy, gossip.CopyReply),
+		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply),
 		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
 		Lookups:  uint64(o.router.Bytes()),
 	}

@@ -4,28 +4,43 @@ import (
 	"net/netip"
 
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
 
-// wiring is the overlay as its own layers see it: a gossip.Rumours, a reach.Host and a clones.Host.
+// wiring is the overlay as its own layers see it: a tman.Host, a reach.Host and a clones.Host.
 type wiring Overlay
 
 func (w *wiring) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 	if w.port.Credit.Believes(now, gossip.SourceOf(from)) {
-		w.topology.Offer(d, from)
-		w.keepers.Offer(d, from)
+		if w.port.Standing != gossip.Guest {
+			w.table.Ring.Offer(now, d, from)
+		}
+		w.table.Fingers.Offer(now, d, from)
+		w.keepers.Offer(now, d, from)
 	}
 }
 
 func (w *wiring) Silent(now peer.Time, info peer.Info) {
 	w.reservoir.Add(info, w.port.Rand)
 	w.samples.Drop(info.ID)
-	w.topology.Doubt(now, info.ID)
+	w.table.Doubt(now, info.ID)
 	w.keepers.Doubt(now, info.ID)
 }
 
-func (w *wiring) hint(asker ring.ID) (gossip.Descriptor, bool) { return w.keepers.Hint(w.now, asker) }
+func (w *wiring) Known() []tman.Table {
+	w.known = [...]tman.Table{w.table.Fingers.Members(), w.table.Ring.Members(), w.keepers.Members()}
+	return w.known[:]
+}
+
+func (w *wiring) neighbour() (peer.Contact, bool) {
+	near := w.table.Ring.Members()
+	if len(near) == 0 {
+		return peer.Contact{}, false
+	}
+	return near[w.port.Rand.IntN(len(near))].Contact, true
+}
 
 func (w *wiring) Helper() (peer.Contact, bool) { return (*Overlay)(w).anybody() }
 
@@ -40,7 +55,7 @@ func (w *wiring) Keeper() (peer.Contact, bool) {
 func (w *wiring) Owns(addr netip.AddrPort) bool { return w.owns == nil || w.owns(addr) }
 
 func (w *wiring) Third() (peer.Contact, bool) {
-	d, ok := w.topology.Random()
+	d, ok := w.table.Random()
 	return d.Contact, ok
 }
 
@@ -78,8 +93,9 @@ func (o *Overlay) stand(now peer.Time, standing gossip.Standing) {
 		return
 	}
 	if standing == gossip.Guest {
-		o.topology.Unplace()
+		o.table.Unplace(now)
 	}
 	o.port.Standing, o.seekAt = standing, now
-	o.applyRole()
+	o.applyRole(now)
+	o.port.WakeAt(now)
 }

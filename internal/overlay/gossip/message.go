@@ -17,16 +17,12 @@ const (
 	RingReply
 	Finger
 	FingerReply
-	Walk
-	WalkReply
 	Keeper
 	KeeperReply
 	Copy
 	CopyReply
 
 	// These have no replies.
-	Stranger
-	KeeperNews
 	DialAsk
 	DialRelay
 	DialSent
@@ -38,7 +34,7 @@ const (
 	Kinds // how many there are
 )
 
-func (k Kind) isReply() bool { return k < Stranger && k%2 == 1 }
+func (k Kind) isReply() bool { return k < DialAsk && k%2 == 1 }
 
 // mayComeFrom keeps apart what clones say to each other and what other members may say. A shuffle is
 // for both, since a clone's one --join address may be its original's.
@@ -62,9 +58,8 @@ type Header struct {
 	Standing Standing
 	Role     peer.Role
 
-	Old       bool // it is no newcomer
-	Crowded   bool // it wants no more nodes to have it as a finger
-	ReplaceMe bool // too many do
+	Crowded bool // it wants fewer nodes to have it as a finger
+	Later   bool // it is a reply without a body, since the sender has no bytes to spare
 
 	// Stamp is the asker's clock in milliseconds. A reply echoes it, which times the round trip.
 	Stamp uint16
@@ -77,7 +72,7 @@ type Header struct {
 func (h *Header) write(w *wire.Writer) {
 	w.U8(uint8(h.Kind))
 	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone,
-		h.Old, h.Crowded, h.ReplaceMe, h.Advertised.IsValid())
+		h.Crowded, h.Later, h.Advertised.IsValid())
 	h.Role.Write(w)
 	w.U16(h.Stamp)
 	w.U8(h.SentTo)
@@ -89,7 +84,7 @@ func (h *Header) write(w *wire.Writer) {
 func (h *Header) read(r *wire.Reader) {
 	var member, guest, advertised bool
 	h.Kind = Kind(r.U8())
-	r.Flags(&member, &guest, &h.Old, &h.Crowded, &h.ReplaceMe, &advertised)
+	r.Flags(&member, &guest, &h.Crowded, &h.Later, &advertised)
 	h.Role, h.Stamp, h.SentTo = peer.ReadRole(r), r.U16(), r.U8()
 	if advertised {
 		h.Advertised = r.Addr()
@@ -112,6 +107,7 @@ type Message struct {
 	From     peer.Info    // the sender, at the address where others should dial it
 	ReplyTo  peer.Contact // where the message came from
 	MayStore bool         // by its certificate
+	Refused  bool         // it is a request for which the node's ceiling has no room
 	Body     wire.Reader
 }
 

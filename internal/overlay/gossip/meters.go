@@ -5,47 +5,33 @@ import (
 )
 
 const (
-	// budgetRate and budgetDepth allow 2,700 B/s over any minute: 5,000 less what storage may need.
-	budgetRate  = 2200
-	budgetDepth = 30_000
-	// budgetFloor forgives debt, so that a node that was flooded with requests soon repairs its own view again.
-	budgetFloor = -3000
-
-	// Strain counts the same bytes, but remembers a burst for the minute or two that it takes to make up for it.
-	// It starts to tell at minStrain, which is more than replacing a dead neighbour costs.
-	minStrain, maxStrain = 12_000, 60_000
+	// These are the overlay's share of the node's ceiling, in bytes a second and at once. A keeper has one more view.
+	paceRate, keeperPaceRate, paceDepth = 1300, 2000, 42_000
+	// DeepInDebt is the level at which a node asks not to be a finger, and does only its calm rounds.
+	DeepInDebt = -0.5
+	// maxDebt is where a debt is forgiven, so that a node that was flooded soon goes on.
+	maxDebt = 0.6
 )
 
-// Budget is a token bucket of bytes. Everything sent or received is charged, whoever began the exchange,
-// but only optional work waits for it. The zero Budget is full.
-type Budget struct {
-	spent, strain float64
-	at            peer.Time
+// pace is a token bucket that counts all of the overlay's bytes, sent or received. Rounds do not wait for it,
+// but nothing goes faster than a round without it. The zero pace is full.
+type pace struct {
+	spent float64
+	at    peer.Time
 }
 
-// Level is how full the bucket is, up to 1. It is a little below 0 in debt.
-func (b *Budget) Level(now peer.Time) float64 { return 1 - b.spentAt(now)/budgetDepth }
-
-func (b *Budget) spentAt(now peer.Time) float64 {
-	if b.spent == 0 {
-		return 0
+// spend returns what is left, up to 1.
+func (p *pace) spend(now peer.Time, bytes int, keeper bool) float64 {
+	rate := float64(paceRate)
+	if keeper {
+		rate = keeperPaceRate
 	}
-	return max(0, b.spent-budgetRate*(now-b.at).Seconds())
+	p.spent = max(0, p.spent-rate*max(0, now-p.at).Seconds()) + float64(bytes)
+	p.spent, p.at = min(p.spent, paceDepth*(1+maxDebt)), now
+	return 1 - p.spent/paceDepth
 }
 
-func (b *Budget) strainAt(now peer.Time) float64 {
-	if b.strain == 0 {
-		return 0
-	}
-	return max(0, b.strain-budgetRate*(now-b.at).Seconds())
-}
-
-func (b *Budget) spend(now peer.Time, bytes int) {
-	b.strain = min(b.strainAt(now)+float64(bytes), maxStrain)
-	b.spent, b.at = min(b.spentAt(now)+float64(bytes), budgetDepth-budgetFloor), now
-}
-
-// Crowding measures how many nodes use this one as a finger, by their requests: two a round is a fair share.
+// Crowding measures how many nodes use this one as a finger, by their requests.
 // Without it the first nodes of a fleet become everybody's fingers.
 type Crowding struct {
 	requests int
@@ -61,5 +47,8 @@ func (c *Crowding) EndRound() {
 	c.requests = 0
 }
 
-func (c *Crowding) crowded() bool { return c.perRound > 2.5 }
-func (c *Crowding) overrun() bool { return c.perRound > 3.2 }
+// excess is the share of the requests that go beyond one and a half times a fair share.
+func (c *Crowding) excess() float64 {
+	const tolerated = 2.25
+	return 1 - tolerated/max(c.perRound, tolerated)
+}

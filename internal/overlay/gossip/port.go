@@ -7,14 +7,19 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
 const (
-	// oldAfter is well past the time that a newcomer needs to find its neighbours.
-	oldAfter = 30 * time.Second
-	// minPatience spaces the retries of gossip, so that eight misses in a row mean two seconds of silence.
+	// minPatience spaces the retries of gossip, so that a busy machine's pause is not taken for silence.
 	minPatience = 250 * time.Millisecond
+	// lonelyWait is how long a node that gets no answer from anybody blames itself, and not its peers.
+	lonelyWait = 10 * time.Second
+	// smallReply is the bytes of a body that names one peer.
+	smallReply = 36
+	// maxExchange is the IP bytes of the largest request and reply, with a handshake.
+	maxExchange = 2000
 )
 
 // Port is one node's end of the overlay's gossip, shared by its layers.
@@ -28,8 +33,8 @@ type Port struct {
 	Rand      *rand.Rand
 	Sender    peer.Sender
 	Peers     *rpc.Peers
+	Ceiling   *upkeep.Ceiling
 
-	Budget   Budget
 	Crowding Crowding
 	Credit   Credit
 	Traffic  [Kinds]uint64 // IP bytes, sent plus received
@@ -37,6 +42,10 @@ type Port struct {
 	// Alarm is the earliest time that a layer has asked to be woken at.
 	Alarm peer.Time
 
+	// Answered is when the latest request left that has been answered.
+	Answered peer.Time
+
+	pace   pace
 	buffer wire.Writer
 }
 
@@ -48,39 +57,55 @@ func (p *Port) Patience(campus peer.Campus) time.Duration {
 	return max(minPatience, p.Peers.Timeout(campus))
 }
 
-// strained reports whether the node is a keeper that has lately spent more than its share. A keeper's view
-// cannot wait for the budget, and storage's upkeep comes on top, so it turns away those who want a finger.
-func (p *Port) strained(now peer.Time) bool {
-	return p.Self.Keeper && p.Budget.strainAt(now) > minStrain
+// Blames reports whether a peer's silence since a time is the peer's own. It is if others have answered requests
+// that left well after. So a node that is late, or behind a long queue, blames nobody.
+func (p *Port) Blames(now, since peer.Time) bool {
+	return p.Answered > since+(now-since)/2 || now-since > lonelyWait && !p.Peers.Congested(now)
 }
 
-// Saving reports whether the node should make up for a burst by asking less. A newcomer has tables to fill first.
-func (p *Port) Saving(now peer.Time) bool { return p.old(now) && p.strained(now) }
+// Spare is how much of its share of bytes the overlay has in hand, up to 1.
+func (p *Port) Spare(now peer.Time) float64 { return p.pace.spend(now, 0, p.Self.Keeper) }
 
-func (p *Port) old(now peer.Time) bool { return now-p.Started > oldAfter }
+// Affords reports whether another exchange fits under the node's ceiling.
+func (p *Port) Affords(now peer.Time) bool {
+	return p.Ceiling == nil || p.Ceiling.Fits(now, upkeep.Ring, maxExchange) || p.excused(now)
+}
+
+// Obliges reports whether one that another node has begun does.
+func (p *Port) Obliges(now peer.Time) bool {
+	return p.Ceiling == nil || p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange) || p.excused(now)
+}
+
+// excused lets gossip go on within its own share when storage has put the ceiling in debt, as a repair that turns
+// out to be wasted does. Storage then waits the longer, but a ring that stopped would help nobody.
+func (p *Port) excused(now peer.Time) bool {
+	return p.Ceiling.Room(now, upkeep.Ring) < 0 && p.Spare(now) > DeepInDebt
+}
 
 // Stamp is what the header of a message sent now will carry.
 func Stamp(now peer.Time) uint16 { return uint16(now / time.Millisecond) }
 
-// Send sends a message whose body is written by body, which may be nil. It returns the IP bytes that it cost.
-func (p *Port) Send(now peer.Time, to peer.Contact, kind Kind, body func(*wire.Writer)) int {
-	return p.send(now, to, kind, Stamp(now), body)
+// Send sends a message whose body is written by body, which may be nil.
+func (p *Port) Send(now peer.Time, to peer.Contact, kind Kind, body func(*wire.Writer)) {
+	p.charge(now, kind, p.send(now, to, Header{Kind: kind, Stamp: Stamp(now)}, body), nil)
 }
 
-// Reply answers a request.
-func (p *Port) Reply(now peer.Time, request *Message, body func(*wire.Writer)) {
-	p.send(now, request.ReplyTo, request.Kind+1, request.Stamp, body)
-}
-
-func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, body func(*wire.Writer)) int {
-	header := Header{
-		Kind: kind, Standing: p.Standing, Role: p.Self.Role,
-		Old:     p.old(now),
-		Crowded: p.Crowding.crowded() || p.strained(now),
-		// Only half of the messages ask, or all who point here would leave at once.
-		ReplaceMe: p.Crowding.overrun() && p.Rand.IntN(2) == 0,
-		Stamp:     stamp, SentTo: AddrHash(to.Addr, stamp), Advertised: p.Advertise,
+// Reply answers a request. If the node has no room for the body, it says "later", which is still a sign of life.
+// A body that is small beside the headers always goes, for it may be what makes the asker ask less.
+func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
+	header := Header{Kind: request.Kind + 1, Stamp: request.Stamp}
+	if request.Refused && len(body) > smallReply {
+		header.Later, body = true, nil
 	}
+	p.charge(now, header.Kind, p.send(now, request.ReplyTo, header, func(w *wire.Writer) { w.Raw(body) }), request)
+}
+
+func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
+	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
+	header.SentTo = AddrHash(to.Addr, header.Stamp)
+	// Only some of the messages say so, or all who point here would leave at once.
+	excess := p.Crowding.excess()
+	header.Crowded = header.Kind == FingerReply && p.Spare(now) < DeepInDebt || excess > 0 && p.Rand.Float64() < 2*excess
 	if p.SetAside {
 		header.Standing = Clone
 	}
@@ -89,9 +114,7 @@ func (p *Port) send(now peer.Time, to peer.Contact, kind Kind, stamp uint16, bod
 	if body != nil {
 		body(&p.buffer)
 	}
-	cost := p.Sender.Send(now, to, p.buffer)
-	p.charge(now, kind, cost)
-	return cost
+	return p.Sender.Send(now, to, p.buffer)
 }
 
 // Open reads a message's header into m, and accounts for its bytes and its round trip.
@@ -109,14 +132,28 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	if m.Advertised.IsValid() {
 		m.From.Addr = m.Advertised
 	}
-	p.charge(now, m.Kind, from.Cost)
+	m.Refused = !m.Answers() && !m.exempt() && !p.Obliges(now)
+	p.charge(now, m.Kind, from.Cost, m)
 	if m.Kind.isReply() {
-		p.Peers.NoteRoundTrip(now, from, time.Duration(Stamp(now)-m.Stamp)*time.Millisecond)
+		took := time.Duration(Stamp(now)-m.Stamp) * time.Millisecond
+		p.Peers.NoteRoundTrip(now, from, took)
+		p.Answered = max(p.Answered, now-took)
 	}
 	return true
 }
 
-func (p *Port) charge(now peer.Time, kind Kind, bytes int) {
-	p.Traffic[kind] += uint64(bytes)
-	p.Budget.spend(now, bytes)
+// exempt picks out a newcomer's first question. It goes to an address that an operator may have given
+// to thousands, and the promise allows for that.
+func (m *Message) exempt() bool { return m.Kind == Shuffle && m.Standing == Untested }
+
+// charge counts bytes, which are those of a message that was received or of the reply to it, if that is given.
+func (p *Port) charge(now peer.Time, kind Kind, bytes int, about *Message) {
+	switch p.Traffic[kind] += uint64(bytes); {
+	case p.Ceiling == nil || about != nil && about.exempt():
+	case about != nil && about.Refused:
+		p.Ceiling.TurnAway(now, bytes)
+	default:
+		p.Ceiling.Charge(now, bytes)
+		p.pace.spend(now, bytes, p.Self.Keeper)
+	}
 }

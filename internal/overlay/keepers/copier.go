@@ -1,255 +1,174 @@
 package keepers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/wire"
 )
 
 const (
-	// listAge is the age given to a keeper that is named from a list. A dead one may stay listed about that long.
-	listAge = 10 * time.Second
-	// hurry is the least time between polls, when something says that the list is stale.
-	hurry = 500 * time.Millisecond
-	// maxFanOut is how many keepers are polled at once when the source has fallen silent.
-	// A whole list is then tried twice in about two seconds.
-	maxFanOut = 9
-	// sourceLife is the mean time before another source is picked, which evens out the
-	// keepers' load and bounds how long a liar is believed. A new source costs two certificates.
+	// sourceLife is the mean time before the lot is drawn again, and a neighbour asked who has won it.
+	// That bounds how long a liar is believed.
 	sourceLife = 2 * time.Minute
-	// leadTries is as for any hearsay.
-	leadTries = 2
+	// sourceChoice is how many of the next keepers may be the source. They know the list even while their views are a few short.
+	sourceChoice = 20
+	// sourceTries is how often the source is polled before the next on the list is.
+	sourceTries = 2
+	// firstSearch is the first pause between polls that bring no list. It doubles up to minPause.
+	firstSearch = minPause / 16
 )
 
-// copier keeps the list of a node that is no keeper. Any of the 24 keepers after a node knows that list.
+// copier keeps the list of a node that is no keeper, by polling a source: one of the keepers after it.
+// Without a source it polls a ring neighbour, which names one.
 type copier struct {
-	port   *gossip.Port
-	graves *gossip.Tombstones
+	port      *gossip.Port
+	neighbour func() (peer.Contact, bool)
 
 	list   []peer.Info // clockwise from the node
 	whole  bool
 	copies uint64 // grows with each change
-	source peer.Info
-	pause  time.Duration
+	source peer.Contact
+	lot    uint8
 
-	pollAt, polledAt peer.Time
-	asked            []ring.ID // since the last good reply
-	next             int       // who in list is asked next, while the source is silent
-
-	// lead is the nearest keeper heard of that ought to be on the list and is not.
-	lead      gossip.Descriptor
-	leadAsked int
-	leadAt    peer.Time
-	leadFrom  gossip.Source
+	asked            ring.ID     // whom the poll in flight went to
+	had              []peer.Info // the list that it described
+	misses           int         // since the last reply
+	askedAt          peer.Time   // when the first of those left
+	polledAt, pollAt peer.Time
+	pause, search    time.Duration
 }
 
-func (c *copier) arc() ring.Arc {
+func (c *copier) picture() peer.Keepers {
 	self := c.port.Self.ID
-	switch {
-	case len(c.list) == 0:
-		return ring.Arc{First: self, Last: self}
-	case c.whole:
-		return ring.Whole
+	picture := peer.Keepers{Arc: ring.Arc{First: self, Last: self}, List: c.without(self), Copied: true}
+	if len(c.list) > 0 {
+		if picture.Arc.Last = c.list[len(c.list)-1].ID; c.whole {
+			picture.Arc = ring.Whole
+		}
 	}
-	return ring.Arc{First: self, Last: c.list[len(c.list)-1].ID}
+	return picture
 }
 
-// others is a copy of the list without the node, which its source may not yet know to have resigned.
-func (c *copier) others() []peer.Info {
-	return slices.DeleteFunc(slices.Clone(c.list), func(keeper peer.Info) bool { return keeper.ID == c.port.Self.ID })
+// without is a copy of the list that lacks one keeper.
+func (c *copier) without(id ring.ID) []peer.Info {
+	return slices.DeleteFunc(slices.Clone(c.list), func(keeper peer.Info) bool { return keeper.ID == id })
 }
 
-func (c *copier) known() []gossip.Descriptor {
-	var known []gossip.Descriptor
-	for _, keeper := range c.list {
-		known = append(known, gossip.Descriptor{Info: keeper, Heard: c.polledAt})
-	}
-	if c.lead.ID != 0 {
-		known = append(known, c.lead)
-	}
-	return known
-}
-
-func (c *copier) busy() bool { return len(c.list) == 0 && c.lead.ID != 0 }
-
-func (c *copier) lists(id ring.ID) bool {
-	return slices.ContainsFunc(c.list, func(keeper peer.Info) bool { return keeper.ID == id })
+func (c *copier) index(id ring.ID) int {
+	return slices.IndexFunc(c.list, func(keeper peer.Info) bool { return keeper.ID == id })
 }
 
 func (c *copier) set(list []peer.Info, whole bool) {
-	c.list, c.whole = list, whole
-	c.copies++
-}
-
-// restart carries on from what the node knew as a keeper.
-func (c *copier) restart(now peer.Time, known peer.Keepers) {
-	list := known.From(c.port.Self.ID+1, len(known.List))
-	c.set(list[:min(len(list), copySize)], known.Arc.IsWhole() && len(list) <= copySize)
-	c.list = c.others()
-	c.source, c.lead, c.leadAsked = peer.Info{}, gossip.Descriptor{}, 0
-	c.refresh(now + hurry) // by when the others have heard
-}
-
-func (c *copier) refresh(now peer.Time) { c.asked, c.pollAt = nil, now }
-
-func (c *copier) offer(d gossip.Descriptor, from ring.ID) {
-	self := c.port.Self.ID
-	wanted := len(c.list) < peer.WindowSize || c.arc().Contains(d.ID)
-	nearest := c.lead.ID == 0 || c.leadAsked == 0 && self.DistanceTo(d.ID) < self.DistanceTo(c.lead.ID)
-	if wanted && nearest && d.ID != self && !c.lists(d.ID) && !c.graves.Refuses(&d) {
-		if c.lead.ID == 0 && len(c.list) >= peer.WindowSize {
-			// All who hear of a new keeper would ask it at once, and the source has probably heard of it too.
-			c.leadAt = max(c.leadAt, c.pollAt+hurry)
-		}
-		c.lead, c.leadFrom = d, gossip.SourceOf(from)
+	if whole != c.whole || !slices.Equal(list, c.list) {
+		c.list, c.whole = list, whole
+		c.copies++
 	}
 }
 
-func (c *copier) doubt(now peer.Time, id ring.ID) {
-	if len(c.asked) == 0 && c.lists(id) {
-		c.pollAt = min(c.pollAt, max(now, c.polledAt+minPause))
-	}
-}
-
-// drop is for a peer that has said itself that it is no keeper.
-func (c *copier) drop(now peer.Time, id ring.ID) {
-	if c.lead.ID == id {
-		c.port.Credit.Charge(now, c.leadFrom)
-		c.dropLead(now)
-	}
-	if c.lists(id) {
-		c.set(slices.DeleteFunc(slices.Clone(c.list), func(keeper peer.Info) bool { return keeper.ID == id }), c.whole)
-		c.graves.Add(id, now)
-	}
-	if c.source.ID == id {
-		c.source = peer.Info{}
-		c.refresh(now)
-	}
-}
-
-func (c *copier) dropLead(now peer.Time) {
-	c.graves.Add(c.lead.ID, now)
-	c.lead, c.leadAsked = gossip.Descriptor{}, 0
-}
-
-// advance sends the polls that are due.
-func (c *copier) advance(now peer.Time) {
-	if len(c.list) > 0 && now >= c.pollAt {
-		c.pollList(now)
-	}
-	if len(c.list) > 0 {
+// pollBy brings the next poll forward, unless one is in flight.
+func (c *copier) pollBy(at peer.Time) {
+	if c.asked == 0 {
+		c.pollAt = min(c.pollAt, at)
 		c.port.WakeAt(c.pollAt)
 	}
-	if c.lead.ID != 0 && now >= c.leadAt {
-		c.pollLead(now)
-	}
-	if c.lead.ID != 0 {
-		c.port.WakeAt(c.leadAt)
-	}
 }
 
-// pollList asks the source twice, and then ever more of the list. If all are silent, the list is given up.
-func (c *copier) pollList(now peer.Time) {
-	const sourceTries = 2
-	if len(c.asked) >= sourceTries+max(2*len(c.list), 6) {
-		for _, keeper := range c.list {
-			c.graves.Add(keeper.ID, now)
+// tick polls, if it is time to.
+func (c *copier) tick(now peer.Time) {
+	if now < c.pollAt {
+		c.port.WakeAt(c.pollAt)
+		return
+	}
+	to, since := c.next(now), time.Duration(0)
+	c.asked, c.polledAt, c.pollAt = 0, now, now+minPause
+	if to.ID != 0 && c.port.Affords(now) {
+		if to == c.source && c.misses == 0 {
+			since = c.pause
 		}
+		c.asked, c.had = to.ID, c.list
+		c.pollAt = now + c.port.Patience(c.port.Self.Campus)*time.Duration(1+c.misses/copySize)
+		c.port.Send(now, to, gossip.Copy, func(w *wire.Writer) {
+			writePause(w, since)
+			w.U8(c.lot)
+			w.Raw(fingerprints(c.list, gossip.Stamp(now)))
+		})
+	}
+	c.port.WakeAt(c.pollAt)
+}
+
+// next picks whom to poll. When the source falls silent it is each of the list in turn. If all are silent,
+// the list is given up.
+func (c *copier) next(now peer.Time) peer.Contact {
+	if c.asked == 0 {
+		c.misses, c.askedAt = 0, now
+	} else {
+		c.misses++
+	}
+	switch {
+	case c.misses >= sourceTries+max(len(c.list), 4) && c.port.Blames(now, c.askedAt):
 		c.set(nil, false)
-		c.source, c.asked = peer.Info{}, nil
-		return
+		c.source, c.misses = peer.Contact{}, 0
+	case c.misses >= sourceTries && len(c.list) > 0:
+		c.source = c.list[(c.index(c.source.ID)+1)%len(c.list)].Contact
+	case c.misses >= sourceTries:
+		c.source = peer.Contact{}
 	}
-	if len(c.asked) == 0 && (c.source.ID == 0 || c.port.Rand.Int64N(int64(sourceLife)) < int64(c.pause)) {
-		c.next = c.port.Rand.IntN(min(len(c.list), peer.WindowSize))
-		c.source = c.list[c.next]
-	}
-	since := now - c.polledAt
-	c.pollAt, c.polledAt = now+c.port.Patience(c.source.Campus), now
-	if len(c.asked) < sourceTries {
-		c.asked = append(c.asked, c.source.ID)
-		c.poll(now, c.source.Contact, min(since, c.pause*5/4))
-		return
-	}
-	for range min(len(c.asked)-1, maxFanOut, len(c.list)) {
-		c.next = (c.next + 1) % len(c.list)
-		c.asked = append(c.asked, c.list[c.next].ID)
-		c.poll(now, c.list[c.next].Contact, 0)
-	}
-}
-
-func (c *copier) pollLead(now peer.Time) {
-	if c.leadAsked == leadTries {
-		c.port.Credit.Charge(now, c.leadFrom)
-	}
-	if c.leadAsked == leadTries || c.lists(c.lead.ID) {
-		c.dropLead(now)
-		return
-	}
-	c.leadAsked++
-	c.leadAt = now + c.port.Patience(c.lead.Campus)
-	c.poll(now, c.lead.Contact, 0)
-}
-
-func (c *copier) poll(now peer.Time, to peer.Contact, pause time.Duration) {
-	p := poll{digest(c.list), pause}
-	c.port.Send(now, to, gossip.Copy, p.write)
-}
-
-func (c *copier) receive(now peer.Time, m *gossip.Message) {
-	l, ok := readListing(&m.Body)
-	fromLead := c.leadAsked > 0 && m.From.ID == c.lead.ID
-	if !ok || !fromLead && !slices.Contains(c.asked, m.From.ID) {
-		return
-	}
-	if fromLead {
-		c.dropLead(now)
-		c.leadAt = now + c.pause
-	}
-	l.vet(m.From)
-	if !l.covers || !m.Role.Keeper || len(l.list) == 0 && !l.unchanged {
-		if len(c.list) == 0 {
-			c.leadAt = now + hurry/10
+	if c.source.ID == 0 {
+		if neighbour, ok := c.neighbour(); ok {
+			return neighbour
 		}
-		c.followUp(now, m.From.ID, l.list)
-		return
 	}
-	if !l.unchanged {
+	return c.source
+}
+
+// receive takes a listing, and returns the keepers that it names without vouching for a list.
+func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
+	l, ok := readListing(m, c.had)
+	if m.Later {
+		l, ok = listing{busy: true, pause: 2 * minPause}, true
+	}
+	if m.From.ID != c.asked || !ok {
+		return nil
+	}
+	wasSource := c.asked == c.source.ID
+	if c.asked = 0; !m.Role.Keeper {
+		c.set(c.without(m.From.ID), c.whole)
+	}
+	switch {
+	case l.covers && m.Role.Keeper && len(l.list) > 0:
 		sortFrom(c.port.Self.ID, l.list)
 		c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)
-	} else if l.whole != c.whole {
-		c.set(c.list, l.whole)
+		c.source, c.search = Source(c.list, c.port.Self.ID, c.lot).Contact, firstSearch
+	case !wasSource && len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:
+		c.source, c.pollAt = l.list[0].Contact, now
+		return l.list
+	case !wasSource || !l.busy:
+		if wasSource { // a new source costs a handshake
+			c.search = minPause
+		}
+		c.source, c.pollAt, c.search = peer.Contact{}, now+c.search, min(2*c.search, minPause)
+		return nil
 	}
-	// Nobody is made the source for having answered: many nodes have the same lead, or the same quickest keeper.
-	at := slices.IndexFunc(c.list, func(keeper peer.Info) bool { return keeper.ID == c.source.ID })
-	if at < 0 || at >= peer.WindowSize || !fromLead && m.From.ID != c.source.ID {
-		c.source = peer.Info{}
+	if c.source.ID == m.From.ID {
+		c.pause = l.pause
 	}
-	c.asked, c.pause, c.polledAt = nil, l.pause, now
-	c.pollAt = now + l.pause*3/4 + time.Duration(c.port.Rand.Int64N(int64(l.pause/2)))
+	if c.port.Rand.Int64N(int64(sourceLife)) < int64(c.pause) {
+		c.source, c.lot = peer.Contact{}, c.lot+1
+	}
+	c.pollAt = now + c.pause*3/4 + time.Duration(c.port.Rand.Int64N(int64(c.pause/2)))
+	return nil
 }
 
-// followUp takes what a keeper elsewhere has named as leads, if they are nearer than it.
-func (c *copier) followUp(now peer.Time, from ring.ID, named []peer.Info) {
-	self := c.port.Self.ID
-	away := func(id ring.ID) uint64 { return min(self.DistanceTo(id), id.DistanceTo(self)) }
-	for _, keeper := range named {
-		if away(keeper.ID) < away(from) && c.port.Credit.Believes(now, gossip.SourceOf(from)) {
-			c.offer(gossip.Descriptor{Info: keeper, Heard: now - listAge}, from)
-		}
+// Source draws a follower's source by lot (rendezvous hashing). So all keepers have as many followers,
+// however long the gaps between them, and few followers move when the list changes.
+func Source(list []peer.Info, follower ring.ID, lot uint8) peer.Info {
+	draw := func(keeper peer.Info) uint64 {
+		return gossip.Mix(uint64(keeper.ID) ^ gossip.Mix(uint64(follower)+uint64(lot)))
 	}
-}
-
-// vet puts in what the sender has proved about itself, and leaves out what nobody could dial.
-func (l *listing) vet(sender peer.Info) {
-	for i := range l.list {
-		if l.list[i].ID == sender.ID && !gossip.Dialable(l.list[i].Addr) {
-			l.list[i].Addr = sender.Addr
-		}
-	}
-	l.list = slices.DeleteFunc(l.list, func(keeper peer.Info) bool {
-		return keeper.ID == 0 || !keeper.Keeper || !gossip.Dialable(keeper.Addr)
-	})
+	return slices.MaxFunc(list[:min(len(list), sourceChoice)], func(a, b peer.Info) int { return cmp.Compare(draw(a), draw(b)) })
 }

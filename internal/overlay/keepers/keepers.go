@@ -10,35 +10,34 @@ import (
 	"time"
 
 	"driftwood/internal/overlay/gossip"
-	"driftwood/internal/overlay/topology"
+	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
 
-// shape has two spares a side, so that a keeper still knows all of its windows while it replaces a neighbour.
-// Storage rests on this view, so its repairs do not wait for the budget, and hearsay gets a third try:
-// a live keeper that is wrongly dropped leaves a hole until somebody has newer word of it, or until its pardon.
-// That comes at twice the time in which every keeper misses one that is really dead.
-var shape = topology.Shape{Kind: gossip.Keeper, Side: peer.WindowSize + 2, Batch: 8, Parallel: 6, Tries: 3, Pardon: 20 * time.Second}
+// side has two spares, so that a keeper still knows all of its windows while it replaces a neighbour.
+const side = peer.WindowSize + 2
 
-const (
-	// newsPause spaces announcements, each of which goes to the whole view.
-	newsPause = time.Second
-	// fillTime is the longest that a new keeper waits for its view to fill before it relies on it.
-	fillTime = 1500 * time.Millisecond
-)
+// Storage waits for this view, so it may hurry on in debt. Hearsay gets a third try, since a live keeper that is wrongly dropped leaves a hole until its pardon.
+var shape = tman.Shape{Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper }, Calm: 2, Fastest: 32, Tries: 8, HearsayTries: 3, Reserve: -0.4}
+
+// changeTime is the longest that a new keeper waits for its view to fill before it relies on it,
+// and that one that has resigned takes to tell its view.
+const changeTime = 5 * time.Second
+
+// listAge is the age given to a keeper that is named from a list. A dead one may stay listed about that long.
+const listAge = 10 * time.Second
 
 // Keepers is one node's picture.
 type Keepers struct {
-	port    *gossip.Port
-	rumours gossip.Rumours
-	graves  gossip.Tombstones // of peers that are silent, or that are keepers no longer
+	port *gossip.Port
+	host tman.Host
 
-	view     *topology.View // nil unless the node is a keeper
-	filling  bool           // the view is new, and the copy is still the better guide
-	filledBy peer.Time
-	roleNews bool
-	newsAt   peer.Time // when it may next announce
+	view    *tman.Nearest // nil unless the node is a keeper, or is still telling the others that it was
+	keeping bool
+	// changing is set while the view is new or on its way out. The copy is then the better guide.
+	changing  bool
+	changedBy peer.Time
 
 	copier    copier
 	followers followers
@@ -50,57 +49,72 @@ type Keepers struct {
 
 // ingredients is all that current depends on.
 type ingredients struct {
-	self        peer.Info
-	view        *topology.View
-	filling     bool
-	viewChanges uint64
-	copies      uint64
+	self              peer.Info
+	view              *tman.Nearest
+	keeping, changing bool
+	viewChanges       uint64
+	copies            uint64
 }
 
 // New makes the picture of a node that knows no keeper, and does not act as one until Keep.
-func New(port *gossip.Port, rumours gossip.Rumours) *Keepers {
-	k := &Keepers{port: port, rumours: rumours, newsAt: port.Started}
-	k.copier = copier{port: port, graves: &k.graves, pollAt: port.Started, pause: minPause}
-	return k
+// It finds its first keeper through a neighbour on the ring.
+func New(port *gossip.Port, host tman.Host, neighbour func() (peer.Contact, bool)) *Keepers {
+	c := copier{port: port, neighbour: neighbour, pollAt: port.Started, pause: minPause, search: firstSearch}
+	return &Keepers{port: port, host: host, copier: c}
 }
 
-// Keep starts or stops the node's own view, to follow its role. A new view starts from the keepers among the ring neighbours.
-func (k *Keepers) Keep(now peer.Time, keeper bool, neighbours func() []peer.Info) {
-	switch {
-	case keeper && k.view == nil:
-		k.view = topology.NewView(shape, k.port, k.rumours, &k.graves)
-		k.filling, k.filledBy = true, now+fillTime
-		k.port.WakeAt(k.filledBy)
-		for _, info := range neighbours() {
-			k.Offer(gossip.Descriptor{Info: info, Heard: now}, info.ID)
-		}
-		for _, d := range k.copier.known() {
-			k.view.Offer(d, d.ID)
-		}
-	case !keeper && k.view != nil:
-		known := k.Current()
-		for range 2 { // whoever misses this has no other reason to ask, and finds out a round later
-			k.view.Announce(now, gossip.KeeperNews)
-		}
-		k.view, k.filling, k.roleNews = nil, false, false
-		k.copier.restart(now, known)
+// Keep starts or stops the node's own view, to follow its role. A new view starts from the keepers that the node knows.
+func (k *Keepers) Keep(now peer.Time, keeper bool) {
+	if keeper != k.keeping {
+		k.change(now, keeper)
+	}
+	if k.changing {
+		inCompany := slices.ContainsFunc(k.host.Known(), func(t tman.Table) bool { return len(t) > 0 })
+		k.changing = now < k.changedBy && (k.view.Busy() || k.keeping && inCompany && !k.view.Settled())
+	}
+	if !k.changing && !k.keeping {
+		k.view = nil
 	}
 }
 
-// RoleChanged has the view told that the node is more or less stable, or has another weight.
-func (k *Keepers) RoleChanged() { k.roleNews = k.view != nil }
+func (k *Keepers) change(now peer.Time, keeper bool) {
+	if !keeper {
+		known := k.Current()
+		list := known.From(k.port.Self.ID+1, len(known.List))
+		k.copier.set(list[:min(len(list), copySize)], known.Arc.IsWhole() && len(list) <= copySize)
+		k.copier.source, k.copier.asked, k.copier.pollAt = peer.Contact{}, 0, now+minPause
+	}
+	if k.view == nil {
+		k.view = tman.NewNearest(now, shape, side, k.port, k.host)
+		known := slices.Clone(k.copier.list)
+		for _, t := range k.host.Known() {
+			known = append(known, t.Infos()...)
+		}
+		for _, info := range known {
+			k.view.Offer(now, gossip.Descriptor{Info: info, Heard: now}, info.ID)
+		}
+	}
+	k.view.Refresh(now)
+	k.keeping, k.changing, k.changedBy = keeper, true, now+changeTime
+	k.port.WakeAt(now)
+}
+
+// Members is the node's own view, if it has one.
+func (k *Keepers) Members() tman.Table {
+	if k.view == nil {
+		return nil
+	}
+	return k.view.Members()
+}
 
 // Busy reports whether the node is still forming its first picture.
 func (k *Keepers) Busy() bool {
-	if k.view != nil {
-		return k.filling
-	}
-	return k.copier.busy()
+	return len(k.Current().List) < peer.WindowSize && (k.changing || !k.keeping && len(k.copier.list) == 0)
 }
 
 // Current is the picture. Each change makes a new list, so the caller may keep this one.
 func (k *Keepers) Current() peer.Keepers {
-	now := ingredients{self: k.port.Self, view: k.view, filling: k.filling, copies: k.copier.copies}
+	now := ingredients{self: k.port.Self, view: k.view, keeping: k.keeping, changing: k.changing, copies: k.copier.copies}
 	if k.view != nil {
 		now.viewChanges = k.view.Changes()
 	}
@@ -122,11 +136,11 @@ func (k *Keepers) Version() uint64 {
 
 func (k *Keepers) compose() peer.Keepers {
 	self := k.port.Self
-	picture := peer.Keepers{Arc: k.copier.arc(), List: k.copier.others(), Copied: true}
-	if k.view != nil && !k.filling {
-		picture = peer.Keepers{Arc: k.view.Arc(), List: k.view.Peers()}
+	picture := k.copier.picture()
+	if k.keeping && !k.changing {
+		picture = peer.Keepers{Arc: k.view.Arc(), List: k.view.Members().Infos()}
 	}
-	if k.view != nil {
+	if k.keeping {
 		picture.List = append(picture.List, self)
 	}
 	sortFrom(picture.Arc.First, picture.List)
@@ -147,58 +161,40 @@ func (k *Keepers) Window(target ring.ID) []peer.Info {
 	return picture.From(target, peer.WindowSize)
 }
 
-// Hint names the first keeper after a ring neighbour. Hints lead newcomers to a keeper, however few those
-// are, and bring the keepers of two rings together once the rings have merged.
-func (k *Keepers) Hint(now peer.Time, neighbour ring.ID) (gossip.Descriptor, bool) {
-	picture := k.Current()
-	if !picture.Arc.Contains(neighbour + 1) {
-		neighbour = k.port.Self.ID
+// Lost reports whether the node has no keeper to copy from. A guest, which has no ring neighbours to name one,
+// must then be given one by Suggest.
+func (k *Keepers) Lost() bool { return k.copier.source.ID == 0 }
+
+// Suggest names keepers of which any should know the node's list.
+func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
+	if len(keepers) > 0 && k.Lost() {
+		if keeper := keepers[k.port.Rand.IntN(len(keepers))]; gossip.Dialable(keeper.Addr) {
+			k.copier.source, k.copier.lot = keeper.Contact, uint8(k.port.Rand.Uint32()) // a lab of clones has one id
+			k.copier.pollBy(now)
+		}
 	}
-	i := picture.Index(neighbour + 1)
-	if i == len(picture.List) && picture.Arc.IsWhole() {
-		i = 0
-	}
-	if i == len(picture.List) || picture.List[i].ID == k.port.Self.ID {
-		return gossip.Descriptor{}, false
-	}
-	return gossip.Descriptor{Info: picture.List[i], Heard: now - listAge}, true
 }
 
 // Heard takes the word of any peer that has sent a message.
 func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
-	switch keeper := m.Standing == gossip.Member && m.Role.Keeper; {
-	case m.Standing == gossip.Untested, m.Standing == gossip.Clone:
-	case !keeper:
-		if k.view != nil || m.Kind == gossip.CopyReply {
-			k.Drop(now, m.From.ID)
-		}
-	case k.view != nil:
+	if k.view != nil {
 		k.view.Heard(now, m)
-	default:
-		k.copier.offer(gossip.Descriptor{Info: m.From, Heard: now}, m.From.ID)
 	}
 }
 
 // Offer considers a peer that somebody has spoken of.
-func (k *Keepers) Offer(d gossip.Descriptor, from ring.ID) {
-	switch {
-	case k.view == nil:
-		if d.Keeper {
-			k.copier.offer(d, from)
-		}
-	case d.Keeper:
-		k.view.Offer(d, from)
-	default:
-		k.view.Compare(d)
+func (k *Keepers) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
+	if k.keeping {
+		k.view.Offer(now, d, from)
 	}
 }
 
 // Doubt checks on a keeper.
 func (k *Keepers) Doubt(now peer.Time, id ring.ID) {
-	if k.view != nil {
+	if k.keeping {
 		k.view.Doubt(now, id)
-	} else {
-		k.copier.doubt(now, id)
+	} else if k.copier.index(id) >= 0 && !k.port.Peers.Congested(now) {
+		k.copier.pollBy(max(now, k.copier.polledAt+max(minPause, k.copier.pause/2)))
 	}
 }
 
@@ -206,53 +202,32 @@ func (k *Keepers) Doubt(now peer.Time, id ring.ID) {
 func (k *Keepers) Drop(now peer.Time, id ring.ID) {
 	if k.view != nil {
 		k.view.Drop(now, id)
-	} else {
-		k.copier.drop(now, id)
 	}
+	k.copier.set(k.copier.without(id), k.copier.whole)
+	k.copier.asked = 0 // the reply would bring it back
 }
 
-// Refresh is for a node that has slept or moved.
+// Refresh is for a node that has slept or moved, or has another role.
 func (k *Keepers) Refresh(now peer.Time) {
 	if k.view != nil {
-		k.view.Refresh()
-	} else {
-		k.copier.refresh(now)
+		k.view.Refresh(now)
 	}
+	k.copier.asked = 0
+	k.copier.pollBy(now)
 }
 
-// Round does a keeper's exchanges.
-func (k *Keepers) Round(now peer.Time) {
-	if k.view != nil {
-		k.view.Round(now)
-	}
-}
-
-// Tick handles timeouts.
+// Tick does what has fallen due.
 func (k *Keepers) Tick(now peer.Time) {
 	if k.view != nil {
 		k.view.Tick(now)
 	}
-}
-
-// Repair follows up what the latest messages and timeouts have shown.
-func (k *Keepers) Repair(now peer.Time) {
-	if k.view == nil {
-		k.copier.advance(now)
-		return
+	// A keeper with room in its view asks its neighbours too. That is how a few keepers find each other after a split.
+	if k.keeping && !k.changing {
+		k.copier.source, k.copier.search = peer.Contact{}, minPause
+		k.copier.pollAt = max(k.copier.pollAt, k.copier.polledAt+2*k.port.Round)
 	}
-	k.view.Repair(now)
-	if k.filling {
-		k.filling = now < k.filledBy && !k.view.Complete()
-		k.port.WakeAt(max(k.filledBy, now+time.Millisecond))
-	}
-	// Gossip alone would take a timeout for each step across the view, so whoever first misses a keeper tells all.
-	if k.roleNews || k.view.HasNews() {
-		if now < k.newsAt {
-			k.port.WakeAt(k.newsAt)
-			return
-		}
-		k.roleNews, k.newsAt = false, now+newsPause
-		k.view.Announce(now, gossip.KeeperNews)
+	if !k.keeping || k.changing && len(k.copier.list) == 0 || !k.changing && !k.view.Full() {
+		k.copier.tick(now)
 	}
 }
 
@@ -261,14 +236,18 @@ func (k *Keepers) Receive(now peer.Time, m *gossip.Message) {
 	switch {
 	case m.Kind == gossip.Copy:
 		k.serveCopy(now, m)
-	case k.view == nil && m.Kind == gossip.CopyReply:
-		k.copier.receive(now, m)
-	case k.view == nil && m.Kind == gossip.Keeper:
-		topology.Decline(now, k.port, m)
-	case k.view == nil || m.Kind == gossip.CopyReply || !m.MayStore:
-	case m.Kind == gossip.KeeperNews:
-		k.view.ReceiveNews(now, m)
-	default:
-		k.view.Receive(now, m)
+	case m.Kind == gossip.CopyReply:
+		for _, keeper := range k.copier.receive(now, m) {
+			if k.port.Credit.Believes(now, gossip.SourceOf(m.From.ID)) {
+				k.Offer(now, gossip.Descriptor{Info: keeper, Heard: now - listAge}, m.From.ID)
+			}
+		}
+		k.port.WakeAt(k.copier.pollAt)
+	case m.Kind == gossip.Keeper && k.keeping:
+		k.view.Answer(now, m, 0)
+	case m.Kind == gossip.Keeper:
+		k.port.Reply(now, m, nil) // the header says why it has nothing to offer
+	case k.keeping && m.MayStore:
+		k.view.Absorb(now, m)
 	}
 }

@@ -1,12 +1,13 @@
 package keepers
 
 import (
-	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -17,46 +18,63 @@ const (
 	copySize = peer.WindowSize + 3
 
 	// A keeper tells its followers how long to pause between polls, so that it gets one in each pollGap
-	// (350 B/s) however many they are.
-	pollGap  = 400 * time.Millisecond
+	// (300 B/s) however many they are.
+	pollGap  = 600 * time.Millisecond
 	minPause = 2 * time.Second
 	maxPause = 2 * time.Minute
 )
 
-// poll asks a keeper for the keepers after the sender.
-type poll struct {
-	digest uint32        // of the list that the sender has
-	pause  time.Duration // since it last polled, or zero if it does not mean to follow this keeper
-}
+// A poll is the pause since the sender last polled, its lot, and the fingerprints of the list that it has.
+// The pause is zero if it does not mean to follow this keeper.
 
-func (p *poll) write(w *wire.Writer) {
-	w.U32(p.digest)
-	writePause(w, p.pause)
-}
-
-// listing answers a poll.
+// listing answers a poll. A keeper that the asker has is written as its place in the asker's list.
 type listing struct {
-	covers    bool // the keeper knows that part of the ring; if not, list has its nearest
+	covers    bool // the keeper knows that part of the ring; if not, list names one that may
+	busy      bool // it should, but cannot give the list just now
 	whole     bool // list has every keeper
-	unchanged bool // the digest was right, so list is left out
+	unchanged bool // the asker's list is right, so it is left out
 	pause     time.Duration
 	list      []peer.Info
 }
 
-func (l *listing) write(w *wire.Writer) {
-	w.Flags(l.covers, l.whole, l.unchanged)
-	writePause(w, l.pause)
-	w.Uvarint(uint64(len(l.list)))
-	for _, keeper := range l.list {
-		keeper.Write(w)
+const spelledOut = math.MaxUint8
+
+func (l *listing) encode(theirs gossip.Fingerprints, salt uint16) (w wire.Writer) {
+	w.Flags(l.covers, l.busy, l.whole, l.unchanged)
+	if writePause(&w, l.pause); l.unchanged {
+		return w
 	}
+	w.Uvarint(uint64(len(l.list)))
+	for i := range l.list {
+		at := theirs.Index(&l.list[i], salt)
+		if w.U8(uint8(at)); at < 0 {
+			l.list[i].Write(&w)
+		}
+	}
+	return w
 }
 
-func readListing(r *wire.Reader) (l listing, ok bool) {
-	r.Flags(&l.covers, &l.whole, &l.unchanged)
-	l.pause = max(readPause(r), minPause)
+// readListing leaves out what nobody could dial, and puts in what the sender has proved about itself.
+func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
+	r := &m.Body
+	r.Flags(&l.covers, &l.busy, &l.whole, &l.unchanged)
+	if l.pause = max(readPause(r), minPause); l.unchanged {
+		l.list = slices.Clone(ours)
+		return l, r.OK()
+	}
 	for range r.Count(copySize) {
-		l.list = append(l.list, peer.ReadInfo(r))
+		var keeper peer.Info
+		if at := int(r.U8()); at == spelledOut {
+			keeper = peer.ReadInfo(r)
+		} else if at < len(ours) {
+			keeper = ours[at]
+		}
+		if keeper.ID == m.From.ID && !gossip.Dialable(keeper.Addr) {
+			keeper.Addr = m.From.Addr
+		}
+		if keeper.ID != 0 && keeper.Keeper && gossip.Dialable(keeper.Addr) {
+			l.list = append(l.list, keeper)
+		}
 	}
 	return l, r.OK()
 }
@@ -69,33 +87,34 @@ func readPause(r *wire.Reader) time.Duration {
 	return min(time.Duration(r.U8())*time.Second, maxPause)
 }
 
-func digest(list []peer.Info) uint32 {
-	w := make(wire.Writer, 0, peer.MaxMessage)
-	for _, keeper := range list {
-		keeper.Write(&w)
+func fingerprints(list []peer.Info, salt uint16) (prints gossip.Fingerprints) {
+	for i := range list {
+		prints = prints.With(&list[i], salt)
 	}
-	return crc32.ChecksumIEEE(w)
+	return prints
 }
 
 func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
-	p := poll{digest: m.Body.U32(), pause: readPause(&m.Body)}
+	pause, lot, theirs := readPause(&m.Body), m.Body.U8(), gossip.ReadFingerprints(&m.Body, copySize)
 	if !m.Body.OK() {
 		return
 	}
-	l := listing{pause: k.followers.count(now, p.pause)}
-	picture, asker := k.Current(), m.From.ID
-	switch {
-	case len(picture.List) == 0:
-	case k.view == nil || !picture.Arc.Contains(asker):
-		l.list = []peer.Info{picture.List[0], picture.List[len(picture.List)-1]}
-	default:
-		l.covers, l.list = true, picture.From(asker, copySize)
-		l.whole = picture.Arc.IsWhole() && len(l.list) == len(picture.List)
-		if digest(l.list) == p.digest {
-			l.unchanged, l.list = true, nil
-		}
+	l := listing{pause: k.followers.count(now, m.From.ID, pause)}
+	picture, from := k.Current(), k.port.Self.ID
+	if picture.Arc.Contains(m.From.ID) {
+		from = m.From.ID
 	}
-	k.port.Reply(now, m, l.write)
+	list := picture.From(from, copySize)
+	l.unchanged = slices.Equal(fingerprints(list, m.Stamp), theirs)
+	switch covers := k.keeping && from == m.From.ID; {
+	case k.keeping && k.changing, covers && !l.unchanged && (len(theirs) == 0 && k.view.Learning() || m.Refused):
+		l = listing{busy: true, pause: l.pause}
+	case covers:
+		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list
+	case len(list) > 0:
+		l.unchanged, l.list = false, []peer.Info{Source(list, m.From.ID, lot)}
+	}
+	k.port.Reply(now, m, l.encode(theirs, m.Stamp))
 }
 
 // followers estimates how many nodes copy from this one, without listing them. A follower that polls
@@ -103,15 +122,22 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 type followers struct {
 	estimate float64
 	at       peer.Time
+	latest   [4]ring.ID
 }
 
-const followerMemory = 30 * time.Second
+const followerMemory = 10 * time.Second
 
-// count notes a poll, and returns the pause that would keep the polls to one in each pollGap.
-func (f *followers) count(now peer.Time, pause time.Duration) time.Duration {
-	if f.estimate > 0 {
-		f.estimate *= math.Exp(-(now - f.at).Seconds() / followerMemory.Seconds())
+// count notes a poll, and returns the pause that would keep the polls to one in each pollGap. So that no one
+// member can slow the others, a poll counts for no more than it may have been told, and not twice running.
+func (f *followers) count(now peer.Time, from ring.ID, pause time.Duration) time.Duration {
+	f.estimate, f.at = f.estimate*math.Exp(-max(0, now-f.at).Seconds()/followerMemory.Seconds()), now
+	if !slices.Contains(f.latest[:], from) {
+		f.latest = [...]ring.ID{from, f.latest[0], f.latest[1], f.latest[2]}
+		f.estimate += min(pause, 2*f.pause()).Seconds() / followerMemory.Seconds()
 	}
-	f.estimate, f.at = f.estimate+pause.Seconds()/followerMemory.Seconds(), now
+	return f.pause()
+}
+
+func (f *followers) pause() time.Duration {
 	return max(minPause, min(time.Duration(f.estimate*float64(pollGap)), maxPause))
 }

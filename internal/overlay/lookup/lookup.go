@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/overlay/chord"
 	"driftwood/internal/overlay/gossip"
-	"driftwood/internal/overlay/topology"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -33,7 +33,7 @@ const (
 // Routes is what lookups need of the ring.
 type Routes interface {
 	Placed() bool
-	Route(target ring.ID, avoid, dead []ring.ID) topology.Hop
+	Route(target ring.ID, avoid, dead []ring.ID) chord.Hop
 	Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool)
 	Doubt(now peer.Time, id ring.ID)
 }

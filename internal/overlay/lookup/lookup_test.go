@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/overlay/topology"
+	"driftwood/internal/overlay/chord"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -46,12 +46,12 @@ func (r *rig) Placed() bool                               { return true }
 func (r *rig) Doubt(peer.Time, ring.ID)                   {}
 func (r *rig) Relay(ring.ID, []ring.ID) (peer.Info, bool) { return peer.Info{}, false }
 
-func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) topology.Hop {
+func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) chord.Hop {
 	id := ring.ID(1)
 	for slices.Contains(dead, id) || !r.owners && slices.Contains(avoid, id) {
 		id++
 	}
-	return topology.Hop{To: info(id), Owner: r.owners}
+	return chord.Hop{To: info(id), Owner: r.owners}
 }
 
 // frameHead is the bytes of a frame before its message, and replyBit is in the first of them (docs/protocol.md).

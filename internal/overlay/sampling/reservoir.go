@@ -13,26 +13,34 @@ const reservoirSize = 64
 
 // Reservoir holds peers that once answered and then fell silent. Most are dead, but some may lie beyond
 // a cut, and after a long one they are all that is left of the other side. They never expire.
-type Reservoir struct{ peers []peer.Info }
+type Reservoir struct {
+	peers []peer.Info
+	turn  int
+}
 
 // Add takes a peer in. When full it drops a random one of the campus that has most, not the oldest:
-// churn on our own side would soon push out the last peer from across a cut.
+// churn on our own side would soon push out the last peer from across a cut. Stable peers count apart, so they stay.
 func (r *Reservoir) Add(info peer.Info, random *rand.Rand) {
 	r.Drop(info.ID)
 	if len(r.peers) < reservoirSize {
 		r.peers = append(r.peers, info)
 		return
 	}
-	counts := make(map[peer.Campus]int, reservoirSize)
+	type group struct {
+		campus peer.Campus
+		stable bool
+	}
+	counts := make(map[group]int, reservoirSize)
 	for _, p := range r.peers {
-		counts[p.Campus]++
+		counts[group{p.Campus, p.Stable}]++
 	}
 	victim, most, ties := 0, 0, 0
 	for i, p := range r.peers {
-		if counts[p.Campus] > most {
-			most, ties = counts[p.Campus], 0
+		count := counts[group{p.Campus, p.Stable}]
+		if count > most {
+			most, ties = count, 0
 		}
-		if counts[p.Campus] == most {
+		if count == most {
 			if ties++; random.IntN(ties) == 0 {
 				victim = i
 			}
@@ -46,19 +54,18 @@ func (r *Reservoir) Drop(id ring.ID) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer.Info) bool { return p.ID == id })
 }
 
-// Answered takes out a peer, and any that used to have its address. It reports whether there was one.
-func (r *Reservoir) Answered(c peer.Contact) bool {
-	before := len(r.peers)
+// Answered takes out a peer, and any that used to have its address.
+func (r *Reservoir) Answered(c peer.Contact) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer.Info) bool { return p.ID == c.ID || p.Addr == c.Addr })
-	return len(r.peers) < before
 }
 
-// Random picks a peer, if there is one.
-func (r *Reservoir) Random(random *rand.Rand) (peer.Info, bool) {
+// Next takes turns among the peers, if there are any.
+func (r *Reservoir) Next() (peer.Info, bool) {
 	if len(r.peers) == 0 {
 		return peer.Info{}, false
 	}
-	return r.peers[random.IntN(len(r.peers))], true
+	r.turn = (r.turn + 1) % len(r.peers)
+	return r.peers[r.turn], true
 }
 
 // Peers is all of them. It is not to be changed.

@@ -5,6 +5,7 @@ package sampling
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"driftwood/internal/overlay/gossip"
@@ -24,7 +25,7 @@ const (
 	// referralsPerShuffle renews the view as fast as a crowd draws on it, or the crowd would fall on 24 members.
 	referralsPerShuffle = 32
 	// memberPace and guestPace are the rounds between shuffles. Guests take without giving, so they take less.
-	memberPace, guestPace = 3, 10
+	memberPace, guestPace = 5, 10
 )
 
 // View is a node's random sample of the members. All of it is hearsay.
@@ -33,10 +34,10 @@ type View struct {
 	rumours gossip.Rumours
 	samples []sample
 
-	partner  ring.ID   // whom the shuffle in flight went to, or zero
-	sent     []ring.ID // what it offered
-	deadline peer.Time
-	referred int // newcomers since the last shuffle
+	partner  ring.ID        // whom the latest shuffle went to, until it answers
+	sent     []ring.ID      // what it offered
+	knocked  netip.AddrPort // where the latest knock went, until it is answered
+	referred int            // newcomers since the last shuffle
 }
 
 type sample struct {
@@ -76,33 +77,25 @@ func (v *View) Drop(id ring.ID) {
 	}
 }
 
-// Round shuffles when it is time to, and in every round while the view is under half full.
+// Round shuffles when it is time to, less often while bytes are short, and in every round while the view is under half full.
 func (v *View) Round(now peer.Time, round uint64) {
 	pace := uint64(memberPace)
 	if v.port.Standing == gossip.Guest {
 		pace = guestPace
 	}
-	if round%pace == 0 || len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
-		v.shuffleWithOldest(now)
+	if spare := v.port.Spare(now); spare < 0.25 {
+		pace *= 2
+	} else if spare > 0.5 && len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
+		pace = 1
 	}
-}
-
-// Tick goes on to the next partner when one is silent, if there are bytes to spare.
-func (v *View) Tick(now peer.Time) {
-	switch {
-	case v.partner == 0:
-	case now < v.deadline:
-		v.port.WakeAt(v.deadline)
-	case v.port.Budget.Level(now) > 0.5:
+	if round%pace == 0 {
 		v.shuffleWithOldest(now)
-	default:
-		v.partner = 0
 	}
 }
 
 func (v *View) shuffleWithOldest(now peer.Time) {
 	v.partner, v.referred = 0, 0
-	if len(v.samples) == 0 {
+	if len(v.samples) == 0 || !v.port.Affords(now) {
 		return
 	}
 	partner := v.oldest()
@@ -111,14 +104,20 @@ func (v *View) shuffleWithOldest(now peer.Time) {
 	if v.port.Standing == gossip.Member {
 		offer = v.pick(shuffleSize-1, partner.ID)
 	}
-	v.partner, v.sent, v.deadline = partner.ID, idsOf(offer), now+v.port.Patience(partner.Campus)
-	v.port.WakeAt(v.deadline)
+	v.partner, v.sent = partner.ID, idsOf(offer)
 	v.port.Send(now, partner.Contact, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
 }
 
 // Enquire asks a peer for samples and offers none. The caller reads the reply, with Read.
 func (v *View) Enquire(now peer.Time, to peer.Contact) {
 	v.port.Send(now, to, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, nil) })
+}
+
+// Knock shuffles with whoever is now at an address that has probably gone silent. If it lies beyond a cut
+// that has healed, the samples of the two sides begin to mix, and T-Man does the rest.
+func (v *View) Knock(now peer.Time, addr netip.AddrPort) {
+	v.knocked = addr
+	v.Enquire(now, peer.Contact{Addr: addr})
 }
 
 // Read takes the samples out of a shuffle or its reply.
@@ -137,6 +136,9 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		if m.From.ID == v.partner {
 			v.partner = 0
 			v.merge(now, received, m.From.ID, v.sent)
+		} else if m.ReplyTo.Addr == v.knocked && m.Standing == gossip.Member {
+			v.knocked = netip.AddrPort{}
+			v.merge(now, received, m.From.ID, nil)
 		}
 		return
 	}
@@ -145,17 +147,23 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		return
 	}
 	offer := v.pick(shuffleSize, m.From.ID)
-	v.port.Reply(now, m, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
+	v.reply(now, m, offer)
 	if m.Standing == gossip.Member {
 		received = slices.Insert(received, 0, gossip.Descriptor{Info: m.From, Heard: now})
 		v.merge(now, received, m.From.ID, idsOf(offer))
 	}
 }
 
+func (v *View) reply(now peer.Time, m *gossip.Message, offer []gossip.Descriptor) {
+	var w wire.Writer
+	gossip.WriteDescriptors(&w, now, offer)
+	v.port.Reply(now, m, w)
+}
+
 // refer names a few samples to a newcomer.
 func (v *View) refer(now peer.Time, m *gossip.Message) {
-	v.port.Reply(now, m, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, v.pick(referralSize, m.From.ID)) })
-	if v.referred++; v.referred >= referralsPerShuffle && v.partner == 0 && v.port.Standing == gossip.Member {
+	v.reply(now, m, v.pick(referralSize, m.From.ID))
+	if v.referred++; v.referred >= referralsPerShuffle && v.port.Standing == gossip.Member {
 		v.shuffleWithOldest(now)
 	}
 }

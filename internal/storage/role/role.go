@@ -132,6 +132,8 @@ func (r *Role) judgeScarcity(now peer.Time) {
 		d.scarceFrom = 0
 		d.needed = d.needed && now < d.stayUntil
 	case d.needed:
+	case r.env.Peers.Congested(now):
+		d.scarceFrom = now // a node that is late does not trust its view, and is in no state to take on more
 	case first && r.scarcityIsPlain():
 		d.needed = true
 	case d.scarceFrom == 0:

@@ -1,8 +1,9 @@
-package topology
+package chord
 
 import (
 	"slices"
 
+	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -16,28 +17,25 @@ type Hop struct {
 	Silent bool
 }
 
-// silentTries is three timeouts in a row: at 1% loss, one live peer in 100,000.
-const silentTries = 4
-
 // Route is Chord's rule. If the target lies among the node's neighbours, go to the first at or after it;
 // otherwise to the peer nearest before it. Those in avoid are no use as a step on the way, and those in
 // dead are no use at all.
-func (t *Topology) Route(target ring.ID, avoid, dead []ring.ID) Hop {
+func (t *Table) Route(target ring.ID, avoid, dead []ring.ID) Hop {
 	owner := t.firstFrom(target, dead)
 	if owner == nil {
 		return Hop{To: t.port.Self, Owner: true}
 	}
-	if !t.ring.arc.Contains(target) && owner.ID != target {
+	if !t.Ring.Arc().Contains(target) && owner.ID != target {
 		self := t.port.Self.ID
 		if e := t.lastBefore(target, avoid, dead); e != nil && e.ID.DistanceTo(target) < self.DistanceTo(target) {
 			return Hop{To: e.Info}
 		}
 	}
-	return Hop{To: owner.Info, Owner: true, Silent: owner.tries >= silentTries}
+	return Hop{To: owner.Info, Owner: true, Silent: owner.Silent()}
 }
 
 // Relay picks a member to look up a target for a node that has no place on the ring.
-func (t *Topology) Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool) {
+func (t *Table) Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool) {
 	if e := t.lastBefore(target, avoid, nil); e != nil {
 		return e.Info, true
 	}
@@ -46,10 +44,10 @@ func (t *Topology) Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool) {
 }
 
 // firstFrom finds the first peer at or after target, or nil if the node itself comes first.
-func (t *Topology) firstFrom(target ring.ID, dead []ring.ID) (first *entry) {
+func (t *Table) firstFrom(target ring.ID, dead []ring.ID) (first *tman.Entry) {
 	shortest := target.DistanceTo(t.port.Self.ID)
-	for _, peers := range [...]table{t.ring.verified, t.fingers.verified} {
-		i, _ := peers.search(t.port.Self.ID, target)
+	for _, peers := range [...]tman.Table{t.Ring.Members(), t.Fingers.Members()} {
+		i, _ := peers.Search(t.port.Self.ID, target)
 		for i < len(peers) && slices.Contains(dead, peers[i].ID) {
 			i++
 		}
@@ -61,12 +59,12 @@ func (t *Topology) firstFrom(target ring.ID, dead []ring.ID) (first *entry) {
 }
 
 // lastBefore finds the usable peer nearest before target, all the way round if need be.
-func (t *Topology) lastBefore(target ring.ID, avoid, dead []ring.ID) (last *entry) {
-	for _, peers := range [...]table{t.ring.verified, t.fingers.verified} {
-		end, _ := peers.search(t.port.Self.ID, target)
+func (t *Table) lastBefore(target ring.ID, avoid, dead []ring.ID) (last *tman.Entry) {
+	for _, peers := range [...]tman.Table{t.Ring.Members(), t.Fingers.Members()} {
+		end, _ := peers.Search(t.port.Self.ID, target)
 		for back := 1; back <= len(peers); back++ {
 			e := &peers[(end-back+len(peers))%len(peers)]
-			if e.missed() || slices.Contains(avoid, e.ID) || slices.Contains(dead, e.ID) {
+			if e.Missed() || slices.Contains(avoid, e.ID) || slices.Contains(dead, e.ID) {
 				continue
 			}
 			if last == nil || e.ID.DistanceTo(target) < last.ID.DistanceTo(target) {

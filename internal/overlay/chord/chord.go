@@ -1,0 +1,175 @@
+// Package chord routes by Chord's rule (Stoica et al., 2001) over two T-Man views: the ring neighbours and
+// the fingers. It has none of Chord's own maintenance.
+package chord
+
+import (
+	"math"
+	"slices"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/tman"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// side is twelve, so that when half of 60,000 nodes die only a handful lose a whole side.
+const side = 12
+
+// Eight tries keep a whole ring right at 10% loss; a finger or a rumour that is wrongly dropped costs next to nothing.
+// The fingers' pace takes a node round sixty of them before their sessions lapse.
+var (
+	ringShape   = tman.Shape{Kind: gossip.Ring, Calm: 2, Fastest: 32, Tries: 8, HearsayTries: 2}
+	fingerShape = tman.Shape{Kind: gossip.Finger, Calm: 1.5, Fastest: 6, Tries: 3, HearsayTries: 2}
+)
+
+// Table is a node's routing table. A guest's ring view stays empty.
+type Table struct {
+	Ring    *tman.Nearest
+	Fingers *tman.Fingers
+
+	port          *gossip.Port
+	host          tman.Host
+	placed        bool
+	logPopulation float64 // a running mean of our fingers' estimates
+}
+
+// New makes a table that knows nobody.
+func New(now peer.Time, port *gossip.Port, host tman.Host) *Table {
+	t := &Table{port: port, host: host, Fingers: tman.NewFingers(now, fingerShape, port, host)}
+	t.Unplace(now)
+	return t
+}
+
+// Found makes the node a ring of one.
+func (t *Table) Found() { t.placed = true }
+
+// Unplace forgets the node's neighbours, as it must when it turns out to be a guest.
+func (t *Table) Unplace(now peer.Time) {
+	t.Ring, t.placed, t.Fingers.Floor = tman.NewNearest(now, ringShape, side, t.port, t.host), false, 0
+}
+
+// Placed reports whether the node has found its place on the ring, and so may answer for keys.
+func (t *Table) Placed() bool {
+	t.placed = t.placed || t.Ring.Settled()
+	return t.placed
+}
+
+// Round has the fingers begin where the successors end. The two overlap a little, since it is
+// from its nearest fingers that a node hears of the next ones.
+func (t *Table) Round(now peer.Time) {
+	self, near, far := t.port.Self.ID, t.Ring.Members(), t.Fingers.Members()
+	// A guest only needs a first hop, so the fifteen far slots will do, unless the fleet is too small to fill any.
+	const enough = 4
+	switch nearer, _ := far.Search(self, self+tman.FirstLevel); {
+	case t.Ring.Full():
+		t.Fingers.Floor = self.DistanceTo(near[side-2].ID)
+		t.Fingers.Offer(now, near[side-1].Descriptor, near[side-1].ID)
+	case t.port.Standing == gossip.Member:
+		for i := range far {
+			t.Ring.Offer(now, far[i].Descriptor, far[i].ID)
+		}
+	case len(far)-nearer >= enough:
+		t.Fingers.Floor = tman.FirstLevel
+	default:
+		t.Fingers.Floor = 0
+	}
+}
+
+// Receive handles the exchanges of both views.
+func (t *Table) Receive(now peer.Time, m *gossip.Message) {
+	switch m.Kind {
+	case gossip.Ring:
+		t.Ring.Answer(now, m, t.ownEstimate())
+	case gossip.Finger:
+		if m.Standing == gossip.Member {
+			t.port.Crowding.Count()
+		}
+		t.Fingers.Answer(now, m, t.ownEstimate())
+	case gossip.RingReply:
+		if estimate := t.Ring.Absorb(now, m); t.logPopulation == 0 {
+			t.notePopulation(estimate)
+		}
+	case gossip.FingerReply:
+		t.notePopulation(t.Fingers.Absorb(now, m))
+	}
+}
+
+func (t *Table) ownEstimate() float64 {
+	if !t.Placed() || !t.Ring.Full() && t.Ring.Busy() {
+		return 0
+	}
+	return t.Ring.Density()
+}
+
+// notePopulation averages in a finger's estimate. One view of 24 is off by a fifth; fingers see other
+// parts of the ring. No one report moves the mean by more than a fifth.
+func (t *Table) notePopulation(estimate float64) {
+	switch {
+	case estimate == 0:
+	case t.logPopulation == 0:
+		t.logPopulation = math.Log2(estimate)
+	default:
+		t.logPopulation += max(-1, min(1, math.Log2(estimate)-t.logPopulation)) / 4
+	}
+}
+
+// Population estimates the number of members. It is exact while they all fit in the ring view.
+func (t *Table) Population() float64 {
+	own, others := t.Ring.Density(), math.Exp2(t.logPopulation)
+	switch {
+	case t.ownEstimate() == 0:
+		return max(own, others)
+	case t.Ring.Arc().IsWhole() || t.logPopulation == 0:
+		return own
+	}
+	// Our own view is noisier, but notices a sudden change first.
+	return max(float64(len(t.Ring.Members())+1), own/2, min(others, own*2))
+}
+
+// Neighbours lists the ring view, nearest first on both sides. In a small ring the two lists overlap.
+func (t *Table) Neighbours() (successors, predecessors []peer.Info) {
+	peers := t.Ring.Members().Infos()
+	after, before := len(peers), 0
+	if arc := t.Ring.Arc(); !arc.IsWhole() {
+		after, _ = t.Ring.Members().Search(t.port.Self.ID, arc.Last+1)
+		after, before = max(after, 1), min(after, len(peers)-1)
+	}
+	predecessors = slices.Clone(peers[max(before, len(peers)-side):])
+	slices.Reverse(predecessors)
+	return peers[:min(after, side)], predecessors
+}
+
+// Successor is the nearest member clockwise, or the node itself if it has none.
+func (t *Table) Successor() ring.ID {
+	if near := t.Ring.Members(); len(near) > 0 {
+		return near[0].ID
+	}
+	return t.port.Self.ID
+}
+
+// Random picks a neighbour or a finger, if there is one. It tries to avoid those that have missed.
+func (t *Table) Random() (d gossip.Descriptor, ok bool) {
+	near, far := t.Ring.Members(), t.Fingers.Members()
+	count := len(near) + len(far)
+	if count == 0 {
+		return d, false
+	}
+	for start, i := t.port.Rand.IntN(count), 0; i < count; i++ {
+		var e *tman.Entry
+		if at := (start + i) % count; at < len(near) {
+			e = &near[at]
+		} else {
+			e = &far[at-len(near)]
+		}
+		if d = e.Descriptor; !e.Missed() {
+			break
+		}
+	}
+	return d, true
+}
+
+// Doubt has a peer asked for a sign of life, if it is in use.
+func (t *Table) Doubt(now peer.Time, id ring.ID) {
+	t.Ring.Doubt(now, id)
+	t.Fingers.Doubt(now, id)
+}
