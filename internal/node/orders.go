@@ -34,7 +34,7 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 	network := n.config.Credential.Network
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.orders = orders.New(now, orders.Config{
-		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(),
+		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(), Ceiling: n.ceiling,
 		Partner: n.overlay.RandomMember, Founder: founder, Keep: n.orderFile.keep, Obey: n.obey,
 	})
 	var sound [][]byte

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 const (
@@ -51,6 +52,7 @@ type Config struct {
 	Network member.Network
 	Sender  peer.Sender
 	Rand    *rand.Rand
+	Ceiling *upkeep.Ceiling
 	// Partner draws a live member. It is cheapest if the link has a session with it.
 	Partner func() (peer.Info, bool)
 	// Founder says that the node starts a new network, so there is nothing that it can have missed.
@@ -187,10 +189,11 @@ func (g *Gossip) Deadline() peer.Time { return min(g.nextPulse, g.nextAsk) }
 func (g *Gossip) Tick(now peer.Time) {
 	g.notice(now)
 	g.nextPulse = now + pulse
-	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return now-a.sentAt > askLife })
+	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return !a.held && now-a.sentAt > askLife })
 	if now < g.nextAsk {
 		return
 	}
+	g.resume(now)
 	partners := 1
 	if !g.Informed(now) && !g.Offline(now) {
 		partners = witnesses + 1 // one to spare
@@ -199,7 +202,7 @@ func (g *Gossip) Tick(now peer.Time) {
 		g.askAnybody(now)
 	}
 	switch {
-	case g.rumours > 0 || !g.informed && !g.Offline(now):
+	case g.rumours > 0 || g.downloading(now) || !g.informed && !g.Offline(now):
 		g.nextAsk = now + eagerPeriod
 	case now-g.heardAt > 2*calmPeriod:
 		g.nextAsk = now + pulse

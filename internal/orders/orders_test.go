@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 // step is the one-way delay, and how finely the fleet keeps time.
@@ -22,11 +23,12 @@ var issuer = member.NewIssuer()
 
 // fleet is nodes that can each draw any other as a partner, dead or alive.
 type fleet struct {
-	now    peer.Time
-	dice   *rand.Rand
-	loss   float64
-	nodes  []*node
-	flying []letter
+	metered bool // or else the ceilings are refilled at every step
+	now     peer.Time
+	dice    *rand.Rand
+	loss    float64
+	nodes   []*node
+	flying  []letter
 }
 
 type letter struct {
@@ -63,7 +65,7 @@ func (n *node) start(founder bool) {
 	f := n.fleet
 	n.obeyed = nil
 	n.Gossip = New(f.now, Config{
-		Network: issuer.Network(), Sender: n, Rand: f.dice, Founder: founder,
+		Network: issuer.Network(), Sender: n, Rand: f.dice, Ceiling: new(upkeep.Ceiling), Founder: founder,
 		Partner: func() (peer.Info, bool) {
 			others := len(f.nodes) - 1
 			id := (int(n.id) + 1 + f.dice.IntN(max(others, 1))) % len(f.nodes)
@@ -93,10 +95,13 @@ func (f *fleet) step() {
 	f.flying = nil
 	for _, l := range letters {
 		if !l.to.asleep && !l.to.cutOff && !l.from.cutOff && f.dice.Float64() >= f.loss {
-			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id}}, l.message)
+			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id}, Cost: 28 + link.Overhead + 1 + len(l.message)}, l.message)
 		}
 	}
 	for _, n := range f.nodes {
+		if !f.metered {
+			*n.config.Ceiling = upkeep.Ceiling{}
+		}
 		if !n.asleep && n.Deadline() <= f.now {
 			n.Tick(f.now)
 		}
@@ -294,6 +299,23 @@ func TestANewcomerFetchesALongBookAboutOnce(t *testing.T) {
 	newcomer := f.add()
 	took := f.await(t, 20*time.Second, f.informed)
 	if t.Log(newcomer.bytes, "bytes in", took); newcomer.Len() != count || newcomer.bytes > 2*count*len(newcomer.kept[0].Marshal()) {
+		t.Errorf("it has %d orders", newcomer.Len())
+	}
+}
+
+func TestAVeryLongBookIsFetchedUnderTheCeilingAndToItsEnd(t *testing.T) {
+	const count = 5000
+	f := newFleet(3)
+	f.metered = true
+	f.restoreEverywhere(takedowns(0, count))
+	newcomer := f.add()
+	for !newcomer.Informed(f.now) && f.now < 10*time.Minute {
+		before := newcomer.bytes
+		if f.run(time.Minute); newcomer.bytes-before > 60*upkeep.Limit {
+			t.Errorf("it spent %d bytes in a minute", newcomer.bytes-before)
+		}
+	}
+	if !newcomer.Informed(f.now) || newcomer.Len() != count {
 		t.Errorf("it has %d orders", newcomer.Len())
 	}
 }

@@ -37,7 +37,7 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 	p.idle()
 	p.orders = orders.New(now, orders.Config{
 		Network: authority.Network(), Sender: p.sender(mux.Orders), Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0)),
-		Partner: p.Overlay.RandomMember, Founder: founder,
+		Partner: p.Overlay.RandomMember, Founder: founder, Ceiling: p.Ceiling,
 		Keep: func(o member.Order) { m.disk.signed = append(slices.Clip(m.disk.signed), o) },
 		Obey: func(now peer.Time, o member.Order) {
 			if o.Kind == member.WriteOff {
