@@ -41,6 +41,9 @@ func (n *Node) Dialable() bool { return n.Host.Firewall == nil }
 // Began is when a running node started or woke.
 func (n *Node) Began() peer.Time { return n.stint.began }
 
+// ReadyAt is when a running node became ready, or peer.Never.
+func (n *Node) ReadyAt() peer.Time { return n.stint.ready }
+
 // Maintenance is all the IP bytes that the machine has sent and received, other than lookups' messages.
 func (n *Node) Maintenance() uint64 { return n.Host.Bytes - n.Overlay.Traffic().Lookups }
 

@@ -3,6 +3,8 @@ package scenario
 import (
 	"fmt"
 	"io"
+
+	"driftwood/internal/upkeep"
 )
 
 // Never stands for a number of rounds that did not come.
@@ -24,6 +26,9 @@ type Report struct {
 	RingRounds, KeeperRounds float64
 	LinksAcross              int `json:",omitempty"` // table entries that still crossed a cut when it healed
 
+	// ReadyP99 and ReadyMax are the seconds that newcomers took to be able to serve their users.
+	ReadyP99, ReadyMax float64 `json:",omitempty"`
+
 	Churn    *Churn   `json:",omitempty"`
 	Fault    *Traffic `json:",omitempty"` // while the fault lasted
 	Recovery *Traffic // from its end
@@ -33,7 +38,9 @@ type Report struct {
 // Minutes is the worst of all nodes' maintenance over any minute, in IP bytes a second.
 type Minutes struct {
 	Keeper, Other float64
-	Door          float64 `json:",omitempty"` // a member whose address a whole crowd is given
+	// Door is a member whose address an operator has given to a whole crowd. DoorOver is what is left of that
+	// after the promise's allowance for each newcomer that it has referred.
+	Door, DoorOver float64 `json:",omitempty"`
 }
 
 // Churn is what was measured while nodes came and went.
@@ -72,10 +79,14 @@ type Views struct {
 
 // Driftwood's promises, as far as they rest on the overlay. Those on lookups hold up to designChurn.
 const (
-	designChurn       = 4
-	promisedRight     = 99
-	promisedP99       = 2000
-	promisedBytesPerS = 5000
+	designChurn   = 4
+	promisedRight = 99
+	promisedReady = 2
+	promisedP99   = 2000
+	// newcomerAllowance is the bytes that a door may spend besides, for each newcomer of its own.
+	newcomerAllowance = 3200
+	// aimedRounds is half of the promise. Only a ring that winds round twice may take all of that.
+	aimedRounds = PromisedRounds / 2
 )
 
 // Missed lists the promises that the run broke.
@@ -85,15 +96,18 @@ func (r *Report) Missed() (missed []string) {
 			missed = append(missed, fmt.Sprintf(format, args...))
 		}
 	}
-	miss(r.RingRounds == Never || r.RingRounds > PromisedRounds, "the ring was not right within %d rounds", PromisedRounds)
-	miss(r.KeeperRounds == Never || r.KeeperRounds > PromisedRounds, "the keepers' views were not right within %d rounds", PromisedRounds)
-	if r.Scenario == "enrolled-crowd" {
-		miss(max(r.Minutes.Keeper, r.Minutes.Other, r.Minutes.Door) > promisedBytesPerS, "a node's maintenance took over %d B/s", promisedBytesPerS)
+	ringRounds := aimedRounds
+	if r.Scenario == "loopy" {
+		ringRounds = PromisedRounds
 	}
+	miss(r.RingRounds == Never || r.RingRounds > float64(ringRounds), "there was not one ring within %d rounds", ringRounds)
+	miss(r.KeeperRounds == Never || r.KeeperRounds > PromisedRounds, "the keepers' views were not right within %d rounds", PromisedRounds)
+	miss(max(r.Minutes.Keeper, r.Minutes.Other) > upkeep.Limit, "a node's maintenance took over %d B/s in some minute", upkeep.Limit)
+	miss(r.Minutes.DoorOver > upkeep.Limit, "a join address took over %d B/s, and %d B for each newcomer", upkeep.Limit, newcomerAllowance)
+	miss(r.ReadyP99 > promisedReady, "the slowest 1%% of newcomers took over %d s to be ready", promisedReady)
 	if c := r.Churn; c != nil && c.PercentPerMinute <= designChurn {
 		miss(c.Lookups.RightPercent < promisedRight, "under %d%% of lookups were right", promisedRight)
 		miss(c.Lookups.P99 >= promisedP99, "the slowest 1%% of lookups took %d ms", promisedP99)
-		miss(max(r.Minutes.Keeper, r.Minutes.Other) > promisedBytesPerS, "a node's maintenance took over %d B/s", promisedBytesPerS)
 	}
 	return missed
 }
@@ -123,6 +137,9 @@ func (r *Report) Print(w io.Writer) {
 		line("samples", "in-degree %.1f ± %.1f, at most %d; against a random graph: clustering ×%.2f, own campus ×%.2f, newcomers ×%.2f",
 			v.InDegreeMean, v.InDegreeSpread, v.InDegreeMax, v.Clustering, v.CampusBias, v.NewcomerBias)
 	}
+	if r.ReadyMax > 0 {
+		line("newcomers", "ready after %.2f s at p99, and %.2f s at most", r.ReadyP99, r.ReadyMax)
+	}
 	traffic("in the fault", r.Fault)
 	if r.LinksAcross > 0 {
 		line("cut", "%d table entries still crossed it when it healed", r.LinksAcross)
@@ -132,7 +149,7 @@ func (r *Report) Print(w io.Writer) {
 	traffic("recovery", r.Recovery)
 	line("worst minute", "%.0f B/s on a keeper, %.0f on another node", r.Minutes.Keeper, r.Minutes.Other)
 	if r.Minutes.Door > 0 {
-		line("", "%.0f B/s on a member whose address the whole crowd had", r.Minutes.Door)
+		line("", "%.0f B/s on a member whose address the whole crowd had; %.0f beyond its allowance for newcomers", r.Minutes.Door, r.Minutes.DoorOver)
 	}
 }
 

@@ -43,9 +43,10 @@ type Scenario struct {
 // A Rig is a fleet and its instruments, to be put through one scenario or several.
 type Rig struct {
 	*fleet.Fleet
-	config Config
-	report *Report // of the scenario being played
-	watch  *watch  // likewise
+	config    Config
+	report    *Report       // of the scenario being played
+	watch     *watch        // likewise
+	newcomers []*fleet.Node // likewise
 }
 
 // New makes a rig whose fleet has yet to start.
@@ -81,14 +82,33 @@ func (r *Rig) Play(name string) (*Report, error) {
 		Scenario: name, Nodes: cmp.Or(len(r.Running()), r.config.Nodes), StartedWith: r.config.Nodes, Seed: r.config.Seed,
 		RoundSeconds: r.Round.Seconds(), KeeperShare: r.config.KeeperShare,
 	}
-	r.watch = newWatch(r.Running())
+	r.watch, r.newcomers = newWatch(r.Running()), nil
 	All[i].play(r)
 	faultEnded := r.Now()
 	r.awaitRing()
 	r.Run((faultEnded + time.Minute).Truncate(watchStep) + watchStep - r.Now())
 	r.report.Minutes = r.watch.Minutes
+	r.timeNewcomers()
 	r.report.SimulatedSeconds = (r.Now() - began).Seconds()
 	return r.report, nil
+}
+
+// newcomer makes a node whose start is timed.
+func (r *Rig) newcomer() *fleet.Node {
+	r.newcomers = append(r.newcomers, r.NewNode())
+	return r.newcomers[len(r.newcomers)-1]
+}
+
+func (r *Rig) timeNewcomers() {
+	var took []float64
+	for _, n := range r.newcomers {
+		if n.Running() {
+			took = append(took, (min(n.ReadyAt(), r.Now()) - n.Began()).Seconds())
+		}
+	}
+	if slices.Sort(took); len(took) > 0 {
+		r.report.ReadyP99, r.report.ReadyMax = took[len(took)*99/100], took[len(took)-1]
+	}
 }
 
 // newNodes makes the fleet's first nodes. The very first can be dialled.
@@ -141,7 +161,7 @@ func (r *Rig) atRate(perSecond float64, do func()) func() {
 // churn makes an act that replaces nodes with new ones, silently.
 func (r *Rig) churn(perMinute float64) func() {
 	return r.atRate(perMinute*float64(r.report.Nodes)/60, func() {
-		newcomer := r.NewNode()
+		newcomer := r.newcomer()
 		join := r.JoinAddrs(newcomer)
 		r.Kill(r.Pick(func(n *fleet.Node) bool { return !slices.Contains(join, n.Host.Addr()) || r.report.Nodes <= len(join) }))
 		r.Start(newcomer, join, nil)

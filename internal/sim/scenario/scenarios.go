@@ -24,6 +24,7 @@ var All = []Scenario{
 	{Name: "half-lost", About: "half of the nodes die at once", play: halfLost},
 	{Name: "split", About: "the campuses are cut into two sides, until views have forgotten the other", play: split(2)},
 	{Name: "split-40", About: "every campus is cut off from every other, for as long", play: split(40)},
+	{Name: "long-split", About: "a cut in two lasts until every node that is no keeper has been replaced", play: longSplit},
 	{Name: "one-way-cut", About: "half of the campuses can hear the others but not be heard, for a minute", play: oneWayCut},
 	{Name: "loopy", About: "the ring winds round twice, and looks right from every node", play: loopy, first: true},
 	{Name: "cold-start", About: "all nodes start at once, each knowing a few others at random", play: (*Rig).startFromRandomViews, first: true},
@@ -55,14 +56,16 @@ func flashCrowd(r *Rig) {
 	join := r.JoinAddrs(r.NewMember())
 	r.watch.doors = join
 	traffic := r.startMeter()
-	r.during(crowdTime, r.crowd(func() { r.Start(r.NewNode(), join, nil) }))
+	r.during(crowdTime, r.crowd(func() {
+		r.watch.newcomers++
+		r.Start(r.newcomer(), join, nil)
+	}))
 	r.report.Fault = traffic.read()
 }
 
 // enrolledCrowd draws the samples as the authority does, by lookups through one member.
 func enrolledCrowd(r *Rig) {
 	join, desk := r.JoinAddrs(r.NewMember()), r.Pick((*fleet.Node).Dialable)
-	r.watch.doors = join
 	traffic := r.startMeter()
 	type applicant struct {
 		since peer.Time
@@ -89,7 +92,7 @@ func enrolledCrowd(r *Rig) {
 					sample = append(sample, draw.Found.Owner.Addr)
 				}
 			}
-			r.StartEnrolled(r.NewNode(), join, sample)
+			r.StartEnrolled(r.newcomer(), join, sample)
 		}
 	}
 	r.during(crowdTime, r.crowd(apply), admit)
@@ -122,6 +125,27 @@ func (r *Rig) split(sides int) {
 		}
 	}
 	r.report.Fault, r.Blocked = traffic.read(), nil
+}
+
+// longSplit stands for a cut of days. Only the keepers have ever heard of the other side.
+func longSplit(r *Rig) {
+	const replacing = 5 * time.Minute
+	r.cut(2, func(from, to *engine.Host) bool { return from.Side != to.Side })
+	r.Run(time.Minute)
+	old := slices.DeleteFunc(slices.Clone(r.Running()), func(n *fleet.Node) bool { return n.Role.Keeper })
+	r.Rand.Shuffle(len(old), func(i, j int) { old[i], old[j] = old[j], old[i] })
+	for b, beats := 0, int(replacing/beat); b < beats; b++ {
+		for _, n := range old[len(old)*b/beats : len(old)*(b+1)/beats] {
+			heir := r.NewNode()
+			heir.Role, heir.Host.Side = peer.Role{}, heir.Host.Campus%2
+			join := r.JoinAddrs(heir)
+			r.Kill(n)
+			r.Start(heir, join, nil)
+		}
+		r.Run(beat)
+	}
+	r.Run(time.Minute)
+	r.Blocked = nil
 }
 
 func oneWayCut(r *Rig) {
