@@ -91,7 +91,7 @@ type Fingers struct {
 // NewFingers makes an empty view.
 func NewFingers(now peer.Time, shape Shape, port *gossip.Port, host Host) *Fingers {
 	f := new(Fingers)
-	f.View = newView(now, shape, f, port, host)
+	f.View = newView(now, shape, f, 2*fingersOffered, port, host)
 	return f
 }
 

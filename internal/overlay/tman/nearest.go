@@ -35,9 +35,12 @@ type Nearest struct {
 // NewNearest makes an empty view.
 func NewNearest(now peer.Time, shape Shape, side int, port *gossip.Port, host Host) *Nearest {
 	n := &Nearest{Side: side, window: ring.Whole, arc: ring.Whole, refilling: now, massLossAt: now - time.Hour}
-	n.View = newView(now, shape, n, port, host)
+	n.View = newView(now, shape, n, 2*n.batch(), port, host)
 	return n
 }
+
+// batch is how many peers a reply offers on each side.
+func (n *Nearest) batch() int { return min(n.Side/3, maxOffers/2) }
 
 // Full reports whether no place is vacant.
 func (n *Nearest) Full() bool { return len(n.members) == 2*n.Side }

@@ -76,7 +76,7 @@ func (n *Nearest) bestFor(now peer.Time, asker ring.ID, known []Table, lacks fun
 	}
 	slices.SortFunc(lacking, func(a, b *Entry) int { return cmp.Compare(asker.DistanceTo(a.ID), asker.DistanceTo(b.ID)) })
 	lacking = slices.CompactFunc(lacking, func(a, b *Entry) bool { return a.ID == b.ID })
-	perSide := min(n.Side/3, maxOffers/2)
+	perSide := n.batch()
 	if !n.arc.Contains(asker) {
 		perSide = 2 // the asker is far away, and needs a direction more than a crowd
 	}

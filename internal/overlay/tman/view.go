@@ -60,9 +60,6 @@ type Host interface {
 	Known() []Table
 }
 
-// hearsayShare is how much of a view's hearsay may come from one member: a whole reply.
-const hearsayShare = maxOffers
-
 // View is the best peers that a node has met, by some ranking.
 type View struct {
 	Shape
@@ -73,12 +70,13 @@ type View struct {
 
 	members, hearsay Table
 	changes          uint64
+	hearsayShare     int     // how much of the hearsay may come from one member: a whole reply
 	differs          ring.ID // a member whose summary was not ours, or zero
 	trickle
 }
 
-func newView(now peer.Time, shape Shape, r ranking, port *gossip.Port, host Host) View {
-	return View{Shape: shape, ranking: r, port: port, host: host, trickle: newTrickle(now, port.Round, shape)}
+func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
+	return View{Shape: shape, ranking: r, hearsayShare: share, port: port, host: host, trickle: newTrickle(now, port.Round, shape)}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
@@ -103,7 +101,7 @@ func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 			v.doubt(now, e)
 		}
 	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) && v.hearsay.Find(self, d.ID) == nil &&
-		!v.graves.Refuses(now, &d) && v.hearsay.count(func(e *Entry) bool { return e.source == source }) < hearsayShare {
+		!v.graves.Refuses(now, &d) && v.hearsay.count(func(e *Entry) bool { return e.source == source }) < v.hearsayShare {
 		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source})
 		v.hurry(now)
 	}

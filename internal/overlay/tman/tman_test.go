@@ -1,0 +1,306 @@
+package tman
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/upkeep"
+	"driftwood/internal/wire"
+)
+
+func TestSlotsTileTheDistances(t *testing.T) {
+	for slot := range slotCount {
+		if end := slotEnd(slot); slotOf(end) != slot || end < math.MaxUint64 && slotOf(end+1) == slot {
+			t.Errorf("slot %d does not end at %x", slot, end)
+		}
+	}
+}
+
+func TestAnArcOnTheWireHoldsTheTrueOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		first := ring.ID(random.Uint64())
+		arc := ring.Arc{First: first, Last: first + ring.ID(random.Uint64()>>(1+random.IntN(63)))}
+		var w wire.Writer
+		writeArc(&w, arc)
+		if got := readArc(wire.NewReader(w)); !got.Contains(arc.First) || !got.Contains(arc.Last) || got.Share() > arc.Share()+1e-9 {
+			t.Fatalf("%v became %v", arc, got)
+		}
+	}
+}
+
+// rig is a view of four a side, at place 1000, that counts its requests to each peer. Those in live answer them.
+type rig struct {
+	*Nearest
+	view   *View
+	now    peer.Time
+	live   []int
+	delay  time.Duration // of their answers
+	due    []answer
+	asked  map[int]int
+	silent []int
+}
+
+type answer struct {
+	from        int
+	askedAt, at peer.Time
+}
+
+const hearsayTries, memberTries = 2, 8
+
+var full = []int{1010, 1020, 1030, 1040, 960, 970, 980, 990}
+
+func newRig(members ...int) *rig {
+	r := &rig{asked: map[int]int{}, live: members}
+	port := &gossip.Port{
+		Self: info(1000), Standing: gossip.Member, Round: 2 * time.Second, Sender: r, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
+	}
+	shape := Shape{Kind: gossip.Ring, Calm: 2, Fastest: 32, Tries: memberTries, HearsayTries: hearsayTries}
+	r.Nearest = NewNearest(0, shape, 4, port, host{r})
+	r.view = &r.View
+	for _, place := range members {
+		r.hear(place, gossip.RingReply)
+	}
+	return r
+}
+
+// Places are far enough apart for an arc on the wire to tell them apart.
+const placeBits = 40
+
+func info(place int) peer.Info {
+	return peer.Info{Contact: peer.Contact{ID: ring.ID(place) << placeBits, Addr: netip.MustParseAddrPort("192.0.2.1:1")}}
+}
+
+func (r *rig) Send(now peer.Time, to peer.Contact, message []byte) int {
+	place := int(to.ID >> placeBits)
+	if gossip.Kind(message[0]) == r.view.Kind {
+		if r.asked[place]++; slices.Contains(r.live, place) {
+			r.due = append(r.due, answer{place, now, now + r.delay})
+		}
+	}
+	return 0
+}
+
+type host struct{ *rig }
+
+func (h host) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) { h.view.Offer(now, d, from) }
+func (h host) Silent(_ peer.Time, info peer.Info) {
+	h.silent = append(h.silent, int(info.ID>>placeBits))
+}
+func (h host) Known() []Table { return []Table{h.members} }
+
+func (r *rig) message(from int, kind gossip.Kind, body []byte) *gossip.Message {
+	return &gossip.Message{Header: gossip.Header{Kind: kind, Standing: gossip.Member}, From: info(from), Body: *wire.NewReader(body)}
+}
+
+func (r *rig) hear(from int, kind gossip.Kind) { r.view.Heard(r.now, r.message(from, kind, nil)) }
+
+func (r *rig) offer(place, from int, heard peer.Time) {
+	r.view.Offer(r.now, gossip.Descriptor{Info: info(place), Heard: heard}, info(from).ID+ring.ID(from))
+}
+
+func (r *rig) run(d time.Duration) {
+	const step = 10 * time.Millisecond
+	for range d / step {
+		r.now += step
+		for ; len(r.due) > 0 && r.due[0].at <= r.now; r.due = r.due[1:] {
+			r.port.Answered = r.due[0].askedAt
+			r.port.Peers.NoteRoundTrip(r.now, peer.Identity{MayStore: true}, r.now-r.due[0].askedAt)
+			r.hear(r.due[0].from, r.view.Kind+1)
+		}
+		r.view.Tick(r.now)
+	}
+}
+
+// exchanges runs for a while, and counts the requests that were sent.
+func (r *rig) exchanges(d time.Duration, each func()) (count int) {
+	clear(r.asked)
+	for range d / (10 * time.Millisecond) {
+		each()
+		r.run(10 * time.Millisecond)
+	}
+	for _, asked := range r.asked {
+		count += asked
+	}
+	return count
+}
+
+func (r *rig) expect(t *testing.T, want ...int) {
+	t.Helper()
+	if got := r.members.Infos(); !slices.EqualFunc(got, want, func(p peer.Info, place int) bool { return p == info(place) }) {
+		t.Fatalf("the view has %v, want %d", got, want)
+	}
+}
+
+func (r *rig) expectArc(t *testing.T, first, last int) {
+	t.Helper()
+	if want := (ring.Arc{First: info(first).ID, Last: info(last).ID}); r.Arc() != want {
+		t.Errorf("the arc is %v, want %v", r.Arc(), want)
+	}
+}
+
+func TestTheNearestOnEachSideWin(t *testing.T) {
+	r := newRig(append(full, 1005, 1050, 995, 500)...)
+	r.expect(t, 1005, 1010, 1020, 1030, 970, 980, 990, 995)
+	r.expectArc(t, 970, 1030)
+}
+
+func TestHearsayDisplacesNobodyAndCostsTwoRequests(t *testing.T) {
+	r := newRig(full...)
+	for range 3 {
+		r.offer(1001, 1010, 0)
+		r.run(time.Second)
+	}
+	r.expect(t, full...)
+	if r.asked[1001] != hearsayTries {
+		t.Errorf("it was asked %d times", r.asked[1001])
+	}
+	r.offer(1001, 1010, r.now)
+	if r.run(100 * time.Millisecond); r.asked[1001] != hearsayTries+1 {
+		t.Error("word of life after its eviction was ignored")
+	}
+}
+
+func TestASummaryThatLacksAMemberOnlyHasItAsked(t *testing.T) {
+	r := newRig(full...)
+	r.now = 3 * time.Second
+	var request wire.Writer
+	writeArc(&request, ring.Whole)
+	writeArc(&request, ring.Whole)
+	for _, place := range []int{1010, 1040, 960, 970, 980, 990} {
+		peer := info(place)
+		request = wire.Writer(gossip.Fingerprints(request).With(&peer, 0))
+	}
+	r.live = slices.DeleteFunc(slices.Clone(full), func(place int) bool { return place == 1020 })
+	r.Answer(r.now, r.message(1010, gossip.Ring, request), 0)
+	if r.run(150 * time.Millisecond); len(r.asked) != 2 || r.asked[1020] != 1 || r.asked[1030] != 1 {
+		t.Errorf("asked %v", r.asked)
+	}
+	r.run(3 * time.Second)
+	r.expect(t, full...)
+	r.run(time.Second)
+	r.expect(t, 1010, 1030, 1040, 960, 970, 980, 990)
+	if r.asked[1020] != memberTries || !slices.Equal(r.silent, []int{1020}) {
+		t.Errorf("asked %v, and found %d silent", r.asked, r.silent)
+	}
+}
+
+// Behind a one-way cut, an evicted peer's requests still arrive.
+func TestAnEvictedPeerMustAnswerToComeBack(t *testing.T) {
+	r := newRig(1010, 990)
+	r.live = nil
+	r.Drop(r.now, info(1010).ID)
+	r.run(time.Second)
+	r.hear(1010, gossip.Ring)
+	r.hear(1020, gossip.Ring)
+	r.hear(1030, gossip.Finger)
+	r.expect(t, 1020, 990)
+	r.hear(1010, gossip.RingReply)
+	r.expect(t, 1010, 1020, 990)
+}
+
+func TestAVacancyDoesNotMakeALargeRingLookWhole(t *testing.T) {
+	r := newRig(full...)
+	r.Drop(r.now, info(1010).ID)
+	r.hear(1<<(63-placeBits), gossip.RingReply)
+	r.expect(t, 1020, 1030, 1040, 960, 970, 980, 990)
+	r.expectArc(t, 960, 1040)
+}
+
+func TestOneMemberCannotCrowdOutTheHearsayOfOthers(t *testing.T) {
+	r := newRig(full...)
+	const liar, honest = 1010, 1020
+	for _, place := range []int{1001, 1002, 1003, 1004, 996, 997, 998, 999} {
+		r.offer(place, liar, 0)
+	}
+	r.offer(1025, honest, 0)
+	if r.run(500 * time.Millisecond); r.asked[1025] == 0 {
+		t.Errorf("asked %v", r.asked)
+	}
+}
+
+func TestAPeerThatANeighbourStillListsIsTriedAgainOncePerPardon(t *testing.T) {
+	r := newRig(full...)
+	for range 50 {
+		r.offer(1001, 1010, 0)
+		r.run(time.Second)
+	}
+	if r.asked[1001] != 3*hearsayTries {
+		t.Errorf("it was asked %d times in 50 s", r.asked[1001])
+	}
+}
+
+func TestNewsRaisesTheRateUpToABoundAndItFallsBack(t *testing.T) {
+	r, nothing := newRig(full...), func() {}
+	r.run(10 * time.Second)
+	if calm := r.exchanges(10*time.Second, nothing); calm != 10 {
+		t.Errorf("%d exchanges in five calm rounds", calm)
+	}
+	r.Drop(r.now, info(1040).ID)
+	if count := r.exchanges(2*time.Second, nothing); count < 4 || count > 6 {
+		t.Errorf("%d exchanges in the round after a loss", count)
+	}
+	if count := r.exchanges(10*time.Second, nothing); count != 10 {
+		t.Errorf("%d exchanges in the next five", count)
+	}
+	if count := r.exchanges(2*time.Second, func() { r.Refresh(r.now) }); count < 24 || count > 32 {
+		t.Errorf("%d exchanges in a round of endless doubts", count)
+	}
+}
+
+func TestBehindALongQueueNobodyIsEvictedAndNothingGoesFaster(t *testing.T) {
+	r := newRig(full...)
+	r.run(10 * time.Second)
+	r.delay = 7 * time.Second // twice what a silent peer is given
+	r.run(30 * time.Second)
+	r.delay = 800 * time.Millisecond
+	r.run(30 * time.Second)
+	doubtAll := func() {
+		for _, place := range full {
+			r.Doubt(r.now, info(place).ID)
+		}
+	}
+	if count := r.exchanges(10*time.Second, doubtAll); count > 10 || len(r.silent) > 0 {
+		t.Errorf("%d exchanges in five rounds, and %d were evicted", count, r.silent)
+	}
+}
+
+func TestNothingIsSentOnceTheOverlayHasUsedUpTheCeiling(t *testing.T) {
+	r := newRig(full...)
+	hog := func() { r.port.Ceiling.Charge(r.now, r.port.Ceiling.Room(r.now, upkeep.Ring)-100) }
+	if count := r.exchanges(10*time.Second, hog); count > 0 {
+		t.Errorf("%d exchanges", count)
+	}
+	r.expect(t, full...)
+}
+
+func TestBetterFingersWaitForSpareBytesLongerThanVacanciesDo(t *testing.T) {
+	const far = 1 << (63 - placeBits)
+	for _, c := range []struct {
+		spare       float64
+		held, tried bool
+	}{{1, true, true}, {0.6, true, false}, {0.6, false, true}, {0.2, false, false}} {
+		r := newRig()
+		r.view = &NewFingers(0, Shape{Kind: gossip.Finger, Calm: 1, Fastest: 6, Tries: 3, HearsayTries: 2}, r.port, host{r}).View
+		if c.held {
+			m := r.message(far, gossip.FingerReply, nil)
+			m.From.Campus = 1
+			r.view.Heard(0, m)
+		}
+		for r.port.Spare(0) > c.spare {
+			r.port.Open(0, peer.Identity{Contact: info(1).Contact, Cost: 100}, []byte{byte(gossip.Ring), 1, 0, 0, 0, 0, 0}, new(gossip.Message))
+		}
+		r.offer(far-1, 1, 0)
+		if r.run(time.Second); r.asked[far-1] > 0 != c.tried {
+			t.Errorf("%+v: asked %v", c, r.asked)
+		}
+	}
+}
