@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"driftwood/internal/overlay"
+	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/engine"
@@ -31,6 +32,8 @@ type Fleet struct {
 	Config
 	*engine.Engine
 	Rand *rand.Rand
+	// Mute, if set, picks out the kinds of gossip that are never sent. It shows what a layer is needed for.
+	Mute func(gossip.Kind) bool
 
 	nodes  []*Node // the running ones, with some that have stopped since the last tidy
 	tidy   bool
@@ -65,13 +68,13 @@ func (f *Fleet) NewMember() *Node {
 
 // Start starts a node afresh. With nobody to join or remember, it founds a ring.
 func (f *Fleet) Start(n *Node, join []netip.AddrPort, remembered []peer.Info) {
-	n.boot(f.Now(), f.Rand.Uint64(), overlay.Config{Join: join, Remembered: remembered, Round: f.Round})
+	n.boot(f, overlay.Config{Join: join, Remembered: remembered, Round: f.Round})
 	f.Wake(n)
 }
 
 // StartEnrolled starts a newcomer with the two lists that the authority gives it.
 func (f *Fleet) StartEnrolled(n *Node, join, sample []netip.AddrPort) {
-	n.boot(f.Now(), f.Rand.Uint64(), overlay.Config{Join: join, Sample: sample, Round: f.Round})
+	n.boot(f, overlay.Config{Join: join, Sample: sample, Round: f.Round})
 	f.Wake(n)
 }
 

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/link/fake"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
+	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -54,7 +55,8 @@ func (n *Node) Info() peer.Info {
 
 func (n *Node) campus() string { return fmt.Sprint("campus-", n.Host.Campus) }
 
-func (n *Node) boot(now peer.Time, seed uint64, config overlay.Config) {
+func (n *Node) boot(f *Fleet, config overlay.Config) {
+	now, seed := f.Now(), f.Rand.Uint64()
 	n.Host.Bytes = 0
 	linkConfig := fake.Config(n.ID, n.campus(), seed)
 	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{n.Host.Addr()}, config.Join
@@ -67,11 +69,24 @@ func (n *Node) boot(now peer.Time, seed uint64, config overlay.Config) {
 	config.Listen = netip.AddrPortFrom(netip.IPv4Unspecified(), engine.Port) // so it must learn its address
 	config.Rand = rand.New(rand.NewPCG(seed, uint64(n.ID)))
 	config.Ceiling, config.Peers = n.mux.Ceiling, new(rpc.Peers)
-	config.Sender, config.Lookups = n.mux.Sender(mux.Overlay), n.mux.Sender(mux.Lookups)
+	config.Sender, config.Lookups = muffled{n.mux.Sender(mux.Overlay), f}, n.mux.Sender(mux.Lookups)
 	config.SendProbe = func(to netip.AddrPort, datagram []byte) { n.Host.SendFromSpare(to, datagram) }
 	n.Overlay = overlay.New(now, config)
 	n.mux.Attach(mux.Overlay, n.Overlay)
 	n.mux.Attach(mux.Lookups, n.Overlay.Router())
+}
+
+// muffled is a node's gossip, less what the fleet has muted.
+type muffled struct {
+	peer.Sender
+	fleet *Fleet
+}
+
+func (m muffled) Send(now peer.Time, to peer.Contact, message []byte) int {
+	if m.fleet.Mute != nil && m.fleet.Mute(gossip.Kind(message[0])) {
+		return 0
+	}
+	return m.Sender.Send(now, to, message)
 }
 
 // program is a node as its host sees it.
