@@ -45,7 +45,7 @@ func (f *fleet) config() Config {
 	config := Config{
 		Credential: f.issuer.Issue(member.Terms{Campus: fmt.Sprint("campus-", len(f.nodes)%4), MayPublish: true, MayStore: true}),
 		Disk:       vfs.NewMem(1 << 40), StoreSize: 1 << 30, CacheSize: 1 << 30,
-		Listen: netip.AddrPortFrom(f.ip, 0), Round: 500 * time.Millisecond,
+		Listen: netip.AddrPortFrom(f.ip, 0),
 	}
 	for _, n := range f.nodes {
 		config.Join = append(config.Join, n.sockets.main.Addr())

@@ -88,7 +88,7 @@ func TestAFounderThatLosesItsDiskOrItsJournalDoesNotFoundAgain(t *testing.T) {
 			f.start(config)
 			f.grow(4)
 			// Fifteen seconds of gossip, where a founder needs two to prove any key absent.
-			for since := f.nodes[0].Status().Round; f.nodes[0].Status().Round < since+30; {
+			for since := f.nodes[0].Status().Round; f.nodes[0].Status().Round < since+8; {
 				if err := getOnce(f.nodes[1], blob.KeyOf(data)); !isRetryLater(err) {
 					t.Fatalf("among newcomers, a get of the blob ends in: %v", err)
 				}

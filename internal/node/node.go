@@ -59,8 +59,6 @@ type Config struct {
 	// the node works for its own user and for the ring, but neither stores nor serves for others.
 	MustRest func() (why string)
 
-	// Round is the length of a gossip round. Zero is overlay.DefaultRound.
-	Round time.Duration
 	// Disk, if set, stands in for DataDir.
 	Disk vfs.FS
 	// Log hears nothing above Info while all is well. Nil discards it.
@@ -164,7 +162,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.ceiling, n.peers = n.mux.Ceiling, new(rpc.Peers)
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
-		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(), Round: n.config.Round,
+		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
 		Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers,
 		Sender: n.mux.Sender(mux.Overlay), Lookups: n.mux.Sender(mux.Lookups), SendProbe: n.sockets.sendProbe,
 	})
