@@ -107,7 +107,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	list := picture.From(from, copySize)
 	l.unchanged = slices.Equal(fingerprints(list, m.Stamp), theirs)
 	switch covers := k.keeping && from == m.From.ID; {
-	case k.keeping && k.changing, covers && !l.unchanged && (len(theirs) == 0 && k.view.Learning() || m.Refused):
+	case k.keeping && k.changing, covers && !l.unchanged && (len(theirs) == 0 && k.view.Learning() || m.Refused || !k.port.AtEase(now)):
 		l = listing{busy: true, pause: l.pause}
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list

@@ -53,7 +53,7 @@ func (v *View) step(now peer.Time) {
 	since := now - v.lastAt
 	early := partner != nil && (partner.doubted || v.port.Spare(now) > v.Reserve) ||
 		partner == nil && since >= v.pause && v.port.Spare(now) > gossip.DeepInDebt
-	early = early && !v.port.Peers.Congested(now)
+	early = early && v.port.AtEase(now)
 	if !early && since < v.calm || !v.port.Affords(now) {
 		if v.nextAt = now + v.calm/4; since < v.pause {
 			v.nextAt = min(v.nextAt, v.lastAt+v.pause)
