@@ -61,6 +61,9 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	}
 	l.sessions.heard(in.now, s)
 
+	if hasCookie {
+		in.detour = Cost(in.from, in.datagram) + Cost(in.from, nil) + headSize // the same without the cookie, and the challenge
+	}
 	before := s.next
 	l.deliver(in, s, h.message)
 	if s.id == in.session && s.next == before { // No reply carried a welcome, so send a bare one.

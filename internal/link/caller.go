@@ -40,6 +40,7 @@ type call struct {
 	next       uint32 // the counter of the next hello; the session carries on from it
 	cookie     []byte
 	challenges int
+	detour     int // the IP bytes of those, and of the hellos that went again
 	welcomes   int // whose signatures were checked
 
 	sent         []numbered // went in hellos, and go again if we are challenged
@@ -153,9 +154,10 @@ func (l *Link) receiveChallenge(in arrival, r *wire.Reader) bool {
 		return false
 	}
 	c.challenges++
+	c.detour += Cost(in.from, in.datagram)
 	c.cookie = bytes.Clone(cookie)
 	for _, m := range c.sent {
-		l.sendHello(in.now, c, m, in.port)
+		c.detour += l.sendHello(in.now, c, m, in.port)
 	}
 	return true
 }
@@ -165,8 +167,10 @@ func (l *Link) receiveWelcome(in arrival, r *wire.Reader) bool {
 	if !r.OK() {
 		return false
 	}
-	if c := l.callByID(in.now, in.session); c != nil && !l.complete(in, c, v) {
-		return false
+	if c := l.callByID(in.now, in.session); c != nil {
+		if in.detour = c.detour; !l.complete(in, c, v) {
+			return false
+		}
 	}
 	return l.receiveSealed(in, r)
 }

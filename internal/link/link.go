@@ -139,6 +139,7 @@ type arrival struct {
 	datagram []byte
 	session  sessionID
 	port     Port
+	detour   int // the IP bytes that a challenge added to its handshake
 }
 
 // Receive handles a datagram from anybody.
@@ -192,7 +193,7 @@ func (l *Link) deliver(in arrival, s *session, message []byte) {
 		CampusName: l.campuses[s.campus],
 		MayPublish: s.mayPublish,
 		MayStore:   s.mayStore,
-		Cost:       Cost(in.from, in.datagram),
+		Cost:       Cost(in.from, in.datagram) + in.detour,
 	}
 	if s.weCalled {
 		from.Welcomed = s.greetedAt
