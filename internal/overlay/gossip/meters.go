@@ -6,7 +6,7 @@ import (
 
 const (
 	// These are the overlay's share of the node's ceiling, in bytes a second and at once. A keeper has one more view.
-	paceRate, keeperPaceRate, paceDepth = 1300, 2000, 42_000
+	paceRate, keeperPaceRate, paceDepth = 1400, 2000, 42_000
 	// DeepInDebt is the level at which a node asks not to be a finger, and does only its calm rounds.
 	DeepInDebt = -0.5
 	// maxDebt is where a debt is forgiven, so that a node that was flooded soon goes on.

@@ -21,6 +21,8 @@ const (
 	fullTries = 2
 	// silentTries in a row are missed by one live peer in 100,000, at 1% loss.
 	silentTries = 3
+	// massLoss is how many members that miss at once are no coincidence.
+	massLoss = 3
 	// populationSteps to each doubling put a population of up to 2^31 in a byte, to within 5%.
 	populationSteps = 8
 )
@@ -30,7 +32,7 @@ func (v *View) ask(now peer.Time, e *Entry) {
 		e.askedAt = now
 	}
 	isMember := v.members.Find(v.port.Self.ID, e.ID) != nil
-	summary, inFull := e.tries < fullTries && !e.doubted, !isMember || e.ID == v.differs || v.pause < v.calm
+	summary, inFull := e.tries < fullTries && !e.doubted, !isMember || e.ID == v.differs || v.pause < v.calm && !v.inMassLoss(now)
 	if e.ID == v.differs {
 		v.differs = 0
 	}
@@ -74,6 +76,12 @@ func (v *View) retry(now peer.Time) {
 			}
 		}
 	}
+	if v.members.count(func(e *Entry) bool { return e.Missed() }) >= massLoss {
+		if !v.inMassLoss(now) {
+			v.massLossFrom = now - v.port.Round/2
+		}
+		v.massLossAt = now
+	}
 	for _, info := range gone {
 		wasMember := v.members.Find(v.port.Self.ID, info.ID) != nil
 		if v.Drop(now, info.ID); wasMember {
@@ -81,6 +89,10 @@ func (v *View) retry(now peer.Time) {
 		}
 	}
 }
+
+// inMassLoss reports whether many members have lately died at once. Every node then finds them by itself,
+// so there is no call to spread the word.
+func (v *View) inMassLoss(now peer.Time) bool { return now-v.massLossAt < 4*v.port.Round }
 
 // Answer is the paper's passive thread. The reply also carries the node's estimate of the population, or zero.
 func (v *View) Answer(now peer.Time, m *gossip.Message, population float64) {

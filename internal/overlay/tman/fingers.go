@@ -30,7 +30,7 @@ const (
 	// keepAlive is when a near finger goes before the far ones, since its session would lapse at two minutes.
 	keepAlive = 100 * time.Second
 	// Lookups get by on few fingers, so filling a slot leaves bytes for the other views, and bettering one leaves more.
-	fillReserve, upgradeReserve = 0.4, 0.8
+	fillReserve, upgradeReserve = 0.2, 0.7
 )
 
 // slotOf is the slot for a distance, or slotCount if it is too short for any.

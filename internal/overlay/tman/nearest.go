@@ -3,7 +3,6 @@ package tman
 import (
 	"math"
 	"slices"
-	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -14,8 +13,6 @@ const (
 	// reachSpans bounds the window while a place is vacant, in spans of the view's inner half.
 	// Otherwise any far-off peer would take the place, only to lose it again.
 	reachSpans = 3
-	// massLoss is how many members that miss at once are no coincidence.
-	massLoss = 3
 	// refillRounds is how long after it was last full a view expects to fill again.
 	refillRounds = 2
 )
@@ -26,15 +23,14 @@ type Nearest struct {
 	View
 	Side int // how many members it keeps on each side: the first Side are successors, and the last Side predecessors
 
-	window                   ring.Arc // where a peer must lie to be wanted
-	arc                      ring.Arc // where the members are thought to be all that there are
-	refilling                peer.Time
-	massLossFrom, massLossAt peer.Time // when several members were first and last seen to be missing at once
+	window    ring.Arc // where a peer must lie to be wanted
+	arc       ring.Arc // where the members are thought to be all that there are
+	refilling peer.Time
 }
 
 // NewNearest makes an empty view.
 func NewNearest(now peer.Time, shape Shape, side int, port *gossip.Port, host Host) *Nearest {
-	n := &Nearest{Side: side, window: ring.Whole, arc: ring.Whole, refilling: now, massLossAt: now - time.Hour}
+	n := &Nearest{Side: side, window: ring.Whole, arc: ring.Whole, refilling: now}
 	n.View = newView(now, shape, n, 2*n.batch(), port, host)
 	return n
 }
@@ -100,12 +96,6 @@ func (n *Nearest) idlePeer(now peer.Time) *Entry {
 }
 
 func (n *Nearest) review(now peer.Time) {
-	if missed := n.members.count(func(e *Entry) bool { return e.Missed() }); missed >= massLoss {
-		if now-n.massLossAt > 4*n.port.Round {
-			n.massLossFrom = now - n.port.Round/2
-		}
-		n.massLossAt = now
-	}
 	if n.Full() {
 		n.refilling = now + refillRounds*n.port.Round
 	}

@@ -64,7 +64,7 @@ func (n *Nearest) compare(now peer.Time, m *gossip.Message) {
 func (n *Nearest) bestFor(now peer.Time, asker ring.ID, known []Table, lacks func(*Entry) bool) (offers []gossip.Descriptor) {
 	// When many have died at once, a peer that has not spoken since is as likely dead, and would cost the asker three hellos.
 	fresh := func(e *Entry) bool {
-		return !e.Missed() && (now-n.massLossAt > 4*n.port.Round || e.Heard > n.massLossFrom)
+		return !e.Missed() && (!n.inMassLoss(now) || e.Heard > n.massLossFrom)
 	}
 	var lacking []*Entry
 	for _, t := range known {

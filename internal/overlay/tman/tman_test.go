@@ -287,7 +287,7 @@ func TestBetterFingersWaitForSpareBytesLongerThanVacanciesDo(t *testing.T) {
 	for _, c := range []struct {
 		spare       float64
 		held, tried bool
-	}{{1, true, true}, {0.6, true, false}, {0.6, false, true}, {0.2, false, false}} {
+	}{{1, true, true}, {0.6, true, false}, {0.6, false, true}, {0.1, false, false}} {
 		r := newRig()
 		r.view = &NewFingers(0, Shape{Kind: gossip.Finger, Calm: 1, Fastest: 6, Tries: 3, HearsayTries: 2}, r.port, host{r}).View
 		if c.held {

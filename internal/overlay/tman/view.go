@@ -14,6 +14,7 @@ package tman
 
 import (
 	"slices"
+	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
@@ -68,15 +69,16 @@ type View struct {
 	host    Host
 	graves  gossip.Tombstones
 
-	members, hearsay Table
-	changes          uint64
-	hearsayShare     int     // how much of the hearsay may come from one member: a whole reply
-	differs          ring.ID // a member whose summary was not ours, or zero
+	members, hearsay         Table
+	changes                  uint64
+	hearsayShare             int       // how much of the hearsay may come from one member: a whole reply
+	massLossFrom, massLossAt peer.Time // when several members were first and last seen to be missing at once
+	differs                  ring.ID   // a member whose summary was not ours, or zero
 	trickle
 }
 
 func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
-	return View{Shape: shape, ranking: r, hearsayShare: share, port: port, host: host, trickle: newTrickle(now, port.Round, shape)}
+	return View{Shape: shape, ranking: r, hearsayShare: share, massLossAt: now - time.Hour, port: port, host: host, trickle: newTrickle(now, port.Round, shape)}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
@@ -163,10 +165,13 @@ func (v *View) Drop(now peer.Time, id ring.ID) {
 		v.hearsay.remove(self, id)
 		v.graves.Add(id, now)
 	}
-	if v.members.remove(self, id) {
+	if e := v.members.Find(self, id); e != nil {
+		if !e.silent { // or else the news is out already
+			v.news(now)
+		}
+		v.members.remove(self, id)
 		v.graves.Add(id, now)
 		v.changed(now)
-		v.news(now)
 	}
 }
 
