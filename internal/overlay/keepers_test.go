@@ -56,6 +56,13 @@ func TestWhenAllKeepersDieTheListsEmptyAndFillAgain(t *testing.T) {
 	w.within(20*w.Round, "everybody knows the new keepers", w.keepersRight)
 }
 
+// Now and then a node asks a ring neighbour for its source, and that may be a keeper that lies just before it.
+func TestCopiesStayWholeWhileNothingChanges(t *testing.T) {
+	w := grown(t, 160, 0.6, 0)
+	w.Run(20 * time.Second)
+	w.throughout(4*time.Minute, "everybody knows the keepers", w.keepersRight)
+}
+
 func TestTheVersionChangesWithThePictureAlone(t *testing.T) {
 	w := grown(t, 30, 0.5, 0)
 	w.Run(5 * time.Second)

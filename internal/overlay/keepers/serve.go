@@ -106,7 +106,9 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	}
 	list := picture.From(from, copySize)
 	l.unchanged = slices.Equal(fingerprints(list, m.Stamp), theirs)
-	switch covers := k.keeping && from == m.From.ID; {
+	// A keeper that lies before the asker does not see far enough.
+	sees := picture.Arc.IsWhole() || slices.Contains(list, k.port.Self)
+	switch covers := k.keeping && from == m.From.ID && sees; {
 	case k.keeping && k.changing, covers && !l.unchanged && (len(theirs) == 0 && k.view.Learning() || m.Refused || !k.port.AtEase(now)):
 		l = listing{busy: true, pause: l.pause}
 	case covers:
