@@ -109,7 +109,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	// A keeper that lies before the asker does not see far enough.
 	sees := picture.Arc.IsWhole() || slices.Contains(list, k.port.Self)
 	switch covers := k.keeping && from == m.From.ID && sees; {
-	case k.keeping && k.changing, covers && !l.unchanged && (len(theirs) == 0 && k.view.Learning() || m.Refused || !k.port.AtEase(now)):
+	case k.keeping && k.changing, covers && !l.unchanged && (len(theirs) == 0 && k.view.Learning() || m.Refused):
 		l = listing{busy: true, pause: l.pause}
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list

@@ -121,9 +121,9 @@ func (f *Fingers) toBeat(e *Entry) merit {
 func (f *Fingers) rank(info *peer.Info) (rank int, wanted bool) {
 	slot := f.slot(info.ID)
 	if i, held := f.holder(f.members, info.ID); held {
-		return slotCount + slot, f.inUse(slot) && meritOf(info.Campus, f.port.Self.Campus) > f.toBeat(&f.members[i])
+		return 1 + slotCount + slot, f.inUse(slot) && meritOf(info.Campus, f.port.Self.Campus) > f.toBeat(&f.members[i])
 	}
-	return slot, f.inUse(slot)
+	return 1 + slot, f.inUse(slot)
 }
 
 func (f *Fingers) insert(t *Table, e Entry) {
@@ -142,7 +142,7 @@ func (f *Fingers) review(peer.Time) {
 }
 
 func (f *Fingers) affords(rank int, spare float64) bool {
-	return spare > upgradeReserve || spare > fillReserve && rank < slotCount
+	return spare > upgradeReserve || spare > fillReserve && rank <= slotCount
 }
 
 func (f *Fingers) idlePeer(now peer.Time) *Entry {

@@ -46,12 +46,12 @@ func (v *View) Tick(now peer.Time) {
 }
 
 // step begins an exchange if it is time to. In an overload only the calm pace is kept up. A node that is short of
-// bytes goes faster only to ask for a sign of life, which costs little.
+// bytes goes faster only for the first rank: its nearest peers, and signs of life.
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
-	partner, waiting := v.selectPeer(now)
+	partner, rank, waiting := v.selectPeer(now)
 	since := now - v.lastAt
-	early := partner != nil && (partner.doubted || v.port.Spare(now) > v.Reserve) ||
+	early := partner != nil && (rank == 0 || v.port.Spare(now) > v.Reserve) ||
 		partner == nil && since >= v.pause && v.port.Spare(now) > gossip.DeepInDebt
 	early = early && v.port.AtEase(now)
 	if !early && since < v.calm || !v.port.Affords(now) {

@@ -99,7 +99,11 @@ func (v *View) admits(info *peer.Info) bool { return v.Admits == nil || v.Admits
 func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 	self, source := v.port.Self.ID, gossip.SourceOf(from)
 	if e := v.members.Find(self, d.ID); e != nil {
-		if d.Heard > e.Heard && d.Role != e.Role {
+		if d.Heard > e.Heard && d.Addr != e.Addr && v.port.Affords(now) {
+			// It may have moved. If so it will answer there, and its own word will say so.
+			v.port.Credit.Charge(now, source)
+			v.port.Send(now, d.Contact, v.Kind, nil)
+		} else if d.Heard > e.Heard && d.Role != e.Role {
 			v.doubt(now, e)
 		}
 	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) && v.hearsay.Find(self, d.ID) == nil &&
@@ -208,8 +212,8 @@ func (v *View) Forgive() {
 
 // selectPeer picks the partner of the next exchange, if the view has reason to prefer one: a doubted member,
 // the best hearsay that the node has the bytes to meet, or a member whose view is known to differ.
-func (v *View) selectPeer(now peer.Time) (best *Entry, waiting bool) {
-	self, spare, bestRank := v.port.Self.ID, v.port.Spare(now), 0
+func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int, waiting bool) {
+	self, spare := v.port.Self.ID, v.port.Spare(now)
 	consider := func(e *Entry, rank int) {
 		if best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID) {
 			best, bestRank = e, rank
@@ -219,7 +223,7 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, waiting bool) {
 		if e := &v.members[i]; e.tries == 0 && e.doubted {
 			consider(e, 0)
 		} else if e.tries == 0 && e.ID == v.differs {
-			consider(e, 1)
+			consider(e, min(1, i, len(v.members)-1-i))
 		}
 	}
 	for i := range v.hearsay {
@@ -230,7 +234,7 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, waiting bool) {
 			waiting = true
 		}
 	}
-	return best, waiting || best != nil
+	return best, bestRank, waiting || best != nil
 }
 
 // stalest finds the member with the most staleness, of those not being asked.
