@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	// maxFlights bounds the keys that are being looked for at once.
-	maxFlights = 1024
+	// maxSearches bounds the keys that are being looked for at once.
+	maxSearches = 1024
 	// answerLimit keeps a call of several steps, each with a limit of its own, within the API's ten seconds.
 	answerLimit = 9 * time.Second
 )
@@ -63,12 +64,11 @@ func serveAs(key blob.Key, body *spool.Body, closer io.Closer) (io.ReadSeekClose
 	}{io.NewSectionReader(body, 0, body.Size()), closer}, nil
 }
 
-// A flight is one search of the network for a key, which all its concurrent readers share.
-type flight struct {
-	landed  chan struct{}
-	began   peer.Time
-	readers int
-	body    *shelf.Handle // kept in hand until the last reader has its own
+// A search is one get from the network. As in singleflight, all who want its key meanwhile share it.
+type search struct {
+	done    chan struct{}
+	waiters int
+	body    *shelf.Handle // kept in hand until the last waiter has its own
 	how     api.Fetched
 	err     error
 }
@@ -83,85 +83,84 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 		n.counts.localGets.Add(1)
 		return body, api.Fetched{}, nil
 	}
-	body, how, first, err := n.fly(ctx, key, deadline)
+	body, how, shared, err := n.singleflight(ctx, key, deadline)
 	// A search that began before this get may have missed a put that was acknowledged in between.
-	// Any that we join from now on began later.
-	if !first && errors.Is(err, env.ErrNotFound) {
-		body, how, _, err = n.fly(ctx, key, deadline)
+	// Any that it shares from now on began later.
+	if shared && errors.Is(err, env.ErrNotFound) {
+		body, how, _, err = n.singleflight(ctx, key, deadline)
 	}
 	return body, how, err
 }
 
-// fly joins the key's flight, and reports whether it had to start one.
-func (n *Node) fly(ctx context.Context, key blob.Key, deadline time.Time) (body *shelf.Handle, how api.Fetched, first bool, err error) {
-	var f *flight
-	err = errStopping
-	n.loop.enter(func(now peer.Time) { f, first, err = n.board(now, key) })
-	if err != nil {
-		return nil, how, first, err
+// singleflight waits for a search for the key, and reports whether that was under way already.
+func (n *Node) singleflight(ctx context.Context, key blob.Key, deadline time.Time) (body *shelf.Handle, how api.Fetched, shared bool, err error) {
+	var s *search
+	n.loop.enter(func(now peer.Time) {
+		if s, shared = n.searches[key]; shared {
+			s.waiters++
+		} else if len(n.searches) < maxSearches && n.door.Admit(now, classOf(ctx)) {
+			s = n.startSearch(now, key)
+		}
+	})
+	if s == nil {
+		return nil, how, false, cmp.Or(context.Cause(n.stopping), errOverloaded)
 	}
-	defer n.leave(f)
-	if err := n.awaitLanding(ctx, key, f, deadline); err != nil {
-		return nil, how, first, err
-	}
-	if f.err != nil {
-		return nil, how, first, f.err
+	defer n.leave(s)
+	if err = n.awaitSearch(ctx, key, s, deadline); err != nil {
+		return nil, how, shared, err
 	}
 	n.counts.networkGets.Add(1)
 	body, err = n.shelf.Open(key)
-	return body, f.how, first, err
+	return body, s.how, shared, err
 }
 
-// awaitLanding outstays the deadline only for as long as a body that is on the wire may need.
-func (n *Node) awaitLanding(ctx context.Context, key blob.Key, f *flight, deadline time.Time) error {
-	const lookAgain = 500 * time.Millisecond
-	for until := deadline; ; {
-		limited, cancel := context.WithDeadlineCause(ctx, until, errTooSlow)
-		err := n.wait(limited, f.landed)
-		cancel()
-		left := time.Until(deadline.Add(n.shelf.WireTime(key)))
-		if err != errTooSlow || ctx.Err() != nil || left <= 0 {
-			return err
-		}
-		until = time.Now().Add(min(left, lookAgain))
+func classOf(ctx context.Context) admission.Class {
+	if api.IsStreaming(ctx) {
+		return admission.Stream
 	}
+	return admission.Get
 }
 
-func (n *Node) board(now peer.Time, key blob.Key) (f *flight, first bool, err error) {
-	if f := n.flights[key]; f != nil {
-		f.readers++
-		return f, false, nil
-	}
-	if len(n.flights) >= maxFlights {
-		return nil, false, spool.ErrBusy
-	}
-	if !n.door.AdmitSearch(now, n.pressure(now)) {
-		return nil, false, errOverloaded
-	}
-	f = &flight{landed: make(chan struct{}), began: now, readers: 1}
-	n.flights[key] = f
-	n.storage.Blobs.Get(now, key, func(now peer.Time, got blobs.Got) {
-		delete(n.flights, key)
-		n.door.EndSearch(f.began, now, got)
-		if f.err = got.Err; f.err == nil && f.readers > 0 {
-			f.body = n.shelf.InHand(key)
-			f.how = api.Fetched{Hops: got.Hops, Steps: f.steps(now, got)}
-			n.counts.addSteps(f.how.Steps)
+func (n *Node) startSearch(began peer.Time, key blob.Key) *search {
+	s := &search{done: make(chan struct{}), waiters: 1}
+	n.searches[key] = s
+	n.storage.Blobs.Get(began, key, func(now peer.Time, got blobs.Got) {
+		delete(n.searches, key)
+		n.door.NoteSearch(began, now, got)
+		if s.err = got.Err; s.err == nil && s.waiters > 0 {
+			s.body = n.shelf.InHand(key)
+			s.how = api.Fetched{Hops: got.Hops, Steps: steps(began, now, got, s.body)}
+			n.counts.addSteps(s.how.Steps)
 		}
-		close(f.landed)
+		close(s.done)
 	})
-	return f, true, nil
+	return s
 }
 
-func (n *Node) pressure(now peer.Time) admission.Pressure {
-	return admission.Pressure{Lag: time.Duration(n.sockets.lag.Load()), Overloaded: n.peers.Congested(now)}
+// awaitSearch outstays the deadline only for as long as a body that is on the wire may need.
+func (n *Node) awaitSearch(ctx context.Context, key blob.Key, s *search, deadline time.Time) error {
+	const lookAgain = 500 * time.Millisecond
+	for wait := time.Until(deadline); ; {
+		select {
+		case <-s.done:
+			return s.err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-n.stopping.Done():
+			return errStopping
+		case <-time.After(wait):
+		}
+		if wait = min(time.Until(deadline)+n.shelf.WireTime(key), lookAgain); wait <= 0 {
+			return errTooSlow
+		}
+	}
 }
 
-func (n *Node) leave(f *flight) {
+func (n *Node) leave(s *search) {
 	var last *shelf.Handle
 	n.loop.enter(func(peer.Time) {
-		if f.readers--; f.readers == 0 {
-			last = f.body
+		if s.waiters--; s.waiters == 0 {
+			last = s.body
 		}
 	})
 	if last != nil {
@@ -173,12 +172,11 @@ func (n *Node) leave(f *flight) {
 // the first byte, and the last one.
 var stepNames = [...]string{"lookup", "ask", "request", "transfer"}
 
-func (f *flight) steps(now peer.Time, got blobs.Got) (steps []api.Step) {
+func steps(from, now peer.Time, got blobs.Got, body *shelf.Handle) (steps []api.Step) {
 	firstByte := got.Offered
-	if f.body != nil {
-		firstByte += f.body.FirstByte
+	if body != nil {
+		firstByte += body.FirstByte
 	}
-	from := f.began
 	for i, end := range [...]peer.Time{got.Located, got.Offered, firstByte, now} {
 		end = min(max(end, from), now)
 		steps, from = append(steps, api.Step{Name: stepNames[i], Took: end - from}), end

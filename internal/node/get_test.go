@@ -16,19 +16,19 @@ func TestANotFoundFromBeforeThePutIsNotPassedOn(t *testing.T) {
 	config.StoreSize = 0
 	reader, key := f.start(config), blob.KeyOf(data)
 
-	early := &flight{landed: make(chan struct{}), err: env.ErrNotFound}
-	reader.loop.enter(func(peer.Time) { reader.flights[key] = early })
+	early := &search{done: make(chan struct{}), err: env.ErrNotFound}
+	reader.loop.enter(func(peer.Time) { reader.searches[key] = early })
 	f.put(f.nodes[0], data)
 	outcome := make(chan error)
 	go func() { outcome <- getOnce(reader, key) }()
 	f.eventually(func() (err error) {
 		reader.loop.enter(func(peer.Time) {
-			if early.readers == 0 {
+			if early.waiters == 0 {
 				err = errors.New("the get has not joined the early search")
 				return
 			}
-			delete(reader.flights, key)
-			close(early.landed)
+			delete(reader.searches, key)
+			close(early.done)
 		})
 		return err
 	})
@@ -41,7 +41,7 @@ func TestANotFoundFromBeforeThePutIsNotPassedOn(t *testing.T) {
 func TestAGetIsAnsweredHoweverLongItsSearchesTake(t *testing.T) {
 	f := newFleet(t).grow(1)
 	reader, key := f.nodes[0], blob.KeyOf(nil)
-	reader.loop.enter(func(peer.Time) { reader.flights[key] = &flight{landed: make(chan struct{})} })
+	reader.loop.enter(func(peer.Time) { reader.searches[key] = &search{done: make(chan struct{})} })
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	if _, err := reader.Get(ctx, key); !isRetryLater(err) || ctx.Err() != nil {

@@ -77,7 +77,7 @@ type Node struct {
 	loop      *loop
 
 	stopping context.Context
-	stop     context.CancelFunc
+	stop     context.CancelCauseFunc
 	workers  sync.WaitGroup
 	close    func() error
 	refused  chan error
@@ -91,7 +91,7 @@ type Node struct {
 	overlay  *overlay.Overlay
 	storage  *storage.Node
 	orders   *orders.Gossip
-	flights  map[blob.Key]*flight
+	searches map[blob.Key]*search
 	door     admission.Door
 	campuses campusNames
 	resting  string // why
@@ -107,7 +107,7 @@ func Start(config Config) (*Node, error) {
 		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		loop:     new(loop),
 		refused:  make(chan error, 1),
-		flights:  map[blob.Key]*flight{},
+		searches: map[blob.Key]*search{},
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus},
 	}
 	var err error
@@ -137,7 +137,7 @@ func Start(config Config) (*Node, error) {
 		err = fmt.Errorf("cannot start from the data folder %s: %w", config.DataDir, err)
 		return nil, errors.Join(err, n.sockets.close(), n.folder.close())
 	}
-	n.stopping, n.stop = context.WithCancel(context.Background())
+	n.stopping, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	n.workers.Go(func() { n.sockets.serve(n.receive) })
 	n.workers.Go(func() { n.journal.run(n.stopping) })
@@ -160,6 +160,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
 	n.ceiling, n.peers = n.mux.Ceiling, new(rpc.Peers)
+	n.door = admission.Door{Gauges: n.peers, Rand: newRand()}
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
@@ -222,8 +223,11 @@ func (n *Node) ownAddresses(machine []netip.Addr) (own []netip.AddrPort) {
 	return own
 }
 
-func (n *Node) receive(from netip.AddrPort, datagram []byte) {
+func (n *Node) receive(from netip.AddrPort, waited time.Duration, datagram []byte) {
 	n.loop.enter(func(now peer.Time) {
+		if !link.IsHello(datagram) { // or a flood of them would have the node turn its clients away
+			n.peers.NoteLag(now, waited)
+		}
 		if overlay.IsProbe(datagram) {
 			n.overlay.ReceiveProbe(now, datagram)
 		} else {
@@ -247,7 +251,7 @@ func (n *Node) Close() error { return n.close() }
 
 func (n *Node) shutDown() error {
 	n.loop.halt()
-	n.stop()
+	n.stop(errStopping)
 	err := n.sockets.close()
 	n.shelf.Close()
 	n.workers.Wait()

@@ -20,7 +20,6 @@ type sockets struct {
 	probe   *net.UDPConn // never read: it only knocks at others' firewalls
 	bulk    *bulk.Transport
 	dropped atomic.Int64
-	lag     atomic.Int64 // what the gauge in drain last read
 }
 
 func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) {
@@ -87,7 +86,7 @@ func (b inbox) take() (a *arrival) {
 
 func (b inbox) close() { close(b.others) }
 
-type receiver func(from netip.AddrPort, datagram []byte)
+type receiver func(from netip.AddrPort, waited time.Duration, datagram []byte)
 
 type arrival struct {
 	from     netip.AddrPort
@@ -95,20 +94,13 @@ type arrival struct {
 	at       time.Time
 }
 
-// drain hands on what is still fresh, until the inbox is closed.
+// drain hands on what is still fresh, with the time that it has waited, until the inbox is closed.
 func (s *sockets) drain(inbox inbox, since func(time.Time) time.Duration, receive receiver) {
-	var gauge admission.LagGauge
-	began := time.Now()
 	for a := inbox.take(); a != nil; a = inbox.take() {
-		waited := since(a.at)
-		if !link.IsHello(a.datagram) { // or a flood of them would have the node turn its clients away
-			gauge.Note(a.at.Sub(began)+waited, waited)
-			s.lag.Store(int64(gauge.Recent()))
-		}
-		if waited > admission.StaleAfter {
+		if waited := since(a.at); waited > admission.StaleAfter {
 			s.dropped.Add(1)
 		} else {
-			receive(a.from, a.datagram)
+			receive(a.from, waited, a.datagram)
 		}
 	}
 }

@@ -17,7 +17,7 @@ func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
 	inbox.close()
 
 	s, handled := new(sockets), ""
-	s.drain(inbox, func(at time.Time) time.Duration { return now.Sub(at) }, func(_ netip.AddrPort, datagram []byte) {
+	s.drain(inbox, func(at time.Time) time.Duration { return now.Sub(at) }, func(_ netip.AddrPort, _ time.Duration, datagram []byte) {
 		handled += string(datagram)
 		now = now.Add(2 * admission.StaleAfter)
 	})

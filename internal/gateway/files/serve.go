@@ -5,6 +5,7 @@ import (
 	"mime"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"driftwood/internal/gateway/api"
@@ -31,7 +32,12 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		return
 	}
 	file.MarkConfirmed(w)
-	reader := c.Library.NewReader(r.Context(), file.Entry)
+	// A player that asks for a later part of the file has begun too.
+	part := r.Header.Get("Range")
+	held := &heldStatus{ResponseWriter: w}
+	reader := c.Library.NewReader(api.WithStreaming(r.Context(), func() bool {
+		return held.sent.Load() || part != "" && !strings.HasPrefix(part, "bytes=0-")
+	}), file.Entry)
 	defer reader.Close()
 	contentType := TypeByName(file.Name)
 	if contentType == "" {
@@ -59,7 +65,6 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		r = r.Clone(r.Context())
 		r.Header.Del("Range")
 	}
-	held := &heldStatus{ResponseWriter: w}
 	http.ServeContent(held, r, "", time.Time{}, reader)
 	held.finish(reader.Err())
 }
@@ -69,7 +74,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 type heldStatus struct {
 	http.ResponseWriter
 	status int
-	sent   bool
+	sent   atomic.Bool
 }
 
 func (w *heldStatus) WriteHeader(status int) { w.status = status }
@@ -80,10 +85,9 @@ func (w *heldStatus) Write(p []byte) (int, error) {
 }
 
 func (w *heldStatus) finish(err error) {
-	if w.sent {
+	if w.sent.Swap(true) {
 		return
 	}
-	w.sent = true
 	if err != nil {
 		for _, name := range []string{"Content-Length", "Content-Range", "Content-Disposition", "ETag"} {
 			w.Header().Del(name)

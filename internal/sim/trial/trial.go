@@ -42,6 +42,7 @@ var All = []Trial{
 	{"full-stores", "maintenance traffic with --blobs already on the disks, as lab machines reboot and are replaced", (*fleet).fullStores},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
 	{"busy-hosts", "with processors 70% busy in the calm: a crowd, a lost fifth, its return, a split and its heal", (*fleet).busyHosts},
+	{"floods", "with processors 70% busy in the calm: four times the gets, and then as many puts as gets", (*fleet).floods},
 	{"busy-uplinks", "the same, with the campuses' uplinks 70% busy in their place", (*fleet).busyUplinks},
 	{"ample-hosts", "the same with no limit, which shows what the failures themselves ask for", (*fleet).ampleHosts},
 	{"prices", "the datagrams and the work of a get, of a 404, and of a get whose holders are cut off", (*fleet).prices},

@@ -130,7 +130,7 @@ func (p *Process) read(c chore) {
 	waited := m.w.now - c.since
 	m.charge(datagramCost)
 	if !link.IsHello(c.datagram) {
-		p.lag.Note(p.clock(), waited)
+		p.peers.NoteLag(p.clock(), waited)
 	}
 	if waited > admission.StaleAfter {
 		m.Host.Dropped++

@@ -19,7 +19,6 @@ import (
 // shell is what a process with a Host has besides: a queue, the door, and the orders' own gossip.
 type shell struct {
 	chores []chore
-	lag    admission.LagGauge
 	door   admission.Door
 	orders *orders.Gossip
 }
@@ -35,8 +34,9 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 		return
 	}
 	p.idle()
+	p.door = admission.Door{Gauges: p.peers, Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0))}
 	p.orders = orders.New(now, orders.Config{
-		Network: authority.Network(), Sender: p.sender(mux.Orders), Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0)),
+		Network: authority.Network(), Sender: p.sender(mux.Orders), Rand: p.door.Rand,
 		Partner: p.Overlay.RandomMember, Founder: founder, Ceiling: p.Ceiling,
 		Keep: func(o member.Order) { m.disk.signed = append(slices.Clip(m.disk.signed), o) },
 		Obey: func(now peer.Time, o member.Order) {
@@ -62,10 +62,6 @@ func (p *Process) submitWriteOff(gone []ring.ID) {
 	}
 }
 
-func (p *Process) pressure(now peer.Time) admission.Pressure {
-	return admission.Pressure{Lag: p.lag.Recent(), Overloaded: p.peers.Congested(now)}
-}
-
 // accept is Do for a client's call.
 func (p *Process) accept(call func(now peer.Time)) {
 	p.inTurn(label{Cause: Calls}, func() {
@@ -82,27 +78,21 @@ func (p *Process) get(began peer.Time, b *Blob, done func(peer.Time, blobs.Got))
 		p.Storage.Blobs.Get(now, b.Key, done)
 	case !p.orders.Informed(now) && !p.orders.Offline(now) && now-began < patience:
 		p.later(poll, func(peer.Time) { p.get(began, b, done) })
-	case now-began >= patience || !p.door.AdmitSearch(now, p.pressure(now)):
+	case now-began >= patience || !p.door.Admit(now, admission.Get):
 		done(now, blobs.Got{Err: ErrTurnedAway})
 	default:
 		p.Storage.Blobs.Get(now, b.Key, func(end peer.Time, got blobs.Got) {
-			p.door.EndSearch(now, end, got)
+			p.door.NoteSearch(now, end, got)
 			done(end, got)
 		})
 	}
 }
 
 func (p *Process) put(now peer.Time, b *Blob, done func(peer.Time, []ring.ID, error)) {
-	switch {
-	case p.m.Host == nil:
+	if p.m.Host == nil || p.door.Admit(now, admission.Put) {
 		p.Storage.Blobs.Put(now, b.Key, b.Size, false, done)
-	case !p.door.AdmitPut(now, p.pressure(now)):
+	} else {
 		done(now, nil, ErrTurnedAway)
-	default:
-		p.Storage.Blobs.Put(now, b.Key, b.Size, false, func(end peer.Time, holders []ring.ID, err error) {
-			p.door.EndPut(now, end, err)
-			done(end, holders, err)
-		})
 	}
 }
 
