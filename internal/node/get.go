@@ -126,7 +126,6 @@ func (n *Node) startSearch(began peer.Time, key blob.Key) *search {
 	n.searches[key] = s
 	n.storage.Blobs.Get(began, key, func(now peer.Time, got blobs.Got) {
 		delete(n.searches, key)
-		n.door.NoteSearch(began, now, got)
 		if s.err = got.Err; s.err == nil && s.waiters > 0 {
 			s.body = n.shelf.InHand(key)
 			s.how = api.Fetched{Hops: got.Hops, Steps: steps(began, now, got, s.body)}

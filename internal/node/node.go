@@ -160,7 +160,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
 	n.ceiling, n.peers = n.mux.Ceiling, new(rpc.Peers)
-	n.door = admission.Door{Gauges: n.peers, Rand: newRand()}
+	n.door = admission.Door{Lag: n.peers.Lag, Rand: newRand()}
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),

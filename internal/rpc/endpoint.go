@@ -279,6 +279,9 @@ func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 	c.unanswered, c.heard = 0, true
 	if e.Peers.noteHeard(now, from.ID); first && from.ID != e.Self.ID {
 		e.noteFirstWord(now, c, from, f.typ, took)
+		if from.MayStore && f.of == 1 {
+			e.Peers.lag.noteKeeper(now, from.ID, f.lag)
+		}
 	}
 	if f.typ == frameWorking {
 		e.receiveNote(now, c, from, wire.NewReader(f.bytes))

@@ -2,17 +2,19 @@ package rpc
 
 import (
 	"bytes"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/wire"
 )
 
 // A frame is one datagram's share of a call: type (2 bits) and kind (6), call number (4 bytes), part (1), parts (1),
-// and the part's bytes.
+// and the part's bytes. If there is only one part it needs no number, and that byte has the sender's lag instead.
 type frame struct {
 	typ    frameType
 	kind   Kind
 	number uint32
+	lag    time.Duration
 	part
 }
 
@@ -28,6 +30,7 @@ const (
 	headerSize = 7
 	partSize   = peer.MaxMessage - headerSize
 	maxParts   = 96
+	lagUnit    = 2 * time.Millisecond
 	// MaxBody bounds a request or a reply.
 	MaxBody = maxParts * partSize
 )
@@ -45,7 +48,10 @@ const (
 func readFrame(message []byte) (f frame, ok bool) {
 	r := wire.NewReader(message)
 	head := r.U8()
-	f = frame{frameType(head &^ kindMask), Kind(head & kindMask), r.U32(), part{index: int(r.U8()), of: int(r.U8()), bytes: r.Rest()}}
+	f = frame{frameType(head &^ kindMask), Kind(head & kindMask), r.U32(), 0, part{index: int(r.U8()), of: int(r.U8()), bytes: r.Rest()}}
+	if f.of == 1 {
+		f.lag, f.index = time.Duration(f.index)*lagUnit, 0
+	}
 	return f, r.OK() && f.kind < kinds && f.index < f.of && f.of <= maxParts && len(f.bytes) <= partSize
 }
 
@@ -66,7 +72,11 @@ func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind
 		w := make(wire.Writer, 0, headerSize+len(piece))
 		w.U8(uint8(typ) | uint8(kind))
 		w.U32(number)
-		w.U8(uint8(part))
+		if parts == 1 {
+			w.U8(uint8(e.Peers.lag.here.median(now) / lagUnit))
+		} else {
+			w.U8(uint8(part))
+		}
 		w.U8(uint8(parts))
 		w.Raw(piece)
 		if to.ID == e.Self.ID {

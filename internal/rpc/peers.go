@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -18,10 +17,9 @@ type Peers struct {
 	trouble  map[ring.ID]trouble
 	campuses []roundTrip
 	gauge    gauge
+	lag      lag
 	// Extra work for other nodes has a budget of its own, or a member could use up the one that this node's clients need.
 	own, forOthers extra
-	lag      lag
-	waited   time.Duration
 }
 
 // trouble is why a peer should be left alone for now. Most peers have none.
@@ -195,53 +193,11 @@ func (p *Peers) NoteRoundTrip(now peer.Time, from peer.Identity, took time.Durat
 	}
 }
 
-// Congested reports whether many recent replies were unusually slow. Crashes and cuts silence some peers and leave
-// the rest as quick as ever. Slow replies tell of queues, which asking again or asking others only lengthens.
+// Congested reports whether there is an overload: many recent replies were unusually slow, or this machine itself lags.
+// Crashes and cuts silence some peers and leave the rest as quick as ever. Slow replies tell of queues, which asking
+// again or asking others only lengthens.
 func (p *Peers) Congested(now peer.Time) bool {
-	return p.gauge.slowShare(now) > congestedAbove || p.Lag(now) > congestedLag
-}
-
-// NoteLag takes how long a message has waited in this machine.
-func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
-	p.waited = waited
-	if l := &p.lag; now-l.at >= lagGap {
-		copy(l.waits[1:], l.waits[:])
-		l.waits[0], l.at = waited, now
-		sorted := l.waits
-		slices.Sort(sorted[:])
-		l.median = sorted[len(sorted)/2]
-	}
-}
-
-// Lag is the standing delay of messages in this machine, which is short of processors if there is one.
-func (p *Peers) Lag(now peer.Time) time.Duration {
-	if now-p.lag.at > lagMemory {
-		return 0
-	}
-	return p.lag.median
-}
-
-// lag is the median of a few waits that lie apart, so that the backlog of one pause is not taken for an overload.
-type lag struct {
-	waits  [7]time.Duration // the latest first
-	median time.Duration
-	at     peer.Time
-}
-
-const (
-	// A queue must stand for four of lagGap to show. A node hears several messages in lagMemory, unless it is cut off.
-	lagGap, lagMemory = 100 * time.Millisecond, 2 * time.Second
-)
-
-var congestedLag, StaleRequest = 50 * time.Millisecond, time.Hour
-
-func init() {
-	if os.Getenv("STALE") != "" {
-		StaleRequest, _ = time.ParseDuration(os.Getenv("STALE"))
-	}
-	if os.Getenv("CONG") != "" {
-		congestedLag, _ = time.ParseDuration(os.Getenv("CONG"))
-	}
+	return p.gauge.slowShare(now) > congestedAbove || p.lag.here.median(now) > congestedLag
 }
 
 // gauge is the share of recent replies that were slow, for this node: being far from everybody is not congestion.

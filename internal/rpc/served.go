@@ -98,7 +98,8 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	s, r := &e.served, wire.NewReader(f.bytes)
 	isUpkeep := rules[f.kind].class == Maintenance
 	begins := f.typ == frameRequest && (f.index == 0 || !isUpkeep) || f.typ == frameWaiting && isUpkeep && r.U8() == noteAnnounce
-	if !begins || e.Peers.waited > StaleRequest || s.load[from.ID] >= min(maxLoadPerPeer, maxLoad-s.total) { // so the greedy leave room for the rest
+	stale := from.ID != e.Self.ID && e.Peers.lag.isStale(now)
+	if !begins || stale || s.load[from.ID] >= min(maxLoadPerPeer, maxLoad-s.total) { // so the greedy leave room for the rest
 		e.turnAway(now, f.kind, from.Cost)
 		return nil
 	}

@@ -34,7 +34,7 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 		return
 	}
 	p.idle()
-	p.door = admission.Door{Gauges: p.peers, Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0))}
+	p.door = admission.Door{Lag: p.peers.Lag, Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0))}
 	p.orders = orders.New(now, orders.Config{
 		Network: authority.Network(), Sender: p.sender(mux.Orders), Rand: p.door.Rand,
 		Partner: p.Overlay.RandomMember, Founder: founder, Ceiling: p.Ceiling,
@@ -81,10 +81,7 @@ func (p *Process) get(began peer.Time, b *Blob, done func(peer.Time, blobs.Got))
 	case now-began >= patience || !p.door.Admit(now, admission.Get):
 		done(now, blobs.Got{Err: ErrTurnedAway})
 	default:
-		p.Storage.Blobs.Get(now, b.Key, func(end peer.Time, got blobs.Got) {
-			p.door.NoteSearch(now, end, got)
-			done(end, got)
-		})
+		p.Storage.Blobs.Get(now, b.Key, done)
 	}
 }
 

@@ -1,0 +1,74 @@
+package rpc
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// lag is how long messages wait for a processor: in this machine, and in the keepers that it calls, by their own word.
+// Unlike a round trip, it does not grow with distance or with a full link.
+type lag struct {
+	here, keepers samples
+	lastKeepers   [3]ring.ID // whose samples were taken
+	staleAt       peer.Time  // when the message in hand was read, if it is stale
+}
+
+// samples is the last few waits. Their median is not moved by one pause, or by one slow or lying peer.
+// Each fades as it ages, since a node that turns all its clients away would otherwise never hear that the lag has gone.
+type samples struct {
+	goneAt [7]peer.Time // when each will have faded to nothing, the latest first
+	middle peer.Time    // their median
+	at     peer.Time
+}
+
+const (
+	// sampleGap keeps this machine's samples apart, so that the backlog of one pause gives only one.
+	sampleGap = 100 * time.Millisecond
+	// A sample fades by 1 ms in fade ms. With the cap, a node forgets the worst overload within ten seconds.
+	fade, maxLag = 32, 300 * time.Millisecond
+	// congestedLag is below the lag at which clients are turned away, so background work yields before they do.
+	congestedLag = 100 * time.Millisecond
+	// staleRequest is how long a new request may have waited. By then its caller has asked again, or asked another.
+	staleRequest = 500 * time.Millisecond
+)
+
+// Lag is the standing delay that a message meets here, or at most of the keepers that have lately answered.
+// It is next to nothing unless the processors are too few.
+func (p *Peers) Lag(now peer.Time) time.Duration {
+	return max(p.lag.here.median(now), p.lag.keepers.median(now))
+}
+
+// NoteLag takes how long the message that is about to be delivered has waited in this machine.
+func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
+	l := &p.lag
+	if l.staleAt = 0; waited > staleRequest {
+		l.staleAt = now
+	}
+	if now-l.here.at >= sampleGap {
+		l.here.add(now, waited)
+	}
+}
+
+func (l *lag) isStale(now peer.Time) bool { return l.staleAt != 0 && l.staleAt == now }
+
+// noteKeeper lets no keeper raise more than two of the samples.
+func (l *lag) noteKeeper(now peer.Time, id ring.ID, told time.Duration) {
+	if told == 0 || !slices.Contains(l.lastKeepers[:], id) {
+		copy(l.lastKeepers[1:], l.lastKeepers[:])
+		l.lastKeepers[0] = id
+		l.keepers.add(now, told)
+	}
+}
+
+func (s *samples) add(now peer.Time, wait time.Duration) {
+	copy(s.goneAt[1:], s.goneAt[:])
+	s.goneAt[0] = now + fade*min(wait, maxLag)
+	sorted := s.goneAt
+	slices.Sort(sorted[:])
+	s.middle, s.at = sorted[len(sorted)/2], now
+}
+
+func (s *samples) median(now peer.Time) time.Duration { return max(0, s.middle-now) / fade }
