@@ -50,6 +50,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [cost.md](cost.md) | The profile: what a get and a put cost. |
 | [request-layer.md](request-layer.md) | One way to ask, one budget for extra work, and one ceiling for upkeep. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |
+| [shedding.md](shedding.md) | Which calls an overloaded node turns away: five doors, measured. |
 | [overload-simulator.md](overload-simulator.md) | Processors and uplinks in the simulator, and the collapse that they show. |
 | [storms-third.md](storms-third.md) | The storms judge by the contract alone, and the one false 404 that no rule can avoid. |
 | [shape.md](shape.md) | Reading it all as a newcomer: what was reshaped, and two fragile tests. |

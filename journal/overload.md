@@ -95,6 +95,8 @@ after the split had 99.985% of gets in time.
 
 ## A door
 
+This door has since been replaced: see [shedding.md](shedding.md).
+
 Strain has two faults. It cannot tell a cut from an overload, so it must not refuse anybody. And it sets in only when most calls take half a second, whereas a get
 polls after 150 ms: between the two, every get costs ten. So a node now has two more signs, and [rations](../docs/requests.md) what multiplies work.
 
