@@ -187,3 +187,5 @@
 | wal, repair: a rewrite of the log and a sweep's step held a full machine up for 200 and 27 ms | An independent check | `TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile`, `BenchmarkStalls` |
 | lookup: a reader's queries that it then left unanswered used up the budget from which a node's own gets hedge | An independent review | `TestLookupsForOthersLeaveTheNodesOwnBudgetAlone` |
 | directory: the reader that owned a partition's start could steer all copies of its blobs to keepers of one campus | An independent review | `TestCopiesAreNotSentOnAReadersWord` |
+| admission: at twice their load the machines did 29% of their best, since the door waited for a failure and then swung between all and nothing | The lab's `twice` | `TestPutsAreRefusedFirstAndOnlyOnceGetsAreAboutToBeLate`, `TestACallerHearsOfTheLagOfMostKeepersButNotOfOne` |
+| node: a process that was behind dropped the replies to work that it had begun along with new requests | The lab's `twice` | `TestANodeThatIsBehindTakesRepliesButNoNewRequests` |

@@ -73,7 +73,7 @@ func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind
 		w.U8(uint8(typ) | uint8(kind))
 		w.U32(number)
 		if parts == 1 {
-			w.U8(uint8(e.Peers.lag.here.median(now) / lagUnit))
+			w.U8(uint8(e.Peers.lag.told(now) / lagUnit))
 		} else {
 			w.U8(uint8(part))
 		}

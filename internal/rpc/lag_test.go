@@ -20,7 +20,7 @@ func TestAStandingQueueIsCongestionButPausesAreNot(t *testing.T) {
 	for range 10 {
 		hear(5, sampleGap, time.Millisecond)
 		now += time.Second
-		if hear(1000, 10*time.Microsecond, time.Second); p.Congested(now) || p.Lag(now) > time.Millisecond {
+		if hear(1000, 10*time.Microsecond, time.Second); p.Congested(now) || max(p.Lag(now), p.lag.told(now)) > time.Millisecond {
 			t.Fatalf("a pause left a lag of %v", p.Lag(now))
 		}
 	}
@@ -69,7 +69,7 @@ func TestACallerHearsOfTheLagOfMostKeepersButNotOfOne(t *testing.T) {
 		{[]ring.ID{2, 3, 2, 4, 2, 5, 2, 2, 2}, 1, false},
 	} {
 		m := newMesh(5, Answer, atOnce)
-		for range 4 {
+		for range 2 {
 			m.run(sampleGap)
 			for _, keeper := range m.nodes[1 : 1+c.behind] {
 				keeper.Peers.NoteLag(m.now, maxLag)

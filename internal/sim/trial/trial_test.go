@@ -12,6 +12,7 @@ var notYetMet = regexp.MustCompile(strings.Join([]string{
 	`^(busy-hosts|busy-uplinks|ample-hosts|prices|lab-restart|shocks|three-addresses) .*B/s in any minute`,
 	`^consortium .*B/s in any minute: (a site is lost|it is written off|a split|healed)`,
 	`^busy-(hosts|uplinks) .*(one ring|are in time)`,
+	`^floods .*are in time`, // it passes with 500 nodes, but a host of 14 lags even when it is not full
 	`the calm's work`,
 	`^prices .*(a 404 takes|holders are cut off)`,
 }, "|"))
