@@ -52,7 +52,7 @@ func (o *Overlay) knock(now peer.Time) {
 	if join := o.seeds.join; len(join) > 0 && o.port.Rand.Float64()*max(8, o.Population()) < 1 {
 		o.samples.Knock(now, join[o.port.Rand.IntN(len(join))])
 	} else if o.round%knockPace == knockPace/2 || len(o.table.Ring.Members()) <= fewSamples {
-		if silent, ok := o.reservoir.Next(); ok {
+		if silent, ok := o.reservoir.Next(o.port.Rand); ok {
 			o.samples.Knock(now, silent.Addr)
 		}
 	}
@@ -94,7 +94,7 @@ func (o *Overlay) anybody() (peer.Contact, bool) {
 		return d.Contact, true
 	}
 	if o.routable && o.port.Rand.IntN(4) > 0 {
-		if silent, ok := o.reservoir.Next(); ok {
+		if silent, ok := o.reservoir.Next(o.port.Rand); ok {
 			return peer.Contact{Addr: silent.Addr}, true
 		}
 	}

@@ -59,12 +59,15 @@ func (r *Reservoir) Answered(c peer.Contact) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer.Info) bool { return p.ID == c.ID || p.Addr == c.Addr })
 }
 
-// Next takes turns among the peers, if there are any.
-func (r *Reservoir) Next() (peer.Info, bool) {
+// Next takes turns among the peers, if there are any. The order is random, or nodes that lost their peers
+// together would all try the long dead together.
+func (r *Reservoir) Next(random *rand.Rand) (peer.Info, bool) {
 	if len(r.peers) == 0 {
 		return peer.Info{}, false
 	}
 	r.turn = (r.turn + 1) % len(r.peers)
+	drawn := r.turn + random.IntN(len(r.peers)-r.turn)
+	r.peers[r.turn], r.peers[drawn] = r.peers[drawn], r.peers[r.turn]
 	return r.peers[r.turn], true
 }
 
