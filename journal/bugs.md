@@ -189,3 +189,4 @@
 | directory: the reader that owned a partition's start could steer all copies of its blobs to keepers of one campus | An independent review | `TestCopiesAreNotSentOnAReadersWord` |
 | admission: at twice their load the machines did 29% of their best, since the door waited for a failure and then swung between all and nothing | The lab's `twice` | `TestPutsAreRefusedFirstAndOnlyOnceGetsAreAboutToBeLate`, `TestACallerHearsOfTheLagOfMostKeepersButNotOfOne` |
 | node: a process that was behind dropped the replies to work that it had begun along with new requests | The lab's `twice` | `TestANodeThatIsBehindTakesRepliesButNoNewRequests` |
+| rpc: the further a node was behind, the older its samples, so its lag faded and it refused nobody | The lab's `twice` | `TestANodeThatSeldomGetsTheProcessorKnowsThatItLags` |

@@ -51,6 +51,8 @@ Serving stale requests in place of that gave 44.
 - **The onset must be high,** or a machine that is merely busy refuses calls. So nothing is refused before 150 ms, and only then do the lower ramps apply.
 - **A median, not a mean.** In a mean of four samples, one pause would have refused half the gets.
 - **Samples fade.** At first they expired together after 3 s, and one new sample brought the six old ones back. Capped at the top of the ramp, they never held the door shut, and the idle laptops served 240, not 360.
+- **A node's own samples have no cap.** With one, a process that ran only every two seconds saw its median fade to 50 ms, and let everybody in: a full `twice` did 55% of its best, with 777 late answers.
+  The runs with the mean of two lags had this fault too, so they say less against a high ramp than we first thought.
 - **Congested from 100 ms of lag.** From 50 ms, nodes stopped failing over too soon: 96.8% of gets were in time when a fifth was lost, against 98.2% (simulated).
 - **Stale requests go before stale replies.** Every message used to be dropped after 500 ms. In one pair of runs, with requests dropped after 300 ms and replies kept for 2 s,
   6 admitted gets failed in place of 282, and 742 a second were served in place of 694. We kept 500 ms for requests, so that a busy machine drops nothing that it did not before.

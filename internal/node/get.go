@@ -23,7 +23,8 @@ const (
 	// maxSearches bounds the keys that are being looked for at once.
 	maxSearches = 1024
 	// answerLimit keeps a call of several steps, each with a limit of its own, within the API's ten seconds.
-	answerLimit = 9 * time.Second
+	// The rest is for an overloaded machine, where a call waits before it is read and again before it is answered.
+	answerLimit = 8 * time.Second
 )
 
 var (

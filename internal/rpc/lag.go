@@ -27,7 +27,8 @@ type samples struct {
 const (
 	// sampleGap keeps this machine's samples apart, so that the backlog of one pause gives only one.
 	sampleGap = 100 * time.Millisecond
-	// A sample fades by 1 ms in fade ms. With the cap, a node forgets the worst overload within ten seconds.
+	// A sample fades by 1 ms in fade ms. A keeper's is capped, so that it is forgotten within ten seconds.
+	// The node's own are not: the further it is behind, the fewer it gets, and the older they are.
 	fade, maxLag = 32, 300 * time.Millisecond
 	// congestedLag is below the lag at which clients are turned away, so background work yields before they do.
 	congestedLag = 100 * time.Millisecond
@@ -55,7 +56,7 @@ func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
 // told is the lag that the node tells its callers. Two samples in a row raise it, so that they hear of a flood before
 // their requests go stale and get no answer. One pause still does not.
 func (l *lag) told(now peer.Time) time.Duration {
-	return max(l.here.median(now), (min(l.here.goneAt[0], l.here.goneAt[1])-now)/fade)
+	return min(max(l.here.median(now), (min(l.here.goneAt[0], l.here.goneAt[1])-now)/fade), maxLag)
 }
 
 func (l *lag) isStale(now peer.Time) bool { return l.staleAt != 0 && l.staleAt == now }
@@ -65,13 +66,13 @@ func (l *lag) noteKeeper(now peer.Time, id ring.ID, told time.Duration) {
 	if told == 0 || !slices.Contains(l.lastKeepers[:], id) {
 		copy(l.lastKeepers[1:], l.lastKeepers[:])
 		l.lastKeepers[0] = id
-		l.keepers.add(now, told)
+		l.keepers.add(now, min(told, maxLag))
 	}
 }
 
 func (s *samples) add(now peer.Time, wait time.Duration) {
 	copy(s.goneAt[1:], s.goneAt[:])
-	s.goneAt[0] = now + fade*min(wait, maxLag)
+	s.goneAt[0] = now + fade*wait
 	sorted := s.goneAt
 	slices.Sort(sorted[:])
 	s.middle, s.at = sorted[len(sorted)/2], now

@@ -84,3 +84,14 @@ func TestACallerHearsOfTheLagOfMostKeepersButNotOfOne(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatSeldomGetsTheProcessorKnowsThatItLags(t *testing.T) {
+	const turn = 2 * time.Second
+	var p Peers
+	for i := range peer.Time(10) {
+		p.NoteLag(i*turn, turn)
+	}
+	if lag := p.Lag(10 * turn); lag < turn/2 {
+		t.Errorf("its lag is %v", lag)
+	}
+}
