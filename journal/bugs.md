@@ -190,3 +190,5 @@
 | admission: at twice their load the machines did 29% of their best, since the door waited for a failure and then swung between all and nothing | The lab's `twice` | `TestPutsAreRefusedFirstAndOnlyOnceGetsAreAboutToBeLate`, `TestACallerHearsOfTheLagOfMostKeepersButNotOfOne` |
 | node: a process that was behind dropped the replies to work that it had begun along with new requests | The lab's `twice` | `TestANodeThatIsBehindTakesRepliesButNoNewRequests` |
 | rpc: the further a node was behind, the older its samples, so its lag faded and it refused nobody | The lab's `twice` | `TestANodeThatSeldomGetsTheProcessorKnowsThatItLags` |
+| partners: after a cut, holders told each other of surplus copies outside the ceiling; and a change to `fetch` made repair ignore its tickets | A trial with 40,000 blobs | `TestACutIsRepairedWithoutAskingAndMadeUpUnderTheCeiling` |
+| partners: after a mass start, holders that a short view lacked were taken for gone, and copies were made in vain | The same trial | `TestARestartOfEveryLabMovesUnderOnePercent` |

@@ -57,7 +57,8 @@ A job for each blob asked one keeper after another, and the keeper asked every h
 - With 200 blobs on a machine a batch holds one or two. Waiting 2 s for the rest of a failure's news saved three calls in ten.
 - A new holder took the holders that were down for out, as it had never met them, and made a fourth copy. On slow links that held third copies up. It now takes the sender's word.
 
-**Under the ceiling.** Heartbeats and comparisons are maintenance. Comparisons that find a missing copy give their bytes back, and when half of what two nodes share is missing, it is listed without any.
+**Under the ceiling.** Heartbeats and comparisons are maintenance. Comparisons that find a missing copy give their bytes back, and go on at full speed for as long as they do.
+We first let every list of keys pass as repair. With 40,000 blobs, holders then spent 17,000 B/s for two minutes after a cut, telling each other of surplus copies (simulated). Such checks now come last.
 The price is that a node whose ceiling is in debt is blind to an emptied partner. While reports could still overdraw it, that failed one storm in fifty.
 
 **It is not smaller.** The four packages had 1,688 lines and have about 2,190. The three callbacks between them are gone, and so are the job's own retries, time limits and two byte budgets.

@@ -32,6 +32,7 @@ const (
 	Answer                // here is the answer to your lookup
 	LookUp                // look this up for me, who have no place on the ring
 	Copy                  // fetch these bodies and keep them
+	Check                 // as Share, where nothing is known to have changed
 
 	kinds
 )
@@ -94,6 +95,7 @@ var rules = [kinds]rule{
 	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Greet:     {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: brief},
 }

@@ -194,3 +194,32 @@ func TestANewHolderWaitsForThoseThatAreDownToo(t *testing.T) {
 		}
 	})
 }
+
+// Both sides of a cut make copies, and afterwards have thousands of them to tell each other of.
+func TestACutIsRepairedWithoutAskingAndMadeUpUnderTheCeiling(t *testing.T) {
+	university(t, 12, 4, func(t *testing.T, s *storm) {
+		s.stocked(10_000)
+		first, _ := split(s.Machines, 2)
+		asks := s.Profile[whole.Asks].Datagrams
+		s.isolate(first, time.Minute)
+		if s.Run(time.Minute); s.Profile[whole.Asks].Datagrams-asks > s.moved()/10 || s.moved() < 10_000 {
+			t.Errorf("%d copies took %d datagrams of offers", s.moved(), s.Profile[whole.Asks].Datagrams-asks)
+		}
+		if rate := s.busiestAtRest(); rate > upkeep.Limit {
+			t.Errorf("after the heal the busiest spends %d B/s", rate)
+		}
+	})
+}
+
+// After a mass start the views are short for a while, and gossip leaves little room under the ceiling.
+func TestARestartOfEveryLabMovesUnderOnePercent(t *testing.T) {
+	university(t, 70, 7, func(t *testing.T, s *storm) {
+		s.Stock(2000, stockedBlob)
+		for _, when := range []string{"with no addresses in their logs", "with them"} {
+			if s.Run(time.Minute); s.moved() >= 2000/100 {
+				t.Errorf("%s, %d copies were made", when, s.moved())
+			}
+			each(s.Machines, kill, start)
+		}
+	})
+}

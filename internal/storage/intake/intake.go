@@ -274,7 +274,7 @@ func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) 
 		}
 	}
 	if len(r.Ticket) > 0 {
-		f.Consider(now, fetch.Answer{Has: true, Offer: env.Offer{Size: r.Size, Ticket: r.Ticket}}, rpc.Reply{From: from})
+		f.Consider(now, fetch.Answer{Has: true, Offer: env.Offer{Size: r.Size, Ticket: r.Ticket}}, rpc.Reply{OK: true, From: from})
 	}
 	f.Advance(now)
 }

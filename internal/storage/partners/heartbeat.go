@@ -72,7 +72,7 @@ func (t *Table) Follow() {
 // Suspect has a partner asked at once, and its blobs compared.
 func (t *Table) Suspect(id ring.ID) {
 	if p := t.find(id); p != nil {
-		p.beatAt, p.compareAt = 0, 0
+		p.beatAt, p.books = 0, books{news: p.news, waiting: p.waiting}
 	}
 }
 
@@ -98,7 +98,7 @@ func (w watcher) beat(now peer.Time) {
 	}
 }
 
-// call reports whether the ceiling had room. A partner that may have moved beyond the view is looked up first.
+// call reports whether it could begin. A partner that may have moved beyond the view is looked up first.
 func (w watcher) call(now peer.Time, p *partner) bool {
 	at, priority := p.Contact, upkeep.Holders
 	if k, inView := w.Directory.InView(p.ID); inView {
@@ -110,7 +110,10 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {
 		return w.seek(now, p, priority)
 	}
-	if !at.Addr.IsValid() {
+	if !at.Addr.IsValid() && !p.tried { // after a mass start, the ring and the view may have yet to find it
+		p.sought = false
+		return false
+	} else if !at.Addr.IsValid() {
 		w.missed(now, p)
 		return true
 	}
@@ -124,6 +127,8 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		case reply.Later: // it is there, and the view may know the rest
 			if k, inView := w.Directory.InView(p.ID); inView {
 				p.Role = k.Role
+			} else if !p.tried {
+				p.Keeper = true
 			}
 			w.heard(now, p, reply.From, p.Role, p.off)
 			p.beatAt = min(p.beatAt, now)
@@ -157,12 +162,12 @@ func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool 
 func (w watcher) presume(now peer.Time, p *partner) {
 	p.heldFrom = cmp.Or(p.heldFrom, now)
 	k, inView := w.Directory.InView(p.ID)
-	missing := !inView && p.Keeper && w.Overlay.Keepers().Arc.Contains(p.ID)
+	missing := !inView && p.tried && p.Keeper && w.Overlay.Keepers().Arc.Contains(p.ID)
 	switch held := now - p.heldFrom; {
 	case inView && !p.tried:
 		p.Info = k
 		w.judge(now, p)
-	case !p.silent && (missing && held > budget.Call || !p.tried && held > budget.Settle):
+	case !p.silent && (missing && held > budget.Call || !p.tried && held > leastGap):
 		w.missed(now, p)
 	}
 }
@@ -171,10 +176,13 @@ func (w watcher) presume(now peer.Time, p *partner) {
 func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 	mine, again := w.Inventory.Shared(p.ID), p.disagreed
 	switch p.disagreed = false; {
-	case theirs == mine || len(p.arcs) > 0 || p.outbox.Len() > 0 && !mostlyMissing(mine, theirs):
+	case theirs == mine || theirs.Count > mine.Count:
+	case mostlyMissing(mine, theirs) && !(p.wholesale && p.comparing()):
+		p.beginComparing(now, mine, theirs)
+	case p.comparing() || p.news.Len() > 0:
 	case now < p.compareAt: // while a repair runs, copies are always on their way
 		p.beatAt = min(p.beatAt, p.compareAt)
-	case again || mostlyMissing(mine, theirs):
+	case again:
 		p.beginComparing(now, mine, theirs)
 	default:
 		p.disagreed, p.beatAt = true, min(p.beatAt, now+budget.Call)
@@ -224,7 +232,7 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 		p.Addr, p.beatAt = from.Addr, 0
 	case p.tried && p.beatAt != 0 && m.shared == mine.shared && m.role.Keeper == p.Keeper && m.role.Stable == p.Stable && m.off == p.off && from.Addr == p.Addr:
 		p.beatAt, p.disagreed = now+w.gap()+budget.Call, false
-	case m.shared == mine.shared || now >= p.compareAt && !p.disagreed && !p.busy():
+	case m.shared == mine.shared || m.shared.Count <= mine.shared.Count && now >= p.compareAt && !p.disagreed && !p.comparing():
 		p.beatAt = min(p.beatAt, now)
 	}
 	respond(now, mine)

@@ -44,7 +44,7 @@ type Table struct {
 	list     []*partner // by id
 	revoked  map[ring.ID]bool
 	now      peer.Time // of the last beat
-	compared int       // bytes of comparisons that have yet to find anything
+	searched int       // bytes of comparisons and checks that have yet to find anything
 }
 
 type partner struct {
@@ -70,6 +70,7 @@ func New(parts Parts) *Table {
 	rpc.Handle(t.Calls, rpc.Heartbeat, watcher{t}.serve)
 	rpc.Handle(t.Calls, rpc.Compare, reconciler{t}.serveCompare)
 	rpc.Handle(t.Calls, rpc.Share, reconciler{t}.serveShare)
+	rpc.Handle(t.Calls, rpc.Check, reconciler{t}.serveCheck)
 	return t
 }
 
@@ -190,7 +191,7 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 func (t *Table) Beat(now peer.Time) {
 	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
-		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.outbox.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
+		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
 		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > p.remembered(t.OutAfter))
 	})
 	watcher{t}.beat(now)

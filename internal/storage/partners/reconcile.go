@@ -12,49 +12,69 @@ import (
 	"driftwood/internal/wire"
 )
 
-// reconciler keeps two holders agreed on which blobs they share. It narrows a disagreement down to short arcs, and
-// shares this side's blobs there. The partner does the same for those that only it lists.
+// reconciler keeps two holders agreed on which blobs they share. Each tells the other of copies that come and go.
+// If their digests differ all the same, the one that lists more narrows that down to short arcs, and checks its blobs there.
+//
+// That is maintenance unless it finds copies missing. After a cut it only finds surplus ones, and then takes its time.
 type reconciler struct{ *Table }
 
 // books is what is still to be settled with one partner.
 type books struct {
-	arcs      []ring.Arc                // to compare, the next one last
-	wholesale bool                      // so much is missing that the arcs are shared unseen, which does not wait for the ceiling
-	outbox    keyset.Table[keyset.None] // to share
-	waiting   bool                      // for the reply to either
-	compareAt peer.Time                 // no new comparison begins before
-	shareAt   peer.Time                 // nor does a page go that is not full
+	news      keyset.Table[keyset.None]
+	checks    keyset.Table[keyset.None]
+	arcs      []ring.Arc // to compare, the next one last
+	wholesale bool       // they differ so much that the arcs are checked without comparing
+	yield     yield
+	waiting   bool      // for a reply
+	compareAt peer.Time // no new comparison begins before
+	newsAt    peer.Time // nor does a page of news go that is not full
 }
 
+// yield is whether the last checks found copies missing.
+type yield uint8
+
 const (
-	// shareBelow is the count of keys that cost as much as one more comparison.
-	shareBelow = 16
-	// shareGap gathers the news of a repair into full datagrams.
-	shareGap = time.Second
-	// digestsSize is the reply to a comparison, and compareCost about all its IP bytes.
-	digestsSize, compareCost = 300, 550
-	// creditPerFind is the bytes of comparisons that count as repair for each copy that they find missing.
+	untold yield = iota
+	rich         // the next do not wait for the ceiling
+	barren       // the next wait for all else
+)
+
+const (
+	// fewKeys cost as much as one more comparison.
+	fewKeys = 16
+	// newsGap gathers the news of a repair into full datagrams.
+	newsGap = time.Second
+	// digestsSize is the reply to a comparison, and callSize about the other IP bytes of any call.
+	digestsSize, callSize = 300, 250
+	// creditPerFind is the bytes of searching that count as repair for each copy that is found missing.
 	creditPerFind = 1000
 	// sumAtOnce is as many blobs as can be summed up without holding the node up.
 	sumAtOnce = 10_000
 )
 
-func (b *books) busy() bool { return b.waiting || len(b.arcs) > 0 || b.outbox.Len() > 0 }
+func (b *books) comparing() bool { return len(b.arcs) > 0 || b.checks.Len() > 0 }
 
 // mostlyMissing reports whether comparing would cost more than it saves.
 func mostlyMissing(mine, theirs keyset.Digest) bool { return 2*theirs.Count <= mine.Count }
 
 func (b *books) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
-	b.arcs, b.wholesale, b.compareAt = []ring.Arc{ring.Whole}, mostlyMissing(mine, theirs), now+leastGap
+	*b = books{news: b.news, waiting: b.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: mostlyMissing(mine, theirs), compareAt: now + leastGap}
 	if mine.Count > sumAtOnce {
 		b.arcs = keyset.Arc(ring.Whole).Split()
 	}
 }
 
+func (b *books) priority() upkeep.Priority {
+	if b.yield == barren {
+		return upkeep.AntiEntropy
+	}
+	return upkeep.Holders
+}
+
 // Tell has a node told, with the next batch, whether this one holds a blob, and asked whether it does.
 func (t *Table) Tell(key blob.Key, id ring.ID) {
 	if p := t.meet(id); p != nil && !p.silent {
-		p.outbox.Put(key, keyset.None{})
+		p.news.Put(key, keyset.None{})
 	}
 }
 
@@ -63,51 +83,57 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 	if p.waiting || p.calling || !p.tried || p.silent {
 		return
 	}
-	next := func(now peer.Time, ok bool) {
-		if p.waiting = false; ok {
-			r.advance(now, p)
-		} else if !p.silent {
-			p.arcs, p.compareAt, p.beatAt = nil, 0, 0
-		}
-	}
-	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && p.outbox.Len() < keyset.MaxKeys {
-		r.shareAll(p, p.arcs[last])
+	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && p.checks.Len() == 0 {
+		r.checkAll(p, p.arcs[last])
 		p.arcs = p.arcs[:last]
 	}
-	switch waiting := p.outbox.Len(); {
-	case waiting >= keyset.MaxKeys || waiting > 0 && now >= p.shareAt:
-		r.share(now, p, next)
+	switch news := p.news.Len(); {
+	case news >= keyset.MaxKeys || news > 0 && now >= p.newsAt:
+		p.newsAt = now + newsGap
+		r.share(now, p, &p.news, keyset.MaxKeys, rpc.Share)
+	case p.checks.Len() > 0 && p.yield == rich:
+		r.share(now, p, &p.checks, keyset.MaxKeys, rpc.Share)
+	case p.checks.Len() > 0:
+		r.share(now, p, &p.checks, map[yield]int{untold: fewKeys, barren: 4 * fewKeys}[p.yield], rpc.Check)
 	case len(p.arcs) > 0 && !p.wholesale:
-		r.compare(now, p, next)
+		r.compare(now, p)
 	}
 }
 
-func (r reconciler) shareAll(p *partner, arc ring.Arc) {
+// ended goes on after a call. After silence a heartbeat must show what is left to do.
+func (r reconciler) ended(now peer.Time, p *partner, reply rpc.Reply) {
+	if p.waiting = false; reply.OK {
+		r.advance(now, p)
+	} else if !reply.Later && !p.silent {
+		r.Suspect(p.ID)
+	}
+}
+
+func (r reconciler) checkAll(p *partner, arc ring.Arc) {
 	for key := range r.Inventory.SharedOn(p.ID, arc) {
-		p.outbox.Put(key, keyset.None{})
+		p.checks.Put(key, keyset.None{})
 	}
 }
 
-func (r reconciler) compare(now peer.Time, p *partner, done func(now peer.Time, ok bool)) {
+func (r reconciler) compare(now peer.Time, p *partner) {
 	last := len(p.arcs) - 1
 	arc := keyset.Arc(p.arcs[last])
-	p.waiting = rpc.Maintain(r.Calls, now, p.Contact, rpc.Compare, upkeep.Holders, arc, digestsSize, func(now peer.Time, theirs keyset.Digests, reply rpc.Reply) {
+	p.waiting = rpc.Maintain(r.Calls, now, p.Contact, rpc.Compare, p.priority(), arc, digestsSize, func(now peer.Time, theirs keyset.Digests, reply rpc.Reply) {
+		defer r.ended(now, p, reply)
 		parts := arc.Split()
-		if len(theirs) != len(parts) || len(p.arcs) != last+1 {
-			done(now, reply.Later)
+		if len(p.arcs) != last+1 || !reply.OK {
 			return
 		}
-		p.arcs, p.compareAt, r.compared = p.arcs[:last], now+leastGap, r.compared+reply.Cost
-		for i, mine := range r.digests(p.ID, arc) {
+		p.arcs, p.compareAt, r.searched = p.arcs[:last], now+leastGap, r.searched+reply.Cost
+		for i, mine := range r.digests(p.ID, arc)[:min(len(parts), len(theirs))] {
 			switch part := parts[i]; {
-			case mine == theirs[i]:
-			case mine.Count > shareBelow && !mostlyMissing(mine, theirs[i]) && part.First != part.Last:
+			case mine == theirs[i] || mine.Count < theirs[i].Count:
+			case mine.Count > fewKeys && !mostlyMissing(mine, theirs[i]) && part.First != part.Last:
 				p.arcs = append(p.arcs, part)
 			default:
-				r.shareAll(p, part)
+				r.checkAll(p, part)
 			}
 		}
-		done(now, true)
 	})
 }
 
@@ -128,7 +154,7 @@ func (r reconciler) digests(id ring.ID, arc keyset.Arc) keyset.Digests {
 }
 
 func (r reconciler) serveCompare(now peer.Time, from peer.Identity, arc keyset.Arc, respond rpc.Respond) {
-	r.compared += compareCost
+	r.searched += digestsSize + callSize
 	respond(now, r.digests(from.ID, arc))
 }
 
@@ -142,18 +168,42 @@ type holdings struct {
 func (m holdings) Write(w *wire.Writer) { m.keys.Write(w); m.held.Write(w) }
 func (m *holdings) Read(r *wire.Reader) { m.keys.Read(r); m.held.Read(r) }
 
-func (r reconciler) share(now peer.Time, p *partner, done func(now peer.Time, ok bool)) {
-	keys := keyset.Keys(p.outbox.Keys(blob.Key{}, ring.Whole.Last, keyset.MaxKeys))
-	for _, key := range keys {
-		p.outbox.Remove(key)
-	}
-	p.waiting, p.shareAt = true, now+shareGap
-	rpc.Call(r.Calls, now, p.Contact, rpc.Share, holdings{keys, keys.Where(r.Inventory.Has)}, func(now peer.Time, held keyset.Bits, reply rpc.Reply) {
-		if reply.OK {
-			r.take(now, p.ID, holdings{keys, held})
+// share sends one page of the news or of the checks.
+func (r reconciler) share(now peer.Time, p *partner, from *keyset.Table[keyset.None], most int, kind rpc.Kind) {
+	keys := keyset.Keys(from.Keys(blob.Key{}, ring.Whole.Last, most))
+	done := func(now peer.Time, held keyset.Bits, reply rpc.Reply) {
+		defer r.ended(now, p, reply)
+		if reply.Later {
+			for _, key := range keys {
+				from.Put(key, keyset.None{})
+			}
 		}
-		done(now, reply.OK)
-	})
+		if !reply.OK {
+			return
+		}
+		if kind == rpc.Check {
+			r.searched += reply.Cost
+		}
+		if missing := r.take(now, p.ID, holdings{keys, held}); from == &p.checks && missing*fewKeys >= len(keys) {
+			p.yield = rich
+		} else if from == &p.checks {
+			p.yield = barren
+		}
+	}
+	mine := holdings{keys, keys.Where(r.Inventory.Has)}
+	if p.waiting = kind == rpc.Share; p.waiting {
+		rpc.Call(r.Calls, now, p.Contact, kind, mine, done)
+	} else if p.waiting = rpc.Maintain(r.Calls, now, p.Contact, kind, p.priority(), mine, len(mine.held), done); !p.waiting {
+		return
+	}
+	for _, key := range keys {
+		from.Remove(key)
+	}
+}
+
+func (r reconciler) serveCheck(now peer.Time, from peer.Identity, theirs holdings, respond rpc.Respond) {
+	r.searched += callSize + len(theirs.keys)*len(blob.Key{})
+	r.serveShare(now, from, theirs, respond)
 }
 
 func (r reconciler) serveShare(now peer.Time, from peer.Identity, theirs holdings, respond rpc.Respond) {
@@ -161,15 +211,16 @@ func (r reconciler) serveShare(now peer.Time, from peer.Identity, theirs holding
 	respond(now, theirs.keys.Where(r.Inventory.Has))
 }
 
-// take notes what a node holds. Comparisons that lead to a missing copy were repair after all, and give their room back.
-func (r reconciler) take(now peer.Time, id ring.ID, theirs holdings) {
-	found := 0
+// take notes what a node holds, and counts the copies that one of the two lacks. The search for those was repair after all.
+func (r reconciler) take(now peer.Time, id ring.ID, theirs holdings) (missing int) {
 	for i, key := range theirs.keys {
 		if r.Note(key, id, theirs.held.Has(i)); theirs.held.Has(i) != r.Inventory.Has(key) {
-			found++
+			missing++
 		}
 	}
-	credit := min(r.compared, found*creditPerFind)
-	r.compared -= credit
+	r.searched = min(r.searched, upkeep.MaxExchange) // what was spent long ago was for something else
+	credit := min(r.searched, missing*creditPerFind)
+	r.searched -= credit
 	r.Calls.Delivered(now, credit)
+	return missing
 }

@@ -35,6 +35,8 @@ type batch struct {
 const (
 	// A body under ticketBelow is fetched from the sender alone, which saves asking the holders. A larger one is worth their help.
 	ticketBelow = 1 << 20
+	// fewRequests cost little more than one.
+	fewRequests = 4
 	// A holder that has been silent for under briefAbsence is probably rebooting, and is no reason for a new record.
 	briefAbsence = 10 * time.Minute
 )
@@ -161,16 +163,26 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	b.copies.add(to, r, intake.MaxRequests)
 }
 
+// send tries a keeper that has not answered lately with one blob first, for a long request to a dead one is dear.
 func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
-	rpc.Call(r.Calls, now, to.Contact, rpc.Copy, requests, func(now peer.Time, m intake.Outcome, reply rpc.Reply) {
-		if r.Calls.Wasted(now, m.Waste(reply.Cost, requests)); !reply.OK {
+	first := requests
+	if s := r.stores[to.ID]; len(requests) > fewRequests && (!s.known || now-s.heardAt > budget.Call) {
+		first = requests[:1]
+	}
+	rpc.Call(r.Calls, now, to.Contact, rpc.Copy, first, func(now peer.Time, m intake.Outcome, reply rpc.Reply) {
+		rest := requests[len(first):]
+		if m.Stored.Has(0) && len(rest) > 0 {
+			requests = first
+			defer r.send(now, to, rest)
+		}
+		if r.Calls.Wasted(now, m.Waste(reply.Cost, first)); !reply.OK {
 			r.Overlay.Doubt(now, to.ID)
 		}
 		if r.stores.learn(now, to, requests, m) {
 			r.sweepAt = now
 		}
 		for i, request := range requests {
-			if m.Stored.Has(i) {
+			if m.Stored.Has(i) && i < len(first) {
 				r.Partners.Add(now, request.Key, to)
 				r.relocate(request.Key)
 				r.retryGap = 0

@@ -15,9 +15,10 @@ import (
 type stores map[ring.ID]*store
 
 type store struct {
-	known       bool  // it has answered
-	used, limit int64 // as it said
-	weight      uint8 // that it gossiped then
+	known       bool      // it has been asked
+	heardAt     peer.Time // when it last stored something
+	used, limit int64     // as it said
+	weight      uint8     // that it gossiped then
 	// promised is the bytes on their way to it, and load their part of the window.
 	promised, load int64
 	// If it seems to have no room, it is tried with one blob at tryAt, and twice as long after each refusal.
@@ -71,7 +72,7 @@ func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m 
 		s.limit = -1
 	}
 	if stored {
-		s.gap = budget.Beat
+		s.gap, s.heardAt = budget.Beat, now
 	} else if now >= s.tryAt { // refusals that come together count once
 		s.gap = min(max(2*s.gap, 2*budget.Beat), max(longestTryGap, time.Duration(len(all))*tryGapPerStore))
 	}
