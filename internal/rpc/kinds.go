@@ -33,6 +33,8 @@ const (
 	LookUp                // look this up for me, who have no place on the ring
 	Copy                  // fetch these bodies and keep them
 	Check                 // as Share, where nothing is known to have changed
+	Confirm               // do you have these configurations too?
+	Seek                  // List, where that may well deliver nothing
 
 	kinds
 )
@@ -93,6 +95,8 @@ var rules = [kinds]rule{
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
 	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Confirm:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Seek:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},

@@ -23,7 +23,7 @@ const (
 	// longestTurn bounds how long a caller stays away.
 	longestTurn = 30 * time.Second
 	// turnRate is the bytes a second that the turns are spaced for: what is left beside the ring's gossip and the callee's own calls.
-	turnRate = upkeep.Rate / 3
+	turnRate = upkeep.Rate * 5 / 6
 )
 
 func (t terms) write(w *wire.Writer) {
@@ -91,7 +91,7 @@ func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (i
 		e.Ceiling.Invite(t.cost)
 		return t.cost, true
 	}
-	const leastCost = 1000 // or small requests would be back before they had paid for being turned away
+	const leastCost = 500 // or small requests would be back before they had paid for being turned away
 	inLine := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / turnRate }
 	next := &e.served.nextTurn[t.priority]
 	wait := max(*next-now, inLine(-e.Ceiling.Room(now, t.priority))) + inLine(max(t.cost, leastCost))

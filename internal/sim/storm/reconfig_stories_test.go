@@ -5,7 +5,87 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/wire"
 )
+
+// largestHistory is the bytes of the longest history that any running node has.
+func (s *storm) largestHistory() (size int) {
+	for _, m := range s.Members() {
+		for _, run := range m.Process.Storage.Index.In(partition.Everything) {
+			var w wire.Writer
+			run.Value.History.Write(&w, quorum.Known{})
+			size = max(size, len(w))
+		}
+	}
+	return size
+}
+
+func (s *storm) replace(m *whole.Machine) {
+	m.Destroy()
+	s.Add(m.Spec, s.Members()[:3]...).Start()
+}
+
+// Again and again a campus goes dark and loses a machine, and nobody writes anything off. With two campuses
+// each cut leaves a doubt.
+func TestATermOfPowerCutsStopsNoPut(t *testing.T) {
+	for _, campuses := range []int{2, 3} {
+		t.Run(fmt.Sprint(campuses, " campuses"), func(t *testing.T) {
+			university(t, 24, campuses, func(t *testing.T, s *storm) {
+				for cut := 0; cut < 45 && s.Broken == nil; cut++ {
+					dark := s.Select(func(m *whole.Machine) bool { return m.Campus == cut%campuses && m.Running() })
+					each(dark, kill)
+					s.Run(3 * time.Second)
+					gone := s.Rand.IntN(len(dark))
+					s.replace(dark[gone])
+					for _, m := range slices.Delete(dark, gone, gone+1) {
+						m.Join = s.Members()[:3]
+						m.Start()
+					}
+					if s.Run(9 * time.Second); cut%5 == 4 {
+						s.mustPut(s.Select((*whole.Machine).Serving), 8)
+					}
+				}
+				if size := s.largestHistory(); size > 6000 {
+					t.Errorf("a history takes %d bytes", size)
+				}
+				if campuses == 2 {
+					s.OrderWriteOff()
+				}
+				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+			})
+		})
+	}
+}
+
+// Half of the keepers are off for a long time, and meanwhile the rest are replaced, one by one and many times over.
+func TestALongDoubtEndsWhenItsMachinesReturn(t *testing.T) {
+	university(t, 12, 3, func(t *testing.T, s *storm) {
+		away := slices.Clone(s.Machines[6:])
+		each(away, kill)
+		s.Run(time.Minute)
+		before := s.largestHistory()
+		for range 40 {
+			s.replace(s.Pick((*whole.Machine).Running))
+			s.Run(25 * time.Second)
+		}
+		if s.checkService() == nil {
+			t.Fatal("the story leaves no doubt")
+		}
+		if size := s.largestHistory(); size > before+300 {
+			t.Errorf("a history has grown from %d bytes to %d", before, size)
+		}
+		for _, m := range away {
+			m.Join = s.Members()[:3]
+			m.Start()
+		}
+		s.Run(15 * time.Second)
+		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}
 
 // One machine, half way through, does not come back.
 func TestAnUpgradeByTheManualLeavesNoDoubt(t *testing.T) {
@@ -28,6 +108,29 @@ func TestAnUpgradeByTheManualLeavesNoDoubt(t *testing.T) {
 				}
 				s.Run(20 * time.Second)
 				s.demand(PutsWork, s.checkService())
+			})
+		})
+	}
+}
+
+// While the loop lasts, more machines are replaced than one configuration could bear.
+func TestALeaderInACrashLoopIsPassedOver(t *testing.T) {
+	for _, up := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
+		t.Run(fmt.Sprint("up for ", up), func(t *testing.T) {
+			university(t, 16, 4, func(t *testing.T, s *storm) {
+				looper := slices.MaxFunc(s.Machines[3:], func(a, b *whole.Machine) int {
+					return a.Process.Storage.Stats().Reconfig.Partitions - b.Process.Storage.Stats().Reconfig.Partitions
+				})
+				others := s.Select(func(m *whole.Machine) bool { return m != looper })[3:]
+				for _, m := range others[:7] {
+					for began := s.Now(); s.Now()-began < 25*time.Second; s.Run(up) {
+						looper.Kill()
+						s.Run(100 * time.Millisecond)
+						looper.Start()
+					}
+					s.replace(m)
+				}
+				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 			})
 		})
 	}

@@ -1,15 +1,16 @@
 package reconfig
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // A leader looks after the partitions whose first keeper this node is. It keeps each follower's last report,
@@ -23,16 +24,15 @@ type leader struct {
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
-	openedAt   peer.Time // when it last proposed
+	proposedAt peer.Time
+	tightAt    peer.Time // when it last made a call with little room
 	movedAt    peer.Time // when the list last changed
-	outgrownAt peer.Time // since when a new configuration has been due, or zero
 	freshFrom  peer.Time // reports from before then must be given again
-	lostAt     peer.Time // since when some partition has had no history at all, or zero
-	hurryUntil peer.Time // a member that has resigned has lately asked to be let go
+	// Since when a new configuration has been due, several members have been silent, some partition has had no history,
+	// and the first has had only a small network's configuration.
+	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt peer.Time
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
-
-	informed bool // it has heard enough to decide, once at least
 
 	refusing, doubting int // partitions
 }
@@ -40,64 +40,65 @@ type leader struct {
 // A follower is a node that the leader exchanges reports with.
 type follower struct {
 	peer.Contact
-	listed   bool    // on the preference list
-	report   *report // its last, merged; nil if it has given none since it was last silent
-	heardAt  peer.Time
-	calling  bool
-	calledAt peer.Time
-	silent   bool
-	tries    int // since it last agreed
+	listed  bool    // on the preference list
+	report  *report // its last, merged; nil if it has given none since it was last silent, or restarted
+	heardAt peer.Time
+	silent  bool
+	calling bool
+	busy    bool // it last said "later"
+
+	need     need
+	since    peer.Time     // when the leader began to wait for it, or zero
+	pause    time.Duration // after a call that brought nothing new, doubling
 	notUntil peer.Time
-	floor    uint32 // the leader's highest, when tries was last reset
 }
+
+// need is why a follower should be called.
+type need uint8
+
+const (
+	nothing  need = iota
+	routine       // to compare records, or to tell it what no answer waits for
+	spare         // it could back a proposal, if those asked first are too few
+	pressing      // a decision waits for it
+)
 
 func (l *leader) work(now peer.Time) {
-	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
+	// The members of a small network cannot answer the leaders of a large one, and their own will soon have found more.
+	current := l.Index.Vote(l.span.First).History.Current()
+	l.earlyAt = since(l.earlyAt, now, l.crowded && l.span != partition.Everything && len(current.Members) > 0 && forWholeRing(current))
+	if now < l.startAt || l.earlyAt != 0 && now-l.earlyAt < 3*budget.Settle {
 		return
 	}
-	l.reviewAt = now + budget.Call
-	l.enrol()
-	if l.heardEnough(now) {
-		l.informed = true
-		l.decide(now)
-	} else if !l.informed {
-		l.doubting = l.backlog()
+	if now >= l.reviewAt || l.revision != l.Index.Revision {
+		l.enrol(now)
+		l.weighNeeds(now)
+		revision := l.Index.Revision
+		if l.decide(now); revision != l.Index.Revision {
+			l.enrol(now)
+			l.weighNeeds(now)
+		}
+		l.reviewAt, l.revision = now+budget.Call/2, l.Index.Revision
 	}
-	l.revision = l.Index.Revision
-	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
-	// Doubt and drains do not wait, since they may take many rounds to end. Each follower's own back-off still paces those.
-	if l.doubting > 0 || now < l.hurryUntil || l.Budget.Allows(now, budget.Reports) {
-		l.holdRound(now)
+	urgency := upkeep.Absence
+	if l.refusing > 0 {
+		urgency = upkeep.Puts
 	}
-}
-
-// backlog counts the partitions that have more configurations than one change leaves. A new leader takes those
-// to be in doubt, or it could wait for its budget without ever learning that they are.
-func (l *leader) backlog() (partitions int) {
-	for _, run := range l.Index.In(l.span) {
-		if len(run.Value.History.Active) > 2 {
-			partitions += run.Len()
+	busy := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.since != 0 && !f.overdue(now) })
+	for _, f := range l.followers {
+		switch {
+		case f.calling || now < f.notUntil:
+		case f.need == pressing:
+			l.contact(now, f, urgency)
+		case f.need == routine && !busy:
+			l.contact(now, f, upkeep.AntiEntropy)
 		}
 	}
-	return partitions
-}
-
-// heardEnough reports whether every follower has reported or is silent. The last two are not waited for long,
-// since a pull goes on for as long as its source likes.
-func (l *leader) heardEnough(now peer.Time) bool {
-	awaited := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.silent || f.report != nil && !f.calling })
-	if len(awaited) > 2 || slices.ContainsFunc(awaited, func(f *follower) bool { return !f.calling || now-f.calledAt < budget.Settle }) {
-		return false
-	}
-	for _, f := range awaited {
-		f.report, f.silent = nil, true
-	}
-	return true
 }
 
 // enrol brings the followers in line with the preference list and the history.
-func (l *leader) enrol() {
-	old, healed := l.followers, false
+func (l *leader) enrol(now peer.Time) {
+	old := l.followers
 	l.followers = nil
 	add := func(contact peer.Contact, listed bool) {
 		if contact.ID == l.Self.ID || find(l.followers, contact.ID) != nil {
@@ -105,11 +106,15 @@ func (l *leader) enrol() {
 		}
 		f := find(old, contact.ID)
 		switch {
-		case f == nil || listed && (!f.listed || f.Addr != contact.Addr):
-			healed = healed || f != nil && f.silent
-			f = &follower{Contact: contact} // what was known of it is out of date
-		case f.listed && !listed && !f.silent: // it has died, or has only been pushed out: a call is cheaper than a search
+		case f == nil:
+			f = &follower{Contact: contact}
+		case listed && (!f.listed && f.silent || f.Addr != contact.Addr): // it is back, or has moved
+			l.searchAfresh(old)
+			f = &follower{Contact: contact}
+		case listed && !f.listed:
 			f = &follower{Contact: f.Contact}
+		case f.listed && !listed && l.hasLeftView(f.ID): // it is dead, or else it has resigned and will say so
+			f = &follower{Contact: f.Contact, silent: true, heardAt: now, pause: budget.Settle, notUntil: now + budget.Settle}
 		}
 		f.listed = listed
 		l.followers = append(l.followers, f)
@@ -122,17 +127,18 @@ func (l *leader) enrol() {
 			add(peer.Contact{ID: m.ID}, false)
 		}
 	}
-	if healed {
-		l.searchAfresh()
-	}
 }
 
-// searchAfresh is for when one silent follower is back. A cut may have healed, and those of the rest that never
-// heard of their membership will not report by themselves.
-func (l *leader) searchAfresh() {
-	for _, f := range l.followers {
+func (l *leader) hasLeftView(id ring.ID) bool {
+	_, inView := l.Directory.InView(id)
+	return !inView && l.Overlay.Keepers().Arc.Contains(id)
+}
+
+// searchAfresh is for when one silent follower is back. A cut may have healed, and the rest be in reach too.
+func (l *leader) searchAfresh(followers []*follower) {
+	for _, f := range followers {
 		if f.silent {
-			f.tries, f.notUntil = 0, min(f.notUntil, f.heardAt+budget.Settle)
+			f.pause, f.notUntil = 0, min(f.notUntil, f.heardAt+budget.Settle)
 		}
 	}
 }
@@ -144,126 +150,190 @@ func find(followers []*follower, id ring.ID) *follower {
 	return nil
 }
 
-// holdRound calls every follower that has something to learn, or has not been heard for too long.
-func (l *leader) holdRound(now peer.Time) {
+// weighNeeds works out who has something to learn or to tell.
+func (l *leader) weighNeeds(now peer.Time) {
 	mine := l.Index.In(l.span)
-	for _, f := range l.followers {
-		switch wanted := f.heardAt < l.freshFrom && !f.silent; {
-		case f.calling, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine):
-		case now < f.notUntil && !wanted:
-			l.reviewAt = min(l.reviewAt, f.notUntil)
+	for i, f := range l.followers {
+		switch {
+		case f.silent && !f.listed && (l.doubting == 0 || f.pause > 0):
+			f.need = routine
+		case f.report == nil || f.report.catchingUp || f.heardAt < l.freshFrom:
+			f.need = pressing
 		default:
-			l.contact(now, f)
+			if f.need = f.report.needOf(mine); f.need == spare && (i+int(l.Self.ID))&1 == 0 {
+				f.need = pressing // half of the members are a quorum with some to spare
+			} else if f.need == nothing && now-f.heardAt >= budget.Refresh {
+				f.need = routine
+			}
+		}
+		if f.since = cmp.Or(f.since, now); f.need != pressing || f.silent {
+			f.since = 0
 		}
 	}
-}
-
-// agrees reports whether a leader with these histories has nothing pressing to tell the follower, or to hear from it.
-func (f *follower) agrees(histories []partition.Run[keyindex.State]) bool {
-	if f.report == nil || f.report.catchingUp {
-		return false
-	}
-	for _, theirs := range f.report.runs {
-		for _, mine := range histories {
-			if mine.Overlaps(theirs.Span) && isNews(mine.Value.History, theirs.Value.History, f.report.member) {
-				return false
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.need == pressing && f.report != nil && now-f.since < budget.Settle }) {
+		for _, f := range l.followers {
+			if f.need == spare {
+				f.need = pressing
 			}
 		}
 	}
-	return true
 }
 
-// isNews leaves out that a configuration is retired, if its members' own hand-offs say as much to anybody who asks
-// them all. Where several members have gone on their way, the others must be told, or the news could go with them.
-func isNews(mine, theirs quorum.History, them quorum.Member) bool {
+// needOf compares a follower's histories with its leader's.
+func (m *report) needOf(histories []run) (n need) {
+	for _, theirs := range m.runs {
+		for _, mine := range histories {
+			if mine.Overlaps(theirs.Span) {
+				n = max(n, needOf(mine.Value.History, theirs.Value.History, m.member))
+			}
+		}
+	}
+	return n
+}
+
+func needOf(mine, theirs quorum.History, them quorum.Member) (n need) {
 	current := mine.Current()
 	for _, c := range mine.Active {
-		if known, has := theirs.Find(c.ConfigID); !has || known.Open != c.Open {
-			return true
-		}
-		if c.Compare(current.ConfigID) < 0 && (quorum.History{Active: []quorum.Config{c}}).Awaits(them) {
-			return true
+		known, has := theirs.Find(c.ConfigID)
+		switch superseded := c.Compare(current.ConfigID) < 0; {
+		case !has && !c.Open && !superseded && current.Includes(them):
+			n = spare
+		case !has || known.Open != c.Open, superseded && quorum.History{Active: []quorum.Config{c}}.Awaits(them):
+			return pressing
 		}
 	}
-	return slices.ContainsFunc(theirs.Active, func(c quorum.Config) bool {
-		departed := slices.DeleteFunc(c.Pending(), func(m quorum.Member) bool { return slices.Contains(current.Members, m) })
-		return !mine.Knows(c.ConfigID) && (!slices.Contains(c.Members, them) || len(departed) >= c.Quorum()/2)
-	})
+	// That a configuration is retired can wait for the next refresh, since its members' hand-offs say as much to
+	// whoever asks them all. But an heir waits for that news, and those who have gone on their way may take theirs along.
+	for _, c := range theirs.Active {
+		departed := slices.DeleteFunc(c.Pending(), func(m quorum.Member) bool { return slices.ContainsFunc(current.Members, m.IsNode) })
+		if !mine.Knows(c.ConfigID) && (slices.ContainsFunc(c.Members, them.HeirOf) || len(departed) >= c.Quorum()/2) {
+			n = max(n, routine)
+		}
+	}
+	return n
 }
 
-// contact exchanges reports with a follower, and first looks for it if its address is in doubt.
-func (l *leader) contact(now peer.Time, f *follower) {
-	f.calling, f.calledAt = true, now
+// settled reports whether the leader has heard from all that it waits for. A pull goes on for as long as its source
+// likes, and a follower may say "later" for ever, so the last two are not waited for long, nor any without end.
+func (l *leader) settled(now peer.Time) bool {
+	awaited, latest := 0, peer.Time(0)
+	for _, f := range l.followers {
+		if f.need >= spare && !f.silent && !f.overdue(now) && (f.report == nil || !f.busy) {
+			awaited, latest = awaited+1, max(latest, cmp.Or(f.since, now))
+		}
+	}
+	return awaited == 0 || awaited <= 2 && now-latest >= budget.Settle
+}
+
+// longestWait is twice the longest that a node with no room sends a caller away for.
+const longestWait = budget.Refresh
+
+func (f *follower) overdue(now peer.Time) bool { return f.since != 0 && now-f.since >= longestWait }
+
+// contact exchanges reports with a follower, if there is room. It first looks for one whose address is in doubt.
+func (l *leader) contact(now peer.Time, f *follower, priority upkeep.Priority) {
+	// Every leader is a follower too. Unless it leaves room for that, they all spend theirs on saying "later".
+	if l.span != partition.Everything && !l.Ceiling.Fits(now, priority, roomToAnswer) {
+		if now < l.tightAt+budget.Call/2 {
+			return
+		}
+		defer func() {
+			if f.calling {
+				l.tightAt = now
+			}
+		}()
+	}
 	if f.listed || f.Addr.IsValid() && !f.silent {
-		l.call(now, f)
+		if f.calling = l.Calls.MayMaintain(now, f.Contact, priority, usualExchange); f.calling {
+			l.call(now, f, priority)
+		}
 		return
 	}
-	l.Budget.Spend(now, budget.Reports, budget.LookupBytes)
-	l.Calls.Wasted(now, budget.LookupBytes)
+	_, inView := l.Directory.InView(f.ID)
+	if !inView && l.writeOffs.gone[f.ID] != 0 { // it reports by itself if the order was wrong
+		l.heard(now, f, nil)
+		return
+	}
+	if f.calling = l.Calls.MayMaintain(now, f.Contact, priority, usualExchange+budget.LookupBytes); !f.calling {
+		return
+	} else if !inView {
+		l.Calls.Wasted(now, budget.LookupBytes)
+	}
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {
 			l.heard(now, f, nil)
 			return
 		}
 		f.Contact = at
-		l.call(now, f)
+		l.call(now, f, priority)
 	})
 }
 
 // call leaves out the members that the follower is thought to know. If that is a wrong guess, its reply shows it.
-func (l *leader) call(now peer.Time, f *follower) {
+func (l *leader) call(now peer.Time, f *follower, priority upkeep.Priority) {
 	known := configsOf(l.Index.In(l.span))
 	if f.report != nil {
 		known = configsOf(f.report.runs)
 	}
 	for id, c := range known {
-		if c.Members == nil || f.report == nil && !slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return m.ID == f.ID }) {
+		if c.Members == nil || f.report == nil && (!c.Open || !slices.ContainsFunc(c.Members, quorum.Member{ID: f.ID}.IsNode)) {
 			delete(known, id)
 		}
 	}
 	mine := l.compose(l.span, known)
-	mine.asLeader = true
-	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
-}
-
-// heard ends a contact, with a report or with none.
-func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
-	if f.silent && theirs != nil {
-		l.searchAfresh()
+	if mine.asLeader = true; l.span != partition.Everything && (f.report == nil || !f.report.unread) {
+		mine.sketched = worthSketching(mine.runs, mine.known)
 	}
-	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
-	mine, floor := l.Index.In(l.span), uint32(0)
-	for _, run := range mine {
-		floor = max(floor, run.Value.History.Floor)
-	}
-	if f.agrees(mine) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
-		f.tries, f.floor = 0, floor
-	}
-	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
-	switch {
-	case !f.silent && theirs.catchingUp: // it reports by itself once it has
-		f.notUntil += budget.Settle / 2
-	case f.silent && f.listed:
-		f.notUntil += budget.Call
-		l.Overlay.Doubt(now, f.ID)
-	case f.silent: // a search is dear, the more so the more there are, and it reports by itself if it returns
-		f.notUntil = now + min(budget.Settle<<min(2*f.tries, 8), max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
-	}
-	f.tries++
-}
-
-// heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
-func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
-	if !theirs.keeper && slices.ContainsFunc(l.Index.In(l.span), func(mine run) bool { return mine.Value.History.Includes(theirs.member) }) {
-		l.hurryUntil = now + 2*budget.Settle
-	}
-	f := find(l.followers, from.ID)
-	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) &&
-		l.Budget.Grant(now, f.ID, budget.Returns, 1) {
-		if f.silent {
-			l.searchAfresh()
+	l.exchange(now, f.Contact, mine, priority, func(now peer.Time, theirs *report, later bool) {
+		if f.calling, f.busy = false, later; !later {
+			l.heard(now, f, theirs)
+		} else if f.silent {
+			f.silent, l.reviewAt = false, 0
 		}
-		*f = follower{Contact: from, listed: f.listed}
+	})
+}
+
+// heard takes a follower's report, or its silence.
+func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
+	switch {
+	case theirs == nil && f.listed:
+		f.pause = max(2*f.pause, budget.Call)
+		l.Overlay.Doubt(now, f.ID)
+	case theirs == nil: // a search is dear, and it reports by itself if it returns
+		f.pause = max(3*f.pause, budget.Settle)
+	case theirs.catchingUp: // it reports by itself once it has
+		f.pause = max(2*f.pause, budget.Call)
+	case f.report != nil && theirs.sameAs(f.report) && f.report.unread == theirs.unread && theirs.needOf(l.Index.In(l.span)) != nothing:
+		f.pause = max(2*f.pause, budget.Beat)
+	default:
+		f.pause, f.since = 0, 0
+	}
+	if f.silent && theirs != nil {
+		l.searchAfresh(l.followers)
+	}
+	f.pause = min(f.pause, max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
+	f.calling, f.report, f.silent, f.heardAt, f.notUntil = false, theirs, theirs == nil, now, now+f.pause
+	f.need, l.reviewAt = nothing, 0
+}
+
+// heardUnasked takes a report that a follower has made of its own accord. It is back, or has caught up, or is leaving.
+func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
+	f := find(l.followers, from.ID)
+	switch {
+	case f == nil || f.calling:
+	case theirs.span.First <= l.span.First && l.span.Last <= theirs.span.Last:
+		f.Contact = from
+		l.heard(now, f, theirs)
+	case f.report == nil || f.report.catchingUp || f.report.keeper != theirs.keeper:
+		f.Contact = from
+		l.askAfresh(now, f)
+	}
+}
+
+// askAfresh drops what is known of a follower, but only so often, for the leader then waits for it.
+func (l *leader) askAfresh(now peer.Time, f *follower) {
+	if !f.calling && l.Budget.Grant(now, f.ID, budget.Returns, 1) {
+		*f = follower{Contact: f.Contact, listed: f.listed}
 		l.reviewAt = 0
 	}
 }

@@ -27,6 +27,10 @@ type Reconfigurer struct {
 	member  member
 	resets  int // of the index, that it has seen
 	stats   Stats
+
+	// It leads the whole ring, and when it last did. The keepers have become too many for that, and since when.
+	senior, crowded     bool
+	seniorAt, crowdedAt peer.Time
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -39,10 +43,11 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, restarts: map[ring.ID][2]peer.Time{}}}
 	r.merged, r.refused, r.member.exchanger = r.heardUnasked, r.outbid, &r.exchanger
 	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
+	rpc.Handle(r.Calls, rpc.Confirm, r.serveConfirm)
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return r
 }
@@ -51,21 +56,15 @@ func New(parts Parts) *Reconfigurer {
 func (r *Reconfigurer) Follow(now peer.Time) {
 	r.writeOffs.note(r.Wall(now), r.Overlay.Keepers())
 	r.member.follow(now)
-	old := r.leaders
-	r.leaders = nil
-	for _, own := range r.Role.Ranges() {
-		if own.Keepers[0].ID != r.Self.ID {
-			continue
+}
+
+// Restarted is told when a node's messages show a new run.
+func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
+	r.noteRestart(now, id)
+	for _, l := range r.leaders {
+		if f := find(l.followers, id); f != nil {
+			l.askAfresh(now, f)
 		}
-		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, openedAt: now}
-		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == own.Last && l.span.First <= own.First }); i >= 0 {
-			l = old[i] // its votes cover what is left of its partitions
-		}
-		if !slices.EqualFunc(l.list, own.Keepers, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
-			l.movedAt = now
-		}
-		l.span, l.list, l.reviewAt = own.Span, own.Keepers, 0
-		r.leaders = append(r.leaders, l)
 	}
 }
 
@@ -75,6 +74,7 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
 	}
+	r.takePosts(now)
 	for _, l := range r.leaders {
 		l.work(now)
 	}
@@ -96,7 +96,6 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 // outbid has the leader raise the floor above configurations that it would not take. Nothing else retires them,
 // since their other members may never hear of them. Meanwhile their teller leaves every read in doubt, and cannot drain.
 func (r *Reconfigurer) outbid(refused *rumour) {
-	const maxLeap = 1 << 10 // or a forger could use the epochs up
 	epoch := refused.configs[len(refused.configs)-1].Epoch
 	if epoch > r.Index.Vote(refused.First).History.Newest().Epoch+maxLeap {
 		return
@@ -203,6 +202,14 @@ func (r *Reconfigurer) Missing() []ring.ID {
 	}
 	slices.Sort(missing)
 	return slices.Compact(missing)
+}
+
+// Posts lists the spans that this node leads.
+func (r *Reconfigurer) Posts() (spans []partition.Span) {
+	for _, l := range r.leaders {
+		spans = append(spans, l.span)
+	}
+	return spans
 }
 
 // Stats takes a snapshot.

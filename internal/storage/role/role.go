@@ -19,13 +19,13 @@ type Role struct {
 	Resting  bool            // it resigns for a while, as if it slept
 	Draining bool            // it resigns for good
 
-	env                *env.Env
-	current            peer.Role
-	draft              draft
-	keptAt, reviewedAt peer.Time
-	healthyAt          peer.Time
-	version            uint64 // of the view that the ranges come from
-	ranges             placement.Ranges
+	env       *env.Env
+	current   peer.Role
+	draft     draft
+	weighAt   peer.Time // before which its weight only falls to zero, since each change goes to its whole view
+	healthyAt peer.Time
+	version   uint64 // of the view that the ranges come from
+	ranges    placement.Ranges
 }
 
 // draft is whether laptops must store, for want of stable machines.
@@ -47,17 +47,14 @@ const (
 // New returns the role of a node that is no keeper until its first Review.
 func New(e *env.Env) *Role { return &Role{env: e} }
 
-// Volunteer has the founder keep from the start.
-func (r *Role) Volunteer() { r.draft.needed = true }
+// Volunteer has the founder keep from the start, and until it has had time to hand over.
+func (r *Role) Volunteer(now peer.Time) { r.draft.needed, r.draft.stayUntil = true, now+budget.Settle }
 
 // Current is what the node gossips.
 func (r *Role) Current() peer.Role { return r.current }
 
 // Ranges are the partitions whose preference lists have this node. The caller must not change them.
 func (r *Role) Ranges() placement.Ranges { return r.ranges }
-
-// KeptLately reports whether a leader may still put this node into a configuration, on its word that it is a keeper.
-func (r *Role) KeptLately() bool { return r.keptAt != 0 && r.reviewedAt-r.keptAt < budget.Settle/2 }
 
 // Drafted reports whether stable machines are scarce.
 func (r *Role) Drafted() bool { return r.draft.needed }
@@ -80,8 +77,7 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	}
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
 	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && !r.Resting && (r.Stable || d.needed), Stable: able && r.Stable}
-	if r.reviewedAt = now; next.Keeper {
-		r.keptAt = now
+	if next.Keeper {
 		if next.Nightly, next.Failing = r.Stable && r.Off != 0, !healthy; healthy && r.env.Bodies.Writable() {
 			next.Weight = r.weigh(now)
 		}
@@ -118,7 +114,8 @@ func (r *Role) weigh(now peer.Time) uint8 {
 	if !r.current.Keeper {
 		return placement.Weight(1, used, limit)
 	}
-	if next := placement.Weight(was, used, limit); next != was && (next == 0 || r.env.Budget.Admit(now, budget.Reweighing, 1)) {
+	if next := placement.Weight(was, used, limit); next != was && (next == 0 || now >= r.weighAt) {
+		r.weighAt = now + budget.Refresh/2
 		return next
 	}
 	return was
