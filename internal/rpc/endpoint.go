@@ -105,7 +105,8 @@ type outgoing struct {
 	forOther bool
 
 	announce []byte // is sent in place of the request, until the callee has room for that
-	invited  int    // bytes set aside under the ceiling
+	priority upkeep.Priority
+	invited  int // bytes set aside under the ceiling
 
 	number         uint32
 	began, triedAt peer.Time
@@ -322,7 +323,7 @@ func (e *Endpoint) receiveNote(now peer.Time, c *outgoing, from peer.Identity, r
 		c.announce, c.movedAt = nil, now
 		e.transmit(now, c, frameRequest, c.request)
 	case what == noteLater && rules[c.kind].class == Maintenance:
-		e.Peers.note(now, from.ID, trouble{turn: now + time.Duration(min(number, uint64(longestTurn.Milliseconds())))*time.Millisecond})
+		e.Peers.note(now, from.ID, trouble{refused: c.priority, turn: now + time.Duration(min(number, uint64(longestTurn.Milliseconds())))*time.Millisecond})
 		e.end(now, c, Reply{Later: true, From: from})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 // Peers is all that a node's calls have taught it about others: who is silent, how far away each campus is, whether
@@ -26,7 +27,8 @@ type Peers struct {
 type trouble struct {
 	silentUntil peer.Time
 	misses      uint8
-	turn        peer.Time // before which it has no room for this node's upkeep
+	turn        peer.Time       // before which it has no room for this node's upkeep
+	refused     upkeep.Priority // unless that is more urgent than this
 }
 
 const (
@@ -56,7 +58,7 @@ func (p *Peers) noteSilence(now peer.Time, id ring.ID) {
 
 func (p *Peers) noteHeard(now peer.Time, id ring.ID) {
 	if t, troubled := p.trouble[id]; troubled && now < t.turn {
-		p.trouble[id] = trouble{turn: t.turn}
+		p.trouble[id] = trouble{turn: t.turn, refused: t.refused}
 	} else if troubled {
 		delete(p.trouble, id)
 	}

@@ -23,7 +23,7 @@ const (
 	// longestTurn bounds how long a caller stays away.
 	longestTurn = 30 * time.Second
 	// turnRate is the bytes a second that the turns are spaced for: what is left beside the ring's gossip and the callee's own calls.
-	turnRate = upkeep.Rate * 5 / 6
+	turnRate = upkeep.Rate * 2 / 3
 )
 
 func (t terms) write(w *wire.Writer) {
@@ -57,7 +57,7 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 	if copy(c.request, w); len(c.request) > announceAbove {
 		c.announce = append([]byte{noteAnnounce}, w...)
 	}
-	c.invited = t.cost
+	c.priority, c.invited = priority, t.cost
 	e.Ceiling.Invite(t.cost)
 	e.begin(now, c)
 	return true
@@ -65,7 +65,8 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 
 // MayMaintain reports whether Maintain would begin an exchange of so many bytes.
 func (e *Endpoint) MayMaintain(now peer.Time, to peer.Contact, priority upkeep.Priority, bytes int) bool {
-	return to.ID == e.Self.ID || now >= e.Peers.trouble[to.ID].turn && e.Ceiling.Fits(now, priority, min(bytes, upkeep.MaxExchange))
+	t := e.Peers.trouble[to.ID]
+	return to.ID == e.Self.ID || (now >= t.turn || priority < t.refused) && e.Ceiling.Fits(now, priority, min(bytes, upkeep.MaxExchange))
 }
 
 // Wasted counts bytes as maintenance although the kind of their call does not show it: a lookup's that was made
@@ -94,7 +95,7 @@ func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (i
 	const leastCost = 500 // or small requests would be back before they had paid for being turned away
 	inLine := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / turnRate }
 	next := &e.served.nextTurn[t.priority]
-	wait := max(*next-now, inLine(-e.Ceiling.Room(now, t.priority))) + inLine(max(t.cost, leastCost))
+	wait := max(0, *next-now, inLine(-e.Ceiling.Room(now, t.priority))) + inLine(max(t.cost, leastCost))
 	if wait <= longestTurn {
 		*next = now + wait
 	} else { // the line is full, so the caller draws a lot, or the same few would always be served

@@ -83,12 +83,13 @@ func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
 	return p
 }
 
-// Pull reports success once this node has every key that the source had. It may call done before it returns.
-func (p *Puller) Pull(now peer.Time, from Source, priority upkeep.Priority, done func(now peer.Time, ok bool)) {
-	next := &pull{Source: from, priority: priority, done: done, todo: []difference{{extent: extentOf(from.Span.Arc()), theirs: from.Keys}}}
+// Pull reports success once this node has every key that the source had. Its search goes ahead of the reports that
+// wait for it. It may call done before it returns.
+func (p *Puller) Pull(now peer.Time, from Source, done func(now peer.Time, ok bool)) {
+	next := &pull{Source: from, priority: upkeep.Puts, done: done, todo: []difference{{extent: extentOf(from.Span.Arc()), theirs: from.Keys}}}
 	queued := 0
 	for _, other := range p.pulls {
-		if other.ID == from.ID && other.priority == priority {
+		if other.ID == from.ID && other.priority == next.priority {
 			queued++
 		}
 	}

@@ -69,7 +69,7 @@ func (p *pair) pull(t *testing.T) (ok bool) {
 	ends, theirs := 0, p.giver.index
 	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial}
 	source.Keys, source.Located = theirs.Digest(ring.Whole, keyset.KeysAlone), theirs.Digest(ring.Whole, keyset.WithValues)
-	p.taker.Pull(0, source, upkeep.Absence, func(now peer.Time, success bool) {
+	p.taker.Pull(0, source, func(now peer.Time, success bool) {
 		if ok, ends, p.endedAt = success, ends+1, now; ok { // as at the next exchange
 			p.taker.Compare(now, source)
 		}
@@ -193,7 +193,7 @@ func TestATwinOfAKeyDoesNotHideIt(t *testing.T) {
 	p.taker.index.Learn(0, 0, budget.Writes, twin)
 	theirs, complete := p.giver.index, false
 	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial, Keys: theirs.Digest(ring.Whole, keyset.KeysAlone)}
-	p.taker.Pull(0, source, upkeep.Absence, func(peer.Time, bool) { _, complete = p.taker.index.Get(hidden.Key) })
+	p.taker.Pull(0, source, func(peer.Time, bool) { _, complete = p.taker.index.Get(hidden.Key) })
 	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
 		p.alarms.Ring(now)
 	}

@@ -80,6 +80,10 @@ func (t *Table) Open(now peer.Time) {
 	for _, id := range t.Inventory.Partners() {
 		if p := t.meet(id); p != nil && p.absentFrom != 0 {
 			p.absentFrom += now
+			if now-p.absentFrom > 2*budget.Settle { // a restart has better uses for the ceiling, and the view shows most that are back
+				p.silent, p.beatAt = true, now+budget.Refresh
+				t.judge(now, p)
+			}
 		}
 	}
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool { return t.Inventory.Shared(p.ID).Count == 0 })

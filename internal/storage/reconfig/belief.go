@@ -26,7 +26,7 @@ import (
 // or have nothing sound to set against. One that has met too few of them cannot judge, and takes any at all.
 
 const (
-	// Views differ for a while, so any of a list's first few keepers may lead it.
+	// Views differ for a while, so any of the first few keepers after a block may lead it.
 	mayLead = peer.WindowSize / 4
 	// witnesses is how many keepers are asked about a configuration that is not sound.
 	witnesses = 4
@@ -66,39 +66,41 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 }
 
 // hasSay is the first rule. Beyond its view a node cannot tell, and hears anybody on the histories that it has, or that wait for it.
-func (x *exchanger) hasSay(now peer.Time, theirs *report) bool {
+func (x *exchanger) hasSay(theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
-	isTeller := func(k peer.Info) bool { return k.ID == teller.ID }
-	_, isKeeper := x.Directory.InView(teller.ID)
-	switch seniors := x.seniors(now); {
-	case span != partition.Everything:
-	case slices.ContainsFunc(seniors[:min(len(seniors), 2)], isTeller), x.blank() && (theirs.epoch() < maxLeap || isKeeper && len(view.List) <= peer.WindowSize+fewTooMany):
+	mine := x.Index.In(span)
+	foreign := func(mine run) bool { // to the founder's first change
+		h := mine.Value.History
+		return !h.Empty() && h.Newest().Members[0].ID != teller.ID && len(h.Current().Members) > 1
+	}
+	if span == partition.Everything && theirs.epoch() < maxLeap && isLarge(view) && !slices.ContainsFunc(mine, foreign) {
 		return true
-	case len(seniors) > 0 && seniors[0].ID == x.Self.ID:
-		return isKeeper || x.Index.Vote(0).History.Includes(teller)
-	case slices.ContainsFunc(x.Index.Vote(partition.At(teller.ID)).History.Active, forWholeRing): // it may have its last change to tell of
-		return x.Index.Vote(partition.At(teller.ID)).History.Newest().Members[0].ID == teller.ID
 	}
-	if !view.Arc.Contains(span.First.Start()) {
-		isSelf := func(m quorum.Member) bool { return m.ID == x.Self.ID }
-		return slices.ContainsFunc(theirs.runs, func(told run) bool { return slices.ContainsFunc(told.Value.History.Pending(), isSelf) }) ||
-			!slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return mine.Value.History.Empty() })
-	}
-	list, _ := placement.PreferenceList(view, span.First)
+	// One that leads is at the end of the span or just beyond it, with no more than a block's keepers before it.
 	leads := func(id ring.ID) bool {
 		start := span.First.Start()
-		return span.Last <= partition.LedFrom(span.First, id).Last &&
-			(len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID))
+		if len(view.List) <= blockKeepers {
+			_, inView := x.Directory.InView(id)
+			return span != partition.Everything || inView && (id == teller.ID || placement.Includes(view.List, teller.ID))
+		}
+		return start.DistanceTo(id) >= start.DistanceTo(span.Last.Start()) && span.Arc().Share() <= view.Arc.Share() && view.Arc.Contains(id) &&
+			keepersOn(view, ring.Arc{First: start, Last: id}) <= blockKeepers+mayLead
 	}
 	needsIt := func(mine run) bool {
 		return mine.Value.History.Includes(teller) || !mine.Value.History.RetirableBy(x.present(mine.First, teller.ID))
 	}
-	return leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
+	if leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(mine, needsIt)) {
+		return true
+	}
+	awaitsSelf := func(told run) bool { return slices.ContainsFunc(told.Value.History.Pending(), x.Index.Member.IsNode) }
+	return !view.Arc.Contains(span.First.Start()) &&
+		(slices.ContainsFunc(theirs.runs, awaitsSelf) || !slices.ContainsFunc(mine, func(r run) bool { return r.Value.History.Empty() }))
 }
 
 // A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
 type rumour struct {
 	run
+	teller    ring.ID
 	configs   []quorum.Config
 	needy     bool // this node's own history is not sound
 	witnesses []witness
@@ -127,13 +129,10 @@ func (x *exchanger) weigh(now peer.Time, had quorum.History, told run, teller qu
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
-	r, present := &rumour{run: told, needed: 2}, x.present(told.First, teller.ID)
+	r, present := &rumour{run: told, teller: teller.ID, needed: 2}, x.present(told.First, teller.ID)
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
-	fromLeader := false
-	if len(list) > 0 {
-		leader, _ := x.postOf(now, told.First, list)
-		fromLeader = leader.ID == teller.ID
-	}
+	leader, _, known := x.leaderOf(now, told.First)
+	fromLeader := known && leader.ID == teller.ID
 	for _, c := range merged.Active {
 		helpers := present
 		if fromLeader { // nobody can confirm a leader's new proposal, so it need only be of real nodes

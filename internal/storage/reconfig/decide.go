@@ -26,7 +26,7 @@ const (
 	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
 	smallestConfig = 12
 	// With so many configurations in doubt, one more is added only to keep puts going. At maxInDoubt none is.
-	manyInDoubt, maxInDoubt = 8, quorum.MaxActive / 4
+	manyInDoubt, maxInDoubt = 8, quorum.MaxActive / 2
 )
 
 // A piece is partitions on which the leader and all its followers each have one vote.
@@ -108,7 +108,10 @@ func (l *leader) decide(now peer.Time) {
 	// If new causes to wait keep coming, it must not fall behind the deaths.
 	l.unsettledAt = since(l.unsettledAt, now, !settled)
 	overdue := now-max(l.unsettledAt, l.proposedAt) >= 2*budget.Settle && !slices.ContainsFunc(pieces, func(p piece) bool { return !p.history().Newest().Open })
-	if !settled && !overdue || len(next.Members) < quorum.MinMembers || l.span == partition.Everything && !l.senior {
+	if !settled && !overdue || len(next.Members) < quorum.MinMembers {
+		return
+	}
+	if _, alone := l.founderAlone(l.span); now < l.foundingUntil && !alone { // the blocks' own leaders go on from here
 		return
 	}
 	if settled && l.mayRefound(now, lost) && l.reportsFresh(l.lostAt) {
@@ -156,7 +159,7 @@ func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
 	if !l.anyOutgrown(now, pieces, next) || !differsLittle(pieces, next) && !l.reportsFresh(l.movedAt-stillFor) {
 		return
 	}
-	l.proposedAt, l.outgrownAt, next = now, 0, l.inLine(next, pieces)
+	l.proposed, l.proposedAt, l.outgrownAt, next = true, now, 0, l.inLine(next, pieces)
 	for _, p := range pieces {
 		l.enter(p.span, next)
 	}
@@ -173,10 +176,9 @@ func (p piece) hasRoom(gone quorum.WriteOffs) bool {
 	if len(h.Active) < manyInDoubt || len(h.Active) <= maxInDoubt && current.RetirableBy(voters) {
 		return true
 	}
-	const spare = 3
-	_, final := piece{votes: p.votes[:max(1, len(p.votes)-spare)]}.tally().Recorded()
 	present := slices.DeleteFunc(voters, func(m quorum.Member) bool { return !current.Includes(m) })
-	return len(h.Active) < maxInDoubt && (!final || 3*len(present) < 2*len(current.Members))
+	recorded, _ := p.tally().Recorded()
+	return len(h.Active) < maxInDoubt && (!recorded || len(present) <= len(current.Members)*7/8)
 }
 
 // inLine has a proposal continue the line of the configurations that it replaces, if it can. Else it starts its own.
@@ -184,7 +186,7 @@ func (l *leader) inLine(next quorum.Config, pieces []piece) quorum.Config {
 	continued, gone := next, l.writeOffs.gone
 	continued.Line = pieces[0].history().Current().Line
 	for _, p := range pieces {
-		if line, heldUp := p.history().Line(); heldUp || line != continued.Line || line%2 != next.Line%2 || !p.tally(continued).MayOpen(continued.ConfigID, gone) {
+		if line, heldUp := p.history().Line(); heldUp || line != continued.Line || !p.tally(continued).MayOpen(continued.ConfigID, gone) {
 			return next
 		}
 	}
@@ -198,34 +200,26 @@ func (l *leader) enter(span partition.Span, c quorum.Config) {
 // nextConfig is what a proposal would be now: the keepers of the list that have caught up.
 func (l *leader) nextConfig(now peer.Time, pieces []piece) quorum.Config {
 	next := quorum.Config{Members: []quorum.Member{l.Index.Member}, AsOf: l.writeOffs.asOf()}
-	current := pieces[len(pieces)-1].history().Current().Members
+	h := pieces[len(pieces)-1].history()
+	current, newest := h.Current().Members, h.Newest()
 	for _, f := range l.followers {
 		place := slices.IndexFunc(current, quorum.Member{ID: f.ID}.IsNode)
 		switch {
-		case !f.listed && len(next.Members) >= smallestConfig:
-		case f.report == nil && f.listed && !f.silent && !f.overdue(now) && place >= 0:
+		case !f.wanted && len(next.Members) >= smallestConfig:
+		case f.report == nil && f.wanted && !f.silent && !f.overdue(now) && place >= 0:
 			next.Members = append(next.Members, current[place])
-		case f.report != nil && f.report.keeper && (!f.report.catchingUp && !f.overdue(now) || l.isCurrent(pieces, f.report.member)):
+		case f.report != nil && f.report.keeper && (h.Current().Includes(f.report.member) || !f.overdue(now) && (!f.report.catchingUp || newest.Includes(f.report.member))):
 			next.Members = append(next.Members, f.report.member)
 		}
 	}
-	seniority := func(m quorum.Member) uint { return uint(slices.IndexFunc(current, m.IsNode)) } // newcomers last
-	slices.SortStableFunc(next.Members[1:], func(a, b quorum.Member) int { return cmp.Compare(seniority(a), seniority(b)) })
 	for _, p := range pieces {
 		for _, v := range p.votes {
 			next.Epoch = max(next.Epoch, v.History.Newest().Epoch, v.MinEpoch)
 		}
 	}
-	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
-	if l.senior && (!l.crowded || len(next.Members) < largeConfig) { // a large one shares out the work of handing over
-		next.Nonce--
-	}
+	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()
 	next.Line = next.Nonce
 	return next
-}
-
-func (l *leader) isCurrent(pieces []piece, m quorum.Member) bool {
-	return slices.ContainsFunc(pieces, func(p piece) bool { return p.history().Current().Includes(m) })
 }
 
 // due lets a change wait while more are likely to follow, since each costs as much, whatever it changes.
@@ -283,7 +277,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		}
 	}
 	switch age := now - l.proposedAt; {
-	case !c.Open && age > longestWait, forWholeRing(c) && !forWholeRing(next) && l.senior, c.Epoch <= l.refusedEpoch && age >= outbidGap:
+	case !c.Open && age > longestWait, c.Epoch <= l.refusedEpoch && (age >= outbidGap || !l.proposed):
 		return true
 	case !c.Open || len(c.Members) < largeConfig || l.Role.Stable || age > driftLimit:
 		return dead+added > 0

@@ -34,13 +34,14 @@ type Parts struct {
 // exchanger is both sides of an exchange.
 type exchanger struct {
 	Parts
-	writeOffs writeOffs
-	met       map[ring.ID]quorum.Member // see belief.go
-	restarts  map[ring.ID][2]peer.Time  // the last two that each node was seen to make
+	writeOffs     writeOffs
+	met           map[ring.ID]quorum.Member // see belief.go
+	restarts      map[ring.ID][2]peer.Time  // the last two that each node was seen to make
+	foundingUntil peer.Time                 // it leads the whole ring: see founderAlone
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// refused is told of each rumour that nobody confirmed.
-	refused func(r *rumour)
+	refused func(now peer.Time, r *rumour)
 	// untold is where this node knows that it is needed no more, and the last that it heard from did not.
 	// Its own hand-off may have been the one that retired a configuration.
 	untold partition.Map[flag]
@@ -51,7 +52,8 @@ const (
 	replyWithin = 900 * time.Millisecond
 	// usualExchange is about the IP bytes of two reports, one of which names new members.
 	usualExchange = 600
-	roomToAnswer  = 9000
+	// roomToAnswer is a few of them beyond what the ceiling asks of an answer.
+	roomToAnswer = 6000
 )
 
 // compose reads this node's state on a span.
@@ -79,14 +81,12 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*repo
 // exchange sends a report, and merges the one that comes back. It calls done once: with that, or with nil if there
 // was none to believe, or with later if either side had no room.
 func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, priority upkeep.Priority, done func(now peer.Time, theirs *report, later bool)) {
-	mine.urgent = priority <= upkeep.Puts
 	hear := func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 		theirs, ok := x.read(now, reply.From, body)
 		if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
 			done(now, nil, reply.Later)
 			return
 		}
-		theirs.urgent = mine.urgent
 		x.merge(now, to, theirs, func(now peer.Time, result outcome) {
 			if result != merged {
 				theirs = nil
@@ -131,10 +131,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, done
 		done(now, merged)
 		return
 	}
-	serial, priority := x.Index.Serial, upkeep.Absence
-	if theirs.urgent {
-		priority = upkeep.Puts
-	}
+	serial := x.Index.Serial
 	var proceed func(peer.Time, bool)
 	proceed = func(now peer.Time, ok bool) {
 		switch r := x.rumourIn(now, theirs); {
@@ -152,13 +149,13 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, done
 					return
 				case failed:
 					x.Budget.Charge(now, from.ID, budget.Rumours, 1)
-					x.refused(r)
+					x.refused(now, r)
 				}
 				proceed(now, result == merged && serial == x.Index.Serial && x.adopt(now, theirs, r.run))
 			})
 		}
 	}
-	x.Puller.Pull(now, theirs.source(from), priority, proceed)
+	x.Puller.Pull(now, theirs.source(from), proceed)
 }
 
 func (x *exchanger) adopt(now peer.Time, theirs *report, runs ...run) bool {
@@ -195,6 +192,11 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 	answer := func(now peer.Time, catchingUp bool) {
 		mine := x.compose(theirs.span, configsOf(theirs.runs))
 		mine.catchingUp, mine.unread, answered = catchingUp, unread, true
+		if !theirs.asLeader {
+			if leader, _, _ := x.leaderOf(now, theirs.span.First); leader.ID != x.Self.ID {
+				mine.leader = leader.ID
+			}
+		}
 		x.Log.Durably(now, func(now peer.Time, synced bool) {
 			if synced {
 				respond(now, mine)
@@ -203,7 +205,7 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 	}
 	// An old pull may still be waiting for room, to look for a difference that is gone.
 	differs := theirs.keys != x.Index.Digest(theirs.span.Arc(), keyset.KeysAlone)
-	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(now, theirs) {
+	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(theirs) {
 		answer(now, true)
 		return
 	}

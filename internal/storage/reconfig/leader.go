@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/upkeep"
 )
@@ -18,20 +19,21 @@ import (
 type leader struct {
 	*Reconfigurer
 	span      partition.Span
-	list      []peer.Info // the preference list
-	followers []*follower // the list in order, then the members outside it
+	list      []peer.Info      // the keepers that the configuration should have
+	lists     placement.Ranges // all of the block's preference lists
+	followers []*follower      // the list in order, then the members outside it
 
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
-	proposedAt peer.Time
-	tightAt    peer.Time // when it last made a call with little room
-	movedAt    peer.Time // when the list last changed
-	freshFrom  peer.Time // reports from before then must be given again
+	proposedAt, calledAt peer.Time
+	movedAt              peer.Time // when the list last changed
+	freshFrom            peer.Time // reports from before then must be given again
 	// Since when a new configuration has been due, several members have been silent, some partition has had no history,
-	// and the first has had only a small network's configuration.
+	// and the first has had only the founder.
 	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt peer.Time
 
+	proposed     bool
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
 	refusing, doubting int // partitions
@@ -40,12 +42,15 @@ type leader struct {
 // A follower is a node that the leader exchanges reports with.
 type follower struct {
 	peer.Contact
-	listed  bool    // on the preference list
-	report  *report // its last, merged; nil if it has given none since it was last silent, or restarted
-	heardAt peer.Time
-	silent  bool
-	calling bool
-	busy    bool // it last said "later"
+	wanted      bool           // in the next configuration
+	listed      bool           // on one of the preference lists
+	span, asked partition.Span // what it should have, and what it was last called about
+	report      *report        // its last, merged; nil if it has given none since it was last silent, or restarted
+	heardAt     peer.Time
+	silent      bool
+	inFull      bool // it could not make out a sketch
+	calling     bool
+	busy        bool // it last said "later"
 
 	need     need
 	since    peer.Time     // when the leader began to wait for it, or zero
@@ -64,10 +69,10 @@ const (
 )
 
 func (l *leader) work(now peer.Time) {
-	// The members of a small network cannot answer the leaders of a large one, and their own will soon have found more.
-	current := l.Index.Vote(l.span.First).History.Current()
-	l.earlyAt = since(l.earlyAt, now, l.crowded && l.span != partition.Everything && len(current.Members) > 0 && forWholeRing(current))
-	if now < l.startAt || l.earlyAt != 0 && now-l.earlyAt < 3*budget.Settle {
+	// A founder that is alone cannot answer the leaders of a large network, and will soon have found members who can.
+	_, early := l.founderAlone(l.span)
+	l.earlyAt = since(l.earlyAt, now, early && now >= l.foundingUntil)
+	if now < l.startAt || l.earlyAt != 0 && now-l.earlyAt < 2*budget.Settle {
 		return
 	}
 	if now >= l.reviewAt || l.revision != l.Index.Revision {
@@ -100,12 +105,17 @@ func (l *leader) work(now peer.Time) {
 func (l *leader) enrol(now peer.Time) {
 	old := l.followers
 	l.followers = nil
-	add := func(contact peer.Contact, listed bool) {
-		if contact.ID == l.Self.ID || find(l.followers, contact.ID) != nil {
+	add := func(contact peer.Contact, listed bool, span partition.Span) {
+		if f := find(l.followers, contact.ID); f != nil {
+			f.span = partition.Span{First: min(f.span.First, span.First), Last: max(f.span.Last, span.Last)}
+			return
+		} else if contact.ID == l.Self.ID {
 			return
 		}
 		f := find(old, contact.ID)
 		switch {
+		case !listed && (f == nil || f.listed) && l.hasLeftView(contact.ID): // it is dead, or else it has resigned and will say so
+			f = &follower{Contact: contact, silent: true, heardAt: now, pause: budget.Settle, notUntil: now + 2*budget.Settle}
 		case f == nil:
 			f = &follower{Contact: contact}
 		case listed && (!f.listed && f.silent || f.Addr != contact.Addr): // it is back, or has moved
@@ -113,18 +123,21 @@ func (l *leader) enrol(now peer.Time) {
 			f = &follower{Contact: contact}
 		case listed && !f.listed:
 			f = &follower{Contact: f.Contact}
-		case f.listed && !listed && l.hasLeftView(f.ID): // it is dead, or else it has resigned and will say so
-			f = &follower{Contact: f.Contact, silent: true, heardAt: now, pause: budget.Settle, notUntil: now + budget.Settle}
 		}
-		f.listed = listed
+		f.listed, f.wanted, f.span = listed, placement.Includes(l.list, contact.ID), span
 		l.followers = append(l.followers, f)
 	}
 	for _, k := range l.list {
-		add(k.Contact, true)
+		add(k.Contact, true, l.span)
+	}
+	for _, own := range l.lists {
+		for _, k := range own.Keepers {
+			add(k.Contact, true, partition.Span{First: max(own.First, l.span.First), Last: min(own.Last, l.span.Last)})
+		}
 	}
 	for _, run := range l.Index.In(l.span) {
 		for _, m := range run.Value.History.Pending() {
-			add(peer.Contact{ID: m.ID}, false)
+			add(peer.Contact{ID: m.ID}, false, l.span)
 		}
 	}
 }
@@ -155,9 +168,9 @@ func (l *leader) weighNeeds(now peer.Time) {
 	mine := l.Index.In(l.span)
 	for i, f := range l.followers {
 		switch {
-		case f.silent && !f.listed && (l.doubting == 0 || f.pause > 0):
+		case f.silent && !f.listed && (l.doubting == 0 || l.hasLeftView(f.ID)):
 			f.need = routine
-		case f.report == nil || f.report.catchingUp || f.heardAt < l.freshFrom:
+		case f.report == nil || f.report.catchingUp || f.heardAt < l.freshFrom || !f.asked.Covers(f.span):
 			f.need = pressing
 		default:
 			if f.need = f.report.needOf(mine); f.need == spare && (i+int(l.Self.ID))&1 == 0 {
@@ -218,7 +231,7 @@ func needOf(mine, theirs quorum.History, them quorum.Member) (n need) {
 func (l *leader) settled(now peer.Time) bool {
 	awaited, latest := 0, peer.Time(0)
 	for _, f := range l.followers {
-		if f.need >= spare && !f.silent && !f.overdue(now) && (f.report == nil || !f.busy) {
+		if f.need >= spare && !f.silent && !f.overdue(now) && (f.report == nil || !f.busy && !f.report.catchingUp) {
 			awaited, latest = awaited+1, max(latest, cmp.Or(f.since, now))
 		}
 	}
@@ -232,16 +245,9 @@ func (f *follower) overdue(now peer.Time) bool { return f.since != 0 && now-f.si
 
 // contact exchanges reports with a follower, if there is room. It first looks for one whose address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower, priority upkeep.Priority) {
-	// Every leader is a follower too. Unless it leaves room for that, they all spend theirs on saying "later".
-	if l.span != partition.Everything && !l.Ceiling.Fits(now, priority, roomToAnswer) {
-		if now < l.tightAt+budget.Call/2 {
-			return
-		}
-		defer func() {
-			if f.calling {
-				l.tightAt = now
-			}
-		}()
+	// A leader is a follower of others too, and leaves room to answer them. But no stream of calls stops its own.
+	if !l.Ceiling.Fits(now, priority, roomToAnswer) && now < l.calledAt+2*budget.Call {
+		return
 	}
 	if f.listed || f.Addr.IsValid() && !f.silent {
 		if f.calling = l.Calls.MayMaintain(now, f.Contact, priority, usualExchange); f.calling {
@@ -249,14 +255,13 @@ func (l *leader) contact(now peer.Time, f *follower, priority upkeep.Priority) {
 		}
 		return
 	}
-	_, inView := l.Directory.InView(f.ID)
-	if !inView && l.writeOffs.gone[f.ID] != 0 { // it reports by itself if the order was wrong
+	if _, inView := l.Directory.InView(f.ID); !inView && l.writeOffs.gone[f.ID] != 0 { // it reports by itself if the order was wrong
 		l.heard(now, f, nil)
 		return
 	}
 	if f.calling = l.Calls.MayMaintain(now, f.Contact, priority, usualExchange+budget.LookupBytes); !f.calling {
 		return
-	} else if !inView {
+	} else if l.Directory.NeedsLookup(now, f.ID) {
 		l.Calls.Wasted(now, budget.LookupBytes)
 	}
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
@@ -280,8 +285,9 @@ func (l *leader) call(now peer.Time, f *follower, priority upkeep.Priority) {
 			delete(known, id)
 		}
 	}
-	mine := l.compose(l.span, known)
-	if mine.asLeader = true; l.span != partition.Everything && (f.report == nil || !f.report.unread) {
+	mine := l.compose(f.span, known)
+	f.asked, l.calledAt = f.span, now
+	if mine.asLeader = true; !f.inFull {
 		mine.sketched = worthSketching(mine.runs, mine.known)
 	}
 	l.exchange(now, f.Contact, mine, priority, func(now peer.Time, theirs *report, later bool) {
@@ -302,11 +308,14 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	case theirs == nil: // a search is dear, and it reports by itself if it returns
 		f.pause = max(3*f.pause, budget.Settle)
 	case theirs.catchingUp: // it reports by itself once it has
+		f.inFull = f.inFull || theirs.unread
 		f.pause = max(2*f.pause, budget.Call)
-	case f.report != nil && theirs.sameAs(f.report) && f.report.unread == theirs.unread && theirs.needOf(l.Index.In(l.span)) != nothing:
+	case theirs.unread && !f.inFull:
+		f.inFull = true
+	case f.report != nil && theirs.sameAs(f.report) && theirs.needOf(l.Index.In(l.span)) != nothing:
 		f.pause = max(2*f.pause, budget.Beat)
 	default:
-		f.pause, f.since = 0, 0
+		f.pause, f.since, f.inFull = 0, 0, false
 	}
 	if f.silent && theirs != nil {
 		l.searchAfresh(l.followers)
@@ -321,8 +330,8 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 	f := find(l.followers, from.ID)
 	switch {
 	case f == nil || f.calling:
-	case theirs.span.First <= l.span.First && l.span.Last <= theirs.span.Last:
-		f.Contact = from
+	case theirs.span.Covers(f.span):
+		f.Contact, f.asked = from, f.span
 		l.heard(now, f, theirs)
 	case f.report == nil || f.report.catchingUp || f.report.keeper != theirs.keeper:
 		f.Contact = from
@@ -333,7 +342,7 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 // askAfresh drops what is known of a follower, but only so often, for the leader then waits for it.
 func (l *leader) askAfresh(now peer.Time, f *follower) {
 	if !f.calling && l.Budget.Grant(now, f.ID, budget.Returns, 1) {
-		*f = follower{Contact: f.Contact, listed: f.listed}
+		*f = follower{Contact: f.Contact, listed: f.listed, wanted: f.wanted, span: f.span}
 		l.reviewAt = 0
 	}
 }

@@ -71,7 +71,7 @@ func (m *member) follow(now peer.Time) {
 }
 
 func (m *member) heardFromLeader(now peer.Time, span partition.Span) {
-	if span != partition.Everything { // else the lists' own leaders are yet to come
+	if span.Arc().Share() <= m.Overlay.Keepers().Arc.Share() { // else it is the founder, and the blocks' own leaders are yet to come
 		m.spoke(now, span)
 	}
 	for _, own := range m.ranges {
@@ -144,22 +144,40 @@ func (m *member) report(now peer.Time) {
 			m.lookAt = now + budget.Call
 			return
 		}
-		leader, span := m.postOf(now, first, found.Keepers)
-		var known quorum.Known
-		if m.Role.Ranges().At(first) != nil { // if the leader lacks any of them, it will ask
-			known = configsOf(m.Index.In(span))
+		leader, span, sure := m.leaderOf(now, first)
+		if !sure { // the first keeper of the list knows who leads
+			leader, span = found.Keepers[0], partition.LedFrom(first, found.Keepers[0].ID)
 		}
-		mine := m.compose(span, known)
-		told, before := partition.Span{First: first, Last: max(first, mine.span.Last)}, m.spoken.At(first)
-		if m.spoke(now, told); leader.ID != m.Self.ID {
-			m.reporting++
-			m.exchange(now, leader.Contact, mine, priority, func(now peer.Time, _ *report, later bool) {
-				if m.reporting--; later && before.gap == 0 {
-					m.spoken.Set(told, spoken{at: now + budget.Call})
-				}
-				m.Alarms.Set(now, m.report)
-			})
+		before := m.spoken.At(first)
+		told := partition.Span{First: first, Last: span.Last}
+		m.spoke(now, told)
+		var hear func(peer.Time, *report, bool)
+		hear = func(now peer.Time, theirs *report, later bool) {
+			if later && before.gap == 0 {
+				m.spoken.Set(told, spoken{at: now + budget.Call})
+			}
+			if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return theirs != nil && k.ID == theirs.leader }); i > 0 && !sure {
+				sure = true
+				m.tell(now, found.Keepers[i].Contact, told, priority, hear)
+			}
 		}
+		m.tell(now, leader.Contact, span, priority, hear)
+		m.Alarms.Set(now, m.report)
+	})
+}
+
+func (m *member) tell(now peer.Time, to peer.Contact, span partition.Span, priority upkeep.Priority, done func(peer.Time, *report, bool)) {
+	if to.ID == m.Self.ID {
+		return
+	}
+	var known quorum.Known
+	if m.Role.Ranges().At(span.Last) != nil { // if the leader lacks any of them, it will ask
+		known = configsOf(m.Index.In(span))
+	}
+	m.reporting++
+	m.exchange(now, to, m.compose(span, known), priority, func(now peer.Time, theirs *report, later bool) {
+		m.reporting--
+		done(now, theirs, later)
 		m.Alarms.Set(now, m.report)
 	})
 }
@@ -175,7 +193,7 @@ func (m *member) next(now peer.Time) (first partition.ID, priority upkeep.Priori
 	}
 	earliest := now
 	for _, span := range partition.Pieces(partition.Everything, starts) {
-		at, p := m.reportTime(span.First)
+		at, p := m.reportTime(now, span.First)
 		if at <= now && (!due || p < priority || p == priority && at < earliest) {
 			first, priority, earliest, due = span.First, p, at, true
 		}
@@ -190,17 +208,20 @@ func firsts[T any](runs []partition.Run[T]) (starts []partition.ID) {
 	return starts
 }
 
-func (m *member) reportTime(p partition.ID) (peer.Time, upkeep.Priority) {
+func (m *member) reportTime(now peer.Time, p partition.ID) (peer.Time, upkeep.Priority) {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
 	current, soon := h.Current(), last.at+min(last.gap, budget.Settle)
 	switch listed := m.Role.Ranges().At(p) != nil; {
 	case listed && last.gap == 0 && !h.Empty() && !m.Index.Inheriting(): // it has restarted
 		return max(last.at, m.readyAt+budget.Call/2), upkeep.Puts
+	case listed && last.gap == 0 && !h.Empty():
+		return max(last.at, m.movedAt+budget.Call/2), upkeep.Absence
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
 		return max(last.at, m.movedAt+budget.Call), upkeep.AntiEntropy
 	case listed:
 		return last.at + neglect, upkeep.AntiEntropy
-	case last.gap == 0 && !forWholeRing(h.Newest()) && current.Includes(self) && current.Members[(int(p)/share+int(current.Nonce>>16))%len(current.Members)].IsNode(self):
+	case now < m.foundingUntil && len(current.Members) == 1:
+	case last.gap == 0 && current.Includes(self) && current.Members[(int(p)/share+int(current.Nonce>>16))%len(current.Members)].IsNode(self):
 		return last.at, upkeep.Puts // the list may have moved so far that nobody on it has a history
 	case last.gap == 0 && !m.Role.Current().Keeper && h.Awaits(self): // it has resigned, and the leader takes it for dead
 		return last.at, upkeep.Absence
@@ -208,6 +229,8 @@ func (m *member) reportTime(p partition.ID) (peer.Time, upkeep.Priority) {
 		return m.orderedAt, upkeep.Absence
 	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
 		return soon, upkeep.Absence
+	case last.gap != 0 && len(h.Active) == 1 && len(current.Members) >= largeConfig && m.Role.Current().Keeper && current.Includes(self): // at the edge of a block
+		return last.at + neglect, upkeep.AntiEntropy
 	case h.Awaits(self) || bool(m.untold.At(p)): // the leader looks for it too, if it has any history
 		return cmp.Or(last.at, m.readyAt) + cmp.Or(last.gap, budget.Settle), upkeep.AntiEntropy
 	case h.Includes(self): // it cannot forget the partition until it hears that it is retired

@@ -9,67 +9,61 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/placement"
 )
 
-// Who leads is only a habit, and two leaders do no harm. As a rule it is the first keeper of the preference list.
+// Neighbouring preference lists have nearly the same keepers, so they share a configuration and a leader. The ring is
+// halved until no part has more than blockKeepers keepers, and each part is a block. Its configuration is its middle
+// list, which differs from the others by three members at most. Its leader is the first keeper of its last list, who
+// is on them all. A keeper is thus in six configurations or so, and not in 24.
 //
-// A network starts otherwise. While it is so small that all lists have the same keepers, one configuration serves
-// the whole ring, and a change costs one round of calls in place of one for each keeper. Its members are in order
-// of seniority, and the first that is in view leads. Once the keepers outnumber a list, that one proposes an
-// ordinary configuration, and the lists' own leaders take over for good.
+// Who leads is only a habit. Views differ for a while, and two leaders do no harm.
 
 const (
+	blockKeepers = 6
 	// crashLoop is how soon a second restart must follow for a node to be passed over, and for how long it is.
 	crashLoop = 20 * time.Second
-	// A few keepers too many may be dead ones, until views have had so long to show it.
-	fewTooMany, crowdedFor = 4, 2 * budget.Settle
 )
 
-// forWholeRing reports whether a configuration is a small network's. Those are of even lines, like the founder's.
-func forWholeRing(c quorum.Config) bool { return c.Line%2 == 0 && !c.Marginless }
+// blockOf returns a partition's block, if the view reaches far enough to tell.
+func blockOf(view peer.Keepers, p partition.ID) (block partition.Span, known bool) {
+	block = partition.Span{First: p, Last: p}
+	for block != partition.Everything {
+		rest := partition.ID(2*block.Len() - 1)
+		double := partition.Span{First: p &^ rest, Last: p | rest}
+		if arc := double.Arc(); keepersOn(view, arc) > blockKeepers {
+			break
+		} else if !view.Arc.Contains(arc.First) || !view.Arc.Contains(arc.Last) {
+			return block, false
+		}
+		block = double
+	}
+	return block, true
+}
 
-// seniors lists the members that could lead the whole ring, in order. There are none once the lists' leaders have begun.
-func (x *exchanger) seniors(now peer.Time) (seniors []peer.Info) {
-	var newest quorum.Config
-	for _, run := range x.Index.In(partition.Everything) {
-		if c := run.Value.History.Newest(); !forWholeRing(c) {
-			return nil
-		} else if c.Compare(newest.ConfigID) > 0 {
-			newest = c
+func keepersOn(view peer.Keepers, arc ring.Arc) (count int) {
+	for _, k := range view.List {
+		if arc.Contains(k.ID) {
+			count++
 		}
 	}
-	for _, m := range newest.Members {
-		if k, inView := x.Directory.InView(m.ID); inView && !x.loops(now, m.ID) {
-			seniors = append(seniors, k)
-		}
-	}
-	return seniors
+	return count
 }
 
-// postOf returns who leads a partition that has this preference list, and how far that one's post reaches from there.
-func (x *exchanger) postOf(now peer.Time, p partition.ID, list []peer.Info) (peer.Info, partition.Span) {
-	if seniors := x.seniors(now); len(seniors) > 0 {
-		return seniors[0], partition.Everything
+// leaderOf returns a partition's block and its leader, if the view shows them. A keeper in a crash loop would never
+// finish anything, and is passed over. If the next two are in one as well, the power is coming and going for all.
+func (x *exchanger) leaderOf(now peer.Time, p partition.ID) (leader peer.Info, block partition.Span, known bool) {
+	view := x.Overlay.Keepers()
+	block, known = blockOf(view, p)
+	list, _ := placement.PreferenceList(view, block.Last)
+	if !known || len(list) == 0 {
+		return peer.Info{}, block, false
 	}
-	if x.blank() && len(x.Overlay.Keepers().List) <= peer.WindowSize+fewTooMany { // any keeper can tell it all
-		return list[len(list)/2], partition.Everything
+	steady := func(k peer.Info) bool {
+		last := x.restarts[k.ID]
+		return last[0] == 0 || now-last[1] >= crashLoop
 	}
-	return x.firstOf(now, list), partition.LedFrom(p, list[0].ID)
-}
-
-// blank reports whether this node has no history at all.
-func (x *exchanger) blank() bool { return x.Index.Runs() == 1 && x.Index.Vote(0).History.Empty() }
-
-// firstOf passes over a keeper in a crash loop, which would never finish anything. If the next two are in one as well,
-// the power is coming and going for all.
-func (x *exchanger) firstOf(now peer.Time, list []peer.Info) peer.Info {
-	return list[max(0, slices.IndexFunc(list[:min(len(list), 3)], func(k peer.Info) bool { return !x.loops(now, k.ID) }))]
-}
-
-func (x *exchanger) loops(now peer.Time, id ring.ID) bool {
-	last := x.restarts[id]
-	return last[0] != 0 && now-last[1] < crashLoop
+	return list[max(0, slices.IndexFunc(list[:min(len(list), 3)], steady))], block, true
 }
 
 // noteRestart keeps a keeper's restart for as long as another would make a loop of it.
@@ -80,38 +74,65 @@ func (x *exchanger) noteRestart(now peer.Time, id ring.ID) {
 	}
 }
 
-// takePosts has a leader for each span that this node leads.
+// passOver treats a keeper as if it were in a crash loop.
+func (x *exchanger) passOver(now peer.Time, id ring.ID) {
+	x.noteRestart(now, id)
+	x.noteRestart(now, id)
+}
+
+// founderAlone returns the only member of a span's first configuration, if the keepers have at once become
+// too many for that one to answer all their leaders. It then makes one configuration for the whole ring first.
+func (x *exchanger) founderAlone(span partition.Span) (founder ring.ID, alone bool) {
+	for _, run := range x.Index.In(span) {
+		if members := run.Value.History.Current().Members; len(members) > 1 {
+			return 0, false
+		} else if len(members) == 1 {
+			founder = members[0].ID
+		}
+	}
+	return founder, founder != 0 && isLarge(x.Overlay.Keepers())
+}
+
+func isLarge(view peer.Keepers) bool {
+	return len(view.List) > peer.WindowSize && view.Arc.Share() < 0.5
+}
+
+// takePosts has a leader for each block that this node leads.
 func (r *Reconfigurer) takePosts(now peer.Time) {
-	old, view, seniors := r.leaders, r.Overlay.Keepers(), r.seniors(now)
-	r.leaders = nil
-	take := func(span partition.Span, list []peer.Info) {
+	old, view := r.leaders, r.Overlay.Keepers()
+	r.leaders, r.postsAt = nil, now+budget.Call/2
+	take := func(span partition.Span, list []peer.Info, lists placement.Ranges) {
 		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, proposedAt: now}
-		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == span.Last && l.span.First <= span.First }); i >= 0 {
+		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Covers(span) }); i >= 0 {
 			l = old[i] // its votes cover what is left of its partitions
 			old = slices.Delete(old, i, i+1)
-		} else if r.blank() && !r.crowded { // the leader of the whole ring may be about to call
-			l.startAt = now + budget.Settle/2
-		} else if r.Index.Vote(span.First).History.Empty() {
-			l.startAt = now + budget.Call/2
 		}
 		if l.span != span || !slices.EqualFunc(l.list, list, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
 			l.movedAt, l.reviewAt = now, 0
 		}
-		l.span, l.list = span, list
+		l.span, l.list, l.lists = span, list, lists
 		r.leaders = append(r.leaders, l)
 	}
-	r.crowdedAt = since(r.crowdedAt, now, len(view.List) > peer.WindowSize)
-	r.crowded = r.crowdedAt != 0 && (now-r.crowdedAt >= crowdedFor || len(view.List) > peer.WindowSize+fewTooMany)
-	if r.senior = len(seniors) > 0 && seniors[0].ID == r.Self.ID; r.senior {
-		r.seniorAt = now
+	if founder, alone := r.founderAlone(partition.Everything); alone && founder == r.Self.ID {
+		r.foundingUntil = now + budget.Settle // it has to tell the members, too
 	}
-	// When the lists' leaders are to take over, it has yet to open its last configuration, and to tell them.
-	if r.senior || len(seniors) == 0 && r.seniorAt != 0 && now-r.seniorAt < budget.Settle && r.Role.Current().Keeper {
-		take(partition.Everything, view.From(r.Self.ID, peer.WindowSize))
+	if now < r.foundingUntil {
+		take(partition.Everything, view.From(r.Self.ID, peer.WindowSize), nil)
+		return
 	}
 	for _, own := range r.Role.Ranges() {
-		if len(seniors) == 0 && r.firstOf(now, own.Keepers).ID == r.Self.ID {
-			take(own.Span, own.Keepers)
+		if !placement.Includes(own.Keepers[:min(len(own.Keepers), 3)], r.Self.ID) {
+			continue
+		}
+		for p := int(own.First); p <= int(own.Last); {
+			leader, block, known := r.leaderOf(now, partition.ID(p))
+			if p = int(block.Last) + 1; !known {
+				break
+			}
+			if leader.ID == r.Self.ID && own.Contains(block.Last) {
+				lists := slices.DeleteFunc(slices.Clone(r.Role.Ranges()), func(other placement.Range) bool { return !other.Overlaps(block) })
+				take(block, lists[len(lists)/2].Keepers, lists)
+			}
 		}
 	}
 }

@@ -28,9 +28,7 @@ type Reconfigurer struct {
 	resets  int // of the index, that it has seen
 	stats   Stats
 
-	// It leads the whole ring, and when it last did. The keepers have become too many for that, and since when.
-	senior, crowded     bool
-	seniorAt, crowdedAt peer.Time
+	postsAt peer.Time // when it next works out what it leads
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -56,6 +54,7 @@ func New(parts Parts) *Reconfigurer {
 func (r *Reconfigurer) Follow(now peer.Time) {
 	r.writeOffs.note(r.Wall(now), r.Overlay.Keepers())
 	r.member.follow(now)
+	r.postsAt = 0
 }
 
 // Restarted is told when a node's messages show a new run.
@@ -74,7 +73,9 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
 	}
-	r.takePosts(now)
+	if now >= r.postsAt {
+		r.takePosts(now)
+	}
 	for _, l := range r.leaders {
 		l.work(now)
 	}
@@ -95,10 +96,14 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 
 // outbid has the leader raise the floor above configurations that it would not take. Nothing else retires them,
 // since their other members may never hear of them. Meanwhile their teller leaves every read in doubt, and cannot drain.
-func (r *Reconfigurer) outbid(refused *rumour) {
+func (r *Reconfigurer) outbid(now peer.Time, refused *rumour) {
 	epoch := refused.configs[len(refused.configs)-1].Epoch
 	if epoch > r.Index.Vote(refused.First).History.Newest().Epoch+maxLeap {
 		return
+	}
+	if leader, _, _ := r.leaderOf(now, refused.First); leader.ID == refused.teller { // it cannot unlearn them by itself
+		r.passOver(now, leader.ID)
+		r.takePosts(now)
 	}
 	for _, l := range r.leaders {
 		if l.span.Overlaps(refused.Span) {
@@ -137,8 +142,10 @@ func (r *Reconfigurer) Voting() bool {
 		}
 	}
 	for _, own := range r.Role.Ranges() {
+		place := slices.IndexFunc(own.Keepers, func(k peer.Info) bool { return k.ID == self.ID })
+		atEdge := len(r.Overlay.Keepers().List) > peer.WindowSize && min(place, peer.WindowSize-1-place) < blockKeepers
 		for _, run := range r.Index.In(own.Span) {
-			if !slices.ContainsFunc(run.Value.History.Current().Members, self.Is) {
+			if !atEdge && !slices.ContainsFunc(run.Value.History.Current().Members, self.Is) {
 				return false
 			}
 		}

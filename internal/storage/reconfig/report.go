@@ -21,9 +21,9 @@ type report struct {
 	serial        uint32
 	asLeader      bool
 	keeper        bool
-	catchingUp    bool // in a reply: it is still pulling the caller's records, and has not merged the caller's history
-	urgent        bool // puts wait for this exchange
-	unread        bool // in a reply: it does not know some of the members that the caller left out or sketched
+	catchingUp    bool    // in a reply: it is still pulling the caller's records, and has not merged the caller's history
+	unread        bool    // in a reply: it does not know some of the members that the caller left out or sketched
+	leader        ring.ID // in a reply to a member that has called the wrong keeper
 	span          partition.Span
 	keys, located keyset.Digest
 	runs          []partition.Run[keyindex.State]
@@ -43,7 +43,10 @@ func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
-	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.urgent, m.unread, len(m.sketched) > 0)
+	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.unread, len(m.sketched) > 0, m.leader != 0)
+	if m.leader != 0 {
+		w.U64(uint64(m.leader))
+	}
 	m.keys.Write(w)
 	m.located.Write(w)
 	if len(m.sketched) > 0 {
@@ -66,8 +69,11 @@ func readReport(body rpc.Raw, from peer.Identity, known quorum.Known, met map[ri
 	r := wire.NewReader(body)
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
-	sketches := false
-	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.urgent, &m.unread, &sketches)
+	sketches, redirects := false, false
+	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.unread, &sketches, &redirects)
+	if redirects {
+		m.leader = ring.ID(r.U64())
+	}
 	m.keys.Read(r)
 	if m.located.Read(r); sketches {
 		familiar := map[uint32]quorum.Member{}
