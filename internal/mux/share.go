@@ -13,7 +13,7 @@ import (
 var (
 	// upkeepShare is of the ceiling on maintenance, on which a keeper's heartbeats and reports depend. It holds only
 	// while the ceiling is short, for in a network of two or three all of a node's gossip may be with one reader.
-	upkeepShare = share{rate: upkeep.Rate / 6, burst: 20 * time.Second}
+	upkeepShare = share{rate: upkeep.Rate / 4, burst: 20 * time.Second}
 	// replyShare is of the uplink, for replies that are far larger than what drew them. It is some thousands
 	// of ballots a second. Bodies do not pass here, and are shared out by package pull.
 	replyShare = share{rate: 2 << 20, burst: 2 * time.Second}

@@ -23,7 +23,7 @@ const (
 	// longestTurn bounds how long a caller stays away.
 	longestTurn = 30 * time.Second
 	// turnRate is the bytes a second that the turns are spaced for: what is left beside the ring's gossip and the callee's own calls.
-	turnRate = upkeep.Rate * 2 / 3
+	turnRate = upkeep.Rate * 3 / 4
 )
 
 func (t terms) write(w *wire.Writer) {

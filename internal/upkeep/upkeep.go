@@ -1,32 +1,36 @@
 // Package upkeep is the one ceiling on a node's maintenance traffic, the overlay's and storage's together.
 //
-// It is a single token bucket. Every byte of maintenance that the node sends or receives is charged to it,
-// whoever began the exchange. The node starts an exchange, or answers one in full, only if the bucket has
-// room for all of it, and the less urgent the work, the more room it must leave behind. Nobody may overdraw.
-// Work that does not fit is not queued here: its owner finds it again at its next look.
+// Every byte of maintenance that the node sends or receives is charged to it, whoever began the exchange. The node
+// starts an exchange, or answers one in full, only if there is room for all of it, and the less urgent the work,
+// the more room it must leave behind. Nobody may overdraw. Work that does not fit is not queued here: its owner
+// finds it again at its next look.
 //
-// So a minute's traffic is at most a full bucket plus a minute's refill, and the requests that arrive while
-// the bucket is empty. Those are small, they are answered with "later", and their senders then stay away.
+// The room is what no minute will miss that is still to end, if Rate is kept for each of its seconds to come. So after
+// a calm half of a minute's bytes can go at once, which is when a failure needs them, and yet the ring is never starved.
+// On top of that come only the requests that find no room. Those are small, they are answered with "later", and their
+// senders then stay away.
 package upkeep
 
-import "driftwood/internal/peer"
+import (
+	"time"
+
+	"driftwood/internal/peer"
+)
 
 const (
 	// Limit is the promise: IP bytes a second, sent plus received, in any minute.
 	Limit = 5000
-	// Rate is the bytes a second with which the bucket refills, and depth what it holds.
-	Rate  = 3600
-	depth = 60_000
-	// MaxExchange is the most that one exchange may cost. The least urgent work has room for two at once.
-	MaxExchange = (depth - leaveForAntiEntropy) / 2
+	// perMinute leaves a twelfth of the limit for requests that have to be turned away.
+	perMinute = 60 * Limit * 11 / 12
+	// Rate is the bytes a second by which the room grows, at the least. It is above the fastest gossip.
+	Rate = 2300
+	// MaxExchange is the most that one exchange may cost.
+	MaxExchange = 10_000
 
 	leaveForAntiEntropy = 40_000
 	// headStart is room for a dozen heartbeats, or a long report.
 	headStart = 4000
 )
-
-// This fails to compile unless a twelfth of the limit is left for requests that have to be turned away.
-const _ = uint(60*Limit*11/12 + 1000 - (60*Rate + depth))
 
 // Priority says who goes first when there is not room for all.
 type Priority uint8
@@ -39,13 +43,14 @@ const (
 	AntiEntropy                 // comparing what is thought to be the same already
 )
 
-// leaves is what each priority must leave in the bucket for the more urgent ones.
-var leaves = [...]float64{Ring: 0, Holders: 15_000, Puts: 22_000, Absence: 30_000, AntiEntropy: leaveForAntiEntropy}
+// leaves is what each priority must leave for the more urgent ones.
+var leaves = [...]int{Ring: 0, Holders: 15_000, Puts: 22_000, Absence: 30_000, AntiEntropy: leaveForAntiEntropy}
 
-// Ceiling is one node's bucket. The zero Ceiling is full.
+// Ceiling is one node's. The zero Ceiling has had nothing charged.
 type Ceiling struct {
-	spent   float64
-	at      peer.Time
+	seconds [61]int32 // the bytes of each, the latest first
+	second  int64     // the latest, which has yet to end
+	spare   int       // the room that there was at its start
 	invited int
 	total   int64
 }
@@ -53,7 +58,7 @@ type Ceiling struct {
 // Room is how many bytes work of a priority may take now. It is negative while that work must wait.
 func (c *Ceiling) Room(now peer.Time, p Priority) int {
 	c.refill(now)
-	return int(depth-c.spent-leaves[p]) - c.invited
+	return c.spare - int(c.seconds[0]) - leaves[p] - c.invited
 }
 
 // Fits reports whether an exchange that costs so many bytes in all may go ahead.
@@ -77,8 +82,7 @@ func (c *Ceiling) TurnAway(now peer.Time, bytes int) {
 // to be repair, because they delivered something.
 func (c *Ceiling) Charge(now peer.Time, bytes int) {
 	c.refill(now)
-	// A debt older than a minute no longer counts against any minute that is still to end.
-	c.spent = min(max(0, c.spent+float64(bytes)), depth+60*Rate)
+	c.seconds[0] = int32(min(int(c.seconds[0])+bytes, perMinute)) // more would keep nothing out for longer
 	c.total += int64(bytes)
 }
 
@@ -93,7 +97,17 @@ func (c *Ceiling) Settle(bytes int) { c.invited -= bytes }
 func (c *Ceiling) Total() int64 { return c.total }
 
 func (c *Ceiling) refill(now peer.Time) {
-	if now > c.at {
-		c.spent, c.at = max(0, c.spent-Rate*(now-c.at).Seconds()), now
+	second := int64(now/time.Second) + 1
+	if second <= c.second {
+		return
+	}
+	passed := min(second-c.second, int64(len(c.seconds)))
+	copy(c.seconds[passed:], c.seconds[:])
+	clear(c.seconds[:passed])
+	c.second, c.spare = second, perMinute
+	past := 0
+	for age, bytes := range c.seconds {
+		past += int(bytes)
+		c.spare = min(c.spare, perMinute-past-(60-age)*Rate)
 	}
 }

@@ -35,7 +35,7 @@ func TestNoMinutePassesTheLimitHoweverMuchIsWanted(t *testing.T) {
 		}
 		busiest = max(busiest, inMinute)
 	}
-	if busiest > 60*Rate+depth || busiest < 60*Rate {
+	if busiest > perMinute || busiest < perMinute*9/10 {
 		t.Errorf("the busiest minute took %d B/s", busiest/60)
 	}
 }

@@ -148,7 +148,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, done
 					done(now, postponed)
 					return
 				case failed:
-					x.Budget.Charge(now, from.ID, budget.Rumours, 1)
+					x.Budget.Charge(now, from.ID, budget.Rumours, 1+len(r.configs)/8)
 					x.refused(now, r)
 				}
 				proceed(now, result == merged && serial == x.Index.Serial && x.adopt(now, theirs, r.run))
