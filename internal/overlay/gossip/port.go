@@ -74,7 +74,7 @@ func (p *Port) Affords(now peer.Time) bool {
 // AtEase reports whether the node may go faster than its calm pace: it is not overloaded, and there is room under
 // the ceiling for storage's most urgent work as well.
 func (p *Port) AtEase(now peer.Time) bool {
-	return !p.Peers.Congested(now) && (p.Ceiling == nil || p.Ceiling.Fits(now, upkeep.Holders, 0) || p.Spare(now) > 0)
+	return !p.Peers.Congested(now) && (p.Ceiling == nil || p.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.Wave) || p.Spare(now) > 0)
 }
 
 // Obliges reports whether one that another node has begun does.

@@ -32,6 +32,8 @@ const (
 	witnesses = 4
 	// maxLeap is how far a leader raises the epoch to get above a rumour, or a forger could use the epochs up.
 	maxLeap = 1 << 10
+	// young is the floor up to which a network may just have been founded.
+	young = 3
 	// maxMet is well above the keepers in a view.
 	maxMet = 512
 )
@@ -69,12 +71,9 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 func (x *exchanger) hasSay(theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
 	mine := x.Index.In(span)
-	foreign := func(mine run) bool { // to the founder's first change
-		h := mine.Value.History
-		return !h.Empty() && h.Newest().Members[0].ID != teller.ID && len(h.Current().Members) > 1
-	}
-	if span == partition.Everything && theirs.epoch() < maxLeap && isLarge(view) && !slices.ContainsFunc(mine, foreign) {
-		return true
+	grown := func(mine run) bool { return mine.Value.History.Floor > young }
+	if span == partition.Everything && len(view.List) > peer.WindowSize && theirs.epoch() <= 2*young && !slices.ContainsFunc(mine, grown) {
+		return true // it may be the founder
 	}
 	// One that leads is at the end of the span or just beyond it, with no more than a block's keepers before it.
 	leads := func(id ring.ID) bool {

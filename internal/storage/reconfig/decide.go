@@ -111,8 +111,8 @@ func (l *leader) decide(now peer.Time) {
 	if !settled && !overdue || len(next.Members) < quorum.MinMembers {
 		return
 	}
-	if _, alone := l.founderAlone(l.span); now < l.foundingUntil && !alone { // the blocks' own leaders go on from here
-		return
+	if now < l.foundingUntil {
+		others = slices.DeleteFunc(others, func(p piece) bool { return len(p.history().Current().Members) > 1 })
 	}
 	if settled && l.mayRefound(now, lost) && l.reportsFresh(l.lostAt) {
 		next.Epoch = max(next.Epoch, l.writeOffs.epoch())

@@ -70,8 +70,7 @@ const (
 
 func (l *leader) work(now peer.Time) {
 	// A founder that is alone cannot answer the leaders of a large network, and will soon have found members who can.
-	_, early := l.founderAlone(l.span)
-	l.earlyAt = since(l.earlyAt, now, early && now >= l.foundingUntil)
+	l.earlyAt = since(l.earlyAt, now, now >= l.foundingUntil && l.founderAlone(l.span, anybody))
 	if now < l.startAt || l.earlyAt != 0 && now-l.earlyAt < 2*budget.Settle {
 		return
 	}
@@ -136,6 +135,9 @@ func (l *leader) enrol(now peer.Time) {
 		}
 	}
 	for _, run := range l.Index.In(l.span) {
+		if now < l.foundingUntil { // other configurations have their own leaders
+			break
+		}
 		for _, m := range run.Value.History.Pending() {
 			add(peer.Contact{ID: m.ID}, false, l.span)
 		}
@@ -209,7 +211,7 @@ func needOf(mine, theirs quorum.History, them quorum.Member) (n need) {
 	for _, c := range mine.Active {
 		known, has := theirs.Find(c.ConfigID)
 		switch superseded := c.Compare(current.ConfigID) < 0; {
-		case !has && !c.Open && !superseded && current.Includes(them):
+		case !has && !c.Open && !superseded && current.Includes(them) && len(current.Members) >= largeConfig:
 			n = spare
 		case !has || known.Open != c.Open, superseded && quorum.History{Active: []quorum.Config{c}}.Awaits(them):
 			return pressing
@@ -323,6 +325,9 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	f.pause = min(f.pause, max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
 	f.calling, f.report, f.silent, f.heardAt, f.notUntil = false, theirs, theirs == nil, now, now+f.pause
 	f.need, l.reviewAt = nothing, 0
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.calling }) {
+		l.Alarms.SetUnless(now, func() bool { return !slices.Contains(l.leaders, l) }, l.work)
+	}
 }
 
 // heardUnasked takes a report that a follower has made of its own accord. It is back, or has caught up, or is leaving.

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
 )
 
 // Neighbouring preference lists have nearly the same keepers, so they share a configuration and a leader. The ring is
@@ -80,18 +81,20 @@ func (x *exchanger) passOver(now peer.Time, id ring.ID) {
 	x.noteRestart(now, id)
 }
 
-// founderAlone returns the only member of a span's first configuration, if the keepers have at once become
-// too many for that one to answer all their leaders. It then makes one configuration for the whole ring first.
-func (x *exchanger) founderAlone(span partition.Span) (founder ring.ID, alone bool) {
+// founderAlone reports whether most of a span still has the founder's own configuration, though the keepers are too many
+// for it to answer all their leaders. It then makes one configuration for all that, whose members share the work.
+func (x *exchanger) founderAlone(span partition.Span, isFounder func(quorum.Member) bool) bool {
+	alone, known := 0, 0
 	for _, run := range x.Index.In(span) {
-		if members := run.Value.History.Current().Members; len(members) > 1 {
-			return 0, false
-		} else if len(members) == 1 {
-			founder = members[0].ID
+		members := run.Value.History.Current().Members
+		if known += min(len(members), 1) * run.Len(); len(members) == 1 && isFounder(members[0]) {
+			alone += run.Len()
 		}
 	}
-	return founder, founder != 0 && isLarge(x.Overlay.Keepers())
+	return 2*alone > known && isLarge(x.Overlay.Keepers())
 }
+
+func anybody(quorum.Member) bool { return true }
 
 func isLarge(view peer.Keepers) bool {
 	return len(view.List) > peer.WindowSize && view.Arc.Share() < 0.5
@@ -113,7 +116,7 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 		l.span, l.list, l.lists = span, list, lists
 		r.leaders = append(r.leaders, l)
 	}
-	if founder, alone := r.founderAlone(partition.Everything); alone && founder == r.Self.ID {
+	if r.founderAlone(partition.Everything, r.Index.Member.IsNode) {
 		r.foundingUntil = now + budget.Settle // it has to tell the members, too
 	}
 	if now < r.foundingUntil {
