@@ -72,7 +72,7 @@ func (x *exchanger) hasSay(theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
 	mine := x.Index.In(span)
 	grown := func(mine run) bool { return mine.Value.History.Floor > young }
-	if span == partition.Everything && len(view.List) > peer.WindowSize && theirs.epoch() <= 2*young && !slices.ContainsFunc(mine, grown) {
+	if span == partition.Everything && theirs.epoch() <= 2*young && !slices.ContainsFunc(mine, grown) {
 		return true // it may be the founder
 	}
 	// One that leads is at the end of the span or just beyond it, with no more than a block's keepers before it.

@@ -91,7 +91,7 @@ func (l *leader) decide(now peer.Time) {
 	l.refusing, l.doubting = 0, 0
 	for _, p := range pieces {
 		tally, newest := p.tally(), p.history().Newest()
-		opens := !newest.Open && p.newcomersKnow(newest) && tally.MayOpen(newest.ConfigID, gone)
+		opens := !newest.Open && l.newcomersKnow(p, newest) && tally.MayOpen(newest.ConfigID, gone)
 		l.takeStock(now, p, tally)
 		switch {
 		case p.history().Empty():
@@ -143,10 +143,12 @@ func (l *leader) takeStock(now peer.Time, p piece, tally *quorum.Tally) {
 
 // newcomersKnow reports whether a proposal is known to those of its members that are not in the current configuration.
 // It must be before it opens. Then no node is waited for unawares, and one that finds itself in none may be switched off.
-func (p piece) newcomersKnow(proposal quorum.Config) bool {
+// One that has no room to hear of it is busy, and so is not about to be.
+func (l *leader) newcomersKnow(p piece, proposal quorum.Config) bool {
 	return !slices.ContainsFunc(proposal.Members, func(m quorum.Member) bool {
 		knows := func(v quorum.Vote) bool { return v.ID == m.ID && v.History.Knows(proposal.ConfigID) }
-		return !p.history().Current().Includes(m) && !slices.ContainsFunc(p.votes, knows)
+		f := find(l.followers, m.ID)
+		return !p.history().Current().Includes(m) && (f == nil || !f.busy) && !slices.ContainsFunc(p.votes, knows)
 	})
 }
 

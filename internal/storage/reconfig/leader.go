@@ -31,7 +31,7 @@ type leader struct {
 	freshFrom            peer.Time // reports from before then must be given again
 	// Since when a new configuration has been due, several members have been silent, some partition has had no history,
 	// and the first has had only the founder.
-	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt peer.Time
+	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt, shortAt peer.Time
 
 	proposed     bool
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
@@ -71,7 +71,7 @@ const (
 func (l *leader) work(now peer.Time) {
 	// A founder that is alone cannot answer the leaders of a large network, and will soon have found members who can.
 	l.earlyAt = since(l.earlyAt, now, now >= l.foundingUntil && l.founderAlone(l.span, anybody))
-	if now < l.startAt || l.earlyAt != 0 && now-l.earlyAt < 2*budget.Settle {
+	if now < l.startAt || l.earlyAt != 0 && now-l.earlyAt < budget.Settle/2 {
 		return
 	}
 	if now >= l.reviewAt || l.revision != l.Index.Revision {
@@ -97,6 +97,12 @@ func (l *leader) work(now peer.Time) {
 		case f.need == routine && !busy:
 			l.contact(now, f, upkeep.AntiEntropy)
 		}
+	}
+	waiting := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.since == 0 || f.calling || f.busy })
+	l.shortAt = since(l.shortAt, now, !l.Ceiling.Fits(now, urgency, roomToAnswer) && len(waiting) > blockKeepers && now >= l.foundingUntil)
+	if l.shortAt != 0 && now-l.shortAt >= budget.Call/2 {
+		l.shortAt = 0
+		l.standDown(now, l.span.Last)
 	}
 }
 
@@ -185,7 +191,9 @@ func (l *leader) weighNeeds(now peer.Time) {
 			f.since = 0
 		}
 	}
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.need == pressing && f.report != nil && now-f.since < budget.Settle }) {
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool {
+		return f.need == pressing && f.report != nil && !f.busy && now-f.since < budget.Settle
+	}) {
 		for _, f := range l.followers {
 			if f.need == spare {
 				f.need = pressing
@@ -233,7 +241,7 @@ func needOf(mine, theirs quorum.History, them quorum.Member) (n need) {
 func (l *leader) settled(now peer.Time) bool {
 	awaited, latest := 0, peer.Time(0)
 	for _, f := range l.followers {
-		if f.need >= spare && !f.silent && !f.overdue(now) && (f.report == nil || !f.busy && !f.report.catchingUp) {
+		if f.need >= spare && !f.silent && !f.overdue(now) && !f.busy && (f.report == nil || !f.report.catchingUp) {
 			awaited, latest = awaited+1, max(latest, cmp.Or(f.since, now))
 		}
 	}
@@ -254,6 +262,8 @@ func (l *leader) contact(now peer.Time, f *follower, priority upkeep.Priority) {
 	if f.listed || f.Addr.IsValid() && !f.silent {
 		if f.calling = l.Calls.MayMaintain(now, f.Contact, priority, usualExchange); f.calling {
 			l.call(now, f, priority)
+		} else if l.Ceiling.Fits(now, priority, usualExchange) { // it has said "later" to another call
+			f.busy = true
 		}
 		return
 	}
@@ -295,7 +305,7 @@ func (l *leader) call(now peer.Time, f *follower, priority upkeep.Priority) {
 	l.exchange(now, f.Contact, mine, priority, func(now peer.Time, theirs *report, later bool) {
 		if f.calling, f.busy = false, later; !later {
 			l.heard(now, f, theirs)
-		} else if f.silent {
+		} else {
 			f.silent, l.reviewAt = false, 0
 		}
 	})
@@ -311,7 +321,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		f.pause = max(3*f.pause, budget.Settle)
 	case theirs.catchingUp: // it reports by itself once it has
 		f.inFull = f.inFull || theirs.unread
-		f.pause = max(2*f.pause, budget.Call)
+		f.pause = max(2*f.pause, budget.Call/4)
 	case theirs.unread && !f.inFull:
 		f.inFull = true
 	case f.report != nil && theirs.sameAs(f.report) && theirs.needOf(l.Index.In(l.span)) != nothing:

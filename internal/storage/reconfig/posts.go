@@ -7,10 +7,12 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 // Neighbouring preference lists have nearly the same keepers, so they share a configuration and a leader. The ring is
@@ -22,6 +24,8 @@ import (
 
 const (
 	blockKeepers = 6
+	// deputies are the keepers after a leader that stand in for it, in turn.
+	deputies = 2
 	// crashLoop is how soon a second restart must follow for a node to be passed over, and for how long it is.
 	crashLoop = 20 * time.Second
 )
@@ -64,7 +68,7 @@ func (x *exchanger) leaderOf(now peer.Time, p partition.ID) (leader peer.Info, b
 		last := x.restarts[k.ID]
 		return last[0] == 0 || now-last[1] >= crashLoop
 	}
-	return list[max(0, slices.IndexFunc(list[:min(len(list), 3)], steady))], block, true
+	return list[max(0, slices.IndexFunc(list[:min(len(list), 1+deputies)], steady))], block, true
 }
 
 // noteRestart keeps a keeper's restart for as long as another would make a loop of it.
@@ -76,13 +80,38 @@ func (x *exchanger) noteRestart(now peer.Time, id ring.ID) {
 }
 
 // passOver treats a keeper as if it were in a crash loop.
-func (x *exchanger) passOver(now peer.Time, id ring.ID) {
-	x.noteRestart(now, id)
-	x.noteRestart(now, id)
+func (r *Reconfigurer) passOver(now peer.Time, id ring.ID) {
+	r.noteRestart(now, id)
+	r.noteRestart(now, id)
+	r.postsAt = 0
 }
 
-// founderAlone reports whether most of a span still has the founder's own configuration, though the keepers are too many
-// for it to answer all their leaders. It then makes one configuration for all that, whose members share the work.
+// standDown has the next keepers pass this node over, for a leader's calls take more room under the ceiling than it has.
+func (r *Reconfigurer) standDown(now peer.Time, p partition.ID) {
+	list, _ := placement.PreferenceList(r.Overlay.Keepers(), p)
+	place := slices.IndexFunc(list, func(k peer.Info) bool { return k.ID == r.Self.ID })
+	if place < 0 || place >= deputies || place+1 == len(list) {
+		return
+	}
+	for _, k := range list[place+1 : min(len(list), 1+deputies)] {
+		rpc.Maintain(r.Calls, now, k.Contact, rpc.Greet, upkeep.Holders, rpc.Yes(true), 0, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+			if reply.OK {
+				r.passOver(now, r.Self.ID)
+			}
+		})
+	}
+}
+
+// serveGreet shows the caller its stamp, as any reply does.
+func (r *Reconfigurer) serveGreet(now peer.Time, from peer.Identity, standsDown rpc.Yes, respond rpc.Respond) {
+	if standsDown {
+		r.passOver(now, from.ID)
+	}
+	respond(now, rpc.Raw{})
+}
+
+// founderAlone reports whether most of a span still has the founder's own configuration. The founder could not answer
+// every leader of a large network, so it makes one configuration for all that, whose members then share the work.
 func (x *exchanger) founderAlone(span partition.Span, isFounder func(quorum.Member) bool) bool {
 	alone, known := 0, 0
 	for _, run := range x.Index.In(span) {
@@ -91,14 +120,10 @@ func (x *exchanger) founderAlone(span partition.Span, isFounder func(quorum.Memb
 			alone += run.Len()
 		}
 	}
-	return 2*alone > known && isLarge(x.Overlay.Keepers())
+	return 2*alone > known
 }
 
 func anybody(quorum.Member) bool { return true }
-
-func isLarge(view peer.Keepers) bool {
-	return len(view.List) > peer.WindowSize && view.Arc.Share() < 0.5
-}
 
 // takePosts has a leader for each block that this node leads.
 func (r *Reconfigurer) takePosts(now peer.Time) {
@@ -116,15 +141,15 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 		l.span, l.list, l.lists = span, list, lists
 		r.leaders = append(r.leaders, l)
 	}
-	if r.founderAlone(partition.Everything, r.Index.Member.IsNode) {
-		r.foundingUntil = now + budget.Settle // it has to tell the members, too
+	if r.Role.Current().Keeper && r.founderAlone(partition.Everything, r.Index.Member.IsNode) {
+		r.foundingUntil = now + budget.Call // it has to tell the members, too
 	}
 	if now < r.foundingUntil {
 		take(partition.Everything, view.From(r.Self.ID, peer.WindowSize), nil)
 		return
 	}
 	for _, own := range r.Role.Ranges() {
-		if !placement.Includes(own.Keepers[:min(len(own.Keepers), 3)], r.Self.ID) {
+		if !placement.Includes(own.Keepers[:min(len(own.Keepers), 1+deputies)], r.Self.ID) {
 			continue
 		}
 		for p := int(own.First); p <= int(own.Last); {
