@@ -146,7 +146,9 @@ func (x *exchanger) weigh(now peer.Time, had quorum.History, told run, teller qu
 			r.configs = append(r.configs, c)
 		}
 	}
-	r.needy = !had.RetirableBy(present)
+	// A stranger's history may end a doubt. But it takes witnesses to overrule a current configuration that is sound.
+	current := had.Current()
+	r.needy = !had.RetirableBy(present) && (had.Empty() || merged.Knows(current.ConfigID) || !current.RetirableBy(present))
 	for _, m := range present {
 		if k, _ := x.Directory.InView(m.ID); m.ID != x.Self.ID {
 			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})

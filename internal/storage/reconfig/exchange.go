@@ -52,8 +52,6 @@ const (
 	replyWithin = 900 * time.Millisecond
 	// usualExchange is about the IP bytes of two reports, one of which names new members.
 	usualExchange = 600
-	// roomToAnswer is a few of them beyond what the ceiling asks of an answer.
-	roomToAnswer = 6000
 )
 
 // compose reads this node's state on a span.
@@ -98,10 +96,19 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, priori
 		var w wire.Writer
 		report{runs: mine.runs, known: configsOf(mine.runs)}.Write(&w)
 		replyBytes := len(w)
-		if !synced || !rpc.Maintain(x.Calls, now, to, rpc.Report, priority, mine, replyBytes, hear) {
+		if !synced || !x.Ceiling.Fits(now, priority, 2*replyBytes) || !rpc.Maintain(x.Calls, now, to, rpc.Report, asked(priority, mine.asLeader), mine, replyBytes, hear) {
 			done(now, nil, synced)
 		}
 	})
+}
+
+// asked is the priority at which the callee is to answer. That costs it little more than to say "later", so a call
+// that a leader's decision waits for is rationed where it starts.
+func asked(priority upkeep.Priority, byLeader bool) upkeep.Priority {
+	if byLeader && priority != upkeep.AntiEntropy {
+		return upkeep.Holders
+	}
+	return priority
 }
 
 func (x *exchanger) hasNews(theirs *report) bool {

@@ -26,9 +26,9 @@ type leader struct {
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
-	proposedAt, calledAt peer.Time
-	movedAt              peer.Time // when the list last changed
-	freshFrom            peer.Time // reports from before then must be given again
+	proposedAt peer.Time
+	movedAt    peer.Time // when the list last changed
+	freshFrom  peer.Time // reports from before then must be given again
 	// Since when a new configuration has been due, several members have been silent, some partition has had no history,
 	// and the first has had only the founder.
 	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt, shortAt peer.Time
@@ -47,6 +47,7 @@ type follower struct {
 	span, asked partition.Span // what it should have, and what it was last called about
 	report      *report        // its last, merged; nil if it has given none since it was last silent, or restarted
 	heardAt     peer.Time
+	untried     bool // it is taken to be silent, on the view's word
 	silent      bool
 	inFull      bool // it could not make out a sketch
 	calling     bool
@@ -99,7 +100,7 @@ func (l *leader) work(now peer.Time) {
 		}
 	}
 	waiting := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.since == 0 || f.calling || f.busy })
-	l.shortAt = since(l.shortAt, now, !l.Ceiling.Fits(now, urgency, roomToAnswer) && len(waiting) > blockKeepers && now >= l.foundingUntil)
+	l.shortAt = since(l.shortAt, now, !l.Ceiling.Fits(now, urgency, 2*usualExchange+budget.LookupBytes) && len(waiting) > blockKeepers && now >= l.foundingUntil)
 	if l.shortAt != 0 && now-l.shortAt >= budget.Call/2 {
 		l.shortAt = 0
 		l.standDown(now, l.span.Last)
@@ -120,8 +121,8 @@ func (l *leader) enrol(now peer.Time) {
 		f := find(old, contact.ID)
 		switch {
 		case !listed && (f == nil || f.listed) && l.hasLeftView(contact.ID): // it is dead, or else it has resigned and will say so
-			f = &follower{Contact: contact, silent: true, heardAt: now, pause: budget.Settle, notUntil: now + 2*budget.Settle}
-		case f == nil:
+			f = &follower{Contact: contact, silent: true, untried: true, heardAt: now, pause: budget.Settle, notUntil: now + budget.Call}
+		case f == nil || f.untried && !l.hasLeftView(f.ID):
 			f = &follower{Contact: contact}
 		case listed && (!f.listed && f.silent || f.Addr != contact.Addr): // it is back, or has moved
 			l.searchAfresh(old)
@@ -150,9 +151,9 @@ func (l *leader) enrol(now peer.Time) {
 	}
 }
 
-func (l *leader) hasLeftView(id ring.ID) bool {
-	_, inView := l.Directory.InView(id)
-	return !inView && l.Overlay.Keepers().Arc.Contains(id)
+func (x *exchanger) hasLeftView(id ring.ID) bool {
+	_, inView := x.Directory.InView(id)
+	return !inView && x.Overlay.Keepers().Arc.Contains(id)
 }
 
 // searchAfresh is for when one silent follower is back. A cut may have healed, and the rest be in reach too.
@@ -176,7 +177,9 @@ func (l *leader) weighNeeds(now peer.Time) {
 	mine := l.Index.In(l.span)
 	for i, f := range l.followers {
 		switch {
-		case f.silent && !f.listed && (l.doubting == 0 || l.hasLeftView(f.ID)):
+		case f.untried && l.doubting == 0 && now-f.heardAt < 2*budget.Settle:
+			f.need = nothing
+		case f.silent && !f.listed && (l.doubting == 0 || l.hasLeftView(f.ID) && (!f.untried || l.refusing == 0)):
 			f.need = routine
 		case f.report == nil || f.report.catchingUp || f.heardAt < l.freshFrom || !f.asked.Covers(f.span):
 			f.need = pressing
@@ -255,25 +258,23 @@ func (f *follower) overdue(now peer.Time) bool { return f.since != 0 && now-f.si
 
 // contact exchanges reports with a follower, if there is room. It first looks for one whose address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower, priority upkeep.Priority) {
-	// A leader is a follower of others too, and leaves room to answer them. But no stream of calls stops its own.
-	if !l.Ceiling.Fits(now, priority, roomToAnswer) && now < l.calledAt+2*budget.Call {
-		return
-	}
-	if f.listed || f.Addr.IsValid() && !f.silent {
-		if f.calling = l.Calls.MayMaintain(now, f.Contact, priority, usualExchange); f.calling {
-			l.call(now, f, priority)
-		} else if l.Ceiling.Fits(now, priority, usualExchange) { // it has said "later" to another call
-			f.busy = true
-		}
-		return
-	}
-	if _, inView := l.Directory.InView(f.ID); !inView && l.writeOffs.gone[f.ID] != 0 { // it reports by itself if the order was wrong
+	_, inView := l.Directory.InView(f.ID)
+	search := !f.listed && (f.silent || !f.Addr.IsValid())
+	switch {
+	case search && !inView && l.writeOffs.gone[f.ID] != 0: // it reports by itself if the order was wrong
 		l.heard(now, f, nil)
 		return
-	}
-	if f.calling = l.Calls.MayMaintain(now, f.Contact, priority, usualExchange+budget.LookupBytes); !f.calling {
+	case !l.Ceiling.Fits(now, priority, usualExchange+budget.LookupBytes):
 		return
-	} else if l.Directory.NeedsLookup(now, f.ID) {
+	case !l.Calls.MayMaintain(now, f.Contact, asked(priority, true), usualExchange):
+		f.busy = priority != upkeep.AntiEntropy
+		return
+	}
+	if f.calling = true; !search {
+		l.call(now, f, priority)
+		return
+	}
+	if l.Directory.NeedsLookup(now, f.ID) {
 		l.Calls.Wasted(now, budget.LookupBytes)
 	}
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
@@ -298,15 +299,15 @@ func (l *leader) call(now peer.Time, f *follower, priority upkeep.Priority) {
 		}
 	}
 	mine := l.compose(f.span, known)
-	f.asked, l.calledAt = f.span, now
+	f.asked = f.span
 	if mine.asLeader = true; !f.inFull {
 		mine.sketched = worthSketching(mine.runs, mine.known)
 	}
 	l.exchange(now, f.Contact, mine, priority, func(now peer.Time, theirs *report, later bool) {
-		if f.calling, f.busy = false, later; !later {
+		if f.calling, f.busy = false, later && !l.Calls.MayMaintain(now, f.Contact, asked(priority, true), 0); !later {
 			l.heard(now, f, theirs)
 		} else {
-			f.silent, l.reviewAt = false, 0
+			f.silent, f.untried, l.reviewAt = f.silent && !f.busy, false, 0
 		}
 	})
 }
@@ -334,7 +335,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	}
 	f.pause = min(f.pause, max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
 	f.calling, f.report, f.silent, f.heardAt, f.notUntil = false, theirs, theirs == nil, now, now+f.pause
-	f.need, l.reviewAt = nothing, 0
+	f.untried, f.need, l.reviewAt = false, nothing, 0
 	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.calling }) {
 		l.Alarms.SetUnless(now, func() bool { return !slices.Contains(l.leaders, l) }, l.work)
 	}

@@ -148,6 +148,7 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 		take(partition.Everything, view.From(r.Self.ID, peer.WindowSize), nil)
 		return
 	}
+	var stalled []ring.ID
 	for _, own := range r.Role.Ranges() {
 		if !placement.Includes(own.Keepers[:min(len(own.Keepers), 1+deputies)], r.Self.ID) {
 			continue
@@ -160,7 +161,19 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 			if leader.ID == r.Self.ID && own.Contains(block.Last) {
 				lists := slices.DeleteFunc(slices.Clone(r.Role.Ranges()), func(other placement.Range) bool { return !other.Overlaps(block) })
 				take(block, lists[len(lists)/2].Keepers, lists)
+			} else if own.Contains(block.Last) && own.Keepers[1].ID == r.Self.ID && r.hasDead(block.Last) {
+				stalled = append(stalled, leader.ID)
 			}
 		}
 	}
+	// A leader may crash before it says a word, and so show no loop. Its deputy then sees the dead stay in their places.
+	if r.stalledAt = since(r.stalledAt, now, len(stalled) > 0); r.stalledAt != 0 && now-r.stalledAt > rebooting+stillFor {
+		r.stalledAt = now + budget.Refresh
+		r.passOver(now, stalled[0])
+	}
+}
+
+func (x *exchanger) hasDead(p partition.ID) bool {
+	inView := func(m quorum.Member) bool { return !x.hasLeftView(m.ID) }
+	return len(slices.DeleteFunc(slices.Clone(x.Index.Vote(p).History.Newest().Members), inView)) >= deadMembers
 }

@@ -28,7 +28,8 @@ type Reconfigurer struct {
 	resets  int // of the index, that it has seen
 	stats   Stats
 
-	postsAt peer.Time // when it next works out what it leads
+	stalledAt peer.Time // since when a leader whose deputy it is has left dead members in place
+	postsAt   peer.Time // when it next works out what it leads
 }
 
 // Stats is a snapshot for status pages and metrics.

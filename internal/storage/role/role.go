@@ -31,6 +31,8 @@ type Role struct {
 // draft is whether laptops must store, for want of stable machines.
 type draft struct {
 	needed, judged bool
+	hadPlenty      bool
+	stable         int       // keepers in the view, when it was last judged
 	scarceFrom     peer.Time // since when the view has said so, or zero
 	stayUntil      peer.Time // it will not resign before
 	stay           time.Duration
@@ -124,16 +126,19 @@ func (r *Role) weigh(now peer.Time) uint8 {
 func (r *Role) judgeScarcity(now peer.Time) {
 	overlay, d, first := r.env.Overlay, &r.draft, !r.draft.judged
 	d.judged = true
+	stable := len(slices.DeleteFunc(slices.Clone(overlay.Keepers().List), func(k peer.Info) bool { return !k.Stable }))
+	filling := stable > d.stable // as it is while machines that started together find each other
+	d.stable = stable
 	switch scarce := placement.StableScarce(overlay.Keepers(), overlay.Population(), r.env.Self.Campus, d.needed); {
 	case !scarce:
-		d.scarceFrom = 0
+		d.scarceFrom, d.hadPlenty = 0, true
 		d.needed = d.needed && now < d.stayUntil
 	case d.needed:
 	case r.env.Peers.Congested(now):
 		d.scarceFrom = now // a node that is late does not trust its view, and is in no state to take on more
 	case first && r.scarcityIsPlain():
 		d.needed = true
-	case d.scarceFrom == 0:
+	case d.scarceFrom == 0 || filling:
 		d.scarceFrom = now
 	case now-d.scarceFrom >= r.patience():
 		if now-d.stayUntil > longestStay {
@@ -145,12 +150,17 @@ func (r *Role) judgeScarcity(now peer.Time) {
 }
 
 // scarcityIsPlain reports whether a node that has just started may believe its first view, which may be only
-// a part of the truth: other laptops store already, or the fleet is too small for a mistake to cost much.
+// a part of the truth: only laptops store, or the fleet is too small for a mistake to cost much.
 func (r *Role) scarcityIsPlain() bool {
-	keepers := r.env.Overlay.Keepers().List
-	return slices.ContainsFunc(keepers, func(k peer.Info) bool { return !k.Stable }) || len(keepers) > 0 && r.patience() == leastPatience
+	overlay := r.env.Overlay
+	return len(overlay.Keepers().List) > 0 && (r.draft.stable == 0 || overlay.Population() <= peer.WindowSize)
 }
 
+// patience outlasts a reboot of the stable machines, if there have been enough of them.
 func (r *Role) patience() time.Duration {
-	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, leastPatience), mostPatience)
+	least := leastPatience
+	if r.draft.hadPlenty && r.draft.stable >= placement.SafeCopies {
+		least = budget.Settle * 3 / 2
+	}
+	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
 }
