@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"slices"
+	"time"
 
 	"driftwood/internal/peer"
 )
@@ -119,9 +120,14 @@ func (c *Canvass[M, P]) underWay(evenOverdue bool) (peers []peer.Info) {
 	return peers
 }
 
-// Moving reports whether a peer has shown progress within the last few seconds.
-func (c *Canvass[M, P]) Moving(now peer.Time) bool {
-	return slices.ContainsFunc(c.calls, func(call *outgoing) bool { return call.progress > 0 && now-call.movedAt < longestStall })
+// Flowing is the longest that a peer which is still at work has been making progress.
+func (c *Canvass[M, P]) Flowing() (longest time.Duration) {
+	for _, call := range c.calls {
+		if call.progress > 0 {
+			longest = max(longest, call.movedAt-call.began)
+		}
+	}
+	return longest
 }
 
 // Close ends it: nothing more is sent or heard.

@@ -85,7 +85,7 @@ func (e *Endpoint) Delivered(now peer.Time, bytes int) {
 // admit sets room aside for a request of upkeep, or else tells its sender when to come back. Those who are turned
 // away are given turns one behind the other, so that each is turned away about once.
 func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (invited int, ok bool) {
-	if from.ID == e.Self.ID || t.cost == 0 { // the second is a caller that does not use Maintain yet
+	if from.ID == e.Self.ID {
 		return 0, true
 	}
 	if t.cost = min(t.cost, upkeep.MaxExchange); e.Ceiling.FitsAnswer(now, t.priority, t.cost) {

@@ -84,15 +84,16 @@ func (p *put) timeAt(rate int64) time.Duration {
 	return time.Duration(p.size * int64(time.Second) / rate)
 }
 
-// watch ends a put whose time is up. Its time is never up while its bytes are flowing.
+// watch ends a put whose time is up. If the link proves to be far slower than crawlRate, the time for which
+// the bytes have flowed does not count.
 func (p *put) watch(now peer.Time) {
-	if p.stores.Moving(now) {
-		p.until = max(p.until, min(now+timeLimit, p.began+timeLimit+p.timeAt(slowestRate)))
+	if flowing := min(p.stores.Flowing(), p.timeAt(slowestRate)); flowing > p.timeAt(crawlRate)+timeLimit/2 {
+		p.until = max(p.until, p.began+timeLimit+flowing)
 	}
 	if now >= p.until {
 		p.fail(now)
 	} else {
-		p.Alarms.SetUnless(min(now+budget.Call, p.until), p.isOver, p.watch)
+		p.Alarms.SetUnless(min(now+budget.Call/2, p.until), p.isOver, p.watch)
 	}
 }
 
@@ -118,7 +119,7 @@ func (p *put) findKeepers(now peer.Time) {
 	}
 	// If this node's own list has brought nothing, a hostile member on the route may have made it up.
 	p.Alarms.SetUnless(now+2*slowStep, stores.Closed, func(now peer.Time) {
-		if len(p.holders) == 0 && !stores.Moving(now) && !p.Peers.Congested(now) {
+		if len(p.holders) == 0 && stores.Flowing() == 0 && !p.Peers.Congested(now) {
 			looking += p.Directory.SecondOpinions(now, partition.Of(p.key), take)
 		}
 	})
