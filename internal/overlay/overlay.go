@@ -135,7 +135,7 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	if o.port.Standing == gossip.Member {
 		o.table.Ring.Heard(now, m)
 	}
-	if m.Kind != gossip.CopyReply { // or keepers would be the fingers of all their followers
+	if m.Kind < gossip.Keeper || m.Kind > gossip.CopyReply { // or keepers would be fingers more often than others
 		o.table.Fingers.Heard(now, m)
 	}
 	if m.Standing == gossip.Guest {

@@ -40,7 +40,7 @@ func (o *Overlay) doRound(now peer.Time) {
 		o.samples.Add(d)
 	}
 	o.samples.Round(now, o.round)
-	if o.table.Placed() && o.port.Affords(now) {
+	if o.table.Placed() && o.port.Affords(now) && o.port.Spare(now) > gossip.DeepInDebt {
 		o.knock(now)
 	}
 }

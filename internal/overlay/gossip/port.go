@@ -111,7 +111,7 @@ func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wi
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
 	// Only some of the messages say so, or all who point here would leave at once.
 	excess := p.Crowding.excess()
-	header.Crowded = header.Kind == FingerReply && p.Spare(now) < DeepInDebt || excess > 0 && p.Rand.Float64() < 2*excess
+	header.Crowded = p.Spare(now) < DeepInDebt || excess > 0 && p.Rand.Float64() < 2*excess
 	if p.SetAside {
 		header.Standing = Clone
 	}
@@ -156,7 +156,7 @@ func (m *Message) exempt() bool { return m.Kind == Shuffle && m.Standing == Unte
 func (p *Port) charge(now peer.Time, kind Kind, bytes int, about *Message) {
 	switch p.Traffic[kind] += uint64(bytes); {
 	case p.Ceiling == nil || about != nil && about.exempt():
-	case about != nil && about.Refused:
+	case about != nil && about.Refused && !about.MayStore:
 		p.Ceiling.TurnAway(now, bytes)
 	default:
 		p.Ceiling.Charge(now, bytes)

@@ -146,6 +146,9 @@ func (f *Fingers) affords(rank int, spare float64) bool {
 }
 
 func (f *Fingers) idlePeer(now peer.Time) *Entry {
+	if f.port.Spare(now) < gossip.DeepInDebt {
+		return nil // lookups find the dead ones too
+	}
 	return f.stalest(func(e *Entry) peer.Time {
 		if e.Campus != f.port.Self.Campus || now-e.Heard > keepAlive {
 			return farWeight * (now - e.Heard)

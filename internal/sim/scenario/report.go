@@ -21,10 +21,11 @@ type Report struct {
 	SimulatedSeconds float64
 
 	// WrongAtFirst is how many nodes had a wrong successor when the last fault ended. RingRounds is how long
-	// from then until none had, for five rounds on end; KeeperRounds is the same for the pictures of keepers.
-	WrongAtFirst             int
-	RingRounds, KeeperRounds float64
-	LinksAcross              int `json:",omitempty"` // table entries that still crossed a cut when it healed
+	// from then until none had, for five rounds on end; KeeperRounds is the same for the keepers' views of each
+	// other, and CopyRounds for the other nodes' copies of those.
+	WrongAtFirst                         int
+	RingRounds, KeeperRounds, CopyRounds float64
+	LinksAcross                          int `json:",omitempty"` // table entries that still crossed a cut when it healed
 
 	// ReadyP99 and ReadyMax are the seconds that newcomers took to be able to serve their users.
 	ReadyP99, ReadyMax float64 `json:",omitempty"`
@@ -101,7 +102,7 @@ func (r *Report) Missed() (missed []string) {
 		ringRounds = PromisedRounds
 	}
 	miss(r.RingRounds == Never || r.RingRounds > float64(ringRounds), "there was not one ring within %d rounds", ringRounds)
-	miss(r.KeeperRounds == Never || r.KeeperRounds > PromisedRounds, "the keepers' views were not right within %d rounds", PromisedRounds)
+	miss(min(r.KeeperRounds, r.CopyRounds) == Never || max(r.KeeperRounds, r.CopyRounds) > PromisedRounds, "the keepers' views and their copies were not right within %d rounds", PromisedRounds)
 	miss(max(r.Minutes.Keeper, r.Minutes.Other) > upkeep.Limit, "a node's maintenance took over %d B/s in some minute", upkeep.Limit)
 	miss(r.Minutes.DoorOver > upkeep.Limit, "a join address took over %d B/s, and %d B for each newcomer", upkeep.Limit, newcomerAllowance)
 	miss(r.ReadyP99 > promisedReady, "the slowest 1%% of newcomers took over %d s to be ready", promisedReady)
@@ -145,7 +146,7 @@ func (r *Report) Print(w io.Writer) {
 		line("cut", "%d table entries still crossed it when it healed", r.LinksAcross)
 	}
 	line("ring", "%d successors wrong at first; all right %s", r.WrongAtFirst, after(r.RingRounds))
-	line("keepers", "all views right %s", after(r.KeeperRounds))
+	line("keepers", "all views right %s, and all copies %s", after(r.KeeperRounds), after(r.CopyRounds))
 	traffic("recovery", r.Recovery)
 	line("worst minute", "%.0f B/s on a keeper, %.0f on another node", r.Minutes.Keeper, r.Minutes.Other)
 	if r.Minutes.Door > 0 {

@@ -184,7 +184,7 @@ func (r *Rig) awaitRing() {
 	const surveysPerRound, keeperSample = 4, 60_000
 	began, traffic := r.Now(), r.startMeter()
 	r.report.WrongAtFirst = r.WrongSuccessors()
-	ringAt, keepersAt := peer.Never, peer.Never
+	ringAt, keepersAt, copiesAt := peer.Never, peer.Never, peer.Never
 	track := func(since *peer.Time, right bool) (steady bool) {
 		if *since != peer.Never && r.Now()-*since >= steadyRounds*r.Round {
 			return true
@@ -197,7 +197,8 @@ func (r *Rig) awaitRing() {
 	for r.Now()-began <= (PromisedRounds+steadyRounds)*r.Round {
 		views := r.CheckKeepers(1 + r.config.Nodes/(keeperSample+1))
 		ringSteady := track(&ringAt, r.WrongSuccessors() == 0)
-		if track(&keepersAt, views.WrongKeepers+views.WrongOthers == 0) && ringSteady {
+		keepersSteady := track(&keepersAt, views.WrongKeepers == 0)
+		if track(&copiesAt, views.WrongOthers == 0) && keepersSteady && ringSteady {
 			break
 		}
 		r.Run(r.Round / surveysPerRound)
@@ -208,6 +209,6 @@ func (r *Rig) awaitRing() {
 		}
 		return float64(at-began) / float64(r.Round)
 	}
-	r.report.RingRounds, r.report.KeeperRounds = rounds(ringAt), rounds(keepersAt)
+	r.report.RingRounds, r.report.KeeperRounds, r.report.CopyRounds = rounds(ringAt), rounds(keepersAt), rounds(copiesAt)
 	r.report.Recovery = traffic.read()
 }

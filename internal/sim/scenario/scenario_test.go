@@ -54,7 +54,8 @@ func TestKeepersThatWereGivenUpAsACutEndedAreSoonListedAgain(t *testing.T) {
 	t.Parallel()
 	config := small(200, 7)
 	config.GuestShare, config.WarmUp = 0, 30*time.Second
-	if rounds := play(t, config, "loopy").KeeperRounds; rounds == Never || rounds > 20 {
+	r := play(t, config, "loopy")
+	if rounds := max(r.KeeperRounds, r.CopyRounds); min(r.KeeperRounds, r.CopyRounds) == Never || rounds > 20 {
 		t.Errorf("the keepers' views took %g rounds, want 20 at most", rounds)
 	}
 }
