@@ -3,7 +3,6 @@ package tman
 import (
 	"time"
 
-	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 )
 
@@ -46,14 +45,15 @@ func (v *View) Tick(now peer.Time) {
 }
 
 // step begins an exchange if it is time to. In an overload only the calm pace is kept up. A node that is short of
-// bytes goes faster only for the first rank: its nearest peers, and signs of life.
+// bytes goes faster only after a loss, and for the first rank: its nearest peers, and signs of life.
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
 	partner, rank, waiting := v.selectPeer(now)
 	since := now - v.lastAt
-	early := partner != nil && (rank == 0 || v.port.Spare(now) > v.Reserve) ||
-		partner == nil && since >= v.pause && v.port.Spare(now) > gossip.DeepInDebt
-	early = early && v.port.AtEase(now)
+	if partner != nil && rank > 0 && since < v.calm && v.port.Spare(now) <= v.Reserve {
+		partner = nil
+	}
+	early := (partner != nil || since >= v.pause) && v.port.AtEase(now)
 	if !early && since < v.calm || !v.port.Affords(now) {
 		if v.nextAt = now + v.calm/4; since < v.pause {
 			v.nextAt = min(v.nextAt, v.lastAt+v.pause)
