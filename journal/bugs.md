@@ -32,7 +32,7 @@
 | replica: after a saving of ours, only the founder and the clerk knew of the founder's sign-off for a minute; losing both left a day of doubt | A storm seed, 1 of 1,500 | `TestTheFoundersHandOffOutlivesItAndALeader` |
 | overlay: behind a one-way cut, an evicted peer's requests put it back in the view | The busiest node's traffic in the `one-way-cut` scenario | `TestAnEvictedPeerMustAnswerToComeBack` |
 | overlay: a keeper whose resignation was lost stayed listed for 12 s | A simulated boot of 120 nodes, at 1% loss | `TestMostKeepersResignAfterABoot` |
-| overlay: a hole in a keeper's view could last over 10 s | The overlay's own tests, run on 24 more seeds | `TestASilentKeeperIsMissedWithinTenSeconds` with `-seed 5` or `-seed 10` |
+| overlay: a hole in a keeper's view could last over 10 s | The overlay's own tests, run on 24 more seeds | `TestASilentKeeperIsMissedWithinFifteenSeconds` with `-seed 5` or `-seed 10` |
 | pull: a reader that ended each upload at once could have any number of bodies opened, since only live uploads were counted | An independent review | `TestEndingUploadsAtOnceDoesNotLiftTheirLimit` |
 | congestion: a process that waited for a core took that for a queue, and a LAN transfer ran at a sixth of its speed | The audit on an overloaded machine | `TestWaitingForACoreIsNotCongestion` |
 | congestion: beside a Cubic download in a deep buffer, the pace yielded until 1 Mbit/s was left | The experiment beside the kernel's TCP | `TestAGaugeDrainsAQueueButDoesNotYieldForEver` |
@@ -192,3 +192,6 @@
 | rpc: the further a node was behind, the older its samples, so its lag faded and it refused nobody | The lab's `twice` | `TestANodeThatSeldomGetsTheProcessorKnowsThatItLags` |
 | partners: after a cut, holders told each other of surplus copies outside the ceiling; and a change to `fetch` made repair ignore its tickets | A trial with 40,000 blobs | `TestACutIsRepairedWithoutAskingAndMadeUpUnderTheCeiling` |
 | partners: after a mass start, holders that a short view lacked were taken for gone, and copies were made in vain | The same trial | `TestARestartOfEveryLabMovesUnderOnePercent` |
+| overlay: a node that was cut off with two peers that it had given up before never tried them, and stayed alone | Storm 3295 | `TestANodeThatIsCutOffFindsThoseItHadLostOnItsOwnSide` |
+| keepers: a keeper gave a short copy to a node that lay beyond it | A simulated cold start | `TestCopiesStayWholeWhileNothingChanges` |
+| sampling: nodes knocked in step, so a long split took 30 rounds to heal | The `long-split` scenario | `TestEveryScenarioEndsInOneRing` |

@@ -1,5 +1,7 @@
 # Bursts of gossip
 
+The keepers' saving after a burst, and the walk, have since been [replaced](gossip-alone.md).
+
 **Problem.** The promise of 5,000 B/s is about every node in any minute. The simulator had reported the busiest node's mean from a fixed start, which cuts a burst in two.
 It now slides a minute over every node, every 5 s. All figures here are simulated, and are the overlay's alone, sent plus received.
 

@@ -1,5 +1,7 @@
 # Knowing the keepers, when they are 2% of the nodes or all of them
 
+Announcements, hints and leads have since been [replaced](gossip-alone.md).
+
 **Problem.** A lookup must return the 24 keepers after a key, and a keeper must know the 24 on each side and miss a dead one within 10 s. The design's model left this view out.
 
 | Option | Why, or why not |
