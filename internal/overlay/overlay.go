@@ -116,7 +116,9 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 	case gossip.Shuffle, gossip.ShuffleReply:
 		o.samples.Receive(now, &m)
 	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply:
-		o.keepers.Receive(now, &m)
+		if o.keepers.Receive(now, &m); !o.ready {
+			o.findKeepers(now)
+		}
 	case gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone:
 		if !m.Refused || m.Kind == gossip.DialSent {
 			o.reach.Receive(now, &m)

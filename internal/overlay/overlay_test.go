@@ -161,6 +161,7 @@ func TestARevokedMemberIsForgottenAtOnce(t *testing.T) {
 	w := grown(t, 40, 0.5, 0)
 	revoked := w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper })
 	w.Kill(revoked)
+	w.Run(2 * beat) // for its last datagrams, which a real link would refuse
 	for _, n := range w.Running() {
 		n.Overlay.Forget(w.Now(), revoked.ID)
 		n.Host.Poke()

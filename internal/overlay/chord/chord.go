@@ -86,8 +86,8 @@ func (t *Table) Receive(now peer.Time, m *gossip.Message) {
 		}
 		t.Fingers.Answer(now, m, t.ownEstimate())
 	case gossip.RingReply:
-		if estimate := t.Ring.Absorb(now, m); t.logPopulation == 0 {
-			t.notePopulation(estimate)
+		if estimate := t.Ring.Absorb(now, m); math.Abs(math.Log2(estimate)-t.logPopulation) > 0.7 {
+			t.notePopulation(estimate) // neighbours see much what we see, so they count only when the mean is far off
 		}
 	case gossip.FingerReply:
 		t.notePopulation(t.Fingers.Absorb(now, m))

@@ -71,10 +71,18 @@ func (p *Port) Affords(now peer.Time) bool {
 	return p.Ceiling == nil || p.Ceiling.Fits(now, upkeep.Ring, maxExchange) || p.excused(now)
 }
 
-// AtEase reports whether the node may go faster than its calm pace: it is not overloaded, and there is room under
-// the ceiling for storage's most urgent work as well.
-func (p *Port) AtEase(now peer.Time) bool {
-	return !p.Peers.Congested(now) && (p.Ceiling == nil || p.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.Wave) || p.Spare(now) > 0)
+// AtEase reports whether the node may go faster than its calm pace. It may not in an overload. Beyond its own share
+// it must leave room for storage's most urgent work, and for handshakes, which can wait, room for a mass failure too.
+func (p *Port) AtEase(now peer.Time, handshake bool) bool {
+	switch {
+	case p.Peers.Congested(now):
+		return false
+	case p.Ceiling == nil || p.Spare(now) > 0:
+		return true
+	case handshake:
+		return p.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.Wave)
+	}
+	return p.Ceiling.Fits(now, upkeep.Puts, 0)
 }
 
 // Obliges reports whether one that another node has begun does.

@@ -19,6 +19,8 @@ const (
 	sourceChoice = 20
 	// sourceTries is how often the source is polled before the next on the list is.
 	sourceTries = 2
+	// mostSilent keepers in a row are all silent by chance once in 65,000 times, even when half have died.
+	mostSilent = 16
 	// firstSearch is the first pause between polls that bring no list. It doubles up to minPause.
 	firstSearch = minPause / 16
 )
@@ -101,7 +103,7 @@ func (c *copier) tick(now peer.Time) {
 	c.port.WakeAt(c.pollAt)
 }
 
-// next picks whom to poll. When the source falls silent it is each of the list in turn. If all are silent,
+// next picks whom to poll. When the source falls silent it is each of the list in turn. If a long run is silent,
 // the list is given up.
 func (c *copier) next(now peer.Time) peer.Contact {
 	if c.asked == 0 {
@@ -110,7 +112,7 @@ func (c *copier) next(now peer.Time) peer.Contact {
 		c.misses++
 	}
 	switch {
-	case c.misses >= sourceTries+max(len(c.list), 4) && c.port.Blames(now, c.askedAt):
+	case c.misses >= sourceTries+min(max(len(c.list), 4), mostSilent) && c.port.Blames(now, c.askedAt):
 		c.set(nil, false)
 		c.source, c.misses = peer.Contact{}, 0
 	case c.misses >= sourceTries && len(c.list) > 0:
@@ -147,11 +149,11 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	case !wasSource && len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:
 		c.source, c.pollAt = l.list[0].Contact, now
 		return l.list
-	case !wasSource || !l.busy:
-		if wasSource { // a new source costs a handshake
-			c.search = minPause
-		}
+	case !wasSource || !l.busy || c.search == firstSearch && len(c.list) == 0 || c.port.Rand.IntN(4) == 0:
 		c.source, c.pollAt, c.search = peer.Contact{}, now+c.search, min(2*c.search, minPause)
+		if wasSource { // a new source costs a handshake, so only the first is sought at once, and a busy one is seldom left
+			c.lot, c.search = c.lot+1, minPause
+		}
 		return nil
 	}
 	if c.source.ID == m.From.ID {

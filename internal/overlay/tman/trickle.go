@@ -50,10 +50,10 @@ func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
 	partner, rank, waiting := v.selectPeer(now)
 	since := now - v.lastAt
-	if partner != nil && rank > 0 && since < v.calm && v.port.Spare(now) <= v.Reserve {
+	if partner != nil && rank > 0 && since < v.calm && !v.port.AtEase(now, true) {
 		partner = nil
 	}
-	early := (partner != nil || since >= v.pause) && v.port.AtEase(now)
+	early := (partner != nil || since >= v.pause) && v.port.AtEase(now, false)
 	if !early && since < v.calm || !v.port.Affords(now) {
 		if v.nextAt = now + v.calm/4; since < v.pause {
 			v.nextAt = min(v.nextAt, v.lastAt+v.pause)

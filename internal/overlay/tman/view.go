@@ -48,8 +48,6 @@ type Shape struct {
 	Admits func(peer.Info) bool
 	// Calm is how many exchanges it begins in a round without news, and Fastest the most that it ever does.
 	Calm, Fastest float64
-	// Reserve is the spare bytes (see gossip.Port.Spare) below which it meets new peers only at the calm pace.
-	Reserve float64
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
 	Tries, HearsayTries uint8
 }
