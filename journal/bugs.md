@@ -195,3 +195,4 @@
 | overlay: a node that was cut off with two peers that it had given up before never tried them, and stayed alone | Storm 3295 | `TestANodeThatIsCutOffFindsThoseItHadLostOnItsOwnSide` |
 | keepers: a keeper gave a short copy to a node that lay beyond it | A simulated cold start | `TestCopiesStayWholeWhileNothingChanges` |
 | sampling: nodes knocked in step, so a long split took 30 rounds to heal | The `long-split` scenario | `TestEveryScenarioEndsInOneRing` |
+| partners: after every lab restarted, refused heartbeats were repeated so often that they kept all ceilings full | The trial `shocks` | The trial only |

@@ -24,6 +24,7 @@ type pulse struct {
 	heldFrom  peer.Time // since when that news has waited for the ceiling, or zero
 	inView    bool
 	calling   bool
+	refused   bool // the last heartbeat, for want of room
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
 }
@@ -120,6 +121,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	due := p.beatAt
 	p.beatAt = now + w.gap()
 	p.calling = rpc.Maintain(w.Calls, now, at, rpc.Heartbeat, priority, w.heartbeatFor(p.ID), heartbeatSize, func(now peer.Time, m heartbeat, reply rpc.Reply) {
+		defer func() { p.refused = reply.Later }()
 		switch p.calling = false; {
 		case reply.OK:
 			w.heard(now, p, reply.From, m.role, m.off)
@@ -130,8 +132,10 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 			} else if !p.tried {
 				p.Keeper = true
 			}
-			w.heard(now, p, reply.From, p.Role, p.off)
-			p.beatAt = min(p.beatAt, now)
+			// It is asked again at its turn, but only once: a refusal costs as much as an answer, and keeps both ceilings full.
+			if w.heard(now, p, reply.From, p.Role, p.off); !p.refused {
+				p.beatAt = min(p.beatAt, now)
+			}
 		default:
 			w.missed(now, p)
 		}
@@ -230,9 +234,10 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 	case p == nil:
 	case p.silent: // A request does not show that the partner can hear this node, so it brings none back to life.
 		p.Addr, p.beatAt = from.Addr, 0
-	case p.tried && p.beatAt != 0 && m.shared == mine.shared && m.role.Keeper == p.Keeper && m.role.Stable == p.Stable && m.off == p.off && from.Addr == p.Addr:
+	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0):
+		w.heard(now, p, from, m.role, m.off)
 		p.beatAt, p.disagreed = now+w.gap()+budget.Call, false
-	case m.shared == mine.shared || m.shared.Count <= mine.shared.Count && now >= p.compareAt && !p.disagreed && !p.comparing():
+	case m.shared != mine.shared && m.shared.Count <= mine.shared.Count && now >= p.compareAt && !p.disagreed && !p.comparing():
 		p.beatAt = min(p.beatAt, now)
 	}
 	respond(now, mine)
