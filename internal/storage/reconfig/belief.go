@@ -154,7 +154,7 @@ func (x *exchanger) weigh(now peer.Time, had quorum.History, told run, teller qu
 			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})
 		}
 	}
-	if placement.Includes(list, teller.ID) && !r.needy {
+	if fromLeader && !r.needy {
 		r.needed--
 	}
 	if len(r.configs) == 0 || len(present) < quorum.MinMembers || r.needy && 3*len(present) <= 2*len(list) {

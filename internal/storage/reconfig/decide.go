@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/upkeep"
 )
 
 const (
@@ -112,7 +113,7 @@ func (l *leader) decide(now peer.Time) {
 		return
 	}
 	if now < l.foundingUntil {
-		others = slices.DeleteFunc(others, func(p piece) bool { return len(p.history().Current().Members) > 1 })
+		others = slices.DeleteFunc(others, func(p piece) bool { return p.history().Current().Members[0].ID != l.Self.ID })
 	}
 	if settled && l.mayRefound(now, lost) && l.reportsFresh(l.lostAt) {
 		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
@@ -241,9 +242,12 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		return l.outgrownAt != 0
 	case l.darkAt != 0 && now-l.darkAt < rebooting:
 		return false
+	case slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig }):
+		return true
+	case silent < deadMembers && now-l.outgrownAt < rebooting && !l.Ceiling.Fits(now, upkeep.Absence, upkeep.Wave/2):
+		return false // it can wait for the room to finish in one go
 	}
-	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
-	return small || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
+	return now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
 }
 
 // since keeps the time from which something has been true, or zero.

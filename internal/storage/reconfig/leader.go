@@ -31,7 +31,7 @@ type leader struct {
 	freshFrom  peer.Time // reports from before then must be given again
 	// Since when a new configuration has been due, several members have been silent, some partition has had no history,
 	// and the first has had only the founder.
-	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt, shortAt peer.Time
+	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt peer.Time
 
 	proposed     bool
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
@@ -98,12 +98,6 @@ func (l *leader) work(now peer.Time) {
 		case f.need == routine && !busy:
 			l.contact(now, f, upkeep.AntiEntropy)
 		}
-	}
-	waiting := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.since == 0 || f.calling || f.busy })
-	l.shortAt = since(l.shortAt, now, !l.Ceiling.Fits(now, urgency, 2*usualExchange+budget.LookupBytes) && len(waiting) > blockKeepers && now >= l.foundingUntil)
-	if l.shortAt != 0 && now-l.shortAt >= budget.Call/2 {
-		l.shortAt = 0
-		l.standDown(now, l.span.Last)
 	}
 }
 

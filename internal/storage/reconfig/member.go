@@ -109,7 +109,7 @@ func (m *member) greet(now peer.Time) {
 	for range greeted {
 		if to, ok := m.Overlay.RandomMember(); ok && !asked[to.Contact] {
 			asked[to.Contact] = true
-			rpc.Maintain(m.Calls, now, to.Contact, rpc.Greet, upkeep.Puts, rpc.Yes(false), 0, func(peer.Time, rpc.Raw, rpc.Reply) {})
+			rpc.Maintain(m.Calls, now, to.Contact, rpc.Greet, upkeep.Puts, rpc.Raw{}, 0, func(peer.Time, rpc.Raw, rpc.Reply) {})
 		}
 	}
 }

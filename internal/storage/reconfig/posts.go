@@ -7,12 +7,10 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/upkeep"
 )
 
 // Neighbouring preference lists have nearly the same keepers, so they share a configuration and a leader. The ring is
@@ -84,30 +82,6 @@ func (r *Reconfigurer) passOver(now peer.Time, id ring.ID) {
 	r.noteRestart(now, id)
 	r.noteRestart(now, id)
 	r.postsAt = 0
-}
-
-// standDown has the next keepers pass this node over, for a leader's calls take more room under the ceiling than it has.
-func (r *Reconfigurer) standDown(now peer.Time, p partition.ID) {
-	list, _ := placement.PreferenceList(r.Overlay.Keepers(), p)
-	place := slices.IndexFunc(list, func(k peer.Info) bool { return k.ID == r.Self.ID })
-	if place < 0 || place >= deputies || place+1 == len(list) {
-		return
-	}
-	for _, k := range list[place+1 : min(len(list), 1+deputies)] {
-		rpc.Maintain(r.Calls, now, k.Contact, rpc.Greet, upkeep.Holders, rpc.Yes(true), 0, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
-			if reply.OK {
-				r.passOver(now, r.Self.ID)
-			}
-		})
-	}
-}
-
-// serveGreet shows the caller its stamp, as any reply does.
-func (r *Reconfigurer) serveGreet(now peer.Time, from peer.Identity, standsDown rpc.Yes, respond rpc.Respond) {
-	if standsDown {
-		r.passOver(now, from.ID)
-	}
-	respond(now, rpc.Raw{})
 }
 
 // founderAlone reports whether most of a span still has the founder's own configuration. The founder could not answer

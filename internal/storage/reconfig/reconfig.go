@@ -47,7 +47,7 @@ func New(parts Parts) *Reconfigurer {
 	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Confirm, r.serveConfirm)
-	rpc.Handle(r.Calls, rpc.Greet, r.serveGreet)
+	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return r
 }
 

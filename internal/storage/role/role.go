@@ -136,7 +136,7 @@ func (r *Role) judgeScarcity(now peer.Time) {
 	case d.needed:
 	case r.env.Peers.Congested(now):
 		d.scarceFrom = now // a node that is late does not trust its view, and is in no state to take on more
-	case first && r.scarcityIsPlain():
+	case first && stable == 0 && len(overlay.Keepers().List) > 0: // only laptops store
 		d.needed = true
 	case d.scarceFrom == 0 || filling:
 		d.scarceFrom = now
@@ -147,13 +147,6 @@ func (r *Role) judgeScarcity(now peer.Time) {
 		d.stay = min(max(2*d.stay, budget.Settle), longestStay)
 		d.needed, d.scarceFrom, d.stayUntil = true, 0, now+d.stay
 	}
-}
-
-// scarcityIsPlain reports whether a node that has just started may believe its first view, which may be only
-// a part of the truth: only laptops store, or the fleet is too small for a mistake to cost much.
-func (r *Role) scarcityIsPlain() bool {
-	overlay := r.env.Overlay
-	return len(overlay.Keepers().List) > 0 && (r.draft.stable == 0 || overlay.Population() <= peer.WindowSize)
 }
 
 // patience outlasts a reboot of the stable machines, if there have been enough of them.
