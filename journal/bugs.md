@@ -196,3 +196,10 @@
 | keepers: a keeper gave a short copy to a node that lay beyond it | A simulated cold start | `TestCopiesStayWholeWhileNothingChanges` |
 | sampling: nodes knocked in step, so a long split took 30 rounds to heal | The `long-split` scenario | `TestEveryScenarioEndsInOneRing` |
 | partners: after every lab restarted, refused heartbeats were repeated so often that they kept all ceilings full | The trial `shocks` | The trial only |
+| quorum: retirements were forgotten after sixteen, so old configurations came back; at 32 in doubt every change was dropped in silence | Storms 18376, 19146, 2773, 18781, and an independent check | `TestAHistoryStaysSmallAndForgetsNothingHoweverLongADoubtLasts`, `TestALongDoubtEndsWhenItsMachinesReturn` |
+| reconfig: a leader in a crash loop froze its configuration | An independent check | `TestALeaderInACrashLoopIsPassedOver` |
+| reconfig: a configuration was opened with a member that had just begun to drain | Storms 6423, 7698, 13316 | `TestAProposalOpensOnlyOnceItsNewcomersKnowOfIt` |
+| The manual's upgrade went on before a node had its votes back | An independent check | `TestAnUpgradeByTheManualLeavesNoDoubt` |
+| antientropy: a quota held a true catch-up to 100 records a second, and blamed its source | An independent check | `TestNoQuotaSlowsATrueCatchUpOrBlamesItsSource` |
+| antientropy: a note whose put was refused was relayed for ever | An independent check | `TestANoteWhosePutWasRefusedIsNotRelayedForEver` |
+| rpc: a refusal for want of the head start gave a negative wait, which the caller read as 30 s; and one for background work held up urgent work | Stories of a boot | `TestALaterIsShortAndHoldsUpNothingMoreUrgent` |

@@ -194,3 +194,20 @@ func TestUpkeepStaysUnderTheLimitAndEverybodyGetsATurn(t *testing.T) {
 		}
 	}
 }
+
+// The callee has room for the request, and lacks only the head start that it keeps for its own calls.
+func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
+	m := newMesh(2, Report, atOnce)
+	caller, callee, to := m.nodes[0], m.nodes[1], member(2).Contact
+	m.run(time.Minute)
+	callee.Ceiling.Charge(m.now, callee.Ceiling.Room(m.now, upkeep.AntiEntropy)-3000)
+	later := false
+	Maintain(caller, m.now, to, Report, upkeep.AntiEntropy, Raw{}, 0, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
+	m.run(200 * time.Millisecond)
+	if !later || caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) || !caller.MayMaintain(m.now, to, upkeep.Absence, 0) {
+		t.Errorf("it was told later: %t, and must then hold back just its least urgent work", later)
+	}
+	if m.run(2 * time.Second); !caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) {
+		t.Error("it still stays away")
+	}
+}

@@ -152,12 +152,11 @@ func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex
 
 // serveRelay hears a fellow keeper, on the partitions that both keep.
 func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.Records, _ rpc.Respond) {
-	_, inView := r.directory.InView(from.ID)
 	r.index.Learn(now, from.ID, budget.Hearsay, slices.DeleteFunc(records, func(record keyindex.Record) bool {
 		p := partition.Of(record.Key)
 		if own := r.role.Ranges().At(p); own != nil {
 			return !placement.Includes(own.Keepers, from.ID)
 		}
-		return !inView || !r.index.Vote(p).History.Current().Includes(r.index.Member)
+		return !r.index.Vote(p).History.Current().Includes(r.index.Member)
 	})...)
 }

@@ -15,9 +15,10 @@ import (
 const (
 	// Lab machines seldom change, and a small configuration has no slack, so those follow every change. A large one
 	// of laptops is replaced when this many members are dead or more keepers are new, and for any difference after driftLimit.
-	largeConfig = 16
-	deadMembers = 2
-	driftLimit  = 5 * time.Minute
+	largeConfig     = 16
+	deadMembers     = 2
+	driftLimit      = 5 * time.Minute
+	bearsTwoCrashes = 5 // members
 	// stillFor is about how far apart a view notices deaths of the same instant.
 	stillFor = 3 * time.Second
 	// Several lab machines that fall silent together are likely to be rebooting, and keep their places for so long.
@@ -243,7 +244,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	case l.darkAt != 0 && now-l.darkAt < rebooting:
 		return false
 	case slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig }):
-		return true
+		return silent > 0 || now-l.movedAt >= budget.Call/2 || now-l.outgrownAt >= stillFor || len(pieces[0].history().Current().Members) < bearsTwoCrashes
 	case silent < deadMembers && now-l.outgrownAt < rebooting && !l.Ceiling.Fits(now, upkeep.Absence, upkeep.Wave/2):
 		return false // it can wait for the room to finish in one go
 	}

@@ -67,6 +67,7 @@ const (
 	routine       // to compare records, or to tell it what no answer waits for
 	spare         // it could back a proposal, if those asked first are too few
 	pressing      // a decision waits for it
+	handOff       // it has yet to leave a configuration that is superseded
 )
 
 func (l *leader) work(now peer.Time) {
@@ -90,6 +91,11 @@ func (l *leader) work(now peer.Time) {
 		urgency = upkeep.Puts
 	}
 	busy := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.since != 0 && !f.overdue(now) })
+	for _, f := range l.followers { // a configuration that is not retired soon may never be
+		if f.need == handOff && !f.calling && now >= f.notUntil {
+			l.contact(now, f, upkeep.Puts)
+		}
+	}
 	for _, f := range l.followers {
 		switch {
 		case f.calling || now < f.notUntil:
@@ -169,12 +175,23 @@ func find(followers []*follower, id ring.ID) *follower {
 // weighNeeds works out who has something to learn or to tell.
 func (l *leader) weighNeeds(now peer.Time) {
 	mine := l.Index.In(l.span)
+	awaited := func(id ring.ID) bool {
+		return slices.ContainsFunc(mine, func(r run) bool {
+			active := r.Value.History.Active
+			return len(active) > 1 && active[1].Open && slices.ContainsFunc(active[0].Pending(), quorum.Member{ID: id}.IsNode)
+		})
+	}
 	for i, f := range l.followers {
+		if f.asked.Covers(f.span) { // if its part grows again, it will have records to fetch
+			f.asked = f.span
+		}
 		switch {
 		case f.untried && l.doubting == 0 && now-f.heardAt < 2*budget.Settle:
 			f.need = nothing
 		case f.silent && !f.listed && (l.doubting == 0 || l.hasLeftView(f.ID) && (!f.untried || l.refusing == 0)):
 			f.need = routine
+		case !f.silent && f.report == nil && awaited(f.ID):
+			f.need = handOff
 		case f.report == nil || f.report.catchingUp || f.heardAt < l.freshFrom || !f.asked.Covers(f.span):
 			f.need = pressing
 		default:
@@ -184,7 +201,7 @@ func (l *leader) weighNeeds(now peer.Time) {
 				f.need = routine
 			}
 		}
-		if f.since = cmp.Or(f.since, now); f.need != pressing || f.silent {
+		if f.since = cmp.Or(f.since, now); f.need < pressing || f.silent {
 			f.since = 0
 		}
 	}
@@ -217,9 +234,11 @@ func needOf(mine, theirs quorum.History, them quorum.Member) (n need) {
 		known, has := theirs.Find(c.ConfigID)
 		switch superseded := c.Compare(current.ConfigID) < 0; {
 		case !has && !c.Open && !superseded && current.Includes(them) && len(current.Members) >= largeConfig:
-			n = spare
-		case !has || known.Open != c.Open, superseded && quorum.History{Active: []quorum.Config{c}}.Awaits(them):
-			return pressing
+			n = max(n, spare)
+		case superseded && quorum.History{Active: []quorum.Config{c}}.Awaits(them):
+			return handOff
+		case !has || known.Open != c.Open:
+			n = pressing
 		}
 	}
 	// That a configuration is retired can wait for the next refresh, since its members' hand-offs say as much to

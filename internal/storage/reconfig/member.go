@@ -153,7 +153,7 @@ func (m *member) report(now peer.Time) {
 		m.spoke(now, told)
 		var hear func(peer.Time, *report, bool)
 		hear = func(now peer.Time, theirs *report, later bool) {
-			if later && before.gap == 0 {
+			if before.gap == 0 && (later || priority == upkeep.Puts && theirs != nil && theirs.catchingUp) {
 				m.spoken.Set(told, spoken{at: now + budget.Call})
 			}
 			if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return theirs != nil && k.ID == theirs.leader }); i > 0 && !sure {
@@ -210,6 +210,7 @@ func firsts[T any](runs []partition.Run[T]) (starts []partition.ID) {
 
 func (m *member) reportTime(now peer.Time, p partition.ID) (peer.Time, upkeep.Priority) {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
+	view := m.Overlay.Keepers().Arc
 	current, soon := h.Current(), last.at+min(last.gap, budget.Settle)
 	switch listed := m.Role.Ranges().At(p) != nil; {
 	case listed && last.gap == 0 && !h.Empty() && !m.Index.Inheriting(): // it has restarted
@@ -229,7 +230,7 @@ func (m *member) reportTime(now peer.Time, p partition.ID) (peer.Time, upkeep.Pr
 		return m.orderedAt, upkeep.Absence
 	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
 		return soon, upkeep.Absence
-	case last.gap != 0 && len(h.Active) == 1 && len(current.Members) >= largeConfig && m.Role.Current().Keeper && current.Includes(self): // at the edge of a block
+	case last.gap != 0 && len(h.Active) == 1 && min(p.Start().DistanceTo(self.ID), self.ID.DistanceTo(p.Start())) <= view.First.DistanceTo(view.Last) && m.Role.Current().Keeper && current.Includes(self): // at the edge of a block
 		return last.at + neglect, upkeep.AntiEntropy
 	case h.Awaits(self) || bool(m.untold.At(p)): // the leader looks for it too, if it has any history
 		return cmp.Or(last.at, m.readyAt) + cmp.Or(last.gap, budget.Settle), upkeep.AntiEntropy

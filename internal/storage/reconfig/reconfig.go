@@ -116,7 +116,6 @@ func (r *Reconfigurer) outbid(now peer.Time, refused *rumour) {
 // Settling reports whether the keepers have just changed, and some of this node's partitions still have no history,
 // or a configuration that bears fewer crashes than the fleet could. At worst that is the founder's, of one member.
 func (r *Reconfigurer) Settling(now peer.Time) bool {
-	const bearsTwoCrashes = 5 // members
 	if r.Role.Idle() || r.Role.Reviewed() && now-r.member.movedAt > 2*budget.Call {
 		return false
 	}
