@@ -200,7 +200,12 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 			whole = false
 			continue
 		}
-		if s.History = x.vote(s).HandOff(); x.inheriting {
+		for _, incarnation := range x.incarnations { // this run has forgotten nothing that it did before it resigned
+			v := x.vote(s)
+			v.Incarnation = incarnation
+			s.History = v.HandOff()
+		}
+		if x.inheriting {
 			s.History = x.vote(s).Inherit()
 		}
 		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")
