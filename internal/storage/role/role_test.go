@@ -1,0 +1,37 @@
+package role
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/env"
+)
+
+// noKeepers is the overlay of a laptop that knows of no keeper.
+type noKeepers struct{ env.Overlay }
+
+func (noKeepers) Ready() bool            { return true }
+func (noKeepers) Guest() bool            { return false }
+func (noKeepers) Keepers() peer.Keepers  { return peer.Keepers{Arc: ring.Whole} }
+func (noKeepers) KeepersVersion() uint64 { return 0 }
+func (noKeepers) Population() float64    { return 50 }
+
+func TestALaptopThatIsItselfLateIsNotDrafted(t *testing.T) {
+	e := &env.Env{Overlay: noKeepers{}, Peers: new(rpc.Peers)}
+	r, now := New(e), time.Second
+	run := func(d, lag time.Duration) {
+		for end := now + d; now < end; now += 50 * time.Millisecond {
+			e.Peers.NoteLag(now, lag)
+			r.Review(now, true)
+		}
+	}
+	if run(time.Minute, 400*time.Millisecond); r.Drafted() {
+		t.Error("it was drafted in an overload")
+	}
+	if run(time.Minute, 0); !r.Drafted() {
+		t.Error("it was not drafted after it")
+	}
+}
