@@ -194,8 +194,6 @@ func (o *Overlay) Tick(now peer.Time) {
 	}
 	if o.routable {
 		o.table.Fingers.Tick(now)
-	}
-	if o.routable {
 		o.keepers.Tick(now)
 	}
 	if now >= o.roundAt {

@@ -182,7 +182,7 @@ func (f *Fingers) summarise(_ peer.Time, w *wire.Writer, _ bool) {
 func (f *Fingers) answer(_ peer.Time, m *gossip.Message, known []Table) (offers []gossip.Descriptor, _ []byte) {
 	s, start := shortfalls(slices.Clone(m.Body.Rest())), f.port.Rand.IntN(slotCount)
 	for _, wanted := range [...]merit{ownCampus, otherCampus} {
-		for _, t := range known[:2] {
+		for _, t := range known[:2] { // the keepers' view would make keepers everybody's fingers
 			for i := 0; i < len(t) && len(offers) < fingersOffered; i++ {
 				e := &t[(start+i)%len(t)]
 				slot := slotOf(m.From.ID.DistanceTo(e.ID))

@@ -55,7 +55,7 @@ type Shape struct {
 // Host is the rest of the node, as its views see it.
 type Host interface {
 	gossip.Rumours
-	// Known lists the members of all the node's views. Any of them may be offered in any exchange.
+	// Known lists the members of all the node's views. The first two are the fingers and the ring.
 	Known() []Table
 }
 
