@@ -48,7 +48,9 @@ Serving stale requests in place of that gave 44.
 
 - **The ramp must be low.** From 100 to 300 ms one real run had 256 late answers. With the mean of the two lags, three runs fell to 123-195 gets a second: once calls are slow, clients
   open a connection for each, and refusing alone fills the processor. From 40 to 120 ms it served 615 against 694, because a longer queue makes for fewer wake-ups.
-- **The onset must be high,** or a machine that is merely busy refuses calls. So nothing is refused before 150 ms, and only then do the lower ramps apply.
+- **The onset must be high,** or a machine that is merely busy refuses calls. So nothing is refused before 250 ms, and only then do the lower ramps apply.
+  With 150 ms, `busy-hosts` had 95.3 to 99.3% of gets in time when a fifth was lost, where the first door had 99.97 and 99.99%. With 250 it has 99.92%, in one run.
+  The price is a deeper backlog when a flood comes all at once: `floods` serves 324 a second, which is 84% of its best step, in place of 404 to 435.
 - **A median, not a mean.** In a mean of four samples, one pause would have refused half the gets.
 - **Samples fade.** At first they expired together after 3 s, and one new sample brought the six old ones back. Capped at the top of the ramp, they never held the door shut, and the idle laptops served 240, not 360.
 - **A node's own samples have no cap.** With one, a process that ran only every two seconds saw its median fade to 50 ms, and let everybody in: a full `twice` did 55% of its best, with 777 late answers.
@@ -59,17 +61,30 @@ Serving stale requests in place of that gave 44.
 
 ## What it does
 
+Real processes, with the onset still at 150 ms unless it says otherwise. No answer in these runs was late, and every one had all its gets in time when the grace was over.
+
+| Run | Offered, times the best | Served, of the best |
+|---|---|---|
+| `twice`, 40 nodes and the lab on two cores | 2.1 | **40%**; the lab was starved, and could not send 4% of the gets |
+| The same, shortened | 2.2 | 78% |
+| The same, shortened, with the onset at 250 ms | 2.0 | 64% |
+| Shortened, the nodes on one core and the lab on another | 3.1 | 100%, but other work spoilt its earlier steps |
+
+**So 80% is not shown on real processes.** It needs machines that run nothing else.
+`flood` passed with 53 nodes on a core, and with 60 at 2.5 times the gets. Before the cap on a node's own samples was lifted it failed with 60 at 4 times and with 110 at 1.5 times, and those were not run again.
+
 | Gets in reach, in time (`busy-hosts --nodes 500`, simulated) | Calm | A crowd | A fifth lost | It returns | A split | Healed |
 |---|---|---|---|---|---|---|
 | The first door | 100% | 100% | 99.97% | 81.4% | 73.1% | 58.4% |
-| This one | 100% | 100% | 99.3% | 93.1% | 86.9% | 63.6% |
+| This one, from 150 ms, two runs | 100% | 100% | 99.3%, 95.3% | 93.1%, 90.0% | 86.9%, 80.0% | 63.6%, 57.6% |
+| This one, from 250 ms | 100% | 99.99% | 99.92% | 88.8% | not run | not run |
 
-Both were run before storage's upkeep was under the ceiling, and the last three phases are that upkeep's doing.
+All were run before storage's upkeep was under the ceiling, when it passed the limit severalfold in the last three phases.
 
 ## What is left
 
 - **A refusal is not free.** Among 40 nodes it costs about a fifth of a get, and half of that is the client's. That alone bounds the work at twice the load to about 80% of the best.
   In a larger network a get costs more, and a refusal the same.
-- **A flood of puts still costs gets.** On shared processors two thirds of them stay in time (simulated). Where only the keepers are short of processor it is a fifth,
+- **A flood of puts still costs gets.** On shared processors two thirds of them stay in time (simulated). Where only the keepers are short of processor it is about a quarter,
   and the fleet is not well 10 s later: idle laptops begin a second's worth of puts before any of them hears of the lag.
 - **Full uplinks raise no lag,** so nothing is refused for them. Refusing by the share of late searches did not help there (10,380 gets in time against 11,840, simulated).

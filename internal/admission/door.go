@@ -31,7 +31,7 @@ func (r ramp) share(lag time.Duration) float64 { return float64(lag-r.none) / fl
 const (
 	// onset is the lag that begins an overload. A get waits at about ten machines in turn, so it is then about to be late.
 	// Until then nothing is refused, for a machine that is merely busy has the smaller lags too.
-	onset = 150 * time.Millisecond
+	onset = 250 * time.Millisecond
 	// overloadMemory spans the gap between two calls at a quiet node. Within it, too, nothing is refused once the lag has gone.
 	overloadMemory = 10 * time.Second
 )

@@ -20,7 +20,7 @@ func TestPutsAreRefusedFirstAndOnlyOnceGetsAreAboutToBeLate(t *testing.T) {
 		percent    [3]int // refused, by class
 	}{
 		{"a busy machine", time.Second, onset, [3]int{0, 0, 0}},
-		{"an overload", time.Second, gets.all, [3]int{100, 100, 0}},
+		{"an overload", time.Second, onset + ms, [3]int{100, 100, 0}},
 		{"a milder one", time.Second, (gets.none + gets.all) / 2, [3]int{100, 50, 0}},
 		{"one that puts can pay for", overloadMemory - ms, (puts.none + puts.all) / 2, [3]int{50, 0, 0}},
 		{"as that goes on", overloadMemory - ms, puts.all, [3]int{100, 0, 0}},

@@ -53,10 +53,14 @@ func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
 	}
 }
 
-// told is the lag that the node tells its callers. Two samples in a row raise it, so that they hear of a flood before
-// their requests go stale and get no answer. One pause still does not.
+// told is the lag that the node tells its callers. Two long waits in a row raise it at once, so that they hear of a flood
+// before their requests go stale and get no answer. One pause still does not.
 func (l *lag) told(now peer.Time) time.Duration {
-	return min(max(l.here.median(now), (min(l.here.goneAt[0], l.here.goneAt[1])-now)/fade), maxLag)
+	lag := l.here.median(now)
+	if lately := (min(l.here.goneAt[0], l.here.goneAt[1]) - now) / fade; lately > staleRequest/2 {
+		lag = lately
+	}
+	return min(lag, maxLag)
 }
 
 func (l *lag) isStale(now peer.Time) bool { return l.staleAt != 0 && l.staleAt == now }
