@@ -130,15 +130,13 @@ func TestAKeeperCannotHaveForgedNotesPulledFromIt(t *testing.T) {
 	n.settle(attacker)
 	key, claim := n.teach(n.keepers[0], "week 1"), attacker.forgeries(n.keepers[0])[0]
 	attacker.do(func() {
-		page := func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
+		rpc.Handle(attacker.calls, rpc.List, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
 			w := make(wire.Writer, 4) // serial
 			keyindex.Records{claim}.Write(&w)
 			w.Bytes(nil)
 			keyset.Digest{}.Write(&w)
 			respond(now, rpc.Raw(w))
-		}
-		rpc.Handle(attacker.calls, rpc.List, page)
-		rpc.Handle(attacker.calls, rpc.Seek, page)
+		})
 	})
 	span := partition.Span{First: partition.Of(claim.Key), Last: partition.Of(claim.Key)}
 	eventually(t, "a keeper has pulled, and named the attacker", func() bool {

@@ -169,7 +169,7 @@ func forged(size int, members ...quorum.Member) quorum.History {
 // feed has the caller answer every listing with a full page of keys that next makes up, after the one given.
 func (c *caller) feed(next func(after blob.Key) blob.Key) {
 	c.do(func() {
-		page := func(now peer.Time, _ peer.Identity, listing rpc.Raw, respond rpc.Respond) {
+		rpc.Handle(c.calls, rpc.List, func(now peer.Time, _ peer.Identity, listing rpc.Raw, respond rpc.Respond) {
 			var page keyindex.Records
 			for key := blob.Key(listing); len(page) < keyset.MaxKeys; page = append(page, keyindex.Record{Key: key}) {
 				key = next(key)
@@ -179,9 +179,7 @@ func (c *caller) feed(next func(after blob.Key) blob.Key) {
 			w.Bytes(nil)
 			keyset.Digest{}.Write(&w)
 			respond(now, rpc.Raw(w))
-		}
-		rpc.Handle(c.calls, rpc.List, page)
-		rpc.Handle(c.calls, rpc.Seek, page)
+		})
 	})
 }
 

@@ -33,8 +33,6 @@ const (
 	LookUp                // look this up for me, who have no place on the ring
 	Copy                  // fetch these bodies and keep them
 	Check                 // as Share, where nothing is known to have changed
-	Confirm               // do you have these configurations too?
-	Seek                  // List, where that may well deliver nothing
 
 	kinds
 )
@@ -46,6 +44,8 @@ const (
 	Client Class = iota
 	Repair
 	Maintenance
+	// Reconfiguration is maintenance too, but has limits of its own and does not wait for the ceiling (journal/blocks.md).
+	Reconfiguration
 
 	classes
 )
@@ -94,12 +94,10 @@ var rules = [kinds]rule{
 	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
-	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Confirm:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Seek:      {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
+	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Greet:     {mayAsk: keeper, mayAnswer: anybody, class: Maintenance, work: brief},
+	Greet:     {mayAsk: keeper, mayAnswer: anybody, class: Reconfiguration, work: brief},
 }

@@ -163,7 +163,7 @@ func TestFailoversBeyondTheFirstRunOutAndSuccessesRefillThem(t *testing.T) {
 func TestUpkeepStaysUnderTheLimitAndEverybodyGetsATurn(t *testing.T) {
 	for name, size := range map[string]struct{ request, reply int }{"small": {30, 30}, "large requests": {3000, 30}, "large replies": {30, 3000}} {
 		served := map[ring.ID]int{}
-		m := newMesh(51, Report, func(now peer.Time, from peer.Identity, _ Raw, respond Respond) {
+		m := newMesh(51, Heartbeat, func(now peer.Time, from peer.Identity, _ Raw, respond Respond) {
 			served[from.ID]++
 			respond(now, make(Raw, size.reply))
 		})
@@ -178,7 +178,7 @@ func TestUpkeepStaysUnderTheLimitAndEverybodyGetsATurn(t *testing.T) {
 					to = member(ring.ID(2 + beat%50))
 				}
 				if !calling[i] && served[ring.ID(i+1)]*(size.request+size.reply+2*envelope) < 15_000 {
-					calling[i] = Maintain(e, m.now, to.Contact, Report, upkeep.Puts, make(Raw, size.request), size.reply, func(peer.Time, Raw, Reply) { calling[i] = false })
+					calling[i] = Maintain(e, m.now, to.Contact, Heartbeat, upkeep.Puts, make(Raw, size.request), size.reply, func(peer.Time, Raw, Reply) { calling[i] = false })
 				}
 			}
 			m.run(time.Second / 4)
@@ -197,12 +197,12 @@ func TestUpkeepStaysUnderTheLimitAndEverybodyGetsATurn(t *testing.T) {
 
 // The callee has room for the request, and lacks only the head start that it keeps for its own calls.
 func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
-	m := newMesh(2, Report, atOnce)
+	m := newMesh(2, Heartbeat, atOnce)
 	caller, callee, to := m.nodes[0], m.nodes[1], member(2).Contact
 	m.run(time.Minute)
 	callee.Ceiling.Charge(m.now, callee.Ceiling.Room(m.now, upkeep.AntiEntropy)-3000)
 	later := false
-	Maintain(caller, m.now, to, Report, upkeep.AntiEntropy, Raw{}, 0, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
+	Maintain(caller, m.now, to, Heartbeat, upkeep.AntiEntropy, Raw{}, 0, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
 	m.run(200 * time.Millisecond)
 	if !later || caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) || !caller.MayMaintain(m.now, to, upkeep.Absence, 0) {
 		t.Errorf("it was told later: %t, and must then hold back just its least urgent work", later)

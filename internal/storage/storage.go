@@ -30,7 +30,6 @@ import (
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
-	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -113,10 +112,7 @@ func New(c Config) *Node {
 	n.Witness = &e.Calls.Witness
 	e.Calls.Stamp = n.Index.Stamp
 	e.Calls.Shown = func(_ peer.Time, stamp []byte) { n.Index.Shown(stamp) }
-	e.Calls.Restarted = func(now peer.Time, id ring.ID) {
-		n.partners.Suspect(id)
-		n.reconfig.Restarted(now, id)
-	}
+	e.Calls.Restarted = func(_ peer.Time, id ring.ID) { n.partners.Suspect(id) }
 	return n
 }
 
@@ -139,7 +135,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	n.partners.Open(now)
 	n.Index.Open(boot.Founder)
 	if boot.Founder {
-		n.Role.Volunteer(now)
+		n.Role.Volunteer()
 	}
 	n.beat(now)
 }
@@ -235,11 +231,8 @@ func (n *Node) Margin() (least int) {
 
 // Drained reports whether switching the machine off would cost nothing: no copy, and no vote.
 func (n *Node) Drained() bool {
-	return n.Role.Draining && n.Inventory.Len() == 0 && n.reconfig.Released()
+	return n.Role.Draining && n.Inventory.Len() == 0 && !n.Role.KeptLately() && n.reconfig.Released()
 }
-
-// Posts lists the spans whose leader this node is.
-func (n *Node) Posts() []partition.Span { return n.reconfig.Posts() }
 
 // Voting reports whether the node has its votes back after a restart, or needs none.
 func (n *Node) Voting() bool { return n.reconfig.Voting() }
@@ -259,6 +252,7 @@ func (n *Node) Stats() Stats {
 	return Stats{
 		Reconfig: n.reconfig.Stats(), Repair: n.repair.Stats(),
 		RepairedCopies: n.intake.RepairedCopies, RepairedBytes: n.intake.RepairedBytes,
-		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance), RepairBytes: n.env.Calls.Bytes(rpc.Repair),
+		MaintenanceBytes: n.env.Calls.Bytes(rpc.Maintenance) + n.env.Calls.Bytes(rpc.Reconfiguration),
+		RepairBytes:      n.env.Calls.Bytes(rpc.Repair),
 	}
 }

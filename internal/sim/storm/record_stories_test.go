@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -30,11 +29,7 @@ func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
 	atAck := 0
 	s.Pick(member).Put(b, func(whole.Answer) { atAck = knowing() })
 	s.Run(2 * time.Second)
-	keepers := s.listOf(b) // and the members of its configuration, of whom a few may be off the list
-	for _, m := range keepers[0].Process.Storage.Index.Vote(partition.Of(b.Key)).History.Current().Members {
-		keepers = append(keepers, s.Select(func(other *whole.Machine) bool { return other.ID == m.ID && !slices.Contains(keepers, other) })...)
-	}
-	if list := len(keepers); list > peer.WindowSize+3 || atAck == 0 || atAck >= peer.WindowSize || knowing() != list {
+	if list := len(s.listOf(b)); atAck == 0 || atAck == list || knowing() != list {
 		t.Errorf("of %d keepers, %d knew the key when it was acknowledged, and %d do now", list, atAck, knowing())
 	}
 }

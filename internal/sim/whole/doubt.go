@@ -27,9 +27,9 @@ func (w *World) DoubtIsFinal() bool {
 		stats := node.Stats().Reconfig
 		unexplained := max(stats.InDoubt, stats.RefusingPuts)
 		doubters += min(unexplained, 1)
-		for _, post := range node.Posts() {
-			for _, run := range stuck.In(post) {
-				if run.Value {
+		for _, own := range node.Role.Ranges() {
+			for _, run := range stuck.In(own.Span) {
+				if run.Value && own.Keepers[0].ID == m.ID {
 					unexplained -= run.Len()
 				}
 			}
@@ -177,9 +177,11 @@ func (lists Lists) Margin() int {
 func (w *World) TellDoubt() {
 	for _, m := range w.Members() {
 		if stats := m.Process.Storage.Stats().Reconfig; stats.InDoubt+stats.RefusingPuts > 0 {
-			for _, post := range m.Process.Storage.Posts() {
-				for _, run := range m.Process.Storage.Index.In(post) {
-					w.tellHistories(run.First)
+			for _, own := range m.Process.Storage.Role.Ranges() {
+				for _, run := range m.Process.Storage.Index.In(own.Span) {
+					if own.Keepers[0].ID == m.ID {
+						w.tellHistories(run.First)
+					}
 				}
 			}
 			return

@@ -64,9 +64,9 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return QuorumReads
 	case rpc.Write, rpc.Store:
 		return Puts
-	case rpc.Relay, rpc.Publish, rpc.Split, rpc.List, rpc.Seek:
+	case rpc.Relay, rpc.Publish, rpc.Split, rpc.List:
 		return Records
-	case rpc.Report, rpc.Greet, rpc.Confirm:
+	case rpc.Report, rpc.Greet:
 		return Histories
 	}
 	return Holders
@@ -87,7 +87,7 @@ func labelOf(layer mux.LayerID, message []byte) label {
 	if layer == mux.Storage || layer == mux.Lookups {
 		l.kind &^= frameBits
 		switch rpc.Kind(l.kind) {
-		case rpc.Ask, rpc.Locate, rpc.Copy, rpc.Relay, rpc.Publish, rpc.List, rpc.Seek, rpc.Share, rpc.Vouch:
+		case rpc.Ask, rpc.Locate, rpc.Copy, rpc.Relay, rpc.Publish, rpc.List, rpc.Share, rpc.Vouch:
 			l.repairs = true
 		}
 	}

@@ -69,11 +69,7 @@ func (p *pair) pull(t *testing.T) (ok bool) {
 	ends, theirs := 0, p.giver.index
 	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial}
 	source.Keys, source.Located = theirs.Digest(ring.Whole, keyset.KeysAlone), theirs.Digest(ring.Whole, keyset.WithValues)
-	p.taker.Pull(0, source, func(now peer.Time, success bool) {
-		if ok, ends, p.endedAt = success, ends+1, now; ok { // as at the next exchange
-			p.taker.Compare(now, source)
-		}
-	})
+	p.taker.Pull(0, source, false, func(now peer.Time, success bool) { ok, ends, p.endedAt = success, ends+1, now })
 	for now := time.Duration(0); now < time.Hour && len(p.taker.pulls) > 0; now += 10 * time.Millisecond {
 		p.alarms.Ring(now)
 		p.taker.Advance(now)
@@ -140,16 +136,16 @@ func TestAPullDoesNotWaitForLocationsThatDiffer(t *testing.T) {
 	}
 }
 
-// Others keep both ceilings used up.
-func TestPagesOfRecordsWaitForNoCeiling(t *testing.T) {
+// The pull has used up its free search, and others keep the budget in debt.
+func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	p := newPair()
 	for i := range 100_000 {
 		p.giver.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
 	}
+	p.alarms.Set(budget.Beat, func(peer.Time) { p.taker.pulls[0].wasted = freeWaste })
 	var spend func(peer.Time)
 	spend = func(now peer.Time) {
-		p.taker.Calls.Ceiling.Charge(now, 1<<30)
-		p.giver.Calls.Ceiling.Charge(now, 1<<30)
+		p.taker.Budget.Spend(now, budget.AntiEntropy, 1<<30)
 		p.alarms.Set(now+time.Second, spend)
 	}
 	spend(0)
@@ -193,7 +189,7 @@ func TestATwinOfAKeyDoesNotHideIt(t *testing.T) {
 	p.taker.index.Learn(0, 0, budget.Writes, twin)
 	theirs, complete := p.giver.index, false
 	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial, Keys: theirs.Digest(ring.Whole, keyset.KeysAlone)}
-	p.taker.Pull(0, source, func(peer.Time, bool) { _, complete = p.taker.index.Get(hidden.Key) })
+	p.taker.Pull(0, source, false, func(peer.Time, bool) { _, complete = p.taker.index.Get(hidden.Key) })
 	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
 		p.alarms.Ring(now)
 	}

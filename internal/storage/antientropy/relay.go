@@ -72,23 +72,14 @@ func (r *Relay) Flush(now peer.Time) {
 	for _, own := range r.role.Ranges() {
 		for batch := r.take(own.Arc()); len(batch) > 0; batch = r.take(own.Arc()) {
 			r.index.Learn(now, r.Self.ID, budget.Writes, batch...)
-			for _, to := range r.keepersOf(own) {
-				r.Calls.Tell(now, to, rpc.Relay, batch)
+			for _, keeper := range own.Keepers {
+				if keeper.ID != r.Self.ID {
+					r.Calls.Tell(now, keeper.Contact, rpc.Relay, batch)
+				}
 			}
 		}
 	}
 	r.publish(now)
-}
-
-// keepersOf lists the others that have a range's records: its preference list, and the few members of its configuration beyond that.
-func (r *Relay) keepersOf(own placement.Range) rpc.Contacts {
-	keepers := rpc.ContactsOf(own.Keepers)
-	for _, m := range r.index.Vote(own.First).History.Current().Members {
-		if k, inView := r.directory.InView(m.ID); inView && !slices.Contains(keepers, k.Contact) {
-			keepers = append(keepers, k.Contact)
-		}
-	}
-	return slices.DeleteFunc(keepers, func(to peer.Contact) bool { return to.ID == r.Self.ID })
 }
 
 func (r *Relay) take(arc ring.Arc) (batch keyindex.Records) {
@@ -153,10 +144,7 @@ func (r *Relay) servePublish(now peer.Time, from peer.Identity, records keyindex
 // serveRelay hears a fellow keeper, on the partitions that both keep.
 func (r *Relay) serveRelay(now peer.Time, from peer.Identity, records keyindex.Records, _ rpc.Respond) {
 	r.index.Learn(now, from.ID, budget.Hearsay, slices.DeleteFunc(records, func(record keyindex.Record) bool {
-		p := partition.Of(record.Key)
-		if own := r.role.Ranges().At(p); own != nil {
-			return !placement.Includes(own.Keepers, from.ID)
-		}
-		return !r.index.Vote(p).History.Current().Includes(r.index.Member)
+		own := r.role.Ranges().At(partition.Of(record.Key))
+		return own == nil || !placement.Includes(own.Keepers, from.ID)
 	})...)
 }

@@ -1,14 +1,65 @@
-// Package budget holds storage's scales of time, and what each other member may have a node do.
-// The bytes of maintenance are limited by package upkeep, and extra work for clients by package rpc.
+// Package budget holds every rate limit of storage, and its signs of overload. The protocols only ask it
+// whether they may, and tell it what things cost.
 //
-// Repair is limited nowhere. It goes as fast as the risk asks, and the transport makes it yield to clients.
+// Repair is not limited here. It goes as fast as the risk asks, and the transport makes it yield to clients.
 package budget
+
+import (
+	"driftwood/internal/peer"
+)
+
+// Account is one kind of work that is limited.
+type Account uint8
+
+const (
+	// Reports is the bytes of the exchanges between leaders and members that this node starts.
+	Reports Account = iota
+	// AntiEntropy is the bytes spent on finding key records that differ. The records themselves are free.
+	AntiEntropy
+	// Locations is the same for records that differ only in where they say their blobs are.
+	Locations
+	// Reweighing is changes of this keeper's weight, each of which goes to its whole view.
+	Reweighing
+
+	accounts
+)
 
 // LookupBytes is about what a lookup costs the node that starts it, with its first contacts.
 const LookupBytes = 1000
 
-// Budget is one node's.
-type Budget struct{ Quotas }
+// The rates of maintenance are those at the node that starts the work. As much again arrives from others,
+// and with the overlay's gossip it must all stay under 5,000 bytes a second.
+var limits = [accounts]peer.Allowance{
+	// The burst is for a boot or a mass failure: puts and 404s wait for this work, and put off it only grows.
+	Reports:     {Rate: 1000, Burst: 1_000_000},
+	AntiEntropy: {Rate: 600, Burst: 48_000},
+	Locations:   {Rate: 150, Burst: 16_000},
+	Reweighing:  {Rate: 1.0 / 30, Burst: 1},
+}
 
-// New returns a budget with every quota full.
-func New() *Budget { return new(Budget) }
+// Budget is one node's.
+type Budget struct {
+	Quotas
+	buckets [accounts]peer.Allowance
+}
+
+// New returns a budget with every account full.
+func New() *Budget { return &Budget{buckets: limits} }
+
+// Allows reports whether anything is left in an account.
+func (b *Budget) Allows(now peer.Time, a Account) bool { return b.buckets[a].Allows(now) }
+
+// Spend takes an amount from an account, even into debt, but a bad minute stops nothing for long.
+func (b *Budget) Spend(now peer.Time, a Account, amount int) {
+	b.buckets[a].Spend(now, amount)
+	b.buckets[a].ForgiveBeyond(Refresh / 2)
+}
+
+// Admit spends an amount if anything is left, and reports whether it did.
+func (b *Budget) Admit(now peer.Time, a Account, amount int) bool {
+	allowed := b.Allows(now, a)
+	if allowed {
+		b.Spend(now, a, amount)
+	}
+	return allowed
+}

@@ -49,9 +49,6 @@ func (s Span) Len() int { return int(s.Last) - int(s.First) + 1 }
 // Contains reports whether partition is in the span.
 func (s Span) Contains(partition ID) bool { return s.First <= partition && partition <= s.Last }
 
-// Covers reports whether every partition of the other span is in this one.
-func (s Span) Covers(other Span) bool { return s.First <= other.First && other.Last <= s.Last }
-
 // Overlaps reports whether the spans share a partition.
 func (s Span) Overlaps(other Span) bool { return s.First <= other.Last && other.First <= s.Last }
 

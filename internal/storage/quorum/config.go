@@ -39,9 +39,6 @@ type Member struct {
 // nobody's heir, but it has forgotten nothing that it did itself.
 func (m Member) Is(other Member) bool { return m.ID == other.ID && m.Incarnation == other.Incarnation }
 
-// IsNode reports whether both are runs of the same node.
-func (m Member) IsNode(other Member) bool { return m.ID == other.ID }
-
 // HeirOf reports whether m is another run of the same node, on what it takes to be the same disk.
 func (m Member) HeirOf(other Member) bool {
 	return m.ID == other.ID && m.Disk == other.Disk && m.Incarnation != other.Incarnation

@@ -23,14 +23,14 @@ func (k Known) Add(h History) {
 }
 
 // Write appends the history. Each configuration is given as a change of the one before: a byte for a member
-// that stays, 5 for an heir, and 19 for a new one.
+// that stays, and 19 for a new one.
 func (h History) Write(w *wire.Writer, known Known) {
 	w.Uvarint(uint64(h.Floor))
 	w.Uvarint(uint64(len(h.Active)))
 	var before []Member
 	for _, c := range h.Active {
 		_, omitted := known[c.ConfigID]
-		c.ConfigID.Write(w)
+		c.ConfigID.write(w)
 		w.Flags(c.Open, omitted, !c.Marginless)
 		w.Uvarint(uint64(c.HandedOff))
 		w.Uvarint(uint64(c.Inherited))
@@ -41,25 +41,17 @@ func (h History) Write(w *wire.Writer, known Known) {
 	}
 	w.Uvarint(uint64(len(h.Retired)))
 	for _, id := range h.Retired {
-		id.Write(w)
+		id.write(w)
 	}
 	known.Add(h)
 }
-
-// heirPlaces is added to the place of a member that has restarted, and its new incarnation follows.
-const heirPlaces = 128
 
 func (c Config) writeMembers(w *wire.Writer, before []Member) {
 	w.Uvarint(uint64(c.AsOf))
 	w.Uvarint(uint64(len(c.Members)))
 	for _, m := range c.Members {
-		if place := slices.Index(before, m); place >= 0 {
-			w.U8(uint8(1 + place))
-		} else if place := slices.IndexFunc(before, m.HeirOf); place >= 0 && before[place].Campus == m.Campus {
-			w.U8(uint8(heirPlaces + place))
-			w.U32(m.Incarnation)
-		} else {
-			w.U8(0)
+		place := slices.Index(before, m) + 1
+		if w.U8(uint8(place)); place == 0 {
 			w.U64(uint64(m.ID))
 			w.U16(uint16(m.Campus))
 			w.U32(m.Disk)
@@ -71,8 +63,7 @@ func (c Config) writeMembers(w *wire.Writer, before []Member) {
 // hasLine is added to the epoch of an id whose line is not zero, and follows its nonce.
 const hasLine = 1 << 32
 
-// Write appends the id.
-func (id ConfigID) Write(w *wire.Writer) {
+func (id ConfigID) write(w *wire.Writer) {
 	if id.Line == 0 {
 		w.Uvarint(uint64(id.Epoch))
 		w.U32(id.Nonce)
@@ -89,7 +80,7 @@ func Read(r *wire.Reader, known Known) History {
 	h := History{Floor: readNumber(r)}
 	var before []Member
 	for range r.Count(MaxActive) {
-		c, omitted, margin := Config{ConfigID: ReadID(r)}, false, false
+		c, omitted, margin := Config{ConfigID: readID(r)}, false, false
 		r.Flags(&c.Open, &omitted, &margin)
 		c.Marginless, c.HandedOff, c.Inherited = !margin, Set(readNumber(r)), Set(readNumber(r))
 		if !omitted {
@@ -101,7 +92,7 @@ func Read(r *wire.Reader, known Known) History {
 		h.Active, before = append(h.Active, c), c.Members
 	}
 	for range r.Count(maxRetired) {
-		h.Retired = append(h.Retired, ReadID(r))
+		h.Retired = append(h.Retired, readID(r))
 	}
 	if h = h.Merge(History{}); !h.Valid() { // merging puts it in order, whatever the sender did
 		r.Fail()
@@ -119,13 +110,6 @@ func (c *Config) readMembers(r *wire.Reader, before []Member) {
 			c.Members = append(c.Members, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})
 		case place <= len(before):
 			c.Members = append(c.Members, before[place-1])
-		case place >= heirPlaces:
-			if incarnation := r.U32(); place-heirPlaces < len(before) {
-				c.Members = append(c.Members, before[place-heirPlaces])
-				c.Members[len(c.Members)-1].Incarnation = incarnation
-			} else {
-				complete = false
-			}
 		default:
 			complete = false
 		}
@@ -140,8 +124,7 @@ func (c *Config) readMembers(r *wire.Reader, before []Member) {
 	}
 }
 
-// ReadID takes what ConfigID.Write wrote.
-func ReadID(r *wire.Reader) ConfigID {
+func readID(r *wire.Reader) ConfigID {
 	epoch := r.Uvarint()
 	id := ConfigID{Epoch: uint32(epoch), Nonce: r.U32()}
 	if epoch >= 2*hasLine {

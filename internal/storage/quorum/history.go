@@ -14,7 +14,7 @@ import "slices"
 const (
 	// heldUpAfter is how many retirements a line may have above its floor before it is left.
 	heldUpAfter = 4
-	// MaxActive is the most configurations that a history can have. Leaders stop at half of it, which leaves
+	// MaxActive is the most configurations that a history can have. Leaders stop at a quarter of it, which leaves
 	// room for what the other sides of a cut have made.
 	MaxActive = 128
 	// maxRetired is far more than the lines of so many leave.

@@ -6,12 +6,10 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/rpc"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/upkeep"
-	"driftwood/internal/wire"
 )
 
 // Histories are not signed, and what is merged cannot be taken back. But to ignore a report is always safe,
@@ -26,14 +24,10 @@ import (
 // or have nothing sound to set against. One that has met too few of them cannot judge, and takes any at all.
 
 const (
-	// Views differ for a while, so any of the first few keepers after a block may lead it.
+	// Views differ for a while, so any of a list's first few keepers may lead it.
 	mayLead = peer.WindowSize / 4
 	// witnesses is how many keepers are asked about a configuration that is not sound.
 	witnesses = 4
-	// maxLeap is how far a leader raises the epoch to get above a rumour, or a forger could use the epochs up.
-	maxLeap = 1 << 10
-	// young is the floor up to which a network may just have been founded.
-	young = 3
 	// maxMet is well above the keepers in a view.
 	maxMet = 512
 )
@@ -49,16 +43,11 @@ func (x *exchanger) meet(m quorum.Member) {
 	x.met[m.ID] = m
 }
 
-// present lists the keepers of a partition as this node has met them or its configuration has them, all but one.
+// present lists the keepers of a partition as this node has met them, all but one.
 func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Member) {
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), p)
-	current := x.Index.Vote(p).History.Current().Members
 	for _, k := range list {
-		m, met := x.met[k.ID]
-		if i := slices.IndexFunc(current, quorum.Member{ID: k.ID}.IsNode); !met && i >= 0 {
-			m, met = current[i], true
-		}
-		if k.ID == x.Self.ID {
+		if m, met := x.met[k.ID]; k.ID == x.Self.ID {
 			members = append(members, x.Index.Member)
 		} else if met && k.ID != but {
 			members = append(members, m)
@@ -70,37 +59,28 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 // hasSay is the first rule. Beyond its view a node cannot tell, and hears anybody on the histories that it has, or that wait for it.
 func (x *exchanger) hasSay(theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
-	mine := x.Index.In(span)
-	grown := func(mine run) bool { return mine.Value.History.Floor > young }
-	if span == partition.Everything && theirs.epoch() <= 2*young && !slices.ContainsFunc(mine, grown) {
-		return true // it may be the founder
+	if !view.Arc.Contains(span.First.Start()) {
+		isSelf := func(m quorum.Member) bool { return m.ID == x.Self.ID }
+		return slices.ContainsFunc(theirs.runs, func(told run) bool { return slices.ContainsFunc(told.Value.History.Pending(), isSelf) }) ||
+			!slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return mine.Value.History.Empty() })
 	}
-	// One that leads is at the end of the span or just beyond it, with no more than a block's keepers before it.
+	list, _ := placement.PreferenceList(view, span.First)
 	leads := func(id ring.ID) bool {
 		start := span.First.Start()
-		if len(view.List) <= blockKeepers {
-			_, inView := x.Directory.InView(id)
-			return span != partition.Everything || inView && (id == teller.ID || placement.Includes(view.List, teller.ID))
-		}
-		return start.DistanceTo(id) >= start.DistanceTo(span.Last.Start()) && span.Arc().Share() <= view.Arc.Share() && view.Arc.Contains(id) &&
-			keepersOn(view, ring.Arc{First: start, Last: id}) <= blockKeepers+mayLead
+		return span.Last <= partition.LedFrom(span.First, id).Last &&
+			(len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID))
 	}
 	needsIt := func(mine run) bool {
 		return mine.Value.History.Includes(teller) || !mine.Value.History.RetirableBy(x.present(mine.First, teller.ID))
 	}
-	if leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(mine, needsIt)) {
-		return true
-	}
-	awaitsSelf := func(told run) bool { return slices.ContainsFunc(told.Value.History.Pending(), x.Index.Member.IsNode) }
-	return !view.Arc.Contains(span.First.Start()) &&
-		(slices.ContainsFunc(theirs.runs, awaitsSelf) || !slices.ContainsFunc(mine, func(r run) bool { return r.Value.History.Empty() }))
+	return leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
 }
 
 // A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
 type rumour struct {
 	run
-	teller    ring.ID
 	configs   []quorum.Config
+	present   []quorum.Member
 	needy     bool // this node's own history is not sound
 	witnesses []witness
 	needed    int
@@ -112,10 +92,10 @@ type witness struct {
 }
 
 // rumourIn returns the first that a report has, or nil.
-func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
+func (x *exchanger) rumourIn(theirs *report) *rumour {
 	for _, told := range theirs.runs {
 		for _, mine := range x.Index.In(told.Span) {
-			if r := x.weigh(now, mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member); r != nil {
+			if r := x.weigh(mine.Value.History, run{Span: mine.Span, Value: told.Value}, theirs.member); r != nil {
 				return r
 			}
 		}
@@ -123,109 +103,71 @@ func (x *exchanger) rumourIn(now peer.Time, theirs *report) *rumour {
 	return nil
 }
 
-func (x *exchanger) weigh(now peer.Time, had quorum.History, told run, teller quorum.Member) *rumour {
+func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *rumour {
 	merged := had.Merge(told.Value.History)
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
-	r, present := &rumour{run: told, teller: teller.ID, needed: 2}, x.present(told.First, teller.ID)
+	r := &rumour{run: told, present: x.present(told.First, teller.ID), needed: 2}
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
-	leader, _, known := x.leaderOf(now, told.First)
-	fromLeader := known && leader.ID == teller.ID
+	helpers := r.present
+	if len(list) > 0 && list[0].ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
+		helpers = append(slices.Collect(maps.Values(x.met)), x.Index.Member)
+	}
 	for _, c := range merged.Active {
-		helpers := present
-		if fromLeader { // nobody can confirm a leader's new proposal, so it need only be of real nodes
-			helpers = slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool {
-				_, inView := x.Directory.InView(m.ID)
-				return !inView && x.met[m.ID] != m
-			})
-		}
 		c.HandedOff |= x.writeOffs.gone.Among(c)
 		// One that is dated ahead would be beyond the reach of write-offs.
 		if !had.Knows(c.ConfigID) && (!c.RetirableBy(helpers) || c.AsOf > x.writeOffs.asOf()) {
 			r.configs = append(r.configs, c)
 		}
 	}
-	// A stranger's history may end a doubt. But it takes witnesses to overrule a current configuration that is sound.
-	current := had.Current()
-	r.needy = !had.RetirableBy(present) && (had.Empty() || merged.Knows(current.ConfigID) || !current.RetirableBy(present))
-	for _, m := range present {
+	r.needy = !had.RetirableBy(r.present)
+	for _, m := range r.present {
 		if k, _ := x.Directory.InView(m.ID); m.ID != x.Self.ID {
 			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})
 		}
 	}
-	if fromLeader && !r.needy {
+	if placement.Includes(list, teller.ID) && !r.needy {
 		r.needed--
 	}
-	if len(r.configs) == 0 || len(present) < quorum.MinMembers || r.needy && 3*len(present) <= 2*len(list) {
+	if len(r.configs) == 0 || len(r.present) < quorum.MinMembers || r.needy && 3*len(r.present) <= 2*len(list) {
 		return nil
 	}
 	return r
 }
 
-// inquire is the second rule. It asks the witnesses one by one, and calls done once.
-func (x *exchanger) inquire(now peer.Time, r *rumour, done func(peer.Time, outcome)) {
+// inquire is the second rule. It calls done once.
+func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, confirmed bool)) {
 	x.Rand.Shuffle(len(r.witnesses), func(i, j int) { r.witnesses[i], r.witnesses[j] = r.witnesses[j], r.witnesses[i] })
 	if i := slices.IndexFunc(r.witnesses, func(w witness) bool { return w.named }); i >= 0 { // the likeliest to know
 		r.witnesses[0], r.witnesses[i] = r.witnesses[i], r.witnesses[0]
 	}
-	q, left, unconfirmed := question{partition: r.First, needy: r.needy}, r.witnesses[:min(len(r.witnesses), witnesses)], failed
-	for _, c := range r.configs {
-		q.claims = append(q.claims, claimOf(c))
-	}
-	var hear func(peer.Time, rpc.Yes, rpc.Reply)
-	hear = func(now peer.Time, yes rpc.Yes, reply rpc.Reply) {
-		if reply.Later {
-			unconfirmed = postponed
-		} else if bool(yes) || r.needy && !reply.OK { // the silent have nothing to set against it
-			r.needed--
-		}
-		switch {
-		case r.needed == 0:
-			done(now, merged)
-		case len(left) < r.needed:
-			done(now, unconfirmed)
-		default:
-			next := left[0]
-			if left = left[1:]; !rpc.Maintain(x.Calls, now, next.Contact, rpc.Confirm, upkeep.Puts, q, 1, hear) {
-				hear(now, false, rpc.Reply{Later: true})
+	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil) // with nothing in it to merge
+	question.keys, question.located, question.runs = keyset.Digest{}, keyset.Digest{}, []run{{Span: question.span}}
+	waiting := min(len(r.witnesses), witnesses)
+	for _, w := range r.witnesses[:waiting] {
+		x.call(now, w.Contact, question, func(now peer.Time, its *report) {
+			if waiting--; r.needed == 0 {
+				return
 			}
-		}
-	}
-	hear(now, false, rpc.Reply{OK: true})
-}
-
-// A question asks a witness whether it has some configurations too, or has retired them. For a needy asker
-// it is as good if the witness has nothing sound to set against them.
-type question struct {
-	partition partition.ID
-	needy     bool
-	claims    []claim
-}
-
-func (m question) Write(w *wire.Writer) {
-	w.U16(uint16(m.partition))
-	w.Flags(m.needy)
-	w.Uvarint(uint64(len(m.claims)))
-	for _, c := range m.claims {
-		c.write(w)
+			var h quorum.History
+			if its != nil {
+				h = its.runs[0].Value.History
+			}
+			if r.confirmedBy(h) || r.needy && !h.RetirableBy(r.present) {
+				r.needed--
+			}
+			if r.needed == 0 || waiting == 0 {
+				done(now, r.needed == 0)
+			}
+		})
 	}
 }
 
-func (m *question) Read(r *wire.Reader) {
-	m.partition = partition.ID(r.U16())
-	r.Flags(&m.needy)
-	m.claims = make([]claim, r.Count(quorum.MaxActive))
-	for i := range m.claims {
-		m.claims[i] = readClaim(r)
-	}
-}
-
-func (x *exchanger) serveConfirm(now peer.Time, _ peer.Identity, q question, respond rpc.Respond) {
-	h := x.Index.Vote(q.partition).History
-	denied := slices.ContainsFunc(q.claims, func(c claim) bool {
+// confirmedBy reports whether a history has every one of the configurations, or has retired it.
+func (r *rumour) confirmedBy(h quorum.History) bool {
+	return !slices.ContainsFunc(r.configs, func(c quorum.Config) bool {
 		known, active := h.Find(c.ConfigID)
-		return active && claimOf(known) != c || !active && h.With(quorum.Config{ConfigID: c.ConfigID}).Knows(c.ConfigID)
+		return active && !slices.Equal(known.Members, c.Members) || !active && h.With(c).Knows(c.ConfigID)
 	})
-	respond(now, rpc.Yes(!denied || q.needy && !h.RetirableBy(x.present(q.partition, 0))))
 }

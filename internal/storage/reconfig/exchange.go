@@ -17,8 +17,6 @@ import (
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
-	"driftwood/internal/upkeep"
-	"driftwood/internal/wire"
 )
 
 // Parts is what reconfiguration works with.
@@ -34,32 +32,26 @@ type Parts struct {
 // exchanger is both sides of an exchange.
 type exchanger struct {
 	Parts
-	writeOffs     writeOffs
-	met           map[ring.ID]quorum.Member // see belief.go
-	restarts      map[ring.ID][2]peer.Time  // the last two that each node was seen to make
-	foundingUntil peer.Time                 // it leads the whole ring: see founderAlone
+	writeOffs writeOffs
+	met       map[ring.ID]quorum.Member // see belief.go
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// refused is told of each rumour that nobody confirmed.
-	refused func(now peer.Time, r *rumour)
+	refused func(r *rumour)
 	// untold is where this node knows that it is needed no more, and the last that it heard from did not.
-	// Its own hand-off may have been the one that retired a configuration.
+	// Its own hand-off may have been the one that retired a configuration. A drain starts by assuming so.
 	untold partition.Map[flag]
 }
 
-const (
-	// replyWithin is how long a reply waits for the pull. After that it says "catching up".
-	replyWithin = 900 * time.Millisecond
-	// usualExchange is about the IP bytes of two reports, one of which names new members.
-	usualExchange = 600
-)
+// replyWithin is how long a reply waits for the pull. After that it says "catching up".
+const replyWithin = 900 * time.Millisecond
 
 // compose reads this node's state on a span.
 func (x *exchanger) compose(span partition.Span, known quorum.Known) report {
 	m := report{member: x.Index.Member, serial: x.Index.Serial, keeper: x.Role.Current().Keeper, known: known}
 	m.runs = x.Index.In(span)
 	m.runs = m.runs[:min(len(m.runs), maxRuns)]
-	for len(m.runs) > 1 && rpc.Size(m) > upkeep.MaxExchange/2 {
+	for len(m.runs) > 1 && rpc.Size(m) > rpc.MaxBody/2 {
 		m.runs = m.runs[:len(m.runs)/2]
 	}
 	m.span = partition.Span{First: span.First, Last: m.runs[len(m.runs)-1].Last}
@@ -68,47 +60,50 @@ func (x *exchanger) compose(span partition.Span, known quorum.Known) report {
 }
 
 func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*report, bool) {
-	x.met[x.Self.ID] = x.Index.Member
-	m, ok := readReport(body, from, configsOf(x.Index.In(partition.Everything)), x.met)
+	m, ok := readReport(body, from, configsOf(x.Index.In(partition.Everything)))
 	if ok = ok && x.Believable(now, m.epoch()); ok {
 		x.meet(m.member)
 	}
 	return &m, ok
 }
 
-// exchange sends a report, and merges the one that comes back. It calls done once: with that, or with nil if there
-// was none to believe, or with later if either side had no room.
-func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, priority upkeep.Priority, done func(now peer.Time, theirs *report, later bool)) {
-	hear := func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
-		theirs, ok := x.read(now, reply.From, body)
-		if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
-			done(now, nil, reply.Later)
+// call sends a report, and calls done with the one that comes back, or with nil.
+func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+	x.Log.Durably(now, func(now peer.Time, synced bool) {
+		if !synced {
+			done(now, nil)
 			return
 		}
-		x.merge(now, to, theirs, func(now peer.Time, result outcome) {
-			if result != merged {
+		rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
+			x.Budget.Spend(now, budget.Reports, reply.Cost)
+			theirs, ok := x.read(now, reply.From, body)
+			if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
 				theirs = nil
 			}
-			done(now, theirs, result == postponed)
+			done(now, theirs)
 		})
-	}
-	x.Log.Durably(now, func(now peer.Time, synced bool) {
-		var w wire.Writer
-		report{runs: mine.runs, known: configsOf(mine.runs)}.Write(&w)
-		replyBytes := len(w)
-		if !synced || !x.Ceiling.Fits(now, priority, 2*replyBytes) || !rpc.Maintain(x.Calls, now, to, rpc.Report, asked(priority, mine.asLeader), mine, replyBytes, hear) {
-			done(now, nil, synced)
-		}
 	})
 }
 
-// asked is the priority at which the callee is to answer. That costs it little more than to say "later", so a call
-// that a leader's decision waits for is rationed where it starts.
-func asked(priority upkeep.Priority, byLeader bool) upkeep.Priority {
-	if byLeader && priority != upkeep.AntiEntropy {
-		return upkeep.Holders
-	}
-	return priority
+// exchange is call, but the report that comes back is first merged.
+func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+	x.call(now, to, mine, func(now peer.Time, theirs *report) {
+		if theirs == nil {
+			done(now, nil)
+			return
+		}
+		if theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
+			x.noteUntold(theirs.runs...)
+			done(now, theirs)
+			return
+		}
+		x.merge(now, to, theirs, mine.asLeader, func(now peer.Time, ok bool) {
+			if !ok {
+				theirs = nil
+			}
+			done(now, theirs)
+		})
+	})
 }
 
 func (x *exchanger) hasNews(theirs *report) bool {
@@ -119,50 +114,30 @@ func (x *exchanger) hasNews(theirs *report) bool {
 	})
 }
 
-// An outcome is how a merge ended.
-type outcome uint8
-
-const (
-	merged outcome = iota
-	failed
-	postponed // there was no room to check it
-)
-
 // merge takes over a node's records, and only then its history: every 404 rests on that order.
-// If the history teaches nothing, then nothing waits for the records.
-func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, done func(peer.Time, outcome)) {
-	if !x.hasNews(theirs) {
-		if x.noteUntold(theirs.runs...); !theirs.catchingUp { // else comparing would only find what it lacks
-			x.Puller.Compare(now, theirs.source(from))
-		}
-		done(now, merged)
-		return
-	}
+func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urgent bool, done func(peer.Time, bool)) {
 	serial := x.Index.Serial
 	var proceed func(peer.Time, bool)
 	proceed = func(now peer.Time, ok bool) {
-		switch r := x.rumourIn(now, theirs); {
+		switch r := x.rumourIn(theirs); {
 		case !ok || serial != x.Index.Serial: // it has forgotten some of them meanwhile
-			done(now, failed)
-		case r == nil && x.adopt(now, theirs, theirs.runs...):
-			done(now, merged)
-		case r == nil || !x.Budget.Grant(now, from.ID, budget.Rumours, 0):
-			done(now, failed)
+			done(now, false)
+		case r == nil:
+			done(now, x.adopt(now, theirs, theirs.runs...))
+		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
+			done(now, false)
 		default:
-			x.inquire(now, r, func(now peer.Time, result outcome) {
-				switch result {
-				case postponed:
-					done(now, postponed)
-					return
-				case failed:
-					x.Budget.Charge(now, from.ID, budget.Rumours, 1+len(r.configs)/8)
-					x.refused(now, r)
+			x.inquire(now, r, func(now peer.Time, confirmed bool) {
+				if !confirmed {
+					x.refused(r)
 				}
-				proceed(now, result == merged && serial == x.Index.Serial && x.adopt(now, theirs, r.run))
+				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, theirs, r.run))
 			})
 		}
 	}
-	x.Puller.Pull(now, theirs.source(from), proceed)
+	source := theirs.source(from)
+	source.Awaited = slices.ContainsFunc(theirs.runs, func(told run) bool { return x.awaited(told.Value.History) })
+	x.Puller.Pull(now, source, urgent, proceed)
 }
 
 func (x *exchanger) adopt(now peer.Time, theirs *report, runs ...run) bool {
@@ -193,39 +168,31 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 		return
 	}
 	answered := false
-	unread := slices.ContainsFunc(theirs.runs, func(told run) bool {
-		return !x.Index.Vote(told.First).History.Merge(told.Value.History).Complete()
-	})
 	answer := func(now peer.Time, catchingUp bool) {
 		mine := x.compose(theirs.span, configsOf(theirs.runs))
-		mine.catchingUp, mine.unread, answered = catchingUp, unread, true
-		if !theirs.asLeader {
-			if leader, _, _ := x.leaderOf(now, theirs.span.First); leader.ID != x.Self.ID {
-				mine.leader = leader.ID
-			}
-		}
+		mine.catchingUp, answered = catchingUp, true
 		x.Log.Durably(now, func(now peer.Time, synced bool) {
 			if synced {
 				respond(now, mine)
 			}
 		})
 	}
-	// An old pull may still be waiting for room, to look for a difference that is gone.
+	// An old pull may still be searching, on its budget, for a difference that is gone.
 	differs := theirs.keys != x.Index.Digest(theirs.span.Arc(), keyset.KeysAlone)
 	if differs && x.Puller.Pulling(from.Contact, theirs.span) || !x.hasSay(theirs) {
 		answer(now, true)
 		return
 	}
 	x.Alarms.SetUnless(now+replyWithin, func() bool { return answered }, func(now peer.Time) { answer(now, true) })
-	x.merge(now, from.Contact, theirs, func(now peer.Time, result outcome) {
-		if result == merged {
+	x.merge(now, from.Contact, theirs, !theirs.asLeader, func(now peer.Time, ok bool) {
+		if ok {
 			x.merged(now, from.Contact, theirs)
 		}
 		switch {
 		case !answered:
-			answer(now, result != merged)
-		case result == merged && theirs.asLeader: // it has stopped waiting
-			x.exchange(now, from.Contact, x.compose(theirs.span, configsOf(theirs.runs)), upkeep.Absence, func(peer.Time, *report, bool) {})
+			answer(now, !ok)
+		case ok && theirs.asLeader: // it has stopped waiting
+			x.exchange(now, from.Contact, x.compose(theirs.span, configsOf(theirs.runs)), func(peer.Time, *report) {})
 		}
 	})
 }

@@ -1,17 +1,15 @@
 package reconfig
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/upkeep"
 )
 
 // A leader looks after the partitions whose first keeper this node is. It keeps each follower's last report,
@@ -19,22 +17,22 @@ import (
 type leader struct {
 	*Reconfigurer
 	span      partition.Span
-	list      []peer.Info      // the keepers that the configuration should have
-	lists     placement.Ranges // all of the block's preference lists
-	followers []*follower      // the list in order, then the members outside it
+	list      []peer.Info // the preference list
+	followers []*follower // the list in order, then the members outside it
 
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
-	proposedAt peer.Time
+	openedAt   peer.Time // when it last proposed
 	movedAt    peer.Time // when the list last changed
+	outgrownAt peer.Time // since when a new configuration has been due, or zero
 	freshFrom  peer.Time // reports from before then must be given again
-	// Since when a new configuration has been due, several members have been silent, some partition has had no history,
-	// and the first has had only the founder.
-	outgrownAt, darkAt, lostAt, earlyAt, unsettledAt peer.Time
+	lostAt     peer.Time // since when some partition has had no history at all, or zero
+	hurryUntil peer.Time // a member that has resigned has lately asked to be let go
 
-	proposed     bool
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
+
+	informed bool // it has heard enough to decide, once at least
 
 	refusing, doubting int // partitions
 }
@@ -42,125 +40,99 @@ type leader struct {
 // A follower is a node that the leader exchanges reports with.
 type follower struct {
 	peer.Contact
-	wanted      bool           // in the next configuration
-	listed      bool           // on one of the preference lists
-	span, asked partition.Span // what it should have, and what it was last called about
-	report      *report        // its last, merged; nil if it has given none since it was last silent, or restarted
-	heardAt     peer.Time
-	untried     bool // it is taken to be silent, on the view's word
-	silent      bool
-	inFull      bool // it could not make out a sketch
-	calling     bool
-	busy        bool // it last said "later"
-
-	need     need
-	since    peer.Time     // when the leader began to wait for it, or zero
-	pause    time.Duration // after a call that brought nothing new, doubling
+	listed   bool    // on the preference list
+	report   *report // its last, merged; nil if it has given none since it was last silent
+	heardAt  peer.Time
+	calling  bool
+	calledAt peer.Time
+	silent   bool
+	tries    int // since it last agreed
 	notUntil peer.Time
+	floor    uint32 // the leader's highest, when tries was last reset
 }
 
-// need is why a follower should be called.
-type need uint8
-
-const (
-	nothing  need = iota
-	routine       // to compare records, or to tell it what no answer waits for
-	spare         // it could back a proposal, if those asked first are too few
-	pressing      // a decision waits for it
-	handOff       // it has yet to leave a configuration that is superseded
-)
-
 func (l *leader) work(now peer.Time) {
-	// A founder that is alone cannot answer the leaders of a large network, and will soon have found members who can.
-	l.earlyAt = since(l.earlyAt, now, now >= l.foundingUntil && l.founderAlone(l.span, anybody))
-	if now < l.startAt || l.earlyAt != 0 && now-l.earlyAt < budget.Settle/2 {
+	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
 		return
 	}
-	if now >= l.reviewAt || l.revision != l.Index.Revision {
-		l.enrol(now)
-		l.weighNeeds(now)
-		revision := l.Index.Revision
-		if l.decide(now); revision != l.Index.Revision {
-			l.enrol(now)
-			l.weighNeeds(now)
-		}
-		l.reviewAt, l.revision = now+budget.Call/2, l.Index.Revision
+	l.reviewAt = now + budget.Call
+	l.enrol()
+	if l.heardEnough(now) {
+		l.informed = true
+		l.decide(now)
+	} else if !l.informed {
+		l.doubting = l.backlog()
 	}
-	urgency := upkeep.Absence
-	if l.refusing > 0 {
-		urgency = upkeep.Puts
+	l.revision = l.Index.Revision
+	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
+	// Doubt and drains do not wait, since they may take many rounds to end. Each follower's own back-off still paces those.
+	if l.doubting > 0 || now < l.hurryUntil || l.Budget.Allows(now, budget.Reports) {
+		l.holdRound(now)
 	}
-	busy := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.since != 0 && !f.overdue(now) })
-	for _, f := range l.followers { // a configuration that is not retired soon may never be
-		if f.need == handOff && !f.calling && now >= f.notUntil {
-			l.contact(now, f, upkeep.Puts)
-		}
-	}
-	for _, f := range l.followers {
-		switch {
-		case f.calling || now < f.notUntil:
-		case f.need == pressing:
-			l.contact(now, f, urgency)
-		case f.need == routine && !busy:
-			l.contact(now, f, upkeep.AntiEntropy)
+}
+
+// backlog counts the partitions that have more configurations than one change leaves. A new leader takes those
+// to be in doubt, or it could wait for its budget without ever learning that they are.
+func (l *leader) backlog() (partitions int) {
+	for _, run := range l.Index.In(l.span) {
+		if len(run.Value.History.Active) > 2 {
+			partitions += run.Len()
 		}
 	}
+	return partitions
+}
+
+// heardEnough reports whether every follower has reported or is silent. The last two are not waited for long,
+// since a pull goes on for as long as its source likes.
+func (l *leader) heardEnough(now peer.Time) bool {
+	awaited := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.silent || f.report != nil && !f.calling })
+	if len(awaited) > 2 || slices.ContainsFunc(awaited, func(f *follower) bool { return !f.calling || now-f.calledAt < budget.Settle }) {
+		return false
+	}
+	for _, f := range awaited {
+		f.report, f.silent = nil, true
+	}
+	return true
 }
 
 // enrol brings the followers in line with the preference list and the history.
-func (l *leader) enrol(now peer.Time) {
-	old := l.followers
+func (l *leader) enrol() {
+	old, healed := l.followers, false
 	l.followers = nil
-	add := func(contact peer.Contact, listed bool, span partition.Span) {
-		if f := find(l.followers, contact.ID); f != nil {
-			f.span = partition.Span{First: min(f.span.First, span.First), Last: max(f.span.Last, span.Last)}
-			return
-		} else if contact.ID == l.Self.ID {
+	add := func(contact peer.Contact, listed bool) {
+		if contact.ID == l.Self.ID || find(l.followers, contact.ID) != nil {
 			return
 		}
 		f := find(old, contact.ID)
 		switch {
-		case !listed && (f == nil || f.listed) && l.hasLeftView(contact.ID): // it is dead, or else it has resigned and will say so
-			f = &follower{Contact: contact, silent: true, untried: true, heardAt: now, pause: budget.Settle, notUntil: now + budget.Call}
-		case f == nil || f.untried && !l.hasLeftView(f.ID):
-			f = &follower{Contact: contact}
-		case listed && (!f.listed && f.silent || f.Addr != contact.Addr): // it is back, or has moved
-			l.searchAfresh(old)
-			f = &follower{Contact: contact}
-		case listed && !f.listed:
+		case f == nil || listed && (!f.listed || f.Addr != contact.Addr):
+			healed = healed || f != nil && f.silent
+			f = &follower{Contact: contact} // what was known of it is out of date
+		case f.listed && !listed && !f.silent: // it has died, or has only been pushed out: a call is cheaper than a search
 			f = &follower{Contact: f.Contact}
 		}
-		f.listed, f.wanted, f.span = listed, placement.Includes(l.list, contact.ID), span
+		f.listed = listed
 		l.followers = append(l.followers, f)
 	}
 	for _, k := range l.list {
-		add(k.Contact, true, l.span)
-	}
-	for _, own := range l.lists {
-		for _, k := range own.Keepers {
-			add(k.Contact, true, partition.Span{First: max(own.First, l.span.First), Last: min(own.Last, l.span.Last)})
-		}
+		add(k.Contact, true)
 	}
 	for _, run := range l.Index.In(l.span) {
-		if now < l.foundingUntil { // other configurations have their own leaders
-			break
-		}
 		for _, m := range run.Value.History.Pending() {
-			add(peer.Contact{ID: m.ID}, false, l.span)
+			add(peer.Contact{ID: m.ID}, false)
 		}
+	}
+	if healed {
+		l.searchAfresh()
 	}
 }
 
-func (x *exchanger) hasLeftView(id ring.ID) bool {
-	_, inView := x.Directory.InView(id)
-	return !inView && x.Overlay.Keepers().Arc.Contains(id)
-}
-
-// searchAfresh is for when one silent follower is back. A cut may have healed, and the rest be in reach too.
-func (l *leader) searchAfresh(followers []*follower) {
-	for _, f := range followers {
+// searchAfresh is for when one silent follower is back. A cut may have healed, and those of the rest that never
+// heard of their membership will not report by themselves.
+func (l *leader) searchAfresh() {
+	for _, f := range l.followers {
 		if f.silent {
-			f.pause, f.notUntil = 0, min(f.notUntil, f.heardAt+budget.Settle)
+			f.tries, f.notUntil = 0, min(f.notUntil, f.heardAt+budget.Settle)
 		}
 	}
 }
@@ -172,206 +144,126 @@ func find(followers []*follower, id ring.ID) *follower {
 	return nil
 }
 
-// weighNeeds works out who has something to learn or to tell.
-func (l *leader) weighNeeds(now peer.Time) {
+// holdRound calls every follower that has something to learn, or has not been heard for too long.
+func (l *leader) holdRound(now peer.Time) {
 	mine := l.Index.In(l.span)
-	awaited := func(id ring.ID) bool {
-		return slices.ContainsFunc(mine, func(r run) bool {
-			active := r.Value.History.Active
-			return len(active) > 1 && active[1].Open && slices.ContainsFunc(active[0].Pending(), quorum.Member{ID: id}.IsNode)
-		})
-	}
-	for i, f := range l.followers {
-		if f.asked.Covers(f.span) { // if its part grows again, it will have records to fetch
-			f.asked = f.span
-		}
-		switch {
-		case f.untried && l.doubting == 0 && now-f.heardAt < 2*budget.Settle:
-			f.need = nothing
-		case f.silent && !f.listed && (l.doubting == 0 || l.hasLeftView(f.ID) && (!f.untried || l.refusing == 0)):
-			f.need = routine
-		case !f.silent && f.report == nil && awaited(f.ID):
-			f.need = handOff
-		case f.report == nil || f.report.catchingUp || f.heardAt < l.freshFrom || !f.asked.Covers(f.span):
-			f.need = pressing
+	for _, f := range l.followers {
+		switch wanted := f.heardAt < l.freshFrom && !f.silent; {
+		case f.calling, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine):
+		case now < f.notUntil && !wanted:
+			l.reviewAt = min(l.reviewAt, f.notUntil)
 		default:
-			if f.need = f.report.needOf(mine); f.need == spare && (i+int(l.Self.ID))&1 == 0 {
-				f.need = pressing // half of the members are a quorum with some to spare
-			} else if f.need == nothing && now-f.heardAt >= budget.Refresh {
-				f.need = routine
-			}
-		}
-		if f.since = cmp.Or(f.since, now); f.need < pressing || f.silent {
-			f.since = 0
-		}
-	}
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return f.need == pressing && f.report != nil && !f.busy && now-f.since < budget.Settle
-	}) {
-		for _, f := range l.followers {
-			if f.need == spare {
-				f.need = pressing
-			}
+			l.contact(now, f)
 		}
 	}
 }
 
-// needOf compares a follower's histories with its leader's.
-func (m *report) needOf(histories []run) (n need) {
-	for _, theirs := range m.runs {
+// agrees reports whether a leader with these histories has nothing pressing to tell the follower, or to hear from it.
+func (f *follower) agrees(histories []partition.Run[keyindex.State]) bool {
+	if f.report == nil || f.report.catchingUp {
+		return false
+	}
+	for _, theirs := range f.report.runs {
 		for _, mine := range histories {
-			if mine.Overlaps(theirs.Span) {
-				n = max(n, needOf(mine.Value.History, theirs.Value.History, m.member))
+			if mine.Overlaps(theirs.Span) && isNews(mine.Value.History, theirs.Value.History, f.report.member) {
+				return false
 			}
 		}
 	}
-	return n
+	return true
 }
 
-func needOf(mine, theirs quorum.History, them quorum.Member) (n need) {
+// isNews leaves out that a configuration is retired, if its members' own hand-offs say as much to anybody who asks
+// them all. Where several members have gone on their way, the others must be told, or the news could go with them.
+func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 	current := mine.Current()
 	for _, c := range mine.Active {
-		known, has := theirs.Find(c.ConfigID)
-		switch superseded := c.Compare(current.ConfigID) < 0; {
-		case !has && !c.Open && !superseded && current.Includes(them) && len(current.Members) >= largeConfig:
-			n = max(n, spare)
-		case superseded && quorum.History{Active: []quorum.Config{c}}.Awaits(them):
-			return handOff
-		case !has || known.Open != c.Open:
-			n = pressing
+		if known, has := theirs.Find(c.ConfigID); !has || known.Open != c.Open {
+			return true
+		}
+		if c.Compare(current.ConfigID) < 0 && (quorum.History{Active: []quorum.Config{c}}).Awaits(them) {
+			return true
 		}
 	}
-	// That a configuration is retired can wait for the next refresh, since its members' hand-offs say as much to
-	// whoever asks them all. But an heir waits for that news, and those who have gone on their way may take theirs along.
-	for _, c := range theirs.Active {
-		departed := slices.DeleteFunc(c.Pending(), func(m quorum.Member) bool { return slices.ContainsFunc(current.Members, m.IsNode) })
-		if !mine.Knows(c.ConfigID) && (slices.ContainsFunc(c.Members, them.HeirOf) || len(departed) >= c.Quorum()/2) {
-			n = max(n, routine)
-		}
-	}
-	return n
+	return slices.ContainsFunc(theirs.Active, func(c quorum.Config) bool {
+		departed := slices.DeleteFunc(c.Pending(), func(m quorum.Member) bool { return slices.Contains(current.Members, m) })
+		return !mine.Knows(c.ConfigID) && (!slices.Contains(c.Members, them) || len(departed) >= c.Quorum()/2)
+	})
 }
 
-// settled reports whether the leader has heard from all that it waits for. A pull goes on for as long as its source
-// likes, and a follower may say "later" for ever, so the last two are not waited for long, nor any without end.
-func (l *leader) settled(now peer.Time) bool {
-	awaited, latest := 0, peer.Time(0)
-	for _, f := range l.followers {
-		if f.need >= spare && !f.silent && !f.overdue(now) && !f.busy && (f.report == nil || !f.report.catchingUp) {
-			awaited, latest = awaited+1, max(latest, cmp.Or(f.since, now))
-		}
-	}
-	return awaited == 0 || awaited <= 2 && now-latest >= budget.Settle
-}
-
-// longestWait is twice the longest that a node with no room sends a caller away for.
-const longestWait = budget.Refresh
-
-func (f *follower) overdue(now peer.Time) bool { return f.since != 0 && now-f.since >= longestWait }
-
-// contact exchanges reports with a follower, if there is room. It first looks for one whose address is in doubt.
-func (l *leader) contact(now peer.Time, f *follower, priority upkeep.Priority) {
-	_, inView := l.Directory.InView(f.ID)
-	search := !f.listed && (f.silent || !f.Addr.IsValid())
-	switch {
-	case search && !inView && l.writeOffs.gone[f.ID] != 0: // it reports by itself if the order was wrong
-		l.heard(now, f, nil)
-		return
-	case !l.Ceiling.Fits(now, priority, usualExchange+budget.LookupBytes):
-		return
-	case !l.Calls.MayMaintain(now, f.Contact, asked(priority, true), usualExchange):
-		f.busy = priority != upkeep.AntiEntropy
+// contact exchanges reports with a follower, and first looks for it if its address is in doubt.
+func (l *leader) contact(now peer.Time, f *follower) {
+	f.calling, f.calledAt = true, now
+	if f.listed || f.Addr.IsValid() && !f.silent {
+		l.call(now, f)
 		return
 	}
-	if f.calling = true; !search {
-		l.call(now, f, priority)
-		return
-	}
-	if l.Directory.NeedsLookup(now, f.ID) {
-		l.Calls.Wasted(now, budget.LookupBytes)
-	}
+	l.Budget.Spend(now, budget.Reports, budget.LookupBytes)
+	l.Calls.CountAsReconfiguration(budget.LookupBytes)
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {
 			l.heard(now, f, nil)
 			return
 		}
 		f.Contact = at
-		l.call(now, f, priority)
+		l.call(now, f)
 	})
 }
 
 // call leaves out the members that the follower is thought to know. If that is a wrong guess, its reply shows it.
-func (l *leader) call(now peer.Time, f *follower, priority upkeep.Priority) {
+func (l *leader) call(now peer.Time, f *follower) {
 	known := configsOf(l.Index.In(l.span))
 	if f.report != nil {
 		known = configsOf(f.report.runs)
 	}
 	for id, c := range known {
-		if c.Members == nil || f.report == nil && (!c.Open || !slices.ContainsFunc(c.Members, quorum.Member{ID: f.ID}.IsNode)) {
+		if c.Members == nil || f.report == nil && !slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return m.ID == f.ID }) {
 			delete(known, id)
 		}
 	}
-	mine := l.compose(f.span, known)
-	f.asked = f.span
-	if mine.asLeader = true; !f.inFull {
-		mine.sketched = worthSketching(mine.runs, mine.known)
-	}
-	l.exchange(now, f.Contact, mine, priority, func(now peer.Time, theirs *report, later bool) {
-		if f.calling, f.busy = false, later && !l.Calls.MayMaintain(now, f.Contact, asked(priority, true), 0); !later {
-			l.heard(now, f, theirs)
-		} else {
-			f.silent, f.untried, l.reviewAt = f.silent && !f.busy, false, 0
-		}
-	})
+	mine := l.compose(l.span, known)
+	mine.asLeader = true
+	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
 }
 
-// heard takes a follower's report, or its silence.
+// heard ends a contact, with a report or with none.
 func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
-	switch {
-	case theirs == nil && f.listed:
-		f.pause = max(2*f.pause, budget.Call)
-		l.Overlay.Doubt(now, f.ID)
-	case theirs == nil: // a search is dear, and it reports by itself if it returns
-		f.pause = max(3*f.pause, budget.Settle)
-	case theirs.catchingUp: // it reports by itself once it has
-		f.inFull = f.inFull || theirs.unread
-		f.pause = max(2*f.pause, budget.Call/4)
-	case theirs.unread && !f.inFull:
-		f.inFull = true
-	case f.report != nil && theirs.sameAs(f.report) && theirs.needOf(l.Index.In(l.span)) != nothing:
-		f.pause = max(2*f.pause, budget.Beat)
-	default:
-		f.pause, f.since, f.inFull = 0, 0, false
-	}
 	if f.silent && theirs != nil {
-		l.searchAfresh(l.followers)
+		l.searchAfresh()
 	}
-	f.pause = min(f.pause, max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
-	f.calling, f.report, f.silent, f.heardAt, f.notUntil = false, theirs, theirs == nil, now, now+f.pause
-	f.untried, f.need, l.reviewAt = false, nothing, 0
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.calling }) {
-		l.Alarms.SetUnless(now, func() bool { return !slices.Contains(l.leaders, l) }, l.work)
+	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
+	mine, floor := l.Index.In(l.span), uint32(0)
+	for _, run := range mine {
+		floor = max(floor, run.Value.History.Floor)
 	}
-}
-
-// heardUnasked takes a report that a follower has made of its own accord. It is back, or has caught up, or is leaving.
-func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
-	f := find(l.followers, from.ID)
+	if f.agrees(mine) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
+		f.tries, f.floor = 0, floor
+	}
+	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
 	switch {
-	case f == nil || f.calling:
-	case theirs.span.Covers(f.span):
-		f.Contact, f.asked = from, f.span
-		l.heard(now, f, theirs)
-	case f.report == nil || f.report.catchingUp || f.report.keeper != theirs.keeper:
-		f.Contact = from
-		l.askAfresh(now, f)
+	case !f.silent && theirs.catchingUp: // it reports by itself once it has
+		f.notUntil += budget.Settle / 2
+	case f.silent && f.listed:
+		f.notUntil += budget.Call
+		l.Overlay.Doubt(now, f.ID)
+	case f.silent: // a search is dear, the more so the more there are, and it reports by itself if it returns
+		f.notUntil = now + min(budget.Settle<<min(2*f.tries, 8), max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
 	}
+	f.tries++
 }
 
-// askAfresh drops what is known of a follower, but only so often, for the leader then waits for it.
-func (l *leader) askAfresh(now peer.Time, f *follower) {
-	if !f.calling && l.Budget.Grant(now, f.ID, budget.Returns, 1) {
-		*f = follower{Contact: f.Contact, listed: f.listed, wanted: f.wanted, span: f.span}
+// heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
+func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
+	if !theirs.keeper && slices.ContainsFunc(l.Index.In(l.span), func(mine run) bool { return mine.Value.History.Includes(theirs.member) }) {
+		l.hurryUntil = now + 2*budget.Settle
+	}
+	f := find(l.followers, from.ID)
+	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) &&
+		l.Budget.Grant(now, f.ID, budget.Returns, 1) {
+		if f.silent {
+			l.searchAfresh()
+		}
+		*f = follower{Contact: from, listed: f.listed}
 		l.reviewAt = 0
 	}
 }

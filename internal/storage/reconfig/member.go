@@ -2,7 +2,6 @@ package reconfig
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -10,16 +9,13 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	"driftwood/internal/upkeep"
 )
 
 // member makes sure that a partition's leader hears of this node when it might not think to ask: the node
 // has restarted, or the preference list has moved on while it is still in a configuration.
 type member struct {
 	*exchanger
-	ranges    placement.Ranges // as they last were
 	spoken    partition.Map[spoken]
 	readyAt   peer.Time // when this run first worked
 	movedAt   peer.Time // when its ranges last changed
@@ -28,8 +24,10 @@ type member struct {
 	locating  bool
 	reporting int
 
-	kept     partition.Map[flag] // its preference list has had this node, since forgetAt was set
-	forgetAt peer.Time
+	inheriting bool
+	leaving    bool                // it drains, and has resigned
+	kept       partition.Map[flag] // its preference list has had this node, since forgetAt was set
+	forgetAt   peer.Time
 }
 
 // spoken is when this node last spoke with a partition's leader, and how soon it would again. The gap doubles.
@@ -49,35 +47,24 @@ const (
 	// neglect is when a keeper stops waiting for its leader to call.
 	neglect      = budget.Refresh * 5 / 2
 	maxReporting = 8
-	// A restarted node greets so many members, and speaks with its leaders, before it votes as an heir.
-	// Any of them may show that its disk is an old copy.
+	// A restarted node greets so many members, and lets them show that its disk is an old copy, before it hands off as an heir.
 	greeted = 16
-	// share is the partitions of a configuration that one member takes to their leaders, after the network has grown.
-	share = 1<<16/peer.WindowSize + 1
 	// forgetAfter outlasts a night, in which preference lists reach twice as far.
 	forgetAfter = 24 * time.Hour
 )
 
 func (m *member) follow(now peer.Time) {
-	for _, was := range m.ranges {
-		if m.Role.Ranges().At(was.First) == nil { // it has yet to speak with the leader as a member outside the list
-			m.spoken.Set(was.Span, spoken{at: now})
-		}
-	}
-	m.ranges, m.movedAt, m.lookAt = m.Role.Ranges(), now, 0
-	for _, own := range m.ranges {
+	m.movedAt, m.lookAt = now, 0
+	for _, own := range m.Role.Ranges() {
 		m.kept.Set(own.Span, true)
 	}
 }
 
 func (m *member) heardFromLeader(now peer.Time, span partition.Span) {
-	if span.Arc().Share() <= m.Overlay.Keepers().Arc.Share() { // else it is the founder, and the blocks' own leaders are yet to come
+	if m.Role.Ranges().At(span.First) != nil {
+		m.spoken.Set(span, spoken{now, budget.Call})
+	} else {
 		m.spoke(now, span)
-	}
-	for _, own := range m.ranges {
-		if own.Overlaps(span) {
-			m.spoken.Set(partition.Span{First: max(own.First, span.First), Last: min(own.Last, span.Last)}, spoken{now, budget.Call})
-		}
 	}
 }
 
@@ -90,14 +77,30 @@ func (m *member) work(now peer.Time) {
 		m.greet(now)
 	}
 	m.readyAt, m.forgetAt = cmp.Or(m.readyAt, now), cmp.Or(m.forgetAt, now+forgetAfter)
-	unheard := func(own placement.Range) bool { return m.spoken.At(own.First).gap == 0 }
-	if age := now - m.readyAt; !m.Index.Inheriting() && age >= budget.Call && (age >= budget.Settle || !slices.ContainsFunc(m.Role.Ranges(), unheard)) {
+	if !m.inheriting && now >= m.readyAt+budget.Call {
+		m.inheriting = true
 		m.Index.Inherit()
 	}
 	if now >= m.forgetAt {
 		m.forget(now)
 	}
+	leaving := m.Role.Draining && !m.Role.Current().Keeper
+	if leaving && !m.leaving {
+		m.takeLeave()
+	}
+	m.leaving = leaving
 	m.report(now)
+}
+
+// takeLeave has it ask the leader of all that it kept, who may have put it into a configuration without its knowing.
+func (m *member) takeLeave() {
+	for _, kept := range m.kept.In(partition.Everything) {
+		for _, run := range m.Index.In(kept.Span) {
+			if bool(kept.Value) && !run.Value.History.Empty() {
+				m.untold.Set(run.Span, true)
+			}
+		}
+	}
 }
 
 // greet draws replies, and with them whatever stamps of its former run those members have.
@@ -109,7 +112,7 @@ func (m *member) greet(now peer.Time) {
 	for range greeted {
 		if to, ok := m.Overlay.RandomMember(); ok && !asked[to.Contact] {
 			asked[to.Contact] = true
-			rpc.Maintain(m.Calls, now, to.Contact, rpc.Greet, upkeep.Puts, rpc.Raw{}, 0, func(peer.Time, rpc.Raw, rpc.Reply) {})
+			rpc.Call(m.Calls, now, to.Contact, rpc.Greet, rpc.Raw{}, func(peer.Time, rpc.Raw, rpc.Reply) {})
 		}
 	}
 }
@@ -130,112 +133,89 @@ func (m *member) report(now peer.Time) {
 	if m.locating || m.reporting >= maxReporting || now < m.lookAt {
 		return
 	}
-	first, priority, due := m.next(now)
-	if !due || !m.Ceiling.Fits(now, priority, usualExchange+budget.LookupBytes) {
-		m.lookAt = now + budget.Call/4
+	first, due := m.next(now)
+	if !due || !m.Budget.Allows(now, budget.Reports) && !m.Role.Draining && !m.awaited(m.Index.Vote(first).History) {
+		m.lookAt = now + budget.Call/2
 		return
 	}
 	m.locating = true
 	m.Directory.Locate(now, first, func(now peer.Time, found directory.Located) {
-		if m.locating = false; !found.FirstHand {
-			m.Calls.Wasted(now, budget.LookupBytes)
+		m.locating = false
+		if !found.FirstHand {
+			m.Budget.Spend(now, budget.Reports, budget.LookupBytes)
+			m.Calls.CountAsReconfiguration(budget.LookupBytes)
 		}
 		if len(found.Keepers) == 0 {
 			m.lookAt = now + budget.Call
 			return
 		}
-		leader, span, sure := m.leaderOf(now, first)
-		if !sure { // the first keeper of the list knows who leads
-			leader, span = found.Keepers[0], partition.LedFrom(first, found.Keepers[0].ID)
+		leader := found.Keepers[0]
+		mine := m.compose(partition.LedFrom(first, leader.ID), nil)
+		m.spoke(now, mine.span)
+		if leader.ID != m.Self.ID {
+			m.reporting++
+			m.exchange(now, leader.Contact, mine, func(now peer.Time, _ *report) {
+				m.reporting--
+				m.Alarms.Set(now, m.report)
+			})
 		}
-		before := m.spoken.At(first)
-		told := partition.Span{First: first, Last: span.Last}
-		m.spoke(now, told)
-		var hear func(peer.Time, *report, bool)
-		hear = func(now peer.Time, theirs *report, later bool) {
-			if before.gap == 0 && (later || priority == upkeep.Puts && theirs != nil && theirs.catchingUp) {
-				m.spoken.Set(told, spoken{at: now + budget.Call})
-			}
-			if i := slices.IndexFunc(found.Keepers, func(k peer.Info) bool { return theirs != nil && k.ID == theirs.leader }); i > 0 && !sure {
-				sure = true
-				m.tell(now, found.Keepers[i].Contact, told, priority, hear)
-			}
-		}
-		m.tell(now, leader.Contact, span, priority, hear)
 		m.Alarms.Set(now, m.report)
 	})
 }
 
-func (m *member) tell(now peer.Time, to peer.Contact, span partition.Span, priority upkeep.Priority, done func(peer.Time, *report, bool)) {
-	if to.ID == m.Self.ID {
-		return
+// awaited reports whether puts may be waiting for this node: it is an heir in the current configuration,
+// or one of a network's first few members, of whom the partition's keepers may have no other way to learn.
+func (x *exchanger) awaited(h quorum.History) bool {
+	current, self := h.Current(), x.Index.Member
+	for _, other := range current.Members {
+		if self.HeirOf(other) || self == other && len(current.Members) < smallestConfig/2 {
+			return true
+		}
 	}
-	var known quorum.Known
-	if m.Role.Ranges().At(span.Last) != nil { // if the leader lacks any of them, it will ask
-		known = configsOf(m.Index.In(span))
-	}
-	m.reporting++
-	m.exchange(now, to, m.compose(span, known), priority, func(now peer.Time, theirs *report, later bool) {
-		m.reporting--
-		done(now, theirs, later)
-		m.Alarms.Set(now, m.report)
-	})
+	return false
 }
 
-// next finds the partition whose leader most needs a report from this node, and has waited longest for it.
-func (m *member) next(now peer.Time) (first partition.ID, priority upkeep.Priority, due bool) {
-	starts := slices.Concat(firsts(m.Index.In(partition.Everything)), firsts(m.spoken.In(partition.Everything)), firsts(m.untold.In(partition.Everything)))
+// next finds the partition that has waited longest for a report from this node.
+func (m *member) next(now peer.Time) (first partition.ID, due bool) {
+	var starts []partition.ID
+	for _, run := range m.Index.In(partition.Everything) {
+		starts = append(starts, run.First)
+	}
+	for _, run := range m.spoken.In(partition.Everything) {
+		starts = append(starts, run.First)
+	}
+	for _, run := range m.untold.In(partition.Everything) {
+		starts = append(starts, run.First)
+	}
 	for _, own := range m.Role.Ranges() {
 		starts = append(starts, own.First, own.Last+1)
 	}
-	for i := range peer.WindowSize {
-		starts = append(starts, partition.ID(i*share))
-	}
 	earliest := now
 	for _, span := range partition.Pieces(partition.Everything, starts) {
-		at, p := m.reportTime(now, span.First)
-		if at <= now && (!due || p < priority || p == priority && at < earliest) {
-			first, priority, earliest, due = span.First, p, at, true
+		if at := m.reportTime(span.First); at <= earliest && (!due || at < earliest) {
+			first, earliest, due = span.First, at, true
 		}
 	}
-	return first, priority, due
+	return first, due
 }
 
-func firsts[T any](runs []partition.Run[T]) (starts []partition.ID) {
-	for _, run := range runs {
-		starts = append(starts, run.First)
-	}
-	return starts
-}
-
-func (m *member) reportTime(now peer.Time, p partition.ID) (peer.Time, upkeep.Priority) {
+func (m *member) reportTime(p partition.ID) peer.Time {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
-	view := m.Overlay.Keepers().Arc
-	current, soon := h.Current(), last.at+min(last.gap, budget.Settle)
 	switch listed := m.Role.Ranges().At(p) != nil; {
-	case listed && last.gap == 0 && !h.Empty() && !m.Index.Inheriting(): // it has restarted
-		return max(last.at, m.readyAt+budget.Call/2), upkeep.Puts
-	case listed && last.gap == 0 && !h.Empty():
-		return max(last.at, m.movedAt+budget.Call/2), upkeep.Absence
+	case m.awaited(h):
+		return last.at + min(last.gap, budget.Settle)
+	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
+		return m.orderedAt
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
-		return max(last.at, m.movedAt+budget.Call), upkeep.AntiEntropy
+		return m.movedAt + budget.Call
 	case listed:
-		return last.at + neglect, upkeep.AntiEntropy
-	case now < m.foundingUntil && len(current.Members) == 1:
-	case last.gap == 0 && current.Includes(self) && current.Members[(int(p)/share+int(current.Nonce>>16))%len(current.Members)].IsNode(self):
-		return last.at, upkeep.Puts // the list may have moved so far that nobody on it has a history
-	case last.gap == 0 && !m.Role.Current().Keeper && h.Awaits(self): // it has resigned, and the leader takes it for dead
-		return last.at, upkeep.Absence
-	case !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
-		return m.orderedAt, upkeep.Absence
+		return last.at + neglect
 	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
-		return soon, upkeep.Absence
-	case last.gap != 0 && len(h.Active) == 1 && min(p.Start().DistanceTo(self.ID), self.ID.DistanceTo(p.Start())) <= view.First.DistanceTo(view.Last) && m.Role.Current().Keeper && current.Includes(self): // at the edge of a block
-		return last.at + neglect, upkeep.AntiEntropy
-	case h.Awaits(self) || bool(m.untold.At(p)): // the leader looks for it too, if it has any history
-		return cmp.Or(last.at, m.readyAt) + cmp.Or(last.gap, budget.Settle), upkeep.AntiEntropy
+		return last.at + min(last.gap, budget.Settle)
+	case h.Awaits(self) || bool(m.untold.At(p)):
+		return last.at + last.gap
 	case h.Includes(self): // it cannot forget the partition until it hears that it is retired
-		return last.at + forgetAfter/4, upkeep.AntiEntropy
+		return last.at + forgetAfter/4
 	}
-	return peer.Never, upkeep.AntiEntropy
+	return peer.Never
 }

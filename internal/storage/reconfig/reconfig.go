@@ -27,9 +27,6 @@ type Reconfigurer struct {
 	member  member
 	resets  int // of the index, that it has seen
 	stats   Stats
-
-	stalledAt peer.Time // since when a leader whose deputy it is has left dead members in place
-	postsAt   peer.Time // when it next works out what it leads
 }
 
 // Stats is a snapshot for status pages and metrics.
@@ -42,11 +39,10 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, restarts: map[ring.ID][2]peer.Time{}}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}}}
 	r.merged, r.refused, r.member.exchanger = r.heardUnasked, r.outbid, &r.exchanger
 	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
-	rpc.Handle(r.Calls, rpc.Confirm, r.serveConfirm)
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return r
 }
@@ -55,16 +51,21 @@ func New(parts Parts) *Reconfigurer {
 func (r *Reconfigurer) Follow(now peer.Time) {
 	r.writeOffs.note(r.Wall(now), r.Overlay.Keepers())
 	r.member.follow(now)
-	r.postsAt = 0
-}
-
-// Restarted is told when a node's messages show a new run.
-func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
-	r.noteRestart(now, id)
-	for _, l := range r.leaders {
-		if f := find(l.followers, id); f != nil {
-			l.askAfresh(now, f)
+	old := r.leaders
+	r.leaders = nil
+	for _, own := range r.Role.Ranges() {
+		if own.Keepers[0].ID != r.Self.ID {
+			continue
 		}
+		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, openedAt: now}
+		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == own.Last && l.span.First <= own.First }); i >= 0 {
+			l = old[i] // its votes cover what is left of its partitions
+		}
+		if !slices.EqualFunc(l.list, own.Keepers, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
+			l.movedAt = now
+		}
+		l.span, l.list, l.reviewAt = own.Span, own.Keepers, 0
+		r.leaders = append(r.leaders, l)
 	}
 }
 
@@ -73,9 +74,6 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
-	}
-	if now >= r.postsAt {
-		r.takePosts(now)
 	}
 	for _, l := range r.leaders {
 		l.work(now)
@@ -97,14 +95,11 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 
 // outbid has the leader raise the floor above configurations that it would not take. Nothing else retires them,
 // since their other members may never hear of them. Meanwhile their teller leaves every read in doubt, and cannot drain.
-func (r *Reconfigurer) outbid(now peer.Time, refused *rumour) {
+func (r *Reconfigurer) outbid(refused *rumour) {
+	const maxLeap = 1 << 10 // or a forger could use the epochs up
 	epoch := refused.configs[len(refused.configs)-1].Epoch
 	if epoch > r.Index.Vote(refused.First).History.Newest().Epoch+maxLeap {
 		return
-	}
-	if leader, _, _ := r.leaderOf(now, refused.First); leader.ID == refused.teller { // it cannot unlearn them by itself
-		r.passOver(now, leader.ID)
-		r.takePosts(now)
 	}
 	for _, l := range r.leaders {
 		if l.span.Overlaps(refused.Span) {
@@ -116,6 +111,7 @@ func (r *Reconfigurer) outbid(now peer.Time, refused *rumour) {
 // Settling reports whether the keepers have just changed, and some of this node's partitions still have no history,
 // or a configuration that bears fewer crashes than the fleet could. At worst that is the founder's, of one member.
 func (r *Reconfigurer) Settling(now peer.Time) bool {
+	const bearsTwoCrashes = 5 // members
 	if r.Role.Idle() || r.Role.Reviewed() && now-r.member.movedAt > 2*budget.Call {
 		return false
 	}
@@ -142,10 +138,8 @@ func (r *Reconfigurer) Voting() bool {
 		}
 	}
 	for _, own := range r.Role.Ranges() {
-		place := slices.IndexFunc(own.Keepers, func(k peer.Info) bool { return k.ID == self.ID })
-		atEdge := len(r.Overlay.Keepers().List) > peer.WindowSize && min(place, peer.WindowSize-1-place) < blockKeepers
 		for _, run := range r.Index.In(own.Span) {
-			if !atEdge && !slices.ContainsFunc(run.Value.History.Current().Members, self.Is) {
+			if !slices.ContainsFunc(run.Value.History.Current().Members, self.Is) {
 				return false
 			}
 		}
@@ -209,14 +203,6 @@ func (r *Reconfigurer) Missing() []ring.ID {
 	}
 	slices.Sort(missing)
 	return slices.Compact(missing)
-}
-
-// Posts lists the spans that this node leads.
-func (r *Reconfigurer) Posts() (spans []partition.Span) {
-	for _, l := range r.leaders {
-		spans = append(spans, l.span)
-	}
-	return spans
 }
 
 // Stats takes a snapshot.

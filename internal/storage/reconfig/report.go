@@ -2,10 +2,8 @@ package reconfig
 
 import (
 	"maps"
-	"slices"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/keyindex"
@@ -21,15 +19,12 @@ type report struct {
 	serial        uint32
 	asLeader      bool
 	keeper        bool
-	catchingUp    bool    // in a reply: it is still pulling the caller's records, and has not merged the caller's history
-	unread        bool    // in a reply: it does not know some of the members that the caller left out or sketched
-	leader        ring.ID // in a reply to a member that has called the wrong keeper
+	catchingUp    bool // in a reply: it is still pulling the caller's records, and has not merged the caller's history
 	span          partition.Span
 	keys, located keyset.Digest
 	runs          []partition.Run[keyindex.State]
 
-	known    quorum.Known    // not sent: the configurations whose members to leave out
-	sketched []quorum.Config // some of those: see sketch.go
+	known quorum.Known // not sent: the configurations whose members to leave out
 }
 
 // A run is partitions on which a node has one state.
@@ -43,18 +38,9 @@ func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
-	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.unread, len(m.sketched) > 0, m.leader != 0)
-	if m.leader != 0 {
-		w.U64(uint64(m.leader))
-	}
+	w.Flags(m.asLeader, m.keeper, m.catchingUp)
 	m.keys.Write(w)
 	m.located.Write(w)
-	if len(m.sketched) > 0 {
-		w.Uvarint(uint64(len(m.sketched)))
-	}
-	for _, c := range m.sketched {
-		writeSketch(w, c)
-	}
 	w.Uvarint(uint64(len(m.runs)))
 	known := quorum.Known{}
 	maps.Copy(known, m.known)
@@ -65,31 +51,13 @@ func (m report) Write(w *wire.Writer) {
 }
 
 // readReport fills in the members that were left out, as far as known has them.
-func readReport(body rpc.Raw, from peer.Identity, known quorum.Known, met map[ring.ID]quorum.Member) (m report, ok bool) {
+func readReport(body rpc.Raw, from peer.Identity, known quorum.Known) (m report, ok bool) {
 	r := wire.NewReader(body)
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
-	sketches, redirects := false, false
-	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.unread, &sketches, &redirects)
-	if redirects {
-		m.leader = ring.ID(r.U64())
-	}
+	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp)
 	m.keys.Read(r)
-	if m.located.Read(r); sketches {
-		familiar := map[uint32]quorum.Member{}
-		for _, id := range slices.SortedFunc(maps.Keys(known), quorum.ConfigID.Compare) {
-			for _, member := range known[id].Members {
-				familiar[member.Incarnation] = member
-			}
-		}
-		for _, id := range slices.Sorted(maps.Keys(met)) {
-			familiar[met[id].Incarnation] = met[id]
-		}
-		familiar[m.member.Incarnation] = m.member
-		for range r.Count(maxRuns * quorum.MaxActive) {
-			readSketch(r, familiar, known)
-		}
-	}
+	m.located.Read(r)
 	for i := range r.Count(maxRuns) {
 		run := partition.Run[keyindex.State]{Span: partition.ReadSpan(r), Value: keyindex.ReadState(r, known)}
 		if i == 0 {
@@ -110,11 +78,6 @@ func (m *report) vote(p partition.ID) (quorum.Vote, bool) {
 		}
 	}
 	return quorum.Vote{}, false
-}
-
-// sameAs reports whether two reports are of the same node and histories.
-func (m *report) sameAs(other *report) bool {
-	return m.member == other.member && slices.EqualFunc(m.runs, other.runs, func(a, b run) bool { return a.Span == b.Span && a.Value.Equal(b.Value) })
 }
 
 // epoch is the highest that the report speaks of.
