@@ -93,7 +93,7 @@ func (p *Port) Obliges(now peer.Time) bool {
 // excused lets gossip go on within its own share when storage has put the ceiling in debt, as a repair that turns
 // out to be wasted does. Storage then waits the longer, but a ring that stopped would help nobody.
 func (p *Port) excused(now peer.Time) bool {
-	return p.Ceiling.Room(now, upkeep.Ring) < 0 && p.Spare(now) > DeepInDebt
+	return p.Ceiling.Room(now, upkeep.Ring) < 0 && p.Spare(now) > 0
 }
 
 // Stamp is what the header of a message sent now will carry.

@@ -158,6 +158,8 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	}
 	if c.source.ID == m.From.ID {
 		c.pause = l.pause
+	} else {
+		c.pause = min(c.pause, 3*minPause) // the old source's burden says nothing of the new one's
 	}
 	if c.port.Rand.Int64N(int64(sourceLife)) < int64(c.pause) {
 		c.source, c.lot = peer.Contact{}, c.lot+1
