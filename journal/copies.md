@@ -61,10 +61,18 @@ A job for each blob asked one keeper after another, and the keeper asked every h
 We first let every list of keys pass as repair. With 40,000 blobs, holders then spent 17,000 B/s for two minutes after a cut, telling each other of surplus copies (simulated). Such checks now come last.
 The price is that a node whose ceiling is in debt is blind to an emptied partner. While reports could still overdraw it, that failed one storm in fifty.
 
-**It is not smaller.** The four packages had 1,688 lines and have about 2,190. The three callbacks between them are gone, and so are the job's own retries, time limits and two byte budgets.
+**It is not smaller.** The four packages had 1,688 lines and have about 2,280. The three callbacks between them are gone, and so are the job's own retries, time limits and two byte budgets.
 One call for each blob would save some 200 lines, and cost two more datagrams for each blob, and two for each half second that it waits.
 
 ## Stalls
 
 Rewriting a full machine's log held the protocols up for 200 ms. Encoding it on another goroutine needs a table that is copied on write, and a journal that learns its length late.
 The log is instead read in steps while it changes, and all that was appended meanwhile follows. That is right because a record overwrites.
+`BenchmarkStalls` has five full machines in one process. Its longest call took 22 ms, and the next 17.
+
+## Left
+
+- On slow links, 16 lectures have three copies after 300 to 330 s, of a least possible 268, and each is sent once.
+- A node whose ceiling is full refuses heartbeats, and so is not asked about its copies until it has room. After a mass start that has lasted 45 s (simulated).
+- Where half of all paths between laptops are broken, each new holder reaches too few of the others, and makes more copies: six a blob in one storm.
+- The case with every disk full failed in one run of twelve: absent keys were in doubt 90 s after the space was freed. It has not recurred, and 40 simulated runs did not show it.

@@ -49,3 +49,16 @@ searching. One that has missed a busy night's puts was not measured.
 **The last run, at fc0aa97, was worse.** 15 of 11,776 gets missed as two keepers were replaced, and 102 of 17,625 in the quadrupling, where maintenance reached
 21,225 B/s. No answer was wrong. Only the first half shared the machine, so that does not explain the quadrupling. It also showed honest members being logged as
 misbehaving when two keepers died. Neither is traced.
+
+## With repair in batches
+
+These runs had 150,000 blobs, on a machine that other work kept far beyond its 32 cores. The full size was not run again.
+
+| | Key records | Three copies after | A replacement's records | Gets missed in the quadrupling | Its maintenance, B/s |
+|---|---|---|---|---|---|
+| be7d431 | 1.6 million | 8.0 s | **not all in 10 minutes** | 0 of 17,638 | **9,179** |
+| With batches | 600,000 | 9.3 s | 3.5 s | 0 of 17,654 | **8,654** |
+| With the ceiling and the new door too | 1.6 million | 12.6 s | 23 s | **110 of 17,646** | 4,372 |
+
+So the 102 misses did not recur on the old code at this size, and their cause is still not known. Its replacement stalled on the quota for records.
+All 110 of the last run were refusals for overload, while 110 to 270 threads waited for the cores. The door then began to refuse at a shorter lag than it does now.
