@@ -118,7 +118,7 @@
 
 | Bug | What found it | Regression test |
 |---|---|---|
-| antientropy: a page of records cost just over what counts as repair, so a newcomer's pull was paced as maintenance | `BenchmarkLargeCatalogue` | `TestPagesOfRecordsWaitForNoCeiling`, `TestARecordInAPageTakesAtMostAQuarterMoreThanItsKey` |
+| antientropy: a page of records cost just over what counts as repair, so a newcomer's pull was paced as maintenance | `BenchmarkLargeCatalogue` | `TestPagesOfRecordsWaitForNoBudget`, `TestARecordInAPageTakesAtMostAQuarterMoreThanItsKey` |
 | rpc: long replies were kept for two seconds, and used up the caller's room: every fast pull failed after 52,000 records | The same | `TestAKeepersRunOfCallsNeverUsesUpItsRoom` |
 | rpc: so did a repair of 800 blobs a second. Its keepers then took each other for dead, and 1.6% of gets failed | The same, with eight keepers on three campuses | The same |
 | repair: blobs with two copies waited in line with those that had three and lacked only a campus | The same | `TestBlobsWithTwoCopiesComeBeforeThoseThatLackACampus` |

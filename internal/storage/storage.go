@@ -112,7 +112,10 @@ func New(c Config) *Node {
 	n.Witness = &e.Calls.Witness
 	e.Calls.Stamp = n.Index.Stamp
 	e.Calls.Shown = func(_ peer.Time, stamp []byte) { n.Index.Shown(stamp) }
-	e.Calls.Restarted = func(_ peer.Time, id ring.ID) { n.partners.Suspect(id) }
+	e.Calls.Restarted = func(now peer.Time, id ring.ID) {
+		n.partners.Suspect(id)
+		n.reconfig.Restarted(now, id)
+	}
 	return n
 }
 

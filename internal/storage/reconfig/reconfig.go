@@ -4,7 +4,7 @@
 // There is one kind of exchange: two nodes swap reports, and each takes over the other's records and then its
 // history (exchange.go). The first keeper of a preference list is its leader, and starts most of them (leader.go); it also
 // proposes and opens configurations (decide.go). Any other node reports when its leader might not think
-// to ask (member.go). Leadership is only a habit: two leaders do no harm.
+// to ask (member.go). Leadership is only a habit: two leaders do no harm (deputy.go).
 package reconfig
 
 import (
@@ -25,6 +25,7 @@ type Reconfigurer struct {
 	exchanger
 	leaders []*leader
 	member  member
+	deputy  deputy
 	resets  int // of the index, that it has seen
 	stats   Stats
 }
@@ -51,10 +52,15 @@ func New(parts Parts) *Reconfigurer {
 func (r *Reconfigurer) Follow(now peer.Time) {
 	r.writeOffs.note(r.Wall(now), r.Overlay.Keepers())
 	r.member.follow(now)
+	r.takePosts(now)
+}
+
+// takePosts has a leader for each range that this node leads.
+func (r *Reconfigurer) takePosts(now peer.Time) {
 	old := r.leaders
 	r.leaders = nil
 	for _, own := range r.Role.Ranges() {
-		if own.Keepers[0].ID != r.Self.ID {
+		if own.Keepers[0].ID != r.Self.ID && (r.deputy.until == 0 || !r.isDeputy(own)) {
 			continue
 		}
 		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, openedAt: now}
@@ -74,6 +80,9 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
+	}
+	if r.deputy.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected)) {
+		r.takePosts(now)
 	}
 	for _, l := range r.leaders {
 		l.work(now)
@@ -209,6 +218,9 @@ func (r *Reconfigurer) Missing() []ring.ID {
 func (r *Reconfigurer) Stats() Stats {
 	s := r.stats
 	for _, l := range r.leaders {
+		if l.list[0].ID != r.Self.ID { // it only stands in
+			continue
+		}
 		s.Partitions += l.span.Len()
 		s.RefusingPuts += l.refusing
 		s.InDoubt += l.doubting
