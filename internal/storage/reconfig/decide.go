@@ -96,12 +96,14 @@ func (l *leader) decide(now peer.Time) {
 		switch {
 		case p.history().Empty():
 			lost = append(lost, p)
+		case !newest.Open && p.lostNewcomer(newest) && len(next.Members) >= quorum.MinMembers && p.mayTake(next, gone):
+			replaceable = append(replaceable, p)
 		case !newest.Open && tally.MayOpen(newest.ConfigID, gone):
 			newest.Open = true
 			l.enter(p.span, newest)
 			l.stats.Opened++
 		case !newest.Open && p.tally(newest).MayOpen(newest.ConfigID, gone): // it is on its way
-		case p.hasRoom(gone) && p.tally(next).MayOpen(next.ConfigID, gone): // a proposal that cannot open only adds to the doubt
+		case p.mayTake(next, gone):
 			replaceable = append(replaceable, p)
 		}
 	}
@@ -121,6 +123,20 @@ func (l *leader) decide(now peer.Time) {
 			l.enter(p.span, next)
 		}
 	}
+}
+
+// lostNewcomer reports whether a proposal has a member that is new to the partitions, and no longer answers.
+// It may have drained, and been switched off in the belief that nobody waits for it.
+func (p piece) lostNewcomer(proposal quorum.Config) bool {
+	return slices.ContainsFunc(proposal.Members, func(m quorum.Member) bool {
+		answers := slices.ContainsFunc(p.votes, func(v quorum.Vote) bool { return v.ID == m.ID })
+		return !answers && !slices.ContainsFunc(p.history().Current().Members, func(old quorum.Member) bool { return old.ID == m.ID })
+	})
+}
+
+// mayTake reports whether a proposal would be of use. One that cannot open only adds to the doubt.
+func (p piece) mayTake(next quorum.Config, gone quorum.WriteOffs) bool {
+	return p.hasRoom(gone) && p.tally(next).MayOpen(next.ConfigID, gone)
 }
 
 // hasRoom reports whether the history may grow. It always may if the current configuration would then be retired.

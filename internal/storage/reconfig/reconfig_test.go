@@ -1,0 +1,115 @@
+package reconfig
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// These test the parts that are pure. The stories of package storm play the whole protocol.
+
+func members(count int) (list []quorum.Member) {
+	for i := range count {
+		list = append(list, quorum.Member{ID: ring.ID(1 + i), Campus: peer.Campus(i % 4), Disk: 1, Incarnation: uint32(100 + i)})
+	}
+	return list
+}
+
+func config(epoch uint32, open bool, members []quorum.Member) quorum.Config {
+	return quorum.Config{ConfigID: quorum.ConfigID{Epoch: epoch, Nonce: epoch}, Members: members, Open: open}
+}
+
+func TestWhatIsNewsToAFollower(t *testing.T) {
+	all := members(25)
+	old, proposal, next := config(1, true, all[:24]), config(2, false, all[1:]), config(2, true, all[1:])
+	first, heir := quorum.Found(old), all[1]
+	heir.Incarnation++
+	for name, c := range map[string]struct {
+		mine, theirs quorum.History
+		them         quorum.Member
+		want         bool
+	}{
+		"they agree":               {first, first, all[1], false},
+		"a proposal":               {first.With(proposal), first, all[1], true},
+		"that it is open":          {first.With(next), first.With(proposal), all[1], true},
+		"a retirement":             {quorum.Found(next), first.With(next), all[1], false},
+		"a retirement, to an heir": {quorum.Found(next), first.With(next), heir, true},
+	} {
+		if got := isNews(c.mine, c.theirs, c.them); got != c.want {
+			t.Errorf("%s: news is %t", name, got)
+		}
+	}
+}
+
+// pieceWith has so many configurations in doubt, and votes from the first members of the current one.
+func pieceWith(doubts, voters int) piece {
+	all := members(24)
+	var h quorum.History
+	for epoch := range uint32(doubts + 1) {
+		h = h.With(config(1+epoch, true, all))
+	}
+	p := piece{span: partition.Everything}
+	for _, m := range all[:voters] {
+		p.votes = append(p.votes, quorum.Vote{Member: m, History: h})
+	}
+	return p
+}
+
+func TestALongHistoryGrowsOnlyToKeepPutsGoingAndNotWithoutEnd(t *testing.T) {
+	for _, c := range []struct {
+		doubts, voters int
+		want           bool
+	}{{0, 10, true}, {manyInDoubt, 24, true}, {manyInDoubt, 10, true}, {maxInDoubt - 1, 24, true}, {maxInDoubt - 1, 10, false}} {
+		if got := pieceWith(c.doubts, c.voters).hasRoom(nil); got != c.want {
+			t.Errorf("with %d in doubt and %d voters it has room: %t", c.doubts, c.voters, got)
+		}
+	}
+}
+
+func TestAProposalWhoseNewcomerHasGoneIsMadeAgain(t *testing.T) {
+	all := members(6)
+	proposal := config(2, false, all)
+	h := quorum.Found(config(1, true, all[:5])).With(proposal)
+	for gone := range all {
+		var p piece
+		for i, m := range all {
+			if i != gone {
+				p.votes = append(p.votes, quorum.Vote{Member: m, History: h})
+			}
+		}
+		if got := p.lostNewcomer(proposal); got != (gone == 5) || !p.mayTake(config(3, false, all[:5]), nil) {
+			t.Errorf("without member %d a newcomer is lost: %t", gone, got)
+		}
+	}
+}
+
+func TestWhenADeputyStandsIn(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarts, deadFor int // seconds, from the start
+		least, most       int // seconds that it stands in, of 200
+	}{
+		"one restart":                          {1, 0, 0, 0},
+		"dead members that are soon replaced":  {0, 12, 0, 0},
+		"a crash loop":                         {200, 0, 180, 200},
+		"dead members that nobody can replace": {0, 200, 20, 60},
+	} {
+		var d deputy
+		stood := 0
+		for second := range 200 {
+			now := time.Duration(1+second) * time.Second
+			if second < c.restarts && second%4 == 0 {
+				d.restartedAt = now
+			}
+			if d.review(now, second < c.deadFor); d.until != 0 {
+				stood++
+			}
+		}
+		if stood < c.least || stood > c.most {
+			t.Errorf("%s: it stood in for %d s", name, stood)
+		}
+	}
+}
