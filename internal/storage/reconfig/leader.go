@@ -61,7 +61,9 @@ func (l *leader) work(now peer.Time) {
 		l.informed = true
 		l.decide(now)
 	} else if !l.informed {
-		l.doubting = l.backlog()
+		l.doubting = l.backlog(now)
+	} else if !l.Budget.Allows(now, budget.Reports) {
+		l.doubting = max(l.doubting, l.backlog(now))
 	}
 	l.revision = l.Index.Revision
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
@@ -71,11 +73,11 @@ func (l *leader) work(now peer.Time) {
 	}
 }
 
-// backlog counts the partitions that have more configurations than one change leaves. A new leader takes those
-// to be in doubt, or it could wait for its budget without ever learning that they are.
-func (l *leader) backlog() (partitions int) {
+// backlog counts the partitions that have more configurations than one change leaves, or too few members in the view.
+// A leader that has yet to ask takes those to be in doubt, or it could wait for its budget without ever learning that they are.
+func (l *leader) backlog(now peer.Time) (partitions int) {
 	for _, run := range l.Index.In(l.span) {
-		if len(run.Value.History.Active) > 2 {
+		if h := run.Value.History; len(h.Active) > 2 || !l.Budget.Allows(now, budget.Reports) && !h.RetirableBy(l.notGone(h.Pending())) {
 			partitions += run.Len()
 		}
 	}
