@@ -18,8 +18,12 @@ A leader starts a new line once four retirements have piled up. The line's floor
 After 1,000 changes during one doubt a history has two configurations and at most six ids. The model check starts lines at will, and passes.
 
 Separate doubts still cost a configuration each. That cannot be avoided, since a write-off must name their machines. So from eight on a leader
-adds one only when an eighth of the members are gone, and at 64 it stops; the 503s and `status` already give the write-off's command.
-Our first rule waited until a third were gone. With two campuses that left neither a quorum, and stopped puts.
+adds one only when a third of the members are gone or puts are at risk, and at 32 it stops; the 503s and `status` already give the write-off's command.
+
+## A leader in a crash loop
+
+It stays first in its list. The second keeper now leads beside it after 15 s of restarts, or of dead members left in place, since one that crashes
+within a second shows nobody a restart. Nobody else need know: any of a list's first six keepers is heard as a leader. Two neighbours in a loop at once are not covered.
 
 ## The upgrade
 
