@@ -35,6 +35,8 @@ func (w *World) DoubtIsFinal() bool {
 			}
 		}
 		if unexplained > 0 {
+			w.Tell("%v leads %d partitions whose doubt should need no order", m, unexplained)
+			w.tellLed(m, func(p partition.ID) bool { return !bool(stuck.At(p)) })
 			return false
 		}
 	}
@@ -177,14 +179,18 @@ func (lists Lists) Margin() int {
 func (w *World) TellDoubt() {
 	for _, m := range w.Members() {
 		if stats := m.Process.Storage.Stats().Reconfig; stats.InDoubt+stats.RefusingPuts > 0 {
-			for _, own := range m.Process.Storage.Role.Ranges() {
-				for _, run := range m.Process.Storage.Index.In(own.Span) {
-					if own.Keepers[0].ID == m.ID {
-						w.tellHistories(run.First)
-					}
-				}
-			}
+			w.tellLed(m, func(partition.ID) bool { return true })
 			return
+		}
+	}
+}
+
+func (w *World) tellLed(m *Machine, worth func(partition.ID) bool) {
+	for _, own := range m.Process.Storage.Role.Ranges() {
+		for _, run := range m.Process.Storage.Index.In(own.Span) {
+			if own.Keepers[0].ID == m.ID && worth(run.First) {
+				w.tellHistories(run.First)
+			}
 		}
 	}
 }
