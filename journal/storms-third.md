@@ -22,11 +22,13 @@ thirds of a list with a full margin, fewer than a third may take a put, since ot
 **The seeds keep their fleets and faults.** We expected to need a new kind of fleet to reach the larger margins. In seeds 1 to 600 the least margin was 0 in 332, 1 in 118, 2 in 59 and 3 in 91, so we
 only added a last blow to the storms that end with a margin of 3. It struck in 49 of them.
 
-Its mistakes, each now a case in `denial_test.go`:
+Its mistakes, of which the first two are cases in `denial_test.go`:
 
 - A recorder that had lost the key answered, and then died during the get. It was taken for one that could have told.
 - A put that was repeated during the get made a rollback look mended.
 - Our own, in the first run: a clone was no recorder of what its disk was copied with, so three of 300 seeds seemed to take a repeated put without a quorum.
+- Ours too: it held the lists to the promise of a margin of 3 without looking at proposals. In seeds 1077 and 2339 a cut had left one with a smaller margin, whose keepers then died or were rolled back.
+  Nobody can know that it never opened, so it needs the operator like any other small list.
 
 ## The false 404 that is counted apart
 

@@ -157,11 +157,10 @@ func (w *World) Lists() (lists Lists) {
 	return lists
 }
 
+// listsOf includes the proposals. Each may have been opened beyond a cut, and so is waited for like any other list.
 func (w *World) listsOf(h quorum.History) (lists Lists) {
 	for _, c := range h.Active {
-		if c.Open {
-			lists = append(lists, w.listOf(c))
-		}
+		lists = append(lists, w.listOf(c))
 	}
 	return lists
 }
