@@ -47,7 +47,7 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 		"skip the hash": {
 			bug{"blob/blob.go", "if sum == key {", "if true {"}, whole.RightBytes},
 		"never merge rings": {
-			bug{"overlay/round.go", "o.lookForOtherRings(now)", ""}, storm.OneRing},
+			bug{"overlay/round.go", "o.knock(now)", ""}, storm.OneRing},
 		"take a history without its records": {
 			bug{"storage/antientropy/pull.go", "if from.Keys.Count == 0 || p.complete(next) {\n\t\tp.pullLocations(now, from)", "if true {"}, storm.SameRecords},
 	} {
