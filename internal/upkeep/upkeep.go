@@ -24,8 +24,6 @@ const (
 	perMinute = 60 * Limit * 11 / 12
 	// Rate is the bytes a second by which the room grows, at the least. It is above the fastest gossip.
 	Rate = 2300
-	// Wave is about what it costs a keeper to follow a mass failure. Gossip that could wait leaves room for it.
-	Wave = 50_000
 	// MaxExchange is the most that one exchange may cost.
 	MaxExchange = 10_000
 

@@ -72,7 +72,7 @@ func (p *Port) Affords(now peer.Time) bool {
 }
 
 // AtEase reports whether the node may go faster than its calm pace. It may not in an overload. Beyond its own share
-// it must leave room for storage's most urgent work, and for handshakes, which can wait, room for a mass failure too.
+// it must leave room for storage's most urgent work, and for handshakes, which can wait, room for all of its work.
 func (p *Port) AtEase(now peer.Time, handshake bool) bool {
 	switch {
 	case p.Peers.Congested(now):
@@ -80,14 +80,19 @@ func (p *Port) AtEase(now peer.Time, handshake bool) bool {
 	case p.Ceiling == nil || p.Spare(now) > 0:
 		return true
 	case handshake:
-		return p.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.Wave)
+		return p.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.MaxExchange)
 	}
 	return p.Ceiling.Fits(now, upkeep.Puts, 0)
 }
 
-// Obliges reports whether one that another node has begun does.
+// Obliges reports whether one that another node has begun does. A node that is deep in debt is one that
+// many call on, so it leaves room for the handshakes that it cannot refuse, and for its own requests.
 func (p *Port) Obliges(now peer.Time) bool {
-	return p.Ceiling == nil || p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange) || p.excused(now)
+	priority := upkeep.Ring
+	if p.Spare(now) < DeepInDebt {
+		priority = upkeep.AntiEntropy
+	}
+	return p.Ceiling == nil || p.Ceiling.FitsAnswer(now, priority, maxExchange) || p.excused(now)
 }
 
 // excused lets gossip go on within its own share when storage has put the ceiling in debt, as a repair that turns

@@ -18,8 +18,9 @@ import (
 // side has two spares, so that a keeper still knows all of its windows while it replaces a neighbour.
 const side = peer.WindowSize + 2
 
+// Storage waits for this view, and drafts laptops if it has holes.
 // Hearsay gets a third try, since a live keeper that is wrongly dropped leaves a hole until its pardon.
-var shape = tman.Shape{Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper }, Calm: 2, Fastest: 32, Tries: 8, HearsayTries: 3}
+var shape = tman.Shape{Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper }, Calm: 2, Fastest: 32, Tries: 8, HearsayTries: 3, Urgent: true}
 
 // changeTime is the longest that a new keeper waits for its view to fill before it relies on it,
 // and that one that has resigned takes to tell its view.

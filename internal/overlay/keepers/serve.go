@@ -106,10 +106,11 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 	}
 	list := picture.From(from, copySize)
 	l.unchanged = slices.Equal(fingerprints(list, m.Stamp), theirs)
-	// A keeper that lies before the asker does not see far enough.
+	// A keeper that lies before the asker does not see far enough. One that is still learning has a list with holes,
+	// which would make a laptop think that stable machines are scarce.
 	sees := picture.Arc.IsWhole() || slices.Contains(list, k.port.Self)
 	switch covers := k.keeping && from == m.From.ID && sees; {
-	case k.keeping && k.changing, covers && !l.unchanged && (len(theirs) == 0 && k.view.Learning() || m.Refused):
+	case k.keeping && k.changing, covers && !l.unchanged && (k.view.Learning() || m.Refused):
 		l = listing{busy: true, pause: l.pause}
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list

@@ -44,13 +44,18 @@ func (v *View) Tick(now peer.Time) {
 	v.port.WakeAt(v.nextAt)
 }
 
+// mayMeet reports whether a peer of some rank may be asked sooner than the calm pace would have it.
+func (v *View) mayMeet(now peer.Time, rank int) bool {
+	return v.port.Spare(now) > 0 || (rank == 0 || v.Urgent) && v.port.AtEase(now, true)
+}
+
 // step begins an exchange if it is time to. In an overload only the calm pace is kept up. A node that is short of
-// bytes goes faster only after a loss, and for the first rank: its nearest peers, and signs of life.
+// bytes goes faster only after a loss, for signs of life, and as mayMeet allows.
 func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
 	partner, rank, waiting := v.selectPeer(now)
 	since := now - v.lastAt
-	if partner != nil && rank > 0 && since < v.calm && !v.port.AtEase(now, true) {
+	if partner != nil && !partner.doubted && since < v.calm && !v.mayMeet(now, rank) {
 		partner = nil
 	}
 	early := (partner != nil || since >= v.pause) && v.port.AtEase(now, false)

@@ -48,6 +48,8 @@ type Shape struct {
 	Admits func(peer.Info) bool
 	// Calm is how many exchanges it begins in a round without news, and Fastest the most that it ever does.
 	Calm, Fastest float64
+	// Urgent lets it go on meeting new peers at its fastest beyond the overlay's share, while the ceiling has room.
+	Urgent bool
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
 	Tries, HearsayTries uint8
 }
