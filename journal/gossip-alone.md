@@ -10,6 +10,28 @@ All figures here are simulated, the overlay's alone, with 1% loss.
 | **One exchange, on a Trickle timer** | Chosen, and the only one built in full. A view goes 16 times as fast while it has somebody to ask, and a newcomer's descent is just that. |
 | Ages in every summary, and ask the oldest | Not built. By sum it doubles a keeper's view's traffic in the calm, and one colliding fingerprint would make a dead peer young again in all 52 views. |
 
+## Before and after
+
+3,000 nodes, 5% keepers, one seed; each shock comes 30 s after a cold start, so its worst minute may hold some of that too.
+
+| | Rounds to one ring: before, after | Rounds until every list of keepers is right | Worst minute of a keeper, B/s | Of another node |
+|---|---|---|---|---|
+| Churn stops | 2, 2.5 | 5.25, 14.25 | 4,524, 3,727 | 2,758, 2,008 |
+| Half die | 5, 8.25 | 9, 28.25 | 6,143, 3,444 | 2,403, 1,557 |
+| A split heals | 0.5, 4 | 7.75, 20.5 | 6,489, 3,697 | 2,576, 1,833 |
+| A 40-way split heals | 3, 3.75 | 19.75, **over 45** | 6,776, **5,467** | 2,876, 2,314 |
+| Twice wound | 1, 6.75 | 5.75, 33.5 | 13,282, **5,121** | 4,435, 3,234 |
+| Cold start | 1, 0.75 | 6, 38.75 | 16,115, 4,866 | 5,260, 3,296 |
+
+Under churn the mean went from 1,695 to 1,219 B/s, and 99.993% of lookups were right. Newcomers were ready after 1.5 s at p99. Fingers fill more slowly: two minutes after a cold start, 47% were on the node's own campus, where 62% had been.
+With 10% keepers the cold start's worst minute is 4,449, and the twice-wound ring's 4,671.
+
+**Three aims are missed.** A keeper with many followers can still pass the limit, on handshakes that it cannot refuse. In a mass event a keeper's gossip takes 3,000 to 4,500 B/s for a minute, and not the 2,000 that we aimed at:
+52 neighbours cost 750 bytes each to meet. And the lists of keepers take two to six times as long to be right everywhere.
+
+At 60,000 nodes and 10% keepers, on versions from before the last changes, the ring took 4.25 rounds from a cold start, 14.25 when twice wound, and 8.75 after half had died. The worst minutes were **5,422, 6,041** and 4,423.
+Causes of the first two were then mended, but that size was not run again.
+
 ## How a death spreads without notices
 
 A member that has missed three requests is left out of its watcher's summaries. Whoever sees that asks the member itself, and so on. Among 120 keepers, the first view loses a dead one after 4 to 5 s
@@ -42,4 +64,7 @@ In the unit test a delay of 7 s, twice what a silent peer is given, evicts nobod
 - *Stopping when the ceiling was in debt.* Storage could overdraw it, and 31 of 120 storms then failed, most with a broken ring. Gossip now goes on within its own share.
 - *The link's challenges were charged to nobody.* In a cold start they were 850 B/s of a keeper's 5,200.
 - *Knocking in the order of loss.* After a long split all nodes tried their dead laptops at the same time, and the ring took 30 rounds.
-- *We had guessed that the package would shrink by a quarter.* It lost 408 of 5,081 lines, part of them with the lookups' retries. The four shortcuts were smaller than they looked, and summaries, the timer and the ceiling took their room.
+- *Leaving storage 90 KB of the ceiling before meeting more keepers.* After a boot the views then had holes for a minute, so laptops thought that labs were scarce, and 60 to 80 of 120 nodes stayed keepers for 70 s.
+  With 50 KB left they have resigned after about 26 s. A keeper that is still learning now gives no copy.
+- *Excusing gossip's own debt.* The rule that was meant for storage's debts also let a busy keeper pass the ceiling by 40 KB.
+- *We had guessed that the package would shrink by a quarter.* It lost 392 of 5,081 lines, part of them with the lookups' retries. The four shortcuts were smaller than they looked, and summaries, the timer and the ceiling took their room.
