@@ -204,3 +204,4 @@
 | antientropy: a note whose put was refused was relayed for ever | An independent check | `TestANoteWhosePutWasRefusedIsNotRelayedForEver` |
 | rpc: a refusal for want of the head start gave a negative wait, which the caller read as 30 s; and one for background work held up urgent work | Stories of a boot | `TestALaterIsShortAndHoldsUpNothingMoreUrgent` |
 | keyindex: a keeper that obeyed a write-off, and then learnt that its disk was old, never handed off, so a second order was needed | Storm 135 | `TestANodeThatResignsAndThenFindsItsDiskOldStillHandsOff` |
+| reconfig: a leader that refused puts, but had no doubt, held a round only every 16 s as its budget allowed | Storm 3618 | `TestALeaderThatRefusesPutsDoesNotWaitForItsBudget` |

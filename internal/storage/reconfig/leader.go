@@ -67,11 +67,14 @@ func (l *leader) work(now peer.Time) {
 	}
 	l.revision = l.Index.Revision
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
-	// Doubt and drains do not wait, since they may take many rounds to end. Each follower's own back-off still paces those.
-	if l.doubting > 0 || now < l.hurryUntil || l.Budget.Allows(now, budget.Reports) {
+	if l.hurries(now) || l.Budget.Allows(now, budget.Reports) {
 		l.holdRound(now)
 	}
 }
+
+// hurries reports whether a round must not wait for the budget. Doubt, refused puts and drains may take many rounds
+// to end. Each follower's own back-off still paces those.
+func (l *leader) hurries(now peer.Time) bool { return l.doubting+l.refusing > 0 || now < l.hurryUntil }
 
 // backlog counts the partitions that have more configurations than one change leaves, or too few members in the view.
 // A leader that has yet to ask takes those to be in doubt, or it could wait for its budget without ever learning that they are.

@@ -113,3 +113,10 @@ func TestWhenADeputyStandsIn(t *testing.T) {
 		}
 	}
 }
+
+// On one campus, heirs can say 404 but cannot take a put. So a leader may refuse puts and yet have no doubt.
+func TestALeaderThatRefusesPutsDoesNotWaitForItsBudget(t *testing.T) {
+	if calm, refusing := (leader{}), (leader{refusing: 1}); calm.hurries(0) || !refusing.hurries(0) {
+		t.Error("only a leader in trouble should hurry")
+	}
+}
