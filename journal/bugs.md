@@ -205,3 +205,5 @@
 | rpc: a refusal for want of the head start gave a negative wait, which the caller read as 30 s; and one for background work held up urgent work | Stories of a boot | `TestALaterIsShortAndHoldsUpNothingMoreUrgent` |
 | keyindex: a keeper that obeyed a write-off, and then learnt that its disk was old, never handed off, so a second order was needed | Storm 135 | `TestANodeThatResignsAndThenFindsItsDiskOldStillHandsOff` |
 | reconfig: a leader that refused puts, but had no doubt, held a round only every 16 s as its budget allowed | Storm 3618 | `TestALeaderThatRefusesPutsDoesNotWaitForItsBudget` |
+| The judge knew only the lists that a key's recorders had when they wrote it, or at the acknowledgement, and so found no quorum for some repeated puts | Storms 1708 and 3566 | `TestARepeatedPutIsJudgedByTheListsOfItsOwnTime` |
+| The judge did not hear an answer whose sender had died and moved while it was on its way | A storm with five times the puts | `TestAnAnswerCountsThoughItsSenderHasSinceMoved` |

@@ -69,11 +69,29 @@ func (m *Machine) noteLists(b *Blob, p partition.ID) {
 	if m.Process == nil || !m.w.keepsPast() {
 		return
 	}
-	for _, c := range m.Process.Storage.Index.Vote(p).History.Active {
-		if c.Open && !slices.ContainsFunc(b.lists, func(l listing) bool { return l.ConfigID == c.ConfigID && l.partition == p }) {
-			b.lists = append(b.lists, listing{p, c})
+	b.lists = withOpen(b.lists, p, m.Process.Storage.Index.Vote(p).History)
+}
+
+func withOpen(lists []listing, p partition.ID, h quorum.History) []listing {
+	for _, c := range h.Active {
+		if c.Open && !slices.ContainsFunc(lists, func(l listing) bool { return l.ConfigID == c.ConfigID && l.partition == p }) {
+			lists = append(lists, listing{p, c})
 		}
 	}
+	return lists
+}
+
+// listsSince adds the open lists that a machine's disk has had for a partition at any time since then.
+// One that had the key already writes nothing to confirm a put, and may be dead by the time that the put ends.
+func (m *Machine) listsSince(lists []listing, p partition.ID, then time.Duration) []listing {
+	for _, e := range slices.Backward(m.histories) {
+		if e.span.Contains(p) {
+			if lists = withOpen(lists, p, e.History); e.at < then {
+				break
+			}
+		}
+	}
+	return lists
 }
 
 // judgeQuorum demands that those who had synced the key, and then answered the put, are a quorum of one of its
@@ -85,14 +103,17 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 		return
 	}
 	var confirmers []write
+	lists := slices.Clone(b.lists)
 	for _, r := range b.recorders {
 		if r.Machine == by.m || by.confirmedAt[r.Machine] >= max(began, r.first) {
 			confirmers = append(confirmers, write{r.lastRun, r.latest})
-			r.noteLists(b, partition.Of(b.Key))
-			r.noteLists(b, partition.Of(partition.Fallback(b.Key)))
+			for _, p := range []partition.ID{partition.Of(b.Key), partition.Of(partition.Fallback(b.Key))} {
+				r.noteLists(b, p)
+				lists = r.listsSince(lists, p, began)
+			}
 		}
 	}
-	for _, l := range b.lists {
+	for _, l := range lists {
 		c := confirmation{at: w.now, partition: l.partition, keepers: w.listOf(l.Config)}
 		c.confirmers = slices.DeleteFunc(slices.Clone(confirmers), func(w write) bool { return !c.keepers.has(w.by.m.ID) })
 		if c.sufficed = c.suffices(func(write) time.Duration { return began }); c.sufficed {

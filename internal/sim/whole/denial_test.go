@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/partition"
 )
@@ -444,6 +445,31 @@ func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {
 	s.blob.recorders = slices.DeleteFunc(s.blob.recorders, func(r recorder) bool { return r.Campus != 0 })
 	if s.judgeQuorum(s.labs[0].Process, s.blob, s.blob.recorders[0].first); s.Broken == nil || s.Broken.Promise != PutHasQuorum {
 		t.Errorf("the verdict is %v", s.Broken)
+	}
+}
+
+// Keepers that have the key already write nothing to confirm it, and their list may be newer than their record.
+func TestARepeatedPutIsJudgedByTheListsOfItsOwnTime(t *testing.T) {
+	s := newScene(t, 3)
+	s.put()
+	began := s.Now()
+	s.put()
+	by := s.labs[0].Process
+	s.blob.lists = nil
+	stopAll(s.labs)
+	if s.judgeQuorum(by, s.blob, began); s.Broken != nil {
+		t.Error(s.Broken)
+	}
+}
+
+func TestAnAnswerCountsThoughItsSenderHasSinceMoved(t *testing.T) {
+	s := newScene(t, 3)
+	by, sender := s.labs[0].Process, s.labs[1]
+	from := peer.Identity{Contact: peer.Contact{Addr: sender.addr}}
+	sender.Kill()
+	sender.Move()
+	if by.overhear(mux.Storage, from, []byte{replyFrame | byte(rpc.Write)}); by.confirmedAt[sender] != s.Now() {
+		t.Error("the judge has missed it")
 	}
 }
 

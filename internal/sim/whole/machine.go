@@ -80,9 +80,8 @@ func (m *Machine) String() string { return fmt.Sprintf("n%d/%.4s", m.number, m.I
 // LimitUpload caps the bytes of bodies that the machine sends in a second.
 func (m *Machine) LimitUpload(rate int64) { m.uplink.rate = rate }
 
-// Move gives a machine that is down a new address.
+// Move gives a machine that is down a new address. The old one still names it as the sender of what is on its way.
 func (m *Machine) Move() {
-	delete(m.w.byAddr, m.addr)
 	m.addr = m.w.newAddr()
 	m.w.byAddr[m.addr] = m
 }

@@ -102,7 +102,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		from.pinholes[addr] = w.now
 	}
 	to := w.byAddr[addr]
-	if to == nil {
+	if to == nil || to.addr != addr {
 		return
 	}
 	wait, passes := time.Duration(0), !w.severed(from, to) && !w.Chance(w.Loss)

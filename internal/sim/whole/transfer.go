@@ -76,7 +76,7 @@ func (t *transfer) Cancel() { t.end(nil, errCancelled) }
 func (t *transfer) Add(source env.Source) {
 	w := t.p.m.w
 	t.sources++
-	if from := w.byAddr[source.Addr]; from != nil && from.ID == source.ID && from != t.p.m {
+	if from := w.byAddr[source.Addr]; from != nil && from.addr == source.Addr && from.ID == source.ID && from != t.p.m {
 		t.p.m.chargeFor(t.cause, bodyCost)
 		w.After(2*delay(from, t.p.m), func() { from.Process.inTurn(t.cause, func() { t.open(from) }) })
 	} else {
