@@ -207,3 +207,5 @@
 | reconfig: a leader that refused puts, but had no doubt, held a round only every 16 s as its budget allowed | Storm 3618 | `TestALeaderThatRefusesPutsDoesNotWaitForItsBudget` |
 | The judge knew only the lists that a key's recorders had when they wrote it, or at the acknowledgement, and so found no quorum for some repeated puts | Storms 1708 and 3566 | `TestARepeatedPutIsJudgedByTheListsOfItsOwnTime` |
 | The judge did not hear an answer whose sender had died and moved while it was on its way | A storm with five times the puts | `TestAnAnswerCountsThoughItsSenderHasSinceMoved` |
+| partners: entries that one side merely lacked hid, for minutes, the copies that the other had lost to a rollback | Storm 2280 | `TestEntriesThatAreOnlyMissingHideNoLostCopy` |
+| partners: each dead holder that only a record named held an urgent repair up for 30 s | Storm 30011 | `TestDeadStrangersInARecordHoldUpNoRepair` |

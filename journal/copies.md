@@ -61,6 +61,10 @@ A job for each blob asked one keeper after another, and the keeper asked every h
 We first let every list of keys pass as repair. With 40,000 blobs, holders then spent 17,000 B/s for two minutes after a cut, telling each other of surplus copies (simulated). Such checks now come last.
 The price is that a node whose ceiling is in debt is blind to an emptied partner. While reports could still overdraw it, that failed one storm in fifty.
 
+**Surplus hid loss.** Only the side that listed more compared, and slowly while it found only surplus copies. In storm 2280 a holder had forgotten a third of its entries, and its partners
+had lost a few copies to a rollback. It waited over a minute for them to finish. Shorter keys in the checks would only have moved the size at which that happens. A copy vanishes unannounced only while
+its machine is down, so after a restart both sides now compare once, at full speed. The price is a burst over the ceiling, of up to 32 bytes for each shared blob, if a restart comes before a cut has been made up.
+
 **It is not smaller.** The four packages had 1,688 lines and have about 2,280. The three callbacks between them are gone, and so are the job's own retries, time limits and two byte budgets.
 One call for each blob would save some 200 lines, and cost two more datagrams for each blob, and two for each half second that it waits.
 

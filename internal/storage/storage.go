@@ -113,7 +113,7 @@ func New(c Config) *Node {
 	e.Calls.Stamp = n.Index.Stamp
 	e.Calls.Shown = func(_ peer.Time, stamp []byte) { n.Index.Shown(stamp) }
 	e.Calls.Restarted = func(now peer.Time, id ring.ID) {
-		n.partners.Suspect(id)
+		n.partners.Restarted(id)
 		n.reconfig.Restarted(now, id)
 	}
 	return n

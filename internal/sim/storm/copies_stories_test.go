@@ -1,12 +1,16 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/upkeep"
 )
@@ -221,5 +225,47 @@ func TestARestartOfEveryLabMovesUnderOnePercent(t *testing.T) {
 			}
 			each(s.Machines, kill, start)
 		}
+	})
+}
+
+// The one holder that is left has forgotten who shares a third of its blobs, so the others still list more than it does.
+func TestEntriesThatAreOnlyMissingHideNoLostCopy(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		old := s.stocked(catalogue)
+		left, others := s.Machines[0], s.Machines[1:]
+		images := map[*whole.Machine]whole.Image{}
+		each(others, func(m *whole.Machine) { images[m] = m.Backup() })
+		blobs := s.mustPut(s.Machines, 20)
+		s.Run(20 * time.Second)
+		each(others, kill, func(m *whole.Machine) {
+			m.RollBack(images[m])
+			for _, b := range old[:catalogue/3] {
+				left.Process.Storage.Inventory.Note(b.Key, m.ID, false)
+			}
+		})
+		s.Run(10 * time.Second)
+		each(others, start)
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}
+
+// A stale record keeps naming machines that are long dead, and that this holder has never met.
+func TestDeadStrangersInARecordHoldUpNoRepair(t *testing.T) {
+	university(t, 8, 4, func(t *testing.T, s *storm) {
+		blobs := s.mustPut(s.Machines, 1)
+		s.Run(time.Minute)
+		holders := slices.Clone(blobs[0].Holders())
+		each(holders[1:], destroy)
+		for stranger := range ring.ID(3) {
+			s.After(time.Duration(stranger)*25*time.Second, func() {
+				p := holders[0].Process
+				p.Do(func(now peer.Time) {
+					record, _ := p.Storage.Index.Get(blobs[0].Key)
+					record.Location = keyindex.NewLocation(record.Version+1, []ring.ID{holders[0].ID, 1 + stranger})
+					p.Storage.Index.Learn(now, holders[0].ID, budget.Writes, record)
+				})
+			})
+		}
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 	})
 }

@@ -27,6 +27,7 @@ type pulse struct {
 	refused   bool // the last heartbeat, for want of room
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
+	restarted bool // either of the two has, since their digests last agreed or were compared
 }
 
 const (
@@ -70,12 +71,16 @@ func (t *Table) Follow() {
 	}
 }
 
-// Suspect has a partner asked at once, and its blobs compared.
-func (t *Table) Suspect(id ring.ID) {
+// Restarted is told of a partner that may now have an old disk.
+func (t *Table) Restarted(id ring.ID) {
 	if p := t.find(id); p != nil {
-		p.beatAt, p.books = 0, books{news: p.news, waiting: p.waiting}
+		p.restarted = true
+		p.suspect()
 	}
 }
+
+// suspect has a partner asked at once, and its blobs compared.
+func (p *partner) suspect() { p.beatAt, p.books = 0, books{news: p.news, waiting: p.waiting} }
 
 func (w watcher) gap() time.Duration { return max(leastGap, time.Duration(len(w.list))*gapPerPartner) }
 
@@ -111,7 +116,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {
 		return w.seek(now, p, priority)
 	}
-	if !at.Addr.IsValid() && !p.tried { // after a mass start, the ring and the view may have yet to find it
+	if !at.Addr.IsValid() && !p.tried && now-w.openedAt < leastGap { // after a mass start, the ring and the view may have yet to find it
 		p.sought = false
 		return false
 	} else if !at.Addr.IsValid() {
@@ -180,7 +185,9 @@ func (w watcher) presume(now peer.Time, p *partner) {
 func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 	mine, again := w.Inventory.Shared(p.ID), p.disagreed
 	switch p.disagreed = false; {
-	case theirs == mine || theirs.Count > mine.Count:
+	case theirs == mine:
+		p.restarted = false
+	case theirs.Count > mine.Count && !p.restarted:
 	case mostlyMissing(mine, theirs) && !(p.wholesale && p.comparing()):
 		p.beginComparing(now, mine, theirs)
 	case p.comparing() || p.news.Len() > 0:
@@ -236,8 +243,8 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 		p.Addr, p.beatAt = from.Addr, 0
 	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0):
 		w.heard(now, p, from, m.role, m.off)
-		p.beatAt, p.disagreed = now+w.gap()+budget.Call, false
-	case m.shared != mine.shared && m.shared.Count <= mine.shared.Count && now >= p.compareAt && !p.disagreed && !p.comparing():
+		p.beatAt, p.disagreed, p.restarted = now+w.gap()+budget.Call, false, false
+	case m.shared != mine.shared && (m.shared.Count <= mine.shared.Count || p.restarted) && now >= p.compareAt && !p.disagreed && !p.comparing():
 		p.beatAt = min(p.beatAt, now)
 	}
 	respond(now, mine)

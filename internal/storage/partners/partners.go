@@ -44,7 +44,8 @@ type Table struct {
 	list     []*partner // by id
 	revoked  map[ring.ID]bool
 	now      peer.Time // of the last beat
-	searched int       // bytes of comparisons and checks that have yet to find anything
+	openedAt peer.Time
+	searched int // bytes of comparisons and checks that have yet to find anything
 }
 
 type partner struct {
@@ -76,9 +77,10 @@ func New(parts Parts) *Table {
 
 // Open ends the loading. The waits for absent partners go on from where they were.
 func (t *Table) Open(now peer.Time) {
-	t.now = now
+	t.now, t.openedAt = now, now
 	for _, id := range t.Inventory.Partners() {
-		if p := t.meet(id); p != nil && p.absentFrom != 0 {
+		p := t.meet(id)
+		if t.Restarted(id); p != nil && p.absentFrom != 0 {
 			p.absentFrom += now
 			if now-p.absentFrom > 2*budget.Settle { // a restart has better uses for the ceiling, and the view shows most that are back
 				p.silent, p.beatAt = true, now+budget.Refresh

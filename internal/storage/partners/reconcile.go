@@ -16,6 +16,7 @@ import (
 // If their digests differ all the same, the one that lists more narrows that down to short arcs, and checks its blobs there.
 //
 // That is maintenance unless it finds copies missing. After a cut it only finds surplus ones, and then takes its time.
+// After a restart those could hide the copies that an old disk has lost. So both sides then compare, once, and at full speed.
 type reconciler struct{ *Table }
 
 // books is what is still to be settled with one partner.
@@ -24,6 +25,7 @@ type books struct {
 	checks    keyset.Table[keyset.None]
 	arcs      []ring.Arc // to compare, the next one last
 	wholesale bool       // they differ so much that the arcs are checked without comparing
+	thorough  bool       // it is the first comparison since a restart
 	yield     yield
 	waiting   bool      // for a reply
 	compareAt peer.Time // no new comparison begins before
@@ -57,15 +59,20 @@ func (b *books) comparing() bool { return len(b.arcs) > 0 || b.checks.Len() > 0 
 // mostlyMissing reports whether comparing would cost more than it saves.
 func mostlyMissing(mine, theirs keyset.Digest) bool { return 2*theirs.Count <= mine.Count }
 
-func (b *books) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
-	*b = books{news: b.news, waiting: b.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: mostlyMissing(mine, theirs), compareAt: now + leastGap}
+// differAllOver reports whether nearly every arc of fewKeys must differ.
+func differAllOver(a, b keyset.Digest) bool {
+	return (max(a.Count, b.Count)-min(a.Count, b.Count))*fewKeys >= a.Count
+}
+
+func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
+	p.books = books{news: p.news, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: mostlyMissing(mine, theirs), thorough: p.restarted, compareAt: now + leastGap}
 	if mine.Count > sumAtOnce {
-		b.arcs = keyset.Arc(ring.Whole).Split()
+		p.arcs = keyset.Arc(ring.Whole).Split()
 	}
 }
 
 func (b *books) priority() upkeep.Priority {
-	if b.yield == barren {
+	if b.yield == barren && !b.thorough {
 		return upkeep.AntiEntropy
 	}
 	return upkeep.Holders
@@ -87,11 +94,14 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 		r.checkAll(p, p.arcs[last])
 		p.arcs = p.arcs[:last]
 	}
+	if p.thorough && !p.comparing() {
+		p.thorough, p.restarted = false, false
+	}
 	switch news := p.news.Len(); {
 	case news >= keyset.MaxKeys || news > 0 && now >= p.newsAt:
 		p.newsAt = now + newsGap
 		r.share(now, p, &p.news, keyset.MaxKeys, rpc.Share)
-	case p.checks.Len() > 0 && p.yield == rich:
+	case p.checks.Len() > 0 && (p.yield == rich || p.thorough):
 		r.share(now, p, &p.checks, keyset.MaxKeys, rpc.Share)
 	case p.checks.Len() > 0:
 		r.share(now, p, &p.checks, map[yield]int{untold: fewKeys, barren: 4 * fewKeys}[p.yield], rpc.Check)
@@ -105,7 +115,7 @@ func (r reconciler) ended(now peer.Time, p *partner, reply rpc.Reply) {
 	if p.waiting = false; reply.OK {
 		r.advance(now, p)
 	} else if !reply.Later && !p.silent {
-		r.Suspect(p.ID)
+		p.suspect()
 	}
 }
 
@@ -127,8 +137,8 @@ func (r reconciler) compare(now peer.Time, p *partner) {
 		p.arcs, p.compareAt, r.searched = p.arcs[:last], now+leastGap, r.searched+reply.Cost
 		for i, mine := range r.digests(p.ID, arc)[:min(len(parts), len(theirs))] {
 			switch part := parts[i]; {
-			case mine == theirs[i] || mine.Count < theirs[i].Count:
-			case mine.Count > fewKeys && !mostlyMissing(mine, theirs[i]) && part.First != part.Last:
+			case mine == theirs[i] || mine.Count < theirs[i].Count && !p.thorough:
+			case mine.Count > fewKeys && !differAllOver(mine, theirs[i]) && part.First != part.Last:
 				p.arcs = append(p.arcs, part)
 			default:
 				r.checkAll(p, part)
