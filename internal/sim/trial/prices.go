@@ -45,7 +45,7 @@ func (f *fleet) prices() {
 	s.begin("a split")
 	s.Run(settling)
 	datagrams, _, calls := s.price("a get whose holders are cut off", get(false))
-	s.judge(calls > 0 && datagrams <= mostDatagrams, "a get whose holders are cut off costs at most %d datagrams: %.1f", mostDatagrams, datagrams)
+	s.judge(calls > 0 && datagrams <= mostDatagrams, "a get whose holders are cut off costs at most %d datagrams: %.1f, of %d gets", mostDatagrams, datagrams, calls)
 }
 
 // price takes what the kinds of work that serve clients cost with such calls, less what they cost without: the

@@ -14,7 +14,7 @@ var notYetMet = regexp.MustCompile(strings.Join([]string{
 	`^busy-(hosts|uplinks) .*(one ring|are in time)`,
 	`^floods .*are in time`, // it passes with 500 nodes, but a host of 14 lags even when it is not full
 	`the calm's work`,
-	`^prices .*(a 404 takes|holders are cut off)`,
+	`^prices .*holders are cut off.* of 0 gets`, // in so small a fleet both sides have every blob
 }, "|"))
 
 // These are small. journal/storm.md has the figures at full size.
