@@ -209,3 +209,5 @@
 | The judge did not hear an answer whose sender had died and moved while it was on its way | A storm with five times the puts | `TestAnAnswerCountsThoughItsSenderHasSinceMoved` |
 | partners: entries that one side merely lacked hid, for minutes, the copies that the other had lost to a rollback | Storm 2280 | `TestEntriesThatAreOnlyMissingHideNoLostCopy` |
 | partners: each dead holder that only a record named held an urgent repair up for 30 s | Storm 30011 | `TestDeadStrangersInARecordHoldUpNoRepair` |
+| repair: calls to keepers that had just died put the ceiling in debt, so the node sent no heartbeats and missed its emptied partners | Storm 1065 | `TestARepairInVainLeavesRoomToWatchTheCopies` |
+| partners: copies that a rollback had lost waited behind the slow checks that follow a cut | Storms 1150, 1578 and 2566 | `TestARollbackIsNoticedWhileACutIsStillBeingMadeUp` |

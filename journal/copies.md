@@ -60,6 +60,7 @@ A job for each blob asked one keeper after another, and the keeper asked every h
 **Under the ceiling.** Heartbeats and comparisons are maintenance. Comparisons that find a missing copy give their bytes back, and go on at full speed for as long as they do.
 We first let every list of keys pass as repair. With 40,000 blobs, holders then spent 17,000 B/s for two minutes after a cut, telling each other of surplus copies (simulated). Such checks now come last.
 The price is that a node whose ceiling is in debt is blind to an emptied partner. While reports could still overdraw it, that failed one storm in fifty.
+Repair's own calls to dead keepers did the same in one storm of thousands. They are counted, but no longer take the heartbeats' room, so such a minute can pass the limit.
 
 **Surplus hid loss.** Only the side that listed more compared, and slowly while it found only surplus copies. In storm 2280 a holder had forgotten a third of its entries, and its partners
 had lost a few copies to a rollback. It waited over a minute for them to finish. Shorter keys in the checks would only have moved the size at which that happens. A copy vanishes unannounced only while

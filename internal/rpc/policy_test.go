@@ -211,3 +211,11 @@ func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
 		t.Error("it still stays away")
 	}
 }
+
+func TestARepairInVainLeavesRoomToWatchTheCopies(t *testing.T) {
+	e := NewEndpoint(Config{Ceiling: new(upkeep.Ceiling)})
+	const vain, heartbeat = 1 << 20, 300
+	if e.InVain(0, vain); !e.Ceiling.FitsAnswer(0, upkeep.Holders, heartbeat) || e.Ceiling.Fits(0, upkeep.AntiEntropy, 1) || e.Bytes(Maintenance) != vain {
+		t.Errorf("it leaves %d bytes for heartbeats, and counts %d", e.Ceiling.Room(0, upkeep.Holders), e.Bytes(Maintenance))
+	}
+}

@@ -70,7 +70,7 @@ func (e *Endpoint) MayMaintain(now peer.Time, to peer.Contact, priority upkeep.P
 }
 
 // Wasted counts bytes as maintenance although the kind of their call does not show it: a lookup's that was made
-// for upkeep, or those of a repair that delivered nothing.
+// for upkeep.
 func (e *Endpoint) Wasted(now peer.Time, bytes int) {
 	e.bytes[Maintenance] += int64(bytes)
 	e.Ceiling.Charge(now, bytes)
@@ -78,6 +78,13 @@ func (e *Endpoint) Wasted(now peer.Time, bytes int) {
 
 // CountAsReconfiguration is Wasted for the lookups and pulls that a change of configuration needs.
 func (e *Endpoint) CountAsReconfiguration(bytes int) { e.bytes[Reconfiguration] += int64(bytes) }
+
+// InVain counts the bytes of a repair that delivered nothing. They could not wait for room, so they take only what
+// the watch on the copies does not need: a node that has lost its targets must still notice that it has lost its partners.
+func (e *Endpoint) InVain(now peer.Time, bytes int) {
+	e.bytes[Maintenance] += int64(bytes)
+	e.Ceiling.TurnAway(now, bytes)
+}
 
 // Delivered takes back bytes of upkeep that were repair after all, since they brought keys to a node that lacked them.
 func (e *Endpoint) Delivered(now peer.Time, bytes int) {

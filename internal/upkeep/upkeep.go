@@ -73,7 +73,7 @@ func (c *Ceiling) FitsAnswer(now peer.Time, p Priority, bytes int) bool {
 // TurnAway counts the bytes of a request that was refused or ignored. They hold up less urgent work, but a flood
 // of them can stop neither the ring's gossip nor this node's watch on its copies.
 func (c *Ceiling) TurnAway(now peer.Time, bytes int) {
-	charged := max(0, min(bytes, c.Room(now, Holders)-headStart/2))
+	charged := max(0, min(bytes, c.Room(now, Holders)-headStart*3/2))
 	c.Charge(now, charged)
 	c.total += int64(bytes - charged)
 }

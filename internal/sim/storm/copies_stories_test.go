@@ -269,3 +269,18 @@ func TestDeadStrangersInARecordHoldUpNoRepair(t *testing.T) {
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 	})
 }
+
+// After a cut, holders have thousands of surplus copies to tell each other of, and take their time.
+func TestARollbackIsNoticedWhileACutIsStillBeingMadeUp(t *testing.T) {
+	university(t, 8, 4, func(t *testing.T, s *storm) {
+		s.stocked(10_000)
+		first, _ := split(s.Machines, 2)
+		s.isolate(first, time.Minute)
+		s.Run(70 * time.Second)
+		rollBack := snapshot(first)
+		blobs := s.mustPut(s.Machines, 50)
+		s.Run(5 * time.Second)
+		each(first, kill, rollBack, start)
+		s.demand(FullCopies, s.Await(repairTime, safe(slices.DeleteFunc(blobs, func(b *whole.Blob) bool { return b.Sound == 0 }))))
+	})
+}

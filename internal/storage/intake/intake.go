@@ -136,7 +136,7 @@ func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Reques
 			m := Outcome{Stored: requests.Keys().Where(func(key blob.Key) bool { return stored[key] })}
 			m.Used, m.Limit = n.Bodies.Space()
 			respond(now, m)
-			n.Calls.Wasted(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
+			n.Calls.InVain(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
 		}
 	}})
 	n.advance(now)

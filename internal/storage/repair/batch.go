@@ -175,7 +175,7 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 			requests = first
 			defer r.send(now, to, rest)
 		}
-		if r.Calls.Wasted(now, m.Waste(reply.Cost, first)); !reply.OK {
+		if r.Calls.InVain(now, m.Waste(reply.Cost, first)); !reply.OK {
 			r.Overlay.Doubt(now, to.ID)
 		}
 		if r.stores.learn(now, to, requests, m) {

@@ -267,14 +267,14 @@ func (r *Repairer) work(now peer.Time) {
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
 // on the other side of a cut. It does so once for each record, or a holder that has said no would be believed again.
-// They are asked at once only if a copy would otherwise be made.
+// Each is asked at once, for the record may be old.
 func (r *Repairer) heed(now peer.Time, key blob.Key) {
 	if record, _ := r.Index.Get(key); r.Inventory.Heed(key, record.Location.Hash()) {
 		others := r.Inventory.Others(key)
-		strangers := slices.DeleteFunc(slices.Clone(record.Holders()), func(id ring.ID) bool { return id == r.Self.ID || slices.Contains(others, id) })
-		ask := len(strangers) > 0 && r.assess(key).need.Reason != placement.None
-		for _, id := range strangers {
-			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, ask)
+		for _, id := range record.Holders() {
+			if id != r.Self.ID && !slices.Contains(others, id) {
+				r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
+			}
 		}
 	}
 }
