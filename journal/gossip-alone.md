@@ -30,7 +30,7 @@ With 10% keepers the cold start's worst minute is 4,449, and the twice-wound rin
 52 neighbours cost 750 bytes each to meet. And the lists of keepers take two to six times as long to be right everywhere.
 
 At 60,000 nodes and 10% keepers, on versions from before the last changes, the ring took 4.25 rounds from a cold start, 14.25 when twice wound, and 8.75 after half had died. The worst minutes were **5,422, 6,041** and 4,423.
-Causes of the first two were then mended, but that size was not run again.
+Causes of the first two were then mended, but that size was not run again. At 20,000 a cold start then took 2.5 rounds, and its worst minute 4,757.
 
 ## How a death spreads without notices
 
