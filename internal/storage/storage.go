@@ -138,7 +138,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	n.partners.Open(now)
 	n.Index.Open(boot.Founder)
 	if boot.Founder {
-		n.Role.Volunteer()
+		n.Role.Volunteer(now)
 	}
 	n.beat(now)
 }

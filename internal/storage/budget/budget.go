@@ -18,8 +18,6 @@ const (
 	AntiEntropy
 	// Locations is the same for records that differ only in where they say their blobs are.
 	Locations
-	// Reweighing is changes of this keeper's weight, each of which goes to its whole view.
-	Reweighing
 
 	accounts
 )
@@ -34,7 +32,6 @@ var limits = [accounts]peer.Allowance{
 	Reports:     {Rate: 1000, Burst: 1_000_000},
 	AntiEntropy: {Rate: 600, Burst: 48_000},
 	Locations:   {Rate: 150, Burst: 16_000},
-	Reweighing:  {Rate: 1.0 / 30, Burst: 1},
 }
 
 // Budget is one node's.

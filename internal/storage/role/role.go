@@ -23,6 +23,7 @@ type Role struct {
 	current            peer.Role
 	draft              draft
 	keptAt, reviewedAt peer.Time
+	weighAt            peer.Time // before which its weight only falls to zero, since each change goes to its whole view
 	healthyAt          peer.Time
 	version            uint64 // of the view that the ranges come from
 	ranges             placement.Ranges
@@ -31,6 +32,8 @@ type Role struct {
 // draft is whether laptops must store, for want of stable machines.
 type draft struct {
 	needed, judged bool
+	hadPlenty      bool
+	stable         int       // keepers in the view, when it was last judged
 	scarceFrom     peer.Time // since when the view has said so, or zero
 	stayUntil      peer.Time // it will not resign before
 	stay           time.Duration
@@ -47,8 +50,8 @@ const (
 // New returns the role of a node that is no keeper until its first Review.
 func New(e *env.Env) *Role { return &Role{env: e} }
 
-// Volunteer has the founder keep from the start.
-func (r *Role) Volunteer() { r.draft.needed = true }
+// Volunteer has the founder keep from the start, and until it has had time to hand over.
+func (r *Role) Volunteer(now peer.Time) { r.draft.needed, r.draft.stayUntil = true, now+budget.Settle }
 
 // Current is what the node gossips.
 func (r *Role) Current() peer.Role { return r.current }
@@ -118,7 +121,8 @@ func (r *Role) weigh(now peer.Time) uint8 {
 	if !r.current.Keeper {
 		return placement.Weight(1, used, limit)
 	}
-	if next := placement.Weight(was, used, limit); next != was && (next == 0 || r.env.Budget.Admit(now, budget.Reweighing, 1)) {
+	if next := placement.Weight(was, used, limit); next != was && (next == 0 || now >= r.weighAt) {
+		r.weighAt = now + budget.Refresh/2
 		return next
 	}
 	return was
@@ -127,16 +131,19 @@ func (r *Role) weigh(now peer.Time) uint8 {
 func (r *Role) judgeScarcity(now peer.Time) {
 	overlay, d, first := r.env.Overlay, &r.draft, !r.draft.judged
 	d.judged = true
+	stable := len(slices.DeleteFunc(slices.Clone(overlay.Keepers().List), func(k peer.Info) bool { return !k.Stable }))
+	filling := stable > d.stable // as it is while machines that started together find each other
+	d.stable = stable
 	switch scarce := placement.StableScarce(overlay.Keepers(), overlay.Population(), r.env.Self.Campus, d.needed); {
 	case !scarce:
-		d.scarceFrom = 0
+		d.scarceFrom, d.hadPlenty = 0, true
 		d.needed = d.needed && now < d.stayUntil
 	case d.needed:
 	case r.env.Peers.Congested(now):
 		d.scarceFrom = now // a node that is late does not trust its view, and is in no state to take on more
-	case first && r.scarcityIsPlain():
+	case first && stable == 0 && len(overlay.Keepers().List) > 0: // only laptops store
 		d.needed = true
-	case d.scarceFrom == 0:
+	case d.scarceFrom == 0 || filling:
 		d.scarceFrom = now
 	case now-d.scarceFrom >= r.patience():
 		if now-d.stayUntil > longestStay {
@@ -147,13 +154,11 @@ func (r *Role) judgeScarcity(now peer.Time) {
 	}
 }
 
-// scarcityIsPlain reports whether a node that has just started may believe its first view, which may be only
-// a part of the truth: other laptops store already, or the fleet is too small for a mistake to cost much.
-func (r *Role) scarcityIsPlain() bool {
-	keepers := r.env.Overlay.Keepers().List
-	return slices.ContainsFunc(keepers, func(k peer.Info) bool { return !k.Stable }) || len(keepers) > 0 && r.patience() == leastPatience
-}
-
+// patience outlasts a reboot of the stable machines, if there have been enough of them.
 func (r *Role) patience() time.Duration {
-	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, leastPatience), mostPatience)
+	least := leastPatience
+	if r.draft.hadPlenty && r.draft.stable >= placement.SafeCopies {
+		least = budget.Settle * 3 / 2
+	}
+	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
 }
