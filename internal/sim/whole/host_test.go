@@ -54,11 +54,16 @@ func TestAHostDoesNoMoreThanItCanAndItsNodesShedTheRest(t *testing.T) {
 	}
 	needed := host.Work - before
 	host.Cores, before = needed.Seconds()/25/2, host.Work
-	if all, inTime, turnedAway := read(w, b); inTime > all/2 || turnedAway == 0 || host.Dropped == 0 {
-		t.Errorf("at twice its load %d of %d gets were in time, %d turned away, and %d datagrams dropped", inTime, all, turnedAway, host.Dropped)
+	if all, inTime, turnedAway := read(w, b); inTime > all/2 || turnedAway == 0 {
+		t.Errorf("at twice its load %d of %d gets were in time, and %d turned away", inTime, all, turnedAway)
 	}
 	if done := host.Work - before; done > needed*6/10 {
 		t.Errorf("a host that has time for %v did %v", needed/2, done)
+	}
+	// The doors keep the queue short enough for nothing to go stale, until refusing alone is more than the host can do.
+	host.Cores /= 2
+	if read(w, b); host.Dropped == 0 {
+		t.Error("at four times its load no datagram was dropped")
 	}
 }
 
