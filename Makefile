@@ -11,9 +11,13 @@ FUZZTIME ?= 10s
 build: ## the program, as ./driftwood
 	CGO_ENABLED=0 go build -trimpath -o driftwood ./cmd/driftwood
 
+# The simulation of whole nodes has one thread, so the race detector would only make it ten times slower.
+ONE_THREAD := /internal/sim/(whole|storm|trial|planted|capacity)$$
+
 # Go's test cache cannot see the sources of a program that a test builds, hence -count=1.
 test: needs lint cross ## every check, with the race detector and real processes
-	CGO_ENABLED=1 go test -race -count=1 -timeout=20m ./...
+	CGO_ENABLED=1 go test -race -count=1 -timeout=20m $$(go list ./... | grep -Ev '$(ONE_THREAD)')
+	go test -count=1 -timeout=40m $$(go list ./... | grep -E '$(ONE_THREAD)')
 	go run ./cmd/driftwood-sim storm --seeds 300
 
 quick: ## the tests that take seconds
