@@ -211,3 +211,4 @@
 | partners: each dead holder that only a record named held an urgent repair up for 30 s | Storm 30011 | `TestDeadStrangersInARecordHoldUpNoRepair` |
 | repair: calls to keepers that had just died put the ceiling in debt, so the node sent no heartbeats and missed its emptied partners | Storm 1065 | `TestARepairInVainLeavesRoomToWatchTheCopies` |
 | partners: copies that a rollback had lost waited behind the slow checks that follow a cut | Storms 1150, 1578 and 2566 | `TestARollbackIsNoticedWhileACutIsStillBeingMadeUp` |
+| The judge expected a cut-off holder to copy to a machine that was started behind the same cut, and of which no word could have reached it | Storms 3011 and 13757 | `TestOnlyStrangersOnAnIslandAreNotExpectedToMeet` |

@@ -487,3 +487,20 @@ func TestAWitnessSeesOnlyWhatCameBeforeTheSending(t *testing.T) {
 		t.Errorf("the witness has seen the sender's life as far as %v, and the cut came at %v", seen, cutAt)
 	}
 }
+
+func TestOnlyStrangersOnAnIslandAreNotExpectedToMeet(t *testing.T) {
+	s := newScene(t, 3)
+	s.WatchRepair()
+	holder, neighbour, outside := s.labs[0], s.labs[1], s.labs[2]
+	stranger := s.Add(Spec{AlwaysOn: true}, outside)
+	s.isolate([]*Machine{holder, neighbour, stranger})
+	stranger.Start()
+	s.Run(5 * time.Second)
+	since := s.Now()
+	if s.Run(5 * time.Second); !s.couldMeet(holder, neighbour, since) || s.couldMeet(holder, stranger, since) {
+		t.Error("the holder knows its neighbour, and cannot know the stranger")
+	}
+	if stranger.Join = []*Machine{neighbour}; !s.couldMeet(holder, stranger, since) {
+		t.Error("the neighbour could introduce them")
+	}
+}

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"fmt"
+	"math/big"
 	"net/netip"
 	"time"
 
@@ -55,6 +56,7 @@ type Machine struct {
 	heardAt             time.Duration              // when a storage message of its last arrived
 	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
 	paths               []path                     // by the other machine's number
+	heardOf             big.Int                    // a bit for each machine from which a chain of datagrams has led to it
 	lastLimit           int64                      // of its store
 	stoppedAt, clonedAt time.Duration
 	unfitAt, freedAt    time.Duration // when it last could take no copy, and last gained room

@@ -85,11 +85,28 @@ func (w *World) judgeNeglect() {
 				continue
 			}
 			taker := func(m *Machine) bool {
-				return steady(m) && max(m.unfitAt, m.freedAt) < since && !m.Stores(b) && m.HasRoomFor(b)
+				return steady(m) && max(m.unfitAt, m.freedAt) < since && !m.Stores(b) && m.HasRoomFor(b) && w.couldMeet(holder, m, since)
 			}
 			if i := slices.IndexFunc(w.Machines, taker); i >= 0 {
 				w.Break(NothingLost, "%v has had %d copies of %v in reach for %v, while %v had room", holder, inReach, b, w.now-since, w.Machines[i])
 			}
 		}
 	}
+}
+
+// couldMeet is false only for strangers on an island: those that have been in reach of each other all the time fall into
+// two groups, neither has a join address in the other, and no chain of datagrams has ever led from one to the other.
+func (w *World) couldMeet(a, b *Machine, since time.Duration) bool {
+	knows := func(m, other *Machine) bool {
+		return m.heardOf.Bit(other.number) == 1 || slices.Contains(m.Join, other)
+	}
+	group := []*Machine{a}
+	for i := 0; i < len(group); i++ {
+		for number, path := range group[i].paths {
+			if m := w.Machines[number]; path.closedAt < since && (knows(group[i], m) || knows(m, group[i])) && !slices.Contains(group, m) {
+				group = append(group, m)
+			}
+		}
+	}
+	return !w.keepsPast() || slices.Contains(group, b)
 }

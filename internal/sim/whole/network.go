@@ -115,6 +115,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	}
 	if p := from.Process; p != nil && w.keepsPast() {
 		p.shown[to] = from.disk.lived[p]
+		to.heardOf.Or(&to.heardOf, &from.heardOf)
 	}
 	source, datagram := from.addr, bytes.Clone(datagram)
 	arrive := func() {

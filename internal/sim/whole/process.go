@@ -115,6 +115,7 @@ func (p *Process) build(now peer.Time) {
 	for _, other := range m.Join {
 		join = append(join, other.addr)
 	}
+	m.heardOf.SetBit(&m.heardOf, m.number, 1)
 
 	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
 	linkConfig.Credential = fake.Credential(m.ID, member.Terms{Campus: campus, MayPublish: self.MayPublish, MayStore: self.MayStore})
