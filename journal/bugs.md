@@ -198,7 +198,7 @@
 | partners: after every lab restarted, refused heartbeats were repeated so often that they kept all ceilings full | The trial `shocks` | The trial only |
 | quorum: retirements were forgotten after sixteen, so old configurations came back; at 32 in doubt every change was dropped in silence | Storms 18376, 19146, 2773, 18781, and an independent check | `TestAHistoryStaysSmallAndForgetsNothingHoweverLongADoubtLasts`, `TestALongDoubtEndsWhenItsMachinesReturn` |
 | reconfig: a leader in a crash loop froze its configuration | An independent check | `TestALeaderInACrashLoopIsPassedOver` |
-| reconfig: a configuration was opened with a member that had just begun to drain | Storms 6423, 7698, 13316 | `TestAProposalWhoseNewcomerHasGoneIsMadeAgain` |
+| reconfig: a configuration was opened with a member that had just begun to drain | Storms 6423, 7698, 13316, 4857 | `TestAProposalWhoseNewcomerHasGoneIsMadeAgain` |
 | The manual's upgrade went on before a node had its votes back | An independent check | `TestAnUpgradeByTheManualLeavesNoDoubt` |
 | antientropy: a quota held a true catch-up to 100 records a second, and blamed its source | An independent check | `TestNoQuotaSlowsATrueCatchUpOrBlamesItsSource` |
 | antientropy: a note whose put was refused was relayed for ever | An independent check | `TestANoteWhosePutWasRefusedIsNotRelayedForEver` |

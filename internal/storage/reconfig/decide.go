@@ -96,7 +96,7 @@ func (l *leader) decide(now peer.Time) {
 		switch {
 		case p.history().Empty():
 			lost = append(lost, p)
-		case !newest.Open && p.lostNewcomer(newest) && len(next.Members) >= quorum.MinMembers && p.mayTake(next, gone):
+		case !newest.Open && p.lostNewcomer(newest, l.followers) && len(next.Members) >= quorum.MinMembers && p.mayTake(next, gone):
 			replaceable = append(replaceable, p)
 		case !newest.Open && tally.MayOpen(newest.ConfigID, gone):
 			newest.Open = true
@@ -125,12 +125,13 @@ func (l *leader) decide(now peer.Time) {
 	}
 }
 
-// lostNewcomer reports whether a proposal has a member that is new to the partitions, and no longer answers.
-// It may have drained, and been switched off in the belief that nobody waits for it.
-func (p piece) lostNewcomer(proposal quorum.Config) bool {
+// lostNewcomer reports whether a proposal has a member that is new to the partitions, and is silent or has resigned.
+// It may be draining, and be switched off in the belief that nobody waits for it.
+func (p piece) lostNewcomer(proposal quorum.Config, followers []*follower) bool {
 	return slices.ContainsFunc(proposal.Members, func(m quorum.Member) bool {
-		answers := slices.ContainsFunc(p.votes, func(v quorum.Vote) bool { return v.ID == m.ID })
-		return !answers && !slices.ContainsFunc(p.history().Current().Members, func(old quorum.Member) bool { return old.ID == m.ID })
+		f := find(followers, m.ID)
+		isNew := !slices.ContainsFunc(p.history().Current().Members, func(old quorum.Member) bool { return old.ID == m.ID })
+		return isNew && f != nil && (f.report == nil || !f.report.keeper)
 	})
 }
 

@@ -155,7 +155,7 @@ func (x *exchanger) adopt(now peer.Time, theirs *report, runs ...run) bool {
 func (x *exchanger) noteUntold(runs ...run) {
 	for _, told := range runs {
 		for _, mine := range x.Index.In(told.Span) {
-			if theirs := told.Value.History; !theirs.Empty() {
+			if theirs := told.Value.History; !theirs.Empty() && theirs.Complete() {
 				x.untold.Set(mine.Span, flag(theirs.Awaits(x.Index.Member) && !mine.Value.History.Includes(x.Index.Member)))
 			}
 		}

@@ -74,15 +74,19 @@ func TestAProposalWhoseNewcomerHasGoneIsMadeAgain(t *testing.T) {
 	all := members(6)
 	proposal := config(2, false, all)
 	h := quorum.Found(config(1, true, all[:5])).With(proposal)
-	for gone := range all {
-		var p piece
-		for i, m := range all {
-			if i != gone {
-				p.votes = append(p.votes, quorum.Vote{Member: m, History: h})
-			}
-		}
-		if got := p.lostNewcomer(proposal); got != (gone == 5) || !p.mayTake(config(3, false, all[:5]), nil) {
-			t.Errorf("without member %d a newcomer is lost: %t", gone, got)
+	p := piece{votes: []quorum.Vote{{Member: all[0], History: h}}}
+	for name, c := range map[string]struct {
+		id     ring.ID
+		report *report
+		want   bool
+	}{
+		"the newcomer stays":      {all[5].ID, &report{keeper: true}, false},
+		"it has resigned":         {all[5].ID, &report{}, true},
+		"it is silent":            {all[5].ID, nil, true},
+		"an old member is silent": {all[4].ID, nil, false},
+	} {
+		if got := p.lostNewcomer(proposal, []*follower{{Contact: peer.Contact{ID: c.id}, report: c.report}}); got != c.want {
+			t.Errorf("%s: a newcomer is lost: %t", name, got)
 		}
 	}
 }
