@@ -28,7 +28,7 @@ type leader struct {
 	outgrownAt peer.Time // since when a new configuration has been due, or zero
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
-	hurryUntil peer.Time // a member that has resigned has lately asked to be let go
+	hurryUntil peer.Time // there has lately been doubt, or a member that has resigned has asked to be let go
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
@@ -66,6 +66,9 @@ func (l *leader) work(now peer.Time) {
 		l.doubting = max(l.doubting, l.backlog(now))
 	}
 	l.revision = l.Index.Revision
+	if l.doubting > 0 { // the news that it has ended must not wait either, or it could die with this node
+		l.hurryUntil = max(l.hurryUntil, now+budget.Call)
+	}
 	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
 	if l.hurries(now) || l.Budget.Allows(now, budget.Reports) {
 		l.holdRound(now)
