@@ -23,7 +23,7 @@ adds one only when a third of the members are gone or puts are at risk, and at 3
 ## A leader in a crash loop
 
 It stays first in its list. The second keeper now leads beside it after 15 s of restarts, or of dead members left in place, since one that crashes
-within a second shows nobody a restart. Nobody else need know: any of a list's first six keepers is heard as a leader. Two neighbours in a loop at once are not covered.
+within a second shows nobody a restart. Nobody else need know: any of a list's first six keepers is heard as a leader. A change for each of its restarts spent every leader's budget, so after two in a row for one node the next waits 20 s. Two neighbours in a loop at once are not covered.
 
 ## The upgrade
 

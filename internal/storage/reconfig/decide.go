@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -118,6 +119,11 @@ func (l *leader) decide(now peer.Time) {
 		}
 	} else if l.due(now, replaceable, next) && (differsLittle(replaceable, next) || l.reportsFresh(now)) {
 		l.openedAt, l.outgrownAt = now, 0
+		if id := soleChange(replaceable, next); id == l.restless {
+			l.restlessFor++
+		} else {
+			l.restless, l.restlessFor = id, 1
+		}
 		next = inLine(next, replaceable, gone)
 		for _, p := range replaceable { // all of them, so that they become one run
 			l.enter(p.span, next)
@@ -206,9 +212,30 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		l.outgrownAt = 0
 		return false
 	}
+	// A change for each restart of a member in a crash loop would leave no budget for those that matter.
+	if l.restless != 0 && l.restlessFor >= 2 && now-l.openedAt < 2*budget.Settle && l.doubting+l.refusing == 0 && soleChange(pieces, next) == l.restless {
+		return false
+	}
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
 	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
 	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
+}
+
+// soleChange is the one node in which a proposal differs from the newest configurations, or zero.
+func soleChange(pieces []piece, next quorum.Config) (id ring.ID) {
+	for _, p := range pieces {
+		old := p.history().Newest().Members
+		for _, m := range slices.Concat(old, next.Members) {
+			switch {
+			case slices.Contains(old, m) && slices.Contains(next.Members, m):
+			case id != 0 && id != m.ID:
+				return 0
+			default:
+				id = m.ID
+			}
+		}
+	}
+	return id
 }
 
 // outgrown reports whether a configuration should make way for the next.

@@ -32,6 +32,9 @@ type leader struct {
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
+	restless    ring.ID // the one node for which its last proposals were made
+	restlessFor int
+
 	informed bool // it has heard enough to decide, once at least
 
 	refusing, doubting int // partitions
