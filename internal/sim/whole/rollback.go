@@ -92,9 +92,14 @@ func (p *Process) noteStart() {
 	watch()
 }
 
-// forgets reports whether the old disk lacks a write that the machine had made.
+// forgets reports whether the old disk lacks a write that the machine had made. The disk that it replaces may have
+// lacked it already, after an earlier rollback. That still counts if the old disk is wholly from before the write.
 func (r *rollback) forgets(w write) bool {
-	return r.kept.lived[w.by] < w.at && w.at <= r.later.lived[w.by]
+	predates := w.by.m == r.of && w.at <= r.until && r.until != peer.Never && len(r.kept.lived) > 0
+	for _, at := range r.kept.lived {
+		predates = predates && at < w.at
+	}
+	return predates || r.kept.lived[w.by] < w.at && w.at <= r.later.lived[w.by]
 }
 
 // witnessed is the contract's word: "a node that swapped storage messages with the disk's later life, ran ten
