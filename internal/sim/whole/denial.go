@@ -181,7 +181,7 @@ func decisive(changes []confirmation) []confirmation {
 // or cloned, unwitnessed, and every other keeper of that time has answered since".
 func (d denial) putUndone(put confirmation) bool {
 	return d.undoneOnOneCampus(put, d.stillKnow(put, func(r *rollback, w write) bool {
-		return !r.recorded.has(d.blob) && r.from <= w.at && w.at <= r.until
+		return !r.recorded.has(d.blob) && (r.from <= w.at && w.at <= r.until || r.predates(w))
 	}))
 }
 

@@ -92,14 +92,19 @@ func (p *Process) noteStart() {
 	watch()
 }
 
-// forgets reports whether the old disk lacks a write that the machine had made. The disk that it replaces may have
-// lacked it already, after an earlier rollback. That still counts if the old disk is wholly from before the write.
+// forgets reports whether the old disk lacks a write that the machine had made.
 func (r *rollback) forgets(w write) bool {
-	predates := w.by.m == r.of && w.at <= r.until && r.until != peer.Never && len(r.kept.lived) > 0
+	return r.kept.lived[w.by] < w.at && w.at <= r.later.lived[w.by] || r.predates(w)
+}
+
+// predates reports whether the old disk is wholly from before a write of its machine's. The disk that it replaces
+// may have lacked that write already, after an earlier rollback.
+func (r *rollback) predates(w write) bool {
+	older := w.by.m == r.of && w.at <= r.until && r.until != peer.Never && len(r.kept.lived) > 0
 	for _, at := range r.kept.lived {
-		predates = predates && at < w.at
+		older = older && at < w.at
 	}
-	return predates || r.kept.lived[w.by] < w.at && w.at <= r.later.lived[w.by]
+	return older
 }
 
 // witnessed is the contract's word: "a node that swapped storage messages with the disk's later life, ran ten
