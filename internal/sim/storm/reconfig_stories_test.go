@@ -113,6 +113,21 @@ func TestAnUpgradeByTheManualLeavesNoDoubt(t *testing.T) {
 	}
 }
 
+// A large configuration replaces a machine that stays away, and is in no hurry to have it back.
+func TestAMachineThatIsNotNeededDoesNotHoldUpAnUpgrade(t *testing.T) {
+	university(t, 40, 4, func(t *testing.T, s *storm) {
+		m := s.Machines[10]
+		m.Kill()
+		s.Run(time.Minute)
+		m.Start()
+		for began := s.Now(); !m.Process.Storage.Voting(); s.Run(time.Second) {
+			if s.Now()-began > serviceTime {
+				t.Fatalf("%v is still waited for", m)
+			}
+		}
+	})
+}
+
 // While the loop lasts, more machines are replaced than one configuration could bear.
 func TestALeaderInACrashLoopIsPassedOver(t *testing.T) {
 	for _, up := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {

@@ -135,8 +135,9 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 	return len(r.Role.Ranges()) == 0
 }
 
-// Voting reports whether a restart has left no trace: this run is a member wherever the node keeps, and the
-// configurations of its former runs are retired. The next machine can then restart, or fail, at no more than its own cost.
+// Voting reports whether a restart has left no trace: the configurations of its former runs are retired, and this run
+// is a member wherever the node keeps, unless a large configuration is complete without it.
+// The next machine can then restart, or fail, at no more than its own cost.
 func (r *Reconfigurer) Voting() bool {
 	self := r.Index.Member
 	for _, run := range r.Index.In(partition.Everything) {
@@ -148,7 +149,7 @@ func (r *Reconfigurer) Voting() bool {
 	}
 	for _, own := range r.Role.Ranges() {
 		for _, run := range r.Index.In(own.Span) {
-			if !slices.ContainsFunc(run.Value.History.Current().Members, self.Is) {
+			if c := run.Value.History.Current(); len(c.Members) < peer.WindowSize && !slices.ContainsFunc(c.Members, self.Is) {
 				return false
 			}
 		}
