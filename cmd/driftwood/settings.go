@@ -24,7 +24,7 @@ type nodeSettings struct {
 	Data          string     `default:"${default_data}" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers (default ${default})."`
 	Listen        addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
 	API           addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
-	Join          []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it founds the ring."`
+	Join          []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it waits to be found."`
 	Advertise     addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
 	AlwaysOn      bool       `help:"This is a lab machine, so it should keep durable copies from the start."`
 	StoreSize     byteSize   `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`

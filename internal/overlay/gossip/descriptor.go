@@ -54,23 +54,6 @@ func Dialable(addr netip.AddrPort) bool {
 	return ip.IsValid() && addr.Port() != 0 && !ip.IsUnspecified() && !ip.IsMulticast()
 }
 
-// WriteIDs appends a list.
-func WriteIDs(w *wire.Writer, ids []ring.ID) {
-	w.Uvarint(uint64(len(ids)))
-	for _, id := range ids {
-		w.U64(uint64(id))
-	}
-}
-
-// ReadIDs takes a list of at most limit.
-func ReadIDs(r *wire.Reader, limit int) []ring.ID {
-	ids := make([]ring.ID, r.Count(limit))
-	for i := range ids {
-		ids[i] = ring.ID(r.U64())
-	}
-	return ids
-}
-
 // Source stands for the member that a descriptor came from. Tables count by it, so that no one member can
 // fill them. A member cannot choose its id, and so cannot choose this either.
 type Source uint16
