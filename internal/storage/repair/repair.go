@@ -251,7 +251,7 @@ func (r *Repairer) work(now peer.Time) {
 			r.heed(now, key)
 			if a := r.assess(key); a.priority >= p && r.working[key] == 0 {
 				if r.working[key] = loadOf(r.Bodies.Size(key)); p == shedding { // which has four others hash it
-					r.working[key] = max(r.working[key], 8*leastLoad)
+					r.working[key] = max(r.working[key], placement.Copies*leastLoad)
 				}
 				r.taken, keys = r.taken+r.working[key], append(keys, key)
 			} else if a.priority != nothing && a.priority < p {
