@@ -212,3 +212,5 @@
 | repair: calls to keepers that had just died put the ceiling in debt, so the node sent no heartbeats and missed its emptied partners | Storm 1065 | `TestARepairInVainLeavesRoomToWatchTheCopies` |
 | partners: copies that a rollback had lost waited behind the slow checks that follow a cut | Storms 1150, 1578 and 2566 | `TestARollbackIsNoticedWhileACutIsStillBeingMadeUp` |
 | The judge expected a cut-off holder to copy to a machine that was started behind the same cut, and of which no word could have reached it | Storms 3011 and 13757 | `TestOnlyStrangersOnAnIslandAreNotExpectedToMeet` |
+| reconfig: once a clone had handed off as an heir, the leader no longer asked the original, whose word would have ended the doubt | Storms 19589 and 21622 | `TestAMemberIsAskedThoughItsCloneHasHandedOff` |
+| repair: a drain had 48 small blobs vouched for at a time, and so took three minutes over 20,000. With 96 it takes 105 s (simulated) | Storm 20207 | None but the storms |

@@ -206,6 +206,18 @@ func (h History) Pending() (members []Member) {
 	return members
 }
 
+// Succeeded returns the members for which only an heir has handed off some configuration.
+func (h History) Succeeded() (members []Member) {
+	for _, c := range h.Active {
+		for i, m := range c.Members {
+			if (c.Inherited &^ c.HandedOff).has(i) {
+				members = append(members, m)
+			}
+		}
+	}
+	return members
+}
+
 // RetirableBy reports whether there are configurations, and these nodes could retire them all.
 func (h History) RetirableBy(nodes []Member) bool {
 	return !h.Empty() && !slices.ContainsFunc(h.Active, func(c Config) bool { return !c.RetirableBy(nodes) })

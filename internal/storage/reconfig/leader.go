@@ -129,7 +129,11 @@ func (l *leader) enrol() {
 		add(k.Contact, true)
 	}
 	for _, run := range l.Index.In(l.span) {
-		for _, m := range run.Value.History.Pending() {
+		members := run.Value.History.Pending()
+		if l.doubting > 0 { // an heir may have been a clone, and the word of the member that still runs counts for more
+			members = append(members, run.Value.History.Succeeded()...)
+		}
+		for _, m := range members {
 			add(peer.Contact{ID: m.ID}, false)
 		}
 	}
