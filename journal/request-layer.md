@@ -29,6 +29,21 @@ list, and the table `Peers`.
 - *One budget is enough.* A reader that ignores queries could make a node spend its budget on passing them on. Work for others now has a second
   purse of the same kind ([readers.md](readers.md)).
 
+**A cut-off get** now costs 47.5 datagrams, where the target was 40.
+
+### What there is to know, before and after
+
+| | At be7d431 | Now |
+|---|---|---|
+| Ways to retry or hedge on a client's path | 12, of which 4 were budgeted | 6, all budgeted: a repeat, the next peer, a lookup begun again, a search for a holder, a put's further try, a quorum read. The transport of bodies keeps its own. |
+| Budgets for those | 2 kinds | 1 kind, with a purse for a node's clients and one for others |
+| Gauges of overload | 3 | 2, both in `Peers`: the share of slow replies, and the lag of a node's loop |
+| Storage's accounts of bytes and work | 7 | 3, and the ceiling |
+| Kinds of token bucket | 4 | 5: `peer.Allowance`, the budget, the gossip's pace and its credit, and a member's share of a node |
+| Tables of who is silent | One each for lookups, polls, partners and leaders | `Peers` for lookups, gets, puts and polls. Partners and leaders still keep their own, since they must tell a death from a silence. |
+
+So a client's path is simpler and upkeep is not. The overlay, storage, `rpc` and `upkeep` have about 16,400 lines, where the target was under 14,452.
+
 ## The ceiling
 
 | Option | For | Against |
@@ -36,6 +51,9 @@ list, and the table `Peers`.
 | A queue of jobs, drained at a fixed rate | It is what "waits its turn" suggests. | Storage already finds its work afresh four times a second. A queue would hold stale jobs, and be a second place in which to lose one. |
 | A fixed share for each kind of work | No kind can starve another. | After a mass failure the kind that matters has a fifth of the room, while the rest lies idle. That is what we had. |
 | **One bucket, and a reserve that each priority must leave** | Nothing to keep but one number. | Less urgent work can starve, so the ring's gossip paces itself as well. |
+
+The bucket later became a count of the last 60 seconds, which says exactly how much the minute has left. The reserves stayed.
+Changing configurations was put under it, and taken out again ([blocks.md](blocks.md)), so the ceiling does not yet hold by construction.
 
 A node cannot limit what it is sent, so the callee must be able to refuse cheaply. A refusal costs about 200 bytes, and 48 neighbours that each come back
 after a fixed 5 s would spend 1,900 B/s on refusals alone. So the callee hands out turns, spaced by what each exchange costs.
@@ -57,4 +75,4 @@ The target was 16 ms of processor time, half of v0.2.0's 32. A 404 asks 48 keepe
 | Two keepers each read both partitions over sessions that they have, and must agree | 16, reckoned | Not built: two rogues could then cause a false 404, and a reader that has witnessed a rollback could not show it |
 | One keeper collects signed ballots | 18, reckoned | Not built: the signatures cost nearly what they save |
 
-So the target is missed, and the cause is the handshake. A cheaper one is the way on: a key share that is used for some seconds would take a quarter off.
+At 200 nodes, where most sessions exist already, a 404 takes 15.6 ms. So the target is missed at size, and the cause is the handshake. A cheaper one is the way on: a key share that is used for some seconds would take a quarter off.
