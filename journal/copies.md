@@ -66,6 +66,10 @@ Repair's own calls to dead keepers did the same in one storm of thousands. They 
 had lost a few copies to a rollback. It waited over a minute for them to finish. Shorter keys in the checks would only have moved the size at which that happens. A copy vanishes unannounced only while
 its machine is down, so after a restart both sides now compare once, at full speed. The price is a burst over the ceiling, of up to 32 bytes for each shared blob, if a restart comes before a cut has been made up.
 
+**Dead strangers.** A holder that had no address for another waited 30 s for it after each start, in case the ring had yet to find it. In a term of power cuts nobody runs for over 33 s, and a real run lost a blob.
+The wait is now ten seconds, which repair waits anyway, and none for one that was down when it was named. Simulated, with 500 blobs and 40 cuts, a blob still had only two copies at the next cut 54 times before (one seed), and nine times after (mean of three).
+We also tried waiting for no fourth copy once holders on two campuses are down. That kept 78% of the blobs at four copies and not 25%, but the count at two copies only fell from eleven to seven, so it was left out.
+
 **It is not smaller.** The four packages had 1,688 lines and have about 2,280. The three callbacks between them are gone, and so are the job's own retries, time limits and two byte budgets.
 One call for each blob would save some 200 lines, and cost two more datagrams for each blob, and two for each half second that it waits.
 

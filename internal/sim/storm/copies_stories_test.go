@@ -249,6 +249,16 @@ func TestEntriesThatAreOnlyMissingHideNoLostCopy(t *testing.T) {
 	})
 }
 
+// nameInRecord gives a holder a newer record of its blob, which names another holder.
+func nameInRecord(m *whole.Machine, b *whole.Blob, other ring.ID) {
+	m.Process.Do(func(now peer.Time) {
+		index := m.Process.Storage.Index
+		record, _ := index.Get(b.Key)
+		record.Location = keyindex.NewLocation(record.Version+1, []ring.ID{m.ID, other})
+		index.Learn(now, m.ID, budget.Writes, record)
+	})
+}
+
 // A stale record keeps naming machines that are long dead, and that this holder has never met.
 func TestDeadStrangersInARecordHoldUpNoRepair(t *testing.T) {
 	university(t, 8, 4, func(t *testing.T, s *storm) {
@@ -257,14 +267,7 @@ func TestDeadStrangersInARecordHoldUpNoRepair(t *testing.T) {
 		holders := slices.Clone(blobs[0].Holders())
 		each(holders[1:], destroy)
 		for stranger := range ring.ID(3) {
-			s.After(time.Duration(stranger)*25*time.Second, func() {
-				p := holders[0].Process
-				p.Do(func(now peer.Time) {
-					record, _ := p.Storage.Index.Get(blobs[0].Key)
-					record.Location = keyindex.NewLocation(record.Version+1, []ring.ID{holders[0].ID, 1 + stranger})
-					p.Storage.Index.Learn(now, holders[0].ID, budget.Writes, record)
-				})
-			})
+			s.After(time.Duration(stranger)*25*time.Second, func() { nameInRecord(holders[0], blobs[0], 1+stranger) })
 		}
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 	})
@@ -282,5 +285,23 @@ func TestARollbackIsNoticedWhileACutIsStillBeingMadeUp(t *testing.T) {
 		s.Run(5 * time.Second)
 		each(first, kill, rollBack, start)
 		s.demand(FullCopies, s.Await(repairTime, safe(slices.DeleteFunc(blobs, func(b *whole.Blob) bool { return b.Sound == 0 }))))
+	})
+}
+
+// In a term of power cuts no holder runs for long, and each has been told of holders that were dead before its time.
+func TestAHolderThatKeepsRestartingWaitsForNoDeadStranger(t *testing.T) {
+	university(t, 8, 4, func(t *testing.T, s *storm) {
+		blobs := s.mustPut(s.Machines, 1)
+		s.Run(time.Minute)
+		holders := slices.Clone(blobs[0].Holders())
+		nameInRecord(holders[0], blobs[0], 1)
+		s.Run(70 * time.Second)
+		each(holders[1:], destroy)
+		holders[0].Join = s.Members()
+		for range 2 {
+			each(holders[:1], kill, start)
+			s.Run(25 * time.Second)
+		}
+		s.demand(FullCopies, safe(blobs)())
 	})
 }

@@ -116,7 +116,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {
 		return w.seek(now, p, priority)
 	}
-	if !at.Addr.IsValid() && !p.tried && now-w.openedAt < leastGap { // after a mass start, the ring and the view may have yet to find it
+	if !at.Addr.IsValid() && !p.tried && now-w.openedAt < budget.Settle { // after a mass start, the ring and the view may have yet to find it
 		p.sought = false
 		return false
 	} else if !at.Addr.IsValid() {

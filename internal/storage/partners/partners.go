@@ -281,6 +281,9 @@ func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 		info, off := peer.ReadInfo(r), placement.Hours(r.U32())
 		tail := wire.NewReader(r.Rest()) // format 2 has none, which reads as zeros
 		waited, heardAt := time.Duration(tail.Uvarint())*time.Second, time.Unix(int64(tail.Uvarint()), 0)
+		if info.Stable && !info.Addr.IsValid() { // it was down already when this node was told of it: see Await
+			waited = max(waited, leastGap)
+		}
 		if p := t.meet(info.ID); p != nil {
 			p.Info, p.off, p.absentFrom, p.heardAt = info, off, -waited, heardAt
 		}
