@@ -49,3 +49,16 @@ with puts or 404s stuck. It is the commit "quorum: have no heir hand off for a r
 
 The one complete cure, where there are two campuses, is to refuse such puts: in `blobs/put.go`, accept only a quorum that is `spread`, and the like in `MayOpen`.
 The consortium has asked for those puts, so that choice is theirs.
+
+## A proof that comes just after a write-off
+
+This is not solved, and fails a storm now and then (14661, simulated). Most of 100 keepers had been rolled back, and the operator named all that were known to be lost.
+Two seconds later one more keeper met its first witness, after 86 s as an heir. The order itself makes such meetings likely, for everybody then sends records across the ring.
+The keeper was now a lost disk that no order named, so its lists waited for a second order. No answer was wrong.
+
+| Option | Outcome |
+|---|---|
+| An heir that is still waited for after 20 s greets every keeper in its view | That keeper was proved old 66 s before the order. The seed failed on another, whose witness was across the ring. |
+| It greets up to 128, random members too | The seed still failed on that other keeper. Neither was kept. |
+| Count the keeper as written off, or as an heir still | Not tried. Either gives up records that the operator has not given up. |
+| Send the records later | Not tried. It would only hide the proof. |
