@@ -34,6 +34,9 @@ type Puller struct {
 	*env.Env
 	index *keyindex.Index
 	pulls []*pull // the first in line first
+
+	// HurryUntil is for how long no search for keys waits for the budget.
+	HurryUntil peer.Time
 }
 
 type pull struct {
@@ -148,7 +151,7 @@ func (p *Puller) Advance(now peer.Time) {
 
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	if next.depth == keyset.KeysAlone {
-		return next.Awaited || next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
+		return next.Awaited || now < p.HurryUntil || next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
 	}
 	return p.Budget.Allows(now, budget.Locations) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }

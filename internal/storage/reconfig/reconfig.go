@@ -180,6 +180,9 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	if fresh { // whoever has a history now brings it, and leaders give them the time
 		r.member.orderedAt = now
 	}
+	if fresh && r.knowsMember(id) { // no leader hands off in its name while any follower is catching up
+		r.Puller.HurryUntil = now + budget.Refresh
+	}
 	for _, l := range r.leaders {
 		l.reviewAt, l.lostAt = 0, 0
 	}
