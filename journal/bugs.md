@@ -216,3 +216,4 @@
 | repair: a drain had 48 small blobs vouched for at a time, and so took three minutes over 20,000. With 96 it takes 105 s (simulated) | Storm 20207 | None but the storms |
 | partners: for 30 s after each start, a holder waited for dead holders that it had never met. With a power cut every 12 s, repair fell behind and a blob was lost | `a-term-of-power-cuts` | `TestAHolderThatKeepsRestartingWaitsForNoDeadStranger` |
 | reconfig: a write-off waited for a follower that was "catching up", whose search for keys waited for its budget | Storm 15068 | `TestAWriteOffWaitsForNoFollowersBudget` |
+| partners: with 80 partners and busy gossip, the heartbeats after a restart found no room for over a minute, so a rollback went unseen | Storm 20306 | `TestAHolderWithNoRoomForHeartbeatsStillNoticesARollback` |

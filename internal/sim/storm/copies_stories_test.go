@@ -305,3 +305,19 @@ func TestAHolderThatKeepsRestartingWaitsForNoDeadStranger(t *testing.T) {
 		s.demand(FullCopies, safe(blobs)())
 	})
 }
+
+func TestAHolderWithNoRoomForHeartbeatsStillNoticesARollback(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		left, others := s.Machines[0], s.Machines[1:]
+		rollBack := snapshot(others)
+		blobs := s.mustPut(s.Machines, 20)
+		s.Run(20 * time.Second)
+		p := left.Process
+		s.Poisson(20, func() {
+			p.Do(func(now peer.Time) { p.Ceiling.Charge(now, max(0, p.Ceiling.Room(now, upkeep.Holders)+5000)) })
+		})
+		s.Run(time.Second)
+		each(others, kill, rollBack, start)
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}

@@ -50,6 +50,8 @@ const (
 	digestsSize, callSize = 300, 250
 	// creditPerFind is the bytes of searching that count as repair for each copy that is found missing.
 	creditPerFind = 1000
+	// smallShare is as many blobs as may be checked one by one, for want of room for a heartbeat.
+	smallShare = 1000
 	// sumAtOnce is as many blobs as can be summed up without holding the node up.
 	sumAtOnce = 10_000
 )
@@ -89,6 +91,10 @@ func (t *Table) Tell(key blob.Key, id ring.ID) {
 func (r reconciler) advance(now peer.Time, p *partner) {
 	if p.waiting || p.calling || !p.tried || p.silent {
 		return
+	}
+	// With many partners and busy gossip, the heartbeats after a restart can take minutes. Most of those share few blobs.
+	if p.restarted && now >= p.checkBy && !p.thorough && r.Inventory.Shared(p.ID).Count <= smallShare {
+		p.beginComparing(now, r.Inventory.Shared(p.ID), keyset.Digest{})
 	}
 	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && p.checks.Len() == 0 {
 		r.checkAll(p, p.arcs[last])
