@@ -217,3 +217,5 @@
 | partners: for 30 s after each start, a holder waited for dead holders that it had never met. With a power cut every 12 s, repair fell behind and a blob was lost | `a-term-of-power-cuts` | `TestAHolderThatKeepsRestartingWaitsForNoDeadStranger` |
 | reconfig: a write-off waited for a follower that was "catching up", whose search for keys waited for its budget | Storm 15068 | `TestAWriteOffWaitsForNoFollowersBudget` |
 | partners: with 80 partners and busy gossip, the heartbeats after a restart found no room for over a minute, so a rollback went unseen | Storm 20306 | `TestAHolderWithNoRoomForHeartbeatsStillNoticesARollback` |
+| overlay: a ring of two knocked at a random join address in every eighth round, and could miss the live ones for 40 rounds | Storm 976 | `TestTinyRingsFindTheOthersThroughAJoinAddress` |
+| overlay: a newcomer whose first peer only said "later" tried nobody else, and took 5 s to find its place | One seed in seven of the test | `TestACrowdWithSamplesSparesTheJoinAddress` |

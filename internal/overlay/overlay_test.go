@@ -69,6 +69,20 @@ func TestDeadJoinAddressesArePassedOver(t *testing.T) {
 	w.throughout(30*time.Second, "a node that reaches nobody founds no ring", func() bool { return !stranded.Overlay.Ready() })
 }
 
+// Each pair has never met anybody else, and only one of its join addresses leads to the ring.
+func TestTinyRingsFindTheOthersThroughAJoinAddress(t *testing.T) {
+	w := grown(t, 20, 1, 0)
+	late := w.NewMember()
+	for range 12 {
+		first := w.NewMember()
+		w.Start(first, nil, nil)
+		w.Start(w.NewMember(), []netip.AddrPort{first.Host.Addr(), w.AddHost(0).Addr(), w.AddHost(1).Addr(), late.Host.Addr()}, nil)
+	}
+	w.Run(time.Minute)
+	w.Start(late, []netip.AddrPort{w.Pick(func(n *fleet.Node) bool { return len(n.Overlay.Status().Successors) > 2 }).Host.Addr()}, nil)
+	w.within(40*w.Round, "there is one ring", w.ringRight)
+}
+
 func TestAFleetRestartsFromWhatItRemembers(t *testing.T) {
 	w := grown(t, 40, 0.5, 0.3)
 	nodes := w.Running()

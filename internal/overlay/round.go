@@ -49,8 +49,9 @@ func (o *Overlay) doRound(now peer.Time) {
 func (o *Overlay) knock(now peer.Time) {
 	// After a long cut, churn has replaced all who remember the other side, and only the join addresses are
 	// common ground. A whole ring knocks there about once a round.
-	if join := o.seeds.join; len(join) > 0 && o.port.Rand.Float64()*max(8, o.Population()) < 1 {
-		o.samples.Knock(now, join[o.port.Rand.IntN(len(join))])
+	if join := o.seeds.join; len(join) > 0 && o.port.Rand.Float64()*max(2, o.Population()) < 1 {
+		o.seeds.turn++
+		o.samples.Knock(now, join[o.seeds.turn%len(join)])
 	} else if o.round%knockPace == knockPace/2 || len(o.table.Ring.Members()) <= fewSamples {
 		if silent, ok := o.reservoir.Next(o.port.Rand); ok {
 			o.samples.Knock(now, silent.Addr)
@@ -66,9 +67,14 @@ func (o *Overlay) lonely() bool {
 	return len(o.table.Ring.Members()) == 0
 }
 
+// unhelped reports whether a newcomer has referrals left, and only one peer, which may be too busy to name others.
+func (o *Overlay) unhelped() bool {
+	return len(o.table.Ring.Members()) == 1 && len(o.seeds.referrals) > 0
+}
+
 // seek gives a lonely node's empty view a partner. This is all that a newcomer does to join.
 func (o *Overlay) seek(now peer.Time) {
-	if !o.lonely() {
+	if !o.lonely() && !o.unhelped() {
 		return
 	}
 	if now >= o.seekAt {
@@ -88,6 +94,9 @@ func (o *Overlay) seek(now peer.Time) {
 
 // anybody picks a peer that is known to be live, or else takes turns among all that might be.
 func (o *Overlay) anybody() (peer.Contact, bool) {
+	if o.unhelped() {
+		return o.seeds.nextReferral(), true
+	}
 	// A node that has yet to find its place does not check on its fingers. Its one acquaintance may die, and
 	// nothing would tell it: so it also keeps trying the others.
 	if d, ok := o.table.Random(); ok && (o.routable || o.port.Rand.IntN(2) == 0) {

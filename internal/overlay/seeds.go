@@ -61,9 +61,7 @@ func (s *seeds) next() (peer.Contact, bool) {
 		s.turn++
 		switch {
 		case kind == 0 && len(s.referrals) > 0:
-			referral := s.referrals[0]
-			s.referrals = s.referrals[1:]
-			return referral, true
+			return s.nextReferral(), true
 		case kind == 0 && len(s.join) > 0:
 			if len(s.sample) > 0 { // in case this one is silent, the sample has every other turn
 				i /= 2
@@ -77,6 +75,12 @@ func (s *seeds) next() (peer.Contact, bool) {
 		}
 	}
 	return peer.Contact{}, false
+}
+
+func (s *seeds) nextReferral() peer.Contact {
+	referral := s.referrals[0]
+	s.referrals = s.referrals[1:]
+	return referral
 }
 
 // nextSeed picks a seed to ask for help. A whole crowd may have been given the same join address, so all that
