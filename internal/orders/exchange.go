@@ -80,7 +80,8 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 	shared, all := g.book.shared(a.ladder), g.book.orders
 	start := min(max(shared, a.from), len(all))
 	end := start + fitting(all[start:])
-	if !g.config.Ceiling.FitsAnswer(now, upkeep.Ring, pageCost) {
+	catchingUp := !g.informed && g.downloading(now) // then its room is for that, or one eager asker could use it all up
+	if catchingUp || !g.config.Ceiling.FitsAnswer(now, upkeep.Ring, pageCost) {
 		end = start // an empty page says "later"
 	}
 	g.send(now, asker, page{

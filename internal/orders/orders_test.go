@@ -23,12 +23,11 @@ var issuer = member.NewIssuer()
 
 // fleet is nodes that can each draw any other as a partner, dead or alive.
 type fleet struct {
-	metered bool // or else the ceilings are refilled at every step
-	now     peer.Time
-	dice    *rand.Rand
-	loss    float64
-	nodes   []*node
-	flying  []letter
+	now    peer.Time
+	dice   *rand.Rand
+	loss   float64
+	nodes  []*node
+	flying []letter
 }
 
 type letter struct {
@@ -99,9 +98,6 @@ func (f *fleet) step() {
 		}
 	}
 	for _, n := range f.nodes {
-		if !f.metered {
-			*n.config.Ceiling = upkeep.Ceiling{}
-		}
 		if !n.asleep && n.Deadline() <= f.now {
 			n.Tick(f.now)
 		}
@@ -306,7 +302,6 @@ func TestANewcomerFetchesALongBookAboutOnce(t *testing.T) {
 func TestAVeryLongBookIsFetchedUnderTheCeilingAndToItsEnd(t *testing.T) {
 	const count = 5000
 	f := newFleet(3)
-	f.metered = true
 	f.restoreEverywhere(takedowns(0, count))
 	newcomer := f.add()
 	for !newcomer.Informed(f.now) && f.now < 10*time.Minute {
