@@ -17,7 +17,7 @@ func TestMostKeepersResignAfterABoot(t *testing.T) {
 		w.SetRole(n, peer.Role{Keeper: stays, Stable: stays})
 		w.Run(10 * time.Millisecond)
 	}
-	w.within(20*w.Round, "the keepers know each other", w.keepersOwnViewsRight)
+	w.within(35*time.Second, "the keepers know each other", w.keepersOwnViewsRight)
 	w.within(6*time.Second, "everybody knows the keepers", w.keepersRight)
 	w.lookUpFromEverywhere()
 }
@@ -28,17 +28,17 @@ func TestAChangeOfRoleReachesTheOtherKeepersWithinSeconds(t *testing.T) {
 	n := w.Pick(func(n *fleet.Node) bool { return !n.Role.Keeper })
 	for _, role := range []peer.Role{{Keeper: true}, {Keeper: true, Stable: true}, {Keeper: true, Weight: 40}, {}} {
 		w.SetRole(n, role)
-		w.within(5*time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(4*time.Second, "the keepers know", w.keepersOwnViewsRight)
 		w.within(5*time.Second, "everybody knows", w.keepersRight)
 		w.Run(time.Second)
 	}
 }
 
-func TestASilentKeeperIsMissedWithinFifteenSeconds(t *testing.T) {
+func TestASilentKeeperIsMissedWithinThirteenSeconds(t *testing.T) {
 	w := grown(t, 120, 0.7, 0)
 	for range 5 {
 		w.Kill(w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper }))
-		w.within(15*time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(13*time.Second, "the keepers know", w.keepersOwnViewsRight)
 	}
 }
 
@@ -49,11 +49,11 @@ func TestWhenAllKeepersDieTheListsEmptyAndFillAgain(t *testing.T) {
 			w.Kill(n)
 		}
 	}
-	w.within(15*time.Second, "no list has anybody", w.keepersRight)
+	w.within(14*time.Second, "no list has anybody", w.keepersRight)
 	for _, n := range w.Members() {
 		w.SetRole(n, peer.Role{Keeper: true})
 	}
-	w.within(20*w.Round, "everybody knows the new keepers", w.keepersRight)
+	w.within(25*time.Second, "everybody knows the new keepers", w.keepersRight)
 }
 
 // Now and then a node asks a ring neighbour for its source, and that may be a keeper that lies just before it.

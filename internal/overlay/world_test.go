@@ -36,7 +36,7 @@ func grown(t *testing.T, nodes int, keeperShare, guestShare float64) world {
 		w.Run(beat)
 		w.join(w.NewNode())
 	}
-	w.within(20*w.Round, "the fleet is right", w.right)
+	w.within(30*time.Second, "the fleet is right", w.right)
 	return w
 }
 
