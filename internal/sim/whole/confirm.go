@@ -36,13 +36,18 @@ func (e historyEntry) leaves(c confirmation) bool {
 	return e.span.Contains(c.partition) && e.Current().Compare(c.keepers.id) > 0
 }
 
-// suffices reports whether the confirmers are a quorum, without those whose process had left the list before they were asked.
+// suffices reports whether the confirmers are a quorum, without those that knew when they were asked that they had left the list.
 func (c confirmation) suffices(asked func(write) time.Duration) bool {
 	return c.keepers.isQuorum(c.keepers.where(func(id ring.ID) bool {
 		return slices.ContainsFunc(c.confirmers, func(w write) bool {
-			return w.by.m.ID == id && !slices.ContainsFunc(w.by.m.histories, func(e historyEntry) bool { return e.by == w.by && e.at < asked(w) && e.leaves(c) })
+			return w.by.m.ID == id && !slices.ContainsFunc(w.by.m.histories, func(e historyEntry) bool { return e.at < asked(w) && e.leaves(c) && w.by.remembers(e.write) })
 		})
 	}))
+}
+
+// remembers reports whether a process made a write of its machine's itself, or started on a sound disk that had it.
+func (p *Process) remembers(w write) bool {
+	return w.by == p || w.at <= p.startedAt && !slices.ContainsFunc(p.m.mishaps, func(at time.Duration) bool { return w.at <= at && at <= p.startedAt })
 }
 
 func (c confirmation) confirmed() list {

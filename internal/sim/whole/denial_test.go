@@ -145,6 +145,57 @@ func (s *scene) changeKeepersInACutOffCampus(spared int) {
 	s.asker = old[len(old)-1]
 }
 
+// rollBackTwice takes the labs back twice to the same disks. Two machines that are down have seen their later life.
+// The first is in reach at the first start, and the second at the second if it is to be witnessed again.
+func (s *scene) rollBackTwice(rollBack func(*Machine), witnesses []*Machine, witnessedAgain bool) {
+	stopAll(s.labs)
+	witnesses[0].Start()
+	s.reboot(s.labs, rollBack)
+	if slices.ContainsFunc(s.rollbacks, func(r *rollback) bool { return !r.witnessed() }) {
+		s.t.Fatal("the first rollback had no witness")
+	}
+	if witnesses[0].CutPower(); witnessedAgain {
+		stopAll(s.labs)
+		witnesses[1].Start()
+	}
+	s.reboot(s.labs, rollBack)
+}
+
+// undoAPutTwice has two readers see the labs' later life, but not the put.
+func (s *scene) undoAPutTwice(witnessedAgain bool) {
+	rollBack := snapshot(s.labs)
+	s.reboot(s.labs, untouched)
+	readers := []*Machine{s.Add(Spec{Reader: true}, s.labs...), s.Add(Spec{Reader: true}, s.labs...)}
+	for _, m := range readers {
+		m.Start()
+		for range 10 {
+			s.Run(3 * time.Second)
+			m.Get(s.NewBlob(0), func(Answer) {})
+		}
+	}
+	s.Run(15 * time.Second)
+	stopAll(readers)
+	s.put()
+	s.rollBackTwice(rollBack, readers, witnessedAgain)
+}
+
+// undoAChangeTwice has the labs take newcomers on, who take the put and fall silent. Two of them have missed the put.
+func (s *scene) undoAChangeTwice(witnessedAgain bool) {
+	rollBack := snapshot(s.labs)
+	var newcomers []*Machine
+	for range 10 {
+		newcomers = append(newcomers, s.Add(Spec{Campus: 2, AlwaysOn: true}, s.labs...))
+		newcomers[len(newcomers)-1].Start()
+	}
+	s.Run(time.Minute)
+	stopAll(s.labs)
+	stopAll(newcomers[:2])
+	s.Run(time.Minute)
+	s.putAt(newcomers[2])
+	stopAll(newcomers)
+	s.rollBackTwice(rollBack, newcomers, witnessedAgain)
+}
+
 // writeOffAcrossACut has one side write the other off, and then take the put. The other side is asked.
 func (s *scene) writeOffAcrossACut() (heal func()) {
 	near, far := s.labs[:6], s.labs[6:]
@@ -329,6 +380,12 @@ func TestAFalse404IsCondemnedThatLacksAnyPartOfTheThirdExcuse(t *testing.T) {
 	t.Run("a quorum of the one campus is only silent", func(t *testing.T) {
 		newScene(t, 1).condemns(func(s *scene) { s.changeKeepersInACutOffCampus(3) })
 	})
+	t.Run("a put is undone twice, each time before a witness", func(t *testing.T) {
+		newScene(t, 1).condemns(func(s *scene) { s.undoAPutTwice(true) })
+	})
+	t.Run("a change is undone twice, each time before a witness", func(t *testing.T) {
+		newScene(t, 1).condemns(func(s *scene) { s.undoAChangeTwice(true) })
+	})
 }
 
 func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
@@ -406,6 +463,8 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 		}},
 		{"a change on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(0) }},
 		{"a change on the only campus undone but for two", 1, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
+		{"a put undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAPutTwice(false) }},
+		{"a change undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAChangeTwice(false) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScene(t, c.campuses)
@@ -434,17 +493,23 @@ func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
 
 // The first three machines were once a list, on one campus. They have left it, so it confirms no put of theirs.
 func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {
-	s := &scene{World: New(1), t: t}
-	s.labs, s.blob = s.enrol(3, 1), s.NewBlob(1000)
-	s.labs[0].noteLists(s.blob, partition.Of(s.blob.Key))
-	for i := range 6 {
-		s.Add(Spec{Campus: 1 + i%2, AlwaysOn: true}, s.labs...).Start()
-	}
-	s.Run(5 * time.Minute)
-	s.put()
-	s.blob.recorders = slices.DeleteFunc(s.blob.recorders, func(r recorder) bool { return r.Campus != 0 })
-	if s.judgeQuorum(s.labs[0].Process, s.blob, s.blob.recorders[0].first); s.Broken == nil || s.Broken.Promise != PutHasQuorum {
-		t.Errorf("the verdict is %v", s.Broken)
+	for _, restarted := range []bool{false, true} {
+		s := &scene{World: New(1), t: t}
+		s.labs, s.blob = s.enrol(3, 1), s.NewBlob(1000)
+		s.labs[0].noteLists(s.blob, partition.Of(s.blob.Key))
+		for i := range 6 {
+			s.Add(Spec{Campus: 1 + i%2, AlwaysOn: true}, s.labs...).Start()
+		}
+		s.Run(5 * time.Minute)
+		s.put()
+		s.blob.recorders = slices.DeleteFunc(s.blob.recorders, func(r recorder) bool { return r.Campus != 0 })
+		by := s.labs[0].Process
+		if restarted { // their disks still know that they have left
+			s.reboot(s.labs, untouched)
+		}
+		if s.judgeQuorum(by, s.blob, s.blob.recorders[0].first); s.Broken == nil || s.Broken.Promise != PutHasQuorum {
+			t.Errorf("restarted %v: the verdict is %v", restarted, s.Broken)
+		}
 	}
 }
 

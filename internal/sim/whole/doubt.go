@@ -56,8 +56,7 @@ func (f flag) Equal(other flag) bool { return f == other }
 func (w *World) stuck() (stuck partition.Map[flag]) {
 	running, lost := w.Select((*Machine).Running), w.LostDisks()
 	for _, span := range pieces(running) {
-		all := votes(running, span.First)
-		stuck.Set(span, flag(w.waitsForLostDisks(all, lost) && !w.MustBear(w.listsOf(merged(all)), (*Machine).Running)))
+		stuck.Set(span, flag(w.needsOrder(votes(running, span.First), lost)))
 	}
 	return stuck
 }
@@ -87,9 +86,10 @@ func merged(votes []quorum.Vote) (h quorum.History) {
 	return h
 }
 
-// waitsForLostDisks plays a perfect leader, who tells everybody everything. It reports whether even that one
+// needsOrder plays a perfect leader, who tells everybody everything. It reports whether even that one
 // could not open a new configuration and retire the rest, for want of members whose disks are lost or written off.
-func (w *World) waitsForLostDisks(votes []quorum.Vote, lost []ring.ID) bool {
+// Only the lists that are left can excuse that, by having borne more than the contract promises.
+func (w *World) needsOrder(votes []quorum.Vote, lost []ring.ID) bool {
 	h := merged(votes)
 	if h.Empty() {
 		return len(lost) > 0
@@ -107,9 +107,11 @@ func (w *World) waitsForLostDisks(votes []quorum.Vote, lost []ring.ID) bool {
 		v.History = v.HandOff()
 		h = v.Inherit()
 	}
-	return len(h.Active) > 1 && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
+	waits := len(h.Active) > 1 && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
 		return slices.Contains(lost, m.ID) || w.writtenOff(m.ID)
 	})
+	left := slices.DeleteFunc(w.listsOf(h), func(l list) bool { return l.id == next.ConfigID })
+	return waits && !w.MustBear(left, (*Machine).Running)
 }
 
 // MustBear reports whether the contract promises puts and 404s everywhere with no operator, after what has

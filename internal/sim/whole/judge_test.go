@@ -1,9 +1,11 @@
 package whole
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -67,6 +69,25 @@ func TestAMarginOfThreeMustBearACampusAndTwoMachines(t *testing.T) {
 		lists := s.Lists()
 		if c.befalls(s); lists.Margin() != fullMargin || s.MustBear(lists, (*Machine).Running) != c.borne {
 			t.Errorf("%s: margin %d, borne %v", name, lists.Margin(), s.MustBear(lists, (*Machine).Running))
+		}
+	}
+}
+
+// Half of a list's votes are withheld, as if the quorum rule could not retire a list that must bear their loss.
+func TestASmallProposalExcusesAnOrderOnlyIfItIsWaitedFor(t *testing.T) {
+	s := &scene{World: New(1), t: t}
+	s.labs = s.enrol(18, 3)
+	s.Run(time.Minute)
+	all := votes(s.labs, 0)
+	for first, excused := range map[int]bool{0: false, 9: true} {
+		proposal := quorum.Config{ConfigID: quorum.ConfigID{Epoch: merged(all).Newest().Epoch + 1}}
+		for _, v := range all[first:][:3] {
+			proposal.Members = append(proposal.Members, v.Member)
+		}
+		heard := slices.Clone(all[:9])
+		heard[0].History = heard[0].History.With(proposal)
+		if s.needsOrder(heard, []ring.ID{s.labs[9].ID}) != excused {
+			t.Errorf("with a proposal from keeper %d on, an order must be excused: %v", first, excused)
 		}
 	}
 }
