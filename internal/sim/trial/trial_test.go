@@ -9,11 +9,14 @@ import (
 // notYetMet is the verdicts that the nodes still fail, each after its trial's name. Take one out as soon as it passes.
 var notYetMet = regexp.MustCompile(strings.Join([]string{
 	`B/s in any minute: (cold start|the keepers restart)`,
-	`^(busy-hosts|busy-uplinks|ample-hosts|prices|lab-restart|shocks|three-addresses) .*B/s in any minute`,
-	`^consortium .*B/s in any minute: (a site is lost|it is written off|a split|healed)`,
-	`^busy-(hosts|uplinks) .*(one ring|are in time)`,
-	`^floods .*are in time`, // it passes with 500 nodes, but a host of 14 lags even when it is not full
-	`the calm's work`,
+	`^(busy-hosts|busy-uplinks|ample-hosts|shocks) .*B/s in any minute: (a fifth lost|it returns|a split|healed)`,
+	`^(lab-restart|shocks) .*B/s in any minute: (labs restart|later)`,
+	`^consortium .*B/s in any minute: (a split|healed)`,
+	`^prices .*B/s in any minute: a split`,
+	`^busy-hosts .*(one ring.*: healed|are in time: (a crowd|a fifth lost|it returns|a split|healed))`,
+	`^busy-uplinks .*(one ring.*: (it returns|healed)|are in time: (calm|a crowd|a fifth lost|it returns|healed))`,
+	`^floods .*are in time: (x 1.4|after puts)`, // it passes with 500 nodes, but a host of 14 lags even when it is not full
+	`^ample-hosts .*the calm's work.*: (a crowd|a fifth lost|it returns|a split|healed)`,
 	`^prices .*holders are cut off.* of 0 gets`, // in so small a fleet both sides have every blob
 }, "|"))
 
