@@ -219,3 +219,6 @@
 | partners: with 80 partners and busy gossip, the heartbeats after a restart found no room for over a minute, so a rollback went unseen | Storm 20306 | `TestAHolderWithNoRoomForHeartbeatsStillNoticesARollback` |
 | overlay: a ring of two knocked at a random join address in every eighth round, and could miss the live ones for 40 rounds | Storm 976 | `TestTinyRingsFindTheOthersThroughAJoinAddress` |
 | overlay: a newcomer whose first peer only said "later" tried nobody else, and took 5 s to find its place | One seed in seven of the test | `TestACrowdWithSamplesSparesTheJoinAddress` |
+| orders: a partner that kept asking for pages used up a newcomer's ceiling, and held it back for 62 s | An independent check, which ran the test of that attack with a real ceiling | `TestAPartnerThatDripsOrdersCannotKeepANodeBehind` |
+| The judge counted a list for a put though its keepers had left it, if they had restarted since | An independent check | `TestAListThatItsKeepersHaveLeftIsNoQuorum` |
+| The judge let a small list that could be retired excuse an order for a list that must need none | An independent check | `TestASmallProposalExcusesAnOrderOnlyIfItIsWaitedFor` |

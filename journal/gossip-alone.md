@@ -68,3 +68,30 @@ In the unit test a delay of 7 s, twice what a silent peer is given, evicts nobod
   With 50 KB left they have resigned after about 26 s. A keeper that is still learning now gives no copy.
 - *Excusing gossip's own debt.* The rule that was meant for storage's debts also let a busy keeper pass the ceiling by 40 KB.
 - *We had guessed that the package would shrink by a quarter.* It lost 392 of 5,081 lines, part of them with the lookups' retries. The four shortcuts were smaller than they looked, and summaries, the timer and the ceiling took their room.
+
+## A second independent check
+
+"overlay: build every view by one T-Man exchange on a Trickle timer, under the node's ceiling" and its successors lengthened the tests' time limits. Somebody who wrote none of it ran those tests on 20 seeds,
+with no limits, and then cut each limit to what the tests' own seed and at least 17 of the others meet. All times are in seconds.
+
+| | Limit before the rewrite | After it | Median | Longest | Limit now |
+|---|---|---|---|---|---|
+| A fleet of 120 is right after it has grown | 15 | 40 | 16 to 21 | 26.5 | 30 |
+| A silent keeper is missed | 10 | 15 | 10 | 19.25 | 13 |
+| A sleeper is forgotten | 10 | 15 | 10.5 | 15.5 | 14 |
+| The lists empty | 10 | 15 | 10 | 15.6, and once never | 14 |
+| A change of role is known | 1 | 5 | 2 | 3.75 | 4 |
+| Most keepers resign | 2 | 40 | 22 | 36 | 35 |
+| The lists fill again | 10 | 40 | 12 | 23 | 25 |
+
+**The system is slower than it was, and these tests are weaker.** None of the limits is a promise. The nearest one is 40 rounds, or 80 s, for the successors, and every limit is under half of that.
+But storage waits for these lists. With `-seed` 3, 5 and 6 a dead peer outlasts even 15 s in one list, and with 19 the other nodes take 9 s to hear of a role, where 5 and 6 are allowed. Nobody has traced those.
+
+**One bug is open.** With `-seed 19`, one node still lists 14 keepers three minutes after all have died. It had dropped its source to draw lots again, no neighbour could name another, and it never polls its own list.
+By the code that lasts until a neighbour knows a keeper again. Polling the list in that case emptied it in 15 s. But it also changed ordinary runs, and two verdicts of the busy trials then failed, so it was left out.
+
+- **The node's tests** now gossip at the real round length, and their waits are as long as they were. That is no weaker.
+- **`tman_test.go`** has a successor for each test in `topology_test.go`. A silent member is evicted within about 4 s, where the old test allowed 2.1.
+- **The orders' tests** had been given a ceiling that was refilled at every step, and that hid a bug. With a real one, a partner that kept asking for pages held a newcomer back for 62 s, where 8 are allowed.
+  A node that is catching up now serves no pages, which makes it 3.8 s, and every test runs under the ceiling. A book too long for one minute's room has not been tried against such a partner.
+- **The door's tests** went with the door. The new one pins the order of refusal, and the test of one pause has moved to `rpc`. It guards no promise: that a flooded fleet goes on working is for the trial `floods` to show.

@@ -79,3 +79,27 @@ The trials' test passes over the verdicts in `notYetMet`. Nearly all are new, bu
 
 The last blow was changed after seeds 243, 327 and 50132 had failed it. To count a cut-off campus as lost is right, for on top of earlier faults that is more than the promise. The wait for restarted keepers is
 a change of timing, but those seeds now pass without it too. The storms do not try a blow that closely follows a restart.
+
+## A second independent check
+
+Somebody else, who had written none of the code, read every later change to the judge. Most had made a failing seed pass.
+
+| Commit | Was the old judge wrong? | Is the new one as strict as the contract? |
+|---|---|---|
+| "hold the excuses for a false 404 to their words" | Yes, it was too wide. | Not quite. A keeper that had left a list counted for it again after a plain restart. That is closed. |
+| "count a proposal among the lists that must have a margin of 3 to need no operator" | Yes. A proposal may be open beyond a cut, and a node in doubt must say 503. | Not quite. Any small list excused an order, even one that could be retired. Now only a list that is left does. The last blow is also skipped while a small proposal stands. |
+| "judge a repeated put by the lists of its own time, and hear a sender that has since moved" | Yes. It missed true confirmations. | Yes. The added lists were open on a confirmer's disk during the put, and each needs the whole quorum. |
+| "expect no repair between strangers on an island, whom nothing could bring together" | Yes. Neither can know an address of the other's. | Yes. It overrates what a node knows, since it forgets nothing, even with a disk. |
+| "count a rollback to before a write, though an earlier rollback had already undone it", and "count a put as undone by a rollback to before it, though an earlier one had already undone it" | Yes. In seed 14219 the second rollback, of all 140 disks on the only campus, erased the first one's witnesses too. That is excuse 3. | Yes. A witness of either later life still counts. There are now two cases each way, for a put and for a change. |
+| "overload a host until even refusing is too much, to see it drop datagrams" | Yes. No promise says that datagrams are dropped at twice the load. | It tests the simulated host and no promise. It sets no floor: at twice the load 6% of the gets are in time, and 1% were before. |
+| "count apart the false 404 that a write-off gives after an undone put, which no rule can avoid" | **No. By the contract's words this 404 is a wrong answer.** | **No, and it says so.** It is no wider than its argument. |
+
+That argument is sound, with one premise: that a write-off must bring 404s back. A network of one or two campuses could keep the contract's words by never again saying 404
+for the keys of a keeper that was written off in doubt. We chose not to, so a sweep in which no seed fails can still hold such a 404, and its count must be quoted beside the failures.
+
+Where the margin is 1 or 2, the judge still takes the quorum rule's word for what needs an operator, for puts as well as for 404s.
+
+`notYetMet` now names each phase that fails, where it had passed over whole trials. One more is kept that passed once and failed once, a few commits apart: one ring after the heal in `busy-hosts`.
+It no longer hides anything that used to be demanded, for `boot` is again held to the limit from its 13th second. But what it lists are broken promises:
+with 70 nodes every trial passes 5,000 B/s in its cold start (5,858 to 18,136), and a heal takes 7,133 to 11,021, or 22,433 behind busy uplinks. On busy hosts as few as 19% of the gets are in time.
+Some phases that pass may do so by luck: a small change to the overlay took the calm of `busy-hosts` from 100% to 94%.
