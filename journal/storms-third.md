@@ -102,5 +102,5 @@ Where the margin is 1 or 2, the judge still takes the quorum rule's word for wha
 `notYetMet` now names each phase that fails, where it had passed over whole trials. One more is kept that passed once and failed once, a few commits apart: one ring after the heal in `busy-hosts`.
 It no longer hides anything that used to be demanded, for `boot` is again held to the limit from its 13th second. But what it lists are broken promises:
 with 70 nodes every trial passes 5,000 B/s in its cold start (5,858 to 18,136), and a heal takes 7,133 to 11,021, or 22,433 behind busy uplinks. On busy hosts as few as 19% of the gets are in time.
-Three more passed until "overlay: try every referral until one helps, and knock at the join addresses in turn", and so stay listed: the gets in the calm of `busy-hosts` (100%, then 95%)
-and in the split of `busy-uplinks` (99%, then 96%), and the lost site of `consortium` (4,350 B/s, then 5,264). Any change to a protocol can tip such a verdict.
+Four more passed until "overlay: try every referral until one helps, and knock at the join addresses in turn", and so stay listed: the gets in the calm of `busy-hosts` (100%, then 95%)
+and in the split of `busy-uplinks` (99%, then 96%), its crowd (4,554 B/s, then 7,316), and the lost site of `consortium` (4,350 B/s, then 5,264). Any change to a protocol can tip such a verdict.

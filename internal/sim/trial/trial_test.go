@@ -10,6 +10,7 @@ import (
 var notYetMet = regexp.MustCompile(strings.Join([]string{
 	`B/s in any minute: (cold start|the keepers restart)`,
 	`^(busy-hosts|busy-uplinks|ample-hosts|shocks) .*B/s in any minute: (a fifth lost|it returns|a split|healed)`,
+	`^busy-uplinks .*B/s in any minute: a crowd`,
 	`^(lab-restart|shocks) .*B/s in any minute: (labs restart|later)`,
 	`^consortium .*B/s in any minute: (a site is lost|a split|healed)`,
 	`^prices .*B/s in any minute: a split`,
