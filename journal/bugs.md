@@ -222,3 +222,4 @@
 | orders: a partner that kept asking for pages used up a newcomer's ceiling, and held it back for 62 s | An independent check, which ran the test of that attack with a real ceiling | `TestAPartnerThatDripsOrdersCannotKeepANodeBehind` |
 | The judge counted a list for a put though its keepers had left it, if they had restarted since | An independent check | `TestAListThatItsKeepersHaveLeftIsNoQuorum` |
 | The judge let a small list that could be retired excuse an order for a list that must need none | An independent check | `TestASmallProposalExcusesAnOrderOnlyIfItIsWaitedFor` |
+| reconfig: after a boot, a list that lacked two of 18 lab machines kept its margin of 2 for five minutes | The test, once timing had changed | `TestAMarginOfThreeMustBearACampusAndTwoMachines` |
