@@ -48,6 +48,9 @@ Serving stale requests in place of that gave 44.
 
 - **The ramp must be low.** From 100 to 300 ms one real run had 256 late answers. With the mean of the two lags, three runs fell to 123-195 gets a second: once calls are slow, clients
   open a connection for each, and refusing alone fills the processor. From 40 to 120 ms it served 615 against 694, because a longer queue makes for fewer wake-ups.
+- **But it must be long.** From 80 to 200 ms, `floods` with 70 nodes did 82% of its best in the mean of eight seeds, and failed on half of them. We guessed that the onset was too
+  high, and then that the ramp was. Onsets from 90 to 250 ms gave 80 to 87%, and ramps of 60 to 150, 40 to 120 and 30 to 90 ms gave 82 to 84%. The cause was the ramp's steepness: the median is
+  most of a second old, so the door swung. From 50 to 280 ms it does 93%, and passes on all eight. That is the ramp now. Faster samples gave a few points more, and were left out.
 - **The onset must be high,** or a machine that is merely busy refuses calls. So nothing is refused before 250 ms, and only then do the lower ramps apply.
   With 150 ms, `busy-hosts` had 95.3 to 99.3% of gets in time when a fifth was lost, where the first door had 99.97 and 99.99%. With 250 it has 99.92%, in one run.
   The price is a deeper backlog when a flood comes all at once: `floods` serves 324 a second, which is 84% of its best step, in place of 404 to 435.

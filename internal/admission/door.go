@@ -37,9 +37,10 @@ const (
 )
 
 // ramps hold the lag below the onset, where less is repeated in vain. Puts give way until gets need not.
+// The gets' is long because the lag is known late: on a steep ramp the door swings, and processors lie idle.
 var ramps = [...]ramp{
 	Put: {10 * time.Millisecond, 50 * time.Millisecond},
-	Get: {80 * time.Millisecond, 200 * time.Millisecond},
+	Get: {50 * time.Millisecond, 280 * time.Millisecond},
 }
 
 // Door is a node's admission control. Its owner sets the exported fields.

@@ -30,7 +30,7 @@ const (
 	// A sample fades by 1 ms in fade ms. A keeper's is capped, so that it is forgotten within ten seconds.
 	// The node's own are not: the further it is behind, the fewer it gets, and the older they are.
 	fade, maxLag = 32, 300 * time.Millisecond
-	// congestedLag is below the lag at which clients are turned away, so background work yields before they do.
+	// congestedLag is below the lag that begins an overload, so background work yields before clients are turned away.
 	congestedLag = 100 * time.Millisecond
 	// staleRequest is how long a new request may have waited. By then its caller has asked again, or asked another.
 	staleRequest = 500 * time.Millisecond
