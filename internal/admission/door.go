@@ -40,7 +40,7 @@ const (
 // The gets' is long because the lag is known late: on a steep ramp the door swings, and processors lie idle.
 var ramps = [...]ramp{
 	Put: {10 * time.Millisecond, 50 * time.Millisecond},
-	Get: {50 * time.Millisecond, 280 * time.Millisecond},
+	Get: {50 * time.Millisecond, onset},
 }
 
 // Door is a node's admission control. Its owner sets the exported fields.
