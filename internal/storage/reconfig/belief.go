@@ -61,7 +61,10 @@ func (x *exchanger) hasSay(theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
 	if !view.Arc.Contains(span.First.Start()) {
 		isSelf := func(m quorum.Member) bool { return m.ID == x.Self.ID }
-		return slices.ContainsFunc(theirs.runs, func(told run) bool { return slices.ContainsFunc(told.Value.History.Pending(), isSelf) }) ||
+		awaitsSelf := func(told run) bool {
+			return slices.ContainsFunc(append(told.Value.History.Pending(), told.Value.History.Succeeded()...), isSelf)
+		}
+		return slices.ContainsFunc(theirs.runs, awaitsSelf) ||
 			!slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return mine.Value.History.Empty() })
 	}
 	list, _ := placement.PreferenceList(view, span.First)
