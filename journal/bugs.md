@@ -223,3 +223,5 @@
 | The judge counted a list for a put though its keepers had left it, if they had restarted since | An independent check | `TestAListThatItsKeepersHaveLeftIsNoQuorum` |
 | The judge let a small list that could be retired excuse an order for a list that must need none | An independent check | `TestASmallProposalExcusesAnOrderOnlyIfItIsWaitedFor` |
 | reconfig: after a boot, a list that lacked two of 18 lab machines kept its margin of 2 for five minutes | The test, once timing had changed | `TestAMarginOfThreeMustBearACampusAndTwoMachines` |
+| reconfig: a leader asked a member for which an heir had handed off, and that member, now far away and with a new disk, would not hear it. It held up a write-off for good | Storm 33 | That storm, which `make test` plays |
+| blobs: a young network's first put stopped waiting for the founder's relief two seconds before its time was up | The test, once timing had changed | `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |

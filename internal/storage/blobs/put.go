@@ -188,10 +188,13 @@ func (p *put) awaitRelief(now peer.Time) {
 		return
 	}
 	p.Alarms.SetUnless(now+budget.Answer, p.isOver, func(now peer.Time) {
-		if p.Settling(now) && now-p.began < timeLimit-budget.Call {
-			p.awaitRelief(now)
-		} else {
+		switch {
+		case !p.Settling(now):
 			p.Alarms.SetUnless(now+budget.Answer, p.isOver, p.record)
+		case now-p.began < timeLimit-3*budget.Answer: // one to look again, one for the others to hear, and one to record
+			p.awaitRelief(now)
+		default:
+			p.record(now)
 		}
 	})
 }
