@@ -128,6 +128,27 @@ func TestAMachineThatIsNotNeededDoesNotHoldUpAnUpgrade(t *testing.T) {
 	})
 }
 
+func TestAMachineWithANewDiskHoldsUpAnUpgradeUntilItsOldSeatsAreFilled(t *testing.T) {
+	university(t, 40, 4, func(t *testing.T, s *storm) {
+		m := s.Machines[10]
+		old := m.Process.Storage.Index.Member
+		m.Kill()
+		m.Wipe()
+		m.Join = s.Members()[:3]
+		m.Start()
+		for began := s.Now(); !m.Process.Storage.Voting(); s.Run(10 * time.Millisecond) {
+			if s.Now()-began > serviceTime {
+				t.Fatalf("%v has no vote", m)
+			}
+		}
+		for _, run := range m.Process.Storage.Index.In(partition.Everything) {
+			if m.Process.Storage.Role.Ranges().At(run.First) != nil && run.Value.History.Current().Includes(old) {
+				t.Fatalf("partition %04x still counts on the old disk", run.First)
+			}
+		}
+	})
+}
+
 // While the loop lasts, more machines are replaced than one configuration could bear.
 func TestALeaderInACrashLoopIsPassedOver(t *testing.T) {
 	for _, up := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {

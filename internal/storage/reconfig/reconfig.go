@@ -149,7 +149,9 @@ func (r *Reconfigurer) Voting() bool {
 	}
 	for _, own := range r.Role.Ranges() {
 		for _, run := range r.Index.In(own.Span) {
-			if c := run.Value.History.Current(); len(c.Members) < peer.WindowSize && !slices.ContainsFunc(c.Members, self.Is) {
+			members := run.Value.History.Current().Members
+			needed := len(members) < peer.WindowSize || slices.ContainsFunc(members, func(m quorum.Member) bool { return m.ID == self.ID })
+			if needed && !slices.ContainsFunc(members, self.Is) {
 				return false
 			}
 		}
