@@ -34,8 +34,6 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/wal/wal.go", "if l.synced == upTo || l.waiting >= maxWaiting {", "if l.synced = upTo; true {"}, whole.ThreeCopies},
 		"404 in doubt": {
 			bug{"storage/quorum/vote.go", "return len(t.Uncovered()) == 0", "return true"}, whole.NoFalse404},
-		"no witnesses": {
-			bug{"storage/keyindex/identity.go", "synced > x.startedAt &&", "synced > x.startedAt && false &&"}, whole.NoFalse404},
 		"a put needs no margin": {
 			bug{"storage/quorum/rule.go", "(s &^ campus).len() < r.margin", "false"}, whole.PutHasQuorum},
 		"wait for lab machines with one copy left": {
@@ -92,6 +90,9 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 		"404 without asking the fallback": {
 			bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
 			"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
+		"no witnesses": {
+			bug{"storage/keyindex/identity.go", "synced > x.startedAt &&", "synced > x.startedAt && false &&"},
+			"sim/storm", "TestTheJudgeAloneGuardsAWitnessedRollback", "does not exist, which was recorded by"},
 		"an emptied disk is an heir": {
 			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},
 			"sim/storm", "TestEmptiedDisksDenyNothingWithThoseThatMissedThePut", string(whole.NoFalse404)},

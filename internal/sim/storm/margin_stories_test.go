@@ -166,3 +166,18 @@ func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
 		})
 	}
 }
+
+// The witnesses are such as the contract asks for, and nothing but the storms' own judge looks at the answers.
+func TestTheJudgeAloneGuardsAWitnessedRollback(t *testing.T) {
+	university(t, 18, 3, func(t *testing.T, s *storm) {
+		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})
+		s.Run(20 * time.Second)
+		rollBack := snapshot(labs)
+		blobs := s.mustPut(laptops, 50)
+		s.Run(15 * time.Second)
+		each(labs, kill, rollBack, start)
+		stop := s.Poisson(10, func() { s.read(oneOf(s, blobs...)) })
+		s.Run(90 * time.Second)
+		stop()
+	})
+}
