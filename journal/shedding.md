@@ -50,7 +50,7 @@ Serving stale requests in place of that gave 44.
   open a connection for each, and refusing alone fills the processor. From 40 to 120 ms it served 615 against 694, because a longer queue makes for fewer wake-ups.
 - **But it must be long.** From 80 to 200 ms, `floods` with 70 nodes did 82% of its best in the mean of eight seeds, and failed on half of them. We guessed that the onset was too
   high, and then that the ramp was. Onsets from 90 to 250 ms gave 80 to 87%, and ramps of 60 to 150, 40 to 120 and 30 to 90 ms gave 82 to 84%. The cause was the ramp's steepness: the median is
-  most of a second old, so the door swung. From 50 to 280 ms it does 93%, and passes on all eight. That is the ramp now. Faster samples gave a few points more, and were left out.
+  most of a second old, so the door swung. From 50 to 280 ms it does 93%, and from 50 to 250, which ends at the onset and is the ramp now, 92%. Both pass on all eight. With 300 nodes the last does 89%, where the old one did 75%. Faster samples gave a few points more, and were left out.
 - **The onset must be high,** or a machine that is merely busy refuses calls. So nothing is refused before 250 ms, and only then do the lower ramps apply.
   With 150 ms, `busy-hosts` had 95.3 to 99.3% of gets in time when a fifth was lost, where the first door had 99.97 and 99.99%. With 250 it has 99.92%, in one run.
   The price is a deeper backlog when a flood comes all at once: `floods` serves 324 a second, which is 84% of its best step, in place of 404 to 435.
@@ -73,7 +73,7 @@ Real processes, with the onset still at 150 ms unless it says otherwise. No answ
 | The same, shortened, with the onset at 250 ms | 2.0 | 64% |
 | Shortened, the nodes on one core and the lab on another | 3.1 | 100%, but other work spoilt its earlier steps |
 
-**So 80% is not shown on real processes.** It needs machines that run nothing else.
+On machines that run nothing else it does 81 to 100% of its best at twice the load, and `flood` fails ([figures](../docs/benchmarks.md#after-a-failure)).
 `flood` passed with 53 nodes on a core, and with 60 at 2.5 times the gets. Before the cap on a node's own samples was lifted it failed with 60 at 4 times and with 110 at 1.5 times, and those were not run again.
 
 | Gets in reach, in time (`busy-hosts --nodes 500`, simulated) | Calm | A crowd | A fifth lost | It returns | A split | Healed |

@@ -104,3 +104,11 @@ It no longer hides anything that used to be demanded, for `boot` is again held t
 with 70 nodes every trial passes 5,000 B/s in its cold start (5,858 to 18,136), and a heal takes 7,133 to 11,021, or 22,433 behind busy uplinks. On busy hosts as few as 19% of the gets are in time.
 Four more passed until "overlay: try every referral until one helps, and knock at the join addresses in turn", and so stay listed: the gets in the calm of `busy-hosts` (100%, then 95%)
 and in the split of `busy-uplinks` (99%, then 96%), its crowd (4,554 B/s, then 7,316), and the lost site of `consortium` (4,350 B/s, then 5,264). Any change to a protocol can tip such a verdict.
+
+## The storms no longer catch a node that heeds no witness
+
+Seed 234 used to, and none of about 1,000 seeds does now. We replayed it with and without the two commits that count a rollback "to before a write": they are the cause. In that seed a witnessed rollback undoes a put, and a later one,
+unwitnessed, takes every disk back again. The contract's words excuse that 404. A sound node avoids it there, though not in seeds 14219 and 18897, which is why the judge was changed.
+So where rollbacks repeat, the judge now asks less than the nodes can often give.
+
+The planted bug is now caught in a story whose answers only the judge looks at. An independent check found that as strict about the judge, and weaker about the storms, which need a fault that makes witnessed rollbacks oftener.
