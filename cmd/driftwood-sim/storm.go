@@ -15,6 +15,7 @@ type stormCommand struct {
 	Seed    uint64 `default:"1" help:"The first seed. A seed picks the fleet and its faults."`
 	Seeds   int    `default:"1" help:"How many seeds to play. One alone tells its whole story."`
 	Threads int    `help:"Seeds to play at a time, by default one for each core."`
+	Profile string `type:"path" placeholder:"FILE" help:"Write a CPU profile."`
 }
 
 func (c *stormCommand) Validate() error {
@@ -24,7 +25,9 @@ func (c *stormCommand) Validate() error {
 	return nil
 }
 
-func (c *stormCommand) Run() error {
+func (c *stormCommand) Run() error { return profiled(c.Profile, c.play) }
+
+func (c *stormCommand) play() error {
 	if c.Seeds == 1 {
 		if broken := storm.Run(c.Seed, os.Stdout).Broken; broken != nil {
 			return broken

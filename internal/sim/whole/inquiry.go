@@ -57,7 +57,7 @@ func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte
 	}
 	sender.heardAt = w.now
 	if shown := (write{sender.lastRun, sender.lastRun.shown[p.m]}); shown.at > p.seen[shown.by] {
-		p.seen[shown.by], p.m.sightings = shown.at, append(p.m.sightings, sighting{shown, p, w.now})
+		p.seen[shown.by], p.m.sightings[sender.ID] = shown.at, append(p.m.sightings[sender.ID], sighting{shown, p, w.now})
 	}
 	if message[0] == replyFrame|byte(rpc.Write) {
 		p.confirmedAt[sender] = w.now

@@ -51,7 +51,7 @@ type Machine struct {
 	lastRun             *Process
 	mishaps             []time.Duration // when its disk was destroyed, emptied, damaged or rolled back
 	cloned              bool
-	sightings           []sighting
+	sightings           map[ring.ID][]sighting     // by whom they show
 	histories           []historyEntry             // that it has synced
 	heardAt             time.Duration              // when a storage message of its last arrived
 	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
@@ -64,7 +64,7 @@ type Machine struct {
 
 // Add makes a machine with an empty disk, and does not start it.
 func (w *World) Add(spec Spec, join ...*Machine) *Machine {
-	m := &Machine{Spec: spec, ID: ring.ID(w.Rand.Uint64()), Join: join, w: w, number: len(w.Machines), disk: newDisk(), lostAt: map[*Machine]time.Duration{}}
+	m := &Machine{Spec: spec, ID: ring.ID(w.Rand.Uint64()), Join: join, w: w, number: len(w.Machines), disk: newDisk(), lostAt: map[*Machine]time.Duration{}, sightings: map[ring.ID][]sighting{}}
 	if m.uplink.rate = laptopRate; spec.AlwaysOn {
 		m.uplink.rate = labRate
 	}

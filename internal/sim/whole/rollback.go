@@ -113,7 +113,7 @@ func (r *rollback) witnessed() bool {
 	const runsOn = 10 * time.Second
 	for _, s := range r.starts {
 		for _, m := range s.inReach {
-			if slices.ContainsFunc(m.sightings, func(seen sighting) bool {
+			if slices.ContainsFunc(m.sightings[r.of.ID], func(seen sighting) bool {
 				keptDisk := !slices.ContainsFunc(m.mishaps, func(at time.Duration) bool { return seen.at <= at && at <= s.at })
 				return seen.at <= s.at && r.forgets(seen.of) && !r.restored(seen.of) && seen.by.ranFor(seen.at) >= runsOn && keptDisk
 			}) {
