@@ -34,7 +34,12 @@ If every lab is rolled back, all heirs answer and nobody remembers. But the lapt
 of its votes, so it returns a stamp that the keeper itself sealed: how many records its log had synced. A stamp from another run that is past the point where this one
 began is proof. It rides on every storage message, so a reader's own question delivers it before the vote is cast.
 
-Stamps are kept in memory, for the last one or two thousand peers. A witness that restarts has forgotten them, and one that only gossiped with the keeper never had any.
+Stamps are kept for the last one or two thousand peers, and saved every four seconds. A node that only gossiped with the keeper never had any.
+
+A keeper that was proved old used to draw a new secret, so that the same stamp would not prove it again after its next restart. But its witnesses then replaced
+their stamps with ones that no older image could check, and a second rollback to the same image went unseen. A lab that restores its disks at every boot would do just that. Storm 15578 (simulated) showed it,
+as a false 404; we first took it for a case of excuse 3 that the judge had missed. The secret now stays, and a *generation* in the stamp tells the lives apart.
+A counter would not do for that, since two lives from one image would count alike. So it is a reading of the clock, raised above any that is known. A disk that was emptied has a new secret, and its stamps prove nothing to an older one.
 
 ## What no rule can do
 

@@ -111,7 +111,7 @@ func New(c Config) *Node {
 	})
 	n.Witness = &e.Calls.Witness
 	e.Calls.Stamp = n.Index.Stamp
-	e.Calls.Shown = func(_ peer.Time, stamp []byte) { n.Index.Shown(stamp) }
+	e.Calls.Shown = n.Index.Shown
 	e.Calls.Restarted = func(now peer.Time, id ring.ID) {
 		n.partners.Restarted(id)
 		n.reconfig.Restarted(now, id)
@@ -136,7 +136,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	n.log.Damaged = n.log.Damaged || boot.Damaged
 	n.Inventory.Open()
 	n.partners.Open(now)
-	n.Index.Open(boot.Founder)
+	n.Index.Open(now, boot.Founder)
 	if boot.Founder {
 		n.Role.Volunteer(now)
 	}

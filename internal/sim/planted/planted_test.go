@@ -91,7 +91,7 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
 			"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
 		"no witnesses": {
-			bug{"storage/keyindex/identity.go", "synced > x.startedAt &&", "synced > x.startedAt && false &&"},
+			bug{"storage/keyindex/identity.go", "if later &&", "if later && false &&"},
 			"sim/storm", "TestTheJudgeAloneGuardsAWitnessedRollback", "does not exist, which was recorded by"},
 		"an emptied disk is an heir": {
 			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
@@ -21,6 +22,8 @@ type identity struct {
 	Resets int
 
 	secret       [16]byte // seals this disk's stamps
+	generation   uint64   // zero, or a clock's reading when the disk was last found to be old or damaged
+	renewed      bool     // that was in this run
 	incarnations []uint32 // of this run
 	startedAt    uint64   // the length of the log when this run began
 	stamp        []byte
@@ -31,17 +34,20 @@ func (i *identity) entry() wire.Writer {
 	w := wire.Writer{wal.Identity}
 	w.U32(i.Member.Disk)
 	w.Raw(i.secret[:])
+	w.Uvarint(i.generation)
 	return w
 }
 
 func (i *identity) read(r *wire.Reader) {
 	i.Member.Disk = r.U32()
-	r.Fill(i.secret[:])
+	if r.Fill(i.secret[:]); r.More() {
+		i.generation = r.Uvarint()
+	}
 }
 
 // Open ends the restoring and begins a new incarnation.
 // The founder starts the first history of every partition, with itself as the only member.
-func (x *Index) Open(founder bool) {
+func (x *Index) Open(now peer.Time, founder bool) {
 	x.Member.ID, x.Member.Campus = x.env.Self.ID, x.env.Self.Campus
 	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
 	x.reincarnate()
@@ -50,7 +56,7 @@ func (x *Index) Open(founder bool) {
 	blank := x.Member.Disk == 0
 	if blank || x.log.Damaged { // a history that may have lost records is worse than none
 		x.states = partition.Map[State]{}
-		x.reset()
+		x.reset(now, 0)
 	}
 	if founder && blank && !x.log.Damaged {
 		first := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1, Nonce: x.env.Rand.Uint32()}, Members: []quorum.Member{x.Member}}
@@ -72,12 +78,16 @@ func (x *Index) Resign() {
 
 // reset makes the node heir to nobody, as an emptied disk would. It keeps its records and its
 // history, which are no worse for being old, and may be the only ones left.
-func (x *Index) reset() {
+// It keeps its secret too, so that an older copy of the disk can still check the stamps of this life.
+func (x *Index) reset(now peer.Time, shownGeneration uint64) {
 	random := x.env.Rand
-	x.Member.Disk = random.Uint32() | 1
-	binary.BigEndian.PutUint64(x.secret[:], random.Uint64())
-	binary.BigEndian.PutUint64(x.secret[8:], random.Uint64())
-	x.stamp = nil
+	if x.Member.Disk == 0 {
+		binary.BigEndian.PutUint64(x.secret[:], random.Uint64())
+		binary.BigEndian.PutUint64(x.secret[8:], random.Uint64())
+	} else {
+		x.generation, x.renewed = max(x.generation+1, shownGeneration+1, uint64(max(0, x.env.Wall(now).Unix()))), true
+	}
+	x.Member.Disk, x.stamp = random.Uint32()|1, nil
 	x.Revision++
 	x.Resets++
 	x.log.Rewrite()
@@ -94,7 +104,9 @@ func (x *Index) Stamp() []byte {
 	if x.stamp == nil || x.stampedAt != x.log.Synced() {
 		var w wire.Writer
 		w.U32(x.Member.Incarnation)
-		w.Uvarint(x.log.Synced())
+		if w.Uvarint(x.log.Synced()); x.generation != 0 {
+			w.Uvarint(x.generation)
+		}
 		x.stamp, x.stampedAt = x.seal(w), x.log.Synced()
 	}
 	return x.stamp
@@ -108,11 +120,16 @@ func (i *identity) seal(text []byte) []byte {
 
 // Shown takes a stamp that a peer had from this node. One from another run, which had got further than this
 // one started, proves that the disk is an old copy or a clone. It then speaks for no former member.
-func (x *Index) Shown(stamp []byte) {
-	r := wire.NewReader(stamp)
-	incarnation, synced := r.U32(), r.Uvarint()
-	if len(r.Rest()) == sealSize && !slices.Contains(x.incarnations, incarnation) && synced > x.startedAt &&
-		hmac.Equal(stamp, x.seal(stamp[:len(stamp)-sealSize])) {
-		x.reset()
+// A later generation proves it too, but only once in a run, or two clones would reset each other for ever.
+func (x *Index) Shown(now peer.Time, stamp []byte) {
+	text := stamp[:max(0, len(stamp)-sealSize)]
+	r := wire.NewReader(text)
+	incarnation, synced, generation := r.U32(), r.Uvarint(), uint64(0)
+	if r.More() {
+		generation = r.Uvarint()
+	}
+	later := generation == x.generation && synced > x.startedAt || generation > x.generation && !x.renewed
+	if later && !slices.Contains(x.incarnations, incarnation) && hmac.Equal(stamp, x.seal(text)) {
+		x.reset(now, generation)
 	}
 }

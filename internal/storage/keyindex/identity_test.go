@@ -3,12 +3,14 @@ package keyindex
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/wire"
 )
 
 type noDisk struct{}
@@ -17,12 +19,51 @@ func (noDisk) Append([]byte)               {}
 func (noDisk) Rewrite([][]byte)            {}
 func (noDisk) Sync(func(peer.Time, error)) {}
 
+// start runs a node on a copy of another's identity, as from an image of its disk, or as the founder.
+func start(now peer.Time, image *Index) *Index {
+	wall := func(now peer.Time) time.Time { return time.Unix(1_800_000_000, 0).Add(now) }
+	x := New(&env.Env{Rand: rand.New(rand.NewPCG(uint64(now), 2)), Wall: wall}, wal.New(noDisk{}))
+	if image != nil {
+		x.identity.read(wire.NewReader(image.identity.entry()[1:]))
+		x.states.Set(partition.Everything, image.states.At(0))
+	}
+	x.Open(now, image == nil)
+	return x
+}
+
+// Its witnesses then have only the stamps of the life that followed the first proof.
+func TestASecondRollbackToTheSameImageIsProvedToo(t *testing.T) {
+	image := start(0, nil)
+	first := start(time.Minute, image)
+	first.reset(time.Minute, 0)
+	second := start(2*time.Minute, image)
+	if second.Shown(2*time.Minute, first.Stamp()); second.Member.Disk == image.Member.Disk {
+		t.Fatal("it still takes itself for the image's heir")
+	}
+	restarted := start(3*time.Minute, second)
+	if restarted.Shown(3*time.Minute, first.Stamp()); restarted.Member.Disk != second.Member.Disk {
+		t.Error("the same stamp made a plain restart look like a third rollback")
+	}
+}
+
+func TestClonesDoNotResetEachOtherForEver(t *testing.T) {
+	image := start(0, nil)
+	a, b := start(time.Minute, image), start(2*time.Minute, image)
+	a.reset(2*time.Minute, 0)
+	for range 5 {
+		b.Shown(3*time.Minute, a.Stamp())
+		a.Shown(3*time.Minute, b.Stamp())
+	}
+	if a.Resets != 1 || b.Resets != 1 {
+		t.Errorf("they were reset %d and %d times", a.Resets, b.Resets)
+	}
+}
+
 // It is then not even the heir of the member that it was, and a second write-off used to be needed.
 func TestANodeThatResignsAndThenFindsItsDiskOldStillHandsOff(t *testing.T) {
-	x := New(&env.Env{Rand: rand.New(rand.NewPCG(1, 2))}, wal.New(noDisk{}))
-	x.Open(true)
+	x := start(0, nil)
 	x.Resign()
-	x.reset()
+	x.reset(0, 0)
 	next := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 2}, Members: []quorum.Member{x.Member}, Open: true}
 	x.Amend(partition.Everything, func(h quorum.History) quorum.History { return h.With(next) })
 	if active := x.Vote(0).History.Active; len(active) != 1 {
