@@ -226,3 +226,4 @@
 | reconfig: a leader asked a member for which an heir had handed off, and that member, now far away and with a new disk, would not hear it. It held up a write-off for good | Storm 33 | That storm, which `make test` plays |
 | blobs: a young network's first put stopped waiting for the founder's relief two seconds before its time was up | The test, once timing had changed | `TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief` |
 | keyindex: a node that had found its disk rolled back drew a new secret, so after a second rollback it could check none of its witnesses' stamps. That gave a false 404 | Storm 15578 | `TestASecondRollbackToTheSameImageIsProvedToo` |
+| overlay: where all the keepers happened to lie on a third of the ring, nobody ever led the rest | Storm 12388 | `TestKeepersThatAllLieOnAThirdOfTheRingKeepTheRestToo` |

@@ -15,6 +15,8 @@ const (
 	reachSpans = 3
 	// refillRounds is how long after it was last full a view expects to fill again.
 	refillRounds = 2
+	// gapRounds is how long a view takes to learn of any peers in a gap, at the worst.
+	gapRounds = 10
 )
 
 // Nearest is a view of the peers nearest to the node on both sides. A peer's rank is the number
@@ -26,11 +28,12 @@ type Nearest struct {
 	window    ring.Arc // where a peer must lie to be wanted
 	arc       ring.Arc // where the members are thought to be all that there are
 	refilling peer.Time
+	evenAt    peer.Time // when it was last full, or had no unlikely gap
 }
 
 // NewNearest makes an empty view.
 func NewNearest(now peer.Time, shape Shape, side int, port *gossip.Port, host Host) *Nearest {
-	n := &Nearest{Side: side, window: ring.Whole, arc: ring.Whole, refilling: now}
+	n := &Nearest{Side: side, window: ring.Whole, arc: ring.Whole, refilling: now, evenAt: now}
 	n.View = newView(now, shape, n, 2*n.batch(), port, host)
 	return n
 }
@@ -134,6 +137,7 @@ func (n *Nearest) findWindow() ring.Arc {
 func (n *Nearest) findArc(now peer.Time) ring.Arc {
 	count := len(n.members)
 	if n.Full() {
+		n.evenAt = now
 		return n.arcWithout(n.Side)
 	}
 	widest, width := 0, 0.0
@@ -143,8 +147,11 @@ func (n *Nearest) findArc(now peer.Time) ring.Arc {
 		}
 	}
 	// Were these all the peers, what is the chance that random ids leave so wide a gap?
-	const unbelievable = 1e-5
-	if chance := float64(count+1) * math.Pow(1-width, float64(count)); count > 0 && chance < unbelievable {
+	// An unlikely one is true of some fleet, so it is believed once it has lasted. Else nobody would ever keep its keys.
+	const unlikely, unbelievable = 1e-5, 1e-12
+	if chance := float64(count+1) * math.Pow(1-width, float64(count)); count == 0 || chance >= unlikely {
+		n.evenAt = now
+	} else if chance < unbelievable || now < n.evenAt+gapRounds*n.port.Round {
 		return n.arcWithout(widest)
 	}
 	if now < n.refilling && count >= 2*n.Side-n.Side/3 {

@@ -64,7 +64,12 @@ type Machine struct {
 
 // Add makes a machine with an empty disk, and does not start it.
 func (w *World) Add(spec Spec, join ...*Machine) *Machine {
-	m := &Machine{Spec: spec, ID: ring.ID(w.Rand.Uint64()), Join: join, w: w, number: len(w.Machines), disk: newDisk(), lostAt: map[*Machine]time.Duration{}, sightings: map[ring.ID][]sighting{}}
+	return w.AddWithID(ring.ID(w.Rand.Uint64()), spec, join...)
+}
+
+// AddWithID is Add at a chosen place on the ring.
+func (w *World) AddWithID(id ring.ID, spec Spec, join ...*Machine) *Machine {
+	m := &Machine{Spec: spec, ID: id, Join: join, w: w, number: len(w.Machines), disk: newDisk(), lostAt: map[*Machine]time.Duration{}, sightings: map[ring.ID][]sighting{}}
 	if m.uplink.rate = laptopRate; spec.AlwaysOn {
 		m.uplink.rate = labRate
 	}
