@@ -43,13 +43,14 @@ func (x *exchanger) meet(m quorum.Member) {
 	x.met[m.ID] = m
 }
 
-// present lists the keepers of a partition as this node has met them, all but one.
+// present lists the keepers of a partition as this node has met them, all but one. Those that give its leader
+// no report that it believes are no help. Else two of them could each be refused for the sake of the other.
 func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Member) {
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), p)
 	for _, k := range list {
 		if m, met := x.met[k.ID]; k.ID == x.Self.ID {
 			members = append(members, x.Index.Member)
-		} else if met && k.ID != but {
+		} else if met && k.ID != but && !x.silent(p, k.ID) {
 			members = append(members, m)
 		}
 	}

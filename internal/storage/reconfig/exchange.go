@@ -38,6 +38,8 @@ type exchanger struct {
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// refused is told of each rumour that nobody confirmed.
 	refused func(r *rumour)
+	// silent reports whether this node leads a partition, and has no report from one of its followers.
+	silent func(p partition.ID, id ring.ID) bool
 	// untold is where this node knows that it is needed no more, and the last that it heard from did not.
 	// Its own hand-off may have been the one that retired a configuration. A drain starts by assuming so.
 	untold partition.Map[flag]

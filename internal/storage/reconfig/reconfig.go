@@ -41,7 +41,7 @@ type Stats struct {
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
 	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}}}
-	r.merged, r.refused, r.member.exchanger = r.heardUnasked, r.outbid, &r.exchanger
+	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
@@ -100,6 +100,13 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 			l.heardUnasked(now, from, theirs)
 		}
 	}
+}
+
+func (r *Reconfigurer) findsSilent(p partition.ID, id ring.ID) bool {
+	return slices.ContainsFunc(r.leaders, func(l *leader) bool {
+		f := find(l.followers, id)
+		return l.span.Contains(p) && f != nil && f.silent
+	})
 }
 
 // outbid has the leader raise the floor above configurations that it would not take. Nothing else retires them,
