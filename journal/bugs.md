@@ -228,3 +228,4 @@
 | keyindex: a node that had found its disk rolled back drew a new secret, so after a second rollback it could check none of its witnesses' stamps. That gave a false 404 | Storm 15578 | `TestASecondRollbackToTheSameImageIsProvedToo` |
 | overlay: where all the keepers happened to lie on a third of the ring, nobody ever led the rest | Storm 12388 | `TestKeepersThatAllLieOnAThirdOfTheRingKeepTheRestToo` |
 | reconfig: a leader refused two honest followers for good, each on the strength of the other | Storms 16434 and 10575 | `TestTwoFollowersWithProposalsOfTheirOwnAreBothHeard` |
+| reconfig, role: as disks filled, a list shrank to the last three or four that could write, and one death then left it in doubt for good | Real processes, in about 1 run of 28 | `TestOneDeathWhileMostDisksAreFullLeavesNoDoubt` |

@@ -21,3 +21,17 @@ The leader weighed each as if the others were there to help, refused them all, a
 
 It now counts no follower that it finds silent, which includes those that it has refused. One rogue gains nothing, for the teller never counted.
 To take the hand-offs and leave out the proposal is not safe: a hand-off is how a reader is bound to hear of it.
+
+## Disks that fill one after another
+
+With every disk full and one machine dead, absent keys still got 503 after the space was freed, in about one run of 28 on real processes.
+I first suspected the journal's recovery. The journals of a failed run showed otherwise. Disks fail one by one, as each log needs a new block, and the leaders had
+dutifully shrunk eight members to the four that could still write. One of those then died, and another restarted. A list of three or four cannot be retired after that.
+
+| Option | Outcome |
+|---|---|
+| As it was | 34 of 200 simulated runs stayed in doubt. |
+| Never shrink under five | Not tried. Where the others are truly dead, the next restart would need a write-off. |
+| Do not shrink under five while the view has more keepers. While several keepers are failing, none resigns unless five are well | Kept: 0 of 600. The story fails without either half. |
+
+598 of those were back within 14 s, one in 16 s and one in 62 s: a leader calls a follower that has long been silent only once a minute.

@@ -37,3 +37,18 @@ func TestTwoFollowersWithProposalsOfTheirOwnAreBothHeard(t *testing.T) {
 	s.Run(70 * time.Second) // the leader asks once a minute
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
+
+// Disks fill one after another, and the last three machines that can write must not become the only members.
+func TestOneDeathWhileMostDisksAreFullLeavesNoDoubt(t *testing.T) {
+	s := story(t, shape{Size: 8, Campuses: 3, AlwaysOn: 1})
+	for _, m := range s.Machines[3:] {
+		m.DiskFails = true
+		s.putSome(20)
+		s.Run(15 * time.Second)
+	}
+	s.Run(time.Minute)
+	s.Machines[2].Destroy()
+	s.Run(20 * time.Second)
+	each(s.Machines, func(m *whole.Machine) { m.DiskFails = false })
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+}

@@ -8,6 +8,9 @@ import (
 // MinMembers is the size of the smallest configuration that records keys. Only the founder's is smaller.
 const MinMembers = 3
 
+// BearsTwoCrashes is the size of the smallest that can be retired without two of its members.
+const BearsTwoCrashes = 5
+
 // maxMargin lets reads and writes go on without a whole campus, and two dead machines besides.
 const maxMargin = 3
 

@@ -117,7 +117,7 @@ func (l *leader) decide(now peer.Time) {
 			l.Index.Amend(p.span, func(quorum.History) quorum.History { return quorum.Found(next) })
 			l.stats.Refounded++
 		}
-	} else if l.due(now, replaceable, next) && (differsLittle(replaceable, next) || l.reportsFresh(now)) {
+	} else if !l.shrinksTooFar(replaceable, next) && l.due(now, replaceable, next) && (differsLittle(replaceable, next) || l.reportsFresh(now)) {
 		l.openedAt, l.outgrownAt = now, 0
 		if id := soleChange(replaceable, next); id == l.restless {
 			l.restlessFor++
@@ -129,6 +129,14 @@ func (l *leader) decide(now peer.Time) {
 			l.enter(p.span, next)
 		}
 	}
+}
+
+// shrinksTooFar reports whether a proposal would bear fewer crashes, only for want of keepers that are alive and
+// do not answer, as when their disks are full. One death could then leave a doubt that their return would not end.
+func (l *leader) shrinksTooFar(pieces []piece, next quorum.Config) bool {
+	return slices.ContainsFunc(pieces, func(p piece) bool {
+		return len(next.Members) < min(len(p.history().Current().Members), len(l.list), quorum.BearsTwoCrashes)
+	})
 }
 
 // lostNewcomer reports whether a proposal has a member that is new to the partitions, and is silent or has resigned.

@@ -127,11 +127,10 @@ func (r *Reconfigurer) outbid(refused *rumour) {
 // Settling reports whether the keepers have just changed, and some of this node's partitions still have no history,
 // or a configuration that bears fewer crashes than the fleet could. At worst that is the founder's, of one member.
 func (r *Reconfigurer) Settling(now peer.Time) bool {
-	const bearsTwoCrashes = 5 // members
 	if r.Role.Idle() || r.Role.Reviewed() && now-r.member.movedAt > 2*budget.Call {
 		return false
 	}
-	enough := min(int(r.Overlay.Population()+0.5), bearsTwoCrashes)
+	enough := min(int(r.Overlay.Population()+0.5), quorum.BearsTwoCrashes)
 	for _, own := range r.Role.Ranges() {
 		for _, run := range r.Index.In(own.Span) {
 			if h := run.Value.History; h.Empty() || slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return len(c.Members) < enough }) {

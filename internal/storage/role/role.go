@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
 )
 
 // Role is this node's place among the keepers, as its view of them has it.
@@ -103,15 +104,20 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 
 // relieved reports whether a node that cannot sync should resign. As a leader it can tell nobody of a history,
 // and keeps the next keeper from its post. But disks fill together, and if all resigned no get would find a copy.
-// So it first says that it is failing, and goes only if enough others then do not.
+// So it first says that it is failing, and goes only if enough others then do not. While several are failing,
+// the rest must be able to bear two crashes, for the configurations will have nobody else.
 func (r *Role) relieved(now peer.Time) bool {
-	keepers, well := r.env.Overlay.Keepers().List, 0
+	keepers, well, enough := r.env.Overlay.Keepers().List, 0, placement.SafeCopies
 	for _, k := range keepers {
-		if !k.Failing && k.ID != r.env.Self.ID {
+		switch {
+		case k.ID == r.env.Self.ID:
+		case k.Failing:
+			enough = quorum.BearsTwoCrashes
+		default:
 			well++
 		}
 	}
-	return well >= max(placement.SafeCopies, len(keepers)/4) && (!r.current.Keeper || now-r.healthyAt > budget.Settle/2)
+	return well >= max(enough, len(keepers)/4) && (!r.current.Keeper || now-r.healthyAt > budget.Settle/2)
 }
 
 // weigh lets a store say at once that it is full, and anything else only now and then.
