@@ -229,3 +229,4 @@
 | overlay: where all the keepers happened to lie on a third of the ring, nobody ever led the rest | Storm 12388 | `TestKeepersThatAllLieOnAThirdOfTheRingKeepTheRestToo` |
 | reconfig: a leader refused two honest followers for good, each on the strength of the other | Storms 16434 and 10575 | `TestTwoFollowersWithProposalsOfTheirOwnAreBothHeard` |
 | reconfig, role: as disks filled, a list shrank to the last three or four that could write, and one death then left it in doubt for good | Real processes, in about 1 run of 28 | `TestOneDeathWhileMostDisksAreFullLeavesNoDoubt` |
+| The calm took service for restored before a leader had noticed that it needed an order, and then blamed a drain | Storms 10728 and 8120 | `TestACalmIsNotOverWhileSomeListIsStuck` |

@@ -91,7 +91,7 @@ func (s *storm) restoreService() {
 		s.Guests, s.Tight = 0, 0
 		s.newcomer()
 	}
-	began, complaint := s.Now(), s.Await(serviceTime, s.checkService)
+	began, complaint := s.Now(), s.awaitService()
 	if complaint != nil && s.DoubtIsFinal() {
 		s.Excused[NeededOrder]++
 		if s.HistoryIsLost() { // then no node can tell who is missing, and the operator names those that are to start afresh too
@@ -99,13 +99,24 @@ func (s *storm) restoreService() {
 		} else {
 			s.OrderWriteOff()
 		}
-		began, complaint = s.Now(), s.Await(serviceTime, s.checkService)
+		began, complaint = s.Now(), s.awaitService()
 	}
 	if complaint != nil {
 		s.TellDoubt()
 	}
 	s.demand(PutsWork, complaint)
 	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
+}
+
+// awaitService is not content with a first success if some list waits for disks that are lost. The probes can
+// miss its partitions, and its leader may not have noticed yet. So it looks again when the time is up.
+func (s *storm) awaitService() error {
+	end := s.Now() + serviceTime
+	if complaint := s.Await(serviceTime, s.checkService); complaint != nil || !s.SomeListIsStuck() {
+		return complaint
+	}
+	s.Run(max(0, end-s.Now()))
+	return s.checkService()
 }
 
 func (s *storm) keeperIDs() (ids []ring.ID) {

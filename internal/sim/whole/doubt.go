@@ -43,6 +43,12 @@ func (w *World) DoubtIsFinal() bool {
 	return doubters > 0
 }
 
+// SomeListIsStuck reports whether the quorum rule waits for an order anywhere, whether or not the leaders know it.
+func (w *World) SomeListIsStuck() bool {
+	stuck := w.stuck()
+	return stuck.Len() > 1 || bool(stuck.At(0))
+}
+
 // HistoryIsLost reports whether no running node knows of any configuration of some partition.
 func (w *World) HistoryIsLost() bool {
 	running := w.Select((*Machine).Running)
