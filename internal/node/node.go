@@ -32,6 +32,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
 	"driftwood/internal/upkeep"
 )
@@ -121,7 +122,7 @@ func Start(config Config) (*Node, error) {
 			if kept {
 				n.storage.Found(now, key)
 			} else {
-				n.storage.Lost(now, key)
+				n.storage.Inventory.Lost(key)
 			}
 		},
 	})
@@ -169,8 +170,11 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
-		Self: self, Overlay: n.overlay, Bodies: n.shelf, Journal: n.journal, Notary: notary.Notary{Self: credential},
-		Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers, Sender: n.mux.Sender(mux.Storage), Wall: n.link.Wall, Private: n.config.Private,
+		Env: env.Env{
+			Self: self, Overlay: n.overlay, Bodies: n.shelf, Notary: notary.Notary{Self: credential},
+			Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers, Wall: n.link.Wall,
+		},
+		Journal: n.journal, Sender: n.mux.Sender(mux.Storage), Private: n.config.Private,
 		Offence: func(id ring.ID, what string) {
 			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
 		},
@@ -181,7 +185,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		return err
 	}
 	for key := range n.folder.store.All() {
-		n.storage.Stored(key)
+		n.storage.Inventory.Stored(key)
 		blank = false
 	}
 	founding, err := readFounding(n.folder.fs, credential)

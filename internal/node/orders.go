@@ -60,7 +60,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.storage.Revoke(now, order.Node(), order.Time())
 	case member.Takedown:
 		n.shelf.Ban(order.Key())
-		n.storage.Ban(now, order.Key())
+		n.storage.Inventory.Ban(order.Key()) // its record stays, so keepers agree whether or not they have the order yet
 	case member.WriteOff:
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())

@@ -58,12 +58,14 @@ func (h *host) start(boot Boot) {
 }
 
 func (h *host) load() {
-	h.Node = New(Config{Self: h.self, Overlay: h, Sender: h, Ceiling: new(upkeep.Ceiling), Peers: new(rpc.Peers), Bodies: h, Journal: h, Notary: h, Rand: rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now))), Wall: fake.Wall})
+	random := rand.New(rand.NewPCG(uint64(h.self.ID), uint64(h.now)))
+	e := env.Env{Self: h.self, Overlay: h, Ceiling: new(upkeep.Ceiling), Peers: new(rpc.Peers), Bodies: h, Notary: h, Rand: random, Wall: fake.Wall}
+	h.Node = New(Config{Env: e, Sender: h, Journal: h})
 	for _, record := range h.journal {
 		h.Restore(record)
 	}
 	for key := range h.store {
-		h.Stored(key)
+		h.Inventory.Stored(key)
 	}
 }
 

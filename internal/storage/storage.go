@@ -14,7 +14,6 @@ package storage
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"time"
 
 	"driftwood/internal/blob"
@@ -37,21 +36,13 @@ import (
 	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
-	"driftwood/internal/upkeep"
 )
 
-// Config joins a Node to its surroundings. See env.Env.
+// Config joins a Node to its surroundings.
 type Config struct {
-	Self    peer.Identity
-	Overlay env.Overlay
+	env.Env // but for the calls, the alarms and the budget, which New makes
 	Sender  peer.Sender
-	Ceiling *upkeep.Ceiling
-	Peers   *rpc.Peers
-	Bodies  env.Bodies
 	Journal env.Journal
-	Notary  env.Notary
-	Rand    *rand.Rand
-	Wall    func(peer.Time) time.Time
 	// OutAfter is how long a silent lab machine is waited for. Zero is placement.OutAfter.
 	OutAfter time.Duration
 	// Private keeps the node from being named to other readers of what it has read.
@@ -61,7 +52,7 @@ type Config struct {
 }
 
 // Node is one machine's part in storage. It is a peer.Layer. Make it with New, give it what the disk
-// holds with Restore and then Stored, and call Start.
+// holds with Restore and then Inventory.Stored, and call Start.
 type Node struct {
 	// Blobs takes clients' requests.
 	Blobs *blobs.Service
@@ -69,7 +60,7 @@ type Node struct {
 	Role *role.Role
 	// Witness has stamps for the host to load before Start, and to save as it runs.
 	Witness *rpc.Witness
-	// Index and Inventory are for the host to read.
+	// Index is for the host to read. Inventory is also told of the copies that are stored, lost and banned.
 	Index     *keyindex.Index
 	Inventory *inventory.Inventory
 
@@ -86,14 +77,14 @@ type Node struct {
 
 // New returns a node with nothing on its disk.
 func New(c Config) *Node {
-	e := &env.Env{Self: c.Self, Overlay: c.Overlay, Bodies: c.Bodies, Notary: c.Notary, Rand: c.Rand, Wall: c.Wall, Alarms: new(rpc.Alarms), Budget: budget.New(), Ceiling: c.Ceiling, Peers: c.Peers}
+	e := &c.Env
+	e.Alarms, e.Budget = new(rpc.Alarms), budget.New()
 	e.Budget.Offence = c.Offence
 	e.Calls = rpc.NewEndpoint(rpc.Config{
 		Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Peers: c.Peers, Ceiling: c.Ceiling, Offence: e.Budget.Complain, First: c.Rand.Uint32(),
 	})
-	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e)}
-	dir := directory.New(e)
-	n.directory = dir
+	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e), directory: directory.New(e)}
+	dir := n.directory
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
 	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
 	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir})
@@ -121,9 +112,6 @@ func New(c Config) *Node {
 
 // Restore takes back one of the journal's records.
 func (n *Node) Restore(record []byte) { n.log.Restore(record) }
-
-// Stored tells the node of a copy in its store.
-func (n *Node) Stored(key blob.Key) { n.Inventory.Stored(key) }
 
 // Boot is what the host knows at the start.
 type Boot struct {
@@ -181,19 +169,12 @@ func (n *Node) Tick(now peer.Time) { n.env.Alarms.Ring(now) }
 // Deadline implements peer.Layer.
 func (n *Node) Deadline() peer.Time { return n.env.Alarms.Next() }
 
-// Lost tells the node that the host has dropped a copy from the store, because it was bad.
-func (n *Node) Lost(now peer.Time, key blob.Key) { n.Inventory.Lost(key) }
-
 // Found tells the node that a copy which was lost can be read again.
 func (n *Node) Found(now peer.Time, key blob.Key) {
 	if n.Inventory.Add(key); n.Inventory.Banned(key) {
 		n.Inventory.Delete(key)
 	}
 }
-
-// Ban erases a blob from the store for good, on the authority's order. The host empties its cache.
-// The record stays, so that keepers agree on their records whether or not they have the order yet.
-func (n *Node) Ban(now peer.Time, key blob.Key) { n.Inventory.Ban(key) }
 
 // WriteOff takes the operator's word, given at the time issued, that a machine will not come back.
 // It is to be told of every such order, however old.

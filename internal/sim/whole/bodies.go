@@ -84,7 +84,7 @@ func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
 			b.noteSynced(m)
 		} else if content != nil {
 			m.erase(b)
-			s.p.Storage.Lost(now, key)
+			s.p.Storage.Inventory.Lost(key)
 		}
 		done(now, sound)
 	})

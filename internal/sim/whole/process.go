@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/upkeep"
 )
 
@@ -77,7 +78,7 @@ func (m *Machine) Start() {
 			p.Storage.Restore(record)
 		}
 		for _, key := range m.disk.keys() {
-			p.Storage.Stored(key)
+			p.Storage.Inventory.Stored(key)
 		}
 		p.Storage.Role.Stable = m.AlwaysOn
 		p.Storage.Witness.Load(m.disk.stamps)
@@ -130,8 +131,8 @@ func (p *Process) build(now peer.Time) {
 		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send,
 	})
 	p.Storage = storage.New(storage.Config{
-		Self: self, Overlay: p.Overlay, Bodies: p.bodies, Journal: p.journal,
-		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Storage), Wall: linkConfig.Wall, OutAfter: w.OutAfter,
+		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall},
+		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter,
 		Offence: func(id ring.ID, what string) {
 			w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
 		},

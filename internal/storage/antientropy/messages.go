@@ -82,21 +82,21 @@ func (m *listing) Read(r *wire.Reader) {
 type page struct {
 	serial   uint32
 	records  keyindex.Records
-	matched  []byte        // a bit for each fingerprint for which a record was left out
+	matched  keyset.Bits   // a bit for each fingerprint for which a record was left out
 	withheld keyset.Digest // of those records, so that the asker can prove that it has them
 }
 
 func (m page) Write(w *wire.Writer) {
 	w.U32(m.serial)
 	m.records.Write(w)
-	w.Bytes(m.matched)
+	m.matched.Write(w)
 	m.withheld.Write(w)
 }
 
 func (m *page) Read(r *wire.Reader) {
 	m.serial = r.U32()
 	m.records.Read(r)
-	m.matched = r.Bytes()
+	m.matched.Read(r)
 	m.withheld.Read(r)
 }
 
@@ -104,7 +104,7 @@ func (m *page) Read(r *wire.Reader) {
 func (m page) withheldOnly(have keyindex.Records, depth keyset.Depth) bool {
 	var mine keyset.Sum
 	for i, record := range have {
-		if i/8 < len(m.matched) && m.matched[i/8]&(1<<(i%8)) != 0 {
+		if m.matched.Has(i) {
 			mine.Add(record.Key, keyset.HashAt(depth, record.Location))
 		}
 	}

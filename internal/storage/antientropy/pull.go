@@ -70,6 +70,8 @@ const (
 	recordBytes = 40
 )
 
+var accounts = [...]budget.Account{keyset.KeysAlone: budget.AntiEntropy, keyset.WithValues: budget.Locations}
+
 // NewPuller begins to serve.
 func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
 	p := &Puller{Env: e, index: index}
@@ -87,17 +89,12 @@ func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now pee
 		done(now, true)
 		return
 	}
-	queued := 0
-	for _, other := range p.pulls {
-		if other.ID == from.ID && other.depth == keyset.KeysAlone {
-			queued++
-		}
-	}
+	queued := p.count(func(other *pull) bool { return other.ID == from.ID && other.depth == keyset.KeysAlone })
 	switch {
 	case queued >= maxCalling || len(p.pulls) >= maxPulls:
 		done(now, false)
 		return
-	case urgent && !p.has(func(other *pull) bool { return other.Span.Overlaps(from.Span) }):
+	case urgent && !p.has(next.overlaps):
 		p.pulls = slices.Insert(p.pulls, 0, next)
 	default:
 		p.pulls = append(p.pulls, next)
@@ -112,8 +109,7 @@ func newPull(from Source, depth keyset.Depth, theirs keyset.Digest, done func(pe
 // pullLocations starts the second pull, unless one is under way on the span, or the keys are more pressing.
 func (p *Puller) pullLocations(now peer.Time, from Source) {
 	next := newPull(from, keyset.WithValues, from.Located, func(peer.Time, bool) {})
-	rival := func(other *pull) bool { return other.Span.Overlaps(from.Span) }
-	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(rival) && !p.complete(next) {
+	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(next.overlaps) && !p.complete(next) {
 		p.pulls = append(p.pulls, next)
 		p.Alarms.Set(now, p.Advance)
 	}
@@ -126,17 +122,18 @@ func (p *Puller) Pulling(from peer.Contact, span partition.Span) bool {
 	})
 }
 
+func (next *pull) overlaps(other *pull) bool { return next.Span.Overlaps(other.Span) }
+
 func (p *Puller) has(test func(*pull) bool) bool { return slices.ContainsFunc(p.pulls, test) }
+
+func (p *Puller) count(test func(*pull) bool) int {
+	return len(p.pulls) - len(slices.DeleteFunc(slices.Clone(p.pulls), test))
+}
 
 // Advance lets each pull go on that may. One at a time asks about any partition, or a newcomer would fetch
 // each record from everybody.
 func (p *Puller) Advance(now peer.Time) {
-	calling := 0
-	for _, next := range p.pulls {
-		if next.calling {
-			calling++
-		}
-	}
+	calling := p.count(func(other *pull) bool { return other.calling })
 	for _, next := range slices.Clone(p.pulls) {
 		switch {
 		case p.has(func(other *pull) bool { return other.calling && other.Span.Overlaps(next.Span) }):
@@ -270,11 +267,7 @@ func (next *pull) takePage(d difference, have keyindex.Records, m page) bool {
 func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted int, ok bool) {
 	next.calling, next.turn, next.wasted = false, next.turn+took, next.wasted+wasted
 	next.flowing = wasted == 0
-	if next.depth == keyset.KeysAlone {
-		p.Budget.Spend(now, budget.AntiEntropy, wasted)
-	} else {
-		p.Budget.Spend(now, budget.Locations, wasted)
-	}
+	p.Budget.Spend(now, accounts[next.depth], wasted)
 	if !ok {
 		p.end(now, next, false)
 	} else if next.turn > 2*budget.Call || !p.Budget.Allows(now, budget.AntiEntropy) { // no source may keep others from a span, or from the budget

@@ -51,12 +51,3 @@ func (b *Budget) Spend(now peer.Time, a Account, amount int) {
 	b.buckets[a].Spend(now, amount)
 	b.buckets[a].ForgiveBeyond(Refresh / 2)
 }
-
-// Admit spends an amount if anything is left, and reports whether it did.
-func (b *Budget) Admit(now peer.Time, a Account, amount int) bool {
-	allowed := b.Allows(now, a)
-	if allowed {
-		b.Spend(now, a, amount)
-	}
-	return allowed
-}

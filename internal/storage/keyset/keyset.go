@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sort"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
@@ -147,15 +148,10 @@ func (t *Table[V]) Remove(key blob.Key) {
 // RemoveArc removes all the keys on an arc.
 func (t *Table[V]) RemoveArc(arc ring.Arc) {
 	t.pages = slices.DeleteFunc(t.pages, func(p *page[V]) bool {
-		from, to := 0, len(p.keys)
-		if p.last().Position() < arc.First || p.keys[0].Position() > arc.Last {
+		from := sort.Search(len(p.keys), func(i int) bool { return p.keys[i].Position() >= arc.First })
+		to := sort.Search(len(p.keys), func(i int) bool { return p.keys[i].Position() > arc.Last })
+		if from == to {
 			return false
-		}
-		for from < to && p.keys[from].Position() < arc.First {
-			from++
-		}
-		for from < to && p.keys[to-1].Position() > arc.Last {
-			to--
 		}
 		t.size -= to - from
 		*p = *pageOf(slices.Delete(p.keys, from, to), slices.Delete(p.values, from, to))
