@@ -230,3 +230,4 @@
 | reconfig: a leader refused two honest followers for good, each on the strength of the other | Storms 16434 and 10575 | `TestTwoFollowersWithProposalsOfTheirOwnAreBothHeard` |
 | reconfig, role: as disks filled, a list shrank to the last three or four that could write, and one death then left it in doubt for good | Real processes, in about 1 run of 28 | `TestOneDeathWhileMostDisksAreFullLeavesNoDoubt` |
 | The calm took service for restored before a leader had noticed that it needed an order, and then blamed a drain | Storms 10728 and 8120 | `TestACalmIsNotOverWhileSomeListIsStuck` |
+| quorum: a write-off waited for a member whose disk was proved old just after it, and so needed a second order | Storms 2131, 3846 and 7492 | `TestOneOrderIsEnoughThoughAnotherDiskIsLostMeanwhile` |

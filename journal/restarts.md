@@ -57,7 +57,7 @@ The consortium has asked for those puts, so that choice is theirs.
 
 ## A proof that comes just after a write-off
 
-This is not solved, and fails a storm now and then (14661, simulated). Most of 100 keepers had been rolled back, and the operator named all that were known to be lost.
+This failed about one storm in 7,000 (14661, and later 2131, 3846 and 7492; simulated). Most of 100 keepers had been rolled back, and the operator named all that were known to be lost.
 Two seconds later one more keeper met its first witness, after 86 s as an heir. The order itself makes such meetings likely, for everybody then sends records across the ring.
 The keeper was now a lost disk that no order named, so its lists waited for a second order. No answer was wrong.
 
@@ -67,3 +67,8 @@ The keeper was now a lost disk that no order named, so its lists waited for a se
 | It greets up to 128, random members too | The seed still failed on that other keeper. Neither was kept. |
 | Count the keeper as written off, or as an heir still | Not tried. Either gives up records that the operator has not given up. |
 | Send the records later | Not tried. It would only hide the proof. |
+| **Do not wait for it, and do not count it** | Kept. All three later seeds pass, and run as before up to the order. |
+
+We had looked for ways to prove the rollback sooner, but the fault was in the wait. A write-off waits for the other members because they may have something to tell, and one that answers with
+a new disk has not. So the order now takes effect if only such members are left, and the usual test then retires the list: those who are left must be no quorum, even with one campus's heirs.
+Every quorum that is given up therefore has a machine that the operator named. The model check has emptied disks beside write-offs, and finds no new wrong answer.

@@ -103,10 +103,15 @@ func (c Config) where(test func(Member) bool) (s Set) {
 // RetirableBy reports whether these nodes could retire the configuration, if nobody else ever helped.
 func (c Config) RetirableBy(nodes []Member) bool {
 	for _, m := range nodes {
-		members, heirs := Vote{Member: m}.places(c)
-		c.HandedOff, c.Inherited = c.HandedOff|members, c.Inherited|heirs
+		c = c.heard(Vote{Member: m}.places(c))
 	}
 	return c.retired()
+}
+
+// heard is the configuration as it would be once these members and heirs had handed off.
+func (c Config) heard(members, heirs Set) Config {
+	c.HandedOff, c.Inherited = c.HandedOff|members, c.Inherited|heirs
+	return c
 }
 
 // Includes reports whether m, or the member that it is heir to, is one of the members.

@@ -236,3 +236,24 @@ func (w *world) mustDenyWith(t *testing.T, want excuse) {
 		t.Errorf("the denials have the excuses %v", found)
 	}
 }
+
+func TestAWriteOffDoesWithoutEmptiedDisksUnlessTheyAreAQuorum(t *testing.T) {
+	for emptied, want := range map[int]bool{1: true, 2: true, 3: false} {
+		w := newWorld("YYYYYYYYY", 9, "")
+		for i := range 4 {
+			w.writeOff(ring.ID(i))
+		}
+		voters := []int{7, 8}
+		for i := 4; i < 7; i++ {
+			if voters = append(voters, i); i < 4+emptied {
+				voters[len(voters)-1] = len(w.runs)
+				w.empty(i)
+			}
+		}
+		proposing(voters...)(w)
+		opened := w.elect(voters...)
+		if w.talk(voters...); opened != want || want && len(w.runs[7].History.Active) != 1 {
+			t.Errorf("with %d emptied, the history is %s", emptied, describe(w.runs[7].History))
+		}
+	}
+}

@@ -67,6 +67,14 @@ func (t *Tally) Has(id ring.ID) bool {
 	return slices.ContainsFunc(t.votes, func(v Vote) bool { return v.ID == id })
 }
 
+// Voters lists who has voted.
+func (t *Tally) Voters() (voters []Member) {
+	for _, v := range t.votes {
+		voters = append(voters, v.Member)
+	}
+	return voters
+}
+
 // Len counts the votes.
 func (t *Tally) Len() int { return len(t.votes) }
 
@@ -129,9 +137,9 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		if opens && c.rule().records(backers, heirs) {
 			return true
 		}
-		backers |= gone.Among(c) & c.pending()
-		enough = enough || opens && backers.len() >= c.Quorum()
-		unanimous = unanimous && c.Members != nil && backers == c.pending()
+		named := gone.Among(c) & c.pending()
+		enough = enough || opens && (backers|named).len() >= c.Quorum()
+		unanimous = unanimous && c.heard(members, heirs).endedBy(named, t.Voters())
 	}
 	// If every member is here, or its heir, or is gone, then nobody is left who could remember more. But a newer
 	// proposal may be open by now, and the write-offs may have retired the rest without a word from anybody.
@@ -155,9 +163,7 @@ func (t *Tally) Covered() bool {
 // Uncovered returns the configurations that could have recorded a key without any of the voters.
 func (t *Tally) Uncovered() (configs []Config) {
 	for _, c := range t.History.Active {
-		members, heirs := t.count(c, func(Vote) bool { return true })
-		heard := c
-		if heard.HandedOff, heard.Inherited = c.HandedOff|members, c.Inherited|heirs; !heard.retired() {
+		if !c.heard(t.count(c, func(Vote) bool { return true })).retired() {
 			configs = append(configs, c)
 		}
 	}

@@ -37,6 +37,13 @@ type piece struct {
 
 func (p piece) history() quorum.History { return p.votes[0].History }
 
+func (p piece) voters() (voters []quorum.Member) {
+	for _, v := range p.votes {
+		voters = append(voters, v.Member)
+	}
+	return voters
+}
+
 // tally counts the votes, as they are or as they would be once every voter had synced a proposal.
 func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
 	t := new(quorum.Tally)
@@ -80,7 +87,9 @@ func (l *leader) pieces() (pieces []piece) {
 func (l *leader) decide(now peer.Time) {
 	gone := l.writeOffs.gone
 	if len(gone) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
-		l.Index.Amend(l.span, func(h quorum.History) quorum.History { return h.WriteOff(gone) })
+		for _, p := range l.pieces() {
+			l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(gone, p.voters()) })
+		}
 	}
 	pieces := l.pieces()
 	next := l.nextConfig(pieces)
@@ -156,10 +165,7 @@ func (p piece) mayTake(next quorum.Config, gone quorum.WriteOffs) bool {
 
 // hasRoom reports whether the history may grow. It always may if the current configuration would then be retired.
 func (p piece) hasRoom(gone quorum.WriteOffs) bool {
-	h, voters := p.history(), []quorum.Member(nil)
-	for _, v := range p.votes {
-		voters = append(voters, v.Member)
-	}
+	h, voters := p.history(), p.voters()
 	current := h.Current()
 	current.HandedOff = gone.Among(current)
 	if len(h.Active) < manyInDoubt || len(h.Active) <= maxInDoubt && current.RetirableBy(voters) {
