@@ -231,3 +231,4 @@
 | reconfig, role: as disks filled, a list shrank to the last three or four that could write, and one death then left it in doubt for good | Real processes, in about 1 run of 28 | `TestOneDeathWhileMostDisksAreFullLeavesNoDoubt` |
 | The calm took service for restored before a leader had noticed that it needed an order, and then blamed a drain | Storms 10728 and 8120 | `TestACalmIsNotOverWhileSomeListIsStuck` |
 | quorum: a write-off waited for a member whose disk was proved old just after it, and so needed a second order | Storms 2131, 3846 and 7492 | `TestOneOrderIsEnoughThoughAnotherDiskIsLostMeanwhile` |
+| reconfig: a leader that had spent its budget opened a list and told nobody for half a minute. The old one, all heirs, could not bear the loss of a campus meanwhile | Storm 19137 | `TestAChangeIsFinishedWhateverItCosts` |

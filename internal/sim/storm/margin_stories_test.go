@@ -181,3 +181,20 @@ func TestTheJudgeAloneGuardsAWitnessedRollback(t *testing.T) {
 		stop()
 	})
 }
+
+// Each leader's budget ends with the round in which it proposes. A list of heirs cannot bear the loss of a campus.
+func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
+	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+		s.reboot(s.Machines)
+		for began := s.Now(); s.Now()-began < 30*time.Second; s.Run(50 * time.Millisecond) {
+			for _, m := range s.Members() {
+				node := m.Process.Storage
+				if h := node.Index.Vote(partition.ID(m.ID >> 48)).History; !h.Newest().Open && len(h.Newest().Members) == len(s.Machines) {
+					m.Process.Do(func(now peer.Time) { node.Blobs.Budget.Spend(now, budget.Reports, 1<<30) })
+				}
+			}
+		}
+		s.reimage(s.onCampus(2))
+		s.demand(NoOperator, s.Await(serviceTime, s.checkService))
+	})
+}

@@ -112,6 +112,7 @@ func (l *leader) decide(now peer.Time) {
 			newest.Open = true
 			l.enter(p.span, newest)
 			l.stats.Opened++
+			l.hurryUntil = max(l.hurryUntil, now+2*budget.Call) // until the old list is retired, a failure strikes both
 		case !newest.Open && p.tally(newest).MayOpen(newest.ConfigID, gone): // it is on its way
 		case p.mayTake(next, gone):
 			replaceable = append(replaceable, p)

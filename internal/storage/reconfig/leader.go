@@ -28,7 +28,7 @@ type leader struct {
 	outgrownAt peer.Time // since when a new configuration has been due, or zero
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
-	hurryUntil peer.Time // there has lately been doubt, or a member that has resigned has asked to be let go
+	hurryUntil peer.Time // a change is being finished, there has lately been doubt, or a member that has resigned has asked to be let go
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
