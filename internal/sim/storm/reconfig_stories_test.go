@@ -171,3 +171,12 @@ func TestALeaderInACrashLoopIsPassedOver(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortListTakesInOneMoreLabMachineAtOnce(t *testing.T) {
+	university(t, 18, 2, func(t *testing.T, s *storm) {
+		m := s.enrol(1, whole.Spec{AlwaysOn: true})[0]
+		if s.Run(time.Minute); !m.Process.Storage.Voting() {
+			t.Errorf("%v has no vote", m)
+		}
+	})
+}

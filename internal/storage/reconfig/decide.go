@@ -279,7 +279,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return dead+added > 0
 	case l.Role.Stable && dead > 0: // lab machines seldom die, and after a power cut each that is missing counts
 		return true
-	case l.Role.Stable && next.Margin() > c.Margin(): // one more lab machine may be what lets the list bear a power cut
+	case l.Role.Stable && (len(next.Members) > len(c.Members) || next.Margin() > c.Margin()): // one more may let it bear a power cut
 		return true
 	case since < quietPeriod:
 		return dead > deadMembers || added > 2*deadMembers+1
