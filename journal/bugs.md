@@ -233,3 +233,4 @@
 | quorum: a write-off waited for a member whose disk was proved old just after it, and so needed a second order | Storms 2131, 3846 and 7492 | `TestOneOrderIsEnoughThoughAnotherDiskIsLostMeanwhile` |
 | reconfig: a leader that had spent its budget opened a list and told nobody for half a minute. The old one, all heirs, could not bear the loss of a campus meanwhile | Storm 19137 | `TestAChangeIsFinishedWhateverItCosts` |
 | reconfig: a list of 16 to 23 lab machines took five minutes to take in one or two more, which held up an upgrade and left less slack | An independent check, on real processes | `TestAShortListTakesInOneMoreLabMachineAtOnce` |
+| reconfig: a machine called itself drained while a list was in doubt. A leader that was cut off had named it in a proposal, which later waited for it | Storm 3288 | `TestADrainWaitsWhileAnOldListIsInDoubt` |

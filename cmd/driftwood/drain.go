@@ -45,7 +45,7 @@ func (c drainCommand) Run(ctx context.Context) error {
 			fmt.Println("Drained: this machine can go.")
 			return nil
 		case time.Since(reported) >= drainReport && status.Store.Blobs == 0:
-			fmt.Fprintln(os.Stderr, "waiting for other machines to take over its keys")
+			fmt.Fprintln(os.Stderr, "waiting for other machines to take over its keys; if that lasts, some may be missing: run driftwood doctor")
 			reported = time.Now()
 		case time.Since(reported) >= drainReport:
 			fmt.Fprintf(os.Stderr, "%d copies (%v) to hand over\n", status.Store.Blobs, byteSize(status.Store.Bytes))

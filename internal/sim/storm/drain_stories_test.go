@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,4 +26,20 @@ func TestADrainEndsDespiteAProposalThatNobodyBelieves(t *testing.T) {
 	})
 	s.drainAll([]*whole.Machine{going})
 	s.demand(PutsWork, s.checkService())
+}
+
+// Those who are away may have made a proposal with the draining machine in it. It cannot know until they are back.
+func TestADrainWaitsWhileAnOldListIsInDoubt(t *testing.T) {
+	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+	away := slices.Clone(s.Machines[7:])
+	each(away, kill)
+	s.Run(30 * time.Second)
+	newcomer := s.newcomer()
+	s.Run(30 * time.Second)
+	newcomer.Process.Drain()
+	if s.Run(time.Minute); newcomer.Process.Drained() {
+		t.Fatal("it calls itself drained")
+	}
+	each(away, start)
+	s.drainAll([]*whole.Machine{newcomer})
 }

@@ -158,7 +158,9 @@ func (x *exchanger) noteUntold(runs ...run) {
 	for _, told := range runs {
 		for _, mine := range x.Index.In(told.Span) {
 			if theirs := told.Value.History; !theirs.Empty() && theirs.Complete() {
-				x.untold.Set(mine.Span, flag(theirs.Awaits(x.Index.Member) && !mine.Value.History.Includes(x.Index.Member)))
+				// Whoever an old configuration waits for may have proposed one with this node in it, and told nobody yet.
+				unsure := x.Role.Draining && bool(x.untold.At(mine.First)) && len(mine.Value.History.Active) > 1
+				x.untold.Set(mine.Span, flag(unsure || theirs.Awaits(x.Index.Member) && !mine.Value.History.Includes(x.Index.Member)))
 			}
 		}
 	}
