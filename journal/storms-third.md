@@ -105,6 +105,16 @@ with 70 nodes every trial passes 5,000 B/s in its cold start (5,858 to 18,136), 
 Four more passed until "overlay: try every referral until one helps, and knock at the join addresses in turn", and so stay listed: the gets in the calm of `busy-hosts` (100%, then 95%)
 and in the split of `busy-uplinks` (99%, then 96%), its crowd (4,554 B/s, then 7,316), and the lost site of `consortium` (4,350 B/s, then 5,264). Any change to a protocol can tip such a verdict.
 
+## A blow that falls on a retirement
+
+The last blow waits until the machines have retired the storm's lists *between them*, and strikes at once. In seeds 7633 and 8655 a list had been opened 200 ms before, and the hand-offs that retired the
+old one were still only on the campus that was then cut off. The old list had a margin of 0 in one seed, and a lost disk in the other, so it could not bear the blow. No rule avoids that, since each hand-off is at first on one disk alone.
+
+The blow falls as before. If service does not return, a list that those who are left still wait for, and that nobody could have retired a second before the blow, now counts among the lists that must have a margin of 3.
+Such drills have a line of their own in a sweep's output. Seed 19137 looked the same, but there the leader had sat on the news for 15 s. That still fails, and was a bug.
+
+We also tried to tell each retirement to the first keepers of several campuses. No story that we could write failed without it, because the leader already tells the slowest six members, so it was not kept.
+
 ## The storms no longer catch a node that heeds no witness
 
 Seed 234 used to, and none of about 1,000 seeds does now. We replayed it with and without the two commits that count a rollback "to before a write": they are the cause. In that seed a witnessed rollback undoes a put, and a later one,

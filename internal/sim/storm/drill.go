@@ -41,7 +41,7 @@ func (s *storm) drill() {
 
 func (s *storm) bear(b blow, lists whole.Lists) {
 	const besides = 2
-	campus, keepers := s.campus(), s.Keepers()
+	campus, keepers, struck := s.campus(), s.Keepers(), s.Now()
 	outside := func(m *whole.Machine) bool { return m.Running() && !(b.away && slices.Contains(campus, m)) }
 	s.Tell("DRILL %s", b.name)
 	for range besides {
@@ -57,6 +57,10 @@ func (s *storm) bear(b blow, lists whole.Lists) {
 	s.counts["drill: "+b.name]++
 	complaint := s.Await(serviceTime, func() error { return s.checkServiceAt(outside) })
 	if complaint != nil {
+		if !s.MustBear(append(lists, s.RetiredUntold(struck, outside)...), outside) {
+			s.counts["drill: not judged, for it destroyed hand-offs that were under a second old"]++
+			return
+		}
 		s.TellDoubt()
 	}
 	s.demand(NoOperator, complaint)

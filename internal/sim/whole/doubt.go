@@ -3,6 +3,7 @@ package whole
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
@@ -161,6 +162,31 @@ func (w *World) Lists() (lists Lists) {
 	running := w.Select((*Machine).Running)
 	for _, span := range pieces(running) {
 		lists = append(lists, w.listsOf(merged(votes(running, span.First)))...)
+	}
+	return lists
+}
+
+// newsTime is how long a hand-off may take to leave its campus, by way of the leader.
+const newsTime = time.Second
+
+// RetiredUntold returns the lists that those who are present cannot retire, and that nobody could until just before a blow.
+// Each hand-off is at first on one disk alone, so no rule can keep it from being lost.
+func (w *World) RetiredUntold(blow time.Duration, present func(*Machine) bool) (lists Lists) {
+	left := w.Select(present)
+	for _, span := range pieces(left) {
+		var before, then quorum.History
+		for _, e := range w.histories {
+			if e.span.Contains(span.First) && e.at <= blow {
+				if then = then.Merge(e.History); e.at <= blow-newsTime {
+					before = then
+				}
+			}
+		}
+		for _, c := range merged(votes(left, span.First)).Active {
+			if before.Knows(c.ConfigID) && !then.Knows(c.ConfigID) {
+				lists = append(lists, w.listOf(c))
+			}
+		}
 	}
 	return lists
 }

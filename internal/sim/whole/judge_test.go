@@ -73,6 +73,26 @@ func TestAMarginOfThreeMustBearACampusAndTwoMachines(t *testing.T) {
 	}
 }
 
+// The one machine that is left has been paused, and so knows nothing of the retirement.
+func TestARetirementCountsAsToldAfterASecond(t *testing.T) {
+	s := &scene{World: New(1), t: t}
+	s.labs = s.enrol(18, 3)
+	s.Run(time.Minute)
+	old, ignorant := merged(votes(s.labs, 0)).Current().ConfigID, s.labs[17]
+	ignorant.Process.Pause()
+	for merged(votes(s.labs[:17], 0)).Knows(old) {
+		s.Run(10 * time.Millisecond)
+	}
+	s.Run(200 * time.Millisecond) // for the disks to sync
+	for _, want := range []bool{true, false} {
+		lists := s.RetiredUntold(s.Now(), func(m *Machine) bool { return m == ignorant })
+		if slices.ContainsFunc(lists, func(l list) bool { return l.id == old }) != want {
+			t.Errorf("at %v the list must count as untold: %v", s.Now(), want)
+		}
+		s.Run(newsTime)
+	}
+}
+
 // Half of a list's votes are withheld, as if the quorum rule could not retire a list that must bear their loss.
 func TestASmallProposalExcusesAnOrderOnlyIfItIsWaitedFor(t *testing.T) {
 	s := &scene{World: New(1), t: t}
