@@ -234,3 +234,7 @@
 | reconfig: a leader that had spent its budget opened a list and told nobody for half a minute. The old one, all heirs, could not bear the loss of a campus meanwhile | Storm 19137 | `TestAChangeIsFinishedWhateverItCosts` |
 | reconfig: a list of 16 to 23 lab machines took five minutes to take in one or two more, which held up an upgrade and left less slack | An independent check, on real processes | `TestAShortListTakesInOneMoreLabMachineAtOnce` |
 | reconfig: a machine called itself drained while a list was in doubt. A leader that was cut off had named it in a proposal, which later waited for it | Storm 3288 | `TestADrainWaitsWhileAnOldListIsInDoubt` |
+| repair: a trial with a blob that could not fit set the keeper's last room aside, at every sweep, just before a blob that did fit came up | Storms 2347 and 11846 | `TestABlobThatWillNeverFitKeepsOutNoneThatDoes`, `TestATrialThatIsRefusedMayStillShowRoomForOthers` |
+| repair: a blob at risk could wait a full minute for a keeper that had made a little room | Reading the code for the above | `TestABlobAtRiskSoonFindsALittleRoom` |
+| rpc: under heavy churn the ring's gossip left heartbeats no room for minutes, so dead and emptied partners counted as live | Storms 3361 and 15776 | `TestFarPartnersAreMissedWhileGossipFillsTheCeiling`, `TestEmptiedPartnersAreNoticedWhileGossipFillsEveryCeiling` |
+| partners: the comparison after a restart waited for as long as copies kept arriving | Storm 3361 | `TestARollbackIsNoticedWhileCopiesKeepArriving` |

@@ -51,6 +51,7 @@ A job for each blob asked one keeper after another, and the keeper asked every h
 | A split of 300 nodes, datagrams a second on each (simulated): offers, calls to copy, new records | 5, 3.1, 9.2 | 0, 1.7, 2.9 |
 
 - **Who is full** comes with each reply, as the store's use and limit, so the holder can apply the keeper's own rule. A plain back-off for each keeper would have kept small blobs from a store that had refused a large one.
+  So did our own trials, until they set no room aside (storms 2347 and 11846).
 - **A busy keeper queues** and does not refuse. Refusals were bytes that delivered nothing, and sent a primary and its backer to different keepers with the same blob.
 - **A new record** was due as soon as under two of the named holders were live, which is a quarter of all blobs in a split. One live holder serves a get, so the second may now be away for ten minutes.
 - We guessed that repair made most of a split's lookups. It made none: they were gets' searches for holders on the other side.
@@ -62,6 +63,17 @@ We first let every list of keys pass as repair. With 40,000 blobs, holders then 
 The price is that a node whose ceiling is in debt is blind to an emptied partner. While reports could still overdraw it, that failed one storm in fifty.
 Repair's own calls to dead keepers did the same in one storm of thousands. They are counted, but no longer take the heartbeats' room, so such a minute can pass the limit.
 
+**A reserve.** The ring's gossip comes first under the ceiling, and under heavy churn it takes all. In storms 3361 and 15776 a holder had less room than a heartbeat must leave for over 100 s,
+and took dead or emptied partners for live. Three earlier patches had each let one kind of news round the ceiling.
+
+| Option | Why, or why not |
+|---|---|
+| Give up a partner that has not been heard for long | Every busy node would start a repair, just when it has least to spare. |
+| Let heartbeats past the ceiling | After a restart a node has hundreds due at once, and any keeper could send it more. |
+| **700 B/s of a node's own watch, and 700 of its answers, are as urgent as the gossip** | Chosen. That is more than the heartbeats of a calm, nobody overdraws, and a flood of requests cannot take the node's own share. |
+
+The gap between heartbeats also grew with partners that were long dead. It now counts the live.
+
 **Surplus hid loss.** Only the side that listed more compared, and slowly while it found only surplus copies. In storm 2280 a holder had forgotten a third of its entries, and its partners
 had lost a few copies to a rollback. It waited over a minute for them to finish. Shorter keys in the checks would only have moved the size at which that happens. A copy vanishes unannounced only while
 its machine is down, so after a restart both sides now compare once, at full speed. The price is a burst over the ceiling, of up to 32 bytes for each shared blob, if a restart comes before a cut has been made up.
@@ -69,6 +81,8 @@ its machine is down, so after a restart both sides now compare once, at full spe
 **Dead strangers.** A holder that had no address for another waited 30 s for it after each start, in case the ring had yet to find it. In a term of power cuts nobody runs for over 33 s, and a real run lost a blob.
 The wait is now ten seconds, which repair waits anyway, and none for one that was down when it was named. Simulated, with 500 blobs and 40 cuts, a blob still had only two copies at the next cut 54 times before (one seed), and nine times after (mean of three).
 We also tried waiting for no fourth copy once holders on two campuses are down. That kept 78% of the blobs at four copies and not 25%, but the count at two copies only fell from eleven to seven, so it was left out.
+It also doubles the work when two machines are down together: 422 copies for 200 blobs that lacked one (simulated). And it has the odds backwards, for of two holders that are down one is likelier to return than of one.
+So in such a term most blobs have three live copies on three campuses, until the twelve hours are over or the dead are written off.
 
 **It is not smaller.** The four packages had 1,688 lines and have about 2,280. The three callbacks between them are gone, and so are the job's own retries, time limits and two byte budgets.
 One call for each blob would save some 200 lines, and cost two more datagrams for each blob, and two for each half second that it waits.
@@ -82,6 +96,5 @@ The log is instead read in steps while it changes, and all that was appended mea
 ## Left
 
 - On slow links, 16 lectures have three copies after 300 to 330 s, of a least possible 268, and each is sent once.
-- A node whose ceiling is full refuses heartbeats, and so is not asked about its copies until it has room. After a mass start that has lasted 45 s (simulated).
 - Where half of all paths between laptops are broken, each new holder reaches too few of the others, and makes more copies: six a blob in one storm.
 - The case with every disk full failed in one run of twelve: absent keys were in doubt 90 s after the space was freed. It has not recurred, and 40 simulated runs did not show it.

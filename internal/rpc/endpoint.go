@@ -41,14 +41,15 @@ type Endpoint struct {
 	number   uint32
 	open     map[uint32]*outgoing
 	served   served
+	reserve  peer.Allowance
 	bytes    [classes]int64
 }
 
 // NewEndpoint returns one that answers nothing until it is told to Handle something.
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
-		Config: config, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{},
-		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}},
+		Config: config, number: config.First, handlers: map[Kind]handler{}, open: map[uint32]*outgoing{}, reserve: reserve,
+		served: served{calls: map[callID]*incoming{}, load: map[ring.ID]int{}, reserve: reserve},
 	}
 }
 

@@ -22,6 +22,7 @@ type served struct {
 	calls    map[callID]*incoming
 	load     map[ring.ID]int
 	total    int
+	reserve  peer.Allowance
 	nextTurn [upkeep.AntiEntropy + 1]peer.Time
 }
 

@@ -26,6 +26,23 @@ const (
 	turnRate = upkeep.Rate * 3 / 4
 )
 
+// reserve is how much of the watch on the copies is as urgent as the ring's gossip, which under heavy churn would leave
+// it nothing for minutes. An endpoint has one for its own calls, and one for those of others.
+var reserve = peer.Allowance{Rate: 700, Burst: 3000}
+
+func (e *Endpoint) inReserve(now peer.Time, reserve *peer.Allowance, t terms) bool {
+	return t.priority == upkeep.Holders && t.cost <= reserve.Left(now) && e.Ceiling.Fits(now, upkeep.Ring, t.cost)
+}
+
+// draw pays for an exchange out of a reserve, if it can.
+func (e *Endpoint) draw(now peer.Time, reserve *peer.Allowance, t terms) bool {
+	can := e.inReserve(now, reserve, t)
+	if can {
+		reserve.Spend(now, t.cost)
+	}
+	return can
+}
+
 func (t terms) write(w *wire.Writer) {
 	w.U8(uint8(t.priority))
 	w.U8(uint8((t.cost + costUnit - 1) / costUnit))
@@ -49,7 +66,7 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 	}
 	c := newCall[M, P](e, peer.Info{Contact: to}, kind, request, done)
 	t := terms{priority, min(onTheWire(len(c.request))+onTheWire(stamps+replyBytes), upkeep.MaxExchange)}
-	if !e.MayMaintain(now, to, priority, t.cost) {
+	if to.ID != e.Self.ID && !e.Ceiling.Fits(now, priority, t.cost) && !e.draw(now, &e.reserve, t) {
 		return false
 	}
 	var w wire.Writer
@@ -66,7 +83,8 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 // MayMaintain reports whether Maintain would begin an exchange of so many bytes.
 func (e *Endpoint) MayMaintain(now peer.Time, to peer.Contact, priority upkeep.Priority, bytes int) bool {
 	t := e.Peers.trouble[to.ID]
-	return to.ID == e.Self.ID || (now >= t.turn || priority < t.refused) && e.Ceiling.Fits(now, priority, min(bytes, upkeep.MaxExchange))
+	fits := e.Ceiling.Fits(now, priority, min(bytes, upkeep.MaxExchange)) || e.inReserve(now, &e.reserve, terms{priority, bytes})
+	return to.ID == e.Self.ID || (now >= t.turn || priority < t.refused) && fits
 }
 
 // Wasted counts bytes as maintenance although the kind of their call does not show it: a lookup's that was made
@@ -98,7 +116,7 @@ func (e *Endpoint) admit(now peer.Time, from peer.Identity, f frame, t terms) (i
 	if from.ID == e.Self.ID {
 		return 0, true
 	}
-	if t.cost = min(t.cost, upkeep.MaxExchange); e.Ceiling.FitsAnswer(now, t.priority, t.cost) {
+	if t.cost = min(t.cost, upkeep.MaxExchange); e.Ceiling.FitsAnswer(now, t.priority, t.cost) || e.draw(now, &e.served.reserve, t) {
 		e.Ceiling.Invite(t.cost)
 		return t.cost, true
 	}

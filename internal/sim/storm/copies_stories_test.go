@@ -321,3 +321,77 @@ func TestAHolderWithNoRoomForHeartbeatsStillNoticesARollback(t *testing.T) {
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 	})
 }
+
+// fillCeiling leaves a node as little room for upkeep as the ring's gossip does under heavy churn.
+func (s *storm) fillCeiling(m *whole.Machine) {
+	s.Poisson(20, func() {
+		if p := m.Process; p != nil {
+			p.Do(func(now peer.Time) { p.Ceiling.Charge(now, max(0, p.Ceiling.Room(now, upkeep.Holders)+10_000)) })
+		}
+	})
+}
+
+// Storm 3361. The partners are as busy, and share too many blobs to check them one by one.
+func TestEmptiedPartnersAreNoticedWhileGossipFillsEveryCeiling(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		blobs := s.stocked(3000)
+		each(s.Machines, s.fillCeiling)
+		s.Run(time.Second)
+		each(s.Machines[2:], kill, (*whole.Machine).Wipe, start)
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}
+
+// Storm 15776. No view tells a holder of the deaths of partners that are far from it.
+func TestFarPartnersAreMissedWhileGossipFillsTheCeiling(t *testing.T) {
+	s := story(t, shape{Size: 4, Campuses: 1, AlwaysOn: 1})
+	b := s.stocked(1)[0]
+	s.addMachines(156)
+	s.Run(time.Minute)
+	i := slices.IndexFunc(b.Holders(), func(m *whole.Machine) bool {
+		return !slices.ContainsFunc(b.Holders(), func(other *whole.Machine) bool {
+			return other != m && m.Process.Overlay.Keepers().Arc.Contains(other.ID)
+		})
+	})
+	holder := b.Holders()[i]
+	s.fillCeiling(holder)
+	s.Run(time.Second)
+	s.destroyCopies(b, holder)
+	s.demand(FullCopies, s.Await(repairTime, safe([]*whole.Blob{b})))
+}
+
+// The keeper's store stays too full to have a weight, so no gossip tells of the room.
+func TestABlobAtRiskSoonFindsALittleRoom(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		full := s.enrol(1, whole.Spec{AlwaysOn: true, StoreSize: 20 * stockedBlob})[0]
+		s.Run(15 * time.Second)
+		s.stocked(100)
+		each(s.Machines[1:4], destroy)
+		s.Run(3 * time.Minute)
+		for before := full.Process.Storage.Stats().RepairBytes; full.Process.Storage.Stats().RepairBytes == before; {
+			s.Run(time.Second)
+		}
+		full.StoreSize += stockedBlob
+		before := s.moved()
+		if s.Run(repairTime * 3 / 4); s.moved() == before {
+			t.Error("the room is still unused")
+		}
+	})
+}
+
+// Storm 3361 again. With so many puts the partners always have news for each other.
+func TestARollbackIsNoticedWhileCopiesKeepArriving(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		s.stocked(3000)
+		left, others := s.Machines[0], s.Machines[1:]
+		rollBack := snapshot(others)
+		blobs := s.mustPut(s.Machines, 20)
+		s.Run(20 * time.Second)
+		s.Poisson(100, func() { left.Put(s.NewBlob(1<<10), func(whole.Answer) {}) })
+		left.Process.Ceiling.Invite(1 << 20) // no heartbeat goes before the puts have resumed
+		each(others, kill, rollBack, start)
+		s.Run(10 * time.Second)
+		left.Process.Ceiling.Settle(1 << 20)
+		s.demand(FullCopies, s.Await(repairTime*3/4, safe(blobs)))
+	})
+}

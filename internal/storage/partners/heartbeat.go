@@ -33,7 +33,7 @@ type pulse struct {
 
 const (
 	// leastGap bounds how long a death or a lost copy goes unseen. The keepers' view tells of most within seconds.
-	// With over sixty partners the gap is longer, so that heartbeats take about 500 B/s at most.
+	// With over sixty live partners the gap is longer, so that heartbeats take about 500 B/s at most.
 	leastGap, gapPerPartner = budget.Refresh / 2, 500 * time.Millisecond
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
 	longestGap = 10 * time.Minute
@@ -83,8 +83,6 @@ func (t *Table) Restarted(id ring.ID) {
 // suspect has a partner asked at once, and its blobs compared.
 func (p *partner) suspect() { p.beatAt, p.books = 0, books{news: p.news, waiting: p.waiting} }
 
-func (w watcher) gap() time.Duration { return max(leastGap, time.Duration(len(w.list))*gapPerPartner) }
-
 func (w watcher) heartbeatFor(id ring.ID) heartbeat {
 	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id)}
 }
@@ -92,11 +90,16 @@ func (w watcher) heartbeatFor(id ring.ID) heartbeat {
 // beat calls those that are due: news first, and then whoever has waited longest.
 func (w watcher) beat(now peer.Time) {
 	var due []*partner
+	var round time.Duration
 	for _, p := range w.list {
 		if !p.calling && now >= p.beatAt {
 			due = append(due, p)
 		}
+		if !p.silent {
+			round += gapPerPartner
+		}
 	}
+	w.gap = max(leastGap, round)
 	slices.SortStableFunc(due, func(a, b *partner) int { return cmp.Compare(a.beatAt, b.beatAt) })
 	for _, p := range due {
 		if !w.call(now, p) && p.beatAt == 0 {
@@ -125,7 +128,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		return true
 	}
 	due := p.beatAt
-	p.beatAt = now + w.gap()
+	p.beatAt = now + w.gap
 	p.calling = rpc.Maintain(w.Calls, now, at, rpc.Heartbeat, priority, w.heartbeatFor(p.ID), heartbeatSize, func(now peer.Time, m heartbeat, reply rpc.Reply) {
 		defer func() { p.refused = reply.Later }()
 		switch p.calling = false; {
@@ -183,13 +186,14 @@ func (w watcher) presume(now peer.Time, p *partner) {
 }
 
 // checkDigest begins a comparison once two heartbeats in a row disagree, since a copy on its way spoils one.
+// After a restart one is enough: the copies that are on their way may be a repair that lasts for minutes.
 func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 	mine, again := w.Inventory.Shared(p.ID), p.disagreed
 	switch p.disagreed = false; {
 	case theirs == mine:
 		p.restarted = false
 	case theirs.Count > mine.Count && !p.restarted:
-	case mostlyMissing(mine, theirs) && !(p.wholesale && p.comparing()):
+	case mostlyMissing(mine, theirs) && !(p.wholesale && p.comparing()), p.restarted && !p.thorough:
 		p.beginComparing(now, mine, theirs)
 	case p.comparing() || p.news.Len() > 0:
 	case now < p.compareAt: // while a repair runs, copies are always on their way
@@ -205,7 +209,7 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	p.absentFrom = cmp.Or(p.absentFrom, now)
 	gap := min(max(3*(now-p.absentFrom), budget.Call), longestGap)
 	if p.inView {
-		gap = min(gap, w.gap())
+		gap = min(gap, w.gap)
 	}
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
 		p.beatAt = now + gap
@@ -244,7 +248,7 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 		p.Addr, p.beatAt = from.Addr, 0
 	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0):
 		w.heard(now, p, from, m.role, m.off)
-		p.beatAt, p.disagreed, p.restarted = now+w.gap()+budget.Call, false, false
+		p.beatAt, p.disagreed, p.restarted = now+w.gap+budget.Call, false, false
 	case m.shared != mine.shared && (m.shared.Count <= mine.shared.Count || p.restarted) && now >= p.compareAt && !p.disagreed && !p.comparing():
 		p.beatAt = min(p.beatAt, now)
 	}

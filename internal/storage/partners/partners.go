@@ -45,7 +45,8 @@ type Table struct {
 	revoked  map[ring.ID]bool
 	now      peer.Time // of the last beat
 	openedAt peer.Time
-	searched int // bytes of comparisons and checks that have yet to find anything
+	gap      time.Duration // between two heartbeats to one partner
+	searched int           // bytes of comparisons and checks that have yet to find anything
 }
 
 type partner struct {
@@ -66,7 +67,7 @@ const maxPartners = 4096
 
 // New begins to serve.
 func New(parts Parts) *Table {
-	t := &Table{Parts: parts, revoked: map[ring.ID]bool{}}
+	t := &Table{Parts: parts, gap: leastGap, revoked: map[ring.ID]bool{}}
 	t.Log.Attach(t)
 	rpc.Handle(t.Calls, rpc.Heartbeat, watcher{t}.serve)
 	rpc.Handle(t.Calls, rpc.Compare, reconciler{t}.serveCompare)

@@ -297,10 +297,13 @@ func (r *Repairer) release(now peer.Time, key blob.Key) {
 	r.wake(now)
 }
 
-// postpone leaves a blob to a later sweep: ever later, while no step succeeds.
+// postpone leaves a blob to a later sweep: ever later, while no step succeeds. A keeper that makes room may say nothing of it,
+// so blobs at risk are not left for long.
 func (r *Repairer) postpone(now peer.Time, key blob.Key) {
 	if r.release(now, key); r.sweepAt > now+r.retryGap {
-		r.retryGap = min(max(2*r.retryGap, budget.Call), budget.Refresh)
+		if r.retryGap = min(max(2*r.retryGap, budget.Call), budget.Refresh); r.stats.AtRisk > 0 {
+			r.retryGap = min(r.retryGap, 2*budget.Settle)
+		}
 		r.sweepAt = min(r.sweepAt, now+r.retryGap)
 	}
 }

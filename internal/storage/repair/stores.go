@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -19,8 +20,8 @@ type store struct {
 	heardAt     peer.Time // when it last stored something
 	used, limit int64     // as it said
 	weight      uint8     // that it gossiped then
-	// promised is the bytes on their way to it, and load their part of the window.
-	promised, load int64
+	// load is the part of the window that is on its way to it, and promised the bytes of that which it should take.
+	load, promised int64
 	// If it seems to have no room, it is tried with one blob at tryAt, and twice as long after each refusal.
 	tryAt peer.Time
 	gap   time.Duration
@@ -41,34 +42,29 @@ func (s *store) swamped() bool { return s != nil && s.load > window/2 }
 
 func (all stores) mayTake(now peer.Time, k peer.Info, r intake.Request) bool {
 	s := all[k.ID]
-	return s == nil || s.hasRoom(k, r) || s.promised == 0 && (now >= s.tryAt || k.Weight > s.weight)
+	return s == nil || s.hasRoom(k, r) || s.load == 0 && (now >= s.tryAt || k.Weight > s.weight)
 }
 
+// block is the least that a file takes.
+const block = 4 << 10
+
+// promise sets no room aside for a trial, or a blob that will never fit would keep out all those that do.
 func (all stores) promise(k peer.Info, r intake.Request) {
-	if all[k.ID] == nil {
-		all[k.ID] = new(store)
+	s := cmp.Or(all[k.ID], new(store))
+	if all[k.ID], s.load = s, s.load+loadOf(r.Size); !s.known || s.hasRoom(k, r) {
+		s.promised += max(r.Size, block)
 	}
-	all[k.ID].count(r, 1)
-}
-
-func (s *store) count(r intake.Request, change int64) {
-	const block = 4 << 10 // the least that a file takes
-	s.promised, s.load = s.promised+change*max(r.Size, block), s.load+change*loadOf(r.Size)
 }
 
 // learn takes a keeper's reply, and reports whether it has room that it seemed not to have.
 func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m intake.Outcome) (opened bool) {
-	s, stored, unexplained := all[k.ID], false, false
+	s, stored, fits := all[k.ID], false, false
 	for i, r := range requests {
-		s.count(r, -1)
-		if m.Stored.Has(i) {
-			stored, opened = true, opened || !s.hasRoom(k, r)
-		} else {
-			unexplained = unexplained || placement.Takes(r.Reason, r.Size, m.Used, m.Limit)
-		}
+		s.load, s.promised = s.load-loadOf(r.Size), max(0, s.promised-max(r.Size, block))
+		stored, fits = stored || m.Stored.Has(i), fits || placement.Takes(r.Reason, r.Size, m.Used, m.Limit)
+		opened = opened || !s.hasRoom(k, r) && (m.Stored.Has(i) || m.Limit-m.Used > max(0, s.limit-s.used) && s.limit > 0)
 	}
-	unexplained = unexplained && !stored
-	if s.known, s.used, s.limit, s.weight = true, m.Used, m.Limit, k.Weight; unexplained { // it fails, or is no keeper: as good as full
+	if s.known, s.used, s.limit, s.weight = true, m.Used, m.Limit, k.Weight; fits && !stored { // it fails, or is no keeper: as good as full
 		s.limit = -1
 	}
 	if stored {
@@ -82,5 +78,5 @@ func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m 
 
 // forgetIdle keeps the table to the keepers that are in use.
 func (all stores) forgetIdle(now peer.Time) {
-	maps.DeleteFunc(all, func(_ ring.ID, s *store) bool { return s.promised == 0 && now > s.tryAt+5*budget.Refresh })
+	maps.DeleteFunc(all, func(_ ring.ID, s *store) bool { return s.load == 0 && now > s.tryAt+5*budget.Refresh })
 }
