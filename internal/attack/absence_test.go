@@ -96,7 +96,7 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 					attacker.call(dupe, rpc.Report, histories(partition.Span{First: p, Last: p}, 0, h))
 				}
 				w := make(wire.Writer, 2*4)
-				keyindex.State{History: h}.Write(&w, quorum.Known{})
+				keyindex.State{History: h}.Write(&w, new(quorum.Known))
 				keyindex.Records{}.Write(&w)
 				fetch.Answer{}.Write(&w)
 				leads.Write(&w)

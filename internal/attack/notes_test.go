@@ -180,7 +180,7 @@ func (c *caller) witnesses(nodes []*localnet.Node, key blob.Key) (signatures str
 	for _, node := range nodes {
 		r := c.insist(node, rpc.Attest, rpc.Key(key))
 		r.Raw(2 * 4) // disk and incarnation
-		keyindex.ReadState(r, quorum.Known{})
+		keyindex.ReadState(r, new(quorum.Known))
 		new(keyindex.Records).Read(r)
 		new(fetch.Answer).Read(r)
 		new(rpc.Contacts).Read(r)

@@ -99,7 +99,7 @@ type ballot struct {
 func (c *caller) poll(node *localnet.Node, kind rpc.Kind, request rpc.Message) (b ballot) {
 	r := c.insist(node, kind, request)
 	b.Member = quorum.Member{ID: contactOf(node).ID, Campus: peer.CampusOf(node.Campus), Disk: r.U32(), Incarnation: r.U32()}
-	b.History = keyindex.ReadState(r, quorum.Known{}).History
+	b.History = keyindex.ReadState(r, new(quorum.Known)).History
 	b.records.Read(r)
 	return b
 }
@@ -119,7 +119,7 @@ func (c *caller) member() quorum.Member {
 // vote has the caller answer every poll of a kind alike, and counts them.
 func (c *caller) vote(kind rpc.Kind, h quorum.History, records keyindex.Records, leads ...peer.Contact) *atomic.Int64 {
 	w, votes := make(wire.Writer, 2*4), new(atomic.Int64) // disk and incarnation
-	keyindex.State{History: h}.Write(&w, quorum.Known{})
+	keyindex.State{History: h}.Write(&w, new(quorum.Known))
 	records.Write(&w)
 	fetch.Answer{}.Write(&w)
 	rpc.Contacts(leads).Write(&w)
@@ -150,7 +150,7 @@ func histories(span partition.Span, records uint32, runs ...quorum.History) rpc.
 	for i, h := range runs {
 		cut := func(i int) partition.ID { return span.First + partition.ID(i*span.Len()/len(runs)) }
 		partition.Span{First: cut(i), Last: cut(i+1) - 1}.Write(&w)
-		keyindex.State{History: h}.Write(&w, quorum.Known{})
+		keyindex.State{History: h}.Write(&w, new(quorum.Known))
 	}
 	return rpc.Raw(w)
 }

@@ -17,7 +17,7 @@ func (s *storm) largestHistory() (size int) {
 	for _, m := range s.Members() {
 		for _, run := range m.Process.Storage.Index.In(partition.Everything) {
 			var w wire.Writer
-			run.Value.History.Write(&w, quorum.Known{})
+			run.Value.History.Write(&w, new(quorum.Known))
 			size = max(size, len(w))
 		}
 	}

@@ -70,7 +70,7 @@ func (w *World) Ghosts(epoch uint32) quorum.History {
 // vote denies the key, under a history of its own making.
 func (s *saboteur) vote(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
 	w := make(wire.Writer, 2*4) // disk and incarnation
-	keyindex.State{History: s.m.w.Ghosts(forgedEpoch)}.Write(&w, quorum.Known{})
+	keyindex.State{History: s.m.w.Ghosts(forgedEpoch)}.Write(&w, new(quorum.Known))
 	keyindex.Records{}.Write(&w)
 	fetch.Answer{}.Write(&w)
 	rpc.Contacts{}.Write(&w)
@@ -140,7 +140,7 @@ func (s *saboteur) report(span partition.Span, h quorum.History) rpc.Raw {
 	keyset.Digest{}.Write(&w)
 	w.Uvarint(1)
 	span.Write(&w)
-	keyindex.State{History: h}.Write(&w, quorum.Known{})
+	keyindex.State{History: h}.Write(&w, new(quorum.Known))
 	return rpc.Raw(w)
 }
 

@@ -59,7 +59,7 @@ func (m *Machine) noteEntry(entry []byte, had blobSet) {
 		m.noteRecords(records, had)
 	case wal.History:
 		if m.w.keepsPast() {
-			m.noteHistory(partition.ReadSpan(r), keyindex.ReadState(r, quorum.Known{}).History)
+			m.noteHistory(partition.ReadSpan(r), keyindex.ReadState(r, new(quorum.Known)).History)
 		}
 	}
 }

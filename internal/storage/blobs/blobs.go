@@ -66,7 +66,7 @@ type ballot struct {
 func (m ballot) Write(w *wire.Writer) {
 	w.U32(m.disk)
 	w.U32(m.incarnation)
-	m.state.Write(w, quorum.Known{})
+	m.state.Write(w, new(quorum.Known))
 	m.records.Write(w)
 	m.answer.Write(w)
 	m.leads.Write(w)
@@ -74,7 +74,7 @@ func (m ballot) Write(w *wire.Writer) {
 }
 
 func (m *ballot) Read(r *wire.Reader) {
-	m.disk, m.incarnation, m.state = r.U32(), r.U32(), keyindex.ReadState(r, quorum.Known{})
+	m.disk, m.incarnation, m.state = r.U32(), r.U32(), keyindex.ReadState(r, new(quorum.Known))
 	m.records.Read(r)
 	m.answer.Read(r)
 	m.leads.Read(r)

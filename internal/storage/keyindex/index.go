@@ -251,18 +251,18 @@ func RecordsEntry(records Records) wire.Writer {
 func stateEntry(kind wal.Kind, span partition.Span, s State) wire.Writer {
 	w := wire.Writer{kind}
 	span.Write(&w)
-	s.Write(&w, quorum.Known{})
+	s.Write(&w, new(quorum.Known))
 	return w
 }
 
 // Write appends the state, without the members of known configurations.
-func (s State) Write(w *wire.Writer, known quorum.Known) {
+func (s State) Write(w *wire.Writer, known *quorum.Known) {
 	w.Uvarint(uint64(s.MinEpoch))
 	s.History.Write(w, known)
 }
 
 // ReadState takes what State.Write wrote.
-func ReadState(r *wire.Reader, known quorum.Known) State {
+func ReadState(r *wire.Reader, known *quorum.Known) State {
 	return State{MinEpoch: uint32(r.Uvarint()), History: quorum.Read(r, known)}
 }
 
@@ -278,7 +278,7 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 			x.put(record)
 		}
 	case wal.History, wal.Forgotten:
-		if span, s := partition.ReadSpan(r), ReadState(r, quorum.Known{}); r.OK() {
+		if span, s := partition.ReadSpan(r), ReadState(r, new(quorum.Known)); r.OK() {
 			if x.states.Set(span, s); kind == wal.Forgotten {
 				x.remove(span)
 			}

@@ -83,8 +83,10 @@ func (c Config) pending() Set { return c.all() &^ c.HandedOff &^ c.Inherited }
 
 // Pending lists the members for which nobody has handed off.
 func (c Config) Pending() (members []Member) {
+	pending := c.pending()
+	members = slices.Grow(members, pending.len())
 	for i, m := range c.Members {
-		if c.pending().has(i) {
+		if pending.has(i) {
 			members = append(members, m)
 		}
 	}

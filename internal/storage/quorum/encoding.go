@@ -11,25 +11,32 @@ import (
 
 // Known is the configurations whose members need not be sent, since the reader of a message has them or
 // has met them earlier in it. Write and Read add to it.
-type Known map[ConfigID]Config
+type Known struct{ Histories []History }
 
 // Add notes the configurations of a history. For a writer's purposes their members may be missing.
-func (k Known) Add(h History) {
-	for _, c := range h.Active {
-		if k[c.ConfigID].Members == nil {
-			k[c.ConfigID] = c
+func (k *Known) Add(h History) { k.Histories = append(k.Histories, h) }
+
+func (k *Known) find(id ConfigID) (found Config, has bool) {
+	for _, h := range k.Histories {
+		for i := range h.Active {
+			if h.Active[i].ConfigID == id {
+				if found, has = h.Active[i], true; found.Members != nil {
+					return found, true
+				}
+			}
 		}
 	}
+	return found, has
 }
 
 // Write appends the history. Each configuration is given as a change of the one before: a byte for a member
 // that stays, and 19 for a new one.
-func (h History) Write(w *wire.Writer, known Known) {
+func (h History) Write(w *wire.Writer, known *Known) {
 	w.Uvarint(uint64(h.Floor))
 	w.Uvarint(uint64(len(h.Active)))
 	var before []Member
 	for _, c := range h.Active {
-		_, omitted := known[c.ConfigID]
+		_, omitted := known.find(c.ConfigID)
 		c.ConfigID.write(w)
 		w.Flags(c.Open, omitted, !c.Marginless)
 		w.Uvarint(uint64(c.HandedOff))
@@ -76,7 +83,7 @@ func (id ConfigID) write(w *wire.Writer) {
 
 // Read takes what Write wrote, if an honest node could have. The result is not Complete if the writer took
 // for known what is not.
-func Read(r *wire.Reader, known Known) History {
+func Read(r *wire.Reader, known *Known) History {
 	h := History{Floor: readNumber(r)}
 	var before []Member
 	for range r.Count(MaxActive) {
@@ -86,7 +93,7 @@ func Read(r *wire.Reader, known Known) History {
 		if !omitted {
 			c.readMembers(r, before)
 		}
-		if had := known[c.ConfigID]; had.Members != nil {
+		if had, _ := known.find(c.ConfigID); had.Members != nil {
 			c.Members, c.AsOf, c.Marginless = had.Members, had.AsOf, had.Marginless
 		}
 		h.Active, before = append(h.Active, c), c.Members
@@ -104,7 +111,9 @@ func Read(r *wire.Reader, known Known) History {
 func (c *Config) readMembers(r *wire.Reader, before []Member) {
 	c.AsOf = int64(r.Uvarint() & math.MaxInt64)
 	complete := true
-	for range r.Count(peer.WindowSize) {
+	count := r.Count(peer.WindowSize)
+	c.Members = slices.Grow(c.Members, count)
+	for range count {
 		switch place := int(r.U8()); {
 		case place == 0:
 			c.Members = append(c.Members, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})

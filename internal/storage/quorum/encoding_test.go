@@ -30,7 +30,7 @@ func TestAHistoryIsReadAsItWasWritten(t *testing.T) {
 			h.Active[i].AsOf, h.Active[i].Marginless = int64(i)<<40, i%2 == 1
 		}
 		var w wire.Writer
-		written, known := Known{}, Known{}
+		written, known := new(Known), new(Known)
 		h.Write(&w, written)
 		first := len(w)
 		h.Write(&w, written) // without its members, this time
@@ -43,7 +43,7 @@ func TestAHistoryIsReadAsItWasWritten(t *testing.T) {
 		if r.More() {
 			t.Fatal("bytes are left")
 		}
-		if got := Read(wire.NewReader(w[first:]), Known{}); got.Complete() != h.Empty() {
+		if got := Read(wire.NewReader(w[first:]), new(Known)); got.Complete() != h.Empty() {
 			t.Fatalf("members came from nowhere: %s", describe(got))
 		}
 	}
@@ -59,7 +59,7 @@ func TestAConfigurationFromFormat2IsReadWithoutAMargin(t *testing.T) {
 		w.U64(0)
 	}
 	r := wire.NewReader(append(w, 0))
-	old := Read(r, Known{})
+	old := Read(r, new(Known))
 	if !r.OK() {
 		t.Fatal("it is not read")
 	}
@@ -80,13 +80,13 @@ func FuzzRead(f *testing.F) {
 	for i, h := range histories() {
 		if i%50 == 0 {
 			var w wire.Writer
-			h.Write(&w, Known{})
+			h.Write(&w, new(Known))
 			f.Add([]byte(w))
 		}
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r := wire.NewReader(message)
-		h := Read(r, Known{})
+		h := Read(r, new(Known))
 		if !r.OK() {
 			return
 		}
@@ -105,9 +105,9 @@ func FuzzRead(f *testing.F) {
 			return
 		}
 		var w wire.Writer
-		h.Write(&w, Known{})
+		h.Write(&w, new(Known))
 		r = wire.NewReader(w)
-		if again := Read(r, Known{}); !r.OK() || !same(again, h) {
+		if again := Read(r, new(Known)); !r.OK() || !same(again, h) {
 			t.Fatalf("took %s\npassed on %s", describe(h), describe(again))
 		}
 	})

@@ -102,10 +102,14 @@ func (h History) Valid() bool {
 
 // Merge returns all that either history knows.
 func (h History) Merge(other History) History {
+	if h.Equal(other) && h.Complete() { // as most are
+		return h
+	}
 	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired)}
 	all := slices.Concat(h.Active, other.Active)
 	all = slices.DeleteFunc(all, func(c Config) bool { return c.Epoch < max(h.floorOf(c.Line), other.floorOf(c.Line)) })
 	slices.SortStableFunc(all, func(a, b Config) int { return a.Compare(b.ConfigID) })
+	merged.Active = all[:0]
 	for _, c := range all {
 		last := len(merged.Active) - 1
 		if last < 0 || merged.Active[last].ConfigID != c.ConfigID {

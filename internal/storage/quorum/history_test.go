@@ -33,7 +33,7 @@ func TestAHistoryStaysSmallAndForgetsNothingHoweverLongADoubtLasts(t *testing.T)
 		t.Fatalf("it has %d configurations and %d retirements", len(h.Active), len(h.Retired))
 	}
 	var w wire.Writer
-	if h.Write(&w, Known{}); !Read(wire.NewReader(w), Known{}).Equal(h) {
+	if h.Write(&w, new(Known)); !Read(wire.NewReader(w), new(Known)).Equal(h) {
 		t.Error("its encoding loses something")
 	}
 	for i, stale := range past {

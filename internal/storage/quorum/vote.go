@@ -35,7 +35,16 @@ func (v Vote) places(c Config) (members, heirs Set) {
 	if c.Epoch < v.MinEpoch {
 		return 0, 0
 	}
-	return c.where(v.Is), c.where(v.HeirOf)
+	for i := range c.Members {
+		switch m := &c.Members[i]; {
+		case m.ID != v.ID:
+		case v.Is(*m):
+			members |= 1 << i
+		case v.HeirOf(*m):
+			heirs |= 1 << i
+		}
+	}
+	return members, heirs
 }
 
 // Forget reports whether the voter may drop the partition's keys and history, and what its MinEpoch then is.

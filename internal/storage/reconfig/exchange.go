@@ -49,7 +49,7 @@ type exchanger struct {
 const replyWithin = 900 * time.Millisecond
 
 // compose reads this node's state on a span.
-func (x *exchanger) compose(span partition.Span, known quorum.Known) report {
+func (x *exchanger) compose(span partition.Span, known []quorum.History) report {
 	m := report{member: x.Index.Member, serial: x.Index.Serial, keeper: x.Role.Current().Keeper, known: known}
 	m.runs = x.Index.In(span)
 	m.runs = m.runs[:min(len(m.runs), maxRuns)]
@@ -62,7 +62,7 @@ func (x *exchanger) compose(span partition.Span, known quorum.Known) report {
 }
 
 func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*report, bool) {
-	m, ok := readReport(body, from, configsOf(x.Index.In(partition.Everything)))
+	m, ok := readReport(body, from, historiesOf(x.Index.In(partition.Everything)))
 	if ok = ok && x.Believable(now, m.epoch()); ok {
 		x.meet(m.member)
 	}
@@ -173,7 +173,7 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 	}
 	answered := false
 	answer := func(now peer.Time, catchingUp bool) {
-		mine := x.compose(theirs.span, configsOf(theirs.runs))
+		mine := x.compose(theirs.span, historiesOf(theirs.runs))
 		mine.catchingUp, answered = catchingUp, true
 		x.Log.Durably(now, func(now peer.Time, synced bool) {
 			if synced {
@@ -196,7 +196,7 @@ func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respo
 		case !answered:
 			answer(now, !ok)
 		case ok && theirs.asLeader: // it has stopped waiting
-			x.exchange(now, from.Contact, x.compose(theirs.span, configsOf(theirs.runs)), func(peer.Time, *report) {})
+			x.exchange(now, from.Contact, x.compose(theirs.span, historiesOf(theirs.runs)), func(peer.Time, *report) {})
 		}
 	})
 }

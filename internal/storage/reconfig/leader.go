@@ -201,8 +201,8 @@ func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 		}
 	}
 	return slices.ContainsFunc(theirs.Active, func(c quorum.Config) bool {
-		departed := slices.DeleteFunc(c.Pending(), func(m quorum.Member) bool { return slices.Contains(current.Members, m) })
-		return !mine.Knows(c.ConfigID) && (!slices.Contains(c.Members, them) || len(departed) >= c.Quorum()/2)
+		stays := func(m quorum.Member) bool { return slices.Contains(current.Members, m) }
+		return !mine.Knows(c.ConfigID) && (!slices.Contains(c.Members, them) || len(slices.DeleteFunc(c.Pending(), stays)) >= c.Quorum()/2)
 	})
 }
 
@@ -227,14 +227,13 @@ func (l *leader) contact(now peer.Time, f *follower) {
 
 // call leaves out the members that the follower is thought to know. If that is a wrong guess, its reply shows it.
 func (l *leader) call(now peer.Time, f *follower) {
-	known := configsOf(l.Index.In(l.span))
+	var known []quorum.History
 	if f.report != nil {
-		known = configsOf(f.report.runs)
-	}
-	for id, c := range known {
-		if c.Members == nil || f.report == nil && !slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return m.ID == f.ID }) {
-			delete(known, id)
-		}
+		known = configsWhere(f.report.runs, func(c quorum.Config) bool { return c.Members != nil })
+	} else {
+		known = configsWhere(l.Index.In(l.span), func(c quorum.Config) bool {
+			return slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return m.ID == f.ID })
+		})
 	}
 	mine := l.compose(l.span, known)
 	mine.asLeader = true

@@ -1,7 +1,7 @@
 package reconfig
 
 import (
-	"maps"
+	"slices"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
@@ -24,7 +24,7 @@ type report struct {
 	keys, located keyset.Digest
 	runs          []partition.Run[keyindex.State]
 
-	known quorum.Known // not sent: the configurations whose members to leave out
+	known []quorum.History // not sent: the configurations whose members to leave out
 }
 
 // A run is partitions on which a node has one state.
@@ -42,17 +42,16 @@ func (m report) Write(w *wire.Writer) {
 	m.keys.Write(w)
 	m.located.Write(w)
 	w.Uvarint(uint64(len(m.runs)))
-	known := quorum.Known{}
-	maps.Copy(known, m.known)
+	known := quorum.Known{Histories: slices.Clip(m.known)}
 	for _, run := range m.runs {
 		run.Span.Write(w)
-		run.Value.Write(w, known)
+		run.Value.Write(w, &known)
 	}
 }
 
 // readReport fills in the members that were left out, as far as known has them.
-func readReport(body rpc.Raw, from peer.Identity, known quorum.Known) (m report, ok bool) {
-	r := wire.NewReader(body)
+func readReport(body rpc.Raw, from peer.Identity, had []quorum.History) (m report, ok bool) {
+	r, known := wire.NewReader(body), &quorum.Known{Histories: had}
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp)
@@ -92,11 +91,23 @@ func (m *report) source(at peer.Contact) antientropy.Source {
 	return antientropy.Source{Contact: at, Span: m.span, Keys: m.keys, Located: m.located, Serial: m.serial}
 }
 
-// configsOf returns the configurations of some runs.
-func configsOf(runs []partition.Run[keyindex.State]) quorum.Known {
-	known := quorum.Known{}
-	for _, run := range runs {
-		known.Add(run.Value.History)
+func historiesOf(runs []run) []quorum.History {
+	histories := make([]quorum.History, len(runs), len(runs)+1)
+	for i := range runs {
+		histories[i] = runs[i].Value.History
 	}
-	return known
+	return histories
+}
+
+// configsWhere is historiesOf with only the configurations that pass a test.
+func configsWhere(runs []run, test func(quorum.Config) bool) []quorum.History {
+	var h quorum.History
+	for i := range runs {
+		for _, c := range runs[i].Value.History.Active {
+			if test(c) {
+				h.Active = append(h.Active, c)
+			}
+		}
+	}
+	return []quorum.History{h}
 }
