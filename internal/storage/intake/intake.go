@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
@@ -60,7 +61,7 @@ type batch struct {
 	Requests
 	from    peer.Identity
 	started int
-	ended   func(now peer.Time, key blob.Key, receipt Receipt)
+	ended   func(now peer.Time, place int, receipt Receipt)
 }
 
 // load is some requests, counted by their senders.
@@ -127,13 +128,13 @@ func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Reques
 		return
 	}
 	respond(now, rpc.Progress(n.progress))
-	stored, waiting := map[blob.Key]bool{}, len(requests)
-	n.line = slices.Insert(n.line, behind, &batch{Requests: requests, from: from, ended: func(now peer.Time, key blob.Key, receipt Receipt) {
-		if stored[key] = receipt == Stored; stored[key] {
-			n.Partners.Note(key, from.ID, true)
+	m, waiting := Outcome{Stored: make(keyset.Bits, (len(requests)+7)/8)}, len(requests)
+	n.line = slices.Insert(n.line, behind, &batch{Requests: requests, from: from, ended: func(now peer.Time, i int, receipt Receipt) {
+		if receipt == Stored {
+			m.Stored[i/8] |= 1 << (i % 8)
+			n.Partners.Note(requests[i].Key, from.ID, true)
 		}
 		if waiting--; waiting == 0 {
-			m := Outcome{Stored: requests.Keys().Where(func(key blob.Key) bool { return stored[key] })}
 			m.Used, m.Limit = n.Bodies.Space()
 			respond(now, m)
 			n.Calls.InVain(now, m.Waste(rpc.Size(requests)+rpc.Size(m), requests))
@@ -155,13 +156,13 @@ func (n *Intake) progress() int64 {
 func (n *Intake) advance(now peer.Time) {
 	n.line = slices.DeleteFunc(n.line, func(b *batch) bool {
 		for ; b.started < len(b.Requests) && n.hasPlace(now, b.from.ID, b.Requests[b.started].Reason); b.started++ {
-			r := b.Requests[b.started]
+			i, r := b.started, b.Requests[b.started]
 			if refusal := n.refusal(r); refusal != Stored {
-				b.ended(now, r.Key, refusal)
+				b.ended(now, i, refusal)
 				continue
 			}
 			n.take(now, b.from, r, &n.repairs, func(now peer.Time, receipt Receipt) {
-				b.ended(now, r.Key, receipt)
+				b.ended(now, i, receipt)
 				n.Alarms.Set(now, n.advance)
 			})
 		}

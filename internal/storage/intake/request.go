@@ -62,14 +62,6 @@ func (m *Requests) Read(r *wire.Reader) {
 	}
 }
 
-// Keys lists the blobs.
-func (m Requests) Keys() (keys keyset.Keys) {
-	for _, r := range m {
-		keys = append(keys, r.Key)
-	}
-	return keys
-}
-
 // Outcome is the reply to Requests, with how full the store is now.
 type Outcome struct {
 	Stored      keyset.Bits

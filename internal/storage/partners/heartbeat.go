@@ -24,11 +24,10 @@ type pulse struct {
 	heldFrom  peer.Time // since when that news has waited for the ceiling, or zero
 	inView    bool
 	calling   bool
-	refused   bool      // the last heartbeat, for want of room
-	sought    bool      // its address, since it last missed a heartbeat
-	disagreed bool      // on the digest, at the last heartbeat
-	restarted bool      // either of the two has, since their digests last agreed or were compared
-	checkBy   peer.Time // from then on that waits for the ceiling no longer
+	refused   bool // the last heartbeat, for want of room
+	sought    bool // its address, since it last missed a heartbeat
+	disagreed bool // on the digest, at the last heartbeat
+	restarted bool // either of the two has, since their digests last agreed or were compared
 }
 
 const (
@@ -75,7 +74,7 @@ func (t *Table) Follow() {
 // Restarted is told of a partner that may now have an old disk.
 func (t *Table) Restarted(id ring.ID) {
 	if p := t.find(id); p != nil {
-		p.restarted, p.checkBy = true, t.now+leastGap
+		p.restarted = true
 		p.suspect()
 	}
 }

@@ -199,7 +199,9 @@ func (t *Table) Beat(now peer.Time) {
 	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
-		return !p.calling && (idle || p.state == placement.Out && now-p.absentFrom > p.remembered(t.OutAfter))
+		// It is remembered for an hour beyond being out, so that its return costs no reconciling.
+		forgotten := p.state == placement.Out && now-p.absentFrom > time.Hour && (!p.Stable || now-p.absentFrom > t.OutAfter+time.Hour)
+		return !p.calling && (idle || forgotten)
 	})
 	watcher{t}.beat(now)
 	for _, p := range t.list {
@@ -208,15 +210,6 @@ func (t *Table) Beat(now peer.Time) {
 		}
 		reconciler{t}.advance(now, p)
 	}
-}
-
-// remembered is how long a partner is after it falls silent: an hour beyond being out, so that its return
-// costs no reconciling.
-func (p *partner) remembered(outAfter time.Duration) time.Duration {
-	if p.Stable {
-		return outAfter + time.Hour
-	}
-	return time.Hour
 }
 
 func (t *Table) judge(now peer.Time, p *partner) {

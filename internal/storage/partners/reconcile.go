@@ -50,8 +50,6 @@ const (
 	digestsSize, callSize = 300, 250
 	// creditPerFind is the bytes of searching that count as repair for each copy that is found missing.
 	creditPerFind = 1000
-	// smallShare is as many blobs as may be checked one by one, for want of room for a heartbeat.
-	smallShare = 1000
 	// sumAtOnce is as many blobs as can be summed up without holding the node up.
 	sumAtOnce = 10_000
 )
@@ -67,7 +65,8 @@ func differAllOver(a, b keyset.Digest) bool {
 }
 
 func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
-	p.books = books{news: p.news, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: mostlyMissing(mine, theirs), thorough: p.restarted, compareAt: now + leastGap}
+	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= 4*fewKeys // one call, which waits for no ceiling
+	p.books = books{news: p.news, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap}
 	if mine.Count > sumAtOnce {
 		p.arcs = keyset.Arc(ring.Whole).Split()
 	}
@@ -91,10 +90,6 @@ func (t *Table) Tell(key blob.Key, id ring.ID) {
 func (r reconciler) advance(now peer.Time, p *partner) {
 	if p.waiting || p.calling || !p.tried || p.silent {
 		return
-	}
-	// With many partners and busy gossip, the heartbeats after a restart can take minutes. Most of those share few blobs.
-	if p.restarted && now >= p.checkBy && !p.thorough && r.Inventory.Shared(p.ID).Count <= smallShare {
-		p.beginComparing(now, r.Inventory.Shared(p.ID), keyset.Digest{})
 	}
 	if last := len(p.arcs) - 1; p.wholesale && last >= 0 && p.checks.Len() == 0 {
 		r.checkAll(p, p.arcs[last])

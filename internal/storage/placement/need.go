@@ -103,15 +103,15 @@ const (
 
 // Choice is what some keepers have to offer, so that a holder does not ask for what does not exist.
 type Choice struct {
-	campuses []peer.Campus // that have a keeper with room
-	stayOn   []peer.Info   // a few that have room
+	campuses campusCount // that have a keeper with room
+	stayOn   []peer.Info // a few that have room
 }
 
 // ChoiceAmong sums keepers up for Need.
 func ChoiceAmong(keepers []peer.Info) (c Choice) {
 	for _, k := range keepers {
-		if k.Weight > 0 && len(c.campuses) < Campuses && !slices.Contains(c.campuses, k.Campus) {
-			c.campuses = append(c.campuses, k.Campus)
+		if k.Weight > 0 {
+			c.campuses.add(k.Campus)
 		}
 		if k.Weight > 0 && len(c.stayOn) < stayOnCopies && StaysOn(k.Role) {
 			c.stayOn = append(c.stayOn, k)
@@ -175,13 +175,7 @@ func Widen(list, view []peer.Info, copies []Copy) []peer.Info {
 	if listed < listedCopies {
 		return list
 	}
-	keepers := append(make([]peer.Info, 0, len(list)+len(view)), list...)
-	for _, k := range view {
-		if !Includes(list, k.ID) {
-			keepers = append(keepers, k)
-		}
-	}
-	return keepers
+	return slices.Concat(list, slices.DeleteFunc(slices.Clone(view), func(k peer.Info) bool { return Includes(list, k.ID) }))
 }
 
 // Targets ranks the keepers at which one more copy would meet a need.
@@ -200,7 +194,7 @@ func Targets(key blob.Key, need Need, copies []Copy, keepers []peer.Info, limit 
 			need.campus && slices.ContainsFunc(holders, func(h peer.Info) bool { return h.Campus == k.Campus }) ||
 			slices.ContainsFunc(copies, func(c Copy) bool { return c.ID == k.ID })
 	}
-	return rank(key, slices.DeleteFunc(slices.Clone(keepers), useless), holders, down, limit)
+	return Rank(key, slices.DeleteFunc(slices.Clone(keepers), useless), holders, limit, down...)
 }
 
 // Primary is the holder that acts for a blob, so that its others need not: one that is leaving, since it has

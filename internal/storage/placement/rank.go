@@ -30,12 +30,8 @@ func StaysOn(r peer.Role) bool { return r.Stable && !r.Nightly }
 // Rank returns up to limit keepers, in the order in which they should be given the next copies of a blob that
 // the holders have already. Those with room come first, then campuses without a copy, then machines that stay
 // on until two do. The rest is weighted rendezvous hashing, so every node that asks gets the same order.
-func Rank(key blob.Key, keepers, holders []peer.Info, limit int) []peer.Info {
-	return rank(key, keepers, holders, nil, limit)
-}
-
-// rank also avoids, as far as it can, the campuses of holders that are down. They will probably be back.
-func rank(key blob.Key, keepers, holders []peer.Info, down []peer.Campus, limit int) []peer.Info {
+// It avoids, as far as it can, the campuses of holders that are down. They will probably be back.
+func Rank(key blob.Key, keepers, holders []peer.Info, limit int, down ...peer.Campus) []peer.Info {
 	type entrant struct {
 		peer.Info
 		lot      float64
@@ -70,13 +66,11 @@ func rank(key blob.Key, keepers, holders []peer.Info, down []peer.Campus, limit 
 		)
 	}
 	ranked := make([]peer.Info, 0, min(limit, len(entrants)))
-	for len(ranked) < cap(ranked) {
+	for len(ranked) < limit && len(entrants) > 0 {
 		best := slices.MinFunc(entrants, better)
 		entrants = slices.DeleteFunc(entrants, func(e entrant) bool { return e.ID == best.ID })
 		ranked = append(ranked, best.Info)
-		if place(best.Info); len(entrants) == 0 {
-			break
-		}
+		place(best.Info)
 	}
 	return ranked
 }

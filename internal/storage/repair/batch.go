@@ -223,14 +223,14 @@ func (r *Repairer) relocate(key blob.Key) {
 	if !r.Inventory.Has(key) || !r.misplaced(key, copies) {
 		return
 	}
-	stayOn := func(c placement.Copy) int {
+	worth := func(c placement.Copy) int {
 		if c.State == placement.Live && placement.StaysOn(c.Role) {
-			return 1
+			return int(c.State) + 1
 		}
-		return 0
+		return int(c.State)
 	}
 	slices.SortFunc(copies, func(a, b placement.Copy) int {
-		return cmp.Or(stayOn(b)-stayOn(a), int(b.State)-int(a.State), cmp.Compare(placement.Hash(key, a.ID), placement.Hash(key, b.ID)))
+		return cmp.Or(worth(b)-worth(a), cmp.Compare(placement.Hash(key, a.ID), placement.Hash(key, b.ID)))
 	})
 	var ids []ring.ID
 	for _, c := range copies {

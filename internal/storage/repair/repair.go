@@ -6,7 +6,6 @@
 package repair
 
 import (
-	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -51,22 +50,21 @@ type Repairer struct {
 	choice placement.Choice // among the keepers in view
 
 	queues  [priorities]keyset.Table[keyset.None]
-	next    [priorities]blob.Key // each queue is served round and round, so that no key waits for ever behind lower ones
-	working map[blob.Key]int64   // the part of the window that each blob takes
+	next    [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
+	emptyAt [priorities]peer.Time // when each last was
+	working map[blob.Key]int64    // the part of the window that each blob takes
 	taken   int64
 	waking  bool
 	stores  stores
 
-	startAt    peer.Time
-	changedAt  peer.Time // the last change among the partners that it has taken up
-	standingAt peer.Time // when no blob last waited for its primary
-	backingAt  peer.Time // the same for blobs that are short of live copies
-	sweep      *sweep    // nil between sweeps
-	sweepAt    peer.Time
-	retryGap   time.Duration
-	mistrusts  bool // the next sweep is to
-	resets     int  // of the index, that it has seen
-	scrubber   scrubber
+	startAt   peer.Time
+	changedAt peer.Time // the last change among the partners that it has taken up
+	sweep     *sweep    // nil between sweeps
+	sweepAt   peer.Time
+	retryGap  time.Duration
+	mistrusts bool // the next sweep is to
+	resets    int  // of the index, that it has seen
+	scrubber  scrubber
 }
 
 // priority is a blob's place in line. The greater comes first.
@@ -88,6 +86,8 @@ const (
 
 	priorities
 )
+
+var priorityOf = [...]priority{placement.Routine: routine, placement.Spread: spreading, placement.Urgent: urgent, placement.Critical: critical}
 
 type sweep struct {
 	next          blob.Key
@@ -144,11 +144,10 @@ func (r *Repairer) Beat(now peer.Time) {
 		}
 		r.review(key)
 	})
-	if r.queues[standingIn].Len() == 0 {
-		r.standingAt = now
-	}
-	if r.queues[backingUp].Len() == 0 {
-		r.backingAt = now
+	for p := range r.queues {
+		if r.queues[p].Len() == 0 {
+			r.emptyAt[p] = now
+		}
 	}
 	if r.sweep == nil && now >= max(r.sweepAt, r.startAt) {
 		r.sweep, r.sweepAt = &sweep{mistrusts: r.mistrusts || r.resets != r.Index.Resets}, now+budget.Refresh
@@ -157,7 +156,7 @@ func (r *Repairer) Beat(now peer.Time) {
 		r.advanceSweep(now)
 	}
 	r.work(now)
-	r.scrubber.beat(now, r.Env, r.Inventory)
+	r.scrub(now)
 }
 
 func (r *Repairer) advanceSweep(now peer.Time) {
@@ -208,14 +207,8 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	a.need = placement.NeedOf(a.copies, r.choice)
 	primary := placement.Primary(key, a.copies) == 0
 	switch reason := a.need.Reason; {
-	case primary && reason == placement.Critical:
-		a.priority = critical
-	case primary && reason == placement.Urgent:
-		a.priority = urgent
-	case primary && reason == placement.Spread:
-		a.priority = spreading
 	case primary && reason != placement.None:
-		a.priority = routine
+		a.priority = priorityOf[reason]
 	case reason >= placement.Urgent:
 		a.priority = backingUp
 	case r.wouldShed(a.copies) != placement.None:
@@ -238,7 +231,7 @@ func (r *Repairer) work(now peer.Time) {
 	var keys []blob.Key
 	for p := critical; p > nothing && now >= r.startAt; p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
-		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.standingAt+budget.Refresh) || p == backingUp && now < r.backingAt+2*budget.Settle {
+		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.emptyAt[p]+2*budget.Settle {
 			continue
 		}
 		if p < urgent {
@@ -270,11 +263,8 @@ func (r *Repairer) work(now peer.Time) {
 // Each is asked at once, for the record may be old.
 func (r *Repairer) heed(now peer.Time, key blob.Key) {
 	if record, _ := r.Index.Get(key); r.Inventory.Heed(key, record.Location.Hash()) {
-		others := r.Inventory.Others(key)
 		for _, id := range record.Holders() {
-			if id != r.Self.ID && !slices.Contains(others, id) {
-				r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
-			}
+			r.Partners.Believe(now, r.Self.ID, key, peer.Contact{ID: id}, true)
 		}
 	}
 }
