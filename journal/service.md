@@ -35,3 +35,5 @@ dutifully shrunk eight members to the four that could still write. One of those 
 | Do not shrink under five while the view has more keepers. While several keepers are failing, none resigns unless five are well | Kept: 0 of 600. The story fails without either half. |
 
 598 of those were back within 14 s, one in 16 s and one in 62 s: a leader calls a follower that has long been silent only once a minute.
+
+On real processes, with the same seed, 3 of 23 runs failed before, each with such a list in its journals. After the change 28 of 28 passed.
