@@ -35,10 +35,12 @@ A file that cannot be read used to be deleted. A fault of a shared volume would 
 A keeper whose journal fails resigned, for as a leader it blocks its partitions. When all failed together there were no keepers, and up to 90% of gets failed.
 "Stay if few are left" does not work: all see the others well, and go together. So a keeper first gossips that it is failing, and goes 5 s later only if a quarter of its view, and three, are not.
 
-## Two storms
+## Three storms
 
 - **11682.** One machine had the last copies of 20,000 blobs. It had 64 jobs, each of three round trips, and made 265 copies a second (simulated). Batches mend that: the like story takes 25 s where it took 55.
 - **3295.** A node was cut onto an island with two others that it had given up for dead 40 s before. It had no successor for 65 s, and tried only its seeds. Repair had no target: the fault was the overlay's.
+- **3374.** A holder and a keeper were alone on an island, and strangers. The keeper had joined behind a cut, through a host that had lost the holder. We could have excused that in the judge, as no datagram had named one to the other.
+  Instead a tiny ring now passes its silent peers on. A large one takes none, so nobody can aim a fleet's knocks. In storms of nothing but islands, with 45 s allowed for repair, 3 of 600 failed before and 3 of 1,800 after.
 
 ## Repair in batches
 

@@ -78,7 +78,7 @@ func New(now peer.Time, config Config) *Overlay {
 		o.port.Standing = gossip.Member
 	}
 	wiring := (*wiring)(o)
-	o.samples = sampling.New(&o.port, wiring)
+	o.samples = sampling.New(&o.port, wiring, &o.reservoir)
 	o.table = chord.New(now, &o.port, wiring)
 	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour)
 	o.router = lookup.New(lookup.Config{

@@ -83,6 +83,20 @@ func TestTinyRingsFindTheOthersThroughAJoinAddress(t *testing.T) {
 	w.within(40*w.Round, "there is one ring", w.ringRight)
 }
 
+// Storm 3374. The newcomer has never been in reach of anybody but its host, which then dies.
+func TestANewcomerOnAnIslandLearnsWhomItsHostHasLost(t *testing.T) {
+	w := grown(t, 12, 1, 0)
+	host, born := w.Running()[5], w.NewMember()
+	inside := func(h *engine.Host) bool { return h == host.Host || h == born.Host }
+	w.Blocked = func(from, to *engine.Host) bool { return inside(from) != inside(to) }
+	w.Run(time.Minute)
+	w.Start(born, []netip.AddrPort{host.Host.Addr()}, nil)
+	w.Run(30 * time.Second)
+	w.Kill(host)
+	w.Blocked = nil
+	w.within(40*w.Round, "there is one ring", w.ringRight)
+}
+
 func TestAFleetRestartsFromWhatItRemembers(t *testing.T) {
 	w := grown(t, 40, 0.5, 0.3)
 	nodes := w.Running()

@@ -23,6 +23,8 @@ const (
 	ageUnit = 100 * time.Millisecond
 	// maxAge is the most units that fit in two bytes: 27 minutes.
 	maxAge = 1<<14 - 1
+	// GivenUp is the age at which a descriptor is only word of a peer that has fallen silent.
+	GivenUp = maxAge * ageUnit
 )
 
 // WriteDescriptors appends a list. It sends ages, not times, since clocks do not agree.

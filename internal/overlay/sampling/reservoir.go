@@ -49,6 +49,13 @@ func (r *Reservoir) Add(info peer.Info, random *rand.Rand) {
 	r.peers[victim] = info
 }
 
+// Inherit takes in another member's silent peer. That is only hearsay, so it replaces nothing.
+func (r *Reservoir) Inherit(info peer.Info) {
+	if len(r.peers) < reservoirSize && !slices.ContainsFunc(r.peers, func(p peer.Info) bool { return p.ID == info.ID }) {
+		r.peers = append(r.peers, info)
+	}
+}
+
 // Drop takes a peer out.
 func (r *Reservoir) Drop(id ring.ID) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer.Info) bool { return p.ID == id })

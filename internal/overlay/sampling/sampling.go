@@ -32,6 +32,7 @@ const (
 type View struct {
 	port    *gossip.Port
 	rumours gossip.Rumours
+	silent  *Reservoir
 	samples []sample
 
 	partner  ring.ID        // whom the latest shuffle went to, until it answers
@@ -46,8 +47,8 @@ type sample struct {
 }
 
 // New makes an empty view, which tells rumours of each descriptor that arrives.
-func New(port *gossip.Port, rumours gossip.Rumours) *View {
-	return &View{port: port, rumours: rumours, samples: make([]sample, 0, ViewSize+shuffleSize)}
+func New(port *gossip.Port, rumours gossip.Rumours, silent *Reservoir) *View {
+	return &View{port: port, rumours: rumours, silent: silent, samples: make([]sample, 0, ViewSize+shuffleSize)}
 }
 
 // Len is how many samples there are.
@@ -146,12 +147,22 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		v.refer(now, m)
 		return
 	}
-	offer := v.pick(shuffleSize, m.From.ID)
+	offer := v.fillUp(now, v.pick(shuffleSize, m.From.ID))
 	v.reply(now, m, offer)
 	if m.Standing == gossip.Member {
 		received = slices.Insert(received, 0, gossip.Descriptor{Info: m.From, Heard: now})
 		v.merge(now, received, m.From.ID, idsOf(offer))
 	}
+}
+
+// fillUp has a tiny ring pass its silent peers on. It may be an island, whose newcomers would else know of nobody beyond it.
+func (v *View) fillUp(now peer.Time, offer []gossip.Descriptor) []gossip.Descriptor {
+	if silent := v.silent.Peers(); len(offer) < shuffleSize && len(silent) > 0 {
+		for _, i := range v.port.Rand.Perm(len(silent))[:min(len(silent), shuffleSize-len(offer))] {
+			offer = append(offer, gossip.Descriptor{Info: silent[i], Heard: now - gossip.GivenUp})
+		}
+	}
+	return offer
 }
 
 func (v *View) reply(now peer.Time, m *gossip.Message, offer []gossip.Descriptor) {
@@ -170,8 +181,12 @@ func (v *View) refer(now peer.Time, m *gossip.Message) {
 
 func (v *View) merge(now peer.Time, received []gossip.Descriptor, from ring.ID, sent []ring.ID) {
 	for _, d := range received {
-		v.insert(d, gossip.SourceOf(from))
-		v.rumours.Offer(now, d, from)
+		if now-d.Heard < gossip.GivenUp {
+			v.insert(d, gossip.SourceOf(from))
+			v.rumours.Offer(now, d, from)
+		} else if len(v.samples) < shuffleSize && d.ID != v.port.Self.ID {
+			v.silent.Inherit(d.Info)
+		}
 	}
 	v.trim(sent)
 }
