@@ -57,6 +57,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [overload-simulator.md](overload-simulator.md) | Processors and uplinks in the simulator, and the collapse that they show. |
 | [storms-third.md](storms-third.md) | The storms judge by the contract alone, and the one false 404 that no rule can avoid. |
 | [service.md](service.md) | Doubts that no lost disk explains: clustered ids, unbelieved followers and full disks. |
+| [finishing.md](finishing.md) | Only the start of a change of keepers waits for the budget. |
 | [shape.md](shape.md) | Reading it all as a newcomer: what was reshaped, and two fragile tests. |
 | [flakes.md](flakes.md) | Tests that failed by luck, and the bug behind one. |
 | **Using and running it** | |

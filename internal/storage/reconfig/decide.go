@@ -112,7 +112,6 @@ func (l *leader) decide(now peer.Time) {
 			newest.Open = true
 			l.enter(p.span, newest)
 			l.stats.Opened++
-			l.hurryUntil = max(l.hurryUntil, now+2*budget.Call) // until the old list is retired, a failure strikes both
 		case !newest.Open && p.tally(newest).MayOpen(newest.ConfigID, gone): // it is on its way
 		case p.mayTake(next, gone):
 			replaceable = append(replaceable, p)
@@ -273,13 +272,15 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		}
 	}
 	switch since := now - l.openedAt; {
+	case l.Role.Stable && next.Margin() > c.Margin(): // it may be what lets the list bear a power cut
+		return true
+	case since < budget.Refresh/2 && l.doubting+l.refusing == 0 && !l.Budget.Allows(now, budget.Reports):
+		return false // only the start of a change waits for the budget, since those that wait become one
 	case c.Epoch <= l.refusedEpoch && since >= quietPeriod: // no sooner, for a liar can bring that about
 		return true
 	case len(c.Members) < largeConfig || since > driftLimit:
 		return dead+added > 0
-	case l.Role.Stable && dead > 0: // lab machines seldom die, and after a power cut each that is missing counts
-		return true
-	case l.Role.Stable && (len(next.Members) > len(c.Members) || next.Margin() > c.Margin()): // one more may let it bear a power cut
+	case l.Role.Stable && (dead > 0 || len(next.Members) > len(c.Members)): // lab machines seldom die, and after a power cut each that is missing counts
 		return true
 	case since < quietPeriod:
 		return dead > deadMembers || added > 2*deadMembers+1

@@ -28,14 +28,11 @@ type leader struct {
 	outgrownAt peer.Time // since when a new configuration has been due, or zero
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
-	hurryUntil peer.Time // a change is being finished, there has lately been doubt, or a member that has resigned has asked to be let go
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
 	restless    ring.ID // the one node for which its last proposals were made
 	restlessFor int
-
-	informed bool // it has heard enough to decide, once at least
 
 	refusing, doubting int // partitions
 }
@@ -59,38 +56,11 @@ func (l *leader) work(now peer.Time) {
 		return
 	}
 	l.reviewAt = now + budget.Call
-	l.enrol()
-	if l.heardEnough(now) {
-		l.informed = true
+	if l.enrol(); l.heardEnough(now) {
 		l.decide(now)
-	} else if !l.informed {
-		l.doubting = l.backlog(now)
-	} else if !l.Budget.Allows(now, budget.Reports) {
-		l.doubting = max(l.doubting, l.backlog(now))
 	}
 	l.revision = l.Index.Revision
-	if l.doubting > 0 { // the news that it has ended must not wait either, or it could die with this node
-		l.hurryUntil = max(l.hurryUntil, now+budget.Call)
-	}
-	// A round is paid for whole, even into debt, for no decision can rest on answers that trickle in.
-	if l.hurries(now) || l.Budget.Allows(now, budget.Reports) {
-		l.holdRound(now)
-	}
-}
-
-// hurries reports whether a round must not wait for the budget. Doubt, refused puts and drains may take many rounds
-// to end. Each follower's own back-off still paces those.
-func (l *leader) hurries(now peer.Time) bool { return l.doubting+l.refusing > 0 || now < l.hurryUntil }
-
-// backlog counts the partitions that have more configurations than one change leaves, or too few members in the view.
-// A leader that has yet to ask takes those to be in doubt, or it could wait for its budget without ever learning that they are.
-func (l *leader) backlog(now peer.Time) (partitions int) {
-	for _, run := range l.Index.In(l.span) {
-		if h := run.Value.History; len(h.Active) > 2 || !l.Budget.Allows(now, budget.Reports) && !h.RetirableBy(l.notGone(h.Pending())) {
-			partitions += run.Len()
-		}
-	}
-	return partitions
+	l.holdRound(now)
 }
 
 // heardEnough reports whether every follower has reported or is silent. The last two are not waited for long,
@@ -159,7 +129,8 @@ func find(followers []*follower, id ring.ID) *follower {
 	return nil
 }
 
-// holdRound calls every follower that has something to learn, or has not been heard for too long.
+// holdRound calls every follower that has something to learn, or has not been heard for too long. It never waits for
+// the budget, or a leader could sit on a change that is half done, or on a doubt that it does not know of.
 func (l *leader) holdRound(now peer.Time) {
 	mine := l.Index.In(l.span)
 	for _, f := range l.followers {
@@ -268,9 +239,6 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 
 // heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
 func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
-	if !theirs.keeper && slices.ContainsFunc(l.Index.In(l.span), func(mine run) bool { return mine.Value.History.Includes(theirs.member) }) {
-		l.hurryUntil = now + 2*budget.Settle
-	}
 	f := find(l.followers, from.ID)
 	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) &&
 		l.Budget.Grant(now, f.ID, budget.Returns, 1) {

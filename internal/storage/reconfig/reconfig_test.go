@@ -6,8 +6,12 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/role"
 )
 
 // These test the parts that are pure. The stories of package storm play the whole protocol.
@@ -120,7 +124,13 @@ func TestWhenADeputyStandsIn(t *testing.T) {
 
 // On one campus, heirs can say 404 but cannot take a put. So a leader may refuse puts and yet have no doubt.
 func TestALeaderThatRefusesPutsDoesNotWaitForItsBudget(t *testing.T) {
-	if calm, refusing := (leader{}), (leader{refusing: 1}); calm.hurries(0) || !refusing.hurries(0) {
-		t.Error("only a leader in trouble should hurry")
+	all := members(6)
+	r := &Reconfigurer{exchanger: exchanger{Parts: Parts{Env: &env.Env{Budget: budget.New()}, Index: new(keyindex.Index), Role: new(role.Role)}}}
+	r.Budget.Spend(time.Second, budget.Reports, 1<<30)
+	for l, want := range map[*leader]bool{{}: false, {refusing: 1}: true, {doubting: 1}: true, {openedAt: -time.Minute}: true} {
+		l.Reconfigurer = r
+		if got := l.outgrown(time.Second, config(1, true, all[:5]), config(2, false, all[1:])); got != want {
+			t.Errorf("refusing %d, doubting %d, last change at %v: a change is due: %t", l.refusing, l.doubting, l.openedAt, got)
+		}
 	}
 }
