@@ -125,6 +125,14 @@ func (m *Map[T]) find(partition ID) int {
 	return i
 }
 
+// Edges lists the first partition of each run, and the one after its last.
+func Edges[T any](runs []Run[T]) (edges []ID) {
+	for _, run := range runs {
+		edges = append(edges, run.First, run.Last+1)
+	}
+	return edges
+}
+
 // Pieces cuts span at each of the given partitions that lies inside it.
 func Pieces(span Span, starts []ID) []Span {
 	slices.Sort(starts)

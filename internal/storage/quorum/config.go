@@ -82,11 +82,12 @@ func (c Config) all() Set { return 1<<len(c.Members) - 1 }
 func (c Config) pending() Set { return c.all() &^ c.HandedOff &^ c.Inherited }
 
 // Pending lists the members for which nobody has handed off.
-func (c Config) Pending() (members []Member) {
-	pending := c.pending()
-	members = slices.Grow(members, pending.len())
+func (c Config) Pending() []Member { return c.list(c.pending()) }
+
+func (c Config) list(s Set) (members []Member) {
+	members = slices.Grow(members, s.len())
 	for i, m := range c.Members {
-		if pending.has(i) {
+		if s.has(i) {
 			members = append(members, m)
 		}
 	}

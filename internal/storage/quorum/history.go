@@ -213,11 +213,7 @@ func (h History) Pending() (members []Member) {
 // Succeeded returns the members for which only an heir has handed off some configuration.
 func (h History) Succeeded() (members []Member) {
 	for _, c := range h.Active {
-		for i, m := range c.Members {
-			if (c.Inherited &^ c.HandedOff).has(i) {
-				members = append(members, m)
-			}
-		}
+		members = append(members, c.list(c.Inherited&^c.HandedOff)...)
 	}
 	return members
 }

@@ -14,6 +14,14 @@ type Vote struct {
 	MinEpoch uint32
 }
 
+// Voters lists who gave some votes.
+func Voters(votes []Vote) (voters []Member) {
+	for _, v := range votes {
+		voters = append(voters, v.Member)
+	}
+	return voters
+}
+
 // HandOff returns the voter's history, with every older configuration left that it is a member of.
 func (v Vote) HandOff() History {
 	return v.History.superseded(func(c *Config) {
@@ -74,14 +82,6 @@ func (t *Tally) Add(v Vote) {
 // Has reports whether a node has voted.
 func (t *Tally) Has(id ring.ID) bool {
 	return slices.ContainsFunc(t.votes, func(v Vote) bool { return v.ID == id })
-}
-
-// Voters lists who has voted.
-func (t *Tally) Voters() (voters []Member) {
-	for _, v := range t.votes {
-		voters = append(voters, v.Member)
-	}
-	return voters
 }
 
 // Len counts the votes.
@@ -148,7 +148,7 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		}
 		named := gone.Among(c) & c.pending()
 		enough = enough || opens && (backers|named).len() >= c.Quorum()
-		unanimous = unanimous && c.heard(members, heirs).endedBy(named, t.Voters())
+		unanimous = unanimous && c.heard(members, heirs).endedBy(named, Voters(t.votes))
 	}
 	// If every member is here, or its heir, or is gone, then nobody is left who could remember more. But a newer
 	// proposal may be open by now, and the write-offs may have retired the rest without a word from anybody.
@@ -166,15 +166,8 @@ func (t *Tally) Covered() bool {
 	if members, heirs := t.count(current, func(v Vote) bool { return v.History.Knows(current.ConfigID) }); (members | heirs).len() < MinMembers {
 		return false
 	}
-	return len(t.Uncovered()) == 0
-}
-
-// Uncovered returns the configurations that could have recorded a key without any of the voters.
-func (t *Tally) Uncovered() (configs []Config) {
-	for _, c := range t.History.Active {
-		if !c.heard(t.count(c, func(Vote) bool { return true })).retired() {
-			configs = append(configs, c)
-		}
-	}
-	return configs
+	// No configuration may have been able to record a key without any of the voters.
+	return !slices.ContainsFunc(t.History.Active, func(c Config) bool {
+		return !c.heard(t.count(c, func(Vote) bool { return true })).retired()
+	})
 }

@@ -61,12 +61,10 @@ func (x *exchanger) present(p partition.ID, but ring.ID) (members []quorum.Membe
 func (x *exchanger) hasSay(theirs *report) bool {
 	span, teller, view := theirs.span, theirs.member, x.Overlay.Keepers()
 	if !view.Arc.Contains(span.First.Start()) {
-		isSelf := func(m quorum.Member) bool { return m.ID == x.Self.ID }
 		awaitsSelf := func(told run) bool {
-			return slices.ContainsFunc(append(told.Value.History.Pending(), told.Value.History.Succeeded()...), isSelf)
+			return hasID(told.Value.History.Pending(), x.Self.ID) || hasID(told.Value.History.Succeeded(), x.Self.ID)
 		}
-		return slices.ContainsFunc(theirs.runs, awaitsSelf) ||
-			!slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return mine.Value.History.Empty() })
+		return slices.ContainsFunc(theirs.runs, awaitsSelf) || !x.anyHistory(span, quorum.History.Empty)
 	}
 	list, _ := placement.PreferenceList(view, span.First)
 	leads := func(id ring.ID) bool {

@@ -37,13 +37,6 @@ type piece struct {
 
 func (p piece) history() quorum.History { return p.votes[0].History }
 
-func (p piece) voters() (voters []quorum.Member) {
-	for _, v := range p.votes {
-		voters = append(voters, v.Member)
-	}
-	return voters
-}
-
 // tally counts the votes, as they are or as they would be once every voter had synced a proposal.
 func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
 	t := new(quorum.Tally)
@@ -57,15 +50,10 @@ func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
 }
 
 func (l *leader) pieces() (pieces []piece) {
-	var starts []partition.ID
-	for _, run := range l.Index.In(l.span) {
-		starts = append(starts, run.First)
-	}
+	starts := partition.Edges(l.Index.In(l.span))
 	for _, f := range l.followers {
 		if f.report != nil {
-			for _, run := range f.report.runs {
-				starts = append(starts, run.First, run.Last+1)
-			}
+			starts = append(starts, partition.Edges(f.report.runs)...)
 		}
 	}
 	for _, span := range partition.Pieces(l.span, starts) {
@@ -88,7 +76,7 @@ func (l *leader) decide(now peer.Time) {
 	gone := l.writeOffs.gone
 	if len(gone) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
 		for _, p := range l.pieces() {
-			l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(gone, p.voters()) })
+			l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(gone, quorum.Voters(p.votes)) })
 		}
 	}
 	pieces := l.pieces()
@@ -153,8 +141,7 @@ func (l *leader) shrinksTooFar(pieces []piece, next quorum.Config) bool {
 func (p piece) lostNewcomer(proposal quorum.Config, followers []*follower) bool {
 	return slices.ContainsFunc(proposal.Members, func(m quorum.Member) bool {
 		f := find(followers, m.ID)
-		isNew := !slices.ContainsFunc(p.history().Current().Members, func(old quorum.Member) bool { return old.ID == m.ID })
-		return isNew && f != nil && (f.report == nil || !f.report.keeper)
+		return !hasID(p.history().Current().Members, m.ID) && f != nil && (f.report == nil || !f.report.keeper)
 	})
 }
 
@@ -165,7 +152,7 @@ func (p piece) mayTake(next quorum.Config, gone quorum.WriteOffs) bool {
 
 // hasRoom reports whether the history may grow. It always may if the current configuration would then be retired.
 func (p piece) hasRoom(gone quorum.WriteOffs) bool {
-	h, voters := p.history(), p.voters()
+	h, voters := p.history(), quorum.Voters(p.votes)
 	current := h.Current()
 	current.HandedOff = gone.Among(current)
 	if len(h.Active) < manyInDoubt || len(h.Active) <= maxInDoubt && current.RetirableBy(voters) {
@@ -198,7 +185,8 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	next := quorum.Config{Members: []quorum.Member{l.Index.Member}, AsOf: l.writeOffs.asOf()}
 	for _, f := range l.followers {
 		room := f.listed || len(next.Members) < smallestConfig
-		if f.report != nil && f.report.keeper && room && (!f.report.catchingUp || l.isCurrent(pieces, f.report.member)) {
+		isCurrent := func(p piece) bool { return p.history().Current().Includes(f.report.member) }
+		if f.report != nil && f.report.keeper && room && (!f.report.catchingUp || slices.ContainsFunc(pieces, isCurrent)) {
 			next.Members = append(next.Members, f.report.member)
 		}
 	}
@@ -210,10 +198,6 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
 	next.Line = next.Nonce
 	return next
-}
-
-func (l *leader) isCurrent(pieces []piece, m quorum.Member) bool {
-	return slices.ContainsFunc(pieces, func(p piece) bool { return p.history().Current().Includes(m) })
 }
 
 // due lets large configurations wait while the list is still moving, as it is for some seconds after many

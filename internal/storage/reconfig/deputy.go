@@ -9,7 +9,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
-	"driftwood/internal/storage/quorum"
 )
 
 // A keeper in a crash loop stays first in its list, and never finishes a change. So the second keeper, its deputy,
@@ -58,15 +57,17 @@ func (r *Reconfigurer) neglected(own placement.Range) bool {
 	if !r.isDeputy(own) {
 		return false
 	}
-	members := r.Index.Vote(own.Last).History.Newest().Members
-	dead := len(members) - len(r.notGone(members))
+	dead := 0
+	for _, m := range r.Index.Vote(own.Last).History.Newest().Members {
+		if r.hasLeftView(m.ID) {
+			dead++
+		}
+	}
 	return dead > deadMembers || dead == deadMembers && r.Role.Stable
 }
 
-// notGone leaves out the members that this node's view would show if they were keepers, and does not.
-func (r *Reconfigurer) notGone(members []quorum.Member) []quorum.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool {
-		_, inView := r.Directory.InView(m.ID)
-		return !inView && r.Overlay.Keepers().Arc.Contains(m.ID)
-	})
+// hasLeftView reports whether this node's view would show a node if it were a keeper, and does not.
+func (r *Reconfigurer) hasLeftView(id ring.ID) bool {
+	_, inView := r.Directory.InView(id)
+	return !inView && r.Overlay.Keepers().Arc.Contains(id)
 }

@@ -48,6 +48,11 @@ type exchanger struct {
 // replyWithin is how long a reply waits for the pull. After that it says "catching up".
 const replyWithin = 900 * time.Millisecond
 
+// anyHistory reports whether this node's history of some partition of a span passes a test.
+func (x *exchanger) anyHistory(span partition.Span, test func(quorum.History) bool) bool {
+	return slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return test(mine.Value.History) })
+}
+
 // compose reads this node's state on a span.
 func (x *exchanger) compose(span partition.Span, known []quorum.History) report {
 	m := report{member: x.Index.Member, serial: x.Index.Serial, keeper: x.Role.Current().Keeper, known: known}
@@ -110,9 +115,7 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 
 func (x *exchanger) hasNews(theirs *report) bool {
 	return slices.ContainsFunc(theirs.runs, func(told run) bool {
-		return slices.ContainsFunc(x.Index.In(told.Span), func(mine run) bool {
-			return !mine.Value.History.Merge(told.Value.History).Equal(mine.Value.History)
-		})
+		return x.anyHistory(told.Span, func(h quorum.History) bool { return !h.Merge(told.Value.History).Equal(h) })
 	})
 }
 

@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -167,31 +168,18 @@ func (m *member) report(now peer.Time) {
 // or one of a network's first few members, of whom the partition's keepers may have no other way to learn.
 func (x *exchanger) awaited(h quorum.History) bool {
 	current, self := h.Current(), x.Index.Member
-	for _, other := range current.Members {
-		if self.HeirOf(other) || self == other && len(current.Members) < smallestConfig/2 {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(current.Members, self.HeirOf) || slices.Contains(current.Members, self) && len(current.Members) < smallestConfig/2
 }
 
 // next finds the partition that has waited longest for a report from this node.
 func (m *member) next(now peer.Time) (first partition.ID, due bool) {
-	var starts []partition.ID
-	for _, run := range m.Index.In(partition.Everything) {
-		starts = append(starts, run.First)
-	}
-	for _, run := range m.spoken.In(partition.Everything) {
-		starts = append(starts, run.First)
-	}
-	for _, run := range m.untold.In(partition.Everything) {
-		starts = append(starts, run.First)
-	}
+	all := partition.Everything
+	starts := slices.Concat(partition.Edges(m.Index.In(all)), partition.Edges(m.spoken.In(all)), partition.Edges(m.untold.In(all)))
 	for _, own := range m.Role.Ranges() {
 		starts = append(starts, own.First, own.Last+1)
 	}
 	earliest := now
-	for _, span := range partition.Pieces(partition.Everything, starts) {
+	for _, span := range partition.Pieces(all, starts) {
 		if at := m.reportTime(span.First); at <= earliest && (!due || at < earliest) {
 			first, earliest, due = span.First, at, true
 		}

@@ -15,8 +15,8 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -40,9 +40,8 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: writeOffs{gone: quorum.WriteOffs{}}}}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
-	r.writeOffs = writeOffs{gone: quorum.WriteOffs{}}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return r
@@ -131,14 +130,10 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 		return false
 	}
 	enough := min(int(r.Overlay.Population()+0.5), quorum.BearsTwoCrashes)
-	for _, own := range r.Role.Ranges() {
-		for _, run := range r.Index.In(own.Span) {
-			if h := run.Value.History; h.Empty() || slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return len(c.Members) < enough }) {
-				return true
-			}
-		}
+	frail := func(h quorum.History) bool {
+		return h.Empty() || slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return len(c.Members) < enough })
 	}
-	return len(r.Role.Ranges()) == 0
+	return len(r.Role.Ranges()) == 0 || slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.anyHistory(own.Span, frail) })
 }
 
 // Voting reports whether a restart has left no trace: the configurations of its former runs are retired, and this run
@@ -156,7 +151,7 @@ func (r *Reconfigurer) Voting() bool {
 	for _, own := range r.Role.Ranges() {
 		for _, run := range r.Index.In(own.Span) {
 			members := run.Value.History.Current().Members
-			needed := len(members) < peer.WindowSize || slices.ContainsFunc(members, func(m quorum.Member) bool { return m.ID == self.ID })
+			needed := len(members) < peer.WindowSize || hasID(members, self.ID)
 			if needed && !slices.ContainsFunc(members, self.Is) {
 				return false
 			}
@@ -168,12 +163,8 @@ func (r *Reconfigurer) Voting() bool {
 // Released reports whether no configuration that is still active has this node, and the leaders know it,
 // so that it will not be missed.
 func (r *Reconfigurer) Released() bool {
-	for _, run := range r.Index.In(partition.Everything) {
-		if run.Value.History.Includes(r.Index.Member) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(r.untold.In(partition.Everything), func(run partition.Run[flag]) bool { return bool(run.Value) })
+	return !r.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(r.Index.Member) }) &&
+		!slices.ContainsFunc(r.untold.In(partition.Everything), func(run partition.Run[flag]) bool { return bool(run.Value) })
 }
 
 // WriteOff takes the operator's word that a machine will not come back. If that is wrong, a blob that only
@@ -184,11 +175,12 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 	// An order that reaches a node which has long been running is fresh, whatever its clock says.
 	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
-	r.writeOffs.add(now, r.Overlay.Keepers(), id, issued, fresh && (id == r.Self.ID || r.knowsMember(id) || slices.Contains(r.writeOffs.seen, id)))
+	member := r.anyHistory(partition.Everything, func(h quorum.History) bool { return hasID(h.Pending(), id) })
+	r.writeOffs.add(now, r.Overlay.Keepers(), id, issued, fresh && (id == r.Self.ID || member || slices.Contains(r.writeOffs.seen, id)))
 	if fresh { // whoever has a history now brings it, and leaders give them the time
 		r.member.orderedAt = now
 	}
-	if fresh && r.knowsMember(id) { // no leader hands off in its name while any follower is catching up
+	if fresh && member { // no leader hands off in its name while any follower is catching up
 		r.Puller.HurryUntil = now + budget.Refresh
 	}
 	for _, l := range r.leaders {
@@ -196,24 +188,20 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 }
 
-func (r *Reconfigurer) knowsMember(id ring.ID) bool {
-	return slices.ContainsFunc(r.Index.In(partition.Everything), func(run partition.Run[keyindex.State]) bool {
-		return slices.ContainsFunc(run.Value.History.Pending(), func(m quorum.Member) bool { return m.ID == id })
-	})
+func hasID(members []quorum.Member, id ring.ID) bool {
+	return slices.ContainsFunc(members, func(m quorum.Member) bool { return m.ID == id })
 }
 
 // Missing lists the machines that a write-off would name: the lab machines that have left this node's view,
 // and the members that its partitions wait for and that are gone, or have another disk.
 func (r *Reconfigurer) Missing() []ring.ID {
-	view := r.Overlay.Keepers()
-	missing := r.writeOffs.vanished(view)
+	missing := r.writeOffs.vanished(r.Overlay.Keepers())
 	for _, run := range r.Index.In(partition.Everything) {
 		h := run.Value.History
 		for _, c := range h.Active {
 			for _, m := range c.Pending() {
-				_, inView := r.Directory.InView(m.ID)
 				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && now.Disk != m.Disk })
-				if r.writeOffs.gone[m.ID] <= c.AsOf && (emptied || m.ID != r.Self.ID && !inView && view.Arc.Contains(m.ID)) {
+				if r.writeOffs.gone[m.ID] <= c.AsOf && (emptied || m.ID != r.Self.ID && r.hasLeftView(m.ID)) {
 					missing = append(missing, m.ID)
 				}
 			}
