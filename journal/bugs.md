@@ -239,3 +239,4 @@
 | rpc: under heavy churn the ring's gossip left heartbeats no room for minutes, so dead and emptied partners counted as live | Storms 3361 and 15776 | `TestFarPartnersAreMissedWhileGossipFillsTheCeiling`, `TestEmptiedPartnersAreNoticedWhileGossipFillsEveryCeiling` |
 | partners: the comparison after a restart waited for as long as copies kept arriving | Storm 3361 | `TestARollbackIsNoticedWhileCopiesKeepArriving` |
 | sampling: a newcomer to an island learnt of nobody beyond it, and was alone for good once its host had gone | Storm 3374 | `TestANewcomerOnAnIslandLearnsWhomItsHostHasLost` |
+| reconfig: while one campus of three restarted, every list gave up its margin | `TestATermOfPowerCutsStopsNoPut`, once timing had changed | `TestACampusThatOnlyRestartsCostsNoListItsMargin` |

@@ -23,3 +23,9 @@ To put a round off saves nothing, for it must still be held, and it leaves two l
 So a leader that has spent its budget now proposes at most twice a minute, unless it is in doubt, refuses puts, has a member that has resigned, or can raise the margin of a list of lab machines.
 We first left the last out, and `TestATermOfPowerCutsStopsNoPut` failed on two seeds of three. All the exceptions for rounds are gone.
 Each follower's own back-off still paces the calls to it.
+
+## A campus that only restarts
+
+That failure showed one more thing. Two seconds after one campus of three went dark, the leaders had replaced a list with a margin of 3 by one with none, and it took them nine seconds to get it back.
+A power cut on another campus in that time needs the operator. The old list would have borne the absence, so a large list now waits ten seconds before it gives up all its margin, unless it is in doubt or refuses puts.
+A campus that is back by then costs one change where it cost two. The price is that three more deaths in those ten seconds leave a doubt, where it took five.

@@ -198,3 +198,16 @@ func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 		s.demand(NoOperator, s.Await(serviceTime, s.checkService))
 	})
 }
+
+// A list without the campus would have no margin, and the next power cut could then need the operator.
+func TestACampusThatOnlyRestartsCostsNoListItsMargin(t *testing.T) {
+	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+		each(s.onCampus(1), kill)
+		s.After(9*time.Second, func() { each(s.onCampus(1), start) })
+		for began := s.Now(); s.Now()-began < 30*time.Second; s.Run(time.Second) {
+			if s.Lists().Margin() == 0 {
+				t.Fatalf("after %v some list has no margin", s.Now()-began)
+			}
+		}
+	})
+}

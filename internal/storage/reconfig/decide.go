@@ -216,6 +216,9 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	}
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
 	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
+	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
+		return small || l.doubting+l.refusing > 0 || now-l.outgrownAt >= budget.Settle
+	}
 	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
 }
 
