@@ -240,3 +240,4 @@
 | partners: the comparison after a restart waited for as long as copies kept arriving | Storm 3361 | `TestARollbackIsNoticedWhileCopiesKeepArriving` |
 | sampling: a newcomer to an island learnt of nobody beyond it, and was alone for good once its host had gone | Storm 3374 | `TestANewcomerOnAnIslandLearnsWhomItsHostHasLost` |
 | reconfig: while one campus of three restarted, every list gave up its margin | `TestATermOfPowerCutsStopsNoPut`, once timing had changed | `TestACampusThatOnlyRestartsCostsNoListItsMargin` |
+| reconfig: in a long doubt, a history grew by one id whenever a leader took over partitions of two lines, without end | `TestALongDoubtEndsWhenItsMachinesReturn`, once timing had changed | `TestNewLeadersAddNoLinesToALongDoubt` |

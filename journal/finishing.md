@@ -16,6 +16,8 @@ The busiest minute of any node, in B/s, in the trial `shocks` with 200 nodes and
 |---|---|---|---|---|---|---|---|
 | A sixth exception: "reconfig: finish a change that is open without waiting for the budget" | 40,315 | 5,289 | 6,851 | 7,036 | 9,473 | 14,557 | 11,289 |
 | **No round waits, and a proposal does** | 35,418 | 3,275 | 5,719 | 7,134 | 8,462 | 12,874 | 10,069 |
+| The same, as it ended up, with other changes of that day | 35,759 | 4,314 | 6,482 | 6,541 | 9,067 | 13,466 | 11,280 |
+| The same, but three dead members end the wait | 34,310 | 5,720 | 8,379 | 6,860 | 9,052 | 15,964 | 12,196 |
 
 `young`, `upkeep` and `consortium` gave the same figures either way, since their leaders never use the budget up.
 

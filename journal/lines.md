@@ -16,6 +16,7 @@ The floor cannot simply pass a doubt. The missing members may have opened a riva
 A configuration continues a line or starts one. Only its own line can open one that continues, so the argument for the floor holds for each line by itself.
 A leader starts a new line once four retirements have piled up. The line's floor is not stored: it follows from the latest retired id.
 After 1,000 changes during one doubt a history has two configurations and at most six ids. The model check starts lines at will, and passes.
+At first a leader also started a line whenever its partitions were on different ones, so that they became one run. In a long doubt that left an id behind for every fifth new keeper or so, for ever. Such partitions now keep their own lines.
 
 Separate doubts still cost a configuration each. That cannot be avoided, since a write-off must name their machines. So from eight on a leader
 adds one only when a third of the members are gone or puts are at risk, and at 32 it stops; the 503s and `status` already give the write-off's command.

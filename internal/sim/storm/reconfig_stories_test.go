@@ -180,3 +180,22 @@ func TestAShortListTakesInOneMoreLabMachineAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// Each newcomer takes over partitions from leaders that had begun different lines.
+func TestNewLeadersAddNoLinesToALongDoubt(t *testing.T) {
+	university(t, 12, 3, func(t *testing.T, s *storm) {
+		each(s.Machines[6:], kill)
+		s.Run(time.Minute)
+		for range 60 {
+			s.replace(s.Pick((*whole.Machine).Running))
+			s.Run(25 * time.Second)
+		}
+		for _, m := range s.Members() {
+			for _, run := range m.Process.Storage.Index.In(partition.Everything) {
+				if retired := run.Value.History.Retired; len(retired) > 10 {
+					t.Fatalf("partition %04x remembers %v", run.First, retired)
+				}
+			}
+		}
+	})
+}

@@ -121,9 +121,13 @@ func (l *leader) decide(now peer.Time) {
 		} else {
 			l.restless, l.restlessFor = id, 1
 		}
-		next = inLine(next, replaceable, gone)
+		shared := inLine(next, replaceable, gone)
 		for _, p := range replaceable { // all of them, so that they become one run
-			l.enter(p.span, next)
+			if len(p.history().Retired) == 0 {
+				l.enter(p.span, shared)
+			} else { // a doubt keeps it apart anyway, and each line that it left would stay in its history
+				l.enter(p.span, inLine(next, []piece{p}, gone))
+			}
 		}
 	}
 }
