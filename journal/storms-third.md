@@ -122,3 +122,14 @@ unwitnessed, takes every disk back again. The contract's words excuse that 404. 
 So where rollbacks repeat, the judge now asks less than the nodes can often give.
 
 The planted bug is now caught in a story whose answers only the judge looks at. An independent check found that as strict about the judge, and weaker about the storms, which need a fault that makes witnessed rollbacks oftener.
+
+## Two more mistakes of the judge's
+
+Both came up in a sweep of about 8,000 seeds, and in both no rule could have given another answer.
+
+- **A list that a rollback brought back** (1879). Three keepers of the only campus were drained and taken away. Every other disk went back to before that, took a put, and was then restored to a later image.
+  The put had a quorum in the old list too, so the judge waited for the three to "answer since". But they had left that list before the put, and the later image knew it. Every living disk was as after a plain power cut.
+  A keeper that has left a list, and been heard since, now counts whenever that was.
+- **A recorder that nobody knows to ask** (4091). Behind a cut, a machine far from the key became its keeper and heard of it. The other side wrote those keepers off, which is excuse 1. Fourteen seconds after the heal a neighbour
+  of that machine asked, and got the other side's 404. The judge took the machine for one that could have told, since no cut had parted it from the asker. But it was on neither of the key's lists, and had yet to report to them.
+  To ask every former keeper of every key is not possible. Such a machine now counts as silent for 40 rounds after it was cut off from most of those who answered, and an excuse must still hold.

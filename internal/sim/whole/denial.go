@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/overlay"
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -100,7 +101,18 @@ func (d denial) silent(m *Machine) bool {
 	asker, since := d.asker.m, d.began-RingTime
 	lost := max(m.lostAt[asker], asker.lostAt[m])
 	return !m.Running() || max(m.Process.wokeAt(), d.asker.wokeAt()) > since || lost >= d.began || d.foulAt > since ||
-		d.severedSince(since, asker, m) || d.severedSince(since, m, asker)
+		d.severedSince(since, asker, m) || d.severedSince(since, m, asker) || d.unnamed(m)
+}
+
+// unnamed reports whether a machine is too far from the key to keep it, and has lately been cut off from most of those
+// who answered. It may have kept the key beyond the cut, but nobody can know to ask it until it has told them.
+func (d denial) unnamed(m *Machine) bool {
+	near := func(p partition.ID) bool {
+		before := slices.DeleteFunc(d.Keepers(), func(k *Machine) bool { return p.Start().DistanceTo(k.ID) >= p.Start().DistanceTo(m.ID) })
+		return len(before) < peer.WindowSize
+	}
+	inTouch := slices.DeleteFunc(slices.Clone(d.answerers), func(a *Machine) bool { return d.severedSince(d.began-RingTime, m, a) })
+	return 2*len(inTouch) < len(d.answerers) && !near(partition.Of(d.blob.Key)) && !near(partition.Of(partition.Fallback(d.blob.Key)))
 }
 
 // splitByWriteOff is the rest of excuse 1: a write-off "named keepers that were only cut off, or that had confirmed
@@ -203,9 +215,10 @@ func (d denial) undoneOnOneCampus(c confirmation, knowing int) bool {
 }
 
 // answeredSince reports whether a keeper has answered this get, or has been heard since it left the list for a newer one.
+// That may be before the write, if a rollback had brought the list back: it was then no keeper of that time.
 // To have talked of other things, behind a cut, is no answer.
 func (d denial) answeredSince(m *Machine, c confirmation) bool {
-	return m == d.asker.m || slices.Contains(d.answerers, m) || m.heardAt > c.at && slices.ContainsFunc(m.histories, func(e historyEntry) bool {
+	return m == d.asker.m || slices.Contains(d.answerers, m) || slices.ContainsFunc(m.histories, func(e historyEntry) bool {
 		return e.at <= m.heardAt && e.leaves(c)
 	})
 }

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 )
 
@@ -207,6 +209,28 @@ func (s *scene) writeOffAcrossACut() (heal func()) {
 	return heal
 }
 
+// leaveARecorder has newcomers take the labs' place, so many keepers before one that has heard of the key.
+// Those who recorded it are written off.
+func (s *scene) leaveARecorder(behind int) (knows *Machine) {
+	s.put()
+	stopAll(s.labs)
+	s.labs = nil
+	for i := range 60 {
+		s.labs = append(s.labs, s.Add(Spec{Campus: i % 3, AlwaysOn: true}, s.labs...))
+		s.labs[i].Start()
+	}
+	s.Run(2 * RingTime)
+	start := partition.Of(s.blob.Key).Start()
+	slices.SortFunc(s.labs, func(a, b *Machine) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
+	knows, s.asker = s.labs[behind], s.labs[len(s.labs)-1]
+	s.asker.Process.WriteOff([]ring.ID{s.blob.recorders[0].ID})
+	knows.log(keyindex.RecordsEntry(keyindex.Records{{Key: s.blob.Key}}))
+	return knows
+}
+
+// cutOffLately puts a machine and the asker behind a cut, and heals it.
+func (s *scene) cutOffLately(m *Machine) { s.isolate([]*Machine{m, s.asker})() }
+
 func TestAFalse404IsCondemned(t *testing.T) {
 	for name, play := range map[string]func(*scene){
 		"with no fault": (*scene).put,
@@ -218,6 +242,8 @@ func TestAFalse404IsCondemned(t *testing.T) {
 			s.asker.Start()
 			s.Run(30 * time.Second)
 		},
+		"when a far machine has the record, and has not been cut off":        func(s *scene) { s.leaveARecorder(peer.WindowSize) },
+		"when a keeper has the record, and was cut off from the others only": func(s *scene) { s.cutOffLately(s.leaveARecorder(peer.WindowSize - 1)) },
 		"when the asker has the record itself": func(s *scene) {
 			s.put()
 			s.reboot(s.labs[1:2], untouched)
@@ -463,6 +489,9 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 		}},
 		{"a change on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(0) }},
 		{"a change on the only campus undone but for two", 1, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
+		{"only a far machine knows, which was cut off from the keepers", 3, WrittenOff, func(s *scene) {
+			s.cutOffLately(s.leaveARecorder(peer.WindowSize))
+		}},
 		{"a put undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAPutTwice(false) }},
 		{"a change undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAChangeTwice(false) }},
 	} {
@@ -492,6 +521,21 @@ func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
 }
 
 // The first three machines were once a list, on one campus. They have left it, so it confirms no put of theirs.
+// A rollback can bring the list back, so that a later put has a quorum in it.
+func TestAKeeperThatHadLeftAListNeedNotAnswerForIt(t *testing.T) {
+	s := newScene(t, 1)
+	p, crashed, drained := partition.Of(s.blob.Key), s.labs[7], s.labs[8]
+	old := s.listOf(drained.Process.Storage.Index.Vote(p).History.Current())
+	crashed.Destroy()
+	drained.Process.Drain()
+	s.Run(time.Minute)
+	drained.Destroy()
+	d, put := denial{World: s.World, inquiry: s.asker.Process.inquire(s.blob)}, confirmation{at: s.now, partition: p, keepers: old}
+	if !d.answeredSince(drained, put) || d.answeredSince(crashed, put) {
+		t.Error("only the keeper that crashed should be waited for")
+	}
+}
+
 func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {
 	for _, restarted := range []bool{false, true} {
 		s := &scene{World: New(1), t: t}
