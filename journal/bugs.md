@@ -241,3 +241,4 @@
 | sampling: a newcomer to an island learnt of nobody beyond it, and was alone for good once its host had gone | Storm 3374 | `TestANewcomerOnAnIslandLearnsWhomItsHostHasLost` |
 | reconfig: while one campus of three restarted, every list gave up its margin | `TestATermOfPowerCutsStopsNoPut`, once timing had changed | `TestACampusThatOnlyRestartsCostsNoListItsMargin` |
 | reconfig: in a long doubt, a history grew by one id whenever a leader took over partitions of two lines, without end | `TestALongDoubtEndsWhenItsMachinesReturn`, once timing had changed | `TestNewLeadersAddNoLinesToALongDoubt` |
+| reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storm 8990 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
