@@ -137,6 +137,7 @@ func (p *Puller) Advance(now peer.Time) {
 	for _, next := range slices.Clone(p.pulls) {
 		switch {
 		case p.has(func(other *pull) bool { return other.calling && other.Span.Overlaps(next.Span) }):
+		case next.depth == keyset.WithValues && !p.mayCall(now, next): // nobody waits for it, and to look is dear
 		case p.complete(next):
 			p.end(now, next, true)
 		case calling < maxCalling && p.mayCall(now, next):
@@ -157,7 +158,7 @@ func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 func (p *Puller) complete(next *pull) bool {
 	for len(next.todo) > 0 {
 		d := next.todo[len(next.todo)-1]
-		if d.theirs.Count == 0 || d.theirs != p.index.Digest(d.arc(), next.depth) {
+		if d.theirs.Count == 0 || d.theirs.Count != p.index.Count(d.arc()) || d.theirs != p.index.Digest(d.arc(), next.depth) {
 			return false
 		}
 		next.todo = next.todo[:len(next.todo)-1]
@@ -172,7 +173,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 	}
 	d := next.todo[len(next.todo)-1]
 	next.todo, next.calling = next.todo[:len(next.todo)-1], true
-	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Digest(arc, next.depth), d.theirs) {
+	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Count(arc), d.theirs.Count) {
 		rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(arc), next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
 			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
 		})
@@ -212,7 +213,7 @@ func (p *Puller) seekSecond(began peer.Time, next *pull) (calling bool) {
 	arc := next.Span.Arc()
 	next.calling = true
 	rpc.Call(p.Calls, began, list[next.seconds].Contact, rpc.Split, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) {
-		lacking := -int(p.index.Digest(arc, keyset.KeysAlone).Count)
+		lacking := -int(p.index.Count(arc))
 		for _, d := range m.digests {
 			lacking += int(d.Count)
 		}
@@ -232,10 +233,10 @@ func worth(records keyindex.Records) (bytes int) {
 	return bytes
 }
 
-func cheaperToList(mine, theirs keyset.Digest) bool {
+func cheaperToList(mine, theirs uint32) bool {
 	const scattered = 3 // differences, for which a split would end in as many calls as fingerprints save
-	gap := max(mine.Count, theirs.Count) - min(mine.Count, theirs.Count)
-	return mine.Count <= listBelow || mine.Count <= maxFingerprints && gap >= scattered
+	gap := max(mine, theirs) - min(mine, theirs)
+	return mine <= listBelow || mine <= maxFingerprints && gap >= scattered
 }
 
 func (next *pull) takeDigests(d difference, digests keyset.Digests) bool {

@@ -92,6 +92,9 @@ func (x *Index) Digest(arc ring.Arc, depth keyset.Depth) keyset.Digest {
 	return x.records.Digest(arc, depth)
 }
 
+// Count is how many records there are on an arc.
+func (x *Index) Count(arc ring.Arc) uint32 { return x.records.Count(arc) }
+
 // Learn takes at most keyset.MaxKeys records on a member's word, and returns those that were news. It takes none
 // if there is no room, or if that member's keys have used up its quota: budget.Writes or budget.Hearsay.
 func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records ...Record) (news Records, ok bool) {
@@ -175,8 +178,7 @@ func (x *Index) vote(s State) quorum.Vote {
 
 // MayInclude reports whether this node can have all the keys of a span that a digest stands for. If not, it surely lacks one.
 func (x *Index) MayInclude(span partition.Span, theirs keyset.Digest) bool {
-	mine := x.Digest(span.Arc(), keyset.KeysAlone)
-	return theirs.Count == 0 || mine.Count > theirs.Count || mine == theirs
+	return theirs.Count == 0 || x.Count(span.Arc()) > theirs.Count || x.Digest(span.Arc(), keyset.KeysAlone) == theirs
 }
 
 // Merge takes over some of the histories that another node had on a span, when these were its keys.
@@ -231,7 +233,7 @@ func (x *Index) Inherit() {
 func (x *Index) Forget(span partition.Span) {
 	for _, run := range x.states.In(span) {
 		minEpoch, may := x.vote(run.Value).Forget()
-		if may && (!run.Value.History.Empty() || x.Digest(run.Arc(), keyset.KeysAlone).Count > 0) {
+		if may && (!run.Value.History.Empty() || x.Count(run.Arc()) > 0) {
 			x.log.Append(stateEntry(wal.Forgotten, run.Span, State{MinEpoch: minEpoch}))
 			x.remove(run.Span)
 			x.states.Set(run.Span, State{MinEpoch: minEpoch})

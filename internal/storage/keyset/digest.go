@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
@@ -24,9 +25,13 @@ func (s *Sum) Add(key blob.Key, value uint64) { s.count(key, value, 1) }
 // Remove undoes Add.
 func (s *Sum) Remove(key blob.Key, value uint64) { s.count(key, value, -1) }
 
+// streams spread a key over the lanes. Their output is specified, and so the same on every node.
+var streams = sync.Pool{New: func() any { return new(rand.ChaCha8) }}
+
 func (s *Sum) count(key blob.Key, value uint64, times int) {
 	binary.BigEndian.PutUint64(key[:], uint64(key.Position())^value)
-	var stream rand.ChaCha8 // whose output is specified, and so the same on every node
+	stream := streams.Get().(*rand.ChaCha8)
+	defer streams.Put(stream)
 	stream.Seed(key)
 	for i := range s.lanes {
 		s.lanes[i] += uint64(times) * stream.Uint64()

@@ -189,7 +189,19 @@ func (t *Table[V]) Keys(first blob.Key, last ring.ID, limit int) (keys []blob.Ke
 	return keys
 }
 
-// Digest sums up the entries on an arc.
+// Count is the Count of an arc's Digest, at a small part of the cost.
+func (t *Table[V]) Count(arc ring.Arc) (count uint32) {
+	at, i, _ := t.find(FirstAt(arc.First))
+	for _, p := range t.pages[at:] {
+		if p.last().Position() > arc.Last {
+			return count + uint32(sort.Search(len(p.keys)-i, func(n int) bool { return p.keys[i+n].Position() > arc.Last }))
+		}
+		count, i = count+uint32(len(p.keys)-i), 0
+	}
+	return count
+}
+
+// Digest sums up the entries on an arc. It hashes up to a page of keys at each end.
 func (t *Table[V]) Digest(arc ring.Arc, depth Depth) Digest {
 	t.summed = true
 	var sum Sum

@@ -53,7 +53,7 @@ func TestATableAgreesWithAMap(t *testing.T) {
 		}
 		digest := sum.Digest()
 		slices.SortFunc(keys, blob.Key.Compare)
-		if got := table.Keys(FirstAt(arc.First), arc.Last, len(twin)); !slices.Equal(got, keys) || table.Digest(arc, WithValues) != digest {
+		if got := table.Keys(FirstAt(arc.First), arc.Last, len(twin)); !slices.Equal(got, keys) || table.Digest(arc, WithValues) != digest || table.Count(arc) != digest.Count {
 			t.Fatalf("step %d: on %v it lists %d keys and sums up %v; want %v", step, arc, len(got), table.Digest(arc, WithValues), digest)
 		}
 	}
