@@ -147,7 +147,7 @@ func (e *Endpoint) begin(now peer.Time, c *outgoing) {
 // try looks at a call whose wait is over. It ends it, or sends it again if that is worth it, and waits once more.
 func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	rule, congested := rules[c.kind], e.Peers.Congested(now)
-	if now-c.triedAt > remembered { // this node has slept, which is no stall of the peer's
+	if now-c.triedAt > rule.memory() { // this node has slept, which is no stall of the peer's
 		c.movedAt = now
 	}
 	unwanted := c.unwanted != nil && c.unwanted()
@@ -168,7 +168,7 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	case c.heard && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1:
 		e.transmit(now, c, frameWaiting, nil)
 	case e.mayRepeat(now, c):
-		if c.reply.have > 0 || now-c.triedAt > remembered/2 {
+		if c.reply.have > 0 || now-c.triedAt > rule.memory()/2 {
 			e.renumber(c)
 		}
 		e.sendRequest(now, c)
@@ -220,6 +220,8 @@ func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.D
 		return e.Peers.Timeout(c.to.Campus) << (c.unanswered / 3)
 	case c.tries == 1:
 		wait = firstWait
+	case c.unanswered == 1 && c.heard && rules[c.kind].queues(): // or asking after the work would cost more than doing it
+		return min(max(laterWait, now-c.began), rules[c.kind].memory()/4)
 	case c.unanswered == 1 && now-c.began > 2*stall: // long work is asked after less often
 		wait = 2 * laterWait
 	default:

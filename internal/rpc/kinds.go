@@ -74,6 +74,17 @@ const (
 	brief, long = 2 * time.Second, time.Minute
 )
 
+// queues reports whether calls may wait in line at the callee for long, and by the hundred, as repairs do.
+func (r rule) queues() bool { return r.class == Repair && r.work == long }
+
+// memory is how long a callee remembers a call after it last heard of it, at the least.
+func (r rule) memory() time.Duration {
+	if r.queues() {
+		return 8 * remembered
+	}
+	return remembered
+}
+
 var rules = [kinds]rule{
 	Query:   {mayAsk: anybody, mayAnswer: anybody, prompt: true},
 	Answer:  {mayAsk: anybody, mayAnswer: anybody, prompt: true, public: true},

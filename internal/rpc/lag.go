@@ -32,6 +32,8 @@ const (
 	fade, maxLag = 32, 300 * time.Millisecond
 	// congestedLag is below the lag that begins an overload, so background work yields before clients are turned away.
 	congestedLag = 100 * time.Millisecond
+	// lagStep has background work all but stopped at the lag from which an overloaded node refuses gets.
+	lagStep = 10 * time.Millisecond
 	// staleRequest is how long a new request may have waited. By then its caller has asked again, or asked another.
 	staleRequest = 500 * time.Millisecond
 )
@@ -40,6 +42,15 @@ const (
 // It is next to nothing unless the processors are too few.
 func (p *Peers) Lag(now peer.Time) time.Duration {
 	return max(p.lag.here.median(now), p.lag.keepers.median(now))
+}
+
+// Leeway is how much of a window of background work leaves the processors to clients: all of it while nothing waits,
+// half as much for each step of lag, and a sixteenth at most under congestion. It is never nothing.
+func (p *Peers) Leeway(now peer.Time, window int) int {
+	if p.Congested(now) {
+		return max(1, window>>max(4, p.Lag(now)/lagStep))
+	}
+	return max(1, window>>(p.Lag(now)/lagStep))
 }
 
 // NoteLag takes how long the message that is about to be delivered has waited in this machine.

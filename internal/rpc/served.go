@@ -11,7 +11,7 @@ import (
 
 // A request is remembered with its reply, so that a repeat is not handled twice and gets the same parts.
 const (
-	// remembered is how long after the caller was last heard, at the least. maxLife ends a request that it keeps alive for ever.
+	// remembered is for how long after the caller was last heard, for most kinds. maxLife ends a request that it keeps alive for ever.
 	remembered, maxLife = 2 * time.Second, 30 * time.Minute
 	// Load is counted in parts. These bound the memory that all callers, and any one, can tie up.
 	maxLoad        = 16384
@@ -147,7 +147,7 @@ func (e *Endpoint) forgetLater(now peer.Time, c *incoming) {
 	e.Alarms.Set((now + remembered + step).Truncate(step), func(now peer.Time) {
 		switch {
 		case e.served.calls[c.callID] != c:
-		case now-c.heard < remembered && now-c.began < maxLife:
+		case now-c.heard < rules[c.kind].memory() && now-c.began < maxLife:
 			e.forgetLater(now, c)
 		default:
 			e.forget(c)

@@ -80,7 +80,7 @@ func (l *load) add(sender ring.ID, size int64, change int) {
 
 const (
 	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
-	// so that they never hold up those that cannot, and a congested node does an eighth.
+	// so that they never hold up those that cannot, and a node that lags does far fewer.
 	maxOfAKind, maxRepairBytes = 64, 32 << 20 // puts, and repairs
 	// No one sender may take all the places.
 	maxPerSender = 48
@@ -179,7 +179,7 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, reason placement.Reason
 	if l.count >= maxOfAKind/share && !hogged || l.senders[sender] >= maxPerSender {
 		return false
 	}
-	return hogged || l.bytes < maxRepairBytes/int64(share) && (l.count < maxOfAKind/8 || !n.Peers.Congested(now))
+	return hogged || l.bytes < maxRepairBytes/int64(share) && l.count < n.Peers.Leeway(now, maxOfAKind)
 }
 
 // refusal is Stored if there is none.
