@@ -18,29 +18,31 @@ import (
 type Class int
 
 const (
-	Put    Class = iota // costs as much as several gets, and has nobody watching
+	Proof  Class = iota // is the quorum read for a key that its likeliest keepers do not know: ten gets' work, for a 404
+	Put                 // costs as much as several gets, and has nobody watching
 	Get                 // begins a search of the network
 	Stream              // is a get for a file that somebody has begun to play, and is never turned away
 )
 
-// A ramp refuses no calls up to one lag, and all of them from another.
-type ramp struct{ none, all time.Duration }
+// A ramp refuses nothing until the lag has passed its onset, for a machine that is merely busy has the smaller lags too.
+// It then refuses no calls up to one lag, and all of them from another.
+type ramp struct{ onset, none, all time.Duration }
 
 func (r ramp) share(lag time.Duration) float64 { return float64(lag-r.none) / float64(r.all-r.none) }
 
 const (
-	// onset is the lag that begins an overload. A get waits at about ten machines in turn, so it is then about to be late.
-	// Until then nothing is refused, for a machine that is merely busy has the smaller lags too.
-	onset = 250 * time.Millisecond
+	// late is the lag at which a get, which waits at about ten machines in turn, is about to miss its time.
+	late = 250 * time.Millisecond
 	// overloadMemory spans the gap between two calls at a quiet node. Within it, too, nothing is refused once the lag has gone.
 	overloadMemory = 10 * time.Second
 )
 
-// ramps hold the lag below the onset, where less is repeated in vain. Puts give way until gets need not.
+// ramps hold the lag below their onsets, where less is repeated in vain. Each class gives way until the next need not.
 // The gets' is long because the lag is known late: on a steep ramp the door swings, and processors lie idle.
-var ramps = [...]ramp{
-	Put: {10 * time.Millisecond, 50 * time.Millisecond},
-	Get: {50 * time.Millisecond, onset},
+var ramps = [Stream]ramp{
+	Proof: {100 * time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond},
+	Put:   {late, 10 * time.Millisecond, 50 * time.Millisecond},
+	Get:   {late, 50 * time.Millisecond, late},
 }
 
 // Door is a node's admission control. Its owner sets the exported fields.
@@ -48,19 +50,21 @@ type Door struct {
 	Lag  func(now peer.Time) time.Duration // rpc.Peers.Lag
 	Rand *rand.Rand
 
-	// An overload lasts for as long as something has to be refused.
-	overloadEnds peer.Time
+	// A class's overload lasts for as long as some of its own calls have to be refused.
+	overloadEnds [Stream]peer.Time
 }
 
 // Admit reports whether a call may begin.
 func (d *Door) Admit(now peer.Time, class Class) bool {
 	lag := d.Lag(now)
-	if lag > onset {
-		d.overloadEnds = now + overloadMemory
+	for each, ramp := range ramps {
+		if lag > ramp.onset {
+			d.overloadEnds[each] = now + overloadMemory
+		}
 	}
-	if class == Stream || now >= d.overloadEnds || d.Rand.Float64() >= ramps[class].share(lag) {
+	if class == Stream || now >= d.overloadEnds[class] || d.Rand.Float64() >= ramps[class].share(lag) {
 		return true
 	}
-	d.overloadEnds = now + overloadMemory
+	d.overloadEnds[class] = now + overloadMemory
 	return false
 }

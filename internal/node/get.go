@@ -99,7 +99,7 @@ func (n *Node) singleflight(ctx context.Context, key blob.Key, deadline time.Tim
 	n.loop.enter(func(now peer.Time) {
 		if s, shared = n.searches[key]; shared {
 			s.waiters++
-		} else if len(n.searches) < maxSearches && n.door.Admit(now, classOf(ctx)) {
+		} else if len(n.searches) < maxSearches && n.storage.Blobs.Door.Admit(now, classOf(ctx)) {
 			s = n.startSearch(now, key)
 		}
 	})

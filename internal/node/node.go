@@ -17,7 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
@@ -93,7 +92,6 @@ type Node struct {
 	storage  *storage.Node
 	orders   *orders.Gossip
 	searches map[blob.Key]*search
-	door     admission.Door
 	campuses campusNames
 	resting  string // why
 	started  peer.Time
@@ -161,7 +159,6 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
 	n.ceiling, n.peers = n.mux.Ceiling, new(rpc.Peers)
-	n.door = admission.Door{Lag: n.peers.Lag, Rand: newRand()}
 	n.overlay = overlay.New(now, overlay.Config{
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),

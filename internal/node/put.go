@@ -62,7 +62,7 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	isNote := key != body.Sum()
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		if !n.door.Admit(now, admission.Put) {
+		if !n.storage.Blobs.Door.Admit(now, admission.Put) {
 			answer(nil, errOverloaded)
 			return
 		}

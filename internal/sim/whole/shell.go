@@ -16,10 +16,9 @@ import (
 	"driftwood/internal/storage/blobs"
 )
 
-// shell is what a process with a Host has besides: a queue, the door, and the orders' own gossip.
+// shell is what a process with a Host has besides: a queue, and the orders' own gossip.
 type shell struct {
 	chores []chore
-	door   admission.Door
 	orders *orders.Gossip
 }
 
@@ -34,9 +33,8 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 		return
 	}
 	p.idle()
-	p.door = admission.Door{Lag: p.peers.Lag, Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0))}
 	p.orders = orders.New(now, orders.Config{
-		Network: authority.Network(), Sender: p.sender(mux.Orders), Rand: p.door.Rand,
+		Network: authority.Network(), Sender: p.sender(mux.Orders), Rand: rand.New(rand.NewPCG(m.w.Rand.Uint64(), 0)),
 		Partner: p.Overlay.RandomMember, Founder: founder, Ceiling: p.Ceiling,
 		Keep: func(o member.Order) { m.disk.signed = append(slices.Clip(m.disk.signed), o) },
 		Obey: func(now peer.Time, o member.Order) {
@@ -78,7 +76,7 @@ func (p *Process) get(began peer.Time, b *Blob, done func(peer.Time, blobs.Got))
 		p.Storage.Blobs.Get(now, b.Key, done)
 	case !p.orders.Informed(now) && !p.orders.Offline(now) && now-began < patience:
 		p.later(poll, func(peer.Time) { p.get(began, b, done) })
-	case now-began >= patience || !p.door.Admit(now, admission.Get):
+	case now-began >= patience || !p.Storage.Blobs.Door.Admit(now, admission.Get):
 		done(now, blobs.Got{Err: ErrTurnedAway})
 	default:
 		p.Storage.Blobs.Get(now, b.Key, done)
@@ -86,7 +84,7 @@ func (p *Process) get(began peer.Time, b *Blob, done func(peer.Time, blobs.Got))
 }
 
 func (p *Process) put(now peer.Time, b *Blob, done func(peer.Time, []ring.ID, error)) {
-	if p.m.Host == nil || p.door.Admit(now, admission.Put) {
+	if p.m.Host == nil || p.Storage.Blobs.Door.Admit(now, admission.Put) {
 		p.Storage.Blobs.Put(now, b.Key, b.Size, false, done)
 	} else {
 		done(now, nil, ErrTurnedAway)

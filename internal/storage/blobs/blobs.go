@@ -5,6 +5,7 @@
 package blobs
 
 import (
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
@@ -40,12 +41,14 @@ type Parts struct {
 // Service makes one node's requests, and votes in those of others.
 type Service struct {
 	Parts
+	// Door is for the host to ask before it begins a get or a put.
+	Door      admission.Door
 	largePuts int // under way, which share this node's uplink
 }
 
 // New begins to serve.
 func New(parts Parts) *Service {
-	s := &Service{Parts: parts}
+	s := &Service{Parts: parts, Door: admission.Door{Lag: parts.Peers.Lag, Rand: parts.Rand}}
 	rpc.Handle(s.Calls, rpc.Read, s.serveRead)
 	rpc.Handle(s.Calls, rpc.Notes, s.serveNotes)
 	rpc.Handle(s.Calls, rpc.Attest, s.serveAttest)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
@@ -33,7 +34,10 @@ const (
 	readCalls = peer.WindowSize
 )
 
-var errNoKeeper = errors.New("none of the machines that keep this key can be reached")
+var (
+	errNoKeeper = errors.New("none of the machines that keep this key can be reached")
+	errNoProof  = errors.New("the blob was not found, but the network is too busy to make sure that it does not exist")
+)
 
 // A get takes these steps, and ends at the first that brings a body:
 //
@@ -142,7 +146,11 @@ func (g *get) giveUp(now peer.Time) {
 }
 
 func (g *get) read(now peer.Time) {
-	g.reads++
+	if g.reads++; !g.Recorded() && !g.Door.Admit(now, admission.Proof) {
+		g.search, g.reads = &search{verdict: errNoProof}, maxReads
+		g.Advance(now)
+		return
+	}
 	g.search = &search{
 		Service: g.Service, question: g.Question(), keepers: g.keepers,
 		heard: func(now peer.Time, b ballot, reply rpc.Reply) {
