@@ -102,6 +102,9 @@ func (c *Canvass[M, P]) Doubt(to peer.Contact) {
 	}
 }
 
+// Overloaded says that a peer has answered that it is too busy. As after a silence, to ask another is extra work.
+func (c *Canvass[M, P]) Overloaded() { c.missed++ }
+
 // Again lets a peer be asked once more.
 func (c *Canvass[M, P]) Again(to peer.Contact) {
 	c.asked = slices.DeleteFunc(c.asked, func(other peer.Contact) bool { return other == to })

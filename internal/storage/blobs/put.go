@@ -131,6 +131,9 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 	p.stores = &rpc.Canvass[intake.Receipt, *intake.Receipt]{
 		Endpoint: p.Calls, Kind: rpc.Store, Request: p.storeRequest, Ranked: p.ranked, Width: p.width,
 		Heard: func(_ peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
+			if receipt == intake.Busy {
+				p.stores.Overloaded()
+			}
 			if receipt != intake.Stored {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
