@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/placement"
 )
 
 // Got is how a get ended.
@@ -41,8 +40,8 @@ var (
 
 // A get takes these steps, and ends at the first that brings a body:
 //
-//  1. It finds the key's keepers, and asks the four that are likeliest to hold the blob.
-//  2. Any that does not hold it names those who do, and they are asked.
+//  1. It finds the key's keepers, and asks two of the four that are likeliest to hold the blob.
+//  2. Any that does not hold it names those who do, and they are asked. So are the other two, if nobody does.
 //  3. If those are silent, it fails: the blob exists, and nobody else would know where.
 //  4. If they deny having it, or nobody has its record, all the keepers are asked. That finds it, or may prove it absent.
 //
@@ -93,17 +92,11 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 func (g *get) askLikely(now peer.Time, found directory.Located) {
 	g.result.Hops, g.result.Located = max(g.result.Hops, found.Hops), cmp.Or(g.result.Located, now)
 	if record, known := g.Index.Get(g.key); known {
-		g.Follow(now, g.Fetcher.Holders(now, record))
+		g.Follow(g.Fetcher.Holders(now, record))
 	}
-	if g.keepers = found.Keepers; g.FirstOffer != 0 {
-		found.Keepers = nil
+	if g.keepers = found.Keepers; g.FirstOffer == 0 {
+		g.Guess(found.Keepers)
 	}
-	ranked := placement.Rank(g.key, found.Keepers, nil, 2*placement.Copies)
-	likely := min(len(ranked), placement.Copies)
-	for _, keeper := range ranked[:likely] {
-		g.Ask(now, fetch.Referral{Contact: keeper.Contact})
-	}
-	g.Reserve = ranked[likely:]
 	g.Advance(now)
 }
 

@@ -14,16 +14,16 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/placement"
 )
 
-// A Fetch collects offers, gives the host's transfer as many good sources as it can, and starts over without
-// those that sent wrong bytes.
+// A Fetch collects offers, gives the host's transfer the good ones, and starts over without those that sent wrong bytes.
+// To ask a stranger costs a handshake, so it asks two at first. Others are asked if those bring no offer
+// from an idle source, or if the body is slow to come.
 type Fetch struct {
 	// Dry is called whenever nothing is under way and nobody is left to try. It may Ask others, or Finish.
 	// Slow, which may be nil, is the same for when all who have yet to answer are overdue.
 	Dry, Slow func(peer.Time)
-	// Reserve is asked, two at a time, if all who were asked first are silent.
-	Reserve []peer.Info
 	// Done is called once.
 	Done func(peer.Time, error)
 	// FirstOffer is when the first source was found, or zero. Size is that of the body being fetched.
@@ -35,9 +35,13 @@ type Fetch struct {
 	purpose env.Purpose
 
 	asks      rpc.Canvass[Answer, *Answer]
+	ranked    []peer.Info // are asked two at a time, until one answers
+	guesses   []Referral  // may hold it by their rank
+	leads     []Referral  // hold it by another's word, and have yet to be asked
 	answered  []ring.ID
 	named     []ring.ID // as holders, by a key's record
-	referrals int       // asked on another's suggestion
+	records   int       // how many have named them
+	referrals int       // all the leads that there have been
 	unplaced  []ring.ID // holders that were named without an address
 	searching bool
 	passes    map[ring.ID]Pass
@@ -63,6 +67,10 @@ const (
 	maxReferrals = 16
 	// choosiness is how long a busy or suspect source waits for a better one: about a round trip.
 	choosiness = 80 * time.Millisecond
+	// usualTransfer is a little more than 2 MB need on a laptop's link, from across the country.
+	usualTransfer = 250 * time.Millisecond
+	// A body over nearAbove is worth asking its readers for at once, since one may be on this campus.
+	nearAbove = 256 << 10
 	// maxAttempts allows for one mixed transfer and then each source alone.
 	maxAttempts = 10
 )
@@ -78,7 +86,7 @@ func (n *Fetcher) New(key blob.Key, purpose env.Purpose) *Fetch {
 			return q
 		},
 		Heard:  func(now peer.Time, _ peer.Info, a Answer, reply rpc.Reply) { f.Consider(now, a, reply) },
-		Ranked: func(peer.Time) []peer.Info { return f.Reserve },
+		Ranked: func(peer.Time) []peer.Info { return f.ranked },
 		Width:  func() int { return 2 },
 	}
 	return f
@@ -122,6 +130,34 @@ func (f *Fetch) Question() Question {
 	return q
 }
 
+// Guess takes the key's keepers, of which those that rank first are likeliest to hold the body. The nearest of
+// those are asked first. The caller then calls Advance.
+func (f *Fetch) Guess(keepers []peer.Info) {
+	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
+	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
+	distance := func(k peer.Info) time.Duration {
+		if k.Campus == f.n.Self.Campus {
+			return 0
+		}
+		return f.n.Peers.Timeout(k.Campus)
+	}
+	slices.SortStableFunc(likely, func(a, b peer.Info) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, k := range likely {
+		f.guesses = append(f.guesses, Referral{Contact: k.Contact})
+	}
+}
+
+// widen asks the leads. It asks the guesses too, unless two nodes have shown the record.
+func (f *Fetch) widen(now peer.Time) {
+	if f.records < 2 || f.Denied() || f.FirstOffer != 0 {
+		f.leads, f.guesses = append(f.leads, f.guesses...), nil
+	}
+	for _, to := range f.leads {
+		f.Ask(now, to)
+	}
+	f.leads = nil
+}
+
 // Ask asks a node for an offer, unless it has been asked. The caller then calls Advance.
 func (f *Fetch) Ask(now peer.Time, to Referral) {
 	if !f.asks.Asked(to.Contact) {
@@ -137,14 +173,16 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	if !reply.OK {
 		return
 	}
-	f.answered, f.Reserve = append(f.answered, reply.From.ID), nil
+	f.answered, f.ranked = append(f.answered, reply.From.ID), nil
 	switch {
 	case f.purpose != env.ForClient || !reply.From.MayStore:
 	case !a.Durable:
-		f.Follow(now, a.Others)
+		f.Follow(a.Others)
 	case !f.n.Private: // a holder names other readers, and to ask them is to tell them what this node reads
 		for _, reader := range a.Others {
-			f.refer(now, reader)
+			if f.refer(reader) && a.Offer.Size > nearAbove {
+				f.Ask(now, reader)
+			}
 		}
 	}
 	same := func(c candidate) bool { return c.ID == reply.From.ID }
@@ -156,8 +194,9 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 	f.offers = append(f.offers, candidate{source, a.Offer.Size, a.Offer.Busy, reply.From.MayStore})
 }
 
-// Follow asks the holders that a key's record names.
-func (f *Fetch) Follow(now peer.Time, holders []Referral) {
+// Follow notes the holders that a key's record names. The caller then calls Advance.
+func (f *Fetch) Follow(holders []Referral) {
+	f.records += min(len(holders), 1)
 	for _, holder := range holders {
 		known := slices.Contains(f.named, holder.ID)
 		if !known && len(f.named) < maxReferrals {
@@ -165,18 +204,20 @@ func (f *Fetch) Follow(now peer.Time, holders []Referral) {
 		}
 		if holder.Addr.IsValid() {
 			f.unplaced = slices.DeleteFunc(f.unplaced, func(id ring.ID) bool { return id == holder.ID })
-			f.refer(now, holder)
+			f.refer(holder)
 		} else if !known && len(f.unplaced) < maxReferrals {
 			f.unplaced = append(f.unplaced, holder.ID)
 		}
 	}
 }
 
-func (f *Fetch) refer(now peer.Time, to Referral) {
-	if f.referrals < maxReferrals && !f.asks.Asked(to.Contact) {
-		f.referrals++
-		f.Ask(now, to)
+// refer reports whether it takes a node as a new lead.
+func (f *Fetch) refer(to Referral) bool {
+	if f.referrals == maxReferrals || f.asks.Asked(to.Contact) || slices.ContainsFunc(f.leads, func(lead Referral) bool { return lead.Contact == to.Contact }) {
+		return false
 	}
+	f.referrals, f.leads = f.referrals+1, append(f.leads, to)
+	return true
 }
 
 // search looks up one of the holders whose address nobody has given. It is the last resort, for it is dear.
@@ -209,6 +250,11 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
 
 func (f *Fetch) advance(now peer.Time) {
+	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
+	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
+	if !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
+		f.widen(now)
+	}
 	expected := len(f.asks.Expected()) > 0
 	switch {
 	case f.transfer != nil:
@@ -232,6 +278,7 @@ func (f *Fetch) advance(now peer.Time) {
 		f.offers, f.sources, f.Size = f.offers[1:], []candidate{first}, first.size
 		f.attempts++
 		f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first.Source, f.transferred)
+		f.n.Alarms.SetUnless(now+usualTransfer, f.Over, f.widen)
 		f.reinforce(now)
 	}
 }
