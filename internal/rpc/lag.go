@@ -13,6 +13,7 @@ import (
 type lag struct {
 	here, keepers samples
 	lastKeepers   [3]ring.ID // whose samples were taken
+	peakGoneAt    peer.Time  // when the longest two waits in a row here will have faded
 	staleAt       peer.Time  // when the message in hand was read, if it is stale
 }
 
@@ -44,13 +45,15 @@ func (p *Peers) Lag(now peer.Time) time.Duration {
 	return max(p.lag.here.median(now), p.lag.keepers.median(now))
 }
 
-// Leeway is how much of a window of background work leaves the processors to clients: all of it while nothing waits,
+// Leeway is how much of a window of background work leaves the processor to clients: all of it while nothing waits,
 // half as much for each step of lag, and a sixteenth at most under congestion. It is never nothing.
+// It shrinks at once and grows as the lag fades, or each lull would let in a burst.
 func (p *Peers) Leeway(now peer.Time, window int) int {
+	steps := max(0, p.lag.peakGoneAt-now) / fade / lagStep
 	if p.Congested(now) {
-		return max(1, window>>max(4, p.Lag(now)/lagStep))
+		steps = max(steps, 4)
 	}
-	return max(1, window>>(p.Lag(now)/lagStep))
+	return max(1, window>>steps)
 }
 
 // NoteLag takes how long the message that is about to be delivered has waited in this machine.
@@ -61,6 +64,7 @@ func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
 	}
 	if now-l.here.at >= sampleGap {
 		l.here.add(now, waited)
+		l.peakGoneAt = max(l.peakGoneAt, min(l.here.goneAt[0], l.here.goneAt[1], now+fade*congestedLag))
 	}
 }
 

@@ -219,3 +219,20 @@ func TestARepairInVainLeavesRoomToWatchTheCopies(t *testing.T) {
 		t.Errorf("it leaves %d bytes for heartbeats, and counts %d", e.Ceiling.Room(0, upkeep.Holders), e.Bytes(Maintenance))
 	}
 }
+
+func TestARepairThatWaitsInLineIsSeldomAskedAfterAndHandledOnce(t *testing.T) {
+	const takes = 2 * time.Minute
+	var m *mesh
+	handled, answered := 0, false
+	m = newMesh(2, Copy, func(began peer.Time, _ peer.Identity, _ Raw, respond Respond) {
+		handled++
+		respond(began, Progress(func() int64 { return int64(m.datagrams[2]) }))
+		m.Set(began+takes, func(now peer.Time) { respond(now, Raw{}) })
+	})
+	Call(m.nodes[0], 0, member(2).Contact, Copy, Raw{}, func(_ peer.Time, _ Raw, reply Reply) { answered = reply.OK })
+	m.Set(time.Minute, func(peer.Time) { m.dead[2] = true }) // for one datagram
+	m.Set(time.Minute+4*time.Second, func(peer.Time) { m.dead[2] = false })
+	if m.run(2 * takes); !answered || handled != 1 || m.datagrams[2] > int(takes/(3*time.Second)) {
+		t.Errorf("answered %t, handled %d times, with %d datagrams", answered, handled, m.datagrams[2])
+	}
+}

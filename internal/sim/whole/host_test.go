@@ -32,7 +32,7 @@ func hosted(t *testing.T) (*World, *Host, *Blob) {
 func read(w *World, b *Blob) (all, inTime, turnedAway int) {
 	stop := w.Poisson(200, func() {
 		all++
-		w.Pick(func(m *Machine) bool { return !m.Has(b) }).Get(b, func(a Answer) {
+		w.Pick(func(m *Machine) bool { return m.Running() && !m.Has(b) }).Get(b, func(a Answer) {
 			if a.Err == nil && a.Wait < 2*time.Second {
 				inTime++
 			} else if errors.Is(a.Err, ErrTurnedAway) {
@@ -111,5 +111,34 @@ func TestAWriteOffSpreadsByTheOrdersOwnGossipAndOutlivesARestart(t *testing.T) {
 	restarted.Start()
 	if err := allKnow(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestGetsStayInTimeBesideARepairThatWouldFillTheHost(t *testing.T) {
+	w, host, b := hosted(t)
+	w.Stock(20_000, 1000)
+	w.Run(time.Minute)
+	before := host.Work
+	read(w, b)
+	host.Cores = 2 * (host.Work - before).Seconds() / 15
+	lost := w.Select(func(m *Machine) bool { return !m.Has(b) })[:8]
+	for _, m := range lost {
+		m.Destroy()
+	}
+	w.Run(10 * time.Second)
+	if all, inTime, _ := read(w, b); inTime < all*99/100 || host.Repair == 0 {
+		t.Errorf("%d of %d gets were in time, beside %v of repair", inTime, all, host.Repair)
+	}
+}
+
+func TestProofsOfAbsenceGiveWayToGets(t *testing.T) {
+	w, host, b := hosted(t)
+	before := host.Work
+	read(w, b)
+	host.Cores = 1.5 * (host.Work - before).Seconds() / 15
+	w.Poisson(100, func() { w.Pick((*Machine).Running).Get(w.NewBlob(0), func(Answer) {}) })
+	w.Run(10 * time.Second)
+	if all, inTime, _ := read(w, b); inTime < all*99/100 {
+		t.Errorf("%d of %d gets were in time", inTime, all)
 	}
 }
