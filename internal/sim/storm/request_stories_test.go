@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/upkeep"
 )
 
 // Stories of what a request costs when peers are slow or silent.
@@ -64,4 +66,64 @@ func TestAGetWhoseHoldersAreCutOffFailsWithoutAQuorumRead(t *testing.T) {
 			t.Errorf("at %v, %v answered %v after %d datagrams of quorum reads", began, reader, answer.Err, reads)
 		}
 	}
+}
+
+func TestAGetAsksTwoKeepersAndTheRestOnlyIfThoseFail(t *testing.T) {
+	s := story(t, shape{Size: 30, Campuses: 5, AlwaysOn: 1})
+	s.Run(time.Minute)
+	b := s.NewBlob(smallBlob)
+	if err := s.answerOf(s.Pick(member).Put, b); err != nil {
+		t.Fatal(err)
+	}
+	s.Run(10 * time.Second)
+	readers := s.Select(func(m *whole.Machine) bool { return !m.Has(b) })
+	for _, reader := range readers[:10] { // by the third, the holders name other readers
+		const callWithHandshake = 4
+		before := s.Profile[whole.Asks].Datagrams
+		err := s.answerOf(reader.Get, b)
+		if s.Run(time.Second); err != nil || s.Profile[whole.Asks].Datagrams-before > 2*callWithHandshake {
+			t.Errorf("a get took %d datagrams of offers: %v", s.Profile[whole.Asks].Datagrams-before, err)
+		}
+	}
+	each(b.Holders()[1:], kill)
+	for _, reader := range readers[10:20] {
+		reader.Get(b, func(a whole.Answer) {
+			if a.Err != nil {
+				t.Errorf("with one holder left: %v", a.Err)
+			}
+		})
+	}
+	s.Run(10 * time.Second)
+}
+
+func TestAPutDoesNotGoRoundKeepersThatAreAllBusy(t *testing.T) {
+	const puts = 3000
+	s := story(t, shape{Size: 24, Campuses: 4, AlwaysOn: 1})
+	s.Run(time.Minute)
+	before := s.Profile[whole.Puts].Datagrams
+	for range puts {
+		s.Pick(member).Put(s.NewBlob(1000), func(whole.Answer) {})
+	}
+	s.Run(300 * time.Millisecond)
+	if each := (s.Profile[whole.Puts].Datagrams - before) / puts; each > 20 {
+		t.Errorf("a put took %d datagrams", each)
+	}
+}
+
+// The first to start find the others silent, and their ceilings are full by the time they should ask again.
+func TestLabsThatRestartOneAfterAnotherReplaceNoCopies(t *testing.T) {
+	university(t, 70, 7, func(t *testing.T, s *storm) {
+		s.Stock(2000, stockedBlob)
+		s.Run(time.Minute)
+		each(s.Machines, kill, func(m *whole.Machine) { s.After(s.Between(0, 8*time.Second), m.Start) })
+		s.After(6*time.Second, func() {
+			each(s.Select((*whole.Machine).Running), func(m *whole.Machine) {
+				p := m.Process
+				p.Do(func(now peer.Time) { p.Ceiling.Charge(now, p.Ceiling.Room(now, upkeep.Ring)) })
+			})
+		})
+		if s.Run(time.Minute); s.moved() >= 2000/100 {
+			t.Errorf("%d copies were made", s.moved())
+		}
+	})
 }

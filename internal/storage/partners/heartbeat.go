@@ -34,6 +34,8 @@ const (
 	// leastGap bounds how long a death or a lost copy goes unseen. The keepers' view tells of most within seconds.
 	// With over sixty live partners the gap is longer, so that heartbeats take about 500 B/s at most.
 	leastGap, gapPerPartner = budget.Refresh / 2, 500 * time.Millisecond
+	// startUp is how long a node that has started may need to ask all its partners twice.
+	startUp = 4 * budget.Settle
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
 	longestGap = 10 * time.Minute
 )
@@ -179,6 +181,9 @@ func (w watcher) presume(now peer.Time, p *partner) {
 	case inView && !p.tried:
 		p.Info = k
 		w.judge(now, p)
+	case inView && p.silent: // it is back, by the view or by its own call
+		p.Role, p.silent, p.absentFrom, p.heldFrom = k.Role, false, 0, 0
+		w.judge(now, p)
 	case !p.silent && (missing && held > budget.Call || !p.tried && held > leastGap):
 		w.missed(now, p)
 	}
@@ -210,6 +215,9 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	if p.inView {
 		gap = min(gap, w.gap)
 	}
+	if settled := w.openedAt + budget.Settle; now < settled { // which is when repair begins
+		gap = min(gap, settled-now)
+	}
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
 		p.beatAt = now + gap
 	}
@@ -217,7 +225,15 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	if p.Stable && p.state != placement.Out {
 		w.Log.Append(p.entry(now))
 	}
-	w.judge(now, p)
+	if w.judge(now, p); now-w.openedAt < startUp {
+		w.ChangedAt = now // it is sure again
+	}
+}
+
+// sure reports whether repair may act on a partner's state. Machines that start together miss each other at first,
+// and have used up their ceilings by the time they should ask again. Until they have, a silence is no reason for a copy.
+func (t *Table) sure(p *partner) bool {
+	return p.tried && !(p.silent && (p.calling || t.now >= p.beatAt) && t.now-t.openedAt < startUp)
 }
 
 func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {

@@ -184,11 +184,10 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Copy, sure bool) {
 	sure = true
 	for _, id := range t.Inventory.Others(key) {
-		switch p := t.find(id); {
-		case p == nil: // forgotten
+		if p := t.find(id); p == nil { // forgotten
 			t.Inventory.Note(key, id, false)
-		case p.state != placement.Out:
-			copies, sure = append(copies, placement.Copy{Info: p.Info, State: p.state}), sure && p.tried
+		} else if sure = sure && t.sure(p); p.state != placement.Out {
+			copies = append(copies, placement.Copy{Info: p.Info, State: p.state})
 		}
 	}
 	return copies, sure
@@ -196,6 +195,9 @@ func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Cop
 
 // Beat sends what is due, and lets time tell on those that are absent.
 func (t *Table) Beat(now peer.Time) {
+	if end := t.openedAt + startUp; t.now < end && now >= end {
+		t.ChangedAt = now // every silence counts from now on
+	}
 	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
