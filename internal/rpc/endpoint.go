@@ -271,7 +271,13 @@ func (e *Endpoint) end(now peer.Time, c *outgoing, reply Reply) {
 
 func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 	c := e.open[f.number]
-	if c == nil || c.to.ID != from.ID || c.kind != f.kind {
+	behind := f.typ == frameWorking && len(f.bytes) > 0 && f.bytes[0] == noteBehind
+	known := c != nil && c.to.ID == from.ID && c.kind == f.kind
+	// Most hops of a lookup are idle laptops, which would hide the keepers' lag.
+	if (behind || known && !c.heard) && from.MayStore && from.ID != e.Self.ID && f.of == 1 && !rules[f.kind].prompt {
+		e.Peers.lag.noteKeeper(now, from.ID, f.lag)
+	}
+	if behind || !known {
 		e.turnAway(now, f.kind, from.Cost)
 		return
 	}
@@ -283,9 +289,6 @@ func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 	c.unanswered, c.heard = 0, true
 	if e.Peers.noteHeard(now, from.ID); first && from.ID != e.Self.ID {
 		e.noteFirstWord(now, c, from, f.typ, took)
-		if from.MayStore && f.of == 1 {
-			e.Peers.lag.noteKeeper(now, from.ID, f.lag)
-		}
 	}
 	if f.typ == frameWorking {
 		e.receiveNote(now, c, from, wire.NewReader(f.bytes))

@@ -40,6 +40,7 @@ const (
 	noteProgress = iota // working: a count that grows
 	noteLater           // working: "I have no room for that: come back in so many milliseconds"
 	noteGoOn            // working: "send the request that you have announced"
+	noteBehind          // working: "I have dropped your request, which had gone stale"
 
 	noteReceived = 0 // waiting: "no longer, so forget the reply"
 	noteAnnounce = 1 // waiting: "I have a large request for you", with its terms

@@ -68,7 +68,7 @@ func TestACallerHearsOfTheLagOfMostKeepersButNotOfOne(t *testing.T) {
 		{[]ring.ID{2, 2, 2, 2, 2, 2, 2}, 1, false},
 		{[]ring.ID{2, 3, 2, 4, 2, 5, 2, 2, 2}, 1, false},
 	} {
-		m := newMesh(5, Answer, atOnce)
+		m := newMesh(5, Ask, atOnce)
 		for range 2 {
 			m.run(sampleGap)
 			for _, keeper := range m.nodes[1 : 1+c.behind] {
@@ -76,7 +76,7 @@ func TestACallerHearsOfTheLagOfMostKeepersButNotOfOne(t *testing.T) {
 			}
 		}
 		for _, id := range c.called {
-			Call(m.nodes[0], m.now, member(id).Contact, Answer, Raw{}, func(peer.Time, Raw, Reply) {})
+			Call(m.nodes[0], m.now, member(id).Contact, Ask, Raw{}, func(peer.Time, Raw, Reply) {})
 			m.run(50 * time.Millisecond)
 		}
 		if lag := m.nodes[0].Peers.Lag(m.now); lag > maxLag/2 != c.want {
@@ -93,5 +93,32 @@ func TestANodeThatSeldomGetsTheProcessorKnowsThatItLags(t *testing.T) {
 	}
 	if lag := p.Lag(10 * turn); lag < turn/2 {
 		t.Errorf("its lag is %v", lag)
+	}
+}
+
+func TestKeepersThatDropEveryRequestTellOfTheirLagAndLookupsDoNotHideIt(t *testing.T) {
+	m := newMesh(9, Ask, atOnce)
+	caller := m.nodes[0]
+	for _, laptop := range m.nodes[5:] {
+		Handle(laptop, Query, atOnce)
+	}
+	for range 2 {
+		m.run(sampleGap)
+		for _, keeper := range m.nodes[1:5] {
+			keeper.Peers.NoteLag(m.now, 2*staleRequest)
+		}
+	}
+	prompt := caller.Sender
+	for id := ring.ID(2); id <= 5; id++ {
+		caller.Sender = lagging{prompt.(meshSender)}
+		Call(caller, m.now, member(id).Contact, Ask, Raw{}, func(peer.Time, Raw, Reply) {})
+		caller.Sender = prompt
+		for range 3 {
+			Call(caller, m.now, member(id+4).Contact, Query, Raw{}, func(peer.Time, Raw, Reply) {})
+		}
+		m.run(30 * time.Millisecond)
+	}
+	if lag := caller.Peers.Lag(m.now); lag < maxLag/2 || !caller.Peers.Congested(m.now) {
+		t.Errorf("the lag is %v", lag)
 	}
 }

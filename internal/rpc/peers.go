@@ -195,11 +195,11 @@ func (p *Peers) NoteRoundTrip(now peer.Time, from peer.Identity, took time.Durat
 	}
 }
 
-// Congested reports whether there is an overload: many recent replies were unusually slow, or this machine itself lags.
+// Congested reports whether there is an overload: many recent replies were unusually slow, or this machine or the keepers lag.
 // Crashes and cuts silence some peers and leave the rest as quick as ever. Slow replies tell of queues, which asking
 // again or asking others only lengthens.
 func (p *Peers) Congested(now peer.Time) bool {
-	return p.gauge.slowShare(now) > congestedAbove || p.lag.here.median(now) > congestedLag
+	return p.gauge.slowShare(now) > congestedAbove || p.Lag(now) > congestedLag
 }
 
 // gauge is the share of recent replies that were slow, for this node: being far from everybody is not congestion.

@@ -101,7 +101,12 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	begins := f.typ == frameRequest && (f.index == 0 || !isUpkeep) || f.typ == frameWaiting && isUpkeep && r.U8() == noteAnnounce
 	stale := from.ID != e.Self.ID && e.Peers.lag.isStale(now)
 	if !begins || stale || s.load[from.ID] >= min(maxLoadPerPeer, maxLoad-s.total) { // so the greedy leave room for the rest
-		e.turnAway(now, f.kind, from.Cost)
+		cost := from.Cost
+		// Silence would look like a crash, and be met with retries.
+		if rule := rules[f.kind]; begins && stale && rule.class == Client && !rule.prompt && f.index == 0 {
+			cost += e.send(now, from.Contact, frameWorking, f.kind, f.number, note(noteBehind, 0))
+		}
+		e.turnAway(now, f.kind, cost)
 		return nil
 	}
 	c := &incoming{callID: callID{from.Contact, f.number}, kind: f.kind, began: now}
