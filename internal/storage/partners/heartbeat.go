@@ -146,6 +146,8 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 			if w.heard(now, p, reply.From, p.Role, p.off); !p.refused {
 				p.beatAt = min(p.beatAt, now)
 			}
+		case p.inView && !p.silent && w.Peers.Congested(now): // it is probably only behind, and copies would add to that
+			p.beatAt = min(p.beatAt, now+budget.Settle)
 		default:
 			w.missed(now, p)
 		}
