@@ -95,7 +95,7 @@ func (g *get) askLikely(now peer.Time, found directory.Located) {
 		g.Follow(g.Fetcher.Holders(now, record))
 	}
 	if g.keepers = found.Keepers; g.FirstOffer == 0 {
-		g.Guess(found.Keepers)
+		g.Guess(now, found.Keepers)
 	}
 	g.Advance(now)
 }

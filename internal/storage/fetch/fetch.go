@@ -44,6 +44,7 @@ type Fetch struct {
 	referrals int       // all the leads that there have been
 	unplaced  []ring.ID // holders that were named without an address
 	searching bool
+	late      bool // it has had its usualTime
 	passes    map[ring.ID]Pass
 	offers    []candidate
 	liars     []ring.ID
@@ -67,8 +68,8 @@ const (
 	maxReferrals = 16
 	// choosiness is how long a busy or suspect source waits for a better one: about a round trip.
 	choosiness = 80 * time.Millisecond
-	// usualTransfer is a little more than 2 MB need on a laptop's link, from across the country.
-	usualTransfer = 250 * time.Millisecond
+	// usualTime is enough to meet a holder across the country, and to take 2 MB from it over a laptop's link.
+	usualTime = 350 * time.Millisecond
 	// A body over nearAbove is worth asking its readers for at once, since one may be on this campus.
 	nearAbove = 256 << 10
 	// maxAttempts allows for one mixed transfer and then each source alone.
@@ -132,7 +133,8 @@ func (f *Fetch) Question() Question {
 
 // Guess takes the key's keepers, of which those that rank first are likeliest to hold the body. The nearest of
 // those are asked first. The caller then calls Advance.
-func (f *Fetch) Guess(keepers []peer.Info) {
+func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
+	f.n.Alarms.SetUnless(now+usualTime, f.Over, func(now peer.Time) { f.late = true; f.Advance(now) })
 	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
 	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
 	distance := func(k peer.Info) time.Duration {
@@ -252,7 +254,7 @@ func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
 func (f *Fetch) advance(now peer.Time) {
 	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
-	if !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
+	if f.late || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
 		f.widen(now)
 	}
 	expected := len(f.asks.Expected()) > 0
@@ -278,7 +280,6 @@ func (f *Fetch) advance(now peer.Time) {
 		f.offers, f.sources, f.Size = f.offers[1:], []candidate{first}, first.size
 		f.attempts++
 		f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first.Source, f.transferred)
-		f.n.Alarms.SetUnless(now+usualTransfer, f.Over, f.widen)
 		f.reinforce(now)
 	}
 }
