@@ -92,7 +92,7 @@ func (p *Port) Obliges(now peer.Time) bool {
 	if p.Spare(now) < DeepInDebt {
 		priority = upkeep.AntiEntropy
 	}
-	return p.Ceiling == nil || p.Ceiling.FitsAnswer(now, priority, maxExchange) || p.excused(now)
+	return p.Ceiling == nil || p.Ceiling.FitsAnswer(now, priority, maxExchange) || p.Spare(now) > 0 && p.Affords(now)
 }
 
 // excused lets gossip go on within its own share when storage has put the ceiling in debt, as a repair that turns
