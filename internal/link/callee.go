@@ -67,7 +67,8 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	before := s.next
 	l.deliver(in, s, h.message)
 	if s.id == in.session && s.next == before { // No reply carried a welcome, so send a bare one.
-		l.sendSealed(in.now, s, in.from, nil, in.port)
+		cost, _ := l.sendSealed(in.now, s, in.from, nil, in.port)
+		s.owed += int32(cost)
 	}
 	return true
 }

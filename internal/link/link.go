@@ -184,7 +184,7 @@ func (l *Link) transmit(to netip.AddrPort, port Port) int {
 }
 
 func (l *Link) deliver(in arrival, s *session, message []byte) {
-	if len(message) == 0 { // a bare hello or welcome
+	if s.owed += int32(Cost(in.from, in.datagram) + in.detour); len(message) == 0 { // a bare hello or welcome
 		return
 	}
 	from := peer.Identity{
@@ -193,9 +193,9 @@ func (l *Link) deliver(in arrival, s *session, message []byte) {
 		CampusName: l.campuses[s.campus],
 		MayPublish: s.mayPublish,
 		MayStore:   s.mayStore,
-		Cost:       Cost(in.from, in.datagram) + in.detour,
+		Cost:       int(s.owed),
 	}
-	if s.weCalled {
+	if s.owed = 0; s.weCalled {
 		from.Welcomed = s.greetedAt
 	}
 	in.port.Deliver(in.now, from, message)

@@ -44,6 +44,7 @@ type session struct {
 	addr   endpoint // where all its datagrams go
 	source uint32   // the digest of where they come from, which differs if a callee has several addresses
 	proved bool     // the peer has shown that it receives at addr
+	owed   int32    // the IP bytes of bare hellos and welcomes, which count with the next message
 	credit int32    // until then, the IP bytes that may still be sent there
 
 	older slot // the peer's next session
