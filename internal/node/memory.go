@@ -32,6 +32,7 @@ type acquaintance struct {
 	Addr   netip.AddrPort `json:"addr"`
 	Campus peer.Campus    `json:"campus"`
 	Stable bool           `json:"stable,omitempty"`
+	Keeper bool           `json:"keeper,omitempty"`
 }
 
 // recall counts the time since the last save as time spent down.
@@ -60,14 +61,14 @@ func (m *memory) meet(members []peer.Info) {
 		m.Members = nil
 	}
 	for _, info := range members {
-		m.Members = append(m.Members, acquaintance{info.ID.String(), info.Addr, info.Campus, info.Stable})
+		m.Members = append(m.Members, acquaintance{info.ID.String(), info.Addr, info.Campus, info.Stable, info.Keeper})
 	}
 }
 
 func (m memory) members() (members []peer.Info) {
 	for _, a := range m.Members {
 		if id, err := ring.ParseID(a.ID); err == nil && a.Addr.IsValid() {
-			members = append(members, peer.Info{Contact: peer.Contact{ID: id, Addr: a.Addr}, Campus: a.Campus, Role: peer.Role{Stable: a.Stable}})
+			members = append(members, peer.Info{Contact: peer.Contact{ID: id, Addr: a.Addr}, Campus: a.Campus, Role: peer.Role{Stable: a.Stable, Keeper: a.Keeper}})
 		}
 	}
 	return members

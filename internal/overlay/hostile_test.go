@@ -14,7 +14,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/sim/engine"
-	"driftwood/internal/sim/fleet"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
@@ -42,24 +41,17 @@ func TestALiarNeitherFillsViewsNorEvicts(t *testing.T) {
 		}
 		return list
 	}
-	slandered := []*fleet.Node{w.Running()[8], w.Running()[9], w.Running()[12]}
 	wholeRing := []byte{0, 0, 0, 0, 255, 255, 255, 255}
 	lie := func() {
 		to := victim.Info().Contact
 		port.Send(w.Now(), to, gossip.Shuffle, func(m *wire.Writer) { gossip.WriteDescriptors(m, w.Now(), inventions(5)) })
-		port.Send(w.Now(), to, gossip.Keeper, func(m *wire.Writer) { m.Raw(wholeRing); m.Raw(wholeRing) }) // there is nobody at all
+		for _, kind := range []gossip.Kind{gossip.Ring, gossip.Keeper} {
+			port.Send(w.Now(), to, kind, func(m *wire.Writer) { m.Raw(wholeRing); m.Raw(wholeRing) }) // there is nobody at all
+		}
 		for _, kind := range []gossip.Kind{gossip.RingReply, gossip.KeeperReply, gossip.FingerReply} {
 			port.Send(w.Now(), to, kind, func(m *wire.Writer) {
 				m.U8(0)
 				gossip.WriteDescriptors(m, w.Now(), inventions(16))
-				m.Raw(wholeRing)
-				m.Flags(true)
-				var lacking gossip.Fingerprints
-				for _, n := range slandered {
-					info := n.Info()
-					lacking = lacking.With(&info, gossip.Stamp(w.Now()))
-				}
-				m.Raw(lacking)
 			})
 		}
 	}

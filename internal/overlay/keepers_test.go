@@ -17,7 +17,7 @@ func TestMostKeepersResignAfterABoot(t *testing.T) {
 		w.SetRole(n, peer.Role{Keeper: stays, Stable: stays})
 		w.Run(10 * time.Millisecond)
 	}
-	w.within(35*time.Second, "the keepers know each other", w.keepersOwnViewsRight)
+	w.within(25*time.Second, "the keepers know each other", w.keepersOwnViewsRight)
 	w.within(6*time.Second, "everybody knows the keepers", w.keepersRight)
 	w.lookUpFromEverywhere()
 }
@@ -28,17 +28,17 @@ func TestAChangeOfRoleReachesTheOtherKeepersWithinSeconds(t *testing.T) {
 	n := w.Pick(func(n *fleet.Node) bool { return !n.Role.Keeper })
 	for _, role := range []peer.Role{{Keeper: true}, {Keeper: true, Stable: true}, {Keeper: true, Weight: 40}, {}} {
 		w.SetRole(n, role)
-		w.within(4*time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(3*time.Second, "the keepers know", w.keepersOwnViewsRight)
 		w.within(5*time.Second, "everybody knows", w.keepersRight)
 		w.Run(time.Second)
 	}
 }
 
-func TestASilentKeeperIsMissedWithinThirteenSeconds(t *testing.T) {
+func TestASilentKeeperIsMissedWithinTenSeconds(t *testing.T) {
 	w := grown(t, 120, 0.7, 0)
 	for range 5 {
 		w.Kill(w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper }))
-		w.within(13*time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(10*time.Second, "the keepers know", w.keepersOwnViewsRight)
 	}
 }
 
@@ -53,7 +53,20 @@ func TestWhenAllKeepersDieTheListsEmptyAndFillAgain(t *testing.T) {
 	for _, n := range w.Members() {
 		w.SetRole(n, peer.Role{Keeper: true})
 	}
-	w.within(25*time.Second, "everybody knows the new keepers", w.keepersRight)
+	w.within(10*time.Second, "everybody knows the new keepers", w.keepersRight)
+}
+
+// A node that has just resigned has a list and no source, as has one that is drawing lots again.
+func TestAListWithNoSourceEmptiesThoughNoNeighbourNamesAKeeper(t *testing.T) {
+	w := grown(t, 40, 0.2, 0)
+	keepers := w.Keepers()
+	w.SetRole(w.Pick(func(n *fleet.Node) bool { return n.ID == keepers[0].ID }), peer.Role{})
+	for _, n := range w.Running() {
+		if n.Role.Keeper {
+			w.Kill(n)
+		}
+	}
+	w.within(14*time.Second, "no list has anybody", w.keepersRight)
 }
 
 // Now and then a node asks a ring neighbour for its source, and that may be a keeper that lies just before it.

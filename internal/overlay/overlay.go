@@ -80,7 +80,7 @@ func New(now peer.Time, config Config) *Overlay {
 	wiring := (*wiring)(o)
 	o.samples = sampling.New(&o.port, wiring, &o.reservoir)
 	o.table = chord.New(now, &o.port, wiring)
-	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour)
+	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour, config.Remembered)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
 	})
@@ -88,7 +88,7 @@ func New(now peer.Time, config Config) *Overlay {
 	o.clones = clones.New(now, &o.port, wiring)
 	o.recall(now, config.Remembered)
 	if o.seeds.none() {
-		o.table.Found()
+		o.table.Ring.Found()
 		o.readyBy = now
 		o.settle(now)
 	}
@@ -137,7 +137,8 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	if o.port.Standing == gossip.Member {
 		o.table.Ring.Heard(now, m)
 	}
-	if m.Kind < gossip.Keeper || m.Kind > gossip.CopyReply { // or keepers would be fingers more often than others
+	// A peer that answers anything may fill a slot for nothing. But keepers should be fingers no more often than others.
+	if m.Kind == gossip.FingerReply || !m.Crowded && (m.Kind < gossip.Keeper || m.Kind > gossip.CopyReply) {
 		o.table.Fingers.Heard(now, m)
 	}
 	if m.Standing == gossip.Guest {

@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
+	"driftwood/internal/upkeep"
 )
 
 const (
@@ -21,7 +22,6 @@ func (o *Overlay) doRound(now peer.Time) {
 	o.round++
 	// A little jitter keeps nodes that started together from staying in step. It only ever shortens a round.
 	o.roundAt = now + o.port.Round - time.Duration(o.port.Rand.Int64N(int64(o.port.Round/32)))
-	o.port.Crowding.EndRound()
 	if o.port.Standing == gossip.Untested {
 		return
 	}
@@ -40,7 +40,7 @@ func (o *Overlay) doRound(now peer.Time) {
 		o.samples.Add(d)
 	}
 	o.samples.Round(now, o.round)
-	if o.table.Placed() && o.port.Affords(now) && o.port.Spare(now) > gossip.DeepInDebt {
+	if o.table.Placed() {
 		o.knock(now)
 	}
 }
@@ -78,11 +78,11 @@ func (o *Overlay) seek(now peer.Time) {
 		return
 	}
 	if now >= o.seekAt {
-		if o.seekAt = now + seekPause; o.port.Spare(now) < 0.5 || o.port.Peers.Congested(now) {
+		if o.seekAt = now + seekPause; !o.port.Affords(now, upkeep.Holders) {
 			o.seekAt = now + o.port.Round
 		}
 		switch to, ok := o.anybody(); {
-		case !ok || !o.port.Affords(now):
+		case !ok:
 		case o.Guest():
 			o.table.Fingers.Introduce(now, to)
 		default:

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxRemembered is enough that some are still up after a weekend.
-	maxRemembered = 64
+	// maxRemembered is a keeper's view, a ring view, and enough besides that some are still up after a weekend.
+	maxRemembered = 96
 	// rememberedAge makes remembered peers the first to be tried and dropped, before they can spread far.
 	rememberedAge = time.Minute
 )
@@ -128,7 +128,7 @@ func (o *Overlay) recall(now peer.Time, remembered []peer.Info) {
 // Remember lists the peers worth trying after a restart, for Config.Remembered. Stable ones come first.
 func (o *Overlay) Remember() []peer.Info {
 	successors, predecessors := o.table.Neighbours()
-	known := slices.Concat(successors, predecessors, o.Keepers().List, o.table.Fingers.Members().Infos(), o.reservoir.Peers())
+	known := slices.Concat(o.Keepers().List, successors, predecessors, o.table.Fingers.Members().Infos(), o.reservoir.Peers())
 	var list []peer.Info
 	for _, stable := range []bool{true, false} {
 		for _, info := range known {

@@ -17,7 +17,6 @@ func (w *wiring) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 		if w.port.Standing != gossip.Guest {
 			w.table.Ring.Offer(now, d, from)
 		}
-		w.table.Fingers.Offer(now, d, from)
 		w.keepers.Offer(now, d, from)
 	}
 }

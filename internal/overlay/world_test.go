@@ -36,7 +36,7 @@ func grown(t *testing.T, nodes int, keeperShare, guestShare float64) world {
 		w.Run(beat)
 		w.join(w.NewNode())
 	}
-	w.within(30*time.Second, "the fleet is right", w.right)
+	w.within(15*time.Second, "the fleet is right", w.right)
 	return w
 }
 

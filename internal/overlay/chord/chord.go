@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 // side is twelve, so that when half of 60,000 nodes die only a handful lose a whole side.
@@ -18,8 +19,8 @@ const side = 12
 // Eight tries keep a whole ring right at 10% loss; a finger or a rumour that is wrongly dropped costs next to nothing.
 // The fingers' pace takes a node round sixty of them before their sessions lapse.
 var (
-	ringShape   = tman.Shape{Kind: gossip.Ring, Calm: 2, Fastest: 32, Tries: 8, HearsayTries: 2}
-	fingerShape = tman.Shape{Kind: gossip.Finger, Calm: 1.5, Fastest: 6, Tries: 3, HearsayTries: 2}
+	ringShape   = tman.Shape{Kind: gossip.Ring, Calm: 2, Burst: 2, Meets: 2, Priority: upkeep.Holders, Tries: 8, HearsayTries: 2}
+	fingerShape = tman.Shape{Kind: gossip.Finger, Calm: 1.5, Burst: 2, Meets: 0.6, Priority: upkeep.AntiEntropy, Tries: 3, HearsayTries: 2}
 )
 
 // Table is a node's routing table. A guest's ring view stays empty.
@@ -29,49 +30,36 @@ type Table struct {
 
 	port          *gossip.Port
 	host          tman.Host
-	placed        bool
-	logPopulation float64 // a running mean of our fingers' estimates
+	logPopulation float64 // a running mean of our peers' estimates
 }
 
 // New makes a table that knows nobody.
 func New(now peer.Time, port *gossip.Port, host tman.Host) *Table {
 	t := &Table{port: port, host: host, Fingers: tman.NewFingers(now, fingerShape, port, host)}
+	port.Fingered = peer.Allowance{Rate: 1.5 * fingerShape.Calm / port.Round.Seconds(), Burst: 10} // half again its fair share
 	t.Unplace(now)
 	return t
 }
 
-// Found makes the node a ring of one.
-func (t *Table) Found() { t.placed = true }
-
 // Unplace forgets the node's neighbours, as it must when it turns out to be a guest.
 func (t *Table) Unplace(now peer.Time) {
-	t.Ring, t.placed, t.Fingers.Floor = tman.NewNearest(now, ringShape, side, t.port, t.host), false, 0
+	t.Ring, t.Fingers.Floor = tman.NewNearest(now, ringShape, side, t.port, t.host), 0
 }
 
 // Placed reports whether the node has found its place on the ring, and so may answer for keys.
-func (t *Table) Placed() bool {
-	t.placed = t.placed || t.Ring.Settled()
-	return t.placed
-}
+func (t *Table) Placed() bool { return t.Ring.Placed() }
 
 // Round has the fingers begin where the successors end. The two overlap a little, since it is
 // from its nearest fingers that a node hears of the next ones.
 func (t *Table) Round(now peer.Time) {
 	self, near, far := t.port.Self.ID, t.Ring.Members(), t.Fingers.Members()
-	// A guest only needs a first hop, so the fifteen far slots will do, unless the fleet is too small to fill any.
-	const enough = 4
-	switch nearer, _ := far.Search(self, self+tman.FirstLevel); {
-	case t.Ring.Full():
+	if t.Ring.Full() {
 		t.Fingers.Floor = self.DistanceTo(near[side-2].ID)
 		t.Fingers.Offer(now, near[side-1].Descriptor, near[side-1].ID)
-	case t.port.Standing == gossip.Member:
+	} else if t.port.Standing == gossip.Member {
 		for i := range far {
 			t.Ring.Offer(now, far[i].Descriptor, far[i].ID)
 		}
-	case len(far)-nearer >= enough:
-		t.Fingers.Floor = tman.FirstLevel
-	default:
-		t.Fingers.Floor = 0
 	}
 }
 
@@ -81,14 +69,11 @@ func (t *Table) Receive(now peer.Time, m *gossip.Message) {
 	case gossip.Ring:
 		t.Ring.Answer(now, m, t.ownEstimate())
 	case gossip.Finger:
-		if m.Standing == gossip.Member {
-			t.port.Crowding.Count()
+		if t.Fingers.Answer(now, m, t.ownEstimate()); t.port.Fingered.Allows(now) {
+			t.port.Fingered.Spend(now, 1)
 		}
-		t.Fingers.Answer(now, m, t.ownEstimate())
 	case gossip.RingReply:
-		if estimate := t.Ring.Absorb(now, m); math.Abs(math.Log2(estimate)-t.logPopulation) > 0.7 {
-			t.notePopulation(estimate) // neighbours see much what we see, so they count only when the mean is far off
-		}
+		t.notePopulation(t.Ring.Absorb(now, m))
 	case gossip.FingerReply:
 		t.notePopulation(t.Fingers.Absorb(now, m))
 	}
@@ -101,15 +86,16 @@ func (t *Table) ownEstimate() float64 {
 	return t.Ring.Density()
 }
 
-// notePopulation averages in a finger's estimate. One view of 24 is off by a fifth; fingers see other
-// parts of the ring. No one report moves the mean by more than a fifth.
+// notePopulation averages in a peer's estimate. One view of 24 is off by a fifth; fingers see other
+// parts of the ring. No one report moves the mean by more than a tenth.
 func (t *Table) notePopulation(estimate float64) {
 	switch {
 	case estimate == 0:
 	case t.logPopulation == 0:
 		t.logPopulation = math.Log2(estimate)
 	default:
-		t.logPopulation += max(-1, min(1, math.Log2(estimate)-t.logPopulation)) / 4
+		mean := math.Log2(t.Population())
+		t.logPopulation = mean + max(-1, min(1, math.Log2(estimate)-mean))/8
 	}
 }
 

@@ -3,6 +3,7 @@
 package gossip
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -48,6 +49,17 @@ func ReadDescriptors(r *wire.Reader, now peer.Time, limit int) []Descriptor {
 		}
 	}
 	return list
+}
+
+// Hash covers all that is said of a peer, so that two nodes notice if they disagree on its role or its address.
+// It is salted with a message's stamp, so that a collision hides a peer only once.
+func Hash(info *peer.Info, salt uint16) uint64 {
+	var role [8]byte
+	w, ip := wire.Writer(role[:0]), info.Addr.Addr().As16()
+	info.Role.Write(&w)
+	w.U16(info.Addr.Port())
+	w.U16(salt)
+	return Mix(Mix(uint64(info.ID)^binary.BigEndian.Uint64(w[:8])) ^ binary.BigEndian.Uint64(ip[8:]))
 }
 
 // Dialable reports whether addr could be one node's socket.

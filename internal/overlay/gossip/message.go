@@ -58,8 +58,8 @@ type Header struct {
 	Standing Standing
 	Role     peer.Role
 
-	Crowded bool // it wants fewer nodes to have it as a finger
-	Later   bool // it is a reply without a body, since the sender has no bytes to spare
+	Crowded bool // it wants no more nodes to have it as a finger
+	Spent   bool // it has no room under its ceiling, and asks to be left alone for a while
 
 	// Stamp is the asker's clock in milliseconds. A reply echoes it, which times the round trip.
 	Stamp uint16
@@ -71,8 +71,7 @@ type Header struct {
 
 func (h *Header) write(w *wire.Writer) {
 	w.U8(uint8(h.Kind))
-	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone,
-		h.Crowded, h.Later, h.Advertised.IsValid())
+	w.Flags(h.Standing == Member || h.Standing == Clone, h.Standing == Guest || h.Standing == Clone, h.Crowded, h.Spent, h.Advertised.IsValid())
 	h.Role.Write(w)
 	w.U16(h.Stamp)
 	w.U8(h.SentTo)
@@ -84,7 +83,7 @@ func (h *Header) write(w *wire.Writer) {
 func (h *Header) read(r *wire.Reader) {
 	var member, guest, advertised bool
 	h.Kind = Kind(r.U8())
-	r.Flags(&member, &guest, &h.Crowded, &h.Later, &advertised)
+	r.Flags(&member, &guest, &h.Crowded, &h.Spent, &advertised)
 	h.Role, h.Stamp, h.SentTo = peer.ReadRole(r), r.U16(), r.U8()
 	if advertised {
 		h.Advertised = r.Addr()

@@ -16,8 +16,6 @@ const (
 	minPatience = 250 * time.Millisecond
 	// lonelyWait is how long a node that gets no answer from anybody blames itself, and not its peers.
 	lonelyWait = 10 * time.Second
-	// smallReply is the bytes of a body that names one peer.
-	smallReply = 36
 	// maxExchange is the IP bytes of the largest request and reply, with a handshake.
 	maxExchange = 2000
 )
@@ -35,7 +33,8 @@ type Port struct {
 	Peers     *rpc.Peers
 	Ceiling   *upkeep.Ceiling
 
-	Crowding Crowding
+	// Fingered is the finger requests that the node takes gladly. Without it the first nodes of a fleet become everybody's fingers.
+	Fingered peer.Allowance
 	Credit   Credit
 	Traffic  [Kinds]uint64 // IP bytes, sent plus received
 
@@ -45,7 +44,6 @@ type Port struct {
 	// Answered is when the latest request left that has been answered.
 	Answered peer.Time
 
-	pace   pace
 	buffer wire.Writer
 }
 
@@ -63,42 +61,14 @@ func (p *Port) Blames(now, since peer.Time) bool {
 	return p.Answered > since+(now-since)/2 || now-since > lonelyWait && !p.Peers.Congested(now)
 }
 
-// Spare is how much of its share of bytes the overlay has in hand, up to 1.
-func (p *Port) Spare(now peer.Time) float64 { return p.pace.spend(now, 0, p.Self.Keeper) }
-
-// Affords reports whether another exchange fits under the node's ceiling.
-func (p *Port) Affords(now peer.Time) bool {
-	return p.Ceiling == nil || p.Ceiling.Fits(now, upkeep.Ring, maxExchange) || p.excused(now)
+// Affords reports whether the node may do more than its calm rounds, for which the ceiling always keeps room.
+// It may not in an overload.
+func (p *Port) Affords(now peer.Time, priority upkeep.Priority) bool {
+	return p.Ceiling.Fits(now, priority, maxExchange) && !p.Peers.Congested(now)
 }
 
-// AtEase reports whether the node may go faster than its calm pace. It may not in an overload. Beyond its own share
-// it must leave room for storage's most urgent work, and for handshakes, which can wait, room for all of its work.
-func (p *Port) AtEase(now peer.Time, handshake bool) bool {
-	switch {
-	case p.Peers.Congested(now):
-		return false
-	case p.Ceiling == nil || p.Spare(now) > 0:
-		return true
-	case handshake:
-		return p.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.MaxExchange)
-	}
-	return p.Ceiling.Fits(now, upkeep.Puts, 0)
-}
-
-// Obliges reports whether one that another node has begun does. A node that is deep in debt is one that
-// many call on, so it leaves room for the handshakes that it cannot refuse, and for its own requests.
-func (p *Port) Obliges(now peer.Time) bool {
-	priority := upkeep.Ring
-	if p.Spare(now) < DeepInDebt {
-		priority = upkeep.AntiEntropy
-	}
-	return p.Ceiling == nil || p.Ceiling.FitsAnswer(now, priority, maxExchange) || p.Spare(now) > 0 && p.Affords(now)
-}
-
-// excused lets gossip go on within its own share when storage has put the ceiling in debt, as a repair that turns
-// out to be wasted does. Storage then waits the longer, but a ring that stopped would help nobody.
-func (p *Port) excused(now peer.Time) bool {
-	return p.Ceiling.Room(now, upkeep.Ring) < 0 && p.Spare(now) > 0
+func (p *Port) short(now peer.Time, priority upkeep.Priority) bool {
+	return p.Ceiling != nil && !p.Ceiling.Fits(now, priority, maxExchange)
 }
 
 // Stamp is what the header of a message sent now will carry.
@@ -109,22 +79,17 @@ func (p *Port) Send(now peer.Time, to peer.Contact, kind Kind, body func(*wire.W
 	p.charge(now, kind, p.send(now, to, Header{Kind: kind, Stamp: Stamp(now)}, body), nil)
 }
 
-// Reply answers a request. If the node has no room for the body, it says "later", which is still a sign of life.
-// A body that is small beside the headers always goes, for it may be what makes the asker ask less.
+// Reply answers a request.
 func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
 	header := Header{Kind: request.Kind + 1, Stamp: request.Stamp}
-	if request.Refused && len(body) > smallReply {
-		header.Later, body = true, nil
-	}
 	p.charge(now, header.Kind, p.send(now, request.ReplyTo, header, func(w *wire.Writer) { w.Raw(body) }), request)
 }
 
 func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
 	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
-	// Only some of the messages say so, or all who point here would leave at once.
-	excess := p.Crowding.excess()
-	header.Crowded = p.Spare(now) < DeepInDebt || excess > 0 && p.Rand.Float64() < 2*excess
+	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.AntiEntropy)
+	header.Spent = p.short(now, upkeep.Ring)
 	if p.SetAside {
 		header.Standing = Clone
 	}
@@ -151,7 +116,7 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	if m.Advertised.IsValid() {
 		m.From.Addr = m.Advertised
 	}
-	m.Refused = !m.Answers() && !m.exempt() && !p.Obliges(now)
+	m.Refused = !m.Answers() && !m.exempt() && p.Ceiling != nil && !p.Ceiling.FitsAnswer(now, upkeep.Ring, maxExchange)
 	p.charge(now, m.Kind, from.Cost, m)
 	if m.Kind.isReply() {
 		took := time.Duration(Stamp(now)-m.Stamp) * time.Millisecond
@@ -173,6 +138,5 @@ func (p *Port) charge(now peer.Time, kind Kind, bytes int, about *Message) {
 		p.Ceiling.TurnAway(now, bytes)
 	default:
 		p.Ceiling.Charge(now, bytes)
-		p.pace.spend(now, bytes, p.Self.Keeper)
 	}
 }

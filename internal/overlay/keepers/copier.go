@@ -86,18 +86,17 @@ func (c *copier) tick(now peer.Time) {
 		c.port.WakeAt(c.pollAt)
 		return
 	}
-	to, since := c.next(now), time.Duration(0)
+	to := c.next(now)
 	c.asked, c.polledAt, c.pollAt = 0, now, now+minPause
-	if to.ID != 0 && c.port.Affords(now) {
-		if to == c.source && c.misses == 0 {
-			since = c.pause
-		}
+	if to.ID != 0 {
 		c.asked, c.had = to.ID, c.list
 		c.pollAt = now + c.port.Patience(c.port.Self.Campus)*time.Duration(1+c.misses/copySize)
 		c.port.Send(now, to, gossip.Copy, func(w *wire.Writer) {
-			writePause(w, since)
 			w.U8(c.lot)
-			w.Raw(fingerprints(c.list, gossip.Stamp(now)))
+			w.Uvarint(uint64(len(c.list)))
+			for _, print := range fingerprints(c.list, gossip.Stamp(now)) {
+				w.U16(print)
+			}
 		})
 	}
 	c.port.WakeAt(c.pollAt)
@@ -128,12 +127,9 @@ func (c *copier) next(now peer.Time) peer.Contact {
 	return c.source
 }
 
-// receive takes a listing, and returns the keepers that it names without vouching for a list.
+// receive takes a listing, and returns the keepers that it names.
 func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	l, ok := readListing(m, c.had)
-	if m.Later {
-		l, ok = listing{busy: true, pause: 2 * minPause}, true
-	}
 	if m.From.ID != c.asked || !ok {
 		return nil
 	}
@@ -141,31 +137,27 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	if c.asked = 0; !m.Role.Keeper {
 		c.set(c.without(m.From.ID), c.whole)
 	}
+	c.pause, c.pollAt = l.pause, now+l.pause
 	switch {
 	case l.covers && m.Role.Keeper && len(l.list) > 0:
 		sortFrom(c.port.Self.ID, l.list)
 		c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)
 		c.source, c.search = Source(c.list, c.port.Self.ID, c.lot).Contact, firstSearch
-	case !wasSource && len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:
+	case wasSource && l.busy && (len(c.list) > 0 || c.search != firstSearch): // only a newcomer will not wait
+	case wasSource: // a new source costs a handshake, so only the first is sought at once
+		c.source, c.lot, c.pollAt, c.search = peer.Contact{}, c.lot+1, now+c.search, minPause
+	case len(l.list) > 0 && l.list[0].ID != c.port.Self.ID:
 		c.source, c.pollAt = l.list[0].Contact, now
 		return l.list
-	case !wasSource || !l.busy || c.search == firstSearch && len(c.list) == 0 || c.port.Rand.IntN(4) == 0:
-		c.source, c.pollAt, c.search = peer.Contact{}, now+c.search, min(2*c.search, minPause)
-		if wasSource { // a new source costs a handshake, so only the first is sought at once, and a busy one is seldom left
-			c.lot, c.search = c.lot+1, minPause
-		}
-		return nil
+	case len(c.list) > 0: // if no neighbour knows a keeper, only a poll of the list can show that all have gone
+		c.source, c.pollAt = Source(c.list, c.port.Self.ID, c.lot).Contact, now
+	default:
+		c.pollAt, c.search = now+c.search, min(2*c.search, minPause)
 	}
-	if c.source.ID == m.From.ID {
-		c.pause = l.pause
-	} else {
-		c.pause = min(c.pause, 3*minPause) // the old source's burden says nothing of the new one's
-	}
-	if c.port.Rand.Int64N(int64(sourceLife)) < int64(c.pause) {
+	if wasSource && c.port.Rand.Int64N(int64(sourceLife)) < int64(l.pause) {
 		c.source, c.lot = peer.Contact{}, c.lot+1
 	}
-	c.pollAt = now + c.pause*3/4 + time.Duration(c.port.Rand.Int64N(int64(c.pause/2)))
-	return nil
+	return l.list
 }
 
 // Source draws a follower's source by lot (rendezvous hashing). So all keepers have as many followers,

@@ -20,7 +20,7 @@ const side = peer.WindowSize + 2
 
 // Storage waits for this view, and drafts laptops if it has holes.
 // Hearsay gets a third try, since a live keeper that is wrongly dropped leaves a hole until its pardon.
-var shape = tman.Shape{Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper }, Calm: 2, Fastest: 32, Tries: 8, HearsayTries: 3, Urgent: true}
+var shape = tman.Shape{Kind: gossip.Keeper, Admits: func(p peer.Info) bool { return p.Keeper }, Calm: 2, Burst: 2 * side, Meets: 4, Tries: 8, HearsayTries: 3}
 
 // changeTime is the longest that a new keeper waits for its view to fill before it relies on it,
 // and that one that has resigned takes to tell its view.
@@ -40,8 +40,10 @@ type Keepers struct {
 	changing  bool
 	changedBy peer.Time
 
+	remembered []peer.Info // the keepers of an earlier run, until the node has a view
+
 	copier    copier
-	followers followers
+	followers line
 
 	current peer.Keepers
 	version uint64
@@ -59,9 +61,9 @@ type ingredients struct {
 
 // New makes the picture of a node that knows no keeper, and does not act as one until Keep.
 // It finds its first keeper through a neighbour on the ring.
-func New(port *gossip.Port, host tman.Host, neighbour func() (peer.Contact, bool)) *Keepers {
+func New(port *gossip.Port, host tman.Host, neighbour func() (peer.Contact, bool), remembered []peer.Info) *Keepers {
 	c := copier{port: port, neighbour: neighbour, pollAt: port.Started, pause: minPause, search: firstSearch}
-	return &Keepers{port: port, host: host, copier: c}
+	return &Keepers{port: port, host: host, copier: c, remembered: remembered}
 }
 
 // Keep starts or stops the node's own view, to follow its role. A new view starts from the keepers that the node knows.
@@ -71,7 +73,7 @@ func (k *Keepers) Keep(now peer.Time, keeper bool) {
 	}
 	if k.changing {
 		inCompany := slices.ContainsFunc(k.host.Known(), func(t tman.Table) bool { return len(t) > 0 })
-		k.changing = now < k.changedBy && (k.view.Busy() || k.keeping && inCompany && !k.view.Settled())
+		k.changing = now < k.changedBy && (!k.keeping || k.view.Busy() || inCompany && !k.view.Settled())
 	}
 	if !k.changing && !k.keeping {
 		k.view = nil
@@ -87,7 +89,8 @@ func (k *Keepers) change(now peer.Time, keeper bool) {
 	}
 	if k.view == nil {
 		k.view = tman.NewNearest(now, shape, side, k.port, k.host)
-		known := slices.Clone(k.copier.list)
+		known := slices.Concat(k.copier.list, k.remembered)
+		k.remembered = nil
 		for _, t := range k.host.Known() {
 			known = append(known, t.Infos()...)
 		}

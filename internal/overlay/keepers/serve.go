@@ -24,8 +24,7 @@ const (
 	maxPause = 2 * time.Minute
 )
 
-// A poll is the pause since the sender last polled, its lot, and the fingerprints of the list that it has.
-// The pause is zero if it does not mean to follow this keeper.
+// A poll is the sender's lot, and the fingerprints of the list that it has: two bytes of each keeper's hash.
 
 // listing answers a poll. A keeper that the asker has is written as its place in the asker's list.
 type listing struct {
@@ -39,14 +38,14 @@ type listing struct {
 
 const spelledOut = math.MaxUint8
 
-func (l *listing) encode(theirs gossip.Fingerprints, salt uint16) (w wire.Writer) {
+func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
 	w.Flags(l.covers, l.busy, l.whole, l.unchanged)
-	if writePause(&w, l.pause); l.unchanged {
+	if w.U8(uint8(l.pause.Round(time.Second) / time.Second)); l.unchanged {
 		return w
 	}
 	w.Uvarint(uint64(len(l.list)))
 	for i := range l.list {
-		at := theirs.Index(&l.list[i], salt)
+		at := slices.Index(theirs, uint16(gossip.Hash(&l.list[i], salt)))
 		if w.U8(uint8(at)); at < 0 {
 			l.list[i].Write(&w)
 		}
@@ -58,7 +57,7 @@ func (l *listing) encode(theirs gossip.Fingerprints, salt uint16) (w wire.Writer
 func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
 	r := &m.Body
 	r.Flags(&l.covers, &l.busy, &l.whole, &l.unchanged)
-	if l.pause = max(readPause(r), minPause); l.unchanged {
+	if l.pause = max(minPause, min(time.Duration(r.U8())*time.Second, maxPause)); l.unchanged {
 		l.list = slices.Clone(ours)
 		return l, r.OK()
 	}
@@ -79,68 +78,55 @@ func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
 	return l, r.OK()
 }
 
-func writePause(w *wire.Writer, pause time.Duration) {
-	w.U8(uint8(pause.Round(time.Second) / time.Second))
-}
-
-func readPause(r *wire.Reader) time.Duration {
-	return min(time.Duration(r.U8())*time.Second, maxPause)
-}
-
-func fingerprints(list []peer.Info, salt uint16) (prints gossip.Fingerprints) {
+func fingerprints(list []peer.Info, salt uint16) (prints []uint16) {
 	for i := range list {
-		prints = prints.With(&list[i], salt)
+		prints = append(prints, uint16(gossip.Hash(&list[i], salt)))
 	}
 	return prints
 }
 
 func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
-	pause, lot, theirs := readPause(&m.Body), m.Body.U8(), gossip.ReadFingerprints(&m.Body, copySize)
+	lot, theirs := m.Body.U8(), make([]uint16, m.Body.Count(copySize))
+	for i := range theirs {
+		theirs[i] = m.Body.U16()
+	}
 	if !m.Body.OK() {
 		return
 	}
-	l := listing{pause: k.followers.count(now, m.From.ID, pause)}
 	picture, from := k.Current(), k.port.Self.ID
 	if picture.Arc.Contains(m.From.ID) {
 		from = m.From.ID
 	}
 	list := picture.From(from, copySize)
-	l.unchanged = slices.Equal(fingerprints(list, m.Stamp), theirs)
+	l := listing{unchanged: slices.Equal(fingerprints(list, m.Stamp), theirs)}
 	// A keeper that lies before the asker does not see far enough. One that is still learning has a list with holes,
-	// which would make a laptop think that stable machines are scarce.
+	// which would make a laptop think that stable machines are scarce. But one that has no room may be learning for a minute.
 	sees := picture.Arc.IsWhole() || slices.Contains(list, k.port.Self)
 	switch covers := k.keeping && from == m.From.ID && sees; {
-	case k.keeping && k.changing, covers && !l.unchanged && (k.view.Learning() || m.Refused):
-		l = listing{busy: true, pause: l.pause}
+	case k.keeping && k.changing, covers && !l.unchanged && k.view.Learning() && (len(theirs) == 0 || !m.Refused):
+		l = listing{busy: true, pause: k.followers.join(now, m.From.ID)}
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list
+		if Source(list, m.From.ID, lot).ID == k.port.Self.ID { // else the asker moves on
+			l.pause = k.followers.join(now, m.From.ID)
+		}
 	case len(list) > 0:
 		l.unchanged, l.list = false, []peer.Info{Source(list, m.From.ID, lot)}
 	}
 	k.port.Reply(now, m, l.encode(theirs, m.Stamp))
 }
 
-// followers estimates how many nodes copy from this one, without listing them. A follower that polls
-// every p seconds adds p each time, which is one a second; the sum decays.
-type followers struct {
-	estimate float64
-	at       peer.Time
-	latest   [4]ring.ID
+// line is the turns of the nodes that copy from this one. Each poll is given the next.
+type line struct {
+	end    peer.Time
+	latest [4]ring.ID // so that no one member can lengthen it much
 }
 
-const followerMemory = 10 * time.Second
-
-// count notes a poll, and returns the pause that would keep the polls to one in each pollGap. So that no one
-// member can slow the others, a poll counts for no more than it may have been told, and not twice running.
-func (f *followers) count(now peer.Time, from ring.ID, pause time.Duration) time.Duration {
-	f.estimate, f.at = f.estimate*math.Exp(-max(0, now-f.at).Seconds()/followerMemory.Seconds()), now
-	if !slices.Contains(f.latest[:], from) {
-		f.latest = [...]ring.ID{from, f.latest[0], f.latest[1], f.latest[2]}
-		f.estimate += min(pause, 2*f.pause()).Seconds() / followerMemory.Seconds()
+// join returns how long the sender of a poll must pause before its next.
+func (l *line) join(now peer.Time, from ring.ID) time.Duration {
+	if !slices.Contains(l.latest[:], from) {
+		l.latest = [...]ring.ID{from, l.latest[0], l.latest[1], l.latest[2]}
+		l.end = min(max(l.end, now)+pollGap, now+maxPause)
 	}
-	return f.pause()
-}
-
-func (f *followers) pause() time.Duration {
-	return max(minPause, min(time.Duration(f.estimate*float64(pollGap)), maxPause))
+	return max(minPause, l.end-now)
 }

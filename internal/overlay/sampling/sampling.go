@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
@@ -25,6 +26,7 @@ const (
 	// referralsPerShuffle renews the view as fast as a crowd draws on it, or the crowd would fall on 24 members.
 	referralsPerShuffle = 32
 	// memberPace and guestPace are the rounds between shuffles. Guests take without giving, so they take less.
+	// Keepers go at their pace, since a node is in as many samples as it shuffles, and a keeper has the least room.
 	memberPace, guestPace = 5, 10
 )
 
@@ -81,12 +83,12 @@ func (v *View) Drop(id ring.ID) {
 // Round shuffles when it is time to, less often while bytes are short, and in every round while the view is under half full.
 func (v *View) Round(now peer.Time, round uint64) {
 	pace := uint64(memberPace)
-	if v.port.Standing == gossip.Guest {
+	if v.port.Standing == gossip.Guest || v.port.Self.Keeper {
 		pace = guestPace
 	}
-	if spare := v.port.Spare(now); spare < 0.25 {
+	if !v.port.Affords(now, upkeep.AntiEntropy) {
 		pace *= 2
-	} else if spare > 0.5 && len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
+	} else if len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
 		pace = 1
 	}
 	if round%pace == 0 {
@@ -96,7 +98,7 @@ func (v *View) Round(now peer.Time, round uint64) {
 
 func (v *View) shuffleWithOldest(now peer.Time) {
 	v.partner, v.referred = 0, 0
-	if len(v.samples) == 0 || !v.port.Affords(now) {
+	if len(v.samples) == 0 {
 		return
 	}
 	partner := v.oldest()

@@ -19,9 +19,6 @@ const (
 	levels        = 5 // enough for ten million nodes, with the successors
 	slotCount     = levels * slotsPerLevel
 
-	// FirstLevel is the longest distance that falls short of the fifteen farthest slots.
-	FirstLevel = 1<<(64-digitBits) - 1
-
 	// fingersOffered is how many better fingers one reply may offer.
 	fingersOffered = 4
 	// farWeight is how much more often a finger on another campus is checked. When dead it costs a lookup
@@ -29,8 +26,9 @@ const (
 	farWeight = 3
 	// keepAlive is when a near finger goes before the far ones, since its session would lapse at two minutes.
 	keepAlive = 100 * time.Second
-	// Lookups get by on few fingers, so filling a slot leaves bytes for the other views, and bettering one leaves more.
-	fillReserve, upgradeReserve = 0.2, 0.7
+	// leastRest is how many rounds a finger is left alone once it has been heard, so that a few are not asked all the time.
+	// A guest has nobody else from whose answers it could tell that it is not cut off.
+	leastRest = 5
 )
 
 // slotOf is the slot for a distance, or slotCount if it is too short for any.
@@ -109,28 +107,20 @@ func (f *Fingers) holder(t Table, id ring.ID) (index int, found bool) {
 	return i, i < len(t) && f.slot(t[i].ID) == slot
 }
 
-// toBeat is e's merit, less one if it would rather yield to an equal. So would a guest's finger that it never
-// chose, such as the member that it joined through.
-func (f *Fingers) toBeat(e *Entry) merit {
-	if e.crowded || !e.answered && f.port.Standing == gossip.Guest {
-		return meritOf(e.Campus, f.port.Self.Campus) - 1
-	}
-	return meritOf(e.Campus, f.port.Self.Campus)
-}
+func (f *Fingers) merit(info *peer.Info) merit { return meritOf(info.Campus, f.port.Self.Campus) }
 
 func (f *Fingers) rank(info *peer.Info) (rank int, wanted bool) {
 	slot := f.slot(info.ID)
 	if i, held := f.holder(f.members, info.ID); held {
-		return 1 + slotCount + slot, f.inUse(slot) && meritOf(info.Campus, f.port.Self.Campus) > f.toBeat(&f.members[i])
+		return 1 + slotCount + slot, f.inUse(slot) && f.merit(info) > f.merit(&f.members[i].Info)
 	}
 	return 1 + slot, f.inUse(slot)
 }
 
 func (f *Fingers) insert(t *Table, e Entry) {
-	own := f.port.Self.Campus
 	if i, held := f.holder(*t, e.ID); !held {
 		*t = slices.Insert(*t, i, e)
-	} else if t == &f.members && !e.crowded || meritOf(e.Campus, own) > meritOf((*t)[i].Campus, own) {
+	} else if f.merit(&e.Info) > f.merit(&(*t)[i].Info) {
 		(*t)[i] = e
 	}
 }
@@ -141,35 +131,33 @@ func (f *Fingers) review(peer.Time) {
 	}
 }
 
-func (f *Fingers) affords(rank int, spare float64) bool {
-	return spare > upgradeReserve || spare > fillReserve && rank <= slotCount
-}
+// Placed is always true, since no finger is of rank zero.
+func (f *Fingers) Placed() bool { return true }
 
 func (f *Fingers) idlePeer(now peer.Time) *Entry {
-	if f.port.Spare(now) < gossip.DeepInDebt {
-		return nil // lookups find the dead ones too
-	}
-	return f.stalest(func(e *Entry) peer.Time {
+	e := f.stalest(now, func(e *Entry) peer.Time {
 		if e.Campus != f.port.Self.Campus || now-e.Heard > keepAlive {
 			return farWeight * (now - e.Heard)
 		}
 		return now - e.Heard
 	})
+	if e != nil && e.answered && f.port.Standing == gossip.Member && now-e.Heard < leastRest*f.port.Round {
+		return nil
+	}
+	return e
 }
 
-func (f *Fingers) summarise(_ peer.Time, w *wire.Writer, _ bool) {
+func (f *Fingers) summarise(_ peer.Time, w *wire.Writer) {
 	s := make(shortfalls, (slotCount+3)/4)
 	for slot := range slotCount {
 		if f.inUse(slot) {
 			s.set(slot, vacant)
 		}
 	}
-	for i := range f.members {
-		s.set(f.slot(f.members[i].ID), f.toBeat(&f.members[i]))
-	}
-	for i := range f.hearsay {
-		e := &f.hearsay[i]
-		s.set(f.slot(e.ID), max(s.toBeat(f.slot(e.ID)), meritOf(e.Campus, f.port.Self.Campus)))
+	for _, t := range [...]Table{f.members, f.hearsay} {
+		for i := range t {
+			s.set(f.slot(t[i].ID), max(s.toBeat(f.slot(t[i].ID)), f.merit(&t[i].Info)))
+		}
 	}
 	for len(s) > 1 && s[len(s)-1] == 0 {
 		s = s[:len(s)-1]
@@ -178,22 +166,21 @@ func (f *Fingers) summarise(_ peer.Time, w *wire.Writer, _ bool) {
 }
 
 // answer offers peers that would improve the asker's slots, those of its own campus first.
-// It starts at a random place, so that those who ask the same node do not all get the same peers.
-func (f *Fingers) answer(_ peer.Time, m *gossip.Message, known []Table) (offers []gossip.Descriptor, _ []byte) {
+// A peer is offered once for each time that it is heard from, so one that many know is not made known to all.
+func (f *Fingers) answer(_ peer.Time, m *gossip.Message, known []Table) (offers []gossip.Descriptor) {
 	s, start := shortfalls(slices.Clone(m.Body.Rest())), f.port.Rand.IntN(slotCount)
 	for _, wanted := range [...]merit{ownCampus, otherCampus} {
 		for _, t := range known[:2] { // the keepers' view would make keepers everybody's fingers
 			for i := 0; i < len(t) && len(offers) < fingersOffered; i++ {
 				e := &t[(start+i)%len(t)]
 				slot := slotOf(m.From.ID.DistanceTo(e.ID))
-				if meritOf(e.Campus, m.From.Campus) == wanted && wanted > s.toBeat(slot) && !e.Missed() && !e.crowded {
+				if meritOf(e.Campus, m.From.Campus) == wanted && wanted > s.toBeat(slot) && !e.Missed() && !e.lent {
+					e.lent = true
 					s.set(slot, wanted)
 					offers = append(offers, e.Descriptor)
 				}
 			}
 		}
 	}
-	return offers, nil
+	return offers
 }
-
-func (f *Fingers) compare(peer.Time, *gossip.Message) {}

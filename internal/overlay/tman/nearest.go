@@ -29,6 +29,8 @@ type Nearest struct {
 	arc       ring.Arc // where the members are thought to be all that there are
 	refilling peer.Time
 	evenAt    peer.Time // when it was last full, or had no unlikely gap
+	placed    bool
+	mourned   ring.ID // the latest successor to fall silent
 }
 
 // NewNearest makes an empty view.
@@ -66,6 +68,15 @@ func (n *Nearest) Settled() bool {
 		self.DistanceTo(h[len(h)-1].ID) < self.DistanceTo(m[len(m)-1].ID)
 }
 
+// Placed reports whether the view has ever been settled, or was founded.
+func (n *Nearest) Placed() bool {
+	n.placed = n.placed || n.Settled()
+	return n.placed
+}
+
+// Found makes the node a ring of one.
+func (n *Nearest) Found() { n.placed = true }
+
 func (n *Nearest) rank(info *peer.Info) (rank int, wanted bool) {
 	if !n.window.Contains(info.ID) {
 		return 0, false
@@ -81,21 +92,17 @@ func (n *Nearest) insert(t *Table, e Entry) {
 	}
 }
 
-func (n *Nearest) affords(int, float64) bool { return true }
-
-// idlePeer is the successor once a round, so that every node has a watcher, and otherwise the longest unheard.
-// The predecessor is left to call first.
+// idlePeer is the successor once a round, so that every node has a watcher and is told of every loss, and otherwise
+// the longest unheard. The predecessor is left to call first.
 func (n *Nearest) idlePeer(now peer.Time) *Entry {
-	overdue := func(e *Entry, rounds float64) bool {
-		return e.tries == 0 && float64(now-e.Heard) > rounds*float64(n.port.Round)
+	m, round := n.members, n.port.Round
+	if i := slices.IndexFunc(m, func(e Entry) bool { return !e.Missed() }); i >= 0 && m[i].tries == 0 && now-m[i].askedAt > round*3/4 {
+		return &m[i]
 	}
-	if i := slices.IndexFunc(n.members, func(e Entry) bool { return !e.Missed() }); i >= 0 && overdue(&n.members[i], 0.75) {
-		return &n.members[i]
+	if last := len(m) - 1; last >= 0 && m[last].tries == 0 && now-m[last].Heard > round*3/2 {
+		return &m[last]
 	}
-	if last := len(n.members) - 1; last >= 0 && overdue(&n.members[last], 1.5) {
-		return &n.members[last]
-	}
-	return n.stalest(func(e *Entry) peer.Time { return now - e.Heard })
+	return n.stalest(now, func(e *Entry) peer.Time { return now - e.Heard })
 }
 
 func (n *Nearest) review(now peer.Time) {
@@ -108,13 +115,15 @@ func (n *Nearest) review(now peer.Time) {
 	}
 	n.window = n.findWindow()
 	// The nearest peers know best who is nearer still, however they came into the view.
-	if last := len(n.members) - 1; last >= 0 && n.differs == 0 {
-		for _, e := range [...]*Entry{&n.members[0], &n.members[last]} {
-			if !e.answered && e.tries == 0 && now >= e.retryAt {
-				n.differs = e.ID
-				n.hurry(now)
-			}
+	for i := range n.members {
+		if e := &n.members[i]; !e.answered && (i == 0 || i == len(n.members)-1) {
+			n.doubt(now, e)
 		}
+	}
+	// A node is the first to miss its successor. It then has an exchange with each member, whose views had that one too.
+	if i := slices.IndexFunc(n.members, func(e Entry) bool { return !e.silent }); i > 0 && n.members[i-1].ID != n.mourned {
+		n.mourned = n.members[i-1].ID
+		n.doubtAll(now)
 	}
 }
 

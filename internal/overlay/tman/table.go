@@ -15,10 +15,11 @@ type Entry struct {
 	source           gossip.Source // of hearsay
 	tries            uint8         // requests sent since it last spoke
 
-	doubted  bool // it is to be asked for a sign of life
+	doubted  bool // it is to be asked as soon as may be
 	silent   bool // it has missed several requests, while other peers have answered theirs
 	answered bool // it has replied to an exchange, so it knows us and has told us its best
-	crowded  bool // it asks not to be a finger
+	spent    bool // it has asked to be left alone
+	lent     bool // it is not to be offered as a finger until it has said again that it is not crowded
 }
 
 // Missed reports whether a request to the peer has timed out.

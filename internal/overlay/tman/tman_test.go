@@ -63,12 +63,13 @@ func newRig(members ...int) *rig {
 	port := &gossip.Port{
 		Self: info(1000), Standing: gossip.Member, Round: 2 * time.Second, Sender: r, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
 	}
-	shape := Shape{Kind: gossip.Ring, Calm: 2, Fastest: 32, Tries: memberTries, HearsayTries: hearsayTries}
+	shape := Shape{Kind: gossip.Ring, Calm: 2, Burst: 8, Meets: 2, Tries: memberTries, HearsayTries: hearsayTries}
 	r.Nearest = NewNearest(0, shape, 4, port, host{r})
 	r.view = &r.View
 	for _, place := range members {
 		r.hear(place, gossip.RingReply)
 	}
+	r.Placed()
 	return r
 }
 
@@ -107,8 +108,14 @@ func (r *rig) offer(place, from int, heard peer.Time) {
 	r.view.Offer(r.now, gossip.Descriptor{Info: info(place), Heard: heard}, info(from).ID+ring.ID(from))
 }
 
+const step = 10 * time.Millisecond
+
+// leave uses up the ceiling, but for so many bytes at the next step.
+func (r *rig) leave(p upkeep.Priority, bytes int) {
+	r.port.Ceiling.Charge(r.now+step, max(0, r.port.Ceiling.Room(r.now+step, p)-bytes))
+}
+
 func (r *rig) run(d time.Duration) {
-	const step = 10 * time.Millisecond
 	for range d / step {
 		r.now += step
 		for ; len(r.due) > 0 && r.due[0].at <= r.now; r.due = r.due[1:] {
@@ -171,14 +178,16 @@ func TestHearsayDisplacesNobodyAndCostsTwoRequests(t *testing.T) {
 
 func TestASummaryThatLacksAMemberOnlyHasItAsked(t *testing.T) {
 	r := newRig(full...)
-	r.now = 3 * time.Second
+	r.now, r.calmAt = 3*time.Second, 4*time.Second
 	var request wire.Writer
 	writeArc(&request, ring.Whole)
 	writeArc(&request, ring.Whole)
+	has := make(filter, 32)
 	for _, place := range []int{1010, 1040, 960, 970, 980, 990} {
 		peer := info(place)
-		request = wire.Writer(gossip.Fingerprints(request).With(&peer, 0))
+		has.probe(&peer, 0, true)
 	}
+	request.Raw(has)
 	r.live = slices.DeleteFunc(slices.Clone(full), func(place int) bool { return place == 1020 })
 	r.Answer(r.now, r.message(1010, gossip.Ring, request), 0)
 	if r.run(150 * time.Millisecond); len(r.asked) != 2 || r.asked[1020] != 1 || r.asked[1030] != 1 {
@@ -238,21 +247,46 @@ func TestAPeerThatANeighbourStillListsIsTriedAgainOncePerPardon(t *testing.T) {
 	}
 }
 
-func TestNewsRaisesTheRateUpToABoundAndItFallsBack(t *testing.T) {
+func TestTheRateRisesUpToABoundAndFallsBack(t *testing.T) {
 	r, nothing := newRig(full...), func() {}
 	r.run(10 * time.Second)
 	if calm := r.exchanges(10*time.Second, nothing); calm != 10 {
 		t.Errorf("%d exchanges in five calm rounds", calm)
 	}
-	r.Drop(r.now, info(1040).ID)
-	if count := r.exchanges(2*time.Second, nothing); count < 4 || count > 6 {
-		t.Errorf("%d exchanges in the round after a loss", count)
+	if count := r.exchanges(2*time.Second, func() { r.Refresh(r.now) }); count < fastestChecks/2 || count > fastestChecks {
+		t.Errorf("%d exchanges in a round of endless doubts", count)
 	}
+	r.run(time.Second)
 	if count := r.exchanges(10*time.Second, nothing); count != 10 {
 		t.Errorf("%d exchanges in the next five", count)
 	}
-	if count := r.exchanges(2*time.Second, func() { r.Refresh(r.now) }); count < 24 || count > 32 {
-		t.Errorf("%d exchanges in a round of endless doubts", count)
+}
+
+func TestOnlyTheSuccessorsSilenceHasEveryMemberAsked(t *testing.T) {
+	for dead, want := range map[int]bool{1010: true, 1020: false} {
+		r := newRig(full...)
+		r.run(10 * time.Second)
+		r.live = slices.DeleteFunc(slices.Clone(full), func(place int) bool { return place == dead })
+		r.Doubt(r.now, info(dead).ID)
+		if r.exchanges(3*time.Second, func() {}); len(r.asked) == len(full) != want {
+			t.Errorf("with %d dead, it asked %v", dead, r.asked)
+		}
+	}
+}
+
+func TestAFilterHasAllThatWasPutInAndFewOthers(t *testing.T) {
+	const peers, tests = 52, 10_000
+	has, wrong := make(filter, peers+filterSlack), 0
+	for place := range peers + tests {
+		peer := info(place)
+		if found := has.probe(&peer, 7, place < peers); place >= peers && found {
+			wrong++
+		} else if place < peers && !has.probe(&peer, 7, false) {
+			t.Fatalf("%d is missing", place)
+		}
+	}
+	if wrong > tests/50 {
+		t.Errorf("it has %d of %d others", wrong, tests)
 	}
 }
 
@@ -273,34 +307,57 @@ func TestBehindALongQueueNobodyIsEvictedAndNothingGoesFaster(t *testing.T) {
 	}
 }
 
-func TestNothingIsSentOnceTheOverlayHasUsedUpTheCeiling(t *testing.T) {
+func TestWithoutRoomOnlyTheNearestAreWatched(t *testing.T) {
 	r := newRig(full...)
-	hog := func() { r.port.Ceiling.Charge(r.now, r.port.Ceiling.Room(r.now, upkeep.Ring)-100) }
-	if count := r.exchanges(10*time.Second, hog); count > 0 {
-		t.Errorf("%d exchanges", count)
+	r.run(10 * time.Second)
+	hog := func() {
+		r.leave(upkeep.Ring, -1)
+		r.offer(1035, 1010, r.now)
+	}
+	if count := r.exchanges(10*time.Second, hog); count > 10 || r.asked[1010] < 5 || count != r.asked[1010]+r.asked[990] {
+		t.Errorf("it asked %v", r.asked)
 	}
 	r.expect(t, full...)
 }
 
-func TestBetterFingersWaitForSpareBytesLongerThanVacanciesDo(t *testing.T) {
-	const far = 1 << (63 - placeBits)
-	for _, c := range []struct {
-		spare       float64
-		held, tried bool
-	}{{1, true, true}, {0.6, true, false}, {0.6, false, true}, {0.1, false, false}} {
-		r := newRig()
-		r.view = &NewFingers(0, Shape{Kind: gossip.Finger, Calm: 1, Fastest: 6, Tries: 3, HearsayTries: 2}, r.port, host{r}).View
-		if c.held {
-			m := r.message(far, gossip.FingerReply, nil)
-			m.From.Campus = 1
-			r.view.Heard(0, m)
+// newFingers is a rig whose view is of fingers.
+func newFingers(shape Shape) (*rig, *Fingers) {
+	r := newRig()
+	shape.Kind, shape.Calm, shape.Tries, shape.HearsayTries = gossip.Finger, 1, 3, 2
+	f := NewFingers(0, shape, r.port, host{r})
+	r.view, r.port.Rand = &f.View, rand.New(rand.NewPCG(1, 1))
+	return r, f
+}
+
+// slotPlace is a place in the i'th of the fifteen far slots.
+func slotPlace(i int) int { return 2000 + i<<(60-placeBits) }
+
+func TestNewPeersAreMetNoFasterThanTheShapeAllowsAndOnlyWithRoom(t *testing.T) {
+	for room, want := range map[int]int{100_000: 2 + 5, -1: 0} {
+		r, f := newFingers(Shape{Burst: 2, Meets: 1, Priority: upkeep.AntiEntropy})
+		for i := 1; i <= 15; i++ {
+			r.live = append(r.live, slotPlace(i))
+			r.offer(slotPlace(i), i, 0)
 		}
-		for r.port.Spare(0) > c.spare {
-			r.port.Open(0, peer.Identity{Contact: info(1).Contact, Cost: 100}, []byte{byte(gossip.Ring), 1, 0, 0, 0, 0, 0}, new(gossip.Message))
+		r.exchanges(9*time.Second, func() { r.leave(upkeep.AntiEntropy, room) })
+		if met := len(f.Members()); met > want || met < want-1 {
+			t.Errorf("with room for %d B, it met %d", room, met)
 		}
-		r.offer(far-1, 1, 0)
-		if r.run(time.Second); r.asked[far-1] > 0 != c.tried {
-			t.Errorf("%+v: asked %v", c, r.asked)
+	}
+}
+
+func TestAFingerIsPassedOnOnceEachTimeThatItSaysItIsNotCrowded(t *testing.T) {
+	r, f := newFingers(Shape{})
+	for _, crowded := range []bool{false, true, false} {
+		m := r.message(slotPlace(8), gossip.FingerReply, nil)
+		m.Crowded = crowded
+		f.Heard(0, m)
+		offers := 0
+		for asker := range 5 {
+			offers += len(f.answer(0, r.message(asker+1, gossip.Finger, []byte{0xaa, 0xaa, 0xaa, 0xaa}), []Table{f.Members(), nil}))
+		}
+		if offers > 1 || offers == 0 != crowded {
+			t.Errorf("crowded %v: it was offered %d times", crowded, offers)
 		}
 	}
 }

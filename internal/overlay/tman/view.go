@@ -9,7 +9,7 @@
 //   - A peer is hearsay until it speaks to us. Hearsay is never used, passed on or allowed to displace a member,
 //     and only our own timeouts evict. So a lie costs us a few datagrams.
 //   - A request summarises the asker's view and does not list it, so the reply holds only what the asker lacks.
-//   - Exchanges come faster while there is news, as in Trickle (RFC 6206), up to a fixed bound.
+//   - Exchanges come faster while there is somebody to meet or to check on, up to a fixed bound.
 package tman
 
 import (
@@ -19,8 +19,12 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
+
+// spentRest is how long a member that has no room is left alone: a minute frees its ceiling, and its session lapses at two.
+const spentRest = time.Minute
 
 // A ranking is what tells one view from another.
 type ranking interface {
@@ -30,15 +34,13 @@ type ranking interface {
 	insert(t *Table, e Entry)
 	// review follows every change of the members, and comes before every exchange.
 	review(now peer.Time)
-	// affords reports whether hearsay of a rank is worth a handshake to a node with so many bytes to spare.
-	affords(rank int, spare float64) bool
+	// Placed reports whether the peers of rank zero have once been found. Until then the others are probably the wrong ones.
+	Placed() bool
 	// idlePeer is the member to ask when there is no news.
 	idlePeer(now peer.Time) *Entry
-
-	// summarise writes a request, answer reads it and writes the reply, and compare reads what that has besides offers.
-	summarise(now peer.Time, w *wire.Writer, inFull bool)
-	answer(now peer.Time, m *gossip.Message, known []Table) (offers []gossip.Descriptor, summary []byte)
-	compare(now peer.Time, m *gossip.Message)
+	// summarise writes a request, and answer reads it and picks the best peers that the asker lacks, in that order.
+	summarise(now peer.Time, w *wire.Writer)
+	answer(now peer.Time, m *gossip.Message, known []Table) []gossip.Descriptor
 }
 
 // Shape is the constants of a view.
@@ -46,10 +48,12 @@ type Shape struct {
 	Kind gossip.Kind // of its requests
 	// Admits, if set, picks out the members of the network that the view is of.
 	Admits func(peer.Info) bool
-	// Calm is how many exchanges it begins in a round without news, and Fastest the most that it ever does.
-	Calm, Fastest float64
-	// Urgent lets it go on meeting new peers at its fastest beyond the overlay's share, while the ceiling has room.
-	Urgent bool
+	// Calm is how many exchanges it begins in a round without news.
+	Calm float64
+	// A new peer costs a handshake. Besides those of rank zero, the view meets Burst of them at once and then
+	// Meets in a round, while the node's ceiling has room at this Priority.
+	Burst, Meets float64
+	Priority     upkeep.Priority
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
 	Tries, HearsayTries uint8
 }
@@ -69,16 +73,17 @@ type View struct {
 	host    Host
 	graves  gossip.Tombstones
 
-	members, hearsay         Table
-	changes                  uint64
-	hearsayShare             int       // how much of the hearsay may come from one member: a whole reply
-	massLossFrom, massLossAt peer.Time // when several members were first and last seen to be missing at once
-	differs                  ring.ID   // a member whose summary was not ours, or zero
-	trickle
+	members, hearsay Table
+	changes          uint64
+	hearsayShare     int // how much of the hearsay may come from one member: a whole reply
+
+	meetings        peer.Allowance
+	calmAt, hurryAt peer.Time // of its next exchange, and the earliest that it may begin one besides
 }
 
 func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
-	return View{Shape: shape, ranking: r, hearsayShare: share, massLossAt: now - time.Hour, port: port, host: host, trickle: newTrickle(now, port.Round, shape)}
+	meetings := peer.Allowance{Burst: shape.Burst, Rate: shape.Meets / port.Round.Seconds()}
+	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, hurryAt: now}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
@@ -89,7 +94,7 @@ func (v *View) Changes() uint64 { return v.changes }
 
 // Busy reports whether the view has hearsay or doubts that it has yet to ask about, or to get a first answer to.
 func (v *View) Busy() bool {
-	return v.differs != 0 || slices.ContainsFunc(v.hearsay, func(e Entry) bool { return !e.Missed() }) ||
+	return slices.ContainsFunc(v.hearsay, func(e Entry) bool { return !e.Missed() }) ||
 		slices.ContainsFunc(v.members, func(e Entry) bool { return e.doubted })
 }
 
@@ -99,7 +104,7 @@ func (v *View) admits(info *peer.Info) bool { return v.Admits == nil || v.Admits
 func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 	self, source := v.port.Self.ID, gossip.SourceOf(from)
 	if e := v.members.Find(self, d.ID); e != nil {
-		if d.Heard > e.Heard && d.Addr != e.Addr && v.port.Affords(now) {
+		if d.Heard > e.Heard && d.Addr != e.Addr && v.port.Affords(now, upkeep.Ring) {
 			// It may have moved. If so it will answer there, and its own word will say so.
 			v.port.Credit.Charge(now, source)
 			v.port.Send(now, d.Contact, v.Kind, nil)
@@ -109,7 +114,7 @@ func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) && v.hearsay.Find(self, d.ID) == nil &&
 		!v.graves.Refuses(now, &d) && v.hearsay.count(func(e *Entry) bool { return e.source == source }) < v.hearsayShare {
 		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source})
-		v.hurry(now)
+		v.port.WakeAt(max(now, v.hurryAt))
 	}
 }
 
@@ -120,26 +125,23 @@ func (v *View) wants(info *peer.Info) bool {
 
 // Heard takes a peer's word about itself, from any message, over all that others have said.
 func (v *View) Heard(now peer.Time, m *gossip.Message) {
-	self, d := v.port.Self.ID, gossip.Descriptor{Info: m.From, Heard: now}
-	switch e := v.members.Find(self, d.ID); {
+	heard := Entry{Descriptor: gossip.Descriptor{Info: m.From, Heard: now}, spent: m.Spent, lent: m.Crowded, answered: m.Kind == v.Kind+1}
+	switch e := v.members.Find(v.port.Self.ID, heard.ID); {
 	case m.Standing == gossip.Untested || m.Standing == gossip.Clone:
-	case m.Standing == gossip.Guest || !v.admits(&d.Info):
-		v.Drop(now, d.ID)
+	case m.Standing == gossip.Guest || !v.admits(&heard.Info):
+		v.Drop(now, heard.ID)
 	case e != nil:
-		differs := e.Info != d.Info
-		*e = Entry{Descriptor: d, crowded: m.Crowded, answered: e.answered || m.Kind == v.Kind+1 && !m.Later}
-		if m.Later {
-			e.retryAt = now + v.port.Round
-		}
-		if differs {
+		differs := e.Info != heard.Info
+		heard.askedAt, heard.doubted, heard.answered = e.askedAt, e.doubted, e.answered || heard.answered
+		if *e = heard; differs {
 			v.changed(now)
 		}
-	case m.Answers() || m.Kind == v.Kind && v.Kind != gossip.Finger && !v.graves.Has(d.ID):
+	case m.Answers() || m.Kind == v.Kind && v.Kind != gossip.Finger && !v.graves.Has(heard.ID):
 		// One that asks as a neighbour is taken at its word, which spares both an exchange. Any other
 		// must show that it can hear us, and so must one that has fallen silent before.
-		v.merge(now, Entry{Descriptor: d, crowded: m.Crowded, answered: m.Kind == v.Kind+1 && !m.Later})
+		v.merge(now, heard)
 	default:
-		v.Offer(now, d, d.ID)
+		v.Offer(now, heard.Descriptor, heard.ID)
 	}
 }
 
@@ -149,14 +151,12 @@ func (v *View) merge(now peer.Time, e Entry) {
 	if v.wants(&e.Info) {
 		v.ranking.insert(&v.members, e)
 		v.changed(now)
+		v.port.WakeAt(max(now, v.hurryAt))
 	}
 }
 
 func (v *View) changed(now peer.Time) {
 	v.changes++
-	if v.members.Find(v.port.Self.ID, v.differs) == nil {
-		v.differs = 0
-	}
 	v.ranking.review(now)
 	v.hearsay = slices.DeleteFunc(v.hearsay, func(e Entry) bool { return !v.wants(&e.Info) })
 }
@@ -169,13 +169,11 @@ func (v *View) Drop(now peer.Time, id ring.ID) {
 		v.hearsay.remove(self, id)
 		v.graves.Add(id, now)
 	}
-	if e := v.members.Find(self, id); e != nil {
-		if !e.silent { // or else the news is out already
-			v.news(now)
-		}
-		v.members.remove(self, id)
+	if v.members.remove(self, id) {
 		v.graves.Add(id, now)
 		v.changed(now)
+		v.calmAt = now // somebody may know who should have the place
+		v.port.WakeAt(now)
 	}
 }
 
@@ -187,15 +185,19 @@ func (v *View) Doubt(now peer.Time, id ring.ID) {
 }
 
 func (v *View) doubt(now peer.Time, e *Entry) {
-	if e.tries == 0 {
+	if e.tries == 0 && !e.doubted {
 		e.doubted = true
-		v.hurry(now)
+		v.port.WakeAt(max(now, v.hurryAt))
 	}
 }
 
 // Refresh has the node speak to every member again, since what they know of it is out of date.
 func (v *View) Refresh(now peer.Time) {
 	v.Forgive()
+	v.doubtAll(now)
+}
+
+func (v *View) doubtAll(now peer.Time) {
 	for i := range v.members {
 		v.doubt(now, &v.members[i])
 	}
@@ -211,36 +213,35 @@ func (v *View) Forgive() {
 }
 
 // selectPeer picks the partner of the next exchange, if the view has reason to prefer one: a doubted member,
-// the best hearsay that the node has the bytes to meet, or a member whose view is known to differ.
-func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int, waiting bool) {
-	self, spare := v.port.Self.ID, v.port.Spare(now)
-	consider := func(e *Entry, rank int) {
-		if best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID) {
+// or else the best hearsay that it may meet.
+func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
+	if i := slices.IndexFunc(v.members, func(e Entry) bool { return e.doubted }); i >= 0 {
+		return &v.members[i], 0
+	}
+	// On the way to its place a view asks one peer at a time, since the answer will name better ones.
+	self, placed := v.port.Self.ID, v.ranking.Placed()
+	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
+		return nil, 0
+	}
+	mayMeet := placed && v.meetings.Allows(now) && v.port.Ceiling.Fits(now, v.Priority, 0)
+	for i := range v.hearsay {
+		e := &v.hearsay[i]
+		if rank, _ := v.ranking.rank(&e.Info); e.tries == 0 && (rank == 0 || mayMeet) &&
+			(best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID)) {
 			best, bestRank = e, rank
 		}
 	}
-	for i := range v.members {
-		if e := &v.members[i]; e.tries == 0 && e.doubted {
-			consider(e, 0)
-		} else if e.tries == 0 && e.ID == v.differs {
-			consider(e, min(1, i, len(v.members)-1-i))
-		}
-	}
-	for i := range v.hearsay {
-		if e := &v.hearsay[i]; e.tries == 0 {
-			if rank, _ := v.ranking.rank(&e.Info); v.ranking.affords(rank, spare) {
-				consider(e, rank)
-			}
-			waiting = true
-		}
-	}
-	return best, bestRank, waiting || best != nil
+	return best, bestRank
 }
 
-// stalest finds the member with the most staleness, of those not being asked.
-func (v *View) stalest(staleness func(*Entry) peer.Time) (found *Entry) {
+// stalest finds the member with the most staleness, of those not being asked. That can wait while either of the two
+// has no room.
+func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *Entry) {
+	if !v.port.Ceiling.Fits(now, v.Priority, 0) {
+		return nil
+	}
 	for i := range v.members {
-		if e := &v.members[i]; e.tries == 0 && (found == nil || staleness(e) > staleness(found)) {
+		if e := &v.members[i]; e.tries == 0 && (!e.spent || now-e.Heard > spentRest) && (found == nil || staleness(e) > staleness(found)) {
 			found = e
 		}
 	}

@@ -28,6 +28,24 @@ var All = []Scenario{
 	{Name: "one-way-cut", About: "half of the campuses can hear the others but not be heard, for a minute", play: oneWayCut},
 	{Name: "loopy", About: "the ring winds round twice, and looks right from every node", play: loopy, first: true},
 	{Name: "cold-start", About: "all nodes start at once, each knowing a few others at random", play: (*Rig).startFromRandomViews, first: true},
+	{Name: "first-start", About: "all nodes start within a round and a half, each with the addresses of three that started before it", play: firstStart, first: true},
+}
+
+// firstStart has nobody remember anybody, so most nodes join through one that has yet to join itself.
+func firstStart(r *Rig) {
+	nodes, beats := r.newNodes(), int(r.Round*3/2/beat)
+	for b := range beats {
+		for i := len(nodes) * b / beats; i < len(nodes)*(b+1)/beats; i++ {
+			var join []netip.AddrPort
+			for len(join) < min(i, 3) {
+				if n := nodes[r.Rand.IntN(i)]; n.Dialable() {
+					join = append(join, n.Host.Addr())
+				}
+			}
+			r.Start(nodes[i], join, nil)
+		}
+		r.Run(beat)
+	}
 }
 
 func churn(r *Rig) {
