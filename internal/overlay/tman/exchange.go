@@ -43,8 +43,10 @@ func (v *View) Tick(now peer.Time) {
 			v.port.WakeAt(v.calmAt)
 			return
 		}
-		if v.calmAt = now + time.Duration(float64(v.port.Round)/v.Calm); partner == nil {
-			partner = v.ranking.idlePeer(now)
+		// The watch on the successor waits for no other member, however many are in doubt.
+		v.calmAt = now + time.Duration(float64(v.port.Round)/v.Calm)
+		if idle := v.ranking.idlePeer(now); partner == nil || partner.doubted && idle == &v.members[0] {
+			partner = idle
 		}
 	}
 	if v.hurryAt = now + v.port.Round/fastestMeetings; partner != nil {

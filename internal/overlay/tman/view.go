@@ -212,23 +212,28 @@ func (v *View) Forgive() {
 	}
 }
 
-// selectPeer picks the partner of the next exchange, if the view has reason to prefer one: a doubted member,
-// or else the best hearsay that it may meet.
+// selectPeer picks the partner of the next exchange, if the view has reason to prefer one: the nearest of the members
+// in doubt and the hearsay of rank zero, or else the best of the other hearsay, if it may meet that.
 func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
-	if i := slices.IndexFunc(v.members, func(e Entry) bool { return e.doubted }); i >= 0 {
-		return &v.members[i], 0
+	self, placed := v.port.Self.ID, v.ranking.Placed()
+	consider := func(e *Entry, rank int) {
+		if best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID) {
+			best, bestRank = e, rank
+		}
+	}
+	for i := range v.members {
+		if v.members[i].doubted {
+			consider(&v.members[i], 0)
+		}
 	}
 	// On the way to its place a view asks one peer at a time, since the answer will name better ones.
-	self, placed := v.port.Self.ID, v.ranking.Placed()
 	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
-		return nil, 0
+		return best, bestRank
 	}
 	mayMeet := placed && v.meetings.Allows(now) && v.port.Ceiling.Fits(now, v.Priority, 0)
 	for i := range v.hearsay {
-		e := &v.hearsay[i]
-		if rank, _ := v.ranking.rank(&e.Info); e.tries == 0 && (rank == 0 || mayMeet) &&
-			(best == nil || rank < bestRank || rank == bestRank && apart(self, e.ID) < apart(self, best.ID)) {
-			best, bestRank = e, rank
+		if rank, _ := v.ranking.rank(&v.hearsay[i].Info); v.hearsay[i].tries == 0 && (rank == 0 || mayMeet) {
+			consider(&v.hearsay[i], rank)
 		}
 	}
 	return best, bestRank
