@@ -26,9 +26,11 @@ func TestAChangeOfRoleReachesTheOtherKeepersWithinSeconds(t *testing.T) {
 	w := grown(t, 120, 0.7, 0)
 	w.Engine.Network.Loss = 0
 	n := w.Pick(func(n *fleet.Node) bool { return !n.Role.Keeper })
+	limit := 4 * time.Second // a new keeper has 52 others to meet
 	for _, role := range []peer.Role{{Keeper: true}, {Keeper: true, Stable: true}, {Keeper: true, Weight: 40}, {}} {
 		w.SetRole(n, role)
-		w.within(3*time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(limit, "the keepers know", w.keepersOwnViewsRight)
+		limit = time.Second
 		w.within(5*time.Second, "everybody knows", w.keepersRight)
 		w.Run(time.Second)
 	}

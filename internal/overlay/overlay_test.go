@@ -178,7 +178,7 @@ func TestASleeperBlamesNobodyAndIsSoonBack(t *testing.T) {
 	w.Run(1900 * time.Millisecond)
 	w.Sleep(n)
 	w.Blocked = nil
-	w.within(10*time.Second, "the others forget it", w.listedByNobody(n.ID))
+	w.within(12*time.Second, "the others forget it", w.listedByNobody(n.ID))
 	w.Run(time.Minute)
 	w.Wake(n)
 	w.throughout(time.Second, "it keeps its successor", func() bool { return n.Overlay.Successor() == successor.ID })

@@ -51,7 +51,7 @@ type Shape struct {
 	// Calm is how many exchanges it begins in a round without news.
 	Calm float64
 	// A new peer costs a handshake. Besides those of rank zero, the view meets Burst of them at once and then
-	// Meets in a round, while the node's ceiling has room at this Priority.
+	// Meets in a round, while the node's ceiling has room at this Priority. At the highest it never stops, but keeps to the calm pace.
 	Burst, Meets float64
 	Priority     upkeep.Priority
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
@@ -230,7 +230,7 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	if !placed && slices.ContainsFunc(v.hearsay, func(e Entry) bool { return e.tries == 1 }) {
 		return best, bestRank
 	}
-	mayMeet := placed && v.meetings.Allows(now) && v.port.Ceiling.Fits(now, v.Priority, 0)
+	mayMeet := placed && v.meetings.Allows(now) && (v.Priority == upkeep.Ring || v.port.Ceiling.Fits(now, v.Priority, 0))
 	for i := range v.hearsay {
 		if rank, _ := v.ranking.rank(&v.hearsay[i].Info); v.hearsay[i].tries == 0 && (rank == 0 || mayMeet) {
 			consider(&v.hearsay[i], rank)
