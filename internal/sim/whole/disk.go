@@ -196,6 +196,9 @@ type journal struct {
 	pending []journalWrite
 	written int // writes so far that are no longer pending
 	failed  bool
+
+	syncing   int // calls of Sync that have not been answered
+	gathering bool
 }
 
 type journalWrite struct {
@@ -216,8 +219,12 @@ func (j *journal) Rewrite(records [][]byte) {
 
 func (j *journal) Sync(done func(peer.Time, error)) {
 	upTo := j.written + len(j.pending)
-	j.p.m.chargeFor(label{Cause: Syncs}, syncCost)
+	if !j.gathering { // as in the node, all who ask during one sync share the cost of the next
+		j.p.m.chargeFor(label{Cause: Syncs}, syncCost)
+	}
+	j.syncing, j.gathering = j.syncing+1, j.syncing > 0
 	j.p.later(j.p.m.w.syncTime(), func(now peer.Time) {
+		j.syncing, j.gathering = j.syncing-1, false
 		if j.p.m.JournalHangs {
 			j.p.later(time.Second, func(peer.Time) { j.Sync(done) })
 		} else if j.flush(max(0, upTo-j.written)); j.failed {
