@@ -73,6 +73,7 @@ type Node struct {
 	partners  *partners.Table
 	intake    *intake.Intake
 	repair    *repair.Repairer
+	leeway    int
 }
 
 // New returns a node with nothing on its disk.
@@ -152,7 +153,9 @@ func (n *Node) beat(now peer.Time) {
 	n.relay.Flush(now)
 	n.partners.Beat(now)
 	n.repair.Beat(now)
-	if !n.env.Overlay.Guest() && !n.env.Peers.Congested(now) {
+	const slowest = 32 // under lag, changes of keepers go on at one beat in so many
+	if n.leeway += n.env.Peers.Leeway(now, slowest); n.leeway >= slowest && !n.env.Overlay.Guest() {
+		n.leeway = 0
 		n.puller.Advance(now)
 		n.reconfig.Beat(now)
 	}
