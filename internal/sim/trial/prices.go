@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,10 +20,11 @@ func (f *fleet) prices() {
 	s := f.strain()
 	s.Run(phaseTime)
 	s.begin("prices")
+	client := func(m *whole.Machine) bool { return m.Serving() && !m.Process.Overlay.Self().Keeper }
 	get := func(inReach bool) func(*tally) func() {
 		return func(t *tally) func() {
 			return func() {
-				m, from := s.Pick((*whole.Machine).Serving), s.Rand.IntN(len(s.stored))
+				m, from := cmp.Or(s.Pick(client), s.Pick((*whole.Machine).Serving)), s.Rand.IntN(len(s.stored))
 				if i := slices.IndexFunc(s.stored[from:], func(b *whole.Blob) bool { return m.InReach(b) == inReach && !m.Has(b) }); i >= 0 {
 					m.Get(s.stored[from+i], func(a whole.Answer) { t.waits = append(t.waits, a.Wait) })
 				}
@@ -33,7 +35,7 @@ func (f *fleet) prices() {
 	var denied int
 	_, work, calls := s.price("a 404", func(t *tally) func() {
 		return func() {
-			s.Pick((*whole.Machine).Serving).Get(s.NewBlob(0), func(a whole.Answer) {
+			cmp.Or(s.Pick(client), s.Pick((*whole.Machine).Serving)).Get(s.NewBlob(0), func(a whole.Answer) {
 				t.expect(env.ErrNotFound)(a)
 				denied = t.good
 			})
@@ -50,14 +52,19 @@ func (f *fleet) prices() {
 
 // price takes what the kinds of work that serve clients cost with such calls, less what they cost without: the
 // lesser of the spells before and after. The calls are so few that no node's allowances run out.
+// Keepers' lookups are left out: in a split they search for lost partners in waves, which drown the calls' own.
 func (s *strained) price(name string, call func(*tally) func()) (datagrams float64, work time.Duration, calls int) {
 	const perNode, asking = 0.02, 5 * time.Second
 	spell := func() (cost whole.Cost) {
-		before := s.Profile
+		before, queries, clientQueries := s.Profile, s.Queries, s.ClientQueries
 		s.Run(asking + lastAnswer)
 		for _, cause := range []whole.Cause{whole.Calls, whole.Lookups, whole.Asks, whole.QuorumReads} {
-			cost.Datagrams += s.Profile[cause].Datagrams - before[cause].Datagrams
-			cost.Work += s.Profile[cause].Work - before[cause].Work
+			share := 1.0
+			if cause == whole.Lookups && s.Queries > queries {
+				share = float64(s.ClientQueries-clientQueries) / float64(s.Queries-queries)
+			}
+			cost.Datagrams += int64(share * float64(s.Profile[cause].Datagrams-before[cause].Datagrams))
+			cost.Work += time.Duration(share * float64(s.Profile[cause].Work-before[cause].Work))
 		}
 		return cost
 	}

@@ -7,7 +7,9 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/wire"
 )
 
 // A Cause is what work is done for. A handshake counts with the message that needed it.
@@ -115,9 +117,23 @@ type labelling struct {
 }
 
 func (l labelling) Send(now peer.Time, to peer.Contact, message []byte) int {
+	if l.layer == mux.Lookups && rpc.Kind(message[0]) == rpc.Query {
+		l.w.noteQuery(message)
+	}
 	outer := l.w.cause
 	l.w.cause = labelOf(l.layer, message)
 	cost := l.Sender.Send(now, to, message)
 	l.w.cause = outer
 	return cost
+}
+
+// noteQuery finds a query's origin by the layout in docs/protocol.md.
+func (w *World) noteQuery(message []byte) {
+	const targetAndFlags, idAttemptAndHops = 9, 10
+	r := wire.NewReader(message[min(len(message), queryTarget+targetAndFlags):])
+	r.Raw(8*r.Count(len(message)) + idAttemptAndHops)
+	w.Queries++
+	if m := w.byID[ring.ID(r.U64())]; m == nil || m.Process == nil || m.Process.Overlay == nil || !m.Process.Overlay.Self().Keeper {
+		w.ClientQueries++
+	}
 }

@@ -35,6 +35,8 @@ type World struct {
 	// Uplinks are by campus. One that is not listed has no queue.
 	Uplinks []Uplinks
 	Profile [Causes]Cost
+	// Queries counts the hops of lookups, and ClientQueries those whose origin is no keeper, and so has no upkeep to look up for.
+	Queries, ClientQueries int64
 	// Accusations are what nodes would log of members that misbehave.
 	Accusations []string
 
