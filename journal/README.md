@@ -53,6 +53,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [cost.md](cost.md) | The profile: what a get and a put cost. |
 | [request-layer.md](request-layer.md) | One way to ask, one budget for extra work, and one ceiling for upkeep. |
 | [overload.md](overload.md) | An overload that outlasted its cause. |
+| [amplifiers.md](amplifiers.md) | What multiplied the work after a failure or a flood: repair, 404s, and a lag that nobody heard of. |
 | [shedding.md](shedding.md) | Which calls an overloaded node turns away: five doors, measured. |
 | [overload-simulator.md](overload-simulator.md) | Processors and uplinks in the simulator, and the collapse that they show. |
 | [storms-third.md](storms-third.md) | The storms judge by the contract alone, and the one false 404 that no rule can avoid. |

@@ -242,3 +242,10 @@
 | reconfig: while one campus of three restarted, every list gave up its margin | `TestATermOfPowerCutsStopsNoPut`, once timing had changed | `TestACampusThatOnlyRestartsCostsNoListItsMargin` |
 | reconfig: in a long doubt, a history grew by one id whenever a leader took over partitions of two lines, without end | `TestALongDoubtEndsWhenItsMachinesReturn`, once timing had changed | `TestNewLeadersAddNoLinesToALongDoubt` |
 | reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storm 8990 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
+| partners: after a restart of every lab, holders acted on silences from the first seconds that their ceilings kept them from checking. 6,000 real nodes made a million needless copies | The copies in the lab's record | `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` |
+| intake: repair filled the processors, and gets were turned away | The same record | `TestGetsStayInTimeBesideARepairThatWouldFillTheHost` |
+| rpc: every queued batch of repairs was asked after twice a second, which was most of repair's datagrams | Counting real processes' frames | `TestARepairThatWaitsInLineIsSeldomAskedAfterAndHandledOnce` |
+| rpc: keepers that dropped stale requests looked dead, and idle laptops' answers to lookups hid their lag, so doors stayed open in a flood | The same count | `TestKeepersThatDropEveryRequestTellOfTheirLagAndLookupsDoNotHideIt` |
+| admission: after a flood of puts, the 404s for the refused blobs kept the processors full, and so the puts refused | The lab's `flood` | `TestProofsOfAbsenceGiveWayToGets`, `TestRefusingProofsDoesNotKeepPutsRefused` |
+| blobs: a put went round all 24 keepers when they said that they were busy, and did so again at each try | The same count | `TestAPutDoesNotGoRoundKeepersThatAreAllBusy` |
+| antientropy: every waiting pull hashed two pages of keys at every step of any other, which took a third of the processors after a flood | A profile of real processes | None, as it changed only a speed. The table's test checks `Count` |
