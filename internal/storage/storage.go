@@ -73,7 +73,7 @@ type Node struct {
 	partners  *partners.Table
 	intake    *intake.Intake
 	repair    *repair.Repairer
-	leeway    int
+	leeway    int // gathered since reconfig last had a beat
 }
 
 // New returns a node with nothing on its disk.
