@@ -53,6 +53,11 @@ func (x *exchanger) anyHistory(span partition.Span, test func(quorum.History) bo
 	return slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return test(mine.Value.History) })
 }
 
+// knownTo guesses that a node knows the configurations that it is a member of. If not, its reply shows it.
+func (x *exchanger) knownTo(id ring.ID, span partition.Span) []quorum.History {
+	return configsWhere(x.Index.In(span), func(c quorum.Config) bool { return hasID(c.Members, id) })
+}
+
 // compose reads this node's state on a span.
 func (x *exchanger) compose(span partition.Span, known []quorum.History) report {
 	m := report{member: x.Index.Member, serial: x.Index.Serial, keeper: x.Role.Current().Keeper, known: known}

@@ -199,15 +199,11 @@ func (l *leader) contact(now peer.Time, f *follower) {
 	})
 }
 
-// call leaves out the members that the follower is thought to know. If that is a wrong guess, its reply shows it.
+// call leaves out the members that the follower is thought to know.
 func (l *leader) call(now peer.Time, f *follower) {
-	var known []quorum.History
+	known := l.knownTo(f.ID, l.span)
 	if f.report != nil {
 		known = configsWhere(f.report.runs, func(c quorum.Config) bool { return c.Members != nil })
-	} else {
-		known = configsWhere(l.Index.In(l.span), func(c quorum.Config) bool {
-			return slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return m.ID == f.ID })
-		})
 	}
 	mine := l.compose(l.span, known)
 	mine.asLeader = true

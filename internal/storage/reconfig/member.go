@@ -34,8 +34,9 @@ type member struct {
 // spoken is when this node last spoke with a partition's leader, and how soon it would again. The gap doubles.
 // It starts short, because a list that has just moved may have nobody with a history.
 type spoken struct {
-	at  peer.Time
-	gap time.Duration
+	at     peer.Time
+	gap    time.Duration
+	called bool // by the leader, who has therefore met this run
 }
 
 func (s spoken) Equal(other spoken) bool { return s == other }
@@ -61,16 +62,13 @@ func (m *member) follow(now peer.Time) {
 	}
 }
 
-func (m *member) heardFromLeader(now peer.Time, span partition.Span) {
-	if m.Role.Ranges().At(span.First) != nil {
-		m.spoken.Set(span, spoken{now, budget.Call})
-	} else {
-		m.spoke(now, span)
+// spoke notes a call from the leader, or to it.
+func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
+	gap := min(max(2*m.spoken.At(span.First).gap, budget.Call), budget.Refresh)
+	if called && m.Role.Ranges().At(span.First) != nil {
+		gap = budget.Call
 	}
-}
-
-func (m *member) spoke(now peer.Time, span partition.Span) {
-	m.spoken.Set(span, spoken{now, min(max(2*m.spoken.At(span.First).gap, budget.Call), budget.Refresh)})
+	m.spoken.Set(span, spoken{now, gap, called})
 }
 
 func (m *member) work(now peer.Time) {
@@ -151,8 +149,12 @@ func (m *member) report(now peer.Time) {
 			return
 		}
 		leader := found.Keepers[0]
-		mine := m.compose(partition.LedFrom(first, leader.ID), nil)
-		m.spoke(now, mine.span)
+		span := partition.LedFrom(first, leader.ID)
+		mine := m.compose(span, nil)
+		if m.spoken.At(first).gap == 0 { // if the guess is wrong, the next report makes up for it
+			mine = m.compose(span, m.knownTo(leader.ID, span))
+		}
+		m.spoke(now, mine.span, false)
 		if leader.ID != m.Self.ID {
 			m.reporting++
 			m.exchange(now, leader.Contact, mine, func(now peer.Time, _ *report) {
@@ -190,7 +192,11 @@ func (m *member) next(now peer.Time) (first partition.ID, due bool) {
 func (m *member) reportTime(p partition.ID) peer.Time {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
 	switch listed := m.Role.Ranges().At(p) != nil; {
-	case m.awaited(h):
+	case m.awaited(h) && last.gap == 0 && listed: // the leader may have restarted too, and then it calls
+		return m.readyAt + budget.Call
+	case m.awaited(h) && last.gap == 0: // its view may not yet show that it is listed
+		return m.readyAt + budget.Settle
+	case m.awaited(h) && !last.called:
 		return last.at + min(last.gap, budget.Settle)
 	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
 		return m.orderedAt

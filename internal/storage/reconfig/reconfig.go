@@ -91,7 +91,7 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 
 func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
 	if theirs.asLeader {
-		r.member.heardFromLeader(now, theirs.span)
+		r.member.spoke(now, theirs.span, true)
 		return
 	}
 	for _, l := range r.leaders {
