@@ -26,7 +26,7 @@ import (
 const (
 	// Views differ for a while, so any of a list's first few keepers may lead it.
 	mayLead = peer.WindowSize / 4
-	// witnesses is how many keepers are asked about a configuration that is not sound.
+	// witnesses is the most keepers that are asked, one by one, about a configuration that is not sound.
 	witnesses = 4
 	// maxMet is well above the keepers in a view.
 	maxMet = 512
@@ -146,12 +146,13 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 	}
 	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil) // with nothing in it to merge
 	question.keys, question.located, question.runs = keyset.Digest{}, keyset.Digest{}, []run{{Span: question.span}}
-	waiting := min(len(r.witnesses), witnesses)
-	for _, w := range r.witnesses[:waiting] {
-		x.call(now, w.Contact, question, func(now peer.Time, its *report) {
-			if waiting--; r.needed == 0 {
-				return
-			}
+	var ask func(peer.Time, []witness)
+	ask = func(now peer.Time, unasked []witness) {
+		if r.needed == 0 || len(unasked) < r.needed {
+			done(now, r.needed == 0)
+			return
+		}
+		x.call(now, unasked[0].Contact, question, func(now peer.Time, its *report) {
 			var h quorum.History
 			if its != nil {
 				h = its.runs[0].Value.History
@@ -159,11 +160,10 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			if r.confirmedBy(h) || r.needy && !h.RetirableBy(r.present) {
 				r.needed--
 			}
-			if r.needed == 0 || waiting == 0 {
-				done(now, r.needed == 0)
-			}
+			ask(now, unasked[1:])
 		})
 	}
+	ask(now, r.witnesses[:min(len(r.witnesses), witnesses)])
 }
 
 // confirmedBy reports whether a history has every one of the configurations, or has retired it.
