@@ -160,10 +160,13 @@ func (r *Role) judgeScarcity(now peer.Time) {
 	}
 }
 
-// patience outlasts a reboot of the stable machines, if there have been enough of them.
+// patience outlasts a reboot of the stable machines, if there have been enough of them. While those in reach can
+// still bear a few crashes it outlasts most cuts too, for to draft every laptop costs more than the cut itself.
 func (r *Role) patience() time.Duration {
 	least := leastPatience
-	if r.draft.hadPlenty && r.draft.stable >= placement.SafeCopies {
+	if r.draft.hadPlenty && r.draft.stable >= 2*placement.SafeCopies {
+		least = mostPatience
+	} else if r.draft.hadPlenty && r.draft.stable >= placement.SafeCopies {
 		least = budget.Settle * 3 / 2
 	}
 	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
