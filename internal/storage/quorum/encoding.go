@@ -11,7 +11,10 @@ import (
 
 // Known is the configurations whose members need not be sent, since the reader of a message has them or
 // has met them earlier in it. Write and Read add to it.
-type Known struct{ Histories []History }
+type Known struct {
+	Histories []History
+	spelt     []Member // in full, by the message so far
+}
 
 // Add notes the configurations of a history. For a writer's purposes their members may be missing.
 func (k *Known) Add(h History) { k.Histories = append(k.Histories, h) }
@@ -30,11 +33,12 @@ func (k *Known) find(id ConfigID) (found Config, has bool) {
 }
 
 // Write appends the history. Each configuration is given as a change of the one before: a byte for a member
-// that stays, and 19 for a new one.
+// that stays, and 19 for a new one. Neighbouring histories share most members, so one that an earlier history
+// of the message has spelt out takes a byte too.
 func (h History) Write(w *wire.Writer, known *Known) {
 	w.Uvarint(uint64(h.Floor))
 	w.Uvarint(uint64(len(h.Active)))
-	var before []Member
+	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
 		c.ConfigID.write(w)
@@ -42,7 +46,7 @@ func (h History) Write(w *wire.Writer, known *Known) {
 		w.Uvarint(uint64(c.HandedOff))
 		w.Uvarint(uint64(c.Inherited))
 		if !omitted {
-			c.writeMembers(w, before)
+			known.spelt = append(known.spelt, c.writeMembers(w, before, earlier)...)
 		}
 		before = c.Members
 	}
@@ -53,18 +57,26 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	known.Add(h)
 }
 
-func (c Config) writeMembers(w *wire.Writer, before []Member) {
+// earlier is the members whose places follow those of the configuration before.
+func (k *Known) earlier() []Member { return k.spelt[:min(len(k.spelt), math.MaxUint8-peer.WindowSize)] }
+
+func (c Config) writeMembers(w *wire.Writer, before, earlier []Member) (spelt []Member) {
 	w.Uvarint(uint64(c.AsOf))
 	w.Uvarint(uint64(len(c.Members)))
 	for _, m := range c.Members {
 		place := slices.Index(before, m) + 1
+		if i := slices.Index(earlier, m); i >= 0 {
+			place = peer.WindowSize + 1 + i
+		}
 		if w.U8(uint8(place)); place == 0 {
+			spelt = append(spelt, m)
 			w.U64(uint64(m.ID))
 			w.U16(uint16(m.Campus))
 			w.U32(m.Disk)
 			w.U32(m.Incarnation)
 		}
 	}
+	return spelt
 }
 
 // hasLine is added to the epoch of an id whose line is not zero, and follows its nonce.
@@ -85,13 +97,13 @@ func (id ConfigID) write(w *wire.Writer) {
 // for known what is not.
 func Read(r *wire.Reader, known *Known) History {
 	h := History{Floor: readNumber(r)}
-	var before []Member
+	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
 		c, omitted, margin := Config{ConfigID: readID(r)}, false, false
 		r.Flags(&c.Open, &omitted, &margin)
 		c.Marginless, c.HandedOff, c.Inherited = !margin, Set(readNumber(r)), Set(readNumber(r))
 		if !omitted {
-			c.readMembers(r, before)
+			known.spelt = append(known.spelt, c.readMembers(r, before, earlier)...)
 		}
 		if had, _ := known.find(c.ConfigID); had.Members != nil {
 			c.Members, c.AsOf, c.Marginless = had.Members, had.AsOf, had.Marginless
@@ -108,7 +120,7 @@ func Read(r *wire.Reader, known *Known) History {
 	return h
 }
 
-func (c *Config) readMembers(r *wire.Reader, before []Member) {
+func (c *Config) readMembers(r *wire.Reader, before, earlier []Member) (spelt []Member) {
 	c.AsOf = int64(r.Uvarint() & math.MaxInt64)
 	complete := true
 	count := r.Count(peer.WindowSize)
@@ -116,7 +128,10 @@ func (c *Config) readMembers(r *wire.Reader, before []Member) {
 	for range count {
 		switch place := int(r.U8()); {
 		case place == 0:
-			c.Members = append(c.Members, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})
+			spelt = append(spelt, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})
+			c.Members = append(c.Members, spelt[len(spelt)-1])
+		case place > peer.WindowSize && place-peer.WindowSize <= len(earlier):
+			c.Members = append(c.Members, earlier[place-peer.WindowSize-1])
 		case place <= len(before):
 			c.Members = append(c.Members, before[place-1])
 		default:
@@ -131,6 +146,7 @@ func (c *Config) readMembers(r *wire.Reader, before []Member) {
 			r.Fail()
 		}
 	}
+	return spelt
 }
 
 func readID(r *wire.Reader) ConfigID {

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -45,6 +47,31 @@ func TestAHistoryIsReadAsItWasWritten(t *testing.T) {
 		}
 		if got := Read(wire.NewReader(w[first:]), new(Known)); got.Complete() != h.Empty() {
 			t.Fatalf("members came from nowhere: %s", describe(got))
+		}
+	}
+}
+
+func TestNeighbouringHistoriesSpellEachMemberOnce(t *testing.T) {
+	const lists = 300 // more members than a byte can name
+	var members []Member
+	for i := range lists + peer.WindowSize {
+		members = append(members, Member{ID: ring.ID(i + 1), Disk: 1})
+	}
+	history := func(i int) History {
+		return Found(Config{ConfigID: ConfigID{Epoch: 1, Nonce: uint32(i)}, Members: members[i : i+peer.WindowSize]})
+	}
+	var w wire.Writer
+	written, known := new(Known), new(Known)
+	for i := range lists {
+		before := len(w)
+		if history(i).Write(&w, written); i == 1 && len(w)-before > before/6 {
+			t.Errorf("the first took %d bytes, and the second %d", before, len(w)-before)
+		}
+	}
+	r := wire.NewReader(w)
+	for i := range lists {
+		if got := Read(r, known); !r.OK() || !same(got, history(i)) {
+			t.Fatalf("list %d is read as %s", i, describe(got))
 		}
 	}
 }
