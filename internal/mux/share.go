@@ -58,7 +58,7 @@ func (d *debtors) charge(now peer.Time, id ring.ID, s share, bytes int) {
 
 // deliverWithinShares hands a reader's message to a layer, and charges the reader for what that costs at once.
 func (m *Mux) deliverWithinShares(now peer.Time, id LayerID, from peer.Identity, message []byte) {
-	short, upkeepShare := !m.Ceiling.Fits(now, upkeep.AntiEntropy, upkeep.MaxExchange), upkeepShare
+	short, upkeepShare := !m.Ceiling.Fits(now, upkeep.Absence, upkeep.MaxExchange), upkeepShare
 	if id != Overlay && id != Orders {
 		upkeepShare.burst *= 2 // so that gossip alone never stops its gets
 	}

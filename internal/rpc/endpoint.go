@@ -37,6 +37,9 @@ type Endpoint struct {
 	Config
 	// Witness is empty until its owner sets it.
 	Witness
+	// Paced is set while calls of the class Reconfiguration take room under the ceiling.
+	Paced bool
+
 	handlers map[Kind]handler
 	number   uint32
 	open     map[uint32]*outgoing
@@ -88,6 +91,8 @@ func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
 	class := rules[kind].class
 	if e.bytes[class] += int64(bytes); class == Maintenance {
 		e.Ceiling.Charge(now, bytes)
+	} else if class == Reconfiguration && e.Paced {
+		e.Ceiling.ChargeSparing(now, upkeep.AntiEntropy, bytes)
 	}
 }
 

@@ -44,7 +44,7 @@ const (
 	Client Class = iota
 	Repair
 	Maintenance
-	// Reconfiguration is maintenance too, but has limits of its own and does not wait for the ceiling (journal/blocks.md).
+	// Reconfiguration is maintenance too, but only its caller waits for the ceiling, and not always (journal/reports.md).
 	Reconfiguration
 
 	classes

@@ -178,7 +178,7 @@ func TestUpkeepStaysUnderTheLimitAndEverybodyGetsATurn(t *testing.T) {
 					to = member(ring.ID(2 + beat%50))
 				}
 				if !calling[i] && served[ring.ID(i+1)]*(size.request+size.reply+2*envelope) < 15_000 {
-					calling[i] = Maintain(e, m.now, to.Contact, Heartbeat, upkeep.Puts, make(Raw, size.request), size.reply, func(peer.Time, Raw, Reply) { calling[i] = false })
+					calling[i] = Maintain(e, m.now, to.Contact, Heartbeat, upkeep.Holders, make(Raw, size.request), size.reply, func(peer.Time, Raw, Reply) { calling[i] = false })
 				}
 			}
 			m.run(time.Second / 4)
@@ -204,7 +204,7 @@ func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
 	later := false
 	Maintain(caller, m.now, to, Heartbeat, upkeep.AntiEntropy, Raw{}, 0, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
 	m.run(200 * time.Millisecond)
-	if !later || caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) || !caller.MayMaintain(m.now, to, upkeep.Absence, 0) {
+	if !later || caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) || !caller.MayMaintain(m.now, to, upkeep.Holders, 0) {
 		t.Errorf("it was told later: %t, and must then hold back just its least urgent work", later)
 	}
 	if m.run(2 * time.Second); !caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) {

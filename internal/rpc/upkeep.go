@@ -95,7 +95,7 @@ func (e *Endpoint) Wasted(now peer.Time, bytes int) {
 }
 
 // CountAsReconfiguration is Wasted for the lookups and pulls that a change of configuration needs.
-func (e *Endpoint) CountAsReconfiguration(bytes int) { e.bytes[Reconfiguration] += int64(bytes) }
+func (e *Endpoint) CountAsReconfiguration(now peer.Time, bytes int) { e.count(now, Report, bytes) }
 
 // InVain counts the bytes of a repair that delivered nothing. They could not wait for room, so they take only what
 // the watch on the copies does not need: a node that has lost its targets must still notice that it has lost its partners.

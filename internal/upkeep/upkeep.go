@@ -38,13 +38,12 @@ type Priority uint8
 const (
 	Ring        Priority = iota // the gossip that keeps the ring and the keepers' views, and the authority's orders
 	Holders                     // finding out that a copy is gone
-	Puts                        // configurations without which a put would be refused
+	AntiEntropy                 // comparing what is thought to be the same already, and the fingers
 	Absence                     // configurations that only a 404 needs
-	AntiEntropy                 // comparing what is thought to be the same already
 )
 
 // leaves is what each priority must leave for the more urgent ones.
-var leaves = [...]int{Ring: 0, Holders: 15_000, Puts: 22_000, Absence: 30_000, AntiEntropy: leaveForAntiEntropy}
+var leaves = [...]int{Ring: 0, Holders: 15_000, AntiEntropy: leaveForAntiEntropy, Absence: 50_000}
 
 // Ceiling is one node's. The zero Ceiling has had nothing charged.
 type Ceiling struct {
@@ -72,8 +71,11 @@ func (c *Ceiling) FitsAnswer(now peer.Time, p Priority, bytes int) bool {
 
 // TurnAway counts the bytes of a request that was refused or ignored. They hold up less urgent work, but a flood
 // of them can stop neither the ring's gossip nor this node's watch on its copies.
-func (c *Ceiling) TurnAway(now peer.Time, bytes int) {
-	charged := max(0, min(bytes, c.Room(now, Holders)-headStart*3/2))
+func (c *Ceiling) TurnAway(now peer.Time, bytes int) { c.ChargeSparing(now, Holders, bytes) }
+
+// ChargeSparing counts bytes that could not wait for room, but leaves some for work of a priority.
+func (c *Ceiling) ChargeSparing(now peer.Time, spared Priority, bytes int) {
+	charged := max(0, min(bytes, c.Room(now, spared)-headStart*3/2))
 	c.Charge(now, charged)
 	c.total += int64(bytes - charged)
 }

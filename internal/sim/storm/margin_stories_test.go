@@ -182,7 +182,7 @@ func TestTheJudgeAloneGuardsAWitnessedRollback(t *testing.T) {
 	})
 }
 
-// Each leader's budget ends with the round in which it proposes. A list of heirs cannot bear the loss of a campus.
+// Each leader's room under the ceiling ends with the round in which it proposes. A list of heirs cannot bear the loss of a campus.
 func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
 		s.reboot(s.Machines)
@@ -190,7 +190,7 @@ func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 			for _, m := range s.Members() {
 				node := m.Process.Storage
 				if h := node.Index.Vote(partition.ID(m.ID >> 48)).History; !h.Newest().Open && len(h.Newest().Members) == len(s.Machines) {
-					m.Process.Do(func(now peer.Time) { node.Blobs.Budget.Spend(now, budget.Reports, 1<<30) })
+					m.Process.Do(func(now peer.Time) { m.Process.Ceiling.TurnAway(now, 1<<30) })
 				}
 			}
 		}

@@ -194,7 +194,7 @@ func (p *Puller) step(began peer.Time, next *pull) {
 			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
 		}
 		wasted := max(0, reply.Cost-worth(news))
-		p.Calls.CountAsReconfiguration(wasted)
+		p.Calls.CountAsReconfiguration(now, wasted)
 		p.stepped(now, next, now-began, wasted, ok && next.takePage(d, have, m))
 	})
 }
@@ -312,6 +312,6 @@ func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rp
 		}
 	}
 	m.withheld = withheld.Digest()
-	p.Calls.CountAsReconfiguration(max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
+	p.Calls.CountAsReconfiguration(now, max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
 	respond(now, m)
 }

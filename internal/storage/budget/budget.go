@@ -12,10 +12,8 @@ import (
 type Account uint8
 
 const (
-	// Reports is the bytes of the exchanges between leaders and members that this node starts.
-	Reports Account = iota
 	// AntiEntropy is the bytes spent on finding key records that differ. The records themselves are free.
-	AntiEntropy
+	AntiEntropy Account = iota
 	// Locations is the same for records that differ only in where they say their blobs are.
 	Locations
 
@@ -28,8 +26,6 @@ const LookupBytes = 1000
 // The rates of maintenance are those at the node that starts the work. As much again arrives from others,
 // and with the overlay's gossip it must all stay under 5,000 bytes a second.
 var limits = [accounts]peer.Allowance{
-	// The burst is for a boot or a mass failure: puts and 404s wait for this work, and put off it only grows.
-	Reports:     {Rate: 1000, Burst: 1_000_000},
 	AntiEntropy: {Rate: 600, Burst: 48_000},
 	Locations:   {Rate: 150, Burst: 16_000},
 }

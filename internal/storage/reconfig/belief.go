@@ -112,14 +112,17 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	}
 	r := &rumour{run: told, present: x.present(told.First, teller.ID), needed: 2}
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
-	helpers := r.present
-	if len(list) > 0 && list[0].ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
-		helpers = append(slices.Collect(maps.Values(x.met)), x.Index.Member)
-	}
 	for _, c := range merged.Active {
+		if had.Knows(c.ConfigID) {
+			continue
+		}
+		helpers := r.present
+		if len(list) > 0 && list[0].ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
+			helpers = x.real(c)
+		}
 		c.HandedOff |= x.writeOffs.gone.Among(c)
 		// One that is dated ahead would be beyond the reach of write-offs.
-		if !had.Knows(c.ConfigID) && (!c.RetirableBy(helpers) || c.AsOf > x.writeOffs.asOf()) {
+		if !c.RetirableBy(helpers) || c.AsOf > x.writeOffs.asOf() {
 			r.configs = append(r.configs, c)
 		}
 	}
@@ -136,6 +139,21 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		return nil
 	}
 	return r
+}
+
+// real lists the members of a configuration as this node has met them. Those that it has not met count if it
+// has believed another list with them: neighbouring lists share most of theirs.
+func (x *exchanger) real(c quorum.Config) (members []quorum.Member) {
+	for _, m := range c.Members {
+		if met, has := x.met[m.ID]; has {
+			members = append(members, met)
+		} else if m.ID == x.Self.ID {
+			members = append(members, x.Index.Member)
+		} else if x.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(m) }) {
+			members = append(members, m)
+		}
+	}
+	return members
 }
 
 // inquire is the second rule. It calls done once.

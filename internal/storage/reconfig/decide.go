@@ -23,6 +23,8 @@ const (
 	quietPeriod = 45 * time.Second
 	// stillFor is about how far apart a view notices deaths of the same instant.
 	stillFor = 3 * time.Second
+	// roundsPerChange are to ask afresh, to propose, to open and to retire.
+	roundsPerChange = 4
 	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
 	smallestConfig = 12
 	// With so many configurations in doubt, one more is added only to keep puts going. At maxInDoubt none is.
@@ -265,8 +267,8 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	switch since := now - l.openedAt; {
 	case l.Role.Stable && next.Margin() > c.Margin(): // it may be what lets the list bear a power cut
 		return true
-	case since < budget.Refresh/2 && l.doubting+l.refusing == 0 && !l.Budget.Allows(now, budget.Reports):
-		return false // only the start of a change waits for the budget, since those that wait become one
+	case l.outgrownAt == 0 && l.refusing == 0 && l.Calls.Paced && !l.affords(now, roundsPerChange*len(l.followers)):
+		return false // the changes that wait become one
 	case c.Epoch <= l.refusedEpoch && since >= quietPeriod: // no sooner, for a liar can bring that about
 		return true
 	case len(c.Members) < largeConfig || since > driftLimit:

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
 )
 
 // A keeper in a crash loop stays first in its list, and never finishes a change. So the second keeper, its deputy,
@@ -57,12 +58,7 @@ func (r *Reconfigurer) neglected(own placement.Range) bool {
 	if !r.isDeputy(own) {
 		return false
 	}
-	dead := 0
-	for _, m := range r.Index.Vote(own.Last).History.Newest().Members {
-		if r.hasLeftView(m.ID) {
-			dead++
-		}
-	}
+	dead := r.countGone(r.Index.Vote(own.Last).History.Newest().Members)
 	return dead > deadMembers || dead == deadMembers && r.Role.Stable
 }
 
@@ -70,4 +66,9 @@ func (r *Reconfigurer) neglected(own placement.Range) bool {
 func (r *Reconfigurer) hasLeftView(id ring.ID) bool {
 	_, inView := r.Directory.InView(id)
 	return !inView && r.Overlay.Keepers().Arc.Contains(id)
+}
+
+// countGone counts the members that have left the view.
+func (r *Reconfigurer) countGone(members []quorum.Member) int {
+	return len(slices.DeleteFunc(slices.Clone(members), func(m quorum.Member) bool { return !r.hasLeftView(m.ID) }))
 }

@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/upkeep"
 )
 
 // Parts is what reconfiguration works with.
@@ -53,6 +54,12 @@ func (x *exchanger) anyHistory(span partition.Span, test func(quorum.History) bo
 	return slices.ContainsFunc(x.Index.In(span), func(mine run) bool { return test(mine.Value.History) })
 }
 
+// affords reports whether the ceiling has room for so many exchanges.
+func (x *exchanger) affords(now peer.Time, exchanges int) bool {
+	const exchangeBytes = 350
+	return x.Ceiling.Fits(now, upkeep.Absence, exchanges*exchangeBytes)
+}
+
 // knownTo guesses that a node knows the configurations that it is a member of. If not, its reply shows it.
 func (x *exchanger) knownTo(id ring.ID, span partition.Span) []quorum.History {
 	return configsWhere(x.Index.In(span), func(c quorum.Config) bool { return hasID(c.Members, id) })
@@ -87,7 +94,6 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 			return
 		}
 		rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
-			x.Budget.Spend(now, budget.Reports, reply.Cost)
 			theirs, ok := x.read(now, reply.From, body)
 			if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
 				theirs = nil

@@ -129,19 +129,32 @@ func find(followers []*follower, id ring.ID) *follower {
 	return nil
 }
 
-// holdRound calls every follower that has something to learn, or has not been heard for too long. It never waits for
-// the budget, or a leader could sit on a change that is half done, or on a doubt that it does not know of.
+// holdRound calls every follower that has something to learn, or has not been heard for too long. In a large fleet
+// that waits for room under the ceiling, unless puts do.
 func (l *leader) holdRound(now peer.Time) {
 	mine := l.Index.In(l.span)
+	atLeisure := l.Calls.Paced && l.refusing == 0 && !l.anyHistory(l.span, l.looksStuck)
+	if atLeisure && !l.affords(now, len(l.followers)) { // whole, for no decision can rest on answers that trickle in
+		return
+	}
 	for _, f := range l.followers {
 		switch wanted := f.heardAt < l.freshFrom && !f.silent; {
 		case f.calling, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
+		case !f.listed && f.silent && l.Calls.Paced && !l.affords(now, 2*peer.WindowSize): // it reports by itself if it returns
+		case !f.listed && f.heardAt == 0 && atLeisure && l.hasLeftView(f.ID): // so does one that has only resigned
+			f.silent, f.heardAt, f.notUntil, l.reviewAt = true, now, now+budget.Refresh, 0
 		default:
 			l.contact(now, f)
 		}
 	}
+}
+
+// looksStuck reports whether puts may be refused, for a leader that has yet to ask. Without a margin, restarts can do that.
+func (l *leader) looksStuck(h quorum.History) bool {
+	c := h.Current()
+	return c.Margin() == 0 || len(c.Members)-l.countGone(c.Members) < c.Quorum()
 }
 
 // agrees reports whether a leader with these histories has nothing pressing to tell the follower, or to hear from it.
@@ -184,8 +197,9 @@ func (l *leader) contact(now peer.Time, f *follower) {
 		l.call(now, f)
 		return
 	}
-	l.Budget.Spend(now, budget.Reports, budget.LookupBytes)
-	l.Calls.CountAsReconfiguration(budget.LookupBytes)
+	if l.Directory.NeedsLookup(now, f.ID) {
+		l.Calls.CountAsReconfiguration(now, budget.LookupBytes)
+	}
 	missedAt := l.Directory.MissedAt(now, f.ID)
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {

@@ -133,7 +133,7 @@ func (m *member) report(now peer.Time) {
 		return
 	}
 	first, due := m.next(now)
-	if !due || !m.Budget.Allows(now, budget.Reports) && !m.Role.Draining && !m.awaited(m.Index.Vote(first).History) {
+	if !due || m.mustWait(now, m.Index.Vote(first).History) {
 		m.lookAt = now + budget.Call/2
 		return
 	}
@@ -141,8 +141,7 @@ func (m *member) report(now peer.Time) {
 	m.Directory.Locate(now, first, func(now peer.Time, found directory.Located) {
 		m.locating = false
 		if !found.FirstHand {
-			m.Budget.Spend(now, budget.Reports, budget.LookupBytes)
-			m.Calls.CountAsReconfiguration(budget.LookupBytes)
+			m.Calls.CountAsReconfiguration(now, budget.LookupBytes)
 		}
 		if len(found.Keepers) == 0 {
 			m.lookAt = now + budget.Call
@@ -164,6 +163,12 @@ func (m *member) report(now peer.Time) {
 		}
 		m.Alarms.Set(now, m.report)
 	})
+}
+
+// mustWait reports whether a report has to wait for room, of which it leaves leaders their rounds. One that puts or a drain may be waiting for does not.
+func (m *member) mustWait(now peer.Time, h quorum.History) bool {
+	needed := m.awaited(h) && (h.Current().Margin() == 0 || len(h.Current().Members) < largeConfig)
+	return m.Calls.Paced && !needed && !m.Role.Draining && !m.affords(now, 2*peer.WindowSize)
 }
 
 // awaited reports whether puts may be waiting for this node: it is an heir in the current configuration,

@@ -30,6 +30,10 @@ type Reconfigurer struct {
 	stats   Stats
 }
 
+// In a fleet of largeFleet or more, work that only ends a doubt waits for room under the ceiling. A smaller one has few
+// keepers to lose, so its lists must keep up with every failure, and its reports must not slow its gossip either.
+const largeFleet = 500
+
 // Stats is a snapshot for status pages and metrics.
 type Stats struct {
 	// Partitions are those that this node leads. Some of them may refuse puts, or withhold not-found.
@@ -76,6 +80,7 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 
 // Beat compares what is with what should be.
 func (r *Reconfigurer) Beat(now peer.Time) {
+	r.Calls.Paced = r.Overlay.Population() >= largeFleet
 	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)

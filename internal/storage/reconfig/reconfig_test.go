@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/role"
+	"driftwood/internal/upkeep"
 )
 
 // These test the parts that are pure. The stories of package storm play the whole protocol.
@@ -125,14 +126,22 @@ func TestWhenADeputyStandsIn(t *testing.T) {
 }
 
 // On one campus, heirs can say 404 but cannot take a put. So a leader may refuse puts and yet have no doubt.
-func TestALeaderThatRefusesPutsDoesNotWaitForItsBudget(t *testing.T) {
+func TestALeaderThatRefusesPutsDoesNotWaitForRoom(t *testing.T) {
 	all := members(6)
-	r := &Reconfigurer{exchanger: exchanger{Parts: Parts{Env: &env.Env{Budget: budget.New()}, Index: new(keyindex.Index), Role: new(role.Role)}}}
-	r.Budget.Spend(time.Second, budget.Reports, 1<<30)
-	for l, want := range map[*leader]bool{{}: false, {refusing: 1}: true, {doubting: 1}: true, {openedAt: -time.Minute}: true} {
-		l.Reconfigurer = r
-		if got := l.outgrown(time.Second, config(1, true, all[:5]), config(2, false, all[1:])); got != want {
-			t.Errorf("refusing %d, doubting %d, last change at %v: a change is due: %t", l.refusing, l.doubting, l.openedAt, got)
+	for _, c := range []struct {
+		paced  bool
+		leader leader
+		want   bool
+	}{
+		{false, leader{}, true},
+		{true, leader{refusing: 1}, true},
+		{true, leader{doubting: 1, openedAt: -time.Hour}, false},
+	} {
+		l, e := c.leader, &env.Env{Ceiling: new(upkeep.Ceiling), Calls: &rpc.Endpoint{Paced: c.paced}}
+		l.Reconfigurer = &Reconfigurer{exchanger: exchanger{Parts: Parts{Env: e, Index: new(keyindex.Index), Role: new(role.Role)}}}
+		e.Ceiling.Charge(time.Second, 1<<30)
+		if got := l.outgrown(time.Second, config(1, true, all[:5]), config(2, false, all[1:])); got != c.want {
+			t.Errorf("paced %t, refusing %d, doubting %d, last change at %v: a change is due: %t", c.paced, l.refusing, l.doubting, l.openedAt, got)
 		}
 	}
 }
@@ -143,6 +152,7 @@ type vainOverlay struct {
 	lookups *[]peer.Time
 }
 
+func (vainOverlay) Population() float64   { return 10 }
 func (vainOverlay) Keepers() peer.Keepers { return peer.Keepers{} }
 
 func (o vainOverlay) Lookup(now peer.Time, _ ring.ID, _ bool, done func(peer.Time, peer.Found)) {
