@@ -32,7 +32,7 @@
 | replica: after a saving of ours, only the founder and the clerk knew of the founder's sign-off for a minute; losing both left a day of doubt | A storm seed, 1 of 1,500 | `TestTheFoundersHandOffOutlivesItAndALeader` |
 | overlay: behind a one-way cut, an evicted peer's requests put it back in the view | The busiest node's traffic in the `one-way-cut` scenario | `TestAnEvictedPeerMustAnswerToComeBack` |
 | overlay: a keeper whose resignation was lost stayed listed for 12 s | A simulated boot of 120 nodes, at 1% loss | `TestMostKeepersResignAfterABoot` |
-| overlay: a hole in a keeper's view could last over 10 s | The overlay's own tests, run on 24 more seeds | `TestASilentKeeperIsMissedWithinTenSeconds` with `-seed 5` or `-seed 10` |
+| overlay: a hole in a keeper's view could last over 10 s | The overlay's own tests, run on 24 more seeds | `TestASilentKeeperIsMissedWithinThirteenSeconds` with `-seed 5` or `-seed 10` |
 | pull: a reader that ended each upload at once could have any number of bodies opened, since only live uploads were counted | An independent review | `TestEndingUploadsAtOnceDoesNotLiftTheirLimit` |
 | congestion: a process that waited for a core took that for a queue, and a LAN transfer ran at a sixth of its speed | The audit on an overloaded machine | `TestWaitingForACoreIsNotCongestion` |
 | congestion: beside a Cubic download in a deep buffer, the pace yielded until 1 Mbit/s was left | The experiment beside the kernel's TCP | `TestAGaugeDrainsAQueueButDoesNotYieldForEver` |

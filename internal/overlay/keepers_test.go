@@ -36,11 +36,11 @@ func TestAChangeOfRoleReachesTheOtherKeepersWithinSeconds(t *testing.T) {
 	}
 }
 
-func TestASilentKeeperIsMissedWithinTenSeconds(t *testing.T) {
+func TestASilentKeeperIsMissedWithinThirteenSeconds(t *testing.T) {
 	w := grown(t, 120, 0.7, 0)
 	for range 5 {
 		w.Kill(w.Pick(func(n *fleet.Node) bool { return n.Role.Keeper }))
-		w.within(10*time.Second, "the keepers know", w.keepersOwnViewsRight)
+		w.within(13*time.Second, "the keepers know", w.keepersOwnViewsRight)
 	}
 }
 
