@@ -249,3 +249,4 @@
 | admission: after a flood of puts, the 404s for the refused blobs kept the processors full, and so the puts refused | The lab's `flood` | `TestProofsOfAbsenceGiveWayToGets`, `TestRefusingProofsDoesNotKeepPutsRefused` |
 | blobs: a put went round all 24 keepers when they said that they were busy, and did so again at each try | The same count | `TestAPutDoesNotGoRoundKeepersThatAreAllBusy` |
 | antientropy: every waiting pull hashed two pages of keys at every step of any other, which took a third of the processors after a flood | A profile of real processes | None, as it changed only a speed. The table's test checks `Count` |
+| partners: a machine that answered while its write-off was on the way was taken for written off after the next restart, and its copies were made again | The test, once timing had changed | `TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain` |

@@ -253,6 +253,8 @@ func (t *Table) Revoke(now peer.Time, id ring.ID) {
 func (t *Table) WriteOff(id ring.ID, issued time.Time) {
 	if p := t.find(id); p != nil && issued.After(p.heardAt) {
 		p.writtenOff = true
+	} else if p != nil { // it has answered while the order was on its way, and the next run must know that too
+		t.Log.Append(p.entry(t.now))
 	}
 }
 
