@@ -132,6 +132,9 @@ func (m *member) report(now peer.Time) {
 	if m.locating || m.reporting >= maxReporting || now < m.lookAt {
 		return
 	}
+	if m.Role.Current().Keeper && m.Overlay.Keepers().Copied && now < m.readyAt+budget.Settle/2 {
+		return // its own view is about to name the leaders, each of whom would now take a lookup
+	}
 	first, due := m.next(now)
 	if !due || m.mustWait(now, m.Index.Vote(first).History) {
 		m.lookAt = now + budget.Call/2
