@@ -59,14 +59,6 @@ func (v *View) Len() int { return len(v.samples) }
 // At is the i'th sample, in no particular order.
 func (v *View) At(i int) gossip.Descriptor { return v.samples[i].Descriptor }
 
-// Random picks a sample, if there is one.
-func (v *View) Random() (gossip.Descriptor, bool) {
-	if len(v.samples) == 0 {
-		return gossip.Descriptor{}, false
-	}
-	return v.At(v.port.Rand.IntN(len(v.samples))), true
-}
-
 // Add puts in a peer that the node knows of by itself.
 func (v *View) Add(d gossip.Descriptor) {
 	v.insert(d, gossip.SourceOf(d.ID))
