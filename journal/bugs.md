@@ -251,3 +251,4 @@
 | antientropy: every waiting pull hashed two pages of keys at every step of any other, which took a third of the processors after a flood | A profile of real processes | None, as it changed only a speed. The table's test checks `Count` |
 | partners: a machine that answered while its write-off was on the way was taken for written off after the next restart, and its copies were made again | The test, once timing had changed | `TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain` |
 | The judge overlooked a second rollback of a disk that had written nothing since the first, and so held the first one's witness against it, though the second had erased that witness too | Storm 300150 | `TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst` |
+| fetch: for a short while a get believed two keepers' word for who the holders were, and missed a repaired copy that the record did not name yet | The consortium's `dead-while-asleep` | `TestAGetFindsALikelyHolderThatTheRecordDoesNotName` |

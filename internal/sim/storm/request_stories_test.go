@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/upkeep"
 )
 
@@ -126,4 +129,31 @@ func TestLabsThatRestartOneAfterAnotherReplaceNoCopies(t *testing.T) {
 			t.Errorf("%d copies were made", s.moved())
 		}
 	})
+}
+
+// A repair's copy is not in the record while those that are may only be asleep.
+func TestAGetFindsALikelyHolderThatTheRecordDoesNotName(t *testing.T) {
+	s := story(t, shape{Size: 24, Campuses: 8, AlwaysOn: 1})
+	s.Run(time.Minute)
+	b := s.mustPut(s.Machines, 1)[0]
+	s.Run(10 * time.Second)
+	holders, readers := b.Holders(), s.Select(func(m *whole.Machine) bool { return !m.Has(b) })
+	dead := readers[0]
+	dead.Kill()
+	each(s.Select((*whole.Machine).Running), func(m *whole.Machine) {
+		m.Process.Do(func(now peer.Time) {
+			if slices.Contains(holders[1:], m) {
+				m.Process.Storage.Inventory.Lost(b.Key)
+			}
+			m.Process.Storage.Index.Learn(now, m.ID, budget.Writes, keyindex.Record{Key: b.Key, Location: keyindex.NewLocation(9, []ring.ID{dead.ID})})
+		})
+	})
+	for _, reader := range readers[1:] {
+		reader.Get(b, func(a whole.Answer) {
+			if a.Err != nil {
+				t.Errorf("%v: %v", reader, a.Err)
+			}
+		})
+	}
+	s.Run(10 * time.Second)
 }

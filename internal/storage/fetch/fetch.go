@@ -36,11 +36,10 @@ type Fetch struct {
 
 	asks      rpc.Canvass[Answer, *Answer]
 	ranked    []peer.Info // are asked two at a time, until one answers
-	guesses   []Referral  // may hold it by their rank
+	guesses   []Referral  // may hold it by their rank, even if its record is too old to say so
 	leads     []Referral  // hold it by another's word, and have yet to be asked
 	answered  []ring.ID
 	named     []ring.ID // as holders, by a key's record
-	records   int       // how many have named them
 	referrals int       // all the leads that there have been
 	unplaced  []ring.ID // holders that were named without an address
 	searching bool
@@ -149,17 +148,6 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	}
 }
 
-// widen asks the leads. It asks the guesses too, unless two nodes have shown the record.
-func (f *Fetch) widen(now peer.Time) {
-	if f.records < 2 || f.Denied() || f.FirstOffer != 0 {
-		f.leads, f.guesses = append(f.leads, f.guesses...), nil
-	}
-	for _, to := range f.leads {
-		f.Ask(now, to)
-	}
-	f.leads = nil
-}
-
 // Ask asks a node for an offer, unless it has been asked. The caller then calls Advance.
 func (f *Fetch) Ask(now peer.Time, to Referral) {
 	if !f.asks.Asked(to.Contact) {
@@ -198,7 +186,6 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 
 // Follow notes the holders that a key's record names. The caller then calls Advance.
 func (f *Fetch) Follow(holders []Referral) {
-	f.records += min(len(holders), 1)
 	for _, holder := range holders {
 		known := slices.Contains(f.named, holder.ID)
 		if !known && len(f.named) < maxReferrals {
@@ -255,7 +242,10 @@ func (f *Fetch) advance(now peer.Time) {
 	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
 	if f.late || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
-		f.widen(now)
+		for _, to := range slices.Concat(f.leads, f.guesses) {
+			f.Ask(now, to)
+		}
+		f.leads, f.guesses = nil, nil
 	}
 	expected := len(f.asks.Expected()) > 0
 	switch {
