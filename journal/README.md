@@ -35,6 +35,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [upkeep.md](upkeep.md) | The busiest node's maintenance: what it is made of, and what is left. |
 | [lines.md](lines.md) | Keeping a history small however long a doubt lasts. |
 | [blocks.md](blocks.md) | Changing configurations under the ceiling: built, measured and removed. |
+| [reports.md](reports.md) | Making those changes cheap, and having large fleets wait for room. |
 | [capacity.md](capacity.md) | Whether 400 TB fits, and survives. |
 | [hung-disks.md](hung-disks.md) | Answering in time when the disk does not. |
 | [disk.md](disk.md), [node-shell.md](node-shell.md) | The store, and the shell around the protocols. |

@@ -2,7 +2,7 @@
 
 Every keeper leads one configuration and is in 24, so one death costs each of 47 keepers some 70 KB, and a restart of every lab once cost 51,551 B/s.
 Beside the gossip, the ceiling leaves storage about 100 KB in a bad minute. We tried to fit reconfiguration into that, and went back.
-So **reports are counted, but do not wait for the ceiling**, and the limit of 5,000 B/s is still missed after a shock. Figures are simulated unless they say otherwise.
+The limit of 5,000 B/s is still missed after a shock. [reports.md](reports.md) has what was done instead. Figures are simulated unless they say otherwise.
 
 | Step | What it showed |
 |---|---|
