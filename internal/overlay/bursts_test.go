@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/engine"
 )
 
@@ -66,4 +67,26 @@ func TestANewcomerGoesBackToItsSampleWhileTheJoinAddressIsSilent(t *testing.T) {
 	w.Run(20 * time.Second)
 	w.Blocked = nil
 	w.within(20*time.Second, "it has joined", w.ringRight)
+}
+
+func TestAMemberThatEverybodySeeksHearsFromFewOfThem(t *testing.T) {
+	w := grown(t, 300, 0, 0)
+	w.Run(time.Minute)
+	w.Engine.Network.Loss = 0
+	sought, found := w.Running()[7], 0
+	before := sought.Overlay.Traffic().Lookups
+	for _, n := range w.Running() {
+		n.Overlay.Search(w.Now(), sought.ID, func(_ peer.Time, f peer.Found) {
+			if f.Owner.Contact == sought.Info().Contact {
+				found++
+			}
+		})
+		n.Host.Poke()
+		w.Run(10 * time.Millisecond)
+	}
+	w.Run(2 * time.Second)
+	// A query that reaches it costs about 1,000 B.
+	if each := (sought.Overlay.Traffic().Lookups - before) / 300; found != 300 || each > 100 {
+		t.Errorf("%d found it, and each cost it %d bytes", found, each)
+	}
 }

@@ -256,6 +256,12 @@ func (o *Overlay) Lookup(now peer.Time, target ring.ID, withWindow bool, done fu
 	})
 }
 
+// Search finds where a member is, or else the first live one after its id. It calls done as Lookup does.
+func (o *Overlay) Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found)) {
+	o.noteTime(now)
+	o.router.Search(now, id, done)
+}
+
 // Router is the layer that carries lookups.
 func (o *Overlay) Router() peer.Layer { return o.router }
 

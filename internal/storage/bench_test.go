@@ -119,6 +119,10 @@ func (h *host) Lookup(now peer.Time, _ ring.ID, _ bool, done func(peer.Time, pee
 	done(now, peer.Found{})
 }
 
+func (h *host) Search(now peer.Time, _ ring.ID, done func(peer.Time, peer.Found)) {
+	done(now, peer.Found{})
+}
+
 func (h *host) Ready() bool                         { return true }
 func (h *host) Guest() bool                         { return false }
 func (h *host) SetRole(_ peer.Time, role peer.Role) { h.role = role }

@@ -34,6 +34,14 @@ func (t *Table) Route(target ring.ID, avoid, dead []ring.ID) Hop {
 	return Hop{To: owner.Info, Owner: true, Silent: owner.Silent()}
 }
 
+// Neighbour finds a member of the ring view, unless it has missed a request.
+func (t *Table) Neighbour(id ring.ID) (peer.Info, bool) {
+	if e := t.Ring.Members().Find(t.port.Self.ID, id); e != nil && !e.Missed() {
+		return e.Info, true
+	}
+	return peer.Info{}, false
+}
+
 // Relay picks a member to look up a target for a node that has no place on the ring.
 func (t *Table) Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool) {
 	if e := t.lastBefore(target, avoid, nil); e != nil {

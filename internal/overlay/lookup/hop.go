@@ -49,6 +49,12 @@ func (r *Router) serveQuery(now peer.Time, from peer.Identity, q query, respond 
 // A step on the way is replaced as soon as it is overdue. A presumed owner is passed over only once its call has
 // failed, since that changes the answer and not just the way.
 func (r *Router) forward(now peer.Time, h *hop) {
+	if sought, near := r.Routes.Neighbour(h.target); h.search && near {
+		if r.answer(now, h, sought); h.own == nil {
+			r.release(h.from)
+		}
+		return
+	}
 	c := &rpc.Canvass[rpc.Yes, *rpc.Yes]{Endpoint: r.calls, Kind: rpc.Query, Width: func() int { return 1 }}
 	c.ForOther = h.own == nil || h.own.forGuest
 	c.Ranked = func(now peer.Time) []peer.Info {
@@ -86,7 +92,7 @@ func (r *Router) forward(now peer.Time, h *hop) {
 	c.Changed = func(now peer.Time) {
 		if isOwner := h.next.ID == r.Self().ID; isOwner || len(c.Waiting()) == 0 || h.age >= Patience || h.own != nil && h.own.over {
 			if end(); isOwner {
-				r.answer(now, h)
+				r.answer(now, h, r.Self())
 			}
 		}
 	}
@@ -95,8 +101,12 @@ func (r *Router) forward(now peer.Time, h *hop) {
 
 // next is Chord's choice among the peers that have not been found wanting.
 func (r *Router) next(now peer.Time, h *hop) peer.Info {
+	target := h.target
+	if h.search {
+		target-- // or whoever has the member as a finger would go straight to it
+	}
 	for {
-		switch next := r.Routes.Route(h.target, h.avoid, h.dead); {
+		switch next := r.Routes.Route(target, h.avoid, h.dead); {
 		case !next.Owner && r.Peers.Silent(now, next.To.ID):
 			h.avoid = append(h.avoid, next.To.ID)
 		case next.Owner && (next.Silent || slices.Contains(h.failed, next.To.ID)) && h.passOver(next.To.ID):
@@ -106,15 +116,15 @@ func (r *Router) next(now peer.Time, h *hop) peer.Info {
 	}
 }
 
-// answer tells the origin that the target is this node's.
-func (r *Router) answer(now peer.Time, h *hop) {
-	found := peer.Found{OK: true, Owner: r.Self(), Hops: int(h.hops)}
+// answer tells the origin whose the target is.
+func (r *Router) answer(now peer.Time, h *hop, owner peer.Info) {
+	found := peer.Found{OK: true, Owner: owner, Hops: int(h.hops)}
 	if h.window {
 		found.Window = r.Window(h.target)
 	}
-	if s := r.started[h.id]; s != nil && h.origin.ID == found.Owner.ID {
+	if s := r.started[h.id]; s != nil && h.origin.ID == r.Self().ID {
 		r.finish(now, s, found)
-	} else if h.origin.ID != found.Owner.ID && gossip.Dialable(h.origin.Addr) {
+	} else if h.origin.ID != r.Self().ID && gossip.Dialable(h.origin.Addr) {
 		c := rpc.Canvass[rpc.Raw, *rpc.Raw]{
 			Endpoint: r.calls, Kind: rpc.Answer, Request: func(peer.Contact) rpc.Message { return answer{h.id, found} },
 			Heard: func(peer.Time, peer.Info, rpc.Raw, rpc.Reply) {},

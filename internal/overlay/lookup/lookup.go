@@ -35,6 +35,7 @@ type Routes interface {
 	Placed() bool
 	Route(target ring.ID, avoid, dead []ring.ID) chord.Hop
 	Relay(target ring.ID, avoid []ring.ID) (peer.Info, bool)
+	Neighbour(id ring.ID) (peer.Info, bool)
 	Doubt(now peer.Time, id ring.ID)
 }
 
@@ -109,6 +110,12 @@ func (r *Router) Lookup(now peer.Time, target ring.ID, withWindow bool, done fun
 		q.dead = r.informants.about(now, target)
 	}
 	r.start(now, q, false, done)
+}
+
+// Search is Lookup for the address of a member. It ends at one of the member's neighbours, so that one whom thousands
+// seek hears from none of them. The member may have died a few seconds ago.
+func (r *Router) Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found)) {
+	r.start(now, question{target: id, search: true}, false, done)
 }
 
 func (r *Router) start(now peer.Time, q question, forGuest bool, done func(peer.Time, peer.Found)) {

@@ -43,6 +43,7 @@ func newRig() *rig {
 }
 
 func (r *rig) Placed() bool                               { return true }
+func (r *rig) Neighbour(ring.ID) (peer.Info, bool)        { return peer.Info{}, false }
 func (r *rig) Doubt(peer.Time, ring.ID)                   {}
 func (r *rig) Relay(ring.ID, []ring.ID) (peer.Info, bool) { return peer.Info{}, false }
 

@@ -129,7 +129,7 @@ func (d *Directory) startSearch(now peer.Time) {
 	}
 	id := d.queue[0]
 	d.queue, d.running = d.queue[1:], d.running+1
-	d.Overlay.Lookup(now, id, false, func(now peer.Time, found peer.Found) {
+	d.Overlay.Search(now, id, func(now peer.Time, found peer.Found) {
 		d.running--
 		d.Alarms.Set(now, d.startSearch)
 		w := d.whereabouts[id]

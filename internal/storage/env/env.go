@@ -56,6 +56,7 @@ type Overlay interface {
 	Population() float64
 	RandomMember() (peer.Info, bool)
 	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
+	Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found))
 	Doubt(now peer.Time, id ring.ID)
 }
 

@@ -155,7 +155,7 @@ type vainOverlay struct {
 func (vainOverlay) Population() float64   { return 10 }
 func (vainOverlay) Keepers() peer.Keepers { return peer.Keepers{} }
 
-func (o vainOverlay) Lookup(now peer.Time, _ ring.ID, _ bool, done func(peer.Time, peer.Found)) {
+func (o vainOverlay) Search(now peer.Time, _ ring.ID, done func(peer.Time, peer.Found)) {
 	*o.lookups = append(*o.lookups, now)
 	done(now, peer.Found{})
 }
