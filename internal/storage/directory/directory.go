@@ -54,6 +54,7 @@ type Located struct {
 	Keepers   []peer.Info
 	Hops      int
 	FirstHand bool // from this node's own view, and not from another's word
+	Recalled  bool // from an earlier lookup
 	hearsay   bool // from a member that may only read
 }
 
@@ -67,6 +68,16 @@ func (d *Directory) Locate(now peer.Time, p partition.ID, done func(peer.Time, L
 		d.learn(now, p, found.Window, found.Hearsay)
 		done(now, Located{Keepers: found.Window, Hops: found.Hops, hearsay: found.Hearsay})
 	})
+}
+
+// Leader is Locate for one who needs only the first keeper. A list that has just been looked up names those of the partitions after it too.
+func (d *Directory) Leader(now peer.Time, p partition.ID, done func(peer.Time, Located)) {
+	_, own := placement.PreferenceList(d.Overlay.Keepers(), p)
+	if list := d.recall(now-budget.Call, p, 1, false); list != nil && !own {
+		done(now, Located{Keepers: list, Recalled: true})
+	} else {
+		d.Locate(now, p, done)
+	}
 }
 
 func (d *Directory) learn(now peer.Time, p partition.ID, list []peer.Info, hearsay bool) {

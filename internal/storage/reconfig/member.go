@@ -141,9 +141,9 @@ func (m *member) report(now peer.Time) {
 		return
 	}
 	m.locating = true
-	m.Directory.Locate(now, first, func(now peer.Time, found directory.Located) {
+	m.Directory.Leader(now, first, func(now peer.Time, found directory.Located) {
 		m.locating = false
-		if !found.FirstHand {
+		if !found.FirstHand && !found.Recalled {
 			m.Calls.CountAsReconfiguration(now, budget.LookupBytes)
 		}
 		if len(found.Keepers) == 0 {
