@@ -252,3 +252,5 @@
 | partners: a machine that answered while its write-off was on the way was taken for written off after the next restart, and its copies were made again | The test, once timing had changed | `TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain` |
 | The judge overlooked a second rollback of a disk that had written nothing since the first, and so held the first one's witness against it, though the second had erased that witness too | Storm 300150 | `TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst` |
 | fetch: for a short while a get believed two keepers' word for who the holders were, and missed a repaired copy that the record did not name yet | The consortium's `dead-while-asleep` | `TestAGetFindsALikelyHolderThatTheRecordDoesNotName` |
+| gossip: a request that had waited for a lost hello counted as a round trip, so a dead peer on that campus took 11 s to evict and not 4 | The sleeper's test, once its limit was cut | `TestTheWaitForAHandshakeIsNoRoundTrip` |
+| keepers: a node with no source never polled its list, which could outlive all its keepers | The overlay's tests, with `-seed 19` | `TestAListWithNoSourceEmptiesThoughNoNeighbourNamesAKeeper` |

@@ -120,7 +120,9 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 	p.charge(now, m.Kind, from.Cost, m)
 	if m.Kind.isReply() {
 		took := time.Duration(Stamp(now)-m.Stamp) * time.Millisecond
-		p.Peers.NoteRoundTrip(now, from, took)
+		if from.Welcomed < now-took || took < minPatience { // else it may have waited for a handshake whose first hello was lost
+			p.Peers.NoteRoundTrip(now, from, took)
+		}
 		p.Answered = max(p.Answered, now-took)
 	}
 	return true
