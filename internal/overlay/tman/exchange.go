@@ -28,35 +28,45 @@ const (
 	populationSteps = 8
 )
 
-// Tick is the paper's active thread. It begins an exchange at the calm pace, and sooner if selectPeer has a partner
-// and the node can afford it.
+// Tick handles timeouts, and begins an exchange if it is time to.
 func (v *View) Tick(now peer.Time) {
-	v.retry(now)
-	if now < v.hurryAt {
-		v.port.WakeAt(v.hurryAt)
-		return
+	if v.retry(now); now >= v.nextAt {
+		v.step(now)
 	}
+	v.port.WakeAt(v.nextAt)
+}
+
+// hurry has the view look for a partner as soon as it may.
+func (v *View) hurry(now peer.Time) {
+	v.nextAt = min(v.nextAt, max(now, v.restsUntil))
+	v.port.WakeAt(v.nextAt)
+}
+
+// step is the paper's active thread. It goes at the calm pace, unless selectPeer has a partner and the node can afford more.
+func (v *View) step(now peer.Time) {
 	v.ranking.review(now)
 	partner, rank := v.selectPeer(now)
-	if partner == nil || !v.port.Affords(now, upkeep.Ring) {
-		if now < v.calmAt {
-			v.port.WakeAt(v.calmAt)
-			return
-		}
-		// The watch on the successor waits for no other member, however many are in doubt.
+	hurries := partner != nil && v.port.Affords(now, upkeep.Ring)
+	if !hurries && now >= v.calmAt {
 		v.calmAt = now + time.Duration(float64(v.port.Round)/v.Calm)
+		// The watch on the successor waits for no other member, however many are in doubt.
 		if idle := v.ranking.idlePeer(now); partner == nil || partner.doubted && idle == &v.members[0] {
 			partner = idle
 		}
+	} else if !hurries {
+		partner = nil
 	}
-	if v.hurryAt = now + v.port.Round/fastestMeetings; partner != nil {
-		if partner.doubted {
-			v.hurryAt = now + v.port.Round/fastestChecks
-		}
-		v.meetings.Spend(now, min(rank, 1))
-		v.ask(now, partner)
+	if v.nextAt = v.calmAt; partner == nil {
+		return
 	}
-	v.port.WakeAt(v.hurryAt)
+	if v.restsUntil = now + v.port.Round/fastestMeetings; partner.doubted {
+		v.restsUntil = now + v.port.Round/fastestChecks
+	}
+	if hurries {
+		v.nextAt = v.restsUntil
+	}
+	v.meetings.Spend(now, min(rank, 1))
+	v.ask(now, partner)
 }
 
 func (v *View) ask(now peer.Time, e *Entry) {
@@ -97,6 +107,7 @@ func (v *View) retry(now peer.Time) {
 			default:
 				e.silent = isMember && e.tries >= silentTries && v.port.Answered > e.askedAt
 				v.ask(now, e)
+				v.hurry(now)
 			}
 		}
 	}

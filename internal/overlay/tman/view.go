@@ -38,7 +38,7 @@ type ranking interface {
 	Placed() bool
 	// idlePeer is the member to ask when there is no news.
 	idlePeer(now peer.Time) *Entry
-	// summarise writes a request, and answer reads it and picks the best peers that the asker lacks, in that order.
+	// summarise writes a request, and answer reads it and picks the peers that the asker lacks, the best first.
 	summarise(now peer.Time, w *wire.Writer)
 	answer(now peer.Time, m *gossip.Message, known []Table) []gossip.Descriptor
 }
@@ -51,7 +51,8 @@ type Shape struct {
 	// Calm is how many exchanges it begins in a round without news.
 	Calm float64
 	// A new peer costs a handshake. Besides those of rank zero, the view meets Burst of them at once and then
-	// Meets in a round, while the node's ceiling has room at this Priority. At the highest it never stops, but keeps to the calm pace.
+	// Meets in a round, while the node's ceiling has room at this Priority.
+	// At the highest it does not stop without room, but keeps to the calm pace.
 	Burst, Meets float64
 	Priority     upkeep.Priority
 	// Tries is how many requests in a row a member may leave unanswered, and HearsayTries the same for hearsay.
@@ -77,13 +78,14 @@ type View struct {
 	changes          uint64
 	hearsayShare     int // how much of the hearsay may come from one member: a whole reply
 
-	meetings        peer.Allowance
-	calmAt, hurryAt peer.Time // of its next exchange, and the earliest that it may begin one besides
+	meetings       peer.Allowance
+	calmAt, nextAt peer.Time // of its next calm exchange, and of its next step
+	restsUntil     peer.Time // it begins no exchange before, whatever the news
 }
 
 func newView(now peer.Time, shape Shape, r ranking, share int, port *gossip.Port, host Host) View {
 	meetings := peer.Allowance{Burst: shape.Burst, Rate: shape.Meets / port.Round.Seconds()}
-	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, hurryAt: now}
+	return View{Shape: shape, ranking: r, port: port, host: host, hearsayShare: share, meetings: meetings, calmAt: now, nextAt: now, restsUntil: now}
 }
 
 // Members lists the peers that have spoken for themselves. It is good until the next call, and not to be changed.
@@ -114,7 +116,7 @@ func (v *View) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 	} else if d.ID != self && v.admits(&d.Info) && v.wants(&d.Info) && v.hearsay.Find(self, d.ID) == nil &&
 		!v.graves.Refuses(now, &d) && v.hearsay.count(func(e *Entry) bool { return e.source == source }) < v.hearsayShare {
 		v.ranking.insert(&v.hearsay, Entry{Descriptor: d, source: source})
-		v.port.WakeAt(max(now, v.hurryAt))
+		v.hurry(now)
 	}
 }
 
@@ -136,6 +138,9 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 		if *e = heard; differs {
 			v.changed(now)
 		}
+		if m.Kind == v.Kind+1 && len(v.hearsay) > 0 { // the hearsay may have waited for this answer
+			v.hurry(now)
+		}
 	case m.Answers() || m.Kind == v.Kind && v.Kind != gossip.Finger && !v.graves.Has(heard.ID):
 		// One that asks as a neighbour is taken at its word, which spares both an exchange. Any other
 		// must show that it can hear us, and so must one that has fallen silent before.
@@ -147,11 +152,12 @@ func (v *View) Heard(now peer.Time, m *gossip.Message) {
 
 // merge makes a member of a peer, if it ranks among the best.
 func (v *View) merge(now peer.Time, e Entry) {
-	v.hearsay.remove(v.port.Self.ID, e.ID)
+	if v.hearsay.remove(v.port.Self.ID, e.ID) {
+		v.hurry(now)
+	}
 	if v.wants(&e.Info) {
 		v.ranking.insert(&v.members, e)
 		v.changed(now)
-		v.port.WakeAt(max(now, v.hurryAt))
 	}
 }
 
@@ -168,12 +174,13 @@ func (v *View) Drop(now peer.Time, id ring.ID) {
 		v.port.Credit.Charge(now, e.source)
 		v.hearsay.remove(self, id)
 		v.graves.Add(id, now)
+		v.hurry(now)
 	}
 	if v.members.remove(self, id) {
 		v.graves.Add(id, now)
 		v.changed(now)
 		v.calmAt = now // somebody may know who should have the place
-		v.port.WakeAt(now)
+		v.hurry(now)
 	}
 }
 
@@ -187,7 +194,7 @@ func (v *View) Doubt(now peer.Time, id ring.ID) {
 func (v *View) doubt(now peer.Time, e *Entry) {
 	if e.tries == 0 && !e.doubted {
 		e.doubted = true
-		v.port.WakeAt(max(now, v.hurryAt))
+		v.hurry(now)
 	}
 }
 
