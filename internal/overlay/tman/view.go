@@ -246,10 +246,10 @@ func (v *View) selectPeer(now peer.Time) (best *Entry, bestRank int) {
 	return best, bestRank
 }
 
-// stalest finds the member with the most staleness, of those not being asked. That can wait while either of the two
-// has no room.
+// stalest finds the member with the most staleness, of those not being asked. That can wait in an overload, and
+// while either of the two has no room.
 func (v *View) stalest(now peer.Time, staleness func(*Entry) peer.Time) (found *Entry) {
-	if !v.port.Ceiling.Fits(now, v.Priority, 0) {
+	if !v.port.Affords(now, v.Priority) {
 		return nil
 	}
 	for i := range v.members {
