@@ -2,6 +2,7 @@ package tman
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
@@ -76,7 +77,9 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	// The waits grow, so that eight tries take nearly four seconds.
 	e.retryAt = now + v.port.Patience(e.Campus)*time.Duration(1+e.tries/3)
 	v.port.WakeAt(e.retryAt)
-	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; e.tries <= fullTries && v.admits(&v.port.Self) {
+	// A member in doubt is asked only for a sign of life, unless the summary would tell it of a loss.
+	brief := e.doubted && e.answered && !slices.ContainsFunc(v.members, func(m Entry) bool { return m.silent })
+	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; e.tries <= fullTries && !brief && v.admits(&v.port.Self) {
 		v.Introduce(now, e.Contact)
 	} else {
 		v.port.Send(now, e.Contact, v.Kind, nil)
