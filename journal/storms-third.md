@@ -123,9 +123,9 @@ So where rollbacks repeat, the judge now asks less than the nodes can often give
 
 The planted bug is now caught in a story whose answers only the judge looks at. An independent check found that as strict about the judge, and weaker about the storms, which need a fault that makes witnessed rollbacks oftener.
 
-## Two more mistakes of the judge's
+## Three more mistakes of the judge's
 
-Both came up in a sweep of about 8,000 seeds, and in both no rule could have given another answer.
+They came up in the next two sweeps, and in each no rule could have given another answer.
 
 - **A list that a rollback brought back** (1879). Three keepers of the only campus were drained and taken away. Every other disk went back to before that, took a put, and was then restored to a later image.
   The put had a quorum in the old list too, so the judge waited for the three to "answer since". But they had left that list before the put, and the later image knew it. Every living disk was as after a plain power cut.
@@ -133,3 +133,15 @@ Both came up in a sweep of about 8,000 seeds, and in both no rule could have giv
 - **A recorder that nobody knows to ask** (4091). Behind a cut, a machine far from the key became its keeper and heard of it. The other side wrote those keepers off, which is excuse 1. Fourteen seconds after the heal a neighbour
   of that machine asked, and got the other side's 404. The judge took the machine for one that could have told, since no cut had parted it from the asker. But it was on neither of the key's lists, and had yet to report to them.
   To ask every former keeper of every key is not possible. Such a machine now counts as silent for 40 rounds after it was cut off from most of those who answered, and an excuse must still hold.
+- **A record that came back during the get** (16082). A recorder had been rolled back, and answered without the key. Before the get ended it was restored again, to an image that had the key. The judge looked only at that last disk.
+
+## A second false 404 that is counted apart
+
+In seed 2377 a list of keepers moved on several times, and the last one took a put. Then everybody died who had been in those later lists, or had confirmed the first of the changes. The few who were left knew only the old list.
+The operator wrote off its dead members, who had never recorded the key, and the key got 404.
+
+Excuse 1 covers this only if the change was confirmed across a cut that has not long been healed. Take the same history, but let the old list's dead members die before they confirm anything. The living have the same disks, and hear the same from then on.
+There the write-off must end the doubt. Waiting does not help, since all who knew are gone for good. So **to write off a whole quorum of a list gives up whatever came after that list**, and not only what those machines had recorded.
+Had the order also named one recorder, which the living had no way to know of, the contract would excuse the same answer.
+
+The judge counts it apart only if every recorder is silent, and the order names every confirmer of some change on each way to the put. Unlike the first case it can arise where the keepers are spread, but seven or more of a full list must be lost for good, and all 24 of the later one be silent.

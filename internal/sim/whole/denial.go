@@ -78,10 +78,22 @@ func (d denial) excuse(put ack) Excuse {
 	case undone():
 		return UndoneOnOneCampus
 	}
-	if d.orderAnswers = true; undone() {
+	if d.orderAnswers = true; undone() || d.allWrittenOff(put.quorums) {
 		return Unavoidable
 	}
 	return ""
+}
+
+// allWrittenOff reports whether the way to each of some lists is lost: a write-off names everybody who confirmed the
+// change that opened it, or the way to the list that did is lost. The contract excuses that only across a cut.
+func (d denial) allWrittenOff(confirmations []confirmation) bool {
+	return len(confirmations) > 0 && !slices.ContainsFunc(confirmations, func(c confirmation) bool {
+		changes := decisive(d.changesTo(c.keepers.id, c.partition))
+		known := slices.DeleteFunc(slices.Clone(changes), func(change confirmation) bool {
+			return change.confirmed().where(d.writtenOff).len() == change.confirmed().len()
+		})
+		return len(changes) == 0 || len(known) > 0 && !d.allWrittenOff(known)
+	})
 }
 
 // couldTell reports whether a recorder is neither silent, written off, emptied nor rolled back.
@@ -89,7 +101,8 @@ func (d denial) couldTell(r recorder) bool {
 	forgetful := func(m *Machine) bool { // the recorder, or a twin that may have answered in its name
 		return m.ID == r.ID && (m == r.Machine || m.Process != nil || m.stoppedAt >= d.began) && !m.disk.recorded.has(d.blob)
 	}
-	return !d.silent(r.Machine) && !d.writtenOff(r.ID) && r.latest <= d.began && !slices.ContainsFunc(d.Machines, forgetful)
+	restored := slices.ContainsFunc(r.mishaps, func(at time.Duration) bool { return at >= d.began }) // it may have answered from the disk before
+	return !d.silent(r.Machine) && !d.writtenOff(r.ID) && r.latest <= d.began && !restored && !slices.ContainsFunc(d.Machines, forgetful)
 }
 
 // silent reports whether a fault has kept a machine from the asker, during the get or too shortly before it

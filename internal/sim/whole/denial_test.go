@@ -209,6 +209,29 @@ func (s *scene) writeOffAcrossACut() (heal func()) {
 	return heal
 }
 
+// loseAChange has the labs move on to newcomers while one is off, and those take the put. Then only that one is left,
+// and the other labs are written off, all but so many.
+func (s *scene) loseAChange(unnamed int) {
+	s.asker.CutPower()
+	old := slices.DeleteFunc(slices.Clone(s.labs), func(m *Machine) bool { return m == s.asker })
+	var newcomers []*Machine
+	for i := range 9 {
+		newcomers = append(newcomers, s.Add(Spec{Campus: i % 3, AlwaysOn: true}, old...))
+		newcomers[i].Start()
+	}
+	s.Run(time.Minute)
+	stopAll(old)
+	s.Run(time.Minute)
+	s.putAt(newcomers[0])
+	stopAll(newcomers)
+	s.asker.Start()
+	var gone []ring.ID
+	for _, m := range old[unnamed:] {
+		gone = append(gone, m.ID)
+	}
+	s.asker.Process.WriteOff(gone)
+}
+
 // leaveARecorder has newcomers take the labs' place, so many keepers before one that has heard of the key.
 // Those who recorded it are written off.
 func (s *scene) leaveARecorder(behind int) (knows *Machine) {
@@ -244,6 +267,7 @@ func TestAFalse404IsCondemned(t *testing.T) {
 		},
 		"when a far machine has the record, and has not been cut off":        func(s *scene) { s.leaveARecorder(peer.WindowSize) },
 		"when a keeper has the record, and was cut off from the others only": func(s *scene) { s.cutOffLately(s.leaveARecorder(peer.WindowSize - 1)) },
+		"when one who confirmed a change is not written off":                 func(s *scene) { s.loseAChange(1) },
 		"when the asker has the record itself": func(s *scene) {
 			s.put()
 			s.reboot(s.labs[1:2], untouched)
@@ -491,6 +515,17 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 		{"a change on the only campus undone but for two", 1, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
 		{"only a far machine knows, which was cut off from the keepers", 3, WrittenOff, func(s *scene) {
 			s.cutOffLately(s.leaveARecorder(peer.WindowSize))
+		}},
+		{"all who confirmed a change are written off", 3, Unavoidable, func(s *scene) { s.loseAChange(0) }},
+		{"a recorder's record comes back with an image during the get", 3, RolledBack, func(s *scene) {
+			rollBack := snapshot(s.labs)
+			s.put()
+			restore := snapshot(s.labs)
+			s.reboot(s.labs, rollBack)
+			s.After(2*time.Second, func() {
+				s.labs[2].CutPower()
+				restore(s.labs[2])
+			})
 		}},
 		{"a put undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAPutTwice(false) }},
 		{"a change undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAChangeTwice(false) }},

@@ -31,9 +31,9 @@ const (
 	UndoneOnOneCampus  Excuse = "false 404s by excuse 3: keepers that were not spread, and an unwitnessed rollback of the one campus that confirmed"
 	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
 
-	// Unavoidable is no excuse of the contract's, and is counted apart. To the living it looks like a power cut that
-	// killed some keepers, whose write-off must end the doubt. journal/storms-third.md has the argument.
-	Unavoidable Excuse = "BEYOND THE CONTRACT: false 404s as in excuse 3, but some other keeper was written off before it answered"
+	// Unavoidable is no excuse of the contract's, and is counted apart. To the living it looks like an accident that
+	// only killed some keepers, whose write-off must end the doubt. journal/storms-third.md has the argument.
+	Unavoidable Excuse = "BEYOND THE CONTRACT: false 404s that no rule can avoid, after a write-off that named no recorder"
 )
 
 // Breach is a broken promise.
