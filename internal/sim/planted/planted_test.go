@@ -33,7 +33,7 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 		"skip the sync": {
 			bug{"storage/wal/wal.go", "if l.synced == upTo || l.waiting >= maxWaiting {", "if l.synced = upTo; true {"}, whole.ThreeCopies},
 		"404 in doubt": {
-			bug{"storage/quorum/vote.go", "return len(t.Uncovered()) == 0", "return true"}, whole.NoFalse404},
+			bug{"storage/quorum/vote.go", "return !c.heard(t.count(c, func(Vote) bool { return true })).retired()", "return false"}, whole.NoFalse404},
 		"a put needs no margin": {
 			bug{"storage/quorum/rule.go", "(s &^ campus).len() < r.margin", "false"}, whole.PutHasQuorum},
 		"wait for lab machines with one copy left": {
