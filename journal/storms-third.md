@@ -115,6 +115,12 @@ Such drills have a line of their own in a sweep's output. Seed 19137 looked the 
 
 We also tried to tell each retirement to the first keepers of several campuses. No story that we could write failed without it, because the leader already tells the slowest six members, so it was not kept.
 
+## A rollback to before a drain
+
+In seed 8346 a machine drained and was taken away. Then every disk in the network, which had two campuses, was rolled back to before the drain. The lists waited for that machine, and the judge allowed no order,
+because a drained machine was never a lost one. But no disk was left that knew of the drain: they are the disks of a network that has had a power cut in which one machine died, where the contract lets a list without
+a margin wait for a write-off. Such a machine now counts as lost, and one order must still end the doubt.
+
 ## The storms no longer catch a node that heeds no witness
 
 Seed 234 used to, and none of about 1,000 seeds does now. We replayed it with and without the two commits that count a rollback "to before a write": they are the cause. In that seed a witnessed rollback undoes a put, and a later one,

@@ -11,8 +11,9 @@ import (
 )
 
 // LostDisks lists the nodes that have had a disk destroyed, emptied, damaged, rolled back or cloned.
+// One that had drained first counts only if the drain was undone.
 func (w *World) LostDisks() (ids []ring.ID) {
-	for _, m := range w.Select(func(m *Machine) bool { return len(m.mishaps) > 0 || m.cloned }) {
+	for _, m := range w.Select(func(m *Machine) bool { return len(m.mishaps) > 0 || m.cloned || m.drainWasUndone() }) {
 		ids = append(ids, m.ID)
 	}
 	slices.Sort(ids)

@@ -24,11 +24,21 @@ func (p *Process) Drained() bool { return p.drained }
 
 func (p *Process) watchDrain(began time.Duration) {
 	if p.drained = p.Storage.Drained(); p.drained {
+		p.drainedAt = p.m.w.now
 		p.m.w.Tell("%v is drained", p.m)
 		p.judgeDrain(began)
 	} else {
 		p.later(250*time.Millisecond, func(peer.Time) { p.watchDrain(began) })
 	}
+}
+
+// drainWasUndone reports whether a machine was drained and taken away, and disks have since been rolled back to
+// before that. They may have been the only ones with its hand-offs, and it is then missed like any dead machine.
+func (m *Machine) drainWasUndone() bool {
+	return m.Destroyed && m.lastRun != nil && m.lastRun.drained && slices.ContainsFunc(m.w.rollbacks, func(r *rollback) bool {
+		erased := func(e historyEntry) bool { return r.from < e.at && e.at <= m.lastRun.drainedAt }
+		return r.until != peer.Never && m.lastRun.drainedAt <= r.until && slices.ContainsFunc(r.of.histories, erased)
+	})
 }
 
 // judgeDrain demands that switching off costs nothing: the machine has no copy, and whatever it knows of

@@ -112,6 +112,24 @@ func TestASmallProposalExcusesAnOrderOnlyIfItIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestADrainedMachineIsLostOnlyIfARollbackForgetsTheDrain(t *testing.T) {
+	for _, imageFirst := range []bool{false, true} {
+		s := newScene(t, 1)
+		going, other := s.labs[8], s.labs[3]
+		image := other.Backup()
+		going.Process.Drain()
+		if s.Run(30 * time.Second); !imageFirst {
+			image = other.Backup()
+		}
+		going.Destroy()
+		s.put()
+		s.reboot([]*Machine{other}, func(m *Machine) { m.RollBack(image) })
+		if slices.Contains(s.LostDisks(), going.ID) != imageFirst {
+			t.Errorf("with an image from before the drain it is lost, and else not: before %v", imageFirst)
+		}
+	}
+}
+
 func TestALossIsExcusedOnlyByThreeDestroyedCopies(t *testing.T) {
 	for destroyed, excused := range map[int]bool{2: false, 3: true} {
 		s := newScene(t, 3)

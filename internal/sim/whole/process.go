@@ -50,6 +50,7 @@ type Process struct {
 	confirmedAt map[*Machine]time.Duration // when each last replied to a write of its
 	inquiries   []*inquiry                 // under way
 	drained     bool
+	drainedAt   time.Duration
 }
 
 const (
