@@ -48,6 +48,7 @@ type pull struct {
 	turn    time.Duration // spent in calls since it came to the front
 	wasted  int           // bytes that delivered nothing
 	flowing bool          // its last call wasted none
+	freshAt peer.Time     // when the source last described the whole span
 	seconds int           // how many of the preference list have been asked to second the source
 }
 
@@ -84,7 +85,7 @@ func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
 // the line. It may call done before it returns.
 func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now peer.Time, ok bool)) {
 	next := newPull(from, keyset.KeysAlone, from.Keys, done)
-	if from.Keys.Count == 0 || p.complete(next) {
+	if next.freshAt = now; from.Keys.Count == 0 || p.complete(next) {
 		p.pullLocations(now, from)
 		done(now, true)
 		return
@@ -167,7 +168,7 @@ func (p *Puller) complete(next *pull) bool {
 
 // step makes one call about the next difference.
 func (p *Puller) step(began peer.Time, next *pull) {
-	if p.seekSecond(began, next) {
+	if p.seekSecond(began, next) || p.lookAgain(began, next) {
 		return
 	}
 	d := next.todo[len(next.todo)-1]
@@ -196,6 +197,27 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		p.Calls.CountAsReconfiguration(wasted)
 		p.stepped(now, next, now-began, wasted, ok && next.takePage(d, have, m))
 	})
+}
+
+// lookAgain spares a long search those parts of the span on which both agree by now. Most such searches are of a
+// source that was itself catching up, and find nothing, while a leader waits for them.
+func (p *Puller) lookAgain(began peer.Time, next *pull) (calling bool) {
+	if next.depth != keyset.KeysAlone || next.flowing || began-next.freshAt < budget.Refresh/2 {
+		return false
+	}
+	whole := keyset.Arc(next.Span.Arc())
+	next.calling, next.freshAt = true, began
+	rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{whole, next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
+		arcs := whole.Split()
+		ok := reply.OK && m.serial == next.Serial && len(m.digests) == len(arcs)
+		for i, arc := range arcs {
+			if ok && m.digests[i] == p.index.Digest(arc, next.depth) {
+				next.todo = slices.DeleteFunc(next.todo, func(d difference) bool { return arc.First <= d.arc().First && d.last <= arc.Last })
+			}
+		}
+		p.stepped(now, next, now-began, reply.Cost, ok)
+	})
+	return true
 }
 
 // seekSecond keeps the quota on made-up keys from slowing a true catch-up. When the source's runs low, another

@@ -155,6 +155,21 @@ func TestPagesOfRecordsWaitForNoBudget(t *testing.T) {
 	}
 }
 
+func TestASearchEndsOnceItsSourceHasCaughtUp(t *testing.T) {
+	p := newPair()
+	learn := func(k *keeper, step int) {
+		for i := 0; i < 100_000; i += step {
+			k.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
+		}
+	}
+	learn(p.taker, 1)
+	learn(p.giver, 2)
+	p.alarms.Set(budget.Settle, func(peer.Time) { learn(p.giver, 1) })
+	if p.mustPull(t); p.endedAt > budget.Refresh {
+		t.Errorf("it went on for %v of simulated time", p.endedAt)
+	}
+}
+
 func TestAMatchingFingerprintHidesNoRecord(t *testing.T) {
 	p, seen := newPair(), map[uint32]int{}
 	for i := 0; p.giver.index.Len() == 0; i++ {
