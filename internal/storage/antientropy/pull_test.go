@@ -165,7 +165,13 @@ func TestASearchEndsOnceItsSourceHasCaughtUp(t *testing.T) {
 	learn(p.taker, 1)
 	learn(p.giver, 2)
 	p.alarms.Set(budget.Settle, func(peer.Time) { learn(p.giver, 1) })
-	if p.mustPull(t); p.endedAt > budget.Refresh {
+	var spend func(peer.Time) // other searches leave it a call or two in half a minute
+	spend = func(now peer.Time) {
+		p.taker.Budget.Spend(now, budget.AntiEntropy, 1<<30)
+		p.alarms.Set(now+31*time.Second, spend)
+	}
+	spend(0)
+	if p.mustPull(t); p.endedAt > 2*budget.Refresh {
 		t.Errorf("it went on for %v of simulated time", p.endedAt)
 	}
 }
