@@ -150,4 +150,6 @@ Excuse 1 covers this only if the change was confirmed across a cut that has not 
 There the write-off must end the doubt. Waiting does not help, since all who knew are gone for good. So **to write off a whole quorum of a list gives up whatever came after that list**, and not only what those machines had recorded.
 Had the order also named one recorder, which the living had no way to know of, the contract would excuse the same answer.
 
-The judge counts it apart only if every recorder is silent, and the order names every confirmer of some change on each way to the put. Unlike the first case it can arise where the keepers are spread, but seven or more of a full list must be lost for good, and all 24 of the later one be silent.
+Seed 7808 is the same, except that the confirmers who lived had been rolled back with no witness.
+
+The judge counts it apart only if no recorder could tell, and for some change on each way to the put, the order names every confirmer whose word no unwitnessed rollback has undone. Unlike the first case it can arise where the keepers are spread, but seven or more of a full list must be lost for good, and all 24 of the later one be silent.

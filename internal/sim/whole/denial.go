@@ -85,12 +85,14 @@ func (d denial) excuse(put ack) Excuse {
 }
 
 // allWrittenOff reports whether the way to each of some lists is lost: a write-off names everybody who confirmed the
-// change that opened it, or the way to the list that did is lost. The contract excuses that only across a cut.
+// change that opened it and has not been rolled back unwitnessed, or the way to the list that did is lost. The contract excuses that only across a cut.
 func (d denial) allWrittenOff(confirmations []confirmation) bool {
 	return len(confirmations) > 0 && !slices.ContainsFunc(confirmations, func(c confirmation) bool {
 		changes := decisive(d.changesTo(c.keepers.id, c.partition))
 		known := slices.DeleteFunc(slices.Clone(changes), func(change confirmation) bool {
-			return change.confirmed().where(d.writtenOff).len() == change.confirmed().len()
+			named := change.confirmed().where(d.writtenOff)
+			change.confirmers = slices.DeleteFunc(slices.Clone(change.confirmers), func(w write) bool { return named.has(w.by.m.ID) })
+			return named.len() > 0 && d.stillKnow(change, (*rollback).forgets) == 0
 		})
 		return len(changes) == 0 || len(known) > 0 && !d.allWrittenOff(known)
 	})

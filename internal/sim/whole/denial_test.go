@@ -210,8 +210,8 @@ func (s *scene) writeOffAcrossACut() (heal func()) {
 }
 
 // loseAChange has the labs move on to newcomers while one is off, and those take the put. Then only that one is left,
-// and the other labs are written off, all but so many.
-func (s *scene) loseAChange(unnamed int) {
+// and the other labs are written off, all but so many, to which something else is done.
+func (s *scene) loseAChange(unnamed int, befalls func(*Machine)) {
 	s.asker.CutPower()
 	old := slices.DeleteFunc(slices.Clone(s.labs), func(m *Machine) bool { return m == s.asker })
 	var newcomers []*Machine
@@ -225,6 +225,9 @@ func (s *scene) loseAChange(unnamed int) {
 	s.putAt(newcomers[0])
 	stopAll(newcomers)
 	s.asker.Start()
+	for _, m := range old[:unnamed] {
+		befalls(m)
+	}
 	var gone []ring.ID
 	for _, m := range old[unnamed:] {
 		gone = append(gone, m.ID)
@@ -267,7 +270,7 @@ func TestAFalse404IsCondemned(t *testing.T) {
 		},
 		"when a far machine has the record, and has not been cut off":        func(s *scene) { s.leaveARecorder(peer.WindowSize) },
 		"when a keeper has the record, and was cut off from the others only": func(s *scene) { s.cutOffLately(s.leaveARecorder(peer.WindowSize - 1)) },
-		"when one who confirmed a change is not written off":                 func(s *scene) { s.loseAChange(1) },
+		"when one who confirmed a change is not written off":                 func(s *scene) { s.loseAChange(1, untouched) },
 		"when the asker has the record itself": func(s *scene) {
 			s.put()
 			s.reboot(s.labs[1:2], untouched)
@@ -516,7 +519,16 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 		{"only a far machine knows, which was cut off from the keepers", 3, WrittenOff, func(s *scene) {
 			s.cutOffLately(s.leaveARecorder(peer.WindowSize))
 		}},
-		{"all who confirmed a change are written off", 3, Unavoidable, func(s *scene) { s.loseAChange(0) }},
+		{"all who confirmed a change are written off", 3, Unavoidable, func(s *scene) { s.loseAChange(0, untouched) }},
+		{"all but one, which is rolled back", 3, Unavoidable, func(s *scene) {
+			s.asker.CutPower()
+			s.Run(time.Second)
+			rollBack := snapshot(s.labs)
+			s.loseAChange(1, func(m *Machine) {
+				rollBack(m)
+				m.Start()
+			})
+		}},
 		{"a recorder's record comes back with an image during the get", 3, RolledBack, func(s *scene) {
 			rollBack := snapshot(s.labs)
 			s.put()
