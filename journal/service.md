@@ -37,3 +37,12 @@ dutifully shrunk eight members to the four that could still write. One of those 
 598 of those were back within 14 s, one in 16 s and one in 62 s: a leader calls a follower that has long been silent only once a minute.
 
 On real processes, with the same seed, 3 of 23 runs failed before, each with such a list in its journals. After the change 28 of 28 passed.
+
+## A drained machine that counted as a third dead one
+
+To save a round, a leader does not tell the members that a list is retired if only one or two have left it. In storm 18521 the one that had left was drained and destroyed.
+Its hand-off was known on the leader's campus alone. That campus was then cut off and two machines died, which a margin of 3 must bear, and the old list waited for nine.
+The last members to reply are usually told by the way, but not when the leader has the same list for other partitions too.
+
+A report now says whether its sender drains, and the leader holds one more round when it lets such a follower go. The same gap remains for a member that has died,
+until the next round a minute later. Three deaths within that minute are more than the margin is meant for.

@@ -43,3 +43,23 @@ func TestADrainWaitsWhileAnOldListIsInDoubt(t *testing.T) {
 	each(away, start)
 	s.drainAll([]*whole.Machine{newcomer})
 }
+
+// If only a leader knew that it has handed off, the loss of that one would turn the drained machine into a dead one.
+// The last members to reply are often told anyway, but not if the leader still has the old list for other partitions.
+func TestADrainedMachineIsNotMissedWithoutItsLeader(t *testing.T) {
+	s := story(t, shape{Size: 32, Campuses: 4, AlwaysOn: 1})
+	s.Run(70 * time.Second)
+	keepers := s.Keepers()
+	leader, going := keepers[1], keepers[24]
+	led, member := partition.At(leader.ID), going.Process.Storage.Index.Member
+	index, other := leader.Process.Storage.Index, partition.At(keepers[2].ID)
+	successor := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}, Members: []quorum.Member{{ID: 1}, {ID: 2}, {ID: 3}}, Open: true}
+	index.Amend(partition.Span{First: other, Last: other}, func(quorum.History) quorum.History { return index.Vote(led).History.With(successor) })
+	s.drainAll([]*whole.Machine{going})
+	told := func(m *whole.Machine) bool {
+		return m.Campus != leader.Campus && !m.Process.Storage.Index.Vote(led).History.Awaits(member)
+	}
+	if !slices.ContainsFunc(keepers[2:24], told) {
+		t.Errorf("all the members off their leader's campus still wait for %v", going)
+	}
+}

@@ -56,7 +56,7 @@ func (l *leader) work(now peer.Time) {
 		return
 	}
 	l.reviewAt = now + budget.Call
-	if l.enrol(); l.heardEnough(now) {
+	if l.enrol(now); l.heardEnough(now) {
 		l.decide(now)
 	}
 	l.revision = l.Index.Revision
@@ -77,7 +77,7 @@ func (l *leader) heardEnough(now peer.Time) bool {
 }
 
 // enrol brings the followers in line with the preference list and the history.
-func (l *leader) enrol() {
+func (l *leader) enrol(now peer.Time) {
 	old, healed := l.followers, false
 	l.followers = nil
 	add := func(contact peer.Contact, listed bool) {
@@ -109,6 +109,10 @@ func (l *leader) enrol() {
 	}
 	if healed {
 		l.searchAfresh()
+	}
+	// One that drains will be switched off. If only this node knew that it is needed no more, it could count as dead.
+	if slices.ContainsFunc(old, func(f *follower) bool { return f.report != nil && f.report.draining && find(l.followers, f.ID) == nil }) {
+		l.freshFrom = now
 	}
 }
 

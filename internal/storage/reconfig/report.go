@@ -19,6 +19,7 @@ type report struct {
 	serial        uint32
 	asLeader      bool
 	keeper        bool
+	draining      bool
 	catchingUp    bool // in a reply: it is still pulling the caller's records, and has not merged the caller's history
 	span          partition.Span
 	keys, located keyset.Digest
@@ -38,7 +39,7 @@ func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
-	w.Flags(m.asLeader, m.keeper, m.catchingUp)
+	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining)
 	m.keys.Write(w)
 	m.located.Write(w)
 	w.Uvarint(uint64(len(m.runs)))
@@ -54,7 +55,7 @@ func readReport(body rpc.Raw, from peer.Identity, had []quorum.History) (m repor
 	r, known := wire.NewReader(body), &quorum.Known{Histories: had}
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
-	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp)
+	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining)
 	m.keys.Read(r)
 	m.located.Read(r)
 	for i := range r.Count(maxRuns) {
