@@ -243,3 +243,4 @@
 | reconfig: in a long doubt, a history grew by one id whenever a leader took over partitions of two lines, without end | `TestALongDoubtEndsWhenItsMachinesReturn`, once timing had changed | `TestNewLeadersAddNoLinesToALongDoubt` |
 | antientropy: a leader searched its followers' keys for two minutes, on its budget, though they had long caught up, and decided nothing meanwhile | Storm 3009 | `TestASearchEndsOnceItsSourceHasCaughtUp` |
 | reconfig: only the leader knew that a drained machine had handed off, so without the leader it counted as dead | Storm 18521 | `TestADrainedMachineIsNotMissedWithoutItsLeader` |
+| `authority write-off` left a doubt if its own order had one more disk proved old | Storm 100269 | `TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing` |

@@ -46,3 +46,16 @@ The last members to reply are usually told by the way, but not when the leader h
 
 A report now says whether its sender drains, and the leader holds one more round when it lets such a follower go. The same gap remains for a member that has died,
 until the next round a minute later. Three deaths within that minute are more than the margin is meant for.
+
+## A proof just after a write-off, once more
+
+[A write-off does without a few disks that are proved old after it](restarts.md), unless they are a quorum together with one campus's heirs. In storm 100269 they were:
+eleven heirs on one of two campuses, and a twelfth machine there that was proved old a second after the order. To go on could be a false 404 that no order excuses, so the rule must wait.
+
+| Option | Outcome |
+|---|---|
+| Name the heirs too | Not tried. The operator would sign that running machines are gone, and their copies would count as lost. |
+| An heir in doubt greets every keeper | Not tried again. Two such attempts had failed, and in a large fleet it would break the limit on upkeep. |
+| The command looks again after five seconds | Kept. That storm then passes. The command takes five seconds longer, and also names a machine that goes missing meanwhile. |
+
+The storms' operator does the same within the same 75 s, but only for disks that were proved old meanwhile. That allows an order which the judge did not allow before.

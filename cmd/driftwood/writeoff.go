@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ func (writeOffCommand) Help() string {
 place of 404. This ends that doubt. If the machines were only cut off, a blob that they alone know of
 will wrongly be "not found" until they are back.
 
+With no names it takes those that the node reports as missing, now and again five seconds later.
 Among thousands of machines a node misses only those around its own place on the ring. Name the rest,
 or their campus.
 
@@ -37,30 +39,54 @@ Examples:
 	driftwood authority write-off ./authority --they-are-gone --campus north`
 }
 
+// lookAgainAfter is how long an order takes to spread. Its traffic can prove one more disk to be an old copy.
+const lookAgainAfter = 5 * time.Second
+
 func (c writeOffCommand) Run(ctx context.Context) error {
 	issuer, err := authority.Open(c.Dir)
 	if err != nil {
 		return err
 	}
+	node, gone, err := c.order(ctx, issuer, nil)
+	if err != nil {
+		return err
+	}
+	if len(gone) > 0 && len(c.IDs) == 0 && c.Campus == "" {
+		var more []ring.ID
+		select {
+		case <-ctx.Done():
+		case <-time.After(lookAgainAfter):
+			_, more, err = c.order(ctx, issuer, gone)
+		}
+		if gone = append(gone, more...); err != nil { // the first order stands
+			fmt.Fprintln(os.Stderr, "Could not look for more missing machines:", err)
+		}
+	}
+	return c.report(node, gone)
+}
+
+// order writes off the machines that the command names, but for those that it has already. It also returns the node's id.
+func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority, already []ring.ID) (string, []ring.ID, error) {
 	node := c.client()
 	status, err := node.Status(ctx)
 	if err != nil {
-		return err
+		return "", nil, err
 	}
 	gone, err := c.machines(issuer, status)
 	if err != nil {
-		return err
+		return "", nil, err
 	}
+	gone = slices.DeleteFunc(gone, func(id ring.ID) bool { return slices.Contains(already, id) })
 	now := time.Now() // one date for all
 	for _, order := range member.WriteOffsOf(gone) {
 		if order, err = issuer.Order(order, now); err != nil {
-			return err
+			return "", nil, err
 		}
 		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
-			return err
+			return "", nil, err
 		}
 	}
-	return c.report(status.ID, gone)
+	return status.ID, gone, nil
 }
 
 // machines returns those that the command names, in ring order.

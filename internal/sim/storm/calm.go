@@ -97,7 +97,7 @@ func (s *storm) restoreService() {
 		if s.HistoryIsLost() { // then no node can tell who is missing, and the operator names those that are to start afresh too
 			s.Pick(member).Process.WriteOff(slices.Concat(s.Missing(), s.LostDisks(), s.keeperIDs()))
 		} else {
-			s.OrderWriteOff()
+			s.writeOffMissing()
 		}
 		began, complaint = s.Now(), s.awaitService()
 	}
@@ -106,6 +106,29 @@ func (s *storm) restoreService() {
 	}
 	s.demand(PutsWork, complaint)
 	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
+}
+
+// writeOffMissing does as `authority write-off` does, which looks again after five seconds. Less is allowed here:
+// the second order may name only disks that were found to be old meanwhile, so it cannot hide an incomplete first one.
+func (s *storm) writeOffMissing() {
+	named, disks := s.Missing(), map[ring.ID]uint32{}
+	for _, m := range s.Members() {
+		disks[m.ID] = m.Process.Storage.Index.Member.Disk
+	}
+	s.OrderWriteOff()
+	s.After(5*time.Second, func() {
+		var late []ring.ID
+		missing := s.Missing()
+		for _, m := range s.Members() {
+			if disks[m.ID] != m.Process.Storage.Index.Member.Disk && slices.Contains(missing, m.ID) && !slices.Contains(named, m.ID) {
+				late = append(late, m.ID)
+			}
+		}
+		if len(late) > 0 {
+			s.counts["calm: a disk was proved old just after the order, and named too"]++
+			s.Pick(member).Process.WriteOff(late)
+		}
+	})
 }
 
 // awaitService is not content with a first success if some list waits for disks that are lost. The probes can
