@@ -44,7 +44,8 @@ To save a round, a leader does not tell the members that a list is retired if on
 Its hand-off was known on the leader's campus alone. That campus was then cut off and two machines died, which a margin of 3 must bear, and the old list waited for nine.
 The last members to reply are usually told by the way, but not when the leader has the same list for other partitions too.
 
-A report now says whether its sender drains, and the leader holds one more round when it lets such a follower go. The same gap remains for a member that has died,
+A report now says whether its sender drains, and the leader holds one more round when it lets such a follower go, wherever the margin is 3.
+Smaller lists are told anyway or promise less. The same gap remains for a member that has died,
 until the next round a minute later. Three deaths within that minute are more than the margin is meant for.
 
 ## A proof just after a write-off, once more

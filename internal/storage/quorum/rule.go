@@ -11,8 +11,8 @@ const MinMembers = 3
 // BearsTwoCrashes is the size of the smallest that can be retired without two of its members.
 const BearsTwoCrashes = 5
 
-// maxMargin lets reads and writes go on without a whole campus, and two dead machines besides.
-const maxMargin = 3
+// MaxMargin lets reads and writes go on without a whole campus, and two dead machines besides.
+const MaxMargin = 3
 
 // Quorum is about a third of the members, so that writes go on after most have vanished, while a read
 // still bears six that are silent. Small configurations leave a write possible after two crashes.
@@ -48,9 +48,9 @@ func (c Config) rule() rule {
 	if len(r.campuses) > 2 && !c.Marginless && (c.all()&^r.campuses[0]).len() >= r.size {
 		// Writes must go on while the largest campus is away, with half of those off the next largest to spare.
 		rest := c.all() &^ r.campuses[0] &^ r.campuses[1]
-		r.margin = min(maxMargin, r.size/2, (rest.len()+1)/2)
+		r.margin = min(MaxMargin, r.size/2, (rest.len()+1)/2)
 	}
-	if r.margin == maxMargin { // one campus may have two thirds of the members
+	if r.margin == MaxMargin { // one campus may have two thirds of the members
 		r.size = min(r.size, (c.all()&^r.campuses[0]).len()-2)
 	}
 	return r

@@ -90,7 +90,7 @@ func cuts(campuses []Set, side Set, most int, visit func(side Set)) {
 // TestWhoeverRetiresMeetsWhoeverOpened tries every other case too, but reaches only a margin of 1.
 func TestNoCutOfASpreadConfigurationRecordsOnOneSideAndDeniesOnTheOther(t *testing.T) {
 	t.Parallel()
-	var tried [maxMargin + 1]int
+	var tried [MaxMargin + 1]int
 	everyLayout(func(c Config, campuses []Set) {
 		r := c.rule()
 		if r.margin == 0 || len(c.Members) > 12 && len(campuses) > 4+effort(20)/20 {

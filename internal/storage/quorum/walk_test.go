@@ -27,7 +27,7 @@ type troubles struct{ rollbacks, emptying, writeOffs, rashWriteOffs, forgetting 
 
 type walkTotals struct {
 	acknowledged, notFound, opened, retiredEpochs int
-	margins                                       [maxMargin + 1]int // of the configurations that took a write
+	margins                                       [MaxMargin + 1]int // of the configurations that took a write
 	excused                                       map[excuse]int
 }
 

@@ -110,8 +110,10 @@ func (l *leader) enrol(now peer.Time) {
 	if healed {
 		l.searchAfresh()
 	}
-	// One that drains will be switched off. If only this node knew that it is needed no more, it could count as dead.
-	if slices.ContainsFunc(old, func(f *follower) bool { return f.report != nil && f.report.draining && find(l.followers, f.ID) == nil }) {
+	// One that drains will be switched off. If only this node knew that it is needed no more, it could count as
+	// a third dead machine, where a full margin must bear two and this node's campus.
+	released := func(f *follower) bool { return f.report != nil && f.report.draining && find(l.followers, f.ID) == nil }
+	if slices.ContainsFunc(old, released) && l.Index.Vote(l.span.Last).History.Current().Margin() == quorum.MaxMargin {
 		l.freshFrom = now
 	}
 }
