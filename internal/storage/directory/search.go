@@ -21,6 +21,7 @@ type whereabouts struct {
 	found  bool      // by the last search
 	until  peer.Time // when that search is out of date
 	misses int
+	missAt peer.Time // when the last search failed
 	// waiters is not empty while a search is under way.
 	waiters []func(peer.Time, peer.Contact, bool)
 }
@@ -82,6 +83,14 @@ func (d *Directory) NeedsLookup(now peer.Time, id ring.ID) bool {
 	return !inView && (w == nil || w.waiters == nil && (now >= w.until || w.found && d.Peers.Silent(now, id)))
 }
 
+// MissedAt is when the search failed whose result Search would now repeat. It is Never if there is none.
+func (d *Directory) MissedAt(now peer.Time, id ring.ID) peer.Time {
+	if w := d.whereabouts[id]; w != nil && !w.found && now < w.until {
+		return w.missAt
+	}
+	return peer.Never
+}
+
 // Search finds a member's address. It calls done once, and later.
 func (d *Directory) Search(now peer.Time, id ring.ID, done func(now peer.Time, at peer.Contact, found bool)) {
 	keeper, found := d.InView(id)
@@ -127,7 +136,7 @@ func (d *Directory) startSearch(now peer.Time) {
 		if w.found = found.OK && found.Owner.ID == id; w.found {
 			w.addr, w.seenAt, w.until, w.misses = found.Owner.Addr, now, now+budget.Refresh, 0
 		} else {
-			w.until, w.misses = now+min(firstMiss<<w.misses, budget.Refresh), min(w.misses+1, 8)
+			w.until, w.misses, w.missAt = now+min(firstMiss<<w.misses, budget.Refresh), min(w.misses+1, 8), now
 		}
 		waiters := w.waiters
 		w.waiters = nil

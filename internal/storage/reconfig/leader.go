@@ -192,9 +192,12 @@ func (l *leader) contact(now peer.Time, f *follower) {
 	}
 	l.Budget.Spend(now, budget.Reports, budget.LookupBytes)
 	l.Calls.CountAsReconfiguration(budget.LookupBytes)
+	missedAt := l.Directory.MissedAt(now, f.ID)
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {
-			l.heard(now, f, nil)
+			if l.heard(now, f, nil); l.doubting > 0 && missedAt != peer.Never { // or the directory's wait and its own would add up
+				f.notUntil = min(f.notUntil, missedAt+budget.Refresh)
+			}
 			return
 		}
 		f.Contact = at

@@ -6,7 +6,9 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
@@ -131,6 +133,37 @@ func TestALeaderThatRefusesPutsDoesNotWaitForItsBudget(t *testing.T) {
 		l.Reconfigurer = r
 		if got := l.outgrown(time.Second, config(1, true, all[:5]), config(2, false, all[1:])); got != want {
 			t.Errorf("refusing %d, doubting %d, last change at %v: a change is due: %t", l.refusing, l.doubting, l.openedAt, got)
+		}
+	}
+}
+
+// vainOverlay finds nobody, and notes when it was asked.
+type vainOverlay struct {
+	env.Overlay
+	lookups *[]peer.Time
+}
+
+func (vainOverlay) Keepers() peer.Keepers { return peer.Keepers{} }
+
+func (o vainOverlay) Lookup(now peer.Time, _ ring.ID, _ bool, done func(peer.Time, peer.Found)) {
+	*o.lookups = append(*o.lookups, now)
+	done(now, peer.Found{})
+}
+
+// The leader's back-off starts again when a cut heals, but the directory still remembers its vain searches.
+func TestALeaderInDoubtLooksForAMemberOnceAMinute(t *testing.T) {
+	var lookups []peer.Time
+	e := &env.Env{Overlay: vainOverlay{lookups: &lookups}, Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers)}
+	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: e.Peers})
+	parts := Parts{Env: e, Index: new(keyindex.Index), Directory: directory.New(e)}
+	l := &leader{Reconfigurer: &Reconfigurer{exchanger: exchanger{Parts: parts}}, doubting: 1, followers: []*follower{{Contact: peer.Contact{ID: 1}}}}
+	for now := time.Second; now < 30*time.Minute; now += time.Second {
+		if now%(200*time.Second) == 0 {
+			l.searchAfresh()
+		}
+		l.holdRound(now)
+		if e.Alarms.Ring(now); now-lookups[len(lookups)-1] > budget.Refresh {
+			t.Fatalf("by %v it has looked at %v", now, lookups)
 		}
 	}
 }
