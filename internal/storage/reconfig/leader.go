@@ -195,7 +195,7 @@ func (l *leader) contact(now peer.Time, f *follower) {
 	missedAt := l.Directory.MissedAt(now, f.ID)
 	l.Directory.Search(now, f.ID, func(now peer.Time, at peer.Contact, found bool) {
 		if !found {
-			if l.heard(now, f, nil); l.doubting > 0 && missedAt != peer.Never { // or the directory's wait and its own would add up
+			if l.heard(now, f, nil); l.doubting > 0 && missedAt != peer.Never && l.missesOnly(f) { // or the directory's wait and its own would add up
 				f.notUntil = min(f.notUntil, missedAt+budget.Refresh)
 			}
 			return
@@ -203,6 +203,11 @@ func (l *leader) contact(now peer.Time, f *follower) {
 		f.Contact = at
 		l.call(now, f)
 	})
+}
+
+// missesOnly reports whether no other follower is silent. Across a cut many are, and searches are best spared.
+func (l *leader) missesOnly(f *follower) bool {
+	return !slices.ContainsFunc(l.followers, func(other *follower) bool { return other != f && other.silent })
 }
 
 // call leaves out the members that the follower is thought to know. If that is a wrong guess, its reply shows it.
