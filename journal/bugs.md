@@ -245,3 +245,4 @@
 | reconfig: only the leader knew that a drained machine had handed off, so without the leader it counted as dead | Storm 18521 | `TestADrainedMachineIsNotMissedWithoutItsLeader` |
 | `authority write-off` left a doubt if its own order had one more disk proved old | Storm 100269 | `TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing` |
 | reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storms 8990 and 9851 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
+| partners: with 90 partners, heartbeats took all of the reserve, and the comparison after a rollback never began | Storm 16837 | `TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback` |

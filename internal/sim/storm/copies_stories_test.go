@@ -342,6 +342,26 @@ func TestEmptiedPartnersAreNoticedWhileGossipFillsEveryCeiling(t *testing.T) {
 	})
 }
 
+// Storm 16837. With 90 partners, heartbeats take all of the reserve, and leave none for a comparison.
+func TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		const heartbeat = 450 // bytes
+		s.stocked(200)
+		left, others := s.Machines[0], s.Machines[1:]
+		rollBack := snapshot(others)
+		blobs := s.mustPut(s.Machines, 20)
+		s.Run(20 * time.Second)
+		each(others, kill, rollBack, start)
+		p := left.Process
+		s.Poisson(2000, func() {
+			p.Do(func(now peer.Time) { // a second ahead, or each new second's room would be there for the taking
+				p.Ceiling.Charge(now, p.Ceiling.Room(now+time.Second, upkeep.Ring)-heartbeat)
+			})
+		})
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}
+
 // Storm 15776. No view tells a holder of the deaths of partners that are far from it.
 func TestFarPartnersAreMissedWhileGossipFillsTheCeiling(t *testing.T) {
 	s := story(t, shape{Size: 4, Campuses: 1, AlwaysOn: 1})

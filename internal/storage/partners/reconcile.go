@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
@@ -50,6 +51,8 @@ const (
 	digestsSize, callSize = 300, 250
 	// creditPerFind is the bytes of searching that count as repair for each copy that is found missing.
 	creditPerFind = 1000
+	// smallShare is as many blobs as may be checked one by one, for want of room for a comparison.
+	smallShare = 1000
 	// sumAtOnce is as many blobs as can be summed up without holding the node up.
 	sumAtOnce = 10_000
 )
@@ -108,6 +111,8 @@ func (r reconciler) advance(now peer.Time, p *partner) {
 		r.share(now, p, &p.checks, map[yield]int{untold: fewKeys, barren: 4 * fewKeys}[p.yield], rpc.Check)
 	case len(p.arcs) > 0 && !p.wholesale:
 		r.compare(now, p)
+		// With many partners the heartbeats leave no room for that. Most of those share few blobs, whose checks wait for nothing.
+		p.wholesale = !p.waiting && p.thorough && now > p.compareAt-leastGap+budget.Settle && r.Inventory.Shared(p.ID).Count <= smallShare
 	}
 }
 
