@@ -246,3 +246,4 @@
 | `authority write-off` left a doubt if its own order had one more disk proved old | Storm 100269 | `TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing` |
 | reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storms 8990 and 9851 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
 | partners: with 90 partners, heartbeats took all of the reserve, and the comparison after a rollback never began | Storm 16837 | `TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback` |
+| The judge let a destroyed machine introduce two strangers on an island, and held word that came with the heal against the minute before it | Storm 4303 | `TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight` |

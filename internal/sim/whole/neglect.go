@@ -11,8 +11,9 @@ const (
 	repairRate = laptopRate
 )
 
-// path is when one machine could last exchange datagrams with another, and when it last could not.
-type path struct{ openAt, closedAt time.Duration }
+// path is when one machine could last exchange datagrams with another, when it last could not,
+// and when no chain of datagrams had yet led to it from the other.
+type path struct{ openAt, closedAt, unheardAt time.Duration }
 
 // WatchRepair judges from now on, through every fault, that no blob is left at risk where repair could run.
 // It samples every path in the fleet, so it is not for thousands of machines.
@@ -45,6 +46,9 @@ func (w *World) samplePaths() {
 		for _, b := range standing {
 			if a != b && a.ID == b.ID {
 				a.clonedAt = w.now
+			}
+			if a.heardOf.Bit(b.number) == 0 {
+				a.paths[b.number].unheardAt = w.now
 			}
 			if a.Running() && b.Running() && !w.severed(a, b) && !w.severed(b, a) {
 				a.paths[b.number].openAt = w.now
@@ -95,15 +99,15 @@ func (w *World) judgeNeglect() {
 }
 
 // couldMeet is false only for strangers on an island: those that have been in reach of each other all the time fall into
-// two groups, neither has a join address in the other, and no chain of datagrams has ever led from one to the other.
+// two groups, neither has a join address in the other, and no chain of datagrams had led from one to the other when that time began.
 func (w *World) couldMeet(a, b *Machine, since time.Duration) bool {
 	knows := func(m, other *Machine) bool {
-		return m.heardOf.Bit(other.number) == 1 || slices.Contains(m.Join, other)
+		return m.paths[other.number].unheardAt < since || slices.Contains(m.Join, other)
 	}
 	group := []*Machine{a}
 	for i := 0; i < len(group); i++ {
 		for number, path := range group[i].paths {
-			if m := w.Machines[number]; path.closedAt < since && (knows(group[i], m) || knows(m, group[i])) && !slices.Contains(group, m) {
+			if m := w.Machines[number]; !m.Destroyed && path.closedAt < since && (knows(group[i], m) || knows(m, group[i])) && !slices.Contains(group, m) {
 				group = append(group, m)
 			}
 		}
