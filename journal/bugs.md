@@ -247,3 +247,4 @@
 | reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storms 8990 and 9851 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
 | partners: with 90 partners, heartbeats took all of the reserve, and the comparison after a rollback never began | Storm 16837 | `TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback` |
 | The judge let a destroyed machine introduce two strangers on an island, and held word that came with the heal against the minute before it | Storm 4303 | `TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight` |
+| The judge overlooked a second rollback of a disk that had written nothing since the first, and so held the first one's witness against it, though the second had erased that witness too | Storm 300150 | `TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst` |

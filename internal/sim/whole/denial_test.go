@@ -441,6 +441,20 @@ func TestAFalse404IsCondemnedThatLacksAnyPartOfTheThirdExcuse(t *testing.T) {
 	})
 }
 
+func TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst(t *testing.T) {
+	s := newScene(t, 1)
+	m := s.labs[0]
+	image := m.Backup()
+	s.put()
+	r := s.blob.recorders[slices.IndexFunc(s.blob.recorders, func(r recorder) bool { return r.Machine == m })]
+	m.CutPower()
+	m.RollBack(image)
+	m.RollBack(image)
+	if len(s.rollbacks) != 2 || !s.rollbacks[1].forgets(write{r.lastRun, r.latest}) {
+		t.Errorf("the rollbacks are %v", s.rollbacks)
+	}
+}
+
 func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 	rollBackAll := func(s *scene) {
 		rollBack := snapshot(s.labs)

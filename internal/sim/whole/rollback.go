@@ -55,7 +55,8 @@ func (m *Machine) noteRollback(old disk) {
 			r.from = min(r.from, max(r.kept.lived[p], p.startedAt))
 		}
 	}
-	if r.from != peer.Never {
+	// A disk that was rolled back before may have written nothing since, and the old one still predates what it once had.
+	if r.from != peer.Never || slices.ContainsFunc(m.w.rollbacks, func(earlier *rollback) bool { return earlier.of == m }) {
 		m.w.rollbacks = append(m.w.rollbacks, r)
 	}
 }
