@@ -84,18 +84,42 @@ func (d denial) excuse(put ack) Excuse {
 	return ""
 }
 
-// allWrittenOff reports whether the way to each of some lists is lost: a write-off names everybody who confirmed the
-// change that opened it and has not been rolled back unwitnessed, or the way to the list that did is lost. The contract excuses that only across a cut.
-func (d denial) allWrittenOff(confirmations []confirmation) bool {
+// allWrittenOff reports whether the way to each of some lists is lost: the change that opened it is, or the way to the
+// list that did. The lists ahead are those that lead on from there to the put. The contract excuses that only across a cut.
+func (d denial) allWrittenOff(confirmations []confirmation, ahead ...quorum.ConfigID) bool {
 	return len(confirmations) > 0 && !slices.ContainsFunc(confirmations, func(c confirmation) bool {
-		changes := decisive(d.changesTo(c.keepers.id, c.partition))
-		known := slices.DeleteFunc(slices.Clone(changes), func(change confirmation) bool {
-			named := change.confirmed().where(d.writtenOff)
-			change.confirmers = slices.DeleteFunc(slices.Clone(change.confirmers), func(w write) bool { return named.has(w.by.m.ID) })
-			return named.len() > 0 && d.stillKnow(change, (*rollback).forgets) == 0
-		})
-		return len(changes) == 0 || len(known) > 0 && !d.allWrittenOff(known)
+		changes, ahead := decisive(d.changesTo(c.keepers.id, c.partition)), append(slices.Clip(ahead), c.keepers.id)
+		known := slices.DeleteFunc(slices.Clone(changes), func(change confirmation) bool { return d.givenUp(change, ahead) })
+		return len(changes) == 0 || len(known) > 0 && !d.allWrittenOff(known, ahead...)
 	})
+}
+
+// givenUp reports whether a write-off ended the wait for a list, and named everybody who had confirmed a change in it
+// and was not rolled back unwitnessed. Its other keepers have answered, and neither they nor the answerers know of the lists ahead.
+func (d denial) givenUp(change confirmation, ahead []quorum.ConfigID) bool {
+	old := change.keepers
+	named := func(id ring.ID) bool {
+		return slices.ContainsFunc(d.orders, func(o *order) bool { return slices.Contains(o.gone, id) && d.waitedFor(change, o) })
+	}
+	avoidable := func(m *Machine) bool {
+		knows := slices.ContainsFunc(ahead, func(id quorum.ConfigID) bool { return m.disk.configs[id] })
+		if m == d.asker.m || slices.Contains(d.answerers, m) {
+			return knows
+		}
+		return old.has(m.ID) && m == d.byID[m.ID] && !named(m.ID) && (knows || !d.answeredSince(m, change))
+	}
+	rest := change
+	rest.confirmers = slices.DeleteFunc(slices.Clone(change.confirmers), func(w write) bool { return named(w.by.m.ID) })
+	return len(rest.confirmers) < len(change.confirmers) && d.stillKnow(rest, (*rollback).forgets) == 0 && !slices.ContainsFunc(d.Machines, avoidable)
+}
+
+// waitedFor reports whether a list was open when an order was given, and somebody who has run since had yet to retire it.
+func (d denial) waitedFor(c confirmation, o *order) bool {
+	id := c.keepers.id
+	return slices.ContainsFunc(d.openings[id], func(first opening) bool { return d.histories[first.entry].at <= o.at }) &&
+		slices.ContainsFunc(d.Machines, func(m *Machine) bool {
+			return (m.Running() || m.heardAt >= o.at) && slices.ContainsFunc(m.listsSince(nil, c.partition, o.at), func(l listing) bool { return l.ConfigID == id })
+		})
 }
 
 // couldTell reports whether a recorder is neither silent, written off, emptied nor rolled back.
@@ -119,15 +143,25 @@ func (d denial) silent(m *Machine) bool {
 		d.severedSince(since, asker, m) || d.severedSince(since, m, asker) || d.unnamed(m)
 }
 
-// unnamed reports whether a machine is too far from the key to keep it, and has lately been cut off from most of those
-// who answered. It may have kept the key beyond the cut, but nobody can know to ask it until it has told them.
+// unnamed reports whether a machine is too far from the key to keep it, is on no list of those who answered, and has lately
+// been cut off from most of them. It may have kept the key beyond the cut, but nobody can know to ask it until it has told them.
 func (d denial) unnamed(m *Machine) bool {
 	near := func(p partition.ID) bool {
 		before := slices.DeleteFunc(d.Keepers(), func(k *Machine) bool { return p.Start().DistanceTo(k.ID) >= p.Start().DistanceTo(m.ID) })
-		return len(before) < peer.WindowSize
+		return len(before) < peer.WindowSize || slices.ContainsFunc(d.answerers, func(a *Machine) bool { return a.listed(m, p, d.began) })
 	}
 	inTouch := slices.DeleteFunc(slices.Clone(d.answerers), func(a *Machine) bool { return d.severedSince(d.began-RingTime, m, a) })
 	return 2*len(inTouch) < len(d.answerers) && !near(partition.Of(d.blob.Key)) && !near(partition.Of(partition.Fallback(d.blob.Key)))
+}
+
+// listed reports whether the machine, at some moment, still waited for another in a list of a partition's.
+func (m *Machine) listed(other *Machine, p partition.ID, at time.Duration) bool {
+	for _, e := range slices.Backward(m.histories) {
+		if e.at < at && e.span.Contains(p) {
+			return slices.ContainsFunc(e.Pending(), func(k quorum.Member) bool { return k.ID == other.ID })
+		}
+	}
+	return false
 }
 
 // splitByWriteOff is the rest of excuse 1: a write-off "named keepers that were only cut off, or that had confirmed
@@ -230,11 +264,12 @@ func (d denial) undoneOnOneCampus(c confirmation, knowing int) bool {
 }
 
 // answeredSince reports whether a keeper has answered this get, or has been heard since it left the list for a newer one.
-// That may be before the write, if a rollback had brought the list back: it was then no keeper of that time.
+// That may be before the write, if a rollback had brought the list back and an answerer knows the newer one again.
 // To have talked of other things, behind a cut, is no answer.
 func (d denial) answeredSince(m *Machine, c confirmation) bool {
 	return m == d.asker.m || slices.Contains(d.answerers, m) || slices.ContainsFunc(m.histories, func(e historyEntry) bool {
-		return e.at <= m.heardAt && e.leaves(c)
+		knows := func(a *Machine) bool { return a.disk.configs[e.Current().ConfigID] }
+		return e.at <= m.heardAt && e.leaves(c) && (m.heardAt > c.at || slices.ContainsFunc(d.answerers, knows))
 	})
 }
 

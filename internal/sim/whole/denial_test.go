@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // A scene is nine lab machines and one blob, for which the judge is handed a 404 that no node gave.
@@ -235,6 +236,16 @@ func (s *scene) loseAChange(unnamed int, befalls func(*Machine)) {
 	s.asker.Process.WriteOff(gone)
 }
 
+// writeOffTheFounder names the only confirmer of the first change of keepers, on which every put rests.
+func (s *scene) writeOffTheFounder() {
+	founder := s.labs[0]
+	founder.Destroy()
+	s.labs = s.labs[1:]
+	s.asker.Process.WriteOff([]ring.ID{founder.ID})
+	s.Run(time.Minute)
+	s.put()
+}
+
 // leaveARecorder has newcomers take the labs' place, so many keepers before one that has heard of the key.
 // Those who recorded it are written off.
 func (s *scene) leaveARecorder(behind int) (knows *Machine) {
@@ -271,6 +282,40 @@ func TestAFalse404IsCondemned(t *testing.T) {
 		"when a far machine has the record, and has not been cut off":        func(s *scene) { s.leaveARecorder(peer.WindowSize) },
 		"when a keeper has the record, and was cut off from the others only": func(s *scene) { s.cutOffLately(s.leaveARecorder(peer.WindowSize - 1)) },
 		"when one who confirmed a change is not written off":                 func(s *scene) { s.loseAChange(1, untouched) },
+		"after a write-off of the founder, and emptied disks": func(s *scene) {
+			s.writeOffTheFounder()
+			s.reboot(s.labs, (*Machine).Wipe)
+		},
+		"after a write-off of the founder, with every recorder silent": func(s *scene) {
+			s.writeOffTheFounder()
+			stopAll(s.labs)
+			s.asker = s.enrol(3, 3)[0]
+		},
+		"when all who confirmed a change are written off, but not a silent keeper that heard of it later": func(s *scene) {
+			late := s.labs[8]
+			late.CutPower()
+			s.After(30*time.Second, late.Start)
+			s.labs = slices.Concat([]*Machine{late}, s.labs[:8])
+			s.loseAChange(1, untouched)
+		},
+		"when all who confirmed a change were written off before their list was made": func(s *scene) {
+			var gone []ring.ID
+			for _, m := range slices.Concat(s.labs[:1], s.labs[2:]) {
+				gone = append(gone, m.ID)
+			}
+			s.asker.Process.WriteOff(gone)
+			s.Run(5 * time.Minute)
+			s.loseAChange(len(gone), untouched)
+		},
+		"when a far machine has the record, and is on a list that the keepers still wait for": func(s *scene) {
+			knows := s.leaveARecorder(peer.WindowSize)
+			far := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1}, Members: []quorum.Member{knows.Process.Storage.Index.Member}, Open: true}
+			for _, m := range s.labs[:peer.WindowSize] {
+				m.noteHistory(partition.Everything, quorum.Found(far))
+			}
+			s.Run(time.Millisecond)
+			s.cutOffLately(knows)
+		},
 		"when the asker has the record itself": func(s *scene) {
 			s.put()
 			s.reboot(s.labs[1:2], untouched)
@@ -408,6 +453,27 @@ func TestAFalse404IsCondemnedThatLacksAnyPartOfTheThirdExcuse(t *testing.T) {
 					m.Start()
 				}
 			})
+		},
+		"the other keepers left the list behind the cut, and fell silent before the put": func(s *scene) {
+			inside := s.on(0)
+			s.Sever(func(from, to *Machine) bool { return (from.Campus == 0) != (to.Campus == 0) })
+			s.Run(time.Second)
+			rollBack := snapshot(inside)
+			for _, m := range inside { // so that they stay with the list
+				m.Process.Pause()
+			}
+			for range 6 {
+				s.Add(Spec{Campus: 1, AlwaysOn: true}, s.on(1)...).Start()
+			}
+			s.Run(time.Minute)
+			stopAll(s.on(1))
+			s.Run(time.Second)
+			for _, m := range inside {
+				m.Process.Resume()
+			}
+			s.put()
+			s.reboot(inside, rollBack)
+			s.asker = inside[0]
 		},
 		"the other campus saw the later life": func(s *scene) {
 			inside := s.on(0)
@@ -592,7 +658,7 @@ func TestAKeeperThatHadLeftAListNeedNotAnswerForIt(t *testing.T) {
 	s.Run(time.Minute)
 	drained.Destroy()
 	d, put := denial{World: s.World, inquiry: s.asker.Process.inquire(s.blob)}, confirmation{at: s.now, partition: p, keepers: old}
-	if !d.answeredSince(drained, put) || d.answeredSince(crashed, put) {
+	if d.answerers = s.labs[:3]; !d.answeredSince(drained, put) || d.answeredSince(crashed, put) {
 		t.Error("only the keeper that crashed should be waited for")
 	}
 }
