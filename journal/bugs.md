@@ -230,7 +230,7 @@
 | reconfig: a leader refused two honest followers for good, each on the strength of the other | Storms 16434 and 10575 | `TestTwoFollowersWithProposalsOfTheirOwnAreBothHeard` |
 | reconfig, role: as disks filled, a list shrank to the last three or four that could write, and one death then left it in doubt for good | Real processes, in about 1 run of 28 | `TestOneDeathWhileMostDisksAreFullLeavesNoDoubt` |
 | The calm took service for restored before a leader had noticed that it needed an order, and then blamed a drain | Storms 10728 and 8120 | `TestACalmIsNotOverWhileSomeListIsStuck` |
-| quorum: a write-off waited for a member whose disk was proved old just after it, and so needed a second order | Storms 2131, 3846 and 7492 | `TestOneOrderIsEnoughThoughAnotherDiskIsLostMeanwhile` |
+| quorum: a write-off did without members whose disks were emptied, which gave a 404 that waiting avoids | An independent check | `TestOneNamedAndTwoEmptiedConfirmersDenyNothing` |
 | reconfig: a leader that had spent its budget opened a list and told nobody for half a minute. The old one, all heirs, could not bear the loss of a campus meanwhile | Storm 19137 | `TestAChangeIsFinishedWhateverItCosts` |
 | reconfig: a list of 16 to 23 lab machines took five minutes to take in one or two more, which held up an upgrade and left less slack | An independent check, on real processes | `TestAShortListTakesInOneMoreLabMachineAtOnce` |
 | reconfig: a machine called itself drained while a list was in doubt. A leader that was cut off had named it in a proposal, which later waited for it | Storm 3288 | `TestADrainWaitsWhileAnOldListIsInDoubt` |
@@ -243,7 +243,7 @@
 | reconfig: in a long doubt, a history grew by one id whenever a leader took over partitions of two lines, without end | `TestALongDoubtEndsWhenItsMachinesReturn`, once timing had changed | `TestNewLeadersAddNoLinesToALongDoubt` |
 | antientropy: a leader searched its followers' keys for two minutes, on its budget, though they had long caught up, and decided nothing meanwhile | Storm 3009 | `TestASearchEndsOnceItsSourceHasCaughtUp` |
 | reconfig: only the leader knew that a drained machine had handed off, so without the leader it counted as dead | Storm 18521 | `TestADrainedMachineIsNotMissedWithoutItsLeader` |
-| `authority write-off` left a doubt if its own order had one more disk proved old | Storm 100269 | `TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing` |
+| `authority write-off` left a doubt if its own order had one more disk proved old | Storms 2131, 3846, 7492, 16261, 17513 and 100269 | `TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing` |
 | reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storms 8990 and 9851 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
 | partners: with 90 partners, heartbeats took all of the reserve, and the comparison after a rollback never began | Storm 16837 | `TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback` |
 | The judge let a destroyed machine introduce two strangers on an island, and held word that came with the heal against the minute before it | Storm 4303 | `TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight` |

@@ -67,8 +67,9 @@ The keeper was now a lost disk that no order named, so its lists waited for a se
 | It greets up to 128, random members too | The seed still failed on that other keeper. Neither was kept. |
 | Count the keeper as written off, or as an heir still | Not tried. Either gives up records that the operator has not given up. |
 | Send the records later | Not tried. It would only hide the proof. |
-| **Do not wait for it, and do not count it** | Kept. All three later seeds pass, and run as before up to the order. |
+| Do not wait for it, and do not count it | All three later seeds passed. **Removed,** for it gave a wrong answer. |
+| **`authority write-off` looks again after five seconds, and names it too** | Kept. All five later seeds pass, and run as before up to the order. |
 
-We had looked for ways to prove the rollback sooner, but the fault was in the wait. A write-off waits for the other members because they may have something to tell, and one that answers with
-a new disk has not. So the order now takes effect if only such members are left, and the usual test then retires the list: those who are left must be no quorum, even with one campus's heirs.
-Every quorum that is given up therefore has a machine that the operator named. The model check has emptied disks beside write-offs, and finds no new wrong answer.
+The removed option ("quorum: let a write-off do without a few members that have lost their disks") rested on this: a member that answers with a new disk has nothing left to tell. That is true, and it passed the model check and 30,000 storms.
+An independent check then wrote the case down. Three keepers confirm a change. One dies and is named, the other two are emptied, and the later list sleeps. The key gets 404, though the operator gave up one machine and not three.
+The model check had booked it under a write-off of a confirmer, which the contract excuses only across a cut. Waiting avoids that answer, so the rule waits again, and the decision stays the operator's.

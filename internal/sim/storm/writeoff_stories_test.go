@@ -2,13 +2,11 @@ package storm
 
 import (
 	"encoding/binary"
-	"fmt"
 	"testing"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
@@ -42,26 +40,4 @@ func TestAWriteOffWaitsForNoFollowersBudget(t *testing.T) {
 	}
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
-}
-
-// The order names the dead. One more keeper loses its disk at that moment, as one does whose rollback is proved late.
-func TestOneOrderIsEnoughThoughAnotherDiskIsLostMeanwhile(t *testing.T) {
-	for _, dead := range []int{8, 13} { // the rest can take puts, or cannot
-		t.Run(fmt.Sprint(dead, " dead"), func(t *testing.T) {
-			university(t, 18, 3, func(t *testing.T, s *storm) {
-				var gone []ring.ID
-				for _, m := range s.Machines[18-dead:] {
-					gone = append(gone, m.ID)
-					m.Destroy()
-				}
-				each(s.Machines[3:4], kill, wipe, start)
-				s.Run(30 * time.Second)
-				if s.checkService() == nil {
-					t.Fatal("there is no doubt")
-				}
-				s.Machines[0].Process.WriteOff(gone)
-				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
-			})
-		})
-	}
 }

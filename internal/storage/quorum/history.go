@@ -189,10 +189,10 @@ func (h History) superseded(change func(*Config)) History {
 }
 
 // WriteOff hands off in the name of the machines that the operator has given up. Whatever only they knew is lost.
-// The nodes that are present show which other members have lost their disks.
-func (h History) WriteOff(gone WriteOffs, present []Member) History {
+// It waits until nobody else is pending: any other may have gone on with them, and know of keys that they never saw.
+func (h History) WriteOff(gone WriteOffs) History {
 	return h.superseded(func(c *Config) {
-		if named := gone.Among(*c); c.endedBy(named, present) {
+		if named := gone.Among(*c); c.pending()&^named == 0 {
 			c.HandedOff |= named
 		}
 	})

@@ -78,7 +78,6 @@ var networks = map[string]bounds{
 	"emptied":    {"YYY", 3, nil, allowance{proposals: 1, emptied: 1}},
 	"rivals":     {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 3)), allowance{}},
 	"write-off":  {"YYYYY", 3, proposing(3, 4, 2), allowance{writeOffs: 1}},
-	"late proof": {"YYYYY", 4, proposing(4, 3, 2), allowance{emptied: 1, writeOffs: 1}},
 	"late rival": {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 0)), allowance{forgets: 1, proposals: 1}},
 }
 

@@ -88,14 +88,3 @@ func (c Config) retired() bool {
 	r := c.rule()
 	return r.onTwoCampuses(c.all()&^unheard) && !r.anyCampus(func(campus Set) bool { return r.quorum(unheard | heirs&campus) })
 }
-
-// endedBy reports whether a write-off of the named members may retire the configuration. It waits for every other
-// member, who may have gone on with them and know of keys that they never saw. But one that is present with another
-// disk has nothing left to tell. A few of those can be done without, so that every quorum still has one of the named.
-func (c Config) endedBy(named Set, present []Member) bool {
-	emptied := c.where(func(m Member) bool {
-		return slices.ContainsFunc(present, func(now Member) bool { return now.ID == m.ID && !now.actsFor(m) })
-	})
-	c.HandedOff |= named
-	return (c.pending() == 0 || named != 0 && c.pending()&^emptied == 0) && c.retired()
-}

@@ -237,23 +237,24 @@ func (w *world) mustDenyWith(t *testing.T, want excuse) {
 	}
 }
 
-func TestAWriteOffDoesWithoutEmptiedDisksUnlessTheyAreAQuorum(t *testing.T) {
-	for emptied, want := range map[int]bool{1: true, 2: true, 3: false} {
-		w := newWorld("YYYYYYYYY", 9, "")
-		for i := range 4 {
-			w.writeOff(ring.ID(i))
-		}
-		voters := []int{7, 8}
-		for i := 4; i < 7; i++ {
-			if voters = append(voters, i); i < 4+emptied {
-				voters[len(voters)-1] = len(w.runs)
-				w.empty(i)
-			}
-		}
-		proposing(voters...)(w)
-		opened := w.elect(voters...)
-		if w.talk(voters...); opened != want || want && len(w.runs[7].History.Active) != 1 {
-			t.Errorf("with %d emptied, the history is %s", emptied, describe(w.runs[7].History))
-		}
+// One dead machine is named. The two others that confirmed a change are emptied, and the later list is only asleep.
+func TestOneNamedAndTwoEmptiedConfirmersDenyNothing(t *testing.T) {
+	w := newWorld("ABCABCABCABC", 9, "")
+	proposing(9, 10, 11)(w)
+	for _, i := range []int{0, 1, 2} {
+		w.canvass(9, i)
 	}
+	if !w.open(9) {
+		t.Fatal("not opened")
+	}
+	w.talk(9, 10, 11)
+	w.mustPut(t, 9, 10, 11)
+	w.writeOff(0)
+	w.empty(1)
+	w.empty(2)
+	living := []int{3, 4, 5, 6, 7, 8, 12, 13}
+	proposing(living...)(w)
+	w.elect(living...)
+	w.talk(living...)
+	w.mustNotDeny(t)
 }

@@ -146,9 +146,9 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		if opens && c.rule().records(backers, heirs) {
 			return true
 		}
-		named := gone.Among(c) & c.pending()
-		enough = enough || opens && (backers|named).len() >= c.Quorum()
-		unanimous = unanimous && c.heard(members, heirs).endedBy(named, Voters(t.votes))
+		backers |= gone.Among(c) & c.pending()
+		enough = enough || opens && backers.len() >= c.Quorum()
+		unanimous = unanimous && c.Members != nil && backers == c.pending()
 	}
 	// If every member is here, or its heir, or is gone, then nobody is left who could remember more. But a newer
 	// proposal may be open by now, and the write-offs may have retired the rest without a word from anybody.

@@ -272,16 +272,7 @@ func (w *world) goneFor(i int) WriteOffs {
 	return w.gone
 }
 
-// applyWriteOffs lets a leader know of every disk that has been emptied, wherever it runs.
-func (w *world) applyWriteOffs(i int) {
-	var present []Member
-	for _, r := range w.runs {
-		if r.Disk != 0 {
-			present = append(present, r.Member)
-		}
-	}
-	w.runs[i].History = w.runs[i].History.WriteOff(w.goneFor(i), present)
-}
+func (w *world) applyWriteOffs(i int) { w.runs[i].History = w.runs[i].History.WriteOff(w.goneFor(i)) }
 
 // recovers lets one run of each node talk to all the others, and fails unless a put and a 404 then work.
 // The run is the newest, which makes every clone a rollback.

@@ -75,9 +75,7 @@ func (l *leader) pieces() (pieces []piece) {
 func (l *leader) decide(now peer.Time) {
 	gone := l.writeOffs.gone
 	if len(gone) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
-		for _, p := range l.pieces() {
-			l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(gone, quorum.Voters(p.votes)) })
-		}
+		l.Index.Amend(l.span, func(h quorum.History) quorum.History { return h.WriteOff(gone) })
 	}
 	pieces := l.pieces()
 	next := l.nextConfig(pieces)
