@@ -230,7 +230,7 @@
 | reconfig: a leader refused two honest followers for good, each on the strength of the other | Storms 16434 and 10575 | `TestTwoFollowersWithProposalsOfTheirOwnAreBothHeard` |
 | reconfig, role: as disks filled, a list shrank to the last three or four that could write, and one death then left it in doubt for good | Real processes, in about 1 run of 28 | `TestOneDeathWhileMostDisksAreFullLeavesNoDoubt` |
 | The calm took service for restored before a leader had noticed that it needed an order, and then blamed a drain | Storms 10728 and 8120 | `TestACalmIsNotOverWhileSomeListIsStuck` |
-| quorum: a write-off waited for a member whose disk was proved old just after it, and so needed a second order | Storms 2131, 3846 and 7492 | `TestOneOrderIsEnoughThoughAnotherDiskIsLostMeanwhile` |
+| quorum: a write-off did without members whose disks were emptied, which gave a 404 that waiting avoids | An independent check | `TestOneNamedAndTwoEmptiedConfirmersDenyNothing` |
 | reconfig: a leader that had spent its budget opened a list and told nobody for half a minute. The old one, all heirs, could not bear the loss of a campus meanwhile | Storm 19137 | `TestAChangeIsFinishedWhateverItCosts` |
 | reconfig: a list of 16 to 23 lab machines took five minutes to take in one or two more, which held up an upgrade and left less slack | An independent check, on real processes | `TestAShortListTakesInOneMoreLabMachineAtOnce` |
 | reconfig: a machine called itself drained while a list was in doubt. A leader that was cut off had named it in a proposal, which later waited for it | Storm 3288 | `TestADrainWaitsWhileAnOldListIsInDoubt` |
@@ -241,7 +241,13 @@
 | sampling: a newcomer to an island learnt of nobody beyond it, and was alone for good once its host had gone | Storm 3374 | `TestANewcomerOnAnIslandLearnsWhomItsHostHasLost` |
 | reconfig: while one campus of three restarted, every list gave up its margin | `TestATermOfPowerCutsStopsNoPut`, once timing had changed | `TestACampusThatOnlyRestartsCostsNoListItsMargin` |
 | reconfig: in a long doubt, a history grew by one id whenever a leader took over partitions of two lines, without end | `TestALongDoubtEndsWhenItsMachinesReturn`, once timing had changed | `TestNewLeadersAddNoLinesToALongDoubt` |
-| reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storm 8990 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
+| antientropy: a leader searched its followers' keys for two minutes, on its budget, though they had long caught up, and decided nothing meanwhile | Storm 3009 | `TestASearchEndsOnceItsSourceHasCaughtUp` |
+| reconfig: only the leader knew that a drained machine had handed off, so without the leader it counted as dead | Storm 18521 | `TestADrainedMachineIsNotMissedWithoutItsLeader` |
+| `authority write-off` left a doubt if its own order had one more disk proved old | Storms 2131, 3846, 7492, 16261, 17513 and 100269 | `TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing` |
+| reconfig: a leader's wait for a silent member and the directory's wait after a vain search added up, so a doubt outlasted its cut by 80 s | Storms 8990 and 9851 | `TestALeaderInDoubtLooksForAMemberOnceAMinute` |
+| partners: with 90 partners, heartbeats took all of the reserve, and the comparison after a rollback never began | Storm 16837 | `TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback` |
+| The judge let a destroyed machine introduce two strangers on an island, and held word that came with the heal against the minute before it | Storm 4303 | `TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight` |
+| The judge overlooked a second rollback of a disk that had written nothing since the first, and so held the first one's witness against it, though the second had erased that witness too | Storm 300150 | `TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst` |
 | partners: after a restart of every lab, holders acted on silences from the first seconds that their ceilings kept them from checking. 6,000 real nodes made a million needless copies | The copies in the lab's record | `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` |
 | intake: repair filled the processors, and gets were turned away | The same record | `TestGetsStayInTimeBesideARepairThatWouldFillTheHost` |
 | rpc: every queued batch of repairs was asked after twice a second, which was most of repair's datagrams | Counting real processes' frames | `TestARepairThatWaitsInLineIsSeldomAskedAfterAndHandledOnce` |
@@ -250,7 +256,6 @@
 | blobs: a put went round all 24 keepers when they said that they were busy, and did so again at each try | The same count | `TestAPutDoesNotGoRoundKeepersThatAreAllBusy` |
 | antientropy: every waiting pull hashed two pages of keys at every step of any other, which took a third of the processors after a flood | A profile of real processes | None, as it changed only a speed. The table's test checks `Count` |
 | partners: a machine that answered while its write-off was on the way was taken for written off after the next restart, and its copies were made again | The test, once timing had changed | `TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain` |
-| The judge overlooked a second rollback of a disk that had written nothing since the first, and so held the first one's witness against it, though the second had erased that witness too | Storm 300150 | `TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst` |
 | fetch: for a short while a get believed two keepers' word for who the holders were, and missed a repaired copy that the record did not name yet | The consortium's `dead-while-asleep` | `TestAGetFindsALikelyHolderThatTheRecordDoesNotName` |
 | gossip: a request that had waited for a lost hello counted as a round trip, so a dead peer on that campus took 11 s to evict and not 4 | The sleeper's test, once its limit was cut | `TestTheWaitForAHandshakeIsNoRoundTrip` |
 | keepers: a node with no source never polled its list, which could outlive all its keepers | The overlay's tests, with `-seed 19` | `TestAListWithNoSourceEmptiesThoughNoNeighbourNamesAKeeper` |

@@ -115,6 +115,12 @@ Such drills have a line of their own in a sweep's output. Seed 19137 looked the 
 
 We also tried to tell each retirement to the first keepers of several campuses. No story that we could write failed without it, because the leader already tells the slowest six members, so it was not kept.
 
+## A rollback to before a drain
+
+In seed 8346 a machine drained and was taken away. Then every disk in the network, which had two campuses, was rolled back to before the drain. The lists waited for that machine, and the judge allowed no order,
+because a drained machine was never a lost one. But no disk was left that knew of the drain: they are the disks of a network that has had a power cut in which one machine died, where the contract lets a list without
+a margin wait for a write-off. Such a machine now counts as lost, and one order must still end the doubt.
+
 ## The storms no longer catch a node that heeds no witness
 
 Seed 234 used to, and none of about 1,000 seeds does now. We replayed it with and without the two commits that count a rollback "to before a write": they are the cause. In that seed a witnessed rollback undoes a put, and a later one,
@@ -123,9 +129,9 @@ So where rollbacks repeat, the judge now asks less than the nodes can often give
 
 The planted bug is now caught in a story whose answers only the judge looks at. An independent check found that as strict about the judge, and weaker about the storms, which need a fault that makes witnessed rollbacks oftener.
 
-## Two more mistakes of the judge's
+## Three more mistakes of the judge's
 
-Both came up in a sweep of about 8,000 seeds, and in both no rule could have given another answer.
+They came up in the next two sweeps, and in each no rule could have given another answer.
 
 - **A list that a rollback brought back** (1879). Three keepers of the only campus were drained and taken away. Every other disk went back to before that, took a put, and was then restored to a later image.
   The put had a quorum in the old list too, so the judge waited for the three to "answer since". But they had left that list before the put, and the later image knew it. Every living disk was as after a plain power cut.
@@ -133,3 +139,17 @@ Both came up in a sweep of about 8,000 seeds, and in both no rule could have giv
 - **A recorder that nobody knows to ask** (4091). Behind a cut, a machine far from the key became its keeper and heard of it. The other side wrote those keepers off, which is excuse 1. Fourteen seconds after the heal a neighbour
   of that machine asked, and got the other side's 404. The judge took the machine for one that could have told, since no cut had parted it from the asker. But it was on neither of the key's lists, and had yet to report to them.
   To ask every former keeper of every key is not possible. Such a machine now counts as silent for 40 rounds after it was cut off from most of those who answered, and an excuse must still hold.
+- **A record that came back during the get** (16082). A recorder had been rolled back, and answered without the key. Before the get ended it was restored again, to an image that had the key. The judge looked only at that last disk.
+
+## A second false 404 that is counted apart
+
+In seed 2377 a list of keepers moved on several times, and the last one took a put. Then everybody died who had been in those later lists, or had confirmed the first of the changes. The few who were left knew only the old list.
+The operator wrote off its dead members, who had never recorded the key, and the key got 404.
+
+Excuse 1 covers this only if the change was confirmed across a cut that has not long been healed. Take the same history, but let the old list's dead members die before they confirm anything. The living have the same disks, and hear the same from then on.
+There the write-off must end the doubt. Waiting does not help, since all who knew are gone for good. So **to write off a whole quorum of a list gives up whatever came after that list**, and not only what those machines had recorded.
+Had the order also named one recorder, which the living had no way to know of, the contract would excuse the same answer.
+
+Seed 7808 is the same, except that the confirmers who lived had been rolled back with no witness.
+
+The judge counts it apart only if no recorder could tell, and for some change on each way to the put, the order names every confirmer whose word no unwitnessed rollback has undone. Unlike the first case it can arise where the keepers are spread, but seven or more of a full list must be lost for good, and all 24 of the later one be silent.

@@ -33,7 +33,7 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 		"skip the sync": {
 			bug{"storage/wal/wal.go", "if l.synced == upTo || l.waiting >= maxWaiting {", "if l.synced = upTo; true {"}, whole.ThreeCopies},
 		"404 in doubt": {
-			bug{"storage/quorum/vote.go", "return len(t.Uncovered()) == 0", "return true"}, whole.NoFalse404},
+			bug{"storage/quorum/vote.go", "return !c.heard(t.count(c, func(Vote) bool { return true })).retired()", "return false"}, whole.NoFalse404},
 		"a put needs no margin": {
 			bug{"storage/quorum/rule.go", "(s &^ campus).len() < r.margin", "false"}, whole.PutHasQuorum},
 		"wait for lab machines with one copy left": {
@@ -97,7 +97,7 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},
 			"sim/storm", "TestEmptiedDisksDenyNothingWithThoseThatMissedThePut", string(whole.NoFalse404)},
 		"one write-off retires a whole configuration": {
-			bug{"storage/quorum/history.go", "c.endedBy(named, present) {\n\t\t\tc.HandedOff |= named", "named != 0 {\n\t\t\tc.HandedOff = c.all()"},
+			bug{"storage/quorum/history.go", "c.pending()&^named == 0 {\n\t\t\tc.HandedOff |= named", "named != 0 {\n\t\t\tc.HandedOff = c.all()"},
 			"sim/storm", "TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut", string(whole.NoFalse404)},
 		"delete the last surplus copies together": {
 			bug{"storage/repair/shed.go", "sound && !r.Inventory.Leaving(key) && ", "sound && "},

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // A scene is nine lab machines and one blob, for which the judge is handed a 404 that no node gave.
@@ -209,6 +210,42 @@ func (s *scene) writeOffAcrossACut() (heal func()) {
 	return heal
 }
 
+// loseAChange has the labs move on to newcomers while one is off, and those take the put. Then only that one is left,
+// and the other labs are written off, all but so many, to which something else is done.
+func (s *scene) loseAChange(unnamed int, befalls func(*Machine)) {
+	s.asker.CutPower()
+	old := slices.DeleteFunc(slices.Clone(s.labs), func(m *Machine) bool { return m == s.asker })
+	var newcomers []*Machine
+	for i := range 9 {
+		newcomers = append(newcomers, s.Add(Spec{Campus: i % 3, AlwaysOn: true}, old...))
+		newcomers[i].Start()
+	}
+	s.Run(time.Minute)
+	stopAll(old)
+	s.Run(time.Minute)
+	s.putAt(newcomers[0])
+	stopAll(newcomers)
+	s.asker.Start()
+	for _, m := range old[:unnamed] {
+		befalls(m)
+	}
+	var gone []ring.ID
+	for _, m := range old[unnamed:] {
+		gone = append(gone, m.ID)
+	}
+	s.asker.Process.WriteOff(gone)
+}
+
+// writeOffTheFounder names the only confirmer of the first change of keepers, on which every put rests.
+func (s *scene) writeOffTheFounder() {
+	founder := s.labs[0]
+	founder.Destroy()
+	s.labs = s.labs[1:]
+	s.asker.Process.WriteOff([]ring.ID{founder.ID})
+	s.Run(time.Minute)
+	s.put()
+}
+
 // leaveARecorder has newcomers take the labs' place, so many keepers before one that has heard of the key.
 // Those who recorded it are written off.
 func (s *scene) leaveARecorder(behind int) (knows *Machine) {
@@ -244,6 +281,41 @@ func TestAFalse404IsCondemned(t *testing.T) {
 		},
 		"when a far machine has the record, and has not been cut off":        func(s *scene) { s.leaveARecorder(peer.WindowSize) },
 		"when a keeper has the record, and was cut off from the others only": func(s *scene) { s.cutOffLately(s.leaveARecorder(peer.WindowSize - 1)) },
+		"when one who confirmed a change is not written off":                 func(s *scene) { s.loseAChange(1, untouched) },
+		"after a write-off of the founder, and emptied disks": func(s *scene) {
+			s.writeOffTheFounder()
+			s.reboot(s.labs, (*Machine).Wipe)
+		},
+		"after a write-off of the founder, with every recorder silent": func(s *scene) {
+			s.writeOffTheFounder()
+			stopAll(s.labs)
+			s.asker = s.enrol(3, 3)[0]
+		},
+		"when all who confirmed a change are written off, but not a silent keeper that heard of it later": func(s *scene) {
+			late := s.labs[8]
+			late.CutPower()
+			s.After(30*time.Second, late.Start)
+			s.labs = slices.Concat([]*Machine{late}, s.labs[:8])
+			s.loseAChange(1, untouched)
+		},
+		"when all who confirmed a change were written off before their list was made": func(s *scene) {
+			var gone []ring.ID
+			for _, m := range slices.Concat(s.labs[:1], s.labs[2:]) {
+				gone = append(gone, m.ID)
+			}
+			s.asker.Process.WriteOff(gone)
+			s.Run(5 * time.Minute)
+			s.loseAChange(len(gone), untouched)
+		},
+		"when a far machine has the record, and is on a list that the keepers still wait for": func(s *scene) {
+			knows := s.leaveARecorder(peer.WindowSize)
+			far := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1}, Members: []quorum.Member{knows.Process.Storage.Index.Member}, Open: true}
+			for _, m := range s.labs[:peer.WindowSize] {
+				m.noteHistory(partition.Everything, quorum.Found(far))
+			}
+			s.Run(time.Millisecond)
+			s.cutOffLately(knows)
+		},
 		"when the asker has the record itself": func(s *scene) {
 			s.put()
 			s.reboot(s.labs[1:2], untouched)
@@ -382,6 +454,27 @@ func TestAFalse404IsCondemnedThatLacksAnyPartOfTheThirdExcuse(t *testing.T) {
 				}
 			})
 		},
+		"the other keepers left the list behind the cut, and fell silent before the put": func(s *scene) {
+			inside := s.on(0)
+			s.Sever(func(from, to *Machine) bool { return (from.Campus == 0) != (to.Campus == 0) })
+			s.Run(time.Second)
+			rollBack := snapshot(inside)
+			for _, m := range inside { // so that they stay with the list
+				m.Process.Pause()
+			}
+			for range 6 {
+				s.Add(Spec{Campus: 1, AlwaysOn: true}, s.on(1)...).Start()
+			}
+			s.Run(time.Minute)
+			stopAll(s.on(1))
+			s.Run(time.Second)
+			for _, m := range inside {
+				m.Process.Resume()
+			}
+			s.put()
+			s.reboot(inside, rollBack)
+			s.asker = inside[0]
+		},
 		"the other campus saw the later life": func(s *scene) {
 			inside := s.on(0)
 			rollBack := snapshot(inside)
@@ -506,6 +599,26 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 		{"only a far machine knows, which was cut off from the keepers", 3, WrittenOff, func(s *scene) {
 			s.cutOffLately(s.leaveARecorder(peer.WindowSize))
 		}},
+		{"all who confirmed a change are written off", 3, Unavoidable, func(s *scene) { s.loseAChange(0, untouched) }},
+		{"all but one, which is rolled back", 3, Unavoidable, func(s *scene) {
+			s.asker.CutPower()
+			s.Run(time.Second)
+			rollBack := snapshot(s.labs)
+			s.loseAChange(1, func(m *Machine) {
+				rollBack(m)
+				m.Start()
+			})
+		}},
+		{"a recorder's record comes back with an image during the get", 3, RolledBack, func(s *scene) {
+			rollBack := snapshot(s.labs)
+			s.put()
+			restore := snapshot(s.labs)
+			s.reboot(s.labs, rollBack)
+			s.After(2*time.Second, func() {
+				s.labs[2].CutPower()
+				restore(s.labs[2])
+			})
+		}},
 		{"a put undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAPutTwice(false) }},
 		{"a change undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAChangeTwice(false) }},
 	} {
@@ -545,7 +658,7 @@ func TestAKeeperThatHadLeftAListNeedNotAnswerForIt(t *testing.T) {
 	s.Run(time.Minute)
 	drained.Destroy()
 	d, put := denial{World: s.World, inquiry: s.asker.Process.inquire(s.blob)}, confirmation{at: s.now, partition: p, keepers: old}
-	if !d.answeredSince(drained, put) || d.answeredSince(crashed, put) {
+	if d.answerers = s.labs[:3]; !d.answeredSince(drained, put) || d.answeredSince(crashed, put) {
 		t.Error("only the keeper that crashed should be waited for")
 	}
 }
@@ -625,5 +738,28 @@ func TestOnlyStrangersOnAnIslandAreNotExpectedToMeet(t *testing.T) {
 	}
 	if stranger.Join = []*Machine{neighbour}; !s.couldMeet(holder, stranger, since) {
 		t.Error("the neighbour could introduce them")
+	}
+}
+
+// Storm 4303. A machine that is destroyed was in reach when it was last looked at.
+func TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight(t *testing.T) {
+	s := newScene(t, 3)
+	s.WatchRepair()
+	holder, neighbour, outside := s.labs[0], s.labs[1], s.labs[2]
+	stranger := s.Add(Spec{AlwaysOn: true}, outside)
+	s.isolate([]*Machine{holder, neighbour, stranger})
+	stranger.Start()
+	s.Run(5 * time.Second)
+	neighbour.Destroy()
+	stranger.Join = []*Machine{neighbour}
+	s.Run(5 * time.Second)
+	since := s.Now()
+	if s.Run(5 * time.Second); s.couldMeet(holder, stranger, since) {
+		t.Error("they have only a dead machine in common")
+	}
+	stranger.Join = []*Machine{outside}
+	stranger.heardOf.SetBit(&stranger.heardOf, holder.number, 1) // as when the cut heals
+	if s.Run(time.Second); s.couldMeet(holder, stranger, since) || !s.couldMeet(holder, stranger, s.Now()) {
+		t.Error("word of the holder counts from when it came")
 	}
 }

@@ -11,8 +11,8 @@ const MinMembers = 3
 // BearsTwoCrashes is the size of the smallest that can be retired without two of its members.
 const BearsTwoCrashes = 5
 
-// maxMargin lets reads and writes go on without a whole campus, and two dead machines besides.
-const maxMargin = 3
+// MaxMargin lets reads and writes go on without a whole campus, and two dead machines besides.
+const MaxMargin = 3
 
 // Quorum is about a third of the members, so that writes go on after most have vanished, while a read
 // still bears six that are silent. Small configurations leave a write possible after two crashes.
@@ -48,9 +48,9 @@ func (c Config) rule() rule {
 	if len(r.campuses) > 2 && !c.Marginless && (c.all()&^r.campuses[0]).len() >= r.size {
 		// Writes must go on while the largest campus is away, with half of those off the next largest to spare.
 		rest := c.all() &^ r.campuses[0] &^ r.campuses[1]
-		r.margin = min(maxMargin, r.size/2, (rest.len()+1)/2)
+		r.margin = min(MaxMargin, r.size/2, (rest.len()+1)/2)
 	}
-	if r.margin == maxMargin { // one campus may have two thirds of the members
+	if r.margin == MaxMargin { // one campus may have two thirds of the members
 		r.size = min(r.size, (c.all()&^r.campuses[0]).len()-2)
 	}
 	return r
@@ -87,15 +87,4 @@ func (c Config) retired() bool {
 	}
 	r := c.rule()
 	return r.onTwoCampuses(c.all()&^unheard) && !r.anyCampus(func(campus Set) bool { return r.quorum(unheard | heirs&campus) })
-}
-
-// endedBy reports whether a write-off of the named members may retire the configuration. It waits for every other
-// member, who may have gone on with them and know of keys that they never saw. But one that is present with another
-// disk has nothing left to tell. A few of those can be done without, so that every quorum still has one of the named.
-func (c Config) endedBy(named Set, present []Member) bool {
-	emptied := c.where(func(m Member) bool {
-		return slices.ContainsFunc(present, func(now Member) bool { return now.ID == m.ID && !now.actsFor(m) })
-	})
-	c.HandedOff |= named
-	return (c.pending() == 0 || named != 0 && c.pending()&^emptied == 0) && c.retired()
 }
