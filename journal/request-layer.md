@@ -29,7 +29,7 @@ list, and the table `Peers`.
 - *One budget is enough.* A reader that ignores queries could make a node spend its budget on passing them on. Work for others now has a second
   purse of the same kind ([readers.md](readers.md)).
 
-**A cut-off get** now costs 47.5 datagrams, where the target was 40.
+**A cut-off get** now costs 47.5 datagrams, where the target was 40. Much of that was [a fault of the measure](amplifiers.md#two-faults-of-the-measures).
 
 ### What there is to know, before and after
 

@@ -86,6 +86,8 @@ All were run before storage's upkeep was under the ceiling, when it passed the l
 
 ## What is left
 
+[A later page](amplifiers.md#the-flood) has why `flood` failed, and the class of calls that was added for it.
+
 - **A refusal is not free.** Among 40 nodes it costs about a fifth of a get, and half of that is the client's. That alone bounds the work at twice the load to about 80% of the best.
   In a larger network a get costs more, and a refusal the same.
 - **A flood of puts still costs gets.** On shared processors two thirds of them stay in time (simulated). Where only the keepers are short of processor it is about a quarter,

@@ -1,7 +1,6 @@
-// Package budget holds every rate limit of storage, and its signs of overload. The protocols only ask it
-// whether they may, and tell it what things cost.
+// Package budget holds storage's own rate limits. The protocols only ask it whether they may, and tell it what things cost.
 //
-// Repair is not limited here. It goes as fast as the risk asks, and the transport makes it yield to clients.
+// Repair is not limited here. It goes as fast as the risk asks, and yields to clients on the link and on the processor.
 package budget
 
 import (
