@@ -83,6 +83,8 @@ and 19 of 2,000 real gets failed. And at first a congested node waited three sec
 
 - **The target of 99% is missed.** The trial sizes its hosts by the calm, so they are now a fifth smaller, and every ratio to the calm reads worse for the same failure. What fills them does not yield: gossip, timers and handshakes.
   Refusing gets frees little, and a higher ramp (110 to 280 ms) gained nothing there and failed `floods` on two seeds of six, against one.
+- **`busy-uplinks`** fails even in the calm: 55 to 61% of gets in time at 150 nodes, and 67 to 83% before, on uplinks that were sized by a dearer calm. Full uplinks raise no lag, so nothing here helps.
+- **`floods` at 70 nodes** does under 80% of its best on about one seed in four, where it passed eight of eight. At 300 it serves 294 gets a second in place of 220.
 - **Ample hosts** (600 nodes, 32,000 blobs) work 1.6 to 2.5 times as hard as in the calm, against a target of 1.4. Over the minute of a split they send 2.4 times the datagrams, since repair takes all the room that there is.
 - **When every lab restarts,** two thirds of the processor time goes on handshakes, and 250 real processes on four cores turned gets away for about seven seconds: 88 to 93% of those in reach were in time in that half minute, and 95% before.
 - **A 404 still takes 33 ms** at 1,000 nodes. Its 48 handshakes alone are 23, so 16 needs another rule or another handshake.

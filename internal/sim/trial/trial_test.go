@@ -14,9 +14,8 @@ var notYetMet = regexp.MustCompile(strings.Join([]string{
 	`^(lab-restart|shocks) .*B/s in any minute: (labs restart|later)`,
 	`^consortium .*B/s in any minute: (a site is lost|a split|healed)`,
 	`^prices .*B/s in any minute: a split`,
-	`^busy-hosts .*(one ring.*: healed|are in time)`,
+	`^busy-hosts .*are in time`,
 	`^busy-uplinks .*(one ring.*: (it returns|healed)|are in time)`,
-	`^floods .*are in time: (x 1.4|after puts)`, // it passes with 500 nodes, but a host of 14 lags even when it is not full
 	`^ample-hosts .*the calm's work.*: (a crowd|a fifth lost|it returns|a split|healed)`,
 	`^prices .*holders are cut off.* of 0 gets`, // in so small a fleet both sides have every blob
 }, "|"))
