@@ -14,6 +14,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [bursts.md](bursts.md) | What a crowd costs the members that it joins through, and a shock the keepers. |
 | [lookup-tail.md](lookup-tail.md) | The slowest 1% of lookups. |
 | [gossip-alone.md](gossip-alone.md) | One exchange on a Trickle timer, in place of repair, walks and death notices. |
+| [meetings.md](meetings.md) | What gossip spends in trouble: one budget, a ration of handshakes, and views that are right sooner. |
 | [keeper-view.md](keeper-view.md) | Knowing the nodes that store. |
 | [guests.md](guests.md) | Finding out that one is behind NAT. |
 | [clones.md](clones.md) | One credential on many machines. |

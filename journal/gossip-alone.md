@@ -1,5 +1,7 @@
 # The ring by gossip alone
 
+The timer, the digests and the bucket of bytes have since been [replaced](meetings.md), and the open bug is mended.
+
 **Problem.** The ring was meant never to be repaired explicitly. Ours had grown repair between rounds, a joining walk, a merge protocol ("strangers") and death notices,
 and it converged as fast with peer sampling switched off. Those shortcuts were also the bursts: 16,115 B/s on a keeper in a cold start, and 6,100 to 6,800 after a loss or a split.
 All figures here are simulated, the overlay's alone, with 1% loss.
