@@ -237,6 +237,7 @@
 | repair: a trial with a blob that could not fit set the keeper's last room aside, at every sweep, just before a blob that did fit came up | Storms 2347 and 11846 | `TestABlobThatWillNeverFitKeepsOutNoneThatDoes`, `TestATrialThatIsRefusedMayStillShowRoomForOthers` |
 | repair: a blob at risk could wait a full minute for a keeper that had made a little room | Reading the code for the above | `TestABlobAtRiskSoonFindsALittleRoom` |
 | rpc: under heavy churn the ring's gossip left heartbeats no room for minutes, so dead and emptied partners counted as live | Storms 3361 and 15776 | `TestFarPartnersAreMissedWhileGossipFillsTheCeiling`, `TestEmptiedPartnersAreNoticedWhileGossipFillsEveryCeiling` |
+| rpc: a ceiling in debt stopped all heartbeats, for up to a minute | A storm with less time for repair | `TestAHolderWhoseCeilingIsInDebtStillNoticesARollback` |
 | partners: the comparison after a restart waited for as long as copies kept arriving | Storm 3361 | `TestARollbackIsNoticedWhileCopiesKeepArriving` |
 | sampling: a newcomer to an island learnt of nobody beyond it, and was alone for good once its host had gone | Storm 3374 | `TestANewcomerOnAnIslandLearnsWhomItsHostHasLost` |
 | reconfig: while one campus of three restarted, every list gave up its margin | `TestATermOfPowerCutsStopsNoPut`, once timing had changed | `TestACampusThatOnlyRestartsCostsNoListItsMargin` |

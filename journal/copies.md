@@ -72,9 +72,11 @@ and took dead or emptied partners for live. Three earlier patches had each let o
 |---|---|
 | Give up a partner that has not been heard for long | Every busy node would start a repair, just when it has least to spare. |
 | Let heartbeats past the ceiling | After a restart a node has hundreds due at once, and any keeper could send it more. |
-| **700 B/s of a node's own watch, and 700 of its answers, are as urgent as the gossip** | Chosen. That is more than the heartbeats of a calm, nobody overdraws, and a flood of requests cannot take the node's own share. |
+| **700 B/s of a node's own watch, and 700 of its answers, are as urgent as the gossip** | Chosen. That is more than the heartbeats of a calm, and a flood of requests cannot take the node's own share. |
 
 We thought that one of those patches could then go: checking up to 1,000 shared blobs of a restarted partner one by one. In storm 16837 the heartbeats of 90 partners left the comparisons nothing, so it is back, for a comparison that has waited ten seconds. The gap between heartbeats also grew with partners that were long dead. It now counts the live.
+A burst of growth can also leave a ceiling in debt for a minute (storm 500497, with 45 s allowed for repair), so the reserve holds through a debt of up to a twelfth of the minute's bytes.
+In `shocks` with 600 nodes, the busiest minute after a fifth is lost was 8,007 and 7,472 B/s without that, and 8,118 and 6,341 with it (simulated, two seeds).
 
 **Surplus hid loss.** Only the side that listed more compared, and slowly while it found only surplus copies. In storm 2280 a holder had forgotten a third of its entries, and its partners
 had lost a few copies to a rollback. It waited over a minute for them to finish. Shorter keys in the checks would only have moved the size at which that happens. A copy vanishes unannounced only while

@@ -20,6 +20,8 @@ const (
 	envelope, stamps = 62, 50
 	// A request over announceAbove is first announced, so that one which is turned away has cost little.
 	announceAbove = 400
+	// deepestDebt is what the ceiling leaves of a minute's promised bytes.
+	deepestDebt = 60 * upkeep.Limit / 12
 	// longestTurn bounds how long a caller stays away.
 	longestTurn = 30 * time.Second
 	// turnRate is the bytes a second that the turns are spaced for: what is left beside the ring's gossip and the callee's own calls.
@@ -30,8 +32,10 @@ const (
 // it nothing for minutes. An endpoint has one for its own calls, and one for those of others.
 var reserve = peer.Allowance{Rate: 700, Burst: 3000}
 
+// inReserve also holds while the ceiling is in debt, as the gossip's calm rounds go on. A debt can last for a minute.
 func (e *Endpoint) inReserve(now peer.Time, reserve *peer.Allowance, t terms) bool {
-	return t.priority == upkeep.Holders && t.cost <= reserve.Left(now) && e.Ceiling.Fits(now, upkeep.Ring, t.cost)
+	room := e.Ceiling.Room(now, upkeep.Ring)
+	return t.priority == upkeep.Holders && t.cost <= reserve.Left(now) && (t.cost <= room || room < 0 && room > -deepestDebt)
 }
 
 // draw pays for an exchange out of a reserve, if it can.

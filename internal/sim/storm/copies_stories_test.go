@@ -415,3 +415,19 @@ func TestARollbackIsNoticedWhileCopiesKeepArriving(t *testing.T) {
 		s.demand(FullCopies, s.Await(repairTime*3/4, safe(blobs)))
 	})
 }
+
+// A burst of growth can leave a ceiling in debt for the rest of the minute.
+func TestAHolderWhoseCeilingIsInDebtStillNoticesARollback(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		p, others := s.Machines[0].Process, s.Machines[1:]
+		rollBack := snapshot(others)
+		blobs := s.mustPut(s.Machines, 20)
+		s.Run(20 * time.Second)
+		s.Poisson(20, func() {
+			p.Do(func(now peer.Time) { p.Ceiling.Charge(now, p.Ceiling.Room(now, upkeep.Ring)+15_000) })
+		})
+		s.Run(time.Second)
+		each(others, kill, rollBack, start)
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}
