@@ -47,7 +47,7 @@ func TestReplaysAreHarmless(t *testing.T) {
 func TestAHelloFromAFastClockIsNotTakenAgainAfterARestart(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()
-	a.skew = time.Second // the most that is taken without a cookie
+	a.skew = 3 * time.Second
 	a.ask(b, direct)
 	b.restart()
 	for range 8 {

@@ -56,7 +56,7 @@ func (l *Link) receiveHello(in arrival, r *wire.Reader) bool {
 	if s.proved = s.proved || hasCookie; !s.proved {
 		s.credit = min(s.credit+int32(peer.Amplification*Cost(in.from, in.datagram)), maxCredit)
 	}
-	if h.stamp <= l.stamp(in.now)+aheadTolerance {
+	if h.stamp <= l.stamp(in.now)+clockTolerance {
 		s.stamp = max(s.stamp, h.stamp)
 	}
 	l.sessions.heard(in.now, s)

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A caller's wall clock may be so many seconds behind ours, or ahead, before first contact costs an extra round trip.
-	// The second is also how long a node that has just started charges everybody that, while it meets most of its peers.
-	clockTolerance, aheadTolerance = 3, 1
+	// clockTolerance is how many seconds two wall clocks may differ before first contact costs an extra
+	// round trip. It is also how long a node that has just started charges everybody that.
+	clockTolerance = 3
 
 	cookieSize = 4 + TagSize
 	// cookieTick is coarse, so that a burst of hellos draws one cookie and is repeated once.
@@ -66,13 +66,13 @@ type gate struct {
 }
 
 func newGate(suite Suite, cookieKey Key, clock uint32) gate {
-	return gate{suite: suite, cookieKey: cookieKey, floor: clock + aheadTolerance}
+	return gate{suite: suite, cookieKey: cookieKey, floor: clock + clockTolerance}
 }
 
 func (g *gate) goodStamp(now peer.Time, stamp, clock uint32) bool {
 	g.advance(now)
 	skew := int64(stamp) - int64(clock)
-	return stamp > g.floor && -clockTolerance <= skew && skew <= aheadTolerance && g.forgeries < maxForgeries
+	return stamp > g.floor && max(skew, -skew) <= clockTolerance && g.forgeries < maxForgeries
 }
 
 // forget takes over from a session that is being closed.
