@@ -260,3 +260,4 @@
 | fetch: for a short while a get believed two keepers' word for who the holders were, and missed a repaired copy that the record did not name yet | The consortium's `dead-while-asleep` | `TestAGetFindsALikelyHolderThatTheRecordDoesNotName` |
 | gossip: a request that had waited for a lost hello counted as a round trip, so a dead peer on that campus took 11 s to evict and not 4 | The sleeper's test, once its limit was cut | `TestTheWaitForAHandshakeIsNoRoundTrip` |
 | keepers: a node with no source never polled its list, which could outlive all its keepers | The overlay's tests, with `-seed 19` | `TestAListWithNoSourceEmptiesThoughNoNeighbourNamesAKeeper` |
+| reconfig: in a large fleet, lists of heirs waited for room under the ceiling, and could not bear the loss of a campus meanwhile | An independent check | `TestALargeFleetReplacesItsHeirsAtOnce` |

@@ -49,5 +49,6 @@ The three in the middle got worse, because the cold start's changes are now stil
 
 - Only the caller waits. After a boot an early member is still called by hundreds of leaders, and must answer them all for puts to work. A tree of ever narrower lists would spread that.
 - The keeper with the lowest id leads two ranges, since a range cannot wrap. In a small fleet it is usually the busiest node.
-- After a restart of every lab, heartbeats and lookups in transit take as much as reports do, and go first. Lists of heirs then stay for minutes, and bear only two dead machines meanwhile.
+- After a restart of every lab, heartbeats and lookups in transit fill the ceiling, so lists of heirs stayed for minutes. An independent check then lost a campus in that time, and puts needed the operator.
+  So a keeper with heirs in its lists no longer waits. The table above is from before that change.
 - Storms have at most a few hundred nodes, so only trials exercise the waiting.

@@ -211,3 +211,19 @@ func TestACampusThatOnlyRestartsCostsNoListItsMargin(t *testing.T) {
 		}
 	})
 }
+
+// A large fleet's changes wait for room under the ceiling, of which a restart leaves none.
+func TestALargeFleetReplacesItsHeirsAtOnce(t *testing.T) {
+	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+		labs := slices.Clone(s.Machines)
+		for i := range 700 {
+			s.Add(whole.Spec{Campus: i % 2}, labs[i%24], labs[(i+7)%24], labs[(i+14)%24]).Start()
+			s.Run(100 * time.Millisecond)
+		}
+		s.Run(3 * time.Minute)
+		s.reboot(labs)
+		s.Run(30 * time.Second)
+		s.reimage(s.onCampus(2))
+		s.demand(NoOperator, s.Await(serviceTime, s.checkService))
+	})
+}

@@ -80,7 +80,8 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 
 // Beat compares what is with what should be.
 func (r *Reconfigurer) Beat(now peer.Time) {
-	r.Calls.Paced = r.Overlay.Population() >= largeFleet
+	r.Calls.Paced = r.Overlay.Population() >= largeFleet &&
+		!slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.anyHistory(own.Span, r.restsOnHeirs) })
 	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
@@ -92,6 +93,12 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 		l.work(now)
 	}
 	r.member.work(now)
+}
+
+// restsOnHeirs reports whether this node, or one that has handed off, is an heir in a list that is not retired.
+// A list of heirs may not bear the loss of a campus, so its change waits for nothing.
+func (r *Reconfigurer) restsOnHeirs(h quorum.History) bool {
+	return len(h.Succeeded()) > 0 || slices.ContainsFunc(h.Pending(), r.Index.Member.HeirOf)
 }
 
 func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
