@@ -7,7 +7,7 @@ We counted each kind of message, and its handshakes, for the mean keeper and the
 
 | Where it went | What we did |
 |---|---|
-| About 40 KB, by subtraction, on cookies. A node challenged every caller for its first three or four seconds, which is when it meets most of its peers. | The link takes a clock that is one second ahead, and no longer three. That is also how long it must challenge after a start. |
+| About 40 KB, by subtraction, on cookies. A node challenged every caller for its first three or four seconds, which is when it meets most of its peers. | We cut that to one second, and went back: a hello from a clock two seconds fast could then be replayed to a node that had restarted. The figures below are from while it was cut. |
 | 42 handshakes for a ring view of 24. Both sides descended at once, and outer places were filled before the node had found its own. | One descent, one peer at a time. Each view then has a ration of meetings. The ring's is small, and the keepers' is a whole view. |
 | The busiest keeper took 44 handshakes from nodes that wanted it as a finger, and the mean one 11. Whoever was known was passed on. | A finger is passed on once for each time that it is heard from. |
 | A node without room stopped asking, so it was everybody's longest unheard, and was asked all the more. | It says *spent*, and is left alone. |
