@@ -30,9 +30,9 @@ The third is never allowed in a [spread](margin.md) configuration. The model has
 
 At first a walk had either rollbacks or write-offs, and a machine that was written off was always dead. Both limits are gone.
 
-## Two wrong answers that no rule can avoid
+## Wrong answers that no rule can avoid
 
-In both a write-off is true, and stands in for dead machines. The words of the excuses cover neither, so they are counted apart. Each has a story.
+In the first two a write-off is true, and stands in for dead machines. The words of the excuses cover neither, so they are counted apart. Each has a story.
 
 **A write-off answers for the dead.** The keepers are not spread. One campus confirms a put and is rolled back, unwitnessed. Another keeper, who never had the key, dies and is written off.
 The third excuse asks that every other keeper has answered, and that one has not. But the living see exactly what they would after a power cut that killed one machine, and
@@ -49,6 +49,9 @@ wait, for it sees just what it would if the dead had agreed to nothing. In a sma
 
 The judge had counted apart *any* 404 that rested on a change that a write-off confirmed. It now asks that one of the dead had handed off to a rival. It still takes silence for a cut, having no network, so its
 first excuse is wider than the storms'.
+
+**A third** came from the storms: [a write-off names all who confirmed a change](storms-third.md#a-second-false-404-that-is-counted-apart), and whatever followed is lost with them. The check used to book that under the first excuse
+if any one confirmer was named, which once hid an unsafe rule. Now that takes a confirmer that lives on. The rest is counted apart, and only if every confirmer is named or rolled back.
 
 The check also went over two changes to the rule. Without the heirs of the campus that was rolled back, a write's voters are a quorum, and those whom a read has not heard are none even with them. So the two share a voter
 whose disk has not gone back, and heirs may vote. That holds for any test of a quorum that both sides share and that a larger set passes too, so the smaller quorum is safe as well. Three planted mistakes were each noticed within

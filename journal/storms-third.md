@@ -153,3 +153,18 @@ Had the order also named one recorder, which the living had no way to know of, t
 Seed 7808 is the same, except that the confirmers who lived had been rolled back with no witness.
 
 The judge counts it apart only if no recorder could tell, and for some change on each way to the put, the order names every confirmer whose word no unwitnessed rollback has undone. Unlike the first case it can arise where the keepers are spread, but seven or more of a full list must be lost for good, and all 24 of the later one be silent.
+
+## A third independent check
+
+Somebody who had written none of it read every later change to the judge, and to the rule. They found four holes, all closed now.
+
+| Change | Verdict |
+|---|---|
+| The second 404 that is counted apart | No rule avoids it. But the judge was far wider than the argument: a write-off of the founder covered any later false 404, even with every disk emptied. The order must now have ended a real wait, and nobody who answers may know of the later lists. Those need only be silent, not dead. |
+| A keeper that had left a list | The old judge was wrong. The new one also excused a campus that had left behind a cut and died. An answerer must now know the newer list. |
+| A recorder that nobody knows to ask | It also covered one that the answerers still listed. What remains stretches the word "silent" for 40 rounds. |
+| A write-off that does without emptied members | **An unsafe rule.** [It is gone](restarts.md#a-proof-that-comes-just-after-a-write-off). |
+| A drained machine after a rollback; strangers on an island; a second look at the end of a calm | The old judge was wrong, and the new one is sound. Later phases may start 75 s later. |
+| A list that was retired just before the last blow | Unavoidable, but one such list waives the whole drill. |
+| A second order five seconds after the first | A loosening, though less than the command does. |
+| A second rollback of a disk that had written nothing | Within the contract. But in that seed (300150) a node ran for 20 s without meeting its one witness, who was in reach: it greets 16 members, and cannot greet a whole network. **A lone witness that is no keeper of its lists can be missed.** |

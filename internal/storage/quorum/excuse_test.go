@@ -9,12 +9,13 @@ type excuse string
 const (
 	inexcusable    excuse = ""
 	recorderNamed  excuse = "1: a write-off names a recorder"
-	confirmerNamed excuse = "1: a write-off names a confirmer of a change"
+	confirmerNamed excuse = "1: a write-off names a confirmer of a change that was only cut off"
 	cutOffNamed    excuse = "1: a write-off names keepers that were only cut off"
 	oneCampusPut   excuse = "3: one campus confirmed the put"
 	oneCampusMove  excuse = "3: one campus confirmed a change"
 	mostWereCloned excuse = "3: all are on one campus, and most were cloned"
-	// No rule can avoid these two, and they are counted apart. Each has a story, which gives the argument.
+	// No rule can avoid these three, and they are counted apart. journal/quorum-check.md has the arguments.
+	confirmersGone   excuse = "apart: a write-off names all who confirmed a change, and have not forgotten it"
 	confirmedByOrder excuse = "apart: a write-off confirmed a change for the dead"
 	answeredByOrder  excuse = "apart: one campus confirmed, and a write-off answered for the dead"
 )
@@ -56,7 +57,7 @@ func (w *world) excuseFor(write int, read []Vote) (e excuse) {
 		if b.write != write {
 			continue
 		}
-		if e = w.excuseOf(b, read); e == inexcusable || e == confirmedByOrder || e == answeredByOrder {
+		if e = w.excuseOf(b, read); e == inexcusable || e == confirmedByOrder || e == answeredByOrder || e == confirmersGone {
 			if earlier := w.excuseFor(writeOf(b.in.ConfigID), read); earlier != inexcusable {
 				e = earlier
 			}
@@ -77,6 +78,7 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 		return slices.ContainsFunc(w.runs, func(r run) bool { return r.actsFor(m) && test(r) })
 	}
 	named := func(m Member) bool { return w.gone[m.ID] > 0 }
+	livesOn := func(m Member) bool { return someRun(m, func(r run) bool { return !r.stopped }) }
 	restored := func(m Member) bool { return w.campuses[m.ID] == restoring }
 	forgot := func(m Member) bool { // some old copy of its disk has run
 		return restored(m) && someRun(m, func(r run) bool { return !r.took.has(b.write) })
@@ -92,9 +94,9 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 	switch {
 	case slices.ContainsFunc(b.takers, named) && put:
 		return recorderNamed
-	case slices.ContainsFunc(b.takers, named):
+	case slices.ContainsFunc(b.takers, func(m Member) bool { return named(m) && livesOn(m) }):
 		return confirmerNamed
-	case slices.ContainsFunc(b.byOrder, func(m Member) bool { return someRun(m, func(r run) bool { return !r.stopped }) }):
+	case slices.ContainsFunc(b.byOrder, livesOn):
 		return cutOffNamed
 	case !spread && len(b.takers) > 0 && every(b.takers, forgot) && every(members, answered) && put:
 		return oneCampusPut
@@ -106,6 +108,8 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 		return answeredByOrder
 	case slices.ContainsFunc(b.byOrder, handedOff): // to a rival, of which nobody alive on the order's side has heard
 		return confirmedByOrder
+	case slices.ContainsFunc(b.takers, named) && every(b.takers, func(m Member) bool { return named(m) || forgot(m) }):
+		return confirmersGone
 	}
 	return inexcusable
 }
