@@ -50,8 +50,11 @@ They are not rationed where they land. We took away their three largest sources 
 
 ## What is still missed
 
-- **The limit does not hold by construction.** A node cannot refuse a handshake. At 60,000 the margin is 30 B/s in a cold start and 7 when twice wound, on one seed each, so other seeds will probably miss.
-  While the keepers' view stopped without room, a cold start took 4,721 B/s, but 25 rounds to right views. We chose the views, since storage pays for each wrong one.
+- **The limit does not hold at 60,000.** A node cannot refuse a handshake. With the three seconds of cookies back, a cold start takes **5,509 B/s**, which is no better than before,
+  though the views are right after 6.25 rounds and the copies after 11.5. The twice-wound ring was not run again, and its margin had been 7 B/s.
+  While the keepers' view stopped without room, a cold start took some 250 B/s less, but 25 rounds to right views. We chose the views, since storage pays for each wrong one.
+- **A one-way cut has become dearer: 6,723 B/s** at 60,000, where it was 5,022, and 5,365 at 2,000, where it was 4,527. Every view now asks all its silent members at once.
+  Followers that try their lists in ring order also all end at the first keeper after a silent run. In the order of the lot, two seeds at 2,000 took 4,922 and 4,605, for 5,365 and 4,668.
 - **`first-start`,** a new scenario, misses it: when 6,000 start within 3 s from each other's addresses, the first few take 6,764 B/s. There is one ring after 1.5 rounds.
 - A restarted node still forgets what it has spent. If it remembered, its view would fill at the calm pace just when puts are waiting for it. What a restarted node bounces is charged to nobody.
 - With whole nodes, reports still take a keeper past the limit after most shocks. The mean at 600,000 was not run.
