@@ -14,7 +14,9 @@ The labs' restart made 1,050,000, five for each blob, although none had been los
 
 **Copies that nobody needed.** Labs that start together miss each other at first. By the time a holder should ask again its ceiling is full, so a heartbeat of 200 bytes waited while
 megabytes went out on the strength of the old silence. Now, for 40 s after its start, a node does not act on a silence that it is due to check. It also takes its view's word that a partner is back,
-and counts no silence against one that is in view while it is congested itself. The price is that a holder which restarts beside a real death, with a full ceiling, may begin up to 30 s later.
+and counts no silence against one that is in view while it is congested itself. 
+We took the price to be a repair that begins up to 30 s later. **It was lost blobs.** Where each machine restarts every 36 s, a holder is never past its first 40, and its calls to the dead found no room. Two real runs of three lost a blob, and simulated,
+25 times as many were down to two copies. The rule now covers only a silence from the first ten seconds, and only while the view still has the partner or cannot tell. The table below is from before that.
 
 | Simulated: 500 nodes, 20,000 blobs, labs back within 8 s | Urgent copies for each node and second |
 |---|---|

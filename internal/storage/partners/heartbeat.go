@@ -22,6 +22,7 @@ type watcher struct{ *Table }
 type pulse struct {
 	beatAt    peer.Time // zero if there is news of it
 	heldFrom  peer.Time // since when that news has waited for the ceiling, or zero
+	early     bool      // it fell silent in this node's first seconds, and has not been asked since
 	inView    bool
 	calling   bool
 	refused   bool // the last heartbeat, for want of room
@@ -217,7 +218,8 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	if p.inView {
 		gap = min(gap, w.gap)
 	}
-	if settled := w.openedAt + budget.Settle; now < settled { // which is when repair begins
+	settled := w.openedAt + budget.Settle // which is when repair begins
+	if p.early = now < settled && p.absentFrom >= w.openedAt; p.early {
 		gap = min(gap, settled-now)
 	}
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
@@ -233,9 +235,11 @@ func (w watcher) missed(now peer.Time, p *partner) {
 }
 
 // sure reports whether repair may act on a partner's state. Machines that start together miss each other at first,
-// and have used up their ceilings by the time they should ask again. Until they have, a silence is no reason for a copy.
+// and have used up their ceilings by the time they should ask again. Until they have, that silence is no reason for a copy,
+// unless the view has lost the partner too: a node that keeps restarting must still replace the dead.
 func (t *Table) sure(p *partner) bool {
-	return p.tried && !(p.silent && (p.calling || t.now >= p.beatAt) && t.now-t.openedAt < startUp)
+	missing := !p.inView && t.Overlay.Keepers().Arc.Contains(p.ID)
+	return p.tried && !(p.silent && p.early && !missing && t.now-t.openedAt < startUp)
 }
 
 func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {
