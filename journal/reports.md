@@ -42,13 +42,14 @@ The worst minute of any node among 2,400, in B/s. The second row also has the ov
 |---|---|---|---|---|---|---|---|---|
 | Before | 66,925 | 109,624 | 21,012 | 8,212 | 7,128 | 22,783 | 42,648 | 28,552 |
 | After | 27,395 | 26,013 | 25,371 | 9,388 | 7,854 | 11,181 | 11,566 | 14,051 |
+| With heirs not waiting, and more of the overlay's changes | 19,357 | 36,805 | 7,805 | 7,467 | 7,196 | 8,766 | 12,466 | 13,110 |
 
-The three in the middle got worse, because the cold start's changes are now still being made then. Among 1,200 nodes every put was taken through a split and its heal, and all 404s were back 61 s after it.
+In the second row the three in the middle got worse, because the cold start's changes are now still being made then. Among 1,200 nodes every put was taken through a split and its heal, and all 404s were back 61 s after it.
 
 ## What is left
 
 - Only the caller waits. After a boot an early member is still called by hundreds of leaders, and must answer them all for puts to work. A tree of ever narrower lists would spread that.
 - The keeper with the lowest id leads two ranges, since a range cannot wrap. In a small fleet it is usually the busiest node.
 - After a restart of every lab, heartbeats and lookups in transit fill the ceiling, so lists of heirs stayed for minutes. An independent check then lost a campus in that time, and puts needed the operator.
-  So a keeper with heirs in its lists no longer waits. The table above is from before that change.
-- Storms have at most a few hundred nodes, so only trials exercise the waiting.
+  So a keeper with heirs in its lists no longer waits.
+- Storms have at most a few hundred nodes, so only trials and one story exercise the waiting. With it forced on, under 80 storms showed no loss or false 404, but in two a drain took too long. That is not traced.

@@ -168,3 +168,19 @@ Somebody who had written none of it read every later change to the judge, and to
 | A list that was retired just before the last blow | Unavoidable, but one such list waives the whole drill. |
 | A second order five seconds after the first | A loosening, though less than the command does. |
 | A second rollback of a disk that had written nothing | Within the contract. But in that seed (300150) a node ran for 20 s without meeting its one witness, who was in reach: it greets 16 members, and cannot greet a whole network. **A lone witness that is no keeper of its lists can be missed.** |
+
+## Getting to a clean sweep
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 7a87560 | 20,000 | 20, and 2 did not end, since the judge searched every sighting for every rollback |
+| f4dc461 | about 8,000 | 4 |
+| ebe905d | 20,000 less a few slow ones | 9 |
+| 8781900 | 10,390, and then stopped for the unsafe rule above | 0 |
+| 0383bae | 20,000 | 0 |
+
+Any change of timing plays every seed anew, so a seed that passes after a fix proves nothing. Each cause was therefore found in its failing run, and has a test of its own in [bugs.md](bugs.md).
+The fixes after ebe905d were kept narrow on purpose, so that most seeds ran as before. That makes the last sweep no fair sample: one seed in two or three thousand is the rate to expect of fresh ones.
+
+A second reader of the later work found two more faults. The link's challenge after a start had been cut to a second, with its test cut to fit, which let a replay through. And large fleets left lists of heirs waiting.
+Both are undone. They also found that the `prices` trial's new measure is sounder but not comparable with the old, and that three limits of the overlay's tests were tightened and then let out again.
