@@ -262,3 +262,4 @@
 | keepers: a node with no source never polled its list, which could outlive all its keepers | The overlay's tests, with `-seed 19` | `TestAListWithNoSourceEmptiesThoughNoNeighbourNamesAKeeper` |
 | reconfig: in a large fleet, lists of heirs waited for room under the ceiling, and could not bear the loss of a campus meanwhile | An independent check | `TestALargeFleetReplacesItsHeirsAtOnce` |
 | partners: the rule for a node's first 40 s held up the repair of the dead too, so holders that kept restarting lost blobs | The consortium's `a-term-of-power-cuts`, 2 runs of 3 | `TestRepairKeepsUpWhileEveryHolderKeepsRestarting` |
+| partners: holders that were named while behind a cut, and had lost their disks, were credited for a minute after it healed | Storm 3716 | `TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer` |

@@ -453,3 +453,26 @@ func TestRepairKeepsUpWhileEveryHolderKeepsRestarting(t *testing.T) {
 		}
 	})
 }
+
+// Storm 3716. The two newcomers are told of holders behind a cut, and cannot know that those have restarted since.
+func TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer(t *testing.T) {
+	university(t, 4, 4, func(t *testing.T, s *storm) {
+		s.stocked(3000)
+		source, away := s.Machines[0], slices.Clone(s.Machines[1:])
+		rollBack := snapshot(away)
+		blobs := s.mustPut(s.Machines, 20)
+		s.Run(20 * time.Second)
+		heal := s.Sever(func(a, b *whole.Machine) bool { return slices.Contains(away, a) != slices.Contains(away, b) })
+		each(away, kill, rollBack, start)
+		s.Run(20 * time.Second)
+		for campus := range 2 {
+			s.Add(whole.Spec{Campus: 1 + campus, AlwaysOn: true}, s.Machines[:landmarks]...).Start()
+		}
+		s.Run(time.Minute)
+		source.Destroy()
+		each(s.Machines[4:], s.fillCeiling)
+		s.Run(time.Second)
+		heal()
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
+}

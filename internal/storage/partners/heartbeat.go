@@ -243,6 +243,8 @@ func (t *Table) sure(p *partner) bool {
 }
 
 func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {
+	// One that was away when this node heard of it may have lost its disk since, and no stamp would show that.
+	p.restarted = p.restarted || p.silent && p.heardAt.IsZero()
 	if p.Stable != role.Stable || p.Nightly != role.Nightly || p.off != off || p.Campus != from.Campus {
 		w.ChangedAt, p.heardAt = now, time.Time{}
 	}
