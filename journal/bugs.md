@@ -263,3 +263,4 @@
 | reconfig: in a large fleet, lists of heirs waited for room under the ceiling, and could not bear the loss of a campus meanwhile | An independent check | `TestALargeFleetReplacesItsHeirsAtOnce` |
 | partners: the rule for a node's first 40 s held up the repair of the dead too, so holders that kept restarting lost blobs | The consortium's `a-term-of-power-cuts`, 2 runs of 3 | `TestRepairKeepsUpWhileEveryHolderKeepsRestarting` |
 | partners: holders that were named while behind a cut, and had lost their disks, were credited for a minute after it healed | Storm 3716 | `TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer` |
+| reconfig: after every disk was emptied, a write-off of a machine that had never had a history started one afresh, which gave false 404s | Storm 7065 | `TestAWriteOffOfABystanderStartsNoHistoryAfresh` |

@@ -41,3 +41,28 @@ func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
 		s.keepAsking(s.Machines, blobs, time.Minute)
 	})
 }
+
+// Storm 7065. The machines that are written off joined after the loss, and never had a record. One dies, and five live on.
+func TestAWriteOffOfABystanderStartsNoHistoryAfresh(t *testing.T) {
+	university(t, 8, 1, func(t *testing.T, s *storm) {
+		blobs := s.mustPut(s.Machines, 40)
+		each(s.Machines, kill, wipe, start)
+		s.Run(20 * time.Second)
+		bystanders := s.enrol(6, whole.Spec{AlwaysOn: true})
+		s.Run(20 * time.Second)
+		bystanders[0].Destroy()
+		s.Run(20 * time.Second)
+		var named []ring.ID
+		for _, m := range bystanders {
+			named = append(named, m.ID)
+		}
+		s.Machines[0].Process.WriteOff(named)
+		s.Run(time.Minute)
+		for _, b := range blobs {
+			s.read(b)
+		}
+		s.Run(10 * time.Second)
+		s.Machines[0].Process.WriteOff(s.keeperIDs())
+		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}

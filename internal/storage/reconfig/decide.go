@@ -308,5 +308,5 @@ func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
 	}
 	l.lostAt = cmp.Or(l.lostAt, now)
 	bringing := slices.ContainsFunc(l.followers, func(f *follower) bool { return l.Puller.Pulling(f.Contact, l.span) })
-	return !bringing && now < l.writeOffs.refoundUntil && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
+	return !bringing && l.writeOffs.givesUp(now, l.list) && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
 }

@@ -44,7 +44,7 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: writeOffs{gone: quorum.WriteOffs{}}}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: writeOffs{gone: quorum.WriteOffs{}, bystanders: map[ring.ID]bool{}, pertinent: map[ring.ID]peer.Time{}}}}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
@@ -80,8 +80,8 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 
 // Beat compares what is with what should be.
 func (r *Reconfigurer) Beat(now peer.Time) {
-	r.Calls.Paced = r.Overlay.Population() >= largeFleet &&
-		!slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.anyHistory(own.Span, r.restsOnHeirs) })
+	r.Calls.Paced = r.Overlay.Population() >= largeFleet && !r.anyKept(r.restsOnHeirs)
+	r.writeOffs.noteLack(r.anyKept(quorum.History.Empty), r.Overlay.Keepers())
 	if r.resets != r.Index.Resets { // whatever it knew of others, it knew as somebody else
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
@@ -93,6 +93,11 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 		l.work(now)
 	}
 	r.member.work(now)
+}
+
+// anyKept reports whether the history of some partition that this node keeps passes a test.
+func (r *Reconfigurer) anyKept(test func(quorum.History) bool) bool {
+	return slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.anyHistory(own.Span, test) })
 }
 
 // restsOnHeirs reports whether this node, or one that has handed off, is an heir in a list that is not retired.

@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -17,8 +18,11 @@ type writeOffs struct {
 	latest time.Time
 	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
 	seen []ring.ID
-	// Until then an order has just given up machines around here, and a history that is lost may be started afresh.
-	refoundUntil peer.Time
+	// bystanders were in the view while this node already lacked a history. They did not bring it, so to write
+	// them off gives up nothing, and is no reason to start afresh.
+	bystanders map[ring.ID]bool
+	// pertinent is the machines around here that an order has just given up, and until when that may start a lost history afresh.
+	pertinent map[ring.ID]peer.Time
 }
 
 const (
@@ -36,7 +40,7 @@ func (w *writeOffs) add(now peer.Time, view peer.Keepers, id ring.ID, issued tim
 		w.latest = issued
 	}
 	if pertinent || slices.Contains(w.vanished(view), id) {
-		w.refoundUntil = now + orderInForce
+		w.pertinent[id] = now + orderInForce
 	}
 	if !placement.Includes(view.List, id) {
 		w.seen = slices.DeleteFunc(w.seen, func(other ring.ID) bool { return other == id })
@@ -61,6 +65,30 @@ func (w *writeOffs) note(wall time.Time, view peer.Keepers) {
 		if k.Stable && !slices.Contains(w.seen, k.ID) {
 			w.seen = append(w.seen[max(0, len(w.seen)+1-maxSeen):], k.ID)
 		}
+	}
+}
+
+// givesUp reports whether an order has just given up the lost history of a list. It must name a machine that may have had it.
+// Or it names the list's keepers, whose disks may all have been emptied, so that those it leaves out are no quorum.
+func (w *writeOffs) givesUp(now peer.Time, list []peer.Info) bool {
+	maps.DeleteFunc(w.pertinent, func(_ ring.ID, until peer.Time) bool { return now >= until })
+	for id := range w.pertinent {
+		if !w.bystanders[id] {
+			return true
+		}
+	}
+	leftOut := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return w.latest.Sub(time.UnixMilli(w.gone[k.ID])) < orderInForce })
+	return len(w.pertinent) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list))}.Quorum()
+}
+
+// noteLack is told whether some partition that this node keeps has no history.
+func (w *writeOffs) noteLack(lacking bool, view peer.Keepers) {
+	if !lacking {
+		clear(w.bystanders)
+		return
+	}
+	for _, k := range view.List {
+		w.bystanders[k.ID] = true
 	}
 }
 
