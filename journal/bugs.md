@@ -264,3 +264,4 @@
 | partners: the rule for a node's first 40 s held up the repair of the dead too, so holders that kept restarting lost blobs | The consortium's `a-term-of-power-cuts`, 2 runs of 3 | `TestRepairKeepsUpWhileEveryHolderKeepsRestarting` |
 | partners: holders that were named while behind a cut, and had lost their disks, were credited for a minute after it healed | Storm 3716 | `TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer` |
 | reconfig: after every disk was emptied, a write-off of a machine that had never had a history started one afresh, which gave false 404s | Storm 7065 | `TestAWriteOffOfABystanderStartsNoHistoryAfresh` |
+| overlay: after a mass start nobody had room to help a late starter with its first test, so for a minute it was not ready and repaired nothing | Storm 1065 | `TestALateStarterIsReadyThoughNobodyHasRoom` |

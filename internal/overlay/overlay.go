@@ -120,7 +120,8 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 			o.findKeepers(now)
 		}
 	case gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone:
-		if !m.Refused || m.Kind == gossip.DialSent {
+		// A node can do nothing before its first test, and after a mass start nobody has room for a minute.
+		if !m.Refused || m.Kind == gossip.DialSent || m.Standing == gossip.Untested {
 			o.reach.Receive(now, &m)
 		}
 	default:

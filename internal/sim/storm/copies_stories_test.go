@@ -476,3 +476,18 @@ func TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer(t *testing.T) {
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 	})
 }
+
+// Storm 1065. A holder that is not ready repairs nothing.
+func TestALateStarterIsReadyThoughNobodyHasRoom(t *testing.T) {
+	university(t, 12, 3, func(t *testing.T, s *storm) {
+		late := s.Machines[11]
+		late.Kill()
+		for _, m := range s.Machines[:11] {
+			m.Process.Do(func(now peer.Time) { m.Process.Ceiling.Charge(now, 1<<30) })
+		}
+		late.Start()
+		if s.Run(15 * time.Second); !late.Process.Overlay.Ready() {
+			t.Error("it is not ready")
+		}
+	})
+}
