@@ -187,7 +187,7 @@
 | wal, repair: a rewrite of the log and a sweep's step held a full machine up for 200 and 27 ms | An independent check | `TestALargeLogIsRewrittenInStepsAndLosesNothingThatChangesMeanwhile`, `BenchmarkStalls` |
 | lookup: a reader's queries that it then left unanswered used up the budget from which a node's own gets hedge | An independent review | `TestLookupsForOthersLeaveTheNodesOwnBudgetAlone` |
 | directory: the reader that owned a partition's start could steer all copies of its blobs to keepers of one campus | An independent review | `TestCopiesAreNotSentOnAReadersWord` |
-| admission: at twice their load the machines did 29% of their best, since the door waited for a failure and then swung between all and nothing | The lab's `twice` | `TestPutsAreRefusedFirstAndOnlyOnceGetsAreAboutToBeLate`, `TestACallerHearsOfTheLagOfMostKeepersButNotOfOne` |
+| admission: at twice their load the machines did 29% of their best, since the door waited for a failure and then swung between all and nothing | The lab's `twice` | `TestProofsAndPutsAreRefusedFirstAndGetsOnlyOnceTheyAreAboutToBeLate`, `TestACallerHearsOfTheLagOfMostKeepersButNotOfOne` |
 | node: a process that was behind dropped the replies to work that it had begun along with new requests | The lab's `twice` | `TestANodeThatIsBehindTakesRepliesButNoNewRequests` |
 | rpc: the further a node was behind, the older its samples, so its lag faded and it refused nobody | The lab's `twice` | `TestANodeThatSeldomGetsTheProcessorKnowsThatItLags` |
 | partners: after a cut, holders told each other of surplus copies outside the ceiling; and a change to `fetch` made repair ignore its tickets | A trial with 40,000 blobs | `TestACutIsRepairedWithoutAskingAndMadeUpUnderTheCeiling` |
@@ -204,7 +204,7 @@
 | antientropy: a note whose put was refused was relayed for ever | An independent check | `TestANoteWhosePutWasRefusedIsNotRelayedForEver` |
 | rpc: a refusal for want of the head start gave a negative wait, which the caller read as 30 s; and one for background work held up urgent work | Stories of a boot | `TestALaterIsShortAndHoldsUpNothingMoreUrgent` |
 | keyindex: a keeper that obeyed a write-off, and then learnt that its disk was old, never handed off, so a second order was needed | Storm 135 | `TestANodeThatResignsAndThenFindsItsDiskOldStillHandsOff` |
-| reconfig: a leader that refused puts, but had no doubt, held a round only every 16 s as its budget allowed | Storm 3618 | `TestALeaderThatRefusesPutsDoesNotWaitForItsBudget` |
+| reconfig: a leader that refused puts, but had no doubt, held a round only every 16 s as its budget allowed | Storm 3618 | `TestALeaderThatRefusesPutsDoesNotWaitForRoom` |
 | The judge knew only the lists that a key's recorders had when they wrote it, or at the acknowledgement, and so found no quorum for some repeated puts | Storms 1708 and 3566 | `TestARepeatedPutIsJudgedByTheListsOfItsOwnTime` |
 | The judge did not hear an answer whose sender had died and moved while it was on its way | A storm with five times the puts | `TestAnAnswerCountsThoughItsSenderHasSinceMoved` |
 | partners: entries that one side merely lacked hid, for minutes, the copies that the other had lost to a rollback | Storm 2280 | `TestEntriesThatAreOnlyMissingHideNoLostCopy` |

@@ -80,7 +80,7 @@ The same seeds at fc0aa97 are dealt anew. 22 of them were stopped unfinished, an
 | No false 404, with no excuse | 4361, 4900, 11436, 14417 |
 | Puts and 404s work again | 1182, 2131, 10564, 13621, 16261, 16548, 16835, 18376, 18781, 19146 |
 | A drain ends; a drained machine is not missed | 2773, 5869; 6423, 7698, 13316 |
-| Under three copies for a minute, with room in reach | 3295, 11682 ([traced since](copies.md#two-storms)) |
+| Under three copies for a minute, with room in reach | 3295, 11682 ([traced since](copies.md#three-storms)) |
 
 We looked at the faults of eight of the false 404s, and each had a campus's rollback or a write-off.
 
