@@ -73,3 +73,15 @@ The keeper was now a lost disk that no order named, so its lists waited for a se
 The removed option ("quorum: let a write-off do without a few members that have lost their disks") rested on this: a member that answers with a new disk has nothing left to tell. That is true, and it passed the model check and 30,000 storms.
 An independent check then wrote the case down. Three keepers confirm a change. One dies and is named, the other two are emptied, and the later list sleeps. The key gets 404, though the operator gave up one machine and not three.
 The model check had booked it under a write-off of a confirmer, which the contract excuses only across a cut. Waiting avoids that answer, so the rule waits again, and the decision stays the operator's.
+
+## Starting afresh
+
+Where no history is left, any order that named a machine which the leader had seen, or the leader itself, used to start one. Storm 7065 showed what that allows: every disk is emptied, an ordinary write-off names three machines that
+never had the key, and it gets 404. The contract asks that the order names a recorder, and a leader without a history cannot know who those were. But it can know who was *not*: whoever stayed in its view and brought nothing.
+
+| Rule | Outcome |
+|---|---|
+| Ignore the names of those that were in the view while the history was missing. | The seed still failed: three leaders were named themselves. And newcomers that had seen the old keepers for a moment before those died could never start. |
+| **Ignore those that are in the view, or were for 20 s. A named leader needs the order to name all but under a quorum of its list, or a neighbour to have started.** | Kept. Without the neighbour, an emptied laptop's range stayed in doubt for good. |
+
+A bystander that dies within seconds of the loss, and is then written off, is still taken for a recorder.

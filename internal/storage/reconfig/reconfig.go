@@ -44,7 +44,7 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: writeOffs{gone: quorum.WriteOffs{}, bystanders: map[ring.ID]bool{}, pertinent: map[ring.ID]peer.Time{}}}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: writeOffs{gone: quorum.WriteOffs{}, stoodBy: map[ring.ID]time.Duration{}, pertinent: map[ring.ID]peer.Time{}}}}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })

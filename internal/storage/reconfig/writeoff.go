@@ -18,9 +18,9 @@ type writeOffs struct {
 	latest time.Time
 	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
 	seen []ring.ID
-	// bystanders were in the view while this node already lacked a history. They did not bring it, so to write
-	// them off gives up nothing, and is no reason to start afresh.
-	bystanders map[ring.ID]bool
+	// stoodBy is for how long each keeper has been in the view while this node lacked a history. One that has had
+	// the time to bring it has none, so to write it off gives up nothing, and is no reason to start afresh.
+	stoodBy map[ring.ID]time.Duration
 	// pertinent is the machines around here that an order has just given up, and until when that may start a lost history afresh.
 	pertinent map[ring.ID]peer.Time
 }
@@ -70,10 +70,11 @@ func (w *writeOffs) note(wall time.Time, view peer.Keepers) {
 
 // givesUp reports whether an order has just given up the lost history of a list. It must name a machine that may have had it.
 // Or it names the list's keepers, whose disks may all have been emptied, so that those it leaves out are no quorum.
-func (w *writeOffs) givesUp(now peer.Time, list []peer.Info) bool {
+func (w *writeOffs) givesUp(now peer.Time, list, view []peer.Info) bool {
+	const timeToBring = 2 * budget.Settle // and for a view to lose the dead
 	maps.DeleteFunc(w.pertinent, func(_ ring.ID, until peer.Time) bool { return now >= until })
 	for id := range w.pertinent {
-		if !w.bystanders[id] {
+		if w.stoodBy[id] < timeToBring && !placement.Includes(view, id) {
 			return true
 		}
 	}
@@ -81,14 +82,14 @@ func (w *writeOffs) givesUp(now peer.Time, list []peer.Info) bool {
 	return len(w.pertinent) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list))}.Quorum()
 }
 
-// noteLack is told whether some partition that this node keeps has no history.
+// noteLack is told at each beat whether some partition that this node keeps has no history.
 func (w *writeOffs) noteLack(lacking bool, view peer.Keepers) {
 	if !lacking {
-		clear(w.bystanders)
+		clear(w.stoodBy)
 		return
 	}
 	for _, k := range view.List {
-		w.bystanders[k.ID] = true
+		w.stoodBy[k.ID] += budget.Beat
 	}
 }
 
