@@ -124,8 +124,10 @@ func TestAKeeperCannotFillTheKeyIndex(t *testing.T) {
 	attacker := n.addCaller(storer)
 	victim, span := n.widest()
 	attacker.feed(func(after blob.Key) blob.Key { return keyset.FirstAt(after.Position() + 1) })
+	rest := span
 	eventually(t, "the victim has had enough", func() bool {
-		attacker.call(victim, rpc.Report, histories(span, 1<<30, quorum.History{}))
+		rest.First++ // one late reply ends a pull, and this attacker can go on only where it has fed nothing yet
+		attacker.call(victim, rpc.Report, histories(rest, 1<<30, quorum.History{}))
 		return accuses(victim, attacker.ID, "too many key records") || n.metric(victim, "key_records") > most
 	})
 	if records := n.metric(victim, "key_records"); records < quota || records > most {
