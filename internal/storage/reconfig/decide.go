@@ -308,7 +308,8 @@ func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
 	}
 	l.lostAt = cmp.Or(l.lostAt, now)
 	bringing := slices.ContainsFunc(l.followers, func(f *follower) bool { return l.Puller.Pulling(f.Contact, l.span) })
+	givesUp := l.writeOffs.givesUp(now, l.list, l.Overlay.Keepers().List) // first, for it forgets the orders that have expired
 	// A leader whose own disk was emptied has seen nobody go. It follows a neighbour that has started afresh on this order.
 	follows := len(l.writeOffs.pertinent) > 0 && l.anyHistory(partition.Everything, func(h quorum.History) bool { return !h.Empty() && h.Floor >= l.writeOffs.epoch() })
-	return !bringing && (l.writeOffs.givesUp(now, l.list, l.Overlay.Keepers().List) || follows) && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
+	return !bringing && (givesUp || follows) && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
 }
