@@ -437,15 +437,7 @@ func TestRepairKeepsUpWhileEveryHolderKeepsRestarting(t *testing.T) {
 	university(t, 24, 3, func(t *testing.T, s *storm) {
 		s.stocked(3000)
 		for cut := 0; cut < 16 && s.Broken == nil; cut++ {
-			dark := s.Select(func(m *whole.Machine) bool { return m.Campus == cut%3 && m.Running() })
-			each(dark, kill)
-			s.Run(3 * time.Second)
-			gone := s.Rand.IntN(len(dark))
-			s.replace(dark[gone])
-			for _, m := range slices.Delete(dark, gone, gone+1) {
-				m.Join = s.Members()[:3]
-				m.Start()
-			}
+			s.cutPowerAndLoseOne(cut % 3)
 			s.Run(9 * time.Second)
 			if i := slices.IndexFunc(s.Blobs, func(b *whole.Blob) bool { return b.Acked && b.Sound < 2 }); i >= 0 {
 				t.Fatalf("after cut %d, %v has %d copies", cut+1, s.Blobs[i], s.Blobs[i].Sound)

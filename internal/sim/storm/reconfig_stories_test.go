@@ -36,15 +36,7 @@ func TestATermOfPowerCutsStopsNoPut(t *testing.T) {
 		t.Run(fmt.Sprint(campuses, " campuses"), func(t *testing.T) {
 			university(t, 24, campuses, func(t *testing.T, s *storm) {
 				for cut := 0; cut < 45 && s.Broken == nil; cut++ {
-					dark := s.Select(func(m *whole.Machine) bool { return m.Campus == cut%campuses && m.Running() })
-					each(dark, kill)
-					s.Run(3 * time.Second)
-					gone := s.Rand.IntN(len(dark))
-					s.replace(dark[gone])
-					for _, m := range slices.Delete(dark, gone, gone+1) {
-						m.Join = s.Members()[:3]
-						m.Start()
-					}
+					s.cutPowerAndLoseOne(cut % campuses)
 					if s.Run(9 * time.Second); cut%5 == 4 {
 						s.mustPut(s.Select((*whole.Machine).Serving), 8)
 					}
@@ -198,4 +190,17 @@ func TestNewLeadersAddNoLinesToALongDoubt(t *testing.T) {
 			}
 		}
 	})
+}
+
+// cutPowerAndLoseOne has a campus go dark for three seconds. One of its machines is replaced by a new one.
+func (s *storm) cutPowerAndLoseOne(campus int) {
+	dark := s.Select(func(m *whole.Machine) bool { return m.Campus == campus && m.Running() })
+	each(dark, kill)
+	s.Run(3 * time.Second)
+	gone := s.Rand.IntN(len(dark))
+	s.replace(dark[gone])
+	for _, m := range slices.Delete(dark, gone, gone+1) {
+		m.Join = s.Members()[:3]
+		m.Start()
+	}
 }
