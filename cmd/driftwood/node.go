@@ -102,7 +102,7 @@ func (c nodeCommand) config() (node.Config, error) {
 func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) *api.Server {
 	server := api.New(running, token)
 	api.RegisterOperator(server, running)
-	courses := files.NewCourses(names.Config{Store: files.InProcess(server.Node()), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions")})
+	courses := files.NewCourses(names.Config{Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions")})
 	files.Register(server, courses)
 	webdav.Register(server, courses)
 	lfs.Register(server, courses)

@@ -3,6 +3,7 @@ package course
 import (
 	"context"
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
@@ -15,7 +16,14 @@ const maxPages = 8
 type Listing struct {
 	Keys     []blob.Key
 	Complete bool // a quorum proves that no acknowledged note is missing among them
+
+	// Only a node's own Store tells these.
+	Gap  error     // why it is not complete, if a quorum has answered and the label lies in a gap
+	Time time.Time // by most of the keepers' clocks, or zero if too few answered
 }
+
+// Final reports whether a quorum has answered, so that there is nobody else to wait for.
+func (l Listing) Final() bool { return l.Complete || l.Gap != nil }
 
 // By returns one author's keys.
 func (l Listing) By(author ring.ID) []blob.Key {
@@ -35,7 +43,10 @@ func ListAuthors(ctx context.Context, store Store, label string) Listing {
 		if err != nil {
 			break
 		}
-		all.Keys, all.Complete = append(all.Keys, page.Keys...), all.Complete && page.Complete
+		if all.Final() && !page.Complete { // the least sure page speaks for all
+			all.Complete, all.Gap = false, page.Gap
+		}
+		all.Keys, all.Time = append(all.Keys, page.Keys...), page.Time
 		if len(page.Keys) < blob.NotesPerPage {
 			return all
 		}

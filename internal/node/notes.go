@@ -11,25 +11,32 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/blobs"
 )
+
+// listSlack ends a listing this long before its caller would give it up, and lose what it has heard.
+const listSlack = 200 * time.Millisecond
 
 var errNotANote = api.Errorf(client.ErrNotFound, "that is a blob's key, and no note's: get it from /v1/blobs/")
 
 // Notes implements api.Node.
 func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, complete bool, err error) {
+	page, err := n.List(ctx, from)
+	return page.Keys, page.Complete, err
+}
+
+// List implements api.Lister.
+func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
 	defer cancel()
 	if err := n.catchUp(ctx); err != nil { // the caller will judge the notes by the orders
-		return nil, false, err
+		return api.Page{}, err
 	}
-	type page struct {
-		keys     []blob.Key
-		complete bool
-	}
-	found, err := await(ctx, n, func(now peer.Time, answer func(page, error)) {
-		n.storage.Blobs.Notes(now, from, func(_ peer.Time, keys []blob.Key, complete bool, err error) { answer(page{keys, complete}, err) })
+	deadline, _ := ctx.Deadline()
+	page, err := await(ctx, n, func(now peer.Time, answer func(api.Page, error)) {
+		n.storage.Blobs.List(now, from, time.Until(deadline)-listSlack, func(_ peer.Time, page blobs.Page, err error) { answer(api.Page(page), err) })
 	})
-	return found.keys, found.complete, explain(err)
+	return page, explain(err)
 }
 
 // ReadNote implements api.Node.

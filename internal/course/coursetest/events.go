@@ -1,6 +1,7 @@
 package coursetest
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -37,6 +38,15 @@ func (n *network) Outage(keys ...blob.Key) {
 
 // WriteOff gives up the machines that are away, so that the others make a quorum.
 func (n *network) WriteOff() { n.change(func() { n.noQuorum, n.writeOff = false, time.Now() }) }
+
+// LeaveGap is a WriteOff after which no listing is complete again.
+func (n *network) LeaveGap() {
+	n.WriteOff()
+	n.change(func() { n.gap = errors.New("a write-off has left a gap") })
+}
+
+// SetClocks puts the clocks of the keepers in reach ahead.
+func (n *network) SetClocks(ahead time.Duration) { n.change(func() { n.skew = ahead }) }
 
 // Return brings back the machines that are away, even if they were written off.
 func (n *network) Return() {

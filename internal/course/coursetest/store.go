@@ -35,6 +35,8 @@ type network struct {
 	copies   map[blob.Key]int    // of every key that is recorded
 	away     map[blob.Key]int    // the copies of those that are recorded only on absent machines
 	noQuorum bool
+	gap      error
+	skew     time.Duration // of the keepers' clocks
 	served   int64
 
 	banned   map[blob.Key]bool
@@ -120,7 +122,7 @@ func (s *Store) find(key blob.Key) ([]byte, error) {
 		return nil, client.ErrGone
 	case copies > 0:
 		return s.blobs[key], nil
-	case recorded || s.noQuorum:
+	case recorded || s.noQuorum || s.gap != nil:
 		return nil, client.ErrRetryLater
 	}
 	return nil, client.ErrNotFound
@@ -174,7 +176,10 @@ func (s *Store) page(from blob.Key) []blob.Key {
 // Notes implements course.Store.
 func (s *Store) Notes(ctx context.Context, label string, from ring.ID) (listing course.Listing, err error) {
 	err = s.do(ctx, Call{Method: "Notes", Label: label}, func() error {
-		listing = course.Listing{Keys: s.page(blob.LabelFor(label).FirstKey(from)), Complete: !s.noQuorum}
+		listing = course.Listing{Keys: s.page(blob.LabelFor(label).FirstKey(from)), Time: time.Now().Add(s.skew)}
+		if !s.noQuorum {
+			listing.Complete, listing.Gap = s.gap == nil, s.gap
+		}
 		return nil
 	})
 	return listing, err

@@ -59,3 +59,17 @@ type Step struct {
 	Name string // one word
 	Took time.Duration
 }
+
+// Lister lists notes, and tells more of a listing than Node.Notes does.
+type Lister interface {
+	// List returns what it has heard before ctx ends.
+	List(ctx context.Context, from blob.Key) (Page, error)
+}
+
+// Page is one page of the keys of a label's notes.
+type Page struct {
+	Keys     []blob.Key
+	Complete bool
+	Gap      error     // why it is not complete, if no more answers could make it so
+	Time     time.Time // by most of the keepers' clocks, or zero if too few answered
+}

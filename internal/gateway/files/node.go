@@ -15,9 +15,12 @@ import (
 )
 
 // InProcess returns the Store of a node in this process.
-func InProcess(node api.Node) course.Store { return inProcess{node} }
+func InProcess(node api.Node, lister api.Lister) course.Store { return inProcess{node, lister} }
 
-type inProcess struct{ node api.Node }
+type inProcess struct {
+	node   api.Node
+	lister api.Lister
+}
 
 func (s inProcess) Put(ctx context.Context, key blob.Key, body []byte) error {
 	_, err := s.node.Put(ctx, bytes.NewReader(body), int64(len(body)), &key)
@@ -56,8 +59,8 @@ func (s inProcess) PostNote(ctx context.Context, label string, serial uint32, te
 }
 
 func (s inProcess) Notes(ctx context.Context, label string, from ring.ID) (course.Listing, error) {
-	keys, complete, err := s.node.Notes(ctx, blob.LabelFor(label).FirstKey(from))
-	return course.Listing{Keys: keys, Complete: complete}, withKind(err)
+	page, err := s.lister.List(ctx, blob.LabelFor(label).FirstKey(from))
+	return course.Listing(page), withKind(err)
 }
 
 func (s inProcess) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {

@@ -7,9 +7,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/partition"
@@ -118,46 +116,4 @@ func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Hold
 	}
 	s.Alarms.SetUnless(now+timeLimit, func() bool { return over }, func(now peer.Time) { look.finish(now, look.soFar()) })
 	look.start(now)
-}
-
-// Notes lists one page (blob.NotesPage) of the keys of a label's notes, as those who answered know
-// them. complete says that a quorum proves that no acknowledged note is missing from it. It fails only
-// if nobody answered, and calls done once.
-func (s *Service) Notes(now peer.Time, from blob.Key, done func(now peer.Time, keys []blob.Key, complete bool, err error)) {
-	s.list(now, listing{first: from}, now+timeLimit, done)
-}
-
-// list believes a key on two keepers' word. If only one names it, all are asked again, for the proofs.
-func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer.Time, []blob.Key, bool, error)) {
-	var keys []blob.Key
-	from, lone := l.first, map[blob.Key]ring.ID{}
-	p := s.newPoll(from, rpc.Notes, l)
-	end := func(now peer.Time) {
-		switch p.calls.Close(); {
-		case p.tally.Len() == 0:
-			done(now, nil, false, errors.New(p.doubt()))
-		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return lone[key] != 0 }):
-			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
-		default:
-			done(now, keys, p.conclusive(), nil)
-		}
-	}
-	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
-		for _, record := range b.records[:min(len(b.records), blob.NotesPerPage)] {
-			switch teller, named := lone[record.Key]; {
-			case named && teller != reply.From.ID:
-				lone[record.Key] = 0
-			case !named && (!l.proved || s.Index.Genuine(now, reply.From.ID, record)):
-				lone[record.Key], keys = reply.From.ID, append(keys, record.Key)
-			}
-		}
-		keys = blob.NotesPage(from, keys)
-	}
-	p.progress = func(now peer.Time) {
-		if p.exhausted() || p.conclusive() {
-			end(now)
-		}
-	}
-	s.Alarms.SetUnless(until, p.calls.Closed, end)
-	p.start(now, nil)
 }

@@ -13,8 +13,8 @@ func (p *put) attest(now peer.Time, first, reserve rpc.Contacts) {
 	proof, signed := p.Notary.Sign(p.key), map[ring.ID]bool{}
 	poll := p.newPoll(p.key, rpc.Attest, rpc.Key(p.key))
 	poll.heard = func(_ peer.Time, b ballot, _ rpc.Reply) {
-		if id, ok := p.Notary.Witness(p.key, b.signature); ok && !signed[id] {
-			proof, signed[id] = proof+b.signature, true
+		if id, ok := p.Notary.Witness(p.key, b.rider); ok && !signed[id] {
+			proof, signed[id] = proof+b.rider, true
 		}
 	}
 	poll.progress = func(now peer.Time) {
@@ -41,7 +41,7 @@ func (s *Service) serveAttest(now peer.Time, from peer.Identity, m rpc.Key, resp
 	case !key.IsNote() || !s.Index.MayFile(key, from.ID):
 		s.Budget.Complain(now, from.ID, "it files a note as another member, or claims what another has claimed")
 	case !s.Index.Vote(partition.Of(key)).History.Empty():
-		b.signature = s.Notary.Sign(key)
+		b.rider = s.Notary.Sign(key)
 	}
 	s.cast(now, key, b, respond)
 }

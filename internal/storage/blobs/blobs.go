@@ -63,7 +63,7 @@ type ballot struct {
 	records           keyindex.Records // those asked about that it has
 	answer            fetch.Answer
 	leads             rpc.Contacts // the preference list as it knows it, in case the asker was misled
-	signature         string       // of a note's key, if it was asked to attest and agrees
+	rider             string       // a witness's signature of a note's key, or the keeper's clock beside a listing
 }
 
 func (m ballot) Write(w *wire.Writer) {
@@ -73,7 +73,7 @@ func (m ballot) Write(w *wire.Writer) {
 	m.records.Write(w)
 	m.answer.Write(w)
 	m.leads.Write(w)
-	w.Raw([]byte(m.signature))
+	w.Raw([]byte(m.rider))
 }
 
 func (m *ballot) Read(r *wire.Reader) {
@@ -81,7 +81,7 @@ func (m *ballot) Read(r *wire.Reader) {
 	m.records.Read(r)
 	m.answer.Read(r)
 	m.leads.Read(r)
-	if m.signature = string(r.Rest()); !m.state.History.Complete() {
+	if m.rider = string(r.Rest()); !m.state.History.Complete() {
 		r.Fail()
 	}
 }
@@ -147,7 +147,7 @@ func (m *listing) Read(r *wire.Reader) { r.Fill(m.first[:]); r.Flags(&m.proved) 
 
 func (s *Service) serveNotes(now peer.Time, _ peer.Identity, m listing, respond rpc.Respond) {
 	first := m.first
-	b := ballot{leads: s.leads(first)}
+	b := ballot{leads: s.leads(first), rider: s.clockRider(now)}
 	for record := range s.Index.From(first, first.Position()) {
 		if record.Key.Label() != first.Label() || len(b.records) == blob.NotesPerPage {
 			break

@@ -21,7 +21,7 @@ type Env struct {
 	Bodies  Bodies
 	Notary  Notary
 	Rand    *rand.Rand
-	// Wall is the calendar clock, which may be wrong. No answer depends on it.
+	// Wall is the calendar clock, which may be wrong. No answer depends on it alone.
 	Wall func(peer.Time) time.Time
 
 	Peers   *rpc.Peers
