@@ -28,7 +28,7 @@ type pulse struct {
 	refused   bool // the last heartbeat, for want of room
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
-	restarted bool // either of the two has, since their digests last agreed or were compared
+	restarted bool // or may have, either of the two, since their digests last agreed or were compared
 }
 
 const (
@@ -225,6 +225,8 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
 		p.beatAt = now + gap
 	}
+	// What others have said of its copies, and it has not confirmed, may be from before it lost them. No stamp would show that.
+	p.restarted = p.restarted || p.heardAt.IsZero() || p.news.Len() > 0
 	p.silent, p.sought, p.disagreed, p.heldFrom, p.books = true, false, false, 0, books{}
 	if p.Stable && p.state != placement.Out {
 		w.Log.Append(p.entry(now))
@@ -243,8 +245,6 @@ func (t *Table) sure(p *partner) bool {
 }
 
 func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.Role, off placement.Hours) {
-	// One that was away when this node heard of it may have lost its disk since, and no stamp would show that.
-	p.restarted = p.restarted || p.silent && p.heardAt.IsZero()
 	if p.Stable != role.Stable || p.Nightly != role.Nightly || p.off != off || p.Campus != from.Campus {
 		w.ChangedAt, p.heardAt = now, time.Time{}
 	}

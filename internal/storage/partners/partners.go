@@ -132,6 +132,8 @@ func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Con
 	}
 	if p := t.find(holder.ID); stranger && p != nil {
 		p.Addr = holder.Addr
+	} else if p != nil && p.silent { // it cannot be asked now, and the word may be from before a rollback
+		p.restarted = true
 	}
 }
 
