@@ -63,3 +63,21 @@ func TestADrainedMachineIsNotMissedWithoutItsLeader(t *testing.T) {
 		t.Errorf("all the members off their leader's campus still wait for %v", going)
 	}
 }
+
+// Storm 702331. No leader believes the one that has the proposal, and without it and the draining machine only three are left.
+func TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves(t *testing.T) {
+	university(t, 5, 1, func(t *testing.T, s *storm) {
+		keepers := s.Keepers()
+		going, teller := keepers[0], keepers[1]
+		lone := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}}
+		for _, m := range keepers[1:4] {
+			lone.Members = append(lone.Members, m.Process.Storage.Index.Member)
+		}
+		led := partition.At(keepers[4].ID)
+		teller.Process.Do(func(peer.Time) {
+			teller.Process.Storage.Index.Amend(partition.Span{First: led, Last: led}, func(h quorum.History) quorum.History { return h.With(lone) })
+		})
+		s.drainAll([]*whole.Machine{going})
+		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}

@@ -81,6 +81,7 @@ func (x *exchanger) hasSay(theirs *report) bool {
 // A rumour is a run of a report that is merged only if witnesses confirm some of its configurations.
 type rumour struct {
 	run
+	teller    ring.ID
 	configs   []quorum.Config
 	present   []quorum.Member
 	needy     bool // this node's own history is not sound
@@ -110,7 +111,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	if !merged.Complete() || merged.Equal(had) {
 		return nil
 	}
-	r := &rumour{run: told, present: x.present(told.First, teller.ID), needed: 2}
+	r := &rumour{run: told, teller: teller.ID, present: x.present(told.First, teller.ID), needed: 2}
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
 	for _, c := range merged.Active {
 		if had.Knows(c.ConfigID) {

@@ -134,9 +134,14 @@ func (l *leader) decide(now peer.Time) {
 
 // shrinksTooFar reports whether a proposal would bear fewer crashes, only for want of keepers that are alive and
 // do not answer, as when their disks are full. One death could then leave a doubt that their return would not end.
+// It is no use to wait for one that is not believed, since only the proposal can bring that one back.
 func (l *leader) shrinksTooFar(pieces []piece, next quorum.Config) bool {
+	worthWaitingFor := slices.DeleteFunc(slices.Clone(l.list), func(k peer.Info) bool {
+		f := find(l.followers, k.ID)
+		return f != nil && f.disbelieved
+	})
 	return slices.ContainsFunc(pieces, func(p piece) bool {
-		return len(next.Members) < min(len(p.history().Current().Members), len(l.list), quorum.BearsTwoCrashes)
+		return len(next.Members) < min(len(p.history().Current().Members), len(worthWaitingFor), quorum.BearsTwoCrashes)
 	})
 }
 

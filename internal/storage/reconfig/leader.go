@@ -49,6 +49,8 @@ type follower struct {
 	tries    int // since it last agreed
 	notUntil peer.Time
 	floor    uint32 // the leader's highest, when tries was last reset
+
+	disbelieved bool // it answers, and counts as silent until a new configuration has outbid what it tells of
 }
 
 func (l *leader) work(now peer.Time) {
@@ -236,6 +238,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		l.searchAfresh()
 	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
+	f.disbelieved = f.disbelieved && f.silent
 	mine, floor := l.Index.In(l.span), uint32(0)
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)

@@ -136,6 +136,9 @@ func (r *Reconfigurer) outbid(refused *rumour) {
 	for _, l := range r.leaders {
 		if l.span.Overlaps(refused.Span) {
 			l.refusedEpoch = max(l.refusedEpoch, epoch)
+			if f := find(l.followers, refused.teller); f != nil {
+				f.disbelieved = true
+			}
 		}
 	}
 }
