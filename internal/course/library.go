@@ -2,7 +2,6 @@ package course
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"path"
@@ -60,20 +59,12 @@ func (l *Library) Root(ctx context.Context, key blob.Key) (manifest.Entry, error
 	if root, ok := l.roots.Get(key); ok {
 		return root, nil
 	}
-	body, err := l.get(ctx, key, blob.MaxSize)
+	body, err := l.open(ctx, key, blob.MaxSize)
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	root := wholeFile(key, body)
-	if manifest.IsFolder(body) {
-		var folder listing
-		folder, err = l.parseFolder(key, body)
-		root = manifest.Entry{Kind: manifest.KindFolder, Key: key, Size: folder.size, Count: folder.count}
-	} else if manifest.Is(body) {
-		var file manifest.File
-		file, err = manifest.ParseFile(body)
-		root.Sum, root.Size = file.Sum, file.Parts.Size()
-	}
+	defer body.Close()
+	root, err := l.rootOf(ctx, key, body)
 	if err != nil {
 		return manifest.Entry{}, err
 	}
@@ -81,8 +72,23 @@ func (l *Library) Root(ctx context.Context, key blob.Key) (manifest.Entry, error
 	return root, nil
 }
 
-func wholeFile(key blob.Key, body []byte) manifest.Entry {
-	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: key, Size: int64(len(body))}
+func (l *Library) rootOf(ctx context.Context, key blob.Key, body Body) (manifest.Entry, error) {
+	var head [64]byte // more than a manifest's first line
+	root := wholeFile(key, body.Size)
+	if n, err := body.readAt(head[:], 0); err != nil || !manifest.Is(head[:n]) {
+		return root, err
+	}
+	text, err := body.manifest(ctx)
+	if err != nil {
+		return root, err
+	}
+	if manifest.IsFolder(text) {
+		folder, err := l.parseFolder(key, text)
+		return manifest.Entry{Kind: manifest.KindFolder, Key: key, Size: folder.size, Count: folder.count}, err
+	}
+	file, err := manifest.ParseFile(text)
+	root.Sum, root.Size = file.Sum, file.Parts.Size()
+	return root, err
 }
 
 // Descend follows a slash-separated path down from entry.
@@ -112,7 +118,7 @@ func (l *Library) List(ctx context.Context, entry manifest.Entry) (manifest.Fold
 func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (listing, error) {
 	folder, ok := l.folders.Get(entry.Key)
 	if !ok || folder.encodedSize > limit {
-		body, err := l.get(ctx, entry.Key, int64(limit))
+		body, err := l.getManifest(ctx, entry.Key, int64(limit))
 		if err != nil {
 			return listing{}, err
 		}
@@ -219,7 +225,7 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 	if err := l.CheckTakedown(ctx, entry); err != nil {
 		return nil, err
 	}
-	body, err := l.get(ctx, entry.Key, manifest.MaxPartsSize)
+	body, err := l.getManifest(ctx, entry.Key, manifest.MaxPartsSize)
 	if err != nil {
 		return nil, err
 	}
@@ -231,7 +237,7 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 }
 
 func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.List, error) {
-	body, err := l.get(ctx, list.Key, manifest.MaxPartsSize)
+	body, err := l.getManifest(ctx, list.Key, manifest.MaxPartsSize)
 	if err != nil {
 		return nil, err
 	}
@@ -240,26 +246,4 @@ func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.
 		err = manifest.Malformed("list %s is not as long as its file says", list.Key)
 	}
 	return parts, err
-}
-
-// Read returns the verified bytes of a span.
-func (l *Library) Read(ctx context.Context, span Span) ([]byte, error) {
-	body, err := l.get(ctx, span.Key, span.Size)
-	if err == nil && int64(len(body)) != span.Size {
-		return nil, manifest.Malformed("part %s has %d bytes, not %d", span.Key, len(body), span.Size)
-	}
-	return body, err
-}
-
-func (l *Library) get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
-	body, err := l.store.Get(ctx, key, limit)
-	switch {
-	case errors.Is(err, client.ErrTooLarge):
-		return nil, manifest.Malformed("%s has more than the %d bytes that it may have here", key, limit)
-	case err != nil:
-		return nil, fmt.Errorf("get %s: %w", key, err)
-	case blob.KeyOf(body) != key:
-		return nil, fmt.Errorf("get %s: the node sent other bytes", key)
-	}
-	return body, nil
 }

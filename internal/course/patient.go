@@ -26,6 +26,10 @@ func (p patient) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, er
 	return client.Retry(ctx, p.patience, func() ([]byte, error) { return p.store.Get(ctx, key, limit) })
 }
 
+func (p patient) Lend(ctx context.Context, key blob.Key, limit int64) (Body, error) {
+	return client.Retry(ctx, p.patience, func() (Body, error) { return borrow(ctx, p.store, key, limit) })
+}
+
 // Copies is asked once: whoever cannot count the copies puts the blob again.
 func (p patient) Copies(ctx context.Context, key blob.Key) (int, error) {
 	return p.store.Copies(ctx, key)

@@ -28,9 +28,9 @@ type Reader struct {
 	file    manifest.Entry
 
 	offset int64
-	span   Span   // the part last read
-	body   []byte // its bytes
-	run    *run   // the parts that follow it
+	span   Span // the part last read
+	body   Body // its bytes
+	run    *run // the parts that follow it
 	err    error
 }
 
@@ -49,7 +49,10 @@ func (r *Reader) Read(p []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
 	}
-	n := copy(p, r.body[r.offset-r.span.Offset:])
+	var n int
+	if n, r.err = r.body.readAt(p, r.offset-r.span.Offset); r.err != nil {
+		return 0, r.err
+	}
 	r.offset += int64(n)
 	r.run.consumed(n)
 	return n, nil
@@ -60,6 +63,7 @@ func (r *Reader) advance() (err error) {
 		r.Close()
 		r.run = r.library.newRun(r.ctx, r.file, r.offset)
 	}
+	r.body.release()
 	r.span, r.body, err = r.run.take()
 	return err
 }
@@ -87,7 +91,8 @@ func (r *Reader) Close() {
 	if r.run != nil {
 		r.run.close()
 	}
-	r.run, r.span, r.body = nil, Span{}, nil
+	r.body.release()
+	r.run, r.span, r.body = nil, Span{}, Body{}
 }
 
 // run is a stretch of reading without a seek.
@@ -105,7 +110,7 @@ type run struct {
 type transfer struct {
 	span Span
 	done chan struct{}
-	body []byte
+	body Body
 	err  error
 }
 
@@ -117,13 +122,13 @@ func (l *Library) newRun(ctx context.Context, file manifest.Entry, offset int64)
 }
 
 // take waits for the next part.
-func (r *run) take() (Span, []byte, error) {
+func (r *run) take() (Span, Body, error) {
 	var t *transfer
 	if len(r.ahead) > 0 {
 		t, r.ahead[0], r.ahead = r.ahead[0], nil, r.ahead[1:]
 		defer r.library.readAhead.Release(averagePart)
 	} else if t = r.start(); t == nil {
-		return Span{}, nil, io.ErrUnexpectedEOF
+		return Span{}, Body{}, io.ErrUnexpectedEOF
 	}
 	<-t.done
 	return t.span, t.body, t.err
@@ -158,7 +163,7 @@ func (r *run) start() *transfer {
 	go func() {
 		defer close(t.done)
 		if t.err == nil {
-			t.body, t.err = r.library.Read(r.ctx, span)
+			t.body, t.err = r.library.openPart(r.ctx, span)
 		}
 	}()
 	return t
@@ -167,5 +172,11 @@ func (r *run) start() *transfer {
 func (r *run) close() {
 	r.cancel()
 	r.stop()
+	for _, t := range r.ahead {
+		go func() { // a get that waits for a disk must not hold the reader up
+			<-t.done
+			t.body.release()
+		}()
+	}
 	r.library.readAhead.Release(int64(len(r.ahead)) * averagePart)
 }

@@ -110,10 +110,7 @@ func (l *Library) Open(ctx context.Context, key blob.Key) (manifest.Entry, error
 
 // OpenBytes returns the file whose sha256sum is sum, even if its bytes look like a manifest.
 func (l *Library) OpenBytes(ctx context.Context, sum blob.Key) (manifest.Entry, error) {
-	return l.blobOrProof(ctx, sum, func(ctx context.Context, key blob.Key) (manifest.Entry, error) {
-		body, err := l.get(ctx, key, blob.MaxSize)
-		return wholeFile(key, body), err
-	})
+	return l.blobOrProof(ctx, sum, l.plainFile)
 }
 
 type proofs struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"driftwood/client"
@@ -39,7 +40,7 @@ func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 	if err != nil {
 		return api.Fetched{}, explain(err)
 	}
-	fetched.Body, err = serveAs(key, body.Body, body)
+	fetched.Body, err = n.serveAs(key, body.Body, body)
 	return fetched, err
 }
 
@@ -51,18 +52,31 @@ func (n *Node) Local(_ context.Context, key blob.Key) (io.ReadSeekCloser, error)
 	} else if err != nil {
 		return nil, api.Errorf(client.ErrNotFound, "this node has no durable copy: /v1/blobs/ asks the network")
 	}
-	return serveAs(key, body, body)
+	return n.serveAs(key, body, body)
 }
 
 // serveAs lets a client read a body only if it hashes to the key, which a note does not.
-func serveAs(key blob.Key, body *spool.Body, closer io.Closer) (io.ReadSeekCloser, error) {
+func (n *Node) serveAs(key blob.Key, body *spool.Body, closer io.Closer) (io.ReadSeekCloser, error) {
 	if body.Sum() != key {
 		return nil, errors.Join(errNotABlob, closer.Close())
 	}
-	return struct {
-		io.ReadSeeker
-		io.Closer
-	}{io.NewSectionReader(body, 0, body.Size()), closer}, nil
+	giveBack, err := body.Lend()
+	if err != nil {
+		return nil, explain(errors.Join(err, closer.Close()))
+	}
+	return loan{io.NewSectionReader(body, 0, body.Size()), closer, sync.OnceFunc(giveBack)}, nil
+}
+
+// A loan is a body that a client is reading.
+type loan struct {
+	io.ReadSeeker
+	body     io.Closer
+	giveBack func()
+}
+
+func (l loan) Close() error {
+	l.giveBack()
+	return l.body.Close()
 }
 
 // A search is one get from the network. As in singleflight, all who want its key meanwhile share it.

@@ -19,6 +19,9 @@ type Body struct {
 	closing sync.RWMutex
 	closed  bool
 
+	lending   sync.Mutex
+	borrowers int
+
 	blocks   [][]byte
 	inMemory int64 // taken from the spool's budget
 
@@ -33,6 +36,26 @@ func (b *Body) Size() int64 { return b.size }
 
 // Sum is the SHA-256 of the bytes. For a note, that is not its key.
 func (b *Body) Sum() blob.Key { return b.sum }
+
+// Lend notes that a client holds the body until giveBack, which is for as long as it likes. It fails with ErrBusy.
+func (b *Body) Lend() (giveBack func(), err error) {
+	if b.file == nil {
+		return func() {}, nil
+	}
+	b.lending.Lock()
+	defer b.lending.Unlock()
+	if b.borrowers == 0 && !b.spool.lent.take(1) {
+		return nil, ErrBusy
+	}
+	b.borrowers++
+	return func() {
+		b.lending.Lock()
+		defer b.lending.Unlock()
+		if b.borrowers--; b.borrowers == 0 {
+			b.spool.lent.give(1)
+		}
+	}, nil
+}
 
 // Close gives the body's room back. Call it once.
 func (b *Body) Close() error {

@@ -29,6 +29,8 @@ const (
 	maxInMemory = 8 << 20
 	// maxFiles bounds descriptors, and the block of memory that each body in a file needs.
 	maxFiles = 256
+	// maxLent leaves some of those for serving other nodes, however slowly this one's clients read.
+	maxLent = maxFiles * 3 / 4
 
 	// UnknownSize is for a body whose end will show only when it comes.
 	UnknownSize = -1
@@ -53,6 +55,7 @@ type Spool struct {
 	fs                  *vfs.Watchdog
 	limits              disk.Limits
 	memory, disk, files budget
+	lent                budget // files
 	serial              atomic.Uint64
 }
 
@@ -62,7 +65,7 @@ func Open(fsys vfs.FS, memory int64, limits disk.Limits) (*Spool, error) {
 		return nil, err
 	}
 	s := &Spool{fs: vfs.Watch(fsys), limits: limits}
-	s.memory.limit, s.disk.limit, s.files.limit = memory, limits.Size, maxFiles
+	s.memory.limit, s.disk.limit, s.files.limit, s.lent.limit = memory, limits.Size, maxFiles, maxLent
 	return s, fsys.List(dir, func(name string) { _ = fsys.Remove(path.Join(dir, name)) })
 }
 

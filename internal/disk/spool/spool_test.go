@@ -151,3 +151,20 @@ func TestAReadMayOutliveTheBody(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsCannotBorrowEveryFile(t *testing.T) {
+	s, _ := open(t, 0, 1<<30)
+	for i := range maxFiles {
+		body, err := fill(s, 1<<17, random(1<<17))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer body.Close()
+		giveBack, err := body.Lend()
+		if errors.Is(err, ErrBusy) != (i >= maxLent) {
+			t.Fatalf("loan %d: %v", i, err)
+		} else if err == nil {
+			defer giveBack()
+		}
+	}
+}

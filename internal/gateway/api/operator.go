@@ -6,6 +6,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/member"
+	"driftwood/internal/room"
 )
 
 // Operated is what the calls of a network's operator need of a node.
@@ -26,8 +27,13 @@ func RegisterOperator(s *Server, node Operated) {
 		node.Drain()
 		return WriteJSON(w, http.StatusAccepted, struct{}{})
 	})
-	s.Call("GET /v1/orders", func(w http.ResponseWriter, _ *http.Request) error {
-		return WriteJSON(w, http.StatusOK, node.Orders())
+	s.Call("GET /v1/orders", func(w http.ResponseWriter, r *http.Request) error {
+		const roomPerOrder = 512
+		orders := node.Orders()
+		if err := room.Take(r.Context(), int64(len(orders))*roomPerOrder); err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, orders)
 	})
 	s.Call("POST /v1/orders", func(w http.ResponseWriter, r *http.Request) error {
 		signed, err := io.ReadAll(newUpload(w, r, int64(member.MaxOrder), errOrderTooLarge))

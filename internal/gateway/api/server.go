@@ -14,12 +14,17 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"driftwood/client"
+	"driftwood/internal/room"
 )
 
 const (
 	// headerTimeout and idleTimeout free the sockets of clients that have vanished.
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
+	// bodyTimeout is for a body that is no upload, and leaves time to answer within ten seconds.
+	bodyTimeout = 8 * time.Second
+	// maxHeader is what other servers allow. Go's own megabyte, on every connection, would fill the memory.
+	maxHeader = 8 << 10
 	// shutdownGrace lets short requests finish when the node stops, without waiting for a lecture to end.
 	shutdownGrace = 2 * time.Second
 )
@@ -29,6 +34,7 @@ type Server struct {
 	node  *timedNode
 	token string
 	mux   *http.ServeMux
+	room  room.Room
 }
 
 // New returns the API of node. Clients that are not on loopback must show token; with none, they are refused.
@@ -63,8 +69,6 @@ func (s *Server) Call(pattern string, answer Func) {
 	s.Query(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		if !isRead(r) {
 			if err := s.admitChange(r); err != nil {
-				// Before it answers, net/http reads what is left of a short body, which may never come.
-				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout))
 				return err
 			}
 		}
@@ -102,6 +106,13 @@ func (s *Server) MountPages(path string, gateway http.Handler) { s.mux.Handle("G
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if r.ContentLength != 0 {
+		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+	ctx, leave := s.room.Enter(r.Context())
+	defer leave()
+	r = r.WithContext(ctx)
 	if err := s.admit(r); err != nil {
 		WriteError(w, err)
 		return
@@ -114,12 +125,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // Serve answers on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeader}
 	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
 		return context.WithValue(ctx, ownConnection{}, new(atomic.Bool))
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(impatientListener{listener}) }()
+	go func() { failed <- server.Serve(&impatientListener{Listener: listener}) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("the API stopped: %w", err)

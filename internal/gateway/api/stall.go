@@ -2,42 +2,103 @@ package api
 
 import (
 	"errors"
+	"io"
 	"net"
 	"os"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// downloadSilence is how long a client may take nothing of an answer, which pins a body's room in the
-// spool. A limit on the whole answer would cut off slow readers. A paused player comes back with a Range.
-const downloadSilence = time.Minute
+const (
+	// downloadSilence is how long a client may take nothing of an answer, which pins a body's room in the
+	// spool. A limit on the whole answer would cut off slow readers. A paused player comes back with a Range.
+	downloadSilence = time.Minute
+	// secondLook follows a deadline that has passed. If it was this process that stood still, the client's bytes are waiting.
+	secondLook = time.Second
+	// maxConnections bounds the buffers and goroutines that clients can have the node keep.
+	maxConnections = 2048
 
-// impatientListener drops the clients of every gateway when they stop reading.
-type impatientListener struct{ net.Listener }
+	tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nRetry-After: " + retryAfterSeconds + "\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n" +
+		`{"error":"this node has too many clients: retry in a moment"}` + "\n"
+)
 
-func (l impatientListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return impatientConn{conn}, nil
+// impatientListener drops the clients of every gateway when they fall silent, and refuses those that are too many.
+type impatientListener struct {
+	net.Listener
+	open atomic.Int64
 }
 
-type impatientConn struct{ net.Conn }
-
-func (c impatientConn) Write(p []byte) (written int, err error) {
+func (l *impatientListener) Accept() (net.Conn, error) {
 	for {
-		if err := c.SetWriteDeadline(time.Now().Add(downloadSilence)); err != nil {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.open.Add(1) <= maxConnections {
+			return &impatientConn{Conn: conn, closed: sync.OnceFunc(func() { l.open.Add(-1) })}, nil
+		}
+		l.open.Add(-1)
+		_, _ = io.WriteString(conn, tooManyConnections) // a new socket has room for it
+		conn.Close()
+	}
+}
+
+type impatientConn struct {
+	net.Conn
+	closed func()
+
+	mu        sync.Mutex
+	lookAgain bool // when the read deadline passes
+}
+
+func (c *impatientConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+func (c *impatientConn) SetReadDeadline(deadline time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lookAgain = time.Until(deadline) > 0 // with one in the past, net/http ends a read of its own
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+func (c *impatientConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.extendOnce() {
+		return c.Conn.Read(p)
+	}
+	return n, err
+}
+
+func (c *impatientConn) extendOnce() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	again := c.lookAgain
+	c.lookAgain = false
+	return again && c.Conn.SetReadDeadline(time.Now().Add(secondLook)) == nil
+}
+
+func (c *impatientConn) Write(p []byte) (written int, err error) {
+	for wait := downloadSilence; ; {
+		if err := c.SetWriteDeadline(time.Now().Add(wait)); err != nil {
 			return written, err
 		}
 		n, err := c.Conn.Write(p[written:])
-		if written += n; n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		switch written += n; {
+		case !errors.Is(err, os.ErrDeadlineExceeded), n == 0 && wait == secondLook:
 			return written, err
+		case n == 0:
+			wait = secondLook
+		default:
+			wait = downloadSilence
 		}
 	}
 }
 
 // CloseWrite lets net/http deliver a refusal to a client that is still sending.
-func (c impatientConn) CloseWrite() error {
+func (c *impatientConn) CloseWrite() error {
 	if tcp, ok := c.Conn.(*net.TCPConn); ok {
 		return tcp.CloseWrite()
 	}

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
@@ -88,6 +89,33 @@ func TestAnUploadThatStallsIsRefusedByEveryGateway(t *testing.T) {
 				if err != nil || answer.StatusCode < http.StatusBadRequest || isAdmitted == (answer.StatusCode == http.StatusUnauthorized) {
 					t.Errorf("%s with the token %q: got %+v, %v", call, shown, answer, err)
 				}
+			}
+		})
+	}
+}
+
+// net/http waits for a body that was announced before it answers, and the answer's blob is held meanwhile.
+func TestABodyThatNeverComesHoldsNoAnswerUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body := strings.Repeat("x", 1<<20)
+		client := connect(t, api.New(newFakeNode(body), ""))
+		fmt.Fprint(client, "GET /v1/blobs/", blob.KeyOf([]byte(body)), " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
+		client.SetReadDeadline(time.Now().Add(10 * time.Second))
+		if _, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The silence may be the node's own, if it was paused.
+func TestASilenceIsNoFaultOfTheBody(t *testing.T) {
+	for silence, want := range map[time.Duration]int{30*time.Second + time.Millisecond: http.StatusCreated, time.Minute: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			client := connect(t, api.New(newFakeNode(), token))
+			fmt.Fprint(client, "POST /v1/blobs HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer ", token, "\r\nContent-Length: 2\r\n\r\n1")
+			defer time.AfterFunc(silence, func() { fmt.Fprint(client, "2") }).Stop()
+			if answer, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || answer.StatusCode != want {
+				t.Errorf("after %v: got %+v, %v", silence, answer, err)
 			}
 		})
 	}

@@ -5,9 +5,11 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/room"
 )
 
 // uploadSilence is how long an upload may send nothing before it loses its place in the node.
@@ -25,6 +27,15 @@ func Upload(w http.ResponseWriter, r *http.Request) io.Reader {
 	return newUpload(w, r, math.MaxInt64, nil)
 }
 
+// TakeRoomForBody is for a call that parses up to limit bytes of its request's body in memory.
+func TakeRoomForBody(r *http.Request, limit int64) error {
+	const growth = 64 // of the tersest JSON or XML, when it is parsed
+	if r.ContentLength >= 0 {
+		limit = min(limit, r.ContentLength)
+	}
+	return room.Take(r.Context(), growth*limit)
+}
+
 func newUpload(w http.ResponseWriter, r *http.Request, limit int64, tooLarge error) *upload {
 	return &upload{http.MaxBytesReader(w, r.Body, limit), http.NewResponseController(w), tooLarge}
 }
@@ -39,6 +50,8 @@ func (u *upload) Read(p []byte) (int, error) {
 		_ = u.connection.SetReadDeadline(time.Time{})
 	case overLimit:
 		err = u.tooLarge
+	case errors.Is(err, os.ErrDeadlineExceeded): // which says nothing against the body
+		err = Errorf(client.ErrRetryLater, "the upload fell silent, so send it again: %w", err)
 	default:
 		err = Errorf(client.ErrInvalid, "the upload broke off, so send it again: %w", err)
 	}

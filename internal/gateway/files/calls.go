@@ -58,7 +58,7 @@ func (c *Courses) describe(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (c *Courses) writeItem(w http.ResponseWriter, r *http.Request, status int, found Found) error {
-	entries, err := c.Library.List(r.Context(), found.Entry)
+	entries, err := c.List(r.Context(), found)
 	if err != nil {
 		return err
 	}

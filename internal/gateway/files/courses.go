@@ -15,11 +15,15 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/room"
 )
 
 // patience rides out the loss of a holder. A player cannot be told to retry once its answer has begun,
 // and would sooner stall than stop.
 const patience = 15 * time.Second
+
+// roomPerEntry is about what one entry of a listing takes, on its way from the manifest to the answer.
+const roomPerEntry = 1 << 10
 
 // Courses finds published things by key or name, and path.
 type Courses struct {
@@ -67,6 +71,15 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (found Found, err 
 		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, found.Edition.Number, path)
 	}
 	return found, err
+}
+
+// List returns the entries of a folder, with room to write an answer about them.
+func (c *Courses) List(ctx context.Context, folder Found) (manifest.Folder, error) {
+	entries, err := c.Library.List(ctx, folder.Entry)
+	if err != nil {
+		return nil, err
+	}
+	return entries, room.Take(ctx, int64(len(entries))*roomPerEntry)
 }
 
 func (c *Courses) recentEdition(ctx context.Context, text string) (names.Resolved, error) {

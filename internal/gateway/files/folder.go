@@ -27,7 +27,7 @@ var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
 
 // serveFolder answers with a folder's own index.html, or else with a list of its entries.
 func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {
-	entries, err := c.Library.List(r.Context(), folder.Entry)
+	entries, err := c.List(r.Context(), folder)
 	if err != nil {
 		api.WriteError(w, err)
 		return

@@ -28,19 +28,31 @@ func (s inProcess) Put(ctx context.Context, key blob.Key, body []byte) error {
 }
 
 func (s inProcess) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
+	body, err := s.Lend(ctx, key, limit)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return course.ReadBlob(body, body.Size, limit)
+}
+
+func (s inProcess) Lend(ctx context.Context, key blob.Key, limit int64) (course.Body, error) {
 	fetched, err := s.node.Get(ctx, key)
 	if err != nil {
-		return nil, withKind(err)
+		return course.Body{}, withKind(err)
 	}
-	defer fetched.Body.Close()
 	size, err := fetched.Body.Seek(0, io.SeekEnd)
 	if err == nil {
 		_, err = fetched.Body.Seek(0, io.SeekStart)
 	}
-	if err != nil {
-		return nil, withKind(err)
+	if err == nil && size > limit {
+		err = client.ErrTooLarge
 	}
-	return course.ReadBlob(fetched.Body, size, limit)
+	if err != nil {
+		fetched.Body.Close()
+		return course.Body{}, withKind(err)
+	}
+	return course.Body{ReadSeekCloser: fetched.Body, Size: size}, nil
 }
 
 func (s inProcess) Copies(ctx context.Context, key blob.Key) (int, error) {

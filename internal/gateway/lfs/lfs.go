@@ -20,8 +20,8 @@ import (
 
 const (
 	mediaType = "application/vnd.git-lfs+json"
-	// maxBatch has room for 10,000 objects. git-lfs asks about 100 at a time.
-	maxBatch = 1 << 20
+	// maxBatch has room for maxObjects. git-lfs asks about 100 at a time.
+	maxBatch, maxObjects = 1 << 20, 10_000
 )
 
 // Register adds /lfs/ to server.
@@ -59,6 +59,9 @@ type refusal struct {
 // batch offers the action for every object, without asking the network. For an upload that is
 // needed: "the server has it" would let a push succeed on the strength of an unacknowledged copy.
 func batch(w http.ResponseWriter, r *http.Request) error {
+	if err := api.TakeRoomForBody(r, maxBatch); err != nil {
+		return err
+	}
 	var request batchMessage
 	if err := json.NewDecoder(io.LimitReader(r.Body, maxBatch)).Decode(&request); err != nil {
 		return api.Errorf(client.ErrInvalid, "this is no batch request: %w", err)
@@ -68,6 +71,9 @@ func batch(w http.ResponseWriter, r *http.Request) error {
 	}
 	if request.HashAlgo != "" && request.HashAlgo != "sha256" {
 		return api.Errorf(client.ErrConflict, "objects are named by sha256 alone")
+	}
+	if len(request.Objects) > maxObjects {
+		return api.Errorf(client.ErrTooLarge, "ask about %d objects at most", maxObjects)
 	}
 	objects := make([]object, len(request.Objects))
 	for i, asked := range request.Objects {

@@ -81,9 +81,12 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 		view.modified = found.Edition.Time
 	}
 	if depth == "1" {
-		if view.entries, err = g.courses.Library.List(r.Context(), found.Entry); err != nil {
+		if view.entries, err = g.courses.List(r.Context(), found); err != nil {
 			return err
 		}
+	}
+	if err := api.TakeRoomForBody(r, maxRequest); err != nil {
+		return err
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, maxRequest)
 	handler := webdav.Handler{FileSystem: view, LockSystem: webdav.NewMemLS()}

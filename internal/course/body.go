@@ -1,0 +1,140 @@
+package course
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/room"
+)
+
+// Body is a blob that has been checked against its key. Whoever is given one closes it.
+type Body struct {
+	io.ReadSeekCloser
+	Size int64
+}
+
+// A Lender is a Store that lets a blob be read where it lies, so that a reader needs no memory of its own.
+type Lender interface {
+	// Lend is Get without the copy.
+	Lend(ctx context.Context, key blob.Key, limit int64) (Body, error)
+}
+
+// borrow gets a blob from any Store.
+func borrow(ctx context.Context, store Store, key blob.Key, limit int64) (Body, error) {
+	if lender, ok := store.(Lender); ok {
+		return lender.Lend(ctx, key, limit)
+	}
+	data, err := store.Get(ctx, key, limit)
+	if err != nil {
+		return Body{}, err
+	}
+	if blob.KeyOf(data) != key {
+		return Body{}, errors.New("the node sent other bytes")
+	}
+	return Body{inMemory{bytes.NewReader(data), data}, int64(len(data))}, nil
+}
+
+type inMemory struct {
+	*bytes.Reader
+	data []byte
+}
+
+func (inMemory) Close() error { return nil }
+
+// release closes the body, if there is one.
+func (b Body) release() {
+	if b.ReadSeekCloser != nil {
+		b.Close()
+	}
+}
+
+// all returns the bytes from the start.
+func (b Body) all() ([]byte, error) {
+	if m, ok := b.ReadSeekCloser.(inMemory); ok {
+		return m.data, nil
+	}
+	data := make([]byte, b.Size)
+	_, err := b.readAt(data, 0)
+	return data, err
+}
+
+// readAt fills p, unless the body ends first.
+func (b Body) readAt(p []byte, offset int64) (n int, err error) {
+	if _, err = b.Seek(offset, io.SeekStart); err == nil {
+		n, err = io.ReadFull(b, p[:min(int64(len(p)), b.Size-offset)])
+	}
+	if err != nil {
+		return n, fmt.Errorf("%w: the blob broke off: %v", client.ErrRetryLater, err)
+	}
+	return n, nil
+}
+
+// manifest returns the text of a manifest, with room for that and for what it is parsed into.
+func (b Body) manifest(ctx context.Context) ([]byte, error) {
+	if b.Size > manifest.MaxFolderSize {
+		return nil, manifest.Malformed("%d bytes is over the limit of %d", b.Size, manifest.MaxFolderSize)
+	}
+	if err := room.Take(ctx, 3*b.Size); err != nil {
+		return nil, err
+	}
+	return b.all()
+}
+
+func (l *Library) open(ctx context.Context, key blob.Key, limit int64) (Body, error) {
+	body, err := borrow(ctx, l.store, key, limit)
+	switch {
+	case errors.Is(err, client.ErrTooLarge):
+		return Body{}, manifest.Malformed("%s has more than the %d bytes that it may have here", key, limit)
+	case err != nil:
+		return Body{}, fmt.Errorf("get %s: %w", key, err)
+	}
+	return body, nil
+}
+
+func (l *Library) openPart(ctx context.Context, span Span) (Body, error) {
+	body, err := l.open(ctx, span.Key, span.Size)
+	if err == nil && body.Size != span.Size {
+		body.Close()
+		return Body{}, manifest.Malformed("part %s has %d bytes, not %d", span.Key, body.Size, span.Size)
+	}
+	return body, err
+}
+
+// Read returns the verified bytes of a span.
+func (l *Library) Read(ctx context.Context, span Span) ([]byte, error) {
+	body, err := l.openPart(ctx, span)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return body.all()
+}
+
+func (l *Library) getManifest(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
+	body, err := l.open(ctx, key, limit)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return body.manifest(ctx)
+}
+
+// plainFile returns a blob as a file of its own bytes.
+func (l *Library) plainFile(ctx context.Context, key blob.Key) (manifest.Entry, error) {
+	body, err := l.open(ctx, key, blob.MaxSize)
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	defer body.Close()
+	return wholeFile(key, body.Size), nil
+}
+
+func wholeFile(key blob.Key, size int64) manifest.Entry {
+	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: key, Size: size}
+}

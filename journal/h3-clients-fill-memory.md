@@ -1,0 +1,18 @@
+# H3: any local login could fill a node's memory, or pin its spool
+
+**How it showed.** Sixteen slow readers of one 64 MiB blob under `/files/` took 1.1 GB. And 270 gets that announced a body and never sent it
+held every file of the spool, so that the node could not read its own copies. Found by an independent review of 7103b56.
+
+**Cause.** The gateways copied each part out of the spool, which is bounded, into memory of the request's own, which was not.
+Before it answers, `net/http` reads what is left of a request's body, and only refused changes had a deadline for that.
+
+**Fix.** A reader now reads its part where it lies in the spool (`course.Lender`). Clients may hold three quarters of the spool's files, so other nodes are still served.
+What else a request can make the node hold (manifests, listings, the bodies of LFS batches and of `PROPFIND`, the list of orders) comes out of one bound of 32 MiB (`room`).
+Every request with a body has a deadline. Headers and connections are bounded too. Beyond any of these the answer is 503.
+
+Uploads of whole files by the node's own user (`POST /v1/files`, an LFS push) are not counted in `room`. Other logins may not make them.
+
+**Cost.** A player that pauses keeps one part in the spool, so with hundreds of paused players on one node others get 503 until those are dropped, after a minute or two.
+A header over 8 KiB is refused, and so is the 2,049th connection. No format changes.
+
+**Tests.** `TestAReaderTakesNoCopyOfItsBlob`, `TestABodyThatNeverComesHoldsNoAnswerUp`, `TestClientsCannotBorrowEveryFile` and `TestRequestsShareOneBound`.
