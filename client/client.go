@@ -1,11 +1,12 @@
 // Package client talks to a Driftwood node's HTTP API.
 //
-// Each call is one attempt; wrap it in [Retry] to ride out [ErrRetryLater]. A blob's bytes are checked
+// Each call is one attempt; wrap it in [Retry] to ride out [ErrRetryLater]. It gives up on a node that has stopped answering. A blob's bytes are checked
 // against its key here as well as in the node, so a faulty node or proxy cannot pass off wrong ones.
 package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -102,6 +103,40 @@ func (c *Client) Drain(ctx context.Context) error {
 // Do sends a request, for the calls that this package does not wrap. A refusal is returned as an
 // [*Error]. Otherwise the caller closes the answer's body.
 func (c *Client) Do(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	watched, stop := c.watch(ctx)
+	response, err := c.send(watched, method, path, body)
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	if response.Body = (watchedBody{response.Body, stop}); response.StatusCode < http.StatusBadRequest {
+		return response, nil
+	}
+	defer response.Body.Close()
+	if err = refusal(response); errors.Is(err, ErrNotFound) {
+		return nil, cmp.Or(c.checkBase(watched), err)
+	}
+	return nil, err
+}
+
+// checkBase makes sure that a 404 is about what was asked for. Below a wrong path, a node finds nothing at all.
+func (c *Client) checkBase(ctx context.Context) error {
+	if base, err := url.Parse(c.base); err != nil || base.Path == "" && base.RawQuery == "" && base.Fragment == "" {
+		return err
+	}
+	response, err := c.send(ctx, http.MethodGet, "/v1/status", nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var status Status
+	if json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(&status) != nil || status.ID == "" {
+		return fmt.Errorf("%w at %s: give its address without a path", ErrUnreachable, c.base)
+	}
+	return nil
+}
+
+func (c *Client) send(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.URL(path), body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -115,10 +150,6 @@ func (c *Client) Do(ctx context.Context, method, path string, body io.Reader) (*
 			return nil, context.Cause(ctx)
 		}
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.base, errors.Unwrap(err))
-	}
-	if response.StatusCode >= http.StatusBadRequest {
-		defer response.Body.Close()
-		return nil, refusal(response)
 	}
 	return response, nil
 }

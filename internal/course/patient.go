@@ -6,6 +6,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/due"
 	"driftwood/internal/ring"
 )
 
@@ -23,11 +24,11 @@ func (p patient) Put(ctx context.Context, key blob.Key, body []byte) error {
 }
 
 func (p patient) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
-	return client.Retry(ctx, p.patience, func() ([]byte, error) { return p.store.Get(ctx, key, limit) })
+	return client.Retry(ctx, due.Patience(ctx, p.patience), func() ([]byte, error) { return p.store.Get(ctx, key, limit) })
 }
 
 func (p patient) Lend(ctx context.Context, key blob.Key, limit int64) (Body, error) {
-	return client.Retry(ctx, p.patience, func() (Body, error) { return borrow(ctx, p.store, key, limit) })
+	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (Body, error) { return borrow(ctx, p.store, key, limit) })
 }
 
 // Copies is asked once: whoever cannot count the copies puts the blob again.
@@ -36,7 +37,7 @@ func (p patient) Copies(ctx context.Context, key blob.Key) (int, error) {
 }
 
 func (p patient) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
-	return client.Retry(ctx, p.patience, func() (bool, error) { return p.store.TakenDown(ctx, key) })
+	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (bool, error) { return p.store.TakenDown(ctx, key) })
 }
 
 func (p patient) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
@@ -44,14 +45,14 @@ func (p patient) PostNote(ctx context.Context, label string, serial uint32, text
 }
 
 func (p patient) Notes(ctx context.Context, label string, from ring.ID) (Listing, error) {
-	return client.Retry(ctx, p.patience, func() (Listing, error) { return p.store.Notes(ctx, label, from) })
+	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (Listing, error) { return p.store.Notes(ctx, label, from) })
 }
 
 func (p patient) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
-	return client.Retry(ctx, p.patience, func() ([]byte, error) { return p.store.ReadNote(ctx, key) })
+	return client.Retry(ctx, due.Patience(ctx, p.patience), func() ([]byte, error) { return p.store.ReadNote(ctx, key) })
 }
 
 func (p patient) retry(ctx context.Context, attempt func() error) error {
-	_, err := client.Retry(ctx, p.patience, func() (struct{}, error) { return struct{}{}, attempt() })
+	_, err := client.Retry(ctx, due.Patience(ctx, p.patience), func() (struct{}, error) { return struct{}{}, attempt() })
 	return err
 }

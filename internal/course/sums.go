@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/memo"
+	"driftwood/internal/due"
 )
 
 // A file that was cut is no blob, so its sha256sum is no key. Its publisher posts a hint under that sum:
@@ -138,7 +139,7 @@ func (l *Library) blobOrProof(ctx context.Context, key blob.Key, asBlob func(con
 		if file, ok := l.proofs.proven.Get(key); ok { // an earlier proof ended while asBlob waited
 			return file, nil
 		}
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proofTimeout)
+		ctx, cancel := context.WithTimeout(due.Without(context.WithoutCancel(ctx)), proofTimeout)
 		defer cancel()
 		return l.TryHints(ctx, key, func(file manifest.Entry) error { return l.prove(ctx, file) })
 	})

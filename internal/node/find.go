@@ -29,6 +29,8 @@ func (n *Node) Lookup(ctx context.Context, key blob.Key) (client.Route, error) {
 
 // Where implements api.Node.
 func (n *Node) Where(ctx context.Context, key blob.Key) (client.Placement, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
+	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Placement, error)) {
 		// Holders do not tell their roles, but the window has those of all that are still keepers.
 		n.overlay.Lookup(now, partition.Of(key).Start(), true, func(now peer.Time, found peer.Found) {

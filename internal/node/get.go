@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/node/shelf"
 	"driftwood/internal/peer"
@@ -23,9 +24,8 @@ import (
 const (
 	// maxSearches bounds the keys that are being looked for at once.
 	maxSearches = 1024
-	// answerLimit keeps a call of several steps, each with a limit of its own, within the API's ten seconds.
-	// The rest is for an overloaded machine, where a call waits before it is read and again before it is answered.
-	answerLimit = 8 * time.Second
+	// answerLimit bounds a call of several steps, each with a limit of its own.
+	answerLimit = due.Limit
 )
 
 var (
@@ -90,7 +90,7 @@ type search struct {
 
 // obtain finds a blob or a note, on this node or else on the network.
 func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fetched, error) {
-	deadline := time.Now().Add(answerLimit)
+	deadline := time.Now().Add(due.Step(ctx))
 	if err := n.catchUp(ctx); err != nil {
 		return nil, api.Fetched{}, err
 	}

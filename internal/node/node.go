@@ -93,7 +93,8 @@ type Node struct {
 	orders   *orders.Gossip
 	searches map[blob.Key]*search
 	campuses campusNames
-	resting  string // why
+	heard    peer.Time // when gossip last came, if ever
+	resting  string    // why
 	started  peer.Time
 	founded  bool // it has seen the order that founded the network
 	revoked  bool // it has seen the order that expels it
@@ -193,8 +194,8 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
 	n.storage.Witness.Load(remembered.stamps)
 	n.storage.Start(now, storage.Boot{Founder: founder, Damaged: damaged})
-	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses})
-	n.mux.Attach(mux.Lookups, overhearing{n.overlay.Router(), n.campuses})
+	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses, &n.heard})
+	n.mux.Attach(mux.Lookups, overhearing{n.overlay.Router(), n.campuses, &n.heard})
 	if err := n.startOrders(now, founder); err != nil {
 		return err
 	}

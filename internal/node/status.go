@@ -13,6 +13,8 @@ import (
 const (
 	// joinPatience is how long joining may take before it counts as a trouble.
 	joinPatience = 10 * time.Second
+	// lostAfter is fifteen rounds of gossip without a word.
+	lostAfter = 30 * time.Second
 	// clockSlack is well over the few seconds beyond which each first contact costs an extra round trip.
 	clockSlack = 10 * time.Second
 )
@@ -66,14 +68,15 @@ func (n *Node) describeAll(infos []peer.Info) (peers []client.Peer) {
 // no more of them than the authority has issued.
 type campusNames map[peer.Campus]string
 
-// overhearing is a layer whose messages also teach the names of campuses.
+// overhearing is a layer whose messages also teach the names of campuses, and show that this node is in touch.
 type overhearing struct {
 	peer.Layer
 	names campusNames
+	heard *peer.Time
 }
 
 func (o overhearing) Receive(now peer.Time, from peer.Identity, message []byte) {
-	o.names[from.Campus] = from.CampusName
+	o.names[from.Campus], *o.heard = from.CampusName, now
 	o.Layer.Receive(now, from, message)
 }
 
@@ -88,11 +91,12 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	add := func(code, format string, args ...any) {
 		found = append(found, trouble{code, fmt.Sprintf(format, args...)})
 	}
+	lost := !n.overlay.Ready() || n.heard > 0 && now-n.heard > lostAfter
 	if n.revoked {
 		add("revoked", "the authority has revoked this node: ask the network's operator for a new credential")
-	} else if link := n.link.Stats(); !n.overlay.Ready() && link.Refusals > 0 {
+	} else if link := n.link.Stats(); lost && link.Refusals > 0 {
 		add("refused", "other nodes refuse this one: %v", link.Refusal)
-	} else if !n.overlay.Ready() && now-n.started > joinPatience {
+	} else if lost && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
 	} else if !n.founded && now-n.started > joinPatience {
 		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+

@@ -133,6 +133,16 @@ func (c *Canvass[M, P]) Flowing() (longest time.Duration) {
 	return longest
 }
 
+// Moved is when a peer that is still at work last made progress, or zero.
+func (c *Canvass[M, P]) Moved() (last peer.Time) {
+	for _, call := range c.calls {
+		if call.progress > 0 {
+			last = max(last, call.movedAt)
+		}
+	}
+	return last
+}
+
 // Close ends it: nothing more is sent or heard.
 func (c *Canvass[M, P]) Close()       { c.closed = true }
 func (c *Canvass[M, P]) Closed() bool { return c.closed }

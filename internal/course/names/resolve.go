@@ -11,6 +11,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/due"
 	"driftwood/internal/ring"
 )
 
@@ -40,7 +41,7 @@ type lookup struct {
 func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveLimit)
 	defer cancel()
-	online, cancel := context.WithTimeout(ctx, searchLimit)
+	online, cancel := context.WithTimeout(ctx, min(searchLimit, due.Step(ctx)))
 	defer cancel()
 
 	// The editions are listed while the owner is looked for. They are usually all the owner's.

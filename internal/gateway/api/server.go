@@ -14,6 +14,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"driftwood/client"
+	"driftwood/internal/due"
 	"driftwood/internal/room"
 )
 
@@ -110,7 +111,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	ctx, leave := s.room.Enter(r.Context())
+	ctx, leave := s.room.Enter(due.Start(r.Context()))
 	defer leave()
 	r = r.WithContext(ctx)
 	if err := s.admit(r); err != nil {

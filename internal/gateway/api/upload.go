@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/due"
 	"driftwood/internal/room"
 )
 
@@ -24,6 +25,7 @@ type upload struct {
 
 // Upload returns a request's body, of any size. Reading it fails if the client falls silent.
 func Upload(w http.ResponseWriter, r *http.Request) io.Reader {
+	due.Met(r.Context())
 	return newUpload(w, r, math.MaxInt64, nil)
 }
 

@@ -15,11 +15,12 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/due"
 	"driftwood/internal/room"
 )
 
 // patience rides out the loss of a holder. A player cannot be told to retry once its answer has begun,
-// and would sooner stall than stop.
+// and would sooner stall than stop. Until then the call's own deadline holds.
 const patience = 15 * time.Second
 
 // roomPerEntry is about what one entry of a listing takes, on its way from the manifest to the answer.
@@ -87,5 +88,5 @@ func (c *Courses) recentEdition(ctx context.Context, text string) (names.Resolve
 	if err != nil {
 		return names.Resolved{}, err
 	}
-	return client.Retry(ctx, patience, func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
+	return client.Retry(ctx, due.Patience(ctx, patience), func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
 }

@@ -2,12 +2,14 @@ package files
 
 import (
 	"cmp"
+	"context"
 	"mime"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 )
 
@@ -34,7 +36,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	file.MarkConfirmed(w)
 	// A player that asks for a later part of the file has begun too.
 	part := r.Header.Get("Range")
-	held := &heldStatus{ResponseWriter: w}
+	held := &heldStatus{ResponseWriter: w, call: r.Context()}
 	reader := c.Library.NewReader(api.WithStreaming(r.Context(), func() bool {
 		return held.sent.Load() || part != "" && !strings.HasPrefix(part, "bytes=0-")
 	}), file.Entry)
@@ -73,6 +75,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 // had is a proper refusal. A later failure ends the answer short of its Content-Length.
 type heldStatus struct {
 	http.ResponseWriter
+	call   context.Context
 	status int
 	sent   atomic.Bool
 }
@@ -88,6 +91,7 @@ func (w *heldStatus) finish(err error) {
 	if w.sent.Swap(true) {
 		return
 	}
+	due.Met(w.call)
 	if err != nil {
 		for _, name := range []string{"Content-Length", "Content-Range", "Content-Disposition", "ETag"} {
 			w.Header().Del(name)

@@ -108,7 +108,7 @@ func (s *Service) Where(now peer.Time, key blob.Key, done func(peer.Time, []Hold
 		switch over = true; {
 		case s.Inventory.Banned(key):
 			done(now, nil, env.ErrGone)
-		case look.recorded:
+		case len(holders) > 0:
 			done(now, holders, nil)
 		default:
 			done(now, nil, verdict)

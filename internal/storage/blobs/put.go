@@ -49,7 +49,8 @@ type put struct {
 	began peer.Time
 	done  func(peer.Time, []ring.ID, error)
 	over  bool
-	until peer.Time // its deadline
+	until peer.Time // its deadline, if its bytes keep moving
+	moved peer.Time // when they last did
 	tries int       // of a step that has failed
 
 	candidates []peer.Info // the preference list first
@@ -65,7 +66,7 @@ type put struct {
 // the holders are at least three, and each has synced it. A note is a blob that Notes must list, so its
 // record cannot go to the fallback partition.
 func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done func(peer.Time, []ring.ID, error)) {
-	p := &put{Service: s, key: key, size: size, note: note, began: now, done: done}
+	p := &put{Service: s, key: key, size: size, note: note, began: now, moved: now, done: done}
 	if size > chainAbove {
 		s.largePuts++
 	}
@@ -90,11 +91,17 @@ func (p *put) watch(now peer.Time) {
 	if flowing := min(p.stores.Flowing(), p.timeAt(slowestRate)); flowing > p.timeAt(crawlRate)+timeLimit/2 {
 		p.until = max(p.until, p.began+timeLimit+flowing)
 	}
-	if now >= p.until {
+	if deadline := p.deadline(); now >= deadline {
 		p.fail(now)
 	} else {
-		p.Alarms.SetUnless(min(now+budget.Call/2, p.until), p.isOver, p.watch)
+		p.Alarms.SetUnless(min(now+budget.Call/2, deadline), p.isOver, p.watch)
 	}
+}
+
+// deadline gives a large body its time on the wire only while it is there.
+func (p *put) deadline() peer.Time {
+	p.moved = max(p.moved, p.stores.Moved())
+	return min(p.until, p.moved+timeLimit)
 }
 
 func (p *put) findKeepers(now peer.Time) {
@@ -130,14 +137,14 @@ func (p *put) findKeepers(now peer.Time) {
 func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 	p.stores = &rpc.Canvass[intake.Receipt, *intake.Receipt]{
 		Endpoint: p.Calls, Kind: rpc.Store, Request: p.storeRequest, Ranked: p.ranked, Width: p.width,
-		Heard: func(_ peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
+		Heard: func(now peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
 			if receipt == intake.Busy {
 				p.stores.Overloaded()
 			}
 			if receipt != intake.Stored {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
-				p.holders = append(p.holders, keeper)
+				p.holders, p.moved = append(p.holders, keeper), now
 			}
 		},
 	}
@@ -273,7 +280,7 @@ func (p *put) holderIDs() (ids []ring.ID) {
 // again tries a step once more after a pause. All but the first such try are extra work, and are skipped if that cannot be afforded.
 func (p *put) again(now peer.Time, step func(peer.Time)) {
 	pause := budget.Answer << min(p.tries/2, 2)
-	if p.tries++; now+pause+slowStep > p.until {
+	if p.tries++; now+pause+slowStep > p.deadline() {
 		p.fail(now)
 		return
 	}

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestANodeThatHasLostTheRingSaysSo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for half a minute of silence")
+	}
+	f := newFleet(t).grow(2)
+	if troubles := f.nodes[0].Status().Troubles; slices.Contains(troubles, "alone") {
+		t.Fatal(troubles)
+	}
+	f.cutPower(f.nodes[1])
+	f.eventually(func() error {
+		if troubles := f.nodes[0].Status().Troubles; !slices.Contains(troubles, "alone") {
+			return fmt.Errorf("its troubles are %v", troubles)
+		}
+		return nil
+	})
+}
