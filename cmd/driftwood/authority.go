@@ -83,7 +83,7 @@ func (c foundCommand) Run() error {
 type authorityIssueCommand struct {
 	authorityDir
 	Campus    string        `required:"" placeholder:"NAME" help:"Where the node is. Nodes prefer to read from their own campus."`
-	Out       string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the credential."`
+	Out       string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the credential. No file is overwritten."`
 	NoPublish bool          `help:"Withhold the right to publish."`
 	NoStore   bool          `help:"Withhold the right to keep durable copies for the network."`
 	Reader    bool          `help:"Withhold both: it may only read."`
@@ -99,6 +99,9 @@ func (c authorityIssueCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if err := keyfile.Vacate(c.Out, issuer.Network()); err != nil {
+		return err
+	}
 	terms := member.Terms{Campus: c.Campus, MayPublish: !c.Reader && !c.NoPublish, MayStore: !c.Reader && !c.NoStore}
 	if c.ValidFor != 0 {
 		terms.Expires = member.ExpiryAt(time.Now().Add(c.ValidFor))
@@ -107,7 +110,7 @@ func (c authorityIssueCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := keyfile.Save(c.Out, credential); err != nil {
+	if err := keyfile.SaveNew(c.Out, credential); err != nil {
 		return err
 	}
 	_, err = fmt.Println(credential.ID)

@@ -45,6 +45,10 @@ func (c joinCommand) Run(ctx context.Context) error {
 	if c.NoStart {
 		return nil
 	}
+	if folders.IsAnothers(folders.Default().Data) {
+		fmt.Println("The node runs under an account of its own. To start it: systemctl start driftwood")
+		return nil
+	}
 	fmt.Println("Running the node until Ctrl-C. To keep it running in the background: driftwood service install")
 	return run(ctx, []string{"node"})
 }

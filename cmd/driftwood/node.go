@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/gateway/ui"
 	"driftwood/internal/gateway/webdav"
 	"driftwood/internal/host"
+	"driftwood/internal/host/folders"
 	"driftwood/internal/member"
 	"driftwood/internal/member/enrol"
 	"driftwood/internal/member/keyfile"
@@ -51,6 +52,9 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	config, err := c.config()
 	if err != nil {
 		return err
+	}
+	if c.Data == folders.Default().Data && folders.IsAnothers(c.Data) {
+		return fmt.Errorf("%s belongs to another account, which could not read what root writes there: run `systemctl start driftwood`, or choose another folder with --data", c.Data)
 	}
 	listener, err := net.Listen("tcp", netip.AddrPort(c.API).String())
 	if err != nil {

@@ -113,7 +113,8 @@ func checkClock(now time.Time) Finding {
 
 // checkDisk writes as a put would.
 func checkDisk(dir string) Finding {
-	const check, probe = "disk", "doctor"
+	const check = "disk"
+	probe := "doctor-" + rand.Text()
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return finding(check, Notice, "%s does not exist yet: the node makes it when it first starts", dir)
 	}

@@ -18,6 +18,7 @@ type Credential struct {
 	Certificate
 	PrivateKey ed25519.PrivateKey
 	Enrolment
+	Receipt []byte // the authority's signed copy of its record of an enrolled member, in case it loses that
 }
 
 // Secret is the same for all members of a network. It lets a node tell a stranger's datagram from a
@@ -69,6 +70,7 @@ func (c Credential) Marshal() []byte {
 	w.Raw(c.PrivateKey.Seed())
 	if c.Authority != "" {
 		c.Enrolment.Write(&w)
+		w.Raw(c.Receipt)
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: credentialType, Bytes: w, Headers: map[string]string{
 		"Network":     c.Network.String(),
@@ -93,6 +95,9 @@ func ParseCredential(text []byte) (c Credential, err error) {
 	seed := r.Raw(ed25519.SeedSize)
 	if r.More() {
 		c.Enrolment = ReadEnrolment(r)
+	}
+	if r.More() {
+		c.Receipt = r.Rest()
 	}
 	if !r.OK() {
 		return Credential{}, errors.New("it is cut short or damaged")

@@ -49,6 +49,7 @@ func refuse(why string, args ...any) error {
 type Grant struct {
 	member.Certificate
 	RenewAfter member.Expiry
+	Receipt    []byte
 }
 
 // Invite records an invitation.
@@ -118,7 +119,8 @@ func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitatio
 		end = until
 	}
 	terms := member.Terms{Campus: invitation.Campus, MayPublish: invitation.MayPublish, MayStore: invitation.MayStore, Expires: member.ExpiryAt(end)}
-	return Grant{a.issuer.Certify(id, key, terms), member.ExpiryAt(now.Add(invitation.Lease / 3))}, nil
+	receipt, err := a.receipt(id, invitation)
+	return Grant{a.issuer.Certify(id, key, terms), member.ExpiryAt(now.Add(invitation.Lease / 3)), receipt}, err
 }
 
 // spend claims the first free use. Uses are numbered without gaps, so a binary search finds it.

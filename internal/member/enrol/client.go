@@ -31,7 +31,12 @@ func Join(ctx context.Context, token Token) (member.Credential, error) {
 func Renew(ctx context.Context, old member.Credential) (member.Credential, error) {
 	var request wire.Writer
 	old.Certificate.Write(&request)
-	return apply(ctx, old, renewPath, request)
+	request.Raw(old.Receipt)
+	renewed, err := apply(ctx, old, renewPath, request)
+	if err == nil && renewed.Expires < old.Expires {
+		return member.Credential{}, fmt.Errorf("the authority offers a certificate that ends earlier, at %v: have the network's operator check its clock", renewed.Expires)
+	}
+	return renewed, err
 }
 
 func apply(ctx context.Context, c member.Credential, path string, request []byte) (member.Credential, error) {
@@ -43,7 +48,7 @@ func apply(ctx context.Context, c member.Credential, path string, request []byte
 	r := wire.NewReader(answer)
 	r.Fill(c.Secret[:])
 	c.Certificate, c.Enrolment = member.ReadCertificate(r), member.ReadEnrolment(r)
-	c.Authority = server
+	c.Authority, c.Receipt = server, r.Rest()
 	if !r.OK() || c.Key != member.PublicKeyOf(c.PrivateKey) || !c.Network.Certified(c.Certificate) {
 		return member.Credential{}, fmt.Errorf("the authority at %s gave an answer that this version cannot use: upgrade Driftwood", server)
 	}

@@ -89,6 +89,11 @@ func (s *Server) renew(key member.PublicKey, r *wire.Reader) (authority.Grant, e
 	if s.Authority.Network().Certified(old) && !s.renewed.take(s.Now(), old.ID, renewalsPerMinute) {
 		return authority.Grant{}, errTooOften
 	}
+	if r.More() {
+		if err := s.Authority.Recall(old.ID, r.Rest()); err != nil {
+			return authority.Grant{}, err
+		}
+	}
 	return s.Authority.Renew(old, s.Now())
 }
 
@@ -124,6 +129,7 @@ func (s *Server) granting(event string, decide func(member.PublicKey, *wire.Read
 			enrolment.Sample = s.sample(r.Context())
 		}
 		enrolment.Write(&answer)
+		answer.Raw(grant.Receipt)
 		_, _ = w.Write(answer) // If this fails there is nobody to tell.
 	}
 }

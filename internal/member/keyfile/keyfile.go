@@ -37,6 +37,33 @@ func Save(path string, credential member.Credential) error {
 	return nil
 }
 
+// SaveNew writes a credential where there is no file.
+func SaveNew(path string, credential member.Credential) error {
+	if err := Create(path, credential.Marshal()); err != nil {
+		return fmt.Errorf("cannot write the credential to %s: %w", path, err)
+	}
+	return nil
+}
+
+// Vacate makes sure that nothing is at path. It removes an empty file, and sets a credential of another network aside.
+func Vacate(path string, network member.Network) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return fmt.Errorf("cannot write the credential: %w", err)
+	case !info.Mode().IsRegular():
+	case info.Size() == 0:
+		return os.Remove(path)
+	default:
+		if old, err := Load(path); err == nil && old.Network != network {
+			return os.Rename(path, path+"."+old.ID.String())
+		}
+	}
+	return fmt.Errorf("%s exists, and may be a node's only identity: name another file, or remove it first", path)
+}
+
 // Replace writes a file, in place of whatever was at path.
 func Replace(path string, content []byte) error { return write(path, content, os.Rename) }
 

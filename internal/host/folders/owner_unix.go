@@ -1,0 +1,15 @@
+//go:build unix
+
+package folders
+
+import (
+	"os"
+	"syscall"
+)
+
+// IsAnothers reports whether this process is root's, and a folder belongs to another account.
+// That account could not use the files that root would make there.
+func IsAnothers(dir string) bool {
+	info, err := os.Stat(dir)
+	return err == nil && os.Geteuid() == 0 && info.Sys().(*syscall.Stat_t).Uid != 0
+}
