@@ -41,6 +41,7 @@ const (
 //  3. A quorum syncs the key's record: in its own partition, or else in its fallback.
 //
 // In that order, a put that is refused leaves no record that no get can satisfy.
+// After steps 1 and 3 it makes sure that its holders are still there (confirm.go).
 type put struct {
 	*Service
 	key   blob.Key
@@ -51,11 +52,13 @@ type put struct {
 	over  bool
 	until peer.Time // its deadline, if its bytes keep moving
 	moved peer.Time // when they last did
+	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
 	holders    []peer.Info
+	heardAt    map[ring.ID]peer.Time // when each last said that it has the body
 	refusals   [intake.Receipts]int
 	proof      string // of a note
 	own        *poll
@@ -66,7 +69,7 @@ type put struct {
 // the holders are at least three, and each has synced it. A note is a blob that Notes must list, so its
 // record cannot go to the fallback partition.
 func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done func(peer.Time, []ring.ID, error)) {
-	p := &put{Service: s, key: key, size: size, note: note, began: now, moved: now, done: done}
+	p := &put{Service: s, key: key, size: size, note: note, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}}
 	if size > chainAbove {
 		s.largePuts++
 	}
@@ -80,6 +83,12 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 }
 
 func (p *put) isOver() bool { return p.over }
+
+// movedOn returns a test of whether the put has left its present step.
+func (p *put) movedOn() func() bool {
+	stage := p.stage
+	return func() bool { return p.over || p.stage != stage }
+}
 
 func (p *put) timeAt(rate int64) time.Duration {
 	return time.Duration(p.size * int64(time.Second) / rate)
@@ -111,7 +120,7 @@ func (p *put) findKeepers(now peer.Time) {
 		switch {
 		case len(p.holders) >= placement.SafeCopies:
 			stores.Close()
-			p.awaitRelief(now)
+			p.confirm(now, p.awaitRelief)
 		case len(stores.Waiting())+looking == 0:
 			stores.Close()
 			p.again(now, p.findKeepers)
@@ -144,7 +153,7 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 			if receipt != intake.Stored {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
-				p.holders, p.moved = append(p.holders, keeper), now
+				p.holders, p.heardAt[keeper.ID], p.moved = append(p.holders, keeper), now, now
 			}
 		},
 	}
@@ -236,7 +245,7 @@ func (p *put) record(now peer.Time) {
 		}
 	}
 	if !p.Peers.Congested(now) {
-		p.Alarms.SetUnless(now+slowStep, p.isOver, p.recordInFallback)
+		p.Alarms.SetUnless(now+slowStep, p.movedOn(), p.recordInFallback)
 	}
 	p.own.startWith(now, voters[:first], voters[first:])
 }
@@ -261,7 +270,8 @@ func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 		}
 		switch {
 		case final, poll.exhausted() && recorded:
-			p.finish(now, nil)
+			p.closePolls()
+			p.confirm(now, func(now peer.Time) { p.finish(now, nil) })
 		case poll.exhausted():
 			poll.calls.Close()
 			refused(now)
@@ -284,7 +294,7 @@ func (p *put) again(now peer.Time, step func(peer.Time)) {
 		p.fail(now)
 		return
 	}
-	p.Alarms.SetUnless(now+pause, p.isOver, func(now peer.Time) {
+	p.Alarms.SetUnless(now+pause, p.movedOn(), func(now peer.Time) {
 		if p.tries == 1 || p.Peers.Afford(now, rpc.LookupCalls) {
 			step(now)
 		} else {
@@ -299,6 +309,8 @@ func (p *put) fail(now peer.Time) {
 		p.finish(now, fmt.Errorf("the blob is stored but could not be recorded: %s", p.own.doubt()))
 	case len(p.candidates) < placement.SafeCopies:
 		p.finish(now, fmt.Errorf("a put needs %d machines that store, and %d can be reached", placement.SafeCopies, len(p.candidates)))
+	case len(p.holders) >= placement.SafeCopies:
+		p.finish(now, errUnconfirmed)
 	default:
 		p.finish(now, fmt.Errorf("only %d of %d copies could be stored: %s", len(p.holders), placement.SafeCopies, p.excuses()))
 	}
@@ -328,15 +340,20 @@ func (p *put) finish(now peer.Time, err error) {
 	if p.stores != nil {
 		p.stores.Close()
 	}
-	for _, poll := range []*poll{p.own, p.fallback} {
-		if poll != nil {
-			poll.calls.Close()
-		}
-	}
+	p.closePolls()
 	if err != nil {
 		p.done(now, nil, err)
 		return
 	}
 	env.Assert(len(p.holders) >= placement.SafeCopies, "an acknowledged blob is on three disks")
 	p.done(now, p.holderIDs(), nil)
+}
+
+func (p *put) closePolls() {
+	for _, poll := range []*poll{p.own, p.fallback} {
+		if poll != nil {
+			poll.calls.Close()
+		}
+	}
+	p.own, p.fallback = nil, nil
 }
