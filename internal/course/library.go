@@ -23,6 +23,8 @@ const (
 	remembered = time.Minute
 	// rememberedRoots is more courses than the users of one node open in that time.
 	rememberedRoots = 1024
+	// headSize is more than a manifest's first line.
+	headSize = 64
 )
 
 // Library reads published trees. It checks every blob against its key, and every manifest against
@@ -32,6 +34,7 @@ type Library struct {
 	roots     *memo.Table[blob.Key, manifest.Entry]
 	folders   *memo.Table[blob.Key, listing]
 	proofs    *proofs
+	patience  time.Duration // with a proof that makes no headway
 	readAhead *semaphore.Weighted
 }
 
@@ -44,7 +47,9 @@ type listing struct {
 
 // NewLibrary returns a Library that is safe for concurrent use.
 func NewLibrary(store Store) *Library {
+	patient, _ := store.(patient)
 	return &Library{
+		patience:  max(patient.patience, leastPatience),
 		store:     store,
 		roots:     memo.New[blob.Key, manifest.Entry](rememberedRoots, remembered),
 		folders:   memo.New[blob.Key, listing](manifest.MaxFolderSize, remembered),
@@ -73,7 +78,7 @@ func (l *Library) Root(ctx context.Context, key blob.Key) (manifest.Entry, error
 }
 
 func (l *Library) rootOf(ctx context.Context, key blob.Key, body Body) (manifest.Entry, error) {
-	var head [64]byte // more than a manifest's first line
+	var head [headSize]byte
 	root := wholeFile(key, body.Size)
 	if n, err := body.readAt(head[:], 0); err != nil || !manifest.Is(head[:n]) {
 		return root, err

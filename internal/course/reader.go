@@ -65,6 +65,9 @@ func (r *Reader) advance() (err error) {
 	}
 	r.body.release()
 	r.span, r.body, err = r.run.take()
+	if err != nil && r.ctx.Err() == nil {
+		r.library.proofs.forget(r.file)
+	}
 	return err
 }
 

@@ -11,13 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
-
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/course/memo"
 	"driftwood/internal/due"
 )
 
@@ -26,16 +22,15 @@ import (
 // the whole has the right sum. So a hint is believed only after all its bytes have been hashed.
 
 const (
-	// hintPatience is how long a hint that may be lost can hold up those that are not.
+	// hintPatience is how long a hint that may be lost can hold up its author's others.
 	hintPatience = 10 * time.Second
-	// maxProofs bounds the files being hashed at once, each of which may outlive its request.
-	maxProofs = 8
-	// proofTimeout ends the proof of a hint that goes on for ever. It allows 40 GB at 100 Mbit/s.
-	proofTimeout = time.Hour
-	// A proof holds for good, and a day of them spares a class the hashing of its lecture.
-	rememberedProofs = 4096
-	proofLifetime    = 24 * time.Hour
+	// hintsAfter is how long a key is sought as a blob alone, and then the pause between searches for its hints.
+	hintsAfter = time.Second
+	// A search goes on for linger without its caller, so a client that gives up and asks again finds its proof under way.
+	linger, maxLingering = time.Minute, 256
 )
+
+var errAnswered = errors.New("the call has its answer")
 
 // ErrWrongSum says that a file's parts do not make the sha256sum that its manifest states.
 var ErrWrongSum = manifest.Malformed("the parts do not make the file that it names")
@@ -57,38 +52,147 @@ func parseHint(sum blob.Key, text []byte) (manifest.Entry, bool) {
 	return file, err == nil && file.Size > 0 && file.IsCut()
 }
 
-// TryHints offers try each file that is said to have this sum, until one is accepted. try must hash
-// the whole file, and return ErrWrongSum for a false one. Small files come first, so a lie never
-// costs more to expose than the truth costs to read.
-func (l *Library) TryHints(ctx context.Context, sum blob.Key, try func(manifest.Entry) error) (manifest.Entry, error) {
-	files, complete := l.hints(ctx, sum)
-	verdict := fmt.Errorf("%w: no blob or file has the key %s", client.ErrNotFound, sum)
-	if !complete {
-		verdict = fmt.Errorf("%w: too few machines answer to say whether a file has the sha256sum %s", client.ErrRetryLater, sum)
-	}
-	for _, file := range files {
-		switch err := try(file); {
-		case errors.Is(err, client.ErrMalformed), errors.Is(err, client.ErrNotFound): // a lie
-		case errors.Is(err, client.ErrRetryLater), errors.Is(err, client.ErrGone):
-			verdict = err // perhaps the truth, so "not found" can no longer be the answer
-		default:
-			return file, err
-		}
-	}
-	return manifest.Entry{}, verdict
+// Open returns what a key stands for: its Root, or else the file that has it as its sha256sum.
+func (l *Library) Open(ctx context.Context, key blob.Key) (manifest.Entry, error) {
+	// A manifest's key is the true sum of its text, and must not come to stand for that.
+	return l.blobOrProof(ctx, key, l.Root, func(file provenFile) bool { return !file.likeManifest })
 }
 
-// hints returns the files that are said to have this sum, smallest first.
-func (l *Library) hints(ctx context.Context, sum blob.Key) (files []manifest.Entry, complete bool) {
+// OpenBytes returns the file whose sha256sum is sum, even if its bytes look like a manifest.
+func (l *Library) OpenBytes(ctx context.Context, sum blob.Key) (manifest.Entry, error) {
+	return l.blobOrProof(ctx, sum, l.plainFile, func(provenFile) bool { return true })
+}
+
+// blobOrProof seeks a key both as a blob and as a sum, since the blob's absence may never be proved.
+// serves says whether a file will do even if there is such a blob.
+func (l *Library) blobOrProof(ctx context.Context, key blob.Key, asBlob func(context.Context, blob.Key) (manifest.Entry, error), serves func(provenFile) bool) (manifest.Entry, error) {
+	if file, ok := l.proofs.proven.Get(key); ok && serves(file) {
+		return file.Entry, nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(errAnswered)
+	giveUp := time.Now().Add(due.Patience(ctx, l.patience))
+	direct := begin(func() (manifest.Entry, error) { return asBlob(ctx, key) })
+	isAnswered := func() bool {
+		return direct.isDone() && !errors.Is(direct.err, client.ErrNotFound) && !errors.Is(direct.err, client.ErrRetryLater)
+	}
+	if direct.await(hintsAfter); isAnswered() {
+		return direct.value, direct.err
+	}
+	hinted := begin(func() (provenFile, error) {
+		for {
+			file, err := l.search(ctx, key, giveUp, func(ctx context.Context) (provenFile, error) { return l.tryHints(ctx, key) })
+			if !errors.Is(err, client.ErrRetryLater) || direct.await(hintsAfter) {
+				return file, err
+			}
+		}
+	})
+	select {
+	case <-direct.done:
+	case <-hinted.done:
+		if hinted.err == nil && serves(hinted.value) {
+			return hinted.value.Entry, nil
+		}
+	}
+	if <-direct.done; isAnswered() {
+		return direct.value, direct.err
+	}
+	if <-hinted.done; errors.Is(direct.err, client.ErrNotFound) || hinted.err == nil && serves(hinted.value) {
+		return hinted.value.Entry, hinted.err
+	}
+	return manifest.Entry{}, direct.err
+}
+
+// search runs find, and waits for it until giveUp, or while any proof of the sum makes headway.
+// Each call has a search of its own, because one that began earlier may have missed a push.
+func (l *Library) search(ctx context.Context, sum blob.Key, giveUp time.Time, find func(context.Context) (provenFile, error)) (provenFile, error) {
+	detached, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	found := begin(func() (provenFile, error) { return find(detached) })
+	defer func() {
+		if found.isDone() || context.Cause(ctx) == errAnswered || !l.proofs.lingering.TryAcquire(1) {
+			cancel()
+			return
+		}
+		go func() {
+			defer l.proofs.lingering.Release(1)
+			found.await(linger)
+			cancel()
+		}()
+	}()
+	for {
+		wait := max(time.Until(giveUp), time.Until(l.proofs.busyUntil(sum).Add(l.patience)))
+		if wait <= 0 {
+			return provenFile{}, fmt.Errorf("%w: the files that are said to have the sha256sum %s are still being checked", client.ErrRetryLater, sum)
+		}
+		select {
+		case <-found.done:
+			return found.value, found.err
+		case <-ctx.Done():
+			return provenFile{}, context.Cause(ctx)
+		case <-time.After(wait):
+		}
+	}
+}
+
+// tryHints proves one of the files that are said to have this sum. Each author's hints are tried beside the others',
+// so a lie, however slow to read, holds up only its own author's.
+func (l *Library) tryHints(ctx context.Context, sum blob.Key) (provenFile, error) {
 	listing := ListAuthors(ctx, l.store, hintLabel(sum))
+	if file, ok := l.proofs.proven.Get(sum); ok {
+		return file, nil
+	}
+	verdict := fmt.Errorf("%w: no blob or file has the key %s", client.ErrNotFound, sum)
+	if !listing.Complete {
+		verdict = fmt.Errorf("%w: cannot tell whether a file has the sha256sum %s: %v", client.ErrRetryLater, sum, cmp.Or(listing.Gap, errors.New("too few machines answer")))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		mu      sync.Mutex
+		truth   provenFile
+		authors sync.WaitGroup
+	)
+	heed := func(file provenFile, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case verdict == nil, errors.Is(err, client.ErrMalformed), errors.Is(err, client.ErrNotFound): // a lie
+		case err == nil:
+			truth, verdict = file, nil
+			cancel()
+		case !errors.Is(verdict, client.ErrRetryLater): // perhaps the truth, so "not found" can no longer be the answer
+			verdict = err
+		}
+	}
+	for i, key := range listing.Keys {
+		author := key.Author()
+		if i > 0 && listing.Keys[i-1].Author() == author {
+			continue
+		}
+		authors.Go(func() {
+			files, complete := l.readHints(ctx, sum, listing.By(author))
+			if !complete {
+				heed(provenFile{}, fmt.Errorf("%w: a hint of the file with the sha256sum %s is out of reach", client.ErrRetryLater, sum))
+			}
+			for _, file := range files {
+				heed(l.prove(ctx, author, file))
+			}
+		})
+	}
+	authors.Wait()
+	return truth, verdict
+}
+
+// readHints returns the files that some notes name, smallest first.
+func (l *Library) readHints(ctx context.Context, sum blob.Key, notes []blob.Key) (files []manifest.Entry, complete bool) {
 	var (
 		mu      sync.Mutex
 		readers sync.WaitGroup
 	)
 	ctx, cancel := context.WithTimeout(ctx, hintPatience)
 	defer cancel()
-	complete = listing.Complete
-	for _, key := range listing.Keys {
+	complete = true
+	for _, key := range notes {
 		readers.Go(func() {
 			text, err := l.store.ReadNote(ctx, key)
 			mu.Lock()
@@ -102,67 +206,6 @@ func (l *Library) hints(ctx context.Context, sum blob.Key) (files []manifest.Ent
 	readers.Wait()
 	slices.SortFunc(files, func(a, b manifest.Entry) int { return cmp.Or(cmp.Compare(a.Size, b.Size), a.Key.Compare(b.Key)) })
 	return slices.Compact(files), complete
-}
-
-// Open returns what a key stands for: its Root, or else the file that has it as its sha256sum.
-func (l *Library) Open(ctx context.Context, key blob.Key) (manifest.Entry, error) {
-	return l.blobOrProof(ctx, key, l.Root)
-}
-
-// OpenBytes returns the file whose sha256sum is sum, even if its bytes look like a manifest.
-func (l *Library) OpenBytes(ctx context.Context, sum blob.Key) (manifest.Entry, error) {
-	return l.blobOrProof(ctx, sum, l.plainFile)
-}
-
-type proofs struct {
-	proven  *memo.Table[blob.Key, manifest.Entry]
-	running singleflight.Group
-	room    *semaphore.Weighted
-}
-
-func newProofs() *proofs {
-	return &proofs{
-		proven: memo.New[blob.Key, manifest.Entry](rememberedProofs, proofLifetime),
-		room:   semaphore.NewWeighted(maxProofs),
-	}
-}
-
-func (l *Library) blobOrProof(ctx context.Context, key blob.Key, asBlob func(context.Context, blob.Key) (manifest.Entry, error)) (manifest.Entry, error) {
-	if file, ok := l.proofs.proven.Get(key); ok {
-		return file, nil
-	}
-	if entry, err := asBlob(ctx, key); !errors.Is(err, client.ErrNotFound) {
-		return entry, err
-	}
-	// The proof goes on without its caller: a client that times out and asks again joins it.
-	proof := l.proofs.running.DoChan(key.String(), func() (any, error) {
-		if file, ok := l.proofs.proven.Get(key); ok { // an earlier proof ended while asBlob waited
-			return file, nil
-		}
-		ctx, cancel := context.WithTimeout(due.Without(context.WithoutCancel(ctx)), proofTimeout)
-		defer cancel()
-		return l.TryHints(ctx, key, func(file manifest.Entry) error { return l.prove(ctx, file) })
-	})
-	select {
-	case result := <-proof:
-		return result.Val.(manifest.Entry), result.Err
-	case <-ctx.Done():
-		return manifest.Entry{}, context.Cause(ctx)
-	}
-}
-
-func (l *Library) prove(ctx context.Context, file manifest.Entry) error {
-	if !l.proofs.room.TryAcquire(1) {
-		return fmt.Errorf("%w: %d other files are being checked against their sums", client.ErrRetryLater, maxProofs)
-	}
-	defer l.proofs.room.Release(1)
-	reader := l.NewReader(ctx, file)
-	defer reader.Close()
-	if err := CheckSum(reader, file.Sum); err != nil {
-		return err
-	}
-	l.proofs.proven.Put(file.Sum, file, 1)
-	return nil
 }
 
 // CheckSum reads r to its end, and returns ErrWrongSum unless its bytes have this sha256sum.

@@ -7,7 +7,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
@@ -23,7 +21,7 @@ import (
 
 // Progress is told how a fetch goes. Its methods are called from many goroutines.
 type Progress interface {
-	// Begin starts the count, or starts it again after a false hint.
+	// Begin starts the count.
 	Begin(total int64)
 	// Advance counts bytes that are now on disk. reused says that they were there already.
 	Advance(bytes int64, reused bool)
@@ -53,16 +51,7 @@ type Result struct {
 // Key copies what is at path under key, which may also be a file's sha256sum. It goes to dest; but a
 // file goes inside dest if that is a folder. Files that differ are replaced, and others left alone.
 func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress) (Result, error) {
-	entry, err := library.Root(ctx, key)
-	if errors.Is(err, client.ErrNotFound) && path == "" {
-		// The download is the hint's proof: a false file fails its sum and never gets its name.
-		var result Result
-		_, err = library.TryHints(ctx, key, func(file manifest.Entry) (err error) {
-			result, err = copyEntry(ctx, library, file, dest, progress)
-			return err
-		})
-		return result, err
-	}
+	entry, err := library.Open(ctx, key)
 	if err == nil {
 		entry, err = library.Descend(ctx, entry, path)
 	}

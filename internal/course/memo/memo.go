@@ -57,6 +57,13 @@ func (t *Table[K, V]) Put(key K, value V, weight int) {
 	t.weight += weight
 }
 
+// Forget drops what the table has for key.
+func (t *Table[K, V]) Forget(key K) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.forget(key)
+}
+
 func (t *Table[K, V]) forget(key K) {
 	t.weight -= t.entries[key].weight
 	delete(t.entries, key)

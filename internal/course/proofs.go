@@ -1,0 +1,180 @@
+package course
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/memo"
+	"driftwood/internal/due"
+	"driftwood/internal/ring"
+)
+
+const (
+	// These bound the files being hashed at once. One author's hints cannot take all the places.
+	maxProofs, maxProofsEach = 64, 8
+	// A proof holds for good, and a day of them spares a class the hashing of its lecture.
+	rememberedProofs = 4096
+	proofLifetime    = 24 * time.Hour
+
+	// leastPatience is the least that a call waits for a proof that makes no headway. It rides out the loss of a holder.
+	leastPatience = 15 * time.Second
+	// Headway is a part of this size that the file has not had before. A lie of a few small blobs can go on for ever.
+	headway = 64 << 10
+	// After such a part, the next one may take as long as that one would at this many bytes a second.
+	slowRate = 64 << 10
+)
+
+// provenFile is a file whose bytes have been seen to have its sum.
+type provenFile struct {
+	manifest.Entry
+	likeManifest bool
+}
+
+type proofs struct {
+	proven    *memo.Table[blob.Key, provenFile]
+	lingering *semaphore.Weighted
+
+	mu      sync.Mutex
+	running map[manifest.Entry]*proof
+}
+
+// A proof is the hashing of one file. It goes on while any search waits for it.
+type proof struct {
+	*future[provenFile]
+	author    ring.ID // of the hint that began it
+	cancel    context.CancelFunc
+	waiters   int
+	busyUntil time.Time
+}
+
+func newProofs() *proofs {
+	return &proofs{
+		proven:    memo.New[blob.Key, provenFile](rememberedProofs, proofLifetime),
+		lingering: semaphore.NewWeighted(maxLingering),
+		running:   map[manifest.Entry]*proof{},
+	}
+}
+
+// Prove returns nil if a file's parts make its sum. It gives up on a file that goes on and on with nothing new.
+func (l *Library) Prove(ctx context.Context, file manifest.Entry) error {
+	file = manifest.Entry{Kind: manifest.KindFile, Key: file.Key, Sum: file.Sum, Size: file.Size}
+	_, err := l.search(ctx, file.Sum, time.Now().Add(l.patience), func(ctx context.Context) (provenFile, error) { return l.prove(ctx, 0, file) })
+	return err
+}
+
+func (l *Library) prove(ctx context.Context, author ring.ID, file manifest.Entry) (provenFile, error) {
+	proven, shared, err := l.awaitProof(ctx, author, file)
+	if shared && errors.Is(err, client.ErrNotFound) { // it may have missed a part that was put before this call
+		proven, _, err = l.awaitProof(ctx, author, file)
+	}
+	return proven, err
+}
+
+func (l *Library) awaitProof(ctx context.Context, author ring.ID, file manifest.Entry) (_ provenFile, shared bool, _ error) {
+	if ctx.Err() != nil {
+		return provenFile{}, false, context.Cause(ctx)
+	}
+	if proven, ok := l.proofs.proven.Get(file.Sum); ok && proven.Entry == file {
+		return proven, false, nil
+	}
+	p, shared := l.joinProof(ctx, author, file)
+	if p == nil {
+		return provenFile{}, false, fmt.Errorf("%w: too many other files are being checked against their sums", client.ErrRetryLater)
+	}
+	defer l.proofs.leave(file, p)
+	select {
+	case <-p.done:
+		return p.value, shared, p.err
+	case <-ctx.Done():
+		return provenFile{}, shared, context.Cause(ctx)
+	}
+}
+
+// joinProof returns nil if there is no room for another.
+func (l *Library) joinProof(ctx context.Context, author ring.ID, file manifest.Entry) (p *proof, shared bool) {
+	l.proofs.mu.Lock()
+	defer l.proofs.mu.Unlock()
+	if p := l.proofs.running[file]; p != nil && !p.isDone() {
+		p.waiters++
+		return p, true
+	}
+	own := 0
+	for _, other := range l.proofs.running {
+		if other.author == author {
+			own++
+		}
+	}
+	if own >= maxProofsEach || len(l.proofs.running) >= maxProofs {
+		return nil, false
+	}
+	p = &proof{author: author, waiters: 1}
+	ctx, p.cancel = context.WithCancel(due.Without(context.WithoutCancel(ctx)))
+	p.future = begin(func() (provenFile, error) { return l.hash(ctx, file, p) })
+	l.proofs.running[file] = p
+	return p, false
+}
+
+func (ps *proofs) leave(file manifest.Entry, p *proof) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p.waiters--; p.waiters > 0 {
+		return
+	}
+	if p.cancel(); ps.running[file] == p {
+		delete(ps.running, file)
+	}
+}
+
+// busyUntil is when the proofs of a sum should next make headway, if any has made some.
+func (ps *proofs) busyUntil(sum blob.Key) (until time.Time) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for file, p := range ps.running {
+		if file.Sum == sum && p.busyUntil.After(until) {
+			until = p.busyUntil
+		}
+	}
+	return until
+}
+
+// forget lets another cut of the same bytes take the place of a file that cannot be read.
+func (ps *proofs) forget(file manifest.Entry) {
+	if proven, ok := ps.proven.Get(file.Sum); ok && proven.Key == file.Key {
+		ps.proven.Forget(file.Sum)
+	}
+}
+
+func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (provenFile, error) {
+	reader := l.NewReader(ctx, file)
+	defer reader.Close()
+	sum, seen, buffer := sha256.New(), map[blob.Key]bool{}, make([]byte, 32<<10)
+	n, err := io.ReadFull(reader, buffer[:min(file.Size, headSize)])
+	proven := provenFile{file, file.Size <= blob.MaxSize && manifest.Is(buffer[:n])}
+	for ; err == nil; n, err = reader.Read(buffer) {
+		sum.Write(buffer[:n])
+		if part := reader.span; part.Size >= headway && !seen[part.Key] {
+			seen[part.Key] = true
+			l.proofs.mu.Lock()
+			p.busyUntil = time.Now().Add(time.Duration(part.Size) * time.Second / slowRate)
+			l.proofs.mu.Unlock()
+		}
+	}
+	if reader.Err() != nil {
+		return provenFile{}, reader.Err()
+	}
+	if blob.Key(sum.Sum(nil)) != file.Sum {
+		return provenFile{}, ErrWrongSum
+	}
+	l.proofs.proven.Put(file.Sum, proven, 1)
+	return proven, nil
+}
