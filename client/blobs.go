@@ -23,7 +23,12 @@ func KeyOf(data []byte) string { return blob.KeyOf(data).String() }
 
 // Put stores data. Success means that three distinct nodes have synced it to disk.
 func (c *Client) Put(ctx context.Context, data []byte) (Receipt, error) {
-	return call[Receipt](ctx, c, http.MethodPut, "/v1/blobs/"+KeyOf(data), bytes.NewReader(data))
+	key := KeyOf(data)
+	receipt, err := call[Receipt](ctx, c, http.MethodPut, "/v1/blobs/"+key, bytes.NewReader(data))
+	if err == nil && receipt.Key != key {
+		return Receipt{}, fmt.Errorf("%s gave no receipt, so it is no Driftwood node: is a proxy in the way?", c.base)
+	}
+	return receipt, err
 }
 
 // Blob is the outcome of a get.

@@ -109,7 +109,7 @@ func (c *Client) Do(ctx context.Context, method, path string, body io.Reader) (*
 		stop()
 		return nil, err
 	}
-	if response.Body = (watchedBody{response.Body, stop}); response.StatusCode < http.StatusBadRequest {
+	if response.Body = (watchedBody{response.Body, stop}); response.StatusCode < http.StatusMultipleChoices {
 		return response, nil
 	}
 	defer response.Body.Close()
@@ -150,6 +150,11 @@ func (c *Client) send(ctx context.Context, method, path string, body io.Reader) 
 			return nil, context.Cause(ctx)
 		}
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.base, errors.Unwrap(err))
+	}
+	// Most redirects turn a write into a GET, whose answer must not pass for the write's.
+	if got := response.Request; got != nil && got.Method != method {
+		response.Body.Close()
+		return nil, fmt.Errorf("%s sends its clients on to %s://%s: use that address", c.base, got.URL.Scheme, got.URL.Host)
 	}
 	return response, nil
 }

@@ -56,3 +56,17 @@ func TestAWrongPathIsNotNotFound(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReceiptAcknowledgesAWrite(t *testing.T) {
+	node := answering(t, 200, `{"key":"`+helloKey+`"}`)
+	redirecting := answering(t, http.StatusMovedPermanently, "", "Location", node.URL("/"))
+	if _, err := redirecting.SetCourse(t.Context(), "algebra", helloKey); err == nil {
+		t.Error("a GET has passed for a PUT")
+	}
+	if _, err := answering(t, 200, "{}").Put(t.Context(), []byte("hello")); err == nil {
+		t.Error("any answer has passed for a receipt")
+	}
+	if _, err := answering(t, http.StatusPermanentRedirect, "", "Location", node.URL("/")).Put(t.Context(), []byte("hello")); err != nil {
+		t.Error("a redirect that keeps the method:", err)
+	}
+}

@@ -13,6 +13,13 @@ Every request with a body has a deadline. Headers and connections are bounded to
 Uploads of whole files by the node's own user (`POST /v1/files`, an LFS push) are not counted in `room`. Other logins may not make them.
 
 **Cost.** A player that pauses keeps one part in the spool, so with hundreds of paused players on one node others get 503 until those are dropped, after a minute or two.
-A header over 8 KiB is refused, and so is the 2,049th connection. No format changes.
+A header over 8 KiB is refused. No format changes.
 
 **Tests.** `TestAReaderTakesNoCopyOfItsBlob`, `TestABodyThatNeverComesHoldsNoAnswerUp`, `TestClientsCannotBorrowEveryFile` and `TestRequestsShareOneBound`.
+
+**Two bugs in the first fix.** An independent check of the clients and connectors found both.
+
+- One player of a video in a folder of 125,000 files had all listings refused. Its request kept the room for the folder's manifest to its end. Room for parsing is now given back at once,
+  a request waits for room while it has time, and loans over 2 MiB have 32 MiB to themselves. `TestAHugeRequestHoldsUpOnlyLargeOnes` shows the last.
+- 2,048 idle connections shut the API, with no token. The connection that has been idle longest now makes way, and only requests are refused, beyond 1,536, with a proper 503.
+  `TestIdleConnectionsMakeWayAndBusyOnesAreBounded` shows it.

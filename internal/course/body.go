@@ -75,15 +75,21 @@ func (b Body) readAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-// manifest returns the text of a manifest, with room for that and for what it is parsed into.
-func (b Body) manifest(ctx context.Context) ([]byte, error) {
+// parse passes a manifest's text on, with room for that and for what it is parsed into, for as long as that takes.
+func (b Body) parse(ctx context.Context, use func(text []byte) error) error {
 	if b.Size > manifest.MaxFolderSize {
-		return nil, manifest.Malformed("%d bytes is over the limit of %d", b.Size, manifest.MaxFolderSize)
+		return manifest.Malformed("%d bytes is over the limit of %d", b.Size, manifest.MaxFolderSize)
 	}
-	if err := room.Take(ctx, 3*b.Size); err != nil {
-		return nil, err
+	giveBack, err := room.Borrow(ctx, 3*b.Size)
+	if err != nil {
+		return err
 	}
-	return b.all()
+	defer giveBack()
+	text, err := b.all()
+	if err != nil {
+		return err
+	}
+	return use(text)
 }
 
 func (l *Library) open(ctx context.Context, key blob.Key, limit int64) (Body, error) {
@@ -116,13 +122,26 @@ func (l *Library) Read(ctx context.Context, span Span) ([]byte, error) {
 	return body.all()
 }
 
-func (l *Library) getManifest(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
+func getManifest[T any](ctx context.Context, l *Library, key blob.Key, limit int64, parse func([]byte) (T, error)) (parsed T, err error) {
 	body, err := l.open(ctx, key, limit)
 	if err != nil {
-		return nil, err
+		return parsed, err
 	}
 	defer body.Close()
-	return body.manifest(ctx)
+	err = body.parse(ctx, func(text []byte) (err error) {
+		parsed, err = parse(text)
+		return err
+	})
+	return parsed, err
+}
+
+// keep takes room for a list of parts, which a reader holds for as long as it likes.
+func keep(ctx context.Context, parts manifest.List, err error) (manifest.List, error) {
+	const partSize = 48
+	if err == nil {
+		err = room.Take(ctx, partSize*int64(len(parts)))
+	}
+	return parts, err
 }
 
 // plainFile returns a blob as a file of its own bytes.

@@ -83,16 +83,16 @@ func (l *Library) rootOf(ctx context.Context, key blob.Key, body Body) (manifest
 	if n, err := body.readAt(head[:], 0); err != nil || !manifest.Is(head[:n]) {
 		return root, err
 	}
-	text, err := body.manifest(ctx)
-	if err != nil {
-		return root, err
-	}
-	if manifest.IsFolder(text) {
-		folder, err := l.parseFolder(key, text)
-		return manifest.Entry{Kind: manifest.KindFolder, Key: key, Size: folder.size, Count: folder.count}, err
-	}
-	file, err := manifest.ParseFile(text)
-	root.Sum, root.Size = file.Sum, file.Parts.Size()
+	err := body.parse(ctx, func(text []byte) error {
+		if manifest.IsFolder(text) {
+			folder, err := l.parseFolder(key, text)
+			root = manifest.Entry{Kind: manifest.KindFolder, Key: key, Size: folder.size, Count: folder.count}
+			return err
+		}
+		file, err := manifest.ParseFile(text)
+		root.Sum, root.Size = file.Sum, file.Parts.Size()
+		return err
+	})
 	return root, err
 }
 
@@ -123,11 +123,9 @@ func (l *Library) List(ctx context.Context, entry manifest.Entry) (manifest.Fold
 func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (listing, error) {
 	folder, ok := l.folders.Get(entry.Key)
 	if !ok || folder.encodedSize > limit {
-		body, err := l.getManifest(ctx, entry.Key, int64(limit))
+		var err error
+		folder, err = getManifest(ctx, l, entry.Key, int64(limit), func(text []byte) (listing, error) { return l.parseFolder(entry.Key, text) })
 		if err != nil {
-			return listing{}, err
-		}
-		if folder, err = l.parseFolder(entry.Key, body); err != nil {
 			return listing{}, err
 		}
 	}
@@ -230,25 +228,17 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 	if err := l.CheckTakedown(ctx, entry); err != nil {
 		return nil, err
 	}
-	body, err := l.getManifest(ctx, entry.Key, manifest.MaxPartsSize)
-	if err != nil {
-		return nil, err
-	}
-	file, err := manifest.ParseFile(body)
+	file, err := getManifest(ctx, l, entry.Key, manifest.MaxPartsSize, manifest.ParseFile)
 	if err == nil && (file.Sum != entry.Sum || file.Parts.Size() != entry.Size) {
 		err = manifest.Malformed("%s is not the file that it was said to be", entry.Key)
 	}
-	return file.Parts, err
+	return keep(ctx, file.Parts, err)
 }
 
 func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.List, error) {
-	body, err := l.getManifest(ctx, list.Key, manifest.MaxPartsSize)
-	if err != nil {
-		return nil, err
-	}
-	parts, err := manifest.ParseList(body)
+	parts, err := getManifest(ctx, l, list.Key, manifest.MaxPartsSize, manifest.ParseList)
 	if err == nil && parts.Size() != list.Size {
 		err = manifest.Malformed("list %s is not as long as its file says", list.Key)
 	}
-	return parts, err
+	return keep(ctx, parts, err)
 }

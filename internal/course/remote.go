@@ -1,7 +1,6 @@
 package course
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,14 +18,9 @@ func Remote(node *client.Client) Store { return remote{node} }
 
 type remote struct{ node *client.Client }
 
-func (r remote) Put(ctx context.Context, key blob.Key, body []byte) error {
-	response, err := r.node.Do(ctx, http.MethodPut, "/v1/blobs/"+key.String(), bytes.NewReader(body))
-	if err != nil {
-		return forgiving(err)
-	}
-	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, blob.MaxNoteSize) // a drained connection is used again
-	return nil
+func (r remote) Put(ctx context.Context, _ blob.Key, body []byte) error {
+	_, err := r.node.Put(ctx, body)
+	return forgiving(err)
 }
 
 func (r remote) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {

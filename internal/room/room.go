@@ -1,20 +1,23 @@
 // Package room bounds the memory that a node's clients can make it hold besides blobs, which the spool bounds:
-// manifests, listings and long requests. A request keeps the room that it has taken until it ends.
+// manifests, listings and long requests.
 package room
 
 import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"driftwood/client"
+	"driftwood/internal/due"
 )
 
 const (
-	// Limit is what others may hold before a request is refused. A request's own size does not count against it,
-	// so the largest folder can still be listed, and the total is at most Limit and one request.
+	// Limit is what may be held before a request must wait. Its own size does not count, so the largest folder can still be listed.
 	Limit = 32 << 20
-	// slight is what any request may hold, so that one large listing does not stop the players.
+	// Loans over large have a Limit to themselves, so that one huge listing holds up no ordinary request.
+	large = 2 << 20
+	// slight is what any request may hold without asking.
 	slight = 32 << 10
 )
 
@@ -22,42 +25,89 @@ var errFull = fmt.Errorf("%w: this node holds too much for other requests", clie
 
 // Room is shared by all requests. Its zero is ready, and safe for concurrent use.
 type Room struct {
-	mu   sync.Mutex
-	held int64
+	mu    sync.Mutex
+	held  [2]int64      // by small loans, and by large ones
+	freed chan struct{} // closed when some is given back
 }
 
+// A share is one request's.
 type share struct {
-	room *Room
-	held int64
+	*Room
+	own  [2]int64
 	left bool
 }
 
 type shareKey struct{}
 
-// Enter begins a request. leave gives back all that was taken with its context.
+// Enter begins a request. leave gives back all that it still has.
 func (r *Room) Enter(ctx context.Context) (_ context.Context, leave func()) {
-	s := &share{room: r}
+	s := &share{Room: r}
 	return context.WithValue(ctx, shareKey{}, s), func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.held, s.held, s.left = r.held-s.held, 0, true
+		for kind, bytes := range s.own {
+			s.add(kind, -bytes)
+		}
+		s.left = true
 	}
 }
 
-// Take makes room for some bytes, or says to retry later. Outside a request it does nothing.
+// Take is Borrow until the request ends.
 func Take(ctx context.Context, bytes int64) error {
+	_, err := Borrow(ctx, bytes)
+	return err
+}
+
+// Borrow waits for room while the call has time, and then says to retry later. Outside a request it does nothing.
+func Borrow(ctx context.Context, bytes int64) (giveBack func(), err error) {
 	s, _ := ctx.Value(shareKey{}).(*share)
 	if s == nil {
+		return func() {}, nil
+	}
+	kind := 0
+	if bytes > large {
+		kind = 1
+	}
+	for timeout := time.After(due.Step(ctx)); ; {
+		freed := s.try(kind, bytes)
+		if freed == nil {
+			return func() {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.add(kind, -bytes)
+			}, nil
+		}
+		select {
+		case <-freed:
+		case <-timeout:
+			return nil, errFull
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// try takes the bytes, or returns what to wait for.
+func (s *share) try(kind int, bytes int64) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.own[kind]+bytes <= slight || s.held[kind] < Limit {
+		s.add(kind, bytes)
 		return nil
 	}
-	s.room.mu.Lock()
-	defer s.room.mu.Unlock()
-	if s.left {
-		return nil
+	if s.freed == nil {
+		s.freed = make(chan struct{})
 	}
-	if s.held+bytes > slight && s.room.held-s.held >= Limit {
-		return errFull
+	return s.freed
+}
+
+func (s *share) add(kind int, bytes int64) {
+	if s.left { // work that outlives its request has bounds of its own
+		return
 	}
-	s.held, s.room.held = s.held+bytes, s.room.held+bytes
-	return nil
+	s.own[kind], s.held[kind] = s.own[kind]+bytes, s.held[kind]+bytes
+	if bytes < 0 && s.freed != nil {
+		close(s.freed)
+		s.freed = nil
+	}
 }

@@ -4,22 +4,49 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"driftwood/client"
 )
 
 func TestRequestsShareOneBound(t *testing.T) {
-	var r Room
-	large, leave := r.Enter(context.Background())
-	other, _ := r.Enter(context.Background())
-	if err := errors.Join(Take(large, Limit), Take(large, Limit), Take(other, slight)); err != nil {
-		t.Fatal("one request may be large, and any may be slight:", err)
-	}
-	if err := Take(other, 1); !errors.Is(err, client.ErrRetryLater) {
-		t.Error("beyond the bound:", err)
-	}
-	leave()
-	if err := errors.Join(Take(large, Limit), Take(other, 1)); err != nil {
-		t.Error("after a request has ended:", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var r Room
+		for range Limit / large {
+			ctx, leave := r.Enter(context.Background())
+			time.AfterFunc(10*time.Second, leave)
+			if err := Take(ctx, large); err != nil {
+				t.Fatal(err)
+			}
+		}
+		late, _ := r.Enter(context.Background())
+		if err := Take(late, slight); err != nil {
+			t.Fatal("any request may be slight:", err)
+		}
+		if err := Take(late, 1); !errors.Is(err, client.ErrRetryLater) {
+			t.Error("beyond the bound:", err)
+		}
+		if err := Take(late, 1); err != nil {
+			t.Error("when the others end in time:", err)
+		}
+	})
+}
+
+func TestAHugeRequestHoldsUpOnlyLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Room
+		huge, _ := r.Enter(context.Background())
+		other, _ := r.Enter(context.Background())
+		giveBack, err := Borrow(huge, 4*Limit)
+		if err := errors.Join(err, Take(other, large)); err != nil {
+			t.Fatal(err)
+		}
+		if Take(other, large+1) == nil {
+			t.Error("two are large at once")
+		}
+		if giveBack(); Take(other, large+1) != nil {
+			t.Error("the room was not given back")
+		}
+	})
 }

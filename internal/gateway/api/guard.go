@@ -15,24 +15,59 @@ import (
 	"driftwood/internal/host/caller"
 )
 
+var errNeedsToken = Errorf(client.ErrUnauthorized, "from another machine, or through a proxy, this API needs its token: "+
+	"send the file %s of the node's data folder as a bearer token or as the password", TokenFile)
+
 // admit decides who may use the API at all. Being on loopback is not enough, because every web page
 // that the user opens can make their browser send requests from there.
-func (s *Server) admit(r *http.Request) error {
-	if origin := r.Header.Get("Origin"); origin != "" && !isOriginOf(origin, r.Host) {
+func (s *Server) admit(r *http.Request, forPages bool) error {
+	if origin := r.Header.Get("Origin"); origin != "" && !isOriginOf(origin, r.Host) && !(forPages && origin == "null") {
 		return Errorf(client.ErrForbidden, "a page from %.100q may not use this node: open the node's own page instead", origin)
 	}
 	if s.hasToken(r) {
 		return nil
 	}
 	if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
-		return Errorf(client.ErrUnauthorized, "from another machine this API needs its token: "+
-			"send the file %s of the node's data folder as a bearer token or as the password", TokenFile)
+		return errNeedsToken
 	}
 	// A foreign name that resolves to 127.0.0.1 would make its owner's pages same-origin (DNS rebinding).
 	if !namesLoopback(r.Host) {
 		return Errorf(client.ErrForbidden, "this node does not answer to the name %.100q: use 127.0.0.1 or localhost, or send its token", r.Host)
 	}
+	// A proxy's client chooses the Host.
+	if IsForwarded(r) && !isForwardedFromLoopback(r) {
+		return errNeedsToken
+	}
 	return nil
+}
+
+// IsForwarded reports whether a proxy says that it has passed the request on.
+func IsForwarded(r *http.Request) bool {
+	for name := range r.Header {
+		if name == "Forwarded" || name == "Via" || name == "X-Real-Ip" || strings.HasPrefix(name, "X-Forwarded-") {
+			return true
+		}
+	}
+	return false
+}
+
+// isForwardedFromLoopback asks that of every address, since the client may have written all but the last.
+func isForwardedFromLoopback(r *http.Request) bool {
+	for from := range strings.SplitSeq(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",") {
+		if addr, err := netip.ParseAddr(strings.TrimSpace(from)); err != nil || !addr.IsLoopback() {
+			return false
+		}
+	}
+	return r.Header.Get("Forwarded")+r.Header.Get("X-Real-Ip") == ""
+}
+
+// BaseURL is this API as the client has called it, perhaps through a TLS proxy.
+func BaseURL(r *http.Request) string {
+	said := strings.ToLower(r.Header.Get("Forwarded") + " proto=" + r.Header.Get("X-Forwarded-Proto"))
+	if strings.Contains(strings.ReplaceAll(said, `"`, ""), "proto=https") {
+		return "https://" + r.Host
+	}
+	return "http://" + r.Host
 }
 
 func isOriginOf(origin, host string) bool {
@@ -67,7 +102,12 @@ type ownConnection struct{}
 // admitChange decides who may act as this node. Of the logins that share a lab machine, only the node's own may.
 func (s *Server) admitChange(r *http.Request) error {
 	known, _ := r.Context().Value(ownConnection{}).(*atomic.Bool)
-	if s.hasToken(r) || known != nil && known.Load() {
+	switch {
+	case s.hasToken(r):
+		return nil
+	case IsForwarded(r): // the socket is the proxy's
+		return errNeedsToken
+	case known != nil && known.Load():
 		return nil
 	}
 	const remedy = "send the file " + TokenFile + " of the node's data folder as a bearer token (--token)"
@@ -111,7 +151,7 @@ func RefuseEmbedding(w http.ResponseWriter, r *http.Request) error {
 	// These two are for browsers that do not say where a request comes from.
 	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 	w.Header().Set("X-Frame-Options", "SAMEORIGIN")
-	if IsFromAnotherSite(r) && (!IsLink(r) || r.URL.Path != "/") {
+	if IsFromAnotherSite(r) && (!IsLink(r) || r.URL.Path != "/") || r.Header.Get("Origin") == "null" {
 		return Errorf(client.ErrForbidden, "another site's page may not call this node: open the node's own page instead")
 	}
 	return nil

@@ -35,12 +35,13 @@ type Server struct {
 	node  *timedNode
 	token string
 	mux   *http.ServeMux
+	pages map[string]bool // patterns
 	room  room.Room
 }
 
 // New returns the API of node. Clients that are not on loopback must show token; with none, they are refused.
 func New(node Node, token string) *Server {
-	s := &Server{node: &timedNode{Node: node, histograms: metrics.NewSet()}, token: token, mux: http.NewServeMux()}
+	s := &Server{node: &timedNode{Node: node, histograms: metrics.NewSet()}, token: token, mux: http.NewServeMux(), pages: map[string]bool{}}
 	s.Call("GET /v1/blobs/{key}", withKey(s.getBlob))
 	s.Call("PUT /v1/blobs/{key}", withKey(s.putBlob))
 	s.Call("POST /v1/blobs", s.postBlob)
@@ -102,8 +103,11 @@ func AsFunc(handler http.Handler) Func {
 }
 
 // MountPages serves GET under a path, to other sites' pages too. It is for the gateway to tell which of
-// them may embed it, and to call RefuseEmbedding for the rest.
-func (s *Server) MountPages(path string, gateway http.Handler) { s.mux.Handle("GET "+path, gateway) }
+// them may embed it, and to call RefuseEmbedding for the rest. It also gets the requests of sandboxed pages, whose Origin is "null".
+func (s *Server) MountPages(path string, gateway http.Handler) {
+	s.mux.Handle("GET "+path, gateway)
+	s.pages["GET "+path] = true
+}
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -114,11 +118,19 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, leave := s.room.Enter(due.Start(r.Context()))
 	defer leave()
 	r = r.WithContext(ctx)
-	if err := s.admit(r); err != nil {
+	_, pattern := s.mux.Handler(r)
+	if err := s.admit(r, s.pages[pattern]); err != nil {
 		WriteError(w, err)
 		return
 	}
-	if _, pattern := s.mux.Handler(r); pattern == "" {
+	if seat, _ := ctx.Value(seatKey{}).(*seat); seat != nil {
+		if !seat.begin() {
+			WriteError(w, errCrowded)
+			return
+		}
+		defer seat.end()
+	}
+	if pattern == "" {
 		w = &jsonErrors{ResponseWriter: w, advice: fmt.Sprintf("the API has no call %s %.100s", r.Method, r.URL.Path)}
 	}
 	s.mux.ServeHTTP(w, r)
@@ -127,11 +139,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Serve answers on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeader}
-	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		ctx = context.WithValue(ctx, seatKey{}, conn.(*impatientConn).seat)
 		return context.WithValue(ctx, ownConnection{}, new(atomic.Bool))
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(&impatientListener{Listener: listener}) }()
+	go func() { failed <- server.Serve(impatientListener{listener, new(crowd)}) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("the API stopped: %w", err)

@@ -2,11 +2,9 @@ package api
 
 import (
 	"errors"
-	"io"
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,44 +14,32 @@ const (
 	downloadSilence = time.Minute
 	// secondLook follows a deadline that has passed. If it was this process that stood still, the client's bytes are waiting.
 	secondLook = time.Second
-	// maxConnections bounds the buffers and goroutines that clients can have the node keep.
-	maxConnections = 2048
-
-	tooManyConnections = "HTTP/1.1 503 Service Unavailable\r\nRetry-After: " + retryAfterSeconds + "\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n" +
-		`{"error":"this node has too many clients: retry in a moment"}` + "\n"
 )
 
-// impatientListener drops the clients of every gateway when they fall silent, and refuses those that are too many.
+// impatientListener drops the clients of every gateway when they fall silent.
 type impatientListener struct {
 	net.Listener
-	open atomic.Int64
+	crowd *crowd
 }
 
-func (l *impatientListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.open.Add(1) <= maxConnections {
-			return &impatientConn{Conn: conn, closed: sync.OnceFunc(func() { l.open.Add(-1) })}, nil
-		}
-		l.open.Add(-1)
-		_, _ = io.WriteString(conn, tooManyConnections) // a new socket has room for it
-		conn.Close()
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	return &impatientConn{Conn: conn, seat: l.crowd.seat(conn)}, nil
 }
 
 type impatientConn struct {
 	net.Conn
-	closed func()
+	seat *seat
 
 	mu        sync.Mutex
 	lookAgain bool // when the read deadline passes
 }
 
 func (c *impatientConn) Close() error {
-	c.closed()
+	c.seat.leave()
 	return c.Conn.Close()
 }
 

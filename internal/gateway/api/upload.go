@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"math"
@@ -29,13 +30,21 @@ func Upload(w http.ResponseWriter, r *http.Request) io.Reader {
 	return newUpload(w, r, math.MaxInt64, nil)
 }
 
-// TakeRoomForBody is for a call that parses up to limit bytes of its request's body in memory.
+// TakeRoomForBody is for a call that parses up to limit bytes of its request's body in memory. It reads them ahead.
 func TakeRoomForBody(r *http.Request, limit int64) error {
 	const growth = 64 // of the tersest JSON or XML, when it is parsed
 	if r.ContentLength >= 0 {
 		limit = min(limit, r.ContentLength)
 	}
-	return room.Take(r.Context(), growth*limit)
+	if err := room.Take(r.Context(), limit); err != nil {
+		return err
+	}
+	text, err := io.ReadAll(io.LimitReader(r.Body, limit+1))
+	if err != nil {
+		return Errorf(client.ErrRetryLater, "the request broke off, so send it again: %w", err)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(text))
+	return room.Take(r.Context(), growth*int64(len(text)))
 }
 
 func newUpload(w http.ResponseWriter, r *http.Request, limit int64, tooLarge error) *upload {

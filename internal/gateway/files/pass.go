@@ -37,6 +37,7 @@ func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	pass := p.passFor(ref)
 	switch {
 	case hmac.Equal([]byte(shown), []byte(pass)):
+		w.Header().Set("Access-Control-Allow-Origin", "null") // for its modules and fonts
 		p.serve(w, r)
 	case api.IsLink(r) && api.IsFromAnotherSite(r):
 		forward(w, addressWith(r, ref, pass))

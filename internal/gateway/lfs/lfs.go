@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -48,7 +49,8 @@ type object struct {
 }
 
 type action struct {
-	Href string `json:"href"`
+	Href   string            `json:"href"`
+	Header map[string]string `json:"header,omitempty"`
 }
 
 type refusal struct {
@@ -81,7 +83,7 @@ func batch(w http.ResponseWriter, r *http.Request) error {
 		if _, err := blob.ParseKey(asked.OID); err != nil {
 			objects[i].Error = &refusal{http.StatusUnprocessableEntity, err.Error()}
 		} else {
-			objects[i].Actions = map[string]action{request.Operation: {"http://" + r.Host + "/lfs/objects/" + asked.OID}}
+			objects[i].Actions = map[string]action{request.Operation: actionFor(r, asked.OID)}
 		}
 	}
 	write(w, http.StatusOK, batchMessage{HashAlgo: "sha256", Objects: objects})
@@ -132,4 +134,14 @@ func write(w http.ResponseWriter, status int, message any) {
 	w.Header().Set("Content-Type", mediaType)
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(message) // it fails only if the client has left
+}
+
+// actionFor hands the client's token back with the link, since git-lfs would not send it there.
+// But not if a proxy may have taken off TLS without saying so.
+func actionFor(r *http.Request, oid string) action {
+	a := action{Href: api.BaseURL(r) + "/lfs/objects/" + oid}
+	if token := r.Header.Get("Authorization"); token != "" && (strings.HasPrefix(a.Href, "https:") || !api.IsForwarded(r)) {
+		a.Header = map[string]string{"Authorization": token}
+	}
+	return a
 }

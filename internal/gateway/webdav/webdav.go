@@ -71,6 +71,9 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	if depth != "0" && depth != "1" {
 		return api.Errorf(client.ErrForbidden, "list one folder at a time: send Depth 0 or 1")
 	}
+	if err := api.TakeRoomForBody(r, maxRequest); err != nil {
+		return err
+	}
 	found, err := g.courses.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
 	if err != nil {
 		return err
@@ -84,9 +87,6 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 		if view.entries, err = g.courses.List(r.Context(), found); err != nil {
 			return err
 		}
-	}
-	if err := api.TakeRoomForBody(r, maxRequest); err != nil {
-		return err
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, maxRequest)
 	handler := webdav.Handler{FileSystem: view, LockSystem: webdav.NewMemLS()}
