@@ -235,7 +235,7 @@ func TestATakedownByAnyNameLeavesNothingOfAFileAndAllOfTheRest(t *testing.T) {
 		}
 
 		name := map[string]string{"sum": item.SHA256, "key": item.Key, "path": "algebra/path"}[way]
-		f.expect(0, "passing it on", "authority", "takedown", f.AuthorityDir(), name, "--api", f.labs[1].API)
+		f.expect(0, "passing it on", "authority", "takedown", f.AuthorityDir(), name, "--erase-parts", "--api", f.labs[1].API)
 		routes := []string{"/files/algebra/" + way, "/files/" + item.Key, "/files/" + item.SHA256, "/v1/blobs/" + item.Key}
 		for _, part := range file.Parts {
 			routes = append(routes, "/v1/blobs/"+part.Key.String())

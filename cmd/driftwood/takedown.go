@@ -17,14 +17,15 @@ import (
 
 type takedownCommand struct {
 	authorityDir
-	Source    string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A blob's key, or a file's key, sha256sum or path in a course."`
-	KeepParts bool   `help:"Stop a large file being served, but do not erase its parts, which other courses may share."`
+	Source     string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A blob's key, or a file's key, sha256sum or path in a course."`
+	EraseParts bool   `xor:"parts" help:"Also erase the blobs that a large file is made of. Any file of any course that shares one is lost for good, and a hostile publisher can list other people's blobs as its parts."`
+	KeepParts  bool   `xor:"parts" hidden:""` // the default, which older scripts ask for
 	apiFlags
 	retryFlag
 }
 
 func (takedownCommand) Help() string {
-	return `Every node erases it, answers 410 for it, and refuses to store it again. This cannot be undone. A large file is read once, to check its sum. Given by its path, it leaves the parts that other files of the course have too.
+	return `Every node erases it, answers 410 for it, and refuses to store it again. This cannot be undone. A large file is read once, to check its sum. Its parts stay on the disks unless you give --erase-parts. Then give it by its path, which leaves the parts that other files of the course have too.
 
 Examples:
 
@@ -42,10 +43,11 @@ func (c takedownCommand) Run(ctx context.Context) error {
 		return err
 	}
 	node := c.client()
-	if c.KeepParts {
-		plan.Parts = nil
-	} else if err := checkRoomForOrders(ctx, node, len(plan.Parts)); err != nil {
+	if err := checkRoomForOrders(ctx, node, len(plan.Parts)); err != nil {
 		return err
+	}
+	if len(plan.Parts) > 0 {
+		fmt.Fprintf(os.Stderr, "Erasing %d parts for good, and with them any other file that has one. Leaving %d that are known to be shared.\n", len(plan.Parts), plan.Spared)
 	}
 	for _, key := range slices.Concat(plan.Sum, plan.Parts) {
 		order, err := issuer.Order(member.TakedownOf(key), time.Now())
@@ -56,8 +58,11 @@ func (c takedownCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(plan.Parts)+plan.Spared > 0 {
-		fmt.Fprintf(os.Stderr, "Took down %d parts of the file, and left %d that other files have too.\n", len(plan.Parts), plan.Spared)
+	if plan.IsCut && !c.EraseParts {
+		fmt.Fprintln(os.Stderr, "Its parts stay, since other files may have them too. Whoever knows a part's key can still read that.")
+	}
+	if plan.NoSum != nil {
+		fmt.Fprintln(os.Stderr, "driftwood: the same bytes can still be published in another form, until you take down their sha256sum too:", plan.NoSum)
 	}
 	return giveOrder(ctx, c.Dir, c.apiFlags, member.TakedownOf(plan.Key))
 }
@@ -70,15 +75,21 @@ func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
 		return takedown.Plan{}, err
 	}
 	isBareKey := from.edition == nil && from.path == ""
-	plan, err := takedown.For(ctx, flags.store(c.client()), from.key, from.path)
+	planFor := takedown.Alone
+	if c.EraseParts {
+		planFor = takedown.For
+	}
+	plan, err := planFor(ctx, flags.store(c.client()), from.key, from.path)
 	switch {
 	case plan.IsFolder && !isBareKey:
 		return plan, usageError{fmt.Errorf("%s is a folder: name each file in it that must go", c.Source)}
 	case plan.IsFolder:
 		fmt.Fprintln(os.Stderr, "driftwood: that is a folder's key, so the files in it stay readable by theirs")
+	case c.EraseParts && errors.Is(err, client.ErrRetryLater): // once the manifest has gone, nobody can list them
+		return plan, fmt.Errorf("nothing was taken down, because its parts cannot be listed: %w", err)
 	case err != nil && isBareKey && ctx.Err() == nil:
 		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrGone) {
-			fmt.Fprintln(os.Stderr, "driftwood: if that is a large file, its parts are not erased:", err)
+			fmt.Fprintln(os.Stderr, "driftwood: only that key is taken down, because it cannot be read:", err)
 		}
 		return takedown.Plan{Key: from.key}, nil
 	}
@@ -92,7 +103,7 @@ func checkRoomForOrders(ctx context.Context, node *client.Client, parts int) err
 	}
 	given, err := node.Orders(ctx)
 	if err == nil && len(given)+parts > orders.MaxOrders/2 {
-		err = fmt.Errorf("the nodes have no room for an order for each of the file's %d parts: use --keep-parts", parts)
+		err = fmt.Errorf("the nodes have no room for an order for each of the file's %d parts: leave out --erase-parts", parts)
 	}
 	return err
 }

@@ -1,4 +1,5 @@
-// Package takedown works out which keys the authority must take down so that no part of a file is served.
+// Package takedown works out which keys the authority must take down so that a file is not served.
+// The file's publisher may be hostile, and a takedown is for good. So whatever a manifest only names is left alone unless the operator asks.
 package takedown
 
 import (
@@ -15,53 +16,111 @@ import (
 // Plan is the keys of one file. Take them down in the order of the fields: the sum stops readers at
 // once, and the manifest is needed to go on after an interruption.
 type Plan struct {
-	Sum      []blob.Key // of a file that was cut, if its bytes were seen to have it
-	Parts    []blob.Key
-	Key      blob.Key // of its manifest, or of the whole of a small file
-	Spared   int      // parts that other files of the tree have too
-	IsFolder bool     // then Key is only the list of its entries
+	Sum   []blob.Key // of a file that was cut, if its bytes were seen to have it
+	Parts []blob.Key
+	Key   blob.Key // of its manifest, or of the whole of a small file
+
+	IsCut    bool
+	IsFolder bool  // then Key is only the list of its entries
+	Spared   int   // parts that other files of the tree have too
+	NoSum    error // why the sum of a file that was cut is left
 }
 
-// For plans the takedown of what is at path under root, which may also be a file's sha256sum.
+// Alone plans the takedown of what is at path under root, which may also be a file's sha256sum. It erases no other blob.
+func Alone(ctx context.Context, store course.Store, root blob.Key, path string) (Plan, error) {
+	return plan(ctx, store, root, path, false)
+}
+
+// For plans the takedown of a file with its parts, but for those that other files under root have too.
 func For(ctx context.Context, store course.Store, root blob.Key, path string) (Plan, error) {
+	return plan(ctx, store, root, path, true)
+}
+
+func plan(ctx context.Context, store course.Store, root blob.Key, path string, withParts bool) (Plan, error) {
 	library := course.NewLibrary(heedless{store})
 	tree, err := library.Open(ctx, root)
 	if err != nil {
 		return Plan{}, err
 	}
 	file, err := library.Descend(ctx, tree, path)
-	if err != nil || file.IsFolder() || !file.IsCut() {
-		return Plan{Key: file.Key, IsFolder: file.IsFolder()}, err
+	if err == nil && !file.IsFolder() && tree.IsFolder() {
+		err = checkEntry(ctx, library, file)
 	}
-	plan := Plan{Key: file.Key}
-	others, err := partsOfOthers(ctx, library, tree, file)
 	if err != nil {
 		return Plan{}, err
+	}
+	p := Plan{Key: file.Key, IsCut: file.IsCut(), IsFolder: file.IsFolder()}
+	if !p.IsCut {
+		return p, nil
+	}
+	if withParts {
+		if p.Parts, p.Spared, err = ownParts(ctx, library, tree, file); err != nil {
+			return Plan{}, err
+		}
+	}
+	// A manifest can state any sum. Even a true one can be the key of a blob which its publisher would like to see erased.
+	if root != file.Sum {
+		if p.NoSum = library.Prove(ctx, file); p.NoSum == nil && !withParts {
+			p.NoSum = checkNoBlob(ctx, store, file)
+		}
+	}
+	if p.NoSum == nil {
+		p.Sum = []blob.Key{file.Sum}
+	}
+	return p, ctx.Err()
+}
+
+// checkEntry makes sure that the key which a folder gives for a file is that file's, and not a note's or another folder's.
+func checkEntry(ctx context.Context, library *course.Library, file manifest.Entry) (err error) {
+	if file.IsCut() {
+		for _, err = range library.Spans(ctx, file, file.Size) { // from its end, so only the manifest is read
+		}
+	} else {
+		var body []byte
+		if body, err = library.Read(ctx, course.Span{Key: file.Key, Size: file.Size}); manifest.Is(body) {
+			err = errors.New("its bytes are a manifest, perhaps of another course")
+		}
+	}
+	if err == nil || errors.Is(err, client.ErrGone) {
+		return nil
+	}
+	return fmt.Errorf("cannot tell that %s is the file %q, so take it down by that key if you are sure: %w", file.Key, file.Name, err)
+}
+
+func checkNoBlob(ctx context.Context, store course.Store, file manifest.Entry) error {
+	if file.Size > blob.MaxSize {
+		return nil
+	}
+	switch _, err := store.Get(ctx, file.Sum, 0); {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrGone):
+		return nil
+	case err == nil, errors.Is(err, client.ErrTooLarge):
+		return fmt.Errorf("%s is also the key of a blob, which may be somebody else's", file.Sum)
+	default:
+		return fmt.Errorf("%s may also be the key of a blob: %w", file.Sum, err)
+	}
+}
+
+// ownParts returns the parts of file that no other file in tree has. A note is never a part, whatever a manifest says.
+func ownParts(ctx context.Context, library *course.Library, tree, file manifest.Entry) (parts []blob.Key, spared int, err error) {
+	others, err := partsOfOthers(ctx, library, tree, file)
+	if err != nil {
+		return nil, 0, err
 	}
 	seen := map[blob.Key]bool{}
 	for span, err := range library.Spans(ctx, file, 0) {
 		switch {
 		case err != nil:
-			return Plan{}, err
-		case seen[span.Key]:
+			return nil, 0, err
+		case seen[span.Key], span.Key.IsNote():
 		case others[span.Key]:
-			plan.Spared++
+			spared++
 		default:
-			plan.Parts = append(plan.Parts, span.Key)
+			parts = append(parts, span.Key)
 		}
 		seen[span.Key] = true
 	}
-	// A manifest can state any sum, such as that of a blob which its publisher would like to see erased.
-	if root == file.Sum || hasItsSum(ctx, library, file) {
-		plan.Sum = []blob.Key{file.Sum}
-	}
-	return plan, nil
-}
-
-func hasItsSum(ctx context.Context, library *course.Library, file manifest.Entry) bool {
-	reader := library.NewReader(ctx, file)
-	defer reader.Close()
-	return course.CheckSum(reader, file.Sum) == nil
+	return parts, spared, nil
 }
 
 // partsOfOthers returns the parts of the files in tree that differ from file.

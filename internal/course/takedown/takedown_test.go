@@ -3,10 +3,13 @@ package takedown
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/manifest"
 )
 
 func TestEveryWayToNameAFileLeadsToAllOfIt(t *testing.T) {
@@ -43,4 +46,63 @@ func TestALieTakesDownNothingElse(t *testing.T) {
 	if plan, err := For(t.Context(), store, lie.Sum, ""); err == nil {
 		t.Errorf("a hint that names another's parts: %+v", plan)
 	}
+}
+
+func TestNothingButTheFileGoesUnlessItsPartsAreAskedFor(t *testing.T) {
+	store, lecture, clip := coursetest.NewStore(), []byte("lecture "), []byte("clip")
+	film := store.AddFile([]byte("lecture clip"), lecture, clip)
+	course.PostHint(t.Context(), store, film)
+	film.Name = "film"
+	for root, path := range map[blob.Key]string{film.Sum: "", film.Key: "", store.AddFolder("", film).Key: "film"} {
+		plan, err := Alone(t.Context(), store, root, path)
+		if err != nil || plan.Key != film.Key || !slices.Equal(plan.Sum, []blob.Key{film.Sum}) || plan.Parts != nil {
+			t.Errorf("%s/%s: %+v, %v", root, path, plan, err)
+		}
+	}
+}
+
+func TestATrueSumErasesNoBlobThatHasItAsItsKey(t *testing.T) {
+	store, handout := coursetest.NewStore(), []byte("a handout")
+	bait := store.AddFile(handout, handout[:2], handout[2:])
+	for _, copies := range []int{3, 0} {
+		store.SetCopies(store.Add(handout), copies)
+		if plan, err := Alone(t.Context(), store, bait.Key, ""); err != nil || plan.Sum != nil || plan.NoSum == nil {
+			t.Errorf("with %d copies in reach: %+v, %v", copies, plan, err)
+		}
+	}
+}
+
+func TestAHostileManifestTakesNoNoteOrFolderWithIt(t *testing.T) {
+	store := coursetest.NewStore()
+	store.PostNote(t.Context(), "course/algebra", 1, []byte("x"))
+	note, notes := store.Keys()[0], store.AddSmallFile("notes", "week 1")
+	folder := store.AddFolder("", notes).Key
+
+	bait := store.Add(manifest.File{Parts: manifest.List{{Key: note, Size: 1}}}.Encode())
+	if plan, err := For(t.Context(), store, bait, ""); err != nil || plan.Parts != nil {
+		t.Errorf("a note as a part: %+v, %v", plan, err)
+	}
+	for why, entry := range map[string]manifest.Entry{
+		"a note as a file":              {Key: note, Sum: note, Size: 1},
+		"a folder as a file":            {Key: folder, Sum: folder, Size: int64(len(manifest.Folder{notes}.Encode()))},
+		"a folder as a file's manifest": {Key: folder, Size: 1},
+	} {
+		entry.Name, entry.Kind = "leak", manifest.KindFile
+		if plan, err := For(t.Context(), store, store.AddFolder("", entry).Key, "leak"); err == nil {
+			t.Errorf("%s: %+v", why, plan)
+		}
+	}
+}
+
+func TestAnEndlessFileCanBeTakenDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // its proof lingers
+		store := coursetest.NewStore()
+		file := store.AddFile(nil, slices.Repeat([][]byte{{1}}, 10_000)...)
+		store.Before(func(coursetest.Call) error { time.Sleep(time.Second); return nil })
+		began := time.Now()
+		if plan, err := For(t.Context(), store, file.Key, ""); err != nil || plan.Key != file.Key || time.Since(began) > time.Minute {
+			t.Errorf("%+v, %v after %v of simulated time", plan, err, time.Since(began))
+		}
+	})
 }
