@@ -21,7 +21,7 @@ type publishCommand struct {
 }
 
 func (publishCommand) Help() string {
-	return `The key is the last line of standard output, and is printed only once every part is on three nodes. Publishing again sends only what has changed or has lost copies, and so mends a damaged course. A file can also be fetched by its own sha256sum.
+	return `The key is the last line of standard output, and is printed only once every part is on three nodes. Publishing again has every copy checked, and so mends a damaged course. Only what the holders lack goes further than the node. A file can also be fetched by its own sha256sum.
 
 A course's name belongs to the node that first published under it, so publish each edition through that node.
 
@@ -112,7 +112,7 @@ func (c publishCommand) send(ctx context.Context, store course.Store, earlier []
 }
 
 func (p publication) print() error {
-	fmt.Fprintf(os.Stderr, "Published %s, and sent %s to do so.\n", humanize.Bytes(uint64(p.Size)), humanize.Bytes(uint64(p.Sent)))
+	fmt.Fprintf(os.Stderr, "Published %s, of which %s was new or short of copies.\n", humanize.Bytes(uint64(p.Size)), humanize.Bytes(uint64(p.Sent)))
 	if e := p.Edition; e != nil {
 		fmt.Fprintf(os.Stderr, "It is edition %d of %s, whose full name is %s@%s.\n", e.Number, e.Name, e.Name, e.Publisher)
 		if !e.Confirmed {

@@ -1,5 +1,5 @@
 // Package publish turns files and folders into blobs and manifests. A publication succeeds only if
-// every one of them is acknowledged and has three copies now, so publishing again mends a damaged tree.
+// the network acknowledges every one of them anew, so publishing again mends a damaged tree.
 package publish
 
 import (
@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// maxKnown bounds the keys remembered so as not to send them: a terabyte of parts, in about 40 MB.
-	// Beyond it parts are sent again, which is only slower.
+	// maxKnown bounds the keys remembered: a terabyte of parts, in about 40 MB. Beyond it parts count as new.
 	maxKnown = 1 << 19
 	// minCopies is what an acknowledged put leaves.
 	minCopies = 3
@@ -30,8 +29,8 @@ const (
 
 // Options tune a publication. The zero value will do.
 type Options struct {
-	// Earlier are trees whose publication is known to have succeeded. A blob of theirs is not sent
-	// again if it still has three copies. Copies alone would not do: a refused put may leave some behind.
+	// Earlier are trees whose publication is known to have succeeded. A blob of theirs that is
+	// short of copies is left to repair for a moment, and one that is not counts as reused.
 	Earlier []blob.Key
 	// Progress is told of bytes of content as they are acknowledged, or reused from before.
 	// It is called from many goroutines.
@@ -43,7 +42,7 @@ type Options struct {
 // Result is a finished publication.
 type Result struct {
 	Root manifest.Entry
-	Sent int64 // the bytes of all blobs put, manifests included
+	Sent int64 // the bytes of the blobs that were new or short of copies, manifests included
 }
 
 // publication is the work on one tree. One goroutine reads, cuts and hashes, children before their
@@ -175,13 +174,13 @@ func (p *publication) add(body []byte, content int64) (blob.Key, error) {
 	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return store(previous) })
 }
 
-// mend puts a blob that was acknowledged before, unless it has its copies still, or soon has them again.
+// mend puts a blob that was acknowledged before. Its copies may have rotted, and only a put has their holders hash them.
+// Those that are sound fetch nothing, so it first gives repair a moment to make the others.
 func (p *publication) mend(u *upload) error {
 	for {
 		copies, err := p.store.Copies(p.ctx, u.key)
 		if err == nil && copies >= minCopies {
-			p.options.Progress(u.content, true)
-			return nil
+			return p.acknowledge(u, true)
 		}
 		if err != nil || copies == 0 || time.Now().After(p.repairsDue()) {
 			return p.put(u)
@@ -194,12 +193,16 @@ func (p *publication) mend(u *upload) error {
 	}
 }
 
-func (p *publication) put(u *upload) error {
+func (p *publication) put(u *upload) error { return p.acknowledge(u, false) }
+
+func (p *publication) acknowledge(u *upload, reused bool) error {
 	if err := p.store.Put(p.ctx, u.key, u.body); err != nil {
 		return fmt.Errorf("put %s: %w", u.key, err)
 	}
-	p.sent.Add(int64(len(u.body)))
-	p.options.Progress(u.content, false)
+	if !reused {
+		p.sent.Add(int64(len(u.body)))
+	}
+	p.options.Progress(u.content, reused)
 	return nil
 }
 

@@ -228,3 +228,13 @@ func mendEachInTurn(t *testing.T) {
 		t.Errorf("a tree that the network was repairing cost %d bytes", sent)
 	}
 }
+
+// The holders of a copy that has rotted go on saying that they have it.
+func TestPublishingAgainMendsCopiesThatHaveRotted(t *testing.T) {
+	store, data := coursetest.NewStore(), coursetest.Random(5, manifest.MaxPartSize+1)
+	first := publishBytes(t, store, data).Root
+	for span := range course.NewLibrary(store).Spans(t.Context(), first, 0) {
+		store.Corrupt(span.Key, []byte("rot"))
+	}
+	checkReadsBack(t, store, publishBytes(t, store, data, first.Key).Root.Key, data)
+}
