@@ -98,6 +98,7 @@ func (c publishCommand) send(ctx context.Context, store course.Store, earlier []
 		Earlier:  earlier,
 		Progress: bar.Advance,
 		Skipped:  func(path, why string) { bar.Printf("driftwood: left out %q: %s\n", path, why) },
+		Hidden:   func(path string) { bar.Printf("driftwood: publishing %q, which is hidden\n", path) },
 	}
 	if c.Path == "-" {
 		bar.Begin(0)

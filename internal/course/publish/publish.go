@@ -37,6 +37,8 @@ type Options struct {
 	Progress func(bytes int64, reused bool)
 	// Skipped is told of each thing that is left out, such as a link or a device.
 	Skipped func(path, why string)
+	// Hidden is told of each file or folder whose name starts with a dot, before it is read.
+	Hidden func(path string)
 }
 
 // Result is a finished publication.
@@ -101,6 +103,9 @@ func run(ctx context.Context, store course.Store, options Options, build func(*p
 	}
 	if options.Skipped == nil {
 		options.Skipped = func(string, string) {}
+	}
+	if options.Hidden == nil {
+		options.Hidden = func(string) {}
 	}
 	p := &publication{store: store, options: options, known: map[blob.Key]standing{}}
 	p.window, p.ctx = course.NewWindow(ctx)

@@ -2,15 +2,19 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 )
+
+var errChanged = errors.New("it changed while it was being published: publish again once nothing writes to it")
 
 // Path publishes a file or a folder. Links inside a folder are left out, so that nothing from outside
 // it is published by accident: a publication cannot be taken back.
@@ -21,9 +25,19 @@ func Path(ctx context.Context, store course.Store, path string, options Options)
 	}
 	return run(ctx, store, options, func(p *publication) (manifest.Entry, error) {
 		if !info.IsDir() {
-			return p.diskFile(path, true)
+			f, err := os.Open(path)
+			if err != nil {
+				return manifest.Entry{}, err
+			}
+			defer f.Close()
+			return p.diskFile(f, true)
 		}
-		root, _, err := p.diskFolder(path, 1)
+		dir, err := os.OpenRoot(path)
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+		defer dir.Close()
+		root, _, err := p.diskFolder(dir, path, 1)
 		return root, err
 	})
 }
@@ -64,12 +78,7 @@ func leftOut(item fs.DirEntry) string {
 	return ""
 }
 
-func (p *publication) diskFile(path string, isRoot bool) (manifest.Entry, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return manifest.Entry{}, err
-	}
-	defer f.Close()
+func (p *publication) diskFile(f *os.File, isRoot bool) (manifest.Entry, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return manifest.Entry{}, err
@@ -82,13 +91,13 @@ func (p *publication) diskFile(path string, isRoot bool) (manifest.Entry, error)
 }
 
 // diskFolder adds a folder, and returns with it the most manifest bytes that a walk of it holds at once.
-func (p *publication) diskFolder(path string, depth int) (entry manifest.Entry, held int, err error) {
+func (p *publication) diskFolder(dir *os.Root, path string, depth int) (entry manifest.Entry, held int, err error) {
 	if depth > manifest.MaxDepth {
 		return entry, 0, fmt.Errorf("%q: folders may nest %d deep at most", path, manifest.MaxDepth)
 	}
-	items, err := os.ReadDir(path) // sorted by name, as a manifest is
+	items, err := fs.ReadDir(dir.FS(), ".") // sorted by name, as a manifest is
 	if err != nil {
-		return entry, 0, err
+		return entry, 0, fmt.Errorf("%q: %w", path, err)
 	}
 	var folder manifest.Folder
 	for _, item := range items {
@@ -97,7 +106,7 @@ func (p *publication) diskFolder(path string, depth int) (entry manifest.Entry, 
 			p.options.Skipped(itemPath, why)
 			continue
 		}
-		child, heldBelow, err := p.diskItem(itemPath, item, depth)
+		child, heldBelow, err := p.diskItem(dir, itemPath, item, depth)
 		if err != nil {
 			return entry, 0, err
 		}
@@ -110,14 +119,44 @@ func (p *publication) diskFolder(path string, depth int) (entry manifest.Entry, 
 	return entry, held, err
 }
 
-func (p *publication) diskItem(path string, item fs.DirEntry, depth int) (entry manifest.Entry, held int, err error) {
+// diskItem adds an item of dir. Others may write there, so it need no longer be what was listed.
+func (p *publication) diskItem(dir *os.Root, path string, item fs.DirEntry, depth int) (entry manifest.Entry, held int, err error) {
 	if err := manifest.CheckName(item.Name()); err != nil {
 		return entry, 0, fmt.Errorf("%q: %w", path, err)
 	}
-	if item.IsDir() {
-		return p.diskFolder(path, depth+1)
+	if strings.HasPrefix(item.Name(), ".") {
+		p.options.Hidden(path)
 	}
-	entry, err = p.diskFile(path, false)
+	// An os.Root follows no link that leads out of it. This refuses the others.
+	check := func(opened fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		if named, err := dir.Lstat(item.Name()); err != nil || !os.SameFile(named, opened) || opened.IsDir() != item.IsDir() || !opened.IsDir() && !opened.Mode().IsRegular() {
+			return errChanged
+		}
+		return nil
+	}
+	if item.IsDir() {
+		inner, err := dir.OpenRoot(item.Name() + "/.") // which, unlike its bare name, does not wait if it has become a pipe
+		if err == nil {
+			defer inner.Close()
+			err = check(inner.Stat("."))
+		}
+		if err != nil {
+			return entry, 0, fmt.Errorf("%q: %w", path, err)
+		}
+		return p.diskFolder(inner, path, depth+1)
+	}
+	f, err := dir.OpenFile(item.Name(), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		defer f.Close()
+		err = check(f.Stat())
+	}
+	if err != nil {
+		return entry, 0, fmt.Errorf("%q: %w", path, err)
+	}
+	entry, err = p.diskFile(f, false)
 	return entry, 0, err
 }
 
