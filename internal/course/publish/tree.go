@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +85,11 @@ func (p *publication) diskFile(f *os.File, isRoot bool) (manifest.Entry, error) 
 		return manifest.Entry{}, err
 	}
 	entry, err := p.file(f, isRoot)
+	if err == nil && info.Mode().IsRegular() {
+		if now, statErr := f.Stat(); statErr != nil || entry.Size != info.Size() || now.Size() != info.Size() || !now.ModTime().Equal(info.ModTime()) {
+			err = fmt.Errorf("%q: %w", f.Name(), cmp.Or(statErr, errChanged))
+		}
+	}
 	if !isRoot && info.Mode()&0o100 != 0 {
 		entry.Kind = manifest.KindProgram
 	}

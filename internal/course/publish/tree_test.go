@@ -5,8 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
@@ -44,5 +46,25 @@ func TestHiddenFilesAreAnnounced(t *testing.T) {
 	_, err := Path(t.Context(), coursetest.NewStore(), path, Options{Hidden: func(path string) { said = append(said, filepath.Base(path)) }})
 	if err != nil || !slices.Equal(said, []string{".env", ".git"}) {
 		t.Errorf("said %q, %v", said, err)
+	}
+}
+
+func TestAFileThatChangesWhileItIsReadIsNotPublished(t *testing.T) {
+	for how, change := range map[string]func(*os.File) error{
+		"it shrinks":      func(f *os.File) error { return f.Truncate(1) },
+		"it is rewritten": func(f *os.File) error { _, err := f.WriteAt([]byte("new"), 0); return err },
+	} {
+		folder := coursetest.Tree{"film": coursetest.Random(1, 32<<20)}.Write(t) // more than is read ahead of the first put
+		film := filepath.Join(folder, "film")
+		os.Chtimes(film, time.Time{}, time.Now().Add(-time.Hour))
+		f, err := os.OpenFile(film, os.O_WRONLY, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		store, once := coursetest.NewStore(), sync.OnceValue(func() error { return errors.Join(change(f), f.Close()) })
+		store.Before(func(coursetest.Call) error { return once() })
+		if result, err := Path(t.Context(), store, folder, Options{}); err == nil || !strings.Contains(err.Error(), "changed") {
+			t.Errorf("%s: published %d bytes, %v", how, result.Root.Size, err)
+		}
 	}
 }
