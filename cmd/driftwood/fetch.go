@@ -19,7 +19,7 @@ type fetchCommand struct {
 }
 
 func (fetchCommand) Help() string {
-	return `A file gets its name only once it is whole and verified. After an interruption, run the same command again: it keeps what has arrived. Files in DEST that differ are replaced, and others are left alone. It names each hidden or executable file that it writes, and each file that it leaves out because it was taken down.
+	return `A file gets its name only once it is whole and verified. After an interruption, run the same command again: it keeps what has arrived. Files in DEST that differ are replaced, and others are left alone. One that you made or changed is kept beside its place, as NAME.~1~. It names each hidden or executable file that it writes, and each file that it leaves out because it was taken down.
 
 Examples:
 
@@ -76,9 +76,12 @@ func (p *fetchProgress) Notify(notice fetch.Notice, path string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.notices[notice] = append(p.notices[notice], path)
-	if notice == fetch.TakenDown {
+	switch notice {
+	case fetch.Kept:
+		p.Printf("driftwood: your own file had the name of a fetched one, and is now %q\n", path)
+	case fetch.TakenDown:
 		p.Printf("driftwood: left out %q: it was taken down\n", path)
-	} else {
+	default:
 		p.Printf("driftwood: writing %q, which is %s\n", path, notice)
 	}
 }

@@ -1,6 +1,6 @@
 // Package fetch copies a published file or folder to disk.
 //
-// A file gets its name only when it is whole and verified; until then it is a hidden file beside its
+// A file gets its name only when it is whole, verified and synced; until then it is a hidden file beside its
 // place. A fetch keeps no other state. Run again, it hashes what it finds on disk and gets the rest, so
 // there is no record of progress that a crash could leave ahead of the bytes.
 package fetch
@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"driftwood/internal/blob"
@@ -36,6 +37,7 @@ const (
 	Hidden     Notice = "hidden"     // it is about to be written, and its name starts with a dot
 	Executable Notice = "executable" // it is about to be written, and can be run
 	TakenDown  Notice = "taken_down" // it is left out
+	Kept       Notice = "kept"       // it is the user's own file, moved here from a name that the fetch needed
 )
 
 // programTypes are those that Windows runs whatever a file's mode, and the launchers of other desktops.
@@ -49,7 +51,8 @@ type Result struct {
 }
 
 // Key copies what is at path under key, which may also be a file's sha256sum. It goes to dest; but a
-// file goes inside dest if that is a folder. Files that differ are replaced, and others left alone.
+// file goes inside dest if that is a folder. A file that differs is replaced, but is kept under
+// another name unless it is just as a fetch left it.
 func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress) (Result, error) {
 	entry, err := library.Open(ctx, key)
 	if err == nil {
@@ -70,6 +73,7 @@ type job struct {
 	progress Progress
 	isTree   bool // and not one file
 	received atomic.Int64
+	naming   sync.Mutex // a tree may have a file with the very name that the user's is moved to
 }
 
 func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entry, dest string, progress Progress) (Result, error) {
@@ -86,6 +90,7 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 	j := &job{library: library, root: root, progress: progress, isTree: entry.IsFolder()}
 	j.window, j.ctx = course.NewWindow(ctx)
 	progress.Begin(entry.Size)
+	folders := []string{"."}
 	err = library.Walk(j.ctx, entry, func(path string, entry manifest.Entry) error {
 		local, err := filepath.Localize(path)
 		if err != nil {
@@ -93,12 +98,18 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 		}
 		if local = filepath.Join(name, local); entry.IsFolder() {
 			j.announce(local, entry)
+			folders = append(folders, local)
 			return root.MkdirAll(local, 0o777)
 		}
 		return j.file(local, entry)
 	})
 	if err := j.window.Close(err); err != nil {
 		return Result{}, err
+	}
+	for _, folder := range slices.Compact(folders) {
+		if err := syncFolder(root, folder); err != nil {
+			return Result{}, err
+		}
 	}
 	return Result{Root: entry, Path: filepath.Join(folder, name), Received: j.received.Load()}, nil
 }

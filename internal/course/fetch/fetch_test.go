@@ -62,6 +62,7 @@ func TestATreeRoundTripsAndIsThenMended(t *testing.T) {
 	if again, err := fetchKey(t, store, published.Root.Key, "", dest); err != nil || again.Received != 10 {
 		t.Errorf("mending one file received %d bytes, %v", again.Received, err)
 	}
+	tree["run.~1~"] = []byte("#!/bin/ed\n")
 	tree.Check(t, dest)
 
 	folder := t.TempDir()

@@ -4,13 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 
 	"driftwood/client"
-	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 )
@@ -22,6 +19,7 @@ type download struct {
 	path, partial string
 	file          *os.File
 	resumable     int64 // the size that an earlier fetch left
+	private       bool  // the partial file has a name that no later fetch will look for
 
 	users  atomic.Int64 // the parts under way, and the loop that starts them
 	failed atomic.Bool
@@ -34,6 +32,9 @@ func (j *job) file(path string, entry manifest.Entry) error {
 		j.progress.Advance(entry.Size, true)
 		return j.ctx.Err()
 	}
+	if _, err := j.existing(path); err != nil {
+		return err
+	}
 	j.announce(path, entry)
 	d := &download{job: j, entry: entry, path: path, partial: partialName(path)}
 	if err := d.open(); err != nil {
@@ -41,12 +42,6 @@ func (j *job) file(path string, entry manifest.Entry) error {
 	}
 	d.users.Add(1)
 	return d.release(d.startParts())
-}
-
-// partialName is as short for a long name as for any, and the same at each attempt.
-func partialName(path string) string {
-	folder, name := filepath.Split(path)
-	return fmt.Sprintf("%s%s%.24s.part", folder, manifest.ReservedPrefix, blob.KeyOf([]byte(name)))
 }
 
 func (j *job) isInPlace(path string, entry manifest.Entry) bool {
@@ -60,21 +55,6 @@ func (j *job) isInPlace(path string, entry manifest.Entry) bool {
 	}
 	defer f.Close()
 	return course.CheckSum(f, entry.Sum) == nil
-}
-
-func (d *download) open() (err error) {
-	mode := fs.FileMode(0o666)
-	if d.entry.Kind == manifest.KindProgram {
-		mode = 0o777
-	}
-	if info, err := d.root.Lstat(d.partial); err == nil {
-		if !info.Mode().IsRegular() {
-			return fmt.Errorf("%s is in the way: remove it", d.partial)
-		}
-		d.resumable = info.Size()
-	}
-	d.file, err = d.root.OpenFile(d.partial, os.O_RDWR|os.O_CREATE, mode)
-	return err
 }
 
 func (d *download) startParts() error {
@@ -119,11 +99,15 @@ func (d *download) release(err error) error {
 	case d.users.Add(-1) > 0:
 	case d.gone.Load():
 		d.notify(TakenDown, d.path)
-		err = errors.Join(err, d.file.Close(), d.root.Remove(d.partial))
+		err = errors.Join(err, d.root.Remove(d.partial), d.file.Close())
 	case d.failed.Load():
 		d.abandon()
 	default:
-		err = d.finish()
+		if err = d.finish(); err != nil {
+			d.abandon()
+		} else {
+			err = d.file.Close()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", d.path, err)
@@ -133,9 +117,8 @@ func (d *download) release(err error) error {
 
 // abandon keeps the partial file for the next attempt, if there is anything in it.
 func (d *download) abandon() {
-	info, err := d.file.Stat()
-	d.file.Close()
-	if err == nil && info.Size() == 0 {
+	defer d.file.Close()
+	if info, err := d.file.Stat(); d.private || err == nil && info.Size() == 0 {
 		_ = d.root.Remove(d.partial) // at worst an empty file stays
 	}
 }
@@ -149,12 +132,11 @@ func (d *download) finish() error {
 	if err == nil && (d.entry.IsCut() || d.entry.Size == 0) {
 		err = course.CheckSum(io.NewSectionReader(d.file, 0, d.entry.Size), d.entry.Sum)
 	}
-	err = errors.Join(err, d.file.Close())
 	if errors.Is(err, course.ErrWrongSum) {
-		return errors.Join(err, d.root.Remove(d.partial))
+		return errors.Join(err, d.file.Truncate(0)) // nothing in it is worth keeping
 	}
 	if err != nil {
 		return err
 	}
-	return d.root.Rename(d.partial, d.path)
+	return d.takePlace()
 }

@@ -1,0 +1,138 @@
+package fetch
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/course/manifest"
+)
+
+var errLocked = errors.New("another fetch is writing it")
+
+// syncFile is a variable so that a test can see when it is called.
+var syncFile = (*os.File).Sync
+
+// partialName is as short for a long name as for any, and the same at each attempt.
+func partialName(path string) string {
+	folder, name := filepath.Split(path)
+	return fmt.Sprintf("%s%s%.24s.part", folder, manifest.ReservedPrefix, blob.KeyOf([]byte(name)))
+}
+
+// open takes the partial file that an earlier fetch left, or else one that no other fetch can have.
+// The file is renamed or removed before it is closed, so that its lock covers that too.
+func (d *download) open() (err error) {
+	mode := fs.FileMode(0o666)
+	if d.entry.Kind == manifest.KindProgram {
+		mode = 0o777
+	}
+	if _, err := d.existing(d.partial); err != nil {
+		return err
+	}
+	if d.file, err = d.root.OpenFile(d.partial, os.O_RDWR|os.O_CREATE, mode); err != nil {
+		return err
+	}
+	if err := lock(d.file); err == nil {
+		opened, _ := d.file.Stat()
+		if named, _ := d.root.Lstat(d.partial); os.SameFile(opened, named) { // and not what another has just finished
+			d.resumable = named.Size()
+			return nil
+		}
+	} else if !errors.Is(err, errLocked) { // this disk has no locks
+		_ = d.root.Remove(d.partial)
+	}
+	d.file.Close()
+	d.partial, d.private = d.partial+"-"+rand.Text(), true
+	d.file, err = d.root.OpenFile(d.partial, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	return err
+}
+
+// existing describes the file at path, or returns nil if there is none. Anything else there is an error.
+func (j *job) existing(path string) (fs.FileInfo, error) {
+	switch info, err := j.root.Lstat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err == nil && !info.Mode().IsRegular():
+		return nil, fmt.Errorf("%q is in the way, and is not a plain file: fetch to another place", filepath.Join(j.root.Name(), path))
+	default:
+		return info, err
+	}
+}
+
+// takePlace gives the finished file its name, once its bytes are safe.
+func (d *download) takePlace() error {
+	now := time.Now()
+	dated := now.Truncate(time.Second).Add(mark(d.entry.Sum))
+	if dated.After(now) {
+		dated = dated.Add(-time.Second)
+	}
+	_ = d.root.Chtimes(d.partial, time.Time{}, dated) // without its mark it is only kept when it need not be
+	if err := syncFile(d.file); err != nil {
+		return err
+	}
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	if err := d.keepUsersFile(); err != nil {
+		return err
+	}
+	return d.root.Rename(d.partial, d.path)
+}
+
+// mark is the fraction of a second in the date of a fetched file. It follows from the bytes, so a later fetch can tell with no
+// record that nobody has changed them. It counts in the 100 ns that Windows keeps, and is never zero.
+func mark(sum blob.Key) time.Duration {
+	const step = 100 * time.Nanosecond
+	return time.Duration(1+binary.BigEndian.Uint64(sum[:])%uint64(time.Second/step-1)) * step
+}
+
+// keepUsersFile moves aside what has the download's name, unless nothing would be lost with it.
+func (d *download) keepUsersFile() error {
+	info, err := d.existing(d.path)
+	if info == nil || info.Size() == 0 || d.isAsFetched(info) {
+		return err
+	}
+	folder, name := filepath.Split(d.path)
+	name = strings.ToValidUTF8(name[:min(len(name), 240)], "") // with room for the number
+	for n := 1; ; n++ {
+		aside := fmt.Sprintf("%s%s.~%d~", folder, name, n)
+		claim, err := d.root.OpenFile(aside, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if errors.Is(err, fs.ErrExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		claim.Close()
+		if err := d.root.Rename(d.path, aside); err != nil {
+			return errors.Join(err, d.root.Remove(aside))
+		}
+		d.notify(Kept, aside)
+		return nil
+	}
+}
+
+func (d *download) isAsFetched(before fs.FileInfo) bool {
+	f, err := d.root.Open(d.path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, f); err != nil {
+		return false
+	}
+	after, err := d.root.Lstat(d.path)
+	if err != nil || !os.SameFile(before, after) || !after.ModTime().Equal(before.ModTime()) {
+		return false
+	}
+	sum := blob.Key(hash.Sum(nil))
+	return sum == d.entry.Sum || time.Duration(after.ModTime().Nanosecond()) == mark(sum)
+}
