@@ -66,5 +66,5 @@ func (h *Hasher) Matches(key Key) bool {
 	if sum == key {
 		return true
 	}
-	return isNote(h.head) && h.size <= MaxNoteSize && noteKey(h.head, sum) == key
+	return key.IsNote() && isNote(h.head) && h.size <= MaxNoteSize && noteKey(h.head, sum) == key
 }

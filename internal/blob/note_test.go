@@ -58,3 +58,11 @@ func TestAPageStartsWithTheHighestSerial(t *testing.T) {
 		t.Errorf("the page is %v", page)
 	}
 }
+
+func TestANoteMatchesNoKeyOfABlob(t *testing.T) {
+	blob := KeyOf([]byte("somebody's blob"))
+	forged, hasher := slices.Concat([]byte(noteMagic), blob[:sumAt]), NewHasher()
+	if hasher.Write(forged); hasher.Matches(NoteKey(forged)) {
+		t.Errorf("it matches %s, which starts as %s does", NoteKey(forged), blob)
+	}
+}
