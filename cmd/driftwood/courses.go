@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -29,6 +30,14 @@ type source struct {
 	key     blob.Key
 	path    string
 	edition *client.Edition // if it was a name
+}
+
+// doubt turns "not found" into "retry later" if a newer edition may have the path.
+func (s source) doubt(err error) error {
+	if errors.Is(err, client.ErrNotFound) && s.edition != nil && !s.edition.Confirmed {
+		return fmt.Errorf("%w: %v, but a newer one may be out of reach", client.ErrRetryLater, err)
+	}
+	return err
 }
 
 func (f courseFlags) open(ctx context.Context, text string) (s source, err error) {

@@ -43,7 +43,7 @@ func (c fetchCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w: run the same command to go on from here", context.Cause(ctx))
 	}
 	if err != nil {
-		return err
+		return from.doubt(err)
 	}
 	if c.JSON {
 		report := map[string]any{"key": result.Root.Key.String(), "path": result.Path, "size": result.Root.Size, "received": result.Received}

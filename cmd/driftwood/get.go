@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"driftwood/client"
+	"driftwood/internal/course/manifest"
 )
 
 type getCommand struct {
@@ -41,8 +45,31 @@ func (c getCommand) Run(ctx context.Context) error {
 		_, err := os.Stdout.Write(got.Data)
 		return err
 	}
-	if err := os.WriteFile(c.Output, got.Data, 0o666); err != nil || !c.JSON {
+	if err := save(c.Output, got.Data); err != nil || !c.JSON {
 		return err
 	}
 	return printJSON(map[string]any{"key": c.Key, "size": len(got.Data), "hops": got.Hops, "file": c.Output})
+}
+
+// save replaces a plain file whole or not at all. It writes through a link, a pipe or a device, and into a file whose folder is not the user's.
+func save(path string, data []byte) error {
+	old, err := os.Lstat(path)
+	mode := fs.FileMode(0o666)
+	if err == nil {
+		if mode = old.Mode(); !mode.IsRegular() || mode&0o200 == 0 {
+			return os.WriteFile(path, data, 0o666)
+		}
+	}
+	partial, err := os.OpenFile(filepath.Join(filepath.Dir(path), manifest.ReservedPrefix+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+		return os.WriteFile(path, data, 0o666)
+	} else if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	_, err = partial.Write(data)
+	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
+		return err
+	}
+	return os.Rename(partial.Name(), path)
 }

@@ -43,7 +43,7 @@ func (c lsCommand) Run(ctx context.Context) error {
 		top, err = from.library.Descend(ctx, top, from.path)
 	}
 	if err != nil {
-		return err
+		return from.doubt(err)
 	}
 	if e := from.edition; e != nil && !c.JSON && !c.Sums {
 		fmt.Fprintf(os.Stderr, "%s@%s, edition %d of %s\n", e.Name, e.Publisher, e.Number, e.Time.Local().Format(time.DateTime))

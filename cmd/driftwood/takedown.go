@@ -93,7 +93,7 @@ func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
 		}
 		return takedown.Plan{Key: from.key}, nil
 	}
-	return plan, err
+	return plan, from.doubt(err)
 }
 
 // checkRoomForOrders keeps half of every node's book of orders free of parts, for revocations above all.

@@ -1,0 +1,64 @@
+//go:build unix
+
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/localnet/localtest"
+)
+
+// nodeWith returns the address of a node that has one blob, which is also the edition of every course.
+func nodeWith(t *testing.T, body []byte, confirmed bool) string {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/v1/blobs/"+client.KeyOf(body), func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.Write(body)
+	})
+	routes.HandleFunc("/v1/courses/", func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(client.Edition{Number: 1, Key: client.KeyOf(body), Confirmed: confirmed})
+	})
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestAPathThatAnUnconfirmedEditionLacksIsInDoubt(t *testing.T) {
+	network := localtest.Start(t, 1)
+	for confirmed, want := range map[bool]int{true: exitNotFound, false: exitRetryLater} {
+		api := nodeWith(t, manifest.Folder{}.Encode(), confirmed)
+		for _, command := range [][]string{{"ls"}, {"fetch", "-o", t.TempDir()}, {"authority", "takedown", network.AuthorityDir()}} {
+			if got := network.Program.Run(t, "", append(command, "algebra/week-2", "--api", api)...); got.Code != want {
+				t.Errorf("%s, with confirmed %v: %+v", command[0], confirmed, got)
+			}
+		}
+	}
+}
+
+func TestAGetThatCannotWriteLeavesTheOldFile(t *testing.T) {
+	program, body := localtest.Start(t, 0).Program, coursetest.Random(1, 1<<20)
+	tree := coursetest.Tree{"notes": []byte("mine")}
+	folder := tree.Write(t)
+	file := filepath.Join(folder, "notes")
+	os.Chmod(file, 0o600)
+	get := []string{"get", client.KeyOf(body), "-o", file, "--api", nodeWith(t, body, true)}
+	if exec.Command("sh", append([]string{"-c", `ulimit -f 1; exec "$@"`, "sh", string(program)}, get...)...).Run() == nil {
+		t.Error("it succeeded with no room")
+	}
+	tree.Check(t, folder)
+	succeed(t, program, "", get...)
+	coursetest.Tree{"notes": body}.Check(t, folder)
+	if info, _ := os.Stat(file); info.Mode() != 0o600 {
+		t.Errorf("a private file is now %v", info.Mode())
+	}
+}
