@@ -19,7 +19,7 @@ type snapshot struct {
 	path     string
 	entry    manifest.Entry
 	entries  manifest.Folder
-	modified time.Time
+	modified time.Time // of the edition, if it was asked for by name
 }
 
 func (s snapshot) open(name string) (*item, error) {
@@ -49,11 +49,22 @@ type item struct {
 	modified time.Time
 }
 
-func (i *item) Name() string       { return i.entry.Name }
-func (i *item) Size() int64        { return i.entry.Size }
-func (i *item) ModTime() time.Time { return i.modified }
-func (i *item) IsDir() bool        { return i.entry.IsFolder() }
-func (i *item) Sys() any           { return nil }
+func (i *item) Name() string { return i.entry.Name }
+func (i *item) Size() int64  { return i.entry.Size }
+func (i *item) IsDir() bool  { return i.entry.IsFolder() }
+func (i *item) Sys() any     { return nil }
+
+// timeless is the earliest date of what is asked for by key, since manifests hold none. Some clients take 1970
+// for "unknown", and FAT cannot go back so far.
+var timeless = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// ModTime must change with the bytes, for a client that syncs goes by date and size. With no edition, the key picks a second out of 17 years.
+func (i *item) ModTime() time.Time {
+	if i.modified.IsZero() {
+		return timeless.Add(time.Duration(i.entry.Key.Position()>>35) * time.Second)
+	}
+	return i.modified
+}
 
 func (i *item) Mode() fs.FileMode {
 	if i.IsDir() {

@@ -4,7 +4,6 @@ package webdav
 
 import (
 	"net/http"
-	"time"
 
 	"golang.org/x/net/webdav"
 
@@ -18,10 +17,6 @@ const (
 	// maxRequest is ample for a list of the properties wanted.
 	maxRequest = 64 << 10
 )
-
-// timeless is the date of what is asked for by key, since manifests hold none. Some clients take 1970
-// for "unknown", and FAT cannot go back so far.
-var timeless = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Register adds /dav/ to server.
 func Register(server *api.Server, courses *files.Courses) {
@@ -79,7 +74,7 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found.MarkConfirmed(w)
-	view := snapshot{path: r.URL.Path, entry: found.Entry, modified: timeless}
+	view := snapshot{path: r.URL.Path, entry: found.Entry}
 	if found.Edition != nil {
 		view.modified = found.Edition.Time
 	}
