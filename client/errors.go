@@ -12,6 +12,13 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrRetryLater means that the node cannot tell, or cannot reach enough others, just now.
 	ErrRetryLater = errors.New("retry later")
+	// ErrGap is an ErrRetryLater that waiting does not end: nobody in reach knows the key, and its absence can
+	// no longer be proved. It is one of the next two.
+	ErrGap error = &gapError{"the key lies in a gap", ErrRetryLater}
+	// ErrGapAfterWriteOff lasts for ever.
+	ErrGapAfterWriteOff error = &gapError{"the key lies in a gap that a write-off has left", ErrGap}
+	// ErrGapAfterRestart lasts until the operator vouches that no disk was restored.
+	ErrGapAfterRestart error = &gapError{"the key lies in a gap that lasts until `driftwood authority vouch`", ErrGap}
 	// ErrTooLarge means that a blob is over 64 MiB, or a note over its limit.
 	ErrTooLarge = errors.New("too large")
 	// ErrInvalid means that the request is malformed.
@@ -31,6 +38,45 @@ var (
 	// ErrUnreachable means that no node answered at the API's address.
 	ErrUnreachable = errors.New("no node answers")
 )
+
+type gapError struct {
+	text string
+	kind error
+}
+
+func (e *gapError) Error() string { return e.text }
+func (e *gapError) Unwrap() error { return e.kind }
+
+// Gap is the kind of a gap, as JSON has it. It is empty where there is none.
+type Gap string
+
+// The kinds of gap.
+const (
+	GapAfterWriteOff Gap = "write-off"
+	GapAfterRestart  Gap = "restart"
+)
+
+// GapOf is the kind of gap that err reports.
+func GapOf(err error) Gap {
+	switch {
+	case errors.Is(err, ErrGapAfterWriteOff):
+		return GapAfterWriteOff
+	case errors.Is(err, ErrGapAfterRestart):
+		return GapAfterRestart
+	}
+	return ""
+}
+
+// Err is the error of that kind, or nil.
+func (g Gap) Err() error {
+	switch g {
+	case GapAfterWriteOff:
+		return ErrGapAfterWriteOff
+	case GapAfterRestart:
+		return ErrGapAfterRestart
+	}
+	return nil
+}
 
 // statuses is the one table between kinds and HTTP, for both ends. Of two kinds with one status, a
 // client sees the first.
@@ -63,6 +109,7 @@ func StatusOf(err error) int {
 // Error is a node's refusal, and the JSON body of one.
 type Error struct {
 	Message    string        `json:"error"` // what happened and what to do
+	Gap        Gap           `json:"gap,omitempty"`
 	Status     int           `json:"-"`
 	RetryAfter time.Duration `json:"-"`
 }
@@ -71,6 +118,9 @@ func (e *Error) Error() string { return e.Message }
 
 // Unwrap returns the refusal's kind, or nil if its status has none.
 func (e *Error) Unwrap() error {
+	if gap := e.Gap.Err(); gap != nil && e.Status == http.StatusServiceUnavailable {
+		return gap
+	}
 	for _, row := range statuses {
 		if row.status == e.Status {
 			return row.kind

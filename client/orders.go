@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -23,6 +24,19 @@ func (c *Client) Orders(ctx context.Context) ([]Order, error) {
 func (c *Client) SubmitOrder(ctx context.Context, signed []byte) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/orders", bytes.NewReader(signed))
 	return err
+}
+
+// Roll is the runs of some keepers, for an order to name. Each start of a node is a run, and has a number of its own.
+type Roll struct {
+	Running   []uint32 `json:"running"`
+	Unvouched []uint32 `json:"unvouched"` // those that have left a gap after a restart, or may yet
+	Restored  []uint32 `json:"restored"`  // those that a witness has shown to be on an old disk
+	Next      uint16   `json:"next"`      // where the next page begins, or zero after the last
+}
+
+// CallRoll has the node ask one page of the network's keepers. The first is from zero.
+func (c *Client) CallRoll(ctx context.Context, from uint16) (Roll, error) {
+	return call[Roll](ctx, c, http.MethodGet, "/v1/roll?from="+strconv.Itoa(int(from)), nil)
 }
 
 // TakenDown reports whether the authority has taken down a key, or a file's sha256sum.

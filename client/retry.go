@@ -15,14 +15,14 @@ const shortestPause = 250 * time.Millisecond
 const longestAttempt = 10 * time.Second
 
 // Retry calls attempt again while it fails with [ErrRetryLater], pausing as the node asks. It starts no
-// attempt after patience has run out, and then returns the last one's outcome.
+// attempt after patience has run out, and then returns the last one's outcome. An [ErrGap] ends it at once.
 func Retry[T any](ctx context.Context, patience time.Duration, attempt func() (T, error)) (T, error) {
 	for {
 		began := time.Now()
 		result, err := attempt()
 		pause := pauseAfter(err)
 		patience -= min(time.Since(began), longestAttempt) + pause
-		if !errors.Is(err, ErrRetryLater) || patience < 0 {
+		if !errors.Is(err, ErrRetryLater) || errors.Is(err, ErrGap) || patience < 0 {
 			return result, err
 		}
 		select {

@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 // Peer names a node. Fields that the answering node does not know are left out.
 type Peer struct {
 	ID     string `json:"id"`
@@ -49,6 +51,8 @@ type Status struct {
 	// Missing has the ids of the keepers that it has lost touch with, and that nobody has written off.
 	// In a large network a node knows only of those around its own place on the ring.
 	Missing []string `json:"missing,omitempty"`
+	// LastWriteOff is the latest date on a write-off that it has.
+	LastWriteOff time.Time `json:"last_write_off,omitzero"`
 
 	// Margin is zero unless the keepers around it are spread over three campuses or more. At three, the most, they
 	// need no operator after losing any one campus and two machines besides.

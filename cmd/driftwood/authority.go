@@ -20,6 +20,7 @@ type authorityCommand struct {
 	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
 	Takedown takedownCommand       `cmd:"" help:"Erase a blob or a file from every node."`
 	WriteOff writeOffCommand       `cmd:"" help:"Declare that some machines will not come back."`
+	Vouch    vouchCommand          `cmd:"" help:"Declare that the machines which have restarted did so on their own latest disks."`
 }
 
 func (authorityCommand) Help() string {
@@ -55,7 +56,8 @@ type foundCommand struct {
 
 func (foundCommand) Help() string {
 	return `The node that next starts from that folder begins the network, and needs the right to store. No node
-does so in any other way. If it is on another machine, move the folder there, and keep no copy.`
+does so in any other way. If it is on another machine, move the folder there, and keep no copy.
+If it first starts over ten minutes from now, absent keys get 503 until "driftwood authority vouch".`
 }
 
 func (c foundCommand) Run() error {

@@ -19,14 +19,20 @@ type writeOffCommand struct {
 	authorityDir
 	IDs         []string `arg:"" optional:"" name:"id" help:"The machines. By default, those that the node reports as missing."`
 	Campus      string   `placeholder:"NAME" help:"Name all the members of this campus that may store."`
-	TheyAreGone bool     `required:"" help:"Confirm that they are gone for good, and not merely off or cut off."`
+	TheyAreGone bool     `required:"" help:"Confirm that they are gone for good, and not merely off or cut off. This can end 404s for ever: see --help."`
 	apiFlags
 }
 
 func (writeOffCommand) Help() string {
-	return `After losing many machines at once, the rest cannot be sure that a key is absent, and answer 503 in
-place of 404. This ends that doubt. If the machines were only cut off, a blob that they alone know of
-will wrongly be "not found" until they are back.
+	return `After losing many machines at once, the rest wait for them: puts may be refused, and drains and upgrades
+may not end. This ends that wait. Give it only then, for it has a price and cannot be undone.
+
+The price: where the machines could have recorded a key by themselves, it leaves a gap for ever. There a
+key that nobody knows gets 503 and never 404, and course names are never "confirmed". Gets, puts and
+publishing go on. Five keepers that lose two, and spread keepers that lose one campus, have no gap.
+
+If the machines are only cut off and go on running, their side may call blobs "not found" that are put
+on this side, until the cut heals.
 
 With no names it takes those that the node reports as missing, now and again five seconds later.
 Among thousands of machines a node misses only those around its own place on the ring. Name the rest,
@@ -77,14 +83,17 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 		return "", nil, err
 	}
 	gone = slices.DeleteFunc(gone, func(id ring.ID) bool { return slices.Contains(already, id) })
-	now := time.Now() // one date for all
-	for _, order := range member.WriteOffsOf(gone) {
-		if order, err = issuer.Order(order, now); err != nil {
-			return "", nil, err
-		}
-		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
-			return "", nil, err
-		}
+	if len(gone) == 0 {
+		return status.ID, nil, nil
+	}
+	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
+	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
+	if err := signAll(ctx, issuer, node, member.WriteOffsOf(gone), date); err != nil {
+		return "", nil, err
+	}
+	roll, rollErr := callRoll(ctx, node)
+	if err := signAll(ctx, issuer, node, member.NamingRuns(member.RollCall, roll.Running), date); err != nil || rollErr != nil {
+		return "", nil, fmt.Errorf("the write-off stands, but keepers that have lost their whole history may go on waiting, so give it again, with the ids %v: %w", gone, errors.Join(rollErr, err))
 	}
 	return status.ID, gone, nil
 }
@@ -108,7 +117,9 @@ func (c writeOffCommand) machines(issuer *authority.Authority, status client.Sta
 		}
 		ids = append(ids, id)
 	}
-	if slices.ContainsFunc(ids, func(id ring.ID) bool { return id.String() == status.ID }) {
+	// A node whose disk was emptied or restored stands for a machine that is gone.
+	well := status.Voting && !slices.Contains(status.Missing, status.ID)
+	if well && slices.ContainsFunc(ids, func(id ring.ID) bool { return id.String() == status.ID }) {
 		return nil, usageError{errors.New("the node at --api is among those to be written off, and it is not gone: name only machines that are")}
 	}
 	slices.Sort(ids)
@@ -126,7 +137,8 @@ func (c writeOffCommand) report(node string, gone []ring.ID) (err error) {
 	case len(ids) == 0:
 		_, err = fmt.Printf("Node %s reports no machine as missing, so nothing was written off. Ask another with --api, or name the machines.\n", node)
 	default:
-		_, err = fmt.Printf("%s\nNode %s has the order to write off these %d, and is passing it on.\n", strings.Join(ids, "\n"), node, len(ids))
+		_, err = fmt.Printf("%s\nNode %s has the order to write off these %d, and is passing it on.\n"+
+			"Where they alone may have known a key, absent keys get 503 from now on: `driftwood doctor` tells.\n", strings.Join(ids, "\n"), node, len(ids))
 	}
 	return err
 }

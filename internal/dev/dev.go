@@ -100,6 +100,7 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 	if err != nil {
 		return fmt.Errorf("%s is not as `driftwood dev` left it, so name an empty --dir: %w", p.Dir, err)
 	}
+	restarted := len(specs) > 0
 	for len(specs) < p.Nodes {
 		specs = append(specs, p.newSpec(specs))
 	}
@@ -123,6 +124,11 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 		return err
 	}
 	p.done("Gossip alone sorted them into one ring in %s.", since(start))
+	if restarted { // it keeps the disks itself, and restores none
+		if err := p.network.Vouch(ctx, p.anchor); err != nil {
+			return err
+		}
+	}
 	return p.network.WriteOffDestroyed(ctx, p.anchor)
 }
 

@@ -23,7 +23,7 @@ import (
 
 const (
 	// Format is the version of the layout that this program reads and writes.
-	Format = 3
+	Format = 4
 	// oldestFormat is the oldest that it takes over. The journal says itself which of its records are that old.
 	oldestFormat = 2
 

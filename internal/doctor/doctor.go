@@ -181,13 +181,20 @@ func checkQuorum(ctx context.Context, node *client.Client, status client.Status)
 	if !status.Ready || isAlone(status) {
 		return finding(check, Unknown, "it knows no other node yet")
 	}
-	if _, err := node.Get(ctx, client.KeyOf([]byte(rand.Text()))); !errors.Is(err, client.ErrNotFound) {
-		return finding(check, Bad, "a key that was never put gets no 404: %v", err)
+	const price = "absent keys get 503 in place of 404 and course names are not confirmed, while gets, puts and publishing go on"
+	switch _, err := node.Get(ctx, client.KeyOf([]byte(rand.Text()))); {
+	case errors.Is(err, client.ErrGapAfterWriteOff):
+		return finding(check, Notice, "a write-off has left a gap, which nothing ends: %s", price)
+	case errors.Is(err, client.ErrGapAfterRestart):
+		return finding(check, Bad, "a restart that looks like a restore of old disks has left a gap: %s; if no disk was restored, the operator ends it with "+
+			"`driftwood authority vouch DIR --no-disk-was-restored --api IP:PORT`, and if one was, that would turn blobs into 404s", price)
+	case !errors.Is(err, client.ErrNotFound):
+		return finding(check, Bad, "a key that was never put gets no 404: %v (write off only if puts, a drain or an upgrade wait, for it can leave a gap for ever, where %s)", err, price)
 	}
 	switch status.Margin {
 	case 0:
-		return finding(check, Notice, "the keepers are not spread, so this network lacks a guarantee: a campus that is cut off takes puts, which a rollback of "+
-			"its disks can turn into 404s, and after a power cut one dead machine can stop puts until a write-off: add lab machines until no campus of three or more has most of them")
+		return finding(check, Notice, "the keepers are not spread, so this network lacks a guarantee: after a power cut absent keys get 503 until the operator vouches "+
+			"that no disk was restored, and one dead machine can stop puts until a write-off: add lab machines until no campus of three or more has most of them")
 	case fullMargin:
 		return finding(check, Good, "the keepers are spread, and need no operator after losing any one campus and two machines besides")
 	}

@@ -150,7 +150,7 @@ func TestAForgedChallengeDeliversNothingTwice(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()
 	a.say(b, "once")
-	challenge := append(append([]byte{0x54}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
+	challenge := append(append([]byte{0x64}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
 	w.bring(packet{stranger, a.addr, challenge})
 	if len(w.flying) != 2 {
 		t.Fatal("the challenge was not taken up")
@@ -164,7 +164,7 @@ func TestAnOldDatagramCannotBeBounced(t *testing.T) {
 	a, b := w.pair()
 	a.ask(b, direct)
 	a.ask(b, direct)
-	bounce := packet{stranger, a.addr, append([]byte{0x53}, w.record[2].bytes[1:]...)}
+	bounce := packet{stranger, a.addr, append([]byte{0x63}, w.record[2].bytes[1:]...)}
 	w.now += 5 * time.Second
 	w.expectHarmless(bounce)
 	a.ask(b, direct)

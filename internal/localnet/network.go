@@ -200,6 +200,11 @@ func (n *Network) WriteOffDestroyed(ctx context.Context, at *Node) error {
 	return os.RemoveAll(dir)
 }
 
+// Vouch does what an operator must after a small network has restarted as a whole.
+func (n *Network) Vouch(ctx context.Context, at *Node) error {
+	return n.authority(ctx, "vouch", n.AuthorityDir(), "--no-disk-was-restored", "--api", at.API)
+}
+
 // Close kills every node.
 func (n *Network) Close() {
 	n.mu.Lock()

@@ -26,6 +26,10 @@ const (
 	// Found lets the node that has it in its data folder begin the network. To the others it is news
 	// that this was done.
 	Found
+	// Vouch says that some runs of nodes, named by their incarnations, started on their own latest disks.
+	Vouch
+	// RollCall names the runs that were there when the WriteOff of the same date was signed.
+	RollCall
 )
 
 const (
@@ -67,6 +71,27 @@ func WriteOffsOf(ids []ring.ID) (orders []Order) {
 	return orders
 }
 
+// NamingRuns returns the orders, not yet signed, of kind Vouch or RollCall that name these runs.
+func NamingRuns(kind OrderKind, runs []uint32) (orders []Order) {
+	for some := range slices.Chunk(runs, maxSubject/4) {
+		var w wire.Writer
+		for _, run := range some {
+			w.U32(run)
+		}
+		orders = append(orders, Order{Kind: kind, subject: string(w)})
+	}
+	return orders
+}
+
+// Runs are those that a Vouch or a RollCall names.
+func (o Order) Runs() (runs []uint32) {
+	r := wire.NewReader([]byte(o.subject))
+	for range len(o.subject) / 4 {
+		runs = append(runs, r.U32())
+	}
+	return runs
+}
+
 // Nodes are those that a WriteOff gives up.
 func (o Order) Nodes() (ids []ring.ID) {
 	r := wire.NewReader([]byte(o.subject))
@@ -99,6 +124,10 @@ func (o Order) String() string {
 		return "write-off " + strings.Trim(fmt.Sprint(o.Nodes()), "[]")
 	case Found:
 		return "found"
+	case Vouch:
+		return fmt.Sprintf("vouch for %d runs", len(o.Runs()))
+	case RollCall:
+		return fmt.Sprintf("roll-call of %d runs", len(o.Runs()))
 	default:
 		return fmt.Sprintf("kind-%d %x", o.Kind, o.subject)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
@@ -18,6 +19,10 @@ import (
 // deletes the record, each durably, and all before the node sends or hears anything. After a crash in
 // between, the next start does what is left. Whoever has been heard has no record any more.
 const foundingFile = "founding"
+
+// foundingHolds is how long a founding record is taken at its word. A copy of the prepared folder looks just like
+// the first start, so after that it founds with a gap, which a vouch ends.
+const foundingHolds = 10 * time.Minute
 
 // Prepare leaves a founding record in a data folder that no node has used.
 func Prepare(fsys vfs.FS, founding member.Order) error {

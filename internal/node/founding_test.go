@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"driftwood/client"
@@ -59,6 +60,10 @@ func TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks(t *testing.T) 
 			g.issuer, g.founded, config.Disk = f.issuer, true, disk
 			g.start(config)
 			g.grow(5).put(g.nodes[1], randomBlob(10))
+			if strings.Contains(sort, journalFile) { // it has restarted, as it would from an old image
+				g.awaitAbsent(client.ErrGapAfterRestart)
+				g.vouch(g.sign)
+			}
 			g.expectGet(g.nodes[2], randomBlob(10), client.ErrNotFound)
 			if hasFounding(disk) {
 				t.Error("the record is not spent")

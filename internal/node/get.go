@@ -101,7 +101,7 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 	body, how, shared, err := n.singleflight(ctx, key, deadline)
 	// A search that began before this get may have missed a put that was acknowledged in between.
 	// Any that it shares from now on began later.
-	if shared && errors.Is(err, env.ErrNotFound) {
+	if shared && (errors.Is(err, env.ErrNotFound) || env.InGap(err)) {
 		body, how, _, err = n.singleflight(ctx, key, deadline)
 	}
 	return body, how, err
@@ -203,6 +203,10 @@ func explain(err error) error {
 	switch {
 	case errors.Is(err, env.ErrNotFound):
 		return api.Errorf(client.ErrNotFound, "%w: check the key", err)
+	case errors.Is(err, env.ErrGapAfterWriteOff):
+		return api.Errorf(client.ErrGapAfterWriteOff, "%w", err)
+	case errors.Is(err, env.ErrGapAfterRestart):
+		return api.Errorf(client.ErrGapAfterRestart, "%w", err)
 	case errors.Is(err, env.ErrGone):
 		return api.Errorf(client.ErrGone, "%w", err)
 	case errors.Is(err, spool.ErrTooLarge):

@@ -36,6 +36,7 @@ func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
 	page, err := await(ctx, n, func(now peer.Time, answer func(api.Page, error)) {
 		n.storage.Blobs.List(now, from, time.Until(deadline)-listSlack, func(_ peer.Time, page blobs.Page, err error) { answer(api.Page(page), err) })
 	})
+	page.Gap = explain(page.Gap)
 	return page, explain(err)
 }
 

@@ -13,6 +13,8 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/orders"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/reconfig"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 
 var (
 	errCatchingUp = errors.New("this node is still fetching the authority's orders: retry in a moment")
+	errNoRoll     = errors.New("no keeper answers this node: wait, or ask another")
 	errNotAnOrder = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
 )
 
@@ -65,6 +68,10 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())
 		}
+	case member.RollCall:
+		n.storage.RollCalled(now, order.Runs(), order.Time())
+	case member.Vouch:
+		n.storage.Vouch(order.Runs())
 	case member.Found:
 		n.founded = true
 	}
@@ -110,6 +117,21 @@ func (n *Node) Orders() []client.Order {
 		list[i] = client.Order{Issued: order.Time(), Text: order.String()}
 	}
 	return list
+}
+
+// CallRoll implements api.Operated.
+func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
+	defer cancel()
+	return await(ctx, n, func(now peer.Time, answer func(client.Roll, error)) {
+		n.storage.CallRoll(now, partition.ID(from), func(_ peer.Time, page reconfig.RollPage) {
+			if page.Answered == 0 && page.Next == 0 {
+				answer(client.Roll{}, errNoRoll)
+				return
+			}
+			answer(client.Roll{Running: page.Running, Unvouched: page.Unvouched, Restored: page.Restored, Next: uint16(page.Next)}, nil)
+		})
+	})
 }
 
 // Renew puts a newer certificate of the node's id and key to use.

@@ -72,7 +72,8 @@ func TestAWriteOffEndsTheDoubtAboutAbsentKeys(t *testing.T) {
 		t.Fatalf("before the order: %v", err)
 	}
 	f.order(member.WriteOffsOf(gone)[0])
-	f.expectGet(f.nodes[0], absent, client.ErrNotFound)
+	f.awaitAbsent(client.ErrGapAfterWriteOff)
+	f.put(f.nodes[0], randomBlob(10))
 }
 
 func TestHoldersRefuseAReaderWhoseOwnNodeDoesNot(t *testing.T) {

@@ -27,7 +27,7 @@ func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
 }
 
 func TestAFloodOfHellosHoldsUpNoSession(t *testing.T) {
-	const hello, data = 0x50, 0x52
+	const hello, data = 0x60, 0x62
 	inbox := newInbox()
 	for inbox.put(&arrival{datagram: []byte{hello}}) {
 	}

@@ -46,6 +46,7 @@ func (n *Node) Status() (status client.Status) {
 			status.Warnings, status.Troubles = append(status.Warnings, t.advice), append(status.Troubles, t.code)
 		}
 	})
+	status.LastWriteOff = n.LastWriteOff()
 	copies, bytes := n.folder.store.Usage()
 	status.Store = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.config.StoreSize}
 	copies, bytes = n.folder.cache.Usage()

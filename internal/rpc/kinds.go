@@ -33,6 +33,7 @@ const (
 	LookUp                // look this up for me, who have no place on the ring
 	Copy                  // fetch these bodies and keep them
 	Check                 // as Share, where nothing is known to have changed
+	Roll                  // which run are you, and which restarts wait for a vouch?
 
 	kinds
 )
@@ -94,6 +95,7 @@ var rules = [kinds]rule{
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Roll:    {mayAsk: anybody, mayAnswer: keeper},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},

@@ -29,6 +29,7 @@ import (
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -117,17 +118,22 @@ func (n *Node) Restore(record []byte) { n.log.Restore(record) }
 // Boot is what the host knows at the start.
 type Boot struct {
 	Founder bool // the authority has named it the network's first node, and its disk is blank
+	Late    bool // that was so long ago that the folder may be a copy of one that has founded already
 	Damaged bool // the journal was damaged, so Restore may have missed synced records
 }
 
 // Start ends the loading and begins the upkeep.
 func (n *Node) Start(now peer.Time, boot Boot) {
 	n.log.Damaged = n.log.Damaged || boot.Damaged
+	n.reconfig.StartedAt = now
 	n.Inventory.Open()
 	n.partners.Open(now)
 	n.Index.Open(now, boot.Founder)
 	if boot.Founder {
 		n.Role.Volunteer(now)
+	}
+	if boot.Founder && boot.Late {
+		n.reconfig.DoubtFounding()
 	}
 	n.beat(now)
 }
@@ -187,6 +193,24 @@ func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	if n.env.Wall(now).Sub(issued) < time.Hour {
 		n.repair.RecordAnew()
 	}
+}
+
+// RollCalled takes the runs that answered the operator's roll call for the write-off of that date.
+// Only they may start a lost history afresh on it.
+func (n *Node) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
+	n.reconfig.RollCalled(now, runs, issued)
+}
+
+// Vouch takes the operator's word that these runs started on their own latest disks.
+// It is to be told of every such order, however old.
+func (n *Node) Vouch(runs []uint32) { n.reconfig.Vouch(runs) }
+
+// Roll is this node's answer to a roll call.
+func (n *Node) Roll() reconfig.Roll { return n.reconfig.Roll() }
+
+// CallRoll asks the keepers of a partition for theirs, and calls done once.
+func (n *Node) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, reconfig.RollPage)) {
+	n.reconfig.CallRoll(now, p, done)
 }
 
 // Revoke takes the operator's word, given at the time issued, that a member is expelled. The host delivers

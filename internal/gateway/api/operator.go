@@ -1,8 +1,11 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net/http"
+	"strconv"
 
 	"driftwood/client"
 	"driftwood/internal/member"
@@ -15,13 +18,15 @@ type Operated interface {
 	Submit(signed []byte) error
 	// Orders lists those that the node has, oldest first.
 	Orders() []client.Order
+	// CallRoll asks the keepers of one partition for their runs.
+	CallRoll(ctx context.Context, from uint16) (client.Roll, error)
 	// Drain has the node hand its durable copies over.
 	Drain()
 }
 
 var errOrderTooLarge = Errorf(client.ErrTooLarge, "that is no order: give one with `driftwood authority`")
 
-// RegisterOperator adds /v1/drain and /v1/orders to s.
+// RegisterOperator adds /v1/drain, /v1/orders and /v1/roll to s.
 func RegisterOperator(s *Server, node Operated) {
 	s.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
 		node.Drain()
@@ -34,6 +39,17 @@ func RegisterOperator(s *Server, node Operated) {
 			return err
 		}
 		return WriteJSON(w, http.StatusOK, orders)
+	})
+	s.Call("GET /v1/roll", func(w http.ResponseWriter, r *http.Request) error {
+		from, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("from"), "0"), 10, 16)
+		if err != nil {
+			return Errorf(client.ErrInvalid, "from must be the next of the page before, or be left out")
+		}
+		page, err := node.CallRoll(r.Context(), uint16(from))
+		if err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, page)
 	})
 	s.Call("POST /v1/orders", func(w http.ResponseWriter, r *http.Request) error {
 		signed, err := io.ReadAll(newUpload(w, r, int64(member.MaxOrder), errOrderTooLarge))

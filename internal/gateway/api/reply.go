@@ -26,17 +26,21 @@ func (e *kindError) Unwrap() []error { return []error{e.kind, e.error} }
 
 // WriteError refuses a request with the status of err's kind, and its text as JSON.
 func WriteError(w http.ResponseWriter, err error) {
-	writeRefusal(w, client.StatusOf(err), err.Error())
+	refuse(w, client.Error{Status: client.StatusOf(err), Message: err.Error(), Gap: client.GapOf(err)})
 }
 
 func writeRefusal(w http.ResponseWriter, status int, message string) {
-	switch status {
+	refuse(w, client.Error{Status: status, Message: message})
+}
+
+func refuse(w http.ResponseWriter, refusal client.Error) {
+	switch refusal.Status {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", retryAfterSeconds)
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Basic realm="Driftwood: any name, and the node's token as the password"`)
 	}
-	_ = WriteJSON(w, status, client.Error{Message: message}) // a string always encodes
+	_ = WriteJSON(w, refusal.Status, refusal) // a string always encodes
 }
 
 // WriteJSON answers with value. If it returns an error, it has written nothing.

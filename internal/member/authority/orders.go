@@ -45,10 +45,27 @@ func (a *Authority) Found(now time.Time, deliver func(member.Order) error) error
 	return nil
 }
 
+// LastWriteOff is the latest date on a write-off that it has kept, or the zero time.
+func (a *Authority) LastWriteOff() (last time.Time) {
+	dir := filepath.Join(a.dir, "orders")
+	entries, _ := os.ReadDir(dir) // there may be none
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), "write-off-") {
+			continue
+		}
+		text, _ := os.ReadFile(filepath.Join(dir, entry.Name())) // one that cannot be read is as one that was lost
+		if order, ok := a.Network().ParseOrder(text); ok && order.Time().After(last) {
+			last = order.Time()
+		}
+	}
+	return last
+}
+
 func (a *Authority) orderPath(order member.Order) string {
 	name := strings.ReplaceAll(order.String(), " ", "-")
-	if order.Kind == member.WriteOff { // a machine may come back, and be written off again
-		name = fmt.Sprintf("write-off-%s-%v", order.Time().Format("20060102T150405.000Z"), order.Node())
+	if kind := order.Kind; kind == member.WriteOff || kind == member.Vouch || kind == member.RollCall { // these are given again and again
+		verb, _, _ := strings.Cut(order.String(), " ")
+		name = fmt.Sprintf("%s-%s-%v", verb, order.Time().Format("20060102T150405.000Z"), order.Node())
 	}
 	return filepath.Join(a.dir, "orders", name)
 }

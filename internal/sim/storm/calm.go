@@ -91,6 +91,9 @@ func (s *storm) restoreService() {
 		s.Guests, s.Tight = 0, 0
 		s.newcomer()
 	}
+	if !s.SomeDiskWasRestored() {
+		s.Pick(member).Process.Vouch()
+	}
 	began, complaint := s.Now(), s.awaitService()
 	if complaint != nil && s.DoubtIsFinal() {
 		s.Excused[NeededOrder]++
@@ -161,7 +164,7 @@ func (s *storm) checkServiceAt(client func(*whole.Machine) bool) (complaint erro
 	waiting := 2 * probes
 	expect := func(want error, b *whole.Blob) func(whole.Answer) {
 		return func(a whole.Answer) {
-			if waiting--; !errors.Is(a.Err, want) {
+			if waiting--; !errors.Is(a.Err, want) && !s.ExplainsGap(a.Err) {
 				complaint = fmt.Errorf("%v: %w", b, a.Err)
 			}
 		}

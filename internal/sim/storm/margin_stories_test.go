@@ -161,6 +161,8 @@ func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
 				laptop.Destroy()
 				s.OrderWriteOff()
 				s.Run(30 * time.Second)
+				s.mustAnswerAbsent(env.ErrGapAfterRestart)
+				s.vouch()
 				s.mustServe()
 			})
 		})

@@ -22,8 +22,8 @@ func (f *fleet) half() {
 	measure := func(at, d time.Duration) (puts, gets, absent *tally) {
 		f.Run(max(0, lostAt+at-f.Now()))
 		puts, gets, absent = new(tally), new(tally), new(tally)
-		f.load(d, 50, f.put(puts), f.get(gets, f.stored), f.getAbsent(absent))
-		f.say("  from %3.0f s for %.0f s: puts %.1f%%, gets %.1f%%, 404s %.1f%% (about %d of each)",
+		f.load(d, 50, f.put(puts), f.get(gets, f.stored), f.getAbsentOrInGap(absent))
+		f.say("  from %3.0f s for %.0f s: puts %.1f%%, gets %.1f%%, 404s or gaps %.1f%% (about %d of each)",
 			at.Seconds(), d.Seconds(), puts.percent(forEver), gets.percent(forEver), absent.percent(forEver), len(puts.waits))
 		return puts, gets, absent
 	}
@@ -127,7 +127,7 @@ func (f *fleet) busySplit() {
 	f.OrderWriteOff()
 	f.Run(70 * time.Second)
 	var puts, absent tally
-	f.load(10*time.Second, 50, f.put(&puts), f.getAbsent(&absent))
-	f.say("  after the write-off\n    puts %v\n    404s %v", &puts, &absent)
+	f.load(10*time.Second, 50, f.put(&puts), f.getAbsentOrInGap(&absent))
+	f.say("  after the write-off\n    puts %v\n    404s or gaps %v", &puts, &absent)
 	f.require(puts.percent(forEver) == 100 && absent.percent(forEver) == 100, "the write-off ends all doubt")
 }

@@ -221,6 +221,18 @@ func (f *fleet) getAbsent(t *tally) func() {
 	return func() { f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), t.expect(env.ErrNotFound)) }
 }
 
+// getAbsentOrInGap is getAbsent after a loss so great that its write-off may leave a gap.
+func (f *fleet) getAbsentOrInGap(t *tally) func() {
+	return func() {
+		f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), func(a whole.Answer) {
+			if errors.Is(a.Err, env.ErrGapAfterWriteOff) && f.ExplainsGap(a.Err) {
+				a.Err = env.ErrNotFound
+			}
+			t.expect(env.ErrNotFound)(a)
+		})
+	}
+}
+
 // get makes first reads, of blobs that still have a copy.
 func (f *fleet) get(t *tally, blobs []*whole.Blob) func() {
 	return func() {

@@ -1,18 +1,22 @@
 package whole
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/reconfig"
 )
 
-// An order is a write-off. Nodes keep it on their disks, and it spreads as package orders would spread it.
+// An order is a write-off, with its roll call, or a vouch. Nodes keep it on their disks, and it spreads as package orders would spread it.
 type order struct {
-	gone   []ring.ID
-	issued time.Time
+	gone            []ring.ID
+	issued          time.Time
+	called, vouched []uint32 // runs
 
 	givenTo *Machine
 	at      time.Duration
@@ -44,9 +48,30 @@ func (p *Process) WriteOff(gone []ring.ID) {
 		return
 	}
 	w.Tell("the operator writes off %.4s at %v", gone, p.m)
-	w.orders = append(w.orders, &order{gone, w.Calendar(), p.m, w.now})
-	if p.m.Host != nil {
-		p.submitWriteOff(gone)
+	p.give(&order{gone: gone, called: p.callRoll().Running})
+}
+
+// Vouch hands a node the operator's word that the machines which have restarted did so on their own latest disks.
+func (p *Process) Vouch() {
+	p.m.w.Tell("the operator vouches at %v", p.m)
+	roll := p.callRoll()
+	p.give(&order{vouched: slices.DeleteFunc(slices.Concat(roll.Running, roll.Unvouched), func(run uint32) bool { return slices.Contains(roll.Restored, run) })})
+}
+
+// callRoll has every node in reach answer at once.
+func (p *Process) callRoll() (roll reconfig.Roll) {
+	w := p.m.w
+	for _, m := range w.Select(func(m *Machine) bool { return m.Running() && !w.severed(m, p.m) && !w.severed(p.m, m) }) {
+		roll = roll.With(m.Process.Storage.Roll())
+	}
+	return roll
+}
+
+func (p *Process) give(o *order) {
+	w := p.m.w
+	o.issued, o.givenTo, o.at = w.Calendar(), p.m, w.now
+	if w.orders = append(w.orders, o); p.m.Host != nil {
+		p.submit(o)
 		return
 	}
 	if len(w.orders) == 1 {
@@ -81,8 +106,29 @@ func (p *Process) obey(now peer.Time, o *order) {
 	for _, id := range o.gone {
 		p.Storage.WriteOff(now, id, o.issued)
 	}
+	if p.Storage.RollCalled(now, o.called, o.issued); len(o.vouched) > 0 {
+		p.Storage.Vouch(o.vouched)
+	}
 }
+
+// ExplainsGap reports whether err tells of a gap that the operator's orders leave possible: one of a write-off if there
+// has been any, and one of a restart unless there has been a vouch since the last start.
+func (w *World) ExplainsGap(err error) bool {
+	if errors.Is(err, env.ErrGapAfterWriteOff) {
+		return slices.ContainsFunc(w.orders, func(o *order) bool { return len(o.gone) > 0 })
+	}
+	return errors.Is(err, env.ErrGapAfterRestart) && !slices.ContainsFunc(w.orders, func(o *order) bool {
+		restartedSince := func(m *Machine) bool { return m.Process != nil && m.Process.startedAt >= o.at }
+		return len(o.vouched) > 0 && !slices.ContainsFunc(w.Machines, restartedSince)
+	})
+}
+
+// SomeDiskWasRestored reports whether a disk has been rolled back or cloned, so that an honest operator cannot vouch.
+func (w *World) SomeDiskWasRestored() bool { return len(w.rollbacks) > 0 }
 
 func (w *World) writtenOff(id ring.ID) bool {
 	return slices.ContainsFunc(w.orders, func(o *order) bool { return slices.Contains(o.gone, id) })
 }
+
+// Replay hands a node every order that was ever given, as a laptop that has long been in a drawer might.
+func (p *Process) Replay() { p.take(p.m.w.orders) }

@@ -38,8 +38,13 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 		Partner: p.Overlay.RandomMember, Founder: founder, Ceiling: p.Ceiling,
 		Keep: func(o member.Order) { m.disk.signed = append(slices.Clip(m.disk.signed), o) },
 		Obey: func(now peer.Time, o member.Order) {
-			if o.Kind == member.WriteOff {
+			switch o.Kind {
+			case member.WriteOff:
 				p.obey(now, &order{gone: o.Nodes(), issued: o.Time()})
+			case member.RollCall:
+				p.obey(now, &order{called: o.Runs(), issued: o.Time()})
+			case member.Vouch:
+				p.obey(now, &order{vouched: o.Runs(), issued: o.Time()})
 			}
 		},
 	})
@@ -53,8 +58,8 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 	p.attach(mux.Orders, p.orders)
 }
 
-func (p *Process) submitWriteOff(gone []ring.ID) {
-	for _, o := range member.WriteOffsOf(gone) {
+func (p *Process) submit(given *order) {
+	for _, o := range slices.Concat(member.WriteOffsOf(given.gone), member.NamingRuns(member.RollCall, given.called), member.NamingRuns(member.Vouch, given.vouched)) {
 		signed := authority.Order(o, p.m.w.Calendar())
 		p.Do(func(now peer.Time) { p.orders.Submit(now, signed) })
 	}

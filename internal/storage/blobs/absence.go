@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 var errNoHolder = errors.New("no machine that holds the blob can be reached")
@@ -20,7 +22,7 @@ var errNoHolder = errors.New("no machine that holds the blob can be reached")
 //  1. A quorum read of the key's partition is conclusive, and nobody who answered has a record of it, under either name.
 //  2. The same then holds of its fallback partition, where a put may have recorded its alias instead.
 //
-// Anything less is "retry later".
+// Anything less is "retry later", and so is a gap in either partition.
 type search struct {
 	*Service
 	question fetch.Question
@@ -28,16 +30,17 @@ type search struct {
 	heard    func(peer.Time, ballot, rpc.Reply)
 	done     func(now peer.Time, verdict error)
 
-	poll     *poll // under way, or the last
-	recorded bool  // somebody has the record
-	verdict  error // nil until it is done: env.ErrNotFound, or why that cannot be said
+	poll     *poll       // under way, or the last
+	recorded bool        // somebody has the record
+	gaps     quorum.Gaps // of the partitions that it has read
+	verdict  error       // nil until it is done: env.ErrNotFound, or why that cannot be said
 }
 
 func (s *search) start(now peer.Time) {
 	s.read(now, s.question.Key, s.keepers, func(now peer.Time) {
 		s.read(now, partition.Fallback(s.question.Key), nil, func(now peer.Time) {
 			env.Assert(!s.recorded && s.poll.tally.Covered(), "a 404 rests on a quorum")
-			s.finish(now, env.ErrNotFound)
+			s.finish(now, cmp.Or(gapError(s.gaps), env.ErrNotFound))
 		})
 	})
 }
@@ -53,6 +56,7 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 		switch {
 		case !s.recorded && p.conclusive():
 			p.calls.Close()
+			s.gaps = s.gaps.Merge(p.gaps())
 			absent(now)
 		case p.exhausted():
 			s.finish(now, s.soFar())

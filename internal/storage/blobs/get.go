@@ -152,9 +152,10 @@ func (g *get) read(now peer.Time) {
 			g.Advance(now)
 		},
 		done: func(now peer.Time, verdict error) {
-			if errors.Is(verdict, env.ErrNotFound) && g.FirstOffer == 0 && !g.Recorded() {
+			unknown := errors.Is(verdict, env.ErrNotFound) || env.InGap(verdict)
+			if unknown && g.FirstOffer == 0 && !g.Recorded() {
 				g.Finish(now, verdict)
-			} else if errors.Is(verdict, env.ErrNotFound) { // but somebody has offered it, or has its record
+			} else if unknown { // but somebody has offered it, or has its record
 				g.search.verdict = errNoHolder
 			}
 			g.Advance(now)

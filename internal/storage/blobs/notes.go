@@ -48,7 +48,12 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return lone[key] != 0 }):
 			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
 		default:
-			done(now, Page{Keys: keys, Complete: p.conclusive(), Time: clocks.median(now)}, nil)
+			page := Page{Keys: keys, Time: clocks.median(now)}
+			if p.conclusive() {
+				page.Gap = gapError(p.gaps())
+				page.Complete = page.Gap == nil
+			}
+			done(now, page, nil)
 		}
 	}
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {

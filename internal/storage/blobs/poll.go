@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -76,6 +77,7 @@ func (p *poll) ask(now peer.Time, list rpc.Contacts) {
 
 func (p *poll) hear(now peer.Time, _ peer.Info, b ballot, reply rpc.Reply) {
 	if reply.OK && p.Believable(now, b.state.History.Newest().Epoch) {
+		b.state.History.Gaps = b.state.History.Gaps.Without(p.Index.Vouched) // or they could crowd out the rest
 		first := p.add(reply.From, b)
 		if p.heard(now, b, reply); first {
 			p.ask(now, b.leads)
@@ -134,6 +136,20 @@ func (p *poll) searchFor(now peer.Time, id ring.ID) {
 func (p *poll) lull() bool      { return len(p.calls.Expected()) == 0 }
 func (p *poll) exhausted() bool { return len(p.calls.Waiting())+p.lookups == 0 }
 
-// conclusive reports whether the voters know, between them, every key that was ever recorded here.
+// gaps is what a conclusive poll still cannot speak for.
+func (p *poll) gaps() quorum.Gaps { return p.tally.Gaps().Without(p.Index.Vouched) }
+
+// gapError is nil if there is no gap. It offers no vouch where that would not end it.
+func gapError(gaps quorum.Gaps) error {
+	switch {
+	case gaps.WrittenOff:
+		return env.ErrGapAfterWriteOff
+	case gaps.Any():
+		return env.ErrGapAfterRestart
+	}
+	return nil
+}
+
+// conclusive reports whether the voters know, between them, every key that was ever recorded here, but for the gaps.
 // A keeper counts as silent once it has been asked, and all who were asked have had their time.
 func (p *poll) conclusive() bool { return p.lull() && p.complete(p.calls.Asked) }

@@ -64,6 +64,12 @@ func (x *Index) Open(now peer.Time, founder bool) {
 	}
 }
 
+// Incarnations lists those that this run has had.
+func (i *identity) Incarnations() []uint32 { return slices.Clone(i.incarnations) }
+
+// FoundOld reports whether this run has found its disk to be an old copy, or damaged.
+func (i *identity) FoundOld() bool { return i.renewed }
+
 func (x *Index) reincarnate() {
 	x.Member.Incarnation, x.stamp = x.env.Rand.Uint32(), nil
 	x.incarnations = append(x.incarnations, x.Member.Incarnation)

@@ -43,6 +43,8 @@ type Index struct {
 	// Serial changes whenever the index may have lost records. A history is only as good as the records that
 	// were read under the same one.
 	Serial uint32
+	// Vouched is the operator's word on restarts. No history here has a gap that it lifts.
+	Vouched quorum.Vouched
 
 	env        *env.Env
 	log        *wal.Log
@@ -54,7 +56,7 @@ type Index struct {
 
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
-	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}}
+	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, Vouched: quorum.Vouched{}}
 	log.Attach(x)
 	return x
 }
@@ -210,6 +212,7 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 		if x.inheriting {
 			s.History = x.vote(s).Inherit()
 		}
+		s.History.Gaps = s.History.Gaps.Without(x.Vouched)
 		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")
 		if !s.Equal(run.Value) {
 			x.log.Append(stateEntry(wal.History, run.Span, s))

@@ -68,6 +68,8 @@ type Config struct {
 	Open      bool // else it is only proposed
 	HandedOff Set  // by the members themselves, or by a write-off
 	Inherited Set  // handed off by their heirs
+	// Heirs are the incarnations of the runs that did so, in order.
+	Heirs []uint32
 }
 
 // Set is some members of one configuration, a bit for each.
@@ -132,3 +134,6 @@ func (w WriteOffs) Among(c Config) Set {
 	}
 	return c.where(func(m Member) bool { return w[m.ID] > c.AsOf })
 }
+
+// WereQuorum reports whether the members that are written off could have recorded a key by themselves.
+func (w WriteOffs) WereQuorum(c Config) bool { return c.rule().quorum(w.Among(c)) }

@@ -36,15 +36,20 @@ func (k *Known) find(id ConfigID) (found Config, has bool) {
 // that stays, and 19 for a new one. Neighbouring histories share most members, so one that an earlier history
 // of the message has spelt out takes a byte too.
 func (h History) Write(w *wire.Writer, known *Known) {
-	w.Uvarint(uint64(h.Floor))
+	h.writeHead(w)
 	w.Uvarint(uint64(len(h.Active)))
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
 		c.ConfigID.write(w)
-		w.Flags(c.Open, omitted, !c.Marginless)
+		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0)
 		w.Uvarint(uint64(c.HandedOff))
-		w.Uvarint(uint64(c.Inherited))
+		if w.Uvarint(uint64(c.Inherited)); len(c.Heirs) > 0 {
+			w.Uvarint(uint64(len(c.Heirs)))
+			for _, run := range c.Heirs {
+				w.U32(run)
+			}
+		}
 		if !omitted {
 			known.spelt = append(known.spelt, c.writeMembers(w, before, earlier)...)
 		}
@@ -55,6 +60,34 @@ func (h History) Write(w *wire.Writer, known *Known) {
 		id.write(w)
 	}
 	known.Add(h)
+}
+
+// These are added to the floor of a history that has gaps: the one if it is written off, and the other for each restart.
+const isWrittenOff, perRestart = 1 << 32, 1 << 33
+
+func (h History) writeHead(w *wire.Writer) {
+	head := uint64(h.Floor) + uint64(len(h.Gaps.Restarts))*perRestart
+	if h.Gaps.WrittenOff {
+		head += isWrittenOff
+	}
+	w.Uvarint(head)
+	for _, restart := range h.Gaps.Restarts {
+		w.Uvarint(uint64(restart.Epoch))
+		w.U32(restart.Incarnation)
+	}
+}
+
+func readHead(r *wire.Reader) History {
+	head := r.Uvarint()
+	h := History{Floor: uint32(head), Gaps: Gaps{WrittenOff: head&isWrittenOff != 0}}
+	if head/perRestart > maxRestarts {
+		r.Fail()
+		return h
+	}
+	for range head / perRestart {
+		h.Gaps.Restarts = append(h.Gaps.Restarts, Restart{readNumber(r), r.U32()})
+	}
+	return h
 }
 
 // earlier is the members whose places follow those of the configuration before.
@@ -96,12 +129,19 @@ func (id ConfigID) write(w *wire.Writer) {
 // Read takes what Write wrote, if an honest node could have. The result is not Complete if the writer took
 // for known what is not.
 func Read(r *wire.Reader, known *Known) History {
-	h := History{Floor: readNumber(r)}
+	h := readHead(r)
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
-		c, omitted, margin := Config{ConfigID: readID(r)}, false, false
-		r.Flags(&c.Open, &omitted, &margin)
+		c, omitted, margin, hasHeirs := Config{ConfigID: readID(r)}, false, false, false
+		r.Flags(&c.Open, &omitted, &margin, &hasHeirs)
 		c.Marginless, c.HandedOff, c.Inherited = !margin, Set(readNumber(r)), Set(readNumber(r))
+		if hasHeirs {
+			heirs := make([]uint32, r.Count(maxRestarts))
+			for i := range heirs {
+				heirs[i] = r.U32()
+			}
+			c = c.withHeirs(heirs...)
+		}
 		if !omitted {
 			known.spelt = append(known.spelt, c.readMembers(r, before, earlier)...)
 		}

@@ -27,6 +27,7 @@ type History struct {
 	Floor   uint32     // every configuration of a lower epoch is retired
 	Active  []Config   // oldest first
 	Retired []ConfigID // from the floor of each one's line up, oldest first
+	Gaps    Gaps
 }
 
 // Found starts a history with one open configuration, which overrules all lower epochs.
@@ -82,9 +83,10 @@ func (h History) Fits() bool { return len(h.Active) <= MaxActive && len(h.Retire
 
 // Equal reports whether merging would teach neither history anything.
 func (h History) Equal(other History) bool {
-	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) &&
+	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) && h.Gaps.equal(other.Gaps) &&
 		slices.EqualFunc(h.Active, other.Active, func(a, b Config) bool {
-			return a.ConfigID == b.ConfigID && a.Open == b.Open && a.HandedOff == b.HandedOff && a.Inherited == b.Inherited
+			return a.ConfigID == b.ConfigID && a.Open == b.Open && a.HandedOff == b.HandedOff && a.Inherited == b.Inherited &&
+				slices.Equal(a.Heirs, b.Heirs)
 		})
 }
 
@@ -105,7 +107,7 @@ func (h History) Merge(other History) History {
 	if h.Equal(other) && h.Complete() { // as most are
 		return h
 	}
-	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired)}
+	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired), Gaps: h.Gaps.Merge(other.Gaps)}
 	all := slices.Concat(h.Active, other.Active)
 	all = slices.DeleteFunc(all, func(c Config) bool { return c.Epoch < max(h.floorOf(c.Line), other.floorOf(c.Line)) })
 	slices.SortStableFunc(all, func(a, b Config) int { return a.Compare(b.ConfigID) })
@@ -118,7 +120,7 @@ func (h History) Merge(other History) History {
 		}
 		m := &merged.Active[last]
 		m.Open, m.HandedOff, m.Inherited = m.Open || c.Open, m.HandedOff|c.HandedOff, m.Inherited|c.Inherited
-		if m.Members == nil {
+		if *m = m.withHeirs(c.Heirs...); m.Members == nil {
 			m.Members, m.AsOf, m.Marginless = c.Members, c.AsOf, c.Marginless
 		}
 	}
@@ -144,7 +146,7 @@ func (h History) floorOf(line uint32) (floor uint32) {
 func (h History) tidy() History {
 	h.Active = slices.DeleteFunc(h.Active, func(c Config) bool {
 		if c.retired() {
-			h.Retired = append(h.Retired, c.ConfigID)
+			h.Retired, h.Gaps = append(h.Retired, c.ConfigID), h.Gaps.Merge(c.restartGap())
 		}
 		return slices.Contains(h.Retired, c.ConfigID)
 	})
@@ -188,14 +190,18 @@ func (h History) superseded(change func(*Config)) History {
 	return h
 }
 
-// WriteOff hands off in the name of the machines that the operator has given up. Whatever only they knew is lost.
-// It waits until nobody else is pending: any other may have gone on with them, and know of keys that they never saw.
+// WriteOff hands off in the name of the machines that the operator has given up. That leaves a gap if they may have
+// known what nobody else does. It waits until nobody else is pending: any other may know of keys that they never saw.
 func (h History) WriteOff(gone WriteOffs) History {
-	return h.superseded(func(c *Config) {
+	var gaps Gaps
+	h = h.superseded(func(c *Config) {
 		if named := gone.Among(*c); c.pending()&^named == 0 {
+			gaps = gaps.Merge(c.gapWithout(named))
 			c.HandedOff |= named
 		}
 	})
+	h.Gaps = h.Gaps.Merge(gaps)
+	return h
 }
 
 // Pending returns the members that have yet to hand off some configuration, the newest one's first.

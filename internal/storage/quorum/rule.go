@@ -79,12 +79,11 @@ func (r rule) records(backers, heirs Set) bool {
 // retired reports whether whoever has these hand-offs has every key that the configuration recorded: those who
 // have not been heard are no quorum, even with the heirs of any one campus. To have heard one campus is not enough,
 // since copies of its disks may have moved on with the rest. When all have handed off there is nobody left to wait
-// for, however many were heirs.
+// for, however many were heirs, but that may leave a gap.
 func (c Config) retired() bool {
-	unheard, heirs := c.pending(), c.Inherited&^c.HandedOff
+	unheard := c.pending()
 	if unheard == 0 || unheard == c.all() {
 		return unheard == 0 && c.Members != nil
 	}
-	r := c.rule()
-	return r.onTwoCampuses(c.all()&^unheard) && !r.anyCampus(func(campus Set) bool { return r.quorum(unheard | heirs&campus) })
+	return c.rule().onTwoCampuses(c.all()&^unheard) && !c.mayHide()
 }

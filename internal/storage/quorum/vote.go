@@ -33,8 +33,9 @@ func (v Vote) HandOff() History {
 // Inherit is HandOff for the members that the voter is heir to.
 func (v Vote) Inherit() History {
 	return v.History.superseded(func(c *Config) {
-		_, heirs := v.places(*c)
-		c.Inherited |= heirs &^ c.HandedOff
+		if _, heirs := v.places(*c); heirs&c.pending() != 0 {
+			*c = c.heard(0, heirs).withHeirs(v.Incarnation)
+		}
 	})
 }
 
@@ -156,7 +157,7 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 }
 
 // Covered reports whether every key that was recorded before the votes were asked for is known to one of
-// the voters. Only then does their not knowing a key mean that it is absent.
+// the voters, or lies in one of the Gaps. There is then nobody else to wait for.
 func (t *Tally) Covered() bool {
 	current := t.History.Current()
 	if !current.Open || !t.History.Complete() {

@@ -18,6 +18,7 @@ import (
 //  1. A report must be about partitions that one of the two nodes may lead, and come from near them.
 //  2. A history is sound if the keepers of the list, as this node has met them, could retire all of it without
 //     the sender. A sound one takes no configuration that is not, unless two keepers of the list have that too.
+//  3. A gap that lasts for ever needs orders that can explain it, or the same two keepers. Any other gap ends with a vouch.
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
@@ -83,6 +84,7 @@ type rumour struct {
 	run
 	teller    ring.ID
 	configs   []quorum.Config
+	gap       bool // it tells of a write-off's gap, which this node's orders do not explain
 	present   []quorum.Member
 	needy     bool // this node's own history is not sound
 	witnesses []witness
@@ -128,6 +130,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		}
 	}
 	r.needy = !had.RetirableBy(r.present)
+	r.gap = merged.Gaps.WrittenOff && !had.Gaps.WrittenOff && !x.writeOffs.explains(had, x.Overlay.Keepers())
 	for _, m := range r.present {
 		if k, _ := x.Directory.InView(m.ID); m.ID != x.Self.ID {
 			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})
@@ -137,7 +140,9 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		r.needed--
 	}
 	if len(r.configs) == 0 || len(r.present) < quorum.MinMembers || r.needy && 3*len(r.present) <= 2*len(list) {
-		return nil
+		if r.configs = nil; !r.gap {
+			return nil
+		}
 	}
 	return r
 }
@@ -176,7 +181,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			if its != nil {
 				h = its.runs[0].Value.History
 			}
-			if r.confirmedBy(h) || r.needy && !h.RetirableBy(r.present) {
+			if (r.confirmedBy(h) || r.needy && !h.RetirableBy(r.present)) && (!r.gap || h.Gaps.WrittenOff) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

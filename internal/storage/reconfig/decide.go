@@ -110,8 +110,10 @@ func (l *leader) decide(now peer.Time) {
 	}
 	if l.mayRefound(now, lost) && l.reportsFresh(now) {
 		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
+		afresh := quorum.Found(next)
+		afresh.Gaps.WrittenOff = true
 		for _, p := range lost {
-			l.Index.Amend(p.span, func(quorum.History) quorum.History { return quorum.Found(next) })
+			l.Index.Amend(p.span, func(quorum.History) quorum.History { return afresh })
 			l.stats.Refounded++
 		}
 	} else if !l.shrinksTooFar(replaceable, next) && l.due(now, replaceable, next) && (differsLittle(replaceable, next) || l.reportsFresh(now)) {
@@ -224,10 +226,10 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		return false
 	}
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
-	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
-		return small || l.doubting+l.refusing > 0 || now-l.outgrownAt >= budget.Settle
+		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= budget.Settle
 	}
+	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
 	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
 }
 
@@ -313,8 +315,8 @@ func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
 	}
 	l.lostAt = cmp.Or(l.lostAt, now)
 	bringing := slices.ContainsFunc(l.followers, func(f *follower) bool { return l.Puller.Pulling(f.Contact, l.span) })
-	givesUp := l.writeOffs.givesUp(now, l.list, l.Overlay.Keepers().List) // first, for it forgets the orders that have expired
+	givesUp := l.writeOffs.givesUp(now, l.list, l.Overlay.Keepers().List)
 	// A leader whose own disk was emptied has seen nobody go. It follows a neighbour that has started afresh on this order.
-	follows := len(l.writeOffs.pertinent) > 0 && l.anyHistory(partition.Everything, func(h quorum.History) bool { return !h.Empty() && h.Floor >= l.writeOffs.epoch() })
+	follows := len(l.writeOffs.inForce(now)) > 0 && l.anyHistory(partition.Everything, func(h quorum.History) bool { return !h.Empty() && h.Floor >= l.writeOffs.epoch() })
 	return !bringing && (givesUp || follows) && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
 }

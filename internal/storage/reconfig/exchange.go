@@ -83,6 +83,10 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*repo
 	if ok = ok && x.Believable(now, m.epoch()); ok {
 		x.meet(m.member)
 	}
+	for i := range m.runs { // or they could crowd out the rest
+		gaps := &m.runs[i].Value.History.Gaps
+		*gaps = gaps.Without(x.Index.Vouched)
+	}
 	return &m, ok
 }
 

@@ -28,6 +28,8 @@ type Reconfigurer struct {
 	deputy  deputy
 	resets  int // of the index, that it has seen
 	stats   Stats
+	// StartedAt is when this run began.
+	StartedAt peer.Time
 }
 
 // In a fleet of largeFleet or more, work that only ends a doubt waits for room under the ceiling. A smaller one has few
@@ -44,16 +46,17 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: writeOffs{gone: quorum.WriteOffs{}, stoodBy: map[ring.ID]time.Duration{}, pertinent: map[ring.ID]peer.Time{}}}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: newWriteOffs()}}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
+	rpc.Handle(r.Calls, rpc.Roll, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, r.Roll()) })
 	rpc.Handle(r.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	return r
 }
 
 // Follow takes up a change of the role or of the view.
 func (r *Reconfigurer) Follow(now peer.Time) {
-	r.writeOffs.note(r.Wall(now), r.Overlay.Keepers())
+	r.writeOffs.note(now, r.Wall(now), r.Overlay.Keepers())
 	r.member.follow(now)
 	r.takePosts(now)
 }
@@ -128,7 +131,10 @@ func (r *Reconfigurer) findsSilent(p partition.ID, id ring.ID) bool {
 // outbid has the leader raise the floor above configurations that it would not take. Nothing else retires them,
 // since their other members may never hear of them. Meanwhile their teller leaves every read in doubt, and cannot drain.
 func (r *Reconfigurer) outbid(refused *rumour) {
-	const maxLeap = 1 << 10 // or a forger could use the epochs up
+	const maxLeap = 1 << 10        // or a forger could use the epochs up
+	if len(refused.configs) == 0 { // it told of a gap
+		return
+	}
 	epoch := refused.configs[len(refused.configs)-1].Epoch
 	if epoch > r.Index.Vote(refused.First).History.Newest().Epoch+maxLeap {
 		return
@@ -187,22 +193,39 @@ func (r *Reconfigurer) Released() bool {
 		!slices.ContainsFunc(r.untold.In(partition.Everything), func(run partition.Run[flag]) bool { return bool(run.Value) })
 }
 
-// WriteOff takes the operator's word that a machine will not come back. If that is wrong, a blob that only
-// such machines know of is reported as not found until they do.
+// WriteOff takes the operator's word that a machine will not come back.
 func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	if id == r.Self.ID && issued.UnixMilli() > r.writeOffs.gone[id] { // others may have handed off in its name
 		r.Index.Resign()
 	}
-	// An order that reaches a node which has long been running is fresh, whatever its clock says.
+	// An order that reaches a node which has long been running is fresh, whatever its clock says. That only hurries things.
 	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
 	member := r.anyHistory(partition.Everything, func(h quorum.History) bool { return hasID(h.Pending(), id) })
-	r.writeOffs.add(now, r.Overlay.Keepers(), id, issued, fresh && (id == r.Self.ID || member || slices.Contains(r.writeOffs.seen, id)))
+	r.writeOffs.add(r.Overlay.Keepers(), id, issued, id == r.Self.ID || member || slices.Contains(r.writeOffs.seen, id))
+	// A node that becomes a keeper only after the roll call has no better proof that the order is new than that it
+	// was running, and hears of it at once. A wrong clock would have to be wrong by just the order's age.
+	if age := r.Wall(now).Sub(issued); age.Abs() < budget.Refresh && age.Abs() < now-r.StartedAt {
+		r.writeOffs.call(now, issued)
+	}
 	if fresh { // whoever has a history now brings it, and leaders give them the time
 		r.member.orderedAt = now
 	}
 	if fresh && member { // no leader hands off in its name while any follower is catching up
 		r.Puller.HurryUntil = now + budget.Refresh
 	}
+	for _, l := range r.leaders {
+		l.reviewAt, l.lostAt = 0, 0
+	}
+}
+
+// RollCalled takes the runs that were there when the write-off of that date was signed.
+func (r *Reconfigurer) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
+	if !slices.ContainsFunc(r.Index.Incarnations(), func(own uint32) bool { return slices.Contains(runs, own) }) {
+		return
+	}
+	r.writeOffs.call(now, issued)
+	r.writeOffs.note(now, r.Wall(now), r.Overlay.Keepers())
+	r.member.orderedAt = now
 	for _, l := range r.leaders {
 		l.reviewAt, l.lostAt = 0, 0
 	}

@@ -21,8 +21,15 @@ type writeOffs struct {
 	// stoodBy is for how long each keeper has been in the view while this node lacked a history. One that has had
 	// the time to bring it has none, so to write it off gives up nothing, and is no reason to start afresh.
 	stoodBy map[ring.ID]time.Duration
-	// pertinent is the machines around here that an order has just given up, and until when that may start a lost history afresh.
-	pertinent map[ring.ID]peer.Time
+	// pertinent is the machines around here that an order has given up.
+	pertinent map[ring.ID]bool
+	// called is the dates of the orders that were signed during this run, and when it learnt of each. Only those start
+	// a lost history afresh. Any other may speak of an earlier loss, and would leave a gap for nothing.
+	called map[int64]peer.Time
+}
+
+func newWriteOffs() writeOffs {
+	return writeOffs{gone: quorum.WriteOffs{}, stoodBy: map[ring.ID]time.Duration{}, pertinent: map[ring.ID]bool{}, called: map[int64]peer.Time{}}
 }
 
 const (
@@ -31,20 +38,49 @@ const (
 	orderInForce = 10 * time.Minute
 )
 
-// add takes one name of an order. It is pertinent if the order is fresh, and the machine may have had a lost history.
-func (w *writeOffs) add(now peer.Time, view peer.Keepers, id ring.ID, issued time.Time, pertinent bool) {
+// add takes one name of an order. It is pertinent if the machine may have had a lost history.
+func (w *writeOffs) add(view peer.Keepers, id ring.ID, issued time.Time, pertinent bool) {
 	if issued.UnixMilli() <= w.gone[id] {
 		return
 	}
 	if w.gone[id] = issued.UnixMilli(); issued.After(w.latest) {
 		w.latest = issued
 	}
-	if pertinent || slices.Contains(w.vanished(view), id) {
-		w.pertinent[id] = now + orderInForce
+	if delete(w.pertinent, id); pertinent {
+		w.pertinent[id] = true
 	}
 	if !placement.Includes(view.List, id) {
 		w.seen = slices.DeleteFunc(w.seen, func(other ring.ID) bool { return other == id })
 	}
+}
+
+func (w *writeOffs) call(now peer.Time, issued time.Time) {
+	maps.DeleteFunc(w.called, func(_ int64, at peer.Time) bool { return now-at >= orderInForce })
+	w.called[issued.UnixMilli()] = now
+}
+
+// calledWithin reports whether the order that names a machine was signed during this run, and came lately.
+func (w *writeOffs) calledWithin(now peer.Time, id ring.ID, period time.Duration) bool {
+	at, called := w.called[w.gone[id]]
+	return called && now-at < period
+}
+
+// inForce lists the pertinent machines whose order may start a lost history afresh.
+func (w *writeOffs) inForce(now peer.Time) []ring.ID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.pertinent)), func(id ring.ID) bool { return !w.calledWithin(now, id, orderInForce) })
+}
+
+// explains reports whether the orders could have left a gap in a history: they name a quorum's worth of machines around here.
+func (w *writeOffs) explains(h quorum.History, view peer.Keepers) bool {
+	named := 0
+	for id := range w.gone {
+		if view.Arc.Contains(id) {
+			named++
+		}
+	}
+	return h.Empty() && len(w.gone) > 0 || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
+		return named >= c.Quorum() || w.gone.WereQuorum(c)
+	})
 }
 
 // asOf is the date for a new configuration.
@@ -53,13 +89,15 @@ func (w *writeOffs) asOf() int64 { return max(0, w.latest.UnixMilli()) }
 // epoch is where a history starts afresh: the order's date, which is above any that the lost one can have reached.
 func (w *writeOffs) epoch() uint32 {
 	const since = 1_735_689_600 // 2025, which keeps epochs believable to any clock for thirty years
-	return uint32(max(0, w.latest.Unix()-since))
+	const most = 1<<30 - 1<<24  // even if the order's date is wrong
+	return uint32(min(max(0, w.latest.Unix()-since), most))
 }
 
-func (w *writeOffs) note(wall time.Time, view peer.Keepers) {
+func (w *writeOffs) note(now peer.Time, wall time.Time, view peer.Keepers) {
 	// An order can arrive before the view has noticed the deaths that it speaks of.
 	w.seen = slices.DeleteFunc(w.seen, func(id ring.ID) bool {
-		return wall.Sub(time.UnixMilli(w.gone[id])).Abs() < budget.Refresh && !placement.Includes(view.List, id)
+		lately := wall.Sub(time.UnixMilli(w.gone[id])).Abs() < budget.Refresh || w.calledWithin(now, id, budget.Refresh)
+		return lately && !placement.Includes(view.List, id)
 	})
 	for _, k := range view.List {
 		if k.Stable && !slices.Contains(w.seen, k.ID) {
@@ -72,14 +110,14 @@ func (w *writeOffs) note(wall time.Time, view peer.Keepers) {
 // Or it names the list's keepers, whose disks may all have been emptied, so that those it leaves out are no quorum.
 func (w *writeOffs) givesUp(now peer.Time, list, view []peer.Info) bool {
 	const timeToBring = 2 * budget.Settle // and for a view to lose the dead
-	maps.DeleteFunc(w.pertinent, func(_ ring.ID, until peer.Time) bool { return now >= until })
-	for id := range w.pertinent {
+	named := w.inForce(now)
+	for _, id := range named {
 		if w.stoodBy[id] < timeToBring && !placement.Includes(view, id) {
 			return true
 		}
 	}
 	leftOut := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return w.latest.Sub(time.UnixMilli(w.gone[k.ID])) < orderInForce })
-	return len(w.pertinent) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list))}.Quorum()
+	return len(named) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list))}.Quorum()
 }
 
 // noteLack is told at each beat whether some partition that this node keeps has no history.

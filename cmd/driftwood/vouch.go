@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
+)
+
+type vouchCommand struct {
+	authorityDir
+	NoDiskWasRestored bool `required:"" help:"Confirm that no machine has been started from an image, a snapshot or a backup of its disk."`
+	apiFlags
+}
+
+func (vouchCommand) Help() string {
+	return `Machines cannot tell a power cut from a restore of old disks. Where one campus's restarted machines could
+have recorded a key by themselves, that leaves a gap: a key that nobody knows gets 503 in place of 404,
+and course names are not "confirmed". This ends that gap. It covers the restarts so far, and no later one.
+It does not end the gap that a write-off leaves.
+
+If a disk was restored, do not vouch: blobs that were put since its image would wrongly be "not found".
+
+Example:
+
+	driftwood authority vouch ./authority --no-disk-was-restored`
+}
+
+func (c vouchCommand) Run(ctx context.Context) error {
+	issuer, err := authority.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	node := c.client()
+	status, err := node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	roll, err := callRoll(ctx, node)
+	if err != nil {
+		return err
+	}
+	restored := func(run uint32) bool { return slices.Contains(roll.Restored, run) }
+	runs := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(roll.Running, roll.Unvouched)))), restored)
+	if err := signAll(ctx, issuer, node, member.NamingRuns(member.Vouch, runs), time.Now()); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(roll.Unvouched, restored) {
+		fmt.Fprintln(os.Stderr, "A witness has shown that some machine did start from an old disk. It is not vouched for, and a gap that rests on it stays.")
+	}
+	if c.JSON {
+		return printJSON(map[string]any{"vouched": len(runs), "node": status.ID})
+	}
+	_, err = fmt.Printf("Node %s has the order that vouches for the restarts so far, and is passing it on.\n", status.ID)
+	return err
+}
+
+// callRoll goes round the ring, and returns the runs of the keepers that answered, even if it fails on the way.
+func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err error) {
+	const patience = 30 * time.Second // for views to lose the dead
+	for from := uint16(0); ; {
+		page, err := client.Retry(ctx, patience, func() (client.Roll, error) { return node.CallRoll(ctx, from) })
+		roll.Running = slices.Compact(slices.Sorted(slices.Values(slices.Concat(roll.Running, page.Running))))
+		roll.Unvouched, roll.Restored = append(roll.Unvouched, page.Unvouched...), append(roll.Restored, page.Restored...)
+		if err != nil || page.Next <= from {
+			return roll, err
+		}
+		from = page.Next
+	}
+}
+
+// signAll signs some orders with one date, and hands them to a node.
+func signAll(ctx context.Context, issuer *authority.Authority, node *client.Client, orders []member.Order, date time.Time) error {
+	for _, order := range orders {
+		order, err := issuer.Order(order, date)
+		if err != nil {
+			return err
+		}
+		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

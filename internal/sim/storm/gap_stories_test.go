@@ -1,0 +1,241 @@
+package storm
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// mustAnswerAbsent demands working puts, and one answer for keys that nobody has put.
+func (s *storm) mustAnswerAbsent(want error) {
+	s.mustPut(s.Members(), 10)
+	for range 20 {
+		if err := s.answerOf(s.Pick(member).Get, s.NewBlob(1)); !errors.Is(err, want) {
+			s.Break(PutsWork, "an absent key gets %q, and should get %q", err, want)
+		}
+	}
+}
+
+func (s *storm) vouch() {
+	s.Pick(member).Process.Vouch()
+	s.Run(5 * time.Second)
+}
+
+// mustNotBeDenied is stricter than the judge: it knows no excuse.
+func (s *storm) mustNotBeDenied(blobs []*whole.Blob, at []*whole.Machine) {
+	for _, b := range blobs {
+		if err := s.answerOf(oneOf(s, at...).Get, b); errors.Is(err, env.ErrNotFound) {
+			s.Break(whole.NoFalse404, "%v is denied", b)
+		}
+	}
+}
+
+func (s *storm) restartAtOnce(machines []*whole.Machine) {
+	s.reboot(machines)
+	s.Run(40 * time.Second)
+}
+
+func idsOf(machines []*whole.Machine) (ids []ring.ID) {
+	for _, m := range machines {
+		ids = append(ids, m.ID)
+	}
+	return ids
+}
+
+func TestAWriteOffLeavesAGapOnlyWhereAKeyMayBeHidden(t *testing.T) {
+	for _, c := range []struct {
+		layout []int
+		lost   int
+		want   error
+	}{
+		{[]int{5}, 2, env.ErrNotFound}, {[]int{10, 2}, 2, env.ErrNotFound}, {[]int{2, 2, 2}, 2, env.ErrNotFound},
+		{[]int{3}, 1, env.ErrGapAfterWriteOff}, {[]int{4}, 2, env.ErrGapAfterWriteOff}, {[]int{5, 5}, 5, env.ErrGapAfterWriteOff},
+		{[]int{8, 8, 8}, 20, env.ErrGapAfterWriteOff},
+	} {
+		t.Run(fmt.Sprint(c.layout, " less ", c.lost), func(t *testing.T) {
+			campuses(t, c.layout, func(t *testing.T, s *storm) {
+				blobs, lost := s.mustPut(s.Machines, 20), slices.Clone(s.Machines[len(s.Machines)-c.lost:])
+				each(lost, destroy)
+				for range c.lost {
+					s.Add(whole.Spec{AlwaysOn: true}, s.Machines[:2]...).Start()
+				}
+				s.Run(time.Minute)
+				s.Machines[0].Process.WriteOff(idsOf(lost))
+				s.Run(30 * time.Second)
+				s.vouch() // which lifts no gap of this kind
+				s.mustAnswerAbsent(c.want)
+				s.mustNotBeDenied(blobs, s.Members())
+			})
+		})
+	}
+}
+
+func TestAHistoryThatStartsAfreshDeniesNothing(t *testing.T) {
+	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+		blobs := s.mustPut(s.Machines, 20)
+		s.reimage(s.Machines)
+		s.Run(30 * time.Second)
+		s.Machines[0].Process.WriteOff(idsOf(s.Machines))
+		s.Run(30 * time.Second)
+		s.mustAnswerAbsent(env.ErrGapAfterWriteOff)
+		s.mustNotBeDenied(blobs, s.Machines)
+	})
+}
+
+// The order is only minutes old, or reaches nodes that have long been running. Neither makes it speak of this loss.
+func TestAReplayedWriteOffStartsNothingAfresh(t *testing.T) {
+	for _, laptopOpens := range []time.Duration{0, 2 * time.Minute} {
+		t.Run(laptopOpens.String(), func(t *testing.T) {
+			campuses(t, []int{5, 5, 5}, func(t *testing.T, s *storm) {
+				labs, first := slices.Clone(s.Machines), s.onCampus(0)
+				laptop := s.Add(whole.Spec{Reader: true}, first...)
+				laptop.Start()
+				s.reimage(first)
+				s.Run(15 * time.Second)
+				s.onCampus(1)[0].Process.WriteOff(idsOf(first))
+				s.Run(20 * time.Second)
+				blobs := s.mustPut(labs, 20)
+				each(s.Machines, kill)
+				each(first, func(m *whole.Machine) { m.Join = first }, wipe, start)
+				s.Run(laptopOpens)
+				laptop.Start()
+				s.Run(time.Minute)
+				s.mustNotBeDenied(blobs, first)
+				each(labs, start)
+				s.Run(30 * time.Second)
+				s.onCampus(1)[0].Process.WriteOff(idsOf(first))
+				s.Run(30 * time.Second)
+				s.vouch()
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestAVouchCoversTheRestartsBeforeItAndNoneAfter(t *testing.T) {
+	for _, layout := range [][]int{{3}, {6}, {5, 5}, {30}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			campuses(t, layout, func(t *testing.T, s *storm) {
+				labs := slices.Clone(s.Machines)
+				s.vouch() // too early
+				rollBack := snapshot(labs)
+				for range 2 {
+					s.restartAtOnce(labs)
+					s.mustAnswerAbsent(env.ErrGapAfterRestart)
+					s.vouch()
+					s.mustAnswerAbsent(env.ErrNotFound)
+				}
+				blobs := s.mustPut(labs, 20)
+				// The same lists are retired once more, and a node that is no witness passes on the vouches for them.
+				each(labs, kill, rollBack, start)
+				s.Run(40 * time.Second)
+				labs[0].Process.Replay()
+				s.Run(5 * time.Second)
+				s.mustAnswerAbsent(env.ErrGapAfterRestart)
+				s.mustNotBeDenied(blobs, labs)
+			})
+		})
+	}
+}
+
+func TestAPowerCutAndAWriteOffLeaveAGapThatAVouchEndsInEitherOrder(t *testing.T) {
+	for _, layout := range [][]int{{12}, {2, 2, 2}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			campuses(t, layout, func(t *testing.T, s *storm) {
+				dead := s.Machines[len(s.Machines)-1]
+				dead.Destroy()
+				s.restartAtOnce(s.Machines)
+				s.vouch()
+				if err := s.answerOf(s.Machines[0].Get, s.NewBlob(1)); errors.Is(err, env.ErrNotFound) {
+					t.Error("a vouch has ended the wait for a dead machine")
+				}
+				s.Machines[0].Process.WriteOff([]ring.ID{dead.ID})
+				s.Run(30 * time.Second)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestMachinesThatRestartOneAtATimeLeaveNoGap(t *testing.T) {
+	for _, layout := range [][]int{{3}, {4}, {5}, {1, 1, 1}, {12}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			campuses(t, layout, func(t *testing.T, s *storm) {
+				for _, m := range s.Machines {
+					m.Kill()
+					s.Run(s.Between(0, 15*time.Second))
+					m.Start()
+					s.demand(PutsWork, s.Await(time.Minute, func() error {
+						if !m.Serving() || !m.Process.Storage.Voting() {
+							return fmt.Errorf("%v has no votes", m)
+						}
+						return nil
+					}))
+				}
+				s.Run(10 * time.Second)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+// The second campus goes down while the first is away, so for some seconds the keepers in reach are not spread.
+func TestSpreadKeepersThatRestartOnEachOthersHeelsLeaveNoGap(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		each(s.onCampus(2), kill)
+		s.Run(9 * time.Second)
+		s.reboot(s.onCampus(1))
+		each(s.onCampus(2), start)
+		s.Run(40 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+func TestAnOldImageOfTheFounderDeniesNothing(t *testing.T) {
+	s := story(t, shape{Size: 1, Campuses: 1, AlwaysOn: 1})
+	founder := s.Machines[0]
+	rollBack := snapshot(s.Machines)
+	for i := 1; i < 12; i++ {
+		s.Add(whole.Spec{Campus: i % 3, AlwaysOn: true}, founder).Start()
+	}
+	s.Run(30 * time.Second)
+	s.mustAnswerAbsent(env.ErrNotFound)
+	blobs, first := s.mustPut(s.Machines, 20), s.onCampus(0)
+	each(s.Machines, kill)
+	each(first[1:], wipe)
+	rollBack(founder)
+	each(first, start)
+	s.Run(40 * time.Second)
+	s.mustNotBeDenied(blobs, first)
+}
+
+// One machine has been written off, which explains no gap. The rogue tells of one all the same.
+func TestAForgedGapOutlastsNeitherItsForgerNorAVouch(t *testing.T) {
+	for name, gaps := range map[string]quorum.Gaps{"write-off": {WrittenOff: true}, "restart": {Restarts: []quorum.Restart{{Epoch: 1 << 31, Incarnation: 7}}}} {
+		t.Run(name, func(t *testing.T) {
+			campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+				dead, rogue := s.Machines[10], s.Machines[11]
+				dead.Destroy()
+				s.Machines[0].Process.WriteOff([]ring.ID{dead.ID})
+				s.Run(20 * time.Second)
+				rogue.Process.Do(func(peer.Time) {
+					rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { h.Gaps = gaps; return h })
+				})
+				s.Run(3 * time.Minute)
+				rogue.Destroy()
+				s.Run(30 * time.Second)
+				s.vouch()
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}

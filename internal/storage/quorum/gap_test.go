@@ -1,0 +1,59 @@
+package quorum
+
+import (
+	"slices"
+	"testing"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/wire"
+)
+
+// afterRestart has every member of a history's one configuration come back, and hand off as an heir but for the last few.
+func afterRestart(h History, run uint32, late int) History {
+	next := Config{ConfigID: ConfigID{Epoch: h.Newest().Epoch + 1}, Open: true}
+	for i, m := range h.Newest().Members {
+		m.Incarnation = run + uint32(i)
+		next.Members = append(next.Members, m)
+	}
+	h = h.With(next)
+	for _, m := range next.Members[:len(next.Members)-late] {
+		h = Vote{Member: m, History: h}.Inherit()
+	}
+	return h
+}
+
+func oneCampus(size int) History {
+	c := Config{ConfigID: ConfigID{Epoch: 1}}
+	for i := range size {
+		c.Members = append(c.Members, Member{ID: ring.ID(i + 1), Disk: 1, Incarnation: 1})
+	}
+	return Found(c)
+}
+
+func TestManyRestartsKeepAHistorySmallAndTheLatestUnvouched(t *testing.T) {
+	h := oneCampus(24)
+	for night := range uint32(100) {
+		h = afterRestart(h, 1_000_000-100*night, 0)
+	}
+	vouched := Vouched{}
+	for _, run := range h.Unvouched(nil) {
+		vouched[run] = true
+	}
+	if len(h.Gaps.Restarts) > maxRestarts || h.Gaps.Without(vouched).Any() {
+		t.Fatalf("a vouch for all that it names leaves %v", h.Gaps.Without(vouched))
+	}
+	if !afterRestart(h, 2, 0).Gaps.Without(vouched).Any() {
+		t.Error("the vouch covers a later restart")
+	}
+}
+
+func TestGapsAndHeirsAreReadAsTheyWereWritten(t *testing.T) {
+	h := afterRestart(afterRestart(oneCampus(6), 100, 0), 200, 1)
+	h.Gaps.WrittenOff = true
+	var w wire.Writer
+	h.Write(&w, new(Known))
+	r := wire.NewReader(w)
+	if got := Read(r, new(Known)); !r.OK() || !got.Equal(h) || len(got.Gaps.Restarts) != 6 || !slices.Equal(got.Active[0].Heirs, []uint32{200, 201, 202, 203, 204}) {
+		t.Errorf("wrote %+v\nread %+v", h, got)
+	}
+}

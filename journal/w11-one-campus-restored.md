@@ -1,0 +1,22 @@
+# W11: one campus's old disks gave false 404s
+
+Found by an independent review of 7103b56.
+
+**How it showed.** Six labs of one campus were restored from images, and the blobs that had been put since got 404. An old image of the founder did the same among spread keepers.
+
+**Cause.** A list was retired once every member or its heir had handed off, even where one campus's heirs were a quorum. Their rollback looks exactly like their power cut.
+
+**Fix.** Such a retirement leaves a gap of a second kind, and so does a founding over ten minutes after `found`. `authority vouch` lifts it.
+
+- The mark is the heirs' incarnations, and a vouch names incarnations. A list's id would not do: the same image retires the same list again, and the old vouch would cover it. Nor would a date.
+- The vouch also names the runs that have yet to hand off, so it may come before the write-off of a machine that died in the power cut.
+- A history keeps the latest 32 marks, so nightly power cuts do not make it grow.
+- A run that a witness has shown to be on an old disk is not vouched for.
+- Small lists now also wait ten seconds before they give up their margin, or a campus's restart on the heels of another's would leave spread keepers a gap.
+- One heir among three keepers leaves no gap, though a quorum is one there.
+
+**Cost.** On one or two campuses, absent keys get 503 and names are unconfirmed from a power cut until the vouch. Gets, puts and publishing do not wait for it.
+A report grows by four bytes for each heir of an unretired list, and a report or ballot in this gap by up to about 165 bytes a history (reckoned).
+
+**Tests.** In `internal/sim/storm`: `TestAVouchCoversTheRestartsBeforeItAndNoneAfter`, `TestAnOldImageOfTheFounderDeniesNothing`, `TestAPowerCutAndAWriteOffLeaveAGapThatAVouchEndsInEitherOrder`,
+and the two that demand no gap. On real nodes: `TestAFounderThatStartsLateBeginsInAGap` and `TestAVouchEndsTheGapOfAPowerCut`.
