@@ -72,7 +72,12 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	server := c.gateways(running, config.Credential, token)
-	go enrol.KeepRenewed(ctx, c.Credential, config.Credential, config.Log, running.Renew)
+	go enrol.KeepRenewed(ctx, c.Credential, config.Credential, config.Log, func(renewed member.Certificate) {
+		running.Renew(renewed)
+		if saved, err := keyfile.Load(c.Credential); err == nil && saved.ID == renewed.ID && len(c.Join) == 0 && len(saved.Join) > 0 {
+			running.SetJoin(saved.Join)
+		}
+	})
 
 	status := running.Status()
 	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())

@@ -75,6 +75,9 @@ func Examine(ctx context.Context, p Patient, now time.Time) []Finding {
 			finding("quorum", Unknown, "only a running node can tell"))
 	}
 	findings = append(findings, checkNode(status), checkReach(status), checkRing(ctx, p.Node, status), checkQuorum(ctx, p.Node, status))
+	if c, err := keyfile.Load(p.Credential); err == nil && status.ID != "" && status.ID != c.ID.String() {
+		findings[0] = finding("credential", Bad, "it is that of %v, but the node that runs is %s: restart the node, or name its credential with --credential", c.ID, status.ID)
+	}
 	for i, code := range status.Troubles[:min(len(status.Troubles), len(status.Warnings))] {
 		trouble := finding(cmp.Or(concerns[code], code), Bad, "%s", status.Warnings[i])
 		if at := slices.IndexFunc(findings, func(f Finding) bool { return f.Check == trouble.Check }); at >= 0 {

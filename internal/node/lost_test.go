@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 )
@@ -21,4 +22,13 @@ func TestANodeThatHasLostTheRingSaysSo(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestARunningNodeTakesUpANewJoinList(t *testing.T) {
+	f := newFleet(t).grow(1)
+	config := f.config()
+	join := config.Join
+	config.Join = []netip.AddrPort{netip.AddrPortFrom(f.ip, 1)}
+	f.start(config).SetJoin(join)
+	f.eventually(f.checkRing)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"driftwood/client"
@@ -136,6 +137,14 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 
 // Renew puts a newer certificate of the node's id and key to use.
 func (n *Node) Renew(c member.Certificate) { n.loop.enter(func(peer.Time) { n.link.Renew(c) }) }
+
+// SetJoin replaces Config.Join, as a renewal may.
+func (n *Node) SetJoin(join []netip.AddrPort) {
+	n.loop.enter(func(peer.Time) {
+		n.link.Trusted = join
+		n.overlay.SetJoin(join)
+	})
+}
 
 // orderFile keeps the orders across a restart, without making the layers wait for the disk.
 type orderFile struct {

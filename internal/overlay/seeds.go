@@ -21,6 +21,7 @@ const (
 // a fleet that reboots may have its addresses dealt out afresh.
 type seeds struct {
 	join, sample, remembered []netip.AddrPort
+	own                      []netip.AddrPort
 	// caller is the latest node to call that is itself still starting. When a whole fleet restarts, it may be
 	// the only one that is up. While this node is starting, a member will do too: its seeds may all be stale.
 	caller peer.Contact
@@ -33,11 +34,8 @@ type seeds struct {
 
 func newSeeds(config *Config) seeds {
 	s := seeds{turn: 3 * config.Rand.IntN(1<<16)}
-	for _, addr := range config.Join {
-		if addr != config.Listen && addr != config.Advertise { // every lab machine may be given the same list
-			s.join = append(s.join, addr)
-		}
-	}
+	s.own = []netip.AddrPort{config.Listen, config.Advertise}
+	s.setJoin(config.Join)
 	for _, info := range config.Remembered {
 		if info.ID != config.ID && gossip.Dialable(info.Addr) && len(s.remembered) < maxRemembered {
 			s.remembered = append(s.remembered, info.Addr)
@@ -51,6 +49,14 @@ func newSeeds(config *Config) seeds {
 	}
 	return s
 }
+
+// setJoin leaves this node out, since every lab machine may be given the same list.
+func (s *seeds) setJoin(join []netip.AddrPort) {
+	s.join = slices.DeleteFunc(slices.Clone(join), func(addr netip.AddrPort) bool { return slices.Contains(s.own, addr) })
+}
+
+// SetJoin replaces Config.Join.
+func (o *Overlay) SetJoin(join []netip.AddrPort) { o.seeds.setJoin(join) }
 
 func (s *seeds) none() bool { return len(s.join)+len(s.remembered) == 0 }
 

@@ -109,8 +109,8 @@ func KeepRenewed(ctx context.Context, path string, c member.Credential, log *slo
 	for sleepUntil(ctx, due) {
 		renewed, err := Renew(ctx, c)
 		if err == nil {
+			c, err = renewed, saveOver(path, renewed)
 			use(renewed.Certificate)
-			c, err = renewed, keyfile.Save(path, renewed)
 		}
 		if err != nil && ctx.Err() == nil && (retry == firstRetry || retry == lastRetry) {
 			log.Warn("cannot renew the credential", "expires", c.Expires.String(), "error", err)
@@ -122,6 +122,14 @@ func KeepRenewed(ctx context.Context, path string, c member.Credential, log *slo
 			due, retry = time.Now().Round(0).Add(retry+rand.N(retry/2)), min(2*retry, lastRetry)
 		}
 	}
+}
+
+// saveOver spares another member's credential, such as `join --replace` leaves while the node runs.
+func saveOver(path string, renewed member.Credential) error {
+	if there, err := keyfile.Load(path); err == nil && there.ID != renewed.ID {
+		return fmt.Errorf("%s is now the credential of %v: restart the node to use it", path, there.ID)
+	}
+	return keyfile.Save(path, renewed)
 }
 
 // sleepUntil goes by the wall clock, and reports false if ctx ended.

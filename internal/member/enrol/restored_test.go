@@ -1,12 +1,15 @@
 package enrol
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
+	"driftwood/internal/member/keyfile"
 )
 
 func TestAnAuthorityFromAnOldBackupRenewsOnTheSameTerms(t *testing.T) {
@@ -28,4 +31,21 @@ func TestAnAuthorityFromAnOldBackupRenewsOnTheSameTerms(t *testing.T) {
 	}
 	o.pass(365 * day)
 	expectRefusal(t, "membership ended")(Renew(t.Context(), c))
+}
+
+func TestARenewalSparesANewerCredential(t *testing.T) {
+	o := openOffice(t)
+	o.pass(-31 * day)
+	running := o.member()
+	o.pass(31 * day)
+	newer, path := o.member(), filepath.Join(t.TempDir(), "credential")
+	if err := keyfile.Save(path, newer); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	KeepRenewed(ctx, path, running, quiet, func(member.Certificate) { stop() })
+	if saved, err := keyfile.Load(path); err != nil || saved.ID != newer.ID {
+		t.Errorf("the file is now that of %v, and not of %v: %v", saved.ID, newer.ID, err)
+	}
 }
