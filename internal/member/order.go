@@ -104,6 +104,9 @@ func (o Order) Nodes() (ids []ring.ID) {
 // Node is whom a Revoke expels, or the first that a WriteOff gives up.
 func (o Order) Node() ring.ID { return ring.ID(wire.NewReader([]byte(o.subject)).U64()) }
 
+// IsTakedown tells the one kind that comes by the thousand.
+func (o Order) IsTakedown() bool { return o.Kind == Takedown }
+
 // Key is what a Takedown erases.
 func (o Order) Key() (key blob.Key) {
 	copy(key[:], o.subject)

@@ -91,7 +91,7 @@ type search struct {
 // obtain finds a blob or a note, on this node or else on the network.
 func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fetched, error) {
 	deadline := time.Now().Add(due.Step(ctx))
-	if err := n.catchUp(ctx); err != nil {
+	if err := n.catchUpOn(ctx, key); err != nil {
 		return nil, api.Fetched{}, err
 	}
 	if body, err := n.shelf.Open(key); err == nil {

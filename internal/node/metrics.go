@@ -72,7 +72,7 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 	p.value(int64(ring.Keepers), "part", "keepers")
 	p.value(int64(ring.Reach), "part", "reach")
 	p.value(n.storage.Stats().MaintenanceBytes, "part", "storage")
-	p.value(int64(orders.Sent+orders.Received), "part", "orders")
+	p.value(int64(orders.Sent+orders.Received)-n.orders.ClientBytes(), "part", "orders")
 
 	bodies, link := n.sockets.bulk.Stats(), n.link.Stats()
 	p.metric("body_bytes_total", "Bytes of blobs moved between nodes.")

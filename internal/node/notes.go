@@ -58,7 +58,7 @@ func (n *Node) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
 
 // TakenDown implements api.Node.
 func (n *Node) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
-	err := n.catchUp(ctx)
+	err := n.catchUpOn(ctx, key)
 	return n.shelf.IsBanned(key), err
 }
 

@@ -1,13 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/member"
@@ -41,15 +44,20 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(), Ceiling: n.ceiling,
 		Partner: n.overlay.RandomMember, Founder: founder, Keep: n.orderFile.keep, Obey: n.obey,
 	})
+	var kept []member.Order
 	var sound [][]byte
 	file, damaged, err := journal.Open(n.folder.fs, ordersFile, func(record []byte) {
 		if order, ok := network.ParseOrder(record); ok {
-			n.orders.Restore(now, order)
-			sound = append(sound, order.Marshal())
+			kept, sound = append(kept, order), append(sound, order.Marshal())
 		}
 	})
 	if err == nil && damaged > 0 { // Other nodes have the rest.
 		file.Rewrite(sound)
+	}
+	// They came newest first, and each would have to be put in front of all the others.
+	slices.SortFunc(kept, func(a, b member.Order) int { return cmp.Compare(a.Issued, b.Issued) })
+	for _, order := range kept {
+		n.orders.Restore(now, order)
 	}
 	n.orderFile.Journal = file
 	return err
@@ -78,11 +86,18 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 	}
 }
 
-// catchUp holds a client back while the node may be missing a takedown.
-func (n *Node) catchUp(ctx context.Context) error {
+// catchUp holds a client back while the node may be missing an order other than a takedown.
+func (n *Node) catchUp(ctx context.Context) error { return n.awaitOrders(ctx, n.orders.Briefed) }
+
+// catchUpOn also waits while the node may be missing the takedown of one key.
+func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
+	return n.awaitOrders(ctx, func(now peer.Time) bool { return n.orders.InformedOf(now, key) })
+}
+
+func (n *Node) awaitOrders(ctx context.Context, knows func(peer.Time) bool) error {
 	for waited := time.Duration(0); waited < catchUpPatience; waited += catchUpPoll {
 		mayServe := false
-		n.loop.enter(func(now peer.Time) { mayServe = n.orders.Informed(now) || n.orders.Offline(now) })
+		n.loop.enter(func(now peer.Time) { mayServe = knows(now) || n.orders.Offline(now) })
 		if mayServe {
 			return nil
 		}

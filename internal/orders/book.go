@@ -2,81 +2,163 @@ package orders
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/member"
 )
 
-// MaxOrders is twice the size of the consortium, in about 20 MB. Only the authority can fill it.
+// MaxOrders is twice the size of the consortium, in about 25 MB. Only the authority can fill it.
 const MaxOrders = 1 << 17
 
-// book is a set of orders, oldest first. New orders nearly always go at the end, so two books differ
-// only after a long common start, and a few digests find where that ends.
-type book struct {
-	orders  []member.Order
-	digests []uint32 // digests[i] sums up orders[:i+1]
+// A place is where an order stands in every book: its section, its date, and the start of its signature.
+// Higher places travel first. So takedowns, which come by the thousand, hold up no other kind, and the old never hold up the new.
+type place [1 + 8 + 8]byte
+
+// The takedowns lie between bottom and middle, and all other orders between middle and top.
+var bottom, middle, top = place{0}, place{1}, place{2}
+
+func placeOf(o member.Order) (p place) {
+	if !o.IsTakedown() {
+		p = middle
+	}
+	binary.BigEndian.PutUint64(p[1:], uint64(o.Issued))
+	copy(p[9:], o.Signature[:])
+	return p
 }
 
-func compare(a, b member.Order) int {
-	return cmp.Or(cmp.Compare(a.Issued, b.Issued), bytes.Compare(a.Signature[:], b.Signature[:]))
+func (p place) compare(q place) int { return bytes.Compare(p[:], q[:]) }
+
+// A span is the places between two others, which are not part of it.
+type span struct{ low, high place }
+
+func (s span) ofTakedowns() bool { return s.high.compare(middle) <= 0 }
+
+// A digest is a hash, and no sum: a member that picks which orders to pass on could make two sums agree.
+type digest [16]byte
+
+// A tag is the start of a key. It is too short to tell anybody the key.
+type tag [2]byte
+
+func tagOf(key blob.Key) tag { return tag(key[:]) }
+
+// book is a set of orders, lowest place first.
+type book struct {
+	orders []member.Order
+	tagged map[tag][]place // the takedowns
+	whole  ladder          // nil until it is needed
+}
+
+func (b *book) find(p place) (int, bool) {
+	return slices.BinarySearchFunc(b.orders, p, func(o member.Order, p place) int { return placeOf(o).compare(p) })
 }
 
 func (b *book) has(o member.Order) bool {
-	i, found := slices.BinarySearchFunc(b.orders, o, compare)
+	i, found := b.find(placeOf(o))
 	return found && b.orders[i] == o
 }
 
 // add takes a genuine order, and reports whether it is new.
 func (b *book) add(o member.Order) bool {
-	i, found := slices.BinarySearchFunc(b.orders, o, compare)
+	i, found := b.find(placeOf(o))
 	if found || len(b.orders) == MaxOrders {
 		return false
 	}
-	b.orders, b.digests = slices.Insert(b.orders, i, o), b.digests[:i]
-	for _, later := range b.orders[i:] {
-		// A signature is as good as a hash here, since only the authority can make one.
-		b.digests = append(b.digests, b.digest(len(b.digests))+binary.BigEndian.Uint32(later.Signature[:]))
+	b.orders, b.whole = slices.Insert(b.orders, i, o), nil
+	if o.IsTakedown() {
+		if b.tagged == nil {
+			b.tagged = map[tag][]place{}
+		}
+		b.tagged[tagOf(o.Key())] = append(b.tagged[tagOf(o.Key())], placeOf(o))
 	}
 	return true
 }
 
-func (b *book) digest(length int) uint32 {
-	if length == 0 {
-		return 0
+func (b *book) in(s span) []member.Order {
+	first, found := b.find(s.low)
+	if found {
+		first++
 	}
-	return b.digests[length-1]
+	end, _ := b.find(s.high)
+	return b.orders[first:max(first, end)]
 }
 
-func (b *book) startsWith(length int, digest uint32) bool {
-	return length <= len(b.orders) && b.digest(length) == digest
+// A rung sums up the orders in a span.
+type rung struct {
+	span
+	count  int
+	digest digest // zero if there are none
 }
 
-// A ladder describes a book by its length, and by the digests of all of it, of all but the last
-// order, all but the last 3, the last 7, and so on.
-type ladder struct {
-	length int
-	rungs  []uint32
-}
+// A ladder is rungs that follow each other downwards. Between two of them stands one order of its book, or the middle.
+type ladder []rung
 
-func rungLength(length, rung int) int { return length - (1<<rung - 1) }
+// maxRungs narrows the largest book down to one place in six steps.
+const maxRungs = 8
 
-func (b *book) ladder() ladder {
-	l := ladder{length: len(b.orders)}
-	for rung := 0; rungLength(l.length, rung) > 0; rung++ {
-		l.rungs = append(l.rungs, b.digest(rungLength(l.length, rung)))
-	}
-	return l
-}
-
-// shared is the length of a start that both books are known to have. What follows it in the other
-// book is at most twice what really differs.
-func (b *book) shared(theirs ladder) int {
-	for rung, digest := range theirs.rungs {
-		if n := rungLength(theirs.length, rung); n > 0 && b.startsWith(n, digest) {
-			return n
+// summed returns a span's rung, if that takes no hashing.
+func (b *book) summed(s span) (rung, bool) {
+	for _, r := range b.ladder() {
+		if r.span == s {
+			return r, true
 		}
 	}
-	return 0
+	return rung{}, false
+}
+
+func (b *book) rung(s span) rung {
+	orders := b.in(s)
+	r := rung{span: s, count: len(orders)}
+	if r.count > 0 {
+		hash := sha256.New()
+		for i := range orders { // Only the authority can make a signature, so its start stands for the order.
+			hash.Write(orders[i].Signature[:len(r.digest)])
+		}
+		r.digest = digest(hash.Sum(nil))
+	}
+	return r
+}
+
+// ladder describes the whole book. Each section is cut at its newest order, since news is nearly always newer.
+func (b *book) ladder() ladder {
+	if b.whole == nil {
+		for _, s := range []span{{middle, top}, {bottom, middle}} {
+			if orders := b.in(s); len(orders) > 0 {
+				newest := placeOf(orders[len(orders)-1])
+				b.whole, s.high = append(b.whole, rung{span: span{newest, s.high}}), newest
+			}
+			b.whole = append(b.whole, b.rung(s))
+		}
+	}
+	return b.whole
+}
+
+// page returns the highest orders of a ladder's first rung, and whether there are more.
+// If not, it adds those of the other empty rungs that fit whole.
+func (b *book) page(l ladder, most int) (orders []member.Order, more bool) {
+	all := b.in(l[0].span)
+	if orders = highest(all, most); len(orders) < len(all) {
+		return orders, true
+	}
+	for _, r := range l[1:] {
+		if next := b.in(r.span); r.count == 0 && len(orders)+len(next) <= most {
+			if both := slices.Concat(next, orders); len(highest(both, most)) == len(both) {
+				orders = both
+			}
+		}
+	}
+	return orders, false
+}
+
+// split describes a span by even parts. Those of a few orders are the empty spans between them.
+func (b *book) split(s span) (l ladder) {
+	orders := b.in(s)
+	parts := min(maxRungs, len(orders)+1)
+	for i := parts - 1; i > 0; i-- {
+		cut := placeOf(orders[i*(len(orders)+1)/parts-1])
+		l, s.high = append(l, b.rung(span{cut, s.high})), cut
+	}
+	return append(l, b.rung(s))
 }

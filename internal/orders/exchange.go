@@ -3,51 +3,99 @@ package orders
 import (
 	"slices"
 
+	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
 
-// pageCost is the IP bytes of a full page and the ask for it, and as much again, so that a download leaves room for
-// the ring's gossip. The few bytes of an exchange that finds nothing new do not wait: they come at a fixed pace.
-const pageCost = 2*peer.MaxDatagram + 1000
+// An exchange is a search for a span in which the asker has no orders and its partner has some.
+//
+// The asker sends a ladder. The partner names the first rung in which it has other orders, and no fewer. One of those
+// must be new to the asker, and the same then holds for some part of that rung. So the asker splits it and asks again,
+// and every search between honest nodes ends in a new order. A partner that has fewer asks in turn, until it has not.
+// Nothing is begun that need not bring news, so nodes that agree are quiet.
+
+const (
+	// pageCost is the IP bytes of a full page and the ask for it, and as much again, so that a download leaves room for
+	// the ring's gossip.
+	pageCost = 2*peer.MaxDatagram + 1000
+	// cheapRung is as many orders as are hashed in the time of one signature's check.
+	cheapRung = 1024
+)
 
 type pendingAsk struct {
 	nonce    uint32
 	to       peer.Contact
-	from     int
 	sentAt   peer.Time
-	fruitful bool // it follows a page of which much was new
-	held     bool // it has yet to be sent, for want of room under the ceiling
+	ladder   ladder
+	whole    bool // the ladder is of the whole book
+	follows  bool // as in ask
+	promised bool // the partner has shown, or said, that it has more
+	download bool // it is for the span that the node is fetching page by page
+	induced  bool // the partner began this exchange
+	repeat   bool
 }
 
+// hasRoom reports whether the ceiling allows for a full page. If not, orders go one at a time, and seldom: they never stop.
+func (g *Gossip) hasRoom(now peer.Time) bool {
+	return g.config.Ceiling.FitsAnswer(now, upkeep.Ring, pageCost)
+}
+
+// mayHurry reports whether the node may ask more often than in a calm.
+func (g *Gossip) mayHurry(now peer.Time) bool { return g.hasRoom(now) || g.haste.Allows(now) }
+
+// charge counts bytes. Those that another node has caused cannot overdraw the ceiling.
+func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
+	if induced && !g.config.Ceiling.FitsAnswer(now, upkeep.Ring, bytes) {
+		g.config.Ceiling.TurnAway(now, bytes)
+	} else {
+		g.config.Ceiling.Charge(now, bytes)
+	}
+}
+
+// chargeAsk counts the bytes of an ask of this node's, or of its answer.
+func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
+	if !g.hasRoom(now) && !a.download && g.haste.Allows(now) {
+		g.haste.Spend(now, bytes)
+	}
+	g.charge(now, bytes, a.induced)
+}
+
+// ask sends a ladder, or that of the whole book if there is none.
 func (g *Gossip) ask(now peer.Time, a pendingAsk) {
 	if len(g.asks) == maxAsks {
 		g.asks = slices.Delete(g.asks, 0, 1)
 	}
+	if a.whole = a.ladder == nil; a.whole {
+		a.ladder = g.book.ladder()
+	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
-	if a.from > 0 && !g.config.Ceiling.Fits(now, upkeep.Ring, pageCost) {
-		if a.held = a.held || a.fruitful; !a.held {
-			return
+	g.asks = append(g.asks, a)
+	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now), a.ladder}.encode()))
+}
+
+// expire drops the asks that got no answer. A search that is on the track of news outlives one lost datagram.
+func (g *Gossip) expire(now peer.Time) {
+	all := g.asks
+	g.asks = nil
+	for _, a := range all {
+		if now-a.sentAt <= askLife {
+			g.asks = append(g.asks, a)
+		} else if a.promised && !a.repeat && !a.download && g.mayHurry(now) {
+			if a.repeat = true; a.whole {
+				a.ladder = nil
+			}
+			g.ask(now, a)
 		}
 	}
-	if g.asks = append(g.asks, a); !a.held {
-		g.send(now, a.to, ask{a.nonce, a.from, g.book.ladder()}.encode())
-	}
 }
 
-func (g *Gossip) send(now peer.Time, to peer.Contact, message []byte) {
-	g.config.Ceiling.Charge(now, g.config.Sender.Send(now, to, message))
-}
-
-// resume goes on with the downloads that were held. The node has not caught up while there is one.
-func (g *Gossip) resume(now peer.Time) {
-	held := slices.DeleteFunc(slices.Clone(g.asks), func(a pendingAsk) bool { return !a.held })
-	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.held })
-	for _, a := range held {
-		a.held, g.heardAt, g.settleAt = false, now, now+settleTime
-		g.ask(now, a)
+// askInTurn asks a node that has spoken first.
+func (g *Gossip) askInTurn(now peer.Time, speaker peer.Contact) {
+	if !g.awaits(speaker.ID) && len(g.asks) < maxAsks/2 && g.Len() < MaxOrders && g.mayHurry(now) {
+		g.ask(now, pendingAsk{to: speaker, follows: true, induced: true})
 	}
 }
 
@@ -55,75 +103,169 @@ func (g *Gossip) awaits(id ring.ID) bool {
 	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.to.ID == id })
 }
 
-// downloading reports whether some partner is giving us page after page. No other need do so too.
-func (g *Gossip) downloading(now peer.Time) bool {
-	return slices.ContainsFunc(g.asks, func(a pendingAsk) bool { return a.held || a.fruitful && now-a.sentAt < eagerPeriod })
-}
-
 // Receive implements peer.Layer.
 func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 	g.notice(now)
-	g.config.Ceiling.Charge(now, from.Cost)
 	switch r := wire.NewReader(message); r.U8() {
 	case kindAsk:
 		if a := readAsk(r); r.OK() {
 			g.answer(now, from.Contact, a)
 		}
+	case kindQuery:
+		if q := readQuery(r); r.OK() {
+			g.clientBytes += int64(from.Cost + g.answerQuery(now, from.Contact, q))
+			return
+		}
 	case kindPage:
-		if p := readPage(r); r.OK() {
-			g.receivePage(now, from.Contact, p)
+		if p := readPage(r); r.OK() && (g.receivePage(now, from, p) || g.receiveVerdict(now, from, p)) {
+			return
 		}
 	}
+	g.charge(now, from.Cost, true)
 }
 
 func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
-	shared, all := g.book.shared(a.ladder), g.book.orders
-	start := min(max(shared, a.from), len(all))
-	end := start + fitting(all[start:])
-	catchingUp := !g.informed && g.downloading(now) // then its room is for that, or one eager asker could use it all up
-	if catchingUp || !g.config.Ceiling.FitsAnswer(now, upkeep.Ring, pageCost) {
-		end = start // an empty page says "later"
+	p, lacks := page{nonce: a.nonce, informed: g.Informed(now), lacking: g.downloading(), rung: len(a.ladder)}, false
+	for i, theirs := range a.ladder {
+		mine := g.book.in(theirs.span)
+		same, known := false, true
+		if len(mine) == theirs.count {
+			same, known = g.matches(now, theirs)
+		}
+		if same && p.agreed == i {
+			p.agreed++
+		}
+		if !same && known && len(mine) >= theirs.count && i < p.rung {
+			p.rung = i
+		}
+		_, hasCut := g.book.find(theirs.low)
+		lacks = lacks || !same && len(mine) <= theirs.count || !hasCut && theirs.low != middle && theirs.low != bottom
 	}
-	g.send(now, asker, page{
-		nonce: a.nonce, informed: g.Informed(now), length: len(all), digest: g.book.digest(len(all)),
-		next: end, orders: all[start:end],
-	}.encode())
-	if shared < a.ladder.length && len(all) < MaxOrders && !g.awaits(asker.ID) { // It has one that we lack.
-		g.ask(now, pendingAsk{to: asker})
+	if p.rung < len(a.ladder) && a.ladder[p.rung].count == 0 {
+		most := maxPageOrders
+		// One that is catching up keeps its room for that, or an eager asker could use it all up.
+		if a.tight || !g.hasRoom(now) || !g.informed && g.downloading() {
+			most = 1
+		}
+		p.orders, p.more = g.book.page(a.ladder[p.rung:], most)
+	}
+	g.charge(now, g.config.Sender.Send(now, asker, p.encode()), true)
+	if lacks && !a.follows {
+		g.askInTurn(now, asker)
 	}
 }
 
-func (g *Gossip) receivePage(now peer.Time, from peer.Contact, p page) {
-	i := slices.IndexFunc(g.asks, func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID })
-	if i < 0 {
-		return
+// matches reports whether this node has the very same rung, unless it has hashed too much for others to find out.
+func (g *Gossip) matches(now peer.Time, theirs rung) (same, known bool) {
+	if mine, ok := g.book.summed(theirs.span); ok {
+		return mine == theirs, true
 	}
-	asked := g.asks[i]
-	var news wire.Writer
-	for _, order := range p.orders {
+	if theirs.count > cheapRung {
+		if !g.hashing.Allows(now) {
+			return false, false
+		}
+		g.hashing.Spend(now, theirs.count)
+	}
+	return g.book.rung(theirs.span) == theirs, true
+}
+
+// take submits a page's orders, and counts the bytes of those that are new. It stops at a forgery.
+func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news int, genuine bool) {
+	for _, order := range orders {
 		if g.book.has(order) {
 			continue
 		}
-		if !g.Submit(now, order) {
-			// The ask stays open, and unanswerable, so that a forger is not soon asked again: each forgery costs a signature check.
-			g.asks[i].nonce = g.config.Rand.Uint32()
-			return
+		if !g.learn(now, order, tell) {
+			return news, false
 		}
-		order.Write(&news)
+		news += len(order.Marshal())
+	}
+	return news, true
+}
+
+// receivePage reports whether the page answers an ask.
+func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
+	i := slices.IndexFunc(g.asks, func(a pendingAsk) bool { return a.nonce == p.nonce && a.to.ID == from.ID })
+	if i < 0 {
+		return false
+	}
+	asked := g.asks[i]
+	g.chargeAsk(now, asked, from.Cost)
+	backlog := p.more || asked.download && asked.ladder[0].ofTakedowns() // which is no rumour
+	news, genuine := g.take(now, p.orders, !backlog)
+	if !genuine {
+		// The ask stays open, and unanswerable, so that a forger is not soon asked again: each forgery costs a signature check.
+		g.asks[i].nonce, g.asks[i].promised = g.config.Rand.Uint32(), false
+		return true
 	}
 	g.asks = slices.Delete(g.asks, i, i+1)
+	g.heard(now)
+	if asked.whole && p.informed {
+		g.witness(now, from.ID, asked.ladder, p.agreed)
+	}
+	// A download ends here unless this page shows that there is more. A partner that is itself behind is no judge of that.
+	if asked.download && (p.informed && !p.lacking || p.rung < len(asked.ladder) || now-g.learntAt > promiseLife) {
+		g.missing, g.settleAt, g.witnessed = span{}, now+settleTime, nil
+	}
+	next := pendingAsk{to: asked.to, follows: true, promised: true, induced: asked.induced}
 	switch {
-	case p.next == p.length || g.book.startsWith(p.length, p.digest):
-		g.caughtUp(now, from.ID, p.informed)
-	case len(p.orders) == 0:
-		if asked.fruitful {
-			g.ask(now, pendingAsk{to: asked.to, from: asked.from, held: true})
+	case p.rung >= len(asked.ladder):
+	case asked.ladder[p.rung].count > 0:
+		s := asked.ladder[p.rung].span
+		if asked.download {
+			g.missing = s
+		} else if asked.whole && s.ofTakedowns() && (g.downloading() || g.informed && (!g.mayHurry(now) || g.searching(now))) {
+			break
 		}
-	case p.next > asked.from && !g.downloading(now):
-		fruitful := len(news) >= pageRoom/2 // or a partner could keep the node from all others with one order at a time
-		if fruitful {
-			g.heardAt, g.settleAt = now, now+settleTime
-		}
-		g.ask(now, pendingAsk{to: asked.to, from: p.next, fruitful: fruitful})
+		// A partner that keeps saying so, and gives nothing, holds the node up only for a while.
+		next.download, next.promised = asked.download, now-g.learntAt < promiseLife
+		next.ladder = g.book.split(s)
+		g.ask(now, next)
+	case news > 0 && p.more:
+		g.download(now, next, span{asked.ladder[p.rung].low, placeOf(p.orders[0])}, news)
+	case (news > 0 || !asked.follows) && !g.downloading() && (!g.informed || g.mayHurry(now)):
+		next.promised = news > 0
+		g.ask(now, next)
+	}
+	if asked.download && !g.downloading() && !g.informed {
+		g.nextAsk = now
+	}
+	g.notice(now)
+	return true
+}
+
+// download goes on with a span of which a page has come. The node fetches one at a time, the other kinds before takedowns.
+// It keeps to a partner only while half of each page is new, or that could keep it from all others with one order at a time.
+func (g *Gossip) download(now peer.Time, next pendingAsk, rest span, news int) {
+	if g.downloading() && (rest.ofTakedowns() || !g.missing.ofTakedowns()) || rest.low.compare(rest.high) >= 0 {
+		return
+	}
+	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
+	g.missing, g.resumeAt, g.witnessed = rest, now+resumeAfter, nil
+	if news >= pageRoom/2 && g.hasRoom(now) {
+		next.download, next.ladder = true, g.book.split(rest)
+		g.ask(now, next)
+	}
+}
+
+// searching reports whether a search among the takedowns is under way, and likely to bring some. A second would find the same.
+func (g *Gossip) searching(now peer.Time) bool {
+	return now-g.learntAt < promiseLife && slices.ContainsFunc(g.asks, func(a pendingAsk) bool {
+		return a.ladder[0].ofTakedowns() && now-a.sentAt < eagerPeriod
+	})
+}
+
+// downloading reports whether the node knows of a span in which it lacks orders.
+func (g *Gossip) downloading() bool { return g.missing != span{} }
+
+// resume has some other partner go on with a download that has paused, or whose page was lost.
+func (g *Gossip) resume(now peer.Time) {
+	if !g.downloading() || now < g.resumeAt {
+		return
+	}
+	if partner, ok := g.config.Partner(); ok {
+		g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
+		g.resumeAt = now + resumeAfter
+		g.ask(now, pendingAsk{to: partner.Contact, ladder: g.book.split(g.missing), follows: true, download: true})
 	}
 }

@@ -1,7 +1,7 @@
 package orders
 
 import (
-	"math/bits"
+	"bytes"
 
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	kindAsk  = 1
-	kindPage = 2
+	kindAsk   = 1
+	kindPage  = 2
+	kindQuery = 3
 
-	pageHeader = 1 + 4 + 1 + 3 + 4 + 3 + 1
+	pageHeader = 1 + 4 + 1 + 1 + 1 + 1
 	// pageRoom holds the largest order, or ten revocations.
 	pageRoom      = peer.MaxMessage - pageHeader
 	maxPageOrders = pageRoom / len(member.Signature{})
@@ -20,58 +21,103 @@ const (
 
 // ask says what the asker has, and so asks for the rest.
 type ask struct {
-	nonce  uint32
-	from   int // it has been sent the answerer's orders before this one
-	ladder ladder
+	nonce   uint32
+	follows bool // it goes on with an exchange, and so is no reason to ask in turn
+	tight   bool // the asker has no room for a full page
+	ladder  ladder
 }
 
 func (a ask) encode() []byte {
 	w := wire.Writer{kindAsk}
 	w.U32(a.nonce)
-	w.Uvarint(uint64(a.from))
-	w.Uvarint(uint64(a.ladder.length))
-	for _, digest := range a.ladder.rungs {
-		w.U32(digest)
+	w.Flags(a.follows, a.tight)
+	w.Uvarint(uint64(len(a.ladder)))
+	for i, r := range a.ladder {
+		if i == 0 {
+			r.high.write(&w)
+		}
+		r.low.write(&w)
+		if w.Uvarint(uint64(r.count)); r.count > 0 {
+			w.Raw(r.digest[:])
+		}
 	}
 	return w
 }
 
 func readAsk(r *wire.Reader) (a ask) {
-	a.nonce, a.from, a.ladder.length = r.U32(), readIndex(r), readIndex(r)
-	for range bits.Len(uint(a.ladder.length)) {
-		a.ladder.rungs = append(a.ladder.rungs, r.U32())
+	a.nonce = r.U32()
+	r.Flags(&a.follows, &a.tight)
+	rungs, high := r.Count(maxRungs), readPlace(r)
+	for range rungs {
+		next := rung{span: span{readPlace(r), high}}
+		count := r.Uvarint()
+		if count > MaxOrders || next.low.compare(high) >= 0 {
+			r.Fail()
+		} else if next.count = int(count); count > 0 {
+			r.Fill(next.digest[:])
+		}
+		a.ladder, high = append(a.ladder, next), next.low
 	}
 	return a
 }
 
-// page answers an ask. Between nodes that agree it has no orders.
-type page struct {
-	nonce    uint32
-	informed bool   // the answerer is not itself catching up
-	length   int    // of the answerer's book
-	digest   uint32 // of all of it
-	next     int    // where the next page starts
-	orders   []member.Order
+func (p place) write(w *wire.Writer) { w.Bytes(bytes.TrimRight(p[:], "\x00")) }
+
+func readPlace(r *wire.Reader) (p place) {
+	copy(p[:], r.Raw(r.Count(len(p))))
+	return p
 }
 
-// fitting counts how many of the first orders one page holds.
-func fitting(orders []member.Order) int {
+// query asks for the takedowns of the keys with one tag.
+type query struct {
+	nonce uint32
+	tag   tag
+}
+
+func (q query) encode() []byte {
+	w := wire.Writer{kindQuery}
+	w.U32(q.nonce)
+	w.Raw(q.tag[:])
+	return w
+}
+
+func readQuery(r *wire.Reader) (q query) {
+	q.nonce = r.U32()
+	r.Fill(q.tag[:])
+	return q
+}
+
+// page answers an ask or a query. Between nodes that agree it has no orders.
+type page struct {
+	nonce    uint32
+	informed bool // the answerer is not itself catching up
+	lacking  bool // it knows of orders that it has yet to fetch
+	more     bool // it has left orders out
+	agreed   int  // how many of the first rungs it has just the same
+	// rung is the first in which it has an order that the asker lacks, or else the number of rungs.
+	// If the asker has none there, these are the highest of them.
+	rung   int
+	orders []member.Order
+}
+
+// highest returns as many of the last orders as one page holds, and no more than most.
+func highest(orders []member.Order, most int) []member.Order {
 	var w wire.Writer
-	for i, o := range orders {
-		if o.Write(&w); len(w) > pageRoom {
-			return i
+	first := len(orders)
+	for ; first > max(0, len(orders)-most); first-- {
+		if orders[first-1].Write(&w); len(w) > pageRoom {
+			break
 		}
 	}
-	return len(orders)
+	return orders[first:]
 }
 
 func (p page) encode() []byte {
 	w := wire.Writer{kindPage}
 	w.U32(p.nonce)
-	w.Flags(p.informed)
-	w.Uvarint(uint64(p.length))
-	w.U32(p.digest)
-	w.Uvarint(uint64(p.next))
+	w.Flags(p.informed, p.lacking, p.more)
+	w.U8(uint8(p.agreed))
+	w.U8(uint8(p.rung))
 	w.Uvarint(uint64(len(p.orders)))
 	for _, o := range p.orders {
 		o.Write(&w)
@@ -81,19 +127,10 @@ func (p page) encode() []byte {
 
 func readPage(r *wire.Reader) (p page) {
 	p.nonce = r.U32()
-	r.Flags(&p.informed)
-	p.length, p.digest, p.next = readIndex(r), r.U32(), readIndex(r)
+	r.Flags(&p.informed, &p.lacking, &p.more)
+	p.agreed, p.rung = int(r.U8()), int(r.U8())
 	for range r.Count(maxPageOrders) {
 		p.orders = append(p.orders, member.ReadOrder(r))
 	}
 	return p
-}
-
-func readIndex(r *wire.Reader) int {
-	i := r.Uvarint()
-	if i > MaxOrders {
-		r.Fail()
-		return 0
-	}
-	return int(i)
 }

@@ -7,6 +7,7 @@
 package orders
 
 import (
+	"cmp"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -42,6 +43,11 @@ const (
 	// offlineAfter is how long a node tries to catch up before it concludes that it has no network.
 	offlineAfter = 3 * time.Second
 
+	// promiseLife is how long a node stays behind on partners' mere word that they have more.
+	promiseLife = 10 * time.Second
+	// resumeAfter is the pause of a download for which either side has no room.
+	resumeAfter = 2 * time.Second
+
 	// askLife and maxAsks bound the exchanges under way. A node seldom has more than two.
 	askLife = 2 * time.Second
 	maxAsks = 16
@@ -70,12 +76,24 @@ type Gossip struct {
 	book   book
 	asks   []pendingAsk
 
+	missing  span           // of the download, or zero
+	resumeAt peer.Time      // when to go on with it, unless a page comes
+	haste    peer.Allowance // bytes of asks that the ceiling has no room for
+	hashing  peer.Allowance // orders that are hashed for others
+
+	inquiries   map[tag]*inquiry
+	clientBytes int64
+
 	nextPulse peer.Time
 	nextAsk   peer.Time
+	askedAt   peer.Time
 	rumours   int // partners yet to be told
 
 	alone      bool // a founder that has never had a partner
 	informed   bool
+	briefed    bool
+	briefers   tally     // the informed partners that had nothing more but takedowns, while it was behind
+	learntAt   peer.Time // when it last got a new order, or fell behind
 	heardAt    peer.Time // when it last had a sign that it is not cut off
 	awakeSince peer.Time
 	witnessed  []ring.ID // the informed partners that had nothing more, while it was behind
@@ -85,6 +103,8 @@ type Gossip struct {
 // New returns a Gossip that knows no orders.
 func New(now peer.Time, config Config) *Gossip {
 	g := &Gossip{config: config, nextPulse: now, awakeSince: now, alone: config.Founder}
+	g.haste = peer.Allowance{Rate: 100, Burst: 4000}                      // a rumour at once, and a quarter of what the ceiling leaves over
+	g.hashing = peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders} // a few hundredths of a core
 	g.fallBehind(now)
 	return g
 }
@@ -98,28 +118,37 @@ func (g *Gossip) Restore(now peer.Time, order member.Order) {
 
 // Submit takes an order from anywhere, and reports whether the node now has it.
 func (g *Gossip) Submit(now peer.Time, order member.Order) bool {
-	if g.book.has(order) {
-		return true
-	}
+	return g.book.has(order) || g.learn(now, order, true)
+}
+
+func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 	if !g.config.Network.Ordered(order) || !g.book.add(order) {
 		return false
 	}
 	g.config.Keep(order)
 	g.config.Obey(now, order)
-	if g.informed || g.alone { // What a node learns in catching up is news to nobody else.
-		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, now)
+	if g.learntAt = now; tell && (g.informed || g.alone) { // What a node learns in catching up is news to nobody else.
+		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, max(now, g.askedAt+eagerPeriod))
 	}
 	return true
 }
 
 // Orders returns all that the node has, oldest first.
-func (g *Gossip) Orders() []member.Order { return slices.Clone(g.book.orders) }
+func (g *Gossip) Orders() []member.Order {
+	all := slices.Clone(g.book.orders)
+	slices.SortStableFunc(all, func(a, b member.Order) int { return cmp.Compare(a.Issued, b.Issued) })
+	return all
+}
 
 // OfKind yields the orders of one kind, oldest first.
 func (g *Gossip) OfKind(kind member.OrderKind) iter.Seq[member.Order] {
 	return func(yield func(member.Order) bool) {
-		for i := range g.book.orders {
-			if g.book.orders[i].Kind == kind && !yield(g.book.orders[i]) {
+		section := span{middle, top}
+		if (member.Order{Kind: kind}).IsTakedown() {
+			section = span{bottom, middle}
+		}
+		for _, order := range g.book.in(section) {
+			if order.Kind == kind && !yield(order) {
 				return
 			}
 		}
@@ -138,6 +167,7 @@ func (g *Gossip) Informed(now peer.Time) bool {
 
 // Guard returns a layer that hears nothing while the node is not informed. To others it is still asleep,
 // which is always safe. Whoever speaks to it meanwhile is asked for the news.
+// A layer that has the method IsReply is given those once the node is briefed, so that it can serve its own user.
 func (g *Gossip) Guard(layer peer.Layer) peer.Layer { return guarded{layer, g} }
 
 type guarded struct {
@@ -149,17 +179,22 @@ func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
 	g := l.gossip
 	informed := g.Informed(now)
 	g.heard(now)
-	if informed {
+	caller, tellsReplies := l.Layer.(interface{ IsReply([]byte) bool })
+	if informed || g.briefed && tellsReplies && caller.IsReply(message) {
 		l.Layer.Receive(now, from, message)
-	} else if !g.awaits(from.ID) && len(g.asks) < maxAsks/2 {
-		g.ask(now, pendingAsk{to: from.Contact})
+	} else if !g.downloading() {
+		g.askInTurn(now, from.Contact)
 	}
 }
 
 // Offline reports that the node has tried for some seconds to catch up, in vain. Its own user may
 // then as well read what it has.
 func (g *Gossip) Offline(now peer.Time) bool {
-	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > offlineAfter
+	patience := offlineAfter
+	if g.downloading() { // it knows that it lacks some
+		patience = staleAfter
+	}
+	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > patience
 }
 
 // notice comes first in every call, since any of them may be the first after a sleep.
@@ -168,11 +203,19 @@ func (g *Gossip) notice(now peer.Time) {
 	case now > g.nextPulse+oversleep:
 		g.nextPulse, g.awakeSince, g.asks = now, now, nil
 		g.fallBehind(now)
-	case g.informed && now-g.heardAt > staleAfter:
+	case (g.informed || g.briefed) && now-g.heardAt > staleAfter:
 		g.fallBehind(now)
-	case now >= g.settleAt && !g.downloading(now):
-		g.informed = true
+	case !g.informed:
+		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || g.briefers.enough(now) && !g.expects(middle)
+		g.informed = !g.downloading() && (len(g.witnessed) == witnesses || now >= g.settleAt && !g.expects(bottom))
 	}
+}
+
+// expects reports whether orders above a place are on their way.
+func (g *Gossip) expects(above place) bool {
+	return g.missing.high.compare(above) > 0 || slices.ContainsFunc(g.asks, func(a pendingAsk) bool {
+		return a.promised && a.ladder[0].high.compare(above) > 0
+	})
 }
 
 // heard notes that there is a network to ask.
@@ -180,6 +223,7 @@ func (g *Gossip) heard(now peer.Time) { g.heardAt, g.settleAt = now, min(g.settl
 
 func (g *Gossip) fallBehind(now peer.Time) {
 	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
+	g.briefed, g.briefers, g.inquiries, g.learntAt = false, tally{}, map[tag]*inquiry{}, now
 }
 
 // Deadline implements peer.Layer.
@@ -189,22 +233,26 @@ func (g *Gossip) Deadline() peer.Time { return min(g.nextPulse, g.nextAsk) }
 func (g *Gossip) Tick(now peer.Time) {
 	g.notice(now)
 	g.nextPulse = now + pulse
-	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return !a.held && now-a.sentAt > askLife })
-	if now < g.nextAsk {
+	g.expire(now)
+	g.forgetInquiries(now)
+	if g.resume(now); now < g.nextAsk {
 		return
 	}
-	g.resume(now)
-	partners := 1
-	if !g.Informed(now) && !g.Offline(now) {
+	behind, partners := !g.informed && !g.Offline(now) && !(g.briefed && g.downloading()), 1
+	if behind && !g.downloading() && g.mayHurry(now) {
 		partners = witnesses + 1 // one to spare
+	}
+	if !g.mayHurry(now) && g.informed && now-g.askedAt < calmPeriod && now-g.heardAt <= 2*calmPeriod {
+		g.nextAsk = now + pulse
+		return
 	}
 	for range partners {
 		g.askAnybody(now)
 	}
-	switch {
-	case g.rumours > 0 || g.downloading(now) || !g.informed && !g.Offline(now):
+	switch g.askedAt = now; {
+	case (g.rumours > 0 || behind) && g.mayHurry(now):
 		g.nextAsk = now + eagerPeriod
-	case now-g.heardAt > 2*calmPeriod:
+	case g.rumours > 0 || !g.informed || now-g.heardAt > 2*calmPeriod:
 		g.nextAsk = now + pulse
 	default:
 		g.nextAsk = now + calmPeriod
@@ -213,7 +261,7 @@ func (g *Gossip) Tick(now peer.Time) {
 
 func (g *Gossip) askAnybody(now peer.Time) {
 	partner, ok := g.config.Partner()
-	if !ok || g.downloading(now) {
+	if !ok {
 		return
 	}
 	if g.alone {
@@ -223,11 +271,12 @@ func (g *Gossip) askAnybody(now peer.Time) {
 	g.ask(now, pendingAsk{to: partner.Contact})
 }
 
-// caughtUp notes that a partner has nothing more for us.
-func (g *Gossip) caughtUp(now peer.Time, with ring.ID, isInformed bool) {
-	g.heard(now)
-	if isInformed && len(g.witnessed) < witnesses && !slices.Contains(g.witnessed, with) {
-		g.witnessed, g.settleAt = append(g.witnessed, with), min(g.settleAt, now+witnessTime)
+// witness notes how much of the whole book an informed partner has just the same.
+func (g *Gossip) witness(now peer.Time, id ring.ID, whole ladder, agreed int) {
+	if agreed >= len(whole) || whole[agreed].ofTakedowns() {
+		g.briefers.add(now, id)
 	}
-	g.informed = g.informed || len(g.witnessed) == witnesses && !g.downloading(now)
+	if agreed >= len(whole) && len(g.witnessed) < witnesses && !slices.Contains(g.witnessed, id) {
+		g.witnessed, g.settleAt = append(g.witnessed, id), min(g.settleAt, now+witnessTime)
+	}
 }

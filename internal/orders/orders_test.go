@@ -2,6 +2,7 @@ package orders
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,7 +20,8 @@ import (
 // step is the one-way delay, and how finely the fleet keeps time.
 const step = 25 * time.Millisecond
 
-var issuer = member.NewIssuer()
+// issuer has a fixed key, since signatures decide where the orders of one date stand.
+var issuer = member.Issuer(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 
 // fleet is nodes that can each draw any other as a partner, dead or alive.
 type fleet struct {
@@ -367,13 +369,14 @@ func TestACampusIsWrittenOffEverywhereInSecondsAndAgainAfterARestart(t *testing.
 
 func FuzzReceive(f *testing.F) {
 	known := takedowns(0, 12)
-	f.Add(ask{from: 3, ladder: ladder{2, []uint32{1, 2}}}.encode())
-	f.Add(page{length: 20, next: 2, orders: known[:2]}.encode())
+	f.Add(ask{ladder: ladder{{span{middle, top}, 2, digest{1}}, {span: span{bottom, middle}}}}.encode())
+	f.Add(query{tag: tag{3}}.encode())
+	f.Add(page{more: true, rung: 1, orders: known[:2]}.encode())
 	f.Fuzz(func(t *testing.T, message []byte) {
 		fleet := newFleet(2)
 		fleet.restoreEverywhere(known)
 		n := fleet.nodes[0]
-		n.asks = []pendingAsk{{to: peer.Contact{ID: 1}, sentAt: fleet.now}}
+		n.asks = []pendingAsk{{to: peer.Contact{ID: 1}, sentAt: fleet.now, ladder: n.book.ladder(), whole: true}}
 		n.Receive(fleet.now, peer.Identity{Contact: peer.Contact{ID: 1}}, message)
 		if len(n.kept) > 0 || len(fleet.flying) > 4 {
 			t.Errorf("kept %v and sent %d messages", n.kept, len(fleet.flying))
@@ -389,9 +392,9 @@ func (f *fleet) impostor(victim *node, pause time.Duration, next func(ask) page)
 	return func() {
 		i := slices.IndexFunc(victim.asks, func(a pendingAsk) bool { return a.to.ID == self.id })
 		if i < 0 { // it claims to have news, and so is asked
-			victim.Receive(f.now, from, ask{ladder: ladder{1, []uint32{1}}}.encode())
+			victim.Receive(f.now, from, ask{ladder: ladder{{span{bottom, top}, MaxOrders, digest{1}}}}.encode())
 		} else if a := victim.asks[i]; f.now-a.sentAt >= pause && a.nonce != lastNonce {
-			p := next(ask{from: a.from})
+			p := next(ask{ladder: a.ladder})
 			p.nonce = a.nonce
 			victim.Receive(f.now, from, p.encode())
 			if i < len(victim.asks) && victim.asks[i].to.ID == self.id && victim.asks[i].sentAt == a.sentAt {
@@ -404,9 +407,10 @@ func (f *fleet) impostor(victim *node, pause time.Duration, next func(ask) page)
 func TestAPartnerThatDripsOrdersCannotKeepANodeBehind(t *testing.T) {
 	f, all := newFleet(10), takedowns(0, 600)
 	f.restoreEverywhere(all)
-	victim := f.add()
+	victim, dripped := f.add(), 0
 	drip := f.impostor(victim, step, func(a ask) page {
-		return page{length: len(all), next: a.from + 1, orders: all[len(all)-1-a.from:][:1]}
+		dripped++
+		return page{more: true, rung: slices.IndexFunc(a.ladder, func(r rung) bool { return r.count == 0 && r.ofTakedowns() }) & 0xff, orders: all[len(all)-dripped:][:1]}
 	})
 	for began := f.now; !victim.Informed(f.now); f.step() {
 		if drip(); f.now-began > 8*time.Second {
@@ -422,7 +426,7 @@ func TestAForgerOfOrdersIsSeldomAsked(t *testing.T) {
 	f, forgeries := newFleet(3), 0
 	forge := f.impostor(f.nodes[0], 0, func(ask) page {
 		forgeries++
-		return page{length: 1, next: 1, orders: []member.Order{member.NewIssuer().Order(member.Revocation(1), fake.Wall(f.now))}}
+		return page{orders: []member.Order{member.NewIssuer().Order(member.Revocation(1), fake.Wall(f.now))}}
 	})
 	for range 10 * time.Second / step {
 		forge()

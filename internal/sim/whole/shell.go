@@ -79,7 +79,7 @@ func (p *Process) get(began peer.Time, b *Blob, done func(peer.Time, blobs.Got))
 	switch now := p.clock(); {
 	case p.m.Host == nil:
 		p.Storage.Blobs.Get(now, b.Key, done)
-	case !p.orders.Informed(now) && !p.orders.Offline(now) && now-began < patience:
+	case !p.orders.InformedOf(now, b.Key) && !p.orders.Offline(now) && now-began < patience:
 		p.later(poll, func(peer.Time) { p.get(began, b, done) })
 	case now-began >= patience || !p.Storage.Blobs.Door.Admit(now, admission.Get):
 		done(now, blobs.Got{Err: ErrTurnedAway})

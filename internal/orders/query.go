@@ -1,0 +1,114 @@
+package orders
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Thousands of takedowns take minutes to fetch under the ceiling. Meanwhile a node that has all other orders serves
+// its own user, and asks its partners about each key first. That is part of the user's request, and no maintenance.
+
+const (
+	// inquiryLife is how long the partners' word on a tag holds.
+	inquiryLife = 5 * time.Second
+	// maxInquiries is two hundred keys a second. Further ones wait.
+	maxInquiries = 1024
+)
+
+// An inquiry is the queries about one tag. It needs witnesses, as catching up does.
+type inquiry struct {
+	nonce   uint32 // ends in the tag
+	beganAt peer.Time
+	askAt   peer.Time
+	asked   []ring.ID // and yet to answer
+	tally
+}
+
+// tally counts the informed partners that had nothing to add.
+type tally struct {
+	ids     []ring.ID
+	firstAt peer.Time
+}
+
+func (t *tally) add(now peer.Time, id ring.ID) {
+	if len(t.ids) == 0 {
+		t.firstAt = now
+	}
+	if len(t.ids) < witnesses && !slices.Contains(t.ids, id) {
+		t.ids = append(t.ids, id)
+	}
+}
+
+func (t *tally) enough(now peer.Time) bool {
+	return len(t.ids) == witnesses || len(t.ids) > 0 && now-t.firstAt >= witnessTime
+}
+
+// Briefed reports whether the node has caught up with all orders but takedowns.
+func (g *Gossip) Briefed(now peer.Time) bool { return g.Informed(now) || g.briefed }
+
+// InformedOf reports whether the node would have a key's takedown, if there were one. If not, it tries to find out,
+// so the caller should soon call again.
+func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
+	if informed := g.Informed(now); informed || !g.briefed {
+		return informed
+	}
+	q := g.inquiries[tagOf(key)]
+	if q == nil || now-q.beganAt > inquiryLife {
+		if q == nil && len(g.inquiries) == maxInquiries {
+			return false
+		}
+		q = &inquiry{nonce: g.config.Rand.Uint32()<<16 | uint32(key[0])<<8 | uint32(key[1]), beganAt: now}
+		g.inquiries[tagOf(key)] = q
+	}
+	if q.enough(now) {
+		return true
+	}
+	if now >= q.askAt {
+		q.askAt = now + eagerPeriod
+		for range witnesses + 1 { // one to spare
+			if partner, ok := g.config.Partner(); ok && !slices.Contains(q.ids, partner.ID) {
+				q.asked = append(q.asked, partner.ID)
+				g.clientBytes += int64(g.config.Sender.Send(now, partner.Contact, query{q.nonce, tagOf(key)}.encode()))
+			}
+		}
+	}
+	return false
+}
+
+// ClientBytes is the part of the layer's IP bytes, sent and received, that was for clients' requests.
+func (g *Gossip) ClientBytes() int64 { return g.clientBytes }
+
+func (g *Gossip) forgetInquiries(now peer.Time) {
+	maps.DeleteFunc(g.inquiries, func(_ tag, q *inquiry) bool { return now-q.beganAt > inquiryLife })
+}
+
+func (g *Gossip) answerQuery(now peer.Time, asker peer.Contact, q query) (cost int) {
+	var found []member.Order
+	for _, at := range g.book.tagged[q.tag] {
+		i, _ := g.book.find(at)
+		found = append(found, g.book.orders[i])
+	}
+	p := page{nonce: q.nonce, informed: g.Informed(now), lacking: g.downloading(), orders: highest(found, maxPageOrders)}
+	p.more = len(p.orders) < len(found)
+	return g.config.Sender.Send(now, asker, p.encode())
+}
+
+// receiveVerdict reports whether the page answers a query.
+func (g *Gossip) receiveVerdict(now peer.Time, from peer.Identity, p page) bool {
+	q := g.inquiries[tag{byte(p.nonce >> 8), byte(p.nonce)}]
+	if q == nil || q.nonce != p.nonce || !slices.Contains(q.asked, from.ID) {
+		return false
+	}
+	i := slices.Index(q.asked, from.ID)
+	q.asked, g.clientBytes = slices.Delete(q.asked, i, i+1), g.clientBytes+int64(from.Cost)
+	if _, genuine := g.take(now, p.orders, false); genuine && p.informed && !p.lacking && !p.more {
+		q.add(now, from.ID)
+	}
+	return true
+}
