@@ -183,8 +183,13 @@ func (l *Link) transmit(to netip.AddrPort, port Port) int {
 	return Cost(to, l.out)
 }
 
+// maxOwed is more than an honest handshake costs. Without it a peer could save up any cost for one message,
+// and so overdraw the ceiling on upkeep before its share of that is looked at.
+const maxOwed = 3 * peer.MaxDatagram
+
 func (l *Link) deliver(in arrival, s *session, message []byte) {
 	if s.owed += int32(Cost(in.from, in.datagram) + in.detour); len(message) == 0 { // a bare hello or welcome
+		s.owed = min(s.owed, maxOwed)
 		return
 	}
 	from := peer.Identity{

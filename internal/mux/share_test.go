@@ -1,12 +1,14 @@
 package mux
 
 import (
+	"bytes"
 	"net/netip"
 	"testing"
 	"time"
 
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
+	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/upkeep"
@@ -80,5 +82,48 @@ func TestAReaderCannotFillTheUplinkWithReplies(t *testing.T) {
 	heard := crowd(t, m, Storage, time.Millisecond, func(peer.Time, peer.Identity) { m.meters[Storage].Sent += reply })
 	if rate := heard * reply / 60; rate > replyShare.rate*11/10 || rate < replyShare.rate {
 		t.Errorf("it drew %d bytes a second", rate)
+	}
+}
+
+// hollow is a message that a hollowSuite seals as if it were empty.
+var hollow = []byte("nothing")
+
+type hollowSuite struct{ fake.Suite }
+
+func (s hollowSuite) Seal(dst []byte, key link.Key, nonce link.Nonce, message []byte) []byte {
+	if bytes.HasSuffix(message, hollow) {
+		message = nil
+	}
+	return s.Suite.Seal(dst, key, nonce, message)
+}
+
+// The link counts empty datagrams with the next message of their session.
+func TestAReaderCannotSaveUpACostWithEmptyDatagrams(t *testing.T) {
+	addr, config := netip.MustParseAddrPort("10.0.0.1:1"), fake.Config(greedy, "north", 0)
+	config.Credential, config.Suite = fake.Credential(greedy, member.Terms{Campus: "north"}), hollowSuite{}
+	var asks, answers [][]byte
+	reader := New(link.New(0, config), func(_ netip.AddrPort, d []byte) { asks = append(asks, bytes.Clone(d)) })
+	m := New(link.New(0, fake.Config(1, "north", 0)), func(_ netip.AddrPort, d []byte) { answers = append(answers, bytes.Clone(d)) })
+	s := &server{heard: map[ring.ID]int{}, work: func(now peer.Time, from peer.Identity) { m.Ceiling.Charge(now, from.Cost) }}
+	m.Attach(Overlay, s)
+	for i := range 3*5400 + 1 {
+		now, message := time.Minute+time.Duration(i)*10*time.Millisecond, hollow
+		if i%5400 == 0 {
+			message = []byte("a word")
+		}
+		reader.Sender(Overlay).Send(now, peer.Contact{ID: 1, Addr: addr}, message)
+		for _, d := range asks {
+			m.Receive(now, addr, d)
+		}
+		asks = nil
+		for _, d := range answers {
+			reader.Receive(now, addr, d)
+		}
+		if answers = nil; !m.Ceiling.Fits(now, upkeep.Absence, upkeep.MaxExchange) {
+			t.Fatalf("after %d datagrams the ceiling has room for %d bytes", i, m.Ceiling.Room(now, upkeep.Ring))
+		}
+	}
+	if s.heard[greedy] < 4 {
+		t.Errorf("%d of its 4 words were heard", s.heard[greedy])
 	}
 }
