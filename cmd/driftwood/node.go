@@ -49,7 +49,9 @@ Examples:
 }
 
 func (c nodeCommand) Run(ctx context.Context) (err error) {
-	config, err := c.config()
+	log := host.NewLog(os.Stderr)
+	defer log.Close()
+	config, err := c.config(log)
 	if err != nil {
 		return err
 	}
@@ -89,14 +91,14 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	return c.serve(ctx, running, server, listener)
 }
 
-func (c nodeCommand) config() (node.Config, error) {
+func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 	credential, err := keyfile.Load(c.Credential)
 	config := node.Config{
 		Credential: credential, DataDir: c.Data, AlwaysOn: c.AlwaysOn,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
 		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),
-		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: c.LogLevel})),
 	}
 	for _, addr := range c.Join {
 		config.Join = append(config.Join, netip.AddrPort(addr))

@@ -164,7 +164,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
 		Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers,
-		Sender: n.mux.Sender(mux.Overlay), Lookups: n.mux.Sender(mux.Lookups), SendProbe: n.sockets.sendProbe,
+		Sender: n.mux.Sender(mux.Overlay), Lookups: n.mux.Sender(mux.Lookups), SendProbe: n.sockets.probe.Send,
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{

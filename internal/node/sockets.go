@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"errors"
-	"net"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -17,14 +16,14 @@ import (
 // sockets is all that a node has open to other nodes.
 type sockets struct {
 	main    *datagram.Socket
-	probe   *net.UDPConn // never read: it only knocks at others' firewalls
+	probe   *datagram.Socket // never read: it only knocks at others' firewalls
 	bulk    *bulk.Transport
 	dropped atomic.Int64
 }
 
 func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) {
 	s := new(sockets)
-	if s.probe, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr.Addr(), 0))); err != nil {
+	if s.probe, err = datagram.Listen(netip.AddrPortFrom(addr.Addr(), 0)); err != nil {
 		return nil, err
 	}
 	if s.main, err = datagram.Listen(addr); err != nil {
@@ -33,10 +32,6 @@ func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) 
 	transfers.Socket = s.main
 	s.bulk = bulk.New(transfers)
 	return s, nil
-}
-
-func (s *sockets) sendProbe(to netip.AddrPort, datagram []byte) {
-	_, _ = s.probe.WriteToUDPAddrPort(datagram, to) // as good as lost
 }
 
 // serve runs until close. Messages are handled on a goroutine of their own, so that bodies keep

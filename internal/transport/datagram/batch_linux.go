@@ -50,6 +50,8 @@ func newSystem(conn *net.UDPConn) (*system, error) {
 	})
 }
 
+func (s *system) close() {}
+
 func (s *system) send(to netip.AddrPort, datagram []byte) { _ = s.write(to, datagram, nil) }
 
 // sendOffloaded reports false if the kernel or the device would not cut this batch up, or the route
@@ -64,7 +66,7 @@ func (s *system) write(to netip.AddrPort, bytes, control []byte) error {
 	if !m.addr.set(s.family, to) {
 		return unix.EAFNOSUPPORT
 	}
-	err := s.raw.Write(func(fd uintptr) bool { return m.call(unix.SYS_SENDMSG, fd) })
+	err := s.raw.Control(func(fd uintptr) { m.call(unix.SYS_SENDMSG, fd) }) // unlike Write, it does not wait for room
 	return cmp.Or(err, m.err)
 }
 

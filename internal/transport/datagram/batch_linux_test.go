@@ -2,9 +2,11 @@ package datagram
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,4 +48,34 @@ func offloads(t *testing.T, sender *Socket) bool {
 		t.Fatal(err)
 	}
 	return len(got.bytes) == len(sent)
+}
+
+// Loopback never lets a UDP socket's buffer fill, so a stream that nobody reads stands in for it.
+func TestAFullBufferHoldsUpNoSender(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	stream, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	raw, err := stream.SyscallConn()
+	if err := errors.Join(err, stream.SetWriteBuffer(4096)); err != nil {
+		t.Fatal(err)
+	}
+	sender, sent := &Socket{system: &system{raw: raw, family: unix.AF_INET}}, make(chan struct{})
+	go func() {
+		defer close(sent)
+		for range 20_000 {
+			sender.Send(netip.MustParseAddrPort("127.0.0.1:9"), []byte(threeDatagrams[0]))
+		}
+	}()
+	select {
+	case <-sent:
+	case <-time.After(time.Minute):
+		t.Error("Send waits for room")
+	}
 }

@@ -3,20 +3,48 @@
 package datagram
 
 import (
+	"bytes"
+	"context"
 	"net"
 	"net/netip"
+
+	"driftwood/internal/peer"
 )
 
-// system makes a call for each datagram, and does not say when it came.
+// system makes a call for each datagram, and does not say when it came. A write may wait, so a goroutine does those.
 type system struct {
 	conn   *net.UDPConn
+	queue  chan outgoing
+	close  context.CancelFunc
 	buffer [maxBatch]byte
 }
 
-func newSystem(conn *net.UDPConn) (*system, error) { return &system{conn: conn}, nil }
+type outgoing struct {
+	to    netip.AddrPort
+	bytes []byte
+}
+
+func newSystem(conn *net.UDPConn) (*system, error) {
+	open, cancel := context.WithCancel(context.Background())
+	s := &system{conn: conn, queue: make(chan outgoing, kernelBuffer/peer.MaxDatagram), close: cancel}
+	go func() {
+		for {
+			select {
+			case d := <-s.queue:
+				_, _ = conn.WriteToUDPAddrPort(d.bytes, d.to)
+			case <-open.Done():
+				return
+			}
+		}
+	}()
+	return s, nil
+}
 
 func (s *system) send(to netip.AddrPort, datagram []byte) {
-	_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
+	select {
+	case s.queue <- outgoing{to, bytes.Clone(datagram)}:
+	default:
+	}
 }
 
 func (s *system) sendOffloaded(netip.AddrPort, []byte) bool { return false }

@@ -60,6 +60,7 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 
 // Send reports no error: to the protocols, a datagram that could not leave is one more that was lost.
+// So is one that finds the buffer full. Send never waits, for its caller may hold the node's lock.
 func (s *Socket) Send(to netip.AddrPort, datagram []byte) { s.system.send(to, datagram) }
 
 // SendBatch sends datagrams that lie end to end, all but the last of them peer.MaxDatagram long.
@@ -97,7 +98,10 @@ func (s *Socket) Serve(link, bulk Handler) {
 }
 
 // Close makes Serve return.
-func (s *Socket) Close() error { return s.conn.Close() }
+func (s *Socket) Close() error {
+	s.system.close()
+	return s.conn.Close()
+}
 
 // unmap gives an IPv4 peer one spelling, whichever kind of socket heard it.
 func unmap(addr netip.AddrPort) netip.AddrPort {

@@ -1,0 +1,50 @@
+package host
+
+import (
+	"bytes"
+	"io"
+	"time"
+)
+
+// Log passes lines on without making their writer wait, which may hold the node's lock. A terminal can be paused,
+// and a pipe or a disk can hang. Lines beyond a thousand are then lost.
+type Log struct {
+	lines         chan []byte
+	closed, ended chan struct{}
+}
+
+// NewLog writes to out until Close.
+func NewLog(out io.Writer) *Log {
+	l := &Log{make(chan []byte, 1000), make(chan struct{}), make(chan struct{})}
+	go func() {
+		defer close(l.ended)
+		for {
+			select {
+			case line := <-l.lines:
+				_, _ = out.Write(line) // there is nowhere to report that
+			case <-l.closed:
+				if len(l.lines) == 0 {
+					return
+				}
+			}
+		}
+	}()
+	return l
+}
+
+func (l *Log) Write(line []byte) (int, error) {
+	select {
+	case l.lines <- bytes.Clone(line):
+	default:
+	}
+	return len(line), nil
+}
+
+// Close gives the last lines two seconds to be written.
+func (l *Log) Close() {
+	close(l.closed)
+	select {
+	case <-l.ended:
+	case <-time.After(2 * time.Second):
+	}
+}
