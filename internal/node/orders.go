@@ -17,6 +17,7 @@ import (
 	"driftwood/internal/mux"
 	"driftwood/internal/orders"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/reconfig"
 )
@@ -68,11 +69,14 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 	case member.Revoke:
 		n.revoked = n.revoked || order.Node() == n.config.Credential.ID
 		n.link.Revoke(order.Node())
+		n.sockets.bulk.Withdraw(func(_ blob.Key, reader ring.ID) bool { return reader == order.Node() })
 		n.overlay.Forget(now, order.Node())
 		n.storage.Revoke(now, order.Node(), order.Time())
 	case member.Takedown:
-		n.shelf.Ban(order.Key())
-		n.storage.Inventory.Ban(order.Key()) // its record stays, so keepers agree whether or not they have the order yet
+		banned := order.Key()
+		n.shelf.Ban(banned)
+		n.sockets.bulk.Withdraw(func(key blob.Key, _ ring.ID) bool { return key == banned })
+		n.storage.Inventory.Ban(banned) // its record stays, so keepers agree whether or not they have the order yet
 	case member.WriteOff:
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())

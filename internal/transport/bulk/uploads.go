@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/transport/pull"
 )
 
@@ -41,6 +42,11 @@ func newUploads(config Config) *uploads {
 func (u *uploads) Grant(key blob.Key, size int64, reader peer.Contact) (ticket []byte) {
 	u.do(func(now peer.Time) { ticket = u.server.Grant(now, key, size, reader) })
 	return ticket
+}
+
+// Withdraw ends the tickets that pass a test, and their uploads.
+func (u *uploads) Withdraw(test func(key blob.Key, reader ring.ID) bool) {
+	u.do(func(peer.Time) { u.server.Withdraw(test) })
 }
 
 // Busy reports that a crowd has left so little of the uplink that a reader had better look elsewhere.

@@ -239,6 +239,17 @@ func (s *Server) RefuseAll() {
 	}
 }
 
+// Withdraw ends the tickets that pass a test, and their uploads.
+func (s *Server) Withdraw(test func(key blob.Key, reader ring.ID) bool) {
+	for _, g := range s.byAge {
+		if test(g.key, g.reader.ID) {
+			if g.expires = 0; g.upload != nil {
+				s.refuse(g)
+			}
+		}
+	}
+}
+
 func (s *Server) refuse(g *grant) {
 	g.closed = true
 	refusal := header{kind: kindRefusal, stream: g.stream}.append(s.scratch[:0])
