@@ -37,15 +37,17 @@ type Intake struct {
 	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
 	RepairedCopies, RepairedBytes int64
 
-	arriving      map[blob.Key]*arrival
+	arriving      map[blob.Key][]*arrival
 	puts, repairs load
 	line          []*batch
 	ended         int64 // the progress of the arrivals that are over
 }
 
-// An arrival is one copy on its way, for all who have asked for it.
+// An arrival is one copy on its way from one sender. Senders share none, or one could drip a false body in the way of all.
 type arrival struct {
-	fetch   *fetch.Fetch // nil while a copy that was here already is hashed
+	sender  ring.ID
+	repair  bool
+	fetch   *fetch.Fetch // nil until there is one, and while a copy that was here already is hashed
 	waiters []func(peer.Time, Receipt)
 }
 
@@ -86,13 +88,15 @@ const (
 	maxPerSender = 48
 	// maxLine is the batches that a hundred honest holders may have waiting, and maxLineEach the most that one could.
 	maxLine, maxLineEach = 4096, 512
+	// headStart is how long a repair waits for another holder's of the same blob, which nearly always makes it needless.
+	headStart = budget.Refresh / 2
 )
 
 var errNoSource = errors.New("no holder could send it")
 
 // New begins to serve.
 func New(parts Parts) *Intake {
-	n := &Intake{Parts: parts, arriving: map[blob.Key]*arrival{}}
+	n := &Intake{Parts: parts, arriving: map[blob.Key][]*arrival{}}
 	n.puts.senders, n.repairs.senders = map[ring.ID]int{}, map[ring.ID]int{}
 	rpc.Handle(n.Calls, rpc.Store, n.servePut)
 	rpc.Handle(n.Calls, rpc.Copy, n.serveRepairs)
@@ -146,8 +150,10 @@ func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Reques
 // progress grows while any body arrives, so a batch that waits its turn is not given up.
 func (n *Intake) progress() int64 {
 	sum := n.ended
-	for _, a := range n.arriving {
-		sum += a.progress()
+	for _, arrivals := range n.arriving {
+		for _, a := range arrivals {
+			sum += a.progress()
+		}
 	}
 	return sum
 }
@@ -197,11 +203,12 @@ func (n *Intake) refusal(r Request) Receipt {
 
 // take sees to it that there is a sound copy, and calls done later.
 func (n *Intake) take(now peer.Time, from peer.Identity, r Request, l *load, done func(peer.Time, Receipt)) *arrival {
-	a := n.arriving[r.Key]
-	if a == nil {
-		a = new(arrival)
-		n.arriving[r.Key] = a
-		n.store(now, from, r, a)
+	others, a := n.arriving[r.Key], &arrival{sender: from.ID, repair: r.Reason != placement.Put}
+	if i := slices.IndexFunc(others, func(o *arrival) bool { return o.sender == from.ID }); i >= 0 {
+		a = others[i]
+	} else {
+		n.arriving[r.Key] = append(others, a)
+		n.begin(now, from, r, a, others)
 	}
 	l.add(from.ID, r.Size, 1)
 	a.waiters = append(a.waiters, func(now peer.Time, receipt Receipt) {
@@ -211,9 +218,27 @@ func (n *Intake) take(now peer.Time, from peer.Identity, r Request, l *load, don
 	return a
 }
 
-func (n *Intake) finish(now peer.Time, key blob.Key, receipt Receipt) {
-	a := n.arriving[key]
-	delete(n.arriving, key)
+// begin stores a copy. A repair lets an earlier one of the same blob try first, so that a slow link carries it once.
+func (n *Intake) begin(now peer.Time, from peer.Identity, r Request, a *arrival, earlier []*arrival) {
+	begun := false
+	store := func(now peer.Time) {
+		if !begun {
+			begun = true
+			n.store(now, from, r, a)
+		}
+	}
+	if i := slices.IndexFunc(earlier, func(o *arrival) bool { return o.repair }); a.repair && i >= 0 {
+		earlier[i].waiters = append(earlier[i].waiters, func(now peer.Time, _ Receipt) { n.Alarms.Set(now, store) })
+		n.Alarms.SetUnless(now+headStart, func() bool { return begun }, store)
+	} else {
+		store(now)
+	}
+}
+
+func (n *Intake) finish(now peer.Time, key blob.Key, a *arrival, receipt Receipt) {
+	if n.arriving[key] = slices.DeleteFunc(n.arriving[key], func(o *arrival) bool { return o == a }); len(n.arriving[key]) == 0 {
+		delete(n.arriving, key)
+	}
 	n.ended += a.progress() + 1
 	for _, done := range a.waiters {
 		done(now, receipt)
@@ -230,17 +255,22 @@ func (n *Intake) store(now peer.Time, from peer.Identity, r Request, a *arrival)
 	n.Inventory.Check(r.Key, func(now peer.Time, sound bool) {
 		switch {
 		case sound:
-			n.Inventory.SetLeaving(r.Key, false)
-			for _, holder := range r.Holders {
-				n.Partners.Believe(now, from.ID, r.Key, holder.Contact, true)
-			}
-			n.finish(now, r.Key, Stored)
+			n.confirm(now, from, r, a)
 		case n.Inventory.Has(r.Key): // it cannot be read just now
-			n.finish(now, r.Key, Busy)
+			n.finish(now, r.Key, a, Busy)
 		default:
 			n.pull(now, from, r, a)
 		}
 	})
+}
+
+// confirm ends an arrival whose copy was here already, and is sound.
+func (n *Intake) confirm(now peer.Time, from peer.Identity, r Request, a *arrival) {
+	n.Inventory.SetLeaving(r.Key, false)
+	for _, holder := range r.Holders {
+		n.Partners.Inquire(now, from.ID, r.Key, holder.Contact)
+	}
+	n.finish(now, r.Key, a, Stored)
 }
 
 // pull uses the sender's ticket, if it has sent one. Otherwise, or if that fails, it asks every holder.
@@ -263,15 +293,17 @@ func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) 
 	f.Done = func(now peer.Time, err error) {
 		switch {
 		case errors.Is(err, env.ErrNoRoom):
-			n.finish(now, r.Key, NoRoom)
+			n.finish(now, r.Key, a, NoRoom)
 		case err != nil:
-			n.finish(now, r.Key, NoBody)
+			n.finish(now, r.Key, a, NoBody)
 		case n.Inventory.Banned(r.Key):
 			n.Inventory.Delete(r.Key)
-			n.finish(now, r.Key, Banned)
+			n.finish(now, r.Key, a, Banned)
+		case n.Inventory.Has(r.Key): // another sender was quicker
+			n.confirm(now, from, r, a)
 		default:
 			n.arrived(now, from.ID, r, f.Size)
-			n.finish(now, r.Key, Stored)
+			n.finish(now, r.Key, a, Stored)
 		}
 	}
 	if len(r.Ticket) > 0 {
@@ -299,9 +331,14 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 
 // Written is told of each record that a publisher brings. It ends a put, and names the holders to each other.
 func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Record) {
-	ends := n.Inventory.Putting(record.Key) && slices.Contains(record.Holders(), n.Self.ID)
+	putting := n.Inventory.Putting(record.Key)
+	ends := putting && slices.Contains(record.Holders(), n.Self.ID)
 	for _, id := range record.Holders() {
-		n.Partners.Believe(now, publisher, record.Key, peer.Contact{ID: id}, !ends)
+		if putting {
+			n.Partners.Believe(now, publisher, record.Key, peer.Contact{ID: id}, !ends)
+		} else { // any publisher can send a record of any key, as often as it likes
+			n.Partners.Inquire(now, publisher, record.Key, peer.Contact{ID: id})
+		}
 	}
 	if ends {
 		n.Inventory.SetPutting(record.Key, false)

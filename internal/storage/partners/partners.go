@@ -118,23 +118,40 @@ func (t *Table) meet(id ring.ID) *partner {
 	return t.list[i]
 }
 
-// Believe takes a member's word that another node holds a blob, unless it has named too many strangers. If that is news,
-// and the holder is to be asked, it soon is. Otherwise heartbeats will show if the word was wrong.
+// Believe takes a member's word that another node holds a blob. If that is news, and the holder is to be asked, it soon is.
+// Otherwise heartbeats will show if the word was wrong. It is for word that comes once, with a new copy or a new record.
 func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact, ask bool) {
-	_, inView := t.Directory.InView(holder.ID)
-	stranger := !inView && t.find(holder.ID) == nil
-	known := holder.ID == t.Self.ID || !t.Inventory.Has(key) || slices.Contains(t.Inventory.Others(key), holder.ID)
-	if known || stranger && !t.Budget.Grant(now, by, budget.Introductions, 1) {
+	if !t.introduce(now, by, key, holder) {
 		return
 	}
 	if t.Note(key, holder.ID, true); ask {
 		t.Tell(key, holder.ID)
 	}
-	if p := t.find(holder.ID); stranger && p != nil {
-		p.Addr = holder.Addr
-	} else if p != nil && p.silent { // it cannot be asked now, and the word may be from before a rollback
+	if p := t.find(holder.ID); p.silent { // it cannot be asked now, and the word may be from before a rollback
 		p.restarted = true
 	}
+}
+
+// Inquire is Believe for word that a member can repeat at will. The holder is asked, and counts only if it says so itself.
+func (t *Table) Inquire(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact) {
+	if t.introduce(now, by, key, holder) {
+		t.Tell(key, holder.ID)
+	}
+}
+
+// introduce makes a partner of a holder that a member has named, unless that is no news, or it has named too many strangers.
+func (t *Table) introduce(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact) bool {
+	_, inView := t.Directory.InView(holder.ID)
+	stranger := !inView && t.find(holder.ID) == nil
+	known := holder.ID == t.Self.ID || !t.Inventory.Has(key) || slices.Contains(t.Inventory.Others(key), holder.ID)
+	if known || stranger && !t.Budget.Grant(now, by, budget.Introductions, 1) {
+		return false
+	}
+	p := t.meet(holder.ID)
+	if stranger && p != nil {
+		p.Addr = holder.Addr
+	}
+	return p != nil
 }
 
 // Await takes another holder's word that a stranger is a lab machine that is down, and so is waited for.

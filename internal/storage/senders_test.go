@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/intake"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/placement"
+)
+
+func TestAHolderCountsNoCopyOnWordThatCanBeRepeated(t *testing.T) {
+	b, key := newBench(), blob.KeyOf(nil)
+	b.run(10 * time.Second)
+	b.hosts[0].Blobs.Put(b.now, key, 1, false, func(peer.Time, []ring.ID, error) {})
+	b.run(30 * time.Second)
+	holder := b.hosts[slices.IndexFunc(b.hosts, func(h *host) bool { return h.store[key] })]
+	liar := b.hosts[slices.IndexFunc(b.hosts, func(h *host) bool { return !h.store[key] })]
+	request := intake.Request{Key: key, Size: 1, Reason: placement.Put, Holders: []fetch.Referral{{Contact: liar.self.Contact}}}
+	for how, lie := range map[string]func(){
+		"a record": func() {
+			holder.intake.Written(b.now, liar.self.ID, keyindex.Record{Key: key, Location: keyindex.NewLocation(1, []ring.ID{liar.self.ID})})
+		},
+		"a request to store": func() { liar.env.Calls.Tell(b.now, holder.self.Contact, rpc.Store, request) },
+	} {
+		lie()
+		for range 100 {
+			if b.run(10 * time.Millisecond); slices.Contains(holder.Inventory.Others(key), liar.self.ID) {
+				t.Errorf("it counts a copy that %s has named", how)
+				break
+			}
+		}
+		b.run(5 * time.Second)
+	}
+}
+
+// dripping is a disk whose first transfer never ends.
+type dripping struct {
+	*host
+	transfers int
+}
+
+func (d *dripping) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	if d.transfers++; d.transfers == 1 {
+		return d.host
+	}
+	return d.host.Fetch(key, size, purpose, first, done)
+}
+
+func TestOneSendersTransferKeepsNoCopyFromAnother(t *testing.T) {
+	ask := func(from, to *host, reason placement.Reason) {
+		r := intake.Request{Key: blob.KeyOf(nil), Size: 1, Reason: reason, Ticket: []byte{1}}
+		if reason == placement.Put {
+			from.env.Calls.Tell(from.now, to.self.Contact, rpc.Store, r)
+		} else {
+			from.env.Calls.Tell(from.now, to.self.Contact, rpc.Copy, intake.Requests{r})
+		}
+	}
+	for _, first := range []placement.Reason{placement.Put, placement.Urgent} {
+		for _, second := range []placement.Reason{placement.Put, placement.Urgent} {
+			b := newBench()
+			b.run(10 * time.Second)
+			keeper := b.hosts[0]
+			keeper.env.Bodies = &dripping{host: keeper}
+			ask(b.hosts[1], keeper, first)
+			b.run(time.Second)
+			ask(b.hosts[2], keeper, second)
+			b.run(5 * time.Second)
+			waits := first != placement.Put && second != placement.Put
+			if keeper.store[blob.KeyOf(nil)] == waits {
+				t.Errorf("reasons %d and %d: the second sender should wait: %t", first, second, waits)
+			}
+			if b.run(time.Minute); !keeper.store[blob.KeyOf(nil)] {
+				t.Errorf("reasons %d and %d: the copy never came", first, second)
+			}
+		}
+	}
+}
