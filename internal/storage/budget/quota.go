@@ -1,6 +1,8 @@
 package budget
 
 import (
+	"time"
+
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -22,6 +24,8 @@ const (
 	Introductions
 	// Suspicions is the copies that a member has had hashed in vain.
 	Suspicions
+	// Rehashes is the bytes of copies that a member has asked this node to store although it had them.
+	Rehashes
 	// Lookups is those made in a member's stead.
 	Lookups
 	// Referrals is the times that a member is told who else has read a blob.
@@ -44,6 +48,7 @@ var quotaRules = [quotas]struct {
 	Returns:       {peer.Allowance{Rate: 0.05, Burst: 16}, ""},
 	Introductions: {peer.Allowance{Rate: 0.05, Burst: 256}, ""},
 	Suspicions:    {peer.Allowance{Rate: 0.1, Burst: 16}, "it says that sound copies are bad"},
+	Rehashes:      {peer.Allowance{Rate: 64 << 20, Burst: 256 << 20}, ""},
 	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
@@ -92,6 +97,14 @@ func (q *Quotas) Grant(now peer.Time, id ring.ID, quota Quota, amount int) bool 
 		q.Complain(now, id, what)
 	}
 	return false
+}
+
+// Reserve takes an amount from a member's quota even into debt, and returns how long the work must wait for that.
+func (q *Quotas) Reserve(now peer.Time, id ring.ID, quota Quota, amount int) time.Duration {
+	b := q.bucket(quotaOf{id, quota})
+	wait := b.Wait(now)
+	b.Spend(now, amount)
+	return wait
 }
 
 // Left is what remains of a member's quota.

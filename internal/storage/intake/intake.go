@@ -252,6 +252,15 @@ func (n *Intake) store(now peer.Time, from peer.Identity, r Request, a *arrival)
 		return
 	}
 	n.Inventory.SetLeaving(r.Key, false)
+	const leastCost = 16 << 10 // of opening a file
+	if wait := n.Budget.Reserve(now, from.ID, budget.Rehashes, int(max(n.Bodies.Size(r.Key), leastCost))); wait > 0 {
+		n.Alarms.Set(now+wait, func(peer.Time) { n.check(from, r, a) })
+	} else {
+		n.check(from, r, a)
+	}
+}
+
+func (n *Intake) check(from peer.Identity, r Request, a *arrival) {
 	n.Inventory.Check(r.Key, func(now peer.Time, sound bool) {
 		switch {
 		case sound:

@@ -20,10 +20,6 @@ import (
 	"driftwood/internal/wire"
 )
 
-// maxRecords bounds memory to about 600 MB. A full lab machine has a quarter as many.
-// Other keepers' word fills it only up to maxHearsay, so that they cannot leave puts without room.
-const maxRecords, maxHearsay = 6_000_000, 5_000_000
-
 // State is a keeper's knowledge of one partition, besides its records.
 type State struct {
 	History  quorum.History
@@ -51,12 +47,13 @@ type Index struct {
 	records    keyset.Table[Location]
 	proofs     map[blob.Key]string // of the records that are notes
 	states     partition.Map[State]
+	brought    brought
 	inheriting bool
 }
 
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
-	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, Vouched: quorum.Vouched{}}
+	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}, Vouched: quorum.Vouched{}}
 	log.Attach(x)
 	return x
 }
@@ -100,7 +97,13 @@ func (x *Index) Count(arc ring.Arc) uint32 { return x.records.Count(arc) }
 // Learn takes at most keyset.MaxKeys records on a member's word, and returns those that were news. It takes none
 // if there is no room, or if that member's keys have used up its quota: budget.Writes or budget.Hearsay.
 func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records ...Record) (news Records, ok bool) {
-	if x.size() >= maxRecords || quota == budget.Hearsay && x.size() >= maxHearsay || !x.env.Budget.Grant(now, from, quota, 0) {
+	if quota == budget.Writes && !x.brought.allows(from, x.size()) {
+		if x.size() < maxRecords && from != x.env.Self.ID {
+			x.env.Budget.Complain(now, from, "it puts too many blobs")
+		}
+		return nil, false
+	}
+	if quota == budget.Hearsay && x.size() >= maxHearsay || !x.env.Budget.Grant(now, from, quota, 0) {
 		return nil, false
 	}
 	ok, before := true, x.size()
@@ -124,12 +127,12 @@ func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records .
 	if len(news) > 0 {
 		x.log.Append(RecordsEntry(news))
 		x.env.Budget.Charge(now, from, quota, x.size()-before)
+		if quota == budget.Writes {
+			x.brought.add(x.log, from, x.size()-before)
+		}
 	}
 	return news, ok
 }
-
-// size counts a note as many records, for its proof takes room and time.
-func (x *Index) size() int { return x.Len() + 16*len(x.proofs) }
 
 // Genuine reports whether a record is no note, or is its author's. It is for those that a member has sent.
 func (x *Index) Genuine(now peer.Time, from ring.ID, r Record) bool {
@@ -276,6 +279,8 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 	switch kind {
 	case wal.Identity:
 		x.identity.read(r)
+	case wal.Brought:
+		x.brought.restore(r)
 	case wal.Records:
 		var records Records
 		records.Read(r)
@@ -306,6 +311,7 @@ func (x *Index) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, fou
 // Snapshot implements wal.Keeper.
 func (x *Index) Snapshot(emit func(wire.Writer)) {
 	emit(x.identity.entry())
+	x.brought.snapshot(emit)
 	for _, run := range x.states.In(partition.Everything) {
 		emit(stateEntry(wal.History, run.Span, run.Value))
 	}

@@ -26,6 +26,8 @@ const (
 	// Holders belongs to package inventory, and Partner to package partners.
 	Holders
 	Partner
+	// Brought belongs to package keyindex.
+	Brought
 )
 
 const (
@@ -94,7 +96,7 @@ func (l *Log) Restore(record []byte) {
 	for _, k := range l.keepers {
 		k.Restore(kind, r)
 	}
-	l.Damaged = l.Damaged || !r.OK() || kind == 0 || kind > Partner
+	l.Damaged = l.Damaged || !r.OK() || kind == 0 || kind > Brought
 }
 
 // Append adds a record, which the caller does not use again.

@@ -1,0 +1,19 @@
+# S5: a publisher that filled the key indexes, or kept a holder hashing
+
+**How it showed.** In one night, and within its quota, a publisher filled the keepers' indexes with notes. All puts were then refused, even after its revocation.
+And each request to store a blob that a holder had made that holder hash it, without limit. Found by an independent review of 7103b56.
+
+**Cause.** The quota on records was a rate, with no total. The hashing had no quota.
+
+**Fix.** A keeper takes a publisher's record only while all that this publisher has brought is less than the room that is left. So one publisher gets half of the index at most,
+a second half of the rest, and there is always room for one that has brought little. The counts are in the log, so a restart renews nothing.
+A member may have 256 MiB hashed in that way at once, and then 64 MiB a second. Further requests wait, since a refusal would send an honest put to other keepers and make surplus copies.
+
+**Still open.** Made-up records stay after a revocation. Dropping a revoked member's records was rejected: nothing tells them from those of its acknowledged blobs, which would get a false 404.
+A member that may store, or a publisher that gives each keeper other records, can still fill the five sixths of an index that other keepers' word may fill. Puts then go on, but those keepers
+take over no more keys. A total for each keeper's word would stop an honest newcomer, which learns everything from one or two. The README lists this.
+
+**Tests.** `full_index_test.go` and `index_room_test.go` in `internal/storage`, and `store_hashing_linux_test.go` in `internal/attack`. All fail without the fix, and one is marked as a known issue.
+
+**Cost.** One publisher can have three million records at a keeper, where it was six; a full lab machine has a million and a half. Putting again what is stored goes at 64 MiB a second
+for each holder. The log has a new kind of entry, which older programs take for damage. Nothing was measured.
