@@ -11,7 +11,8 @@ of all keys with the same first two bytes. So it never serves a blob that was ta
 
 One order for many keys would make a large takedown three times shorter, and no more, since keys cannot be compressed. It would need a new kind of order, and was left.
 
-**Tests.** `TestNewOrdersDoNotWaitBehindThousandsOfTakedowns` and `TestANewcomerServesItsUserWhileItFetchesTakedownsButNoKeyThatIsDown` in `internal/orders`.
+**Tests.** `TestNewOrdersDoNotWaitBehindThousandsOfTakedowns` and `TestANewcomerServesItsUserWhileItFetchesTakedownsButNoKeyThatIsDown` in `internal/orders`, and
+`TestANewcomerGetsBlobsBeforeItHasThousandsOfTakedowns` in `internal/node`.
 
 **Cost.** While it is briefed, a node's get takes one round trip more, and tells four partners 16 bits of the key. There is one new message.
 The parts of a long takedown still need minutes to reach every node. A revocation given behind 5,000 of them took 0.7 s (simulated).

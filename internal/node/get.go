@@ -45,7 +45,10 @@ func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 }
 
 // Local implements api.Node.
-func (n *Node) Local(_ context.Context, key blob.Key) (io.ReadSeekCloser, error) {
+func (n *Node) Local(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error) {
+	if err := n.catchUpOn(ctx, key); err != nil {
+		return nil, err
+	}
 	body, err := n.shelf.OpenDurable(key)
 	if spool.Passes(err) {
 		return nil, explain(err)

@@ -104,3 +104,46 @@ func TestAMemberThatMayNotStoreKeepsNothing(t *testing.T) {
 		t.Errorf("its status is %+v", status)
 	}
 }
+
+func TestANewcomerGetsBlobsBeforeItHasThousandsOfTakedowns(t *testing.T) {
+	const count = 5000
+	f, data, banned := newFleet(t).grow(4), randomBlob(1000), randomBlob(1000)
+	f.put(f.nodes[0], data)
+	f.put(f.nodes[0], banned)
+	all := []member.Order{f.issuer.Order(member.TakedownOf(blob.KeyOf(banned)), time.UnixMilli(1))} // it comes last
+	for i := range count {
+		all = append(all, f.issuer.Order(member.TakedownOf(blob.Key{byte(i), byte(i >> 8)}), time.UnixMilli(int64(2+i))))
+	}
+	for _, n := range f.nodes {
+		n.loop.enter(func(now peer.Time) {
+			for _, order := range all {
+				n.orders.Restore(now, order)
+			}
+		})
+	}
+	newcomer := f.start(f.config())
+	f.expectGet(newcomer, data, nil)
+	f.expectGet(newcomer, banned, client.ErrGone)
+	if has := len(newcomer.Orders()); has > count {
+		t.Errorf("it waited for all %d orders", has)
+	}
+}
+
+func TestAHolderThatWasOffServesNoOwnCopyThatWasTakenDown(t *testing.T) {
+	f, data := newFleet(t).grow(4), randomBlob(1000)
+	f.put(f.nodes[0], data)
+	f.awaitCopies(data, 4)
+	resume := f.interrupt(f.nodes[3])
+	f.order(member.TakedownOf(blob.KeyOf(data)))
+	f.eventually(func() error {
+		if slices.ContainsFunc(f.nodes, func(n *Node) bool { return !n.shelf.IsBanned(blob.KeyOf(data)) }) {
+			return errors.New("a node lacks the order")
+		}
+		return nil
+	})
+	resume()
+	if body, err := f.nodes[len(f.nodes)-1].Local(t.Context(), blob.KeyOf(data)); err == nil {
+		body.Close()
+		t.Error("it serves its copy")
+	}
+}
