@@ -241,7 +241,9 @@ func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
 func (f *Fetch) advance(now peer.Time) {
 	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
-	if f.late || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
+	// Under congestion every body is slow, and more sources would only add to the work. A transfer that stalls still ends.
+	slow := f.late && (f.transfer == nil || !f.n.Peers.Congested(now))
+	if slow || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
 		for _, to := range slices.Concat(f.leads, f.guesses) {
 			f.Ask(now, to)
 		}
