@@ -74,6 +74,10 @@ func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
 	if err != nil {
 		return takedown.Plan{}, err
 	}
+	if from.edition != nil && !from.edition.Confirmed {
+		return takedown.Plan{}, fmt.Errorf("%w: nothing was taken down, since a newer edition may have another file there; if you mean this edition's, name it as %s/%s",
+			client.ErrRetryLater, from.key, from.path)
+	}
 	isBareKey := from.edition == nil && from.path == ""
 	planFor := takedown.Alone
 	if c.EraseParts {
@@ -85,6 +89,8 @@ func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
 		return plan, usageError{fmt.Errorf("%s is a folder: name each file in it that must go", c.Source)}
 	case plan.IsFolder:
 		fmt.Fprintln(os.Stderr, "driftwood: that is a folder's key, so the files in it stay readable by theirs")
+	case plan.Unread && !isBareKey: // its publisher may never let it be read, so its key needs no reading
+		return plan, fmt.Errorf("nothing was taken down, since the file's sum cannot be checked; to take down its manifest alone, name %s: %w", plan.Key, plan.NoSum)
 	case c.EraseParts && errors.Is(err, client.ErrRetryLater): // once the manifest has gone, nobody can list them
 		return plan, fmt.Errorf("nothing was taken down, because its parts cannot be listed: %w", err)
 	case err != nil && isBareKey && ctx.Err() == nil:
@@ -93,7 +99,7 @@ func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
 		}
 		return takedown.Plan{Key: from.key}, nil
 	}
-	return plan, from.doubt(err)
+	return plan, err
 }
 
 // checkRoomForOrders keeps half of every node's book of orders free of parts, for revocations above all.

@@ -24,6 +24,7 @@ type Plan struct {
 	IsFolder bool  // then Key is only the list of its entries
 	Spared   int   // parts that other files of the tree have too
 	NoSum    error // why the sum of a file that was cut is left
+	Unread   bool  // it is left because the file could not be read just now
 }
 
 // Alone plans the takedown of what is at path under root, which may also be a file's sha256sum. It erases no other blob.
@@ -60,7 +61,8 @@ func plan(ctx context.Context, store course.Store, root blob.Key, path string, w
 	}
 	// A manifest can state any sum. Even a true one can be the key of a blob which its publisher would like to see erased.
 	if root != file.Sum {
-		if p.NoSum = library.Prove(ctx, file); p.NoSum == nil && !withParts {
+		p.NoSum = library.Prove(ctx, file)
+		if p.Unread = errors.Is(p.NoSum, client.ErrRetryLater); p.NoSum == nil && !withParts {
 			p.NoSum = checkNoBlob(ctx, store, file)
 		}
 	}
@@ -95,9 +97,9 @@ func checkNoBlob(ctx context.Context, store course.Store, file manifest.Entry) e
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrGone):
 		return nil
 	case err == nil, errors.Is(err, client.ErrTooLarge):
-		return fmt.Errorf("%s is also the key of a blob, which may be somebody else's", file.Sum)
+		return fmt.Errorf("the sum %s is also the key of a blob, which may be somebody else's", file.Sum)
 	default:
-		return fmt.Errorf("%s may also be the key of a blob: %w", file.Sum, err)
+		return fmt.Errorf("the sum %s may also be the key of a blob: %w", file.Sum, err)
 	}
 }
 
