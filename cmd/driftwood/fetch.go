@@ -78,7 +78,7 @@ func (p *fetchProgress) Notify(notice fetch.Notice, path string) {
 	p.notices[notice] = append(p.notices[notice], path)
 	switch notice {
 	case fetch.Kept:
-		p.Printf("driftwood: your own file had the name of a fetched one, and is now %q\n", path)
+		p.Printf("driftwood: what was in the place of something fetched is kept as %q\n", path)
 	case fetch.TakenDown:
 		p.Printf("driftwood: left out %q: it was taken down\n", path)
 	default:

@@ -58,7 +58,8 @@ func (c lsCommand) list(ctx context.Context, from source, top manifest.Entry, ou
 	case !top.IsFolder():
 		return c.print(out, cmp.Or(top.Name, top.Sum.String()), top)
 	case c.Recursive || c.Sums:
-		return from.library.Walk(ctx, top, func(path string, entry manifest.Entry) error {
+		gone := func(path string) { fmt.Fprintf(os.Stderr, "driftwood: left out %q: it was taken down\n", path) }
+		return from.library.WalkAround(ctx, top, gone, func(path string, entry manifest.Entry) error {
 			if path == "." {
 				return nil
 			}

@@ -2,10 +2,10 @@ package course
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	// remembered is how long manifests are kept. They never change, but one that was taken down
-	// must not be served for long.
+	// remembered is how long manifests are kept. They never change.
 	remembered = time.Minute
 	// rememberedRoots is more courses than the users of one node open in that time.
 	rememberedRoots = 1024
@@ -62,7 +61,7 @@ func NewLibrary(store Store) *Library {
 // or else a file of its own bytes.
 func (l *Library) Root(ctx context.Context, key blob.Key) (manifest.Entry, error) {
 	if root, ok := l.roots.Get(key); ok {
-		return root, nil
+		return root, l.checkKey(ctx, key)
 	}
 	body, err := l.open(ctx, key, blob.MaxSize)
 	if err != nil {
@@ -128,6 +127,8 @@ func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (li
 		if err != nil {
 			return listing{}, err
 		}
+	} else if err := l.checkKey(ctx, entry.Key); err != nil {
+		return listing{}, err
 	}
 	if folder.size != entry.Size || folder.count != entry.Count {
 		return listing{}, manifest.Malformed("folder %q is not as large as its parent says", entry.Name)
@@ -148,6 +149,11 @@ func (l *Library) parseFolder(key blob.Key, body []byte) (listing, error) {
 
 // Walk visits root, whose path is ".", and then all that is beneath it, each folder before its entries.
 func (l *Library) Walk(ctx context.Context, root manifest.Entry, visit func(path string, entry manifest.Entry) error) error {
+	return l.WalkAround(ctx, root, nil, visit)
+}
+
+// WalkAround is Walk, but tells gone of each folder beneath root that was taken down, and goes on.
+func (l *Library) WalkAround(ctx context.Context, root manifest.Entry, gone func(path string), visit func(path string, entry manifest.Entry) error) error {
 	var walk func(at string, entry manifest.Entry, depth, room int) error
 	walk = func(at string, entry manifest.Entry, depth, room int) error {
 		if !entry.IsFolder() {
@@ -157,6 +163,10 @@ func (l *Library) Walk(ctx context.Context, root manifest.Entry, visit func(path
 			return manifest.Malformed("folders nest more than %d deep", manifest.MaxDepth)
 		}
 		folder, err := l.list(ctx, entry, room)
+		if gone != nil && depth > 1 && errors.Is(err, client.ErrGone) {
+			gone(at)
+			return nil
+		}
 		if err == nil {
 			err = visit(at, entry)
 		}
@@ -211,14 +221,18 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 // CheckTakedown returns client.ErrGone if a file was taken down by its key or by its sum. The sum of a
 // file that was cut is no blob's key, so no get would notice.
 func (l *Library) CheckTakedown(ctx context.Context, file manifest.Entry) error {
-	for _, key := range slices.Compact([]blob.Key{file.Key, file.Sum}) {
-		if gone, err := l.store.TakenDown(ctx, key); err != nil {
-			return err
-		} else if gone {
-			return fmt.Errorf("%w by the network's authority: %s", client.ErrGone, key)
-		}
+	if err := l.checkKey(ctx, file.Key); err != nil || !file.IsCut() {
+		return err
 	}
-	return nil
+	return l.checkKey(ctx, file.Sum)
+}
+
+func (l *Library) checkKey(ctx context.Context, key blob.Key) error {
+	gone, err := l.store.TakenDown(ctx, key)
+	if err == nil && gone {
+		return fmt.Errorf("%w by the network's authority: %s", client.ErrGone, key)
+	}
+	return err
 }
 
 func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifest.List, error) {

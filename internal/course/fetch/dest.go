@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -76,12 +77,13 @@ func (d *download) takePlace() error {
 		dated = dated.Add(-time.Second)
 	}
 	_ = d.root.Chtimes(d.partial, time.Time{}, dated) // without its mark it is only kept when it need not be
+	d.allowRunning(d.partial, d.entry)
 	if err := syncFile(d.file); err != nil {
 		return err
 	}
 	d.naming.Lock()
 	defer d.naming.Unlock()
-	if err := d.keepUsersFile(); err != nil {
+	if err := d.keepUsersFile(d.path, d.entry.Sum); err != nil {
 		return err
 	}
 	return d.root.Rename(d.partial, d.path)
@@ -94,33 +96,62 @@ func mark(sum blob.Key) time.Duration {
 	return time.Duration(1+binary.BigEndian.Uint64(sum[:])%uint64(time.Second/step-1)) * step
 }
 
-// keepUsersFile moves aside what has the download's name, unless nothing would be lost with it.
-func (d *download) keepUsersFile() error {
-	info, err := d.existing(d.path)
-	if info == nil || info.Size() == 0 || d.isAsFetched(info) {
-		return err
+// folder makes a folder, in the place of a file if need be.
+func (j *job) folder(path string) error {
+	j.naming.Lock()
+	defer j.naming.Unlock()
+	if info, err := j.root.Lstat(path); err == nil && info.Mode().IsRegular() {
+		if err := j.keepUsersFile(path, blob.Key{}); err != nil {
+			return err
+		}
+		if err := j.root.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	folder, name := filepath.Split(d.path)
+	return j.root.MkdirAll(path, 0o777)
+}
+
+// isFolderInTree reports whether a file of a tree is to take the place of a folder, as in a new edition.
+func (j *job) isFolderInTree(path string) bool {
+	info, err := j.root.Lstat(path)
+	return err == nil && info.IsDir() && j.isTree
+}
+
+// keepUsersFile moves aside what is at path, unless nothing would be lost with it. sum is that of the bytes to come.
+func (j *job) keepUsersFile(path string, sum blob.Key) error {
+	if !j.isFolderInTree(path) {
+		if info, err := j.existing(path); info == nil || info.Size() == 0 || j.isAsFetched(path, info, sum) {
+			return err
+		}
+	}
+	folder, name := filepath.Split(path)
 	name = strings.ToValidUTF8(name[:min(len(name), 240)], "") // with room for the number
 	for n := 1; ; n++ {
 		aside := fmt.Sprintf("%s%s.~%d~", folder, name, n)
-		claim, err := d.root.OpenFile(aside, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-		if errors.Is(err, fs.ErrExist) {
+		if _, err := j.root.Lstat(aside); err == nil {
 			continue
-		} else if err != nil {
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		claim.Close()
-		if err := d.root.Rename(d.path, aside); err != nil {
-			return errors.Join(err, d.root.Remove(aside))
+		if err := j.root.Rename(path, aside); err != nil {
+			return err
 		}
-		d.notify(Kept, aside)
+		j.notify(Kept, aside)
 		return nil
 	}
 }
 
-func (d *download) isAsFetched(before fs.FileInfo) bool {
-	f, err := d.root.Open(d.path)
+// allowRunning gives a program the right to run that its bytes, being on the disk already, may lack.
+func (j *job) allowRunning(path string, entry manifest.Entry) (changed bool) {
+	if entry.Kind != manifest.KindProgram || runtime.GOOS == "windows" {
+		return false
+	}
+	info, err := j.root.Lstat(path)
+	return err == nil && info.Mode()&0o100 == 0 && j.root.Chmod(path, info.Mode()|info.Mode()&0o444>>2) == nil // some disks have no modes
+}
+
+func (j *job) isAsFetched(path string, before fs.FileInfo, toCome blob.Key) bool {
+	f, err := j.root.Open(path)
 	if err != nil {
 		return false
 	}
@@ -129,10 +160,10 @@ func (d *download) isAsFetched(before fs.FileInfo) bool {
 	if _, err := io.Copy(hash, f); err != nil {
 		return false
 	}
-	after, err := d.root.Lstat(d.path)
+	after, err := j.root.Lstat(path)
 	if err != nil || !os.SameFile(before, after) || !after.ModTime().Equal(before.ModTime()) {
 		return false
 	}
 	sum := blob.Key(hash.Sum(nil))
-	return sum == d.entry.Sum || time.Duration(after.ModTime().Nanosecond()) == mark(sum)
+	return sum == toCome || time.Duration(after.ModTime().Nanosecond()) == mark(sum)
 }

@@ -3,13 +3,18 @@ package fetch_test
 import (
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/fetch"
+	"driftwood/internal/course/manifest"
 )
 
 func TestAPausedFetchDoesNotWriteIntoAFinishedOne(t *testing.T) {
@@ -87,4 +92,32 @@ func TestWhatTheUserWroteIsKept(t *testing.T) {
 		"own": week, "sheet": week, "untouched": week,
 		"own.~1~": []byte("my own"), "sheet.~1~": []byte("answer"), "sheet.~2~": []byte("saved during the fetch"),
 	}.Check(t, dest)
+}
+
+func TestAnEditionMayChangeWhatANameIs(t *testing.T) {
+	store, dest := coursetest.NewStore(), t.TempDir()
+	file, folder := store.AddSmallFile("data", "1"), store.AddFolder("data", store.AddSmallFile("a", "2"))
+	program := file
+	program.Kind = manifest.KindProgram
+	for _, entry := range []manifest.Entry{file, folder, file, program} {
+		if _, err := fetchKey(t, store, store.AddFolder("", entry).Key, "", dest); err != nil {
+			t.Fatalf("%s: %v", entry.Kind, err)
+		}
+	}
+	coursetest.Tree{"data": []byte("1"), "data.~1~/a": []byte("2")}.Check(t, dest)
+	if info, _ := os.Stat(filepath.Join(dest, "data")); info.Mode()&0o100 == 0 && runtime.GOOS != "windows" {
+		t.Error("the program cannot be run")
+	}
+}
+
+func TestTheRestOfATreeIsFetchedAfterAFoldersTakedown(t *testing.T) {
+	store, dest := coursetest.NewStore(), t.TempDir()
+	leaks := store.AddFolder("leaks", store.AddSmallFile("answers", "42"))
+	root := store.AddFolder("", leaks, store.AddSmallFile("z", "last"))
+	store.TakeDown(leaks.Key)
+	var got notices
+	if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, "", dest, &got); err != nil || !slices.Equal(got.said, []string{"taken_down leaks"}) {
+		t.Errorf("said %q, %v", got.said, err)
+	}
+	coursetest.Tree{"z": []byte("last")}.Check(t, dest)
 }

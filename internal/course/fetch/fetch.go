@@ -91,7 +91,8 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 	j.window, j.ctx = course.NewWindow(ctx)
 	progress.Begin(entry.Size)
 	folders := []string{"."}
-	err = library.Walk(j.ctx, entry, func(path string, entry manifest.Entry) error {
+	gone := func(path string) { j.notify(TakenDown, path) }
+	err = library.WalkAround(j.ctx, entry, gone, func(path string, entry manifest.Entry) error {
 		local, err := filepath.Localize(path)
 		if err != nil {
 			return fmt.Errorf("this system cannot have a file named %q", path)
@@ -99,7 +100,7 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 		if local = filepath.Join(name, local); entry.IsFolder() {
 			j.announce(local, entry)
 			folders = append(folders, local)
-			return root.MkdirAll(local, 0o777)
+			return j.folder(local)
 		}
 		return j.file(local, entry)
 	})

@@ -29,10 +29,13 @@ type download struct {
 // file starts the transfers of a file, and returns without waiting for them.
 func (j *job) file(path string, entry manifest.Entry) error {
 	if j.isInPlace(path, entry) {
+		if j.allowRunning(path, entry) {
+			j.notify(Executable, path)
+		}
 		j.progress.Advance(entry.Size, true)
 		return j.ctx.Err()
 	}
-	if _, err := j.existing(path); err != nil {
+	if _, err := j.existing(path); err != nil && !j.isFolderInTree(path) {
 		return err
 	}
 	j.announce(path, entry)

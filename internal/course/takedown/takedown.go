@@ -128,7 +128,7 @@ func ownParts(ctx context.Context, library *course.Library, tree, file manifest.
 // partsOfOthers returns the parts of the files in tree that differ from file.
 func partsOfOthers(ctx context.Context, library *course.Library, tree, file manifest.Entry) (map[blob.Key]bool, error) {
 	parts := map[blob.Key]bool{}
-	return parts, library.Walk(ctx, tree, func(path string, other manifest.Entry) error {
+	return parts, library.WalkAround(ctx, tree, func(string) {}, func(path string, other manifest.Entry) error {
 		if other.IsFolder() || other.Sum == file.Sum {
 			return nil
 		}

@@ -51,6 +51,9 @@ func describeEdition(e names.Resolved) *client.Edition {
 
 func (c *Courses) describe(w http.ResponseWriter, r *http.Request) error {
 	found, err := c.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	if err == nil {
+		err = c.Library.CheckTakedown(r.Context(), found.Entry)
+	}
 	if err != nil {
 		return err
 	}

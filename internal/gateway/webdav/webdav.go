@@ -70,6 +70,9 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found, err := g.courses.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	if err == nil {
+		err = g.courses.Library.CheckTakedown(r.Context(), found.Entry)
+	}
 	if err != nil {
 		return err
 	}
