@@ -6,7 +6,7 @@ The download was not answered for an hour. Found by an independent review of 710
 **Cause.** Hints were tried one by one, smallest first, as if size were cost. The lies also took the node's eight places for proofs.
 
 **Fix.** Each author's hints are tried beside the others', and the first proof ends the rest. One author's hints take eight places of 64 at most.
-A call waits only while some proof meets new parts of real size, so a lie about a file that does not exist gets 503 and not silence. A proof ends a minute after
+A call waits only while some proof meets new parts of real size, so a lie about a file that does not exist gets 503 and not silence. A proof with no headway ends a minute after
 its last caller has left, and no longer after a fixed hour, which also cut off true files on slow links.
 
 Two smaller ways to the same end are closed. A lie that was taken down no longer makes 410 of a file that is only out of reach. And a proof is forgotten

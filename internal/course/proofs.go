@@ -55,6 +55,7 @@ type proof struct {
 	cancel    context.CancelFunc
 	waiters   int
 	busyUntil time.Time
+	ends      time.Time // at its pace so far
 }
 
 func newProofs() *proofs {
@@ -147,6 +148,18 @@ func (ps *proofs) busyUntil(sum blob.Key) (until time.Time) {
 	return until
 }
 
+// TimeLeft guesses when the first of the proofs of a sum will end. It is zero if none is making headway.
+func (l *Library) TimeLeft(sum blob.Key) (left time.Duration) {
+	l.proofs.mu.Lock()
+	defer l.proofs.mu.Unlock()
+	for file, p := range l.proofs.running {
+		if own := time.Until(p.ends); file.Sum == sum && own > 0 && time.Now().Before(p.busyUntil.Add(l.patience)) && (left == 0 || own < left) {
+			left = own
+		}
+	}
+	return left
+}
+
 // forget lets another cut of the same bytes take the place of a file that cannot be read.
 func (ps *proofs) forget(file manifest.Entry) {
 	if proven, ok := ps.proven.Get(file.Sum); ok && proven.Key == file.Key {
@@ -158,6 +171,7 @@ func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (prov
 	reader := l.NewReader(ctx, file)
 	defer reader.Close()
 	sum, seen, buffer := sha256.New(), map[blob.Key]bool{}, make([]byte, 32<<10)
+	began := time.Now()
 	n, err := io.ReadFull(reader, buffer[:min(file.Size, headSize)])
 	proven := provenFile{file, file.Size <= blob.MaxSize && manifest.Is(buffer[:n])}
 	for ; err == nil; n, err = reader.Read(buffer) {
@@ -166,6 +180,7 @@ func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (prov
 			seen[part.Key] = true
 			l.proofs.mu.Lock()
 			p.busyUntil = time.Now().Add(time.Duration(part.Size) * time.Second / slowRate)
+			p.ends = began.Add(time.Duration(min(float64(time.Since(began))*float64(file.Size)/float64(part.End()), float64(proofLifetime))))
 			l.proofs.mu.Unlock()
 		}
 	}

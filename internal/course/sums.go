@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/due"
+	"driftwood/internal/ring"
 )
 
 // A file that was cut is no blob, so its sha256sum is no key. Its publisher posts a hint under that sum:
@@ -26,7 +27,7 @@ const (
 	hintPatience = 10 * time.Second
 	// hintsAfter is how long a key is sought as a blob alone, and then the pause between searches for its hints.
 	hintsAfter = time.Second
-	// A search goes on for linger without its caller, so a client that gives up and asks again finds its proof under way.
+	// A search goes on without its caller for linger, and then while it makes headway. So a client that asks again finds its proof under way.
 	linger, maxLingering = time.Minute, 256
 )
 
@@ -81,7 +82,7 @@ func (l *Library) blobOrProof(ctx context.Context, key blob.Key, asBlob func(con
 	}
 	hinted := begin(func() (provenFile, error) {
 		for {
-			file, err := l.search(ctx, key, giveUp, func(ctx context.Context) (provenFile, error) { return l.tryHints(ctx, key) })
+			file, err := l.search(ctx, key, giveUp, func(ctx context.Context) (provenFile, error) { return l.tryHints(ctx, key, l.prove) })
 			if !errors.Is(err, client.ErrRetryLater) || direct.await(hintsAfter) {
 				return file, err
 			}
@@ -115,7 +116,8 @@ func (l *Library) search(ctx context.Context, sum blob.Key, giveUp time.Time, fi
 		}
 		go func() {
 			defer l.proofs.lingering.Release(1)
-			found.await(linger)
+			for !found.await(linger) && time.Since(l.proofs.busyUntil(sum)) < linger {
+			}
 			cancel()
 		}()
 	}()
@@ -134,9 +136,9 @@ func (l *Library) search(ctx context.Context, sum blob.Key, giveUp time.Time, fi
 	}
 }
 
-// tryHints proves one of the files that are said to have this sum. Each author's hints are tried beside the others',
+// tryHints has try accept one of the files that are said to have this sum. Each author's hints are tried beside the others',
 // so a lie, however slow to read, holds up only its own author's.
-func (l *Library) tryHints(ctx context.Context, sum blob.Key) (provenFile, error) {
+func (l *Library) tryHints(ctx context.Context, sum blob.Key, try func(context.Context, ring.ID, manifest.Entry) (provenFile, error)) (provenFile, error) {
 	listing := ListAuthors(ctx, l.store, hintLabel(sum))
 	if file, ok := l.proofs.proven.Get(sum); ok {
 		return file, nil
@@ -175,7 +177,7 @@ func (l *Library) tryHints(ctx context.Context, sum blob.Key) (provenFile, error
 				heed(provenFile{}, fmt.Errorf("%w: a hint of the file with the sha256sum %s is out of reach", client.ErrRetryLater, sum))
 			}
 			for _, file := range files {
-				heed(l.prove(ctx, author, file))
+				heed(try(ctx, author, file))
 			}
 		})
 	}

@@ -5,11 +5,18 @@
 package lfs
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -23,12 +30,18 @@ const (
 	mediaType = "application/vnd.git-lfs+json"
 	// maxBatch has room for maxObjects. git-lfs asks about 100 at a time.
 	maxBatch, maxObjects = 1 << 20, 10_000
+	// maxChecks is how many objects of a batch are looked for at once.
+	maxChecks = 64
+	// git-lfs hangs up after 30 s of silence, and tries eight times more. So it is told in time when a long proof should end.
+	maxSilence, longestPause = 25 * time.Second, time.Hour
 )
+
+var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being looked for, or checked against its sum")
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
 	g := gateway{courses}
-	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(batch))) // a download begins with it too
+	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(g.batch))) // a download begins with it too
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
 }
@@ -58,9 +71,9 @@ type refusal struct {
 	Message string `json:"message"`
 }
 
-// batch offers the action for every object, without asking the network. For an upload that is
-// needed: "the server has it" would let a push succeed on the strength of an unacknowledged copy.
-func batch(w http.ResponseWriter, r *http.Request) error {
+// batch asks for every object of an upload: "the server has it" would let a push succeed on the strength of an unacknowledged copy.
+// It offers for download only what is stored, because `git lfs prune --verify-remote` deletes what is offered.
+func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	if err := api.TakeRoomForBody(r, maxBatch); err != nil {
 		return err
 	}
@@ -86,7 +99,37 @@ func batch(w http.ResponseWriter, r *http.Request) error {
 			objects[i].Actions = map[string]action{request.Operation: actionFor(r, asked.OID)}
 		}
 	}
+	if request.Operation == "download" {
+		if err := g.refuseAbsent(r.Context(), objects); err != nil {
+			return err
+		}
+	}
 	write(w, http.StatusOK, batchMessage{HashAlgo: "sha256", Objects: objects})
+	return nil
+}
+
+// refuseAbsent takes back the offer of each object that cannot be shown to be stored. git-lfs does not ask again
+// for one that is refused, so if all are in doubt, so is the batch.
+func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, maxSilence, errTooSlow)
+	defer cancel()
+	var checks errgroup.Group
+	checks.SetLimit(maxChecks)
+	for i, o := range objects {
+		if oid, err := blob.ParseKey(o.OID); err == nil {
+			checks.Go(func() error {
+				if err := g.courses.Library.CheckStored(ctx, oid, o.Size); err != nil {
+					objects[i].Actions, objects[i].Error = nil, &refusal{client.StatusOf(err), err.Error()}
+				}
+				return nil
+			})
+		}
+	}
+	_ = checks.Wait() // none fails
+	isSettled := func(o object) bool { return o.Error == nil || o.Error.Code != http.StatusServiceUnavailable }
+	if len(objects) > 0 && !slices.ContainsFunc(objects, isSettled) {
+		return api.Errorf(client.ErrRetryLater, "%s", objects[0].Error.Message)
+	}
 	return nil
 }
 
@@ -107,9 +150,17 @@ func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
-	file, err := g.courses.Library.OpenBytes(r.Context(), oid)
+	ctx := r.Context()
+	if strings.HasPrefix(r.UserAgent(), "git-lfs/") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, maxSilence, errTooSlow)
+		defer cancel()
+	}
+	file, err := g.courses.Library.OpenBytes(ctx, oid)
 	if err == nil {
 		g.courses.ServeFile(w, r, files.Found{Entry: file})
+	} else if left := g.courses.Library.TimeLeft(oid); left > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(2+int(min(left, longestPause).Seconds())))
 	}
 	return err
 }
@@ -124,7 +175,7 @@ func answer(call api.Func) http.Handler {
 		status := client.StatusOf(err)
 		if status == http.StatusServiceUnavailable {
 			status = http.StatusTooManyRequests // the status for which git-lfs heeds Retry-After
-			w.Header().Set("Retry-After", "2")
+			w.Header().Set("Retry-After", cmp.Or(w.Header().Get("Retry-After"), "2"))
 		}
 		write(w, status, refusal{Message: err.Error()})
 	})

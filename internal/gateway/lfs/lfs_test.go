@@ -18,12 +18,13 @@ func TestObjectsRoundTrip(t *testing.T) {
 	for _, data := range [][]byte{[]byte("small"), manifest.Folder{}.Encode(), coursetest.Random(1, 5<<20)} {
 		oid := client.KeyOf(data)
 		path := "/lfs/objects/" + oid
-		for _, operation := range []string{"upload", "download"} {
+		checkOffer := func(operation string) {
 			batch := g.Do("POST", "/lfs/objects/batch", fmt.Sprintf(`{"operation":%q,"objects":[{"oid":%q,"size":%d}]}`, operation, oid, len(data)))
 			if !strings.Contains(batch.Text, fmt.Sprintf(`{%q:{"href":%q}}`, operation, g.Client.URL(path))) {
 				t.Errorf("batch: %s", batch.Text)
 			}
 		}
+		checkOffer("upload")
 		if wrong := g.Do("PUT", path, string(data)+"!"); wrong.StatusCode != http.StatusBadRequest {
 			t.Errorf("other bytes: %d", wrong.StatusCode)
 		}
@@ -33,6 +34,7 @@ func TestObjectsRoundTrip(t *testing.T) {
 		if put, got := g.Do("PUT", path, string(data)), g.Do("GET", path, ""); put.StatusCode != http.StatusOK || got.Text != string(data) {
 			t.Errorf("%d bytes: put %d, get %d", len(data), put.StatusCode, got.StatusCode)
 		}
+		checkOffer("download")
 	}
 }
 

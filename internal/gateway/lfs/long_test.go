@@ -1,0 +1,57 @@
+package lfs_test
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/course"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/names"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/lfs"
+)
+
+// git-lfs hangs up after 30 s of silence, and tries eight times more.
+func TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour)
+		store, data := coursetest.NewStore(), coursetest.Random(1, 240*64<<10)
+		file := store.AddFile(data, slices.Collect(slices.Chunk(data, 64<<10))...)
+		course.PostHint(t.Context(), store, file)
+		link := make(chan struct{}, 1)
+		store.Before(func(call coursetest.Call) error {
+			if call.Method == "Get" && call.Key != file.Key && call.Key != file.Sum {
+				link <- struct{}{}
+				time.Sleep(5 * time.Second)
+				<-link
+			}
+			return nil
+		})
+		server := api.New(nil, "")
+		lfs.Register(server, files.NewCourses(names.Config{Store: store}))
+		for range 9 {
+			request := httptest.NewRequest("GET", "http://localhost/lfs/objects/"+client.KeyOf(data), nil)
+			request.RemoteAddr = "127.0.0.1:1"
+			request.Header.Set("User-Agent", "git-lfs/3.3.0")
+			request.Header.Set("Range", "bytes=0-9")
+			answer, began := httptest.NewRecorder(), time.Now()
+			if server.ServeHTTP(answer, request); time.Since(began) > 30*time.Second {
+				t.Fatalf("silent for %v of simulated time", time.Since(began))
+			}
+			if answer.Code == http.StatusPartialContent && bytes.Equal(answer.Body.Bytes(), data[:10]) {
+				return
+			}
+			seconds, _ := strconv.Atoi(answer.Header().Get("Retry-After"))
+			time.Sleep(time.Duration(seconds) * time.Second)
+		}
+		t.Error("it has given up")
+	})
+}

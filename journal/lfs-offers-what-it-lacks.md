@@ -1,0 +1,14 @@
+# Git LFS offered objects that nobody had pushed
+
+**How it showed.** Commits had reached the remote without their objects. `git lfs prune --verify-remote` said "verified with remote", and deleted the only copies. Found by an independent check of the clients.
+
+**Cause.** The batch call offered every download without a look. To git-lfs that offer is the server's word that it has the object.
+
+**Fix.** An object is offered only if its blob has a holder or can be got, or if a hint for it leads to a manifest with its sum. Otherwise it gets 404, 410 or 503. If all of a batch are in doubt, it gets 429, and git-lfs asks again.
+
+**Still open.** A false hint passes, since to prove every object of a batch would read a whole clone twice, in silence. And an upload asks even for objects that are stored, so a clone that lacks some cannot push:
+only a put of the bytes proves three sound copies. Both are among the README's known issues.
+
+**Cost.** A look-up for each object before its download. One that stays in doubt for eight seconds, among others that do not, fails that pull, where git-lfs used to try it eight times more. No format or protocol changes.
+
+**Tests.** `TestOnlyWhatIsStoredIsOffered` in `internal/gateway/lfs`. `TestObjectsRoundTrip` demanded the false offer, and now demands the offer after the upload.
