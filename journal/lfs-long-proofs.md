@@ -4,7 +4,8 @@
 
 **Cause.** No byte is sent before the whole object has been checked against its sum. The fix for S4 also ended a proof a minute after its last caller, so a second pull could start from nothing.
 
-**Fix.** After 25 s git-lfs gets 429, with the time that the proof should still take as `Retry-After`. A proof that makes headway goes on without a caller.
+**Fix.** After 25 s git-lfs gets 429, and so does its next batch, with the time that the proof should still take as `Retry-After`.
+A first try put that header on the download, where git-lfs 3.3 ignores it. A proof that makes headway goes on without a caller.
 
 **Cost.** git-lfs may wait longer than it need, if the link speeds up. A large lie is read to its end, as far as its parts differ. No format or protocol changes.
 

@@ -31,7 +31,10 @@ const (
 	linger, maxLingering = time.Minute, 256
 )
 
-var errAnswered = errors.New("the call has its answer")
+var (
+	errAnswered = errors.New("the call has its answer")
+	errUnlisted = fmt.Errorf("%w: cannot tell whether a file has the sha256sum", client.ErrRetryLater)
+)
 
 // ErrWrongSum says that a file's parts do not make the sha256sum that its manifest states.
 var ErrWrongSum = manifest.Malformed("the parts do not make the file that it names")
@@ -101,6 +104,9 @@ func (l *Library) blobOrProof(ctx context.Context, key blob.Key, asBlob func(con
 	if <-hinted.done; errors.Is(direct.err, client.ErrNotFound) || hinted.err == nil && serves(hinted.value) {
 		return hinted.value.Entry, hinted.err
 	}
+	if errors.Is(direct.err, client.ErrGap) && errors.Is(hinted.err, client.ErrRetryLater) && !errors.Is(hinted.err, errUnlisted) {
+		return manifest.Entry{}, hinted.err // a hint may be true, so it is worth asking again
+	}
 	return manifest.Entry{}, direct.err
 }
 
@@ -145,7 +151,7 @@ func (l *Library) tryHints(ctx context.Context, sum blob.Key, try func(context.C
 	}
 	verdict := fmt.Errorf("%w: no blob or file has the key %s", client.ErrNotFound, sum)
 	if !listing.Complete {
-		verdict = fmt.Errorf("%w: cannot tell whether a file has the sha256sum %s: %v", client.ErrRetryLater, sum, cmp.Or(listing.Gap, errors.New("too few machines answer")))
+		verdict = fmt.Errorf("%w %s: %w", errUnlisted, sum, cmp.Or(listing.Gap, errors.New("too few machines answer")))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -162,7 +168,7 @@ func (l *Library) tryHints(ctx context.Context, sum blob.Key, try func(context.C
 		case err == nil:
 			truth, verdict = file, nil
 			cancel()
-		case !errors.Is(verdict, client.ErrRetryLater): // perhaps the truth, so "not found" can no longer be the answer
+		case !errors.Is(verdict, client.ErrRetryLater), errors.Is(err, client.ErrRetryLater): // perhaps the truth, so "not found" can no longer be the answer
 			verdict = err
 		}
 	}

@@ -207,3 +207,24 @@ func TestAProvenFileThatIsLostGivesWayToAnotherCut(t *testing.T) {
 		}
 	})
 }
+
+// Clients give up at once on a gap, so it is not the answer for a file that somebody knows.
+func TestAFileOutOfReachIsNotSaidToLieInAGap(t *testing.T) {
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		store.LeaveGap()
+		store.Before(func(call coursetest.Call) error {
+			if call.Key == blob.KeyOf([]byte("ab")) {
+				return client.ErrGapAfterWriteOff
+			}
+			return nil
+		})
+		if _, err := openWithin(t, time.Millisecond, library, blob.KeyOf([]byte("ab"))); !errors.Is(err, client.ErrGap) || errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("with no such file: %v", err)
+		}
+		file := addHinted(t, store, []byte("ab"), []byte("a"), []byte("b"))
+		store.SetCopies(file.Key, 0)
+		if _, err := library.Open(t.Context(), file.Sum); !errors.Is(err, client.ErrRetryLater) || errors.Is(err, client.ErrGap) {
+			t.Errorf("with the file out of reach: %v", err)
+		}
+	})
+}

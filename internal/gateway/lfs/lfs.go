@@ -11,9 +11,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,7 +32,7 @@ const (
 	maxBatch, maxObjects = 1 << 20, 10_000
 	// maxChecks is how many objects of a batch are looked for at once.
 	maxChecks = 64
-	// git-lfs hangs up after 30 s of silence, and tries eight times more. So it is told in time when a long proof should end.
+	// git-lfs hangs up after 30 s of silence, and tries eight times more. So its next batch is told when a long proof should end.
 	maxSilence, longestPause = 25 * time.Second, time.Hour
 )
 
@@ -103,35 +103,55 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 		if err := g.refuseAbsent(r.Context(), objects); err != nil {
 			return err
 		}
+		if left := g.timeLeft(objects); left > maxSilence && isGitLFS(r) {
+			w.Header().Set("Retry-After", strconv.Itoa(int(min(left, longestPause).Seconds())))
+			return errTooSlow
+		}
 	}
 	write(w, http.StatusOK, batchMessage{HashAlgo: "sha256", Objects: objects})
 	return nil
 }
 
 // refuseAbsent takes back the offer of each object that cannot be shown to be stored. git-lfs does not ask again
-// for one that is refused, so if all are in doubt, so is the batch.
+// for one that is refused, so if all are in a doubt that may pass, so is the batch.
 func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxSilence, errTooSlow)
 	defer cancel()
 	var checks errgroup.Group
+	var doubts atomic.Int64
 	checks.SetLimit(maxChecks)
 	for i, o := range objects {
 		if oid, err := blob.ParseKey(o.OID); err == nil {
 			checks.Go(func() error {
 				if err := g.courses.Library.CheckStored(ctx, oid, o.Size); err != nil {
 					objects[i].Actions, objects[i].Error = nil, &refusal{client.StatusOf(err), err.Error()}
+					if client.StatusOf(err) == http.StatusServiceUnavailable && !errors.Is(err, client.ErrGap) {
+						doubts.Add(1)
+					}
 				}
 				return nil
 			})
 		}
 	}
 	_ = checks.Wait() // none fails
-	isSettled := func(o object) bool { return o.Error == nil || o.Error.Code != http.StatusServiceUnavailable }
-	if len(objects) > 0 && !slices.ContainsFunc(objects, isSettled) {
+	if len(objects) > 0 && doubts.Load() == int64(len(objects)) {
 		return api.Errorf(client.ErrRetryLater, "%s", objects[0].Error.Message)
 	}
 	return nil
 }
+
+// timeLeft guesses how long it is until any of the objects can be sent, if all are being checked against their sums.
+func (g gateway) timeLeft(objects []object) (least time.Duration) {
+	for i, o := range objects {
+		oid, _ := blob.ParseKey(o.OID)
+		if left := g.courses.Library.TimeLeft(oid); i == 0 || left < least {
+			least = left
+		}
+	}
+	return least
+}
+
+func isGitLFS(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "git-lfs/") }
 
 func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	oid, err := blob.ParseKey(r.PathValue("oid"))
@@ -151,7 +171,7 @@ func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
 	ctx := r.Context()
-	if strings.HasPrefix(r.UserAgent(), "git-lfs/") {
+	if isGitLFS(r) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, maxSilence, errTooSlow)
 		defer cancel()
@@ -159,8 +179,6 @@ func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
 	file, err := g.courses.Library.OpenBytes(ctx, oid)
 	if err == nil {
 		g.courses.ServeFile(w, r, files.Found{Entry: file})
-	} else if left := g.courses.Library.TimeLeft(oid); left > 0 {
-		w.Header().Set("Retry-After", strconv.Itoa(2+int(min(left, longestPause).Seconds())))
 	}
 	return err
 }

@@ -2,15 +2,15 @@ package lfs_test
 
 import (
 	"bytes"
-	"net/http"
+	"fmt"
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"driftwood/client"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
@@ -19,7 +19,7 @@ import (
 	"driftwood/internal/gateway/lfs"
 )
 
-// git-lfs hangs up after 30 s of silence, and tries eight times more.
+// git-lfs hangs up after 30 s of silence, and tries eight times more. Version 3.3 heeds Retry-After only on a batch.
 func TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour)
@@ -37,8 +37,8 @@ func TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes(t *testing.T) {
 		})
 		server := api.New(nil, "")
 		lfs.Register(server, files.NewCourses(names.Config{Store: store}))
-		for range 9 {
-			request := httptest.NewRequest("GET", "http://localhost/lfs/objects/"+client.KeyOf(data), nil)
+		call := func(method, path, body string) *httptest.ResponseRecorder {
+			request := httptest.NewRequest(method, "http://localhost/lfs/objects/"+path, strings.NewReader(body))
 			request.RemoteAddr = "127.0.0.1:1"
 			request.Header.Set("User-Agent", "git-lfs/3.3.0")
 			request.Header.Set("Range", "bytes=0-9")
@@ -46,11 +46,15 @@ func TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes(t *testing.T) {
 			if server.ServeHTTP(answer, request); time.Since(began) > 30*time.Second {
 				t.Fatalf("silent for %v of simulated time", time.Since(began))
 			}
-			if answer.Code == http.StatusPartialContent && bytes.Equal(answer.Body.Bytes(), data[:10]) {
+			return answer
+		}
+		for range 9 {
+			batch := call("POST", "batch", fmt.Sprintf(`{"operation":"download","objects":[{"oid":"%s","size":%d}]}`, file.Sum, file.Size))
+			if seconds, err := strconv.Atoi(batch.Header().Get("Retry-After")); err == nil {
+				time.Sleep(time.Duration(seconds) * time.Second)
+			} else if bytes.Equal(call("GET", file.Sum.String(), "").Body.Bytes(), data[:10]) {
 				return
 			}
-			seconds, _ := strconv.Atoi(answer.Header().Get("Retry-After"))
-			time.Sleep(time.Duration(seconds) * time.Second)
 		}
 		t.Error("it has given up")
 	})
