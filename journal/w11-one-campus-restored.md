@@ -13,10 +13,13 @@ Found by an independent review of 7103b56.
 - A history keeps the latest 32 marks, so nightly power cuts do not make it grow.
 - A run that a witness has shown to be on an old disk is not vouched for.
 - Small lists now also wait ten seconds before they give up their margin, or a campus's restart on the heels of another's would leave spread keepers a gap.
-- One heir among three keepers leaves no gap, though a quorum is one there.
+- One heir among three keepers leaves no gap, so a write there now takes two of the three. With one, a keeper that went on alone with two newcomers, and was then restored,
+  looked to the other two like a plain restart, and they denied its puts. Three promises cannot all hold there: puts with a third of the keepers, no gap from one restart, and no false 404.
+  The first gave way. The model check still lets one write, which only adds to what it searches.
 
 **Cost.** On one or two campuses, absent keys get 503 and names are unconfirmed from a power cut until the vouch. Gets, puts and publishing do not wait for it.
+Of exactly three keepers, if two are lost and replaced, puts now wait for the write-off, where only 404s did. So they do if one is lost and another restarts.
 A report grows by four bytes for each heir of an unretired list, and a report or ballot in this gap by up to about 165 bytes a history (reckoned).
 
 **Tests.** In `internal/sim/storm`: `TestAVouchCoversTheRestartsBeforeItAndNoneAfter`, `TestAnOldImageOfTheFounderDeniesNothing`, `TestAPowerCutAndAWriteOffLeaveAGapThatAVouchEndsInEitherOrder`,
-and the two that demand no gap. On real nodes: `TestAFounderThatStartsLateBeginsInAGap` and `TestAVouchEndsTheGapOfAPowerCut`.
+`TestOneOfThreeKeepersThatWentOnAloneAndIsRestoredDeniesNothing`, and the two that demand no gap. On real nodes: `TestAFounderThatStartsLateBeginsInAGap` and `TestAVouchEndsTheGapOfAPowerCut`.

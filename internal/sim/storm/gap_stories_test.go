@@ -58,7 +58,7 @@ func TestAWriteOffLeavesAGapOnlyWhereAKeyMayBeHidden(t *testing.T) {
 		want   error
 	}{
 		{[]int{5}, 2, env.ErrNotFound}, {[]int{10, 2}, 2, env.ErrNotFound}, {[]int{2, 2, 2}, 2, env.ErrNotFound},
-		{[]int{3}, 1, env.ErrGapAfterWriteOff}, {[]int{4}, 2, env.ErrGapAfterWriteOff}, {[]int{5, 5}, 5, env.ErrGapAfterWriteOff},
+		{[]int{3}, 1, env.ErrGapAfterWriteOff}, {[]int{3}, 2, env.ErrGapAfterWriteOff}, {[]int{4}, 2, env.ErrGapAfterWriteOff}, {[]int{5, 5}, 5, env.ErrGapAfterWriteOff},
 		{[]int{8, 8, 8}, 20, env.ErrGapAfterWriteOff},
 	} {
 		t.Run(fmt.Sprint(c.layout, " less ", c.lost), func(t *testing.T) {
@@ -238,4 +238,25 @@ func TestAForgedGapOutlastsNeitherItsForgerNorAVouch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// To the other two this looks like a plain restart, which must leave no gap.
+func TestOneOfThreeKeepersThatWentOnAloneAndIsRestoredDeniesNothing(t *testing.T) {
+	campuses(t, []int{3}, func(t *testing.T, s *storm) {
+		three, lone := slices.Clone(s.Machines), s.Machines[0]
+		rollBack := snapshot(three[:1])
+		each(three[1:], pause)
+		for range 2 {
+			s.Add(whole.Spec{AlwaysOn: true}, lone).Start()
+		}
+		s.Run(40 * time.Second)
+		b := s.NewBlob(1 << 10)
+		acknowledged := s.answerOf(lone.Put, b) == nil
+		each(slices.Concat(s.Machines[3:], three[:1]), kill)
+		each(three[:1], rollBack, start)
+		each(three[1:], func(m *whole.Machine) { m.Process.Resume() })
+		if s.Run(40 * time.Second); acknowledged {
+			s.mustNotBeDenied([]*whole.Blob{b}, three)
+		}
+	})
 }

@@ -58,7 +58,7 @@ func (c Config) mayHide() bool {
 }
 
 // restartGap is what it leaves to wait no longer for a configuration. One heir among three members leaves none:
-// see Config.backed.
+// see Tally.writeRule.
 func (c Config) restartGap() (g Gaps) {
 	heirs := c.Inherited &^ c.HandedOff
 	if heirs == 0 || len(c.Members) == MinMembers && (c.all()&^c.HandedOff).len() == 1 || !c.mayHide() {

@@ -15,7 +15,7 @@ const BearsTwoCrashes = 5
 const MaxMargin = 3
 
 // Quorum is about a third of the members, so that writes go on after most have vanished, while a read
-// still bears six that are silent. Small configurations leave a write possible after two crashes.
+// still bears six that are silent. Four members or more leave a write possible after two crashes.
 func (c Config) Quorum() int {
 	switch n := len(c.Members); {
 	case n < 4:

@@ -99,6 +99,7 @@ func (w *world) copy() *world {
 func plus[T any](list []T, more T) []T { return append(slices.Clip(list), more) }
 
 func tally(votes []Vote) (t Tally) {
+	t.lone = true
 	for _, v := range votes {
 		t.Add(v)
 	}
