@@ -2,6 +2,7 @@
 // have in common.
 //
 //	format   the version of this layout
+//	network  the network that it belongs to
 //	store/   durable copies (package store)
 //	cache/   disposable copies (package cache)
 //	spool/   large bodies in transit (package spool)

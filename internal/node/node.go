@@ -190,6 +190,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	if err != nil {
 		return err
 	}
+	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
 	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
 	n.storage.Witness.Load(remembered.stamps)

@@ -70,6 +70,19 @@ func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, dam
 	return j, damaged, nil
 }
 
+// Read replays the sound records of a file, and changes nothing.
+func Read(fsys vfs.FS, name string, replay func(record []byte)) error {
+	file, err := fsys.Open(name)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err == nil {
+		scan(io.NewSectionReader(file, 0, size), size, size, replay)
+	}
+	return errors.Join(err, file.Close())
+}
+
 // Append adds a record of at most MaxRecord bytes, and does not keep the slice.
 func (j *Journal) Append(record []byte) {
 	j.mu.Lock()
