@@ -26,7 +26,7 @@ const (
 	Compare               // the digests of what we share on this arc
 	Share                 // I hold these, or no longer do: do you?
 	Vouch                 // are your copies sound, and staying?
-	Greet                 // I have restarted: what did you last see of me?
+	Greet                 // these keepers have restarted, and here is what I last saw of you
 	Attest                // sign that I file this note
 	Query                 // pass this lookup on, or answer it
 	Answer                // here is the answer to your lookup
@@ -112,5 +112,5 @@ var rules = [kinds]rule{
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
-	Greet:     {mayAsk: keeper, mayAnswer: anybody, class: Reconfiguration, work: brief},
+	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Reconfiguration, work: brief},
 }

@@ -32,13 +32,14 @@ func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kin
 }
 
 func newCall[M any, P Readable[M]](e *Endpoint, to peer.Info, kind Kind, request Message, done func(peer.Time, M, Reply)) *outgoing {
-	w := append(opening(kind), e.Witness.begin(e.Witness.latest(to.ID))...)
+	showed := e.Witness.of(to.ID)
+	w := append(opening(kind), e.Witness.begin(showed, 0)...)
 	request.Write(&w)
 	return &outgoing{to: to, kind: kind, request: w, done: func(now peer.Time, reply Reply) {
 		var m M
 		if reply.OK {
 			r := wire.NewReader(reply.Body)
-			e.Witness.take(now, reply.From, r)
+			e.Witness.take(now, reply.From, r, showed)
 			if P(&m).Read(r); !r.OK() {
 				m, reply.OK = *new(M), false
 			}
@@ -69,7 +70,7 @@ func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, 
 		var m M
 		r := wire.NewReader(body)
 		r.Raw(len(opening(kind)))
-		former := e.Witness.take(now, from, r)
+		former, superseded := e.Witness.take(now, from, r, nil)
 		if P(&m).Read(r); !r.OK() {
 			return
 		}
@@ -78,7 +79,7 @@ func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, 
 				*progress = p
 				return
 			}
-			w := e.Witness.begin(former)
+			w := e.Witness.begin(former, superseded)
 			reply.Write(&w)
 			respond(now, w)
 		})

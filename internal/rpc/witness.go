@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,34 +13,98 @@ import (
 )
 
 // Witness lets nodes show each other what they have lived through. Every message opens with its sender's stamp,
-// and with the last stamp that it had from the receiver. A node that is shown a stamp of its own from later
+// and with the stamps that it holds of the receiver. A node that is shown a stamp of its own from later
 // than its disk remembers knows that the disk was rolled back, before it answers.
+//
+// A witness holds the furthest stamp of each of a peer's runs. It lets one go only when a later run has answered
+// that its own stamps prove as much. A run on another disk never does, for the first disk may yet come back.
 type Witness struct {
-	// Stamp is this node's, or nil if it has nothing to forget. It begins with four bytes that are new at each start.
+	// Stamp is this node's, or nil if it has nothing to forget. It is a Mark and a seal.
 	Stamp func() []byte
-	// Shown is given each stamp that a peer says was this node's.
-	Shown func(now peer.Time, stamp []byte)
+	// Shown is given each stamp that a peer says was this node's. It reports whether Stamp now proves all that it does.
+	Shown func(now peer.Time, stamp []byte) (superseded bool)
 	// Restarted is told when a peer's stamp shows a new start.
 	Restarted func(now peer.Time, id ring.ID)
 
-	recent, older map[ring.ID][]byte
+	recent, older map[ring.ID]held
 	unsaved       bool
 }
 
-// SaveStampsEvery is how often the host saves the stamps, so that a witness of ten seconds ago is one after a power cut.
-const SaveStampsEvery = 4 * time.Second
+// held is one peer's stamps, that of the run which spoke last first. It is never changed in place.
+type held [][]byte
+
+// A Mark is how far the log of one run had got.
+type Mark struct {
+	Run        uint32 // new at each start
+	Synced     uint64
+	Generation uint64 // raised when the disk is found to be old
+}
+
+// After reports whether m is further on than another mark of the same disk.
+func (m Mark) After(other Mark) bool {
+	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Synced, other.Synced)) > 0
+}
+
+// Text is what a stamp seals.
+func (m Mark) Text() (w wire.Writer) {
+	w.U32(m.Run)
+	if w.Uvarint(m.Synced); m.Generation != 0 {
+		w.Uvarint(m.Generation)
+	}
+	return w
+}
+
+// ReadMark takes what Text returned.
+func ReadMark(text []byte) Mark {
+	r := wire.NewReader(text)
+	m := Mark{Run: r.U32(), Synced: r.Uvarint()}
+	if r.More() {
+		m.Generation = r.Uvarint()
+	}
+	return m
+}
+
+// MarkOf is what a stamp says. Only its maker can tell whether it is true.
+func MarkOf(stamp []byte) Mark { return ReadMark(stamp[:max(0, len(stamp)-SealSize)]) }
 
 const (
-	startBytes, maxStamp = 4, 24
+	// SaveStampsEvery is how often the host saves the stamps, so that a witness of ten seconds ago is one after a power cut.
+	SaveStampsEvery = 4 * time.Second
+	// SealSize makes a forged stamp one chance in 2^48.
+	SealSize = 6
+
+	minStamp, maxStamp = 5 + SealSize, 24
+	// maxHeld runs are a disk that was lost, two that stood in for it, and the present one. Each has a bit in a reply.
+	maxHeld = 4
 	// maxWitnessed peers fill the recent stamps, which then become the older ones.
 	maxWitnessed = 1024
 )
 
-func (w *Witness) latest(id ring.ID) []byte {
-	if stamp := w.recent[id]; stamp != nil {
-		return stamp
+func (w *Witness) of(id ring.ID) held {
+	if stamps := w.recent[id]; stamps != nil {
+		return stamps
 	}
 	return w.older[id]
+}
+
+// LastRun is the run of a peer that this node last had a stamp from.
+func (w *Witness) LastRun(id ring.ID) (run uint32, known bool) {
+	if stamps := w.of(id); stamps != nil {
+		return MarkOf(stamps[0]).Run, true
+	}
+	return 0, false
+}
+
+// HasStamps reports whether this node is anybody's witness.
+func (w *Witness) HasStamps() bool { return len(w.recent)+len(w.older) > 0 }
+
+// SawBeyond reports whether another run of a peer had got further than where this one began.
+func (w *Witness) SawBeyond(id ring.ID, began Mark) bool {
+	return slices.ContainsFunc(w.of(id).but(began.Run), func(stamp []byte) bool { return MarkOf(stamp).After(began) })
+}
+
+func (h held) but(run uint32) held {
+	return slices.DeleteFunc(slices.Clone(h), func(stamp []byte) bool { return MarkOf(stamp).Run == run })
 }
 
 // Unsaved returns all the stamps for the host to save, or nil if none has changed since the last call.
@@ -48,12 +113,18 @@ func (w *Witness) Unsaved() (saved wire.Writer) {
 		return nil
 	}
 	w.unsaved = false
-	for _, stamps := range []map[ring.ID][]byte{w.recent, w.older} {
-		saved.Uvarint(uint64(len(stamps)))
-		for _, id := range slices.Sorted(maps.Keys(stamps)) {
-			saved.U64(uint64(id))
-			saved.Bytes(stamps[id])
+	for _, peers := range []map[ring.ID]held{w.recent, w.older} {
+		var entries wire.Writer
+		count := 0
+		for _, id := range slices.Sorted(maps.Keys(peers)) {
+			for _, stamp := range peers[id] {
+				entries.U64(uint64(id))
+				entries.Bytes(stamp)
+				count++
+			}
 		}
+		saved.Uvarint(uint64(count))
+		saved.Raw(entries)
 	}
 	return saved
 }
@@ -61,45 +132,73 @@ func (w *Witness) Unsaved() (saved wire.Writer) {
 // Load takes back what Unsaved returned. Damage does no harm, for only a stamp's maker believes it, by its seal.
 func (w *Witness) Load(saved []byte) {
 	r := wire.NewReader(saved)
-	w.recent, w.older = map[ring.ID][]byte{}, map[ring.ID][]byte{}
-	for _, stamps := range []map[ring.ID][]byte{w.recent, w.older} {
-		for range r.Count(maxWitnessed) {
-			if id, stamp := ring.ID(r.U64()), r.Raw(r.Count(maxStamp)); len(stamp) >= startBytes {
-				stamps[id] = stamp
+	w.recent, w.older = map[ring.ID]held{}, map[ring.ID]held{}
+	for _, peers := range []map[ring.ID]held{w.recent, w.older} {
+		for range r.Count(maxWitnessed * maxHeld) {
+			if id, stamp := ring.ID(r.U64()), r.Raw(r.Count(maxStamp)); len(stamp) >= minStamp && len(peers[id]) < maxHeld {
+				peers[id] = append(peers[id], stamp)
 			}
 		}
 	}
 }
 
-func (w *Witness) begin(theirs []byte) (message wire.Writer) {
+// begin opens a message. A reply has a bit for each of the request's stamps that is superseded.
+func (w *Witness) begin(theirs held, superseded uint8) (message wire.Writer) {
 	var own []byte
 	if w.Stamp != nil {
 		own = w.Stamp()
 	}
 	message.Bytes(own)
-	message.Bytes(theirs)
+	message.U8(superseded<<maxHeld | uint8(len(theirs)))
+	for _, stamp := range theirs {
+		message.Bytes(stamp)
+	}
 	return message
 }
 
-// take reads what begin wrote. If the sender has restarted, it returns the last stamp of its former run.
-func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader) (former []byte) {
-	theirs, own := r.Raw(r.Count(maxStamp)), r.Raw(r.Count(maxStamp))
-	if len(own) > 0 && w.Shown != nil {
-		w.Shown(now, own)
+// take reads what begin wrote, in a request or in the reply to one that showed some stamps. It returns what a reply should say.
+func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, showed held) (former held, superseded uint8) {
+	theirs, counts := r.Raw(r.Count(maxStamp)), r.U8()
+	for i := range min(counts%(1<<maxHeld), maxHeld) {
+		if own := r.Raw(r.Count(maxStamp)); w.Shown != nil && w.Shown(now, own) {
+			superseded |= 1 << i
+		}
 	}
-	if len(theirs) < startBytes || !from.MayStore {
-		return nil
+	had := w.of(from.ID)
+	if len(theirs) < minStamp || !from.MayStore {
+		return had, superseded
 	}
-	last := w.latest(from.ID)
-	if w.recent == nil || len(w.recent) == maxWitnessed {
-		w.recent, w.older = map[ring.ID][]byte{}, w.recent
+	mark := MarkOf(theirs)
+	if i := slices.IndexFunc(had, func(stamp []byte) bool { return MarkOf(stamp).Run == mark.Run }); i >= 0 && !mark.After(MarkOf(had[i])) {
+		theirs = had[i] // a message may be repeated, or overtaken
+	} else {
+		theirs = bytes.Clone(theirs)
 	}
-	w.recent[from.ID], w.unsaved = bytes.Clone(theirs), w.unsaved || !bytes.Equal(last, theirs)
-	if last == nil || bytes.Equal(last[:startBytes], theirs[:startBytes]) {
-		return nil
-	}
-	if w.Restarted != nil {
+	former = slices.DeleteFunc(had.but(mark.Run), func(stamp []byte) bool {
+		i := slices.IndexFunc(showed, func(shown []byte) bool { return bytes.Equal(shown, stamp) })
+		return i >= 0 && counts>>maxHeld&(1<<i) != 0
+	})
+	w.hold(from.ID, append(held{theirs}, former...))
+	if had != nil && MarkOf(had[0]).Run != mark.Run && w.Restarted != nil {
 		w.Restarted(now, from.ID)
 	}
-	return last
+	return former, superseded
+}
+
+// hold makes room by dropping the former run that had got least far, so a crash loop on an empty disk pushes no proof out.
+func (w *Witness) hold(id ring.ID, stamps held) {
+	if len(stamps) > maxHeld {
+		least := len(stamps) - 1
+		for i := least - 1; i > 0; i-- {
+			if MarkOf(stamps[least]).After(MarkOf(stamps[i])) {
+				least = i
+			}
+		}
+		stamps = slices.Delete(stamps, least, least+1)
+	}
+	w.unsaved = w.unsaved || !slices.EqualFunc(w.of(id), stamps, bytes.Equal)
+	if w.recent == nil || len(w.recent) >= maxWitnessed {
+		w.recent, w.older = map[ring.ID]held{}, w.recent
+	}
+	w.recent[id] = stamps
 }

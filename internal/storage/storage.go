@@ -3,7 +3,7 @@
 // state and imports only those on the lines below it (internal/rules holds them to this table):
 //
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
-//	intake                            takes a copy
+//	intake       witness              takes a copy; lets an old disk meet those who saw its later life
 //	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
 //	inventory    keyindex             this node's copies; its records and histories
 //	role         directory  wal       its place among the keepers; finding others; its log
@@ -37,6 +37,7 @@ import (
 	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/storage/witness"
 )
 
 // Config joins a Node to its surroundings.
@@ -74,6 +75,7 @@ type Node struct {
 	partners  *partners.Table
 	intake    *intake.Intake
 	repair    *repair.Repairer
+	witness   *witness.Service
 	leeway    int // gathered since reconfig last had a beat
 }
 
@@ -102,6 +104,7 @@ func New(c Config) *Node {
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
 		Settling: n.reconfig.Settling,
 	})
+	n.witness = witness.New(e, n.Index, dir)
 	n.Witness = &e.Calls.Witness
 	e.Calls.Stamp = n.Index.Stamp
 	e.Calls.Shown = n.Index.Shown
@@ -143,6 +146,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 func (n *Node) beat(now peer.Time) {
 	if n.Role.Review(now, n.log.Healthy()) {
 		n.directory.Follow(now)
+		n.witness.Follow(now)
 		n.reconfig.Follow(now)
 		n.partners.Follow()
 		n.repair.Follow(now)
@@ -153,7 +157,10 @@ func (n *Node) beat(now peer.Time) {
 	}
 	n.env.Alarms.Set(now+period, n.beat)
 	n.log.Tend(now, period)
-	if !n.env.Overlay.Ready() || !n.env.Self.MayStore {
+	if !n.env.Overlay.Ready() {
+		return
+	}
+	if n.witness.Beat(now); !n.env.Self.MayStore {
 		return
 	}
 	n.relay.Flush(now)

@@ -30,6 +30,8 @@ const (
 	Lookups
 	// Referrals is the times that a member is told who else has read a blob.
 	Referrals
+	// Alarms is the times that a keeper is called on the rumour that it has restarted. Any member can start one.
+	Alarms
 	// Complaints is the times that a member is named in the log.
 	Complaints
 
@@ -51,6 +53,7 @@ var quotaRules = [quotas]struct {
 	Rehashes:      {peer.Allowance{Rate: 64 << 20, Burst: 256 << 20}, ""},
 	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
+	Alarms:        {peer.Allowance{Rate: 1.0 / 60, Burst: 3}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -99,43 +100,45 @@ func (x *Index) reset(now peer.Time, shownGeneration uint64) {
 	x.log.Rewrite()
 }
 
-// sealSize makes a forged stamp one chance in 2^48.
-const sealSize = 6
-
 // Stamp says how far this run's log is synced, under a seal that only this disk can make. See rpc.Witness.
 func (x *Index) Stamp() []byte {
 	if x.Len() == 0 && x.states.Len() == 1 && x.states.At(0).History.Empty() {
 		return nil
 	}
 	if x.stamp == nil || x.stampedAt != x.log.Synced() {
-		var w wire.Writer
-		w.U32(x.Member.Incarnation)
-		if w.Uvarint(x.log.Synced()); x.generation != 0 {
-			w.Uvarint(x.generation)
-		}
-		x.stamp, x.stampedAt = x.seal(w), x.log.Synced()
+		x.stamp, x.stampedAt = x.seal(x.mark(x.log.Synced()).Text()), x.log.Synced()
 	}
 	return x.stamp
 }
 
+func (i *identity) mark(synced uint64) rpc.Mark {
+	return rpc.Mark{Run: i.Member.Incarnation, Synced: synced, Generation: i.generation}
+}
+
+// Began is where the log was when this run began. A stamp of another run from beyond that is proof of an old disk.
+func (i *identity) Began() rpc.Mark { return i.mark(i.startedAt) }
+
+// Restarted reports whether another run has used this disk.
+func (i *identity) Restarted() bool { return i.startedAt > 0 }
+
 func (i *identity) seal(text []byte) []byte {
 	mac := hmac.New(sha256.New, i.secret[:])
 	mac.Write(text)
-	return mac.Sum(text[:len(text):len(text)])[:len(text)+sealSize]
+	return mac.Sum(text[:len(text):len(text)])[:len(text)+rpc.SealSize]
 }
 
 // Shown takes a stamp that a peer had from this node. One from another run, which had got further than this
 // one started, proves that the disk is an old copy or a clone. It then speaks for no former member.
 // A later generation proves it too, but only once in a run, or two clones would reset each other for ever.
-func (x *Index) Shown(now peer.Time, stamp []byte) {
-	text := stamp[:max(0, len(stamp)-sealSize)]
-	r := wire.NewReader(text)
-	incarnation, synced, generation := r.U32(), r.Uvarint(), uint64(0)
-	if r.More() {
-		generation = r.Uvarint()
+// It reports whether this run's stamps prove all that this one does.
+func (x *Index) Shown(now peer.Time, stamp []byte) (superseded bool) {
+	shown := rpc.MarkOf(stamp)
+	if shown.Run == x.Member.Incarnation || !hmac.Equal(stamp, x.seal(shown.Text())) {
+		return false
 	}
-	later := generation == x.generation && synced > x.startedAt || generation > x.generation && !x.renewed
-	if later && !slices.Contains(x.incarnations, incarnation) && hmac.Equal(stamp, x.seal(text)) {
-		x.reset(now, generation)
+	later := shown.After(x.Began()) && (shown.Generation == x.generation || !x.renewed)
+	if later && !slices.Contains(x.incarnations, shown.Run) {
+		x.reset(now, shown.Generation)
 	}
+	return !shown.After(x.mark(x.log.Synced()))
 }

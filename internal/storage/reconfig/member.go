@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
-	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
@@ -25,10 +24,9 @@ type member struct {
 	locating  bool
 	reporting int
 
-	inheriting bool
-	leaving    bool                // it drains, and has resigned
-	kept       partition.Map[flag] // its preference list has had this node, since forgetAt was set
-	forgetAt   peer.Time
+	leaving  bool                // it drains, and has resigned
+	kept     partition.Map[flag] // its preference list has had this node, since forgetAt was set
+	forgetAt peer.Time
 }
 
 // spoken is when this node last spoke with a partition's leader, and how soon it would again. The gap doubles.
@@ -49,8 +47,6 @@ const (
 	// neglect is when a keeper stops waiting for its leader to call.
 	neglect      = budget.Refresh * 5 / 2
 	maxReporting = 8
-	// A restarted node greets so many members, and lets them show that its disk is an old copy, before it hands off as an heir.
-	greeted = 16
 	// forgetAfter outlasts a night, in which preference lists reach twice as far.
 	forgetAfter = 24 * time.Hour
 )
@@ -72,14 +68,7 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 }
 
 func (m *member) work(now peer.Time) {
-	if m.readyAt == 0 {
-		m.greet(now)
-	}
 	m.readyAt, m.forgetAt = cmp.Or(m.readyAt, now), cmp.Or(m.forgetAt, now+forgetAfter)
-	if !m.inheriting && now >= m.readyAt+budget.Call {
-		m.inheriting = true
-		m.Index.Inherit()
-	}
 	if now >= m.forgetAt {
 		m.forget(now)
 	}
@@ -98,20 +87,6 @@ func (m *member) takeLeave() {
 			if bool(kept.Value) && !run.Value.History.Empty() {
 				m.untold.Set(run.Span, true)
 			}
-		}
-	}
-}
-
-// greet draws replies, and with them whatever stamps of its former run those members have.
-func (m *member) greet(now peer.Time) {
-	if m.Index.Stamp() == nil {
-		return
-	}
-	asked := map[peer.Contact]bool{}
-	for range greeted {
-		if to, ok := m.Overlay.RandomMember(); ok && !asked[to.Contact] {
-			asked[to.Contact] = true
-			rpc.Call(m.Calls, now, to.Contact, rpc.Greet, rpc.Raw{}, func(peer.Time, rpc.Raw, rpc.Reply) {})
 		}
 	}
 }

@@ -1,0 +1,22 @@
+# W12: a lone witness that is no keeper was missed
+
+**How it showed.** Found by an independent review of 7103b56. One laptop of 150 had talked to the lab machines, which were then all rolled back. It was in reach, and blobs got 404.
+
+**Cause.** A restarted keeper greeted 16 members, and a witness never called by itself. An old disk cannot know who its witnesses are. A late proof is of no use either, since the heirs have handed off by then.
+
+| Option | Verdict |
+|---|---|
+| The keeper greets everybody | About 800 bytes for each member (modelled), and no guest can be called. |
+| A witness calls when its view shows a restart | A laptop's view is up to two minutes old, and every reader would call every lab each morning. |
+| **The keeper says where its log began, and that spreads as a rumour** | Chosen. Only a node with a stamp from beyond that point calls, so a plain restart draws nobody. |
+
+**Fix.** Package `storage/witness`. Each node tells eight others. A guest asks for the news, and so does a node that has just started or has found a keeper again. The keeper waits six seconds for the calls.
+The rumour names no address, or any member could aim the witnesses at a victim, and false alarms about one keeper have a quota.
+
+**Cost.** Modelled: about 700 bytes sent by each node for one keeper's restart, and at most 12 KB at once and then 100 bytes a second. A guest that has talked to a keeper spends up to 170 bytes a second on asking,
+and a member gives turns so that guests cost it about 300. Readers may now send the greeting, whose body has changed.
+
+**What is left.** The news of thousands of restarts at once does not fit under the limit on maintenance, and any member can crowd it out with false news.
+A witness that is no keeper, is not greeted and does not call within the six seconds is then missed, as before. That is among the README's known issues, and `TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours` shows it.
+
+**Tests.** `witness_stories_test.go` in `internal/sim/storm`: a witness among 150 and 200 laptops, a guest, one that starts with the labs, and labs at new addresses. In most, gets begin as the labs start.
