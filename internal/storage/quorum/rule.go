@@ -3,6 +3,8 @@ package quorum
 import (
 	"math/bits"
 	"slices"
+
+	"driftwood/internal/peer"
 )
 
 // MinMembers is the size of the smallest configuration that records keys. Only the founder's is smaller.
@@ -30,6 +32,16 @@ func (c Config) Quorum() int {
 // Margin is how many of a quorum must be off its largest campus. It is zero unless the configuration is spread,
 // which means that without any one campus it still has a quorum on two.
 func (c Config) Margin() int { return c.rule().margin }
+
+// Lacks reports whether one crash could keep the configuration from being retired, which one more member on a campus would mend.
+// It is never retired without a member off its largest campus, so it must not have just one there.
+func (c Config) Lacks(campus peer.Campus) bool {
+	r := c.rule()
+	if r.size < 2 || len(r.campuses) != 2 || r.campuses[1].len() > 1 {
+		return false
+	}
+	return c.where(func(m Member) bool { return m.Campus == campus }) != r.campuses[0]
+}
 
 // rule says which sets of a configuration's members are quorums.
 type rule struct {

@@ -120,7 +120,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 			continue
 		}
 		helpers := r.present
-		if len(list) > 0 && list[0].ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
+		if len(list) > 0 && leaderOf(list).ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
 			helpers = x.real(c)
 		}
 		c.HandedOff |= x.writeOffs.gone.Among(c)

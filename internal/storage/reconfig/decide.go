@@ -44,7 +44,9 @@ func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
 	t := new(quorum.Tally)
 	for _, v := range p.votes {
 		for _, c := range proposals {
-			v.History = v.History.With(c)
+			if !v.History.Empty() { // or its floor would be the proposal's epoch, and overrule all that could open it
+				v.History = v.History.With(c)
+			}
 		}
 		t.Add(v)
 	}
@@ -201,6 +203,14 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 			next.Members = append(next.Members, f.report.member)
 		}
 	}
+	// One whose disk fails cannot report, but it may recover, and one death should not leave a doubt that outlasts that.
+	for _, k := range l.list {
+		current := pieces[0].history().Current().Members
+		i := slices.IndexFunc(current, func(m quorum.Member) bool { return m.ID == k.ID })
+		if k.Failing && i >= 0 && !hasID(next.Members, k.ID) && len(next.Members) < peer.WindowSize && next.Lacks(k.Campus) {
+			next.Members = append(next.Members, current[i])
+		}
+	}
 	for _, p := range pieces {
 		for _, v := range p.votes {
 			next.Epoch = max(next.Epoch, v.History.Newest().Epoch, v.MinEpoch)
@@ -260,7 +270,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		f := find(l.followers, m.ID)
 		if f != nil && f.report != nil && !f.report.keeper && !f.listed {
 			return true // it has resigned, and may be waiting to be switched off
-		} else if m != l.Index.Member && (f == nil || f.report == nil || f.report.member != m) {
+		} else if !slices.Contains(next.Members, m) && (f == nil || f.report == nil || f.report.member != m) {
 			dead++
 		}
 	}

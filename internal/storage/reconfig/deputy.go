@@ -2,23 +2,30 @@ package reconfig
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
+	greeting "driftwood/internal/storage/witness"
 )
 
 // A keeper in a crash loop stays first in its list, and never finishes a change. So the second keeper, its deputy,
 // leads as well when the first has kept restarting, or has left dead members in place: it may crash before it says a word.
+// A later keeper is a deputy too, while it has found all those ahead of it to be unfit.
 type deputy struct {
 	restartedAt peer.Time // when the leader was last seen to restart
 	troubledAt  peer.Time // since when either sign has shown, or zero
 	until       peer.Time // it stands in until then, or zero
 	restedAt    peer.Time // dead members may be beyond any leader's help, so they count again only from then
+
+	unfit   map[ring.ID]peer.Time // when each of the keepers just ahead last restarted, or left a greeting unanswered
+	probeAt peer.Time
 }
 
 const (
@@ -39,23 +46,92 @@ func (d *deputy) review(now peer.Time, hasDead bool) (changed bool) {
 	} else if now >= d.until {
 		d.until = 0
 	}
+	maps.DeleteFunc(d.unfit, func(_ ring.ID, at peer.Time) bool { return now-at >= standIn })
 	return was != (d.until != 0)
 }
 
-func (r *Reconfigurer) isDeputy(own placement.Range) bool {
-	return len(own.Keepers) > 1 && own.Keepers[1].ID == r.Self.ID
+// ahead lists the keepers before this node in a list, if it is near enough to the first to be believed as a leader.
+func (x *exchanger) ahead(own placement.Range) []peer.Info {
+	if rank := slices.IndexFunc(own.Keepers, func(k peer.Info) bool { return k.ID == x.Self.ID }); rank >= 0 && rank < mayLead {
+		return own.Keepers[:rank]
+	}
+	return nil
+}
+
+func withSoundDisks(keepers []peer.Info) []peer.Info {
+	return slices.DeleteFunc(slices.Clone(keepers), func(k peer.Info) bool { return k.Failing })
+}
+
+// leaderOf is the first keeper of a list whose journal does not fail, if one is near enough to the first to be believed.
+func leaderOf(list []peer.Info) peer.Info {
+	return append(withSoundDisks(list[:min(len(list), mayLead)]), list[0])[0]
+}
+
+// leads reports whether this node is a list's leader, or stands in for those ahead of it.
+func (r *Reconfigurer) leads(own placement.Range) bool {
+	if leaderOf(own.Keepers).ID == r.Self.ID {
+		return true
+	}
+	able := withSoundDisks(r.ahead(own))
+	fit := func(k peer.Info) bool { return r.deputy.unfit[k.ID] == 0 }
+	return r.deputy.until != 0 && len(able) > 0 && (len(able) == 1 || !slices.ContainsFunc(able, fit))
+}
+
+// watchLeaders reports whether this node should lead other lists than it does.
+func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
+	d := &r.deputy
+	changed = d.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected))
+	if d.troubledAt == 0 && d.until == 0 || now < d.probeAt {
+		return changed
+	}
+	d.probeAt = now + budget.Call
+	for _, k := range slices.Backward(r.justAhead()) { // a reply shows a restart by its stamp
+		rpc.Call(r.Calls, now, k.Contact, rpc.Greet, greeting.Hello, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+			if !reply.OK {
+				d.unfit[k.ID] = now
+			}
+		})
+		if d.unfit[k.ID] == 0 && !k.Failing {
+			break
+		}
+	}
+	return changed || d.until != 0
+}
+
+// justAhead lists the few keepers before this node on the ring, the nearest last.
+func (x *exchanger) justAhead() (longest []peer.Info) {
+	for _, own := range x.Role.Ranges() {
+		if ahead := x.ahead(own); len(ahead) > len(longest) {
+			longest = ahead
+		}
+	}
+	return longest
+}
+
+// isDeputy reports whether just one keeper that can sync is ahead of this node in a list, and which.
+func (x *exchanger) isDeputy(own placement.Range) (leader ring.ID, is bool) {
+	able := withSoundDisks(x.ahead(own))
+	if len(able) != 1 {
+		return 0, false
+	}
+	return able[0].ID, true
 }
 
 // Restarted is told when a node's messages show a new run.
 func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
-	if slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.isDeputy(own) && own.Keepers[0].ID == id }) {
-		r.deputy.restartedAt = now
+	if placement.Includes(r.justAhead(), id) {
+		r.deputy.unfit[id] = now
+	}
+	for _, own := range r.Role.Ranges() {
+		if leader, is := r.isDeputy(own); is && leader == id {
+			r.deputy.restartedAt = now
+		}
 	}
 }
 
 // neglected reports whether a range's newest configuration has more dead members than a leader would leave.
 func (r *Reconfigurer) neglected(own placement.Range) bool {
-	if !r.isDeputy(own) {
+	if _, is := r.isDeputy(own); !is {
 		return false
 	}
 	dead := r.countGone(r.Index.Vote(own.Last).History.Newest().Members)

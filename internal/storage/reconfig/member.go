@@ -125,8 +125,7 @@ func (m *member) report(now peer.Time) {
 			m.lookAt = now + budget.Call
 			return
 		}
-		leader := found.Keepers[0]
-		span := partition.LedFrom(first, leader.ID)
+		leader, span := leaderOf(found.Keepers), partition.LedFrom(first, found.Keepers[0].ID)
 		mine := m.compose(span, nil)
 		if m.spoken.At(first).gap == 0 { // if the guess is wrong, the next report makes up for it
 			mine = m.compose(span, m.knownTo(leader.ID, span))

@@ -48,6 +48,7 @@ type Stats struct {
 func New(parts Parts) *Reconfigurer {
 	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: newWriteOffs()}}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
+	r.deputy.unfit = map[ring.ID]peer.Time{}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Roll, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, r.Roll()) })
 	return r
@@ -65,7 +66,7 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 	old := r.leaders
 	r.leaders = nil
 	for _, own := range r.Role.Ranges() {
-		if own.Keepers[0].ID != r.Self.ID && (r.deputy.until == 0 || !r.isDeputy(own)) {
+		if !r.leads(own) {
 			continue
 		}
 		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, openedAt: now}
@@ -88,7 +89,7 @@ func (r *Reconfigurer) Beat(now peer.Time) {
 		r.resets, r.leaders, r.member.spoken = r.Index.Resets, nil, partition.Map[spoken]{}
 		r.Follow(now)
 	}
-	if r.deputy.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected)) {
+	if r.watchLeaders(now) {
 		r.takePosts(now)
 	}
 	for _, l := range r.leaders {
@@ -260,7 +261,7 @@ func (r *Reconfigurer) Missing() []ring.ID {
 func (r *Reconfigurer) Stats() Stats {
 	s := r.stats
 	for _, l := range r.leaders {
-		if l.list[0].ID != r.Self.ID { // it only stands in
+		if leaderOf(l.list).ID != r.Self.ID { // it only stands in
 			continue
 		}
 		s.Partitions += l.span.Len()

@@ -105,19 +105,22 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 // relieved reports whether a node that cannot sync should resign. As a leader it can tell nobody of a history,
 // and keeps the next keeper from its post. But disks fill together, and if all resigned no get would find a copy.
 // So it first says that it is failing, and goes only if enough others then do not. While several are failing,
-// the rest must be able to bear two crashes, for the configurations will have nobody else.
+// the rest must be able to bear two crashes, for the configurations will have nobody else. Nor does it go if the rest have just one
+// keeper off their largest campus, and it is a second.
 func (r *Role) relieved(now peer.Time) bool {
-	keepers, well, enough := r.env.Overlay.Keepers().List, 0, placement.SafeCopies
+	keepers, enough := r.env.Overlay.Keepers().List, placement.SafeCopies
+	var well quorum.Config
 	for _, k := range keepers {
 		switch {
 		case k.ID == r.env.Self.ID:
 		case k.Failing:
 			enough = quorum.BearsTwoCrashes
 		default:
-			well++
+			well.Members = append(well.Members, quorum.Member{Campus: k.Campus})
 		}
 	}
-	return well >= max(enough, len(keepers)/4) && (!r.current.Keeper || now-r.healthyAt > budget.Settle/2)
+	needed := len(well.Members) < peer.WindowSize && well.Lacks(r.env.Self.Campus)
+	return len(well.Members) >= max(enough, len(keepers)/4) && !needed && (!r.current.Keeper || now-r.healthyAt > budget.Settle/2)
 }
 
 // weigh lets a store say at once that it is full, and anything else only now and then.

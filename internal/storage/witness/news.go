@@ -59,6 +59,9 @@ type greeting struct {
 func (m greeting) Write(w *wire.Writer) { w.Flags(m.reply, m.withNews); m.news.Write(w) }
 func (m *greeting) Read(r *wire.Reader) { r.Flags(&m.reply, &m.withNews); m.news.Read(r) }
 
+// Hello is a greeting that only draws a reply.
+var Hello rpc.Message = greeting{reply: true}
+
 // answer is the reply to a greeting. It is empty unless that asked for the news.
 type answer struct {
 	pause time.Duration // before the next such call

@@ -176,7 +176,7 @@ func (s *Service) testify(now peer.Time, r restart, until peer.Time, search bool
 	}
 	call := func(now peer.Time, to peer.Contact) {
 		before, _ := s.Calls.LastRun(r.ID)
-		rpc.Call(s.Calls, now, to, rpc.Greet, greeting{reply: true}, func(now peer.Time, _ answer, reply rpc.Reply) {
+		rpc.Call(s.Calls, now, to, rpc.Greet, Hello, func(now peer.Time, _ answer, reply rpc.Reply) {
 			if !reply.OK {
 				again(now)
 				return
