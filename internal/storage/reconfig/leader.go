@@ -246,8 +246,12 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	if f.agrees(mine) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
 		f.tries, f.floor = 0, floor
 	}
+	isFounder := func(h quorum.History) bool {
+		return len(h.Current().Members) == 1 && h.Current().Members[0].ID == f.ID
+	}
 	f.notUntil = now + min(budget.Beat<<min(f.tries, 8)-budget.Beat, budget.Refresh)
 	switch {
+	case !f.silent && theirs.catchingUp && l.anyHistory(l.span, isFounder): // it may only have asked a witness too early
 	case !f.silent && theirs.catchingUp: // it reports by itself once it has
 		f.notUntil += budget.Settle / 2
 	case f.silent && f.listed:
