@@ -66,6 +66,9 @@ func (k Key) IsNote() bool {
 	return mark == sharedMark || mark == exclusiveMark
 }
 
+// IsClaim reports whether the key is a note's whose label belongs to its first author.
+func (k Key) IsClaim() bool { return string(k[markAt:authorAt]) == exclusiveMark }
+
 // Author is the member that filed the note with this key.
 func (k Key) Author() ring.ID { return ring.ID(binary.BigEndian.Uint64(k[authorAt:])) }
 

@@ -8,7 +8,7 @@ import (
 	"driftwood/internal/storage/budget"
 )
 
-// A node without them would sign a second claim, for it knows of no first.
+// A node without them is no keeper of the label. And one that has them cannot tell, alone, that a title is free.
 func TestOnlyANodeWithTheLabelsRecordsIsAWitness(t *testing.T) {
 	b := newBench()
 	founder, stranger, author := b.hosts[0], b.hosts[1], b.hosts[2]
@@ -18,11 +18,12 @@ func TestOnlyANodeWithTheLabelsRecordsIsAWitness(t *testing.T) {
 		}
 		return frame
 	}
-	claim := blob.LabelFor(blob.ExclusivePrefix + "title").FirstKey(author.self.ID)
-	for _, to := range []*host{founder, stranger} {
-		author.env.Calls.Tell(b.now, to.self.Contact, rpc.Attest, rpc.Key(claim))
-	}
-	if b.run(budget.Beat); founder.signed != 1 || stranger.signed != 0 {
-		t.Errorf("the founder has signed %d times, and the stranger %d", founder.signed, stranger.signed)
+	for _, label := range []string{"editions", blob.ExclusivePrefix + "title"} { // of which the founder signs only the first
+		for _, to := range []*host{founder, stranger} {
+			author.env.Calls.Tell(b.now, to.self.Contact, rpc.Attest, rpc.Key(blob.LabelFor(label).FirstKey(author.self.ID)))
+		}
+		if b.run(budget.Call); founder.signed != 1 || stranger.signed != 0 {
+			t.Errorf("after %s the founder has signed %d times, and the stranger %d", label, founder.signed, stranger.signed)
+		}
 	}
 }

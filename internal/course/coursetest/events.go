@@ -66,7 +66,7 @@ func (n *network) TakeDown(keys ...blob.Key) {
 	}
 }
 
-// Revoke expels a member. It can still post, as if a keeper helped it.
+// Revoke expels a member. Its notes find no witnesses from now on.
 func (n *network) Revoke(id ring.ID) { n.change(func() { n.revoked[id] = time.Now() }) }
 
 // RevokedAt implements names.Node.
@@ -83,3 +83,6 @@ func (n *network) LastWriteOff() (at time.Time) {
 
 // NetworkTime implements names.Node.
 func (n *network) NetworkTime() time.Time { return time.Now() }
+
+// RevokeAsOf is Revoke by an authority whose clock says that.
+func (n *network) RevokeAsOf(id ring.ID, date time.Time) { n.change(func() { n.revoked[id] = date }) }

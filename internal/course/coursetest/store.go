@@ -162,7 +162,7 @@ func (s *Store) TakenDown(_ context.Context, key blob.Key) (bool, error) {
 func (s *Store) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
 	key := blob.NoteKey(blob.NewNote(blob.LabelFor(label), s.author, serial, text))
 	return s.do(ctx, Call{Method: "PostNote", Key: key, Label: label}, func() error {
-		if !blob.MayFile(key, s.author, func(from blob.Key) blob.Key { return append(s.page(from), blob.Key{})[0] }) {
+		if !s.revoked[s.author].IsZero() || !blob.MayFile(key, s.author, func(from blob.Key) blob.Key { return append(s.page(from), blob.Key{})[0] }) {
 			return client.ErrRetryLater
 		}
 		return s.keep(key, text)

@@ -151,8 +151,10 @@ func TestAClaimMadeBehindACutIsAmbiguousUntilTheAuthoritySettlesIt(t *testing.T)
 			alice, mallory := w.member(true), w.member(true)
 			hers := w.publish(alice, algebra, 1).Name
 			w.Outage(w.Keys()...)
+			w.expectAt(alice, algebra, 1, false)
+			w.WriteOff() // without which it is refused
 			w.publish(mallory, algebra, 66)
-			w.expectAt(alice, algebra, 1, false) // a node that has served hers keeps to it
+			w.expectAt(alice, algebra, 1, true) // a node that has served hers keeps to it
 			w.Return()
 			w.expectAt(alice, algebra, 1, true)
 			if err := w.expectError(algebra, client.ErrConflict); !strings.Contains(err.Error(), hers.String()) {
@@ -275,7 +277,11 @@ func TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem(t *testing.T) {
 					alice = w.machine(alice.Self)
 				}
 				alice.Node = wrongClock{w.Store, c.after}
-				corrected := w.publish(alice, algebra, 4)
+				asked := algebra
+				if c.otherMachine && !c.writeOff { // it cannot tell that the title is its own
+					asked = last.Name
+				}
+				corrected := w.publish(alice, asked, 4)
 				w.Return()
 				w.expect(algebra, 4)
 				if next := w.publish(alice, algebra, 5); corrected.Number <= last.Number || next.Number != corrected.Number+1 {

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/due"
 )
 
 const (
@@ -22,6 +26,8 @@ const (
 	maxJump = 0xF000_0000
 )
 
+var errPublishLate = fmt.Errorf("%w: the edition could not be stored in time, though it may yet be seen: publish it again", client.ErrRetryLater)
+
 // Publish makes key the newest edition of this member's course. A bare name also claims the title.
 // The claim and the edition are put even if they are there already, so that each has three copies now.
 func (g *Registry) Publish(ctx context.Context, asked Name, key blob.Key) (Resolved, error) {
@@ -31,112 +37,193 @@ func (g *Registry) Publish(ctx context.Context, asked Name, key blob.Key) (Resol
 	if asked.Qualified && asked.Publisher != g.Self.ID {
 		return Resolved{}, fmt.Errorf("%w: only its own publisher's node can sign for %s", client.ErrForbidden, asked)
 	}
-	g.signing.Lock()
-	defer g.signing.Unlock()
+	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx)+diskLimit, errPublishLate)
+	defer cancel()
+	turn := g.signing[blob.KeyOf([]byte(asked.Title))[0]]
+	if turn.Acquire(ctx, 1) != nil {
+		return Resolved{}, context.Cause(ctx)
+	}
+	var edition Resolved
+	done := make(chan error, 1)
+	go func() { // a put cannot be called off, and the next edition waits for it
+		defer turn.Release(1)
+		var err error
+		edition, err = g.publish(ctx, asked, key)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return edition, err
+	case <-ctx.Done():
+		return Resolved{}, context.Cause(ctx)
+	}
+}
+
+// survey is what the network says of a course before an edition is signed.
+type survey struct{ claims, editions, numbers course.Listing }
+
+// publish has the edition's number stored before the edition. One that is refused may still turn up,
+// and whoever signs the next, on any machine, then knows to count higher.
+func (g *Registry) publish(ctx context.Context, asked Name, key blob.Key) (Resolved, error) {
+	name := asked.by(g.Self.ID)
+	var s survey
+	var lists sync.WaitGroup
+	own := func(label string) course.Listing {
+		return patiently(ctx, func(ctx context.Context) course.Listing { return g.list(ctx, label, name.Publisher) })
+	}
+	lists.Go(func() { s.editions = own(editionsLabel(name.Title)) })
+	lists.Go(func() { s.numbers = own(numbersLabel(name.Title)) })
 	if !asked.Qualified {
-		if err := g.claim(ctx, asked.Title); err != nil {
+		s.claims = g.listAuthors(ctx, claimsLabel(name.Title))
+	}
+	lists.Wait()
+	if !asked.Qualified {
+		if err := g.prepareClaim(ctx, name.Title, s.claims); err != nil {
 			return Resolved{}, err
 		}
 	}
-	r, complete, err := g.nextRecord(ctx, asked.by(g.Self.ID), key)
+	r, err := g.nextRecord(ctx, name, key, s)
 	if err != nil {
 		return Resolved{}, err
 	}
-	if err := g.Store.PostNote(ctx, editionsLabel(asked.Title), r.Number, r.note); err != nil {
-		return Resolved{}, fmt.Errorf("store the edition's record: %w", err)
+	var posts errgroup.Group
+	posts.Go(func() error { return g.post(ctx, numbersLabel(name.Title), r.Number, nil) })
+	if !asked.Qualified {
+		posts.Go(func() error { return g.post(ctx, claimsLabel(name.Title), 0, nil) })
+	}
+	if err := posts.Wait(); err != nil {
+		return Resolved{}, err
+	}
+	if err := g.post(ctx, editionsLabel(name.Title), r.Number, r.note); err != nil {
+		return Resolved{}, err
 	}
 	_, err = g.serve(ctx, asked, r)
-	return Resolved{r.Edition, complete}, err
+	return Resolved{r.Edition, s.complete()}, err
+}
+
+func (s survey) complete() bool { return s.editions.Complete && s.numbers.Complete }
+
+func (g *Registry) post(ctx context.Context, label string, serial uint32, text []byte) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if err := g.Store.PostNote(ctx, label, serial, text); err != nil {
+		return fmt.Errorf("store the note %s: %w", label, err)
+	}
+	return nil
+}
+
+// patiently lists until a quorum has answered, or quorumPatience has passed.
+func patiently(ctx context.Context, list func(context.Context) course.Listing) (listing course.Listing) {
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	_, _ = client.Retry(ctx, quorumPatience-time.Second, func() (struct{}, error) {
+		again := list(ctx)
+		if again.Final() {
+			listing = again
+			return struct{}{}, nil
+		}
+		if listing.Keys = append(listing.Keys, again.Keys...); !again.Time.IsZero() {
+			listing.Time = again.Time
+		}
+		return struct{}{}, client.ErrRetryLater
+	})
+	if !listing.Final() {
+		slices.SortFunc(listing.Keys, blob.Key.Compare)
+		listing.Keys = slices.Compact(listing.Keys)
+	}
+	return listing
+}
+
+func (g *Registry) listAuthors(ctx context.Context, label string) course.Listing {
+	return patiently(ctx, func(ctx context.Context) course.Listing { return course.ListAuthors(ctx, g.Store, label) })
 }
 
 // nextRecord returns a record of key whose number is above that of every other edition of the course.
 //
-// Editions may be out of sight: for now if the listing is incomplete, or until machines return that
-// were written off. The number then jumps to the time in Unix seconds. No earlier edition can have
-// counted that far, whichever machine signed it.
-func (g *Registry) nextRecord(ctx context.Context, name Name, key blob.Key) (r record, complete bool, err error) {
-	var listing course.Listing
-	_, _ = client.Retry(ctx, quorumPatience, func() (struct{}, error) { // it goes on without a quorum
-		if listing = g.list(ctx, editionsLabel(name.Title), name.Publisher); !listing.Complete {
-			return struct{}{}, client.ErrRetryLater
-		}
-		return struct{}{}, nil
-	})
+// Editions may be out of sight: for now if a listing is incomplete, or until machines return that
+// were written off. The number then jumps to the time in Unix seconds, by the keepers' clocks. No earlier
+// edition can have counted that far, whichever machine signed it.
+func (g *Registry) nextRecord(ctx context.Context, name Name, key blob.Key, s survey) (record, error) {
 	served, err := g.recall(ctx, servedSlot(name))
 	if err != nil {
-		return record{}, false, err
+		return record{}, err
 	}
 	signed, err := g.recall(ctx, signedSlot(name.Title))
 	if err != nil {
-		return record{}, false, err
+		return record{}, err
 	}
-	online, cancel := context.WithTimeout(ctx, readLimit)
-	defer cancel()
-	newest, sure := g.newest(online, name, listing, served)
-	if signed.newerThan(newest) {
-		newest = signed
-	}
-	highest := newest.Number
-	for _, listed := range listing.By(name.Publisher) { // those that are lost too
+	highest := max(served.Number, signed.Number)
+	for _, listed := range slices.Concat(s.editions.By(name.Publisher), s.numbers.By(name.Publisher)) { // those that are lost too
 		if listed.Serial() <= maxJump {
 			highest = max(highest, listed.Serial())
 		}
 	}
 
-	now, writeOff := g.Node.NetworkTime(), numberAt(g.Node.LastWriteOff())
-	switch {
+	now, writeOff := g.timeOf(s.editions), numberAt(g.Node.LastWriteOff())
+	switch jump := !s.complete() || highest < writeOff; {
 	case highest == math.MaxUint32:
-		return record{}, false, fmt.Errorf("%w: %s has run out of edition numbers: choose another name", client.ErrConflict, name)
-	case !listing.Complete || highest < writeOff:
+		return record{}, fmt.Errorf("%w: %s has run out of edition numbers: choose another name", client.ErrConflict, name)
+	case jump && s.editions.Time.IsZero():
+		return record{}, fmt.Errorf("%w: too few machines answer to number the next edition of %s", client.ErrRetryLater, name)
+	case jump:
 		highest = max(highest, writeOff, numberAt(now))
-	case sure && newest.exists() && newest.Key == key:
-		return newest, true, nil
+	default:
+		online, cancel := context.WithTimeout(ctx, readLimit)
+		defer cancel()
+		if newest, sure := g.newest(online, name, s.editions, served); sure && newest.exists() && newest.Number == highest && newest.Key == key {
+			return newest, nil
+		}
 	}
-	r = sign(g.Self, Edition{name, highest + 1, key, now})
+	r := sign(g.Self, Edition{name, highest + 1, key, now})
 	_, err = g.advance(ctx, signedSlot(name.Title), r)
-	return r, listing.Complete, err
+	return r, err
+}
+
+func (g *Registry) timeOf(listing course.Listing) time.Time {
+	if listing.Time.IsZero() {
+		return g.Node.NetworkTime()
+	}
+	return listing.Time
 }
 
 func numberAt(t time.Time) uint32 { return uint32(min(max(t.Unix(), 0), maxJump)) }
 
-// claim takes a title. Keepers refuse a second claim, but two at once could each reach some of them
-// first. So a claimant posts its intent before it looks for rivals: of two, at least one gives way.
-func (g *Registry) claim(ctx context.Context, title string) error {
-	isOwn, err := g.checkClaims(ctx, title)
-	if err == nil && !isOwn {
-		err = g.announce(ctx, title)
-	}
-	if err != nil {
-		return err
-	}
-	if err := g.Store.PostNote(ctx, claimsLabel(title), 0, nil); err != nil {
-		return fmt.Errorf("store the claim to %s: %w", title, err)
-	}
-	return nil
-}
-
-// checkClaims reports whether this member has claimed a title, and fails if only another has.
-func (g *Registry) checkClaims(ctx context.Context, title string) (isOwn bool, err error) {
-	claimants, _ := g.claimants(ctx, title)
+// prepareClaim fails unless a title is this member's, or a quorum says that it is free.
+func (g *Registry) prepareClaim(ctx context.Context, title string, claims course.Listing) (err error) {
+	claimants := g.claimants(ctx, claims)
 	if len(claimants) == 0 {
 		claimants, err = g.rememberedOwner(ctx, title)
 	}
-	if isOwn = slices.Contains(claimants, g.Self.ID); !isOwn && len(claimants) > 0 {
-		err = fmt.Errorf("%w by %s@%s: choose another, or publish as %[2]s@%[4]s", client.ErrConflict, title, claimants[0], g.Self.ID)
+	switch {
+	case err != nil, slices.Contains(claimants, g.Self.ID):
+		return err
+	case len(claimants) > 0:
+		return fmt.Errorf("%w by %s@%s: choose another, or publish as %[2]s@%[4]s", client.ErrConflict, title, claimants[0], g.Self.ID)
+	case !claims.Final():
+		return g.unsureIfFree(title)
 	}
-	return isOwn, err
+	return g.announce(ctx, title, g.timeOf(claims))
+}
+
+func (g *Registry) unsureIfFree(title string) error {
+	return fmt.Errorf("%w: too few machines answer to say whether %s is taken: try later, or publish as %[2]s@%s", client.ErrRetryLater, title, g.Self.ID)
 }
 
 // announce posts an intent, which is an empty note whose serial is its time, and fails if it has a rival.
-func (g *Registry) announce(ctx context.Context, title string) error {
-	now := g.Node.NetworkTime()
-	if err := g.Store.PostNote(ctx, intentsLabel(title), numberAt(now), nil); err != nil {
-		return fmt.Errorf("store the claim to %s: %w", title, err)
+// Keepers refuse a second claim, but two at once could each reach some of them first. Of two intents, at least one gives way.
+func (g *Registry) announce(ctx context.Context, title string, now time.Time) error {
+	if err := g.post(ctx, intentsLabel(title), numberAt(now), nil); err != nil {
+		return err
 	}
-	for _, key := range course.ListAuthors(ctx, g.Store, intentsLabel(title)).Keys {
+	intents := g.listAuthors(ctx, intentsLabel(title))
+	for _, key := range intents.Keys {
 		if age := now.Sub(time.Unix(int64(key.Serial()), 0)); key.Author() != g.Self.ID && age.Abs() < intentLifetime {
 			return fmt.Errorf("%w: %s is claiming it just now: choose another, or try again in %v", client.ErrConflict, key.Author(), intentLifetime)
 		}
+	}
+	if !intents.Final() {
+		return g.unsureIfFree(title)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ const purpose = "course record 2"
 
 // The labels of a title's notes. Each note's key names its author, so publishers share them.
 func editionsLabel(title string) string { return "course/" + title }
+func numbersLabel(title string) string  { return "number/" + title }
 func intentsLabel(title string) string  { return "intent/" + title }
 func claimsLabel(title string) string   { return blob.ExclusivePrefix + "course/" + title }
 

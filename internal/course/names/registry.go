@@ -7,9 +7,12 @@ package names
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/memo"
 	"driftwood/internal/member"
@@ -38,22 +41,18 @@ type Config struct {
 type Registry struct {
 	Config
 	memory  memory
-	recent  *memo.Table[Name, lookup]
-	signing sync.Mutex // so that two editions from this node get different numbers
+	lookups singleflight.Group
+	recent  *memo.Table[Name, Name]  // what lookups that were not confirmed have lately led to
+	signing [256]*semaphore.Weighted // by title, so that two editions from this node get different numbers
 }
 
 // New returns a Registry that remembers what any earlier one in config.Dir has served.
 func New(config Config) *Registry {
-	return &Registry{Config: config, memory: newMemory(config.Dir), recent: memo.New[Name, lookup](recentNames, recentLifetime)}
-}
-
-// verify returns the record in a note, or none if it was signed after its publisher was expelled.
-func (g *Registry) verify(note []byte) record {
-	r := parseRecord(g.Self.Network, note)
-	if revoked := g.Node.RevokedAt(r.Name.Publisher); !revoked.IsZero() && !r.Time.Before(revoked) {
-		return record{}
+	g := &Registry{Config: config, memory: newMemory(config.Dir), recent: memo.New[Name, Name](recentNames, recentLifetime)}
+	for i := range g.signing {
+		g.signing[i] = semaphore.NewWeighted(1)
 	}
-	return r
+	return g
 }
 
 // The slots of the memory. Each holds a record.
@@ -61,13 +60,29 @@ func servedSlot(name Name) string    { return "served " + name.String() } // the
 func ownerSlot(title string) string  { return "owner " + title }          // any by the title's owner
 func signedSlot(title string) string { return "signed " + title }         // the last signed, even in vain
 
+// recall returns a slot's record, unless its note has been taken down since.
 func (g *Registry) recall(ctx context.Context, slot string) (record, error) {
 	note, err := g.memory.get(ctx, slot)
-	return g.verify(note), err
+	r := parseRecord(g.Self.Network, note)
+	if r.exists() && g.isTakenDown(ctx, r.noteKey()) {
+		return record{}, err
+	}
+	return r, err
 }
 
 // advance remembers r unless the slot has a newer record, and returns the newer of the two.
 func (g *Registry) advance(ctx context.Context, slot string, r record) (record, error) {
-	note, err := g.memory.replace(ctx, slot, r.note, func(old []byte) bool { return r.newerThan(g.verify(old)) })
-	return g.verify(note), err
+	note, err := g.memory.replace(ctx, slot, r.note, func(note []byte) bool {
+		old := parseRecord(g.Self.Network, note)
+		return r.newerThan(old) || old.newerThan(r) && g.isTakenDown(ctx, old.noteKey())
+	})
+	return parseRecord(g.Self.Network, note), err
+}
+
+// isTakenDown goes by the orders that this node has. In doubt, a note stands.
+func (g *Registry) isTakenDown(ctx context.Context, key blob.Key) bool {
+	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+	defer cancel()
+	gone, _ := g.Store.TakenDown(ctx, key)
+	return gone
 }

@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// Of the API's ten seconds, the network may take most. The rest is for the disk.
-	searchLimit, resolveLimit = 8 * time.Second, 9500 * time.Millisecond
+	// Of the API's ten seconds, the network may take most (due.Step). These are for the disk, and for a node that has just woken to fetch its orders.
+	diskLimit, ordersLimit = 1500 * time.Millisecond, 250 * time.Millisecond
 	// readLimit is how long one record is waited for, before an older one is tried.
 	readLimit = 3 * time.Second
-	// recentLifetime spares a burst of range requests, or the listing of a tree, a lookup apiece.
+	// recentLifetime spares a burst of range requests, or the listing of a tree, a slow lookup apiece while the name is in doubt.
 	recentLifetime = 2 * time.Second
 	recentNames    = 1024
 )
@@ -31,17 +31,11 @@ type Resolved struct {
 	Confirmed bool // no newer edition had been acknowledged when the lookup began
 }
 
-// lookup is what the network lately said of a name. The edition itself is in the memory.
-type lookup struct {
-	name      Name // qualified
-	confirmed bool
-}
-
 // Resolve looks a name up.
 func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
-	ctx, cancel := context.WithTimeout(ctx, resolveLimit)
+	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx)+diskLimit)
 	defer cancel()
-	online, cancel := context.WithTimeout(ctx, min(searchLimit, due.Step(ctx)))
+	online, cancel := context.WithTimeout(ctx, due.Step(ctx))
 	defer cancel()
 
 	// The editions are listed while the owner is looked for. They are usually all the owner's.
@@ -67,30 +61,48 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 	newest, sure := g.newest(online, name, listing, served)
 	confirmed := sure && ownerIsSure
 	if !newest.exists() {
-		return Resolved{}, absent(name, confirmed)
+		if len(listing.By(name.Publisher)) > 0 { // it is known, and may come into reach
+			listing.Gap = nil
+		}
+		return Resolved{}, absent(name, confirmed, listing.Gap)
 	}
 	if newest, err = g.serve(ctx, asked, newest); err != nil {
 		return Resolved{}, err
 	}
-	g.recent.Put(asked, lookup{name, confirmed}, 1)
+	if !confirmed && !listing.Final() {
+		g.recent.Put(asked, name, 1)
+	}
 	return Resolved{newest.Edition, confirmed}, nil
 }
 
-// Recent is Resolve, but may go by a lookup that ended up to two seconds ago.
+// Recent is Resolve for bursts of calls, which share their lookups. Only one that began after a call can confirm it.
+// One that was not confirmed stands for two seconds.
 func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
-	if last, ok := g.recent.Get(asked); ok {
-		ctx, cancel := context.WithTimeout(ctx, resolveLimit)
+	if name, ok := g.recent.Get(asked); ok {
+		ctx, cancel := context.WithTimeout(ctx, diskLimit)
 		defer cancel()
-		if served, err := g.recall(ctx, servedSlot(last.name)); err != nil || served.exists() {
-			return Resolved{served.Edition, last.confirmed}, err
+		if served, err := g.recall(ctx, servedSlot(name)); err != nil || served.exists() {
+			return Resolved{Edition: served.Edition}, err
 		}
 	}
-	return g.Resolve(ctx, asked)
+	for waited := false; ; waited = true {
+		own := false
+		result, err, _ := g.lookups.Do(asked.String(), func() (any, error) {
+			own = true
+			return g.Resolve(context.WithoutCancel(ctx), asked)
+		})
+		if found := result.(Resolved); own || waited || !found.Confirmed && !errors.Is(err, client.ErrNotFound) {
+			return found, err
+		}
+	}
 }
 
-func absent(name Name, sure bool) error {
-	if sure {
+func absent(name Name, sure bool, gap error) error {
+	switch {
+	case sure:
 		return fmt.Errorf("%w: no course is named %s", client.ErrNotFound, name)
+	case gap != nil:
+		return fmt.Errorf("no edition of %s is known: %w", name, gap)
 	}
 	return fmt.Errorf("%w: no edition of %s is in reach, and too few machines answer to say that there is none", client.ErrRetryLater, name)
 }
@@ -103,11 +115,7 @@ func (g *Registry) serve(ctx context.Context, asked Name, r record) (record, err
 			return record{}, err
 		}
 	}
-	newest, err := g.advance(ctx, servedSlot(r.Name), r)
-	if err == nil && !newest.exists() { // its publisher was revoked this very moment
-		err = absent(asked, false)
-	}
-	return newest, err
+	return g.advance(ctx, servedSlot(r.Name), r)
 }
 
 // list takes a listing that failed for one that shows nothing and proves nothing.
@@ -132,7 +140,7 @@ func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing
 		cancel()
 		if err != nil && !errors.Is(err, client.ErrGone) {
 			sure = false
-		} else if r := g.verify(note); r.Name == name && r.noteKey() == key && r.newerThan(newest) {
+		} else if r := parseRecord(g.Self.Network, note); r.Name == name && r.noteKey() == key && r.newerThan(newest) {
 			newest = r
 		}
 	}
@@ -142,7 +150,8 @@ func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing
 // owner returns the one member that claims a title. Among rivals that is the one whose course this node has
 // served, so that a later claim takes nothing from those who use the first.
 func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.ID, sure bool, err error) {
-	claimants, sure := g.claimants(online, title)
+	claims := course.ListAuthors(online, g.Store, claimsLabel(title))
+	claimants, sure := g.claimants(ctx, claims), claims.Complete
 	remembered, err := g.rememberedOwner(ctx, title)
 	if err != nil {
 		return 0, false, err
@@ -156,7 +165,7 @@ func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.
 	}
 	switch len(claimants) {
 	case 0:
-		return 0, false, absent(Name{Title: title}, sure)
+		return 0, false, absent(Name{Title: title}, sure, claims.Gap)
 	case 1:
 		return claimants[0], sure, nil
 	}
@@ -171,12 +180,13 @@ func (g *Registry) isRevoked(id ring.ID) bool { return !g.Node.RevokedAt(id).IsZ
 
 // rememberedOwner returns whose course this node has served under a bare title, if anybody's.
 func (g *Registry) rememberedOwner(ctx context.Context, title string) ([]ring.ID, error) {
-	r, err := g.recall(ctx, ownerSlot(title))
+	note, err := g.memory.get(ctx, ownerSlot(title))
+	r := parseRecord(g.Self.Network, note)
 	if !r.exists() {
 		return nil, err
 	}
 	claim := blob.NoteKey(blob.NewNote(blob.LabelFor(claimsLabel(title)), r.Name.Publisher, 0, nil))
-	if gone, _ := g.Store.TakenDown(ctx, claim); gone {
+	if g.isTakenDown(ctx, claim) {
 		return nil, nil
 	}
 	return []ring.ID{r.Name.Publisher}, nil
@@ -184,12 +194,11 @@ func (g *Registry) rememberedOwner(ctx context.Context, title string) ([]ring.ID
 
 // claimants returns the authors of the notes under a title's label of claims. Their keys say all, so
 // a claim holds even if every copy of its note is lost.
-func (g *Registry) claimants(ctx context.Context, title string) (authors []ring.ID, complete bool) {
-	listing := course.ListAuthors(ctx, g.Store, claimsLabel(title))
-	for _, key := range listing.Keys {
-		if gone, _ := g.Store.TakenDown(ctx, key); !gone { // in doubt, it stands
+func (g *Registry) claimants(ctx context.Context, claims course.Listing) (authors []ring.ID) {
+	for _, key := range claims.Keys {
+		if !slices.Contains(authors, key.Author()) && !g.isTakenDown(ctx, key) {
 			authors = append(authors, key.Author())
 		}
 	}
-	return slices.Compact(authors), listing.Complete
+	return authors
 }

@@ -1,10 +1,13 @@
 package blobs
 
 import (
+	"slices"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/partition"
 )
 
@@ -32,16 +35,32 @@ func (p *put) attest(now peer.Time, first, reserve rpc.Contacts) {
 	poll.startWith(now, first, reserve)
 }
 
+// claimPatience ends a witness's own listing before its caller gives up.
+const claimPatience = budget.Call - budget.Answer
+
 // serveAttest signs the key of a note for its author. Only a node that has the records of the label's partition
 // does, since another would not know of an earlier claim.
 func (s *Service) serveAttest(now peer.Time, from peer.Identity, m rpc.Key, respond rpc.Respond) {
 	key := blob.Key(m)
 	b := ballot{leads: s.leads(key)}
+	_, filed := s.Index.Get(key)
 	switch {
 	case !key.IsNote() || !s.Index.MayFile(key, from.ID):
 		s.Budget.Complain(now, from.ID, "it files a note as another member, or claims what another has claimed")
-	case !s.Index.Vote(partition.Of(key)).History.Empty():
+	case s.Index.Vote(partition.Of(key)).History.Empty():
+	case !key.IsClaim() || filed:
 		b.rider = s.Notary.Sign(key)
+	case s.Budget.Grant(now, from.ID, budget.Claims, 1):
+		// This node may be cut off, or no longer one of the label's keepers, so its own records do not show that the label is free.
+		s.List(now, key.Label().FirstKey(0), claimPatience, func(now peer.Time, page Page, _ error) {
+			if (page.Complete || page.Gap != nil) && blob.MayFile(key, from.ID, func(from blob.Key) blob.Key {
+				return append(blob.NotesPage(from, slices.Clone(page.Keys)), blob.Key{})[0]
+			}) {
+				b.rider = s.Notary.Sign(key)
+			}
+			s.cast(now, key, b, respond)
+		})
+		return
 	}
 	s.cast(now, key, b, respond)
 }

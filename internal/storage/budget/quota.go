@@ -32,6 +32,8 @@ const (
 	Referrals
 	// Alarms is the times that a keeper is called on the rumour that it has restarted. Any member can start one.
 	Alarms
+	// Claims is the labels that are listed for a publisher, to see whether they are free.
+	Claims
 	// Complaints is the times that a member is named in the log.
 	Complaints
 
@@ -54,6 +56,7 @@ var quotaRules = [quotas]struct {
 	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
 	Alarms:        {peer.Allowance{Rate: 1.0 / 60, Burst: 3}, ""},
+	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 }
 
