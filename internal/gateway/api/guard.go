@@ -35,14 +35,14 @@ func (s *Server) admit(r *http.Request, forPages bool) error {
 		return Errorf(client.ErrForbidden, "this node does not answer to the name %.100q: use 127.0.0.1 or localhost, or send its token", r.Host)
 	}
 	// A proxy's client chooses the Host.
-	if IsForwarded(r) && !isForwardedFromLoopback(r) {
+	if isForwarded(r) && !isForwardedFromLoopback(r) {
 		return errNeedsToken
 	}
 	return nil
 }
 
-// IsForwarded reports whether a proxy says that it has passed the request on.
-func IsForwarded(r *http.Request) bool {
+// isForwarded reports whether a proxy says that it has passed the request on.
+func isForwarded(r *http.Request) bool {
 	for name := range r.Header {
 		if name == "Forwarded" || name == "Via" || name == "X-Real-Ip" || strings.HasPrefix(name, "X-Forwarded-") {
 			return true
@@ -105,7 +105,7 @@ func (s *Server) admitChange(r *http.Request) error {
 	switch {
 	case s.hasToken(r):
 		return nil
-	case IsForwarded(r): // the socket is the proxy's
+	case isForwarded(r): // the socket is the proxy's
 		return errNeedsToken
 	case known != nil && known.Load():
 		return nil

@@ -206,10 +206,10 @@ func write(w http.ResponseWriter, status int, message any) {
 }
 
 // actionFor hands the client's token back with the link, since git-lfs would not send it there.
-// But not if a proxy may have taken off TLS without saying so.
+// But only into a link with TLS: a proxy may have taken that off without saying so.
 func actionFor(r *http.Request, oid string) action {
 	a := action{Href: api.BaseURL(r) + "/lfs/objects/" + oid}
-	if token := r.Header.Get("Authorization"); token != "" && (strings.HasPrefix(a.Href, "https:") || !api.IsForwarded(r)) {
+	if token := r.Header.Get("Authorization"); token != "" && strings.HasPrefix(a.Href, "https:") {
 		a.Header = map[string]string{"Authorization": token}
 	}
 	return a

@@ -17,7 +17,7 @@ func TestALinkCarriesTheTokenOnlyWhereThatIsSafe(t *testing.T) {
 	if got := ask("X-Forwarded-For", "127.0.0.1", "X-Forwarded-Proto", "https"); !strings.Contains(got, "https://") || !strings.Contains(got, "sesame") {
 		t.Error(got)
 	}
-	if got := ask("X-Forwarded-For", "127.0.0.1"); !strings.Contains(got, "http://") || strings.Contains(got, "sesame") {
+	if got := ask(); !strings.Contains(got, "http://") || strings.Contains(got, "sesame") {
 		t.Error(got)
 	}
 }

@@ -125,3 +125,19 @@ func TestPublishedPageCannotReachTheAPI(t *testing.T) {
 		t.Fatalf("a get of what the page tried to put gave %v", err)
 	}
 }
+
+func TestPublisherNamesACourseInAGap(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 4)
+	network.Put(network.Nodes()[0], nil)
+
+	page := openPage(t, network.Nodes()[0].Client.URL("/"))
+	page.await(`const real = fetch, gap = JSON.stringify({error: 'a gap', gap: 'restart'});
+		window.fetch = async (...call) => (answer => answer.status == 404 ? new Response(gap, {status: 503}) : answer)(await real(...call));
+		const dataTransfer = new DataTransfer();
+		dataTransfer.items.add(new File(['Week one: tides.'], 'syllabus.txt'));
+		$('.drop').dispatchEvent(new DragEvent('drop', {dataTransfer, bubbles: true}))`)
+	page.awaitText("Published 16 B")
+	page.do(chromedp.SendKeys(chromedp.CSS(".upload input"), "syllabus"+kb.Enter))
+	page.awaitText("Edition 1")
+}

@@ -2,9 +2,10 @@
 
 // Refusal has the node's own words, and an HTTP status, which is 0 if the node did not answer.
 export class Refusal extends Error {
-  constructor(status, message) {
+  constructor(status, message, gap) {
     super(message ?? 'This node does not answer. Is it still running?');
     this.status = status;
+    this.gap = gap; // set if nobody knows of what was asked for, and absence cannot be proved
   }
 }
 
@@ -17,7 +18,7 @@ export async function call(path, options = {}) {
     options.signal?.throwIfAborted();
     throw new Refusal(0);
   }
-  if (!response.ok) throw new Refusal(response.status, answer.error);
+  if (!response.ok) throw new Refusal(response.status, answer.error, answer.gap);
   return answer;
 }
 

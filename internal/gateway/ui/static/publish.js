@@ -56,7 +56,7 @@ function namer(key) {
   const submit = async name => {
     const path = `/v1/courses/${encodeURIComponent(name)}`;
     try {
-      const current = await call(path).catch(refusal => (refusal.status === 404 ? null : Promise.reject(refusal)));
+      const current = await call(path).catch(refusal => (refusal.status === 404 || refusal.gap ? null : Promise.reject(refusal)));
       if (current && !confirm(`${name} is a course already. Replace its contents with this one file?`)) return;
       await call(path, { method: 'PUT', body: JSON.stringify({ key }) });
       location.hash = courseLink([name]);
