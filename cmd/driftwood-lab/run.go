@@ -32,7 +32,9 @@ type runCommand struct {
 	Load      float64  `default:"1" help:"Multiplies the rate of gets in every phase."`
 	NodeArg   []string `sep:"none" help:"An argument for every node, as --node-arg=--cache-size=8MiB."`
 	NodeEnv   []string `sep:"none" help:"A variable for every node, as GOMAXPROCS=2."`
-	Nice      bool     `help:"Run the nodes under nice, so that a busy machine still sends and times their load."`
+	// Nice keeps an overloaded run from measuring the lab itself (journal/cost.md). Its gain was not measured apart from other changes.
+	// It is off because real nodes do not run so. Turn it on when the nodes will fill the machine.
+	Nice bool `help:"Run the nodes under nice, so that a busy machine still sends and times their load."`
 
 	Hosts     []string `group:"Many hosts" default:"127.0.0.1" help:"Every host, as NAME or NAME:FIRST-PORT. Each node that ever starts takes two ports."`
 	Host      int      `group:"Many hosts" help:"Which of them this is, from 0."`

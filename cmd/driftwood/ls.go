@@ -17,9 +17,11 @@ import (
 )
 
 type lsCommand struct {
-	Source    string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A key or a course's name, and perhaps a path inside."`
-	Recursive bool   `short:"r" help:"List the folders inside too."`
-	Sums      bool   `help:"List every file as sha256sum does, for sha256sum --check."`
+	Source string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A key or a course's name, and perhaps a path inside."`
+	// These two list a whole tree, to browse it or to check a copy of it; there is no gain to measure.
+	// They are off because they fetch every folder's manifest. No journal entry covers them.
+	Recursive bool `short:"r" help:"List the folders inside too."`
+	Sums      bool `help:"List every file as sha256sum does, for sha256sum --check."`
 	courseFlags
 }
 

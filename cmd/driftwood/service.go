@@ -28,6 +28,8 @@ Examples:
 }
 
 type serviceInstallCommand struct {
+	// Print shows the service's file, for review or for installing by other means (journal/node-shell.md); there is no gain to measure.
+	// It is off because the command is there to install it.
 	Print bool `help:"Only print the file that would be installed."`
 }
 

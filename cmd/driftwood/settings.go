@@ -20,22 +20,33 @@ import (
 
 // nodeSettings describe this machine's node, to run it or to examine it.
 type nodeSettings struct {
-	Credential    string     `default:"${default_credential}" type:"path" placeholder:"FILE" help:"What makes this node a member (default ${default})."`
-	Data          string     `default:"${default_data}" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers (default ${default})."`
-	Listen        addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
-	API           addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
-	Join          []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it waits to be found."`
-	Advertise     addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
-	AlwaysOn      bool       `help:"This is a lab machine, so it should keep durable copies from the start."`
-	StoreSize     byteSize   `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
-	CacheSize     byteSize   `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
+	Credential string     `default:"${default_credential}" type:"path" placeholder:"FILE" help:"What makes this node a member (default ${default})."`
+	Data       string     `default:"${default_data}" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers (default ${default})."`
+	Listen     addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
+	API        addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
+	Join       []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it waits to be found."`
+	Advertise  addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
+	// AlwaysOn has a lab machine keep copies at once, before its uptime has shown what it is. Copies on such machines need little repair:
+	// 100 TB a day, against 6,150 on any three successors (modelled, journal/placement.md). The gain of the hint itself was not measured.
+	// It is off because most machines are laptops. Turn it on for a machine that stays on.
+	AlwaysOn  bool     `help:"This is a lab machine, so it should keep durable copies from the start."`
+	StoreSize byteSize `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
+	CacheSize byteSize `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
+	// The limits leave room on a slow or shared link. That gain was not measured. They are off because transfers already yield to other traffic
+	// (journal/transport.md), and a limit slows gets and repair. Set UploadLimit on an uplink under 40 Mbit/s, which a greedy reader can
+	// crowd (journal/hogs.md), and either one where a link has a quota.
 	UploadLimit   byteSize   `placeholder:"BYTES" help:"The most to send of blobs in a second (default no limit)."`
 	DownloadLimit byteSize   `placeholder:"BYTES" help:"The most to receive of blobs in a second (default no limit)."`
 	LogLevel      slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
-	OnBattery     bool       `help:"Store and serve for others on battery too."`
-	OnMetered     bool       `help:"Store and serve for others on a metered link too."`
-	Private       bool       `help:"Pass nothing that is read here on to other readers, and never be named to them."`
-	Config        string     `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
+	// OnBattery and OnMetered keep a node from resting, so the network keeps its copies and its cache in use. That gain was not measured.
+	// They are off because they spend the user's battery or allowance on others (journal/node-shell.md, "Resting").
+	// Turn one on where that costs nothing, as on a desktop whose UPS is taken for a battery, or a link that is wrongly marked.
+	OnBattery bool `help:"Store and serve for others on battery too."`
+	OnMetered bool `help:"Store and serve for others on a metered link too."`
+	// Private keeps other readers from learning what is read here. It is off because readers that pass a popular blob on spare its holders.
+	// Neither effect was measured. Turn it on where what one reads is sensitive. No journal entry covers it; docs/security.md does.
+	Private bool   `help:"Pass nothing that is read here on to other readers, and never be named to them."`
+	Config  string `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
 }
 
 func folderVars() kong.Vars {

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// useCable runs the experiments of journal/transport.md and journal/hogs.md. It gains only those figures, and is off because they need root and minutes.
+// Turn it on after changing the congestion control.
 var useCable = flag.Bool("cable", false, "run the experiments beside the kernel's TCP (needs root, ip and some minutes)")
 
 // A cable joins two network namespaces through this process, with a bottleneck each way.
