@@ -83,3 +83,32 @@ func TestOneSendersTransferKeepsNoCopyFromAnother(t *testing.T) {
 		}
 	}
 }
+
+// large is a disk whose blobs are all of the largest size.
+type large struct{ *host }
+
+func (large) Size(blob.Key) int64 { return blob.MaxSize }
+
+func TestAPublishersRequestsToStoreWhatIsStoredWaitForItsQuota(t *testing.T) {
+	const seconds, atOnce = 20, 5
+	b, key := newBench(), blob.KeyOf(nil)
+	b.run(10 * time.Second)
+	holder, publisher, hashed := b.hosts[0], b.hosts[1], 0
+	holder.store[key], holder.env.Bodies = true, large{holder}
+	holder.Inventory.Add(key)
+	var ask func(peer.Time)
+	ask = func(now peer.Time) {
+		request := intake.Request{Key: key, Size: 1, Reason: placement.Put}
+		rpc.Call(publisher.env.Calls, now, holder.self.Contact, rpc.Store, request, func(now peer.Time, receipt intake.Receipt, _ rpc.Reply) {
+			if receipt != intake.Stored {
+				t.Fatalf("the holder is %v", receipt)
+			}
+			hashed++
+			ask(now)
+		})
+	}
+	ask(b.now)
+	if b.run(seconds * time.Second); hashed < seconds || hashed > seconds+atOnce {
+		t.Errorf("in %d s the holder hashed 64 MiB %d times", seconds, hashed)
+	}
+}
