@@ -7,6 +7,6 @@
 **Fix.** After 25 s git-lfs gets 429, and so does its next batch, with the time that the proof should still take as `Retry-After`.
 A first try put that header on the download, where git-lfs 3.3 ignores it. A proof that makes headway goes on without a caller.
 
-**Cost.** git-lfs may wait longer than it need, if the link speeds up. A large lie is read to its end, as far as its parts differ. No format or protocol changes.
+**Cost.** git-lfs may wait longer than it need, but never over three times as long as the proof has run. A large lie is read to its end, as far as its parts differ. No format or protocol changes.
 
 **Test.** `TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes` in `internal/gateway/lfs`.

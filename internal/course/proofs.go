@@ -32,6 +32,8 @@ const (
 	headway = 64 << 10
 	// After such a part, the next one may take as long as that one would at this many bytes a second.
 	slowRate = 64 << 10
+	// The first parts come slowly, beside those read ahead. So a proof is guessed to take at most this multiple of its time so far.
+	furthestGuess = 4
 )
 
 // provenFile is a file whose bytes have been seen to have its sum.
@@ -180,7 +182,7 @@ func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (prov
 			seen[part.Key] = true
 			l.proofs.mu.Lock()
 			p.busyUntil = time.Now().Add(time.Duration(part.Size) * time.Second / slowRate)
-			p.ends = began.Add(time.Duration(min(float64(time.Since(began))*float64(file.Size)/float64(part.End()), float64(proofLifetime))))
+			p.ends = began.Add(time.Duration(float64(time.Since(began)) * min(float64(file.Size)/float64(part.End()), furthestGuess)))
 			l.proofs.mu.Unlock()
 		}
 	}
