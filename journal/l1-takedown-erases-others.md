@@ -13,8 +13,9 @@ course was gone for good. With no attacker at all, a takedown by sum destroyed a
 
 With `--erase-parts`, a file that is out of reach is *retry later*. It used to lose its manifest, and with that the only list of its parts.
 
-**Cost.** By default the parts stay on the disks, and can be read by their keys. While absent keys are in doubt, the sum of a file of under 64 MiB needs a command of its own.
+**Cost.** By default the parts stay on the disks, and can be read by their keys. While too few machines answer, the sum of a file of under 64 MiB needs a command of its own.
+In a gap, which may last for ever, it is enough that nobody in reach knows a blob with that key.
 A file with the very bytes of the one that is taken down goes with it, whoever published it: that is what a takedown means. No format or protocol changes.
 
-**Tests.** `TestTakingDownAHostileFileErasesNoOtherCourse` in `internal/attack`, and the last four in `internal/course/takedown`.
+**Tests.** `TestTakingDownAHostileFileErasesNoOtherCourse` in `internal/attack`, and the last five in `internal/course/takedown`.
 `TestATakedownByAnyNameLeavesNothingOfAFileAndAllOfTheRest` now gives `--erase-parts`, and demands what it did.

@@ -96,6 +96,8 @@ func checkNoBlob(ctx context.Context, store course.Store, file manifest.Entry) e
 	switch _, err := store.Get(ctx, file.Sum, 0); {
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrGone):
 		return nil
+	case errors.Is(err, client.ErrGap) && file.Size > manifest.MaxPartSize: // nobody in reach knows such a blob, and it is no course's small file or part
+		return nil
 	case err == nil, errors.Is(err, client.ErrTooLarge):
 		return fmt.Errorf("the sum %s is also the key of a blob, which may be somebody else's", file.Sum)
 	default:

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
@@ -105,4 +106,18 @@ func TestAnEndlessFileCanBeTakenDown(t *testing.T) {
 			t.Errorf("%+v, %v after %v of simulated time", plan, err, time.Since(began))
 		}
 	})
+}
+
+func TestALargeFilesSumGoesInAGap(t *testing.T) {
+	store, data := coursetest.NewStore(), make([]byte, manifest.MaxPartSize+1)
+	film := store.AddFile(data, data[:1], data[1:])
+	store.Before(func(call coursetest.Call) error {
+		if call.Key == film.Sum {
+			return client.ErrGapAfterRestart
+		}
+		return nil
+	})
+	if plan, err := Alone(t.Context(), store, film.Key, ""); err != nil || plan.Sum == nil {
+		t.Errorf("%+v, %v", plan, err)
+	}
 }
