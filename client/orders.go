@@ -31,6 +31,8 @@ type Roll struct {
 	Running   []uint32 `json:"running"`
 	Unvouched []uint32 `json:"unvouched"` // those that have left a gap after a restart, or may yet
 	Restored  []uint32 `json:"restored"`  // those that a witness has shown to be on an old disk
+	Present   []string `json:"present"`   // the ids of those that answered, with the disks by which the others know them
+	Replaced  []string `json:"replaced"`  // the ids of those that answered with another disk, or a failing one
 	Next      uint16   `json:"next"`      // where the next page begins, or zero after the last
 }
 

@@ -12,7 +12,12 @@ Marks are merged with the history, so nobody learns of the retirement without th
 and a listing is not complete. `client.Retry` stops at that error.
 
 A rogue must not leave a gap for ever. A report that brings one is believed if the node's own orders name a quorum's worth of machines around it, and else on two keepers' word.
-That leaves a hole: a node with no history yet believes it beside any write-off, and a rogue leader can so mislead its newcomers.
+That leaves a hole, which is among the known issues: after a large write-off that left no gap, a forged one is believed, and a node with no history believes it beside any write-off.
+Histories are not signed, and a node that refused a true mark could never again merge with the far side of a cut.
+
+**What an independent check then found.** Just after a power cut, `write-off` without ids named machines that were running but no keepers yet, and so left a gap for ever.
+The command now waits out the node's first ten seconds, calls the roll, and names nobody who answers with its own disk. And a leader waits for the hand-off of any follower that answers, named or not
+(`TestAWriteOffNamesNobodyWhoAnswers`, `TestAWriteOffWaitsForTheWordOfThoseThatAnswer`).
 
 **Cost.** In a gap, absent keys get 503 and names are unconfirmed, for ever. The link's version is 6 and the data format 4, since an old node would hand off without the mark:
 all machines must be upgraded together. A write-off that the old program obeyed has left no mark, and none can be made now.

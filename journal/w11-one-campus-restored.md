@@ -10,6 +10,8 @@ Found by an independent review of 7103b56.
 
 - The mark is the heirs' incarnations, and a vouch names incarnations. A list's id would not do: the same image retires the same list again, and the old vouch would cover it. Nor would a date.
 - The vouch also names the runs that have yet to hand off, so it may come before the write-off of a machine that died in the power cut.
+- An independent check found that a vouch just after a power cut missed the machines that were no keepers yet. The roll now also seeks whoever the histories wait for,
+  and the command calls it every five seconds until it brings nobody new (`TestARollCallReachesEveryKeeperAndWhomTheyWaitFor`).
 - A history keeps the latest 32 marks, so nightly power cuts do not make it grow.
 - A run that a witness has shown to be on an old disk is not vouched for.
 - Small lists now also wait ten seconds before they give up their margin, or a campus's restart on the heels of another's would leave spread keepers a gap.

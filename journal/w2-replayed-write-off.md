@@ -11,6 +11,7 @@ within ten minutes by its own steady clock. To compare the date with the node's 
 But laptops that are drafted after the roll call must start one too. So a run also counts as named if it hears of the order within a minute of its date, and had started before.
 A replay passes that only at a node whose clock is wrong by just the order's age, and it then costs a gap and no wrong answer.
 
-**Cost.** One more order for each 200 keepers, and one call to each. A leader that restarts before it has acted needs the command again.
+**Cost.** One more order for each 200 keepers, and one call to each. A leader that starts after the order follows a neighbour that has started afresh on it
+(`TestALeaderThatStartsAfterTheWriteOffStartsAfreshToo`). If all restart before any has acted, the command is needed again.
 
 **Test.** `TestAReplayedWriteOffStartsNothingAfresh` in `internal/sim/storm`.

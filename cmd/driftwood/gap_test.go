@@ -3,8 +3,11 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -51,6 +54,7 @@ func (m members) rebootAll(meanwhile func(*localnet.Node) error) (ids []string) 
 }
 
 func TestAVouchEndsTheGapOfAPowerCut(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, 3), t}
 	m.Put(m.Nodes()[0], []byte("before"))
 	m.awaitAbsent(client.ErrNotFound)
@@ -65,6 +69,7 @@ func TestAVouchEndsTheGapOfAPowerCut(t *testing.T) {
 
 // An earlier write-off was signed by a clock that was decades ahead, and only the authority's folder still has it.
 func TestTheManualsWriteOffWorksAfterEveryDiskWasEmptied(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, 3), t}
 	issuer, err := authority.Open(m.AuthorityDir())
 	if err != nil {
@@ -91,4 +96,19 @@ func TestTheManualsWriteOffWorksAfterEveryDiskWasEmptied(t *testing.T) {
 	if said := m.Program.Run(t, "", "get", absentKey, "--api", desk.API, "--retry", "1h").Stderr; !strings.Contains(said, "gap") || strings.Contains(said, "authority") {
 		t.Errorf("get says %q", said)
 	}
+}
+
+// The node misses three: one is silent, one is only no keeper just now, and one has been emptied.
+func TestAWriteOffNamesNobodyWhoAnswers(t *testing.T) {
+	m := members{localtest.Start(t, 0), t}
+	silent, well, emptied := ring.ID(1).String(), ring.ID(2).String(), ring.ID(3).String()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer any = client.Status{Missing: []string{silent, well, emptied}}
+		if r.URL.Path == "/v1/roll" {
+			answer = client.Roll{Present: []string{well, emptied}, Replaced: []string{emptied}}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer node.Close()
+	m.expect(0, silent+"\n"+emptied+"\nNode", "authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", node.Listener.Addr().String())
 }

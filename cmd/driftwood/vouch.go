@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -43,14 +44,23 @@ func (c vouchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	roll, err := callRoll(ctx, node)
-	if err != nil {
-		return err
-	}
+	// Just after a power cut some machines do not answer yet, so it calls again until that brings nobody new.
+	const mostCalls = 6
+	var runs []uint32
+	var roll client.Roll
 	restored := func(run uint32) bool { return slices.Contains(roll.Restored, run) }
-	runs := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(roll.Running, roll.Unvouched)))), restored)
-	if err := signAll(ctx, issuer, node, member.NamingRuns(member.Vouch, runs), time.Now()); err != nil {
-		return err
+	for range mostCalls {
+		if roll, err = callRoll(ctx, node); err != nil {
+			return err
+		}
+		more := slices.DeleteFunc(union(roll.Running, roll.Unvouched), func(run uint32) bool { return restored(run) || slices.Contains(runs, run) })
+		if len(more) == 0 {
+			break
+		}
+		runs = append(runs, more...)
+		if err := cmp.Or(signAll(ctx, issuer, node, member.NamingRuns(member.Vouch, more), time.Now()), pause(ctx, lookAgainAfter)); err != nil {
+			return err
+		}
 	}
 	if slices.ContainsFunc(roll.Unvouched, restored) {
 		fmt.Fprintln(os.Stderr, "A witness has shown that some machine did start from an old disk. It is not vouched for, and a gap that rests on it stays.")
@@ -67,7 +77,8 @@ func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err e
 	const patience = 30 * time.Second // for views to lose the dead
 	for from := uint16(0); ; {
 		page, err := client.Retry(ctx, patience, func() (client.Roll, error) { return node.CallRoll(ctx, from) })
-		roll.Running = slices.Compact(slices.Sorted(slices.Values(slices.Concat(roll.Running, page.Running))))
+		roll.Running = union(roll.Running, page.Running)
+		roll.Present, roll.Replaced = append(roll.Present, page.Present...), append(roll.Replaced, page.Replaced...)
 		roll.Unvouched, roll.Restored = append(roll.Unvouched, page.Unvouched...), append(roll.Restored, page.Restored...)
 		if err != nil || page.Next <= from {
 			return roll, err
@@ -88,4 +99,17 @@ func signAll(ctx context.Context, issuer *authority.Authority, node *client.Clie
 		}
 	}
 	return nil
+}
+
+func union(a, b []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(d):
+		return nil
+	}
 }

@@ -36,7 +36,8 @@ publishing go on. Five keepers that lose two, and spread keepers that lose one c
 If the machines are only cut off and go on running, their side may call blobs "not found" that are put
 on this side, until the cut heals.
 
-With no names it takes those that the node reports as missing, now and again five seconds later.
+With no names it takes those that the node reports as missing, now and again five seconds later,
+but for any that still answer with their own disks.
 Among thousands of machines a node misses only those around its own place on the ring. Name the rest,
 or their campus.
 
@@ -55,11 +56,14 @@ func (c writeOffCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.awaitView(ctx); err != nil {
+		return err
+	}
 	node, gone, err := c.order(ctx, issuer, nil)
 	if err != nil {
 		return err
 	}
-	if len(gone) > 0 && len(c.IDs) == 0 && c.Campus == "" {
+	if len(gone) > 0 && c.takesMissing() {
 		var more []ring.ID
 		select {
 		case <-ctx.Done():
@@ -71,6 +75,18 @@ func (c writeOffCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.report(node, gone)
+}
+
+func (c writeOffCommand) takesMissing() bool { return len(c.IDs) == 0 && c.Campus == "" }
+
+// awaitView gives a node that has just started, as after a power cut, the time to hear from the others.
+func (c writeOffCommand) awaitView(ctx context.Context) error {
+	const rounds = 5
+	status, err := c.client().Status(ctx)
+	if err != nil || !c.takesMissing() || status.Round >= rounds {
+		return err
+	}
+	return pause(ctx, time.Duration(int64(rounds-status.Round)*status.RoundMS)*time.Millisecond)
 }
 
 // order writes off the machines that the command names, but for those that it has already. It also returns the node's id.
@@ -88,12 +104,20 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	if len(gone) == 0 {
 		return status.ID, nil, nil
 	}
+	roll, rollErr := callRoll(ctx, node)
+	if c.takesMissing() { // a machine that is no keeper just now is missed too
+		gone = slices.DeleteFunc(gone, func(id ring.ID) bool {
+			return slices.Contains(roll.Present, id.String()) && !slices.Contains(roll.Replaced, id.String())
+		})
+		if rollErr != nil || len(gone) == 0 {
+			return status.ID, nil, rollErr
+		}
+	}
 	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
 	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
 	if err := signAll(ctx, issuer, node, member.WriteOffsOf(gone), date); err != nil {
 		return "", nil, err
 	}
-	roll, rollErr := callRoll(ctx, node)
 	if err := signAll(ctx, issuer, node, member.NamingRuns(member.RollCall, roll.Running), date); err != nil || rollErr != nil {
 		return "", nil, fmt.Errorf("the write-off stands, but keepers that have lost their whole history may go on waiting, so give it again, with the ids %v: %w", gone, errors.Join(rollErr, err))
 	}
@@ -137,7 +161,7 @@ func (c writeOffCommand) report(node string, gone []ring.ID) (err error) {
 	case c.JSON:
 		return printJSON(map[string]any{"written_off": ids, "node": node})
 	case len(ids) == 0:
-		_, err = fmt.Printf("Node %s reports no machine as missing, so nothing was written off. Ask another with --api, or name the machines.\n", node)
+		_, err = fmt.Printf("Node %s misses no machine that is silent or has lost its disk, so nothing was written off. Ask another with --api, or name the machines.\n", node)
 	default:
 		_, err = fmt.Printf("%s\nNode %s has the order to write off these %d, and is passing it on.\n"+
 			"Where they alone may have known a key, absent keys get 503 from now on: `driftwood doctor` tells.\n", strings.Join(ids, "\n"), node, len(ids))

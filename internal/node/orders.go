@@ -145,11 +145,18 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Roll, error)) {
 		n.storage.CallRoll(now, partition.ID(from), func(_ peer.Time, page reconfig.RollPage) {
-			if page.Answered == 0 && page.Next == 0 {
+			if len(page.Running) == 0 && page.Next == 0 {
 				answer(client.Roll{}, errNoRoll)
 				return
 			}
-			answer(client.Roll{Running: page.Running, Unvouched: page.Unvouched, Restored: page.Restored, Next: uint16(page.Next)}, nil)
+			roll := client.Roll{Running: page.Running, Unvouched: page.Unvouched, Restored: page.Restored, Next: uint16(page.Next)}
+			for _, id := range page.Present {
+				roll.Present = append(roll.Present, id.String())
+			}
+			for _, id := range page.Replaced {
+				roll.Replaced = append(roll.Replaced, id.String())
+			}
+			answer(roll, nil)
 		})
 	})
 }

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/reconfig"
 )
 
 // mustAnswerAbsent demands working puts, and one answer for keys that nobody has put.
@@ -227,17 +229,89 @@ func TestAForgedGapOutlastsNeitherItsForgerNorAVouch(t *testing.T) {
 				dead.Destroy()
 				s.Machines[0].Process.WriteOff([]ring.ID{dead.ID})
 				s.Run(20 * time.Second)
-				rogue.Process.Do(func(peer.Time) {
-					rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { h.Gaps = gaps; return h })
-				})
-				s.Run(3 * time.Minute)
-				rogue.Destroy()
-				s.Run(30 * time.Second)
-				s.vouch()
+				s.forgeGap(rogue, gaps)
 				s.mustAnswerAbsent(env.ErrNotFound)
 			})
 		})
 	}
+}
+
+// The order was given in haste. It names machines that are back, and have yet to speak for their former runs.
+func TestAWriteOffWaitsForTheWordOfThoseThatAnswer(t *testing.T) {
+	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+		away := s.Machines[2:]
+		each(away, kill)
+		s.enrol(4, whole.Spec{AlwaysOn: true})
+		s.Run(time.Minute)
+		each(away, start)
+		s.Run(5 * time.Second)
+		s.Machines[0].Process.WriteOff(idsOf(away))
+		s.Run(40 * time.Second)
+		s.vouch()
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+func TestALeaderThatStartsAfterTheWriteOffStartsAfreshToo(t *testing.T) {
+	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+		s.reimage(s.Machines)
+		s.Run(30 * time.Second)
+		s.Machines[0].Process.WriteOff(idsOf(s.Machines))
+		s.reimage(s.Machines[1:3])
+		s.Run(time.Minute)
+		s.mustAnswerAbsent(env.ErrGapAfterWriteOff)
+	})
+}
+
+func TestARollCallReachesEveryKeeperAndWhomTheyWaitFor(t *testing.T) {
+	campuses(t, []int{60}, func(t *testing.T, s *storm) {
+		drafted, emptied := s.Machines[5:9], s.Machines[9]
+		each(s.Machines, kill)
+		emptied.Wipe()
+		each(drafted, func(m *whole.Machine) { m.AlwaysOn = false })
+		each(s.Machines[:len(s.Machines)-1], start) // one is dead, so some lists cannot be retired
+		s.Run(6 * time.Second)
+		var roll reconfig.RollPage
+		for asker, waiting, first := s.Machines[0].Process, 0, true; first || roll.Next != 0; first = false {
+			waiting++
+			asker.Do(func(now peer.Time) {
+				asker.Storage.CallRoll(now, roll.Next, func(_ peer.Time, page reconfig.RollPage) {
+					roll.Roll, roll.Next, roll.Replaced = roll.With(page.Roll), page.Next, append(roll.Replaced, page.Replaced...)
+					waiting--
+				})
+			})
+			s.awaitAnswers(&waiting)
+		}
+		for _, m := range s.Members() {
+			if !slices.Contains(roll.Running, m.Process.Storage.Index.Member.Incarnation) || slices.Contains(roll.Replaced, m.ID) != (m == emptied) {
+				t.Errorf("%v is not on the roll as it should be", m)
+			}
+		}
+	})
+}
+
+// A campus has been reimaged and written off. That left no gap, but could have.
+func TestAForgedGapDoesNotLastAfterALargeWriteOff(t *testing.T) {
+	known.Issue(t, "lies in a gap")
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		s.reimage(s.onCampus(0))
+		s.Run(20 * time.Second)
+		s.Machines[0].Process.WriteOff(idsOf(s.onCampus(0)))
+		s.Run(20 * time.Second)
+		s.forgeGap(s.Machines[11], quorum.Gaps{WrittenOff: true})
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// forgeGap has a keeper tell of a gap, and then be expelled. The operator vouches.
+func (s *storm) forgeGap(rogue *whole.Machine, gaps quorum.Gaps) {
+	rogue.Process.Do(func(peer.Time) {
+		rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { h.Gaps = gaps; return h })
+	})
+	s.Run(3 * time.Minute)
+	rogue.Destroy()
+	s.Run(30 * time.Second)
+	s.vouch()
 }
 
 // To the other two this looks like a plain restart, which must leave no gap.

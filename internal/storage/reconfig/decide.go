@@ -79,7 +79,11 @@ func (l *leader) pieces() (pieces []piece) {
 func (l *leader) decide(now peer.Time) {
 	gone := l.writeOffs.gone
 	if len(gone) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
-		l.Index.Amend(l.span, func(h quorum.History) quorum.History { return h.WriteOff(gone) })
+		for _, p := range l.pieces() {
+			if !p.awaitsVoter() {
+				l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(gone) })
+			}
+		}
 	}
 	pieces := l.pieces()
 	next := l.nextConfig(pieces)
@@ -134,6 +138,14 @@ func (l *leader) decide(now peer.Time) {
 			}
 		}
 	}
+}
+
+// awaitsVoter reports whether a voter has yet to hand off. Even if it is written off, its own word may spare a gap.
+func (p piece) awaitsVoter() bool {
+	return slices.ContainsFunc(p.votes, func(v quorum.Vote) bool {
+		v.History = p.history()
+		return !v.HandOff().Equal(v.History) || !v.Inherit().Equal(v.History)
+	})
 }
 
 // shrinksTooFar reports whether a proposal would bear fewer crashes, only for want of keepers that are alive and
@@ -326,7 +338,9 @@ func (l *leader) mayRefound(now peer.Time, lost []piece) bool {
 	l.lostAt = cmp.Or(l.lostAt, now)
 	bringing := slices.ContainsFunc(l.followers, func(f *follower) bool { return l.Puller.Pulling(f.Contact, l.span) })
 	givesUp := l.writeOffs.givesUp(now, l.list, l.Overlay.Keepers().List)
-	// A leader whose own disk was emptied has seen nobody go. It follows a neighbour that has started afresh on this order.
-	follows := len(l.writeOffs.inForce(now)) > 0 && l.anyHistory(partition.Everything, func(h quorum.History) bool { return !h.Empty() && h.Floor >= l.writeOffs.epoch() })
+	// A leader whose own disk was emptied has seen nobody go, and may have started after the order. It follows a neighbour
+	// that has started afresh on it.
+	recent := len(l.writeOffs.inForce(now)) > 0 || l.Wall(now).Sub(l.writeOffs.latest).Abs() < orderInForce
+	follows := recent && l.anyHistory(partition.Everything, func(h quorum.History) bool { return !h.Empty() && h.Floor >= l.writeOffs.epoch() })
 	return !bringing && (givesUp || follows) && now-l.lostAt >= budget.Settle && len(l.writeOffs.vanished(l.Overlay.Keepers())) == 0
 }

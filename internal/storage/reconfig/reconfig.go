@@ -50,7 +50,7 @@ func New(parts Parts) *Reconfigurer {
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.deputy.unfit = map[ring.ID]peer.Time{}
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
-	rpc.Handle(r.Calls, rpc.Roll, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, r.Roll()) })
+	rpc.Handle(r.Calls, rpc.Roll, r.serveRoll)
 	return r
 }
 

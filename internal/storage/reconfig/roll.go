@@ -1,9 +1,12 @@
 package reconfig
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/partition"
@@ -60,37 +63,138 @@ func (r *Reconfigurer) Roll() Roll {
 	return m.With(Roll{})
 }
 
-// RollPage is the answers of one preference list.
+// answer is what one node says to a roll call.
+type answer struct {
+	Roll
+	disk    uint32          // zero if it fails
+	pending []quorum.Member // whom its histories wait for, by id and disk
+}
+
+func (m answer) Write(w *wire.Writer) {
+	m.Roll.Write(w)
+	w.U32(m.disk)
+	w.Uvarint(uint64(len(m.pending)))
+	for _, member := range m.pending {
+		w.U64(uint64(member.ID))
+		w.U32(member.Disk)
+	}
+}
+
+func (m *answer) Read(r *wire.Reader) {
+	m.Roll.Read(r)
+	m.disk = r.U32()
+	for range r.Count(maxAsked) {
+		m.pending = append(m.pending, quorum.Member{ID: ring.ID(r.U64()), Disk: r.U32()})
+	}
+}
+
+func (r *Reconfigurer) serveRoll(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
+	m := answer{Roll: r.Roll()}
+	if r.Log.Healthy() {
+		m.disk = r.Index.Member.Disk
+	}
+	for _, run := range r.Index.In(partition.Everything) {
+		for _, member := range run.Value.History.Pending() {
+			if member = (quorum.Member{ID: member.ID, Disk: member.Disk}); len(m.pending) < maxAsked && !slices.Contains(m.pending, member) {
+				m.pending = append(m.pending, member)
+			}
+		}
+	}
+	respond(now, m)
+}
+
+// RollPage is the answers of one preference list, and of the members that it waits for.
 type RollPage struct {
 	Roll
-	Answered int
-	Next     partition.ID // where the next page begins, or zero after the last
+	// Of the nodes that answered, Present have the disks that the histories know them by, and Replaced have not.
+	Present, Replaced []ring.ID
+	Next              partition.ID // where the next page begins, or zero after the last
+}
+
+const (
+	// maxAsked bounds the nodes of one page.
+	maxAsked = 256
+	// rollTime leaves slack within the ten seconds in which every call must be answered.
+	rollTime = 7 * time.Second
+)
+
+// A rollCall asks the keepers of a list, and then whoever they wait for: a restarted member may be no keeper yet.
+type rollCall struct {
+	*Reconfigurer
+	page    RollPage
+	asked   []ring.ID
+	disks   map[ring.ID]uint32
+	pending []quorum.Member
+	waiting int
+	done    func(peer.Time, RollPage) // nil once it has been called
 }
 
 // CallRoll asks the keepers of a partition, and calls done once.
 func (r *Reconfigurer) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, RollPage)) {
+	c := &rollCall{Reconfigurer: r, disks: map[ring.ID]uint32{}, waiting: 1, done: done}
+	r.Alarms.SetUnless(now+rollTime, func() bool { return c.done == nil }, c.end)
 	r.Directory.Locate(now, p, func(now peer.Time, found directory.Located) {
-		var page RollPage
-		waiting := len(found.Keepers)
-		if waiting == 0 {
-			done(now, page)
-			return
-		}
 		// Pages overlap by one keeper. The last is the one whose list goes past zero.
-		if !slices.ContainsFunc(found.Keepers, func(k peer.Info) bool { return k.ID < p.Start() }) && p < partition.Everything.Last {
-			page.Next = max(partition.At(found.Keepers[waiting-1].ID), p+1)
+		wraps := slices.ContainsFunc(found.Keepers, func(k peer.Info) bool { return k.ID < p.Start() })
+		if len(found.Keepers) > 0 && !wraps && p < partition.Everything.Last {
+			c.page.Next = max(partition.At(found.Keepers[len(found.Keepers)-1].ID), p+1)
 		}
 		for _, k := range found.Keepers {
-			rpc.Call(r.Calls, now, k.Contact, rpc.Roll, rpc.Raw{}, func(now peer.Time, m Roll, reply rpc.Reply) {
-				if reply.OK {
-					page.Roll, page.Answered = page.With(m), page.Answered+1
-				}
-				if waiting--; waiting == 0 {
-					done(now, page)
-				}
-			})
+			c.asked = append(c.asked, k.ID)
+			c.ask(now, k.Contact, true)
 		}
+		c.step(now)
 	})
+}
+
+func (c *rollCall) ask(now peer.Time, to peer.Contact, listed bool) {
+	c.waiting++
+	rpc.Call(c.Calls, now, to, rpc.Roll, rpc.Raw{}, func(now peer.Time, m answer, reply rpc.Reply) {
+		if reply.OK {
+			c.page.Roll, c.disks[to.ID], c.pending = c.page.With(m.Roll), m.disk, append(c.pending, m.pending...)
+		}
+		for _, member := range m.pending {
+			if listed && c.done != nil && len(c.asked) < maxAsked && !slices.Contains(c.asked, member.ID) {
+				c.seek(now, member.ID)
+			}
+		}
+		c.step(now)
+	})
+}
+
+// seek does not ask the directory, which remembers for a minute whom it has missed.
+func (c *rollCall) seek(now peer.Time, id ring.ID) {
+	c.asked = append(c.asked, id)
+	if k, inView := c.Directory.InView(id); inView {
+		c.ask(now, k.Contact, false)
+		return
+	}
+	c.waiting++
+	c.Overlay.Search(now, id, func(now peer.Time, found peer.Found) {
+		if found.OK && found.Owner.ID == id {
+			c.ask(now, found.Owner.Contact, false)
+		}
+		c.step(now)
+	})
+}
+
+func (c *rollCall) step(now peer.Time) {
+	if c.waiting--; c.waiting == 0 && c.done != nil {
+		c.end(now)
+	}
+}
+
+func (c *rollCall) end(now peer.Time) {
+	page, done := c.page, c.done
+	for _, id := range slices.Sorted(maps.Keys(c.disks)) {
+		if disk := c.disks[id]; disk == 0 || slices.ContainsFunc(c.pending, func(m quorum.Member) bool { return m.ID == id && m.Disk != disk }) {
+			page.Replaced = append(page.Replaced, id)
+		} else {
+			page.Present = append(page.Present, id)
+		}
+	}
+	c.done = nil
+	done(now, page)
 }
 
 // Vouch takes the operator's word that these runs started on their own latest disks.
