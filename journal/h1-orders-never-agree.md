@@ -14,12 +14,6 @@ reason to ask back. A full ceiling slows orders to one at a time, and never stop
 **Tests.** `livelock_test.go` and `deep_gap_test.go` in `internal/orders` fail without the fix. `converge_test.go` deals random books to 30 fleets, with loss, sleep and restarts,
 and demands one book, the limit on upkeep and then quiet.
 
-The review's script `orders-storm-for-ever` waits, in its mode `write-off`, for exactly 31 orders at every node. A write-off is now followed by a roll call, which is one more.
-The script passed unchanged before that came, and since then needs this change:
-
-    -        total, last = 1 + 30, None
-    +        total, last = 1 + 30 + 1, None  # the founding, the write-offs and their roll call
-
 **Cost.** The messages of the orders' layer change; the file of orders does not. A calm fleet spends 66 B/s a node on 4,000 orders (simulated).
 A long takedown spreads at about five orders a second once the ceiling is full, since taking the newest first leaves holes that each need a search: 3,000 reached six real nodes
 eight minutes after the last was given (measured). Books that differ in hundreds of scattered places took up to 8 minutes with a fifth of all datagrams lost (simulated).

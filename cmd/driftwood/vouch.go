@@ -77,7 +77,7 @@ func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err e
 	const patience = 30 * time.Second // for views to lose the dead
 	for from := uint16(0); ; {
 		page, err := client.Retry(ctx, patience, func() (client.Roll, error) { return node.CallRoll(ctx, from) })
-		roll.Running = union(roll.Running, page.Running)
+		roll.Running, roll.Lacking = union(roll.Running, page.Running), roll.Lacking || page.Lacking
 		roll.Present, roll.Replaced = append(roll.Present, page.Present...), append(roll.Replaced, page.Replaced...)
 		roll.Unvouched, roll.Restored = append(roll.Unvouched, page.Unvouched...), append(roll.Restored, page.Restored...)
 		if err != nil || page.Next <= from {

@@ -118,6 +118,9 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	if err := signAll(ctx, issuer, node, member.WriteOffsOf(gone), date); err != nil {
 		return "", nil, err
 	}
+	if !roll.Lacking && time.Until(date) < time.Second { // nothing is to start afresh, and the date shows that the order is new
+		roll.Running = nil
+	}
 	if err := signAll(ctx, issuer, node, member.NamingRuns(member.RollCall, roll.Running), date); err != nil || rollErr != nil {
 		return "", nil, fmt.Errorf("the write-off stands, but keepers that have lost their whole history may go on waiting, so give it again, with the ids %v: %w", gone, errors.Join(rollErr, err))
 	}

@@ -149,7 +149,7 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 				answer(client.Roll{}, errNoRoll)
 				return
 			}
-			roll := client.Roll{Running: page.Running, Unvouched: page.Unvouched, Restored: page.Restored, Next: uint16(page.Next)}
+			roll := client.Roll{Running: page.Running, Unvouched: page.Unvouched, Restored: page.Restored, Lacking: page.Lacking, Next: uint16(page.Next)}
 			for _, id := range page.Present {
 				roll.Present = append(roll.Present, id.String())
 			}

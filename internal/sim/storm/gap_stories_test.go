@@ -84,6 +84,7 @@ func TestAWriteOffLeavesAGapOnlyWhereAKeyMayBeHidden(t *testing.T) {
 func TestAHistoryThatStartsAfreshDeniesNothing(t *testing.T) {
 	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
 		blobs := s.mustPut(s.Machines, 20)
+		each(s.Machines, func(m *whole.Machine) { m.ClockError = 2 * time.Hour }) // so only the roll call shows that the order is new
 		s.reimage(s.Machines)
 		s.Run(30 * time.Second)
 		s.Machines[0].Process.WriteOff(idsOf(s.Machines))

@@ -98,7 +98,7 @@ func TestAWriteOffSpreadsByTheOrdersOwnGossipAndOutlivesARestart(t *testing.T) {
 	w.Machines[0].Process.WriteOff([]ring.ID{gone.ID})
 	allKnow := func() error {
 		for _, m := range w.Select((*Machine).Running) {
-			if known := m.Process.orders.Len(); known != 3 { // the founding and its roll call are the others
+			if known := m.Process.orders.Len(); known != 2 { // the founding is the other
 				return fmt.Errorf("%v knows %d orders", m, known)
 			}
 		}

@@ -48,7 +48,11 @@ func (p *Process) WriteOff(gone []ring.ID) {
 		return
 	}
 	w.Tell("the operator writes off %.4s at %v", gone, p.m)
-	p.give(&order{gone: gone, called: p.callRoll().Running})
+	o := &order{gone: gone}
+	if roll := p.callRoll(); roll.Lacking {
+		o.called = roll.Running
+	}
+	p.give(o)
 }
 
 // Vouch hands a node the operator's word that the machines which have restarted did so on their own latest disks.

@@ -22,12 +22,14 @@ type Roll struct {
 	Running   []uint32 // their own runs
 	Unvouched []uint32 // the runs that have left a gap in their histories, or may yet
 	Restored  []uint32 // those of their own runs that a witness has shown to be on an old disk
+	Lacking   bool     // one of them keeps a partition of which it has no history
 }
 
 // maxRoll is several times the runs that one keeper's histories can name.
 const maxRoll = 1024
 
 func (m Roll) Write(w *wire.Writer) {
+	w.Flags(m.Lacking)
 	for _, runs := range [][]uint32{m.Running, m.Unvouched, m.Restored} {
 		runs = runs[max(0, len(runs)-maxRoll):]
 		w.Uvarint(uint64(len(runs)))
@@ -38,6 +40,7 @@ func (m Roll) Write(w *wire.Writer) {
 }
 
 func (m *Roll) Read(r *wire.Reader) {
+	r.Flags(&m.Lacking)
 	for _, runs := range []*[]uint32{&m.Running, &m.Unvouched, &m.Restored} {
 		for range r.Count(maxRoll) {
 			*runs = append(*runs, r.U32())
@@ -48,12 +51,12 @@ func (m *Roll) Read(r *wire.Reader) {
 // With returns the runs of both, each once.
 func (m Roll) With(other Roll) Roll {
 	union := func(a, b []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	return Roll{union(m.Running, other.Running), union(m.Unvouched, other.Unvouched), union(m.Restored, other.Restored)}
+	return Roll{union(m.Running, other.Running), union(m.Unvouched, other.Unvouched), union(m.Restored, other.Restored), m.Lacking || other.Lacking}
 }
 
 // Roll is this node's own answer.
 func (r *Reconfigurer) Roll() Roll {
-	m := Roll{Running: r.Index.Incarnations()}
+	m := Roll{Running: r.Index.Incarnations(), Lacking: r.anyKept(quorum.History.Empty)}
 	if r.Index.FoundOld() {
 		m.Restored = m.Running
 	}
