@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -34,16 +35,19 @@ func (c drainCommand) Run(ctx context.Context) error {
 	var left int64
 	for {
 		status, err := node.Status(ctx)
-		switch {
+		switch unreadable := slices.Index(status.Troubles, "unreadable"); {
 		case err != nil:
 			return err
 		case !status.Draining:
 			return errors.New("the node has restarted, and takes copies again: drain it anew")
-		case status.Drained && status.Store.Bytes == 0 && c.JSON:
+		case status.Drained && c.JSON:
 			return printJSON(status)
-		case status.Drained && status.Store.Bytes == 0:
+		case status.Drained:
 			fmt.Println("Drained: this machine can go.")
 			return nil
+		case time.Since(reported) >= drainReport && unreadable >= 0:
+			fmt.Fprintln(os.Stderr, status.Warnings[unreadable])
+			reported = time.Now()
 		case time.Since(reported) >= drainReport && status.Store.Blobs == 0:
 			fmt.Fprintln(os.Stderr, "waiting for other machines to take over its keys; if that lasts, some may be missing: run driftwood doctor")
 			reported = time.Now()

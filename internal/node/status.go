@@ -30,8 +30,9 @@ func (n *Node) Status() (status client.Status) {
 	n.loop.enter(func(now peer.Time) {
 		ring, storage := n.overlay.Status(), n.storage.Stats()
 		status = client.Status{
-			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.storage.Voting(), Resting: n.resting, Draining: n.storage.Role.Draining, Drained: n.storage.Drained(),
-			Round: ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
+			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.storage.Voting(), Resting: n.resting, Draining: n.storage.Role.Draining,
+			Drained: n.storage.Drained() && n.folder.store.Empty(),
+			Round:   ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:   n.describeAll(ring.Successors),
 			Predecessors: n.describeAll(ring.Predecessors),
 			Fingers:      n.describeAll(ring.Fingers),
@@ -119,6 +120,10 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("disk", "the disk fails, so this node takes no puts: %v", n.journal.failure)
 	} else if !n.shelf.Writable() {
 		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors")
+	}
+	if files := n.folder.store.Unreadable(); files > 0 && n.storage.Role.Draining {
+		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
+			"mend the disk, or delete those that the log names once `driftwood where` finds them elsewhere", files)
 	}
 	if used, limit := n.shelf.Space(); n.overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")

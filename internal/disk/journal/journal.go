@@ -42,7 +42,7 @@ type Journal struct {
 // It stays above zero at every start until a Rewrite.
 func Open(fsys vfs.FS, name string, replay func(record []byte)) (j *Journal, damaged int64, err error) {
 	j = &Journal{fs: fsys, name: name}
-	file, err := fsys.Open(name)
+	file, err := fsys.Edit(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		j.replace = true
 		return j, 0, nil
@@ -167,7 +167,7 @@ func (j *Journal) writeAnew(snapshot [][]byte, frames []byte) error {
 
 func (j *Journal) writeAt(offset int64, frames []byte) (err error) {
 	if j.file == nil {
-		if j.file, err = j.fs.Open(j.name); err != nil {
+		if j.file, err = j.fs.Edit(j.name); err != nil {
 			return err
 		}
 	}

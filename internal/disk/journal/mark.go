@@ -34,7 +34,7 @@ func (j *Journal) readMark() (synced int64, known bool) {
 
 // raiseMark may fail, for that only leaves the mark behind.
 func (j *Journal) raiseMark(synced int64) {
-	if file, err := j.fs.Open(j.name + markSuffix); err == nil {
+	if file, err := j.fs.Edit(j.name + markSuffix); err == nil {
 		_, _ = file.WriteAt(encodeMark(synced), 0)
 		_ = file.Close()
 	}

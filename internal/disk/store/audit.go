@@ -16,20 +16,29 @@ import (
 func (s *Store) Suspect() bool { return s.missed.Load() }
 
 // Audit compares the index with the folder. It returns the copies whose files are gone, which it has dropped,
-// and those that were set aside and can be read again.
+// and those that can be read again: after they were set aside, or after their volume was away.
 func (s *Store) Audit() (gone, back []blob.Key) {
 	defer s.missed.Store(false)
 	s.mu.Lock()
-	unseen, aside := maps.Clone(s.sizes), maps.Clone(s.aside)
+	unseen, strays := maps.Clone(s.sizes), map[blob.Key]int64{}
 	s.mu.Unlock()
 	err := s.fs.List(dir, func(name string) {
-		if key, _, ok := disk.ParseCopyName(name); ok {
+		key, size, ok := disk.ParseCopyName(name)
+		if _, known := unseen[key]; ok && known {
 			delete(unseen, key)
+		} else if ok {
+			strays[key] = size
 		}
 	})
 	if passes(err) {
 		return nil, nil
 	}
+	for key, size := range strays {
+		s.adopt(key, size)
+	}
+	s.mu.Lock()
+	aside := maps.Clone(s.aside)
+	s.mu.Unlock()
 	for key := range unseen { // a listing may miss a file that is replaced meanwhile, so each is looked for
 		if err := s.inspect(key, func(file vfs.File, _ int64) error { return file.Close() }); errors.Is(err, spool.ErrCorrupt) {
 			gone = append(gone, key)
@@ -41,6 +50,16 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 		}
 	}
 	return gone, back
+}
+
+// adopt sets a file that the index lacks aside, from where it may recover.
+func (s *Store) adopt(key blob.Key, size int64) {
+	defer s.lockName(key)()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, known := s.sizes[key]; !known && !s.stuck[key] {
+		s.aside[key] = size
+	}
 }
 
 func (s *Store) recover(key blob.Key, size int64) bool {

@@ -38,7 +38,9 @@ type Store struct {
 	mu       sync.Mutex
 	sizes    map[blob.Key]uint32
 	aside    map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
-	used     int64              // by copies
+	stuck    map[blob.Key]bool  // the files that could not be deleted. They are no copies until the next start
+	used     int64              // by copies, and by those files
+	wasted   int64              // by those files
 	reserved int64              // by Writers
 	serial   uint64
 
@@ -48,7 +50,7 @@ type Store struct {
 
 // Open finds the copies by their names alone, and clears away unfinished ones.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
-	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}}
+	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}, stuck: map[blob.Key]bool{}}
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -79,6 +81,20 @@ func (s *Store) Usage() (copies int, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.sizes), s.used + s.reserved
+}
+
+// Unreadable counts the files that are set aside. Each may be a blob's last copy.
+func (s *Store) Unreadable() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.aside)
+}
+
+// Empty reports whether nothing would be lost with the disk: no copy is there, set aside, or on its way.
+func (s *Store) Empty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used == s.wasted && s.reserved == 0 && len(s.aside) == 0
 }
 
 // Capacity is how large the store could grow: its limit, or less if the disk is short.
@@ -188,18 +204,21 @@ func (s *Store) remove(key blob.Key) error {
 	delete(s.sizes, key)
 	delete(s.aside, key)
 	s.mu.Unlock()
-	if aside {
-		return vfs.RemoveIfThere(s.fs, fileName(key, asideSize))
-	} else if !ok {
+	var counted int64
+	if ok {
+		counted = disk.Footprint(int64(size))
+	} else if size = uint32(asideSize); !aside {
 		return nil
 	}
-	if err := vfs.RemoveIfThere(s.fs, fileName(key, int64(size))); err != nil {
-		return err // and the file still counts against the limit
-	}
+	err := vfs.RemoveIfThere(s.fs, fileName(key, int64(size)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.used -= disk.Footprint(int64(size))
-	return nil
+	if err != nil { // and the file still counts against the limit
+		s.stuck[key], s.wasted = true, s.wasted+counted
+	} else {
+		s.used -= counted
+	}
+	return err
 }
 
 // index counts a copy in place of the room that was reserved for it.
@@ -212,6 +231,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	}
 	s.sizes[key] = uint32(size)
 	delete(s.aside, key)
+	delete(s.stuck, key)
 }
 
 func (s *Store) lockName(key blob.Key) (unlock func()) {

@@ -148,6 +148,8 @@ func (m *Mem) Open(name string) (file File, err error) {
 	return file, err
 }
 
+func (m *Mem) Edit(name string) (File, error) { return m.Open(name) }
+
 func (m *Mem) Rename(from, to string) error {
 	return m.do("rename", from, func() error {
 		if m.names[from] == nil {

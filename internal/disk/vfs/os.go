@@ -49,16 +49,20 @@ func mkdirDurably(dir string) error {
 
 type osFS struct{ root *os.Root }
 
-func (o osFS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
-func (o osFS) Open(name string) (File, error)   { return o.open(name, 0) }
-func (o osFS) Rename(from, to string) error     { return o.root.Rename(from, to) }
-func (o osFS) Remove(name string) error         { return o.root.Remove(name) }
-func (o osFS) Mkdir(dir string) error           { return o.root.MkdirAll(dir, 0o700) }
-func (o osFS) SyncDir(dir string) error         { return syncDir(filepath.Join(o.root.Name(), dir)) }
-func (o osFS) Free() (int64, error)             { return freeBytes(o.root.Name()) }
+func (o osFS) Create(name string) (File, error) {
+	return o.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+func (o osFS) Open(name string) (File, error) { return o.open(name, os.O_RDONLY) }
+func (o osFS) Edit(name string) (File, error) { return o.open(name, os.O_RDWR) }
+func (o osFS) Rename(from, to string) error   { return o.root.Rename(from, to) }
+func (o osFS) Remove(name string) error       { return o.root.Remove(name) }
+func (o osFS) Mkdir(dir string) error         { return o.root.MkdirAll(dir, 0o700) }
+func (o osFS) SyncDir(dir string) error       { return syncDir(filepath.Join(o.root.Name(), dir)) }
+func (o osFS) Free() (int64, error)           { return freeBytes(o.root.Name()) }
 
 func (o osFS) open(name string, flags int) (File, error) {
-	file, err := o.root.OpenFile(name, os.O_RDWR|flags, 0o600)
+	file, err := o.root.OpenFile(name, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

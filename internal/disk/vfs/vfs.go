@@ -17,8 +17,10 @@ var ErrLocked = errors.New("in use by another process")
 type FS interface {
 	// Create makes an empty file, in place of any of that name.
 	Create(name string) (File, error)
-	// Open opens a file that exists, to read and write.
+	// Open opens a file to read, which a disk that has turned read-only still allows.
 	Open(name string) (File, error)
+	// Edit opens a file that exists, to read and write.
+	Edit(name string) (File, error)
 	// Rename replaces to in one step. Both names are in one directory.
 	Rename(from, to string) error
 	Remove(name string) error

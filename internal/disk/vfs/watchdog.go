@@ -105,6 +105,7 @@ func (w *Watchdog) Tidy(work func()) {
 
 func (w *Watchdog) Create(name string) (File, error) { return w.open(&w.writes, w.FS.Create, name) }
 func (w *Watchdog) Open(name string) (File, error)   { return w.open(&w.reads, w.FS.Open, name) }
+func (w *Watchdog) Edit(name string) (File, error)   { return w.open(&w.reads, w.FS.Edit, name) }
 
 func (w *Watchdog) open(kind *operations, open func(string) (File, error), name string) (File, error) {
 	if kind.stuck() {

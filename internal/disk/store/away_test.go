@@ -1,0 +1,38 @@
+package store
+
+import (
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
+)
+
+func TestFilesThatWereAwayForAWhileCountAgain(t *testing.T) {
+	mem := vfs.NewMem(1 << 30)
+	s, data := open(t, mem, roomy), body(1, 100)
+	if err := put(s, data); err != nil {
+		t.Fatal(err)
+	}
+	name := fileName(blob.KeyOf(data), 100)
+	mem.Rename(name, "away")
+	if gone, _ := s.Audit(); len(gone) != 1 {
+		t.Fatal("the file was not missed")
+	}
+	mem.Rename("away", name)
+	if _, back := s.Audit(); len(back) != 1 || s.Check(blob.KeyOf(data)) != nil {
+		t.Error("the file is back, and is no copy")
+	}
+}
+
+func TestACopyThatCouldNotBeDeletedStaysGivenUp(t *testing.T) {
+	mem := vfs.NewMem(1 << 30)
+	s, data := open(t, mem, roomy), body(1, 100)
+	if err := put(s, data); err != nil {
+		t.Fatal(err)
+	}
+	mem.Inject(vfs.FailEvery(vfs.OpRemove))
+	s.Delete(blob.KeyOf(data))
+	if _, back := s.Audit(); len(back) > 0 || !s.Empty() {
+		t.Error("a drain of this store would never end")
+	}
+}
