@@ -250,9 +250,9 @@ func (n *Node) Margin() (least int) {
 	return least
 }
 
-// Drained reports whether switching the machine off would cost nothing: no copy, and no vote.
+// Drained reports whether switching the machine off would cost nothing: no copy, here or on its way, and no vote.
 func (n *Node) Drained() bool {
-	return n.Role.Draining && n.Inventory.Len() == 0 && !n.Role.KeptLately() && n.reconfig.Released()
+	return n.Role.Draining && n.Inventory.Len() == 0 && n.intake.Idle() && !n.Role.KeptLately() && n.reconfig.Released()
 }
 
 // Voting reports whether the node has its votes back after a restart, or needs none.

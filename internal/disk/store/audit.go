@@ -88,6 +88,8 @@ func (s *Store) Probe() {
 	err := vfs.WriteFile(s.fs, name, make([]byte, disk.Footprint(0)))
 	if errors.Is(err, fs.ErrNotExist) {
 		_ = s.fs.Mkdir(dir) // it was deleted with its files
+	} else if err == nil {
+		err = s.fs.SyncDir(".") // it may have been made again, and a power cut would take it with every new copy
 	}
 	s.refusing.Store(errors.Join(err, vfs.RemoveIfThere(s.fs, name)) != nil)
 }

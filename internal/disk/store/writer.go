@@ -83,7 +83,7 @@ func (w *Writer) Commit() error {
 	w.file = nil
 	defer s.lockName(w.key)()
 	if err := s.noteWrite(vfs.Publish(s.fs, file, w.temp, name)); err != nil {
-		if _, hadCopy := s.Size(w.key); !hadCopy {
+		if !s.hasFile(w.key) {
 			err = errors.Join(err, vfs.RemoveIfThere(s.fs, name))
 		}
 		s.release(w)
@@ -91,6 +91,15 @@ func (w *Writer) Commit() error {
 	}
 	s.index(w.key, w.size, disk.Footprint(w.size))
 	return nil
+}
+
+// hasFile reports whether there is a copy, or a file that was set aside and may yet prove sound.
+func (s *Store) hasFile(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, counted := s.sizes[key]
+	_, aside := s.aside[key]
+	return counted || aside
 }
 
 // Abort throws the bytes away. After Commit it does nothing.
