@@ -29,6 +29,29 @@ func TestLabsThatDieBeforeClosingTimeAreNotTakenForAsleep(t *testing.T) {
 	})
 }
 
+// Nothing tells such a loss from the campus's closing.
+func TestTheLossOfACampusAtClosingTimeIsRepaired(t *testing.T) {
+	for name, c := range map[string]struct{ dead, closing int }{
+		"three of its four":              {3, 3},
+		"all of it":                      {4, 3},
+		"all of it, and no other closes": {4, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			university(t, 12, 3, func(t *testing.T, s *storm) {
+				next := (s.Calendar().UTC().Hour() + 1) % 24
+				doomed, _ := split(s.Machines, 1)
+				nightly, _ := split(s.Machines, c.closing)
+				each(nightly, func(m *whole.Machine) { m.Process.Storage.Role.Off = 1 << next })
+				s.Run(5 * time.Second)
+				blobs := s.mustPut(s.Machines, 200)
+				s.Run(10 * time.Second)
+				each(doomed[:c.dead], destroy)
+				s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+			})
+		})
+	}
+}
+
 func (s *storm) shortOfFour() (blobs int) {
 	for _, b := range s.Blobs {
 		if b.Sound < placement.Copies {

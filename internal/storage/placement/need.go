@@ -20,7 +20,8 @@ const (
 	Down
 	// Leaving copies are in reach, but on a machine that drains or is a keeper no longer.
 	Leaving
-	// Asleep copies are on a machine in its usual nightly absence, with those that share its habit. They count as live.
+	// Asleep copies are on a machine in its usual nightly absence, with those that share its habit. They count as live,
+	// but no blob relies on those of any one campus: its loss looks just like its closing.
 	Asleep
 	// Live copies are on a keeper that answers.
 	Live
@@ -34,6 +35,8 @@ const (
 	longestNight = 18 * time.Hour
 	// closingTakes is how long the first machine to fall silent is believed asleep before the others must follow.
 	closingTakes = 20 * time.Second
+	// A campus that has closed leaves no more than one machine in so many on.
+	leftOnAmong = 10
 )
 
 // Habit is where a lab machine stands, and the hours in which it is usually off.
@@ -58,7 +61,7 @@ func StateOfSilent(role peer.Role, habit Habit, silent, outAfter time.Duration, 
 }
 
 // closed reports whether most machines that share the habit are silent, and more than two crashes explain.
-// Those of its own campus decide if they are enough, since each campus closes at its own minute.
+// Those of its own campus must nearly all be. They decide if they are enough, since each campus closes at its own minute.
 func (h Habit) closed(fellows iter.Seq2[Habit, bool]) bool {
 	var all, allSilent, near, nearSilent int
 	for f, silent := range fellows {
@@ -70,7 +73,7 @@ func (h Habit) closed(fellows iter.Seq2[Habit, bool]) bool {
 	if near > SafeCopies {
 		all, allSilent = near, nearSilent
 	}
-	return allSilent >= SafeCopies && 2*allSilent > all
+	return allSilent >= SafeCopies && 2*allSilent > all && (near-nearSilent)*leftOnAmong <= near
 }
 
 // Copy is one holder of a blob.
@@ -148,6 +151,7 @@ func NeedOf(copies []Copy, choice Choice) Need {
 			stayOn += count(StaysOn(c.Role))
 		}
 	}
+	live -= mostAsleepOnOneCampus(copies)
 	newCampus := func(c peer.Campus) bool { return !slices.Contains(campuses, c) }
 	newHolder := func(k peer.Info) bool { return !slices.ContainsFunc(copies, func(c Copy) bool { return c.ID == k.ID }) }
 	switch {
@@ -163,6 +167,19 @@ func NeedOf(copies []Copy, choice Choice) Need {
 		return Need{Reason: Routine, stayOn: true}
 	}
 	return Need{}
+}
+
+func mostAsleepOnOneCampus(copies []Copy) (most int) {
+	for _, c := range copies {
+		if c.State == Asleep {
+			together := 0
+			for _, other := range copies {
+				together += count(other.State == Asleep && other.Campus == c.Campus)
+			}
+			most = max(most, together)
+		}
+	}
+	return most
 }
 
 // Widen returns the keepers to choose a blob's next copy among. Until enough copies are on its preference list,

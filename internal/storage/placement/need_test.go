@@ -31,6 +31,9 @@ func TestNeedIsAsUrgentAsTheRisk(t *testing.T) {
 		"a b c c":                         None,
 		"a b c d:down":                    None,
 		"a b c:asleep d:asleep":           None,
+		"a b c:asleep c:asleep":           Urgent,
+		"a b c:asleep d:down":             Urgent,
+		"a b d c:asleep c:asleep":         None,
 		"a b c":                           Routine,
 		"a b c d:out":                     Routine,
 		"a b c d:leaving":                 Routine,
@@ -182,6 +185,7 @@ func TestAMachineIsAsleepOnlyWithThoseThatShareItsHabit(t *testing.T) {
 	const nights Hours = 0xfc007f
 	for machines, want := range map[string]State{
 		"S": Down, "SS": Down, "SSaaaa": Down, "SsaaAA": Down, "SSAAssssssss": Down, "SSSAAAA": Down,
+		"SSSAaaaaaaaa": Down, "SSSAsssaaaaa": Down, "SAssss": Down, "SSSSSSSSSA": Asleep,
 		"SSS": Asleep, "Sssssa": Asleep, "SSSSaaaaaaaa": Asleep,
 	} {
 		if got := StateOfSilent(peer.Role{Stable: true}, Habit{Off: nights}, time.Minute, OutAfter, midnight, fellows(nights, machines)); got != want {
