@@ -26,7 +26,8 @@ const (
 	// maxCaching keeps a slow disk from tying up the memory that gets need: beyond it, bodies go uncached.
 	maxCaching = 8
 
-	// However the transport judges its sources, no fetch holds its room for longer than these allow.
+	// However the transport judges its sources, no fetch that somebody waits for takes longer than these allow.
+	// A repair yields to those, and ends only if the transport finds that it has stalled.
 	fetchGrace  = 30 * time.Second
 	slowestRate = 16 << 10 // bytes a second
 )
@@ -54,7 +55,11 @@ type fetch struct {
 // Fetch implements env.Bodies. A body for a client is in hand while done runs.
 func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, sources: make(chan bulk.Source, maxSources)}
-	f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
+	if purpose == env.ForRepair {
+		f.ctx, f.cancel = context.WithCancel(s.ctx)
+	} else {
+		f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
+	}
 	f.Add(first)
 	deleted := s.deletion(key)
 	s.work.Go(func() {

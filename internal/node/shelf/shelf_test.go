@@ -293,3 +293,14 @@ func TestAStoreThatRefusesACopySaysSoUntilItIsMended(t *testing.T) {
 		}
 	})
 }
+
+func TestARepairIsGivenUpOnlyWhenItsTransferStalls(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.sends = nil // and the transport finds no fault
+		_, outcome := b.fetch(env.ForRepair)
+		time.Sleep(time.Hour)
+		if b.letIn(); *outcome != errUnfinished {
+			t.Errorf("it ended with %v", *outcome)
+		}
+	})
+}

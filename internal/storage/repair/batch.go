@@ -35,6 +35,8 @@ type batch struct {
 const (
 	// A body under ticketBelow is fetched from the sender alone, which saves asking the holders. A larger one is worth their help.
 	ticketBelow = 1 << 20
+	// choices is how many keepers may be passed over for being slow, and one more.
+	choices = 4
 	// fewRequests cost little more than one.
 	fewRequests = 4
 	// A holder that has been silent for under briefAbsence is probably rebooting, and is no reason for a new record.
@@ -62,6 +64,8 @@ func (b *batch) decide(now peer.Time) {
 		case a.need.Reason == placement.None:
 			b.relocate(key)
 			b.release(now, key)
+		case !b.pace.hasRoom(now, a.priority < urgent):
+			b.putBack(key, a.priority)
 		case !b.located || !b.span.Contains(partition.Of(key)):
 			b.locate(now, partition.Of(key))
 			b.flush(now) // what is decided need not wait for a lookup
@@ -134,7 +138,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	view := b.Overlay.Keepers().List
 	for _, keepers := range [][]peer.Info{placement.Widen(b.list, view, counted), view} {
 		if len(targets) == 0 {
-			targets = placement.Targets(key, a.need, counted, slices.DeleteFunc(slices.Clone(keepers), unfit), 2)
+			targets = placement.Targets(key, a.need, counted, slices.DeleteFunc(slices.Clone(keepers), unfit), choices)
 		}
 	}
 	if len(targets) == 0 {
@@ -145,10 +149,8 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		}
 		return
 	}
-	to := targets[0]
-	if b.stores[to.ID].swamped() { // one slow keeper must not hold all up
-		to = targets[len(targets)-1]
-	}
+	// A slow keeper must not hold all up.
+	to := targets[max(0, slices.IndexFunc(targets, func(k peer.Info) bool { return !b.stores[k.ID].swamped(now) }))]
 	if r.Size < ticketBelow {
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
 		r.Ticket = offer.Ticket
@@ -159,7 +161,10 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		}
 		r.Holders = append(r.Holders, fetch.Referral{Contact: c.Contact})
 	}
-	b.stores.promise(to, r)
+	if b.stores.promise(to, r); b.stores[to.ID].load == loadOf(r.Size) {
+		b.stores[to.ID].awaitedFrom = now
+	}
+	b.pace.begin(now, key, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
 }
 
@@ -182,7 +187,8 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 			r.sweepAt = now
 		}
 		for i, request := range requests {
-			if m.Stored.Has(i) && i < len(first) {
+			stored := m.Stored.Has(i) && i < len(first)
+			if r.pace.end(now, request.Key, stored); stored {
 				r.Partners.Add(now, request.Key, to)
 				r.relocate(request.Key)
 				r.retryGap = 0

@@ -54,6 +54,7 @@ type Repairer struct {
 	emptyAt [priorities]peer.Time // when each last was
 	working map[blob.Key]int64    // the part of the window that each blob takes
 	taken   int64
+	pace    pace
 	waking  bool
 	stores  stores
 
@@ -98,7 +99,7 @@ type sweep struct {
 const (
 	// sweepStep is the blobs that are looked at in one go: a millisecond or two of work, and a full store in three seconds.
 	sweepStep = 1024
-	// window is the bytes that may be under way at once, which keep a fast link full. A small blob spends its time
+	// window is the most bytes that may be under way at once, which keep a fast link full. A small blob spends its time
 	// on round trips, so it counts as leastLoad. Four of the largest can go together, so one that is stuck does little harm.
 	window, leastLoad, mostLoad = 32 << 20, 64 << 10, window / 4
 	// rest is the pause between rounds of work, each of which holds the node for a few milliseconds.
@@ -109,7 +110,7 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, stores: stores{}}
+	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, stores: stores{}, pace: pace{underWay: map[blob.Key]*sending{}}}
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
 }
@@ -229,7 +230,7 @@ func (r *Repairer) work(now peer.Time) {
 		limit /= 16
 	}
 	var keys []blob.Key
-	for p := critical; p > nothing && now >= r.startAt; p-- {
+	for p := critical; p > nothing && now >= r.startAt && r.pace.hasRoom(now, p < urgent); p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
 		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.emptyAt[p]+2*budget.Settle {
 			continue
@@ -278,6 +279,13 @@ func (r *Repairer) wake(now peer.Time) {
 			r.work(now)
 		})
 	}
+}
+
+// putBack has a blob wait in line again, until a copy that is under way has ended.
+func (r *Repairer) putBack(key blob.Key, p priority) {
+	r.taken -= r.working[key]
+	delete(r.working, key)
+	r.queues[p].Put(key, keyset.None{})
 }
 
 // release ends a blob's step.

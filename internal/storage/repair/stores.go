@@ -22,6 +22,7 @@ type store struct {
 	weight      uint8     // that it gossiped then
 	// load is the part of the window that is on its way to it, and promised the bytes of that which it should take.
 	load, promised int64
+	awaitedFrom    peer.Time // its last reply, or when it was given a load after none
 	// If it seems to have no room, it is tried with one blob at tryAt, and twice as long after each refusal.
 	tryAt peer.Time
 	gap   time.Duration
@@ -38,7 +39,9 @@ func (s *store) hasRoom(k peer.Info, r intake.Request) bool {
 	return placement.Takes(r.Reason, r.Size, s.used+s.promised, s.limit)
 }
 
-func (s *store) swamped() bool { return s != nil && s.load > window/2 }
+func (s *store) swamped(now peer.Time) bool {
+	return s != nil && (s.load > window/2 || s.load > 0 && now-s.awaitedFrom > paceTime)
+}
 
 func (all stores) mayTake(now peer.Time, k peer.Info, r intake.Request) bool {
 	s := all[k.ID]
@@ -72,7 +75,7 @@ func (all stores) learn(now peer.Time, k peer.Info, requests intake.Requests, m 
 	} else if now >= s.tryAt { // refusals that come together count once
 		s.gap = min(max(2*s.gap, 2*budget.Beat), max(longestTryGap, time.Duration(len(all))*tryGapPerStore))
 	}
-	s.tryAt = now + s.gap
+	s.tryAt, s.awaitedFrom = now+s.gap, now
 	return opened
 }
 

@@ -33,7 +33,7 @@ func (d *downloads) receive(waited time.Duration, datagram []byte) {
 
 // Fetch writes the body to w, in order, from as many sources as it takes to fill the downlink.
 // It returns ErrStalled after about a second in which none of them has sent anything new, or after a
-// few in which they only drip.
+// few in which they only drip. A background fetch waits ten times as long.
 func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Report, error) {
 	if request.Size < 0 || request.Size > blob.MaxSize {
 		return Report{}, fmt.Errorf("no blob has %d bytes", request.Size)

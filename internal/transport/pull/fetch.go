@@ -10,23 +10,36 @@ import (
 const (
 	// MaxSources bounds a fetch's streams. One or two do nearly all the work; the rest stand by.
 	MaxSources = 16
-	// stallTime, plus some round trips, is how long a fetch goes on without a new chunk.
-	stallTime = time.Second
 	// refusedTime is how long it waits for another source when all have refused: a distant offer's way.
 	refusedTime = 100 * time.Millisecond
 	// openTime is what a source may need, for each chunk, to read and check a body before it sends any: 40 MB/s.
 	openTime = 30 * time.Microsecond
-	// A client's fetch also fails once its sources have fallen dripTime behind a chunk every dripGap, which
-	// is 16 KB/s. dripTime covers the opening of the largest body.
-	dripTime, dripGap = 3 * time.Second, 70 * time.Millisecond
 	// stealMargin is how much sooner a second source must promise a chunk, to be worth its bytes.
 	stealMargin = 10 * time.Millisecond
+)
+
+// patience is what a fetch puts up with from its sources.
+type patience struct {
+	// late is how late one may be before it is asked again.
+	late time.Duration
+	// stall, plus some round trips, is how long the fetch goes on without a new chunk.
+	stall time.Duration
+	// It also fails once they have fallen drip behind a chunk every dripGap.
+	drip, dripGap time.Duration
+}
+
+var (
+	// A client bears a scheduler's delay, and 16 KB/s. Its drip covers the opening of the largest body.
+	ofAClient = patience{late: 10 * time.Millisecond, stall: time.Second, drip: 3 * time.Second, dripGap: 70 * time.Millisecond}
+	// A repair may have a small share of a slow link, where asking again only lengthens the queue, and starting over wastes all.
+	ofARepair = patience{late: 200 * time.Millisecond, stall: 10 * time.Second, drip: 30 * time.Second, dripGap: 2 * time.Second}
 )
 
 // Fetch is one body on its way.
 type Fetch struct {
 	assembly
 	background bool
+	patience   patience
 	wake       func()
 
 	streams   []*stream
@@ -77,13 +90,13 @@ func (f *Fetch) checkProgress(now peer.Time) {
 	if alive && !owed {
 		f.movedAt = now
 	}
-	limit := stallTime + 2*rtt
+	limit := f.patience.stall + 2*rtt
 	if !alive && len(f.streams) > 0 {
 		limit = refusedTime
 	} else if f.missing == f.chunks {
 		limit += time.Duration(f.chunks) * openTime
 	}
-	if now-f.movedAt > limit || f.behind > dripTime {
+	if now-f.movedAt > limit || f.behind > f.patience.drip {
 		f.stalled = true
 		f.wake()
 	}
@@ -91,7 +104,7 @@ func (f *Fetch) checkProgress(now peer.Time) {
 
 // chargeSources counts time in which the downlink had room to spare, if they owed anything.
 func (f *Fetch) chargeSources(elapsed time.Duration) {
-	if !f.background && slices.ContainsFunc(f.streams, func(s *stream) bool { return !s.refused && s.outstanding > 0 }) {
+	if slices.ContainsFunc(f.streams, func(s *stream) bool { return !s.refused && s.outstanding > 0 }) {
 		f.behind += elapsed
 	}
 }

@@ -63,10 +63,10 @@ func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) *
 // The link goes to the fetch that would end first if each had it alone. A small blob thus overtakes a
 // large one that has far to go, but not one that is nearly done, whose reader has waited longest.
 func (r *Reader) Start(now peer.Time, size int64, background bool, wake func()) *Fetch {
-	f := &Fetch{assembly: newAssembly(size), background: background, wake: wake, began: now, askedAt: now, movedAt: now}
+	f := &Fetch{assembly: newAssembly(size), background: background, patience: ofAClient, wake: wake, began: now, askedAt: now, movedAt: now}
 	f.due = now + time.Duration(float64(f.chunks)/r.downlink.Rate(now)*float64(time.Second))
 	if background {
-		f.due += repairDelay
+		f.due, f.patience = f.due+repairDelay, ofARepair
 	}
 	r.fetches = append(r.fetches, f)
 	slices.SortStableFunc(r.fetches, func(a, b *Fetch) int { return cmp.Compare(a.due, b.due) })
@@ -81,9 +81,13 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket 
 	}
 	r.lastStream++
 	rate := min(float64(t.rate), r.downlink.Rate(now))
+	first := rate
+	if f.background { // on a link that is slower than any gauge measures, most of a larger first window would be lost
+		first = 0
+	}
 	s := &stream{
 		fetch: f, id: r.lastStream, addr: addr, name: t.name, sealer: newSealer(t.secret),
-		window: congestion.NewWindow(rate, rtt, f.background),
+		window: congestion.NewWindow(first, rtt, f.background),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
@@ -130,7 +134,7 @@ func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number u
 	if f.put(d.chunk, d.bytes) {
 		s.bytes += int64(len(d.bytes))
 		f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
-		f.behind = max(f.behind-dripGap, 0)
+		f.behind = max(f.behind-f.patience.dripGap, 0)
 		if f.ready() {
 			f.wake()
 		}

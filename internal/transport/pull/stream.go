@@ -14,8 +14,6 @@ const (
 	repeats = 3
 	// reportEvery is how often a source hears of its datagrams when there is nothing new to ask.
 	reportEvery = 4 * time.Millisecond
-	// leastPatience is how late a source may be for no reason but its scheduler's.
-	leastPatience = 10 * time.Millisecond
 	// probeSize is how many chunks a silent source is asked for. Either answer reveals what was lost.
 	probeSize = 2
 	// gapMemory is how many datagrams the mean gap between them looks back: more than a batch.
@@ -133,10 +131,10 @@ func (s *stream) probeIfLate(now peer.Time) {
 	if s.refused || s.passed == len(s.asks) {
 		return
 	}
-	rtt := s.window.RTT()
-	due := max(s.heardAt, s.asks[s.passed].at+rtt) + max(leastPatience, rtt/4, MaxBatch*s.gap/2)
+	rtt, late := s.window.RTT(), s.fetch.patience.late
+	due := max(s.heardAt, s.asks[s.passed].at+rtt) + max(late, rtt/4, MaxBatch*s.gap/2)
 	if s.silent() {
-		due = s.probedAt + (rtt+leastPatience)<<min(s.probes-1, 3)
+		due = s.probedAt + (rtt+late)<<min(s.probes-1, 3)
 	}
 	if now < due {
 		return

@@ -1,0 +1,40 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+)
+
+// The blobs are saved one after another, so that the holder's death at any moment loses only what its link could not have carried.
+func TestTheLastHolderOnASlowLinkSavesBlobsAsFastAsItsLinkAllows(t *testing.T) {
+	const count, size, rate = 48, 512 << 10, 150_000
+	university(t, 3, 3, func(t *testing.T, s *storm) {
+		var blobs []*whole.Blob
+		for range count {
+			b := s.NewBlob(size)
+			s.Machines[0].Put(b, func(whole.Answer) {})
+			s.Run(time.Second)
+			blobs = append(blobs, b)
+		}
+		s.Run(10 * time.Second)
+		s.Machines[0].LimitUpload(rate)
+		each(s.Machines[1:], destroy)
+		s.enrol(24, whole.Spec{AlwaysOn: true})
+		const slack = 30 * time.Second // to miss the dead, meet the new, and finish the few that are under way
+		s.Run(slack)
+		for quarter := 1; quarter <= 4; quarter++ {
+			s.Run(count / 4 * size * time.Second / rate * 5 / 4)
+			saved := 0
+			for _, b := range blobs {
+				if b.Sound > 1 {
+					saved++
+				}
+			}
+			if saved < quarter*count/4 {
+				t.Errorf("%d blobs have been copied, in the time that the link needs for %d and a quarter more", saved, quarter*count/4)
+			}
+		}
+	})
+}

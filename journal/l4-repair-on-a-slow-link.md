@@ -1,0 +1,21 @@
+# L4: repair over a slow link timed out all at once
+
+**How it showed.** Found by an independent review of 7103b56. The last holder of 24 blobs could send 150 KB a second, which is 84 s for all.
+It sent 62 blobs' worth in about 240 s, and its death then lost some.
+
+**Cause.** A holder began 32 MiB of copies whatever its link, so they shared it and all were late. Each had a fixed deadline, by its own size.
+On a slow cable the transport also lost most of each first window, and asked again every 80 ms for chunks that were only waiting.
+
+**Fix.** A holder has as much under way as it has lately had stored in two seconds, and at least four blobs (`repair/pace.go`).
+Copies that take over 20 s may be held up by their keepers, so they do not count, and a keeper that owes a reply is passed over.
+A repair has no deadline. The transport gives it up after 10 s without a chunk, or 30 s behind a pace of 600 bytes a second. It starts with the least window, and asks again after 200 ms.
+
+**Measured,** on real processes: on three seeds, every blob had three copies 113 to 120 s after the two deaths, and the nodes sent exactly the bytes that they delivered.
+
+**Cost.** On a fast link repair takes seven rounds of replies to reach its full pace, and each body some round trips more. A source that dies in a repair's transfer is missed after 10 s, and not after one.
+A source that drips can hold one copy for as long as it keeps that pace. No format or message changes.
+
+**Left.** Simulated, a cable of 20 KB/s whose buffer holds five datagrams still loses enough that four repairs cost 1.3 times their bytes, and one starts again. Under `--upload-limit` at that rate nothing is wasted.
+
+**Tests.** `TestTheLastHolderOnASlowLinkSavesBlobsAsFastAsItsLinkAllows` fails on 10 seeds of 10 without the fix. `TestRepairsThatShareASlowLinkAllEndAndWasteLittle` holds the bytes to 1.25 times,
+where they were up to 3.4. Also `TestARepairIsGivenUpOnlyWhenItsTransferStalls`. The fix's own risks: `TestAFastLinkIsSoonFullEvenBehindCopiesThatNeverEnd`, `TestARepairGivesUpOnASourceThatFallsSilentOrDrips`.
