@@ -88,10 +88,12 @@ func (h *housekeeper) doChores() {
 }
 
 func (h *housekeeper) mindManners() {
-	if h.config.MustRest == nil {
-		return
+	why, changed := "", false
+	if h.folder.fs.Dead() { // a node that rests is no keeper, so its partners replace its copies
+		why = "its disk cannot be read"
+	} else if h.config.MustRest != nil {
+		why = h.config.MustRest()
 	}
-	why, changed := h.config.MustRest(), false
 	h.shelf.Rest(why != "")
 	h.loop.enter(func(peer.Time) {
 		changed, h.resting = h.resting != why, why

@@ -12,6 +12,8 @@ const (
 	// Patience is how long an operation may take before the disk counts as hanging. It is long for the
 	// slowest disk that works, and leaves a client most of its ten seconds.
 	Patience = 3 * time.Second
+	// deadAfter is how long a read may take before the disk's files count as out of reach.
+	deadAfter = 10 * time.Second
 	// lookAgain is how often a caller who has run out of patience looks at the disk.
 	lookAgain = 100 * time.Millisecond
 	// maxStuck bounds the operations of each kind that wait for a disk of which only a part hangs, and
@@ -40,7 +42,12 @@ func Watch(fsys FS) *Watchdog {
 }
 
 // Hangs reports whether any operation is overdue.
-func (w *Watchdog) Hangs() bool { return w.reads.overdue() || w.writes.overdue() }
+func (w *Watchdog) Hangs() bool {
+	return w.reads.longest() >= Patience || w.writes.longest() >= Patience
+}
+
+// Dead reports whether a read has not ended for so long that nobody should count on the files.
+func (w *Watchdog) Dead() bool { return w.reads.longest() >= deadAfter }
 
 // Wait receives from done, or gives up once it has waited for Patience and the disk hangs.
 func (w *Watchdog) Wait(done <-chan struct{}) error {
@@ -187,16 +194,19 @@ func (o *operations) end(operation *list.Element) {
 	o.endedAt = time.Now()
 }
 
-func (o *operations) overdue() bool {
+// longest is how long the oldest has taken so far.
+func (o *operations) longest() time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	oldest := o.began.Front()
-	return oldest != nil && time.Since(oldest.Value.(time.Time)) >= Patience
+	if oldest := o.began.Front(); oldest != nil {
+		return time.Since(oldest.Value.(time.Time))
+	}
+	return 0
 }
 
 // stuck tells a disk that would swallow more work from one that is slow, and still gets some done.
 func (o *operations) stuck() bool {
-	if !o.overdue() {
+	if o.longest() < Patience {
 		return false
 	}
 	o.mu.Lock()
