@@ -23,11 +23,13 @@ import (
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
+	"driftwood/internal/storage/wal"
 )
 
 // Parts is what repair works with.
 type Parts struct {
 	*env.Env
+	Log       *wal.Log
 	Inventory *inventory.Inventory
 	Partners  *partners.Table
 	Index     *keyindex.Index
@@ -111,6 +113,7 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 // New begins to serve.
 func New(parts Parts) *Repairer {
 	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, stores: stores{}, pace: pace{underWay: map[blob.Key]*sending{}}}
+	r.Log.Attach(&r.scrubber)
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
 }

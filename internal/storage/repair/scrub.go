@@ -8,9 +8,11 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/wal"
+	"driftwood/internal/wire"
 )
 
-// scrubber finds the copies that have rotted unread.
+// scrubber finds the copies that have rotted unread. Its place is in the log, so that a restart skips none.
 type scrubber struct {
 	next blob.Key
 	at   peer.Time // never, while a check runs
@@ -18,8 +20,9 @@ type scrubber struct {
 	owed int64     // checks that are due at once
 }
 
-// The scrub hashes every copy once in scrubCycle, and a small store's more often.
-const scrubCycle = 14 * 24 * time.Hour
+// The scrub hashes every copy once in scrubCycle of running, and a small store's more often.
+// That is a fortnight for a lab that is open eight hours on each working day, with a day to spare.
+const scrubCycle = 72 * time.Hour
 
 // Each bad copy has so many more checked at once, so a store that is largely bad is soon checked all through.
 const checksPerBad = 16
@@ -30,13 +33,28 @@ func (r *Repairer) scrub(now peer.Time) {
 	if s.at == peer.Never || now < s.at && s.owed == 0 || copies.Len() == 0 {
 		return
 	}
-	if s.next == (blob.Key{}) { // begin anywhere, or a laptop would only ever check its first keys
+	if s.next == (blob.Key{}) { // begin anywhere, for a node whose log fails would only ever check its first keys
 		s.next = keyset.FirstAt(ring.ID(r.Rand.Uint64()))
 	}
 	key := append(copies.Keys(s.next, 1), copies.Keys(blob.Key{}, 1)...)[0]
 	s.next, s.at, s.owed = keyset.After(key), peer.Never, max(0, s.owed-1)
 	copies.Check(key, func(now peer.Time, _ bool) {
+		s.Snapshot(r.Log.Append)
 		s.at = now + min(scrubCycle/time.Duration(copies.Len()+1), budget.Refresh/2)
 		r.scrub(now)
 	})
+}
+
+// Restore implements wal.Keeper.
+func (s *scrubber) Restore(kind wal.Kind, r *wire.Reader) {
+	if kind == wal.Scrubbed {
+		r.Fill(s.next[:])
+	}
+}
+
+// Snapshot implements wal.Keeper.
+func (s *scrubber) Snapshot(emit func(wire.Writer)) {
+	if s.next != (blob.Key{}) {
+		emit(append(wire.Writer{wal.Scrubbed}, s.next[:]...))
+	}
 }

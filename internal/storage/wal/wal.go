@@ -28,6 +28,10 @@ const (
 	Partner
 	// Brought belongs to package keyindex.
 	Brought
+	// Scrubbed belongs to package repair.
+	Scrubbed
+
+	kinds
 )
 
 const (
@@ -96,7 +100,7 @@ func (l *Log) Restore(record []byte) {
 	for _, k := range l.keepers {
 		k.Restore(kind, r)
 	}
-	l.Damaged = l.Damaged || !r.OK() || kind == 0 || kind > Brought
+	l.Damaged = l.Damaged || !r.OK() || kind == 0 || kind >= kinds
 }
 
 // Append adds a record, which the caller does not use again.
