@@ -44,7 +44,7 @@ var (
 )
 
 // Claim takes a folder for this process alone, until the result is closed.
-// It changes nothing in a folder of a format that it cannot read.
+// It changes nothing in a folder of a format that it cannot read, or that is somebody else's.
 func Claim(fsys vfs.FS) (io.Closer, error) {
 	text, err := vfs.ReadFile(fsys, formatFile, blockSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -55,6 +55,11 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 		return nil, fmt.Errorf("%w, in format %d, and this one reads none after format %d", ErrNewerFormat, version, Format)
 	case version < oldestFormat && version != 0:
 		return nil, fmt.Errorf("%w, in format %d, and this one reads none before format %d", ErrOlderFormat, version, oldestFormat)
+	}
+	if !strings.Contains(string(text), "drift") { // which damage seldom takes from both lines
+		if err := CheckNotForeign(fsys); err != nil {
+			return nil, err
+		}
 	}
 	lock, err := fsys.Lock()
 	if err != nil {

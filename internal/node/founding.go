@@ -29,6 +29,9 @@ func Prepare(fsys vfs.FS, founding member.Order) error {
 	if _, err := vfs.ReadFile(fsys, foundingFile, 1); !errors.Is(err, fs.ErrNotExist) || disk.WasClaimed(fsys) {
 		return errors.New("it has been used: name a new or empty folder with --data")
 	}
+	if err := disk.CheckNotForeign(fsys); err != nil {
+		return fmt.Errorf("%w: name a new or empty folder with --data", err)
+	}
 	if err := vfs.WriteFile(fsys, foundingFile, founding.Marshal()); err != nil {
 		return errors.Join(err, vfs.RemoveIfThere(fsys, foundingFile))
 	}

@@ -49,7 +49,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
 		key, size, ok := disk.ParseCopyName(name)
 		if ok && c.entries[key] == nil && c.used+disk.Footprint(size) <= limits.Size {
 			c.index(entry{key, size})
-		} else {
+		} else if ok {
 			_ = fsys.Remove(path.Join(dir, name)) // else at the next start
 		}
 	})

@@ -66,7 +66,11 @@ func Open(fsys vfs.FS, memory int64, limits disk.Limits) (*Spool, error) {
 	}
 	s := &Spool{fs: vfs.Watch(fsys), limits: limits}
 	s.memory.limit, s.disk.limit, s.files.limit, s.lent.limit = memory, limits.Size, maxFiles, maxLent
-	return s, fsys.List(dir, func(name string) { _ = fsys.Remove(path.Join(dir, name)) })
+	return s, fsys.List(dir, func(name string) {
+		if disk.IsSerial(name) {
+			_ = fsys.Remove(path.Join(dir, name))
+		}
+	})
 }
 
 // Disk watches over the folder that the spool is in.

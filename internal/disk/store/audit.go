@@ -84,7 +84,7 @@ func (s *Store) Probe() {
 	if s.Writable() {
 		return
 	}
-	name := path.Join(dir, "probe"+vfs.TempSuffix)
+	name := path.Join(dir, probeFile+vfs.TempSuffix)
 	err := vfs.WriteFile(s.fs, name, make([]byte, disk.Footprint(0)))
 	if errors.Is(err, fs.ErrNotExist) {
 		_ = s.fs.Mkdir(dir) // it was deleted with its files

@@ -23,7 +23,7 @@ import (
 	"driftwood/internal/disk/vfs"
 )
 
-const dir = "store"
+const dir, probeFile = "store", "probe"
 
 // Store is safe for concurrent use.
 type Store struct {
@@ -57,7 +57,7 @@ func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	err := fsys.List(dir, func(name string) {
 		if key, size, ok := disk.ParseCopyName(name); ok {
 			s.index(key, size, 0)
-		} else if strings.HasSuffix(name, vfs.TempSuffix) {
+		} else if stem, _, _ := strings.Cut(name, "."); strings.HasSuffix(name, vfs.TempSuffix) && (disk.IsSerial(stem) || stem == probeFile) {
 			_ = fsys.Remove(path.Join(dir, name)) // else at the next start
 		}
 	})
