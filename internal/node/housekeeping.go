@@ -35,8 +35,8 @@ type housekeeper struct {
 	wasReady   bool
 }
 
-func (n *Node) keepHouse(remembered memory) {
-	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod, addresses: host.Addresses()}
+func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
+	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod, addresses: addresses}
 	h.mindManners()
 	ticker := time.NewTicker(chorePeriod)
 	defer ticker.Stop()
@@ -111,7 +111,7 @@ func (h *housekeeper) watchNetwork() {
 	if !h.config.Listen.Addr().IsUnspecified() {
 		return // it is bound to one address, whatever others come and go
 	}
-	if addresses := host.Addresses(); !slices.Equal(addresses, h.addresses) {
+	if addresses, err := host.Addresses(); err == nil && !slices.Equal(addresses, h.addresses) {
 		h.addresses = addresses
 		h.loop.enter(func(now peer.Time) {
 			h.link.SetAddresses(h.ownAddresses(addresses))

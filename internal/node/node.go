@@ -132,7 +132,8 @@ func Start(config Config) (*Node, error) {
 	n.shelf.Transport = n.sockets.bulk
 
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
-	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered) })
+	addresses, _ := host.Addresses() // else the housekeeper finds them
+	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered, addresses) })
 	if err != nil {
 		err = fmt.Errorf("cannot start from the data folder %s: %w", config.DataDir, err)
 		return nil, errors.Join(err, n.sockets.close(), n.folder.close())
@@ -142,11 +143,11 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(func() { n.sockets.serve(n.receive) })
 	n.workers.Go(func() { n.journal.run(n.stopping) })
 	n.workers.Go(func() { n.orderFile.run(n.stopping) })
-	n.workers.Go(func() { n.keepHouse(remembered) })
+	n.workers.Go(func() { n.keepHouse(remembered, addresses) })
 	return n, nil
 }
 
-func (n *Node) startLayers(now peer.Time, remembered memory) error {
+func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.Addr) error {
 	credential, listen := n.config.Credential, n.sockets.main.Addr()
 	self := peer.Identity{
 		Contact: peer.Contact{ID: credential.ID, Addr: cmp.Or(n.config.Advertise, listen)},
@@ -156,7 +157,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory) error {
 	n.link = link.New(now, link.Config{
 		Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,
 		Wall:      func(peer.Time) time.Time { return time.Now() },
-		Addresses: n.ownAddresses(host.Addresses()), Trusted: n.config.Join,
+		Addresses: n.ownAddresses(addresses), Trusted: n.config.Join,
 	})
 	n.mux = mux.New(n.link, n.sockets.main.Send)
 	n.ceiling, n.peers = n.mux.Ceiling, new(rpc.Peers)

@@ -99,7 +99,7 @@ func (c *Cache) Add(key blob.Key, body *spool.Body) error {
 	if err := c.makeRoom(disk.Footprint(e.size)); err != nil {
 		return err
 	}
-	file, err := c.fs.Create(e.fileName())
+	file, err := vfs.CreateAnyway(c.fs, e.fileName())
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -46,7 +47,10 @@ var (
 )
 
 // Passes reports whether an error says nothing against a body or the disk's contents, only that now is a bad time.
-func Passes(err error) bool { return errors.Is(err, ErrBusy) || errors.Is(err, vfs.ErrHung) }
+func Passes(err error) bool {
+	return errors.Is(err, ErrBusy) || errors.Is(err, vfs.ErrHung) ||
+		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
 
 var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
@@ -128,7 +132,7 @@ func (s *Spool) createFile(b *Body, size int64) error {
 		if err := s.limits.CheckFloor(s.fs, size); err != nil {
 			return nil, err
 		}
-		raw, err := s.fs.Create(name)
+		raw, err := vfs.CreateAnyway(s.fs, name)
 		return &file{raw, s.fs}, err
 	}, func(late *file) { late.discard(name) })
 	if err != nil {

@@ -30,7 +30,7 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 			strays[key] = size
 		}
 	})
-	if passes(err) {
+	if spool.Passes(err) {
 		return nil, nil
 	}
 	for key, size := range strays {
@@ -96,7 +96,7 @@ func (s *Store) Probe() {
 
 // noteWrite takes the outcome of a write to the disk, and returns it.
 func (s *Store) noteWrite(err error) error {
-	if err != nil && !passes(err) {
+	if err != nil && !spool.Passes(err) {
 		s.refusing.Store(true)
 	}
 	return err

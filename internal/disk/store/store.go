@@ -15,7 +15,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -147,18 +146,13 @@ func hashCheck(key blob.Key) check {
 	}
 }
 
-// passes reports whether an error says nothing against a copy, only that the process or the disk is short of something.
-func passes(err error) bool {
-	return spool.Passes(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
-
 // inspect drops a copy that is gone or corrupt. One that cannot be read is only set aside, for its bytes may be sound.
 func (s *Store) inspect(key blob.Key, c check) error {
 	size, stored := s.Size(key)
 	if !stored {
 		return fs.ErrNotExist
 	}
-	if err := s.look(key, size, c); err == nil || passes(err) {
+	if err := s.look(key, size, c); err == nil || spool.Passes(err) {
 		return err
 	}
 	// Look again with the name held still: a fresh copy may have replaced the bad one meanwhile.
@@ -167,7 +161,7 @@ func (s *Store) inspect(key blob.Key, c check) error {
 		return fs.ErrNotExist
 	}
 	switch err := s.look(key, size, c); {
-	case err == nil || passes(err):
+	case err == nil || spool.Passes(err):
 		return err
 	case errors.Is(err, spool.ErrCorrupt):
 		return errors.Join(err, s.remove(key))

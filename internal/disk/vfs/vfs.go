@@ -95,6 +95,15 @@ func ReadFile(fsys FS, name string, limit int64) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(file, 0, limit))
 }
 
+// CreateAnyway is Create for a disposable file, whose directory somebody may have deleted.
+func CreateAnyway(fsys FS, name string) (File, error) {
+	file, err := fsys.Create(name)
+	if errors.Is(err, fs.ErrNotExist) && fsys.Mkdir(path.Dir(name)) == nil {
+		return fsys.Create(name)
+	}
+	return file, err
+}
+
 // RemoveIfThere removes a file that may be gone already.
 func RemoveIfThere(fsys FS, name string) error {
 	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {
