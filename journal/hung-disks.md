@@ -17,5 +17,5 @@ A large body that the spool cannot put in a file goes in memory if there is room
 
 **Measured,** on real processes, with the volume frozen for 100 s: every get and put at the 8 succeeded, those of 12 MB too, and the slowest call took 6.8 s.
 
-**Left.** The first gets that meet a disk which does not read are 3 s late. A large body whose file stops reading halfway is cut short, since its 200 has been sent.
-An upload of unknown size over 8 MiB needs the disk. A node does not stop cleanly until its disk answers, and a log on that same disk would hold it up.
+**Left.** The first gets that meet a disk which does not read are 3 s late. An upload of unknown size over 8 MiB needs the disk.
+A body that was cut short, and a node that could not stop, were [mended later](h9-hung-disk.md).

@@ -40,7 +40,8 @@ func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 	if err != nil {
 		return api.Fetched{}, explain(err)
 	}
-	fetched.Body, err = n.serveAs(key, body.Body, body)
+	again := n.newResumer(ctx, key, body)
+	fetched.Body, err = n.serveAs(key, body.Body, again, again)
 	return fetched, err
 }
 
@@ -55,11 +56,11 @@ func (n *Node) Local(ctx context.Context, key blob.Key) (io.ReadSeekCloser, erro
 	} else if err != nil {
 		return nil, api.Errorf(client.ErrNotFound, "this node has no durable copy: /v1/blobs/ asks the network")
 	}
-	return n.serveAs(key, body, body)
+	return n.serveAs(key, body, body, body)
 }
 
 // serveAs lets a client read a body only if it hashes to the key, which a note does not.
-func (n *Node) serveAs(key blob.Key, body *spool.Body, closer io.Closer) (io.ReadSeekCloser, error) {
+func (n *Node) serveAs(key blob.Key, body *spool.Body, reader io.ReaderAt, closer io.Closer) (io.ReadSeekCloser, error) {
 	if body.Sum() != key {
 		return nil, errors.Join(errNotABlob, closer.Close())
 	}
@@ -67,7 +68,7 @@ func (n *Node) serveAs(key blob.Key, body *spool.Body, closer io.Closer) (io.Rea
 	if err != nil {
 		return nil, explain(errors.Join(err, closer.Close()))
 	}
-	return loan{io.NewSectionReader(body, 0, body.Size()), closer, sync.OnceFunc(giveBack)}, nil
+	return loan{io.NewSectionReader(reader, 0, body.Size()), closer, sync.OnceFunc(giveBack)}, nil
 }
 
 // A loan is a body that a client is reading.

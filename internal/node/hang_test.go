@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"testing"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 )
 
@@ -124,4 +127,48 @@ func demand(holds bool, otherwise string) error {
 		return errors.New(otherwise)
 	}
 	return nil
+}
+
+func TestANodeStopsWhileItsDiskHangs(t *testing.T) {
+	f := newFleet(t).grow(4)
+	sick := f.nodes[1]
+	defer sick.config.Disk.(*vfs.Mem).Hang(func(vfs.Op) bool { return true })()
+	f.put(f.nodes[0], randomBlob(100))
+	f.eventually(func() error { return demand(troubled(sick, "disk"), "it reports no trouble") })
+	f.answered(sick.Close)
+}
+
+func TestABodyWhoseFileFailsHalfwayIsFinishedFromTheNetwork(t *testing.T) {
+	t.Parallel()
+	const size = 9 << 20 // which lies in a file
+	for name, harm := range map[string]func(mem *vfs.Mem, file string) (mend func()){
+		"it hangs": func(mem *vfs.Mem, _ string) func() { return mem.Hang(func(vfs.Op) bool { return true }) },
+		"it rots":  func(mem *vfs.Mem, file string) func() { mem.Flip(file, size-1); return func() {} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, data := newFleet(t).grow(4), randomBlob(size)
+			f.put(f.nodes[0], data)
+			f.awaitCopies(data, 4)
+			sick, key := f.nodes[1], blob.KeyOf(data)
+			f.eventually(func() error {
+				handle := sick.shelf.InHand(key)
+				if handle != nil {
+					handle.Close()
+				}
+				return demand(handle == nil, "it is still in hand")
+			})
+			var fetched api.Fetched
+			if err := f.retry(func() (err error) { fetched, err = sick.Get(t.Context(), key); return err }); err != nil {
+				t.Fatal(err)
+			}
+			defer fetched.Body.Close()
+			defer harm(sick.config.Disk.(*vfs.Mem), "store/"+disk.CopyName(key, size))()
+			// A busy machine may miss one search's deadline. Without a new body, no read ever goes on.
+			var got bytes.Buffer
+			f.eventually(func() error { _, err := got.ReadFrom(fetched.Body); return err })
+			if !bytes.Equal(got.Bytes(), data) {
+				t.Error("wrong bytes")
+			}
+		})
+	}
 }

@@ -257,9 +257,19 @@ func (n *Node) shutDown() error {
 	n.loop.halt()
 	n.stop(errStopping)
 	err := n.sockets.close()
-	n.shelf.Close()
-	n.workers.Wait()
-	return errors.Join(err, n.journal.Close(), n.orderFile.Close(), n.folder.close())
+	done := make(chan struct{})
+	var closing error
+	go func() {
+		defer close(done)
+		n.workers.Wait() // before the shelf, to which they give work
+		n.shelf.Close()
+		closing = errors.Join(n.journal.Close(), n.orderFile.Close(), n.folder.close())
+	}()
+	if n.folder.fs.Wait(done) != nil { // which is as safe as a power cut. The folder stays claimed while anything is left to do
+		n.log.Warn("stopping without waiting for the disk, which hangs")
+		return err
+	}
+	return errors.Join(err, closing)
 }
 
 func newRand() *rand.Rand {

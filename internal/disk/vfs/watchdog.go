@@ -134,6 +134,22 @@ func (w *Watchdog) Free() (int64, error) {
 	return w.FS.Free()
 }
 
+// List watches the wait for each name, since a whole listing may take long.
+func (w *Watchdog) List(dir string, visit func(string)) error {
+	wait := w.reads.begin()
+	defer func() { w.reads.end(wait) }()
+	return w.FS.List(dir, func(name string) {
+		w.reads.end(wait)
+		visit(name)
+		wait = w.reads.begin()
+	})
+}
+
+func (w *Watchdog) Mkdir(dir string) error {
+	defer w.writes.end(w.writes.begin())
+	return w.FS.Mkdir(dir)
+}
+
 func (w *Watchdog) Rename(from, to string) error {
 	defer w.writes.end(w.writes.begin())
 	return w.FS.Rename(from, to)
@@ -162,6 +178,11 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 	defer f.w.writes.end(f.w.writes.begin())
 	return f.File.WriteAt(p, offset)
+}
+
+func (f watchedFile) Truncate(size int64) error {
+	defer f.w.writes.end(f.w.writes.begin())
+	return f.File.Truncate(size)
 }
 
 func (f watchedFile) Sync() error {

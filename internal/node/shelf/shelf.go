@@ -107,6 +107,7 @@ type Handle struct {
 	*spool.Body
 	FirstByte time.Duration // how long its transfer waited for the first byte, if it came from another node
 	release   func()
+	entry     *shared
 }
 
 // Close ends the use.
@@ -146,13 +147,22 @@ func (s *Shelf) InHand(key blob.Key) *Handle {
 	return nil
 }
 
+// Spoil has a body that cannot be read shared no more, so that another can take its place.
+func (s *Shelf) Spoil(key blob.Key, h *Handle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.inHand[key] == h.entry {
+		delete(s.inHand, key)
+	}
+}
+
 func (s *Shelf) use(key blob.Key, entry *shared) *Handle {
 	entry.users++
-	return &Handle{Body: entry.body, FirstByte: entry.firstByte, release: sync.OnceFunc(func() {
+	return &Handle{Body: entry.body, FirstByte: entry.firstByte, entry: entry, release: sync.OnceFunc(func() {
 		s.mu.Lock()
 		entry.users--
 		unused := entry.users == 0
-		if unused {
+		if unused && s.inHand[key] == entry {
 			delete(s.inHand, key)
 		}
 		s.mu.Unlock()
@@ -183,7 +193,7 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 		return handle, o.err
 	}
 	handle, err := s.load(key)
-	s.share(key, o, err)
+	s.share(key, o, handle, err)
 	return handle, err
 }
 
@@ -195,13 +205,16 @@ type opening struct {
 }
 
 // share ends an opening, whose first user still has the body in hand.
-func (s *Shelf) share(key blob.Key, o *opening, err error) {
+func (s *Shelf) share(key blob.Key, o *opening, first *Handle, err error) {
 	s.mu.Lock()
 	delete(s.opening, key)
 	s.mu.Unlock()
 	defer close(o.handles)
 	for o.err = err; err == nil && o.users > 1; o.users-- {
-		o.handles <- s.InHand(key)
+		s.mu.Lock()
+		handle := s.use(key, first.entry)
+		s.mu.Unlock()
+		o.handles <- handle
 	}
 }
 

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"sync"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/due"
+	"driftwood/internal/node/shelf"
+)
+
+// A resumer reads a body whose 200 may have been sent. If its file hangs or rots halfway, it gets the blob anew and goes on.
+type resumer struct {
+	n      *Node
+	key    blob.Key
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu   sync.Mutex
+	body *shelf.Handle // nil once closed
+}
+
+func (n *Node) newResumer(ctx context.Context, key blob.Key, body *shelf.Handle) *resumer {
+	r := &resumer{n: n, key: key, body: body}
+	r.ctx, r.cancel = context.WithCancel(due.Without(context.WithoutCancel(ctx))) // a body outlives its call
+	return r
+}
+
+func (r *resumer) ReadAt(p []byte, offset int64) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.body == nil {
+		return 0, fs.ErrClosed
+	}
+	count, err := r.body.ReadAt(p, offset)
+	if err == nil || err == io.EOF {
+		return count, err
+	}
+	r.n.shelf.Spoil(r.key, r.body)
+	fresh, _, failed := r.n.obtain(r.ctx, r.key)
+	if failed != nil {
+		return count, err
+	} else if fresh.Sum() != r.body.Sum() {
+		fresh.Close()
+		return count, err
+	}
+	r.body.Close()
+	r.body = fresh
+	return r.body.ReadAt(p, offset)
+}
+
+func (r *resumer) Close() error {
+	r.cancel()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.body != nil {
+		r.body.Close()
+		r.body = nil
+	}
+	return nil
+}
