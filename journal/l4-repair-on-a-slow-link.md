@@ -15,7 +15,8 @@ A repair has no deadline. The transport gives it up after 10 s without a chunk, 
 **Cost.** On a fast link repair takes seven rounds of replies to reach its full pace, and each body some round trips more. A source that dies in a repair's transfer is missed after 10 s, and not after one.
 A source that drips can hold one copy for as long as it keeps that pace. No format or message changes.
 
-**Left.** Simulated, a cable of 20 KB/s whose buffer holds five datagrams still loses enough that four repairs cost 1.3 times their bytes, and one starts again. Under `--upload-limit` at that rate nothing is wasted.
+**Left.** Simulated, with a buffer of 300 ms, repairs cost up to 1.1 times their bytes on a cable of 70 KB/s, 1.4 at 40 KB/s, and 1.8 to 2.8 at 20 KB/s. Under `--upload-limit` at that rate nothing is wasted.
+A least window of one chunk wasted less, but starved a transfer or slowed distant ones. It is a known issue: `TestRepairsOnTheSlowestCableWasteLittle`.
 
 **Tests.** `TestTheLastHolderOnASlowLinkSavesBlobsAsFastAsItsLinkAllows` fails on 10 seeds of 10 without the fix. `TestRepairsThatShareASlowLinkAllEndAndWasteLittle` holds the bytes to 1.25 times,
 where they were up to 3.4. Also `TestARepairIsGivenUpOnlyWhenItsTransferStalls`. The fix's own risks: `TestAFastLinkIsSoonFullEvenBehindCopiesThatNeverEnd`, `TestARepairGivesUpOnASourceThatFallsSilentOrDrips`.

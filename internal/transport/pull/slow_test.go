@@ -4,15 +4,45 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"driftwood/internal/known"
 )
+
+type slowLink struct {
+	limit, cable  int64 // bytes a second
+	readers, size int
+}
+
+func shareSlowLink(t *testing.T, c slowLink) {
+	n := newNetwork(1)
+	source := n.add(8*float64(c.cable), 10*ms)
+	source.server, source.up.depth = NewServer(source, rand.NewChaCha8([32]byte{}), c.limit), 300*ms
+	var repairs []*transfer
+	for range c.readers {
+		repairs = append(repairs, n.add(lab, 10*ms).start(c.size, true, source))
+	}
+	for i, r := range repairs {
+		if !r.wait().whole() {
+			t.Errorf("repair %d was given up", i)
+		}
+	}
+	n.runFor(5 * time.Second)
+	sent := float64(source.server.BytesSent()) / float64(c.readers*c.size)
+	if t.Logf("the source sent %.2f times their bytes", sent); sent > 1.25 {
+		t.Fail()
+	}
+}
+
+// Its buffer holds five datagrams, and the least windows of four repairs are sixteen.
+func TestRepairsOnTheSlowestCableWasteLittle(t *testing.T) {
+	known.Issue(t, `the source sent [\d.]+ times`)
+	shareSlowLink(t, slowLink{0, 20_000, 4, 256 << 10})
+}
 
 // But for the last, each has as many at once as a holder on such a link asks for.
 func TestRepairsThatShareASlowLinkAllEndAndWasteLittle(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		limit, cable  int64 // bytes a second
-		readers, size int
-	}{
+	for name, c := range map[string]slowLink{
 		"large blobs on a cable": {0, 150_000, 4, 512 << 10},
 		"small blobs on a cable": {0, 150_000, 9, 32 << 10},
 		"a faster cable":         {0, 1_000_000, 32, 64 << 10},
@@ -21,23 +51,7 @@ func TestRepairsThatShareASlowLinkAllEndAndWasteLittle(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := newNetwork(1)
-			source := n.add(8*float64(c.cable), 10*ms)
-			source.server, source.up.depth = NewServer(source, rand.NewChaCha8([32]byte{}), c.limit), 300*ms
-			var repairs []*transfer
-			for range c.readers {
-				repairs = append(repairs, n.add(lab, 10*ms).start(c.size, true, source))
-			}
-			for i, r := range repairs {
-				if !r.wait().whole() {
-					t.Errorf("repair %d was given up", i)
-				}
-			}
-			n.runFor(5 * time.Second)
-			sent := float64(source.server.BytesSent()) / float64(c.readers*c.size)
-			if t.Logf("the source sent %.2f times their bytes", sent); sent > 1.25 {
-				t.Fail()
-			}
+			shareSlowLink(t, c)
 		})
 	}
 }

@@ -1,0 +1,23 @@
+package node
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"driftwood/internal/disk/vfs"
+)
+
+func TestLastCopiesAreRepairedFromAVolumeThatTakesNoWrite(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(100)
+	f.put(f.nodes[0], data)
+	f.nodes[0].config.Disk.(*vfs.Mem).Inject(func(op vfs.Op, _ string) error {
+		if slices.Contains([]vfs.Op{"open", vfs.OpRead, "size", "free", "close", "list"}, op) {
+			return nil
+		}
+		return syscall.EROFS
+	})
+	f.cutPower(f.nodes[2])
+	f.cutPower(f.nodes[1])
+	f.grow(5).awaitCopies(data, 4)
+}
