@@ -19,7 +19,7 @@ import (
 
 // mustAnswerAbsent demands working puts, and one answer for keys that nobody has put.
 func (s *storm) mustAnswerAbsent(want error) {
-	s.mustPut(s.Members(), 10)
+	s.mustPut(s.Select(func(m *whole.Machine) bool { return member(m) && !m.Reader }), 10)
 	for range 20 {
 		if err := s.answerOf(s.Pick(member).Get, s.NewBlob(1)); !errors.Is(err, want) {
 			s.Break(PutsWork, "an absent key gets %q, and should get %q", err, want)
