@@ -6,7 +6,7 @@
 
 **Fix.** The scrub's place is a record in the journal. A round takes 72 hours of running at most.
 
-**Cost.** The journal has a new kind of record, of 33 bytes after each check, so an idle holder syncs twice a minute. A store of over 8,640 copies is read up to 4.7 times as often: 4 MB a second for a terabyte (modelled).
+**Cost.** The journal has a new kind of record, of 33 bytes after every fourth check, so an idle holder syncs every two minutes. A store of over 8,640 copies is read up to 4.7 times as often: 4 MB a second for a terabyte (modelled).
 A machine that runs for under 72 hours in a fortnight still takes longer.
 
 **Test.** `TestALabThatClosesAtNightHashesEveryCopyInAFortnight`.

@@ -14,10 +14,11 @@ import (
 
 // scrubber finds the copies that have rotted unread. Its place is in the log, so that a restart skips none.
 type scrubber struct {
-	next blob.Key
-	at   peer.Time // never, while a check runs
-	bad  int64     // copies that the node had found, at the last look
-	owed int64     // checks that are due at once
+	next   blob.Key
+	at     peer.Time // never, while a check runs
+	bad    int64     // copies that the node had found, at the last look
+	checks int       // in this run
+	owed   int64     // checks that are due at once
 }
 
 // The scrub hashes every copy once in scrubCycle of running, and a small store's more often.
@@ -26,6 +27,9 @@ const scrubCycle = 72 * time.Hour
 
 // Each bad copy has so many more checked at once, so a store that is largely bad is soon checked all through.
 const checksPerBad = 16
+
+// The place is logged after so many checks, which spares an idle disk, and a restart repeats at most the rest.
+const checksPerRecord = 4
 
 func (r *Repairer) scrub(now peer.Time) {
 	s, copies := &r.scrubber, r.Inventory
@@ -39,7 +43,9 @@ func (r *Repairer) scrub(now peer.Time) {
 	key := append(copies.Keys(s.next, 1), copies.Keys(blob.Key{}, 1)...)[0]
 	s.next, s.at, s.owed = keyset.After(key), peer.Never, max(0, s.owed-1)
 	copies.Check(key, func(now peer.Time, _ bool) {
-		s.Snapshot(r.Log.Append)
+		if s.checks++; s.checks%checksPerRecord == 0 {
+			s.Snapshot(r.Log.Append)
+		}
 		s.at = now + min(scrubCycle/time.Duration(copies.Len()+1), budget.Refresh/2)
 		r.scrub(now)
 	})
