@@ -29,7 +29,7 @@ func plant(t *testing.T, dir string, names ...string) (check func()) {
 
 func TestAFolderWithSomebodyElsesFilesIsRefusedUntouched(t *testing.T) {
 	f := newFleet(t)
-	for _, name := range []string{"cache/survey.csv", "spool/17", "store/1.tmp", "journal", "orders", "stamps", "memory.json", "format", "format.tmp"} {
+	for _, name := range []string{"cache/survey.csv", "spool/17", "store/1.tmp", "journal", "orders", "stamps", "memory.json", "network", "format", "format.tmp"} {
 		config := f.config()
 		config.Disk, config.DataDir = nil, t.TempDir()
 		check := plant(t, config.DataDir, name)
