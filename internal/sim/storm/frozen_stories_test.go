@@ -117,3 +117,19 @@ func TestADiskThatStaysFullHoldsUpNoChangeOfKeepers(t *testing.T) {
 	}
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
+
+// The manual has machines upgraded one by one on this signal, and the hint that they stay on may be missing.
+func TestAKeeperHasItsVotesBackWithinAMinuteAmongLaptops(t *testing.T) {
+	s := story(t, shape{Size: 20, Campuses: 3})
+	s.Run(30 * time.Second)
+	for _, m := range s.Machines[5:8] {
+		m.Kill()
+		m.Start()
+		s.demand(PutsWork, s.Await(time.Minute, func() error {
+			if !m.Serving() || !m.Process.Storage.Voting() {
+				return fmt.Errorf("%v has no votes", m)
+			}
+			return nil
+		}))
+	}
+}

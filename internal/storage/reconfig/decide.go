@@ -277,7 +277,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	if !c.Open {
 		return true
 	}
-	dead, added := 0, 0
+	dead, added, restarted := 0, 0, false
 	for _, m := range c.Members {
 		f := find(l.followers, m.ID)
 		if f != nil && f.report != nil && !f.report.keeper && !f.listed {
@@ -289,6 +289,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	for _, m := range next.Members {
 		if !slices.Contains(c.Members, m) {
 			added++
+			restarted = restarted || hasID(c.Members, m.ID)
 		}
 	}
 	switch since := now - l.openedAt; {
@@ -305,7 +306,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	case since < quietPeriod:
 		return dead > deadMembers || added > 2*deadMembers+1
 	}
-	return dead >= deadMembers || added > deadMembers
+	return dead >= deadMembers || added > deadMembers || restarted || len(next.Members) > len(c.Members) // an upgrade waits for those votes
 }
 
 // differsLittle reports whether a proposal made on old reports is harmless: whatever leaves it in doubt
