@@ -47,7 +47,7 @@ type Role struct {
 	Keeper  bool  // it holds key records and durable copies
 	Stable  bool  // it has proved to be a lab machine
 	Nightly bool  // it is off for some hours of every day
-	Failing bool  // its journal cannot be written, so it only serves what it has
+	Failing bool  // its journal cannot be written, or it rests, so it only serves what it has
 	Weight  uint8 // how much it attracts new copies, on a log scale; zero if it is nearly full
 }
 

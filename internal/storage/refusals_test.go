@@ -40,3 +40,23 @@ func TestWhereIsInDoubtWhenNoHolderAnswers(t *testing.T) {
 		t.Errorf("where says %v", verdict)
 	}
 }
+
+func TestWhenEveryKeeperRestsTheyGoOnServingAndTakeNoCopies(t *testing.T) {
+	b := newBench()
+	b.run(time.Minute)
+	for _, h := range b.hosts {
+		h.Role.Resting = true
+	}
+	b.run(time.Minute)
+	if len(b.hosts[0].Keepers().List) == 0 {
+		t.Fatal("a reader has nobody to ask")
+	}
+	b.hosts[0].Blobs.Put(b.now, blob.KeyOf(nil), 1, false, func(peer.Time, []ring.ID, error) {})
+	b.hosts[1].Role.Resting = false
+	b.run(time.Minute)
+	for i, h := range b.hosts {
+		if i != 1 && (h.role.Keeper || len(h.store) > 0) {
+			t.Errorf("beside one that works, a resting node has the role %+v and %d copies", h.role, len(h.store))
+		}
+	}
+}

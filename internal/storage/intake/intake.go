@@ -193,7 +193,7 @@ func (n *Intake) refusal(r Request) Receipt {
 	switch used, limit := n.Bodies.Space(); {
 	case n.Inventory.Banned(r.Key):
 		return Banned
-	case !n.Role.Current().Keeper:
+	case !n.Role.Current().Keeper || n.Role.Resting:
 		return NotKeeper
 	case !n.Inventory.Has(r.Key) && !(n.Bodies.Writable() && placement.Takes(r.Reason, r.Size, used, limit)):
 		return NoRoom

@@ -83,9 +83,9 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 		r.healthyAt = now
 	}
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
-	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && !r.Resting && (r.Stable || d.needed), Stable: able && r.Stable}
+	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && (!r.Resting || r.lastResort()) && (r.Stable || d.needed), Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
-		r.keptAt = now
+		r.keptAt, healthy = now, healthy && !r.Resting
 		if next.Nightly, next.Failing = r.Stable && r.Off != 0, !healthy; healthy && r.env.Bodies.Writable() {
 			next.Weight = r.weigh(now)
 		}
@@ -100,6 +100,11 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 		}
 	}
 	return changed
+}
+
+// lastResort reports whether a resting node must still be a keeper, since readers would find no other. It then only serves.
+func (r *Role) lastResort() bool {
+	return r.draft.judged && !slices.ContainsFunc(r.env.Overlay.Keepers().List, func(k peer.Info) bool { return k.ID != r.env.Self.ID && !k.Failing })
 }
 
 // relieved reports whether a node that cannot sync should resign. As a leader it can tell nobody of a history,
