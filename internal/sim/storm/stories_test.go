@@ -125,7 +125,13 @@ func TestAnOrderIsObeyedByLeadersThatHaveSpentTheirBudget(t *testing.T) {
 
 // Five nodes have every blob, and all run out of room at once. Each has four others, and only one copy may go.
 func TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord(t *testing.T) {
-	s := story(t, shape{Size: 5, Campuses: 5})
+	for seed := range uint64(6) { // whether two holders' sweeps meet is by lot
+		t.Run("", func(t *testing.T) { shedTogether(t, 1+seed) })
+	}
+}
+
+func shedTogether(t *testing.T, seed uint64) {
+	s := storyOf(t, seed, impatient, shape{Size: 5, Campuses: 5})
 	s.putSome(60)
 	five := s.Machines
 	for _, m := range five {
