@@ -12,3 +12,6 @@ only a put of the bytes proves three sound copies. Both are among the README's k
 **Cost.** A look-up for each object before its download. One that stays in doubt for eight seconds, among others that do not, fails that pull, where git-lfs used to try it eight times more. No format or protocol changes.
 
 **Tests.** `TestOnlyWhatIsStoredIsOffered` in `internal/gateway/lfs`. `TestObjectsRoundTrip` demanded the false offer, and now demands the offer after the upload.
+
+A second independent check found one more way, which is open too: prune trusts the copies that a refused upload has left. A pull must get an object's last copy, and its batch looks the same.
+`TestPruneIsNotOfferedTheOneCopyOfARefusedUpload` shows it.

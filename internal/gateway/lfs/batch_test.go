@@ -67,3 +67,13 @@ func TestAnObjectThatIsStoredIsNotAskedFor(t *testing.T) {
 		t.Error("it is asked for")
 	}
 }
+
+// A pull must get an object's last copy, and its batch looks just like that of a prune.
+func TestPruneIsNotOfferedTheOneCopyOfARefusedUpload(t *testing.T) {
+	known.Issue(t, "it is offered")
+	g, data := filestest.Start(t, lfs.Register), []byte("small")
+	g.Store.SetCopies(g.Store.Add(data), 1)
+	if strings.Contains(askAbout(g, "download", data).Text, "href") {
+		t.Error("it is offered")
+	}
+}
