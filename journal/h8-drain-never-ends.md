@@ -2,6 +2,8 @@
 
 **How it showed.** In storm 702331 one of five keepers drained, gave up all its copies, and kept a vote for ever.
 
+**Who found it.** Found by an independent review of 7103b56.
+
 **Cause.** During a one-way cut another keeper had made a proposal that nobody else heard of. A leader does not believe such a report, counts its teller
 as silent, and proposes a newer list to rise above it. But that list would have had three members, and a leader does not go under five for want of keepers
 that are alive and silent. So it waited for the teller, whom only the new list could bring back.

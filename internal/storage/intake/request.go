@@ -18,6 +18,8 @@ type Request struct {
 	Ticket []byte
 	// Holders are the others that have a copy. Those that cannot be reached have no address.
 	Holders fetch.Referrals
+	// Runs has for each of those the run in which it is known to have had the copy, or zero. See partners.Table.Run.
+	Runs []uint32
 }
 
 func (m Request) Write(w *wire.Writer) {
@@ -27,6 +29,16 @@ func (m Request) Write(w *wire.Writer) {
 	w.Uvarint(uint64(m.Pass))
 	w.Bytes(m.Ticket)
 	m.Holders.Write(w)
+	for i := range m.Holders {
+		w.Uvarint(uint64(m.run(i)))
+	}
+}
+
+func (m Request) run(holder int) uint32 {
+	if holder < len(m.Runs) {
+		return m.Runs[holder]
+	}
+	return 0
 }
 
 func (m *Request) Read(r *wire.Reader) {
@@ -35,6 +47,10 @@ func (m *Request) Read(r *wire.Reader) {
 	m.Ticket = r.Bytes()
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()
+	}
+	m.Runs = nil
+	for range m.Holders {
+		m.Runs = append(m.Runs, uint32(r.Uvarint()))
 	}
 }
 

@@ -29,6 +29,7 @@ type pulse struct {
 	sought    bool // its address, since it last missed a heartbeat
 	disagreed bool // on the digest, at the last heartbeat
 	restarted bool // or may have, either of the two, since their digests last agreed or were compared
+	hearsay   bool // since then, it has been said to have a copy in a run that may be an earlier one
 }
 
 const (
@@ -198,7 +199,7 @@ func (w watcher) checkDigest(now peer.Time, p *partner, theirs keyset.Digest) {
 	mine, again := w.Inventory.Shared(p.ID), p.disagreed
 	switch p.disagreed = false; {
 	case theirs == mine:
-		p.restarted = false
+		p.restarted, p.hearsay = false, false
 	case theirs.Count > mine.Count && !p.restarted:
 	case mostlyMissing(mine, theirs) && !(p.wholesale && p.comparing()), p.restarted && !p.thorough:
 		p.beginComparing(now, mine, theirs)
@@ -226,7 +227,7 @@ func (w watcher) missed(now peer.Time, p *partner) {
 		p.beatAt = now + gap
 	}
 	// What others have said of its copies, and it has not confirmed, may be from before it lost them. No stamp would show that.
-	p.restarted = p.restarted || p.heardAt.IsZero() || p.news.Len() > 0
+	p.restarted = p.restarted || p.heardAt.IsZero() || p.hearsay && p.news.Len() > 0
 	p.silent, p.sought, p.disagreed, p.heldFrom, p.books = true, false, false, 0, books{}
 	if p.Stable && p.state != placement.Out {
 		w.Log.Append(p.entry(now))
@@ -271,7 +272,7 @@ func (w watcher) serve(now peer.Time, from peer.Identity, m heartbeat, respond r
 		p.Addr, p.beatAt = from.Addr, 0
 	case m.shared == mine.shared && !p.calling && (p.inView || p.beatAt != 0):
 		w.heard(now, p, from, m.role, m.off)
-		p.beatAt, p.disagreed, p.restarted = now+w.gap+budget.Call, false, false
+		p.beatAt, p.disagreed, p.restarted, p.hearsay = now+w.gap+budget.Call, false, false, false
 	case m.shared != mine.shared && (m.shared.Count <= mine.shared.Count || p.restarted) && now >= p.compareAt && !p.disagreed && !p.comparing():
 		p.beatAt = min(p.beatAt, now)
 	}

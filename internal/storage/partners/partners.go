@@ -120,16 +120,27 @@ func (t *Table) meet(id ring.ID) *partner {
 
 // Believe takes a member's word that another node holds a blob. If that is news, and the holder is to be asked, it soon is.
 // Otherwise heartbeats will show if the word was wrong. It is for word that comes once, with a new copy or a new record.
-func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact, ask bool) {
+// run is the holder's run of which the member speaks, or zero.
+func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact, run uint32, ask bool) {
 	if !t.introduce(now, by, key, holder) {
 		return
 	}
 	if t.Note(key, holder.ID, true); ask {
 		t.Tell(key, holder.ID)
 	}
-	if p := t.find(holder.ID); p.silent { // it cannot be asked now, and the word may be from before a rollback
-		p.restarted = true
+	// Word of the run that this node knows is as good as its own: a stamp will show any later start.
+	if known, _ := t.Calls.LastRun(holder.ID); run == 0 || run != known {
+		p := t.find(holder.ID)
+		p.hearsay, p.restarted = p.hearsay || ask, p.restarted || p.silent
 	}
+}
+
+// Run is the partner's run of which this node's notes are true, or zero if they may be from before a rollback.
+func (t *Table) Run(id ring.ID) (run uint32) {
+	if p := t.find(id); p != nil && !p.restarted && !(p.hearsay && p.news.Len() > 0) {
+		run, _ = t.Calls.LastRun(id)
+	}
+	return run
 }
 
 // Inquire is Believe for word that a member can repeat at will. The holder is asked, and counts only if it says so itself.
