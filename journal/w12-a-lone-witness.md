@@ -20,3 +20,6 @@ and a member gives turns so that guests cost it about 300. Readers may now send 
 A witness that is no keeper, is not greeted and does not call within the six seconds is then missed, as before. That is among the README's known issues, and `TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours` shows it.
 
 **Tests.** `witness_stories_test.go` in `internal/sim/storm`: a witness among 150 and 200 laptops, a guest, one that starts with the labs, and labs at new addresses. In most, gets begin as the labs start.
+
+**A regression on the way.** Newcomers at first asked for the news too, though they had witnessed nothing. The trial `consortium` then had 5,088 B/s as a crowd joined (simulated), and it passes now that they do not.
+How much of that excess was theirs was not measured.

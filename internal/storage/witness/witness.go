@@ -62,7 +62,9 @@ func New(e *env.Env, index *keyindex.Index, dir *directory.Directory) *Service {
 // Beat is called from when the node is on the ring, or knows that it is a guest.
 func (s *Service) Beat(now peer.Time) {
 	if s.askUntil == 0 {
-		s.askUntil = now + hearing
+		if s.askUntil = max(now, 1); s.Calls.HasStamps() { // a newcomer has witnessed nothing
+			s.askUntil += hearing
+		}
 		s.greeting = s.index.Restarted() && s.index.Stamp() != nil
 		if s.greeting {
 			s.beginGreeting(now)
