@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/member"
@@ -125,5 +126,20 @@ func TestAReaderCannotSaveUpACostWithEmptyDatagrams(t *testing.T) {
 	}
 	if s.heard[greedy] < 4 {
 		t.Errorf("%d of its 4 words were heard", s.heard[greedy])
+	}
+}
+
+func TestSixReadersCannotUseUpTheCeiling(t *testing.T) {
+	known.Issue(t, `there is no room for the least urgent work`)
+	const readers, step = 6, 10 * time.Millisecond
+	m := newMux()
+	m.Attach(Overlay, &server{heard: map[ring.ID]int{}, work: func(now peer.Time, _ peer.Identity) {
+		if m.Ceiling.Charge(now, 300); !m.Ceiling.Fits(now, upkeep.AntiEntropy, 1000) {
+			t.Fatalf("after %v there is no room for the least urgent work", now)
+		}
+	}})
+	for i := range int(time.Minute / step) {
+		contact := peer.Contact{ID: greedy + ring.ID(i%readers), Addr: netip.MustParseAddrPort("10.0.0.1:1")}
+		port{m}.Deliver(time.Duration(i)*step, peer.Identity{Contact: contact, Cost: 60}, []byte{byte(Overlay), 0})
 	}
 }

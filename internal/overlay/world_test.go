@@ -23,14 +23,21 @@ var seed = flag.Uint64("seed", 1, "the seed of every simulated world")
 
 func newWorld(t *testing.T, keeperShare, guestShare float64) world {
 	t.Parallel()
+	return worldOf(t, *seed, keeperShare, guestShare)
+}
+
+func worldOf(t *testing.T, seed uint64, keeperShare, guestShare float64) world {
 	conditions := network.Consortium
 	conditions.Campuses, conditions.StallEvery = 8, 0
-	return world{fleet.New(fleet.Config{Nodes: 100, Seed: *seed, Network: conditions, KeeperShare: keeperShare, GuestShare: guestShare}), t}
+	return world{fleet.New(fleet.Config{Nodes: 100, Seed: seed, Network: conditions, KeeperShare: keeperShare, GuestShare: guestShare}), t}
 }
 
 // grown starts a founder, has the others join one after another, and lets them settle.
 func grown(t *testing.T, nodes int, keeperShare, guestShare float64) world {
-	w := newWorld(t, keeperShare, guestShare)
+	return newWorld(t, keeperShare, guestShare).grow(nodes)
+}
+
+func (w world) grow(nodes int) world {
 	w.Start(w.NewMember(), nil, nil)
 	for range nodes - 1 {
 		w.Run(beat)

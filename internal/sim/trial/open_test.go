@@ -1,0 +1,207 @@
+package trial
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"driftwood/internal/known"
+	"driftwood/internal/overlay"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/placement"
+)
+
+// Each test here shows a bug that is still open. Any change to a protocol gives a seed another story, so none rests on one seed.
+
+// search plays a situation on one seed after another, and fails at the first complaint.
+func search(t *testing.T, play func(*fleet) error) {
+	t.Helper()
+	const seeds = 16
+	for seed := uint64(1); seed <= seeds; seed++ {
+		var complaint error
+		trial := Trial{play: func(f *fleet) {
+			if complaint = play(f); f.Broken != nil {
+				t.Fatalf("seed %d breaks another promise: %v", seed, f.Broken)
+			}
+		}}
+		_ = trial.Run(Config{Nodes: 25, AlwaysOn: 0.5, Blobs: 50, Crowd: 0.133, Seed: seed}, io.Discard) // its other verdicts are not at issue
+		if complaint != nil {
+			t.Fatalf("seed %d: %v", seed, complaint)
+		}
+	}
+}
+
+// labs starts so many lab machines on each campus, and lets them settle.
+func (f *fleet) labs(campuses ...int) {
+	for campus, count := range campuses {
+		for range count {
+			f.Add(whole.Spec{Campus: campus, AlwaysOn: true}, f.anyThree()...).Start()
+			f.Run(time.Second)
+		}
+	}
+	f.Run(time.Minute)
+}
+
+// betweenTwoCampuses cuts campus 0 from campus 1. Both still reach all others.
+func betweenTwoCampuses(from, to *whole.Machine) bool { return from.Campus+to.Campus == 1 }
+
+func (f *fleet) oneRingInTime() error {
+	if err := f.Await(whole.RingTime, f.CheckRing); err != nil {
+		return fmt.Errorf("%d rounds after the heal, %w", whole.RingTime/overlay.DefaultRound, err)
+	}
+	return nil
+}
+
+// This is the trial busy-uplinks, with the calm's load kept up after the heal.
+func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `40 rounds after the heal`)
+	search(t, func(f *fleet) error {
+		s := f.strain()
+		defer s.calm((*strained).uplinks, true)()
+		s.crowd(s.anyThree)
+		s.loseAFifth()
+		heal := s.Sever(acrossTheSplit)
+		s.phase("a split", phaseTime)
+		heal()
+		return f.oneRingInTime()
+	})
+}
+
+func TestUpkeepSettlesBehindACutBetweenTwoCampuses(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `an idle node still takes \d+ B/s`)
+	search(t, func(f *fleet) error {
+		const settling = 3 * time.Minute
+		f.labs(5, 5, 5)
+		f.Sever(betweenTwoCampuses)
+		f.Run(settling)
+		p := f.begin("later")
+		if f.Run(time.Minute); p.over > 0 {
+			return fmt.Errorf("%v after the cut began, an idle node still takes %.0f B/s", settling, p.busiest.Rate())
+		}
+		return nil
+	})
+}
+
+func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `a node takes \d+ B/s`)
+	search(t, func(f *fleet) error {
+		f.labs(5, 5, 5)
+		p := f.begin("power cuts")
+		for cut := range 6 {
+			for _, m := range f.Select(func(m *whole.Machine) bool { return m.Campus == cut%3 }) {
+				m.CutPower()
+				f.After(f.Between(5*time.Second, 10*time.Second), m.Start)
+			}
+			f.Run(20 * time.Second)
+		}
+		if p.over > 0 {
+			return fmt.Errorf("a node takes %.0f B/s", p.busiest.Rate())
+		}
+		return nil
+	})
+}
+
+// The processors are sized for small blobs, and are then asked for lectures.
+func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `\d+ of \d+ gets are answered late`)
+	search(t, func(f *fleet) error {
+		const limit, onTheWire = 10 * time.Second, usualBlobSize * time.Second / (100e6 / 8)
+		s := f.strain()
+		lectures := s.Stock(40, usualBlobSize)
+		defer s.calm((*strained).processors, true)()
+		var gets, late int
+		var longest time.Duration
+		s.repeat(phaseTime/2, 4*getsPerNode*float64(s.Nodes), func() {
+			s.Pick((*whole.Machine).Running).Get(lectures[s.Rand.IntN(len(lectures))], func(a whole.Answer) {
+				if gets, longest = gets+1, max(longest, a.Wait); a.Wait > limit+onTheWire {
+					late++
+				}
+			})
+		})
+		if s.Run(phaseTime); late > 0 {
+			return fmt.Errorf("%d of %d gets are answered late, and one after %v", late, gets, longest.Round(time.Second))
+		}
+		return nil
+	})
+}
+
+func TestGetsStayInTimeOnBusyHostsAsAFifthIsLost(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `of the gets with a copy in reach are in time`)
+	search(t, func(f *fleet) error {
+		s := f.strain()
+		defer s.calm((*strained).processors, true)()
+		s.loseAFifth()
+		s.Run(inTime)
+		for _, p := range s.weighed {
+			if 100*p.inTime < 99*p.due {
+				return fmt.Errorf("%s: %s of the gets with a copy in reach are in time", p.name, percentOf(p.inTime, p.due))
+			}
+		}
+		return nil
+	})
+}
+
+func TestGetsStayInTimeAsMostLabsClose(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `of the gets with a copy in reach are in time`)
+	search(t, func(f *fleet) error {
+		f.Nodes = 60
+		s := f.strain()
+		defer s.load()()
+		s.Run(window)
+		for _, m := range s.Select(func(m *whole.Machine) bool { return m.AlwaysOn && s.Chance(0.9) }) {
+			m.Kill()
+		}
+		s.phase("most labs close", window)
+		p := s.current
+		if s.Run(inTime); 100*p.inTime < 99*p.due {
+			return fmt.Errorf("in the next %v, %s of the gets with a copy in reach are in time", window, percentOf(p.inTime, p.due))
+		}
+		return nil
+	})
+}
+
+// surplus puts new blobs for a while, and complains of those that were acknowledged and have too many copies a minute later.
+func (f *fleet) surplus(d time.Duration, perSecond float64) error {
+	before := len(f.World.Blobs)
+	f.repeat(d, perSecond, f.put(new(tally)))
+	f.Run(d + time.Minute)
+	acked, over := 0, 0
+	for _, b := range f.World.Blobs[before:] {
+		if b.Acked {
+			if acked++; b.Sound > placement.Copies {
+				over++
+			}
+		}
+	}
+	if over > 0 {
+		return fmt.Errorf("%d of %d blobs have five copies or more", over, acked)
+	}
+	return nil
+}
+
+func TestAPutBehindACutBetweenTwoCampusesLeavesFourCopiesAtMost(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `blobs have five copies or more`)
+	search(t, func(f *fleet) error {
+		f.labs(4, 4, 4)
+		f.Sever(betweenTwoCampuses)
+		return f.surplus(time.Minute, 2)
+	})
+}
+
+func TestAPutInAnOverloadLeavesFourCopiesAtMost(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `blobs have five copies or more`)
+	search(t, func(f *fleet) error {
+		s := f.strain()
+		defer s.calm((*strained).processors, true)()
+		return s.surplus(phaseTime/2, getsPerNode*float64(s.Nodes))
+	})
+}
