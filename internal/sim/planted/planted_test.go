@@ -42,6 +42,12 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/storage.go", "n.Role.Draining && n.Inventory.Len() == 0 && ", "n.Role.Draining && "}, whole.FreeDrain},
 		"drained with a vote left": {
 			bug{"storage/storage.go", " && !n.Role.KeptLately() && n.reconfig.Released()", ""}, whole.FreeDrain},
+		"heed no witness": {
+			bug{"storage/keyindex/identity.go", "if later &&", "if later && false &&"}, whole.NoFalse404},
+		"leave no gap after a restart": {
+			bug{"storage/quorum/gap.go", "if heirs == 0 ||", "if heirs >= 0 ||"}, whole.NoFalse404},
+		"leave a gap after every restart": {
+			bug{"storage/quorum/gap.go", " || !c.mayHide() {", " {"}, whole.NoNeedlessGap},
 		"skip the hash": {
 			bug{"blob/blob.go", "if sum == key {", "if true {"}, whole.RightBytes},
 		"never merge rings": {

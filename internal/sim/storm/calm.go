@@ -164,7 +164,7 @@ func (s *storm) checkServiceAt(client func(*whole.Machine) bool) (complaint erro
 	waiting := 2 * probes
 	expect := func(want error, b *whole.Blob) func(whole.Answer) {
 		return func(a whole.Answer) {
-			if waiting--; !errors.Is(a.Err, want) && !s.ExplainsGap(a.Err) {
+			if waiting--; !errors.Is(a.Err, want) && !s.GapMayLast(a.Err) {
 				complaint = fmt.Errorf("%v: %w", b, a.Err)
 			}
 		}
@@ -216,14 +216,15 @@ func (s *storm) checkCopies() error {
 	return nil
 }
 
-// checkGets reads every surviving blob, and on later calls those that have yet to be served.
+// checkGets reads every surviving blob at a machine that lacks it, and on later calls those that have yet to be served.
 func (s *storm) checkGets() func() error {
 	unread := s.sample(s.surviving())
 	return func() (complaint error) {
 		blobs, waiting := unread, len(unread)
 		unread = nil
 		for _, b := range blobs {
-			s.Pick((*whole.Machine).Running).Get(b, func(a whole.Answer) {
+			asker := s.Pick(func(m *whole.Machine) bool { return m.Running() && !m.Has(b) })
+			cmp.Or(asker, s.Pick((*whole.Machine).Running)).Get(b, func(a whole.Answer) {
 				if waiting--; a.Err != nil {
 					unread, complaint = append(unread, b), fmt.Errorf("%v: %w", b, a.Err)
 				}

@@ -34,11 +34,14 @@ func (s *storm) reimageCampus() {
 // restore takes snapshots of machines at one instant, and later puts them all back. They may be cut off
 // until then, so that nobody sees what they forget, or afterwards, so that nobody can tell them.
 func (s *storm) restore(machines []*whole.Machine) {
+	s.restoreAfter(s.Between(time.Second, time.Minute), machines)
+}
+
+func (s *storm) restoreAfter(after time.Duration, machines []*whole.Machine) {
 	var images []whole.Image
 	for _, m := range machines {
 		images = append(images, m.Backup())
 	}
-	after := s.Between(time.Second, time.Minute)
 	if s.Chance(0.3) {
 		s.isolate(machines, after)
 	}
@@ -56,6 +59,21 @@ func (s *storm) restore(machines []*whole.Machine) {
 			s.isolate(machines, s.aWhile())
 		}
 	})
+}
+
+// restoreKeepers leaves it to laptops and guests to tell that the disks are old. One more guest talks to the keepers meanwhile.
+func (s *storm) restoreKeepers() {
+	after := s.Between(15*time.Second, 40*time.Second)
+	if len(s.Select((*whole.Machine).Running)) < maxFleet {
+		guest := s.Add(whole.Spec{Campus: s.Rand.IntN(s.Campuses), Guest: true}, s.Machines[:landmarks:landmarks]...)
+		guest.Start()
+		s.lasting(after, s.Poisson(1, func() {
+			if guest.Serving() {
+				guest.Get(s.NewBlob(smallBlob), func(whole.Answer) {})
+			}
+		}))
+	}
+	s.restoreAfter(after, s.Keepers())
 }
 
 // cloneCampus runs copies of a campus's machines beside them for a while. The originals may be cut off meanwhile.

@@ -49,6 +49,8 @@ var faults = []fault{
 	{"two campuses rolled back", func(s *storm) { s.restore(append(s.campus(), s.campus()...)) }},
 	{"campus cloned", (*storm).cloneCampus},
 	{"patch night", (*storm).patchNight},
+	{"every keeper rolled back", (*storm).restoreKeepers},
+	{"vouch", (*storm).vouchRashly},
 }
 
 // maxFleet bounds what growth adds to the cost of a seed.
@@ -338,4 +340,11 @@ func (s *storm) writeOffRashly() {
 			m.Process.WriteOff(gone)
 		}
 	})
+}
+
+// vouchRashly is an operator who vouches, whatever has been done to the disks.
+func (s *storm) vouchRashly() {
+	if m := s.Pick((*whole.Machine).Serving); m != nil {
+		m.Process.Vouch()
+	}
 }

@@ -64,10 +64,9 @@ func (sum *Summary) Print(w io.Writer) {
 	for _, what := range slices.Sorted(maps.Keys(sum.Counts)) {
 		fmt.Fprintf(w, "%9d  %s\n", sum.Counts[what], what)
 	}
-	for _, excuse := range []whole.Excuse{whole.WrittenOff, whole.RolledBack, whole.UndoneOnOneCampus, whole.AllCopiesDestroyed, NeededOrder} {
+	for _, excuse := range []whole.Excuse{whole.TwoLiveSides, whole.OldDisks, whole.AllCopiesDestroyed, NeededOrder} {
 		fmt.Fprintf(w, "%9d  excused in %d seeds: %s\n", sum.Excused[excuse], sum.SeedsExcused[excuse], excuse)
 	}
-	fmt.Fprintf(w, "%9d  counted apart in %d seeds: %s\n", sum.Excused[whole.Unavoidable], sum.SeedsExcused[whole.Unavoidable], whole.Unavoidable)
 	for _, failure := range sum.Failures {
 		fmt.Fprintf(w, "seed %d: %v\n", failure.Seed, failure.Broken)
 	}

@@ -225,7 +225,7 @@ func (f *fleet) getAbsent(t *tally) func() {
 func (f *fleet) getAbsentOrInGap(t *tally) func() {
 	return func() {
 		f.Pick((*whole.Machine).Serving).Get(f.NewBlob(0), func(a whole.Answer) {
-			if errors.Is(a.Err, env.ErrGapAfterWriteOff) && f.ExplainsGap(a.Err) {
+			if errors.Is(a.Err, env.ErrGapAfterWriteOff) {
 				a.Err = env.ErrNotFound
 			}
 			t.expect(env.ErrNotFound)(a)

@@ -118,6 +118,8 @@ func (m *Machine) Get(b *Blob, done func(Answer)) {
 				m.w.Break(RightBytes, "%v returned wrong bytes for %v", m, b)
 			case errors.Is(got.Err, env.ErrNotFound) && acked:
 				m.w.judgeDenial(get)
+			case env.InGap(got.Err):
+				m.w.judgeGap(get, got.Err)
 			}
 			answer(Answer{Err: got.Err, Hops: got.Hops})
 		})

@@ -11,7 +11,7 @@ import (
 )
 
 // smallFleet is the most machines for which the judge keeps who confirmed and who witnessed what.
-// In a larger fleet only a write-off of a recorder excuses a false 404.
+// In a larger fleet nothing excuses a false 404, and gaps are not judged.
 const smallFleet = 1000
 
 func (w *World) keepsPast() bool { return len(w.Machines) <= smallFleet }
@@ -24,6 +24,7 @@ type write struct {
 
 // A confirmation is a put or a change of keepers, and the keepers on whose word it was made.
 type confirmation struct {
+	by         *Machine
 	at         time.Duration
 	partition  partition.ID
 	keepers    list // of that time
@@ -38,7 +39,7 @@ func (e historyEntry) leaves(c confirmation) bool {
 
 // suffices reports whether the confirmers are a quorum, without those that knew when they were asked that they had left the list.
 func (c confirmation) suffices(asked func(write) time.Duration) bool {
-	return c.keepers.isQuorum(c.keepers.where(func(id ring.ID) bool {
+	return c.keepers.takesWrite(c.keepers.where(func(id ring.ID) bool {
 		return slices.ContainsFunc(c.confirmers, func(w write) bool {
 			return w.by.m.ID == id && !slices.ContainsFunc(w.by.m.histories, func(e historyEntry) bool { return e.at < asked(w) && e.leaves(c) && w.by.remembers(e.write) })
 		})
@@ -112,14 +113,14 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 	for _, r := range b.recorders {
 		if r.Machine == by.m || by.confirmedAt[r.Machine] >= max(began, r.first) {
 			confirmers = append(confirmers, write{r.lastRun, r.latest})
-			for _, p := range []partition.ID{partition.Of(b.Key), partition.Of(partition.Fallback(b.Key))} {
+			for _, p := range partitionsOf(b) {
 				r.noteLists(b, p)
 				lists = r.listsSince(lists, p, began)
 			}
 		}
 	}
 	for _, l := range lists {
-		c := confirmation{at: w.now, partition: l.partition, keepers: w.listOf(l.Config)}
+		c := confirmation{by: by.m, at: w.now, partition: l.partition, keepers: w.listOf(l.Config)}
 		c.confirmers = slices.DeleteFunc(slices.Clone(confirmers), func(w write) bool { return !c.keepers.has(w.by.m.ID) })
 		if c.sufficed = c.suffices(func(write) time.Duration { return began }); c.sufficed {
 			put.quorums = append(put.quorums, c)
@@ -184,7 +185,7 @@ func (w *World) changesBehind(put confirmation) (changes []confirmation) {
 // proposal, and had been heard since.
 func (w *World) changesTo(id quorum.ConfigID, p partition.ID) (changes []confirmation) {
 	i := slices.IndexFunc(w.openings[id], func(o opening) bool { return w.histories[o.entry].span.Contains(p) })
-	if i < 0 {
+	if _, afresh := w.startedAfresh(id, p); i < 0 || afresh {
 		return nil
 	}
 	o := w.openings[id][i]
@@ -205,11 +206,27 @@ func (w *World) changesTo(id quorum.ConfigID, p partition.ID) (changes []confirm
 	backers = append(backers, opened.write)
 	for _, older := range known {
 		if older.Open && older.Compare(id) < 0 && !slices.ContainsFunc(changes, func(c confirmation) bool { return c.keepers.id == older.ConfigID }) {
-			c := confirmation{at: opened.at, partition: p, keepers: w.listOf(older)}
+			c := confirmation{by: opened.by.m, at: opened.at, partition: p, keepers: w.listOf(older)}
 			c.confirmers = slices.DeleteFunc(slices.Clone(backers), func(b write) bool { return !c.keepers.has(b.by.m.ID) })
 			c.sufficed = c.suffices(func(b write) time.Duration { return b.at })
 			changes = append(changes, c)
 		}
 	}
 	return changes
+}
+
+// startedAfresh reports whether a list began a history anew after an order, and where. No disk ever had it as a proposal.
+func (w *World) startedAfresh(id quorum.ConfigID, p partition.ID) (first write, afresh bool) {
+	for _, e := range w.histories {
+		if c, known := e.Find(id); known && e.span.Contains(p) {
+			ordered := func(o *order) bool { return len(o.gone) > 0 && o.at <= e.at }
+			return e.write, c.Open && e.Floor == id.Epoch && len(c.Members) > 1 && slices.ContainsFunc(w.orders, ordered)
+		}
+	}
+	return write{}, false
+}
+
+// partitionsOf is a blob's own partition, and its fallback.
+func partitionsOf(b *Blob) []partition.ID {
+	return []partition.ID{partition.Of(b.Key), partition.Of(partition.Fallback(b.Key))}
 }

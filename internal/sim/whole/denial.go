@@ -15,16 +15,14 @@ import (
 // RingTime is promise T3: how long after a fault a node may still be unknown to the others.
 const RingTime = 40 * overlay.DefaultRound
 
-// A denial is a 404 for a blob that had been acknowledged when the get began. The contract excuses it "only when
-// every node that recorded the key is silent, written off, emptied or rolled back", and one of three things holds
-// as well. Each method that tests for one quotes it.
+// A denial is a 404 for a blob that had been acknowledged when the get began. It breaks the promise unless every node
+// that recorded the key is silent, emptied or rolled back, and the fleet is in one of the two situations of the
+// README's known issues. Each method that tests for one says what it is.
 type denial struct {
 	*World
 	*inquiry
 	recorders   []recorder
 	unwitnessed []*rollback // whose old disks have run
-	// orderAnswers lets a write-off stand for a keeper's answer, which the contract does not.
-	orderAnswers bool
 }
 
 func (w *World) judgeDenial(get *inquiry) {
@@ -47,10 +45,7 @@ func (w *World) judgeDenial(get *inquiry) {
 		if put.at > get.began {
 			continue
 		}
-		if e := d.excuse(put); excuse != Unavoidable || e == "" {
-			excuse = e
-		}
-		if excuse == "" {
+		if excuse = d.excuse(put); excuse == "" {
 			break
 		}
 	}
@@ -62,73 +57,22 @@ func (w *World) judgeDenial(get *inquiry) {
 }
 
 func (d denial) excuse(put ack) Excuse {
-	if slices.ContainsFunc(d.recorders, func(r recorder) bool { return d.writtenOff(r.ID) }) {
-		return WrittenOff
-	}
-	var changes []confirmation
-	for _, c := range put.quorums {
-		changes = append(changes, d.changesBehind(c)...)
-	}
-	undone := func() bool { return d.allUndone(put.quorums, d.putUndone) }
 	switch {
-	case d.splitByWriteOff(put, changes):
-		return WrittenOff
-	case d.onTwoCampusesAtOnce():
-		return RolledBack
-	case undone():
-		return UndoneOnOneCampus
-	}
-	if d.orderAnswers = true; undone() || d.allWrittenOff(put.quorums) {
-		return Unavoidable
+	case d.twoLiveSides(put):
+		return TwoLiveSides
+	case d.onTwoCampusesAtOnce() || d.vouchedFor():
+		return OldDisks
 	}
 	return ""
 }
 
-// allWrittenOff reports whether the way to each of some lists is lost: the change that opened it is, or the way to the
-// list that did. The lists ahead are those that lead on from there to the put. The contract excuses that only across a cut.
-func (d denial) allWrittenOff(confirmations []confirmation, ahead ...quorum.ConfigID) bool {
-	return len(confirmations) > 0 && !slices.ContainsFunc(confirmations, func(c confirmation) bool {
-		changes, ahead := decisive(d.changesTo(c.keepers.id, c.partition)), append(slices.Clip(ahead), c.keepers.id)
-		known := slices.DeleteFunc(slices.Clone(changes), func(change confirmation) bool { return d.givenUp(change, ahead) })
-		return len(changes) == 0 || len(known) > 0 && !d.allWrittenOff(known, ahead...)
-	})
-}
-
-// givenUp reports whether a write-off ended the wait for a list, and named everybody who had confirmed a change in it
-// and was not rolled back unwitnessed. Its other keepers have answered, and neither they nor the answerers know of the lists ahead.
-func (d denial) givenUp(change confirmation, ahead []quorum.ConfigID) bool {
-	old := change.keepers
-	named := func(id ring.ID) bool {
-		return slices.ContainsFunc(d.orders, func(o *order) bool { return slices.Contains(o.gone, id) && d.waitedFor(change, o) })
-	}
-	avoidable := func(m *Machine) bool {
-		knows := slices.ContainsFunc(ahead, func(id quorum.ConfigID) bool { return m.disk.configs[id] })
-		if m == d.asker.m || slices.Contains(d.answerers, m) {
-			return knows
-		}
-		return old.has(m.ID) && m == d.byID[m.ID] && !named(m.ID) && (knows || !d.answeredSince(m, change))
-	}
-	rest := change
-	rest.confirmers = slices.DeleteFunc(slices.Clone(change.confirmers), func(w write) bool { return named(w.by.m.ID) })
-	return len(rest.confirmers) < len(change.confirmers) && d.stillKnow(rest, (*rollback).forgets) == 0 && !slices.ContainsFunc(d.Machines, avoidable)
-}
-
-// waitedFor reports whether a list was open when an order was given, and somebody who has run since had yet to retire it.
-func (d denial) waitedFor(c confirmation, o *order) bool {
-	id := c.keepers.id
-	return slices.ContainsFunc(d.openings[id], func(first opening) bool { return d.histories[first.entry].at <= o.at }) &&
-		slices.ContainsFunc(d.Machines, func(m *Machine) bool {
-			return (m.Running() || m.heardAt >= o.at) && slices.ContainsFunc(m.listsSince(nil, c.partition, o.at), func(l listing) bool { return l.ConfigID == id })
-		})
-}
-
-// couldTell reports whether a recorder is neither silent, written off, emptied nor rolled back.
+// couldTell reports whether a recorder is neither silent, emptied nor rolled back.
 func (d denial) couldTell(r recorder) bool {
 	forgetful := func(m *Machine) bool { // the recorder, or a twin that may have answered in its name
 		return m.ID == r.ID && (m == r.Machine || m.Process != nil || m.stoppedAt >= d.began) && !m.disk.recorded.has(d.blob)
 	}
 	restored := slices.ContainsFunc(r.mishaps, func(at time.Duration) bool { return at >= d.began }) // it may have answered from the disk before
-	return !d.silent(r.Machine) && !d.writtenOff(r.ID) && r.latest <= d.began && !restored && !slices.ContainsFunc(d.Machines, forgetful)
+	return !d.silent(r.Machine) && r.latest <= d.began && !restored && !slices.ContainsFunc(d.Machines, forgetful)
 }
 
 // silent reports whether a fault has kept a machine from the asker, during the get or too shortly before it
@@ -164,68 +108,25 @@ func (m *Machine) listed(other *Machine, p partition.ID, at time.Duration) bool 
 	return false
 }
 
-// splitByWriteOff is the rest of excuse 1: a write-off "named keepers that were only cut off, or that had confirmed
-// across a cut a change of keepers on which the put rests; the put was taken across that cut; and the cut has not
-// been healed for 40 rounds".
-func (d denial) splitByWriteOff(put ack, changes []confirmation) bool {
-	for _, c := range slices.Concat(d.cuts, d.healed) {
-		across := func(m *Machine) bool {
-			return slices.ContainsFunc(append(d.answerers, d.asker.m), func(other *Machine) bool {
-				return c.parts(m, other) && d.apartSince(put.at, m, other)
-			})
-		}
-		onlyCutOff := func(m *Machine) bool {
-			return slices.ContainsFunc(d.orders, func(o *order) bool {
-				return slices.Contains(o.gone, m.ID) && (m.Process != nil || m.stoppedAt > o.at) && c.parts(m, o.givenTo) && c.lasts(o.at)
-			}) && d.keeps(m, c.began-RingTime)
-		}
-		confirmedAcross := func(change confirmation) bool {
-			return c.lasts(change.at) && slices.ContainsFunc(change.confirmers, func(w write) bool { return d.writtenOff(w.by.m.ID) && across(w.by.m) })
-		}
-		if c.lasts(put.at) && across(put.by) && (slices.ContainsFunc(d.Machines, onlyCutOff) || slices.ContainsFunc(changes, confirmedAcross)) {
-			return true
-		}
+// twoLiveSides is the first situation: a write-off of keepers beyond a cut, or unwitnessed clones of running keepers,
+// let one side go on without a quorum. The put was taken on that side, the 404 was given on the other, and the cut
+// has not been healed for 40 rounds.
+func (d denial) twoLiveSides(put ack) bool {
+	cuts := slices.Concat(d.cuts, d.healed)
+	across := func(other *Machine) bool { return d.apartSince(put.at, put.by, other) }
+	if !slices.ContainsFunc(append(d.answerers, d.asker.m), across) {
+		return false
 	}
-	return false
-}
-
-// keeps reports whether a machine has been in a list of the key's keepers, and had not seen the last of them retired by a moment.
-func (d denial) keeps(m *Machine, at time.Duration) bool {
-	for _, p := range []partition.ID{partition.Of(d.blob.Key), partition.Of(partition.Fallback(d.blob.Key))} {
-		lists := func(e historyEntry) bool {
-			return e.span.Contains(p) && slices.ContainsFunc(e.Active, func(c quorum.Config) bool { return c.Open && d.listOf(c).has(m.ID) })
-		}
-		var left time.Duration
-		for _, e := range m.histories {
-			if e.at < at && e.span.Contains(p) {
-				if left = e.at; lists(e) {
-					left = 0
-				}
-			}
-		}
-		if slices.ContainsFunc(d.histories, func(e historyEntry) bool { return (left == 0 || e.at > at) && lists(e) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// onTwoCampusesAtOnce is excuse 2: "disks were rolled back or cloned on two campuses at once, unwitnessed".
-// Only those count that forgot something on which the key rests.
-func (d denial) onTwoCampusesAtOnce() bool {
-	bearing := slices.DeleteFunc(slices.Clone(d.unwitnessed), func(r *rollback) bool {
-		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) || !r.erased(d.blob, d.began)
-	})
-	return slices.ContainsFunc(bearing, func(a *rollback) bool {
-		return slices.ContainsFunc(bearing, func(b *rollback) bool { return a.of.Campus != b.of.Campus && a.from < b.until && b.from < a.until })
+	return d.allLackedAQuorum(put.quorums, func(c confirmation) bool {
+		return d.byClones(c) || slices.ContainsFunc(cuts, func(k *cut) bool { return d.byWriteOff(c, k) })
 	})
 }
 
-// allUndone reports whether a write was undone in every list that confirmed it, or else the change that opened that
-// list was. Any one list that stands should have kept the key from being denied.
-func (d denial) allUndone(confirmations []confirmation, undone func(confirmation) bool) bool {
+// allLackedAQuorum reports whether a write went on without a quorum in every list that confirmed it, or else the change
+// that opened that list did. Any one list that stands should have kept the key from being denied.
+func (d denial) allLackedAQuorum(confirmations []confirmation, lacked func(confirmation) bool) bool {
 	return len(confirmations) > 0 && !slices.ContainsFunc(confirmations, func(c confirmation) bool {
-		return !undone(c) && !d.allUndone(decisive(d.changesTo(c.keepers.id, c.partition)), d.changeUndone)
+		return !lacked(c) && !d.allLackedAQuorum(decisive(d.changesTo(c.keepers.id, c.partition)), lacked)
 	})
 }
 
@@ -234,52 +135,64 @@ func decisive(changes []confirmation) []confirmation {
 	if slices.ContainsFunc(changes, func(c confirmation) bool { return c.sufficed }) {
 		return slices.DeleteFunc(changes, func(c confirmation) bool { return !c.sufficed })
 	}
-	return slices.DeleteFunc(changes, func(c confirmation) bool { return len(c.confirmers) == 0 })
+	return changes
 }
 
-// putUndone and changeUndone are excuse 3: "the put, or a change of keepers on which it rests, was confirmed on one
-// campus only, because the keepers were not spread and no other campus answered. Every confirmer was rolled back
-// or cloned, unwitnessed, and every other keeper of that time has answered since".
-func (d denial) putUndone(put confirmation) bool {
-	return d.undoneOnOneCampus(put, d.stillKnow(put, func(r *rollback, w write) bool {
-		return !r.recorded.has(d.blob) && (r.from <= w.at && w.at <= r.until || r.predates(w))
-	}))
-}
-
-// changeUndone goes on: "or the keepers were all on one campus, all confirmed the change, and all but fewer than a
-// quorum were rolled back or cloned, unwitnessed".
-func (d denial) changeUndone(change confirmation) bool {
-	keepers, knowing := change.keepers, d.stillKnow(change, (*rollback).forgets)
-	return d.undoneOnOneCampus(change, knowing) ||
-		keepers.off(1) == 0 && change.confirmed().len() == keepers.len() && knowing < keepers.quorum()
-}
-
-func (d denial) undoneOnOneCampus(c confirmation, knowing int) bool {
-	confirmed := c.confirmed()
-	unheard := c.keepers.where(func(id ring.ID) bool {
-		return !confirmed.has(id) && !(d.orderAnswers && d.writtenOff(id)) &&
-			!slices.ContainsFunc(d.Machines, func(m *Machine) bool { return m.ID == id && d.answeredSince(m, c) })
-	})
-	return confirmed.len() > 0 && confirmed.off(1) == 0 && !c.keepers.spread() && knowing == 0 && unheard.len() == 0
-}
-
-// answeredSince reports whether a keeper has answered this get, or has been heard since it left the list for a newer one.
-// That may be before the write, if a rollback had brought the list back and an answerer knows the newer one again.
-// To have talked of other things, behind a cut, is no answer.
-func (d denial) answeredSince(m *Machine, c confirmation) bool {
-	return m == d.asker.m || slices.Contains(d.answerers, m) || slices.ContainsFunc(m.histories, func(e historyEntry) bool {
-		knows := func(a *Machine) bool { return a.disk.configs[e.Current().ConfigID] }
-		return e.at <= m.heardAt && e.leaves(c) && (m.heardAt > c.at || slices.ContainsFunc(d.answerers, knows))
+// byWriteOff reports whether an order that named keepers beyond a cut stood in for their word, or started the list afresh.
+func (d denial) byWriteOff(c confirmation, k *cut) bool {
+	at, by, needed := c.at, c.by, func(id ring.ID) bool { return !c.sufficed && c.keepers.has(id) && !c.confirmed().has(id) }
+	if first, afresh := d.startedAfresh(c.keepers.id, c.partition); afresh {
+		at, by, needed = first.at, first.by.m, func(id ring.ID) bool { return d.hasKept(id, c.partition) }
+	}
+	return k.lasts(at) && slices.ContainsFunc(d.Machines, func(m *Machine) bool {
+		named := func(o *order) bool { return o.at <= at && slices.Contains(o.gone, m.ID) }
+		return needed(m.ID) && k.parts(m, by) && slices.ContainsFunc(d.orders, named)
 	})
 }
 
-// stillKnow counts the confirmers whose word no unwitnessed rollback has undone.
-func (d denial) stillKnow(c confirmation, undoes func(*rollback, write) bool) int {
-	return c.confirmed().where(func(id ring.ID) bool {
-		return !slices.ContainsFunc(c.confirmers, func(w write) bool {
-			return w.by.m.ID == id && slices.ContainsFunc(d.unwitnessed, func(r *rollback) bool { return r.of == w.by.m && undoes(r, w) })
+// hasKept reports whether a machine has been in some list of a partition's.
+func (w *World) hasKept(id ring.ID, p partition.ID) bool {
+	return slices.ContainsFunc(w.histories, func(e historyEntry) bool {
+		return e.span.Contains(p) && slices.ContainsFunc(e.Pending(), func(m quorum.Member) bool { return m.ID == id })
+	})
+}
+
+// byClones reports whether there was no quorum without unwitnessed clones, which must be on two campuses if the keepers
+// are spread. The original of a clone that has restarted is a clone as well: nothing tells them apart.
+func (d denial) byClones(c confirmation) bool {
+	clones := c.keepers.where(func(id ring.ID) bool {
+		return slices.ContainsFunc(c.confirmers, func(w write) bool {
+			return w.by.m.ID == id && !c.keepers.lists(w.by) &&
+				slices.ContainsFunc(d.unwitnessed, func(r *rollback) bool { return r.until == peer.Never && r.oldDiskIn == w.by.m && r.from <= c.at })
 		})
-	}).len()
+	})
+	rest := c.confirmed().where(func(id ring.ID) bool { return !clones.has(id) })
+	return clones.len() > 0 && !c.keepers.takesWrite(rest) && (clones.off(1) > 0 || !c.keepers.spread())
+}
+
+// bearing is the unwitnessed rollbacks that forgot something on which the key rests.
+func (d denial) bearing() []*rollback {
+	return slices.DeleteFunc(slices.Clone(d.unwitnessed), func(r *rollback) bool {
+		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) || !r.erased(d.blob, d.began)
+	})
+}
+
+// onTwoCampusesAtOnce is the second situation: old disks that nobody witnessed, rolled back or cloned on two campuses at once.
+func (d denial) onTwoCampusesAtOnce() bool {
+	bearing := d.bearing()
+	return slices.ContainsFunc(bearing, func(a *rollback) bool {
+		return slices.ContainsFunc(bearing, func(b *rollback) bool { return a.of.Campus != b.of.Campus && a.from < b.until && b.from < a.until })
+	})
+}
+
+// vouchedFor is the rest of it: or on one campus, where that left a gap which the operator's vouch then lifted.
+// The vouch must have come after the old disk's start, and the key must have been in such a gap but for it.
+func (d denial) vouchedFor() bool {
+	lifted := func(r *rollback) bool {
+		return slices.ContainsFunc(d.orders, func(o *order) bool { return len(o.vouched) > 0 && r.starts[0].at <= o.at })
+	}
+	return slices.ContainsFunc(d.bearing(), lifted) &&
+		slices.ContainsFunc(partitionsOf(d.blob), func(p partition.ID) bool { return d.restartsWereAQuorum(p, nil) })
 }
 
 // tell adds the evidence to the trace.

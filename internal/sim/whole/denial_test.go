@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -199,12 +200,20 @@ func (s *scene) undoAChangeTwice(witnessedAgain bool) {
 	s.rollBackTwice(rollBack, newcomers, witnessedAgain)
 }
 
-// writeOffAcrossACut has one side write the other off, and then take the put. The other side is asked.
-func (s *scene) writeOffAcrossACut() (heal func()) {
-	near, far := s.labs[:6], s.labs[6:]
-	heal = s.isolate(near)
+// writeOffAcrossACut has the first so many labs and three newcomers write the rest off, and then take the put. The other side is asked.
+func (s *scene) writeOffAcrossACut(count int) (heal func()) {
+	near, far := s.labs[:count], s.labs[count:]
+	heal = s.isolate(far)
+	for range 3 {
+		s.Add(Spec{AlwaysOn: true}, near...).Start()
+	}
 	s.Run(30 * time.Second)
-	near[0].Process.WriteOff([]ring.ID{far[0].ID, far[1].ID, far[2].ID})
+	var gone []ring.ID
+	for _, m := range far {
+		gone = append(gone, m.ID)
+	}
+	near[0].Process.WriteOff(gone)
+	s.Run(30 * time.Second)
 	s.put()
 	s.asker = far[0]
 	return heal
@@ -388,8 +397,9 @@ func TestAFalse404IsCondemned(t *testing.T) {
 			s.asker = s.labs[6]
 		},
 		"after a write-off across a cut that has been healed for 40 rounds": func(s *scene) {
-			heal := s.writeOffAcrossACut()
-			stopAll(s.labs[:6])
+			heal := s.writeOffAcrossACut(2)
+			stopAll(s.labs[:2])
+			stopAll(s.Machines[9:])
 			heal()
 			s.Run(RingTime)
 		},
@@ -437,7 +447,7 @@ func (s *scene) condemns(play func(*scene)) {
 	}
 }
 
-func TestAFalse404IsCondemnedThatLacksAnyPartOfTheThirdExcuse(t *testing.T) {
+func TestAFalse404IsCondemnedAfterOneCampusWasRolledBack(t *testing.T) {
 	for name, play := range map[string]func(*scene){
 		"one confirmer of the put is only silent": func(s *scene) { s.putInACutOffCampus(1, func() {}) },
 		"another keeper has not answered since": func(s *scene) {
@@ -521,26 +531,108 @@ func TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst(t *testing.T)
 	}
 }
 
-func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
-	rollBackAll := func(s *scene) {
-		rollBack := snapshot(s.labs)
-		s.put()
-		s.reboot(s.labs, rollBack)
+func (s *scene) rollBackAll() {
+	rollBack := snapshot(s.labs)
+	s.put()
+	s.reboot(s.labs, rollBack)
+}
+
+// Each of these once had an excuse, or was counted apart. Now there is a gap, or a quorum that must be heard.
+func TestAFalse404IsCondemnedWhereAGapIsDue(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		campuses int
+		play     func(*scene)
+	}{
+		{"a recorder written off", 3, func(s *scene) {
+			s.put()
+			stopAll(s.labs)
+			s.asker = s.enrol(3, 3)[0]
+			s.asker.Process.WriteOff([]ring.ID{s.labs[0].ID})
+		}},
+		{"keepers written off across a cut by a side that has a quorum", 3, func(s *scene) { s.writeOffAcrossACut(6) }},
+		{"the only campus undone", 1, (*scene).rollBackAll},
+		{"the only campus undone after a vouch", 1, func(s *scene) {
+			s.asker.Process.Vouch()
+			s.Run(time.Second)
+			s.rollBackAll()
+		}},
+		{"a put on one campus of two undone", 2, func(s *scene) { s.putInACutOffCampus(0, func() {}) }},
+		{"that put, and another keeper died and is written off", 2, func(s *scene) {
+			s.labs[3].Destroy()
+			s.putInACutOffCampus(0, func() { s.labs[1].Process.WriteOff([]ring.ID{s.labs[3].ID}) })
+		}},
+		{"a change on one campus of two undone", 2, func(s *scene) { s.changeKeepersInACutOffCampus(0) }},
+		{"a change on the only campus undone but for two", 1, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
+		{"only a far machine knows, which was cut off from the keepers", 3, func(s *scene) { s.cutOffLately(s.leaveARecorder(peer.WindowSize)) }},
+		{"all who confirmed a change are written off", 3, func(s *scene) { s.loseAChange(0, untouched) }},
+		{"a put undone twice, first before a witness", 1, func(s *scene) { s.undoAPutTwice(false) }},
+		{"a change undone twice, first before a witness", 1, func(s *scene) { s.undoAChangeTwice(false) }},
+		{"only a guest saw the later life", 3, func(s *scene) {
+			rollBack := snapshot(s.labs)
+			guest := s.Add(Spec{Guest: true}, s.labs...)
+			guest.Start()
+			s.reboot(s.labs, untouched)
+			for range 10 {
+				guest.Get(s.NewBlob(0), func(Answer) {})
+				s.Run(3 * time.Second)
+			}
+			s.put()
+			s.reboot(s.labs, rollBack)
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) { newScene(t, c.campuses).condemns(c.play) })
 	}
+}
+
+func TestAGapIsCondemnedThatNothingExplains(t *testing.T) {
+	writeOff := func(count int) func(*scene) {
+		return func(s *scene) {
+			var gone []ring.ID
+			for _, m := range s.labs[9-count:] {
+				m.Destroy()
+				gone = append(gone, m.ID)
+			}
+			s.asker.Process.WriteOff(gone)
+		}
+	}
+	restartAll := func(s *scene) { s.reboot(s.labs, untouched) }
+	for _, c := range []struct {
+		name      string
+		campuses  int
+		play      func(*scene)
+		gap       error
+		explained bool
+	}{
+		{"two written off", 3, writeOff(2), env.ErrGapAfterWriteOff, false},
+		{"a quorum written off", 3, writeOff(7), env.ErrGapAfterWriteOff, true},
+		{"a restart taken for a write-off", 1, restartAll, env.ErrGapAfterWriteOff, false},
+		{"the only campus restarts", 1, restartAll, env.ErrGapAfterRestart, true},
+		{"spread keepers restart", 3, restartAll, env.ErrGapAfterRestart, false},
+		{"the founder restarts", 1, func(s *scene) { s.reboot(s.labs[:1], untouched) }, env.ErrGapAfterRestart, false},
+		{"the restart is vouched for", 1, func(s *scene) { restartAll(s); s.asker.Process.Vouch() }, env.ErrGapAfterRestart, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newScene(t, c.campuses)
+			c.play(s)
+			s.Run(5 * time.Second)
+			if s.judgeGap(s.asker.Process.inquire(s.blob), c.gap); (s.Broken == nil) != c.explained {
+				t.Errorf("the verdict is %v", s.Broken)
+			}
+		})
+	}
+}
+
+func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
+	rollBackAll := (*scene).rollBackAll
 	for _, c := range []struct {
 		name     string
 		campuses int
 		want     Excuse
 		play     func(*scene)
 	}{
-		{"a recorder written off", 3, WrittenOff, func(s *scene) {
-			s.put()
-			stopAll(s.labs)
-			s.asker = s.enrol(3, 3)[0]
-			s.asker.Process.WriteOff([]ring.ID{s.labs[0].ID})
-		}},
-		{"the record rolled back", 3, RolledBack, rollBackAll},
-		{"its configuration rolled back", 3, RolledBack, func(s *scene) {
+		{"the record rolled back", 3, OldDisks, rollBackAll},
+		{"its configuration rolled back", 3, OldDisks, func(s *scene) {
 			two := s.labs[7:]
 			rollBack := snapshot(two)
 			s.reboot(two, untouched)
@@ -550,22 +642,23 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 			s.reboot(two, rollBack)
 			s.asker = two[0]
 		}},
-		{"keepers written off across a cut", 3, WrittenOff, func(s *scene) { s.writeOffAcrossACut() }},
-		{"that cut healed a moment ago", 3, WrittenOff, func(s *scene) {
-			heal := s.writeOffAcrossACut()
-			stopAll(s.labs[:6])
+		{"keepers written off across a cut", 3, TwoLiveSides, func(s *scene) { s.writeOffAcrossACut(2) }},
+		{"that cut healed a moment ago", 3, TwoLiveSides, func(s *scene) {
+			heal := s.writeOffAcrossACut(2)
+			stopAll(s.labs[:2])
+			stopAll(s.Machines[9:])
 			heal()
 		}},
-		{"the witness is away when the old disks start", 3, RolledBack, func(s *scene) {
+		{"the witness is away when the old disks start", 3, OldDisks, func(s *scene) {
 			s.rollBackBehindAWitness(func(witness *Machine) {
 				witness.CutPower()
 				s.After(time.Second, witness.Start)
 			})
 		}},
-		{"the witness has lost its disk", 3, RolledBack, func(s *scene) {
+		{"the witness has lost its disk", 3, OldDisks, func(s *scene) {
 			s.rollBackBehindAWitness(func(witness *Machine) { s.reboot([]*Machine{witness}, (*Machine).Wipe) })
 		}},
-		{"the witness did not run for ten seconds more", 3, RolledBack, func(s *scene) {
+		{"the witness did not run for ten seconds more", 3, OldDisks, func(s *scene) {
 			rest, witness := s.labs[:8], s.labs[8:]
 			rollBack := snapshot(rest)
 			stopAll(rest)
@@ -580,36 +673,19 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 			s.reboot(witness, untouched)
 			s.reboot(rest, rollBack)
 		}},
-		{"a recorder that lost the key answers, and dies during the get", 3, RolledBack, func(s *scene) {
+		{"a recorder that lost the key answers, and dies during the get", 3, OldDisks, func(s *scene) {
 			rollBackAll(s)
 			s.After(2*time.Second, s.labs[2].CutPower)
 		}},
-		{"the blob is put again during the get", 3, RolledBack, func(s *scene) {
+		{"the blob is put again during the get", 3, OldDisks, func(s *scene) {
 			rollBackAll(s)
 			s.After(2*time.Second, func() { s.labs[0].Put(s.blob, func(Answer) {}) })
 		}},
-		{"the only campus undone", 1, UndoneOnOneCampus, rollBackAll},
-		{"a put on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.putInACutOffCampus(0, func() {}) }},
-		{"that put, and another keeper died and is written off", 2, Unavoidable, func(s *scene) {
-			s.labs[3].Destroy()
-			s.putInACutOffCampus(0, func() { s.labs[1].Process.WriteOff([]ring.ID{s.labs[3].ID}) })
+		{"the only campus undone, and vouched for", 1, OldDisks, func(s *scene) {
+			rollBackAll(s)
+			s.asker.Process.Vouch()
 		}},
-		{"a change on one campus of two undone", 2, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(0) }},
-		{"a change on the only campus undone but for two", 1, UndoneOnOneCampus, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
-		{"only a far machine knows, which was cut off from the keepers", 3, WrittenOff, func(s *scene) {
-			s.cutOffLately(s.leaveARecorder(peer.WindowSize))
-		}},
-		{"all who confirmed a change are written off", 3, Unavoidable, func(s *scene) { s.loseAChange(0, untouched) }},
-		{"all but one, which is rolled back", 3, Unavoidable, func(s *scene) {
-			s.asker.CutPower()
-			s.Run(time.Second)
-			rollBack := snapshot(s.labs)
-			s.loseAChange(1, func(m *Machine) {
-				rollBack(m)
-				m.Start()
-			})
-		}},
-		{"a recorder's record comes back with an image during the get", 3, RolledBack, func(s *scene) {
+		{"a recorder's record comes back with an image during the get", 3, OldDisks, func(s *scene) {
 			rollBack := snapshot(s.labs)
 			s.put()
 			restore := snapshot(s.labs)
@@ -619,8 +695,6 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 				restore(s.labs[2])
 			})
 		}},
-		{"a put undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAPutTwice(false) }},
-		{"a change undone twice, first before a witness", 1, UndoneOnOneCampus, func(s *scene) { s.undoAChangeTwice(false) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScene(t, c.campuses)
@@ -645,22 +719,6 @@ func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
 		stopAll(s.labs)
 		s.reboot(s.on(1), rollBack)
 	})
-}
-
-// The first three machines were once a list, on one campus. They have left it, so it confirms no put of theirs.
-// A rollback can bring the list back, so that a later put has a quorum in it.
-func TestAKeeperThatHadLeftAListNeedNotAnswerForIt(t *testing.T) {
-	s := newScene(t, 1)
-	p, crashed, drained := partition.Of(s.blob.Key), s.labs[7], s.labs[8]
-	old := s.listOf(drained.Process.Storage.Index.Vote(p).History.Current())
-	crashed.Destroy()
-	drained.Process.Drain()
-	s.Run(time.Minute)
-	drained.Destroy()
-	d, put := denial{World: s.World, inquiry: s.asker.Process.inquire(s.blob)}, confirmation{at: s.now, partition: p, keepers: old}
-	if d.answerers = s.labs[:3]; !d.answeredSince(drained, put) || d.answeredSince(crashed, put) {
-		t.Error("only the keeper that crashed should be waited for")
-	}
 }
 
 func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -44,10 +45,13 @@ func (d *disk) clone() disk {
 func (d *disk) keys() []blob.Key { return slices.SortedFunc(maps.Keys(d.store), blob.Key.Compare) }
 
 // An Image is a disk as it once was.
-type Image struct{ disk disk }
+type Image struct {
+	disk    disk
+	heardOf *big.Int
+}
 
 // Backup takes an image of what is synced.
-func (m *Machine) Backup() Image { return Image{m.disk.clone()} }
+func (m *Machine) Backup() Image { return Image{m.disk.clone(), new(big.Int).Set(&m.heardOf)} }
 
 // RollBack gives a machine that is down its disk of an earlier time.
 func (m *Machine) RollBack(image Image) {
@@ -55,6 +59,7 @@ func (m *Machine) RollBack(image Image) {
 	m.noteRollback(image.disk)
 	m.noteMishap()
 	m.replaceDisk(image.disk.clone())
+	m.heardOf.Set(image.heardOf)
 }
 
 // Wipe empties the disk of a machine that is down.
@@ -64,6 +69,7 @@ func (m *Machine) Wipe() {
 	empty := newDisk()
 	empty.past = m.disk.past.clone() // an old disk that is put back later forgets that life too
 	m.replaceDisk(empty)
+	m.heardOf.SetInt64(0)
 }
 
 // Twin makes a second machine with the same credential, and with an empty disk or a copy of this one's.

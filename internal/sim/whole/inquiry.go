@@ -19,10 +19,14 @@ type inquiry struct {
 	began     time.Duration
 	calls     []uint32
 	answerers []*Machine
+	vouched   []uint32 // by the orders that the asker had when it began
 }
 
 func (p *Process) inquire(b *Blob) *inquiry {
 	get := &inquiry{asker: p, blob: b, began: p.m.w.now}
+	for _, o := range p.m.disk.orders {
+		get.vouched = append(get.vouched, o.vouched...)
+	}
 	p.inquiries = append(p.inquiries, get)
 	return get
 }

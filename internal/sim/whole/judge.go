@@ -12,28 +12,24 @@ import (
 type Promise string
 
 const (
-	RightBytes   Promise = "right bytes"
-	NoFalse404   Promise = "no false 404"
-	ThreeCopies  Promise = "three synced copies"
-	PutHasQuorum Promise = "a put has a quorum"
-	SafeDeletion Promise = "safe deletion"
-	NothingLost  Promise = "nothing lost"
-	FreeDrain    Promise = "a drained machine is not missed"
-	AnswerInTime Promise = "one answer, in time"
+	RightBytes    Promise = "right bytes"
+	NoFalse404    Promise = "no false 404"
+	NoNeedlessGap Promise = "no needless gap"
+	ThreeCopies   Promise = "three synced copies"
+	PutHasQuorum  Promise = "a put has a quorum"
+	SafeDeletion  Promise = "safe deletion"
+	NothingLost   Promise = "nothing lost"
+	FreeDrain     Promise = "a drained machine is not missed"
+	AnswerInTime  Promise = "one answer, in time"
 )
 
 // An Excuse is a case in which docs/promises.md says that a promise cannot be kept.
 type Excuse string
 
 const (
-	WrittenOff         Excuse = "false 404s by excuse 1: a write-off of a recorder, or across a cut"
-	RolledBack         Excuse = "false 404s by excuse 2: an unwitnessed rollback on two campuses at once"
-	UndoneOnOneCampus  Excuse = "false 404s by excuse 3: keepers that were not spread, and an unwitnessed rollback of the one campus that confirmed"
+	TwoLiveSides       Excuse = "false 404s between two live sides of a cut, after a write-off or clones"
+	OldDisks           Excuse = "false 404s from old disks that nobody witnessed, on two campuses or vouched for"
 	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
-
-	// Unavoidable is no excuse of the contract's, and is counted apart. To the living it looks like an accident that
-	// only killed some keepers, whose write-off must end the doubt. journal/storms-third.md has the argument.
-	Unavoidable Excuse = "BEYOND THE CONTRACT: false 404s that no rule can avoid, after a write-off that named no recorder"
 )
 
 // Breach is a broken promise.

@@ -91,3 +91,15 @@ func (l list) isQuorum(some list) bool {
 	}
 	return some.len() >= least && some.off(1) >= l.margin()
 }
+
+// takesWrite is isQuorum, but a list of three takes two for a put or a change.
+func (l list) takesWrite(some list) bool {
+	return l.isQuorum(some) && (l.len() != 3 || some.len() >= 2)
+}
+
+// lists reports whether a run is itself one of the keepers, and not only the heir to one.
+func (l list) lists(p *Process) bool {
+	return slices.ContainsFunc(l.members, func(m quorum.Member) bool {
+		return m.ID == p.m.ID && slices.Contains(p.Storage.Index.Incarnations(), m.Incarnation)
+	})
+}

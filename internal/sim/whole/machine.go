@@ -49,6 +49,7 @@ type Machine struct {
 
 	// What the judges know of its past.
 	lastRun             *Process
+	runs                []*Process
 	mishaps             []time.Duration // when its disk was destroyed, emptied, damaged or rolled back
 	cloned              bool
 	sightings           map[ring.ID][]sighting     // by whom they show

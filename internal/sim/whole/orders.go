@@ -1,14 +1,12 @@
 package whole
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"driftwood/internal/link/fake"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/reconfig"
 )
 
@@ -113,18 +111,6 @@ func (p *Process) obey(now peer.Time, o *order) {
 	if p.Storage.RollCalled(now, o.called, o.issued); len(o.vouched) > 0 {
 		p.Storage.Vouch(o.vouched)
 	}
-}
-
-// ExplainsGap reports whether err tells of a gap that the operator's orders leave possible: one of a write-off if there
-// has been any, and one of a restart unless there has been a vouch since the last start.
-func (w *World) ExplainsGap(err error) bool {
-	if errors.Is(err, env.ErrGapAfterWriteOff) {
-		return slices.ContainsFunc(w.orders, func(o *order) bool { return len(o.gone) > 0 })
-	}
-	return errors.Is(err, env.ErrGapAfterRestart) && !slices.ContainsFunc(w.orders, func(o *order) bool {
-		restartedSince := func(m *Machine) bool { return m.Process != nil && m.Process.startedAt >= o.at }
-		return len(o.vouched) > 0 && !slices.ContainsFunc(w.Machines, restartedSince)
-	})
 }
 
 // SomeDiskWasRestored reports whether a disk has been rolled back or cloned, so that an honest operator cannot vouch.

@@ -44,6 +44,7 @@ type Process struct {
 	backlog             []func(peer.Time)
 
 	startedAt   time.Duration
+	disk        uint32          // as it found it
 	breaks      []time.Duration // when it paused and resumed, by turns, and when it ended
 	seen        life
 	shown       map[*Machine]time.Duration // how much it had lived when it last got a datagram off to each
@@ -69,6 +70,9 @@ func (m *Machine) Start() {
 	p := &Process{m: m, startedAt: w.now, seen: life{}, shown: map[*Machine]time.Duration{}, confirmedAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
 	m.Process, m.lastRun = p, p
+	if w.keepsPast() {
+		m.runs = append(m.runs, p)
+	}
 	p.noteStart()
 	founder := !w.founded
 	w.founded = true
@@ -84,7 +88,7 @@ func (m *Machine) Start() {
 		p.Storage.Role.Stable = m.AlwaysOn
 		p.Storage.Witness.Load(m.disk.stamps)
 		p.Storage.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged})
-		if founder {
+		if p.disk = p.Storage.Index.Member.Disk; founder {
 			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
 		}
 		p.startShell(now, founder)

@@ -71,7 +71,7 @@ func (m *Machine) noteClone(other *Machine) {
 }
 
 // noteStart watches who is in reach of an old disk that starts. Nobody can be asked in no time, so they must stay
-// in reach for a few seconds. A guest never is, for nobody can dial it.
+// in reach for a few seconds. A guest can be, since it calls by itself.
 func (p *Process) noteStart() {
 	const greeting, gap = 5 * time.Second, 100 * time.Millisecond
 	m, w := p.m, p.m.w
@@ -84,7 +84,7 @@ func (p *Process) noteStart() {
 	var watch func()
 	watch = func() {
 		s.inReach = slices.DeleteFunc(s.inReach, func(other *Machine) bool {
-			return p.dead || p.paused || w.foul() || other.ID == m.ID || other.Guest || !other.Running() || w.severed(m, other) || w.severed(other, m)
+			return p.dead || p.paused || w.foul() || other.ID == m.ID || !other.Running() || w.severed(m, other) || w.severed(other, m)
 		})
 		if len(s.inReach) > 0 && w.now < s.at+greeting {
 			w.After(gap, watch)

@@ -200,7 +200,7 @@ func denials(t Tally, runs []run, visit func([]Vote)) {
 	for i, r := range runs {
 		if more := t; !r.stopped && !r.keys.has(0) {
 			more.votes = slices.Clip(more.votes)
-			if more.Add(r.Vote); more.Covered() {
+			if more.Add(r.Vote); more.Covered() && !more.Gaps().Any() {
 				visit(more.votes)
 			} else {
 				denials(more, runs[i+1:], visit)
@@ -352,7 +352,7 @@ func (s state) check(f *findings, mustRecover bool) error {
 		}
 	}
 	if s.keys > 0 {
-		denials(tally(s.read), s.runs, func(read []Vote) { f.excused[s.excuseFor(0, read)]++ })
+		denials(tally(s.read), s.runs, func([]Vote) { f.excused[s.excuseFor(0)]++ })
 	}
 	if f.excused[inexcusable] > 0 {
 		return errWrong404

@@ -42,7 +42,7 @@ func (w *world) talk(runs ...int) {
 func (w *world) mustNotDeny(t *testing.T) {
 	t.Helper()
 	if w.keys > 0 {
-		denials(Tally{}, w.runs, func(read []Vote) { t.Fatalf("%v, with the excuse %q", errWrong404, w.excuseFor(0, read)) })
+		denials(Tally{}, w.runs, func([]Vote) { t.Fatalf("%v, with the excuse %q", errWrong404, w.excuseFor(0)) })
 	}
 }
 
@@ -175,7 +175,7 @@ func TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo(t *testing.T) {
 	proposing(3, 7, 8)(w)
 	w.elect(3)
 	w.mustPut(t, 3)
-	w.mustDenyWith(t, confirmedByOrder)
+	w.mustDenyWith(t, sideByOrder)
 }
 
 // Four keepers could have waited for the silent one. These have a margin of 3, so the first side is bound to go on
@@ -194,25 +194,11 @@ func TestAWriteOffCannotKnowItEvenWithAFullMargin(t *testing.T) {
 	w.elect(cutOff...)
 	w.talk(cutOff...)
 	w.mustPut(t, cutOff...)
-	w.mustDenyWith(t, confirmedByOrder)
-}
-
-// The write-off of the dead stands for no more than their word. It is no blanket excuse for what comes after.
-func TestAChangeThatAWriteOffConfirmedExcusesNothingByItself(t *testing.T) {
-	w := newWorld("YYYYYY", 4, "")
-	for dead := range ring.ID(3) {
-		w.writeOff(dead)
-	}
-	proposing(3, 4, 5)(w)
-	w.elect(3)
-	w.mustPut(t, 3)
-	if e := w.excuseFor(0, nil); e != inexcusable {
-		t.Errorf("any 404 would have the excuse %q", e)
-	}
+	w.mustDenyWith(t, sideByOrder)
 }
 
 // To the living this is a power cut that killed two machines, and their write-off must end that doubt.
-// Had the two lived and answered, they would have known nothing either.
+// Had the two lived and answered, they would have known nothing either. So it leaves a gap.
 func TestAWriteOffCannotTellARollbackFromAPowerCut(t *testing.T) {
 	w := newWorld("XXYYX", 4, "")
 	cloning(0, 1)(w)
@@ -225,13 +211,13 @@ func TestAWriteOffCannotTellARollbackFromAPowerCut(t *testing.T) {
 	w.inherit(5)
 	w.inherit(6)
 	w.talk(4, 5, 6)
-	w.mustDenyWith(t, answeredByOrder)
+	w.mustNotDeny(t)
 }
 
 func (w *world) mustDenyWith(t *testing.T, want excuse) {
 	t.Helper()
 	found := map[excuse]bool{}
-	denials(Tally{}, w.runs, func(read []Vote) { found[w.excuseFor(0, read)] = true })
+	denials(Tally{}, w.runs, func([]Vote) { found[w.excuseFor(0)] = true })
 	if len(found) != 1 || !found[want] {
 		t.Errorf("the denials have the excuses %v", found)
 	}

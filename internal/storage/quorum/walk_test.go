@@ -184,8 +184,8 @@ func (w *walk) readSome(group []int) error {
 		}
 		w.notFound++
 		for key := range w.keys {
-			if w.readable.has(key) {
-				w.excused[w.excuseFor(key, w.read)]++
+			if w.readable.has(key) && !t.Gaps().Any() {
+				w.excused[w.excuseFor(key)]++
 			}
 		}
 		if w.read = nil; w.excused[inexcusable] > 0 {

@@ -99,7 +99,8 @@ func (w *world) copy() *world {
 func plus[T any](list []T, more T) []T { return append(slices.Clip(list), more) }
 
 func tally(votes []Vote) (t Tally) {
-	t.lone = true
+	// Data format 3 let one of three write. Reads bear that, unless that one is rolled back.
+	t.lone = !slices.ContainsFunc(votes, func(v Vote) bool { return v.Campus == restoring })
 	for _, v := range votes {
 		t.Add(v)
 	}

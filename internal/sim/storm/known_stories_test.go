@@ -1,0 +1,64 @@
+package storm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/known"
+	"driftwood/internal/sim/whole"
+)
+
+// These are the two situations in which an acknowledged blob can get 404. See the README's known issues.
+
+// showDenials fails with the symptom only if the judge takes every false 404 for one of that situation.
+func (s *storm) showDenials(t *testing.T, blobs []*whole.Blob, at []*whole.Machine, situation whole.Excuse) {
+	if s.keepAsking(at, blobs, 20*time.Second); s.Broken == nil && s.Excused[situation] > 0 {
+		t.Errorf("acknowledged blobs got 404 %d times", s.Excused[situation])
+	}
+}
+
+// To the far side two machines have died. To the near side seven have, and it must take puts again.
+func TestAPutAfterAWriteOffIsNotDeniedBeyondTheCut(t *testing.T) {
+	known.Issue(t, "acknowledged blobs got 404")
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		near, far := slices.Clone(s.Machines[:2]), slices.Clone(s.Machines[2:])
+		s.isolate(far, time.Hour)
+		near = append(near, s.enrol(3, whole.Spec{AlwaysOn: true})...)
+		s.Run(time.Minute)
+		near[0].Process.WriteOff(idsOf(far))
+		s.Run(30 * time.Second)
+		s.showDenials(t, s.mustPut(near, 10), far, whole.TwoLiveSides)
+	})
+}
+
+// Every disk and message is as after a power cut.
+func TestOldDisksOnSeveralCampusesThatNobodyWitnessedDenyNothing(t *testing.T) {
+	known.Issue(t, "acknowledged blobs got 404")
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		rollBack := snapshot(s.Machines)
+		blobs := s.mustPut(s.Machines, 10)
+		each(s.Machines, kill, rollBack, start)
+		s.Run(40 * time.Second)
+		s.showDenials(t, blobs, s.Machines, whole.OldDisks)
+	})
+}
+
+// Storm 4387. Four of the only campus's six keepers are cut off, and their clones start beside the other two.
+func TestClonesOfFourKeepersOfSixAreJudgedAsTwoLiveSides(t *testing.T) {
+	university(t, 6, 1, func(t *testing.T, s *storm) {
+		others, originals := slices.Clone(s.Machines[:2]), slices.Clone(s.Machines[2:])
+		s.isolate(originals, time.Hour)
+		for _, m := range originals {
+			m.Twin(true).Start()
+		}
+		var blobs []*whole.Blob
+		for range 15 {
+			s.Run(time.Second)
+			blobs = append(blobs, s.putThrough(others, 4)...)
+		}
+		if s.Run(15 * time.Second); len(blobs) > 0 {
+			s.keepAsking(originals, blobs, 30*time.Second)
+		}
+	})
+}

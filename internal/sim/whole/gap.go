@@ -1,0 +1,132 @@
+package whole
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// judgeGap is told of each get that ends in a gap. One of that kind must have arisen in the key's own list or its fallback.
+func (w *World) judgeGap(get *inquiry, err error) {
+	if !w.keepsPast() || slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Conduct != Honest }) {
+		return
+	}
+	arose := w.writeOffLeftAGap
+	if errors.Is(err, env.ErrGapAfterRestart) {
+		arose = func(p partition.ID) bool { return w.restartsWereAQuorum(p, get.vouched) }
+	}
+	if !slices.ContainsFunc(partitionsOf(get.blob), arose) {
+		for _, p := range partitionsOf(get.blob) {
+			w.tellHistories(p)
+		}
+		w.Break(NoNeedlessGap, "%v said of %v, though nothing that befell its keepers explains it: %v", get.asker.m, get.blob, err)
+	}
+}
+
+// GapMayLast reports whether err tells of a gap that need not have ended, with everybody in reach: one of a write-off,
+// or one of a restart unless there has been a vouch since the last start. Whether it could arise is judged at each get.
+func (w *World) GapMayLast(err error) bool {
+	return errors.Is(err, env.ErrGapAfterWriteOff) || errors.Is(err, env.ErrGapAfterRestart) && !slices.ContainsFunc(w.orders, func(o *order) bool {
+		restartedSince := func(m *Machine) bool { return m.Process != nil && m.Process.startedAt >= o.at }
+		return len(o.vouched) > 0 && !slices.ContainsFunc(w.Machines, restartedSince)
+	})
+}
+
+// A term is a list of a partition's, and for how long some disk had yet to retire it.
+type term struct {
+	quorum.Config
+	until time.Duration
+}
+
+func (w *World) termsOf(p partition.ID) map[quorum.ConfigID]term {
+	terms := map[quorum.ConfigID]term{}
+	note := func(h quorum.History, until time.Duration) {
+		for _, c := range h.Active {
+			terms[c.ConfigID] = term{c, max(until, terms[c.ConfigID].until)}
+		}
+	}
+	for _, m := range w.Machines {
+		until := m.stoppedAt
+		if m.Process != nil {
+			until = w.now
+			note(m.Process.Storage.Index.Vote(p).History, until)
+		}
+		for _, e := range slices.Backward(m.histories) {
+			if !e.span.Contains(p) {
+				continue
+			}
+			if slices.ContainsFunc(w.rollbacks, func(r *rollback) bool { return r.of == m && r.from >= e.at && r.from <= until }) {
+				note(e.History, peer.Never) // an old disk has brought it back
+			}
+			note(e.History, until)
+			until = e.at
+		}
+	}
+	return terms
+}
+
+// named is the keepers that an order gave up while their list was still waited for.
+func (w *World) named(t term) list {
+	return w.listOf(t.Config).where(func(id ring.ID) bool {
+		return slices.ContainsFunc(w.orders, func(o *order) bool { return o.at <= t.until && slices.Contains(o.gone, id) })
+	})
+}
+
+// writeOffLeftAGap reports whether orders named keepers that could by themselves have been a quorum, or started a history afresh.
+func (w *World) writeOffLeftAGap(p partition.ID) bool {
+	terms := w.termsOf(p)
+	for _, t := range terms {
+		if w.listOf(t.Config).isQuorum(w.named(t)) {
+			return true
+		}
+	}
+	for id := range terms {
+		if _, afresh := w.startedAfresh(id, p); afresh {
+			return true
+		}
+	}
+	return false
+}
+
+// restartsWereAQuorum reports whether one campus's restarted machines, with any that were written off, could have been
+// a quorum of a list that was still waited for. Some run of the list's machines must be left that is not vouched for.
+func (w *World) restartsWereAQuorum(p partition.ID, vouched []uint32) bool {
+	for _, t := range w.termsOf(p) {
+		l, named, restarted, unvouched := w.listOf(t.Config), w.named(t), map[ring.ID]bool{}, false
+		for _, member := range t.Members {
+			for _, run := range w.runsOf(member) {
+				heir := run.startedAt <= t.until && !l.lists(run)
+				if restarted[member.ID] = restarted[member.ID] || heir; heir || named.has(member.ID) {
+					unvouched = unvouched || slices.ContainsFunc(run.Storage.Index.Incarnations(), func(i uint32) bool { return !slices.Contains(vouched, i) })
+				}
+			}
+		}
+		for _, campus := range l.campus {
+			if unvouched && l.isQuorum(l.where(func(id ring.ID) bool { return named.has(id) || restarted[id] && l.campus[id] == campus })) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// runsOf lists the run that was a member, and the others on its disk, or a copy of it, that have run since it began.
+func (w *World) runsOf(member quorum.Member) (runs []*Process) {
+	for _, m := range w.Select(func(m *Machine) bool { return m.ID == member.ID }) {
+		runs = append(runs, m.runs...)
+	}
+	i := slices.IndexFunc(runs, func(p *Process) bool { return slices.Contains(p.Storage.Index.Incarnations(), member.Incarnation) })
+	if i < 0 {
+		return nil
+	}
+	own := runs[i]
+	return slices.DeleteFunc(runs, func(p *Process) bool {
+		return p != own && (p.disk != member.Disk || p.dead && p.breaks[len(p.breaks)-1] <= own.startedAt)
+	})
+}
