@@ -10,8 +10,6 @@ Before it answers, `net/http` reads what is left of a request's body, and only r
 What else a request can make the node hold (manifests, listings, the bodies of LFS batches and of `PROPFIND`, the list of orders) comes out of one bound of 32 MiB (`room`).
 Every request with a body has a deadline. Headers and connections are bounded too. Beyond any of these the answer is 503.
 
-Uploads of whole files by the node's own user (`POST /v1/files`, an LFS push) are not counted in `room`. Other logins may not make them.
-
 **Cost.** A player that pauses keeps one part in the spool, so with hundreds of paused players on one node others get 503 until those are dropped, after a minute or two.
 A header over 8 KiB is refused. No format changes.
 
@@ -23,3 +21,8 @@ A header over 8 KiB is refused. No format changes.
   a request waits for room while it has time, and loans over 2 MiB have 32 MiB to themselves. `TestAHugeRequestHoldsUpOnlyLargeOnes` shows the last.
 - 2,048 idle connections shut the API, with no token. The connection that has been idle longest now makes way, and only requests are refused, beyond 1,536, with a proper 503.
   `TestIdleConnectionsMakeWayAndBusyOnesAreBounded` shows it.
+
+**Two more.** A second independent check found these.
+
+- One client that stopped reading a large listing had another course's files refused. Room for parsing now has a bound of its own, so there are three of 32 MiB. Listings of over 2,048 entries still wait for each other.
+- Uploads were not bounded: 24 LFS objects at once took 749 MiB. Eight large ones are now cut at a time, with one window between them, and the next waits and then gets 503, or 429 from `/lfs`. `TestOnlyEightFilesAreCutAtOnce` shows it.

@@ -15,3 +15,6 @@ only a put of the bytes proves three sound copies. Both are among the README's k
 
 A second independent check found one more way, which is open too: prune trusts the copies that a refused upload has left. A pull must get an object's last copy, and its batch looks the same.
 `TestPruneIsNotOfferedTheOneCopyOfARefusedUpload` shows it.
+
+**A bug in the fix.** A second independent check found that `git lfs pull` now failed on a slow link, and in any passing doubt: the look-up downloaded small objects, and one that was late was refused for good.
+The keepers are now asked, which moves no bytes. An object in doubt gets the whole batch a 429, five times, and only then an error of its own. `TestOnlyWhatIsStoredIsOffered` demands that.

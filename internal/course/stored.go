@@ -3,19 +3,11 @@ package course
 import (
 	"context"
 	"errors"
-	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/ring"
-)
-
-const (
-	// cheapGet is the size up to which it costs less to get a blob than to ask all its keepers about it.
-	cheapGet = 64 << 10
-	// countPatience ends a count of copies that waits for dead keepers.
-	countPatience = 2 * time.Second
 )
 
 // CheckStored returns nil if the network has a file with this sha256sum, without reading a large one. So of a file
@@ -41,13 +33,10 @@ func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) err
 	return verdict
 }
 
-func (l *Library) checkBlob(ctx context.Context, key blob.Key, size int64) error {
-	if size > cheapGet {
-		ctx, cancel := context.WithTimeout(ctx, countPatience)
-		defer cancel()
-		if copies, err := l.store.Copies(ctx, key); copies > 0 || errors.Is(err, client.ErrNotFound) {
-			return err
-		}
+// checkBlob asks the keepers, which moves no bytes. If they cannot tell, the blob may yet be in this node's cache.
+func (l *Library) checkBlob(ctx context.Context, key blob.Key, _ int64) error {
+	if copies, err := l.store.Copies(ctx, key); copies > 0 || errors.Is(err, client.ErrNotFound) {
+		return err
 	}
 	_, err := l.plainFile(ctx, key)
 	return err

@@ -1,6 +1,7 @@
 package course
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -26,7 +27,19 @@ type Window struct {
 // NewWindow returns an empty window, and a context that ends at the first failure or at Close.
 func NewWindow(ctx context.Context) (*Window, context.Context) {
 	ctx, stop := context.WithCancelCause(ctx)
-	return &Window{ctx: ctx, stop: stop, room: semaphore.NewWeighted(windowBytes)}, ctx
+	shared, _ := ctx.Value(SharedWindow{}).(SharedWindow)
+	return &Window{ctx: ctx, stop: stop, room: cmp.Or(shared.room, semaphore.NewWeighted(windowBytes))}, ctx
+}
+
+// A SharedWindow has many windows hold no more than one.
+type SharedWindow struct{ room *semaphore.Weighted }
+
+// NewSharedWindow returns an empty one.
+func NewSharedWindow() SharedWindow { return SharedWindow{semaphore.NewWeighted(windowBytes)} }
+
+// Share returns a context whose windows take their room from s.
+func (s SharedWindow) Share(ctx context.Context) context.Context {
+	return context.WithValue(ctx, SharedWindow{}, s)
 }
 
 // Go waits for room for size bytes, and then starts transfer. It fails if an earlier one has failed.

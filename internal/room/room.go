@@ -15,10 +15,18 @@ import (
 const (
 	// Limit is what may be held before a request must wait. Its own size does not count, so the largest folder can still be listed.
 	Limit = 32 << 20
-	// Loans over large have a Limit to themselves, so that one huge listing holds up no ordinary request.
+	// What is taken beyond large has a Limit to itself, so that one huge listing holds up no ordinary request.
 	large = 2 << 20
 	// slight is what any request may hold without asking.
 	slight = 32 << 10
+)
+
+// Each kind has its own Limit. A loan is brief, and must not wait for what is held at a client's pace.
+const (
+	lent = iota
+	takenSmall
+	takenLarge
+	kinds
 )
 
 var errFull = fmt.Errorf("%w: this node holds too much for other requests", client.ErrRetryLater)
@@ -26,14 +34,14 @@ var errFull = fmt.Errorf("%w: this node holds too much for other requests", clie
 // Room is shared by all requests. Its zero is ready, and safe for concurrent use.
 type Room struct {
 	mu    sync.Mutex
-	held  [2]int64      // by small loans, and by large ones
+	held  [kinds]int64
 	freed chan struct{} // closed when some is given back
 }
 
 // A share is one request's.
 type share struct {
 	*Room
-	own  [2]int64
+	own  [kinds]int64
 	left bool
 }
 
@@ -52,21 +60,26 @@ func (r *Room) Enter(ctx context.Context) (_ context.Context, leave func()) {
 	}
 }
 
-// Take is Borrow until the request ends.
+// Take makes room until the request ends. It waits while the call has time, and then says to retry later.
+// Outside a request it does nothing.
 func Take(ctx context.Context, bytes int64) error {
-	_, err := Borrow(ctx, bytes)
+	kind := takenSmall
+	if bytes > large {
+		kind = takenLarge
+	}
+	_, err := await(ctx, kind, bytes)
 	return err
 }
 
-// Borrow waits for room while the call has time, and then says to retry later. Outside a request it does nothing.
+// Borrow is Take for a moment.
 func Borrow(ctx context.Context, bytes int64) (giveBack func(), err error) {
+	return await(ctx, lent, bytes)
+}
+
+func await(ctx context.Context, kind int, bytes int64) (giveBack func(), err error) {
 	s, _ := ctx.Value(shareKey{}).(*share)
 	if s == nil {
 		return func() {}, nil
-	}
-	kind := 0
-	if bytes > large {
-		kind = 1
 	}
 	for timeout := time.After(due.Step(ctx)); ; {
 		freed := s.try(kind, bytes)

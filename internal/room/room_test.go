@@ -36,16 +36,22 @@ func TestRequestsShareOneBound(t *testing.T) {
 func TestAHugeRequestHoldsUpOnlyLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r Room
-		huge, _ := r.Enter(context.Background())
+		huge, leave := r.Enter(context.Background())
 		other, _ := r.Enter(context.Background())
-		giveBack, err := Borrow(huge, 4*Limit)
-		if err := errors.Join(err, Take(other, large)); err != nil {
+		if err := errors.Join(Take(huge, 4*Limit), Take(other, large)); err != nil {
 			t.Fatal(err)
+		}
+		for range 2 {
+			giveBack, err := Borrow(other, Limit)
+			if err != nil {
+				t.Fatal("a brief loan:", err)
+			}
+			giveBack()
 		}
 		if Take(other, large+1) == nil {
 			t.Error("two are large at once")
 		}
-		if giveBack(); Take(other, large+1) != nil {
+		if leave(); Take(other, large+1) != nil {
 			t.Error("the room was not given back")
 		}
 	})

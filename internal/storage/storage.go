@@ -90,6 +90,7 @@ func New(c Config) *Node {
 	n := &Node{env: e, log: wal.New(c.Journal), Role: role.New(e), directory: directory.New(e)}
 	dir := n.directory
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
+	n.Index.Banned = n.Inventory.Banned
 	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
 	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir})
 	n.partners = partners.New(partners.Parts{

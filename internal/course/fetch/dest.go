@@ -119,7 +119,8 @@ func (j *job) isFolderInTree(path string) bool {
 
 // keepUsersFile moves aside what is at path, unless nothing would be lost with it. sum is that of the bytes to come.
 func (j *job) keepUsersFile(path string, sum blob.Key) error {
-	if !j.isFolderInTree(path) {
+	isFolder := j.isFolderInTree(path)
+	if !isFolder {
 		if info, err := j.existing(path); info == nil || info.Size() == 0 || j.isAsFetched(path, info, sum) {
 			return err
 		}
@@ -128,17 +129,37 @@ func (j *job) keepUsersFile(path string, sum blob.Key) error {
 	name = strings.ToValidUTF8(name[:min(len(name), 240)], "") // with room for the number
 	for n := 1; ; n++ {
 		aside := fmt.Sprintf("%s%s.~%d~", folder, name, n)
-		if _, err := j.root.Lstat(aside); err == nil {
-			continue
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		switch err := j.moveToFreeName(path, aside, isFolder); {
+		case errors.Is(err, fs.ErrExist):
+		case errors.Is(err, fs.ErrNotExist): // another fetch has moved it
+			return nil
+		case err != nil:
 			return err
+		default:
+			j.notify(Kept, aside)
+			return nil
 		}
-		if err := j.root.Rename(path, aside); err != nil {
-			return err
-		}
-		j.notify(Kept, aside)
-		return nil
 	}
+}
+
+// moveToFreeName fails with fs.ErrExist if the name is taken. A file's rename would replace what another fetch
+// has just put there, so the name is first made this one's own.
+func (j *job) moveToFreeName(path, name string, isFolder bool) error {
+	if isFolder {
+		if _, err := j.root.Lstat(name); err == nil {
+			return fs.ErrExist
+		}
+		return j.root.Rename(path, name)
+	}
+	claim, err := j.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	claim.Close()
+	if err = j.root.Rename(path, name); err != nil {
+		_ = j.root.Remove(name)
+	}
+	return err
 }
 
 // allowRunning gives a program the right to run that its bytes, being on the disk already, may lack.

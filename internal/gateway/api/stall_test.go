@@ -120,3 +120,21 @@ func TestASilenceIsNoFaultOfTheBody(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyEightFilesAreCutAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := api.New(newFakeNode(), token)
+		files.Register(server, files.NewCourses(names.Config{Store: coursetest.NewStore()}))
+		var last net.Conn
+		for range 9 {
+			last = connect(t, server)
+			fmt.Fprint(last, "POST /v1/files HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer ", token, "\r\nContent-Length: 99999999\r\n\r\n")
+			synctest.Wait()
+		}
+		last.SetReadDeadline(time.Now().Add(10 * time.Second))
+		if answer, err := http.ReadResponse(bufio.NewReader(last), nil); err != nil || answer.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("the ninth got %+v, %v", answer, err)
+		}
+		time.Sleep(10 * time.Minute) // for the rest to be dropped
+	})
+}

@@ -88,7 +88,12 @@ func (c *Courses) publish(w http.ResponseWriter, r *http.Request) error {
 	if err := manifest.CheckName(name); err != nil && name != "" {
 		return api.Errorf(client.ErrInvalid, "%.300q cannot be a file's name: %w", name, err)
 	}
-	result, err := publish.Stream(r.Context(), c.Store, name, api.Upload(w, r), publish.Options{})
+	ctx, done, err := c.BeginUpload(r)
+	if err != nil {
+		return err
+	}
+	defer done()
+	result, err := publish.Stream(ctx, c.Store, name, api.Upload(w, r), publish.Options{})
 	if err != nil {
 		return err
 	}

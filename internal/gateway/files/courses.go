@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
@@ -32,12 +34,17 @@ type Courses struct {
 	Library *course.Library
 
 	registry *names.Registry
+	uploads  *semaphore.Weighted
+	window   course.SharedWindow
 }
 
 // NewCourses reads from the store of config, and signs editions as its member.
 func NewCourses(config names.Config) *Courses {
 	store := course.Patient(config.Store, patience)
-	return &Courses{Store: store, Library: course.NewLibrary(store), registry: names.New(config)}
+	return &Courses{
+		Store: store, Library: course.NewLibrary(store), registry: names.New(config),
+		uploads: semaphore.NewWeighted(uploadRoom), window: course.NewSharedWindow(),
+	}
 }
 
 // Found is a file or folder, and the edition that led to it if it was asked for by name.

@@ -38,6 +38,11 @@ func TestOnlyWhatIsStoredIsOffered(t *testing.T) {
 		}
 		return nil
 	})
+	for range 5 { // git-lfs never asks again for an object that is refused
+		if got := askAbout(g, "download", append(objects, nil)...); got.StatusCode != http.StatusTooManyRequests {
+			t.Errorf("in a doubt that may pass: %d %s", got.StatusCode, got.Text)
+		}
+	}
 	if got := askAbout(g, "download", append(objects, nil)...).Text; strings.Count(got, "href") != 2 || !strings.Contains(got, `"code":503`) {
 		t.Errorf("two that are stored, and one in doubt: %s", got)
 	}

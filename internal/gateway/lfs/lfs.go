@@ -21,6 +21,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/course/memo"
 	"driftwood/internal/course/publish"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -32,6 +33,8 @@ const (
 	maxBatch, maxObjects = 1 << 20, 10_000
 	// maxChecks is how many objects of a batch are looked for at once.
 	maxChecks = 64
+	// maxDoubts leaves git-lfs some of its tries for the rest of a batch, if an object in it is lost.
+	maxDoubts = 5
 	// git-lfs hangs up after 30 s of silence, and tries eight times more. So its next batch is told when a long proof should end.
 	maxSilence, longestPause = 25 * time.Second, time.Hour
 )
@@ -40,13 +43,16 @@ var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being loo
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{courses}
+	g := gateway{courses, memo.New[blob.Key, int](maxObjects, 5*time.Minute)}
 	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(g.batch))) // a download begins with it too
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
 }
 
-type gateway struct{ courses *files.Courses }
+type gateway struct {
+	courses *files.Courses
+	doubts  *memo.Table[blob.Key, int] // how many batches an object has held up
+}
 
 type batchMessage struct {
 	Operation string   `json:"operation,omitempty"`
@@ -113,12 +119,13 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 }
 
 // refuseAbsent takes back the offer of each object that cannot be shown to be stored. git-lfs does not ask again
-// for one that is refused, so if all are in a doubt that may pass, so is the batch.
+// for one that is refused, so a doubt that may pass is at first the whole batch's.
 func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxSilence, errTooSlow)
 	defer cancel()
 	var checks errgroup.Group
 	var doubts atomic.Int64
+	var isFresh atomic.Bool
 	checks.SetLimit(maxChecks)
 	for i, o := range objects {
 		if oid, err := blob.ParseKey(o.OID); err == nil {
@@ -126,7 +133,11 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 				if err := g.courses.Library.CheckStored(ctx, oid, o.Size); err != nil {
 					objects[i].Actions, objects[i].Error = nil, &refusal{client.StatusOf(err), err.Error()}
 					if client.StatusOf(err) == http.StatusServiceUnavailable && !errors.Is(err, client.ErrGap) {
-						doubts.Add(1)
+						times, _ := g.doubts.Get(oid)
+						if doubts.Add(1); times < maxDoubts {
+							isFresh.Store(true)
+						}
+						g.doubts.Put(oid, times+1, 1)
 					}
 				}
 				return nil
@@ -134,8 +145,8 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 		}
 	}
 	_ = checks.Wait() // none fails
-	if len(objects) > 0 && doubts.Load() == int64(len(objects)) {
-		return api.Errorf(client.ErrRetryLater, "%s", objects[0].Error.Message)
+	if isFresh.Load() || len(objects) > 0 && doubts.Load() == int64(len(objects)) {
+		return api.Errorf(client.ErrRetryLater, "cannot tell yet whether %d of the objects are stored", doubts.Load())
 	}
 	return nil
 }
@@ -158,7 +169,12 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
-	_, err = publish.Object(r.Context(), g.courses.Store, oid, api.Upload(w, r))
+	ctx, done, err := g.courses.BeginUpload(r)
+	if err != nil {
+		return err
+	}
+	defer done()
+	_, err = publish.Object(ctx, g.courses.Store, oid, api.Upload(w, r))
 	if errors.Is(err, course.ErrWrongSum) {
 		return api.Errorf(client.ErrWrongHash, "the bytes sent are not the object %s", oid)
 	}

@@ -54,7 +54,7 @@ func (s *Service) serveAttest(now peer.Time, from peer.Identity, m rpc.Key, resp
 		// This node may be cut off, or no longer one of the label's keepers, so its own records do not show that the label is free.
 		s.List(now, key.Label().FirstKey(0), claimPatience, func(now peer.Time, page Page, _ error) {
 			if (page.Complete || page.Gap != nil) && blob.MayFile(key, from.ID, func(from blob.Key) blob.Key {
-				return append(blob.NotesPage(from, slices.Clone(page.Keys)), blob.Key{})[0]
+				return append(blob.NotesPage(from, slices.DeleteFunc(slices.Clone(page.Keys), s.Inventory.Banned)), blob.Key{})[0]
 			}) {
 				b.rider = s.Notary.Sign(key)
 			}

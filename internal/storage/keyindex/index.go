@@ -41,6 +41,8 @@ type Index struct {
 	Serial uint32
 	// Vouched is the operator's word on restarts. No history here has a gap that it lifts.
 	Vouched quorum.Vouched
+	// Banned, if set, reports whether a key has been taken down.
+	Banned func(blob.Key) bool
 
 	env        *env.Env
 	log        *wal.Log
@@ -155,9 +157,15 @@ func (x *Index) remove(span partition.Span) {
 }
 
 // MayFile keeps a publisher out of other members' notes. Both halves of a put must ask it.
+// A claim that has been taken down is none.
 func (x *Index) MayFile(key blob.Key, publisher ring.ID) bool {
 	return blob.MayFile(key, publisher, func(from blob.Key) blob.Key {
-		return append(x.records.Keys(from, from.Position(), 1), blob.Key{})[0]
+		for record := range x.From(from, from.Position()) {
+			if record.Key.Label() != from.Label() || x.Banned == nil || !x.Banned(record.Key) {
+				return record.Key
+			}
+		}
+		return blob.Key{}
 	})
 }
 

@@ -1,0 +1,28 @@
+package files
+
+import (
+	"context"
+	"net/http"
+
+	"driftwood/client"
+	"driftwood/internal/course/manifest"
+	"driftwood/internal/due"
+	"driftwood/internal/gateway/api"
+)
+
+// A file that is being cut holds about three parts in memory. uploadRoom is for eight such, which is what git-lfs sends at once.
+const uploadRoom = 8 * manifest.MaxPartSize
+
+// BeginUpload waits for a turn to publish a request's body. Publish it with ctx, and then call done.
+func (c *Courses) BeginUpload(r *http.Request) (ctx context.Context, done func(), err error) {
+	size := r.ContentLength
+	if size < 0 || size > manifest.MaxPartSize {
+		size = manifest.MaxPartSize
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), due.Step(r.Context()))
+	defer cancel()
+	if c.uploads.Acquire(ctx, size) != nil {
+		return nil, nil, api.Errorf(client.ErrRetryLater, "this node is taking too many files at once: retry in a moment")
+	}
+	return c.window.Share(r.Context()), func() { c.uploads.Release(size) }, nil
+}
