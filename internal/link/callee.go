@@ -99,7 +99,7 @@ func (l *Link) answer(in arrival, h *hello) *session {
 	if !ok {
 		return nil
 	}
-	s := l.open(in, key, h.caller, in.from)
+	s := l.open(in, key, h.caller, in.from, false)
 	if s != nil {
 		l.seen(s, h.dialled, false)
 		v := &welcome{share: secret.Share(), seenAt: from, callee: l.Credential.Certificate, signature: l.Suite.Sign(l.Credential.PrivateKey, script)}

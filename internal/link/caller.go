@@ -194,7 +194,7 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	if !ok {
 		return false
 	}
-	s := l.open(in, key, v.callee, c.to.Addr)
+	s := l.open(in, key, v.callee, c.to.Addr, true)
 	if s == nil {
 		return false
 	}

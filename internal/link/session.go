@@ -85,9 +85,9 @@ func (w *window) note(counter uint32) {
 }
 
 // open files a new session, or returns nil if there is no room just now.
-func (l *Link) open(in arrival, key Key, with member.Certificate, addr netip.AddrPort) *session {
+func (l *Link) open(in arrival, key Key, with member.Certificate, addr netip.AddrPort, weCalled bool) *session {
 	now := in.now
-	if victim, needed := l.sessions.victimFor(now, with.ID, endpointOf(addr)); needed {
+	if victim, needed := l.sessions.victimFor(now, with.ID, endpointOf(addr), weCalled); needed {
 		if victim == nil {
 			return nil
 		}

@@ -82,17 +82,26 @@ func (t *table) heard(now peer.Time, s *session) {
 }
 
 // victimFor says whether a session must go before one with this peer at this address is added, and which one can.
-func (t *table) victimFor(now peer.Time, id ring.ID, at endpoint) (victim *session, needed bool) {
+func (t *table) victimFor(now peer.Time, id ring.ID, at endpoint, weCalled bool) (victim *session, needed bool) {
 	consider := func(s *session) {
 		if !s.pinned(now) && (victim == nil || s.lastUsed() <= victim.lastUsed()) {
 			victim = s
 		}
 	}
-	there, anywhere := 0, 0
+	there, pinned, anywhere := 0, 0, 0
 	for s := range t.with(id) {
 		if anywhere++; s.addr == at {
-			there++
+			if there++; s.pinned(now) {
+				pinned++
+			}
 		}
+	}
+	// A peer's pinned sessions leave room for one that we call. Else two that keep calling each other could each
+	// hold only the ends that the other has had to drop.
+	if pinned >= maxPerProcess && !weCalled {
+		return nil, true
+	} else if pinned == there {
+		there = 0
 	}
 	if there >= maxPerProcess || anywhere >= maxPerPeer {
 		for s := range t.with(id) {
