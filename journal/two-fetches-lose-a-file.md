@@ -8,4 +8,4 @@
 
 **Cost.** A fetch that is killed at that moment leaves an empty `NAME.~N~`. An editor that saves in the instant between the check and the rename can still lose that save.
 
-**Test.** `TestFetchesAtOnceLoseNoFileOfTheUsers`. It is a race, so it tries 1,500 times.
+**Test.** `TestFetchesAtOnceLoseNoFileOfTheUsers`. It is a race, so it tries 500 times.

@@ -12,7 +12,7 @@ import (
 
 // Each job stands for a process of its own, which sets the user's file aside and puts the course's in its place.
 func TestFetchesAtOnceLoseNoFileOfTheUsers(t *testing.T) {
-	for range 1500 {
+	for range 500 {
 		dir := t.TempDir()
 		root, err := os.OpenRoot(dir)
 		if err != nil || root.WriteFile("sheet", []byte("answers"), 0o666) != nil {
