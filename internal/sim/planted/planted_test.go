@@ -23,6 +23,9 @@ const root = "../../.."
 
 type bug struct{ file, right, wrong string }
 
+// needs is the fault without which a bug hardly shows. Only the seeds that have it are played.
+var needs = map[string]string{"heed no witness": "every keeper rolled back"}
+
 func TestStormsCatchPlantedBugs(t *testing.T) {
 	for name, c := range map[string]struct {
 		bug
@@ -65,14 +68,21 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			if out, err := goCommand("build", "-overlay", plant(t, bugs...), "-o", simulator, "./cmd/driftwood-sim"); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			const batch, seeds, patience = 8, 1000, 15 * time.Second // a seed with a large catalogue can take minutes, and is passed over
-			caught := regexp.MustCompile(fmt.Sprintf(`seed \d+: "%s" broken.*`, c.breaks))
+			const seeds, patience = 1000, 15 * time.Second // a seed with a large catalogue can take minutes, and is passed over
+			batch, fault := 8, needs[name]
+			if fault != "" {
+				batch = 1
+			}
+			caught := regexp.MustCompile(fmt.Sprintf(`"%s" broken.*`, c.breaks))
 			for first := 1; first <= seeds; first += batch {
+				if fault != "" && !storm.Has(uint64(first), fault) {
+					continue
+				}
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				out, _ := exec.CommandContext(ctx, simulator, "storm", fmt.Sprint("--seed=", first), fmt.Sprint("--seeds=", batch)).CombinedOutput()
 				cancel()
 				if line := caught.Find(out); line != nil {
-					t.Logf("%s", line)
+					t.Logf("from seed %d: %s", first, line)
 					return
 				}
 			}

@@ -82,9 +82,16 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 
 func oneOf[T any](s *storm, choices ...T) T { return choices[s.Rand.IntN(len(choices))] }
 
-// assemble favours small fleets, which are cheap and have no slack. A window covers one of up to 24
+// Has reports whether a seed's storm has a fault among its own, without playing it.
+func Has(seed uint64, name string) bool {
+	s := &storm{World: whole.New(seed)}
+	s.plan()
+	return slices.ContainsFunc(s.mix, func(f fault) bool { return f.name == name })
+}
+
+// plan favours small fleets, which are cheap and have no slack. A window covers one of up to 24
 // keepers, and a view one of up to 53.
-func (s *storm) assemble() {
+func (s *storm) plan() {
 	largest := 60.0
 	if s.Chance(0.05) {
 		largest = 150
@@ -99,6 +106,10 @@ func (s *storm) assemble() {
 	for range 1 + s.Rand.IntN(5) { // before any node has drawn, so that a change to a protocol leaves a seed its faults
 		s.mix = append(s.mix, oneOf(s, faults...))
 	}
+}
+
+func (s *storm) assemble() {
+	s.plan()
 	s.Punctual = true
 	s.OutAfter = oneOf(s, 0, shortWait, shortWait)
 	if s.Chance(0.04) {
