@@ -65,14 +65,36 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The version is written twice, because one flipped bit turns a 3 into a 7.
-	if sound := strings.Repeat(fmt.Sprintln(formatPrefix+strconv.Itoa(Format)), 2); string(text) != sound {
-		// A full disk may keep the file as it is, if that still says the right thing.
-		if err := vfs.WriteFile(fsys, formatFile, []byte(sound)); err != nil && formatOf(string(text)) != Format {
+	if string(text) != formatText {
+		// A full disk may keep the file as it is, if that still says the right thing. Or else it is written in place.
+		err := vfs.WriteFile(fsys, formatFile, []byte(formatText))
+		if err != nil && formatOf(string(text)) != Format && overwriteFormat(fsys) != nil {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}
 	return lock, nil
+}
+
+// formatText has the version twice, because one flipped bit turns a 3 into a 7.
+var formatText = strings.Repeat(fmt.Sprintln(formatPrefix+strconv.Itoa(Format)), 2)
+
+// overwriteFormat needs no new block. A crash leaves each line old or new, and Claim takes either.
+func overwriteFormat(fsys vfs.FS) error {
+	file, err := fsys.Edit(formatFile)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte(formatText), 0)
+	return errors.Join(err, file.Truncate(int64(len(formatText))), file.Sync(), file.Close())
+}
+
+// Reclaim is for the process that has the folder. If that was emptied meanwhile, it is marked again,
+// or the next start would take what has been written since for somebody else's.
+func Reclaim(fsys vfs.FS) error {
+	if WasClaimed(fsys) {
+		return nil
+	}
+	return vfs.WriteFile(fsys, formatFile, []byte(formatText))
 }
 
 // WasClaimed reports whether any node may have used a folder.

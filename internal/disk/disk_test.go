@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"driftwood/internal/blob"
@@ -85,6 +86,21 @@ func FuzzParseCopyName(f *testing.F) {
 func TestTheFormatBeforeIsTakenOverForGood(t *testing.T) {
 	mem := vfs.NewMem(1 << 20)
 	vfs.WriteFile(mem, formatFile, []byte(strings.Repeat("driftwood data format 2\n", 2)))
+	_, err := Claim(mem)
+	if text, _ := vfs.ReadFile(mem, formatFile, blockSize); err != nil || formatOf(string(text)) != Format {
+		t.Errorf("Claim = %v, leaving %q", err, text)
+	}
+}
+
+func TestAFullDiskIsTakenOver(t *testing.T) {
+	mem := vfs.NewMem(1 << 20)
+	vfs.WriteFile(mem, formatFile, []byte(strings.Repeat("driftwood data format 3\n", 2)))
+	mem.Inject(func(_ vfs.Op, name string) error {
+		if strings.HasSuffix(name, vfs.TempSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
 	_, err := Claim(mem)
 	if text, _ := vfs.ReadFile(mem, formatFile, blockSize); err != nil || formatOf(string(text)) != Format {
 		t.Errorf("Claim = %v, leaving %q", err, text)

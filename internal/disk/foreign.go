@@ -23,10 +23,12 @@ func CheckNotForeign(fsys vfs.FS) error {
 		return err
 	}
 	ours := slices.Contains(names, "journal.synced") || slices.Contains(names, "orders.synced")
-	_ = fsys.List("store", func(name string) { // if it can be listed
-		_, _, isCopy := ParseCopyName(name)
-		ours = ours || isCopy
-	})
+	for _, dir := range []string{"store", "cache"} {
+		_ = fsys.List(dir, func(name string) { // if it can be listed
+			_, _, isCopy := ParseCopyName(name)
+			ours = ours || isCopy
+		})
+	}
 	for _, name := range names {
 		if !ours && slices.Contains(ownNames, strings.TrimSuffix(name, vfs.TempSuffix)) && !replaceable(fsys, name) {
 			taken = append(taken, name)

@@ -58,3 +58,20 @@ func TestANodeClearsAwayOnlyItsOwnFilesAndOutlivesItsFormatFile(t *testing.T) {
 	os.Remove(filepath.Join(config.DataDir, "format"))
 	f.start(config).Close()
 }
+
+func TestAFolderThatWasEmptiedUnderItsNodeIsStillItsOwn(t *testing.T) {
+	f := newFleet(t)
+	config := f.config()
+	config.Disk, config.DataDir = nil, t.TempDir()
+	folder, _ := vfs.OS(config.DataDir)
+	f.prepare(folder)
+	n := f.start(config)
+	folder.List(".", func(name string) { os.RemoveAll(filepath.Join(config.DataDir, name)) })
+	plant(t, config.DataDir, stampsFile) // as the node may write at any time
+	n.Close()
+	if claim, err := disk.Claim(folder); err != nil {
+		t.Error(err)
+	} else {
+		claim.Close()
+	}
+}

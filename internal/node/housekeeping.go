@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
 	"driftwood/internal/peer"
@@ -49,6 +50,7 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 		case <-stamping.C:
 			h.saveStamps()
 		case <-n.stopping.Done():
+			h.reclaim()
 			h.save()
 			h.saveStamps()
 			return
@@ -57,6 +59,7 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 }
 
 func (h *housekeeper) doChores() {
+	h.reclaim()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()
 	h.mindManners()
@@ -85,6 +88,12 @@ func (h *housekeeper) doChores() {
 		h.log.Info("on the ring")
 	}
 	h.logChanges(troubles)
+}
+
+func (h *housekeeper) reclaim() {
+	if !h.folder.fs.Hangs() {
+		_ = h.folder.fs.Do(func() error { return disk.Reclaim(h.folder.fs) }) // or else next time
+	}
 }
 
 func (h *housekeeper) mindManners() {
