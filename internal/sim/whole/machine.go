@@ -88,6 +88,9 @@ func (m *Machine) String() string { return fmt.Sprintf("n%d/%.4s", m.number, m.I
 // LimitUpload caps the bytes of bodies that the machine sends in a second.
 func (m *Machine) LimitUpload(rate int64) { m.uplink.rate = rate }
 
+// LimitDownload is LimitUpload for the bodies that it fetches.
+func (m *Machine) LimitDownload(rate int64) { m.downlink.rate = rate }
+
 // Move gives a machine that is down a new address. The old one still names it as the sender of what is on its way.
 func (m *Machine) Move() {
 	m.addr = m.w.newAddr()

@@ -149,8 +149,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		}
 		return
 	}
-	// A slow keeper must not hold all up.
-	to := targets[max(0, slices.IndexFunc(targets, func(k peer.Info) bool { return !b.stores[k.ID].swamped(now) }))]
+	to := b.stores.choose(now, targets, r.Reason)
 	if r.Size < ticketBelow {
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
 		r.Ticket = offer.Ticket
@@ -165,12 +164,13 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		b.stores[to.ID].awaitedFrom = now
 	}
 	b.pace.begin(now, key, r.Size)
+	b.stores[to.ID].pace.begin(now, key, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
 }
 
 // send tries a keeper that has not answered lately with one blob first, for a long request to a dead one is dear.
 func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
-	first := requests
+	first, sentAt := requests, now
 	if s := r.stores[to.ID]; len(requests) > fewRequests && (!s.known || now-s.heardAt > budget.Call) {
 		first = requests[:1]
 	}
@@ -186,8 +186,10 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 		if r.stores.learn(now, to, requests, m) {
 			r.sweepAt = now
 		}
+		r.stores[to.ID].took = now - sentAt
 		for i, request := range requests {
 			stored := m.Stored.Has(i) && i < len(first)
+			r.stores[to.ID].pace.end(now, request.Key, stored)
 			if r.pace.end(now, request.Key, stored); stored {
 				r.Partners.Add(now, request.Key, to)
 				r.relocate(request.Key)

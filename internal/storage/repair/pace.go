@@ -35,16 +35,20 @@ const (
 )
 
 // hasRoom reports whether another copy may begin. Those that can wait leave a quarter for those that cannot.
+// It rounds, since what one small copy has added begins to fade at once.
 func (p *pace) hasRoom(now peer.Time, canWait bool) bool {
 	p.pass(now)
 	few, most, count := fewCopies, p.carried, len(p.underWay)
 	if canWait {
 		few, most = few*3/4, most*3/4
 	}
-	return count < few || p.load+leastLoad <= most || now-p.beganAt >= min(overdue*time.Duration(count)/fewCopies, longestWait)
+	return count < few || p.load+leastLoad/2 <= most || now-p.beganAt >= min(overdue*time.Duration(count)/fewCopies, longestWait)
 }
 
 func (p *pace) begin(now peer.Time, key blob.Key, size int64) {
+	if p.underWay == nil {
+		p.underWay = map[blob.Key]*sending{}
+	}
 	s := &sending{load: loadOf(size), since: now, fresh: true}
 	p.underWay[key], p.fresh, p.load, p.beganAt = s, append(p.fresh, s), p.load+s.load, now
 }

@@ -33,3 +33,17 @@ func TestAFastLinkIsSoonFullEvenBehindCopiesThatNeverEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSmallCopyStartsThePaceBehindCopiesThatNeverEnd(t *testing.T) {
+	var p pace
+	for i := range fewCopies {
+		p.begin(0, blob.Key{31: byte(i + 1)}, 1)
+	}
+	count := 0
+	for now := overdue; now < overdue+2*time.Second; now += 50*time.Millisecond + rest {
+		count = p.round(now)
+	}
+	if count < window/leastLoad {
+		t.Errorf("only %d go at once", count)
+	}
+}

@@ -112,7 +112,7 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, stores: stores{}, pace: pace{underWay: map[blob.Key]*sending{}}}
+	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, stores: stores{}}
 	r.Log.Attach(&r.scrubber)
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r

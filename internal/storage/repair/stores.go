@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -22,7 +23,9 @@ type store struct {
 	weight      uint8     // that it gossiped then
 	// load is the part of the window that is on its way to it, and promised the bytes of that which it should take.
 	load, promised int64
-	awaitedFrom    peer.Time // its last reply, or when it was given a load after none
+	awaitedFrom    peer.Time     // its last reply, or when it was given a load after none
+	pace           pace          // of its copies alone
+	took           time.Duration // its last reply
 	// If it seems to have no room, it is tried with one blob at tryAt, and twice as long after each refusal.
 	tryAt peer.Time
 	gap   time.Duration
@@ -39,8 +42,34 @@ func (s *store) hasRoom(k peer.Info, r intake.Request) bool {
 	return placement.Takes(r.Reason, r.Size, s.used+s.promised, s.limit)
 }
 
-func (s *store) swamped(now peer.Time) bool {
-	return s != nil && (s.load > window/2 || s.load > 0 && now-s.awaitedFrom > paceTime)
+// delay is how long one more copy seems likely to wait there.
+func (s *store) delay(now peer.Time) time.Duration {
+	if s == nil || s.load == 0 {
+		return 0
+	}
+	return max(s.took, now-s.awaitedFrom)
+}
+
+// unproven reports whether it has been given far more than it has lately stored.
+func (s *store) unproven() bool {
+	return s != nil && len(s.pace.underWay) >= 2*fewCopies && s.load > 2*s.pace.carried
+}
+
+// choose takes the best of the targets that is not far slower than another, for it would set the pace of all,
+// and the blobs in its line would stay at risk. If all are slow, the cause is more likely this node's own link.
+func (all stores) choose(now peer.Time, targets []peer.Info, reason placement.Reason) peer.Info {
+	quickest := slices.MinFunc(targets, func(a, b peer.Info) int { return cmp.Compare(all[a.ID].delay(now), all[b.ID].delay(now)) })
+	atRisk, patience := reason >= placement.Urgent, paceTime
+	if atRisk {
+		patience /= 2
+	}
+	patience = max(patience, 2*all[quickest.ID].delay(now))
+	for _, k := range targets {
+		if s := all[k.ID]; s == nil || s.delay(now) <= patience && s.load <= window/2 && !(atRisk && s.unproven()) {
+			return k
+		}
+	}
+	return quickest
 }
 
 func (all stores) mayTake(now peer.Time, k peer.Info, r intake.Request) bool {
