@@ -13,5 +13,6 @@ That is most blobs in a network of two or three campuses that close, and few whe
 A campus of under ten that leaves one machine on counts as down, and not as asleep. None of this was measured. No format or message changes.
 
 **Left.** Machines of two campuses that are all lost in their usual night still count as asleep on one of them, for up to 18 hours. Nothing in reach tells that from a night.
+To count no sleeper at all would copy the whole of every closing campus to those that stay on. It is a known issue: `TestTheLossOfTwoCampusesAtClosingTimeIsRepaired`.
 
 **Tests.** `TestTheLossOfACampusAtClosingTimeIsRepaired`, and new rows in `TestNeedIsAsUrgentAsTheRisk` and `TestAMachineIsAsleepOnlyWithThoseThatShareItsHabit`.

@@ -1,0 +1,44 @@
+package storm
+
+import (
+	"testing"
+	"time"
+
+	"driftwood/internal/known"
+	"driftwood/internal/sim/whole"
+)
+
+func TestTheLossOfTwoCampusesAtClosingTimeIsRepaired(t *testing.T) {
+	known.Issue(t, "two more crashes could lose a blob")
+	s := storyOf(t, 1, 0, shape{Campuses: 4})
+	s.enrol(16, whole.Spec{AlwaysOn: true})
+	s.Run(15 * time.Second)
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	next := (s.Calendar().UTC().Hour() + 1) % 24
+	doomed, _ := split(s.Machines, 2)
+	each(doomed, func(m *whole.Machine) { m.Process.Storage.Role.Off = 1 << next })
+	s.Run(5 * time.Second)
+	blobs := s.mustPut(s.Machines, 50)
+	s.Run(10 * time.Second)
+	each(doomed, destroy)
+	if err := s.Await(repairTime, safe(blobs)); err != nil {
+		t.Errorf("two more crashes could lose a blob: %v", err)
+	}
+}
+
+func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {
+	known.Issue(t, "the drain does not end")
+	s := storyOf(t, 1, 0, shape{Campuses: 3})
+	sick := s.enrol(6, whole.Spec{AlwaysOn: true})[4]
+	s.Run(15 * time.Second)
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	s.mustPut(s.Machines, 20)
+	s.Run(10 * time.Second)
+	sick.DiskFails = true
+	sick.Process.Drain()
+	if s.Run(2 * time.Minute); sick.Process.Storage.Inventory.Len() > 0 {
+		t.Error("it has not handed its copies over")
+	} else if !sick.Process.Drained() {
+		t.Error("the drain does not end")
+	}
+}
