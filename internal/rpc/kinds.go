@@ -34,6 +34,7 @@ const (
 	Copy                  // fetch these bodies and keep them
 	Check                 // as Share, where nothing is known to have changed
 	Roll                  // which run are you, and which restarts wait for a vouch?
+	Confirm               // is your copy of my put still on your disk?
 
 	kinds
 )
@@ -98,6 +99,7 @@ var rules = [kinds]rule{
 	Roll:    {mayAsk: anybody, mayAnswer: keeper},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
+	Confirm: {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},
 
 	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},

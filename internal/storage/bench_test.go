@@ -36,6 +36,8 @@ type host struct {
 	store   map[blob.Key]bool
 	journal [][]byte
 	signed  int // keys of notes
+
+	readsHang, readsFail bool
 }
 
 func newBench() *bench {
@@ -141,8 +143,12 @@ func (h *host) Add(env.Source)                                  {}
 func (h *host) Cancel()                                         {}
 
 func (h *host) Check(key blob.Key, done func(peer.Time, bool)) {
-	h.later(func(now peer.Time) { done(now, h.store[key]) })
+	if !h.readsHang {
+		h.later(func(now peer.Time) { done(now, h.store[key] && !h.readsFail) })
+	}
 }
+
+func (h *host) Touch(key blob.Key, done func(peer.Time, bool)) { h.Check(key, done) }
 
 func (h *host) Fetch(key blob.Key, _ int64, purpose env.Purpose, _ env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	h.later(func(now peer.Time) {

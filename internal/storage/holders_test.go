@@ -44,3 +44,27 @@ func TestAPutCountsNoHolderThatHasGoneMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAPutCountsNoHolderWhoseDiskHasDiedMeanwhile(t *testing.T) {
+	for _, hangs := range []bool{true, false} {
+		b, key := newBench(), blob.KeyOf(nil)
+		b.run(time.Minute)
+		publisher := b.hosts[0]
+		var sick *host
+		var slowUntil peer.Time
+		b.tap = func(from, _ *host, frame []byte) []byte {
+			if sick == nil && from != publisher && from.store[key] {
+				sick, slowUntil = from, b.now+time.Second
+				sick.readsHang, sick.readsFail = hangs, !hangs
+			} else if b.now < slowUntil {
+				return nil
+			}
+			return frame
+		}
+		var named []ring.ID
+		publisher.Blobs.Put(b.now, key, 8<<20, false, func(_ peer.Time, holders []ring.ID, _ error) { named = holders })
+		if b.run(time.Minute); slices.Contains(named, sick.self.ID) || len(named) < 3 {
+			t.Errorf("hangs is %v on %v, and the put has the holders %v", hangs, sick.self.ID, named)
+		}
+	}
+}

@@ -132,6 +132,17 @@ func (s *Store) Get(key blob.Key) (body *spool.Body, err error) {
 // Check is Get without the body. It needs no room in the spool, so a busy node never doubts a sound copy.
 func (s *Store) Check(key blob.Key) error { return s.inspect(key, hashCheck(key)) }
 
+// Touch is Check for one who cannot wait for a hash: it opens the file and reads its last byte.
+func (s *Store) Touch(key blob.Key) error {
+	return s.inspect(key, func(file vfs.File, size int64) error {
+		defer file.Close()
+		if n, err := file.ReadAt(make([]byte, min(size, 1)), max(size-1, 0)); n == 0 && size > 0 {
+			return err
+		}
+		return nil
+	})
+}
+
 // A check is handed a copy's file, and closes it.
 type check func(file vfs.File, size int64) error
 

@@ -55,13 +55,25 @@ func (s *Shelf) Check(key blob.Key, done func(now peer.Time, sound bool)) {
 		if cached, err := s.Cache.Get(key); err == nil {
 			cached.Close()
 		}
-		sound := s.hasSoundCopy(key)
-		s.Enter(func(now peer.Time) {
-			if !s.keeps(key) {
-				s.Changed(now, key, false)
-			}
-			done(now, sound && s.keeps(key))
-		})
+		s.report(key, s.hasSoundCopy(key), done)
+	})
+}
+
+// Touch implements env.Bodies.
+func (s *Shelf) Touch(key blob.Key, done func(now peer.Time, there bool)) {
+	s.work.Go(func() {
+		err := s.Store.Touch(key)
+		s.noteDamage(key, err)
+		s.report(key, err == nil, done)
+	})
+}
+
+func (s *Shelf) report(key blob.Key, found bool, done func(peer.Time, bool)) {
+	s.Enter(func(now peer.Time) {
+		if !s.keeps(key) {
+			s.Changed(now, key, false)
+		}
+		done(now, found && s.keeps(key))
 	})
 }
 

@@ -74,6 +74,10 @@ func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
 
 func (s *bodies) Size(key blob.Key) int64 { return s.p.m.w.byKey[key].Size }
 
+func (s *bodies) Touch(key blob.Key, done func(peer.Time, bool)) {
+	s.p.later(0, func(now peer.Time) { done(now, s.p.m.disk.store[key] != nil) })
+}
+
 func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
 	m := s.p.m
 	s.p.later(m.w.syncTime(), func(now peer.Time) {

@@ -60,7 +60,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Ring
 	}
 	switch rpc.Kind(message[0] &^ frameBits) {
-	case rpc.Ask, rpc.Suspect:
+	case rpc.Ask, rpc.Suspect, rpc.Confirm:
 		return Asks
 	case rpc.Read, rpc.Notes, rpc.Locate:
 		return QuorumReads

@@ -7,20 +7,20 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/placement"
 )
 
 var errUnconfirmed = errors.New("the blob was stored, but not all of its holders answer now")
 
 // confirm goes on to next if three holders have the body now. One whose word is older than a round trip is asked again,
-// since a put may take minutes. If it is silent or has lost its copy, the put goes back to storing.
+// since a put may take minutes. If it or its disk is silent, or it has lost its copy, the put goes back to storing.
 func (p *put) confirm(now peer.Time, next func(peer.Time)) {
 	p.stage++
-	asks := &rpc.Canvass[fetch.Answer, *fetch.Answer]{
-		Endpoint: p.Calls, Kind: rpc.Ask, Request: func(peer.Contact) rpc.Message { return fetch.Question{Key: p.key} },
-		Heard: func(now peer.Time, holder peer.Info, answer fetch.Answer, reply rpc.Reply) {
-			if reply.OK && answer.Durable {
+	asks := &rpc.Canvass[intake.Receipt, *intake.Receipt]{
+		Endpoint: p.Calls, Kind: rpc.Confirm, Request: func(peer.Contact) rpc.Message { return rpc.Key(p.key) },
+		Heard: func(now peer.Time, holder peer.Info, receipt intake.Receipt, reply rpc.Reply) {
+			if reply.OK && receipt == intake.Stored {
 				p.heardAt[holder.ID] = now
 			} else {
 				p.holders = slices.DeleteFunc(p.holders, func(h peer.Info) bool { return h.ID == holder.ID })

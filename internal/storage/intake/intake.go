@@ -99,6 +99,7 @@ func New(parts Parts) *Intake {
 	n := &Intake{Parts: parts, arriving: map[blob.Key][]*arrival{}}
 	n.puts.senders, n.repairs.senders = map[ring.ID]int{}, map[ring.ID]int{}
 	rpc.Handle(n.Calls, rpc.Store, n.servePut)
+	rpc.Handle(n.Calls, rpc.Confirm, n.serveConfirm)
 	rpc.Handle(n.Calls, rpc.Copy, n.serveRepairs)
 	return n
 }
@@ -115,6 +116,17 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 		a := n.take(now, from, r, &n.puts, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
 		respond(now, rpc.Progress(a.progress))
 	}
+}
+
+// serveConfirm asks the disk, for the inventory is the last to hear that a volume hangs or has been emptied.
+func (n *Intake) serveConfirm(_ peer.Time, _ peer.Identity, key rpc.Key, respond rpc.Respond) {
+	n.Bodies.Touch(blob.Key(key), func(now peer.Time, there bool) {
+		if there && n.Inventory.Has(blob.Key(key)) {
+			respond(now, Stored)
+		} else {
+			respond(now, NoBody)
+		}
+	})
 }
 
 func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Requests, respond rpc.Respond) {
