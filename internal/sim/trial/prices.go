@@ -20,11 +20,16 @@ func (f *fleet) prices() {
 	s := f.strain()
 	s.Run(phaseTime)
 	s.begin("prices")
+	// In a small fleet both sides of the usual split would have every blob, so there campus 0 is cut off and asks.
+	small := len(s.Uplinks) == sites
 	client := func(m *whole.Machine) bool { return m.Serving() && !m.Process.Overlay.Self().Keeper }
 	get := func(inReach bool) func(*tally) func() {
 		return func(t *tally) func() {
 			return func() {
 				m, from := cmp.Or(s.Pick(client), s.Pick((*whole.Machine).Serving)), s.Rand.IntN(len(s.stored))
+				if !inReach && small {
+					m = cmp.Or(s.Pick(func(m *whole.Machine) bool { return client(m) && m.Campus == 0 }), m)
+				}
 				if i := slices.IndexFunc(s.stored[from:], func(b *whole.Blob) bool { return m.InReach(b) == inReach && !m.Has(b) }); i >= 0 {
 					m.Get(s.stored[from+i], func(a whole.Answer) { t.waits = append(t.waits, a.Wait) })
 				}
@@ -43,11 +48,16 @@ func (f *fleet) prices() {
 	})
 	s.judge(calls > 0 && denied == calls && work <= mostWork, "a 404 takes at most %v of processor time: %.1f ms, and %d of %d were given", mostWork, 1000*work.Seconds(), denied, calls)
 
-	s.Sever(acrossTheSplit)
+	if small {
+		s.Sever(func(from, to *whole.Machine) bool { return (from.Campus == 0) != (to.Campus == 0) })
+	} else {
+		s.Sever(acrossTheSplit)
+	}
 	s.begin("a split")
 	s.Run(settling)
 	datagrams, _, calls := s.price("a get whose holders are cut off", get(false))
-	s.judge(calls > 0 && datagrams <= mostDatagrams, "a get whose holders are cut off costs at most %d datagrams: %.1f, of %d gets", mostDatagrams, datagrams, calls)
+	s.require(calls > 0, "some gets were of blobs out of reach")
+	s.judge(datagrams <= mostDatagrams, "a get whose holders are cut off costs at most %d datagrams: %.1f, of %d gets", mostDatagrams, datagrams, calls)
 }
 
 // price takes what the kinds of work that serve clients cost with such calls, less what they cost without: the

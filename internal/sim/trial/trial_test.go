@@ -14,10 +14,9 @@ var notYetMet = regexp.MustCompile(strings.Join([]string{
 	`^(lab-restart|shocks) .*B/s in any minute: (labs restart|later)`,
 	`^consortium .*B/s in any minute: (a site is lost|a split|healed)`,
 	`^prices .*B/s in any minute: a split`,
-	`^busy-hosts .*are in time`,
+	`^busy-hosts .*are in time: (a crowd|a fifth lost|it returns|a split|healed)`,
 	`^busy-uplinks .*(one ring.*: (it returns|healed)|are in time)`,
 	`^ample-hosts .*the calm's work.*: (a crowd|a fifth lost|it returns|a split|healed)`,
-	`^prices .*holders are cut off.* of 0 gets`, // in so small a fleet both sides have every blob
 }, "|"))
 
 // These are small. journal/storm.md has the figures at full size.
@@ -31,9 +30,13 @@ func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 			var out strings.Builder
 			err := trial.Run(Config{Nodes: 70, AlwaysOn: 0.5, Blobs: 50, Crowd: 0.133, Seed: 1}, &out)
 			for line := range strings.Lines(out.String()) {
-				if strings.HasPrefix(line, "FAIL") && !notYetMet.MatchString(trial.Name+" "+line) {
+				if !strings.HasPrefix(line, "FAIL") {
+					continue
+				}
+				if !notYetMet.MatchString(trial.Name + " " + line) {
 					t.Fatalf("%s%v\n%s", line, err, &out)
 				}
+				t.Log(trial.Name, strings.TrimSpace(line))
 			}
 		})
 	}
