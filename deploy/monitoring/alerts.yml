@@ -25,7 +25,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Over 1% of the ring answers 503 for absent keys, because keepers are missing.
-          action: Bring them back. If they are gone for good, write them off or wait a day.
+          action: Bring them back. If they are gone for good, write them off.
       - alert: DriftwoodRepairIsStuck
         expr: driftwood_blobs_at_risk > 0 and increase(driftwood_repaired_copies_total[30m]) == 0
         for: 30m
