@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/engine"
 	"driftwood/internal/sim/fleet"
+	"driftwood/internal/upkeep"
 )
 
 // separate starts a ring of its own, whose first node is given join.
@@ -29,7 +29,6 @@ func (w world) split() { w.Blocked = func(from, to *engine.Host) bool { return f
 
 // One node of each small ring remembers one of the first ring, and 63 laptops that have left.
 func TestOneRememberedPeerAmongManyDeadIsEnough(t *testing.T) {
-	known.Issue(t, `not within 1m20s: there is one ring`)
 	w := grown(t, 10, 1, 0)
 	w.split()
 	for _, lab := range w.Members()[:4] {
@@ -45,13 +44,40 @@ func TestOneRememberedPeerAmongManyDeadIsEnough(t *testing.T) {
 }
 
 // Each campus has never met the others. One of its machines has their address, after two that are dead.
+// It has no room under its ceiling, as after a boot.
 func TestACampusThatJoinsThroughOneOfItsMachinesFindsTheOthers(t *testing.T) {
-	known.Issue(t, `not within 1m20s: there is one ring`)
 	w := grown(t, 4, 1, 0)
 	join := []netip.AddrPort{w.AddHost(0).Addr(), w.AddHost(0).Addr(), w.Members()[0].Host.Addr()}
 	w.split()
 	for range 3 {
-		w.separate(40, join, nil)
+		door := w.separate(40, join, nil)
+		w.EachSecond = append(w.EachSecond, func() { door.Spend(w.Now(), upkeep.Limit) })
+	}
+	w.Run(30 * time.Second)
+	w.Blocked = nil
+	w.within(40*w.Round, "there is one ring", w.ringRight)
+}
+
+// A reply to a shuffle can come while a starting node waits for its join address, and is then taken for referrals.
+func TestReferralsFromAnotherMemberDoNotEndTheKnocksAtAJoinAddress(t *testing.T) {
+	w := grown(t, 4, 1, 0)
+	join := []netip.AddrPort{w.Members()[0].Host.Addr()}
+	w.split()
+	for range 4 {
+		door := w.NewMember()
+		door.Host.Side = 1
+		follow := func(count int) {
+			for range count {
+				n := w.NewMember()
+				n.Host.Side = 1
+				w.Start(n, []netip.AddrPort{door.Host.Addr()}, nil)
+			}
+		}
+		follow(3)
+		w.Run(beat)
+		w.Start(door, []netip.AddrPort{w.AddHost(0).Addr(), w.AddHost(0).Addr(), join[0]}, nil)
+		follow(36)
+		w.Run(time.Second)
 	}
 	w.Run(30 * time.Second)
 	w.Blocked = nil

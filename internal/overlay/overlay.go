@@ -114,6 +114,7 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 	case gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer:
 		o.clones.Receive(now, &m)
 	case gossip.Shuffle, gossip.ShuffleReply:
+		o.greet(now, &m)
 		o.samples.Receive(now, &m)
 	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply:
 		if o.keepers.Receive(now, &m); !o.ready {
@@ -146,6 +147,9 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 		o.samples.Drop(m.From.ID)
 	} else if m.Standing == gossip.Member && m.Kind == gossip.ShuffleReply {
 		o.reservoir.Answered(m.From.Contact)
+	}
+	if m.Standing == gossip.Member && m.Answers() && o.port.Standing == gossip.Member {
+		o.seeds.heard(m.ReplyTo)
 	}
 	if m.Standing == gossip.Untested || m.Standing == gossip.Member && !o.routable {
 		o.seeds.caller = m.ReplyTo

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// knockPace is the rounds between knocks on the doors of silent peers, which find the far side of a healed cut.
-	knockPace = 5
 	// fewSamples is when the sample view borrows from the routing table.
 	fewSamples = 3
 	// seekPause is how often a node that knows nobody looks, while it has bytes to spare.
@@ -42,20 +40,6 @@ func (o *Overlay) doRound(now peer.Time) {
 	o.samples.Round(now, o.round)
 	if o.table.Placed() {
 		o.knock(now)
-	}
-}
-
-// knock keeps peer sampling from forgetting the far side of a cut, however long that lasts.
-func (o *Overlay) knock(now peer.Time) {
-	// After a long cut, churn has replaced all who remember the other side, and only the join addresses are
-	// common ground. A whole ring knocks there about once a round.
-	if join := o.seeds.join; len(join) > 0 && o.port.Rand.Float64()*max(2, o.Population()) < 1 {
-		o.seeds.turn++
-		o.samples.Knock(now, join[o.seeds.turn%len(join)])
-	} else if o.round%knockPace == knockPace/2 || len(o.table.Ring.Members()) <= fewSamples {
-		if silent, ok := o.reservoir.Next(o.port.Rand); ok {
-			o.samples.Knock(now, silent.Addr)
-		}
 	}
 }
 
@@ -103,7 +87,7 @@ func (o *Overlay) anybody() (peer.Contact, bool) {
 		return d.Contact, true
 	}
 	if o.routable && o.port.Rand.IntN(4) > 0 {
-		if silent, ok := o.reservoir.Next(o.port.Rand); ok {
+		if silent, ok := o.reservoir.Next(); ok {
 			return peer.Contact{Addr: silent.Addr}, true
 		}
 	}

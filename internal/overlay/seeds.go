@@ -30,6 +30,10 @@ type seeds struct {
 	// referrals stand in for the join addresses, until each has been tried. The first are the enrolment's sample.
 	referrals []peer.Contact
 	enquiring bool // a join address has been asked for some
+
+	// joined is whether the node has met the ring of a join address. It may have found its place through others.
+	joined bool
+	named  []peer.Contact // who are on that ring, by the latest referrals
 }
 
 func newSeeds(config *Config) seeds {
@@ -52,7 +56,15 @@ func newSeeds(config *Config) seeds {
 
 // setJoin leaves this node out, since every lab machine may be given the same list.
 func (s *seeds) setJoin(join []netip.AddrPort) {
-	s.join = slices.DeleteFunc(slices.Clone(join), func(addr netip.AddrPort) bool { return slices.Contains(s.own, addr) })
+	join = slices.DeleteFunc(slices.Clone(join), func(addr netip.AddrPort) bool { return slices.Contains(s.own, addr) })
+	s.join, s.joined = join, s.joined && slices.Equal(join, s.join)
+}
+
+// heard takes note of a member that goes into the node's views.
+func (s *seeds) heard(from peer.Contact) {
+	if !s.joined && (slices.Contains(s.join, from.Addr) || slices.Contains(s.named, from)) {
+		s.joined, s.named = true, nil
+	}
 }
 
 // SetJoin replaces Config.Join.
@@ -114,6 +126,9 @@ func (o *Overlay) takeReferrals(now peer.Time, m *gossip.Message) {
 		}
 	}
 	o.seeds.referrals = append(o.seeds.referrals, m.ReplyTo)
+	if slices.Contains(o.seeds.join, m.ReplyTo.Addr) { // else it is the reply to an ordinary shuffle
+		o.seeds.named = o.seeds.referrals
+	}
 	o.seeds.turn += (3 - o.seeds.turn%3) % 3 // they are next
 	o.seekAt = now
 	o.reach.Hurry(now)

@@ -14,8 +14,7 @@ const reservoirSize = 64
 // Reservoir holds peers that once answered and then fell silent. Most are dead, but some may lie beyond
 // a cut, and after a long one they are all that is left of the other side. They never expire.
 type Reservoir struct {
-	peers []peer.Info
-	turn  int
+	peers []peer.Info // in the order of their turns
 }
 
 // Add takes a peer in. When full it drops a random one of the campus that has most, not the oldest:
@@ -23,7 +22,8 @@ type Reservoir struct {
 func (r *Reservoir) Add(info peer.Info, random *rand.Rand) {
 	r.Drop(info.ID)
 	if len(r.peers) < reservoirSize {
-		r.peers = append(r.peers, info)
+		// Its place is random, or nodes that lost their peers together would all try the long dead together.
+		r.peers = slices.Insert(r.peers, random.IntN(len(r.peers)+1), info)
 		return
 	}
 	type group struct {
@@ -66,16 +66,14 @@ func (r *Reservoir) Answered(c peer.Contact) {
 	r.peers = slices.DeleteFunc(r.peers, func(p peer.Info) bool { return p.ID == c.ID || p.Addr == c.Addr })
 }
 
-// Next takes turns among the peers, if there are any. The order is random, or nodes that lost their peers
-// together would all try the long dead together.
-func (r *Reservoir) Next(random *rand.Rand) (peer.Info, bool) {
+// Next takes turns among the peers, if there are any. None has a second turn before each has had its first.
+func (r *Reservoir) Next() (peer.Info, bool) {
 	if len(r.peers) == 0 {
 		return peer.Info{}, false
 	}
-	r.turn = (r.turn + 1) % len(r.peers)
-	drawn := r.turn + random.IntN(len(r.peers)-r.turn)
-	r.peers[r.turn], r.peers[drawn] = r.peers[drawn], r.peers[r.turn]
-	return r.peers[r.turn], true
+	next := r.peers[0]
+	r.peers = append(slices.Delete(r.peers, 0, 1), next)
+	return next, true
 }
 
 // Peers is all of them. It is not to be changed.

@@ -28,6 +28,8 @@ const (
 	// memberPace and guestPace are the rounds between shuffles. Guests take without giving, so they take less.
 	// Keepers go at their pace, since a node is in as many samples as it shuffles, and a keeper has the least room.
 	memberPace, guestPace = 5, 10
+	// maxKnocks is how many knocks may await their answers: those of a few rounds.
+	maxKnocks = 16
 )
 
 // View is a node's random sample of the members. All of it is hearsay.
@@ -37,10 +39,10 @@ type View struct {
 	silent  *Reservoir
 	samples []sample
 
-	partner  ring.ID        // whom the latest shuffle went to, until it answers
-	sent     []ring.ID      // what it offered
-	knocked  netip.AddrPort // where the latest knock went, until it is answered
-	referred int            // newcomers since the last shuffle
+	partner  ring.ID          // whom the latest shuffle went to, until it answers
+	sent     []ring.ID        // what it offered
+	knocked  []netip.AddrPort // where the latest knocks went, until they are answered
+	referred int              // newcomers since the last shuffle
 }
 
 type sample struct {
@@ -111,7 +113,7 @@ func (v *View) Enquire(now peer.Time, to peer.Contact) {
 // Knock shuffles with whoever is now at an address that has probably gone silent. If it lies beyond a cut
 // that has healed, the samples of the two sides begin to mix, and T-Man does the rest.
 func (v *View) Knock(now peer.Time, addr netip.AddrPort) {
-	v.knocked = addr
+	v.knocked = append(v.knocked[max(0, len(v.knocked)+1-maxKnocks):], addr)
 	v.Enquire(now, peer.Contact{Addr: addr})
 }
 
@@ -119,6 +121,11 @@ func (v *View) Knock(now peer.Time, addr netip.AddrPort) {
 func Read(now peer.Time, m *gossip.Message) (samples []gossip.Descriptor, ok bool) {
 	samples = gossip.ReadDescriptors(&m.Body, now, shuffleSize)
 	return samples, m.Body.OK()
+}
+
+// Knocked reports whether a message answers a knock.
+func (v *View) Knocked(m *gossip.Message) bool {
+	return m.Kind == gossip.ShuffleReply && m.Standing == gossip.Member && slices.Contains(v.knocked, m.ReplyTo.Addr)
 }
 
 // Receive handles a shuffle or its reply.
@@ -131,8 +138,8 @@ func (v *View) Receive(now peer.Time, m *gossip.Message) {
 		if m.From.ID == v.partner {
 			v.partner = 0
 			v.merge(now, received, m.From.ID, v.sent)
-		} else if m.ReplyTo.Addr == v.knocked && m.Standing == gossip.Member {
-			v.knocked = netip.AddrPort{}
+		} else if v.Knocked(m) {
+			v.knocked = slices.DeleteFunc(v.knocked, func(addr netip.AddrPort) bool { return addr == m.ReplyTo.Addr })
 			v.merge(now, received, m.From.ID, nil)
 		}
 		return

@@ -53,6 +53,9 @@ func (n *Node) Info() peer.Info {
 	return peer.Info{Contact: peer.Contact{ID: n.ID, Addr: n.Host.Addr()}, Campus: peer.CampusOf(n.campus()), Role: n.Role}
 }
 
+// Spend charges the node's ceiling, as its storage would.
+func (n *Node) Spend(now peer.Time, bytes int) { n.mux.Ceiling.Charge(now, bytes) }
+
 func (n *Node) campus() string { return fmt.Sprint("campus-", n.Host.Campus) }
 
 func (n *Node) boot(f *Fleet, config overlay.Config) {

@@ -1,0 +1,50 @@
+# B1: two rings for more than 40 rounds
+
+**Who found it.** Found by an independent review of 7103b56. The second way was found by an independent check of the core.
+
+## A split outlasts its cut (fixed)
+
+**How it showed.** With the `--join` address dead, two lab machines that remembered each other stayed on two rings for up to 286 s after a heal.
+
+**Cause.** A node knocked at one silent peer in five rounds, and remembered up to 64, nearly all of them departed laptops. So the live one had its turn once in 320 rounds.
+
+**Fix.** A node goes through its whole reservoir in 16 rounds, in a fixed order, so that a lost knock has a second turn in time.
+It does so only while its ceiling has room for the watch on copies. A ring of more than 128 shares the work of 128, so the cost falls as the network grows.
+
+**Test.** `TestOneRememberedPeerAmongManyDeadIsEnough`. It failed on 3 seeds of 3 without the fix, and passes on 20 of 20.
+
+## A campus that joins through one of its machines (fixed)
+
+**How it showed.** Forty machines joined through one of their own, which alone had the others' addresses. They were a ring of their own for over 150 s.
+
+**Cause.** Each node knocked at a `--join` address once in as many rounds as its ring has nodes. That is enough only if all have the same list.
+
+**Fix.** A node that has not met the ring of any of its `--join` addresses goes through them in 16 rounds.
+These knocks wait for no room. An answer's six samples can all lie far from the node, so it also has one exchange of T-Man with whoever answers a knock from outside its view.
+
+**What we guessed wrong.** The first form failed one real run of two, and we blamed a full ceiling. The next failed just as often, with room to spare. A starting node takes any reply to a shuffle
+for referrals, so it believed that it had met the ring of its `--join` address. Now only a reply from such an address counts for that.
+
+**Tests.** `TestACampusThatJoinsThroughOneOfItsMachinesFindsTheOthers` failed on 3 seeds of 3 without the fix, and passes on 20 of 20.
+`TestReferralsFromAnotherMemberDoNotEndTheKnocksAtAJoinAddress` failed on 6 of 6 with the first form.
+Before the last changes, two rings of 250 with one such link merged within 14 rounds on 6 seeds of 6 (simulated). Larger ones were not tried.
+
+## Cost
+
+Calculated, not measured: a knock at a dead address is one hello of about 310 bytes. With a full reservoir that is up to 620 B/s where it was 30, in rings of up to 128 nodes,
+80 B/s among 1,000, and no more than before from 2,600 on. A node whose `--join` addresses are all dead spends 10 B/s on each. A node that starts from its memory
+shuffles once with a `--join` address, so a mass restart brings those more traffic. No message has changed.
+
+A first form also knocked at remembered peers that were neighbours again, which after a restart is most of them. With it the trial `busy-hosts` failed, at 5,008 B/s in the crowd.
+Such peers now leave the reservoir with no knock, and the trial passes. But that minute's bytes were mostly histories (B2), so the new draws may have done more for it than the saving.
+
+## Still open
+
+- **A second `--join` address.** Once one has answered, the others are tried at the old pace. To try all would triple what a crowd costs its three addresses.
+  `TestAJoinAddressIsTriedThoughAnotherHasAnswered` shows it. A lone rememberer that has no room, or is on a large ring, is slow too.
+- **After extreme churn.** At 400% a minute among 100 nodes, 3 seeds of 14 ended without one ring. In each, one node was alone. In two of them no live node knew its address, and it knew
+  none that was live, so no protocol could have helped. The third was the case of the second address.
+- **Behind busy uplinks.** Traced on one seed of 25 nodes, and not fixed. The trial sizes each campus's uplink by the calm, at 4 to 12 KB/s. After the heal, gossip, histories and the watch on copies alone
+  are more than that, and about half of all datagrams are dropped, so wrong successors come and go. It needs upkeep that slows down on loss between campuses.
+  `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` shows it.
+- **All restart as guests.** Not reproduced: 48 variants, of 3 to 30 nodes whose firewalls were taken away, each gave one ring in time.
