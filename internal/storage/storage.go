@@ -168,7 +168,8 @@ func (n *Node) beat(now peer.Time) {
 	n.partners.Beat(now)
 	n.repair.Beat(now)
 	const slowest = 32 // under lag, changes of keepers go on at one beat in so many
-	if n.leeway += n.env.Peers.Leeway(now, slowest); n.leeway >= slowest && !n.env.Overlay.Guest() {
+	// A guest keeps nothing. One that drains must still learn that its lists are retired.
+	if n.leeway += n.env.Peers.Leeway(now, slowest); n.leeway >= slowest && (!n.env.Overlay.Guest() || n.Role.Draining) {
 		n.leeway = 0
 		n.puller.Advance(now)
 		n.reconfig.Beat(now)

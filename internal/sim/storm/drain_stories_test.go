@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
@@ -79,5 +80,75 @@ func TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves(t *tes
 		})
 		s.drainAll([]*whole.Machine{going})
 		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}
+
+// A sick disk is the usual reason to drain, and a machine may be carried to an office first.
+func TestADrainEndsOnAGuestAndWithAJournalThatFails(t *testing.T) {
+	for name, befall := range map[string]func(*whole.Machine){
+		"guest":   func(m *whole.Machine) { m.Kill(); m.Guest = true; m.Move(); m.Start() },
+		"journal": func(m *whole.Machine) { m.DiskFails = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			university(t, 8, 3, func(t *testing.T, s *storm) {
+				going := s.Machines[5]
+				s.mustPut(s.Machines, 20)
+				befall(going)
+				s.Run(10 * time.Second)
+				s.mustPut(s.Machines[:5], 20)
+				s.Run(20 * time.Second)
+				s.drainAll([]*whole.Machine{going})
+				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+			})
+		})
+	}
+}
+
+// Four are dead, so the old list cannot be retired without a hand-off that the fifth cannot put on its disk.
+func TestADrainWaitsForAHandOffThatItsJournalCannotTake(t *testing.T) {
+	campuses(t, []int{14}, func(t *testing.T, s *storm) {
+		going := s.Machines[9]
+		going.DiskFails = true
+		each(s.Machines[10:], destroy)
+		going.Process.Drain()
+		if s.Run(2 * time.Minute); going.Process.Drained() {
+			t.Fatal("it calls itself drained")
+		}
+		going.DiskFails = false
+		s.drainAll([]*whole.Machine{going})
+		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}
+
+func (s *storm) mustBeMissed(want bool, gone *whole.Machine, by []*whole.Machine) {
+	s.Run(30 * time.Second)
+	for _, m := range by {
+		if missed := slices.Contains(m.Process.Storage.Missing(), gone.ID); missed != want {
+			s.Break(whole.FreeDrain, "%v lists %v as missing: %v", m, gone, missed)
+		}
+	}
+}
+
+func TestKeepersListNoDrainedMachineAsMissing(t *testing.T) {
+	university(t, 8, 3, func(t *testing.T, s *storm) {
+		staying, drained, undone := s.Machines[:6], s.Machines[6], s.Machines[7]
+		undone.Process.Drain()
+		s.drainAll([]*whole.Machine{drained})
+		s.mustBeMissed(false, drained, staying)
+		s.reboot([]*whole.Machine{undone})
+		s.Run(30 * time.Second)
+		undone.Destroy()
+		s.mustBeMissed(true, undone, staying)
+	})
+}
+
+func TestALaptopListsNoDrainedMachineAsMissing(t *testing.T) {
+	known.Issue(t, "as missing: true")
+	university(t, 8, 3, func(t *testing.T, s *storm) {
+		laptops, drained := s.enrol(1, whole.Spec{Reader: true}), s.Machines[7]
+		s.Run(10 * time.Second)
+		s.drainAll([]*whole.Machine{drained})
+		s.Run(time.Minute)
+		s.mustBeMissed(false, drained, laptops)
 	})
 }

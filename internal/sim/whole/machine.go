@@ -75,9 +75,6 @@ func (w *World) AddWithID(id ring.ID, spec Spec, join ...*Machine) *Machine {
 		m.uplink.rate = labRate
 	}
 	m.downlink = m.uplink
-	if spec.Guest {
-		m.pinholes = map[netip.AddrPort]peer.Time{}
-	}
 	m.Move()
 	w.Machines, w.byID[m.ID] = append(w.Machines, m), m
 	return m
@@ -93,7 +90,9 @@ func (m *Machine) LimitDownload(rate int64) { m.downlink.rate = rate }
 
 // Move gives a machine that is down a new address. The old one still names it as the sender of what is on its way.
 func (m *Machine) Move() {
-	m.addr = m.w.newAddr()
+	if m.addr = m.w.newAddr(); m.Guest && m.pinholes == nil {
+		m.pinholes = map[netip.AddrPort]peer.Time{}
+	}
 	m.w.byAddr[m.addr] = m
 }
 

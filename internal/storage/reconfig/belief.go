@@ -6,7 +6,6 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
@@ -168,8 +167,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 	if i := slices.IndexFunc(r.witnesses, func(w witness) bool { return w.named }); i >= 0 { // the likeliest to know
 		r.witnesses[0], r.witnesses[i] = r.witnesses[i], r.witnesses[0]
 	}
-	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil) // with nothing in it to merge
-	question.keys, question.located, question.runs = keyset.Digest{}, keyset.Digest{}, []run{{Span: question.span}}
+	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil).asQuestion()
 	var ask func(peer.Time, []witness)
 	ask = func(now peer.Time, unasked []witness) {
 		if r.needed == 0 || len(unasked) < r.needed {

@@ -78,10 +78,17 @@ func (x *exchanger) compose(span partition.Span, known []quorum.History) report 
 	return m
 }
 
+// asQuestion leaves nothing in a report to merge, so it needs nothing on disk.
+func (m report) asQuestion() report {
+	m.keys, m.located, m.runs = keyset.Digest{}, keyset.Digest{}, []run{{Span: m.span}}
+	return m
+}
+
 func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*report, bool) {
 	m, ok := readReport(body, from, historiesOf(x.Index.In(partition.Everything)))
 	if ok = ok && x.Believable(now, m.epoch()); ok {
 		x.meet(m.member)
+		x.writeOffs.noteDrain(now, from.ID, m.draining)
 	}
 	for i := range m.runs { // or they could crowd out the rest
 		gaps := &m.runs[i].Value.History.Gaps
@@ -92,11 +99,7 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*repo
 
 // call sends a report, and calls done with the one that comes back, or with nil.
 func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
-	x.Log.Durably(now, func(now peer.Time, synced bool) {
-		if !synced {
-			done(now, nil)
-			return
-		}
+	send := func(now peer.Time, mine report) {
 		rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 			theirs, ok := x.read(now, reply.From, body)
 			if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
@@ -104,6 +107,17 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 			}
 			done(now, theirs)
 		})
+	}
+	if x.Role.Draining && !x.Log.Healthy() { // it can hand nothing off, but may learn that it is needed no more
+		send(now, mine.asQuestion())
+		return
+	}
+	x.Log.Durably(now, func(now peer.Time, synced bool) {
+		if synced {
+			send(now, mine)
+		} else {
+			done(now, nil)
+		}
 	})
 }
 

@@ -18,6 +18,8 @@ type writeOffs struct {
 	latest time.Time
 	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
 	seen []ring.ID
+	// draining is when some of those last said that they drain. They are not missed.
+	draining map[ring.ID]peer.Time
 	// stoodBy is for how long each keeper has been in the view while this node lacked a history. One that has had
 	// the time to bring it has none, so to write it off gives up nothing, and is no reason to start afresh.
 	stoodBy map[ring.ID]time.Duration
@@ -29,7 +31,10 @@ type writeOffs struct {
 }
 
 func newWriteOffs() writeOffs {
-	return writeOffs{gone: quorum.WriteOffs{}, stoodBy: map[ring.ID]time.Duration{}, pertinent: map[ring.ID]bool{}, called: map[int64]peer.Time{}}
+	return writeOffs{
+		gone: quorum.WriteOffs{}, draining: map[ring.ID]peer.Time{}, stoodBy: map[ring.ID]time.Duration{},
+		pertinent: map[ring.ID]bool{}, called: map[int64]peer.Time{},
+	}
 }
 
 const (
@@ -104,6 +109,17 @@ func (w *writeOffs) note(now peer.Time, wall time.Time, view peer.Keepers) {
 			w.seen = append(w.seen[max(0, len(w.seen)+1-maxSeen):], k.ID)
 		}
 	}
+	maps.DeleteFunc(w.draining, func(id ring.ID, at peer.Time) bool {
+		isBack := now-at > budget.Settle && placement.Includes(view.List, id)
+		return isBack || !slices.Contains(w.seen, id)
+	})
+}
+
+// noteDrain takes a node's own word on whether it drains.
+func (w *writeOffs) noteDrain(now peer.Time, id ring.ID, draining bool) {
+	if delete(w.draining, id); draining && slices.Contains(w.seen, id) {
+		w.draining[id] = now
+	}
 }
 
 // givesUp reports whether an order has just given up the lost history of a list. It must name a machine that may have had it.
@@ -133,6 +149,7 @@ func (w *writeOffs) noteLack(lacking bool, view peer.Keepers) {
 
 func (w *writeOffs) vanished(view peer.Keepers) []ring.ID {
 	return slices.DeleteFunc(slices.Clone(w.seen), func(id ring.ID) bool {
-		return len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
+		_, drains := w.draining[id]
+		return drains || len(view.List) > 0 && !view.Arc.Contains(id) || placement.Includes(view.List, id)
 	})
 }
