@@ -203,6 +203,28 @@ func TestSpreadKeepersThatRestartOnEachOthersHeelsLeaveNoGap(t *testing.T) {
 	})
 }
 
+// restartWhileACampusIsAway restarts the largest of three campuses, once the smallest has been down for a while.
+func restartWhileACampusIsAway(t *testing.T, away time.Duration) {
+	campuses(t, []int{2, 1, 1}, func(t *testing.T, s *storm) {
+		each(s.onCampus(2), kill)
+		s.Run(away)
+		s.reboot(s.onCampus(0))
+		s.Run(2 * time.Second)
+		each(s.onCampus(2), start)
+		s.Run(40 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+func TestSpreadKeepersKeepTheirMarginThroughAReboot(t *testing.T) {
+	restartWhileACampusIsAway(t, 25*time.Second)
+}
+
+func TestSpreadKeepersGetNoGapHoweverLongACampusIsAway(t *testing.T) {
+	known.Issue(t, "lies in a gap")
+	restartWhileACampusIsAway(t, 2*time.Minute)
+}
+
 func TestAnOldImageOfTheFounderDeniesNothing(t *testing.T) {
 	s := story(t, shape{Size: 1, Campuses: 1, AlwaysOn: 1})
 	founder := s.Machines[0]

@@ -23,6 +23,9 @@ const (
 	quietPeriod = 45 * time.Second
 	// stillFor is about how far apart a view notices deaths of the same instant.
 	stillFor = 3 * time.Second
+	// marginWait is how long a list waits before it gives up its whole margin. With the time to notice, it is half a minute.
+	// Meanwhile a list that has lost a campus for good bears little more (journal/margin-given-up-too-soon.md).
+	marginWait = 25 * time.Second
 	// roundsPerChange are to ask afresh, to propose, to open and to retire.
 	roundsPerChange = 4
 	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
@@ -249,7 +252,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	}
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
-		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= budget.Settle
+		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait
 	}
 	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
 	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
