@@ -133,6 +133,43 @@ func TestAWitnessInReachIsHeardBeforeAnyAnswer(t *testing.T) {
 	}
 }
 
+func TestWitnessesOnARingOfTheirOwnAreHeardInTime(t *testing.T) { restoreBesideARingOfWitnesses(t, 0) }
+
+func TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved(t *testing.T) {
+	known.Issue(t, "does not exist")
+	restoreBesideARingOfWitnesses(t, 5)
+}
+
+// The witnesses came after the image was made. Their join addresses, and most others that they remember, are of laptops that have left.
+func restoreBesideARingOfWitnesses(t *testing.T, moved int) {
+	t.Parallel()
+	for seed := range uint64(max(4, *seeds)) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := storyOf(t, seed, 0, shape{Campuses: 3})
+			labs := s.enrol(6, whole.Spec{AlwaysOn: true})
+			leaving := s.enrol(30, whole.Spec{Reader: true})
+			s.Run(30 * time.Second)
+			rollBack := snapshot(labs)
+			var witnesses []*whole.Machine
+			for range 5 {
+				witnesses = append(witnesses, s.Add(whole.Spec{Reader: true}, leaving[:3]...))
+			}
+			each(witnesses, start)
+			s.Run(15 * time.Second)
+			blobs := s.mustPut(labs, 20)
+			s.Run(5 * time.Second)
+			witnesses[0].Get(s.NewBlob(1<<10), func(whole.Answer) {})
+			each(leaving, kill)
+			s.Run(15 * time.Second)
+			each(labs, kill, rollBack)
+			s.Run(25 * time.Second)
+			each(labs[:moved], (*whole.Machine).Move)
+			each(labs, start)
+			s.denyNothing(t, labs, blobs)
+		})
+	}
+}
+
 // The labs' folders are lost, and they run on empty ones, several times and for longer than they had run before.
 // Then a backup is restored, which is older than some puts.
 func TestRunsOnAnEmptyDiskTakeNoProofFromAWitness(t *testing.T) {

@@ -4,6 +4,7 @@
 //  1. The keeper greets members, and tells them where its log began. It is an heir only once it has done so for a while.
 //  2. That news spreads as a rumour (news.go). Whoever may have been passed over asks for it.
 //  3. A node that holds a stamp from beyond that point greets the keeper, until it is heard. After a plain restart nobody does.
+//  4. A node on a small ring that has lost its lab machines calls them without waiting for news (lost.go).
 package witness
 
 import (
@@ -45,6 +46,7 @@ type Service struct {
 	heardFor time.Duration // since then, in beats: a pause does not count
 
 	rumours         rumours
+	lost            lost
 	calling         map[ring.ID]bool
 	view            []peer.Info
 	askAt, askUntil peer.Time
@@ -77,6 +79,7 @@ func (s *Service) Beat(now peer.Time) {
 		s.beginGreeting(now)
 	}
 	s.askForNews(now)
+	s.seekLost(now)
 }
 
 func (s *Service) isHeir() bool {
@@ -123,6 +126,7 @@ func (s *Service) Follow(now peer.Time) {
 	}) {
 		s.askUntil = now + hearing
 	}
+	s.noteLost(view)
 	s.view = view
 }
 

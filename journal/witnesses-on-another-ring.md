@@ -1,0 +1,18 @@
+# Witnesses on a ring of their own came too late
+
+Found by an independent check of the witnesses.
+
+**How it showed.** Six labs were off for half a minute, and were restored. Five laptops had seen their later life and stayed in reach, but most addresses that they knew were dead.
+The two rings took up to 35 s to merge. From the ninth second on acknowledged blobs got 404, for good, and an old edition was called confirmed.
+
+**Cause.** A restarted keeper waits six seconds from its first answer, which came from another restored lab. Its news could not reach the other ring, and a proof that comes after the hand-off changes nothing.
+
+**Fix.** A witness remembers the lab machines that leave its view. While they outnumber those that are left, fewer than three are left, and its ring has under 64 members,
+it calls one a second, and all once one has answered (`witness/lost.go`). Any call shows its stamps.
+
+**What is left.** It calls only their last addresses, and only under those conditions. Otherwise it still hangs on the rings' merging in time, which is among the known issues
+(`TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved`). A late proof could leave a gap, which would end the 404s from then on. That was not tried: one late proof must leave none, so keepers would have to count them together.
+
+**Cost.** Such a node spends one unanswered call a second, under its ceiling, for as long as the labs are away: under 1 KB/s (reckoned). No message has changed.
+
+**Test.** `TestWitnessesOnARingOfTheirOwnAreHeardInTime` in `internal/sim/storm` failed on 8 seeds of 10 without the fix, and passes on 20 of 20 with it (simulated).
