@@ -357,3 +357,50 @@ func TestOneOfThreeKeepersThatWentOnAloneAndIsRestoredDeniesNothing(t *testing.T
 		}
 	})
 }
+
+// upgradeAfter gives a fleet the histories of data format 3, and the orders that the old program has obeyed without a mark.
+func (s *storm) upgradeAfter(writtenOff int) {
+	for _, m := range s.Machines {
+		m.Process.Do(func(now peer.Time) {
+			for _, run := range m.Process.Storage.Index.In(partition.Everything) {
+				for i := range run.Value.History.Active {
+					run.Value.History.Active[i].Legacy = true
+				}
+			}
+			for i := range writtenOff {
+				m.Process.Storage.WriteOff(now, ring.ID(1+i), time.Unix(1, 0))
+			}
+		})
+	}
+	s.Run(10 * time.Second)
+}
+
+func TestAWriteOffFromBeforeTheUpgradeLeavesItsGap(t *testing.T) {
+	for named, want := range map[int]bool{2: false, 3: true} {
+		t.Run(fmt.Sprint(named, " named"), func(t *testing.T) {
+			campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+				s.upgradeAfter(named)
+				s.mustKnowGap(want)
+			})
+		})
+	}
+}
+
+// Two of four keepers were written off, and the network has since grown to six.
+func TestAWriteOffFromBeforeTheUpgradeLeavesItsGapInANetworkThatHasGrown(t *testing.T) {
+	known.Issue(t, "has a gap: false")
+	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+		s.upgradeAfter(2)
+		s.mustKnowGap(true)
+	})
+}
+
+func (s *storm) mustKnowGap(want bool) {
+	for _, m := range s.Machines {
+		for _, run := range m.Process.Storage.Index.In(partition.Everything) {
+			if has := run.Value.History.Gaps.WrittenOff; has != want {
+				s.Break(whole.NoFalse404, "the history of %v has a gap: %v", m, has)
+			}
+		}
+	}
+}

@@ -64,6 +64,8 @@ type Config struct {
 	AsOf int64
 	// Marginless marks one from data format 2. Its writes had no margin, so its reads may not count on one.
 	Marginless bool
+	// Legacy marks one from data format 3 or before. One of three members could write to it, and write-offs left no gap.
+	Legacy bool
 
 	Open      bool // else it is only proposed
 	HandedOff Set  // by the members themselves, or by a write-off

@@ -42,7 +42,7 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
 		c.ConfigID.write(w)
-		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0)
+		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy)
 		w.Uvarint(uint64(c.HandedOff))
 		if w.Uvarint(uint64(c.Inherited)); len(c.Heirs) > 0 {
 			w.Uvarint(uint64(len(c.Heirs)))
@@ -132,9 +132,10 @@ func Read(r *wire.Reader, known *Known) History {
 	h := readHead(r)
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
-		c, omitted, margin, hasHeirs := Config{ConfigID: readID(r)}, false, false, false
-		r.Flags(&c.Open, &omitted, &margin, &hasHeirs)
-		c.Marginless, c.HandedOff, c.Inherited = !margin, Set(readNumber(r)), Set(readNumber(r))
+		c := Config{ConfigID: readID(r)}
+		var omitted, margin, hasHeirs, modern bool
+		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern)
+		c.Marginless, c.Legacy, c.HandedOff, c.Inherited = !margin, !modern, Set(readNumber(r)), Set(readNumber(r))
 		if hasHeirs {
 			heirs := make([]uint32, r.Count(maxRestarts))
 			for i := range heirs {
@@ -146,7 +147,7 @@ func Read(r *wire.Reader, known *Known) History {
 			known.spelt = append(known.spelt, c.readMembers(r, before, earlier)...)
 		}
 		if had, _ := known.find(c.ConfigID); had.Members != nil {
-			c.Members, c.AsOf, c.Marginless = had.Members, had.AsOf, had.Marginless
+			c.Members, c.AsOf, c.Marginless, c.Legacy = had.Members, had.AsOf, had.Marginless, had.Legacy
 		}
 		h.Active, before = append(h.Active, c), c.Members
 	}

@@ -20,7 +20,7 @@ type Gaps struct {
 type Restart struct{ Epoch, Incarnation uint32 }
 
 // maxRestarts is more than one configuration has members. Only the latest are kept, since whoever vouches for those
-// has vouched for the earlier ones.
+// means the earlier ones too. A node that was away may bring those back, and they then take another vouch.
 const maxRestarts = 32
 
 // Any reports whether there is a gap.
@@ -58,10 +58,10 @@ func (c Config) mayHide() bool {
 }
 
 // restartGap is what it leaves to wait no longer for a configuration. One heir among three members leaves none:
-// see Tally.writeRule.
+// see Tally.writeRule, which came with data format 4.
 func (c Config) restartGap() (g Gaps) {
 	heirs := c.Inherited &^ c.HandedOff
-	if heirs == 0 || len(c.Members) == MinMembers && (c.all()&^c.HandedOff).len() == 1 || !c.mayHide() {
+	if heirs == 0 || len(c.Members) == MinMembers && !c.Legacy && (c.all()&^c.HandedOff).len() == 1 || !c.mayHide() {
 		return g
 	}
 	runs := c.Heirs

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -55,5 +56,32 @@ func TestGapsAndHeirsAreReadAsTheyWereWritten(t *testing.T) {
 	r := wire.NewReader(w)
 	if got := Read(r, new(Known)); !r.OK() || !got.Equal(h) || len(got.Gaps.Restarts) != 6 || !slices.Equal(got.Active[0].Heirs, []uint32{200, 201, 202, 203, 204}) {
 		t.Errorf("wrote %+v\nread %+v", h, got)
+	}
+}
+
+// Two of three have handed off. Under data format 3 the third could have recorded keys alone, and its disk may be an old copy.
+func TestOneHeirAmongThreeLeavesAGapOnlyInALegacyConfiguration(t *testing.T) {
+	for _, legacy := range []bool{false, true} {
+		h := oneCampus(3)
+		h.Active[0].Legacy, h.Active[0].HandedOff = legacy, 0b110
+		var w wire.Writer
+		h.With(Config{ConfigID: ConfigID{Epoch: 2}, Members: h.Active[0].Members[1:], Open: true}).Write(&w, new(Known))
+		heir := Vote{Member: Member{ID: 1, Disk: 1, Incarnation: 2}, History: Read(wire.NewReader(w), new(Known))}
+		if h = heir.Inherit(); len(h.Active) != 1 || h.Gaps.Any() != legacy {
+			t.Errorf("legacy: %v, and the history is %+v", legacy, h)
+		}
+	}
+}
+
+// A machine was off for some nights, and has marks that the others had dropped by the time of the vouch.
+func TestAVouchCoversTheMarksOfAMachineThatWasAway(t *testing.T) {
+	known.Issue(t, "the gap is back")
+	away := afterRestart(oneCampus(24), 100, 0)
+	h, vouched := afterRestart(afterRestart(away, 200, 0), 300, 0), Vouched{}
+	for _, run := range h.Unvouched(nil) {
+		vouched[run] = true
+	}
+	if h.Gaps.Without(vouched).Merge(away.Gaps).Without(vouched).Any() {
+		t.Error("the gap is back")
 	}
 }

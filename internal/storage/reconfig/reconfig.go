@@ -202,6 +202,7 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
 	member := r.anyHistory(partition.Everything, func(h quorum.History) bool { return hasID(h.Pending(), id) })
 	r.writeOffs.add(r.Overlay.Keepers(), id, issued, id == r.Self.ID || member || slices.Contains(r.writeOffs.seen, id))
+	r.markLegacyGaps()
 	// A node that becomes a keeper only after the roll call has no better proof that the order is new than that it
 	// was running, and hears of it at once. A wrong clock would have to be wrong by just the order's age.
 	if age := r.Wall(now).Sub(issued); age.Abs() < budget.Refresh && age.Abs() < now-r.StartedAt {
@@ -215,6 +216,18 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 	for _, l := range r.leaders {
 		l.reviewAt, l.lostAt = 0, 0
+	}
+}
+
+// markLegacyGaps makes up for the orders that were obeyed under data format 3, which left no mark.
+func (r *Reconfigurer) markLegacyGaps() {
+	for _, run := range r.Index.In(partition.Everything) {
+		if h := run.Value.History; !h.Gaps.WrittenOff && r.writeOffs.mayHaveLeftGap(h, run.Span) {
+			r.Index.Amend(run.Span, func(h quorum.History) quorum.History {
+				h.Gaps.WrittenOff = true
+				return h
+			})
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
@@ -85,6 +86,25 @@ func (w *writeOffs) explains(h quorum.History, view peer.Keepers) bool {
 	}
 	return h.Empty() && len(w.gone) > 0 || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
 		return named >= c.Quorum() || w.gone.WereQuorum(c)
+	})
+}
+
+// mayHaveLeftGap reports whether a history of data format 3 may have given up a quorum. Its earlier lists are forgotten.
+// So it has if it was started afresh, or if the orders name a quorum's worth of machines that it no longer waits for.
+func (w *writeOffs) mayHaveLeftGap(h quorum.History, span partition.Span) bool {
+	const afresh = 1 << 24 // an epoch that only an order's date can have given
+	return slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
+		if !c.Legacy {
+			return false
+		}
+		start, pending, named := span.First.Start(), h.Pending(), 0
+		for id := range w.gone {
+			follows := func(m quorum.Member) bool { return start.DistanceTo(id) <= start.DistanceTo(m.ID) }
+			if !hasID(pending, id) && (len(c.Members) < peer.WindowSize || slices.ContainsFunc(c.Members, follows)) {
+				named++
+			}
+		}
+		return named >= c.Quorum() || c.Epoch >= afresh
 	})
 }
 
