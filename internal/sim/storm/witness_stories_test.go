@@ -133,20 +133,22 @@ func TestAWitnessInReachIsHeardBeforeAnyAnswer(t *testing.T) {
 	}
 }
 
-func TestWitnessesOnARingOfTheirOwnAreHeardInTime(t *testing.T) { restoreBesideARingOfWitnesses(t, 0) }
+func TestWitnessesOnARingOfTheirOwnAreHeardInTime(t *testing.T) {
+	restoreBesideARingOfWitnesses(t, 6, 0)
+}
 
 func TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved(t *testing.T) {
 	known.Issue(t, "does not exist")
-	restoreBesideARingOfWitnesses(t, 5)
+	restoreBesideARingOfWitnesses(t, 12, 11)
 }
 
 // The witnesses came after the image was made. Their join addresses, and most others that they remember, are of laptops that have left.
-func restoreBesideARingOfWitnesses(t *testing.T, moved int) {
+func restoreBesideARingOfWitnesses(t *testing.T, count, moved int) {
 	t.Parallel()
 	for seed := range uint64(max(4, *seeds)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Campuses: 3})
-			labs := s.enrol(6, whole.Spec{AlwaysOn: true})
+			labs := s.enrol(count, whole.Spec{AlwaysOn: true})
 			leaving := s.enrol(30, whole.Spec{Reader: true})
 			s.Run(30 * time.Second)
 			rollBack := snapshot(labs)
