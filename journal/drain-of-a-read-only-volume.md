@@ -6,4 +6,6 @@
 
 **Not fixed.** To report without a sync would trade a wait for a risk of a false 404. The command now says that the copies are safe, and what to do. It is a known issue.
 
-**Test.** `TestADrainEndsOnAVolumeThatTakesNoWrite`, which is expected to fail.
+**Test.** `TestADrainEndsOnAVolumeThatTakesNoWrite`.
+
+**Since fixed.** The node now [asks without telling](drain-of-a-guest.md), and the test passes.

@@ -49,7 +49,7 @@ func (c drainCommand) Run(ctx context.Context) error {
 			fmt.Fprintln(os.Stderr, status.Warnings[unreadable])
 			reported = time.Now()
 		case time.Since(reported) >= drainReport && status.Store.Blobs == 0 && slices.Contains(status.Troubles, "disk"):
-			fmt.Fprintln(os.Stderr, "its copies are handed over, but it cannot give up its votes while its disk takes no write: mend the disk, or else stop the node and write it off")
+			fmt.Fprintln(os.Stderr, "its disk takes no write, so it waits until the others can do without its votes; if that lasts, mend the disk, or else stop the node and write it off")
 			reported = time.Now()
 		case time.Since(reported) >= drainReport && status.Store.Blobs == 0:
 			fmt.Fprintln(os.Stderr, "waiting for other machines to take over its keys; if that lasts, some may be missing: run driftwood doctor")

@@ -27,7 +27,6 @@ func TestTheLossOfTwoCampusesAtClosingTimeIsRepaired(t *testing.T) {
 }
 
 func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {
-	known.Issue(t, "the drain does not end")
 	s := storyOf(t, 1, 0, shape{Campuses: 3})
 	sick := s.enrol(6, whole.Spec{AlwaysOn: true})[4]
 	s.Run(15 * time.Second)
