@@ -4,8 +4,6 @@
 
 **Cause.** A node is drained only when no history needs its vote. It hands that over in a report, and sends none that it has not synced: after a restart it would vote as if it had never done so.
 
-**Not fixed.** To report without a sync would trade a wait for a risk of a false 404. The command now says that the copies are safe, and what to do. It is a known issue.
+**Fix.** To report without a sync would trade a wait for a risk of a false 404. So the node [asks without telling](drain-of-a-guest.md), until the others have retired its lists. If they cannot, the command says what to do.
 
 **Test.** `TestADrainEndsOnAVolumeThatTakesNoWrite`.
-
-**Since fixed.** The node now [asks without telling](drain-of-a-guest.md), and the test passes.
