@@ -172,6 +172,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 		Env: env.Env{
 			Self: self, Overlay: n.overlay, Bodies: n.shelf, Notary: notary.Notary{Self: credential},
 			Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers, Wall: n.link.Wall,
+			InformedOf: func(now peer.Time, key blob.Key) bool { return n.orders.InformedOf(now, key) },
 		},
 		Journal: n.journal, Sender: n.mux.Sender(mux.Storage), Private: n.config.Private,
 		Offence: func(id ring.ID, what string) {

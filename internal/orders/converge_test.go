@@ -122,10 +122,6 @@ func TestAFloodOfAsksNeitherOverdrawsTheCeilingNorStopsOrders(t *testing.T) {
 	}
 }
 
-type caller struct{ listener }
-
-func (caller) IsReply(message []byte) bool { return len(message) > 0 }
-
 func TestANewcomerServesItsUserWhileItFetchesTakedownsButNoKeyThatIsDown(t *testing.T) {
 	f, all := newFleet(6), takedowns(0, 5000)
 	revocation := issuer.Order(member.Revocation(7), time.UnixMilli(1))
@@ -140,15 +136,13 @@ func TestANewcomerServesItsUserWhileItFetchesTakedownsButNoKeyThatIsDown(t *test
 			t.Errorf("it would serve key %d without an order", i)
 		}
 	}
-	var layer caller
-	for _, message := range [][]byte{nil, []byte("a reply")} {
-		n.Guard(&layer).Receive(f.now, peer.Identity{}, message)
-	}
+	var layer listener
+	n.Guard(&layer).Receive(f.now, peer.Identity{}, nil)
 	if f.informed(n) || layer.heard != 1 {
-		t.Errorf("with %d orders it heard %d messages, and should hear the reply alone", n.Len(), layer.heard)
+		t.Errorf("with %d orders it heard %d messages, and should hear other nodes", n.Len(), layer.heard)
 	}
 	f.await(t, 10*time.Minute, func(m *node) bool { return m != n || f.informed(n) })
 	if n.Len() != len(all)+1 {
-		t.Errorf("it would serve others with %d orders", n.Len())
+		t.Errorf("it would serve any key with %d orders", n.Len())
 	}
 }

@@ -93,6 +93,7 @@ type Gossip struct {
 	informed   bool
 	briefed    bool
 	briefers   tally     // the informed partners that had nothing more but takedowns, while it was behind
+	briefAt    peer.Time // when to make do without them
 	learntAt   peer.Time // when it last got a new order, or fell behind
 	heardAt    peer.Time // when it last had a sign that it is not cut off
 	awakeSince peer.Time
@@ -127,6 +128,9 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 	}
 	g.config.Keep(order)
 	g.config.Obey(now, order)
+	if !order.IsTakedown() { // there may be more
+		g.briefAt = now + settleTime
+	}
 	if g.learntAt = now; tell && (g.informed || g.alone) { // What a node learns in catching up is news to nobody else.
 		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, max(now, g.askedAt+eagerPeriod))
 	}
@@ -159,15 +163,14 @@ func (g *Gossip) OfKind(kind member.OrderKind) iter.Seq[member.Order] {
 func (g *Gossip) Len() int { return len(g.book.orders) }
 
 // Informed reports whether the node has caught up since it last started, slept or was cut off.
-// Until then it should serve no other node.
 func (g *Gossip) Informed(now peer.Time) bool {
 	g.notice(now)
 	return g.informed || g.alone
 }
 
-// Guard returns a layer that hears nothing while the node is not informed. To others it is still asleep,
+// Guard returns a layer that hears nothing until the node is briefed. To others it is still asleep,
 // which is always safe. Whoever speaks to it meanwhile is asked for the news.
-// A layer that has the method IsReply is given those once the node is briefed, so that it can serve its own user.
+// The layer must hand out no blob without InformedOf.
 func (g *Gossip) Guard(layer peer.Layer) peer.Layer { return guarded{layer, g} }
 
 type guarded struct {
@@ -177,10 +180,8 @@ type guarded struct {
 
 func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
 	g := l.gossip
-	informed := g.Informed(now)
-	g.heard(now)
-	caller, tellsReplies := l.Layer.(interface{ IsReply([]byte) bool })
-	if informed || g.briefed && tellsReplies && caller.IsReply(message) {
+	briefed := g.Briefed(now)
+	if g.heard(now); briefed {
 		l.Layer.Receive(now, from, message)
 	} else if !g.downloading() {
 		g.askInTurn(now, from.Contact)
@@ -206,7 +207,8 @@ func (g *Gossip) notice(now peer.Time) {
 	case (g.informed || g.briefed) && now-g.heardAt > staleAfter:
 		g.fallBehind(now)
 	case !g.informed:
-		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || g.briefers.enough(now) && !g.expects(middle)
+		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom)
+		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || settled && !g.expects(middle)
 		g.informed = !g.downloading() && (len(g.witnessed) == witnesses || now >= g.settleAt && !g.expects(bottom))
 	}
 }
@@ -219,11 +221,13 @@ func (g *Gossip) expects(above place) bool {
 }
 
 // heard notes that there is a network to ask.
-func (g *Gossip) heard(now peer.Time) { g.heardAt, g.settleAt = now, min(g.settleAt, now+settleTime) }
+func (g *Gossip) heard(now peer.Time) {
+	g.heardAt, g.settleAt, g.briefAt = now, min(g.settleAt, now+settleTime), min(g.briefAt, now+settleTime)
+}
 
 func (g *Gossip) fallBehind(now peer.Time) {
 	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
-	g.briefed, g.briefers, g.inquiries, g.learntAt = false, tally{}, map[tag]*inquiry{}, now
+	g.briefed, g.briefers, g.briefAt, g.inquiries, g.learntAt = false, tally{}, peer.Never, map[tag]*inquiry{}, now
 }
 
 // Deadline implements peer.Layer.

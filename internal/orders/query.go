@@ -12,11 +12,14 @@ import (
 )
 
 // Thousands of takedowns take minutes to fetch under the ceiling. Meanwhile a node that has all other orders serves
-// its own user, and asks its partners about each key first. That is part of the user's request, and no maintenance.
+// its user and other nodes, and asks its partners about each key first. That is part of a client's request, and no maintenance.
 
 const (
 	// inquiryLife is how long the partners' word on a tag holds.
 	inquiryLife = 5 * time.Second
+	// inquiryPatience is how long a node looks for a partner that has all takedowns. There may be none while they spread.
+	// It is under the second for which a reader waits for a holder's answer.
+	inquiryPatience = 3 * eagerPeriod
 	// maxInquiries is two hundred keys a second. Further ones wait.
 	maxInquiries = 1024
 )
@@ -28,9 +31,10 @@ type inquiry struct {
 	askAt   peer.Time
 	asked   []ring.ID // and yet to answer
 	tally
+	lacking tally // the partners that answered, but may lack the order themselves
 }
 
-// tally counts the informed partners that had nothing to add.
+// tally counts the partners that had nothing to add.
 type tally struct {
 	ids     []ring.ID
 	firstAt peer.Time
@@ -66,7 +70,7 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 		q = &inquiry{nonce: g.config.Rand.Uint32()<<16 | uint32(key[0])<<8 | uint32(key[1]), beganAt: now}
 		g.inquiries[tagOf(key)] = q
 	}
-	if q.enough(now) {
+	if q.enough(now) || len(q.lacking.ids) > 0 && now-q.lacking.firstAt >= inquiryPatience {
 		return true
 	}
 	if now >= q.askAt {
@@ -107,8 +111,12 @@ func (g *Gossip) receiveVerdict(now peer.Time, from peer.Identity, p page) bool 
 	}
 	i := slices.Index(q.asked, from.ID)
 	q.asked, g.clientBytes = slices.Delete(q.asked, i, i+1), g.clientBytes+int64(from.Cost)
-	if _, genuine := g.take(now, p.orders, false); genuine && p.informed && !p.lacking && !p.more {
+	switch _, genuine := g.take(now, p.orders, false); {
+	case !genuine || p.more:
+	case p.informed && !p.lacking:
 		q.add(now, from.ID)
+	default:
+		q.lacking.add(now, from.ID)
 	}
 	return true
 }

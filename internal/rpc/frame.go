@@ -62,12 +62,6 @@ func IsPublic(message []byte) bool {
 	return ok && f.typ == frameRequest && rules[f.kind].public
 }
 
-// IsReply reports whether a frame only answers a call, and so asks nothing of its receiver.
-func IsReply(message []byte) bool {
-	f, ok := readFrame(message)
-	return ok && (f.typ == frameReply || f.typ == frameWorking)
-}
-
 // send cuts a body into frames, and returns the IP bytes that they cost.
 func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind, number uint32, body []byte) (cost int) {
 	parts := max(1, (len(body)+partSize-1)/partSize)

@@ -181,9 +181,6 @@ func (n *Node) Receive(now peer.Time, from peer.Identity, message []byte) {
 	n.env.Calls.Receive(now, from, message)
 }
 
-// IsReply reports whether a message only answers a call of this node's.
-func (*Node) IsReply(message []byte) bool { return rpc.IsReply(message) }
-
 // Tick implements peer.Layer.
 func (n *Node) Tick(now peer.Time) { n.env.Alarms.Ring(now) }
 

@@ -136,7 +136,7 @@ func (p *Process) build(now peer.Time) {
 		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send,
 	})
 	p.Storage = storage.New(storage.Config{
-		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall},
+		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf},
 		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter,
 		Offence: func(id ring.ID, what string) {
 			w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))

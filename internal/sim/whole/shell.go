@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/admission"
+	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/mux"
 	"driftwood/internal/orders"
@@ -56,6 +57,10 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 	}
 	p.attach(mux.Storage, p.orders.Guard(p.Storage))
 	p.attach(mux.Orders, p.orders)
+}
+
+func (p *Process) informedOf(now peer.Time, key blob.Key) bool {
+	return p.orders == nil || p.orders.InformedOf(now, key)
 }
 
 func (p *Process) submit(given *order) {

@@ -129,11 +129,13 @@ func (s *Service) serveRead(now peer.Time, from peer.Identity, m read, respond r
 	if m.fallback {
 		name = partition.Fallback(m.Key)
 	}
-	b := ballot{answer: s.Fetcher.Answer(now, from, m.Question), leads: s.leads(name)}
-	if location, known := s.Index.Locate(m.Key); known {
-		b.records = keyindex.Records{{Key: m.Key, Location: location}}
-	}
-	s.cast(now, name, b, respond)
+	s.Fetcher.Answer(now, from, m.Question, func(now peer.Time, answer fetch.Answer) {
+		b := ballot{answer: answer, leads: s.leads(name)}
+		if location, known := s.Index.Locate(m.Key); known {
+			b.records = keyindex.Records{{Key: m.Key, Location: location}}
+		}
+		s.cast(now, name, b, respond)
+	})
 }
 
 // listing asks for a page of notes.

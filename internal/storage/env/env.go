@@ -23,6 +23,8 @@ type Env struct {
 	Rand    *rand.Rand
 	// Wall is the calendar clock, which may be wrong. No answer depends on it alone.
 	Wall func(peer.Time) time.Time
+	// InformedOf, if set, reports whether the node would know of a key's takedown. If not, it may soon.
+	InformedOf func(peer.Time, blob.Key) bool
 
 	Peers   *rpc.Peers
 	Calls   *rpc.Endpoint

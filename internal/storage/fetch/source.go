@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -40,7 +41,7 @@ func New(parts Parts) *Fetcher {
 	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}, readers: readers{}}
 	n.secret = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Rand.Uint64()), n.Rand.Uint64())
 	rpc.Handle(n.Calls, rpc.Ask, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {
-		respond(now, n.Answer(now, from, q))
+		n.Answer(now, from, q, func(now peer.Time, a Answer) { respond(now, a) })
 	})
 	rpc.Handle(n.Calls, rpc.Suspect, n.serveSuspect)
 	return n
@@ -69,16 +70,35 @@ func (n *Fetcher) PassFor(key blob.Key) Pass {
 	return Pass(binary.BigEndian.Uint64(mac.Sum(nil)) | 1)
 }
 
-// Answer is what this node has to say to one that wants a body: an offer, or else who holds it.
-func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question) (a Answer) {
+// Answer gives what this node has to say to one that wants a body: an offer, or else who holds it.
+// A node that may have missed the blob's takedown first tries to find out, and offers nothing if it cannot.
+func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question, done func(peer.Time, Answer)) {
+	const patience, poll = 2 * time.Second, 25 * time.Millisecond
+	offers := n.Inventory.Has(q.Key) || q.pass != 0 && q.pass == n.PassFor(q.Key)
+	if !offers || n.InformedOf == nil || n.InformedOf(now, q.Key) {
+		done(now, n.answer(now, from, q, offers))
+		return
+	}
+	limit := now + patience
+	var look func(peer.Time)
+	look = func(now peer.Time) {
+		if informed := n.InformedOf(now, q.Key); informed || now >= limit {
+			done(now, n.answer(now, from, q, informed))
+		} else {
+			n.Alarms.Set(now+poll, look)
+		}
+	}
+	look(now)
+}
+
+func (n *Fetcher) answer(now peer.Time, from peer.Identity, q Question, offers bool) (a Answer) {
 	if n.Inventory.Banned(q.Key) {
 		return a
 	}
-	held := n.Inventory.Has(q.Key)
-	if held || q.pass != 0 && q.pass == n.PassFor(q.Key) {
+	if offers {
 		a.Offer, a.Has = n.Bodies.Offer(q.Key, from)
 	}
-	if a.Durable = held && a.Has; !a.Durable {
+	if a.Durable = a.Has && n.Inventory.Has(q.Key); !a.Durable {
 		if location, known := n.Index.Locate(q.Key); known {
 			a.Others = n.Holders(now, keyindex.Record{Location: location})
 		}
