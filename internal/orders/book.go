@@ -85,6 +85,11 @@ func (b *book) in(s span) []member.Order {
 	return b.orders[first:max(first, end)]
 }
 
+// isOld reports whether a span lies among the takedowns, below the recent ones.
+func (b *book) isOld(s span) bool {
+	return s.ofTakedowns() && len(b.in(span{s.high, middle})) >= recent-1
+}
+
 // A rung sums up the orders in a span.
 type rung struct {
 	span
@@ -97,6 +102,9 @@ type ladder []rung
 
 // maxRungs narrows the largest book down to one place in six steps.
 const maxRungs = 8
+
+// recent is how many of the newest takedowns never wait for older ones.
+const recent = 16
 
 // summed returns a span's rung, if that takes no hashing.
 func (b *book) summed(s span) (rung, bool) {
@@ -122,12 +130,17 @@ func (b *book) rung(s span) rung {
 }
 
 // ladder describes the whole book. Each section is cut at its newest order, since news is nearly always newer.
+// The recent takedowns have a rung of their own, so that a hole among them shows while older ones are still missing.
 func (b *book) ladder() ladder {
 	if b.whole == nil {
 		for _, s := range []span{{middle, top}, {bottom, middle}} {
 			if orders := b.in(s); len(orders) > 0 {
 				newest := placeOf(orders[len(orders)-1])
 				b.whole, s.high = append(b.whole, rung{span: span{newest, s.high}}), newest
+				if s.ofTakedowns() && len(orders) > 2*recent {
+					cut := placeOf(orders[len(orders)-recent])
+					b.whole, s.high = append(b.whole, b.rung(span{cut, s.high})), cut
+				}
 			}
 			b.whole = append(b.whole, b.rung(s))
 		}

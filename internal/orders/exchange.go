@@ -38,13 +38,22 @@ type pendingAsk struct {
 	repeat   bool
 }
 
-// hasRoom reports whether the ceiling allows for a full page. If not, orders go one at a time, and seldom: they never stop.
-func (g *Gossip) hasRoom(now peer.Time) bool {
-	return g.config.Ceiling.FitsAnswer(now, upkeep.Ring, pageCost)
+// hasRoom reports whether the ceiling allows for a full page of a span. If not, orders go one at a time, and seldom:
+// they never stop. Old takedowns leave room for news.
+func (g *Gossip) hasRoom(now peer.Time, s span) bool {
+	priority := upkeep.Ring
+	if g.book.isOld(s) {
+		priority = upkeep.Holders
+	}
+	return g.config.Ceiling.FitsAnswer(now, priority, pageCost)
 }
 
 // mayHurry reports whether the node may ask more often than in a calm.
-func (g *Gossip) mayHurry(now peer.Time) bool { return g.hasRoom(now) || g.haste.Allows(now) }
+func (g *Gossip) mayHurry(now peer.Time) bool { return g.maySearch(now, span{bottom, top}) }
+
+func (g *Gossip) maySearch(now peer.Time, s span) bool {
+	return g.hasRoom(now, s) || g.haste.Allows(now)
+}
 
 // charge counts bytes. Those that another node has caused cannot overdraw the ceiling.
 func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
@@ -57,7 +66,7 @@ func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
 
 // chargeAsk counts the bytes of an ask of this node's, or of its answer.
 func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
-	if !g.hasRoom(now) && !a.download && g.haste.Allows(now) {
+	if !g.hasRoom(now, a.ladder[0].span) && !a.download && g.haste.Allows(now) {
 		g.haste.Spend(now, bytes)
 	}
 	g.charge(now, bytes, a.induced)
@@ -73,7 +82,7 @@ func (g *Gossip) ask(now peer.Time, a pendingAsk) {
 	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
 	g.asks = append(g.asks, a)
-	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now), a.ladder}.encode()))
+	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now, a.ladder[0].span), a.ladder}.encode()))
 }
 
 // expire drops the asks that got no answer. A search that is on the track of news outlives one lost datagram.
@@ -144,7 +153,7 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 	if p.rung < len(a.ladder) && a.ladder[p.rung].count == 0 {
 		most := maxPageOrders
 		// One that is catching up keeps its room for that, or an eager asker could use it all up.
-		if a.tight || !g.hasRoom(now) || !g.informed && g.downloading() {
+		if a.tight || !g.hasRoom(now, a.ladder[p.rung].span) || !g.informed && g.downloading() {
 			most = 1
 		}
 		p.orders, p.more = g.book.page(a.ladder[p.rung:], most)
@@ -214,16 +223,18 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		s := asked.ladder[p.rung].span
 		if asked.download {
 			g.missing = s
-		} else if asked.whole && s.ofTakedowns() && (g.downloading() || g.informed && (!g.mayHurry(now) || g.searching(now))) {
+		} else if asked.whole && s.low == bottom && (g.downloading() || g.informed && (!g.maySearch(now, s) || g.searching(now))) {
 			break
 		}
 		// A partner that keeps saying so, and gives nothing, holds the node up only for a while.
 		next.download, next.promised = asked.download, now-g.learntAt < promiseLife
 		next.ladder = g.book.split(s)
 		g.ask(now, next)
+	case news > 0 && p.more && g.overtakes(asked) && g.mayHurry(now):
+		g.ask(now, next)
 	case news > 0 && p.more:
 		g.download(now, next, span{asked.ladder[p.rung].low, placeOf(p.orders[0])}, news)
-	case (news > 0 || !asked.follows) && !g.downloading() && (!g.informed || g.mayHurry(now)):
+	case (news > 0 || !asked.follows) && (!g.downloading() && !g.informed || (!g.downloading() || news > 0 && g.overtakes(asked)) && g.mayHurry(now)):
 		next.promised = news > 0
 		g.ask(now, next)
 	}
@@ -242,11 +253,14 @@ func (g *Gossip) download(now peer.Time, next pendingAsk, rest span, news int) {
 	}
 	g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
 	g.missing, g.resumeAt, g.witnessed = rest, now+resumeAfter, nil
-	if news >= pageRoom/2 && g.hasRoom(now) {
+	if news >= pageRoom/2 && g.hasRoom(now, rest) {
 		next.download, next.ladder = true, g.book.split(rest)
 		g.ask(now, next)
 	}
 }
+
+// overtakes reports whether an ask was for orders that go before the download.
+func (g *Gossip) overtakes(a pendingAsk) bool { return g.downloading() && !a.download }
 
 // searching reports whether a search among the takedowns is under way, and likely to bring some. A second would find the same.
 func (g *Gossip) searching(now peer.Time) bool {
