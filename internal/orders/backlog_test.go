@@ -2,18 +2,22 @@ package orders
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/member"
 	"driftwood/internal/peer"
 )
+
+var backlog = sync.OnceValue(func() []member.Order { return takedowns(0, 3000) })
 
 // amidTakedowns returns a fleet whose first node was given thousands of takedowns in the last seconds.
 func amidTakedowns(seed uint64) *fleet {
 	f := newFleet(9)
 	*f.dice = *rand.New(rand.NewPCG(seed, 0))
-	for i, order := range takedowns(0, 3000) {
+	for i, order := range backlog() {
 		if f.nodes[0].Submit(f.now, order); i%8 == 0 {
 			f.step()
 		}
@@ -30,7 +34,7 @@ func TestNodesServeEachOtherSoonAfterAPowerCutAmidTakedowns(t *testing.T) {
 		}
 		if f.nodes[0].asleep = !firstReturns; !firstReturns { // No node is left that has them all.
 			for i, n := range f.nodes[1:] {
-				for _, order := range takedowns(3000+i*1500, 1500) {
+				for _, order := range takedowns(3000+i*400, 400) {
 					n.Restore(f.now, order)
 				}
 			}

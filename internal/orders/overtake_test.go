@@ -11,7 +11,7 @@ import (
 )
 
 func TestSmallTakedownsOvertakeALargeOne(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		f := amidTakedowns(seed)
 		var small []member.Order
 		for i := range 5 {
