@@ -31,7 +31,7 @@ const (
 	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
 	smallestConfig = 12
 	// With so many configurations in doubt, one more is added only to keep puts going. At maxInDoubt none is.
-	manyInDoubt, maxInDoubt = 8, quorum.MaxActive / 4
+	manyInDoubt, maxInDoubt = 6, quorum.MaxActive / 4
 )
 
 // A piece is partitions on which the leader and all its followers each have one vote.
@@ -189,7 +189,25 @@ func (p piece) hasRoom(gone quorum.WriteOffs) bool {
 	const spare = 3
 	_, final := piece{votes: p.votes[:max(1, len(p.votes)-spare)]}.tally().Recorded()
 	present := slices.DeleteFunc(voters, func(m quorum.Member) bool { return !current.Includes(m) })
-	return len(h.Active) < maxInDoubt && (!final || 3*len(present) < 2*len(current.Members))
+	return len(h.Active) < maxInDoubt && (!final || 3*len(present) < 2*len(current.Members) || p.thinOnACampus())
+}
+
+// thinOnACampus reports whether two more deaths on one campus would stop puts. Once two campuses have restarted,
+// each needs a quorum by itself, and so does the opening of a successor: after those deaths it would be too late.
+func (p piece) thinOnACampus() bool {
+	current := p.history().Current()
+	members := slices.DeleteFunc(quorum.Voters(p.votes[1:]), func(m quorum.Member) bool { return !current.Includes(m) })
+	byCampus := map[peer.Campus][]quorum.Member{}
+	for _, m := range members {
+		if byCampus[m.Campus] = append(byCampus[m.Campus], m); len(byCampus[m.Campus]) != 2 {
+			continue
+		}
+		left := slices.DeleteFunc(slices.Clone(p.votes), func(v quorum.Vote) bool { return slices.Contains(byCampus[m.Campus], v.Member) })
+		if recorded, _ := (piece{votes: left}).tally().Recorded(); !recorded {
+			return true
+		}
+	}
+	return false
 }
 
 // inLine has a proposal continue the line of the configurations that it replaces, if it can. Else it starts its own.

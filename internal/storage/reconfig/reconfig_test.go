@@ -177,3 +177,26 @@ func TestALeaderInDoubtLooksForAMemberOnceAMinute(t *testing.T) {
 		}
 	}
 }
+
+// Both campuses have restarted, so each needs seven by itself. The last voters are newcomers, whose loss costs nothing.
+func TestAListInMuchDoubtIsReplacedBeforeOneCampusLosesItsQuorum(t *testing.T) {
+	all := members(28)
+	for i := range all {
+		all[i].Campus %= 2
+	}
+	h := quorum.Found(config(1, true, all[:24]))
+	for epoch := range uint32(manyInDoubt - 1) {
+		h = h.With(config(epoch+2, true, all[:24]))
+	}
+	for dead, want := range map[int]bool{3: false, 4: true, 5: true} {
+		var p piece
+		for i, m := range all {
+			if m.Incarnation += 1000; m.Campus == 0 || i/2 >= dead {
+				p.votes = append(p.votes, quorum.Vote{Member: m, History: h})
+			}
+		}
+		if got := p.hasRoom(nil); got != want {
+			t.Errorf("with %d of one campus's 12 dead, room is %t", dead, got)
+		}
+	}
+}
