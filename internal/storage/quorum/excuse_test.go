@@ -44,13 +44,13 @@ func (w *world) noteBackings(write int, t *Tally, proposal Config, gone WriteOff
 
 // excuseFor looks at a key's voters, then at those who opened the configuration that recorded it, and so on back.
 // A write that several configurations took needs an excuse in each.
-func (w *world) excuseFor(write int) (e excuse) {
+func (w *world) excuseFor(write int, read []Vote) (e excuse) {
 	for _, b := range w.backings {
 		if b.write != write {
 			continue
 		}
-		if e = w.excuseOf(b); e == inexcusable {
-			e = w.excuseFor(writeOf(b.in.ConfigID))
+		if e = w.excuseOf(b, read); e == inexcusable {
+			e = w.excuseFor(writeOf(b.in.ConfigID), read)
 		}
 		if e == inexcusable {
 			break
@@ -59,9 +59,16 @@ func (w *world) excuseFor(write int) (e excuse) {
 	return e
 }
 
-// excuseOf tests whether one side went on without a quorum. The read is then on the other: had a voter heard of the
-// write, it would have had its keys, or waited for them.
-func (w *world) excuseOf(b backing) excuse {
+// excuseOf tests whether one side went on without a quorum, another lives, and the read is on that other.
+func (w *world) excuseOf(b backing, read []Vote) excuse {
+	knowsOfWrite := func(v Vote) bool {
+		return slices.ContainsFunc(v.History.Active, func(c Config) bool { return c.Open && writeOf(c.ConfigID) == b.write })
+	}
+	hasASide := func(m Member) bool { // it lives on, or has handed off to a rival that may
+		return slices.ContainsFunc(w.runs, func(r run) bool {
+			return r.actsFor(m) && (!r.stopped || r.left.has(writeOf(b.in.ConfigID)) && !r.took.has(b.write))
+		})
+	}
 	isClone := func(taker Member) bool { // of a member that runs on, and never heard of the write
 		return slices.ContainsFunc(w.runs, func(r run) bool {
 			return slices.ContainsFunc(b.in.Members, func(m Member) bool { return r.actsFor(m) && taker.HeirOf(m) }) &&
@@ -72,11 +79,11 @@ func (w *world) excuseOf(b backing) excuse {
 		return slices.ContainsFunc(b.takers, func(taker Member) bool { return taker.actsFor(m) && !isClone(taker) })
 	})
 	switch {
-	case rest.len() >= b.in.Quorum() && len(b.byOrder) == 0:
+	case slices.ContainsFunc(read, knowsOfWrite):
 		return inexcusable
-	case len(b.byOrder) > 0:
+	case slices.ContainsFunc(b.byOrder, hasASide):
 		return sideByOrder
-	case naiveMargin(b.in) == 0 && slices.ContainsFunc(b.takers, isClone):
+	case rest.len() < b.in.Quorum() && naiveMargin(b.in) == 0 && slices.ContainsFunc(b.takers, isClone):
 		return sideByClone
 	}
 	return inexcusable

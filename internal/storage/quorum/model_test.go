@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"math/bits"
 	"runtime/debug"
 	"slices"
@@ -63,6 +64,17 @@ func inTurn(steps ...func(*world)) func(*world) {
 	}
 }
 
+// inFormat3 is the same network as the last release ran it. Reads must bear what it wrote.
+func (b bounds) inFormat3() bounds {
+	start := b.start
+	b.start = func(w *world) {
+		if w.useFormat3(); start != nil {
+			start(w)
+		}
+	}
+	return b
+}
+
 var networks = map[string]bounds{
 	"founder":    {"XYYY", 1, nil, allowance{proposals: 1, clones: 1}},
 	"move":       {"YYYY", 3, nil, allowance{proposals: 1, earlyReads: 2}},
@@ -114,6 +126,7 @@ func (s state) successors(visit func(state)) {
 			continue
 		}
 		ballots := tally(r.ballots)
+		ballots.lone = s.format3
 		canvassing := r.leads() && !ballots.MayOpen(r.proposal.ConfigID, s.gone)
 		for j, other := range s.runs {
 			if other.stopped {
@@ -352,7 +365,7 @@ func (s state) check(f *findings, mustRecover bool) error {
 		}
 	}
 	if s.keys > 0 {
-		denials(tally(s.read), s.runs, func([]Vote) { f.excused[s.excuseFor(0)]++ })
+		denials(tally(s.read), s.runs, func(read []Vote) { f.excused[s.excuseFor(0, read)]++ })
 	}
 	if f.excused[inexcusable] > 0 {
 		return errWrong404
@@ -368,7 +381,13 @@ const statesPerNetwork = 25_000
 
 func TestEveryStateOfSmallNetworks(t *testing.T) {
 	t.Parallel()
+	all := maps.Clone(networks)
 	for name, b := range networks {
+		if !strings.ContainsRune(b.campuses, restoring) {
+			all[name+" in format 3"] = b.inFormat3()
+		}
+	}
+	for name, b := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, err := b.search("", effort(statesPerNetwork))
@@ -379,6 +398,7 @@ func TestEveryStateOfSmallNetworks(t *testing.T) {
 	}
 }
 
+// These networks are so small that a write to two of three would hide some of the mistakes. The walks find them without format 3.
 func TestTheSearchNoticesMistakes(t *testing.T) {
 	t.Parallel()
 	for m, network := range map[mistake]string{
@@ -387,7 +407,7 @@ func TestTheSearchNoticesMistakes(t *testing.T) {
 	} {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
-			f, err := networks[network].search(m, 100_000)
+			f, err := networks[network].inFormat3().search(m, 100_000)
 			if t.Logf("%d states, %d steps", f.states, f.depth+1); err == nil || errors.Is(err, errWrong404) != m.unsafe() {
 				t.Fatalf("got %v", err)
 			}

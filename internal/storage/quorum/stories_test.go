@@ -42,7 +42,7 @@ func (w *world) talk(runs ...int) {
 func (w *world) mustNotDeny(t *testing.T) {
 	t.Helper()
 	if w.keys > 0 {
-		denials(Tally{}, w.runs, func([]Vote) { t.Fatalf("%v, with the excuse %q", errWrong404, w.excuseFor(0)) })
+		denials(Tally{}, w.runs, func(read []Vote) { t.Fatalf("%v, with the excuse %q", errWrong404, w.excuseFor(0, read)) })
 	}
 }
 
@@ -174,7 +174,8 @@ func TestAWriteOffCannotKnowWhatTheDeadHadAgreedTo(t *testing.T) {
 	}
 	proposing(3, 7, 8)(w)
 	w.elect(3)
-	w.mustPut(t, 3)
+	w.talk(3, 7)
+	w.mustPut(t, 3, 7)
 	w.mustDenyWith(t, sideByOrder)
 }
 
@@ -197,6 +198,37 @@ func TestAWriteOffCannotKnowItEvenWithAFullMargin(t *testing.T) {
 	w.mustDenyWith(t, sideByOrder)
 }
 
+// The write-off of the dead stands for no more than their word. It is no blanket excuse for what comes after.
+func TestAChangeThatAWriteOffConfirmedExcusesNothingByItself(t *testing.T) {
+	w := newWorld("YYYYYY", 4, "")
+	for dead := range ring.ID(3) {
+		w.writeOff(dead)
+	}
+	proposing(3, 4, 5)(w)
+	w.elect(3, 4)
+	w.talk(3, 4)
+	w.mustPut(t, 3, 4)
+	if e := w.excuseFor(0, nil); e != inexcusable {
+		t.Errorf("any 404 would have the excuse %q", e)
+	}
+}
+
+// The written off live on beyond a cut. That excuses a 404 on their side, and none on the side of the put.
+func TestTwoLiveSidesExcuseNothingOnTheSideOfThePut(t *testing.T) {
+	w := newWorld("YYYYYY", 4, "")
+	for cutOff := range ring.ID(3) {
+		w.name(cutOff)
+	}
+	proposing(3, 4, 5)(w)
+	w.elect(3, 4)
+	w.talk(3, 4, 5)
+	w.mustPut(t, 3, 4)
+	w.mustDenyWith(t, sideByOrder)
+	if e := w.excuseFor(0, []Vote{w.runs[0].Vote, w.runs[5].Vote}); e != inexcusable {
+		t.Errorf("a 404 that has heard from the put's side would have the excuse %q", e)
+	}
+}
+
 // To the living this is a power cut that killed two machines, and their write-off must end that doubt.
 // Had the two lived and answered, they would have known nothing either. So it leaves a gap.
 func TestAWriteOffCannotTellARollbackFromAPowerCut(t *testing.T) {
@@ -217,7 +249,7 @@ func TestAWriteOffCannotTellARollbackFromAPowerCut(t *testing.T) {
 func (w *world) mustDenyWith(t *testing.T, want excuse) {
 	t.Helper()
 	found := map[excuse]bool{}
-	denials(Tally{}, w.runs, func([]Vote) { found[w.excuseFor(0)] = true })
+	denials(Tally{}, w.runs, func(read []Vote) { found[w.excuseFor(0, read)] = true })
 	if len(found) != 1 || !found[want] {
 		t.Errorf("the denials have the excuses %v", found)
 	}

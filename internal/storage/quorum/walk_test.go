@@ -185,7 +185,7 @@ func (w *walk) readSome(group []int) error {
 		w.notFound++
 		for key := range w.keys {
 			if w.readable.has(key) && !t.Gaps().Any() {
-				w.excused[w.excuseFor(key)]++
+				w.excused[w.excuseFor(key, w.read)]++
 			}
 		}
 		if w.read = nil; w.excused[inexcusable] > 0 {

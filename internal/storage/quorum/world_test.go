@@ -13,6 +13,7 @@ import (
 // crash is among its histories: a node that has crashed is one that takes no more steps.
 type world struct {
 	mistake  mistake
+	format3  bool   // writers take one of three members, as they did under data format 3
 	campuses string // a letter for each node
 	runs     []run
 	gone     WriteOffs
@@ -89,6 +90,8 @@ func newWorld(campuses string, members int, m mistake) *world {
 	return w
 }
 
+func (w *world) useFormat3() { w.format3 = true }
+
 func (w *world) copy() *world {
 	c := *w
 	c.runs = slices.Clone(w.runs)
@@ -99,8 +102,6 @@ func (w *world) copy() *world {
 func plus[T any](list []T, more T) []T { return append(slices.Clip(list), more) }
 
 func tally(votes []Vote) (t Tally) {
-	// Data format 3 let one of three write. Reads bear that, unless that one is rolled back.
-	t.lone = !slices.ContainsFunc(votes, func(v Vote) bool { return v.Campus == restoring })
 	for _, v := range votes {
 		t.Add(v)
 	}
@@ -109,6 +110,7 @@ func tally(votes []Vote) (t Tally) {
 
 func (w *world) writersTally(votes []Vote) *Tally {
 	t := tally(votes)
+	t.lone = w.format3
 	for i := range t.History.Active {
 		t.History.Active[i].Marginless = w.mistake == noMargin
 	}
