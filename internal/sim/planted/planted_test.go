@@ -73,7 +73,11 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 			if fault != "" {
 				batch = 1
 			}
-			caught := regexp.MustCompile(fmt.Sprintf(`"%s" broken.*`, c.breaks))
+			verdict := `seed \d+:`
+			if batch == 1 { // one seed alone tells its story, and ends with the program's error
+				verdict = `sim\.exe: error:`
+			}
+			caught := regexp.MustCompile(fmt.Sprintf(`(?m)^%s "%s" broken at .*`, verdict, c.breaks))
 			for first := 1; first <= seeds; first += batch {
 				if fault != "" && !storm.Has(uint64(first), fault) {
 					continue
