@@ -11,9 +11,18 @@ Two live sides need a write that had no quorum, and not just an order and a cut.
 (`internal/sim/whole/gap.go`). Hearsay goes with the disk, guests are witnesses, and the last gets are made where the blob is not.
 There are two more faults: every keeper is rolled back, and the operator vouches rashly. So every seed tells a new story.
 
-The model lets one keeper of three write, as data format 3 did, only off the campus that is rolled back. The program takes two of three.
+Trials count late answers, and judge neglected repair up to 300 machines. Only overloaded fleets answer late, which is a known issue.
 
-**Still open.** Trials judge neither late answers nor neglected repair. The two kinds of needless gap that [storms miss](../docs/storms.md#what-is-excused) are left to stories.
+**It made some tests weaker,** as an independent check found. They are strict again:
+
+- The model let one keeper of three write unless a voter was on the campus that is rolled back, which was neither release's rule. It now takes two of three,
+  and searches the small networks a second time by the rule of data format 3.
+- It excused any 404 behind a change that a write-off had confirmed. Now one of those written off must live on, or have handed off to a rival,
+  and nobody who answered may know of the change. `TestAChangeThatAWriteOffConfirmedExcusesNothingByItself` is back.
+- No gap was judged beside a rogue, or above 1,000 machines. The first is now judged in full, and the second needs at least a write-off or a restart.
+- A planted bug counted as caught on any mention of the promise. It takes the simulator's verdict again.
+
+**Still open.** Above 1,000 machines a gap is not traced to the key's own lists. The two kinds of needless gap that [storms miss](../docs/storms.md#what-is-excused) are left to stories.
 
 **Tests.** `denial_test.go` hands the judge each 404 that once had an excuse, and gaps that nothing explains. `internal/sim/planted` has three more bugs
 for storms to catch: no witness is heeded, no restart leaves a gap, and every restart does. 4448 has no test of its own.

@@ -57,6 +57,8 @@ const (
 	usualBlobSize = 2_000_000
 	// inTime is the wait that promise T1 allows a get.
 	inTime = 2 * time.Second
+	// mostWatched is the largest fleet whose repair is judged, since that samples every path.
+	mostWatched = 300
 	// lastAnswer is when every call must have been answered.
 	lastAnswer = 15 * time.Second
 )
@@ -78,12 +80,16 @@ func (t Trial) Run(config Config, out io.Writer) error {
 	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
 	f.begin("cold start")
 	f.WatchUpkeep(f.noteMinute)
+	if f.Nodes <= mostWatched {
+		f.WatchRepair()
+	}
 	t.play(f)
 	f.judgeUpkeep()
 	for _, excuse := range slices.Sorted(maps.Keys(f.Excused)) {
 		f.say("  %d excused, %s", f.Excused[excuse], excuse)
 		f.require(excuse == whole.AllCopiesDestroyed, "no false 404 is excusable here")
 	}
+	f.judge(f.Late == 0, "no call goes unanswered for 10 s: %d did", f.Late)
 	f.require(f.Broken == nil, "every answer is right")
 	missed := 0
 	for _, v := range f.verdicts {

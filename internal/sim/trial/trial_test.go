@@ -16,6 +16,7 @@ var notYetMet = regexp.MustCompile(strings.Join([]string{
 	`^prices .*B/s in any minute: a split`,
 	`^busy-hosts .*are in time: (a crowd|a fifth lost|it returns|a split|healed)`,
 	`^busy-uplinks .*(one ring.*: (it returns|healed)|are in time)`,
+	`^(busy-hosts|busy-uplinks|floods) .*goes unanswered`, // see TestAnOverloadedNodeAnswersWithinTenSeconds
 	`^ample-hosts .*the calm's work.*: (a crowd|a fifth lost|it returns|a split|healed)`,
 }, "|"))
 

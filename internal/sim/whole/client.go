@@ -69,7 +69,10 @@ func (m *Machine) call(verb string, b *Blob, done func(Answer)) (answer func(Ans
 	w, p, began, answered := m.w, m.Process, m.w.now, false
 	w.clientsUntil = w.now + clientsLinger
 	w.After(limit+timeFor(b.Size, crawlRate), func() {
-		if !answered && w.Punctual && !p.dead && !p.paused && p.resumedAt < began {
+		if answered || p.dead || p.paused || p.resumedAt >= began {
+			return
+		}
+		if w.Late++; w.Punctual {
 			w.Break(AnswerInTime, "%v has not answered the %s of %v after %v", m, verb, b, w.now-began)
 		}
 	})

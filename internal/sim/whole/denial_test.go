@@ -597,6 +597,11 @@ func TestAGapIsCondemnedThatNothingExplains(t *testing.T) {
 		}
 	}
 	restartAll := func(s *scene) { s.reboot(s.labs, untouched) }
+	enlarge := func(s *scene) {
+		for range smallFleet {
+			s.Add(Spec{})
+		}
+	}
 	for _, c := range []struct {
 		name      string
 		campuses  int
@@ -605,6 +610,10 @@ func TestAGapIsCondemnedThatNothingExplains(t *testing.T) {
 		explained bool
 	}{
 		{"two written off", 3, writeOff(2), env.ErrGapAfterWriteOff, false},
+		{"two written off, and one rogue", 3, func(s *scene) { writeOff(2)(s); s.labs[0].Conduct = Sabotages }, env.ErrGapAfterWriteOff, false},
+		{"no write-off in a large fleet", 3, enlarge, env.ErrGapAfterWriteOff, false},
+		{"no restart in a large fleet", 3, enlarge, env.ErrGapAfterRestart, false},
+		{"a quorum written off in a large fleet", 3, func(s *scene) { enlarge(s); writeOff(7)(s) }, env.ErrGapAfterWriteOff, true},
 		{"a quorum written off", 3, writeOff(7), env.ErrGapAfterWriteOff, true},
 		{"a restart taken for a write-off", 1, restartAll, env.ErrGapAfterWriteOff, false},
 		{"the only campus restarts", 1, restartAll, env.ErrGapAfterRestart, true},

@@ -14,7 +14,10 @@ import (
 
 // judgeGap is told of each get that ends in a gap. One of that kind must have arisen in the key's own list or its fallback.
 func (w *World) judgeGap(get *inquiry, err error) {
-	if !w.keepsPast() || slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Conduct != Honest }) {
+	if !w.keepsPast() {
+		if !w.mayHaveAGap(err) {
+			w.Break(NoNeedlessGap, "%v said of %v, though nothing in the whole fleet explains it: %v", get.asker.m, get.blob, err)
+		}
 		return
 	}
 	arose := w.writeOffLeftAGap
@@ -27,6 +30,14 @@ func (w *World) judgeGap(get *inquiry, err error) {
 		}
 		w.Break(NoNeedlessGap, "%v said of %v, though nothing that befell its keepers explains it: %v", get.asker.m, get.blob, err)
 	}
+}
+
+// mayHaveAGap is all that can be said without the lists' past: a gap needs a write-off, or a restart.
+func (w *World) mayHaveAGap(err error) bool {
+	if errors.Is(err, env.ErrGapAfterRestart) {
+		return w.restarted || len(w.rollbacks) > 0
+	}
+	return slices.ContainsFunc(w.orders, func(o *order) bool { return len(o.gone)+len(o.called) > 0 })
 }
 
 // GapMayLast reports whether err tells of a gap that need not have ended, with everybody in reach: one of a write-off,

@@ -47,6 +47,7 @@ func (b *Breach) Error() string {
 type Verdict struct {
 	Broken  *Breach // the first, at which the world stops
 	Excused map[Excuse]int
+	Late    int // calls that were not answered in time
 }
 
 // Break stops the world.

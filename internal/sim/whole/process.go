@@ -69,6 +69,7 @@ func (m *Machine) Start() {
 	w := m.w
 	p := &Process{m: m, startedAt: w.now, seen: life{}, shown: map[*Machine]time.Duration{}, confirmedAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
+	w.restarted = w.restarted || m.lastRun != nil
 	m.Process, m.lastRun = p, p
 	if w.keepsPast() {
 		m.runs = append(m.runs, p)

@@ -53,6 +53,7 @@ type World struct {
 	cuts      []*cut // in force
 	healed    []*cut
 	founded   bool
+	restarted bool // some machine has
 	orders    []*order
 	rollbacks []*rollback
 	histories []historyEntry
