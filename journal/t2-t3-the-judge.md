@@ -16,7 +16,8 @@ Trials count late answers, and judge neglected repair up to 300 machines. Only o
 **It made some tests weaker,** as an independent check found. They are strict again:
 
 - The model let one keeper of three write unless a voter was on the campus that is rolled back, which was neither release's rule. It now takes two of three,
-  and searches the small networks a second time by the rule of data format 3.
+  and searches a second time by the rule of data format 3, rollbacks included.
+  An emptied disk that inherits leaves a gap there, so the search for that mistake empties two disks of four.
 - It excused any 404 behind a change that a write-off had confirmed. Now one of those written off must live on, or have handed off to a rival,
   and nobody who answered may know of the change. `TestAChangeThatAWriteOffConfirmedExcusesNothingByItself` is back.
 - No gap was judged beside a rogue, or above 1,000 machines. The first is now judged in full, and the second needs at least a write-off or a restart.

@@ -88,6 +88,7 @@ var networks = map[string]bounds{
 	"spread":     {"XXAB", 4, cloning(0, 1), allowance{proposals: 1}},
 	"spread off": {"XXABC", 4, inTurn(cloning(0, 1), proposing(5, 6, 4)), allowance{writeOffs: 1}},
 	"emptied":    {"YYY", 3, nil, allowance{proposals: 1, emptied: 1}},
+	"two empty":  {"ABCD", 4, nil, allowance{emptied: 2}},
 	"rivals":     {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 3)), allowance{}},
 	"write-off":  {"YYYYY", 3, proposing(3, 4, 2), allowance{writeOffs: 1}},
 	"late rival": {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 0)), allowance{forgets: 1, proposals: 1}},
@@ -383,9 +384,7 @@ func TestEveryStateOfSmallNetworks(t *testing.T) {
 	t.Parallel()
 	all := maps.Clone(networks)
 	for name, b := range networks {
-		if !strings.ContainsRune(b.campuses, restoring) {
-			all[name+" in format 3"] = b.inFormat3()
-		}
+		all[name+" in format 3"] = b.inFormat3()
 	}
 	for name, b := range all {
 		t.Run(name, func(t *testing.T) {
@@ -403,7 +402,7 @@ func TestTheSearchNoticesMistakes(t *testing.T) {
 	t.Parallel()
 	for m, network := range map[mistake]string{
 		mergeWithoutKeys: "move", openAtOnce: "move", heirsAsMembers: "two clones", noCampuses: "two clones",
-		emptiedAsHeir: "emptied", forgetUntold: "forget",
+		emptiedAsHeir: "two empty", forgetUntold: "forget",
 	} {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()

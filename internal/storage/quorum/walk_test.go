@@ -289,6 +289,20 @@ func TestRandomWalks(t *testing.T) {
 	}
 }
 
+// One of three members could write to a configuration of data format 3, and that one may be rolled back.
+func TestRandomWalksInFormat3(t *testing.T) {
+	t.Parallel()
+	totals := &walkTotals{excused: map[excuse]int{}}
+	for seed := range uint64(effort(2000)) {
+		w := newWalk(seed, MinMembers, "", totals)
+		w.useFormat3()
+		w.backups = [][]run{slices.Clone(w.runs)}
+		if err := w.run(100); err != nil {
+			t.Fatalf("seed %d, %v", seed, err)
+		}
+	}
+}
+
 func TestTheWalksNoticeMistakes(t *testing.T) {
 	t.Parallel()
 	for _, m := range []mistake{mergeWithoutKeys, openAtOnce, heirsAsMembers, noCampuses, emptiedAsHeir, noMinEpoch} {

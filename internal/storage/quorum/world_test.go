@@ -90,7 +90,15 @@ func newWorld(campuses string, members int, m mistake) *world {
 	return w
 }
 
-func (w *world) useFormat3() { w.format3 = true }
+// useFormat3 is for a new world. All its configurations are legacy ones.
+func (w *world) useFormat3() {
+	w.format3 = true
+	first := w.runs[0].History.Current()
+	first.Legacy = true
+	for i := range w.runs {
+		w.runs[i].History = Found(first)
+	}
+}
 
 func (w *world) copy() *world {
 	c := *w
@@ -152,7 +160,7 @@ func (w *world) propose(i int, members []Member, rank uint32) {
 	if rank%2 == 0 { // a leader may start a line whenever it likes
 		id.Line = id.Nonce
 	}
-	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce}, nil
+	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce, Legacy: w.format3}, nil
 	r.learn(History{Active: []Config{r.proposal}})
 }
 
