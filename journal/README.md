@@ -69,3 +69,107 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [editions.md](editions.md) | Names that open without a quorum, never go back, and withstand a flood. |
 | [witnesses.md](witnesses.md) | Why two keepers sign each note, besides its author. |
 | [orders.md](orders.md), [upgrade.md](upgrade.md) | Revocation and takedown; rolling upgrades. |
+
+## Bugs
+
+One file for each bug: how it showed, who found it, its cause, the fix and the test. Letters and numbers are those of an independent review of 7103b56:
+L for losses, W wrong answers, H hangs and outages, S security, B other broken promises and T tests. The rest were found later.
+
+- [L1: a takedown erased blobs that nobody had named](l1-takedown-erases-others.md)
+- [A read-only store served nothing, and was then drained of nothing](l2-read-only-disk.md)
+- [L3: a campus's dead machines counted as asleep](l3-dead-campus-asleep.md)
+- [L4: repair over a slow link timed out all at once](l4-repair-on-a-slow-link.md)
+- [L5: `publish` succeeded on rotten copies](l5-publish-on-rotten-copies.md)
+- [L6: a refused edition overruled a confirmed one](l6-refused-edition.md)
+- [L7: copies on hung volumes counted as live](l7-dead-volumes.md)
+- [L8: copies that were counted on old hearsay](l8-copies-counted-on-hearsay.md)
+- [Three small ways to lose a copy](l9-store-mishaps.md)
+- [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
+- [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)
+- [L11: a node destroyed the files in its `--data`](l11-foreign-data-folder.md)
+- [L12: `fetch` overwrote a user's changes, and did not sync](l12-fetch-overwrites-changes.md)
+- [L12: `get -o` tore the file that it was to replace](l12-get-tears-a-file.md)
+- [L12: `authority issue` overwrote a credential](l12-issue-overwrites.md)
+- [L12: a file that shrank during `publish` was published short](l12-publish-of-a-changing-file.md)
+- [W1: a write-off turned a doubt into a false 404](w1-write-off-404.md)
+- [W2: an old write-off started a history afresh](w2-replayed-write-off.md)
+- [W3: a witness in reach was not heard](w3-a-witness-in-reach.md)
+- [W4: the data folder of another network](w4-another-networks-folder.md)
+- [W5: a large file could not be read by its sum while absent keys were in doubt](w5-sums-in-doubt.md)
+- [W6: an acknowledged Git LFS object got 404](w6-not-found-after-a-push.md)
+- [W7: a new member published the old member's record](w7-old-members-record.md)
+- [W8: a revocation's date hid a course, and a takedown did not end an edition](w8-revocations-and-editions.md)
+- [W9: `fetch` and `ls` said *not found* while in doubt](w9-commands-deny-a-path.md)
+- [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
+- [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
+- [W10: a wrong `--api` said "not found"](w10-api-with-a-path.md)
+- [W10: a note was taken under a key that was not a note's](w10-note-under-any-key.md)
+- [W10: `rclone sync` kept a changed file of the same size](w10-rclone-keeps-a-changed-file.md)
+- [W10: a stale edition was called confirmed for two seconds](w10-stale-name.md)
+- [W11: one campus's old disks gave false 404s](w11-one-campus-restored.md)
+- [W12: a lone witness that is no keeper was missed](w12-a-lone-witness.md)
+- [W13: one rogue keeper and a cut give a 404 (open)](w13-a-rogue-keeper-and-a-cut.md)
+- [W13: a title was claimed again behind a cut, and a fast clock misordered editions](w13-titles-and-clocks.md)
+- [H1: orders that never reached all nodes](h1-orders-never-agree.md)
+- [H2: a newcomer, and a revocation, behind thousands of takedowns](h2-orders-behind-takedowns.md)
+- [H3: any local login could fill a node's memory, or pin its spool](h3-clients-fill-memory.md)
+- [H4: a full send buffer stopped the node](h4-full-send-buffer.md)
+- [H5: the Debian package's service could not start](h5-debian-service.md)
+- [H5: a restored authority renewed nobody](h5-restored-authority.md)
+- [H5: the manual's write-off was refused after every disk was emptied](h5-write-off-after-reimaging.md)
+- [H6: a renewal could end a good certificate](h6-renewal-by-a-reset-clock.md)
+- [H6: one write-off that was dated ahead disabled all later ones](h6-write-off-dated-ahead.md)
+- [H7: three ways in which lists of keepers froze](h7-lists-that-froze.md)
+- [H8: a drain that never ended](h8-drain-never-ends.md)
+- [H9: a hung disk kept a node from stopping, and cut a body short](h9-hung-disk.md)
+- [H9: a large put, `/files/` and the commands answered late, or never](h9-late-answers.md)
+- [H9: naming a course was answered late, or never](h9-naming-calls.md)
+- [H10: no descriptors, and folders that were deleted](h10-descriptors-and-deleted-folders.md)
+- [S1: a reader that saved up a cost](s1-banked-cost.md)
+- [S2: `publish` followed a link that was swapped in](s2-publish-follows-a-link.md)
+- [S3: a publisher that stopped the repair of anybody's blob](s3-false-holders.md)
+- [S4: false hints blocked a file's sum](s4-false-hints.md)
+- [S4: a publisher could block any course's name](s4-second-claim.md)
+- [S5: a publisher that filled the key indexes, or kept a holder hashing](s5-full-indexes-and-endless-hashing.md)
+- [S6: a hidden order, and tickets that outlived an order](s6-hidden-orders-and-old-tickets.md)
+- [B1: two rings for more than 40 rounds](b1-two-rings.md)
+- [B2, in part: lists of laptops changed without room to](b2-laptops-change-lists-too-often.md)
+- [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
+- [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
+- [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
+- [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
+- [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
+- [Verdicts of the check of the promises, seed 101](check-seed-101.md)
+- [Two machines that called each other at once never met](crossing-calls.md)
+- [Nodes that were deaf behind thousands of takedowns](deaf-behind-takedowns.md)
+- [A drain never ended on a guest, or with a journal that fails](drain-of-a-guest.md)
+- [`drain` does not end on a volume that has turned read-only](drain-of-a-read-only-volume.md)
+- [When every keeper rested, a new reader got nothing](every-keeper-rests.md)
+- [`fetch` could not follow an edition that changed what a name is](fetch-cannot-follow-an-edition.md)
+- [Two data folders that no longer started](folders-that-did-not-start.md)
+- [The founder was asked again too late](founder-asked-too-late.md)
+- [A node whose disk is full opens no new edition by name (open)](full-disk-and-names.md)
+- [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
+- [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
+- [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
+- [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
+- [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
+- [In a gap the web page could not name a new course](naming-in-a-gap.md)
+- [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
+- [B2 to B5, S7 and T4: shown, and not fixed](open-under-load.md)
+- [A woken node served its own copy of a blob that was taken down](own-copy-after-a-takedown.md)
+- [A published page could not load its own modules or fonts](pages-and-their-modules.md)
+- [Behind a proxy, `Host: localhost` needed no token](proxy-clients-need-no-token.md)
+- [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
+- [A redirect turned a write into a read, which passed for success](redirect-passes-for-a-write.md)
+- [A renewal overwrote a newer credential](renewal-overwrites-a-credential.md)
+- [A running node never used the `--join` list of a renewal](renewed-join-list.md)
+- [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
+- [A title stayed blocked after its claim was taken down](squatters-title.md)
+- [A takedown went ahead in doubt](takedown-in-doubt.md)
+- [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
+- [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
+- [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
+- [The two situations in which a 404 can still be false](two-situations.md)
+- [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
+- [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)

@@ -8,3 +8,5 @@ which is longer than the first put waits for the founder's relief. If the founde
 **Fix.** A leader asks the founder again without that pause. It costs a few more reports in a network's first seconds.
 
 **Left.** 2 of the 200 seeds still end with absent keys in doubt, as they did before that shift. Puts work there. Those are not traced.
+
+Found by a simulated story, played on many seeds while H7 was being fixed.

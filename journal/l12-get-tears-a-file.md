@@ -9,3 +9,5 @@
 **Cost.** One sync. The new file is the user's own, and other hard links keep the old bytes.
 
 **Test.** `TestAGetThatCannotWriteLeavesTheOldFile` in `cmd/driftwood`.
+
+Found while L12 was being fixed, and also by an independent check of the clients.

@@ -12,3 +12,5 @@ just when the processors had nothing to spare, although its body was already on 
 54 to 72 gets a second are in time, where the failing seeds had 45 to 51 (simulated).
 
 **Cost.** Under congestion a get whose one source dies waits for the transfer to stall before it asks another. Not measured.
+
+Found by the trial `floods`, while H1 was being fixed.

@@ -320,6 +320,9 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return false // the changes that wait become one
 	case c.Epoch <= l.refusedEpoch && since >= quietPeriod: // no sooner, for a liar can bring that about
 		return true
+	case !l.Role.Stable && len(c.Members) == peer.WindowSize && dead < deadMembers && !restarted && l.outgrownAt == 0 && l.doubting+l.refusing == 0 &&
+		!l.affords(now, roundsPerChange*len(l.followers)):
+		return false // nothing waits for this change, so it can wait for room
 	case len(c.Members) < largeConfig || since > driftLimit:
 		return dead+added > 0
 	case l.Role.Stable && (dead > 0 || len(next.Members) > len(c.Members)): // lab machines seldom die, and after a power cut each that is missing counts
