@@ -404,3 +404,12 @@ func (s *storm) mustKnowGap(want bool) {
 		}
 	}
 }
+
+// These three were four, and lost one. They look just like three that lost their one recorder, and were given another.
+func TestAHarmlessWriteOffFromBeforeTheUpgradeLeavesNoGap(t *testing.T) {
+	known.Issue(t, "has a gap: true")
+	campuses(t, []int{1, 1, 1}, func(t *testing.T, s *storm) {
+		s.upgradeAfter(1)
+		s.mustKnowGap(false)
+	})
+}
