@@ -15,3 +15,7 @@ the node knows as much as one that never stopped. For the same reason it waits o
 
 **Cost.** A holder that is catching up answers one round trip later, or up to 0.75 s when few partners have every order, and tells them 16 bits of the key. It may take a copy of a blob that is down,
 and erases it when it has the order. No format or message changes.
+
+**What it left open.** A further independent check found that when six or seven labs of nine return together, they serve some of the parts that were taken down meanwhile: from 1 get in 296 to 155 in 449.
+A node takes the word of partners that are behind too, if no other answers in 0.75 s. The worst run was too fast for that, and was not traced. 7103b56 is no better, and to undo the fix would stop puts again.
+`TestNodesThatReturnTogetherServeNothingThatWasTakenDown` is marked as expected to fail. Not yet tried: asking first the partners that are known to have every order.

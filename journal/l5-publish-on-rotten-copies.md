@@ -11,3 +11,9 @@ Found by an independent review of 7103b56.
 No format or protocol changes.
 
 **Test.** `TestPublishingAgainMendsCopiesThatHaveRotted` in `internal/course/publish`.
+
+**The case had a race of its own.** `republish-trusts-rotten-copies` lists a blob's files and then opens them. A holder now deletes its rotten copy in between, and on one seed of three the script crashed before its verdict.
+A file that has gone is no sound copy, so a copy of the script was mended thus:
+
+    -    return [n for n, f in files_of(key).items() if hashlib.sha256(open(f, "rb").read()).hexdigest() == key]
+    +    return [n for n, f in files_of(key).items() if sh("sha256sum " + f).stdout.startswith(key)]

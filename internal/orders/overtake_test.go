@@ -35,3 +35,33 @@ func TestThousandsOfTakedownsReachEveryNodeInSeconds(t *testing.T) {
 		t.Errorf("15 seconds after the last takedown the nodes have %v of them", f.counts())
 	}
 }
+
+func TestNodesThatReturnTogetherServeNothingThatWasTakenDown(t *testing.T) {
+	known.Issue(t, "would serve a blob that is down")
+	f := newFleet(20)
+	away := f.nodes[2:]
+	for _, n := range away {
+		n.asleep = true
+	}
+	var keys []blob.Key
+	for i := range 1000 {
+		keys = append(keys, blob.KeyOf([]byte{byte(i), byte(i >> 8)}))
+		f.nodes[0].Submit(f.now, f.sign(member.TakedownOf(keys[i])))
+		f.step()
+	}
+	f.run(time.Minute)
+	for _, n := range away {
+		n.asleep = false
+		n.start(false)
+	}
+	for range 20 * time.Second / step {
+		f.step()
+		for _, n := range away {
+			for _, key := range keys[:200] {
+				if n.InformedOf(f.now, key) && !slices.ContainsFunc(n.obeyed, func(o member.Order) bool { return o.Key() == key }) {
+					t.Fatalf("node %v would serve a blob that is down", n.id)
+				}
+			}
+		}
+	}
+}
