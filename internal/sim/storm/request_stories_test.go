@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -156,4 +157,26 @@ func TestAGetFindsALikelyHolderThatTheRecordDoesNotName(t *testing.T) {
 		})
 	}
 	s.Run(10 * time.Second)
+}
+
+func TestEightPutsAtOnceAreTakenOverASlowUplink(t *testing.T) {
+	known.Issue(t, `\d+ of 8 puts are refused`)
+	s := story(t, shape{Size: 4, Campuses: 3, AlwaysOn: 1})
+	s.Run(time.Minute)
+	publisher := s.Add(whole.Spec{Guest: true}, s.Machines[:3]...)
+	publisher.LimitUpload(250_000)
+	publisher.Start()
+	s.Run(15 * time.Second)
+	s.Punctual = false // as above
+	refused := 0
+	for range 8 {
+		publisher.Put(s.NewBlob(2<<20), func(a whole.Answer) {
+			if a.Err != nil {
+				refused++
+			}
+		})
+	}
+	if s.Run(5 * time.Minute); refused > 0 {
+		t.Errorf("%d of 8 puts are refused", refused)
+	}
 }
