@@ -175,3 +175,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
 - [A vouch that is given as a cut heals can leave its gap (open)](a-vouch-as-a-cut-heals.md)
 - [Many puts at once over a slow uplink are all refused (open)](many-puts-on-a-slow-uplink.md)
+- [Verdicts of the check of the promises, seed 102](check-seed-102.md)
