@@ -30,7 +30,8 @@ import (
 
 type nodeCommand struct {
 	nodeSettings
-	// JSON tells a script which ports the node took; there is no gain to measure. It is off because the log tells people. No journal entry covers it.
+	// JSON tells a script which ports the node took; there is no gain to measure. It is off because the log tells people.
+	// Turn it on in a script that gives port 0. No journal entry covers it.
 	JSON bool `help:"Once listening, print the id and addresses as JSON."`
 
 	// These two are turned on by programs that start nodes, such as `driftwood dev`: its page can then kill nodes, and none outlives it.
