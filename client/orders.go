@@ -33,6 +33,7 @@ type Roll struct {
 	Restored  []uint32 `json:"restored"`  // those that a witness has shown to be on an old disk
 	Present   []string `json:"present"`   // the ids of those that answered, with the disks by which the others know them
 	Replaced  []string `json:"replaced"`  // the ids of those that answered with another disk, or a failing one
+	Silent    []string `json:"silent"`    // the ids of the keepers, and of those whom they wait for, that did not answer
 	Lacking   bool     `json:"lacking"`   // some keeper has no history of keys that it keeps
 	Next      uint16   `json:"next"`      // where the next page begins, or zero after the last
 }

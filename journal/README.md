@@ -173,6 +173,6 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
-- [A vouch that is given as a cut heals can leave its gap (open)](a-vouch-as-a-cut-heals.md)
+- [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [Many puts at once over a slow uplink are all refused (open)](many-puts-on-a-slow-uplink.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)

@@ -1,8 +1,14 @@
-# A vouch that is given as a cut heals can leave its gap (open)
+# A vouch that was given behind a cut left its gap, and did not say so
 
-**How it shows.** In storm 2000666 at bac5b18 (simulated), a campus of two loses power, and two tiny islands follow. The operator vouches as the calm begins, and 78 s later absent keys still get the 503 of a restart's gap.
-No answer is wrong. Found by a sweep of 800 fresh seeds.
+Found by a sweep of 800 fresh seeds.
 
-**Cause.** Not traced. A vouch names the runs that answer its roll call, so the likely cause is a restarted keeper that was not yet in reach. No fix has been tried.
+**How it showed.** In storm 2000666 at bac5b18 (simulated), absent keys still got the 503 of a restart's gap 78 s after the last vouch.
 
-**Test.** `TestOneVouchEndsTheGapOfStorm2000666`, which is marked as expected to fail. It needs a story that does not depend on its seed.
+**Cause.** Traced at a62d44f. Eleven cuts were in force, and the two vouches after the last power cut reached 17 and 3 machines of 70. A vouch names the runs that answer its roll call.
+It cannot cover more: to a machine beyond the cut, it looks just like a vouch from before its restart, which must not count. But the command said that it covered "the restarts so far", and the storms' judge took it at its word.
+
+**Fix.** A page of the roll lists who was asked or sought in vain. The command names those, and says to vouch again once they are in reach. The storms' operator does so, and the judge demands as before that the gap then ends.
+
+**Cost.** One more field in `GET /v1/roll` and in the command's JSON. Keepers far from the node's place on the ring, in a large network that is cut, may be missed without being named.
+
+**Tests.** `TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap` in `internal/sim/storm` replaces the test that was bound to that seed. `TestAVouchNamesTheKeepersThatDidNotAnswer` is the command's.

@@ -112,3 +112,15 @@ func TestAWriteOffNamesNobodyWhoAnswers(t *testing.T) {
 	defer node.Close()
 	m.expect(0, silent+"\n"+emptied+"\nNode", "authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", node.Listener.Addr().String())
 }
+
+// One keeper answered on another page of the roll, and one on none.
+func TestAVouchNamesTheKeepersThatDidNotAnswer(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 0), t}
+	silent, late := ring.ID(1).String(), ring.ID(2).String()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.Roll{Present: []string{late}, Silent: []string{silent, late, silent}})
+	}))
+	defer node.Close()
+	m.expect(0, "in reach: "+silent+"\n", "authority", "vouch", m.AuthorityDir(), "--no-disk-was-restored", "--api", node.Listener.Addr().String())
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood/client"
@@ -25,6 +26,7 @@ func (vouchCommand) Help() string {
 	return `Machines cannot tell a power cut from a restore of old disks. Where one campus's restarted machines could
 have recorded a key by themselves, that leaves a gap: a key that nobody knows gets 503 in place of 404,
 and course names are not "confirmed". This ends that gap. It covers the restarts so far, and no later one.
+It names the keepers that do not answer: if those are only cut off, vouch again once they are in reach.
 It does not end the gap that a write-off leaves.
 
 If a disk was restored, do not vouch: blobs that were put since its image would wrongly be "not found".
@@ -65,10 +67,17 @@ func (c vouchCommand) Run(ctx context.Context) error {
 	if slices.ContainsFunc(roll.Unvouched, restored) {
 		fmt.Fprintln(os.Stderr, "A witness has shown that some machine did start from an old disk. It is not vouched for, and a gap that rests on it stays.")
 	}
-	if c.JSON {
-		return printJSON(map[string]any{"vouched": len(runs), "node": status.ID})
+	silent := slices.DeleteFunc(append([]string{}, roll.Silent...), func(id string) bool {
+		return slices.Contains(roll.Present, id) || slices.Contains(roll.Replaced, id)
+	})
+	slices.Sort(silent)
+	if silent = slices.Compact(silent); len(silent) > 0 {
+		fmt.Fprintf(os.Stderr, "These keepers did not answer, so their restarts may not be covered. Vouch again once they are in reach: %s\n", strings.Join(silent, " "))
 	}
-	_, err = fmt.Printf("Node %s has the order that vouches for the restarts so far, and is passing it on.\n", status.ID)
+	if c.JSON {
+		return printJSON(map[string]any{"vouched": len(runs), "silent": silent, "node": status.ID})
+	}
+	_, err = fmt.Printf("Node %s has the order that vouches for the restarts so far of the machines in reach, and is passing it on.\n", status.ID)
 	return err
 }
 
@@ -79,6 +88,7 @@ func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err e
 		page, err := client.Retry(ctx, patience, func() (client.Roll, error) { return node.CallRoll(ctx, from) })
 		roll.Running, roll.Lacking = union(roll.Running, page.Running), roll.Lacking || page.Lacking
 		roll.Present, roll.Replaced = append(roll.Present, page.Present...), append(roll.Replaced, page.Replaced...)
+		roll.Silent = append(roll.Silent, page.Silent...)
 		roll.Unvouched, roll.Restored = append(roll.Unvouched, page.Unvouched...), append(roll.Restored, page.Restored...)
 		if err != nil || page.Next <= from {
 			return roll, err

@@ -413,11 +413,3 @@ func TestAHarmlessWriteOffFromBeforeTheUpgradeLeavesNoGap(t *testing.T) {
 		s.mustKnowGap(false)
 	})
 }
-
-// It holds on to one seed, so a change of protocol can make it pass and mend nothing. Trace it at bac5b18.
-func TestOneVouchEndsTheGapOfStorm2000666(t *testing.T) {
-	known.Issue(t, "lies in a gap: its keepers have restarted")
-	if broken := Run(2000666, nil).Broken; broken != nil {
-		t.Error(broken)
-	}
-}

@@ -16,6 +16,8 @@ type order struct {
 	issued          time.Time
 	called, vouched []uint32 // runs
 
+	cutShort bool // a vouch that some running machine was out of reach of
+
 	givenTo *Machine
 	at      time.Duration
 }
@@ -57,13 +59,29 @@ func (p *Process) WriteOff(gone []ring.ID) {
 func (p *Process) Vouch() {
 	p.m.w.Tell("the operator vouches at %v", p.m)
 	roll := p.callRoll()
-	p.give(&order{vouched: slices.DeleteFunc(slices.Concat(roll.Running, roll.Unvouched), func(run uint32) bool { return slices.Contains(roll.Restored, run) })})
+	p.give(&order{
+		vouched:  slices.DeleteFunc(slices.Concat(roll.Running, roll.Unvouched), func(run uint32) bool { return slices.Contains(roll.Restored, run) }),
+		cutShort: slices.ContainsFunc(p.m.w.Machines, func(m *Machine) bool { return m.Process != nil && !p.reaches(m) }),
+	})
+}
+
+// LastVouchWasCutShort reports whether the operator was told to vouch again, since some machines were out of reach.
+func (w *World) LastVouchWasCutShort() (was bool) {
+	for _, o := range w.orders {
+		if len(o.vouched) > 0 {
+			was = o.cutShort
+		}
+	}
+	return was
+}
+
+func (p *Process) reaches(m *Machine) bool {
+	return m.Running() && !m.w.severed(m, p.m) && !m.w.severed(p.m, m)
 }
 
 // callRoll has every node in reach answer at once.
 func (p *Process) callRoll() (roll reconfig.Roll) {
-	w := p.m.w
-	for _, m := range w.Select(func(m *Machine) bool { return m.Running() && !w.severed(m, p.m) && !w.severed(p.m, m) }) {
+	for _, m := range p.m.w.Select(p.reaches) {
 		roll = roll.With(m.Process.Storage.Roll())
 	}
 	return roll

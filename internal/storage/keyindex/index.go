@@ -41,6 +41,8 @@ type Index struct {
 	Serial uint32
 	// Vouched is the operator's word on restarts. No history here has a gap that it lifts.
 	Vouched quorum.Vouched
+	// CrowdedOut is for the roll call.
+	CrowdedOut CrowdedOut
 	// Banned, if set, reports whether a key has been taken down.
 	Banned func(blob.Key) bool
 
@@ -226,6 +228,7 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 		s.History.Gaps = s.History.Gaps.Without(x.Vouched)
 		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")
 		if !s.Equal(run.Value) {
+			x.CrowdedOut.note(x.log, run.Value.History.Gaps.Without(x.Vouched), s.History.Gaps)
 			x.log.Append(stateEntry(wal.History, run.Span, s))
 			x.states.Set(run.Span, s)
 			x.Revision++
@@ -289,6 +292,8 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 		x.identity.read(r)
 	case wal.Brought:
 		x.brought.restore(r)
+	case wal.CrowdedOut:
+		x.CrowdedOut.add(r.U32())
 	case wal.Records:
 		var records Records
 		records.Read(r)
@@ -320,6 +325,9 @@ func (x *Index) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, fou
 func (x *Index) Snapshot(emit func(wire.Writer)) {
 	emit(x.identity.entry())
 	x.brought.snapshot(emit)
+	for _, run := range x.CrowdedOut.Without(x.Vouched) {
+		emit(crowdedOutEntry(run))
+	}
 	for _, run := range x.states.In(partition.Everything) {
 		emit(stateEntry(wal.History, run.Span, run.Value))
 	}

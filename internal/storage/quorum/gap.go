@@ -20,7 +20,7 @@ type Gaps struct {
 type Restart struct{ Epoch, Incarnation uint32 }
 
 // maxRestarts is more than one configuration has members. Only the latest are kept, since whoever vouches for those
-// means the earlier ones too. A node that was away may bring those back, and they then take another vouch.
+// means the earlier ones too. A node that was away may bring those back, so each node remembers them for the roll call.
 const maxRestarts = 32
 
 // Any reports whether there is a gap.

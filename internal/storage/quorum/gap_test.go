@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
@@ -70,18 +69,5 @@ func TestOneHeirAmongThreeLeavesAGapOnlyInALegacyConfiguration(t *testing.T) {
 		if h = heir.Inherit(); len(h.Active) != 1 || h.Gaps.Any() != legacy {
 			t.Errorf("legacy: %v, and the history is %+v", legacy, h)
 		}
-	}
-}
-
-// A machine was off for some nights, and has marks that the others had dropped by the time of the vouch.
-func TestAVouchCoversTheMarksOfAMachineThatWasAway(t *testing.T) {
-	known.Issue(t, "the gap is back")
-	away := afterRestart(oneCampus(24), 100, 0)
-	h, vouched := afterRestart(afterRestart(away, 200, 0), 300, 0), Vouched{}
-	for _, run := range h.Unvouched(nil) {
-		vouched[run] = true
-	}
-	if h.Gaps.Without(vouched).Merge(away.Gaps).Without(vouched).Any() {
-		t.Error("the gap is back")
 	}
 }

@@ -63,7 +63,9 @@ func (r *Reconfigurer) Roll() Roll {
 	for _, run := range r.Index.In(partition.Everything) {
 		m.Unvouched = append(m.Unvouched, run.Value.History.Unvouched(r.Index.Vouched)...)
 	}
-	return m.With(Roll{})
+	m = m.With(Roll{})
+	earlier := r.Index.CrowdedOut.Without(r.Index.Vouched) // those that do not fit are left for the next call
+	return m.With(Roll{Unvouched: earlier[:min(len(earlier), max(0, maxRoll-len(m.Unvouched)))]})
 }
 
 // answer is what one node says to a roll call.
@@ -111,6 +113,7 @@ type RollPage struct {
 	Roll
 	// Of the nodes that answered, Present have the disks that the histories know them by, and Replaced have not.
 	Present, Replaced []ring.ID
+	Silent            []ring.ID    // were asked or sought in vain
 	Next              partition.ID // where the next page begins, or zero after the last
 }
 
@@ -196,6 +199,7 @@ func (c *rollCall) end(now peer.Time) {
 			page.Present = append(page.Present, id)
 		}
 	}
+	page.Silent = slices.DeleteFunc(slices.Clone(c.asked), func(id ring.ID) bool { _, answered := c.disks[id]; return answered })
 	c.done = nil
 	done(now, page)
 }

@@ -30,6 +30,8 @@ const (
 	Brought
 	// Scrubbed belongs to package repair.
 	Scrubbed
+	// CrowdedOut belongs to package keyindex.
+	CrowdedOut
 
 	kinds
 )

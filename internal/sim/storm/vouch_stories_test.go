@@ -1,0 +1,53 @@
+package storm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/reconfig"
+)
+
+// Storm 2000666. To those beyond the cut, such a vouch looks like one from before their restart, so it must not cover them.
+func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
+	campuses(t, []int{6, 6}, func(t *testing.T, s *storm) {
+		desk, others := s.Machines[0].Process, s.Machines[1:]
+		s.isolate(s.Machines[:1], 50*time.Second)
+		s.restartAtOnce(others)
+		waiting := 1
+		desk.Do(func(now peer.Time) {
+			desk.Storage.CallRoll(now, 0, func(_ peer.Time, page reconfig.RollPage) {
+				if waiting--; !slices.Equal(slices.Sorted(slices.Values(page.Silent)), slices.Sorted(slices.Values(idsOf(others)))) {
+					t.Errorf("the operator is told that %v did not answer", page.Silent)
+				}
+			})
+		})
+		s.awaitAnswers(&waiting)
+		desk.Vouch()
+		s.Run(serviceTime)
+		s.mustAnswerAbsent(env.ErrGapAfterRestart)
+		s.vouch()
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// It has marks that the others have had to drop from their histories by the time of the vouch.
+func TestAVouchCoversTheMarksOfAMachineThatWasAway(t *testing.T) {
+	campuses(t, []int{12}, func(t *testing.T, s *storm) {
+		away, rest := s.Machines[11], s.Machines[:11]
+		s.restartAtOnce(s.Machines)
+		away.Kill()
+		s.Run(20 * time.Second)
+		for range 5 {
+			s.restartAtOnce(rest)
+		}
+		s.vouch()
+		s.mustAnswerAbsent(env.ErrNotFound)
+		each([]*whole.Machine{away}, start)
+		s.Run(40 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
