@@ -10,3 +10,5 @@ A first try put that header on the download, where git-lfs 3.3 ignores it. A pro
 **Cost.** git-lfs may wait longer than it need, but never over three times as long as the proof has run. A large lie is read to its end, as far as its parts differ. No format or protocol changes.
 
 **Test.** `TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes` in `internal/gateway/lfs`.
+
+**Replaced.** The batch now waits for its proofs, and breaks its silence meanwhile ([why](lfs-offers-what-it-lacks.md)). The test counts the silence between flushes, where it counted that of the whole call, and also demands the offer.

@@ -18,3 +18,16 @@ A second independent check found one more way, which is open too: prune trusts t
 
 **A bug in the fix.** A second independent check found that `git lfs pull` now failed on a slow link, and in any passing doubt: the look-up downloaded small objects, and one that was late was refused for good.
 The keepers are now asked, which moves no bytes. An object in doubt gets the whole batch a 429, five times, and only then an error of its own. `TestOnlyWhatIsStoredIsOffered` demands that.
+
+## The two that were left
+
+**A false hint** is no longer believed: the batch has every large object hashed before it offers it. Its answer begins with a space every two seconds, so git-lfs does not hang up.
+That replaces the guess at a `Retry-After` ([long proofs](lfs-long-proofs.md)). `TestAFalseHintIsNotOffered` shows it.
+
+**A refused upload.** The network cannot tell its copy from the last one of a sound object: repair records both. To demand three copies of every object would fail each pull that follows a crash.
+But the node that refused the upload knows, and it is the one that prune asks. It notes each upload in `editions/uploads/` before it begins, and strikes it out on the acknowledgement.
+An object that is still noted is offered only with three copies. `TestWhatARefusedUploadLeftIsOfferedOnlyWithThreeCopies` shows it. A prune through another node is still open.
+
+The count of an object's doubts also starts afresh once it has been found. `TestEachDoubtOfAnObjectHoldsUpItsBatch` shows that. An independent check of the fix had read that in the code.
+
+**Cost,** reckoned. No object of a batch arrives before all its large ones are hashed, and those that the cache cannot hold together cross the network twice. A prune reads each large object once. An upload syncs one more folder.

@@ -32,9 +32,10 @@ const (
 	headway = 64 << 10
 	// After such a part, the next one may take as long as that one would at this many bytes a second.
 	slowRate = 64 << 10
-	// The first parts come slowly, beside those read ahead. So a proof is guessed to take at most this multiple of its time so far.
-	furthestGuess = 4
 )
+
+// ErrProofsBusy says that a file's proof must wait for its turn.
+var ErrProofsBusy = fmt.Errorf("%w: too many other files are being checked against their sums", client.ErrRetryLater)
 
 // provenFile is a file whose bytes have been seen to have its sum.
 type provenFile struct {
@@ -57,7 +58,6 @@ type proof struct {
 	cancel    context.CancelFunc
 	waiters   int
 	busyUntil time.Time
-	ends      time.Time // at its pace so far
 }
 
 func newProofs() *proofs {
@@ -92,7 +92,7 @@ func (l *Library) awaitProof(ctx context.Context, author ring.ID, file manifest.
 	}
 	p, shared := l.joinProof(ctx, author, file)
 	if p == nil {
-		return provenFile{}, false, fmt.Errorf("%w: too many other files are being checked against their sums", client.ErrRetryLater)
+		return provenFile{}, false, ErrProofsBusy
 	}
 	defer l.proofs.leave(file, p)
 	select {
@@ -150,18 +150,6 @@ func (ps *proofs) busyUntil(sum blob.Key) (until time.Time) {
 	return until
 }
 
-// TimeLeft guesses when the first of the proofs of a sum will end. It is zero if none is making headway.
-func (l *Library) TimeLeft(sum blob.Key) (left time.Duration) {
-	l.proofs.mu.Lock()
-	defer l.proofs.mu.Unlock()
-	for file, p := range l.proofs.running {
-		if own := time.Until(p.ends); file.Sum == sum && own > 0 && time.Now().Before(p.busyUntil.Add(l.patience)) && (left == 0 || own < left) {
-			left = own
-		}
-	}
-	return left
-}
-
 // forget lets another cut of the same bytes take the place of a file that cannot be read.
 func (ps *proofs) forget(file manifest.Entry) {
 	if proven, ok := ps.proven.Get(file.Sum); ok && proven.Key == file.Key {
@@ -173,7 +161,6 @@ func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (prov
 	reader := l.NewReader(ctx, file)
 	defer reader.Close()
 	sum, seen, buffer := sha256.New(), map[blob.Key]bool{}, make([]byte, 32<<10)
-	began := time.Now()
 	n, err := io.ReadFull(reader, buffer[:min(file.Size, headSize)])
 	proven := provenFile{file, file.Size <= blob.MaxSize && manifest.Is(buffer[:n])}
 	for ; err == nil; n, err = reader.Read(buffer) {
@@ -182,7 +169,6 @@ func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (prov
 			seen[part.Key] = true
 			l.proofs.mu.Lock()
 			p.busyUntil = time.Now().Add(time.Duration(part.Size) * time.Second / slowRate)
-			p.ends = began.Add(time.Duration(float64(time.Since(began)) * min(float64(file.Size)/float64(part.End()), furthestGuess)))
 			l.proofs.mu.Unlock()
 		}
 	}

@@ -3,6 +3,7 @@ package course
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -10,31 +11,47 @@ import (
 	"driftwood/internal/ring"
 )
 
+// safeCopies is how many a put is acknowledged with.
+const safeCopies = 3
+
 // CheckStored returns nil if the network has a file with this sha256sum, without reading a large one. So of a file
-// that was cut it has only a publisher's word. size says no more than where to look first.
-func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) error {
+// that was cut it may have only a publisher's word, and is then not sure. size says no more than where to look first.
+func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (sure bool, _ error) {
 	if err := l.checkKey(ctx, sum); err != nil {
-		return err
+		return false, err
 	}
 	if _, ok := l.proofs.proven.Get(sum); ok {
-		return nil
+		return true, nil
 	}
-	first, second := l.checkBlob, l.checkHinted
-	if size > manifest.MaxPartSize {
+	first, second, isLarge := l.checkBlob, l.checkHinted, size > manifest.MaxPartSize
+	if isLarge {
 		first, second = second, first
 	}
-	verdict := first(ctx, sum, size)
+	verdict := first(ctx, sum)
 	if verdict == nil {
+		return !isLarge, nil
+	}
+	if err := second(ctx, sum); err == nil || errors.Is(verdict, client.ErrNotFound) {
+		return isLarge, err
+	}
+	return false, verdict
+}
+
+// CheckSafe returns nil if what leads to a file, its one blob or a hint, has as many copies as an acknowledged put.
+func (l *Library) CheckSafe(ctx context.Context, sum blob.Key) error {
+	if copies, _ := l.store.Copies(ctx, sum); copies >= safeCopies {
 		return nil
 	}
-	if err := second(ctx, sum, size); err == nil || errors.Is(verdict, client.ErrNotFound) {
-		return err
+	for _, hint := range ListAuthors(ctx, l.store, hintLabel(sum)).Keys {
+		if copies, _ := l.store.Copies(ctx, hint); copies >= safeCopies {
+			return nil
+		}
 	}
-	return verdict
+	return fmt.Errorf("%w: the upload of %s was refused, and it has too few copies: push it again", client.ErrRetryLater, sum)
 }
 
 // checkBlob asks the keepers, which moves no bytes. If they cannot tell, the blob may yet be in this node's cache.
-func (l *Library) checkBlob(ctx context.Context, key blob.Key, _ int64) error {
+func (l *Library) checkBlob(ctx context.Context, key blob.Key) error {
 	if copies, err := l.store.Copies(ctx, key); copies > 0 || errors.Is(err, client.ErrNotFound) {
 		return err
 	}
@@ -42,7 +59,7 @@ func (l *Library) checkBlob(ctx context.Context, key blob.Key, _ int64) error {
 	return err
 }
 
-func (l *Library) checkHinted(ctx context.Context, sum blob.Key, _ int64) error {
+func (l *Library) checkHinted(ctx context.Context, sum blob.Key) error {
 	_, err := l.tryHints(ctx, sum, func(ctx context.Context, _ ring.ID, file manifest.Entry) (provenFile, error) {
 		_, err := l.outerParts(ctx, file)
 		return provenFile{}, err

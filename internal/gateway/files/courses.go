@@ -32,6 +32,7 @@ const roomPerEntry = 1 << 10
 type Courses struct {
 	Store   course.Store
 	Library *course.Library
+	Dir     string // where a gateway may keep a folder of its own
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted
@@ -42,7 +43,7 @@ type Courses struct {
 func NewCourses(config names.Config) *Courses {
 	store := course.Patient(config.Store, patience)
 	return &Courses{
-		Store: store, Library: course.NewLibrary(store), registry: names.New(config),
+		Store: store, Library: course.NewLibrary(store), Dir: config.Dir, registry: names.New(config),
 		uploads: semaphore.NewWeighted(uploadRoom), window: course.NewSharedWindow(),
 	}
 }

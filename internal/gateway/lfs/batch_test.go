@@ -1,14 +1,19 @@
 package lfs_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/publish"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/gateway/lfs"
 	"driftwood/internal/known"
@@ -56,7 +61,6 @@ func TestOnlyWhatIsStoredIsOffered(t *testing.T) {
 }
 
 func TestAFalseHintIsNotOffered(t *testing.T) {
-	known.Issue(t, "it is offered")
 	g, data := filestest.Start(t, lfs.Register), coursetest.Random(1, 5<<20)
 	course.PostHint(t.Context(), g.Store, g.Store.AddFile(data, make([]byte, 3<<20), make([]byte, 2<<20)))
 	if strings.Contains(askAbout(g, "download", data).Text, "href") {
@@ -73,7 +77,55 @@ func TestAnObjectThatIsStoredIsNotAskedFor(t *testing.T) {
 	}
 }
 
-// A pull must get an object's last copy, and its batch looks just like that of a prune.
+func TestWhatARefusedUploadLeftIsOfferedOnlyWithThreeCopies(t *testing.T) {
+	for _, data := range [][]byte{[]byte("small"), coursetest.Random(1, 5<<20)} {
+		dir := t.TempDir()
+		inDir := func(server *api.Server, courses *files.Courses) {
+			courses.Dir = dir
+			lfs.Register(server, courses)
+		}
+		g := filestest.Start(t, inDir)
+		g.Store.Before(func(coursetest.Call) error { return client.ErrForbidden })
+		g.Do("PUT", "/lfs/objects/"+client.KeyOf(data), string(data))
+
+		g = filestest.Start(t, inDir) // a restart
+		if _, err := publish.Object(t.Context(), g.Store, blob.KeyOf(data), bytes.NewReader(data)); err != nil {
+			t.Fatal(err)
+		}
+		lead := append(course.ListAuthors(t.Context(), g.Store, "sha256/"+client.KeyOf(data)).Keys, blob.KeyOf(data))[0]
+		isOffered := func(copies int) bool {
+			g.Store.SetCopies(lead, copies)
+			return strings.Contains(askAbout(g, "download", data).Text, "href")
+		}
+		if isOffered(2) || !isOffered(3) {
+			t.Errorf("of %d bytes: it must be offered with three copies, and not with two", len(data))
+		}
+		if g.Do("PUT", "/lfs/objects/"+client.KeyOf(data), string(data)); !isOffered(1) {
+			t.Errorf("of %d bytes: its last copy is not offered once it has been acknowledged", len(data))
+		}
+	}
+}
+
+func TestEachDoubtOfAnObjectHoldsUpItsBatch(t *testing.T) {
+	g, objects := filestest.Start(t, lfs.Register), [][]byte{[]byte("sound"), []byte("now and then in doubt")}
+	g.Store.Add(objects[0])
+	key := g.Store.Add(objects[1])
+	for range 7 {
+		g.Store.Before(func(call coursetest.Call) error {
+			if call.Key == key {
+				return fmt.Errorf("no quorum")
+			}
+			return nil
+		})
+		if got := askAbout(g, "download", objects...); got.StatusCode != http.StatusTooManyRequests {
+			t.Fatalf("in a new doubt: %d %s", got.StatusCode, got.Text)
+		}
+		g.Store.Before(nil)
+		askAbout(g, "download", objects...)
+	}
+}
+
+// The upload went through another node. A pull must get an object's last copy, and its batch looks just like that of a prune.
 func TestPruneIsNotOfferedTheOneCopyOfARefusedUpload(t *testing.T) {
 	known.Issue(t, "it is offered")
 	g, data := filestest.Start(t, lfs.Register), []byte("small")

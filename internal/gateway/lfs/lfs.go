@@ -5,13 +5,11 @@
 package lfs
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,6 +21,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/memo"
 	"driftwood/internal/course/publish"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 )
@@ -35,23 +34,26 @@ const (
 	maxChecks = 64
 	// maxDoubts leaves git-lfs some of its tries for the rest of a batch, if an object in it is lost.
 	maxDoubts = 5
-	// git-lfs hangs up after 30 s of silence, and tries eight times more. So its next batch is told when a long proof should end.
-	maxSilence, longestPause = 25 * time.Second, time.Hour
+	// git-lfs hangs up after 30 s of silence. An answer that waits for proofs sends a space at each heartbeat.
+	maxSilence, heartbeat = 25 * time.Second, 2 * time.Second
+	// maxProofs is how many objects of a batch are hashed at once, and proofTries how often one may be out of reach.
+	maxProofs, proofTries = 4, 3
 )
 
 var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being looked for, or checked against its sum")
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{courses, memo.New[blob.Key, int](maxObjects, 5*time.Minute)}
+	g := gateway{courses, memo.New[blob.Key, int](maxObjects, 5*time.Minute), openUnsettled(courses.Dir)}
 	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(g.batch))) // a download begins with it too
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
 }
 
 type gateway struct {
-	courses *files.Courses
-	doubts  *memo.Table[blob.Key, int] // how many batches an object has held up
+	courses   *files.Courses
+	doubts    *memo.Table[blob.Key, int] // how many batches an object has held up
+	unsettled *unsettled
 }
 
 type batchMessage struct {
@@ -65,6 +67,12 @@ type object struct {
 	Size    int64             `json:"size"`
 	Actions map[string]action `json:"actions,omitempty"`
 	Error   *refusal          `json:"error,omitempty"`
+
+	isHearsay bool // only a hint says that it is stored
+}
+
+func (o *object) refuse(err error) {
+	o.Actions, o.Error = nil, &refusal{client.StatusOf(err), err.Error()}
 }
 
 type action struct {
@@ -109,12 +117,12 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 		if err := g.refuseAbsent(r.Context(), objects); err != nil {
 			return err
 		}
-		if left := g.timeLeft(objects); left > maxSilence && isGitLFS(r) {
-			w.Header().Set("Retry-After", strconv.Itoa(int(min(left, longestPause).Seconds())))
-			return errTooSlow
-		}
 	}
-	write(w, http.StatusOK, batchMessage{HashAlgo: "sha256", Objects: objects})
+	w.Header().Set("Content-Type", mediaType)
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold the heartbeats back
+	due.Met(r.Context())
+	withHeartbeat(w, func() { g.refuseFalse(r.Context(), objects) })
+	_ = json.NewEncoder(w).Encode(batchMessage{HashAlgo: "sha256", Objects: objects}) // it fails only if the client has left
 	return nil
 }
 
@@ -130,8 +138,14 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 	for i, o := range objects {
 		if oid, err := blob.ParseKey(o.OID); err == nil {
 			checks.Go(func() error {
-				if err := g.courses.Library.CheckStored(ctx, oid, o.Size); err != nil {
-					objects[i].Actions, objects[i].Error = nil, &refusal{client.StatusOf(err), err.Error()}
+				sure, err := g.courses.Library.CheckStored(ctx, oid, o.Size)
+				if err == nil && g.unsettled.has(oid) {
+					err = g.courses.Library.CheckSafe(ctx, oid)
+				}
+				if objects[i].isHearsay = err == nil && !sure; err == nil {
+					g.doubts.Forget(oid)
+				} else {
+					objects[i].refuse(err)
 					if client.StatusOf(err) == http.StatusServiceUnavailable && !errors.Is(err, client.ErrGap) {
 						times, _ := g.doubts.Get(oid)
 						if doubts.Add(1); times < maxDoubts {
@@ -151,15 +165,52 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 	return nil
 }
 
-// timeLeft guesses how long it is until any of the objects can be sent, if all are being checked against their sums.
-func (g gateway) timeLeft(objects []object) (least time.Duration) {
+// refuseFalse takes back the offer of each object whose hints do not lead to its bytes.
+func (g gateway) refuseFalse(ctx context.Context, objects []object) {
+	var proofs errgroup.Group
+	proofs.SetLimit(maxProofs)
 	for i, o := range objects {
-		oid, _ := blob.ParseKey(o.OID)
-		if left := g.courses.Library.TimeLeft(oid); i == 0 || left < least {
-			least = left
+		if oid, _ := blob.ParseKey(o.OID); o.isHearsay {
+			proofs.Go(func() error {
+				if err := g.prove(ctx, oid); err != nil {
+					objects[i].refuse(err)
+				}
+				return nil
+			})
 		}
 	}
-	return least
+	_ = proofs.Wait() // none fails
+}
+
+// prove tries again by itself, since it is too late to have git-lfs do so.
+func (g gateway) prove(ctx context.Context, oid blob.Key) (err error) {
+	for tries := 0; ctx.Err() == nil; time.Sleep(heartbeat) {
+		if _, err = g.courses.Library.OpenBytes(ctx, oid); !errors.Is(err, course.ErrProofsBusy) {
+			tries++
+		}
+		if tries == proofTries || !errors.Is(err, client.ErrRetryLater) {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// withHeartbeat begins a JSON answer with spaces for as long as work takes.
+func withHeartbeat(w http.ResponseWriter, work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(heartbeat):
+			_, _ = io.WriteString(w, " ") // a client that has left ends the work through its context
+			_ = http.NewResponseController(w).Flush()
+		}
+	}
 }
 
 func isGitLFS(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "git-lfs/") }
@@ -174,7 +225,12 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer done()
+	wasUnsettled := g.unsettled.has(oid)
+	g.unsettled.add(oid)
 	_, err = publish.Object(ctx, g.courses.Store, oid, api.Upload(w, r))
+	if err == nil || !wasUnsettled && errors.Is(err, course.ErrWrongSum) {
+		g.unsettled.remove(oid)
+	}
 	if errors.Is(err, course.ErrWrongSum) {
 		return api.Errorf(client.ErrWrongHash, "the bytes sent are not the object %s", oid)
 	}
@@ -209,16 +265,12 @@ func answer(call api.Func) http.Handler {
 		status := client.StatusOf(err)
 		if status == http.StatusServiceUnavailable {
 			status = http.StatusTooManyRequests // the status for which git-lfs heeds Retry-After
-			w.Header().Set("Retry-After", cmp.Or(w.Header().Get("Retry-After"), "2"))
+			w.Header().Set("Retry-After", "2")
 		}
-		write(w, status, refusal{Message: err.Error()})
+		w.Header().Set("Content-Type", mediaType)
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(refusal{Message: err.Error()}) // it fails only if the client has left
 	})
-}
-
-func write(w http.ResponseWriter, status int, message any) {
-	w.Header().Set("Content-Type", mediaType)
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(message) // it fails only if the client has left
 }
 
 // actionFor hands the client's token back with the link, since git-lfs would not send it there.

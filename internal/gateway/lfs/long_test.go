@@ -19,6 +19,20 @@ import (
 	"driftwood/internal/gateway/lfs"
 )
 
+// listener hears only what is flushed.
+type listener struct {
+	*httptest.ResponseRecorder
+	t     *testing.T
+	heard time.Time
+}
+
+func (l *listener) Flush() {
+	if silence := time.Since(l.heard); silence > 30*time.Second {
+		l.t.Fatalf("silent for %v of simulated time", silence)
+	}
+	l.heard = time.Now()
+}
+
 // git-lfs hangs up after 30 s of silence, and tries eight times more. Version 3.3 heeds Retry-After only on a batch.
 func TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -42,17 +56,16 @@ func TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes(t *testing.T) {
 			request.RemoteAddr = "127.0.0.1:1"
 			request.Header.Set("User-Agent", "git-lfs/3.3.0")
 			request.Header.Set("Range", "bytes=0-9")
-			answer, began := httptest.NewRecorder(), time.Now()
-			if server.ServeHTTP(answer, request); time.Since(began) > 30*time.Second {
-				t.Fatalf("silent for %v of simulated time", time.Since(began))
-			}
-			return answer
+			answer := &listener{httptest.NewRecorder(), t, time.Now()}
+			server.ServeHTTP(answer, request)
+			answer.Flush()
+			return answer.ResponseRecorder
 		}
 		for range 9 {
 			batch := call("POST", "batch", fmt.Sprintf(`{"operation":"download","objects":[{"oid":"%s","size":%d}]}`, file.Sum, file.Size))
 			if seconds, err := strconv.Atoi(batch.Header().Get("Retry-After")); err == nil {
 				time.Sleep(time.Duration(seconds) * time.Second)
-			} else if bytes.Equal(call("GET", file.Sum.String(), "").Body.Bytes(), data[:10]) {
+			} else if strings.Contains(batch.Body.String(), "href") && bytes.Equal(call("GET", file.Sum.String(), "").Body.Bytes(), data[:10]) {
 				return
 			}
 		}
