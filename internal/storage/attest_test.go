@@ -2,6 +2,7 @@ package storage
 
 import (
 	"testing"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/rpc"
@@ -18,11 +19,11 @@ func TestOnlyANodeWithTheLabelsRecordsIsAWitness(t *testing.T) {
 		}
 		return frame
 	}
-	for _, label := range []string{"editions", blob.ExclusivePrefix + "title"} { // of which the founder signs only the first
+	for i, label := range []string{"editions", blob.ExclusivePrefix + "title"} { // of which the founder signs only the first
 		for _, to := range []*host{founder, stranger} {
 			author.env.Calls.Tell(b.now, to.self.Contact, rpc.Attest, rpc.Key(blob.LabelFor(label).FirstKey(author.self.ID)))
 		}
-		if b.run(budget.Call); founder.signed != 1 || stranger.signed != 0 {
+		if b.run([]time.Duration{budget.Beat, budget.Call}[i]); founder.signed != 1 || stranger.signed != 0 {
 			t.Errorf("after %s the founder has signed %d times, and the stranger %d", label, founder.signed, stranger.signed)
 		}
 	}
