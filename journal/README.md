@@ -176,3 +176,5 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [Many puts at once over a slow uplink are all refused (open)](many-puts-on-a-slow-uplink.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
+- [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
+- [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -53,7 +54,23 @@ func serveBlob(w http.ResponseWriter, r *http.Request, key blob.Key, body io.Rea
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Security-Policy", "sandbox")
 	w.Header().Set("ETag", `"`+key.String()+`"`)
-	http.ServeContent(&jsonErrors{ResponseWriter: w, advice: "check the Range and If- headers against the blob's size and key"}, r, "", time.Time{}, body)
+	ServeContent(w, r, body)
+}
+
+// emptySuffix is a range of the last no bytes.
+var emptySuffix = regexp.MustCompile(`([=,])\s*-\s*0+\s*(,|$)`)
+
+// ServeContent is http.ServeContent with refusals in JSON, and without its 206 for a range of no bytes.
+func ServeContent(w http.ResponseWriter, r *http.Request, body io.ReadSeeker) {
+	if ranges := r.Header.Get("Range"); ranges != "" {
+		r = r.Clone(r.Context())
+		if size, err := body.Seek(0, io.SeekEnd); err == nil && size == 0 {
+			r.Header.Del("Range")
+		} else if err == nil {
+			r.Header.Set("Range", emptySuffix.ReplaceAllString(ranges, fmt.Sprintf("${1}%d-${2}", size)))
+		}
+	}
+	http.ServeContent(&jsonErrors{ResponseWriter: w, advice: "check the Range and If- headers against its size and key"}, r, "", time.Time{}, body)
 }
 
 func (s *Server) putBlob(w http.ResponseWriter, r *http.Request, key blob.Key) error {

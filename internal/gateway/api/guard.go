@@ -96,18 +96,29 @@ func isRead(r *http.Request) bool {
 	return slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions, "PROPFIND"}, r.Method)
 }
 
-// ownConnection is the key, in a connection's context, of an *atomic.Bool: it is known to be the own user's.
-type ownConnection struct{}
+// connectionKey is the key of a *connection in its requests' contexts.
+type connectionKey struct{}
+
+type connection struct {
+	net.Conn
+	isOwn atomic.Bool // it is known to be the own user's
+}
+
+// wasReset reports whether the client's port may be another socket's by now.
+func (c *connection) wasReset() bool {
+	_, err := c.Write(nil)
+	return err != nil
+}
 
 // admitChange decides who may act as this node. Of the logins that share a lab machine, only the node's own may.
 func (s *Server) admitChange(r *http.Request) error {
-	known, _ := r.Context().Value(ownConnection{}).(*atomic.Bool)
+	conn, _ := r.Context().Value(connectionKey{}).(*connection)
 	switch {
 	case s.hasToken(r):
 		return nil
 	case isForwarded(r): // the socket is the proxy's
 		return errNeedsToken
-	case known != nil && known.Load():
+	case conn != nil && conn.isOwn.Load():
 		return nil
 	}
 	const remedy = "send the file " + TokenFile + " of the node's data folder as a bearer token (--token)"
@@ -115,10 +126,10 @@ func (s *Server) admitChange(r *http.Request) error {
 	switch {
 	case err != nil:
 		return Errorf(client.ErrUnauthorized, "this node cannot tell which user is calling (%v): %s", err, remedy)
-	case !own:
+	case !own, conn != nil && conn.wasReset(): // in this order, so that the kernel's answer was about this connection
 		return Errorf(client.ErrForbidden, "this node is another user's, so you may only read through it: run a node of your own, or %s", remedy)
-	case known != nil:
-		known.Store(true)
+	case conn != nil:
+		conn.isOwn.Store(true)
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -141,7 +140,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeader}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		ctx = context.WithValue(ctx, seatKey{}, conn.(*impatientConn).seat)
-		return context.WithValue(ctx, ownConnection{}, new(atomic.Bool))
+		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(impatientListener{listener, new(crowd)}) }()

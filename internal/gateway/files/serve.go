@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
@@ -67,7 +66,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		r = r.Clone(r.Context())
 		r.Header.Del("Range")
 	}
-	http.ServeContent(held, r, "", time.Time{}, reader)
+	api.ServeContent(held, r, reader)
 	held.finish(reader.Err())
 }
 

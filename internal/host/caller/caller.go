@@ -6,6 +6,7 @@ import "net/netip"
 
 // IsOwnUser reports whether the socket at client, which is connected to server, belongs to the user
 // that runs this process. On Linux root counts too. A socket that has been closed belongs to nobody.
+// The port of one that was reset passes to the next, so see afterwards that the connection still stands.
 func IsOwnUser(client, server netip.AddrPort) (bool, error) {
 	return isOwnUser(unmap(client), unmap(server))
 }

@@ -25,7 +25,8 @@ type (
 	}
 	answer struct {
 		Header     unix.NlMsghdr
-		_          [4]byte
+		_, State   uint8
+		_          [2]byte
 		ID         socketID
 		_          [3]uint32
 		UID, Inode uint32
@@ -47,8 +48,8 @@ func isOwnUser(client, server netip.AddrPort) (bool, error) {
 
 	a, err := ask(q)
 	// Where no connection matches, the kernel may answer with a listener on the client's port. And it
-	// says that root owns a socket that was closed, which has no inode.
-	isOpen := a.ID.PeerPort == q.ID.PeerPort && a.Inode != 0
+	// says that root owns a socket that was closed, which has no inode. One that is only dialling has sent no request.
+	isOpen := a.ID.PeerPort == q.ID.PeerPort && a.Inode != 0 && a.State != unix.BPF_TCP_SYN_SENT
 	return err == nil && isOpen && (a.UID == 0 || int(a.UID) == os.Geteuid()), err
 }
 
