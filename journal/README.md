@@ -178,3 +178,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
+- [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)

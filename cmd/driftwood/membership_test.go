@@ -299,6 +299,9 @@ func TestOrdersTakeHoldUnderChurn(t *testing.T) {
 	if _, err := expelled.Client.Put(t.Context(), []byte("after my time")); err == nil {
 		t.Error("the expelled node could put")
 	}
+	for _, order := range [][]string{{"revoke", m.AuthorityDir(), desk.ID}, {"takedown", m.AuthorityDir(), receipt.Key}, {"vouch", m.AuthorityDir(), "--no-disk-was-restored"}} {
+		m.expect(exitUsage, "no order spreads from it", slices.Concat([]string{"authority"}, order, []string{"--api", expelled.API})...)
+	}
 }
 
 // churn replaces 4% of the network a minute, starting now, until the test ends or the victims run out.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
@@ -28,13 +29,26 @@ func (c revokeCommand) Run(ctx context.Context) error {
 	return giveOrder(ctx, c.Dir, c.apiFlags, member.Revocation(id))
 }
 
-func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Order) error {
+// openFor opens the authority, to hand its orders to a node. It refuses one that it has revoked, which may not know that itself.
+func openFor(ctx context.Context, dir string, flags apiFlags) (*authority.Authority, client.Status, error) {
 	issuer, err := authority.Open(dir)
 	if err != nil {
-		return err
+		return nil, client.Status{}, err
 	}
-	node := flags.client()
-	status, err := node.Status(ctx)
+	status, err := flags.client().Status(ctx)
+	if err != nil {
+		return nil, status, err
+	}
+	id, _ := ring.ParseID(status.ID)
+	revoked, err := issuer.HasRevoked(id)
+	if revoked {
+		err = usageError{fmt.Errorf("the node at %s is revoked, so no order spreads from it: name another with --api", flags.API)}
+	}
+	return issuer, status, err
+}
+
+func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Order) error {
+	issuer, status, err := openFor(ctx, dir, flags)
 	if err != nil {
 		return err
 	}
@@ -44,7 +58,7 @@ func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Ord
 	if order, err = issuer.Order(order, time.Now()); err != nil {
 		return err
 	}
-	if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
+	if err := flags.client().SubmitOrder(ctx, order.Marshal()); err != nil {
 		return err
 	}
 	if flags.JSON {

@@ -11,7 +11,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/course/takedown"
 	"driftwood/internal/member"
-	"driftwood/internal/member/authority"
 	"driftwood/internal/orders"
 )
 
@@ -37,7 +36,7 @@ Examples:
 }
 
 func (c takedownCommand) Run(ctx context.Context) error {
-	issuer, err := authority.Open(c.Dir)
+	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
 	if err != nil {
 		return err
 	}

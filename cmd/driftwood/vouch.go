@@ -37,15 +37,11 @@ Example:
 }
 
 func (c vouchCommand) Run(ctx context.Context) error {
-	issuer, err := authority.Open(c.Dir)
+	issuer, status, err := openFor(ctx, c.Dir, c.apiFlags)
 	if err != nil {
 		return err
 	}
 	node := c.client()
-	status, err := node.Status(ctx)
-	if err != nil {
-		return err
-	}
 	// Just after a power cut some machines do not answer yet, so it calls again until that brings nobody new.
 	const mostCalls = 6
 	var runs []uint32

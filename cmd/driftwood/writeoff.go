@@ -52,7 +52,7 @@ Examples:
 const lookAgainAfter = 5 * time.Second
 
 func (c writeOffCommand) Run(ctx context.Context) error {
-	issuer, err := authority.Open(c.Dir)
+	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
 	if err != nil {
 		return err
 	}

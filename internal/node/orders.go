@@ -119,11 +119,19 @@ func (n *Node) awaitOrders(ctx context.Context, knows func(peer.Time) bool) erro
 // Submit implements api.Operated.
 func (n *Node) Submit(signed []byte) error {
 	order, taken := n.config.Credential.Network.ParseOrder(signed)
+	var why trouble
+	var isShunned bool
 	if taken {
-		n.loop.enter(func(now peer.Time) { taken = n.orders.Submit(now, order) })
+		n.loop.enter(func(now peer.Time) {
+			why, isShunned = n.shunned(now)
+			taken = n.orders.Submit(now, order)
+		})
 	}
 	if !taken {
 		return errNotAnOrder
+	}
+	if isShunned {
+		return api.Errorf(client.ErrRetryLater, "the order cannot spread from here, so hand it to another node (%s)", why.advice)
 	}
 	return explain(n.folder.fs.Do(n.orderFile.Sync))
 }

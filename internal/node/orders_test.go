@@ -147,3 +147,12 @@ func TestAHolderThatWasOffServesNoOwnCopyThatWasTakenDown(t *testing.T) {
 		t.Error("it serves its copy")
 	}
 }
+
+func TestARevokedNodeDoesNotPromiseToPassAnOrderOn(t *testing.T) {
+	f := newFleet(t).grow(3)
+	f.order(member.Revocation(f.nodes[0].config.Credential.ID))
+	takedown := f.issuer.Order(member.TakedownOf(blob.KeyOf(nil)), time.Now())
+	if err := f.nodes[0].Submit(takedown.Marshal()); !errors.Is(err, client.ErrRetryLater) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -88,17 +88,27 @@ type trouble struct {
 	advice string // what is wrong, and what to do
 }
 
+func (n *Node) isLost(now peer.Time) bool {
+	return !n.overlay.Ready() || n.heard > 0 && now-n.heard > lostAfter
+}
+
+// shunned says why other nodes do not listen to this one, if that is so.
+func (n *Node) shunned(now peer.Time) (trouble, bool) {
+	if n.revoked {
+		return trouble{"revoked", "the authority has revoked this node: ask the network's operator for a new credential"}, true
+	}
+	link := n.link.Stats()
+	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", link.Refusal)}, n.isLost(now) && link.Refusals > 0
+}
+
 // troubles runs inside loop.enter.
 func (n *Node) troubles(now peer.Time) (found []trouble) {
 	add := func(code, format string, args ...any) {
 		found = append(found, trouble{code, fmt.Sprintf(format, args...)})
 	}
-	lost := !n.overlay.Ready() || n.heard > 0 && now-n.heard > lostAfter
-	if n.revoked {
-		add("revoked", "the authority has revoked this node: ask the network's operator for a new credential")
-	} else if link := n.link.Stats(); lost && link.Refusals > 0 {
-		add("refused", "other nodes refuse this one: %v", link.Refusal)
-	} else if lost && now-n.started > joinPatience {
+	if why, ok := n.shunned(now); ok {
+		found = append(found, why)
+	} else if n.isLost(now) && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
 	} else if !n.founded && now-n.started > joinPatience {
 		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+

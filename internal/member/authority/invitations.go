@@ -94,9 +94,9 @@ func (a *Authority) Renew(old member.Certificate, now time.Time) (Grant, error) 
 	if !a.Network().Certified(old) {
 		return Grant{}, refuse("this credential belongs to another network")
 	}
-	if _, err := os.Stat(a.orderPath(member.Revocation(old.ID))); err == nil {
+	if revoked, err := a.HasRevoked(old.ID); revoked {
 		return Grant{}, refuse("this credential was revoked")
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil {
 		return Grant{}, err
 	}
 	invitation, err := readInvitation(a.memberPath(old.ID), "the authority has no record of this member")

@@ -11,6 +11,7 @@ import (
 
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
+	"driftwood/internal/ring"
 )
 
 // Order signs an order and keeps it. Given the same one again it returns what it signed before, so a
@@ -27,6 +28,15 @@ func (a *Authority) Order(order member.Order, now time.Time) (member.Order, erro
 		return member.Order{}, fmt.Errorf("%s is damaged: remove it and try again", path)
 	}
 	return order, nil
+}
+
+// HasRevoked reports whether it has signed the order that expels a member.
+func (a *Authority) HasRevoked(id ring.ID) (bool, error) {
+	_, err := os.Stat(a.orderPath(member.Revocation(id)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Found signs the order that founds the network, and has deliver put it where the first node will find
