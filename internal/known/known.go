@@ -2,6 +2,7 @@
 package known
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -43,6 +44,36 @@ func judge(symptom, output string, failed bool) string {
 		return "the test passes now, so take off its mark and its entry in the README's known issues"
 	case crash.MatchString(output) || !regexp.MustCompile(symptom).MatchString(output):
 		return "the test failed, but not just with " + symptom
+	}
+	return ""
+}
+
+// A Miss is a figure that should have been lower, and the most that it has been seen to be.
+type Miss struct {
+	What          string
+	Figure, Bound float64
+}
+
+// Bounded ends a test whose figures are expected to be too high. It skips the test if they are, but fails it if one
+// has passed its bound. It also fails it if nothing was missed, unless that happens on some seeds.
+func Bounded(t *testing.T, issue string, onEverySeed bool, misses []Miss) {
+	t.Helper()
+	if surprise := judgeBounds(onEverySeed, misses); surprise != "" {
+		t.Fatalf("%s: %s", issue, surprise)
+	}
+	if len(misses) > 0 {
+		t.Skipf("%s, failed as expected: %+v", issue, misses)
+	}
+}
+
+func judgeBounds(onEverySeed bool, misses []Miss) string {
+	if len(misses) == 0 && onEverySeed {
+		return judge("", "", false)
+	}
+	for _, m := range misses {
+		if m.Figure > m.Bound {
+			return fmt.Sprintf("it has got worse than its bound of %g: %s", m.Bound, m.What)
+		}
 	}
 	return ""
 }

@@ -25,3 +25,21 @@ func TestAMarkedTestThatFailsIsSkipped(t *testing.T) {
 		t.Fatal("2 rings")
 	})
 }
+
+func TestAMissIsExpectedOnlyWithinItsBound(t *testing.T) {
+	within, beyond := Miss{Figure: 6, Bound: 7}, Miss{Figure: 8, Bound: 7}
+	for _, run := range []struct {
+		misses                []Miss
+		onEverySeed, expected bool
+	}{
+		{[]Miss{within}, true, true},
+		{[]Miss{within, beyond}, true, false},
+		{[]Miss{beyond}, false, false},
+		{nil, true, false},
+		{nil, false, true},
+	} {
+		if surprise := judgeBounds(run.onEverySeed, run.misses); (surprise == "") != run.expected {
+			t.Errorf("%+v: %q", run, surprise)
+		}
+	}
+}

@@ -37,6 +37,6 @@ func (f *fleet) floods() {
 	s.judge(served >= 0.8*best, "under a flood of gets the fleet does 80%% of its best: %.0f a second in time, against %.0f", served, best)
 	s.say(" under the flood of puts, %.1f%% of them were taken, and %s of the gets were in time", taken.percent(forEver), percentOf(puts.inTime, puts.due))
 	for _, p := range []*phase{nearlyFull, afterGets, afterPuts} {
-		s.judge(p.due > 0 && 100*p.inTime >= 99*p.due, "99%% of the gets are in time: %s, %s", p.name, percentOf(p.inTime, p.due))
+		s.measure(p.due > 0 && 100*p.inTime >= 99*p.due, p.missedGets(), "99%% of the gets are in time: %s, %s", p.name, percentOf(p.inTime, p.due))
 	}
 }

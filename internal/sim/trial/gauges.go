@@ -35,6 +35,10 @@ type phase struct {
 	dropped, drafted int
 }
 
+func (p *phase) missedGets() figure {
+	return figure{missedGets, p.name, 100 - 100*float64(p.inTime)/float64(max(1, p.due))}
+}
+
 // profile is by the running node and second.
 type profile [whole.Causes]struct{ millis, handshakes, datagrams float64 }
 

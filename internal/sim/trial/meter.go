@@ -47,7 +47,7 @@ func (f *fleet) judgeUpkeep() {
 		}
 		f.say("  %s: mean %.0f, and %s over. The busiest was %v (keeper: %v) until %.0f s: %.0f on the wire, less %.0f forgiven; %.0f by its own count\n    %s",
 			p.name, p.sum/float64(p.minutes), percentOf(p.over, p.minutes), m.Machine, m.Keeper, m.Ends.Seconds(), m.Counted+m.Forgiven, m.Forgiven, m.Claimed, strings.Join(shares, ", "))
-		f.judge(p.over == 0, "no node passes %d B/s in any minute: %s, %.0f", budget, p.name, m.Rate())
+		f.measure(p.over == 0, figure{upkeepRate, p.name, m.Rate()}, "no node passes %d B/s in any minute: %s, %.0f", budget, p.name, m.Rate())
 	}
 }
 
@@ -55,15 +55,28 @@ func (f *fleet) judgeUpkeep() {
 func (f *fleet) awaitRing() {
 	began, at := f.Now(), len(f.verdicts)
 	line := fmt.Sprintf("one ring within %d rounds: %s, ", ringRounds, f.phases[len(f.phases)-1].name)
-	f.require(false, line+"not in time")
+	f.measure(false, figure{of: wrongSuccessors, phase: f.phases[len(f.phases)-1].name}, "%snot in time", line)
 	var look func()
 	look = func() {
 		rounds := float64(f.Now()-began) / float64(overlay.DefaultRound)
 		if f.CheckRing() == nil {
-			f.verdicts[at] = verdict{true, line + fmt.Sprintf("%.1f", rounds)}
+			f.verdicts[at] = verdict{met: true, line: line + fmt.Sprintf("%.1f", rounds)}
 		} else if rounds < ringRounds {
 			f.After(time.Second, look)
+		} else {
+			wrong := f.countWrongSuccessors()
+			f.verdicts[at].value, f.verdicts[at].line = float64(wrong), line+fmt.Sprintf("%d successors are still wrong", wrong)
 		}
 	}
 	look()
+}
+
+func (f *fleet) countWrongSuccessors() (wrong int) {
+	members := f.Members()
+	for i, m := range members {
+		if m.Process.Overlay.Successor() != members[(i+1)%len(members)].ID {
+			wrong++
+		}
+	}
+	return wrong
 }

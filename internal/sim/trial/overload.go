@@ -68,7 +68,7 @@ func (f *fleet) overload(bottlenecks func(*strained) []bottleneck, limited bool)
 	s.judgeGets()
 	for _, p := range s.weighed {
 		if !limited {
-			s.judge(p.work <= mostWork, "the busiest 15 s take at most %g times the calm's work, without repair: %s, %.2f", mostWork, p.name, p.work)
+			s.measure(p.work <= mostWork, figure{timesTheWork, p.name, p.work}, "the busiest 15 s take at most %g times the calm's work, without repair: %s, %.2f", mostWork, p.name, p.work)
 		}
 	}
 }
@@ -188,7 +188,7 @@ func (s *strained) judgeGets() {
 	s.Run(lastAnswer)
 	s.report()
 	for _, p := range s.weighed {
-		s.judge(p.due > 0 && 100*p.inTime >= 99*p.due, "99%% of the gets with a copy in reach are in time: %s, %s", p.name, percentOf(p.inTime, p.due))
+		s.measure(p.due > 0 && 100*p.inTime >= 99*p.due, p.missedGets(), "99%% of the gets with a copy in reach are in time: %s, %s", p.name, percentOf(p.inTime, p.due))
 	}
 }
 

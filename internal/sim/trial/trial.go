@@ -75,6 +75,11 @@ type fleet struct {
 
 // Run plays the trial and prints its figures and its verdicts. It fails if one of those does.
 func (t Trial) Run(config Config, out io.Writer) error {
+	_, err := t.run(config, out)
+	return err
+}
+
+func (t Trial) run(config Config, out io.Writer) ([]verdict, error) {
 	f := &fleet{World: whole.New(config.Seed), Config: config, out: out, blobSize: usualBlobSize}
 	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
 	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
@@ -89,7 +94,7 @@ func (t Trial) Run(config Config, out io.Writer) error {
 		f.say("  %d excused, %s", f.Excused[excuse], excuse)
 		f.require(excuse == whole.AllCopiesDestroyed, "no false 404 is excusable here")
 	}
-	f.judge(f.Late == 0, "no call goes unanswered for 10 s: %d did", f.Late)
+	f.measure(f.Late == 0, figure{lateAnswers, "", float64(f.Late)}, "no call goes unanswered for 10 s: %d did", f.Late)
 	f.require(f.Broken == nil, "every answer is right")
 	missed := 0
 	for _, v := range f.verdicts {
@@ -101,28 +106,51 @@ func (t Trial) Run(config Config, out io.Writer) error {
 		}
 	}
 	if f.Broken != nil {
-		return f.Broken
+		return f.verdicts, f.Broken
 	}
 	if missed > 0 {
-		return fmt.Errorf("%d of %d verdicts failed", missed, len(f.verdicts))
+		return f.verdicts, fmt.Errorf("%d of %d verdicts failed", missed, len(f.verdicts))
 	}
-	return nil
+	return f.verdicts, nil
 }
 
 type verdict struct {
 	met  bool
 	line string
+	figure
 }
+
+// A figure says how far a verdict is from being met. More is worse.
+type figure struct {
+	of    quantity
+	phase string
+	value float64
+}
+
+type quantity string
+
+const (
+	upkeepRate      quantity = "B/s of upkeep"
+	lateAnswers     quantity = "late answers"
+	missedGets      quantity = "percent of gets not in time"
+	wrongSuccessors quantity = "wrong successors after 20 rounds"
+	timesTheWork    quantity = "times the calm's work"
+)
 
 func (f *fleet) say(format string, args ...any) { fmt.Fprintf(f.out, format+"\n", args...) }
 
 func (f *fleet) require(met bool, promise string) {
-	f.verdicts = append(f.verdicts, verdict{met, promise})
+	f.verdicts = append(f.verdicts, verdict{met: met, line: promise})
 }
 
-// judge is require with a figure.
+// judge is require with a format.
 func (f *fleet) judge(met bool, format string, args ...any) {
 	f.require(met, fmt.Sprintf(format, args...))
+}
+
+// measure is judge with a figure.
+func (f *fleet) measure(met bool, fig figure, format string, args ...any) {
+	f.verdicts = append(f.verdicts, verdict{met, fmt.Sprintf(format, args...), fig})
 }
 
 // assemble grows the fleet from one node, by a twentieth each second, and fills its stores.

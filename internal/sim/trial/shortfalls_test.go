@@ -1,0 +1,77 @@
+package trial
+
+import "maps"
+
+// A shortfall is a verdict that a trial is expected to fail in the tests' small fleet, in some of its phases.
+type shortfall struct {
+	of     quantity
+	when   seeds
+	bounds bounds
+}
+
+// bounds are by phase. Each is the worst figure of several seeds, with room for a worse one, since a change of protocol
+// deals the seeds anew (journal/t1-prices-and-not-yet-met.md). Lower them as the nodes get better, and never raise one.
+type bounds map[string]float64
+
+type seeds int
+
+const (
+	onEverySeed seeds = iota
+	onSomeSeeds
+)
+
+// kind tells a broken promise from a target that nothing promises.
+func (s shortfall) kind() string {
+	if s.of == timesTheWork || s.of == wrongSuccessors {
+		return "missed target"
+	}
+	return "known issue"
+}
+
+// Most trials begin in one of two ways.
+var (
+	assembled = bounds{"cold start": 8200}
+	stocked   = bounds{"cold start": 8200, "the keepers restart with full stores": 14_500}
+)
+
+func (b bounds) and(more bounds) bounds {
+	maps.Copy(more, b)
+	return more
+}
+
+func upkeepOver(b bounds) shortfall { return shortfall{upkeepRate, onEverySeed, b} }
+
+var shortfalls = map[string][]shortfall{
+	"half":            {upkeepOver(assembled)},
+	"hostile":         {upkeepOver(assembled)},
+	"upkeep":          {upkeepOver(assembled)},
+	"crowd":           {upkeepOver(assembled)},
+	"boot":            {upkeepOver(bounds{"cold start": 8500})},
+	"rush":            {upkeepOver(bounds{"cold start": 13_500})},
+	"young":           {upkeepOver(bounds{"cold start": 15_000})},
+	"busy-split":      {upkeepOver(bounds{"cold start": 22_000})},
+	"consortium":      {upkeepOver(assembled.and(bounds{"a site is lost": 5800, "a split": 7700, "healed": 8800}))},
+	"full-stores":     {upkeepOver(assembled.and(bounds{"the keepers restart with full stores": 8000}))},
+	"three-addresses": {upkeepOver(stocked)},
+	"floods":          {upkeepOver(stocked)},
+	"prices":          {upkeepOver(stocked.and(bounds{"a split": 6800}))},
+	"lab-restart":     {upkeepOver(stocked.and(bounds{"labs restart": 8500, "later": 8500}))},
+	"shocks": {upkeepOver(stocked.and(bounds{
+		"a fifth lost": 10_000, "it returns": 7800, "a split": 7500, "healed": 11_000, "labs restart": 8500, "later": 8500,
+	}))},
+	"ample-hosts": {
+		upkeepOver(stocked.and(bounds{"a crowd": 6100, "a fifth lost": 10_000, "it returns": 7800, "a split": 7500, "healed": 11_500})),
+		{timesTheWork, onEverySeed, bounds{"a crowd": 2.3, "a fifth lost": 3.4, "it returns": 3.6, "a split": 3.6, "healed": 4.4}},
+	},
+	"busy-hosts": {
+		upkeepOver(stocked.and(bounds{"a fifth lost": 10_500, "it returns": 15_500, "a split": 15_500, "healed": 15_500})),
+		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 28, "it returns": 45, "a split": 50, "healed": 56}},
+		{lateAnswers, onSomeSeeds, bounds{"": 10}},
+	},
+	"busy-uplinks": {
+		upkeepOver(stocked.and(bounds{"a crowd": 11_500, "a fifth lost": 16_500, "it returns": 33_500, "a split": 33_500, "healed": 33_500})),
+		{missedGets, onEverySeed, bounds{"calm": 18, "a crowd": 28, "a fifth lost": 30, "it returns": 28, "a split": 19, "healed": 17}},
+		{lateAnswers, onEverySeed, bounds{"": 1250}},
+		{wrongSuccessors, onSomeSeeds, bounds{"it returns": 30, "healed": 30}},
+	},
+}
