@@ -179,3 +179,8 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
+- [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
+- [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
+- [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
+- [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
+- [An empty argument, or `..` after a link, named another file](paths-that-named-another-file.md)

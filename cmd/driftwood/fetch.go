@@ -35,6 +35,8 @@ func (c fetchCommand) Run(ctx context.Context) error {
 	}
 	if c.Output == "" {
 		c.Output = path.Base(c.Source)
+	} else if c.Output, err = withoutDotDot(c.Output); err != nil {
+		return err
 	}
 	bar := &fetchProgress{progressBar: newProgressBar("fetch"), notices: map[fetch.Notice][]string{}}
 	result, err := fetch.Key(ctx, from.library, from.key, from.path, c.Output, bar)

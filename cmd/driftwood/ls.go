@@ -79,7 +79,7 @@ func (c lsCommand) print(out io.Writer, path string, entry manifest.Entry) (err 
 	switch size := humanize.Bytes(uint64(entry.Size)); {
 	case c.JSON:
 		entry.Name = path
-		err = json.NewEncoder(out).Encode(files.Describe(entry, nil))
+		err = json.NewEncoder(out).Encode(files.Describe(entry))
 	case c.Sums && entry.IsFolder():
 	case c.Sums:
 		_, err = fmt.Fprintf(out, "%s  %s\n", entry.Sum, path)

@@ -51,6 +51,8 @@ func newParser() *kong.Kong {
 		kong.Description(description),
 		kong.Vars{"version": version(), "default_api": client.DefaultAddr},
 		folderVars(),
+		kong.NamedMapper("path", kong.MapperFunc(mapPath)),
+		kong.NamedMapper("filled", kong.MapperFunc(mapFilled)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true, NoExpandSubcommands: true, WrapUpperBound: 100}),
 		kong.ExplicitGroups([]kong.Group{
 			{Key: "courses", Title: "Files and courses:"},

@@ -29,22 +29,28 @@ func (c revokeCommand) Run(ctx context.Context) error {
 	return giveOrder(ctx, c.Dir, c.apiFlags, member.Revocation(id))
 }
 
-// openFor opens the authority, to hand its orders to a node. It refuses one that it has revoked, which may not know that itself.
+// openFor opens the authority, to hand its orders to a node.
 func openFor(ctx context.Context, dir string, flags apiFlags) (*authority.Authority, client.Status, error) {
 	issuer, err := authority.Open(dir)
 	if err != nil {
 		return nil, client.Status{}, err
 	}
+	status, err := checkHeard(ctx, issuer, flags)
+	return issuer, status, err
+}
+
+// checkHeard refuses a node that the authority has revoked, which may not know that itself.
+func checkHeard(ctx context.Context, issuer *authority.Authority, flags apiFlags) (client.Status, error) {
 	status, err := flags.client().Status(ctx)
 	if err != nil {
-		return nil, status, err
+		return status, err
 	}
 	id, _ := ring.ParseID(status.ID)
 	revoked, err := issuer.HasRevoked(id)
 	if revoked {
 		err = usageError{fmt.Errorf("the node at %s is revoked, so no order spreads from it: name another with --api", flags.API)}
 	}
-	return issuer, status, err
+	return status, err
 }
 
 func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Order) error {

@@ -16,7 +16,7 @@ import (
 
 type publishCommand struct {
 	Path string `arg:"" type:"path" help:"The file or folder to publish, or - for standard input."`
-	Name string `placeholder:"COURSE" help:"Make it the newest edition of this course."`
+	Name string `type:"filled" placeholder:"COURSE" help:"Make it the newest edition of this course."`
 	courseFlags
 }
 

@@ -9,8 +9,12 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/names"
 	"driftwood/internal/course/takedown"
 	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
 	"driftwood/internal/orders"
 )
 
@@ -36,12 +40,15 @@ Examples:
 }
 
 func (c takedownCommand) Run(ctx context.Context) error {
-	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
+	issuer, err := authority.Open(c.Dir)
 	if err != nil {
 		return err
 	}
-	plan, err := c.plan(ctx)
+	plan, err := c.plan(ctx, issuer)
 	if err != nil {
+		return err
+	}
+	if _, err := checkHeard(ctx, issuer, c.apiFlags); err != nil {
 		return err
 	}
 	node := c.client()
@@ -69,8 +76,8 @@ func (c takedownCommand) Run(ctx context.Context) error {
 	return giveOrder(ctx, c.Dir, c.apiFlags, member.TakedownOf(plan.Key))
 }
 
-// plan falls back on a bare key alone: it can be taken down though nobody has it, or can reach it.
-func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
+// plan goes by an earlier one for the same file if parts are to go, so that the command can be repeated.
+func (c takedownCommand) plan(ctx context.Context, issuer *authority.Authority) (plan takedown.Plan, err error) {
 	flags := courseFlags{c.apiFlags, c.Retry}
 	from, err := flags.open(ctx, c.Source)
 	if err != nil {
@@ -80,12 +87,50 @@ func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
 		return takedown.Plan{}, fmt.Errorf("%w: nothing was taken down, since a newer edition may have another file there; if you mean this edition's, name it as %s/%s",
 			client.ErrRetryLater, from.key, from.path)
 	}
+	subject := from.key.String() + "/" + from.path
+	var earlier takedown.Plan
+	if c.EraseParts {
+		if err := issuer.Plan(subject, &earlier); err != nil || len(earlier.Parts) > 0 {
+			return earlier, err
+		}
+	}
+	store := flags.store(c.client())
+	if plan, err = c.planAfresh(ctx, store, from); errors.Is(err, client.ErrGone) && earlier.Key != (blob.Key{}) {
+		return earlier, nil // it had no parts
+	} else if err != nil {
+		return plan, err
+	}
+	if from.edition != nil {
+		if err := checkUnchanged(ctx, store, issuer.Network(), from, plan.Key); err != nil {
+			return plan, fmt.Errorf("nothing was taken down, since this may not be the file that you saw: %w; look at %s/%s, and if you mean that, name it so", err, from.key, from.path)
+		}
+	}
+	if c.EraseParts {
+		err = issuer.KeepPlan(subject, plan)
+	}
+	return plan, err
+}
+
+func checkUnchanged(ctx context.Context, store course.Store, network member.Network, from source, file blob.Key) error {
+	name, err := names.Parse(from.edition.Name + "@" + from.edition.Publisher)
+	if err != nil {
+		return err
+	}
+	editions, err := names.Editions(ctx, store, network, name)
+	if err != nil {
+		return err
+	}
+	return takedown.CheckUnchanged(ctx, store, editions, from.path, file)
+}
+
+// planAfresh falls back on a bare key alone: it can be taken down though nobody has it, or can reach it.
+func (c takedownCommand) planAfresh(ctx context.Context, store course.Store, from source) (takedown.Plan, error) {
 	isBareKey := from.edition == nil && from.path == ""
 	planFor := takedown.Alone
 	if c.EraseParts {
 		planFor = takedown.For
 	}
-	plan, err := planFor(ctx, flags.store(c.client()), from.key, from.path)
+	plan, err := planFor(ctx, store, from.key, from.path)
 	switch {
 	case plan.IsFolder && !isBareKey:
 		return plan, usageError{fmt.Errorf("%s is a folder: name each file in it that must go", c.Source)}
@@ -93,7 +138,7 @@ func (c takedownCommand) plan(ctx context.Context) (takedown.Plan, error) {
 		fmt.Fprintln(os.Stderr, "driftwood: that is a folder's key, so the files in it stay readable by theirs")
 	case plan.Unread && !isBareKey: // its publisher may never let it be read, so its key needs no reading
 		return plan, fmt.Errorf("nothing was taken down, since the file's sum cannot be checked; to take down its manifest alone, name %s: %w", plan.Key, plan.NoSum)
-	case c.EraseParts && errors.Is(err, client.ErrRetryLater): // once the manifest has gone, nobody can list them
+	case c.EraseParts && (errors.Is(err, client.ErrRetryLater) || errors.Is(err, client.ErrGone)): // once the manifest has gone, nobody can list them
 		return plan, fmt.Errorf("nothing was taken down, because its parts cannot be listed: %w", err)
 	case err != nil && isBareKey && ctx.Err() == nil:
 		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrGone) {

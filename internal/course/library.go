@@ -35,6 +35,7 @@ type Library struct {
 	proofs    *proofs
 	patience  time.Duration // with a proof that makes no headway
 	readAhead *semaphore.Weighted
+	hintReads *semaphore.Weighted
 }
 
 // listing is a parsed folder, with what would otherwise be counted at each use.
@@ -54,6 +55,7 @@ func NewLibrary(store Store) *Library {
 		folders:   memo.New[blob.Key, listing](manifest.MaxFolderSize, remembered),
 		proofs:    newProofs(),
 		readAhead: semaphore.NewWeighted(readAheadBytes),
+		hintReads: semaphore.NewWeighted(maxHintReads),
 	}
 }
 

@@ -25,6 +25,8 @@ import (
 const (
 	// hintPatience is how long a hint that may be lost can hold up its author's others.
 	hintPatience = 10 * time.Second
+	// maxHintReads bounds the hints that all searches read at once.
+	maxHintReads = 1024
 	// hintsAfter is how long a key is sought as a blob alone, and then the pause between searches for its hints.
 	hintsAfter = time.Second
 	// A search goes on without its caller for linger, and then while it makes headway. So a client that asks again finds its proof under way.
@@ -200,8 +202,13 @@ func (l *Library) readHints(ctx context.Context, sum blob.Key, notes []blob.Key)
 	ctx, cancel := context.WithTimeout(ctx, hintPatience)
 	defer cancel()
 	complete = true
+	var turn error
 	for _, key := range notes {
+		if turn = l.hintReads.Acquire(ctx, 1); turn != nil {
+			break
+		}
 		readers.Go(func() {
+			defer l.hintReads.Release(1)
 			text, err := l.store.ReadNote(ctx, key)
 			mu.Lock()
 			defer mu.Unlock()
@@ -213,7 +220,7 @@ func (l *Library) readHints(ctx context.Context, sum blob.Key, notes []blob.Key)
 	}
 	readers.Wait()
 	slices.SortFunc(files, func(a, b manifest.Entry) int { return cmp.Or(cmp.Compare(a.Size, b.Size), a.Key.Compare(b.Key)) })
-	return slices.Compact(files), complete
+	return slices.Compact(files), complete && turn == nil
 }
 
 // CheckSum reads r to its end, and returns ErrWrongSum unless its bytes have this sha256sum.

@@ -11,10 +11,10 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/names"
 )
 
-// Plan is the keys of one file. Take them down in the order of the fields: the sum stops readers at
-// once, and the manifest is needed to go on after an interruption.
+// Plan is the keys of one file. Take them down in the order of the fields: the sum stops readers at once.
 type Plan struct {
 	Sum   []blob.Key // of a file that was cut, if its bytes were seen to have it
 	Parts []blob.Key
@@ -23,7 +23,7 @@ type Plan struct {
 	IsCut    bool
 	IsFolder bool  // then Key is only the list of its entries
 	Spared   int   // parts that other files of the tree have too
-	NoSum    error // why the sum of a file that was cut is left
+	NoSum    error `json:"-"` // why the sum of a file that was cut is left
 	Unread   bool  // it is left because the file could not be read just now
 }
 
@@ -70,6 +70,25 @@ func plan(ctx context.Context, store course.Store, root blob.Key, path string, w
 		p.Sum = []blob.Key{file.Sum}
 	}
 	return p, ctx.Err()
+}
+
+// CheckUnchanged fails if an edition has another file than key at path. Its publisher may have swapped the two since the operator looked.
+func CheckUnchanged(ctx context.Context, store course.Store, editions []names.Edition, path string, key blob.Key) error {
+	library := course.NewLibrary(heedless{store})
+	for _, edition := range editions {
+		file, err := library.Open(ctx, edition.Key)
+		if err == nil {
+			file, err = library.Descend(ctx, file, path)
+		}
+		switch {
+		case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrGone), errors.Is(err, client.ErrMalformed): // nobody can have seen it there
+		case err != nil:
+			return fmt.Errorf("edition %d cannot be read: %w", edition.Number, err)
+		case file.Key != key:
+			return fmt.Errorf("edition %d has another file there (%s/%s)", edition.Number, edition.Key, path)
+		}
+	}
+	return nil
 }
 
 // checkEntry makes sure that the key which a folder gives for a file is that file's, and not a note's or another folder's.

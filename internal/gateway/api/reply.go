@@ -49,11 +49,16 @@ func WriteJSON(w http.ResponseWriter, status int, value any) error {
 	if err != nil {
 		return err
 	}
+	BeginJSON(w, status)
+	_, _ = w.Write(append(body, '\n')) // a client that has left needs no answer
+	return nil
+}
+
+// BeginJSON writes the header of an answer in JSON.
+func BeginJSON(w http.ResponseWriter, status int) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
-	_, _ = w.Write(append(body, '\n')) // a client that has left needs no answer
-	return nil
 }
 
 // jsonErrors rewrites the plain-text refusals that net/http makes by itself, such as 405 and 416.

@@ -1,7 +1,10 @@
 package files
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -28,17 +31,11 @@ func Register(server *api.Server, courses *Courses) {
 	server.Call("PUT /v1/courses/{name}", courses.putCourse)
 }
 
-// Describe returns an entry as the API shows it, with the entries of a folder.
-func Describe(entry manifest.Entry, entries manifest.Folder) client.Item {
+// Describe returns an entry as the API shows it.
+func Describe(entry manifest.Entry) client.Item {
 	item := client.Item{Name: entry.Name, Type: "folder", Key: entry.Key.String(), Size: entry.Size, Count: entry.Count}
 	if !entry.IsFolder() {
 		item.Type, item.SHA256, item.ContentType = "file", entry.Sum.String(), TypeByName(entry.Name)
-	}
-	if entries != nil {
-		item.Entries = make([]client.Item, len(entries))
-	}
-	for i, child := range entries {
-		item.Entries[i] = Describe(child, nil)
 	}
 	return item
 }
@@ -65,15 +62,15 @@ func (c *Courses) writeItem(w http.ResponseWriter, r *http.Request, status int, 
 	if err != nil {
 		return err
 	}
-	if found.IsFolder() && entries == nil {
-		entries = manifest.Folder{} // an empty folder has "entries": []
-	}
 	found.MarkConfirmed(w)
-	item := Describe(found.Entry, entries)
+	item := Describe(found.Entry)
 	if found.Edition != nil {
 		item.Edition = describeEdition(*found.Edition)
 	}
-	if !found.IsFolder() && item.ContentType == "" {
+	if found.IsFolder() {
+		return writeFolder(w, status, item, entries)
+	}
+	if item.ContentType == "" {
 		reader := c.Library.NewReader(r.Context(), found.Entry)
 		defer reader.Close()
 		if item.ContentType, err = sniff(reader); err != nil {
@@ -81,6 +78,29 @@ func (c *Courses) writeItem(w http.ResponseWriter, r *http.Request, status int, 
 		}
 	}
 	return api.WriteJSON(w, status, item)
+}
+
+// writeFolder encodes one entry at a time, since JSON can make a name six times as long.
+func writeFolder(w http.ResponseWriter, status int, folder client.Item, entries manifest.Folder) error {
+	head, err := json.Marshal(folder)
+	if err != nil {
+		return err
+	}
+	api.BeginJSON(w, status)
+	out := bufio.NewWriter(w)
+	fmt.Fprintf(out, `%s,"entries":[`, bytes.TrimSuffix(head, []byte("}")))
+	for i, entry := range entries {
+		text, _ := json.Marshal(Describe(entry)) // strings and numbers always encode
+		if i > 0 {
+			out.WriteByte(',')
+		}
+		if _, err := out.Write(text); err != nil {
+			break
+		}
+	}
+	out.WriteString("]}\n")
+	_ = out.Flush() // a client that has left needs no answer
+	return nil
 }
 
 func (c *Courses) publish(w http.ResponseWriter, r *http.Request) error {

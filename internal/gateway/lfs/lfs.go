@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -30,8 +31,8 @@ const (
 	mediaType = "application/vnd.git-lfs+json"
 	// maxBatch has room for maxObjects. git-lfs asks about 100 at a time.
 	maxBatch, maxObjects = 1 << 20, 10_000
-	// maxChecks is how many objects of a batch are looked for at once.
-	maxChecks = 64
+	// maxChecks is how many objects of a batch are looked for at once, and maxAllChecks of all batches.
+	maxChecks, maxAllChecks = 64, 256
 	// maxDoubts leaves git-lfs some of its tries for the rest of a batch, if an object in it is lost.
 	maxDoubts = 5
 	// git-lfs hangs up after 30 s of silence. An answer that waits for proofs sends a space at each heartbeat.
@@ -44,7 +45,7 @@ var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being loo
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{courses, memo.New[blob.Key, int](maxObjects, 5*time.Minute), openUnsettled(courses.Dir)}
+	g := gateway{courses, memo.New[blob.Key, int](maxObjects, 5*time.Minute), openUnsettled(courses.Dir), semaphore.NewWeighted(maxAllChecks)}
 	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(g.batch))) // a download begins with it too
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
@@ -54,6 +55,7 @@ type gateway struct {
 	courses   *files.Courses
 	doubts    *memo.Table[blob.Key, int] // how many batches an object has held up
 	unsettled *unsettled
+	checks    *semaphore.Weighted
 }
 
 type batchMessage struct {
@@ -137,7 +139,13 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 	checks.SetLimit(maxChecks)
 	for i, o := range objects {
 		if oid, err := blob.ParseKey(o.OID); err == nil {
+			if g.checks.Acquire(ctx, 1) != nil {
+				isFresh.Store(true)
+				doubts.Add(int64(len(objects) - i))
+				break
+			}
 			checks.Go(func() error {
+				defer g.checks.Release(1)
 				sure, err := g.courses.Library.CheckStored(ctx, oid, o.Size)
 				if err == nil && g.unsettled.has(oid) {
 					err = g.courses.Library.CheckSafe(ctx, oid)

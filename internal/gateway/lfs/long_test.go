@@ -7,12 +7,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -70,5 +74,37 @@ func TestGitLFSGetsAnObjectWhoseProofTakesTwentyMinutes(t *testing.T) {
 			}
 		}
 		t.Error("it has given up")
+	})
+}
+
+func TestManyBatchesAtOnceMakeFewCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, sum := coursetest.NewStore(), blob.KeyOf([]byte("lied about"))
+		for i := range 31 {
+			course.PostHint(t.Context(), store, manifest.Entry{Sum: sum, Key: blob.Key{byte(i)}, Size: 5 << 20})
+		}
+		var calls atomic.Int64
+		stuck := make(chan struct{})
+		store.Before(func(call coursetest.Call) error {
+			if call.Method != "Notes" {
+				calls.Add(1)
+				<-stuck
+			}
+			return nil
+		})
+		server := api.New(nil, "")
+		lfs.Register(server, files.NewCourses(names.Config{Store: store}))
+		var batches sync.WaitGroup
+		for i := range 80 {
+			object := fmt.Sprintf(`{"oid":"%s","size":%d}`, sum, i%2*5<<20)
+			request := httptest.NewRequest("POST", "http://localhost/lfs/objects/batch", strings.NewReader(`{"operation":"download","objects":[`+strings.Repeat(object+",", 63)+object+"]}"))
+			request.RemoteAddr = "127.0.0.1:1"
+			batches.Go(func() { server.ServeHTTP(httptest.NewRecorder(), request) })
+		}
+		if synctest.Wait(); calls.Load() > 1500 {
+			t.Errorf("%d calls at once", calls.Load())
+		}
+		close(stuck)
+		batches.Wait()
 	})
 }

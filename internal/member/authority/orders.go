@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -89,4 +91,28 @@ func createOrRead(path string, content []byte) ([]byte, error) {
 		}
 	}
 	return text, err
+}
+
+// KeepPlan records which keys an erasure is of, for they cannot be listed again once it has begun.
+func (a *Authority) KeepPlan(subject string, plan any) error {
+	text, err := json.Marshal(plan)
+	if err != nil {
+		return err
+	}
+	return keyfile.Replace(a.planPath(subject), text)
+}
+
+// Plan reads what KeepPlan has recorded, if anything.
+func (a *Authority) Plan(subject string, plan any) error {
+	text, err := os.ReadFile(a.planPath(subject))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, plan)
+}
+
+func (a *Authority) planPath(subject string) string {
+	return filepath.Join(a.dir, "plans", fmt.Sprintf("%x", sha256.Sum256([]byte(subject))))
 }

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -126,7 +128,12 @@ func KeepRenewed(ctx context.Context, path string, c member.Credential, log *slo
 
 // saveOver spares another member's credential, such as `join --replace` leaves while the node runs.
 func saveOver(path string, renewed member.Credential) error {
-	if there, err := keyfile.Load(path); err == nil && there.ID != renewed.ID {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return keyfile.SaveNew(path, renewed)
+	}
+	if there, err := keyfile.Load(path); err != nil { // it may be a new one, which root has written
+		return err
+	} else if there.ID != renewed.ID {
 		return fmt.Errorf("%s is now the credential of %v: restart the node to use it", path, there.ID)
 	}
 	return keyfile.Save(path, renewed)

@@ -49,3 +49,20 @@ func TestARenewalSparesANewerCredential(t *testing.T) {
 		t.Errorf("the file is now that of %v, and not of %v: %v", saved.ID, newer.ID, err)
 	}
 }
+
+// Root has joined anew, and the service's account cannot read the file, though it may replace it.
+func TestARenewalSparesAFileThatItCannotRead(t *testing.T) {
+	o := openOffice(t)
+	o.pass(-31 * day)
+	running, path := o.member(), filepath.Join(t.TempDir(), "credential")
+	o.pass(31 * day)
+	if err := keyfile.Replace(path, []byte("unreadable")); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	KeepRenewed(ctx, path, running, quiet, func(member.Certificate) { stop() })
+	if _, err := keyfile.Load(path); err == nil {
+		t.Error("it has been overwritten")
+	}
+}
