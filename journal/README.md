@@ -184,3 +184,9 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
 - [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
 - [An empty argument, or `..` after a link, named another file](paths-that-named-another-file.md)
+- [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
+- [False hints used up the room for a true one](false-hints-used-up-the-room.md)
+- [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
+- [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
+- [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
+- [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)

@@ -118,6 +118,7 @@ func (c nodeCommand) gateways(running *node.Node, self member.Credential, token 
 	server := api.New(running, token)
 	api.RegisterOperator(server, running)
 	courses := files.NewCourses(names.Config{Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions")})
+	courses.Private = c.Private
 	files.Register(server, courses)
 	webdav.Register(server, courses)
 	lfs.Register(server, courses)
@@ -137,6 +138,9 @@ func (c nodeCommand) serve(ctx context.Context, running *node.Node, server *api.
 			_, _ = io.Copy(io.Discard, os.Stdin) // a broken pipe has ended too
 			stop()
 		}()
+	}
+	if twin := server.ListenAsLocalhost(listener.Addr()); twin != nil {
+		go func() { _ = server.Serve(ctx, twin) }() // it ends with the other
 	}
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(ctx, listener) }()

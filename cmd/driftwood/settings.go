@@ -43,9 +43,10 @@ type nodeSettings struct {
 	// Turn one on where that costs nothing, as on a desktop whose UPS is taken for a battery, or a link that is wrongly marked.
 	OnBattery bool `help:"Store and serve for others on battery too."`
 	OnMetered bool `help:"Store and serve for others on a metered link too."`
-	// Private keeps other readers from learning what is read here. It is off because readers that pass a popular blob on spare its holders.
+	// Private keeps other readers from learning what is read here. It is off because readers that pass a popular blob on spare its holders,
+	// and some courses need their scripts.
 	// Neither effect was measured. Turn it on where what one reads is sensitive. No journal entry covers it; docs/security.md does.
-	Private bool   `help:"Pass nothing that is read here on to other readers, and never be named to them."`
+	Private bool   `help:"Pass nothing that is read here on to other readers, never be named to them, and run no script of a published page."`
 	Config  string `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
 }
 

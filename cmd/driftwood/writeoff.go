@@ -113,6 +113,11 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 			return status.ID, nil, rollErr
 		}
 	}
+	if roll.Lacking {
+		if err := restoreOrders(ctx, issuer, node); err != nil {
+			return "", nil, fmt.Errorf("nothing was written off, since the network's earlier orders could not be given again: %w", err)
+		}
+	}
 	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
 	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
 	if err := signAll(ctx, issuer, node, member.WriteOffsOf(gone), date); err != nil {
@@ -125,6 +130,26 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 		return "", nil, fmt.Errorf("the write-off stands, but keepers that have lost their whole history may go on waiting, so give it again, with the ids %v: %w", gone, errors.Join(rollErr, err))
 	}
 	return status.ID, gone, nil
+}
+
+// restoreOrders gives the authority's orders again if the network has lost them with its disks. It has then lost its founding too.
+func restoreOrders(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
+	known, err := node.Orders(ctx)
+	founding := member.Order{Kind: member.Found}.String()
+	if err != nil || slices.ContainsFunc(known, func(o client.Order) bool { return o.Text == founding }) {
+		return err
+	}
+	standing, err := issuer.Standing()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "This node has lost the network's earlier orders. Giving it those %d again.\n", len(standing))
+	for _, order := range standing {
+		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // machines returns those that the command names, in ring order.

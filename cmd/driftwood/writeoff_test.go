@@ -4,14 +4,18 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
 	"testing"
 
 	"driftwood/client"
+	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/ring"
 )
@@ -39,5 +43,24 @@ func TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing(t *testing.T) {
 	defer mu.Unlock()
 	if orders != 2 || !strings.HasPrefix(said, strings.Join(missing, "\n")) {
 		t.Errorf("it gave %d orders, and said %q", orders, said)
+	}
+}
+
+func TestAFreshStartUndoesNoOrder(t *testing.T) {
+	t.Parallel()
+	m, banned := members{localtest.Start(t, 3), t}, []byte("banned")
+	m.expect(0, "", "authority", "takedown", m.AuthorityDir(), client.KeyOf(banned), "--api", m.Nodes()[0].API)
+	m.expect(0, "", "authority", "revoke", m.AuthorityDir(), ring.ID(1).String(), "--api", m.Nodes()[0].API)
+	ids := m.rebootAll(func(n *localnet.Node) error { return os.RemoveAll(n.DataDir()) })
+	desk := m.Nodes()[0]
+	localtest.Eventually(t, func() error { // until all are keepers
+		if roll, err := desk.Client.CallRoll(t.Context(), 0); len(roll.Running) < len(ids) {
+			return fmt.Errorf("the roll is %v (%v)", roll, err)
+		}
+		return nil
+	})
+	m.expect(0, "those 3 again", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", desk.API}, ids...)...)
+	if _, err := desk.Client.Put(t.Context(), banned); !errors.Is(err, client.ErrGone) {
+		t.Errorf("putting it again: %v", err)
 	}
 }

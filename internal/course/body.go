@@ -135,15 +135,6 @@ func getManifest[T any](ctx context.Context, l *Library, key blob.Key, limit int
 	return parsed, err
 }
 
-// keep takes room for a list of parts, which a reader holds for as long as it likes.
-func keep(ctx context.Context, parts manifest.List, err error) (manifest.List, error) {
-	const partSize = 48
-	if err == nil {
-		err = room.Take(ctx, partSize*int64(len(parts)))
-	}
-	return parts, err
-}
-
 // plainFile returns a blob as a file of its own bytes.
 func (l *Library) plainFile(ctx context.Context, key blob.Key) (manifest.Entry, error) {
 	body, err := l.open(ctx, key, blob.MaxSize)

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/memo"
+	"driftwood/internal/room"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	rememberedRoots = 1024
 	// headSize is more than a manifest's first line.
 	headSize = 64
+	// roomPerPart is what one line of a list takes once it is parsed.
+	roomPerPart = 48
 )
 
 // Library reads published trees. It checks every blob against its key, and every manifest against
@@ -197,10 +200,15 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 	return func(yield func(Span, error) bool) {
 		var each func(parts manifest.List, at int64, err error) bool
 		each = func(parts manifest.List, at int64, err error) bool {
+			var giveBack func()
+			if err == nil { // a reader holds a list for as long as it likes
+				giveBack, err = room.Hold(ctx, roomPerPart*int64(len(parts)))
+			}
 			if err != nil {
 				yield(Span{}, err)
 				return false
 			}
+			defer giveBack()
 			more := true
 			for i := 0; more && i < len(parts); i++ {
 				switch part := parts[i]; {
@@ -248,7 +256,7 @@ func (l *Library) outerParts(ctx context.Context, entry manifest.Entry) (manifes
 	if err == nil && (file.Sum != entry.Sum || file.Parts.Size() != entry.Size) {
 		err = manifest.Malformed("%s is not the file that it was said to be", entry.Key)
 	}
-	return keep(ctx, file.Parts, err)
+	return file.Parts, err
 }
 
 func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.List, error) {
@@ -256,5 +264,5 @@ func (l *Library) innerParts(ctx context.Context, list manifest.Part) (manifest.
 	if err == nil && parts.Size() != list.Size {
 		err = manifest.Malformed("list %s is not as long as its file says", list.Key)
 	}
-	return keep(ctx, parts, err)
+	return parts, err
 }

@@ -150,6 +150,16 @@ func (ps *proofs) busyUntil(sum blob.Key) (until time.Time) {
 	return until
 }
 
+// remembered returns the file that was proved to have a sum, unless it has been taken down since. Another cut may still stand.
+func (l *Library) remembered(ctx context.Context, sum blob.Key) (provenFile, bool) {
+	file, ok := l.proofs.proven.Get(sum)
+	if ok && errors.Is(l.CheckTakedown(ctx, file.Entry), client.ErrGone) {
+		l.proofs.forget(file.Entry)
+		return provenFile{}, false
+	}
+	return file, ok
+}
+
 // forget lets another cut of the same bytes take the place of a file that cannot be read.
 func (ps *proofs) forget(file manifest.Entry) {
 	if proven, ok := ps.proven.Get(file.Sum); ok && proven.Key == file.Key {

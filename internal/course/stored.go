@@ -20,7 +20,7 @@ func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (su
 	if err := l.checkKey(ctx, sum); err != nil {
 		return false, err
 	}
-	if _, ok := l.proofs.proven.Get(sum); ok {
+	if _, ok := l.remembered(ctx, sum); ok {
 		return true, nil
 	}
 	first, second, isLarge := l.checkBlob, l.checkHinted, size > manifest.MaxPartSize

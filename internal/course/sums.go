@@ -72,7 +72,7 @@ func (l *Library) OpenBytes(ctx context.Context, sum blob.Key) (manifest.Entry, 
 // blobOrProof seeks a key both as a blob and as a sum, since the blob's absence may never be proved.
 // serves says whether a file will do even if there is such a blob.
 func (l *Library) blobOrProof(ctx context.Context, key blob.Key, asBlob func(context.Context, blob.Key) (manifest.Entry, error), serves func(provenFile) bool) (manifest.Entry, error) {
-	if file, ok := l.proofs.proven.Get(key); ok && serves(file) {
+	if file, ok := l.remembered(ctx, key); ok && serves(file) {
 		return file.Entry, nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -148,7 +148,7 @@ func (l *Library) search(ctx context.Context, sum blob.Key, giveUp time.Time, fi
 // so a lie, however slow to read, holds up only its own author's.
 func (l *Library) tryHints(ctx context.Context, sum blob.Key, try func(context.Context, ring.ID, manifest.Entry) (provenFile, error)) (provenFile, error) {
 	listing := ListAuthors(ctx, l.store, hintLabel(sum))
-	if file, ok := l.proofs.proven.Get(sum); ok {
+	if file, ok := l.remembered(ctx, sum); ok {
 		return file, nil
 	}
 	verdict := fmt.Errorf("%w: no blob or file has the key %s", client.ErrNotFound, sum)

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/ring"
+	"driftwood/internal/room"
 )
 
 // inBubble runs a test in simulated time, and then lets the proofs end that outlive their callers.
@@ -225,6 +226,48 @@ func TestAFileOutOfReachIsNotSaidToLieInAGap(t *testing.T) {
 		store.SetCopies(file.Key, 0)
 		if _, err := library.Open(t.Context(), file.Sum); !errors.Is(err, client.ErrRetryLater) || errors.Is(err, client.ErrGap) {
 			t.Errorf("with the file out of reach: %v", err)
+		}
+	})
+}
+
+func TestALieThatIsFoundOutHoldsNoRoom(t *testing.T) {
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		truth := []byte("the real lecture")
+		absent := slices.Repeat(manifest.List{{Size: 1}}, 14000)
+		for author := range ring.ID(2) {
+			for i := range byte(15) {
+				list := manifest.Part{Key: store.Add(absent.Encode()), Size: absent.Size(), IsList: true}
+				lie := manifest.File{Sum: blob.KeyOf(truth), Parts: slices.Concat(manifest.List{list, {Key: blob.Key{i, byte(author)}, Size: 1}}, absent[2:])}
+				course.PostHint(t.Context(), store.As(2+author), manifest.Entry{Sum: lie.Sum, Key: store.Add(lie.Encode()), Size: lie.Parts.Size()})
+			}
+		}
+		var all room.Room
+		ctx, leave := all.Enter(t.Context())
+		defer leave()
+		if _, err := library.Open(ctx, blob.KeyOf(truth)); !errors.Is(err, client.ErrNotFound) {
+			t.Error(err)
+		}
+		if err := room.Take(ctx, 1<<20); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAProofEndsWithATakedown(t *testing.T) {
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		truth := []byte("the real lecture")
+		first := addHinted(t, store.As(2), truth, truth[:2], truth[2:])
+		if _, err := library.Open(t.Context(), first.Sum); err != nil {
+			t.Fatal(err)
+		}
+		want := addHinted(t, store, truth, truth[:4], truth[4:])
+		store.TakeDown(first.Key)
+		if got, err := library.Open(t.Context(), want.Sum); err != nil || got != want {
+			t.Errorf("with another cut: %+v, %v", got, err)
+		}
+		store.TakeDown(want.Sum)
+		if _, err := library.Open(t.Context(), want.Sum); !errors.Is(err, client.ErrGone) {
+			t.Errorf("with its sum down: %v", err)
 		}
 	})
 }

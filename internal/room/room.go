@@ -63,12 +63,16 @@ func (r *Room) Enter(ctx context.Context) (_ context.Context, leave func()) {
 // Take makes room until the request ends. It waits while the call has time, and then says to retry later.
 // Outside a request it does nothing.
 func Take(ctx context.Context, bytes int64) error {
-	kind := takenSmall
-	if bytes > large {
-		kind = takenLarge
-	}
-	_, err := await(ctx, kind, bytes)
+	_, err := Hold(ctx, bytes)
 	return err
+}
+
+// Hold is Take for what may be given back sooner.
+func Hold(ctx context.Context, bytes int64) (giveBack func(), err error) {
+	if bytes > large {
+		return await(ctx, takenLarge, bytes)
+	}
+	return await(ctx, takenSmall, bytes)
 }
 
 // Borrow is Take for a moment.

@@ -12,6 +12,9 @@ import (
 // so some connection is always idle, and can make way for a new one.
 const maxRequests, maxConnections = 1536, 2048
 
+// ownRequests are served beyond maxRequests, for the node's own user alone.
+const ownRequests = 256
+
 var errCrowded = Errorf(client.ErrRetryLater, "this node has too many clients: retry in a moment")
 
 // A crowd is the open connections.
@@ -45,10 +48,10 @@ func (c *crowd) seat(conn io.Closer) *seat {
 }
 
 // begin reports whether the connection may have a request served. If so, call end afterwards.
-func (s *seat) begin() bool {
+func (s *seat) begin(limit int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.busy == maxRequests {
+	if s.busy >= limit {
 		return false
 	}
 	s.idle.Remove(s.waiting)

@@ -14,7 +14,7 @@ import (
 
 func TestIdleConnectionsMakeWayAndBusyOnesAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server, listener, stopped := api.New(newFakeNode(), ""), make(pipes), make(chan error)
+		server, listener, stopped := api.New(newFakeNode(), token), make(pipes), make(chan error)
 		server.Mount("GET /slow", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
 		go func() { stopped <- server.Serve(t.Context(), listener) }()
 		t.Cleanup(func() { <-stopped })
@@ -37,6 +37,11 @@ func TestIdleConnectionsMakeWayAndBusyOnesAreBounded(t *testing.T) {
 			if answer, err := http.ReadResponse(bufio.NewReader(dial("/readyz")), nil); err != nil || answer.StatusCode != crowd.want {
 				t.Errorf("behind a crowd at %q: %+v, %v", crowd.path, answer, err)
 			}
+		}
+		own := dial("")
+		go fmt.Fprint(own, "GET /readyz HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer ", token, "\r\n\r\n")
+		if answer, err := http.ReadResponse(bufio.NewReader(own), nil); err != nil || answer.StatusCode != http.StatusOK {
+			t.Errorf("the node's own user is shut out: %+v, %v", answer, err)
 		}
 	})
 }

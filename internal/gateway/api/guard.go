@@ -34,6 +34,9 @@ func (s *Server) admit(r *http.Request, forPages bool) error {
 	if !namesLoopback(r.Host) {
 		return Errorf(client.ErrForbidden, "this node does not answer to the name %.100q: use 127.0.0.1 or localhost, or send its token", r.Host)
 	}
+	if s.sharesLocalhost && strings.Contains(strings.ToLower(r.Header.Get("Origin")), "localhost") {
+		return Errorf(client.ErrForbidden, "another program also answers as localhost on this port, so its pages are not trusted: open this node's by its address")
+	}
 	// A proxy's client chooses the Host.
 	if isForwarded(r) && !isForwardedFromLoopback(r) {
 		return errNeedsToken

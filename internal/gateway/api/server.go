@@ -36,6 +36,9 @@ type Server struct {
 	mux   *http.ServeMux
 	pages map[string]bool // patterns
 	room  room.Room
+	crowd crowd
+
+	sharesLocalhost bool // another program answers to that name too
 }
 
 // New returns the API of node. Clients that are not on loopback must show token; with none, they are refused.
@@ -123,7 +126,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if seat, _ := ctx.Value(seatKey{}).(*seat); seat != nil {
-		if !seat.begin() {
+		if !seat.begin(maxRequests) && (s.admitChange(r) != nil || !seat.begin(maxRequests+ownRequests)) {
 			WriteError(w, errCrowded)
 			return
 		}
@@ -135,6 +138,24 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mux.ServeHTTP(w, r)
 }
 
+// ListenAsLocalhost takes the API's port at the other address of "localhost", or another login could put its own pages there.
+// Call it before Serve. It returns nil if there is nothing more to serve.
+func (s *Server) ListenAsLocalhost(api net.Addr) net.Listener {
+	host, port, _ := net.SplitHostPort(api.String())
+	other, ok := map[string]string{"127.0.0.1": "::1", "::1": "127.0.0.1"}[host]
+	if !ok {
+		return nil
+	}
+	twin, err := net.Listen("tcp", net.JoinHostPort(other, port))
+	if err != nil {
+		free, err := net.Listen("tcp", net.JoinHostPort(other, "0"))
+		if s.sharesLocalhost = err == nil; err == nil { // or else this machine has no such address
+			free.Close()
+		}
+	}
+	return twin
+}
+
 // Serve answers on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeader}
@@ -143,7 +164,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(impatientListener{listener, new(crowd)}) }()
+	go func() { failed <- server.Serve(impatientListener{listener, &s.crowd}) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("the API stopped: %w", err)

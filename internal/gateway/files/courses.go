@@ -33,6 +33,7 @@ type Courses struct {
 	Store   course.Store
 	Library *course.Library
 	Dir     string // where a gateway may keep a folder of its own
+	Private bool   // published pages run no scripts, with which they could time what the cache has
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted

@@ -50,13 +50,16 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	}
 	header := w.Header()
 	header.Set("Content-Type", contentType)
-	header.Set("ETag", `"`+file.Key.String()+`"`) // not Sum, which is only the manifest's word
+	header.Set("ETag", `"`+file.Key.String()+`"`)                                                 // not Sum, which is only the manifest's word
+	if file.Edition != nil && r.Method == http.MethodGet && isManifestsText(file.Entry, reader) { // another edition may have that other file here
+		header.Set("ETag", `"`+file.Key.String()+`-text"`)
+	}
 	header.Set("Cache-Control", "private, max-age=31536000, immutable")
 	if file.Edition != nil {
 		header.Set("Cache-Control", "private, no-cache")
 	}
 	if !isPassive(contentType) {
-		header.Set("Content-Security-Policy", sandbox(r))
+		header.Set("Content-Security-Policy", sandbox(r, !c.Private))
 	}
 	if r.URL.Query().Has("download") {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(file.Name, file.Sum.String())}))
@@ -66,8 +69,9 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		r = r.Clone(r.Context())
 		r.Header.Del("Range")
 	}
-	api.ServeContent(held, r, reader)
-	held.finish(reader.Err())
+	checked := &checkedReader{Reader: reader, file: file.Entry}
+	api.ServeContent(held, r, checked)
+	held.finish(cmp.Or(checked.err, reader.Err()))
 }
 
 // heldStatus keeps the status back until there is a byte to send, so that a first part that cannot be

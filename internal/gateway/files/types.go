@@ -58,11 +58,15 @@ var plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
 
 // sandbox returns the policy for published content, which shares its address with the API. It may run
 // scripts, but as a stranger with no origin, whom the API refuses; and it may load only other published files.
-func sandbox(r *http.Request) string {
+func sandbox(r *http.Request, withScripts bool) string {
+	scripts := ""
+	if withScripts {
+		scripts = "allow-scripts "
+	}
 	files := "'self'"
 	if plainHost.MatchString(r.Host) {
 		files = r.Host + "/files/"
 	}
-	return "sandbox allow-scripts allow-downloads; default-src " + files + " data: blob: 'unsafe-inline' 'unsafe-eval'; " +
+	return "sandbox " + scripts + "allow-downloads; default-src " + files + " data: blob: 'unsafe-inline' 'unsafe-eval'; " +
 		"connect-src 'none'; form-action 'none'"
 }

@@ -73,6 +73,32 @@ func (a *Authority) LastWriteOff() (last time.Time) {
 	return last
 }
 
+// Standing returns the orders that it has signed about members and blobs, and last the one that founded the network.
+func (a *Authority) Standing() ([]member.Order, error) {
+	dir := filepath.Join(a.dir, "orders")
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var standing, founding []member.Order
+	for _, entry := range entries {
+		text, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		switch order, ok := a.Network().ParseOrder(text); {
+		case ok && order.Kind == member.Found:
+			founding = append(founding, order)
+		case strings.HasPrefix(entry.Name(), "revoke"), strings.HasPrefix(entry.Name(), "takedown"):
+			if !ok {
+				return nil, fmt.Errorf("%s is damaged: remove it, and give that order again", filepath.Join(dir, entry.Name()))
+			}
+			standing = append(standing, order)
+		}
+	}
+	return append(standing, founding...), nil
+}
+
 func (a *Authority) orderPath(order member.Order) string {
 	name := strings.ReplaceAll(order.String(), " ", "-")
 	if kind := order.Kind; kind == member.WriteOff || kind == member.Vouch || kind == member.RollCall { // these are given again and again

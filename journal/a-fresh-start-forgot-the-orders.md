@@ -1,0 +1,13 @@
+# A fresh start undid every revocation and takedown
+
+**How it showed.** All five labs of a small network were reimaged, and written off as the manual says. A blob that had been taken down could be put again, a revoked member could put, and `doctor` said for ever that the network was not founded.
+Found by an independent check of the operator's tools.
+
+**Cause.** Orders live on the nodes' disks, and no command gave the old ones again.
+
+**Fix.** If keepers lack their history, and the node lacks the founding order, `write-off` first hands it every revocation and takedown in the authority's folder, and then the founding.
+Until the write-off such a network takes no put, and it has no blob.
+
+**Cost.** An order that was signed, but never reached a node, takes effect then too.
+
+**Test.** `TestAFreshStartUndoesNoOrder` in `cmd/driftwood`.
