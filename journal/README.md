@@ -191,3 +191,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
 - [Verdicts of the check of the promises, seed 201](check-seed-201.md)
+- [B5: a node without UDP never worked](b5-no-udp.md)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"driftwood/client"
-	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 )
@@ -41,7 +40,6 @@ func tcpOnly(t *testing.T, to string) string {
 
 func TestANodeWithoutUDPReachesMembersByTCP(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `with no UDP, a get is still told to retry`)
 	const patience = 30 * time.Second
 	members := localtest.Start(t, 3)
 	key := members.Put(members.Nodes()[0], []byte("a lecture")).Key

@@ -130,6 +130,9 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(fmt.Errorf("cannot listen for other nodes: %w (stop what has that port, or choose another with --listen)", err), n.folder.close())
 	}
 	n.shelf.Transport = n.sockets.bulk
+	if err := n.sockets.main.AddTunnels(); err != nil {
+		n.log.Info("nodes that have no UDP cannot reach this one", "error", err)
+	}
 
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
 	addresses, _ := host.Addresses() // else the housekeeper finds them

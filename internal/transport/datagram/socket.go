@@ -1,5 +1,5 @@
 // Package datagram is a node's one UDP socket. Everything shares it, so that one hole in a NAT
-// serves both the messages and the bodies that they announce.
+// serves both the messages and the bodies that they announce. Where no UDP passes, it sends the same datagrams through tunnels.
 package datagram
 
 import (
@@ -36,8 +36,9 @@ type batch struct {
 
 // Socket may be used from several goroutines.
 type Socket struct {
-	conn   *net.UDPConn
-	system *system
+	conn    *net.UDPConn
+	system  *system
+	tunnels *tunnels // nil without AddTunnels
 }
 
 // Listen binds addr. An unspecified address takes both IPv4 and IPv6, and port 0 takes any.
@@ -61,13 +62,28 @@ func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.U
 
 // Send reports no error: to the protocols, a datagram that could not leave is one more that was lost.
 // So is one that finds the buffer full. Send never waits, for its caller may hold the node's lock.
-func (s *Socket) Send(to netip.AddrPort, datagram []byte) { s.system.send(to, datagram) }
+func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
+	t, byUDP := s.route(to)
+	if t != nil {
+		t.send(datagram)
+	}
+	if byUDP {
+		s.system.send(to, datagram)
+	}
+}
+
+func (s *Socket) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
+	if s.tunnels == nil {
+		return nil, true
+	}
+	return s.tunnels.route(to)
+}
 
 // SendBatch sends datagrams that lie end to end, all but the last of them peer.MaxDatagram long.
 // On Linux that is one system call.
 func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
 	// A refusal is not remembered. It may be of this destination or its route alone, and costs only one call more.
-	if s.system.sendOffloaded(to, datagrams) {
+	if t, _ := s.route(to); t == nil && s.system.sendOffloaded(to, datagrams) {
 		return
 	}
 	for datagram := range slices.Chunk(datagrams, peer.MaxDatagram) {
@@ -76,8 +92,19 @@ func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
 }
 
 // Serve hands each datagram to link if its first byte is under 0x80, and else to bulk.
-// It returns once the socket is closed.
+// It returns once the socket is closed. Each tunnel calls them from a goroutine of its own.
 func (s *Socket) Serve(link, bulk Handler) {
+	deliver := func(from netip.AddrPort, waited time.Duration, datagram []byte) {
+		if datagram[0] < firstBulkKind {
+			link(from, waited, datagram)
+		} else {
+			bulk(from, waited, datagram)
+		}
+	}
+	if s.tunnels != nil {
+		s.tunnels.start(func(from netip.AddrPort, datagram []byte) { deliver(from, 0, datagram) })
+		defer s.tunnels.workers.Wait()
+	}
 	for {
 		b, err := s.system.read()
 		if errors.Is(err, net.ErrClosed) {
@@ -88,10 +115,8 @@ func (s *Socket) Serve(link, bulk Handler) {
 			continue
 		}
 		for datagram := range slices.Chunk(b.bytes, b.size) {
-			if datagram[0] < firstBulkKind {
-				link(unmap(b.from), b.waited, datagram)
-			} else {
-				bulk(unmap(b.from), b.waited, datagram)
+			if s.tunnels == nil || !s.tunnels.heard(unmap(b.from), datagram) {
+				deliver(unmap(b.from), b.waited, datagram)
 			}
 		}
 	}
@@ -99,6 +124,9 @@ func (s *Socket) Serve(link, bulk Handler) {
 
 // Close makes Serve return.
 func (s *Socket) Close() error {
+	if s.tunnels != nil {
+		s.tunnels.close()
+	}
 	s.system.close()
 	return s.conn.Close()
 }

@@ -1,0 +1,99 @@
+package datagram
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"driftwood/internal/peer"
+)
+
+const (
+	// maxQueued is what may wait to enter one tunnel. Beyond it datagrams are lost, as at any router.
+	maxQueued = 64 << 10
+	// stallAfter ends a tunnel whose other end takes nothing, and idleAfter one on which it says nothing.
+	stallAfter, idleAfter = 10 * time.Second, time.Minute
+)
+
+// A tunnel carries datagrams over one TCP connection, each after its length in two bytes. One of no bytes is a ping, which the callee returns.
+type tunnel struct {
+	peer   netip.AddrPort
+	ctx    context.Context
+	close  context.CancelFunc
+	queued chan struct{}
+
+	mu    sync.Mutex
+	queue []byte
+
+	// These are under the lock of its tunnels.
+	nonce            nonce
+	pongs            int
+	usedAt, pingedAt time.Time
+}
+
+func newTunnel(ctx context.Context, peer netip.AddrPort) *tunnel {
+	t := &tunnel{peer: peer, queued: make(chan struct{}, 1), usedAt: time.Now()}
+	t.ctx, t.close = context.WithCancel(ctx)
+	return t
+}
+
+// send never waits.
+func (t *tunnel) send(datagram []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.queue) < maxQueued {
+		t.queue = append(binary.BigEndian.AppendUint16(t.queue, uint16(len(datagram))), datagram...)
+	}
+	select {
+	case t.queued <- struct{}{}:
+	default:
+	}
+}
+
+// run hands on what arrives, until either end closes the tunnel.
+func (t *tunnel) run(conn net.Conn, receive func(datagram []byte)) {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer t.close()
+	writer.Go(func() { t.write(conn) })
+	context.AfterFunc(t.ctx, func() { conn.Close() })
+	in, buffer := bufio.NewReader(conn), make([]byte, peer.MaxDatagram)
+	for {
+		_ = conn.SetReadDeadline(time.Now().Add(idleAfter)) // if it fails, so does the read
+		if _, err := io.ReadFull(in, buffer[:2]); err != nil {
+			return
+		}
+		size := int(binary.BigEndian.Uint16(buffer))
+		if size > len(buffer) {
+			return
+		}
+		if _, err := io.ReadFull(in, buffer[:size]); err != nil {
+			return
+		}
+		receive(buffer[:size])
+	}
+}
+
+func (t *tunnel) write(conn net.Conn) {
+	defer t.close()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.queued:
+		}
+		t.mu.Lock()
+		frames := t.queue
+		t.queue = nil
+		t.mu.Unlock()
+		_ = conn.SetWriteDeadline(time.Now().Add(stallAfter)) // if it fails, so does the write
+		if _, err := conn.Write(frames); err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package datagram
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A node that hears no UDP reaches others through tunnels to their TCP port of the same number. To them it is a guest behind a NAT.
+//
+// It takes that way only on positive evidence. After each ping that a tunnel returns, it asks for an echo by UDP, and gives UDP up only if
+// many bring none. So peers that are dead, paused or cut off change nothing. Any datagram by UDP ends the tunnels.
+const (
+	// These start the two datagrams of an echo, whose rest is the tunnel's nonce. The request is also a tunnel's first datagram.
+	echoRequest, echoReply = 0x7e, 0x7d
+
+	// suspectAfter is how long nothing may come by UDP, after something was sent, before a tunnel is tried.
+	suspectAfter = 3 * time.Second
+	// A trial is so many pings, so far apart, within trialTime. No address has a second within retryAfter.
+	trialPings, pingGap, trialTime, retryAfter = 8, 100 * time.Millisecond, 8 * time.Second, 20 * time.Second
+	// pingEvery is how often a tunnel in use looks whether UDP has come back.
+	pingEvery = 10 * time.Second
+	dialTime  = 3 * time.Second
+
+	// Beyond maxTrials no more begin. Beyond the other two, the tunnel that has been idle longest makes way.
+	maxTrials, maxDialled, maxAccepted = 6, 128, 256
+)
+
+type nonce [8]byte
+
+type tunnels struct {
+	socket   *Socket
+	listener net.Listener // nil if the port is taken
+	deliver  func(from netip.AddrPort, datagram []byte)
+	ctx      context.Context
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+
+	began      time.Time
+	silentFrom atomic.Int64 // the first send since UDP was last heard, after began, or zero
+	open       atomic.Int64 // len(dialled) + len(accepted), for a look without the lock
+
+	mu                sync.Mutex
+	dialled, accepted map[netip.AddrPort]*tunnel
+	tried             map[netip.AddrPort]time.Time
+	hasNoUDP          bool
+}
+
+// AddTunnels lets datagrams go by TCP where UDP does not pass. Call it before the socket is used.
+// After an error this node can still reach others so, but they cannot reach it.
+func (s *Socket) AddTunnels() (err error) {
+	ts := &tunnels{socket: s, began: time.Now(), dialled: map[netip.AddrPort]*tunnel{}, accepted: map[netip.AddrPort]*tunnel{}, tried: map[netip.AddrPort]time.Time{}}
+	ts.ctx, ts.stop = context.WithCancel(context.Background())
+	s.tunnels = ts
+	ts.listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(ts.ctx, "tcp", s.Addr().String())
+	return err
+}
+
+func (ts *tunnels) start(deliver func(from netip.AddrPort, datagram []byte)) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.deliver = deliver; ts.listener != nil {
+		ts.workers.Go(ts.accept)
+	}
+}
+
+func (ts *tunnels) close() {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.stop(); ts.listener != nil {
+		ts.listener.Close()
+	}
+}
+
+// route returns the tunnel that leads to an address, if any, and whether to send by UDP.
+func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
+	now := time.Now()
+	ts.silentFrom.CompareAndSwap(0, int64(now.Sub(ts.began)))
+	if ts.open.Load() == 0 && !ts.isSilent(now) {
+		return nil, true
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if t := ts.accepted[to]; t != nil {
+		return t, false
+	}
+	t := ts.dialled[to]
+	if t == nil && ts.isSilent(now) && (ts.hasNoUDP || ts.mayTry(now, to)) {
+		t = ts.dial(to)
+	}
+	if t == nil || !ts.hasNoUDP {
+		return nil, true
+	}
+	if t.usedAt = now; now.Sub(t.pingedAt) > pingEvery {
+		t.pingedAt = now
+		t.send(nil)
+	}
+	return t, t.pongs == 0 // this network may pass UDP again, and no TCP
+}
+
+func (ts *tunnels) isSilent(now time.Time) bool {
+	from := time.Duration(ts.silentFrom.Load())
+	return from != 0 && now.Sub(ts.began)-from > suspectAfter
+}
+
+func (ts *tunnels) mayTry(now time.Time, to netip.AddrPort) bool {
+	for addr, at := range ts.tried {
+		if now.Sub(at) > retryAfter {
+			delete(ts.tried, addr)
+		}
+	}
+	if _, lately := ts.tried[to]; lately || len(ts.dialled) >= maxTrials {
+		return false
+	}
+	ts.tried[to] = now
+	return true
+}
+
+// heard takes note of a datagram that came by UDP, and reports whether it was part of an echo.
+func (ts *tunnels) heard(from netip.AddrPort, datagram []byte) (isEcho bool) {
+	wasSilent := ts.isSilent(time.Now())
+	ts.silentFrom.Store(0)
+	isEcho = len(datagram) == 1+len(nonce{}) && (datagram[0] == echoRequest || datagram[0] == echoReply)
+	if !wasSilent && (!isEcho || ts.open.Load() == 0) {
+		return isEcho
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.hasNoUDP = false
+	clear(ts.tried)
+	for _, t := range ts.dialled {
+		t.close()
+	}
+	if isEcho && datagram[0] == echoRequest {
+		for _, t := range ts.accepted {
+			if t.nonce == nonce(datagram[1:]) && t.pongs > 0 {
+				ts.socket.system.send(from, append([]byte{echoReply}, t.nonce[:]...))
+				break
+			}
+		}
+	}
+	return isEcho
+}
+
+// dial runs under the lock. It returns nil before Serve and after Close.
+func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
+	if ts.deliver == nil || ts.ctx.Err() != nil {
+		return nil
+	}
+	t := newTunnel(ts.ctx, to)
+	rand.Read(t.nonce[:])
+	request := append([]byte{echoRequest}, t.nonce[:]...)
+	t.send(request)
+	t.send(nil)
+	t.pingedAt = time.Now()
+	trial := time.AfterFunc(trialTime, func() {
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		if !ts.hasNoUDP || t.pongs == 0 {
+			t.close()
+		}
+	})
+	dialer := net.Dialer{Timeout: dialTime, KeepAlive: -1}
+	if own := ts.socket.Addr().Addr(); !own.IsUnspecified() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(own, 0))
+	}
+	ts.add(ts.dialled, maxDialled, t, func() {
+		defer trial.Stop()
+		conn, err := dialer.DialContext(t.ctx, "tcp", to.String())
+		if err != nil {
+			select { // so that a refusal is not met again by each datagram
+			case <-t.ctx.Done():
+			case <-time.After(time.Second):
+			}
+			return
+		}
+		t.run(conn, func(datagram []byte) {
+			if len(datagram) > 0 {
+				ts.deliver(to, datagram)
+				return
+			}
+			ts.socket.system.send(to, request)
+			ts.notePong(t)
+		})
+	})
+	return t
+}
+
+func (ts *tunnels) notePong(t *tunnel) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	switch t.pongs++; {
+	case ts.hasNoUDP || t.ctx.Err() != nil:
+	case t.pongs > trialPings:
+		ts.hasNoUDP = ts.isSilent(time.Now())
+	default:
+		time.AfterFunc(pingGap, func() { t.send(nil) })
+	}
+}
+
+func (ts *tunnels) accept() {
+	for {
+		conn, err := ts.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // out of descriptors
+			time.Sleep(pingGap)
+			continue
+		}
+		t := newTunnel(ts.ctx, unmap(conn.RemoteAddr().(*net.TCPAddr).AddrPort()))
+		ts.mu.Lock()
+		ts.add(ts.accepted, maxAccepted, t, func() { t.run(conn, func(datagram []byte) { ts.answer(t, datagram) }) })
+		ts.mu.Unlock()
+	}
+}
+
+func (ts *tunnels) answer(t *tunnel, datagram []byte) {
+	isRequest := len(datagram) == 1+len(nonce{}) && datagram[0] == echoRequest
+	ts.mu.Lock()
+	if t.usedAt = time.Now(); isRequest {
+		t.nonce, t.pongs = nonce(datagram[1:]), 1
+	}
+	ts.mu.Unlock()
+	if len(datagram) == 0 {
+		t.send(nil)
+	} else if !isRequest {
+		ts.deliver(t.peer, datagram)
+	}
+}
+
+// add runs under the lock. The tunnel is in the table until run returns.
+func (ts *tunnels) add(table map[netip.AddrPort]*tunnel, limit int, t *tunnel, run func()) {
+	remove := func(t *tunnel) {
+		if t.close(); table[t.peer] == t {
+			delete(table, t.peer)
+			ts.open.Add(-1)
+		}
+	}
+	old := table[t.peer]
+	if old == nil && len(table) >= limit {
+		for _, other := range table {
+			if old == nil || other.usedAt.Before(old.usedAt) {
+				old = other
+			}
+		}
+	}
+	if old != nil {
+		remove(old)
+	}
+	table[t.peer] = t
+	ts.open.Add(1)
+	ts.workers.Go(func() {
+		run()
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		remove(t)
+	})
+}

@@ -1,0 +1,134 @@
+package datagram
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// withTunnels returns a socket that answers nothing by itself, and who has sent it what.
+func withTunnels(t *testing.T) (*Socket, <-chan heard) {
+	for {
+		s, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.AddTunnels() != nil { // that TCP port is another's
+			s.Close()
+			continue
+		}
+		log, ended := make(chan heard, 4096), make(chan struct{})
+		note := func(from netip.AddrPort, _ time.Duration, datagram []byte) {
+			log <- heard{from: from, body: string(datagram)}
+		}
+		go func() { s.Serve(note, note); close(ended) }()
+		t.Cleanup(func() { s.Close(); <-ended })
+		return s, log
+	}
+}
+
+// firewall returns an address that passes TCP on to a socket, and UDP only while it is open.
+func firewall(t *testing.T, to *Socket, open *atomic.Bool) netip.AddrPort {
+	front, _ := withTunnels(t) // to find a port that is free for both
+	addr := front.Addr()
+	front.Close()
+	tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+	udp, udpErr := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
+	if err != nil || udpErr != nil {
+		return firewall(t, to, open)
+	}
+	t.Cleanup(func() { tcp.Close(); udp.Close() })
+	go func() {
+		for in, err := tcp.Accept(); err == nil; in, err = tcp.Accept() {
+			if out, err := net.Dial("tcp", to.Addr().String()); err == nil {
+				go func() { io.Copy(out, in); out.Close() }()
+				go func() { io.Copy(in, out); in.Close() }()
+			}
+		}
+	}()
+	go func() {
+		var caller netip.AddrPort
+		for buffer := make([]byte, 2000); ; {
+			switch n, from, err := udp.ReadFromUDPAddrPort(buffer); {
+			case err != nil:
+				return
+			case !open.Load():
+			case from == to.Addr():
+				udp.WriteToUDPAddrPort(buffer[:n], caller)
+			default:
+				caller = from
+				udp.WriteToUDPAddrPort(buffer[:n], to.Addr())
+			}
+		}
+	}()
+	return addr
+}
+
+// sendUntil sends datagrams until one is heard that will do.
+func sendUntil(t *testing.T, s *Socket, to netip.AddrPort, log <-chan heard, will func(heard) bool) heard {
+	t.Helper()
+	for giveUp := time.After(2 * time.Minute); ; {
+		select {
+		case got := <-log:
+			if will(got) {
+				return got
+			}
+		case <-time.After(50 * time.Millisecond):
+			s.Send(to, []byte("hello"))
+		case <-giveUp:
+			t.Fatal("none came")
+		}
+	}
+}
+
+func TestDatagramsGoByTCPOnlyWhileNoUDPPasses(t *testing.T) {
+	t.Parallel()
+	var open atomic.Bool
+	guest, guestLog := withTunnels(t)
+	member, memberLog := withTunnels(t)
+	front := firewall(t, member, &open)
+	tunnelled := sendUntil(t, guest, front, memberLog, func(heard) bool { return true })
+	member.Send(tunnelled.from, []byte("welcome"))
+	if got := sendUntil(t, guest, front, guestLog, func(heard) bool { return true }); got.from != front || got.body != "welcome" {
+		t.Errorf("the answer is %+v", got)
+	}
+	open.Store(true)
+	sendUntil(t, guest, front, memberLog, func(got heard) bool { return got.from == front })
+}
+
+func TestAPeerThatOnlyKeepsSilentIsNotTunnelledTo(t *testing.T) {
+	t.Parallel()
+	caller, _ := withTunnels(t)
+	callee, log := withTunnels(t)
+	began := time.Now()
+	sendUntil(t, caller, callee.Addr(), log, func(got heard) bool {
+		if got.from != caller.Addr() || got.body != "hello" {
+			t.Fatalf("got %+v", got)
+		}
+		return time.Since(began) > 2*suspectAfter
+	})
+}
+
+func TestStrangersHoldOnlySoManyTunnels(t *testing.T) {
+	t.Parallel()
+	s, _ := withTunnels(t)
+	ended := make(chan bool, 2*maxAccepted)
+	for range 2 * maxAccepted {
+		conn, err := net.Dial("tcp", s.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		go func() { io.Copy(io.Discard, conn); ended <- true }()
+	}
+	for range maxAccepted {
+		select {
+		case <-ended:
+		case <-time.After(idleAfter / 2):
+			t.Fatal("more are kept")
+		}
+	}
+}

@@ -1,0 +1,16 @@
+# B5: a node without UDP never worked
+
+**How it showed.** On a network that passes only TCP, a node never got ready, and every get and put was 503. The contract makes it a guest. Found by an independent review of 7103b56.
+
+**Cause.** The way in by TCP had never been built.
+
+**Fix.** The socket carries the same datagrams through TCP tunnels ([protocol](../docs/protocol.md#without-udp)). No layer above it knows: to them the node is behind a NAT, and the test of reachability makes it a guest.
+
+The danger was a node that takes to TCP because its peers are paused or dead, and then stays a guest. So silence only starts a trial. The node gives UDP up once a peer has returned nine pings by TCP and no echo by UDP,
+and any datagram by UDP brings it back.
+
+**Cost.** Every node listens on one more port, which answers strangers' pings, and holds up to 256 connections with 64 KiB queued for each. Strangers can crowd guests out of those.
+A node that hears nobody dials a few addresses in vain. The meter of upkeep does not count TCP's own bytes. Measured on loopback, on two busy cores: such a guest is ready in 5 s, and moves 60 MiB in 3 s either way.
+It was not tried on a link with delay or loss.
+
+**Tests.** `TestANodeWithoutUDPReachesMembersByTCP` in `internal/localnet`. `TestDatagramsGoByTCPOnlyWhileNoUDPPasses`, `TestAPeerThatOnlyKeepsSilentIsNotTunnelledTo` and `TestStrangersHoldOnlySoManyTunnels` in `internal/transport/datagram`.
