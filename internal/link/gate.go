@@ -29,6 +29,8 @@ const (
 	maxForgeriesEach = 64
 	// maxHellosEach a second take about 3% of a core, and let a whole lab of clones call at once.
 	maxHellosEach = maxPerPeer
+	// After crowdHellos in a second each member has only a few, or some dozen members could keep a core checking.
+	crowdHellos, crowdHellosEach = 8 * maxHellosEach, 3
 	// maxRefusals a second are plenty to tell operators why.
 	maxRefusals = 1000
 
@@ -130,7 +132,7 @@ func (g *gate) noteHello(now peer.Time, caller ring.ID) {
 
 func (g *gate) spent(now peer.Time, caller ring.ID) bool {
 	g.advance(now)
-	return g.callers[caller] >= maxHellosEach
+	return g.callers[caller] >= maxHellosEach || g.hellos > crowdHellos && g.callers[caller] >= crowdHellosEach
 }
 
 func (g *gate) mayRefuse(now peer.Time) bool {

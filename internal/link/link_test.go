@@ -438,3 +438,50 @@ func BenchmarkQuestionAndAnswer(b *testing.B) {
 		}
 	}
 }
+
+// crowd returns a node, and some hundred members that it has never met.
+func (w *world) crowd() (victim *node, members []*node) {
+	victim = w.add("north")
+	for range 300 {
+		members = append(members, w.add("south"))
+	}
+	w.now += time.Minute
+	return victim, members
+}
+
+func TestHundredsOfMembersCannotPushOthersSessionsOut(t *testing.T) {
+	w := newFakeWorld(t)
+	victim, members := w.crowd()
+	friend := members[0]
+	friend.ask(victim, 2)
+	for port := range uint16(128) {
+		w.now += time.Second / 2
+		for _, m := range members[1:] {
+			delete(w.nodes, m.addr)
+			m.addr = netip.AddrPortFrom(m.addr.Addr(), 1+port)
+			m.restart()
+			m.say(victim, "hello")
+		}
+		w.settle()
+	}
+	if sessions := victim.Stats().Sessions; sessions > 20_000 {
+		t.Errorf("it has %d sessions", sessions)
+	}
+	victim.inbox = nil
+	friend.ask(victim, 2)
+}
+
+func TestHundredsOfMembersHaveFewOfTheirHellosChecked(t *testing.T) {
+	w := newFakeWorld(t)
+	victim, members := w.crowd()
+	for _, m := range members[1:] {
+		for range 50 {
+			m.say(victim, "hello")
+		}
+	}
+	if w.settle(); len(victim.inbox) > 2000 {
+		t.Errorf("it has checked %d in a second", len(victim.inbox))
+	}
+	victim.inbox = nil
+	members[0].ask(victim, 2)
+}

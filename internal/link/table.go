@@ -18,6 +18,8 @@ const (
 	// maxPerProcess allows for both sides calling at once. maxPerPeer allows for a lab of machines that were
 	// cloned with their credential, and keeps one member from filling the table.
 	maxPerProcess, maxPerPeer = 2, 128
+	// crowdedPerPeer holds once the table is half full, or some hundred members could fill it together.
+	crowdedPerPeer = 2 * maxPerProcess
 )
 
 // slot is a place in the table, counted from 1. Zero is no place.
@@ -103,7 +105,7 @@ func (t *table) victimFor(now peer.Time, id ring.ID, at endpoint, weCalled bool)
 	} else if pinned == there {
 		there = 0
 	}
-	if there >= maxPerProcess || anywhere >= maxPerPeer {
+	if there >= maxPerProcess || anywhere >= maxPerPeer || anywhere >= crowdedPerPeer && t.len() > maxSessions/2 {
 		for s := range t.with(id) {
 			if there < maxPerProcess || s.addr == at {
 				consider(s)

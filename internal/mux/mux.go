@@ -46,6 +46,7 @@ type Mux struct {
 	message  []byte // the one being sent
 
 	upkeep, replies debtors
+	crowd           debt // of all readers together
 }
 
 // New returns a Mux with no layers. transmit must neither keep the datagram nor call the Mux.

@@ -1,6 +1,8 @@
 package mux
 
 import (
+	"maps"
+	"math"
 	"time"
 
 	"driftwood/internal/peer"
@@ -10,50 +12,59 @@ import (
 
 // A member that may not store has a share of two things that all of a node's layers draw on. Beyond it, its
 // messages are dropped unread. No layer need then guard against a reader that merely asks too often.
+// One token can be hundreds of members, so all readers together have a share of each too.
 var (
 	// upkeepShare is of the ceiling on maintenance, on which a keeper's heartbeats and reports depend. It holds only
 	// while the ceiling is short, for in a network of two or three all of a node's gossip may be with one reader.
 	upkeepShare = share{rate: upkeep.Rate / 4, burst: 20 * time.Second}
+	// crowdShare is all readers' share of the ceiling while that is short. It is above what the ring's calm gossip takes.
+	crowdShare = share{rate: upkeep.Rate * 3 / 4, burst: 5 * time.Second}
 	// replyShare is of the uplink, for replies that are far larger than what drew them. It is some thousands
 	// of ballots a second. Bodies do not pass here, and are shared out by package pull.
 	replyShare = share{rate: 2 << 20, burst: 2 * time.Second}
 )
 
-// A share is so many bytes a second, of which a member may use so many seconds' worth ahead.
+// replyShares is how many readers can have a whole replyShare at once. More divide as many among them.
+const replyShares = 2
+
+// A share is so many bytes a second, of which one may use so many seconds' worth ahead.
 type share struct {
 	rate  int
 	burst time.Duration
 }
 
-// debtors remembers the few members that are furthest ahead of a share, and until when. The rest need no memory.
-type debtors [8]struct {
-	id    ring.ID
-	until peer.Time
+// A debt is until when a share has been used.
+type debt peer.Time
+
+func (d debt) overdrawn(now peer.Time, s share) bool { return peer.Time(d) > now+s.burst }
+
+func (d debt) plus(now peer.Time, s share, bytes int) debt {
+	return debt(max(peer.Time(d), now) + time.Duration(bytes)*time.Second/time.Duration(s.rate))
 }
 
-func (d *debtors) overdrawn(now peer.Time, id ring.ID, s share) bool {
-	for _, debtor := range d {
-		if debtor.id == id {
-			return debtor.until > now+s.burst
-		}
-	}
-	return false
+// debtors remembers the members that are ahead of a share. The rest need no memory.
+type debtors struct {
+	debts   map[ring.ID]debt
+	sweptAt peer.Time
+	// standing is how many were still in debt at the last sweep.
+	standing int
 }
+
+// sweepGap keeps the table to the members that were heard in that time, and those that have overdone it.
+const sweepGap = time.Second / 4
 
 func (d *debtors) charge(now peer.Time, id ring.ID, s share, bytes int) {
 	if bytes <= 0 {
 		return
 	}
-	slot := &d[0]
-	for i := range d {
-		if slot.id != id && (d[i].id == id || d[i].until < slot.until) {
-			slot = &d[i]
-		}
+	if d.debts == nil {
+		d.debts = map[ring.ID]debt{}
 	}
-	if slot.id != id || slot.until < now {
-		slot.id, slot.until = id, now
+	if now-d.sweptAt > sweepGap {
+		maps.DeleteFunc(d.debts, func(_ ring.ID, until debt) bool { return peer.Time(until) <= now })
+		d.sweptAt, d.standing = now, len(d.debts)
 	}
-	slot.until += time.Duration(bytes) * time.Second / time.Duration(s.rate)
+	d.debts[id] = d.debts[id].plus(now, s, bytes)
 }
 
 // deliverWithinShares hands a reader's message to a layer, and charges the reader for what that costs at once.
@@ -62,11 +73,26 @@ func (m *Mux) deliverWithinShares(now peer.Time, id LayerID, from peer.Identity,
 	if id != Overlay && id != Orders {
 		upkeepShare.burst *= 2 // so that gossip alone never stops its gets
 	}
-	if m.replies.overdrawn(now, from.ID, replyShare) || short && m.upkeep.overdrawn(now, from.ID, upkeepShare) {
+	if m.replies.debts[from.ID].overdrawn(now, replyShare) || short && m.upkeep.debts[from.ID].overdrawn(now, upkeepShare) {
 		return
 	}
-	sent, spent := m.meters[id].Sent, m.Ceiling.Total()
-	m.layers[id].Receive(now, from, message)
-	m.replies.charge(now, from.ID, replyShare, int(m.meters[id].Sent-sent)-peer.Amplification*from.Cost)
+	sent, spent, room := m.meters[id].Sent, m.Ceiling.Total(), m.Ceiling.Room(now, upkeep.Ring)
+	// Nothing tells a crowd of modest rogues from the node's neighbours, who must be heard. So beyond the crowd's share
+	// all are answered as briefly as if the ceiling were full, and that takes no room from other work.
+	const everything = math.MaxInt32 / 2
+	crowded := short && m.crowd.overdrawn(now, crowdShare)
+	if crowded {
+		m.Ceiling.Invite(everything)
+	}
+	if m.layers[id].Receive(now, from, message); crowded {
+		m.Ceiling.Settle(everything)
+	}
+	drawn := int(m.meters[id].Sent-sent) - peer.Amplification*from.Cost
+	m.replies.charge(now, from.ID, replyShare, drawn*max(replyShares, m.replies.standing)/replyShares)
 	m.upkeep.charge(now, from.ID, upkeepShare, int(m.Ceiling.Total()-spent))
+	if taken := room - m.Ceiling.Room(now, upkeep.Ring); taken > 0 && crowded {
+		m.Ceiling.Charge(now, -taken)
+	} else if taken > 0 && short {
+		m.crowd = m.crowd.plus(now, crowdShare, taken)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/member"
@@ -129,17 +128,52 @@ func TestAReaderCannotSaveUpACostWithEmptyDatagrams(t *testing.T) {
 	}
 }
 
-func TestSixReadersCannotUseUpTheCeiling(t *testing.T) {
-	known.Issue(t, `there is no room for the least urgent work`)
-	const readers, step = 6, 10 * time.Millisecond
+func TestSixReadersCannotUseUpTheCeiling(t *testing.T) { gossipOf(t, 6) }
+
+func TestHundredsOfReadersCannotUseUpTheCeiling(t *testing.T) { gossipOf(t, 300) }
+
+// gossipOf has some readers gossip in turn for three minutes. A modest one must be heard all the while.
+func gossipOf(t *testing.T, readers int) {
+	const step, modest = 10 * time.Millisecond, ring.ID(1 << 20)
 	m := newMux()
-	m.Attach(Overlay, &server{heard: map[ring.ID]int{}, work: func(now peer.Time, _ peer.Identity) {
-		if m.Ceiling.Charge(now, 300); !m.Ceiling.Fits(now, upkeep.AntiEntropy, 1000) {
+	s := &server{heard: map[ring.ID]int{}, work: func(now peer.Time, _ peer.Identity) { m.Ceiling.Charge(now, 300) }}
+	m.Attach(Overlay, s)
+	for i := range int(3 * time.Minute / step) {
+		now, contact := time.Duration(i)*step, peer.Contact{ID: greedy + ring.ID(i%readers), Addr: netip.MustParseAddrPort("10.0.0.1:1")}
+		if i%200 == 0 {
+			contact.ID = modest
+		}
+		port{m}.Deliver(now, peer.Identity{Contact: contact, Cost: 60}, []byte{byte(Overlay), 0})
+		if !m.Ceiling.Fits(now, upkeep.AntiEntropy, 1000) {
 			t.Fatalf("after %v there is no room for the least urgent work", now)
 		}
-	}})
-	for i := range int(time.Minute / step) {
-		contact := peer.Contact{ID: greedy + ring.ID(i%readers), Addr: netip.MustParseAddrPort("10.0.0.1:1")}
-		port{m}.Deliver(time.Duration(i)*step, peer.Identity{Contact: contact, Cost: 60}, []byte{byte(Overlay), 0})
+		if s.heard[modest] != i/200+1 {
+			t.Fatalf("after %v a modest reader is not heard", now)
+		}
+	}
+}
+
+func TestHundredsOfReadersCannotFillTheUplinkWithReplies(t *testing.T) {
+	const readers, reply, step = 300, 20_000, 100 * time.Microsecond
+	m := newMux()
+	s := &server{heard: map[ring.ID]int{}, work: func(_ peer.Time, from peer.Identity) {
+		if from.ID >= greedy {
+			m.meters[Storage].Sent += reply
+		}
+	}}
+	m.Attach(Storage, s)
+	say := func(now peer.Time, from ring.ID) {
+		port{m}.Deliver(now, peer.Identity{Contact: peer.Contact{ID: from}, Cost: 60}, []byte{byte(Storage), 0})
+	}
+	for i := range int(20 * time.Second / step) {
+		if say(time.Duration(i)*step, greedy+ring.ID(i%readers)); time.Duration(i)*step == 10*time.Second {
+			m.meters[Storage].Sent = 0
+		}
+	}
+	if rate := int(m.meters[Storage].Sent / 10); rate > 2*replyShares*replyShare.rate {
+		t.Errorf("they drew %d bytes a second", rate)
+	}
+	if say(20*time.Second, greedy-2); s.heard[greedy-2] == 0 {
+		t.Error("another reader is not heard")
 	}
 }

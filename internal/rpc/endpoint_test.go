@@ -67,7 +67,7 @@ func (p *pair) call(t *testing.T, to peer.Identity, request []byte) (reply Reply
 	for p.alarms.Next() != peer.Never {
 		p.alarms.Ring(p.alarms.Next())
 	}
-	if ends != 1 || len(p.caller.open)+len(p.callee.served.calls)+len(p.callee.served.load)+p.callee.served.total != 0 {
+	if ends != 1 || len(p.caller.open)+len(p.callee.served.calls)+len(p.callee.served.load)+p.callee.served.total[keepers]+p.callee.served.total[readers] != 0 {
 		t.Fatalf("the call ended %d times, or left something behind", ends)
 	}
 	return reply, took
@@ -119,7 +119,7 @@ func TestOnePeerCannotCrowdOthersOut(t *testing.T) {
 	for i := range 10_000 {
 		p.callee.Receive(0, flooder, []byte{byte(frameRequest) | byte(kind), 0, 0, byte(i >> 8), byte(i), 0, maxParts})
 	}
-	if p.callee.served.total > maxLoadPerPeer+maxParts {
+	if p.callee.served.total[keepers] > maxLoadPerPeer+maxParts {
 		t.Errorf("one peer tied up %d parts", p.callee.served.total)
 	}
 	if reply, _ := p.call(t, calleeID, nil); !reply.OK {

@@ -13,15 +13,38 @@ import (
 const (
 	// remembered is for how long after the caller was last heard, for most kinds. maxLife ends a request that it keeps alive for ever.
 	remembered, maxLife = 2 * time.Second, 30 * time.Minute
-	// Load is counted in parts. These bound the memory that all callers, and any one, can tie up.
-	maxLoad        = 16384
+	// Load is counted in parts. maxLoad bounds the memory that callers with the same rights can tie up, and maxLoadPerPeer any one.
+	maxLoad        = 65536
 	maxLoadPerPeer = 2048
+	// Beyond greedyLoad a caller gets only one of crowd shares of what is left, so that it takes thousands to use that up.
+	greedyLoad, crowd = maxLoad / 4, 1024
 )
+
+// A pool is the load of all callers with the same rights, so that readers take no room from publishers, nor either from keepers.
+type pool int
+
+const (
+	readers pool = iota
+	publishers
+	keepers
+
+	pools
+)
+
+func poolOf(from peer.Identity) pool {
+	switch {
+	case from.MayStore:
+		return keepers
+	case from.MayPublish:
+		return publishers
+	}
+	return readers
+}
 
 type served struct {
 	calls    map[callID]*incoming
 	load     map[ring.ID]int
-	total    int
+	total    [pools]int
 	reserve  peer.Allowance
 	nextTurn [upkeep.AntiEntropy + 1]peer.Time
 }
@@ -37,6 +60,7 @@ type handler func(now peer.Time, from peer.Identity, request []byte, respond fun
 type incoming struct {
 	callID
 	kind     Kind
+	pool     pool
 	request  assembly
 	handled  bool
 	answered bool
@@ -48,9 +72,14 @@ type incoming struct {
 	heard    peer.Time
 }
 
+// share is the load at which a caller must wait. It shrinks as the pool fills, as in Choudhury and Hahne's dynamic thresholds.
+func (s *served) share(p pool) int {
+	return max(min(maxLoadPerPeer, greedyLoad-s.total[p]), (maxLoad-s.total[p])/crowd)
+}
+
 func (s *served) charge(c *incoming, parts int) {
 	c.load += parts
-	s.total += parts
+	s.total[c.pool] += parts
 	if s.load[c.from.ID] += parts; s.load[c.from.ID] == 0 {
 		delete(s.load, c.from.ID)
 	}
@@ -100,7 +129,7 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	isUpkeep := rules[f.kind].class == Maintenance
 	begins := f.typ == frameRequest && (f.index == 0 || !isUpkeep) || f.typ == frameWaiting && isUpkeep && r.U8() == noteAnnounce
 	stale := from.ID != e.Self.ID && e.Peers.lag.isStale(now)
-	if !begins || stale || s.load[from.ID] >= min(maxLoadPerPeer, maxLoad-s.total) { // so the greedy leave room for the rest
+	if !begins || stale || s.load[from.ID] >= s.share(poolOf(from)) {
 		cost := from.Cost
 		// Silence would look like a crash, and be met with retries.
 		if rule := rules[f.kind]; begins && stale && rule.class == Client && !rule.prompt && f.index == 0 {
@@ -109,7 +138,7 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 		e.turnAway(now, f.kind, cost)
 		return nil
 	}
-	c := &incoming{callID: callID{from.Contact, f.number}, kind: f.kind, began: now}
+	c := &incoming{callID: callID{from.Contact, f.number}, kind: f.kind, pool: poolOf(from), began: now}
 	if isUpkeep {
 		var admitted bool
 		if c.invited, admitted = e.admit(now, from, f, readTerms(r)); !admitted {
@@ -135,7 +164,7 @@ func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, reques
 		e.settle(&c.invited, c.invited)
 		// A repair makes thousands of calls a second, and must leave the keeper room for its clients'.
 		// A reply of one part cannot be mixed with another, so a repeat may as well be handled anew.
-		if from.MayStore && len(reply) <= partSize && s.load[from.ID] > maxLoadPerPeer/4 {
+		if from.MayStore && len(reply) <= partSize && s.load[from.ID] > s.share(keepers)/4 {
 			e.forget(c)
 		}
 	}, &c.progress)

@@ -28,6 +28,8 @@ const (
 	maxOpen = 2048
 	// maxOpenEach is one peer's share.
 	maxOpenEach = maxOpen / 8
+	// surelyOpen is what a peer may have though others have filled the table, which grows to twice its size for that.
+	surelyOpen = 2
 )
 
 // Routes is what lookups need of the ring.
@@ -211,7 +213,7 @@ func (r *Router) finish(now peer.Time, s *started, found peer.Found) {
 }
 
 func (r *Router) hold(from ring.ID) bool {
-	if r.holding >= maxOpen || r.held[from] >= maxOpenEach {
+	if held := r.held[from]; r.holding >= 2*maxOpen || r.holding >= maxOpen && held >= surelyOpen || held >= maxOpenEach {
 		return false
 	}
 	r.holding++

@@ -242,3 +242,14 @@ func TestLookupsForOthersLeaveTheNodesOwnBudgetAlone(t *testing.T) {
 		t.Errorf("after %d queries for a reader it cannot afford a quorum read", len(r.queries))
 	}
 }
+
+func TestHundredsOfPeersCannotKeepANodeFromPassingLookupsOn(t *testing.T) {
+	r := newRig()
+	for rogue := range ring.ID(400) {
+		for r.hold(1 + rogue) {
+		}
+	}
+	if !r.hold(500) {
+		t.Errorf("with %d lookups of theirs it takes none of another's", r.holding)
+	}
+}
