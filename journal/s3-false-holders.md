@@ -13,3 +13,7 @@ would set off a repair. Each sender has its own transfer. A repair waits up to 3
 
 **Cost.** Two publishers that put one blob at the same moment both send it. So do two holders whose repair of it takes over 30 s. A silent holder that is named to a node that had the blob
 already is not counted, which can make a surplus copy. None of this was measured. No format changes.
+
+**A remainder.** While a put was under way, its holders believed the record of any publisher, which could so end another's put and name false holders.
+Found by an independent check of this fix. Now only the publisher whose put made the copy is believed (`TestOnePublisherCannotNameTheHoldersOfAnothersPut`, which fails without that).
+That one can still mislead the holders of its own new copies, until their heartbeats disagree. It could as well not have made those copies, and the older holders take nobody's word from it.

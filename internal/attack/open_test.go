@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"driftwood/internal/blob"
@@ -13,9 +12,6 @@ import (
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/member/keyfile"
-	"driftwood/internal/rpc"
-	"driftwood/internal/storage/keyindex"
-	"driftwood/internal/wire"
 )
 
 // Each test here shows a hole that is still open. docs/security.md lists them as out of scope.
@@ -43,30 +39,5 @@ func TestAKeeperCannotHaveABlobStoredThatNoPublisherPut(t *testing.T) {
 		return err
 	}) == nil {
 		t.Error("an honest keeper stores a blob that no publisher put")
-	}
-}
-
-// The attacker may store, but has never been a keeper of anything.
-func TestAMemberThatKeepsNothingCannotListKeys(t *testing.T) {
-	known.Issue(t, `lists a key that nobody gave it`)
-	n := start(t, 3)
-	exam, attacker := []byte("an exam whose key nobody has been given"), n.addCaller(storer)
-	key := blob.KeyOf(exam)
-	n.Put(n.keepers[0], exam)
-	everything := wire.Writer(make([]byte, len(key)))
-	everything.U64(1<<64 - 1)
-	everything.Raw([]byte{0, 0}) // keys alone, and it has none
-	if localnet.Poll(localtest.Context(t), func() error {
-		var page keyindex.Records
-		if reply := attacker.call(n.keepers[0], rpc.List, rpc.Raw(everything)); reply != nil {
-			reply.U32() // serial
-			page.Read(reply)
-		}
-		if !slices.ContainsFunc(page, func(r keyindex.Record) bool { return r.Key == key }) {
-			return errors.New("not listed")
-		}
-		return nil
-	}) == nil {
-		t.Error("the attacker lists a key that nobody gave it")
 	}
 }

@@ -234,7 +234,7 @@ func TestAReaderCannotListKeys(t *testing.T) {
 }
 
 func (c *caller) ask(node *localnet.Node, key blob.Key) (a fetch.Answer) {
-	a.Read(c.insist(node, rpc.Ask, fetch.Question{Key: key}))
+	a.Read(c.insist(node, rpc.Borrow, fetch.Question{Key: key})) // which a reader is sent too
 	return a
 }
 
@@ -306,7 +306,7 @@ func TestAPrivateNodeAsksNoOtherReader(t *testing.T) {
 		terms := reader
 		terms.Campus = campus
 		lurker := n.addCaller(terms)
-		lurkers, asked = append(lurkers, lurker), append(asked, lurker.vote(rpc.Ask, quorum.History{}, nil))
+		lurkers, asked = append(lurkers, lurker), append(asked, lurker.vote(rpc.Borrow, quorum.History{}, nil))
 	}
 	for _, holder := range n.keepers {
 		for _, lurker := range lurkers {

@@ -204,7 +204,9 @@ func (l *Link) complete(in arrival, c *call, v welcome) bool {
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.stats.Refusals, l.stats.Refusal = 0, 0
 	for _, message := range c.waiting {
-		l.sendSealed(in.now, s, c.to.Addr, message, in.port)
+		if s.mayHear(message, in.port) {
+			l.sendSealed(in.now, s, c.to.Addr, message, in.port)
+		}
 	}
 	return true
 }

@@ -38,6 +38,8 @@ type Port interface {
 	Transmit(to netip.AddrPort, datagram []byte)
 	// IsPublic reports whether a message may be overheard, and taken from an address that is not proved.
 	IsPublic(message []byte) bool
+	// IsForKeepers reports whether a message, which is not public, is dropped unless its receiver may store.
+	IsForKeepers(message []byte) bool
 	// Deliver may call Send, but not Receive.
 	Deliver(now peer.Time, from peer.Identity, message []byte)
 }
@@ -117,6 +119,9 @@ func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) i
 		}
 		if met = true; s.lost {
 			continue
+		}
+		if !s.mayHear(message, port) {
+			return 0
 		}
 		if cost, sent := l.sendSealed(now, s, to.Addr, message, port); sent {
 			return cost

@@ -485,3 +485,16 @@ func TestHundredsOfMembersHaveFewOfTheirHellosChecked(t *testing.T) {
 	victim.inbox = nil
 	members[0].ask(victim, 2)
 }
+
+func TestAMessageForKeepersReachesNoOtherMember(t *testing.T) {
+	w := newWorld(t)
+	a, reader := w.pair()
+	keeper := w.start(w.issue(member.Terms{Campus: "east", MayStore: true}))
+	for range 2 { // without a session, and with one
+		a.say(reader, "secret for keepers")
+		a.say(keeper, "secret for keepers")
+		w.settle()
+		reader.expect()
+		keeper.expect("secret for keepers")
+	}
+}

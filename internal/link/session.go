@@ -62,6 +62,10 @@ type session struct {
 
 func (s *session) lastUsed() peer.Time { return max(s.heardAt, s.burstAt) }
 
+func (s *session) mayHear(message []byte, port Port) bool {
+	return s.mayStore || !port.IsForKeepers(message)
+}
+
 // pinned sessions must stay: they are what stops a replay of the hello that had the cookie.
 func (s *session) pinned(now peer.Time) bool { return s.hasCookie && now-s.greetedAt <= cookieLife }
 

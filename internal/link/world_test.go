@@ -99,6 +99,10 @@ func (n *node) Transmit(to netip.AddrPort, datagram []byte) {
 
 func (n *node) IsPublic(message []byte) bool { return !bytes.HasPrefix(message, []byte("secret")) }
 
+func (n *node) IsForKeepers(message []byte) bool {
+	return bytes.HasSuffix(message, []byte("for keepers"))
+}
+
 func (n *node) Deliver(now peer.Time, from peer.Identity, message []byte) {
 	n.inbox, n.lastFrom = append(n.inbox, string(message)), from
 	if text, isQuestion := bytes.CutSuffix(message, []byte("?")); isQuestion {

@@ -113,6 +113,10 @@ func (port) IsPublic(message []byte) bool {
 	return LayerID(message[0]) == Overlay || LayerID(message[0]) == Lookups && rpc.IsPublic(message[1:])
 }
 
+func (port) IsForKeepers(message []byte) bool {
+	return LayerID(message[0]) == Storage && rpc.IsForKeepers(message[1:])
+}
+
 // Deliver drops messages for layers that we lack, as a later version may have more.
 // Only the overlay hears a clone of this node, which the other layers would take for themselves.
 func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {

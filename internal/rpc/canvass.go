@@ -16,6 +16,8 @@ type Canvass[M any, P Readable[M]] struct {
 	*Endpoint
 	Kind    Kind
 	Request func(to peer.Contact) Message
+	// KindFor may be nil. It overrules Kind for each peer.
+	KindFor func(to peer.Contact) Kind
 	// Ranked and Width may be nil. Ranked is whom to ask next, best first. It may have those who were asked already.
 	Ranked func(now peer.Time) []peer.Info
 	Width  func() int
@@ -41,8 +43,12 @@ func (c *Canvass[M, P]) Ask(now peer.Time, to peer.Info) bool {
 	if !c.mayAsk(to.Contact) {
 		return false
 	}
+	kind := c.Kind
+	if c.KindFor != nil {
+		kind = c.KindFor(to.Contact)
+	}
 	var call *outgoing
-	call = newCall[M, P](c.Endpoint, to, c.Kind, c.Request(to.Contact), func(now peer.Time, m M, reply Reply) {
+	call = newCall[M, P](c.Endpoint, to, kind, c.Request(to.Contact), func(now peer.Time, m M, reply Reply) {
 		c.calls = slices.DeleteFunc(c.calls, func(other *outgoing) bool { return other == call })
 		if !reply.OK && call.overdue != nil {
 			c.missed++

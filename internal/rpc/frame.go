@@ -62,6 +62,13 @@ func IsPublic(message []byte) bool {
 	return ok && f.typ == frameRequest && rules[f.kind].public
 }
 
+// IsForKeepers reports whether a frame is a request that only a member that may store can answer. No other is to see it:
+// it may hold a key, and any member can name any other as a keeper.
+func IsForKeepers(message []byte) bool {
+	f, ok := readFrame(message)
+	return ok && f.typ == frameRequest && !rules[f.kind].mayAnswer(peer.Identity{MayPublish: true})
+}
+
 // send cuts a body into frames, and returns the IP bytes that they cost.
 func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind, number uint32, body []byte) (cost int) {
 	parts := max(1, (len(body)+partSize-1)/partSize)

@@ -35,6 +35,7 @@ const (
 	Check                 // as Share, where nothing is known to have changed
 	Roll                  // which run are you, and which restarts wait for a vouch?
 	Confirm               // is your copy of my put still on your disk?
+	Borrow                // as Ask, with a pass, of a member that need be no keeper
 
 	kinds
 )
@@ -92,7 +93,8 @@ var rules = [kinds]rule{
 	Answer:  {mayAsk: anybody, mayAnswer: anybody, prompt: true, public: true},
 	LookUp:  {mayAsk: anybody, mayAnswer: anybody, work: brief},
 	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
-	Ask:     {mayAsk: anybody, mayAnswer: anybody},
+	Ask:     {mayAsk: anybody, mayAnswer: keeper},
+	Borrow:  {mayAsk: anybody, mayAnswer: anybody},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},

@@ -41,6 +41,21 @@ func TestAHolderCountsNoCopyOnWordThatCanBeRepeated(t *testing.T) {
 	}
 }
 
+func TestOnePublisherCannotNameTheHoldersOfAnothersPut(t *testing.T) {
+	b, key := newBench(), blob.KeyOf(nil)
+	b.run(10 * time.Second)
+	holder, publisher, liar := b.hosts[0], b.hosts[1], b.hosts[2]
+	publisher.env.Calls.Tell(b.now, holder.self.Contact, rpc.Store, intake.Request{Key: key, Size: 1, Reason: placement.Put, Ticket: []byte{1}})
+	b.run(time.Second)
+	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(1, []ring.ID{holder.self.ID, b.hosts[3].self.ID, b.hosts[4].self.ID})}
+	if holder.intake.Written(b.now, liar.self.ID, record); len(holder.Inventory.Others(key)) > 0 || !holder.Inventory.Putting(key) {
+		t.Errorf("it counts %v, on the word of a member that has not put the blob", holder.Inventory.Others(key))
+	}
+	if holder.intake.Written(b.now, publisher.self.ID, record); len(holder.Inventory.Others(key)) != 2 || holder.Inventory.Putting(key) {
+		t.Error("the publisher's own record does not end its put")
+	}
+}
+
 // dripping is a disk whose first transfer never ends.
 type dripping struct {
 	*host

@@ -152,3 +152,21 @@ func TestALaptopListsNoDrainedMachineAsMissing(t *testing.T) {
 		s.mustBeMissed(false, drained, laptops)
 	})
 }
+
+// The others have all restarted since it was retired, so they tell it no keys.
+func TestAMachineThatAllHaveForgottenCanStillDrain(t *testing.T) {
+	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
+	forgotten, rest := s.Machines[11], slices.Clone(s.Machines[:11])
+	blobs := s.mustPut(s.Machines, 20)
+	forgotten.Kill()
+	s.Run(3 * time.Minute)
+	blobs = append(blobs, s.mustPut(rest, 100)...)
+	for _, m := range rest {
+		m.Kill()
+		m.Start()
+		s.Run(30 * time.Second)
+	}
+	forgotten.Start()
+	s.drainAll([]*whole.Machine{forgotten})
+	s.neverDenied(blobs, 10*time.Second)
+}

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay/lookup"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/wire"
 )
 
 // A wiretap keeps all that a layer is sent.
@@ -28,7 +29,6 @@ func (t *wiretap) Receive(now peer.Time, from peer.Identity, message []byte) {
 // One reader answers the lookups that end at it with the other as a keeper. The fleet is too large for a laptop to know all keepers.
 func TestTwoReadersCannotLearnAKey(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a reader has been sent the key`)
 	const keepers, laptops = 70, 10
 	w := New(1)
 	join := func(id ring.ID, spec Spec) *Machine {
@@ -65,5 +65,51 @@ func TestTwoReadersCannotLearnAKey(t *testing.T) {
 	}
 	if bytes.Contains(tap.heard, exam.Key[:]) {
 		t.Error("a reader has been sent the key of a blob that others read")
+	}
+}
+
+func TestAKeeperCanListOnlyTheKeysNearItsPlace(t *testing.T) {
+	t.Parallel()
+	const keepers = 70
+	w := New(1)
+	for i := range keepers {
+		w.AddWithID(ring.ID(1+i)*(1<<64/(keepers+1)), Spec{Campus: i % 5, AlwaysOn: true}, w.Machines[:min(3, i)]...)
+	}
+	rogue, near, far := w.Machines[keepers/2], w.Machines[keepers/2+1], w.Machines[0]
+	for _, m := range w.Machines {
+		if m != rogue { // which comes last, since in a small network everybody is near
+			m.Start()
+			w.Run(100 * time.Millisecond)
+		}
+	}
+	w.Run(time.Minute)
+	rogue.Start()
+	w.Run(time.Minute)
+	blobs := w.Stock(200, 1<<10)
+	w.Run(15 * time.Second)
+	tap := &wiretap{Layer: rogue.Process.Storage}
+	rogue.Process.attach(mux.Storage, tap)
+	learnt := func(from *Machine) (keys int) {
+		everything := wire.Writer{byte(rpc.List), 0, 0, 0, 0, 0, 1, 0, 0} // a frame of one part, without stamps
+		everything.Raw(make([]byte, 32))
+		everything.U64(1<<64 - 1)
+		everything.Raw([]byte{0, 0}) // keys alone, and it has none
+		tap.heard = nil
+		rogue.Process.Do(func(now peer.Time) {
+			rogue.Process.mux.Sender(mux.Storage).Send(now, from.Process.Overlay.Self().Contact, everything)
+		})
+		w.Run(time.Second)
+		for _, b := range blobs {
+			if bytes.Contains(tap.heard, b.Key[4:]) {
+				keys++
+			}
+		}
+		return keys
+	}
+	if learnt(near) == 0 {
+		t.Fatal("its neighbour tells it no key")
+	}
+	if keys := learnt(far); keys > 0 {
+		t.Errorf("a keeper on the far side of the ring has told it %d keys", keys)
 	}
 }

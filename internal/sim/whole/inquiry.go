@@ -83,7 +83,9 @@ func (p *Process) noteAnswer(from *Machine, frame []byte) {
 // replyFrame is in a reply's first byte, beside the kind. See docs/protocol.md for the frames.
 const replyFrame = 1 << 6
 
-func isQuestion(head byte) bool { return rpc.Kind(head) == rpc.Ask || rpc.Kind(head) == rpc.Read }
+func isQuestion(head byte) bool {
+	return rpc.Kind(head) == rpc.Ask || rpc.Kind(head) == rpc.Borrow || rpc.Kind(head) == rpc.Read
+}
 
 func callNumber(frame []byte) uint32 { return binary.BigEndian.Uint32(frame[1:]) }
 

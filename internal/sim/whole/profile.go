@@ -60,7 +60,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Ring
 	}
 	switch rpc.Kind(message[0] &^ frameBits) {
-	case rpc.Ask, rpc.Suspect, rpc.Confirm:
+	case rpc.Ask, rpc.Borrow, rpc.Suspect, rpc.Confirm:
 		return Asks
 	case rpc.Read, rpc.Notes, rpc.Locate:
 		return QuorumReads
@@ -89,7 +89,7 @@ func labelOf(layer mux.LayerID, message []byte) label {
 	if layer == mux.Storage || layer == mux.Lookups {
 		l.kind &^= frameBits
 		switch rpc.Kind(l.kind) {
-		case rpc.Ask, rpc.Locate, rpc.Copy, rpc.Relay, rpc.Publish, rpc.List, rpc.Share, rpc.Vouch:
+		case rpc.Ask, rpc.Borrow, rpc.Locate, rpc.Copy, rpc.Relay, rpc.Publish, rpc.List, rpc.Share, rpc.Vouch:
 			l.repairs = true
 		}
 	}

@@ -80,6 +80,7 @@ func (m *listing) Read(r *wire.Reader) {
 
 // page answers a listing. If it is full, more may follow.
 type page struct {
+	refused  bool // the asker is a stranger there, and the page has no bytes
 	serial   uint32
 	records  keyindex.Records
 	matched  keyset.Bits   // a bit for each fingerprint for which a record was left out
@@ -87,6 +88,9 @@ type page struct {
 }
 
 func (m page) Write(w *wire.Writer) {
+	if m.refused {
+		return
+	}
 	w.U32(m.serial)
 	m.records.Write(w)
 	m.matched.Write(w)
@@ -94,6 +98,9 @@ func (m page) Write(w *wire.Writer) {
 }
 
 func (m *page) Read(r *wire.Reader) {
+	if m.refused = !r.More(); m.refused {
+		return
+	}
 	m.serial = r.U32()
 	m.records.Read(r)
 	m.matched.Read(r)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
@@ -27,6 +28,7 @@ type Source struct {
 	Keys, Located keyset.Digest // without and with the locations
 	Serial        uint32        // see keyindex.Index
 	Awaited       bool          // puts are waiting for the pull, so it waits for no budget
+	Refused       func()        // may be nil. It is called before a pull fails because the source takes this node for a stranger
 }
 
 // Puller runs one node's pulls, and serves those of others.
@@ -37,6 +39,8 @@ type Puller struct {
 
 	// HurryUntil is for how long no search for keys waits for the budget.
 	HurryUntil peer.Time
+	// MayList, if set, reports whether a member may be told the keys of a partition.
+	MayList func(id ring.ID, p partition.ID) bool
 }
 
 type pull struct {
@@ -109,6 +113,7 @@ func newPull(from Source, depth keyset.Depth, theirs keyset.Digest, done func(pe
 
 // pullLocations starts the second pull, unless one is under way on the span, or the keys are more pressing.
 func (p *Puller) pullLocations(now peer.Time, from Source) {
+	from.Refused = nil
 	next := newPull(from, keyset.WithValues, from.Located, func(peer.Time, bool) {})
 	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(next.overlaps) && !p.complete(next) {
 		p.pulls = append(p.pulls, next)
@@ -188,8 +193,11 @@ func (p *Puller) step(began peer.Time, next *pull) {
 		have, l.have = append(have, record), append(l.have, fingerprint(record, next.depth))
 	}
 	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, func(now peer.Time, m page, reply rpc.Reply) {
+		if m.refused && next.Refused != nil {
+			next.Refused()
+		}
 		// Another serial is another process, which may have another disk, or one that has forgotten the span.
-		ok := reply.OK && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !d.contains(r.Key) })
+		ok := reply.OK && !m.refused && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !d.contains(r.Key) })
 		var news keyindex.Records
 		if ok {
 			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
@@ -316,7 +324,7 @@ func (p *Puller) serveSplit(now peer.Time, _ peer.Identity, s split, respond rpc
 	respond(now, m)
 }
 
-func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rpc.Respond) {
+func (p *Puller) serveList(now peer.Time, from peer.Identity, l listing, respond rpc.Respond) {
 	unmatched := make(map[uint32]int, len(l.have))
 	for i, f := range l.have {
 		unmatched[f] = i
@@ -334,6 +342,9 @@ func (p *Puller) serveList(now peer.Time, _ peer.Identity, l listing, respond rp
 		}
 	}
 	m.withheld = withheld.Digest()
+	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(from.ID, partition.Of(r.Key)) }) {
+		m = page{refused: true}
+	}
 	p.Calls.CountAsReconfiguration(now, max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
 	respond(now, m)
 }

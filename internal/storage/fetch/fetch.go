@@ -79,7 +79,13 @@ const (
 func (n *Fetcher) New(key blob.Key, purpose env.Purpose) *Fetch {
 	f := &Fetch{n: n, key: key, purpose: purpose, passes: map[ring.ID]Pass{}}
 	f.asks = rpc.Canvass[Answer, *Answer]{
-		Endpoint: n.Calls, Kind: rpc.Ask, Changed: f.advance,
+		Endpoint: n.Calls, Changed: f.advance,
+		KindFor: func(to peer.Contact) rpc.Kind {
+			if f.passes[to.ID] != 0 {
+				return rpc.Borrow
+			}
+			return rpc.Ask
+		},
 		Request: func(to peer.Contact) rpc.Message {
 			q := f.Question()
 			q.pass = f.passes[to.ID]

@@ -40,9 +40,11 @@ type Fetcher struct {
 func New(parts Parts) *Fetcher {
 	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}, readers: readers{}}
 	n.secret = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Rand.Uint64()), n.Rand.Uint64())
-	rpc.Handle(n.Calls, rpc.Ask, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {
-		n.Answer(now, from, q, func(now peer.Time, a Answer) { respond(now, a) })
-	})
+	for _, kind := range []rpc.Kind{rpc.Ask, rpc.Borrow} {
+		rpc.Handle(n.Calls, kind, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {
+			n.Answer(now, from, q, func(now peer.Time, a Answer) { respond(now, a) })
+		})
+	}
 	rpc.Handle(n.Calls, rpc.Suspect, n.serveSuspect)
 	return n
 }

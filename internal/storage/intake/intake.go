@@ -38,6 +38,7 @@ type Intake struct {
 	RepairedCopies, RepairedBytes int64
 
 	arriving      map[blob.Key][]*arrival
+	putBy         map[blob.Key]ring.ID // of the copies whose put has yet to end
 	puts, repairs load
 	line          []*batch
 	ended         int64 // the progress of the arrivals that are over
@@ -96,7 +97,7 @@ var errNoSource = errors.New("no holder could send it")
 
 // New begins to serve.
 func New(parts Parts) *Intake {
-	n := &Intake{Parts: parts, arriving: map[blob.Key][]*arrival{}}
+	n := &Intake{Parts: parts, arriving: map[blob.Key][]*arrival{}, putBy: map[blob.Key]ring.ID{}}
 	n.puts.senders, n.repairs.senders = map[ring.ID]int{}, map[ring.ID]int{}
 	rpc.Handle(n.Calls, rpc.Store, n.servePut)
 	rpc.Handle(n.Calls, rpc.Confirm, n.serveConfirm)
@@ -337,8 +338,9 @@ func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) 
 func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	if n.Inventory.Add(r.Key); r.Reason == placement.Put {
 		n.Inventory.SetPutting(r.Key, true) // but not for ever: its publisher may go
-		ended := func() bool { return !n.Inventory.Putting(r.Key) }
-		n.Alarms.SetUnless(now+2*budget.Settle, ended, func(peer.Time) { n.Inventory.SetPutting(r.Key, false) })
+		n.putBy[r.Key] = sender
+		ended := func() bool { return n.putBy[r.Key] != sender }
+		n.Alarms.SetUnless(now+2*budget.Settle, ended, func(peer.Time) { n.endPut(r.Key) })
 		return
 	}
 	n.RepairedCopies++
@@ -350,9 +352,9 @@ func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	}
 }
 
-// Written is told of each record that a publisher brings. It ends a put, and names the holders to each other.
+// Written is told of each record that a publisher brings. It ends that publisher's put, and names the holders to each other.
 func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Record) {
-	putting := n.Inventory.Putting(record.Key)
+	putting := n.Inventory.Putting(record.Key) && n.putBy[record.Key] == publisher
 	ends := putting && slices.Contains(record.Holders(), n.Self.ID)
 	for _, id := range record.Holders() {
 		if putting {
@@ -362,6 +364,11 @@ func (n *Intake) Written(now peer.Time, publisher ring.ID, record keyindex.Recor
 		}
 	}
 	if ends {
-		n.Inventory.SetPutting(record.Key, false)
+		n.endPut(record.Key)
 	}
+}
+
+func (n *Intake) endPut(key blob.Key) {
+	delete(n.putBy, key)
+	n.Inventory.SetPutting(key, false)
 }

@@ -247,9 +247,14 @@ func (x *Index) Inherit() {
 }
 
 // Forget drops the records and the history of a span together, wherever the quorum rule allows it.
-func (x *Index) Forget(span partition.Span) {
+// It judges as it would after a merge of other nodes' histories. That needs none of their keys, as nothing of them is kept.
+func (x *Index) Forget(span partition.Span, others ...quorum.History) {
 	for _, run := range x.states.In(span) {
-		minEpoch, may := x.vote(run.Value).Forget()
+		latest := run.Value
+		for _, h := range others {
+			latest.History = latest.History.Merge(h)
+		}
+		minEpoch, may := x.vote(latest).Forget()
 		if may && (!run.Value.History.Empty() || x.Count(run.Arc()) > 0) {
 			x.log.Append(stateEntry(wal.Forgotten, run.Span, State{MinEpoch: minEpoch}))
 			x.remove(run.Span)

@@ -35,6 +35,7 @@ type exchanger struct {
 	Parts
 	writeOffs writeOffs
 	met       map[ring.ID]quorum.Member // see belief.go
+	fellows   map[ring.ID]bool          // see fellows.go
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// refused is told of each rumour that nobody confirmed.
@@ -99,6 +100,9 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*repo
 
 // call sends a report, and calls done with the one that comes back, or with nil.
 func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(peer.Time, *report)) {
+	if x.Role.Ranges().At(mine.span.First) != nil {
+		x.noteFellow(to.ID)
+	}
 	send := func(now peer.Time, mine report) {
 		rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 			theirs, ok := x.read(now, reply.From, body)
@@ -171,6 +175,7 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 	}
 	source := theirs.source(from)
 	source.Awaited = slices.ContainsFunc(theirs.runs, func(told run) bool { return x.awaited(told.Value.History) })
+	source.Refused = func() { x.withdraw(theirs) }
 	x.Puller.Pull(now, source, urgent, proceed)
 }
 

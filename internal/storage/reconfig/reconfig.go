@@ -46,9 +46,10 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, writeOffs: newWriteOffs()}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, fellows: map[ring.ID]bool{}, writeOffs: newWriteOffs()}}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.deputy.unfit = map[ring.ID]peer.Time{}
+	r.Puller.MayList = r.mayList
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Roll, r.serveRoll)
 	return r
@@ -57,6 +58,11 @@ func New(parts Parts) *Reconfigurer {
 // Follow takes up a change of the role or of the view.
 func (r *Reconfigurer) Follow(now peer.Time) {
 	r.writeOffs.note(now, r.Wall(now), r.Overlay.Keepers())
+	if r.Role.Current().Keeper {
+		for _, k := range r.Overlay.Keepers().List {
+			r.noteFellow(k.ID)
+		}
+	}
 	r.member.follow(now)
 	r.takePosts(now)
 }
