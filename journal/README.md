@@ -164,6 +164,8 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A redirect turned a write into a read, which passed for success](redirect-passes-for-a-write.md)
 - [A renewal overwrote a newer credential](renewal-overwrites-a-credential.md)
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
+- [A takedown of thousands of parts took minutes](a-large-takedown.md)
+- [Labs that returned together served what was taken down](labs-that-return-together.md)
 - [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
 - [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)

@@ -18,4 +18,4 @@ and erases it when it has the order. No format or message changes.
 
 **What it left open.** A further independent check found that when six or seven labs of nine return together, they serve some of the parts that were taken down meanwhile: from 1 get in 296 to 155 in 449.
 A node takes the word of partners that are behind too, if no other answers in 0.75 s. The worst run was too fast for that, and was not traced. 7103b56 is no better, and to undo the fix would stop puts again.
-`TestNodesThatReturnTogetherServeNothingThatWasTakenDown` is marked as expected to fail. Not yet tried: asking first the partners that are known to have every order.
+[That is now fixed](labs-that-return-together.md).

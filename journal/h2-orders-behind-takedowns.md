@@ -9,7 +9,7 @@ most nodes a minute later. Found by an independent review of 7103b56.
 A node that lacks only takedowns is *briefed*. It hears the replies to its own calls, and before it serves a key to its user it asks its partners for the takedowns
 of all keys with the same first two bytes. So it never serves a blob that was taken down while it was away. At first it served other nodes only once it had every order, [which was a bug](deaf-behind-takedowns.md).
 
-One order for many keys would make a large takedown three times shorter, and no more, since keys cannot be compressed. It would need a new kind of order, and was left.
+One order for many keys would make a large takedown three times shorter, and no more, since keys cannot be compressed. It was left, and [done later](a-large-takedown.md).
 
 **Tests.** `TestNewOrdersDoNotWaitBehindThousandsOfTakedowns` and `TestANewcomerServesItsUserWhileItFetchesTakedownsButNoKeyThatIsDown` in `internal/orders`, and
 `TestANewcomerGetsBlobsBeforeItHasThousandsOfTakedowns` in `internal/node`.

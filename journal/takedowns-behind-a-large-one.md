@@ -6,12 +6,12 @@
 
 **Fix.** The 16 newest takedowns have their own rung in a ladder, and are searched during a download too. Pages of older ones leave 15 KB of the ceiling free.
 
-**Still open.** The large takedown itself takes minutes, though takedowns were promised within seconds. An order is 110 bytes, and a node may spend 5 KB/s on all its upkeep, sent and received,
+**Left open then, and [since mostly fixed](a-large-takedown.md).** The large takedown itself takes minutes, though takedowns were promised within seconds. An order is 110 bytes, and a node may spend 5 KB/s on all its upkeep, sent and received,
 so no exchange could bring thousands in seconds. The exchange was replaced once ([H1](h1-orders-never-agree.md)), and still does not reach that bound. One order for many keys would be three times shorter, which is not enough either.
 It was also tried to have a running node ask its partners about each key while it fetches takedowns. Among nine real nodes, 6 and 15 of 45 gets of parts were still served, in place of 24 to 31,
 since few partners have the order either. That would have cost every get up to 0.75 s for minutes, and was left.
-Exempting orders from the ceiling would break the brief's limit instead. The README lists this.
+Exempting orders from the ceiling would break the brief's limit instead.
 
-**Tests.** `TestSmallTakedownsOvertakeALargeOne` in `internal/orders` fails without the fix. `TestThousandsOfTakedownsReachEveryNodeInSeconds` is marked as a known issue.
+**Tests.** `TestSmallTakedownsOvertakeALargeOne` in `internal/orders` fails without the fix.
 
 **Cost.** With over 32 takedowns, a calm fleet spends 80 B/s a node on orders, where it was 66 (simulated). The messages keep their form.

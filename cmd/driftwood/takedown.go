@@ -58,8 +58,8 @@ func (c takedownCommand) Run(ctx context.Context) error {
 	if len(plan.Parts) > 0 {
 		fmt.Fprintf(os.Stderr, "Erasing %d parts for good, and with them any other file that has one. Leaving %d that are known to be shared.\n", len(plan.Parts), plan.Spared)
 	}
-	for _, key := range slices.Concat(plan.Sum, plan.Parts) {
-		order, err := issuer.Order(member.TakedownOf(key), time.Now())
+	for _, order := range slices.Concat(member.TakedownsOf(plan.Sum), member.TakedownsOf(plan.Parts)) {
+		order, err := issuer.Order(order, time.Now())
 		if err == nil {
 			err = node.SubmitOrder(ctx, order.Marshal())
 		}

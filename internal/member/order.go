@@ -19,7 +19,7 @@ type OrderKind uint8
 const (
 	// Revoke expels a member for good.
 	Revoke OrderKind = 1 + iota
-	// Takedown erases a blob for good.
+	// Takedown erases some blobs for good.
 	Takedown
 	// WriteOff says that some machines, as they were at the order's date, will not come back.
 	WriteOff
@@ -58,6 +58,18 @@ func Revocation(id ring.ID) Order {
 
 // TakedownOf is the order, not yet signed, to erase a blob.
 func TakedownOf(key blob.Key) Order { return Order{Kind: Takedown, subject: string(key[:])} }
+
+// TakedownsOf are the orders, not yet signed, to erase many blobs. One signature serves for as many keys as fit a message.
+func TakedownsOf(keys []blob.Key) (orders []Order) {
+	for some := range slices.Chunk(keys, maxSubject/len(blob.Key{})) {
+		var w wire.Writer
+		for _, key := range some {
+			w.Raw(key[:])
+		}
+		orders = append(orders, Order{Kind: Takedown, subject: string(w)})
+	}
+	return orders
+}
 
 // WriteOffsOf are the orders, not yet signed, that give these machines up for lost.
 func WriteOffsOf(ids []ring.ID) (orders []Order) {
@@ -107,7 +119,15 @@ func (o Order) Node() ring.ID { return ring.ID(wire.NewReader([]byte(o.subject))
 // IsTakedown tells the one kind that comes by the thousand.
 func (o Order) IsTakedown() bool { return o.Kind == Takedown }
 
-// Key is what a Takedown erases.
+// Keys are what a Takedown erases.
+func (o Order) Keys() (keys []blob.Key) {
+	for rest := o.subject; len(rest) >= len(blob.Key{}); rest = rest[len(blob.Key{}):] {
+		keys = append(keys, blob.Key([]byte(rest)))
+	}
+	return keys
+}
+
+// Key is the first of those.
 func (o Order) Key() (key blob.Key) {
 	copy(key[:], o.subject)
 	return key
@@ -122,7 +142,7 @@ func (o Order) String() string {
 	case Revoke:
 		return "revoke " + o.Node().String()
 	case Takedown:
-		return "takedown " + o.Key().String()
+		return "takedown " + strings.Trim(fmt.Sprint(o.Keys()), "[]")
 	case WriteOff:
 		return "write-off " + strings.Trim(fmt.Sprint(o.Nodes()), "[]")
 	case Found:

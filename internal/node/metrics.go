@@ -51,7 +51,7 @@ func (n *Node) ringMetrics(p *metricsPage, now peer.Time) {
 	p.metric("successors", "Successors in the node's view.").value(int64(len(ring.Successors)))
 	p.metric("rounds_total", "Gossip rounds.").value(int64(ring.Round))
 	p.metric("credential_expiry_timestamp_seconds", "When the credential ends, or 0 for never.").value(int64(n.link.Credential.Expires))
-	p.metric("orders", "Orders of the authority that the node has. All nodes should agree.").value(int64(n.orders.Len()))
+	p.metric("orders", "Orders of the authority that the node has, one for each key that is taken down. All nodes should agree.").value(int64(n.orders.Subjects()))
 	p.metric("trouble", "Troubles that the node's status spells out.")
 	for _, t := range n.troubles(now) {
 		p.value(1, "code", t.code)
@@ -72,7 +72,7 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 	p.value(int64(ring.Keepers), "part", "keepers")
 	p.value(int64(ring.Reach), "part", "reach")
 	p.value(n.storage.Stats().MaintenanceBytes, "part", "storage")
-	p.value(int64(orders.Sent+orders.Received)-n.orders.ClientBytes(), "part", "orders")
+	p.value(int64(orders.Sent+orders.Received)-n.orders.ClientBytes()-n.orders.RepairBytes(), "part", "orders")
 
 	bodies, link := n.sockets.bulk.Stats(), n.link.Stats()
 	p.metric("body_bytes_total", "Bytes of blobs moved between nodes.")
@@ -100,7 +100,7 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	p.metric("partitions_in_doubt", "Those of its partitions that cannot say not-found.").value(int64(s.Reconfig.InDoubt))
 	p.metric("repaired_copies_total", "Copies fetched by repair.").value(s.RepairedCopies)
 	p.metric("repaired_bytes_total", "Bytes fetched by repair.").value(s.RepairedBytes)
-	p.metric("repair_message_bytes_total", "IP bytes of key records, and of the messages that arrange repairs.").value(s.RepairBytes)
+	p.metric("repair_message_bytes_total", "IP bytes of key records, of the keys of large takedowns, and of the messages that arrange repairs.").value(s.RepairBytes + n.orders.RepairBytes())
 	p.metric("bad_copies_total", "Durable copies that were found corrupt.").value(n.storage.Inventory.Bad)
 	p.metric("deleted_copies_total", "Copies deleted to make room, or in a drain.").value(s.Repair.Deleted)
 	p.metric("configurations_opened_total", "Configurations that this node has opened.").value(s.Reconfig.Opened)

@@ -73,10 +73,14 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.overlay.Forget(now, order.Node())
 		n.storage.Revoke(now, order.Node(), order.Time())
 	case member.Takedown:
-		banned := order.Key()
-		n.shelf.Ban(banned)
-		n.sockets.bulk.Withdraw(func(key blob.Key, _ ring.ID) bool { return key == banned })
-		n.storage.Inventory.Ban(banned) // its record stays, so keepers agree whether or not they have the order yet
+		banned := order.Keys()
+		for _, key := range banned {
+			n.shelf.Ban(key)
+		}
+		n.sockets.bulk.Withdraw(func(key blob.Key, _ ring.ID) bool { return slices.Contains(banned, key) })
+		for _, key := range banned {
+			n.storage.Inventory.Ban(key) // its record stays, so keepers agree whether or not they have the order yet
+		}
 	case member.WriteOff:
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())
@@ -140,9 +144,15 @@ func (n *Node) Submit(signed []byte) error {
 func (n *Node) Orders() []client.Order {
 	var known []member.Order
 	n.loop.enter(func(peer.Time) { known = n.orders.Orders() })
-	list := make([]client.Order, len(known))
-	for i, order := range known {
-		list[i] = client.Order{Issued: order.Time(), Text: order.String()}
+	list := make([]client.Order, 0, len(known))
+	for _, order := range known {
+		if !order.IsTakedown() {
+			list = append(list, client.Order{Issued: order.Time(), Text: order.String()})
+			continue
+		}
+		for _, key := range order.Keys() {
+			list = append(list, client.Order{Issued: order.Time(), Text: member.TakedownOf(key).String()})
+		}
 	}
 	return list
 }

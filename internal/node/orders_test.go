@@ -58,6 +58,31 @@ func TestATakedownSurvivesAPowerCutOfEverybodyAndEmptiesStoresAndCaches(t *testi
 	}
 }
 
+func TestEveryKeyOfALargeTakedownIsGoneAlsoAfterARestart(t *testing.T) {
+	f, parts := newFleet(t).grow(4), [][]byte{randomBlob(10), randomBlob(10), randomBlob(10)}
+	var keys []blob.Key
+	for _, part := range parts {
+		f.put(f.nodes[0], part)
+		keys = append(keys, blob.KeyOf(part))
+	}
+	before := len(f.nodes[0].Orders())
+	f.order(member.TakedownsOf(keys)[0])
+	f.eventually(func() error {
+		for _, n := range f.nodes {
+			if blobs, listed := n.Status().Store.Blobs, len(n.Orders()); blobs > 0 || listed != before+len(keys) {
+				return fmt.Errorf("a node keeps %d blobs, and lists %d orders", blobs, listed)
+			}
+		}
+		return nil
+	})
+	f.interrupt(f.nodes[0])()
+	for _, part := range parts {
+		for _, n := range f.nodes {
+			f.expectGet(n, part, client.ErrGone)
+		}
+	}
+}
+
 func TestAWriteOffEndsTheDoubtAboutAbsentKeys(t *testing.T) {
 	f, absent := newFleet(t).grow(8), randomBlob(10)
 	f.expectGet(f.nodes[0], absent, client.ErrNotFound)

@@ -17,6 +17,11 @@ const MaxOrders = 1 << 17
 // Higher places travel first. So takedowns, which come by the thousand, hold up no other kind, and the old never hold up the new.
 type place [1 + 8 + 8]byte
 
+// A mark is the end of a place, which is enough to tell the takedowns of one tag apart.
+type mark [8]byte
+
+func (p place) mark() mark { return mark(p[9:]) }
+
 // The takedowns lie between bottom and middle, and all other orders between middle and top.
 var bottom, middle, top = place{0}, place{1}, place{2}
 
@@ -36,6 +41,11 @@ type span struct{ low, high place }
 
 func (s span) ofTakedowns() bool { return s.high.compare(middle) <= 0 }
 
+// apartFrom is false of a span that has no places.
+func (s span) apartFrom(other span) bool {
+	return s.low.compare(s.high) < 0 && (s.low.compare(other.high) >= 0 || s.high.compare(other.low) <= 0)
+}
+
 // A digest is a hash, and no sum: a member that picks which orders to pass on could make two sums agree.
 type digest [16]byte
 
@@ -48,6 +58,7 @@ func tagOf(key blob.Key) tag { return tag(key[:]) }
 type book struct {
 	orders []member.Order
 	tagged map[tag][]place // the takedowns
+	extra  int             // their keys beyond the first of each
 	whole  ladder          // nil until it is needed
 }
 
@@ -71,7 +82,12 @@ func (b *book) add(o member.Order) bool {
 		if b.tagged == nil {
 			b.tagged = map[tag][]place{}
 		}
-		b.tagged[tagOf(o.Key())] = append(b.tagged[tagOf(o.Key())], placeOf(o))
+		for _, key := range o.Keys() {
+			if places := b.tagged[tagOf(key)]; len(places) == 0 || places[len(places)-1] != placeOf(o) {
+				b.tagged[tagOf(key)] = append(places, placeOf(o))
+			}
+		}
+		b.extra += len(o.Keys()) - 1
 	}
 	return true
 }
@@ -84,6 +100,8 @@ func (b *book) in(s span) []member.Order {
 	end, _ := b.find(s.high)
 	return b.orders[first:max(first, end)]
 }
+
+func (b *book) takedowns() int { return len(b.in(span{bottom, middle})) }
 
 // isOld reports whether a span lies among the takedowns, below the recent ones.
 func (b *book) isOld(s span) bool {

@@ -23,6 +23,10 @@ const (
 	pageCost = 2*peer.MaxDatagram + 1000
 	// cheapRung is as many orders as are hashed in the time of one signature's check.
 	cheapRung = 1024
+	// keyBytes is what the promise on maintenance allows for a key that is delivered: its bytes and a quarter.
+	keyBytes = 40
+	// maxPages of a large takedown go in one answer. That is 4,000 keys a second between campuses.
+	maxPages = 8
 )
 
 type pendingAsk struct {
@@ -34,6 +38,7 @@ type pendingAsk struct {
 	follows  bool // as in ask
 	promised bool // the partner has shown, or said, that it has more
 	download bool // it is for the span that the node is fetching page by page
+	hungry   bool // as in ask, though it is for another span
 	induced  bool // the partner began this exchange
 	repeat   bool
 }
@@ -64,6 +69,27 @@ func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
 	}
 }
 
+// worth is the bytes that count as repair when orders are delivered to a node that lacked them: those of the keys of a
+// large takedown. It is nearly all that a full one costs, so its pages are not held to the pace of upkeep.
+func worth(orders []member.Order) (bytes int) {
+	for _, o := range orders {
+		if keys := len(o.Keys()); o.IsTakedown() && keys > 1 {
+			bytes += keys * keyBytes
+		}
+	}
+	return bytes
+}
+
+// lessRepair takes the worth of some orders off the bytes of the page that delivers them.
+func (g *Gossip) lessRepair(bytes int, delivered []member.Order) int {
+	repair := min(bytes, worth(delivered))
+	g.repairBytes += int64(repair)
+	return bytes - repair
+}
+
+// RepairBytes is the part of the layer's IP bytes, sent and received, that delivered the keys of large takedowns.
+func (g *Gossip) RepairBytes() int64 { return g.repairBytes }
+
 // chargeAsk counts the bytes of an ask of this node's, or of its answer.
 func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
 	if !g.hasRoom(now, a.ladder[0].span) && !a.download && g.haste.Allows(now) {
@@ -82,7 +108,7 @@ func (g *Gossip) ask(now peer.Time, a pendingAsk) {
 	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
 	g.asks = append(g.asks, a)
-	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now, a.ladder[0].span), a.ladder}.encode()))
+	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now, a.ladder[0].span), a.download || a.hungry, a.ladder}.encode()))
 }
 
 // expire drops the asks that got no answer. A search that is on the track of news outlives one lost datagram.
@@ -133,8 +159,13 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 	g.charge(now, from.Cost, true)
 }
 
+func (g *Gossip) newPage(now peer.Time, nonce uint32, to ring.ID) page {
+	return page{nonce: nonce, informed: g.Informed(now), lacking: g.downloading(), has: g.book.takedowns(), lead: g.leadFor(to)}
+}
+
 func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
-	p, lacks := page{nonce: a.nonce, informed: g.Informed(now), lacking: g.downloading(), rung: len(a.ladder)}, false
+	p, lacks := g.newPage(now, a.nonce, asker.ID), false
+	p.rung = len(a.ladder)
 	for i, theirs := range a.ladder {
 		mine := g.book.in(theirs.span)
 		same, known := false, true
@@ -157,11 +188,20 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 			most = 1
 		}
 		p.orders, p.more = g.book.page(a.ladder[p.rung:], most)
+		for sent := 1; sent < maxPages && a.hungry && p.more && worth(p.orders) >= pageRoom; sent++ {
+			g.send(now, asker, page{nonce: a.nonce, ahead: true, orders: p.orders})
+			p.orders, p.more = g.book.page(ladder{{span: span{a.ladder[p.rung].low, placeOf(p.orders[0])}}}, most)
+		}
 	}
-	g.charge(now, g.config.Sender.Send(now, asker, p.encode()), true)
+	g.send(now, asker, p)
 	if lacks && !a.follows {
 		g.askInTurn(now, asker)
 	}
+}
+
+// send takes the asker's word that it lacks the page's orders.
+func (g *Gossip) send(now peer.Time, to peer.Contact, p page) {
+	g.charge(now, g.lessRepair(g.config.Sender.Send(now, to, p.encode()), p.orders), true)
 }
 
 // matches reports whether this node has the very same rung, unless it has hashed too much for others to find out.
@@ -178,8 +218,8 @@ func (g *Gossip) matches(now peer.Time, theirs rung) (same, known bool) {
 	return g.book.rung(theirs.span) == theirs, true
 }
 
-// take submits a page's orders, and counts the bytes of those that are new. It stops at a forgery.
-func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news int, genuine bool) {
+// take submits a page's orders, and returns those that are new. It stops at a forgery.
+func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news []member.Order, genuine bool) {
 	for _, order := range orders {
 		if g.book.has(order) {
 			continue
@@ -187,7 +227,7 @@ func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news int
 		if !g.learn(now, order, tell) {
 			return news, false
 		}
-		news += len(order.Marshal())
+		news = append(news, order)
 	}
 	return news, true
 }
@@ -199,16 +239,24 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		return false
 	}
 	asked := g.asks[i]
-	g.chargeAsk(now, asked, from.Cost)
-	backlog := p.more || asked.download && asked.ladder[0].ofTakedowns() // which is no rumour
-	news, genuine := g.take(now, p.orders, !backlog)
-	if !genuine {
+	// A backlog is no rumour. A large takedown becomes one once it has all come.
+	backlog := p.more || p.ahead || asked.download && asked.ladder[0].ofTakedowns() && worth(p.orders) == 0
+	learnt, genuine := g.take(now, p.orders, !backlog)
+	news := 0
+	for _, order := range learnt {
+		news += len(order.Marshal())
+	}
+	if g.chargeAsk(now, asked, g.lessRepair(from.Cost, learnt)); !genuine {
 		// The ask stays open, and unanswerable, so that a forger is not soon asked again: each forgery costs a signature check.
 		g.asks[i].nonce, g.asks[i].promised = g.config.Rand.Uint32(), false
 		return true
 	}
+	if p.ahead {
+		return true
+	}
 	g.asks = slices.Delete(g.asks, i, i+1)
 	g.heard(now)
+	g.noteLeads(now, from.Contact, p)
 	if asked.whole && p.informed {
 		g.witness(now, from.ID, asked.ladder, p.agreed)
 	}
@@ -231,6 +279,10 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		next.ladder = g.book.split(s)
 		g.ask(now, next)
 	case news > 0 && p.more && g.overtakes(asked) && g.mayHurry(now):
+		// The rest of a large takedown costs next to nothing, and to search for it again would.
+		if rest := (span{asked.ladder[p.rung].low, placeOf(p.orders[0])}); worth(learnt) >= pageRoom && rest.apartFrom(g.missing) && g.hasRoom(now, rest) {
+			next.hungry, next.ladder = true, g.book.split(rest)
+		}
 		g.ask(now, next)
 	case news > 0 && p.more:
 		g.download(now, next, span{asked.ladder[p.rung].low, placeOf(p.orders[0])}, news)
@@ -277,9 +329,9 @@ func (g *Gossip) resume(now peer.Time) {
 	if !g.downloading() || now < g.resumeAt {
 		return
 	}
-	if partner, ok := g.config.Partner(); ok {
+	if partner, ok := g.partner(now); ok {
 		g.asks = slices.DeleteFunc(g.asks, func(a pendingAsk) bool { return a.download })
 		g.resumeAt = now + resumeAfter
-		g.ask(now, pendingAsk{to: partner.Contact, ladder: g.book.split(g.missing), follows: true, download: true})
+		g.ask(now, pendingAsk{to: partner, ladder: g.book.split(g.missing), follows: true, download: true})
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/wire"
 )
 
@@ -13,10 +14,12 @@ const (
 	kindPage  = 2
 	kindQuery = 3
 
-	pageHeader = 1 + 4 + 1 + 1 + 1 + 1
+	pageHeader = 1 + 4 + 1 + 1 + 1 + 3 + 1
 	// pageRoom holds the largest order, or ten revocations.
 	pageRoom      = peer.MaxMessage - pageHeader
 	maxPageOrders = pageRoom / len(member.Signature{})
+	// maxMarks fill a query.
+	maxMarks = 100
 )
 
 // ask says what the asker has, and so asks for the rest.
@@ -24,13 +27,14 @@ type ask struct {
 	nonce   uint32
 	follows bool // it goes on with an exchange, and so is no reason to ask in turn
 	tight   bool // the asker has no room for a full page
+	hungry  bool // it goes on with a long run of orders, and may draw several pages
 	ladder  ladder
 }
 
 func (a ask) encode() []byte {
 	w := wire.Writer{kindAsk}
 	w.U32(a.nonce)
-	w.Flags(a.follows, a.tight)
+	w.Flags(a.follows, a.tight, a.hungry)
 	w.Uvarint(uint64(len(a.ladder)))
 	for i, r := range a.ladder {
 		if i == 0 {
@@ -46,7 +50,7 @@ func (a ask) encode() []byte {
 
 func readAsk(r *wire.Reader) (a ask) {
 	a.nonce = r.U32()
-	r.Flags(&a.follows, &a.tight)
+	r.Flags(&a.follows, &a.tight, &a.hungry)
 	rungs, high := r.Count(maxRungs), readPlace(r)
 	for range rungs {
 		next := rung{span: span{readPlace(r), high}}
@@ -72,18 +76,27 @@ func readPlace(r *wire.Reader) (p place) {
 type query struct {
 	nonce uint32
 	tag   tag
+	has   []mark // of those that the asker has
 }
 
 func (q query) encode() []byte {
 	w := wire.Writer{kindQuery}
 	w.U32(q.nonce)
 	w.Raw(q.tag[:])
+	w.Uvarint(uint64(len(q.has)))
+	for _, m := range q.has {
+		w.Raw(m[:])
+	}
 	return w
 }
 
 func readQuery(r *wire.Reader) (q query) {
 	q.nonce = r.U32()
 	r.Fill(q.tag[:])
+	q.has = make([]mark, r.Count(maxMarks))
+	for i := range q.has {
+		r.Fill(q.has[i][:])
+	}
 	return q
 }
 
@@ -93,11 +106,14 @@ type page struct {
 	informed bool // the answerer is not itself catching up
 	lacking  bool // it knows of orders that it has yet to fetch
 	more     bool // it has left orders out
+	ahead    bool // it only brings orders, and another page of the same answer follows
+	has      int  // takedowns, in the answerer's book
 	agreed   int  // how many of the first rungs it has just the same
 	// rung is the first in which it has an order that the asker lacks, or else the number of rungs.
 	// If the asker has none there, these are the highest of them.
 	rung   int
 	orders []member.Order
+	lead   lead // one of the answerer's, or zero. A page with orders has none.
 }
 
 // highest returns as many of the last orders as one page holds, and no more than most.
@@ -115,22 +131,37 @@ func highest(orders []member.Order, most int) []member.Order {
 func (p page) encode() []byte {
 	w := wire.Writer{kindPage}
 	w.U32(p.nonce)
-	w.Flags(p.informed, p.lacking, p.more)
+	w.Flags(p.informed, p.lacking, p.more, p.ahead)
 	w.U8(uint8(p.agreed))
 	w.U8(uint8(p.rung))
 	w.Uvarint(uint64(len(p.orders)))
 	for _, o := range p.orders {
 		o.Write(&w)
 	}
+	named := p.lead.has > 0 && len(p.orders) == 0
+	if p.has > 0 || named { // most networks have no takedowns
+		w.Uvarint(uint64(p.has))
+	}
+	if named {
+		w.U64(uint64(p.lead.ID))
+		w.Addr(p.lead.Addr)
+		w.Uvarint(uint64(p.lead.has))
+	}
 	return w
 }
 
 func readPage(r *wire.Reader) (p page) {
 	p.nonce = r.U32()
-	r.Flags(&p.informed, &p.lacking, &p.more)
+	r.Flags(&p.informed, &p.lacking, &p.more, &p.ahead)
 	p.agreed, p.rung = int(r.U8()), int(r.U8())
 	for range r.Count(maxPageOrders) {
 		p.orders = append(p.orders, member.ReadOrder(r))
+	}
+	if r.More() {
+		p.has = int(min(r.Uvarint(), MaxOrders))
+	}
+	if r.More() {
+		p.lead = lead{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, has: int(min(r.Uvarint(), MaxOrders))}
 	}
 	return p
 }

@@ -82,7 +82,9 @@ type Gossip struct {
 	hashing  peer.Allowance // orders that are hashed for others
 
 	inquiries   map[tag]*inquiry
+	leads       leads
 	clientBytes int64
+	repairBytes int64
 
 	nextPulse peer.Time
 	nextAsk   peer.Time
@@ -96,6 +98,7 @@ type Gossip struct {
 	briefAt    peer.Time // when to make do without them
 	learntAt   peer.Time // when it last got a new order, or fell behind
 	heardAt    peer.Time // when it last had a sign that it is not cut off
+	behindAt   peer.Time // when it was last not informed
 	awakeSince peer.Time
 	witnessed  []ring.ID // the informed partners that had nothing more, while it was behind
 	settleAt   peer.Time // when to make do with the answers so far
@@ -162,6 +165,9 @@ func (g *Gossip) OfKind(kind member.OrderKind) iter.Seq[member.Order] {
 // Len is how many orders the node has.
 func (g *Gossip) Len() int { return len(g.book.orders) }
 
+// Subjects is Len, but counts a takedown once for each of its keys.
+func (g *Gossip) Subjects() int { return g.Len() + g.book.extra }
+
 // Informed reports whether the node has caught up since it last started, slept or was cut off.
 func (g *Gossip) Informed(now peer.Time) bool {
 	g.notice(now)
@@ -192,7 +198,7 @@ func (l guarded) Receive(now peer.Time, from peer.Identity, message []byte) {
 // then as well read what it has.
 func (g *Gossip) Offline(now peer.Time) bool {
 	patience := offlineAfter
-	if g.downloading() { // it knows that it lacks some
+	if g.lacks() {
 		patience = staleAfter
 	}
 	return !g.Informed(now) && now-max(g.awakeSince, g.heardAt) > patience
@@ -209,9 +215,13 @@ func (g *Gossip) notice(now peer.Time) {
 	case !g.informed:
 		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom)
 		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || settled && !g.expects(middle)
-		g.informed = !g.downloading() && (len(g.witnessed) == witnesses || now >= g.settleAt && !g.expects(bottom))
+		g.behindAt = now
+		g.informed = !g.hasLeads(now) && !g.downloading() && (len(g.witnessed) == witnesses || now >= g.settleAt && !g.expects(bottom))
 	}
 }
+
+// lacks reports whether the node knows that there are orders which it has yet to fetch.
+func (g *Gossip) lacks() bool { return g.downloading() || len(g.leads.all()) > 0 }
 
 // expects reports whether orders above a place are on their way.
 func (g *Gossip) expects(above place) bool {
@@ -242,7 +252,7 @@ func (g *Gossip) Tick(now peer.Time) {
 	if g.resume(now); now < g.nextAsk {
 		return
 	}
-	behind, partners := !g.informed && !g.Offline(now) && !(g.briefed && g.downloading()), 1
+	behind, partners := !g.informed && !g.Offline(now) && !(g.briefed && g.lacks()), 1
 	if behind && !g.downloading() && g.mayHurry(now) {
 		partners = witnesses + 1 // one to spare
 	}
@@ -264,7 +274,7 @@ func (g *Gossip) Tick(now peer.Time) {
 }
 
 func (g *Gossip) askAnybody(now peer.Time) {
-	partner, ok := g.config.Partner()
+	partner, ok := g.partner(now)
 	if !ok {
 		return
 	}
@@ -272,7 +282,7 @@ func (g *Gossip) askAnybody(now peer.Time) {
 		g.alone, g.informed, g.heardAt = false, true, now
 	}
 	g.rumours = max(0, g.rumours-1)
-	g.ask(now, pendingAsk{to: partner.Contact})
+	g.ask(now, pendingAsk{to: partner})
 }
 
 // witness notes how much of the whole book an informed partner has just the same.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,9 @@ const step = 25 * time.Millisecond
 
 // issuer has a fixed key, since signatures decide where the orders of one date stand.
 var issuer = member.Issuer(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+
+// somewhere is every node's address, as letters go by id.
+var somewhere = netip.MustParseAddrPort("192.0.2.1:7471")
 
 // fleet is nodes that can each draw any other as a partner, dead or alive.
 type fleet struct {
@@ -96,7 +100,7 @@ func (f *fleet) step() {
 	f.flying = nil
 	for _, l := range letters {
 		if !l.to.asleep && !l.to.cutOff && !l.from.cutOff && f.dice.Float64() >= f.loss {
-			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id}, Cost: 28 + link.Overhead + 1 + len(l.message)}, l.message)
+			l.to.Receive(f.now, peer.Identity{Contact: peer.Contact{ID: l.from.id, Addr: somewhere}, Cost: 28 + link.Overhead + 1 + len(l.message)}, l.message)
 		}
 	}
 	for _, n := range f.nodes {

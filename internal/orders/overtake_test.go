@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/known"
 	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/upkeep"
 )
 
 func TestSmallTakedownsOvertakeALargeOne(t *testing.T) {
@@ -29,24 +32,112 @@ func TestSmallTakedownsOvertakeALargeOne(t *testing.T) {
 	}
 }
 
+// The orders are those of one command.
 func TestThousandsOfTakedownsReachEveryNodeInSeconds(t *testing.T) {
+	const count = 3000
+	f := newFleet(9)
+	f.loss = 0.01
+	for i, order := range member.TakedownsOf(someKeys(count)) {
+		f.nodes[0].Submit(f.now, issuer.Order(order, time.UnixMilli(int64(i))))
+	}
+	if f.run(10 * time.Second); slices.ContainsFunc(f.nodes, func(n *node) bool { return n.Subjects() < count }) {
+		t.Errorf("10 seconds after the takedown the nodes have %v of its orders", f.counts())
+	}
+	f.run(50 * time.Second)
+	// By the contract a key that is delivered is 40 bytes of repair, for its sender and its receiver.
+	repair, allowed := 0, 2*(len(f.nodes)-1)*count*40
+	for _, n := range f.nodes {
+		if repair += int(n.RepairBytes()); n.bytes-int(n.RepairBytes()) > 60*upkeep.Limit/5 {
+			t.Errorf("node %d has spent %d bytes, of which %d were repair", n.id, n.bytes, n.RepairBytes())
+		}
+	}
+	if repair > allowed {
+		t.Errorf("they count %d bytes as repair, where %d are", repair, allowed)
+	}
+}
+
+func TestThousandsOfSeparateTakedownsReachEveryNodeInSeconds(t *testing.T) {
 	known.Issue(t, "seconds after the last takedown")
 	if f := amidTakedowns(0); slices.Min(f.counts()) < f.nodes[0].Len() {
 		t.Errorf("15 seconds after the last takedown the nodes have %v of them", f.counts())
 	}
 }
 
+func TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		f := amidTakedowns(seed)
+		for i := 0; i < len(backlog()); i += 100 {
+			order := backlog()[i]
+			f.await(t, time.Second, func(n *node) bool { return n.InformedOf(f.now, order.Key()) })
+			if slices.ContainsFunc(f.nodes, func(n *node) bool { return !n.book.has(order) }) {
+				t.Fatalf("seed %d: a node would serve key %d, which is down", seed, i)
+			}
+			f.run(time.Second)
+		}
+	}
+}
+
+// Each order is a page, and the keys of twenty start alike.
+func TestAKeyIsSettledThoughItsTagIsInManyLargeTakedowns(t *testing.T) {
+	f, keys := newFleet(5), someKeys(30_000)
+	for i := range 20 {
+		keys[i*25][0], keys[i*25][1] = 7, 7
+	}
+	var all []member.Order
+	for i, order := range member.TakedownsOf(keys) {
+		all = append(all, issuer.Order(order, time.UnixMilli(int64(i))))
+	}
+	f.restoreEverywhere(all)
+	n := f.add()
+	f.await(t, 3*time.Second, func(m *node) bool { return m != n || n.InformedOf(f.now, keys[0]) })
+	if !n.book.has(all[0]) || f.informed(n) {
+		t.Errorf("it has %d of %d orders, and should have that key's", n.Len(), len(all))
+	}
+}
+
+func TestAClaimToALongBookHoldsANodeUpOnlyForAWhile(t *testing.T) {
+	f := newFleet(5)
+	victim := f.add()
+	boast := f.impostor(victim, 0, func(a ask) page { return page{informed: true, has: MaxOrders, rung: len(a.ladder)} })
+	var served peer.Time
+	for began := f.now; !victim.Informed(f.now); f.step() {
+		if boast(); served == 0 && victim.InformedOf(f.now, blob.Key{}) {
+			served = f.now - began
+		}
+		if f.now-began > promiseLife+time.Second || served == 0 && f.now-began > 2*time.Second {
+			t.Fatalf("after %v it is still behind, and served a key after %v", f.now-began, served)
+		}
+	}
+}
+
+func someKeys(count int) (keys []blob.Key) {
+	for i := range count {
+		keys = append(keys, blob.KeyOf([]byte{byte(i), byte(i >> 8)}))
+	}
+	return keys
+}
+
 func TestNodesThatReturnTogetherServeNothingThatWasTakenDown(t *testing.T) {
-	known.Issue(t, "would serve a blob that is down")
-	f := newFleet(20)
+	t.Parallel()
+	for seed, size := range []int{20, 9} {
+		returnTogether(t, uint64(seed), size)
+	}
+}
+
+func returnTogether(t *testing.T, seed uint64, size int) {
+	f := newFleet(size)
+	if seed > 0 {
+		*f.dice, f.loss = *rand.New(rand.NewPCG(seed, 0)), 0.01
+	}
 	away := f.nodes[2:]
 	for _, n := range away {
 		n.asleep = true
 	}
-	var keys []blob.Key
-	for i := range 1000 {
-		keys = append(keys, blob.KeyOf([]byte{byte(i), byte(i >> 8)}))
-		f.nodes[0].Submit(f.now, f.sign(member.TakedownOf(keys[i])))
+	var all []member.Order
+	for i, key := range someKeys(1000) {
+		all = append(all, f.sign(member.TakedownOf(key)))
+		f.nodes[0].Submit(f.now, all[i])
 		f.step()
 	}
 	f.run(time.Minute)
@@ -57,8 +148,8 @@ func TestNodesThatReturnTogetherServeNothingThatWasTakenDown(t *testing.T) {
 	for range 20 * time.Second / step {
 		f.step()
 		for _, n := range away {
-			for _, key := range keys[:200] {
-				if n.InformedOf(f.now, key) && !slices.ContainsFunc(n.obeyed, func(o member.Order) bool { return o.Key() == key }) {
+			for _, order := range all[:200] {
+				if n.InformedOf(f.now, order.Key()) && !n.book.has(order) {
 					t.Fatalf("node %v would serve a blob that is down", n.id)
 				}
 			}

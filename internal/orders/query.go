@@ -29,7 +29,10 @@ type inquiry struct {
 	nonce   uint32 // ends in the tag
 	beganAt peer.Time
 	askAt   peer.Time
+	rounds  int
+	done    bool
 	asked   []ring.ID // and yet to answer
+	heard   []ring.ID // all that have answered in full
 	tally
 	lacking tally // the partners that answered, but may lack the order themselves
 }
@@ -70,20 +73,42 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 		q = &inquiry{nonce: g.config.Rand.Uint32()<<16 | uint32(key[0])<<8 | uint32(key[1]), beganAt: now}
 		g.inquiries[tagOf(key)] = q
 	}
-	if q.enough(now) || len(q.lacking.ids) > 0 && now-q.lacking.firstAt >= inquiryPatience {
+	if q.done {
+		return true
+	}
+	// With leads it knows where the longest book is, and need not go on looking for a partner that has all.
+	witnessed := q.enough(now) || len(q.lacking.ids) > 0 && now-q.lacking.firstAt >= inquiryPatience ||
+		len(g.leads.proved) > 0 && len(q.ids) > 0 && len(q.ids)+len(q.lacking.ids) >= witnesses
+	unheard := slices.DeleteFunc(slices.Clone(g.leads.all()), func(l lead) bool { return slices.Contains(q.heard, l.ID) })
+	if witnessed && (len(unheard) == 0 || q.rounds > leadTries) {
+		g.leads.giveUp(now, unheard)
+		q.done = true
 		return true
 	}
 	if now >= q.askAt {
-		q.askAt = now + eagerPeriod
-		for range witnesses + 1 { // one to spare
+		q.askAt, q.rounds = now+eagerPeriod, q.rounds+1
+		for _, l := range unheard {
+			g.query(now, q, l.Contact)
+		}
+		for i := 0; i <= witnesses && !witnessed; i++ { // one to spare
 			if partner, ok := g.config.Partner(); ok && !slices.Contains(q.ids, partner.ID) {
-				q.asked = append(q.asked, partner.ID)
-				g.clientBytes += int64(g.config.Sender.Send(now, partner.Contact, query{q.nonce, tagOf(key)}.encode()))
+				g.query(now, q, partner.Contact)
 			}
 		}
 	}
 	return false
 }
+
+func (g *Gossip) query(now peer.Time, q *inquiry, to peer.Contact) {
+	m := query{nonce: q.nonce, tag: tagIn(q.nonce)}
+	for _, at := range g.book.tagged[m.tag] {
+		m.has = append(m.has, at.mark())
+	}
+	m.has, q.asked = m.has[:min(len(m.has), maxMarks)], append(q.asked, to.ID)
+	g.clientBytes += int64(g.config.Sender.Send(now, to, m.encode()))
+}
+
+func tagIn(nonce uint32) tag { return tag{byte(nonce >> 8), byte(nonce)} }
 
 // ClientBytes is the part of the layer's IP bytes, sent and received, that was for clients' requests.
 func (g *Gossip) ClientBytes() int64 { return g.clientBytes }
@@ -95,28 +120,40 @@ func (g *Gossip) forgetInquiries(now peer.Time) {
 func (g *Gossip) answerQuery(now peer.Time, asker peer.Contact, q query) (cost int) {
 	var found []member.Order
 	for _, at := range g.book.tagged[q.tag] {
-		i, _ := g.book.find(at)
-		found = append(found, g.book.orders[i])
+		if i, _ := g.book.find(at); len(found) <= maxPageOrders && !slices.Contains(q.has, at.mark()) {
+			found = append(found, g.book.orders[i])
+		}
 	}
-	p := page{nonce: q.nonce, informed: g.Informed(now), lacking: g.downloading(), orders: highest(found, maxPageOrders)}
+	p := g.newPage(now, q.nonce, asker.ID)
+	p.orders = highest(found, maxPageOrders)
 	p.more = len(p.orders) < len(found)
 	return g.config.Sender.Send(now, asker, p.encode())
 }
 
 // receiveVerdict reports whether the page answers a query.
 func (g *Gossip) receiveVerdict(now peer.Time, from peer.Identity, p page) bool {
-	q := g.inquiries[tag{byte(p.nonce >> 8), byte(p.nonce)}]
+	q := g.inquiries[tagIn(p.nonce)]
 	if q == nil || q.nonce != p.nonce || !slices.Contains(q.asked, from.ID) {
 		return false
 	}
 	i := slices.Index(q.asked, from.ID)
 	q.asked, g.clientBytes = slices.Delete(q.asked, i, i+1), g.clientBytes+int64(from.Cost)
-	switch _, genuine := g.take(now, p.orders, false); {
-	case !genuine || p.more:
+	news, genuine := g.take(now, p.orders, false)
+	if !genuine {
+		return true
+	}
+	g.noteLeads(now, from.Contact, p)
+	switch {
+	case p.more && len(news) > 0:
+		g.query(now, q, from.Contact)
+	case p.more:
 	case p.informed && !p.lacking:
 		q.add(now, from.ID)
 	default:
 		q.lacking.add(now, from.ID)
+	}
+	if !p.more {
+		q.heard = append(q.heard, from.ID)
 	}
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/ring"
@@ -104,6 +105,9 @@ func (a *Authority) orderPath(order member.Order) string {
 	if kind := order.Kind; kind == member.WriteOff || kind == member.Vouch || kind == member.RollCall { // these are given again and again
 		verb, _, _ := strings.Cut(order.String(), " ")
 		name = fmt.Sprintf("%s-%s-%v", verb, order.Time().Format("20060102T150405.000Z"), order.Node())
+	}
+	if order.IsTakedown() && len(order.Keys()) > 1 { // too many for a name
+		name = fmt.Sprintf("takedowns-%v", blob.KeyOf([]byte(name)))
 	}
 	return filepath.Join(a.dir, "orders", name)
 }
