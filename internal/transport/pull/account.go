@@ -3,6 +3,7 @@ package pull
 import (
 	"slices"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -12,12 +13,17 @@ import (
 // for wasteEach, since an honest reader asks every holder and takes most from the nearest.
 const wasteRate, wasteBurst, wasteEach = 64 << 20, 256 << 20, 4
 
+// Once all readers together have wasted crowdWaste times as much, each is held to leanRate after leanBurst, which is the largest body.
+// An honest reader seldom wastes that much at one source.
+const crowdWaste, leanRate, leanBurst = 4, 1 << 20, blob.MaxSize
+
 // An account is all that one reader has at a source. The uplink and the tables are shared out by account,
 // so that a reader gains nothing by having many tickets or streams.
 type account struct {
 	grants  []*grant // oldest first
 	uploads int
 	waste   peer.Allowance
+	lean    peer.Allowance
 	opensAt peer.Time // when the waste is paid off
 	// client and background count the datagrams that it has had of each kind, weighted.
 	client, background int64
@@ -26,7 +32,7 @@ type account struct {
 
 func (s *Server) accountOf(reader ring.ID) *account {
 	if s.accounts[reader] == nil {
-		s.accounts[reader] = &account{waste: peer.Allowance{Rate: wasteRate, Burst: wasteBurst}}
+		s.accounts[reader] = &account{waste: peer.Allowance{Rate: wasteRate, Burst: wasteBurst}, lean: peer.Allowance{Rate: leanRate, Burst: leanBurst}}
 	}
 	return s.accounts[reader]
 }
@@ -81,12 +87,22 @@ func (s *Server) closeIfEmpty(g *grant) {
 
 // settle charges an upload that is over for the opening of its body. A debt holds up the reader's
 // next uploads, and refuses none.
-func (a *account) settle(now peer.Time, u *Upload) {
-	if u.sent > 0 {
-		a.waste.Spend(now, int(u.Size-wasteEach*u.sent))
-		if wait := a.waste.Wait(now); wait > 0 {
-			a.opensAt = now + wait
-		}
+func (s *Server) settle(u *Upload) {
+	if u.sent == 0 {
+		return
+	}
+	a, wasted := u.grant.account, int(u.Size-wasteEach*u.sent)
+	for _, allowance := range []*peer.Allowance{&a.waste, &a.lean, &s.waste} {
+		allowance.Spend(s.now, wasted)
+	}
+	a.lean.ForgiveBeyond(ticketLife)
+	s.waste.ForgiveBeyond(ticketLife / 2)
+	wait := a.waste.Wait(s.now)
+	if !s.waste.Allows(s.now) {
+		wait = max(wait, a.lean.Wait(s.now))
+	}
+	if wait > 0 {
+		a.opensAt = s.now + wait
 	}
 }
 

@@ -198,3 +198,32 @@ func TestAReaderWithItsFillOfTicketsLosesOnlyTheOldestIdleOnes(t *testing.T) {
 		t.Errorf("%d uploads never ended", len(s.uploads))
 	}
 }
+
+// Each has the largest body opened five times a second, and takes one chunk.
+func TestHundredsOfReadersCannotHaveAHolderHashWithoutEnd(t *testing.T) {
+	t.Parallel()
+	const crowd, seconds = 200, 30
+	n := newNetwork(1)
+	reader, source := n.add(laptop, 0), n.add(lab, ms)
+	var rogues []*node
+	for range crowd {
+		rogues = append(rogues, n.add(laptop, 0))
+	}
+	var before int64
+	for turn := range 5 * seconds {
+		for _, rogue := range rogues {
+			ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, blob.MaxSize, rogue.contact()))
+			rogue.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
+			n.after(50*ms, func() { rogue.Send(source.addr, sealedPull(ticket, 2, encode(pull{done: true}))) })
+		}
+		if n.runFor(200 * ms); turn == 5 {
+			before = source.server.BytesSent()
+		}
+	}
+	if opened := (source.server.BytesSent() - before) / ChunkSize; opened > crowd {
+		t.Errorf("in %d s they had it opened %d times", seconds, opened)
+	}
+	if !reader.get(twoMB, source).wait().whole() {
+		t.Error("another reader is not served")
+	}
+}

@@ -74,6 +74,7 @@ type Server struct {
 	random   io.Reader
 	uplink   *congestion.Uplink
 	hog      hog
+	waste    peer.Allowance // of all readers together
 	accounts map[ring.ID]*account
 	now      peer.Time // of the latest pull or tick
 	tally    uint64    // numbers the counts of readers
@@ -90,6 +91,7 @@ type Server struct {
 func NewServer(host Host, random io.Reader, limit int64) *Server {
 	return &Server{
 		host: host, random: random, uplink: congestion.NewUplink(newGauge(limit)),
+		waste:    peer.Allowance{Rate: crowdWaste * wasteRate, Burst: crowdWaste * wasteBurst},
 		accounts: map[ring.ID]*account{}, grants: map[uint64]*grant{},
 	}
 }
@@ -271,7 +273,7 @@ func (s *Server) forgetIfOver(u *Upload) {
 	if i := slices.Index(s.uploads, u); i >= 0 && u.ended() && !u.busy {
 		s.uploads = slices.Delete(s.uploads, i, i+1)
 		u.grant.account.uploads--
-		u.grant.account.settle(s.now, u)
+		s.settle(u)
 		s.closeIfEmpty(u.grant)
 	}
 }
