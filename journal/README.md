@@ -166,6 +166,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
+- [S7: a keeper has a blob stored that no publisher put (open)](s7-a-blob-that-nobody-put.md)
 - [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
 - [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)

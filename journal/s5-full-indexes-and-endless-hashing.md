@@ -18,3 +18,15 @@ take over no more keys. A total for each keeper's word would stop an honest newc
 
 **Cost.** One publisher can have three million records at a keeper, where it was six; a full lab machine has a million and a half. Putting again what is stored goes at 64 MiB a second
 for each holder. The log has a new kind of entry, which older programs take for damage. Nothing was measured.
+
+**A second attempt, which failed.** The total was tried for keepers' word too: no keeper may bring more than it leaves room for. That makes the expected failure pass, since it feeds one index.
+It was not kept, because it does not help a network. On a bench of five keepers a rogue gave three of them 147,059 notes each, all different and all within the total.
+The first then refused 73,529 of the second's, and a newcomer 110,295 of the first's. Honest keepers pass a rogue's records on as their own word, and must all end with the union of them.
+A total that 24 keepers' union would fit is about 100,000 records, which honest leaders pass on many times over.
+
+Three other ways were weighed and not built:
+
+- *Dropping what the revoked member brought.* Elsewhere it came on honest keepers' word. And a rogue may be the one through which an acknowledged key was handed on, whose loss is a false 404.
+- *Dropping records that no holder confirms.* A blob whose holders are all cut off or lost looks the same, and must get 503.
+- *A publisher's signature in every record.* That would make the total exact. It triples a record's size, and unsigned records from before it would still have to be taken from any one keeper, which is the same hole.
+  It could work for a network that is founded with it, and is the way left to try.
