@@ -12,7 +12,7 @@ So neither a liar nor a lead that has died stops gets, or puts after a power cut
 A first form fetched half of all pages from leads. The one node with the whole book then spent 5,067 B/s (simulated). Leads are now asked for pages only when others have had nothing for 2 s.
 
 **Tests.** `TestNodesThatReturnTogetherServeNothingThatWasTakenDown` fails without the fix. It also passed on 24 further seeds, with 5 to 40 nodes and 1% loss.
-`TestAClaimToALongBookHoldsANodeUpOnlyForAWhile` bounds what a liar gains.
+`TestAClaimToALongBookHoldsANodeUpOnlyForAWhile` bounds what a liar gains. At first a lead's answer also counted as a witness's, so three liars could hide a takedown (`TestLeadsAreNoWitnesses`).
 
 **Cost.** Once there are takedowns, a page is one to three bytes longer (link version 6). While few nodes have the whole book, they are sent a query for every get in the fleet, which was not tried at size.
 If they are overrun, gets take 1.5 s more and then go on without them. A node that cannot reach any of them knows no more than before.

@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/upkeep"
 )
 
@@ -69,9 +70,17 @@ func TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread(t *testing.T) {
 		f := amidTakedowns(seed)
 		for i := 0; i < len(backlog()); i += 100 {
 			order := backlog()[i]
-			f.await(t, time.Second, func(n *node) bool { return n.InformedOf(f.now, order.Key()) })
-			if slices.ContainsFunc(f.nodes, func(n *node) bool { return !n.book.has(order) }) {
-				t.Fatalf("seed %d: a node would serve key %d, which is down", seed, i)
+			for began, waiting := f.now, slices.Clone(f.nodes); len(waiting) > 0; f.step() {
+				if f.now-began > time.Second {
+					t.Fatalf("seed %d: key %d waits for over a second", seed, i)
+				}
+				waiting = slices.DeleteFunc(waiting, func(n *node) bool {
+					knows := n.InformedOf(f.now, order.Key())
+					if knows && !n.book.has(order) {
+						t.Fatalf("seed %d: node %d would serve key %d, which is down", seed, n.id, i)
+					}
+					return knows
+				})
 			}
 			f.run(time.Second)
 		}
@@ -108,6 +117,29 @@ func TestAClaimToALongBookHoldsANodeUpOnlyForAWhile(t *testing.T) {
 		if f.now-began > promiseLife+time.Second || served == 0 && f.now-began > 2*time.Second {
 			t.Fatalf("after %v it is still behind, and served a key after %v", f.now-began, served)
 		}
+	}
+}
+
+// Three members claim the longest books, and answer each query at once.
+func TestLeadsAreNoWitnesses(t *testing.T) {
+	f, all := newFleet(6), takedowns(0, 3000)
+	f.restoreEverywhere(all)
+	victim := f.add()
+	f.await(t, 2*time.Second, func(n *node) bool { return n.Briefed(f.now) })
+	var liars []peer.Identity
+	for range maxLeads {
+		liar := f.add()
+		liar.asleep, liars = true, append(liars, peer.Identity{Contact: peer.Contact{ID: liar.id}})
+		victim.noteLeads(f.now, peer.Contact{ID: liar.id}, page{has: MaxOrders})
+	}
+	victim.config.Partner = func() (peer.Info, bool) { return peer.Info{Contact: peer.Contact{ID: ring.ID(f.dice.IntN(6))}}, true }
+	victim.InformedOf(f.now, all[0].Key())
+	for _, liar := range liars {
+		victim.Receive(f.now, liar, page{nonce: victim.inquiries[tagOf(all[0].Key())].nonce, informed: true, has: MaxOrders}.encode())
+	}
+	f.await(t, time.Second, func(n *node) bool { return n != victim || n.InformedOf(f.now, all[0].Key()) })
+	if !victim.book.has(all[0]) {
+		t.Error("it would serve a blob that is down")
 	}
 }
 

@@ -32,6 +32,8 @@ type inquiry struct {
 	rounds  int
 	done    bool
 	asked   []ring.ID // and yet to answer
+	drawn   []ring.ID // by lot. Only those are witnesses, since any member can make itself a lead
+	whole   bool      // somebody that has every order has answered
 	heard   []ring.ID // all that have answered in full
 	tally
 	lacking tally // the partners that answered, but may lack the order themselves
@@ -78,7 +80,7 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 	}
 	// With leads it knows where the longest book is, and need not go on looking for a partner that has all.
 	witnessed := q.enough(now) || len(q.lacking.ids) > 0 && now-q.lacking.firstAt >= inquiryPatience ||
-		len(g.leads.proved) > 0 && len(q.ids) > 0 && len(q.ids)+len(q.lacking.ids) >= witnesses
+		len(g.leads.proved) > 0 && q.whole && len(q.ids)+len(q.lacking.ids) >= witnesses
 	unheard := slices.DeleteFunc(slices.Clone(g.leads.all()), func(l lead) bool { return slices.Contains(q.heard, l.ID) })
 	if witnessed && (len(unheard) == 0 || q.rounds > leadTries) {
 		g.leads.giveUp(now, unheard)
@@ -93,6 +95,7 @@ func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
 		for i := 0; i <= witnesses && !witnessed; i++ { // one to spare
 			if partner, ok := g.config.Partner(); ok && !slices.Contains(q.ids, partner.ID) {
 				g.query(now, q, partner.Contact)
+				q.drawn = append(q.drawn, partner.ID)
 			}
 		}
 	}
@@ -146,14 +149,14 @@ func (g *Gossip) receiveVerdict(now peer.Time, from peer.Identity, p page) bool 
 	switch {
 	case p.more && len(news) > 0:
 		g.query(now, q, from.Contact)
-	case p.more:
+	case p.more, !slices.Contains(q.drawn, from.ID):
 	case p.informed && !p.lacking:
 		q.add(now, from.ID)
 	default:
 		q.lacking.add(now, from.ID)
 	}
 	if !p.more {
-		q.heard = append(q.heard, from.ID)
+		q.heard, q.whole = append(q.heard, from.ID), q.whole || p.informed && !p.lacking
 	}
 	return true
 }
