@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,6 +46,10 @@ func (p *Peers) Lag(now peer.Time) time.Duration {
 	return max(p.lag.here.median(now), p.lag.keepers.median(now))
 }
 
+// LagOrSurge is Lag, but two long waits in a row raise it at once. A node that is far behind takes few samples,
+// and would let calls in for many seconds before their median moved.
+func (p *Peers) LagOrSurge(now peer.Time) time.Duration { return max(p.Lag(now), p.lag.surge(now)) }
+
 // Leeway is how much of a window of background work leaves the processor to clients: all of it while nothing waits,
 // half as much for each step of lag, and a sixteenth at most under congestion. It is never nothing.
 // It shrinks at once and grows as the lag fades, or each lull would let in a burst.
@@ -71,11 +76,15 @@ func (p *Peers) NoteLag(now peer.Time, waited time.Duration) {
 // told is the lag that the node tells its callers. Two long waits in a row raise it at once, so that they hear of a flood
 // before their requests go stale and get no answer. One pause still does not.
 func (l *lag) told(now peer.Time) time.Duration {
-	lag := l.here.median(now)
+	return min(cmp.Or(l.surge(now), l.here.median(now)), maxLag)
+}
+
+// surge is the shorter of the last two waits here if both were long, and else zero.
+func (l *lag) surge(now peer.Time) time.Duration {
 	if lately := (min(l.here.goneAt[0], l.here.goneAt[1]) - now) / fade; lately > staleRequest/2 {
-		lag = lately
+		return lately
 	}
-	return min(lag, maxLag)
+	return 0
 }
 
 func (l *lag) isStale(now peer.Time) bool { return l.staleAt != 0 && l.staleAt == now }

@@ -108,7 +108,6 @@ func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
 // The processors are sized for small blobs, and are then asked for lectures.
 func TestAnOverloadedNodeAnswersWithinTenSeconds(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `\d+ of \d+ gets are answered late`)
 	search(t, func(f *fleet) error {
 		const limit, onTheWire = 10 * time.Second, usualBlobSize * time.Second / (100e6 / 8)
 		s := f.strain()

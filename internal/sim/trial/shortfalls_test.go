@@ -66,12 +66,10 @@ var shortfalls = map[string][]shortfall{
 	"busy-hosts": {
 		upkeepOver(stocked.and(bounds{"a fifth lost": 10_500, "it returns": 15_500, "a split": 15_500, "healed": 15_500})),
 		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 28, "it returns": 45, "a split": 50, "healed": 56}},
-		{lateAnswers, onSomeSeeds, bounds{"": 10}},
 	},
 	"busy-uplinks": {
 		upkeepOver(stocked.and(bounds{"a crowd": 11_500, "a fifth lost": 16_500, "it returns": 33_500, "a split": 33_500, "healed": 33_500})),
 		{missedGets, onEverySeed, bounds{"calm": 18, "a crowd": 28, "a fifth lost": 30, "it returns": 28, "a split": 19, "healed": 17}},
-		{lateAnswers, onEverySeed, bounds{"": 1250}},
 		{wrongSuccessors, onSomeSeeds, bounds{"it returns": 30, "healed": 30}},
 	},
 }

@@ -27,6 +27,10 @@ type Got struct {
 const (
 	// timeLimit leaves slack within the ten seconds in which every call must be answered.
 	timeLimit = 7 * time.Second
+	// A transfer may outstay it for as long as its bytes need on the wire, at between usualRate and slowestRate.
+	usualRate = 100e6 / 8
+	// From starvedLag on it is the processors that hold a body up, and not the wire. Less is usual on a busy machine.
+	starvedLag = 50 * time.Millisecond
 	// A quorum read that decides nothing may be repeated, for views mend within a second or two.
 	maxReads = 3
 	// readCalls is what one costs the budget for extra work.
@@ -35,6 +39,8 @@ const (
 
 var (
 	errNoKeeper = errors.New("none of the machines that keep this key can be reached")
+	errStarved  = errors.New("the network or this machine is too overloaded to bring the blob in time")
+	errCrawls   = errors.New("the blob is coming too slowly")
 	errNoProof  = errors.New("the blob was not found, but the network is too busy to make sure that it does not exist")
 )
 
@@ -58,6 +64,9 @@ type get struct {
 	reads   int
 	lookups int  // under way
 	doubted bool // the route to the keepers
+
+	lookAt  peer.Time
+	starved time.Duration // so far
 }
 
 // Get finds a blob and has the host fetch it ForClient. It calls done once.
@@ -66,8 +75,8 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 		done(now, Got{Err: env.ErrGone})
 		return
 	}
-	g := &get{Service: s, Fetch: s.Fetcher.New(key, env.ForClient), key: key, began: now}
-	g.Slow, g.Dry = g.widen, g.giveUp
+	g := &get{Service: s, Fetch: s.Fetcher.New(key, env.ForClient), key: key, began: now, lookAt: now + budget.Call/2}
+	g.Slow, g.Dry, g.Refusal = g.widen, g.giveUp, g.refusal
 	g.Done = func(now peer.Time, err error) {
 		if g.search != nil {
 			g.search.close()
@@ -77,6 +86,7 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 		done(now, g.result)
 	}
 	s.Alarms.SetUnless(now+timeLimit, g.Over, g.expire)
+	s.Alarms.SetUnless(g.lookAt, g.Over, g.watch)
 	if keepers := s.Directory.Guess(now, partition.Of(key)); keepers != nil {
 		g.askLikely(now, directory.Located{Keepers: keepers})
 		return
@@ -163,6 +173,33 @@ func (g *get) read(now peer.Time) {
 	}
 	g.keepers = nil // a repeat finds them afresh
 	g.search.start(now)
+}
+
+// refusal spares a node that is far behind a large body, whose price the door could not know.
+func (g *get) refusal(now peer.Time, size int64) error {
+	const large, farBehind = 256 << 10, 500 * time.Millisecond
+	if size > large && g.Peers.LagOrSurge(now) > farBehind {
+		return errStarved
+	}
+	return nil
+}
+
+// watch ends a get that is late through no need of its bytes. One overload in passing does not end a long transfer.
+func (g *get) watch(now peer.Time) {
+	lag, took := max(g.Peers.LagOrSurge(now), now-g.lookAt), now-g.began
+	if lag >= starvedLag {
+		g.starved += now - g.lookAt + budget.Beat
+	}
+	limit := func(rate int64) time.Duration { return timeLimit + time.Duration(g.Size*int64(time.Second)/rate) }
+	switch {
+	case g.starved > took/4 && took+4*lag > limit(usualRate): // it waited before it began, and will wait ever longer
+		g.Abandon(now, errStarved)
+	case took > limit(slowestRate):
+		g.Abandon(now, errCrawls)
+	default:
+		g.lookAt = now + budget.Beat
+		g.Alarms.SetUnless(g.lookAt, g.Over, g.watch)
+	}
 }
 
 // expire ends the search, but lets a transfer take the time that its bytes need.

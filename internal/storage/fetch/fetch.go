@@ -24,6 +24,8 @@ type Fetch struct {
 	// Dry is called whenever nothing is under way and nobody is left to try. It may Ask others, or Finish.
 	// Slow, which may be nil, is the same for when all who have yet to answer are overdue.
 	Dry, Slow func(peer.Time)
+	// Refusal may be nil. It is asked before each transfer, and an error from it ends the fetch.
+	Refusal func(now peer.Time, size int64) error
 	// Done is called once.
 	Done func(peer.Time, error)
 	// FirstOffer is when the first source was found, or zero. Size is that of the body being fetched.
@@ -275,6 +277,12 @@ func (f *Fetch) advance(now peer.Time) {
 			return
 		}
 		first := f.offers[0]
+		if f.Refusal != nil {
+			if err := f.Refusal(now, first.size); err != nil {
+				f.Finish(now, err)
+				return
+			}
+		}
 		f.offers, f.sources, f.Size = f.offers[1:], []candidate{first}, first.size
 		f.attempts++
 		f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first.Source, f.transferred)
@@ -359,6 +367,14 @@ func (f *Fetch) Finish(now peer.Time, err error) {
 		f.asks.Close()
 		f.Done(now, err)
 	}
+}
+
+// Abandon is Finish, but also stops the transfer. It blames no source.
+func (f *Fetch) Abandon(now peer.Time, err error) {
+	if f.LastAttempt(); f.transfer != nil {
+		f.transfer.Cancel()
+	}
+	f.Finish(now, err)
 }
 
 // strike counts a source's part in failed transfers.

@@ -1,0 +1,25 @@
+# B3, in part: an overloaded node answered after its ten seconds
+
+**How it showed.** Thirty real nodes on one core, asked for 30 lectures a second, answered 1,453 calls late, and had not recovered 45 s after the flood. In simulation one answer took 31 s.
+Found by an independent review of 7103b56.
+
+**Cause.** There were three.
+
+- A transfer that had begun was given the time of a 16 KiB/s link, though it was the processors that held it up. Each one made the others slower.
+- The door went by the median of seven waits. A node that is seconds behind takes one sample in a turn, so it let calls in for many seconds more.
+- The door cannot know that a get is for 2 MB and not for 1 KB.
+
+**Fix.** A get that has spent a quarter of its time under lag ends with 503 after seven seconds, less four times the lag, and stops its transfer. Lag does not grow with a slow link, so slow readers keep their time.
+Two long waits in a row close the door at once. A node that is half a second behind begins no large body. The limit of 16 KiB/s, which only the real node had, is now in storage too.
+
+| Simulated: 25 nodes sized for small blobs are asked for lectures | Seeds with a late answer | The longest |
+|---|---|---|
+| The limit on a starved transfer alone | 4 of 4 | 14.6 s |
+| And the door's two waits | 2 of 8 | 10.7 s |
+| And four times the lag in place of twice | 2 of 24 | 11.2 s |
+| **And no large body when far behind** | **0 of 24** | **8.4 s** |
+
+**Test.** `TestAnOverloadedNodeAnswersWithinTenSeconds`, which was an expected failure. The trials `busy-hosts` and `busy-uplinks` may no longer answer late: the second did so 400 to 950 times.
+
+**Cost.** In an overload a get that would have brought its blob after ten seconds or more now gets 503, and what it had received is lost. That holds for a file that is being played, too.
+A get during which the node itself was paused for over a second may get 503. No format or message has changed.
