@@ -134,6 +134,8 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [S6: a hidden order, and tickets that outlived an order](s6-hidden-orders-and-old-tickets.md)
 - [B1: two rings for more than 40 rounds](b1-two-rings.md)
 - [B2, in part: lists of laptops changed without room to](b2-laptops-change-lists-too-often.md)
+- [B2, in part: two leaders replaced each other's lists for ever](b2-a-lasting-cut.md)
+- [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)

@@ -2,6 +2,7 @@
 
 Found by an independent review of 7103b56. No fix of these was tried, but for [slow bodies under congestion](slow-bodies-under-congestion.md). Each has an expected failure, and an entry
 in the README's known issues. A change of protocol deals every seed anew, so the tests in `internal/sim/trial` try up to 16 seeds and end at the first that shows the bug. All figures are simulated.
+[The lasting cut](b2-a-lasting-cut.md) and [the late answers](b3-late-answers-in-an-overload.md) have been fixed since.
 
 | Bug | Situation | Seen | Seeds |
 |---|---|---|---|

@@ -71,7 +71,6 @@ func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
 
 func TestUpkeepSettlesBehindACutBetweenTwoCampuses(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `an idle node still takes \d+ B/s`)
 	search(t, func(f *fleet) error {
 		const settling = 3 * time.Minute
 		f.labs(5, 5, 5)

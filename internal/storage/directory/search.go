@@ -18,6 +18,7 @@ import (
 type whereabouts struct {
 	addr   netip.AddrPort // where it last was, if that is known
 	seenAt peer.Time
+	leftAt peer.Time // the view
 	found  bool      // by the last search
 	until  peer.Time // when that search is out of date
 	misses int
@@ -51,6 +52,7 @@ func (d *Directory) Follow(now peer.Time) {
 		if !placement.Includes(view, k.ID) {
 			if w := d.entry(now, k.ID); w != nil {
 				w.addr, w.seenAt, w.found, w.until, w.misses = k.Addr, now, false, 0, 0
+				w.leftAt = now
 			}
 		}
 	}
@@ -64,6 +66,14 @@ func (d *Directory) Address(now peer.Time, id ring.ID) (addr netip.AddrPort, gon
 		return w.addr, !w.found
 	}
 	return keeper.Addr, false
+}
+
+// LeftAt is when a member last left the view, or zero.
+func (d *Directory) LeftAt(id ring.ID) peer.Time {
+	if w := d.whereabouts[id]; w != nil {
+		return w.leftAt
+	}
+	return 0
 }
 
 func (d *Directory) entry(now peer.Time, id ring.ID) *whereabouts {

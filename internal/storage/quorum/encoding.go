@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -13,7 +14,12 @@ import (
 // has met them earlier in it. Write and Read add to it.
 type Known struct {
 	Histories []History
-	spelt     []Member // in full, by the message so far
+	// Brief has a writer give new members by their fingerprints. A reader looks for those in Histories and in Others,
+	// which may be nil. It sets Puzzled if it misses one, and what it has read is then of no use.
+	Brief, Puzzled bool
+	Others         iter.Seq[Member]
+
+	spelt []Member // by the message so far
 }
 
 // Add notes the configurations of a history. For a writer's purposes their members may be missing.
@@ -41,8 +47,9 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
+		brief := known.Brief && !omitted && c.where(func(m Member) bool { return placeOf(m, before, earlier) == 0 }).len() >= briefFrom
 		c.ConfigID.write(w)
-		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy)
+		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy, brief)
 		w.Uvarint(uint64(c.HandedOff))
 		if w.Uvarint(uint64(c.Inherited)); len(c.Heirs) > 0 {
 			w.Uvarint(uint64(len(c.Heirs)))
@@ -51,7 +58,7 @@ func (h History) Write(w *wire.Writer, known *Known) {
 			}
 		}
 		if !omitted {
-			known.spelt = append(known.spelt, c.writeMembers(w, before, earlier)...)
+			known.spelt = append(known.spelt, c.writeMembers(w, before, earlier, brief)...)
 		}
 		before = c.Members
 	}
@@ -93,23 +100,39 @@ func readHead(r *wire.Reader) History {
 // earlier is the members whose places follow those of the configuration before.
 func (k *Known) earlier() []Member { return k.spelt[:min(len(k.spelt), math.MaxUint8-peer.WindowSize)] }
 
-func (c Config) writeMembers(w *wire.Writer, before, earlier []Member) (spelt []Member) {
+func placeOf(m Member, before, earlier []Member) int {
+	if i := slices.Index(earlier, m); i >= 0 {
+		return peer.WindowSize + 1 + i
+	}
+	return slices.Index(before, m) + 1
+}
+
+func (c Config) writeMembers(w *wire.Writer, before, earlier []Member, brief bool) (spelt []Member) {
 	w.Uvarint(uint64(c.AsOf))
 	w.Uvarint(uint64(len(c.Members)))
 	for _, m := range c.Members {
-		place := slices.Index(before, m) + 1
-		if i := slices.Index(earlier, m); i >= 0 {
-			place = peer.WindowSize + 1 + i
+		place := placeOf(m, before, earlier)
+		if w.U8(uint8(place)); place != 0 {
+			continue
 		}
-		if w.U8(uint8(place)); place == 0 {
-			spelt = append(spelt, m)
-			w.U64(uint64(m.ID))
-			w.U16(uint16(m.Campus))
-			w.U32(m.Disk)
-			w.U32(m.Incarnation)
+		if spelt = append(spelt, m); brief {
+			fingerprint := m.fingerprint()
+			w.Raw(fingerprint[:])
+		} else {
+			m.write(w)
 		}
 	}
+	if brief {
+		w.U64(checksum(spelt))
+	}
 	return spelt
+}
+
+func (m Member) write(w *wire.Writer) {
+	w.U64(uint64(m.ID))
+	w.U16(uint16(m.Campus))
+	w.U32(m.Disk)
+	w.U32(m.Incarnation)
 }
 
 // hasLine is added to the epoch of an id whose line is not zero, and follows its nonce.
@@ -133,8 +156,8 @@ func Read(r *wire.Reader, known *Known) History {
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
 		c := Config{ConfigID: readID(r)}
-		var omitted, margin, hasHeirs, modern bool
-		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern)
+		var omitted, margin, hasHeirs, modern, brief bool
+		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern, &brief)
 		c.Marginless, c.Legacy, c.HandedOff, c.Inherited = !margin, !modern, Set(readNumber(r)), Set(readNumber(r))
 		if hasHeirs {
 			heirs := make([]uint32, r.Count(maxRestarts))
@@ -144,7 +167,7 @@ func Read(r *wire.Reader, known *Known) History {
 			c = c.withHeirs(heirs...)
 		}
 		if !omitted {
-			known.spelt = append(known.spelt, c.readMembers(r, before, earlier)...)
+			known.spelt = append(known.spelt, c.readMembers(r, known, before, earlier, brief)...)
 		}
 		if had, _ := known.find(c.ConfigID); had.Members != nil {
 			c.Members, c.AsOf, c.Marginless, c.Legacy = had.Members, had.AsOf, had.Marginless, had.Legacy
@@ -161,13 +184,18 @@ func Read(r *wire.Reader, known *Known) History {
 	return h
 }
 
-func (c *Config) readMembers(r *wire.Reader, before, earlier []Member) (spelt []Member) {
+func (c *Config) readMembers(r *wire.Reader, known *Known, before, earlier []Member, brief bool) (spelt []Member) {
 	c.AsOf = int64(r.Uvarint() & math.MaxInt64)
 	complete := true
 	count := r.Count(peer.WindowSize)
 	c.Members = slices.Grow(c.Members, count)
 	for range count {
 		switch place := int(r.U8()); {
+		case place == 0 && brief:
+			var f fingerprint
+			r.Fill(f[:])
+			spelt = append(spelt, known.recall(f))
+			c.Members = append(c.Members, spelt[len(spelt)-1])
 		case place == 0:
 			spelt = append(spelt, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})
 			c.Members = append(c.Members, spelt[len(spelt)-1])
@@ -178,6 +206,9 @@ func (c *Config) readMembers(r *wire.Reader, before, earlier []Member) (spelt []
 		default:
 			complete = false
 		}
+	}
+	if brief && r.U64() != checksum(spelt) {
+		known.Puzzled, complete = true, false
 	}
 	if !complete {
 		c.Members = nil

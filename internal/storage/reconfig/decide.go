@@ -103,7 +103,7 @@ func (l *leader) decide(now peer.Time) {
 		switch {
 		case p.history().Empty():
 			lost = append(lost, p)
-		case !newest.Open && p.lostNewcomer(newest, l.followers) && len(next.Members) >= quorum.MinMembers && p.mayTake(next, gone):
+		case !newest.Open && p.lostNewcomer(l.withoutDistant(newest), l.followers) && len(next.Members) >= quorum.MinMembers && p.mayTake(next, gone):
 			replaceable = append(replaceable, p)
 		case !newest.Open && tally.MayOpen(newest.ConfigID, gone):
 			newest.Open = true
@@ -125,20 +125,31 @@ func (l *leader) decide(now peer.Time) {
 			l.Index.Amend(p.span, func(quorum.History) quorum.History { return afresh })
 			l.stats.Refounded++
 		}
-	} else if !l.shrinksTooFar(replaceable, next) && l.due(now, replaceable, next) && (differsLittle(replaceable, next) || l.reportsFresh(now)) {
-		l.openedAt, l.outgrownAt = now, 0
-		if id := soleChange(replaceable, next); id == l.restless {
-			l.restlessFor++
-		} else {
-			l.restless, l.restlessFor = id, 1
-		}
-		shared := inLine(next, replaceable, gone)
-		for _, p := range replaceable { // all of them, so that they become one run
-			if len(p.history().Retired) == 0 {
-				l.enter(p.span, shared)
-			} else { // a doubt keeps it apart anyway, and each line that it left would stay in its history
-				l.enter(p.span, inLine(next, []piece{p}, gone))
-			}
+		return
+	}
+	replaceable, next = l.spareDistant(replaceable, next)
+	if l.shrinksTooFar(replaceable, next) || !l.due(now, replaceable, next) {
+		return
+	}
+	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now)) && sought {
+		l.propose(now, replaceable, next)
+	}
+}
+
+// propose enters a configuration for all of some pieces, so that they become one run.
+func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
+	l.openedAt, l.outgrownAt, l.canvassing = now, 0, true
+	if id := soleChange(pieces, next); id == l.restless {
+		l.restlessFor++
+	} else {
+		l.restless, l.restlessFor = id, 1
+	}
+	shared := inLine(next, pieces, l.writeOffs.gone)
+	for _, p := range pieces {
+		if len(p.history().Retired) == 0 {
+			l.enter(p.span, shared)
+		} else { // a doubt keeps it apart anyway, and each line that it left would stay in its history
+			l.enter(p.span, inLine(next, []piece{p}, l.writeOffs.gone))
 		}
 	}
 }
@@ -272,8 +283,17 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
 		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait
 	}
-	small := slices.ContainsFunc(pieces, func(p piece) bool { return len(p.history().Newest().Members) < largeConfig })
+	small := slices.ContainsFunc(pieces, func(p piece) bool {
+		c := p.history().Newest()
+		return len(c.Members) < largeConfig && !onlyGrows(c, next)
+	})
 	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
+}
+
+// onlyGrows reports whether a proposal adds members to a configuration, and bears no more failures for it.
+func onlyGrows(c, next quorum.Config) bool {
+	leaves := func(m quorum.Member) bool { return !slices.Contains(next.Members, m) }
+	return c.Open && len(c.Members) >= smallestConfig/2 && next.Margin() <= c.Margin() && !slices.ContainsFunc(c.Members, leaves)
 }
 
 // soleChange is the one node in which a proposal differs from the newest configurations, or zero.
@@ -346,11 +366,14 @@ func differsLittle(pieces []piece, next quorum.Config) bool {
 // reportsFresh asks again those who answered too long ago. A node that has just been cut off would
 // otherwise propose a configuration on the word of nodes that it can no longer reach.
 func (l *leader) reportsFresh(now peer.Time) bool {
-	if slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && now-f.heardAt > 2*budget.Call }) {
-		l.freshFrom = now
-		return false
+	age := func(f *follower) time.Duration { return now - max(f.heardAt, f.overheardAt) }
+	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.silent && age(f) > 2*budget.Call }) {
+		return true
 	}
-	return true
+	for _, f := range l.followers {
+		f.stale = f.stale || !f.silent && age(f) > budget.Call
+	}
+	return false
 }
 
 // mayRefound reports whether partitions may start afresh: nobody has brought a history of them for a while, the

@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -85,8 +86,9 @@ func (m report) asQuestion() report {
 	return m
 }
 
-func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw) (*report, bool) {
-	m, ok := readReport(body, from, historiesOf(x.Index.In(partition.Everything)))
+func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, request *report) (*report, bool) {
+	x.met[x.Self.ID] = x.Index.Member
+	m, ok := readReport(body, from, &quorum.Known{Histories: historiesOf(x.Index.In(partition.Everything)), Others: maps.Values(x.met)}, request)
 	if ok = ok && x.Believable(now, m.epoch()); ok {
 		x.meet(m.member)
 		x.writeOffs.noteDrain(now, from.ID, m.draining)
@@ -103,9 +105,16 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 	if x.Role.Ranges().At(mine.span.First) != nil {
 		x.noteFellow(to.ID)
 	}
-	send := func(now peer.Time, mine report) {
+	_, mine.brief = x.met[to.ID] // a stranger may be a newcomer, and know nobody
+	var send func(peer.Time, report)
+	send = func(now peer.Time, mine report) {
 		rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
-			theirs, ok := x.read(now, reply.From, body)
+			theirs, ok := x.read(now, reply.From, body, &mine)
+			if theirs.puzzled && mine.brief {
+				mine.brief = false
+				send(now, mine)
+				return
+			}
 			if !ok || theirs.span.First != mine.span.First || theirs.span.Last > mine.span.Last {
 				theirs = nil
 			}
@@ -204,14 +213,22 @@ func (x *exchanger) noteUntold(runs ...run) {
 }
 
 func (x *exchanger) serve(now peer.Time, from peer.Identity, body rpc.Raw, respond rpc.Respond) {
-	theirs, ok := x.read(now, from, body)
+	theirs, ok := x.read(now, from, body, nil)
+	if theirs.puzzled {
+		respond(now, report{puzzled: true})
+	}
 	if !ok {
 		return
 	}
 	answered := false
 	answer := func(now peer.Time, catchingUp bool) {
-		mine := x.compose(theirs.span, historiesOf(theirs.runs))
+		mine := x.compose(theirs.span, historiesOf(theirs.runs)).inReplyTo(theirs)
 		mine.catchingUp, answered = catchingUp, true
+		for i, id := range theirs.sought {
+			if _, inView := x.Directory.InView(id); inView {
+				mine.seen |= 1 << i
+			}
+		}
 		x.Log.Durably(now, func(now peer.Time, synced bool) {
 			if synced {
 				respond(now, mine)

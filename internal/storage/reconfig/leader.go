@@ -29,6 +29,8 @@ type leader struct {
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
 
+	canvassing bool // its proposal is with the backers alone
+
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
 	restless    ring.ID // the one node for which its last proposals were made
@@ -50,6 +52,10 @@ type follower struct {
 	notUntil peer.Time
 	floor    uint32 // the leader's highest, when tries was last reset
 
+	overheardAt peer.Time // when it last called as a leader itself, and was as it had reported
+	stale       bool      // a proposal waits for it to report again
+	spared      bool      // others are enough to back a proposal, and to know of a retirement
+
 	disbelieved bool // it answers, and counts as silent until a new configuration has outbid what it tells of
 }
 
@@ -59,9 +65,11 @@ func (l *leader) work(now peer.Time) {
 	}
 	l.reviewAt = now + budget.Call
 	if l.enrol(now); l.heardEnough(now) {
+		l.canvassing = false
 		l.decide(now)
 	}
 	l.revision = l.Index.Revision
+	l.chooseBackers()
 	l.holdRound(now)
 }
 
@@ -137,6 +145,24 @@ func find(followers []*follower, id ring.ID) *follower {
 	return nil
 }
 
+// chooseBackers spares the members of large configurations that a quorum can do without. They hear of a proposal
+// once it is open, and of a retirement at the next call. No read is covered without a backer, who knows of both.
+func (l *leader) chooseBackers() {
+	voters := []quorum.Member{l.Index.Member}
+	for _, f := range l.followers {
+		if f.spared = f.listed && f.report != nil && !f.report.catchingUp && !f.report.draining; f.spared {
+			voters = append(voters, f.report.member)
+		}
+	}
+	for _, run := range l.Index.In(l.span) {
+		c := run.Value.History.Current()
+		backers, _ := c.Backers(voters)
+		for _, f := range l.followers {
+			f.spared = f.spared && len(c.Members) >= smallestConfig && c.Includes(f.report.member) && !slices.Contains(backers, f.report.member)
+		}
+	}
+}
+
 // holdRound calls every follower that has something to learn, or has not been heard for too long. In a large fleet
 // that waits for room under the ceiling, unless puts do.
 func (l *leader) holdRound(now peer.Time) {
@@ -146,8 +172,8 @@ func (l *leader) holdRound(now peer.Time) {
 		return
 	}
 	for _, f := range l.followers {
-		switch wanted := f.heardAt < l.freshFrom && !f.silent; {
-		case f.calling, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine):
+		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
+		case f.calling, f.spared && l.canvassing, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.silent && l.Calls.Paced && !l.affords(now, 2*peer.WindowSize): // it reports by itself if it returns
@@ -172,12 +198,22 @@ func (f *follower) agrees(histories []partition.Run[keyindex.State]) bool {
 	}
 	for _, theirs := range f.report.runs {
 		for _, mine := range histories {
-			if mine.Overlaps(theirs.Span) && isNews(mine.Value.History, theirs.Value.History, f.report.member) {
+			if mine.Overlaps(theirs.Span) && f.lacks(mine.Value.History, theirs.Value.History) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// lacks is isNews, but one that is spared need not hear that a large configuration is retired. An heir must, to have its votes back.
+func (f *follower) lacks(mine, theirs quorum.History) bool {
+	if f.spared {
+		theirs.Active = slices.DeleteFunc(slices.Clone(theirs.Active), func(c quorum.Config) bool {
+			return !mine.Knows(c.ConfigID) && len(c.Members) >= smallestConfig && !slices.ContainsFunc(c.Members, f.report.member.HeirOf)
+		})
+	}
+	return isNews(mine, theirs, f.report.member)
 }
 
 // isNews leaves out that a configuration is retired, if its members' own hand-offs say as much to anybody who asks
@@ -229,6 +265,7 @@ func (l *leader) call(now peer.Time, f *follower) {
 	}
 	mine := l.compose(l.span, known)
 	mine.asLeader = true
+	mine.sought = l.sought(now)
 	l.exchange(now, f.Contact, mine, func(now peer.Time, theirs *report) { l.heard(now, f, theirs) })
 }
 
@@ -238,7 +275,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		l.searchAfresh()
 	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
-	f.disbelieved = f.disbelieved && f.silent
+	f.disbelieved, f.stale = f.disbelieved && f.silent, false
 	mine, floor := l.Index.In(l.span), uint32(0)
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)
@@ -254,6 +291,8 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	case !f.silent && theirs.catchingUp && l.anyHistory(l.span, isFounder): // it may only have asked a witness too early
 	case !f.silent && theirs.catchingUp: // it reports by itself once it has
 		f.notUntil += budget.Settle / 2
+	case !f.silent && slices.ContainsFunc(theirs.runs, theirs.awaitsWitnesses):
+		f.notUntil = max(f.notUntil, now+budget.Call)
 	case f.silent && f.listed:
 		f.notUntil += budget.Call
 		l.Overlay.Doubt(now, f.ID)
@@ -273,6 +312,13 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 		}
 		*f = follower{Contact: from, listed: f.listed}
 		l.reviewAt = 0
+	}
+}
+
+// overhear takes a follower's call as a leader for a sign of life, which spares asking it before a proposal.
+func (l *leader) overhear(now peer.Time, from peer.Contact, theirs *report) {
+	if f := find(l.followers, from.ID); f != nil && f.listed && f.report != nil && f.report.member == theirs.member && f.report.keeper == theirs.keeper {
+		f.overheardAt = now
 	}
 }
 

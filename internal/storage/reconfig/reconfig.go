@@ -118,6 +118,9 @@ func (r *Reconfigurer) restsOnHeirs(h quorum.History) bool {
 func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
 	if theirs.asLeader {
 		r.member.spoke(now, theirs.span, true)
+		for _, l := range r.leaders {
+			l.overhear(now, from, theirs)
+		}
 		return
 	}
 	for _, l := range r.leaders {

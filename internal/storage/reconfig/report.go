@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/keyindex"
@@ -25,39 +26,88 @@ type report struct {
 	keys, located keyset.Digest
 	runs          []partition.Run[keyindex.State]
 
+	sought []ring.ID // a leader asks which of these the follower has in view
+	seen   uint64    // in a reply: a bit for each
+
 	known []quorum.History // not sent: the configurations whose members to leave out
+	// In a reply, these leave out what the request has too.
+	sameDigests, sameRuns bool
+	// brief names members by their fingerprints, and asks the same of the reply. puzzled is set if the reader could not
+	// place them all. Sent as a reply, it is all that is said.
+	brief, puzzled bool
 }
 
 // A run is partitions on which a node has one state.
 type run = partition.Run[keyindex.State]
 
-// maxRuns keeps a report within a call's size. One that would be longer is cut short, and the rest
-// follows once those runs have been reconfigured into one.
-const maxRuns = 48
+const (
+	// maxRuns keeps a report within a call's size. One that would be longer is cut short, and the rest
+	// follows once those runs have been reconfigured into one.
+	maxRuns   = 48
+	maxSought = 64
+)
 
 func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
-	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining)
-	m.keys.Write(w)
-	m.located.Write(w)
-	w.Uvarint(uint64(len(m.runs)))
-	known := quorum.Known{Histories: slices.Clip(m.known)}
-	for _, run := range m.runs {
-		run.Span.Write(w)
-		run.Value.Write(w, &known)
+	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining, m.sameDigests, m.sameRuns, m.brief, m.puzzled)
+	if m.puzzled {
+		return
+	}
+	if !m.sameDigests {
+		m.keys.Write(w)
+		m.located.Write(w)
+	}
+	if !m.sameRuns {
+		w.Uvarint(uint64(len(m.runs)))
+		known := quorum.Known{Histories: slices.Clip(m.known), Brief: m.brief}
+		for _, run := range m.runs {
+			run.Span.Write(w)
+			run.Value.Write(w, &known)
+		}
+	}
+	if m.seen != 0 {
+		w.Uvarint(m.seen)
+	}
+	for _, id := range m.sought {
+		w.U64(uint64(id))
 	}
 }
 
-// readReport fills in the members that were left out, as far as known has them.
-func readReport(body rpc.Raw, from peer.Identity, had []quorum.History) (m report, ok bool) {
-	r, known := wire.NewReader(body), &quorum.Known{Histories: had}
+// readReport fills in the members that were left out, as far as they are known. For a reply it takes the request too.
+func readReport(body rpc.Raw, from peer.Identity, known *quorum.Known, request *report) (m report, ok bool) {
+	r := wire.NewReader(body)
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
-	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining)
-	m.keys.Read(r)
-	m.located.Read(r)
+	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining, &m.sameDigests, &m.sameRuns, &m.brief, &m.puzzled)
+	if m.puzzled || (m.sameDigests || m.sameRuns) && request == nil {
+		return m, false
+	}
+	if m.sameDigests {
+		m.keys, m.located = request.keys, request.located
+	} else {
+		m.keys.Read(r)
+		m.located.Read(r)
+	}
+	if m.sameRuns {
+		m.span, m.runs = request.span, slices.Clone(request.runs)
+	} else {
+		m.readRuns(r, known)
+	}
+	if request != nil {
+		if m.sought = request.sought; r.More() {
+			m.seen = r.Uvarint()
+		}
+	}
+	for request == nil && r.More() && len(m.sought) < maxSought {
+		m.sought = append(m.sought, ring.ID(r.U64()))
+	}
+	m.puzzled = known.Puzzled
+	return m, r.OK() && len(m.runs) > 0 && !m.puzzled
+}
+
+func (m *report) readRuns(r *wire.Reader, known *quorum.Known) {
 	for i := range r.Count(maxRuns) {
 		run := partition.Run[keyindex.State]{Span: partition.ReadSpan(r), Value: keyindex.ReadState(r, known)}
 		if i == 0 {
@@ -67,7 +117,27 @@ func readReport(body rpc.Raw, from peer.Identity, had []quorum.History) (m repor
 		}
 		m.span.Last, m.runs = run.Last, append(m.runs, run)
 	}
-	return m, r.OK() && len(m.runs) > 0
+}
+
+// sees reports whether a reply says that its sender has a keeper in view.
+func (m *report) sees(id ring.ID) bool {
+	i := slices.Index(m.sought, id)
+	return i >= 0 && m.seen&(1<<i) != 0
+}
+
+// inReplyTo leaves out what a request has said already.
+func (m report) inReplyTo(request *report) report {
+	m.brief = request.brief
+	m.sameDigests = m.keys == request.keys && m.located == request.located
+	m.sameRuns = slices.EqualFunc(m.runs, request.runs, func(a, b run) bool { return a.Span == b.Span && a.Value.Equal(b.Value) })
+	return m
+}
+
+// awaitsWitnesses reports whether the reporter is an heir that could have handed off in a run, and has not.
+// It does so only some seconds after its start.
+func (m *report) awaitsWitnesses(in run) bool {
+	v := quorum.Vote{Member: m.member, History: in.Value.History, MinEpoch: in.Value.MinEpoch}
+	return v.History.Newest().Open && !v.Inherit().Equal(v.History)
 }
 
 // vote is the reporter's on a partition, if the report covers it.

@@ -1,0 +1,102 @@
+package reconfig
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/quorum"
+)
+
+// Behind a cut between two campuses that both reach a third, a partition has a leader on each. Each would replace
+// the other's configuration for ever, since its members on the far campus are silent. So, as in SWIM (Das, Gupta and
+// Motivala), a leader asks its followers about such members. Those that the followers still see are only distant.
+// It keeps them, as long as puts and reads can do without them on its own side.
+
+const (
+	// viewsAgreeAfter is how long after leaving one view a dead keeper has left them all.
+	viewsAgreeAfter = 15 * time.Second
+	// seenBy is how many followers must see a member. One alone could have the dead kept.
+	seenBy = 2
+)
+
+// sought lists the silent members of the newest configurations that have long been out of this node's view.
+func (l *leader) sought(now peer.Time) (ids []ring.ID) {
+	for _, f := range l.followers {
+		isMember := func(h quorum.History) bool { return hasID(h.Newest().Members, f.ID) }
+		if f.silent && len(ids) < maxSought && l.hasLeftView(f.ID) && l.anyHistory(l.span, isMember) &&
+			now-max(l.StartedAt, l.Directory.LeftAt(f.ID)) >= viewsAgreeAfter {
+			ids = append(ids, f.ID)
+		}
+	}
+	return ids
+}
+
+// hasSought reports whether every follower has been asked about those members, and else has them asked.
+func (l *leader) hasSought(now peer.Time) bool {
+	sought, all := l.sought(now), true
+	for _, f := range l.followers {
+		if f.report != nil && slices.ContainsFunc(sought, func(id ring.ID) bool { return !slices.Contains(f.report.sought, id) }) {
+			f.stale, all = true, false
+		}
+	}
+	return all
+}
+
+// distant lists the members of a configuration that are silent here, and that followers see.
+func (l *leader) distant(c quorum.Config) (members []quorum.Member) {
+	for _, m := range c.Members {
+		if f := find(l.followers, m.ID); f == nil || !f.silent || !l.hasLeftView(m.ID) || l.writeOffs.gone[m.ID] > c.AsOf {
+			continue
+		}
+		seen := 0
+		for _, f := range l.followers {
+			if f.report != nil && f.report.sees(m.ID) {
+				seen++
+			}
+		}
+		if seen >= seenBy {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+func (l *leader) withoutDistant(c quorum.Config) quorum.Config {
+	distant := l.distant(c)
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return slices.Contains(distant, m) })
+	return c
+}
+
+// spareDistant returns the pieces that may need a new configuration though distant members count as alive, and what it would be.
+func (l *leader) spareDistant(pieces []piece, next quorum.Config) (rest []piece, _ quorum.Config) {
+	here, all := next.Members, slices.Clone(next.Members)
+	for _, p := range pieces {
+		c, voters := p.history().Newest(), quorum.Voters(p.votes)
+		distant := l.distant(c)
+		if len(distant) > 0 && c.Open && c.WorksWith(voters) && l.allAccountedFor(c, distant) &&
+			(len(c.Members) == peer.WindowSize || !slices.ContainsFunc(here, func(m quorum.Member) bool { return !c.Includes(m) })) {
+			continue
+		}
+		rest = append(rest, p)
+		all = append(all, slices.DeleteFunc(distant, func(m quorum.Member) bool { return hasID(all, m.ID) })...)
+	}
+	start := l.span.First.Start()
+	slices.SortFunc(all, func(a, b quorum.Member) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
+	both := next
+	if both.Members = all[:min(len(all), peer.WindowSize)]; len(all) > len(here) && both.WorksWith(here) {
+		return rest, both
+	}
+	return rest, next
+}
+
+// allAccountedFor reports whether each member is distant, or is a keeper that answers in the same run.
+func (l *leader) allAccountedFor(c quorum.Config, distant []quorum.Member) bool {
+	return !slices.ContainsFunc(c.Members, func(m quorum.Member) bool {
+		f := find(l.followers, m.ID)
+		answers := f != nil && f.report != nil && f.report.member == m && f.report.keeper
+		return m != l.Index.Member && !answers && !slices.Contains(distant, m)
+	})
+}
