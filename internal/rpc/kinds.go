@@ -36,6 +36,7 @@ const (
 	Roll                  // which run are you, and which restarts wait for a vouch?
 	Confirm               // is your copy of my put still on your disk?
 	Borrow                // as Ask, with a pass, of a member that need be no keeper
+	Reports               // two of Report
 
 	kinds
 )
@@ -112,6 +113,7 @@ var rules = [kinds]rule{
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
 	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
+	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},

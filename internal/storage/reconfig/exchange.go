@@ -37,6 +37,7 @@ type exchanger struct {
 	writeOffs writeOffs
 	met       map[ring.ID]quorum.Member // see belief.go
 	fellows   map[ring.ID]bool          // see fellows.go
+	outbox    map[peer.Contact]*letter  // see pair.go
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// refused is told of each rumour that nobody confirmed.
@@ -108,7 +109,7 @@ func (x *exchanger) call(now peer.Time, to peer.Contact, mine report, done func(
 	_, mine.brief = x.met[to.ID] // a stranger may be a newcomer, and know nobody
 	var send func(peer.Time, report)
 	send = func(now peer.Time, mine report) {
-		rpc.Call(x.Calls, now, to, rpc.Report, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
+		x.post(now, to, mine, func(now peer.Time, body rpc.Raw, reply rpc.Reply) {
 			theirs, ok := x.read(now, reply.From, body, &mine)
 			if theirs.puzzled && mine.brief {
 				mine.brief = false

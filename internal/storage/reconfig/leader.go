@@ -297,6 +297,9 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 		f.notUntil += budget.Call
 		l.Overlay.Doubt(now, f.ID)
 	case f.silent: // a search is dear, the more so the more there are, and it reports by itself if it returns
+		if l.hasLeftView(f.ID) && l.Role.Stable { // the view will show it too
+			f.tries = max(f.tries, 1)
+		}
 		f.notUntil = now + min(budget.Settle<<min(2*f.tries, 8), max(budget.Refresh, budget.Settle*time.Duration(len(l.followers)-len(l.list))/2))
 	}
 	f.tries++

@@ -47,10 +47,12 @@ type Stats struct {
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
 	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, fellows: map[ring.ID]bool{}, writeOffs: newWriteOffs()}}
+	r.outbox = map[peer.Contact]*letter{}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.deputy.unfit = map[ring.ID]peer.Time{}
 	r.Puller.MayList = r.mayList
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
+	rpc.Handle(r.Calls, rpc.Reports, r.servePair)
 	rpc.Handle(r.Calls, rpc.Roll, r.serveRoll)
 	return r
 }
