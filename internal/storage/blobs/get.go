@@ -64,6 +64,7 @@ type get struct {
 	reads   int
 	lookups int  // under way
 	doubted bool // the route to the keepers
+	guessed bool // them, from a list that may be old or short
 
 	lookAt  peer.Time
 	starved time.Duration // so far
@@ -88,12 +89,17 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 	s.Alarms.SetUnless(now+timeLimit, g.Over, g.expire)
 	s.Alarms.SetUnless(g.lookAt, g.Over, g.watch)
 	if keepers := s.Directory.Guess(now, partition.Of(key)); keepers != nil {
+		g.guessed = true
 		g.askLikely(now, directory.Located{Keepers: keepers})
 		return
 	}
-	g.lookups++
 	s.Alarms.SetUnless(now+budget.Answer, func() bool { return g.result.Located != 0 }, g.widen)
-	s.Directory.Locate(now, partition.Of(key), func(now peer.Time, found directory.Located) {
+	g.locate(now)
+}
+
+func (g *get) locate(now peer.Time) {
+	g.lookups++
+	g.Directory.Locate(now, partition.Of(g.key), func(now peer.Time, found directory.Located) {
 		g.lookups--
 		g.askLikely(now, found)
 	})
@@ -118,10 +124,13 @@ func (g *get) widen(now peer.Time) {
 		g.read(now)
 	case !g.Recorded() && !g.doubted && !g.Peers.Congested(now):
 		g.doubted = true
-		g.lookups += g.Directory.SecondOpinions(now, partition.Of(g.key), func(now peer.Time, keepers []peer.Info) {
+		opinions := g.Directory.SecondOpinions(now, partition.Of(g.key), func(now peer.Time, keepers []peer.Info) {
 			g.lookups--
 			g.askLikely(now, directory.Located{Keepers: keepers})
 		})
+		if g.lookups += opinions; opinions > 0 && g.guessed { // those are keepers, and may all be gone
+			g.locate(now)
+		}
 	}
 }
 

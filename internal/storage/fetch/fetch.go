@@ -46,6 +46,7 @@ type Fetch struct {
 	unplaced  []ring.ID // holders that were named without an address
 	searching bool
 	late      bool // it has had its usualTime
+	deserted  bool // and has had no answer in as long again
 	passes    map[ring.ID]Pass
 	offers    []candidate
 	liars     []ring.ID
@@ -95,9 +96,17 @@ func (n *Fetcher) New(key blob.Key, purpose env.Purpose) *Fetch {
 		},
 		Heard:  func(now peer.Time, _ peer.Info, a Answer, reply rpc.Reply) { f.Consider(now, a, reply) },
 		Ranked: func(peer.Time) []peer.Info { return f.ranked },
-		Width:  func() int { return 2 },
+		Width:  f.width,
 	}
 	return f
+}
+
+// width is two, until the likeliest keepers have all been silent. Most may be dead then, and any one that is not names the holders.
+func (f *Fetch) width() int {
+	if f.deserted {
+		return 2 * placement.Copies
+	}
+	return 2
 }
 
 // Denied reports whether those who have answered contradict the key's record, or have none. The body may then be with
@@ -142,6 +151,12 @@ func (f *Fetch) Question() Question {
 // those are asked first. The caller then calls Advance.
 func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	f.n.Alarms.SetUnless(now+usualTime, f.Over, func(now peer.Time) { f.late = true; f.Advance(now) })
+	f.n.Alarms.SetUnless(now+2*usualTime, f.Over, func(now peer.Time) {
+		if len(f.answered) == 0 && !f.n.Peers.Congested(now) {
+			f.deserted, f.ranked = true, slices.Concat(f.ranked, keepers)
+			f.Advance(now)
+		}
+	})
 	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
 	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
 	distance := func(k peer.Info) time.Duration {
@@ -247,6 +262,11 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
 
 func (f *Fetch) advance(now peer.Time) {
+	if f.late && f.ranked != nil && !f.n.Peers.Congested(now) { // the budget for extra work is better spent on asking others
+		for _, silent := range f.asks.Waiting() {
+			f.asks.Doubt(silent.Contact)
+		}
+	}
 	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
 	// Under congestion every body is slow, and more sources would only add to the work. A transfer that stalls still ends.
