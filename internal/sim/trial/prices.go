@@ -28,7 +28,8 @@ func (f *fleet) prices() {
 			return func() {
 				m, from := cmp.Or(s.Pick(client), s.Pick((*whole.Machine).Serving)), s.Rand.IntN(len(s.stored))
 				if !inReach && small {
-					m = cmp.Or(s.Pick(func(m *whole.Machine) bool { return client(m) && m.Campus == 0 }), m)
+					cutOff := func(m *whole.Machine) bool { return m.Serving() && m.Campus == 0 } // its laptops may all have been drafted
+					m = cmp.Or(s.Pick(func(m *whole.Machine) bool { return client(m) && cutOff(m) }), s.Pick(cutOff), m)
 				}
 				if i := slices.IndexFunc(s.stored[from:], func(b *whole.Blob) bool { return m.InReach(b) == inReach && !m.Has(b) }); i >= 0 {
 					m.Get(s.stored[from+i], func(a whole.Answer) { t.waits = append(t.waits, a.Wait) })

@@ -1,6 +1,9 @@
 package trial
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // A shortfall is a verdict that a trial is expected to fail in the tests' small fleet, in some of its phases.
 type shortfall struct {
@@ -39,7 +42,13 @@ func (b bounds) and(more bounds) bounds {
 	return more
 }
 
-func upkeepOver(b bounds) shortfall { return shortfall{upkeepRate, onEverySeed, b} }
+// upkeepOver is sure to be missed only in a phase that is far over the limit.
+func upkeepOver(b bounds) shortfall {
+	if slices.Max(slices.Collect(maps.Values(b))) < 2*budget {
+		return shortfall{upkeepRate, onSomeSeeds, b}
+	}
+	return shortfall{upkeepRate, onEverySeed, b}
+}
 
 var shortfalls = map[string][]shortfall{
 	"half":            {upkeepOver(assembled)},
