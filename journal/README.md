@@ -136,6 +136,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [B2, in part: lists of laptops changed without room to](b2-laptops-change-lists-too-often.md)
 - [B2, in part: two leaders replaced each other's lists for ever](b2-a-lasting-cut.md)
 - [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
+- [B3, in part: gets as most labs close](b3-gets-as-most-labs-close.md)
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
