@@ -262,9 +262,9 @@ func (f *Fetch) rank(now peer.Time, c candidate) int {
 func (f *Fetch) Advance(now peer.Time) { f.asks.Advance(now) }
 
 func (f *Fetch) advance(now peer.Time) {
-	if f.late && f.ranked != nil && !f.n.Peers.Congested(now) { // the budget for extra work is better spent on asking others
-		for _, silent := range f.asks.Waiting() {
-			f.asks.Doubt(silent.Contact)
+	for _, k := range f.asks.Waiting() { // the budget for extra work is better spent on others than on repeats to the unlikely
+		if slices.IndexFunc(f.ranked, func(r peer.Info) bool { return r.ID == k.ID }) >= placement.Copies {
+			f.asks.Doubt(k.Contact)
 		}
 	}
 	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
