@@ -1,0 +1,22 @@
+# B3, in part: gets missed their time as most labs closed
+
+**How it showed.** When nine lab machines in ten closed at once, 2 to 15% of the gets with a copy in reach failed in the next seconds (simulated). Found by an independent review of 7103b56.
+
+**Cause.** Nothing crowded them out. A get asked the eight keepers that rank first, in a list that may be old or short, and spent the budget for extra work on repeats to them. It could then not afford the quorum read
+that would have found the one keeper left. For a second opinion on the list it asked keepers, who were dead too.
+
+**Fix.** A get that has had no answer looks the list up itself, since the ring of laptops is still there. After 700 ms it asks the whole list, eight at a time. Only the four likeliest are asked more than twice.
+
+| Simulated: 60 nodes, some 90 further gets for each seed | Misses for each seed |
+|---|---|
+| Before | 2.8 |
+| With the lookup | 1.2 |
+| And the whole list | 0.8 |
+| And no third try to anybody | 0.4, but a get no longer outlasted 300 ms of silence on its own link. The four likeliest got their tries back. |
+
+**Tests.** `TestAGetFindsTheLastKeeperThoughItRanksLow`. `TestGetsStayInTimeAsMostLabsClose` still misses 99% on some seeds, above all where only one or two labs are left, so it stays an expected failure, with a bound.
+
+**Cost.** A get whose keepers are all silent makes up to 16 calls and a lookup more, out of the same budget.
+
+**Still open: busy hosts and uplinks.** There the misses are gets that the door turns away, since a mass failure adds more than the 30% that the hosts have to spare. The syncs of repair, reports and gossip take about a third each of that.
+[Cheaper changes of keepers](b2-cheaper-changes.md) have helped: see its last table. Nothing else was tried.
