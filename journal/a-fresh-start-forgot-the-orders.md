@@ -5,7 +5,8 @@ Found by an independent check of the operator's tools.
 
 **Cause.** Orders live on the nodes' disks, and no command gave the old ones again.
 
-**Fix.** If keepers lack their history, and the node lacks the founding order, `write-off` first hands it every revocation and takedown in the authority's folder, and then the founding.
+**Fix.** If keepers lack their history, `write-off` first hands the node every revocation and takedown in the authority's folder that it lacks, and the founding.
+At first it did so only if the founding was lacking. A second independent check showed that one stale laptop brings that.
 Until the write-off such a network takes no put, and it has no blob.
 
 **Cost.** An order that was signed, but never reached a node, takes effect then too.

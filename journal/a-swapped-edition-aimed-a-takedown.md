@@ -11,3 +11,5 @@ Otherwise the command refuses, and gives `KEY/PATH`, which cannot change.
 **Cost.** It reads a folder or a few for each edition. A file that was honestly revised, and any file of a course with 32 editions or more, must be named by `KEY/PATH` or by its sum.
 
 **Test.** `TestAPathThatHasNamedAnotherFileIsNotTakenDownByName` in `cmd/driftwood`.
+
+**A bug in the fix.** An edition whose root was not found was passed over. A second independent check made that root a sum, and buried its hint. Such an edition now refuses the name. `TestAnEditionThatIsNoLongerFoundMayHaveBeenSeen` shows it.

@@ -132,18 +132,24 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	return status.ID, gone, nil
 }
 
-// restoreOrders gives the authority's orders again if the network has lost them with its disks. It has then lost its founding too.
+// restoreOrders gives those of the authority's orders again that the network has lost with its disks.
 func restoreOrders(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
 	known, err := node.Orders(ctx)
-	founding := member.Order{Kind: member.Found}.String()
-	if err != nil || slices.ContainsFunc(known, func(o client.Order) bool { return o.Text == founding }) {
+	if err != nil {
 		return err
 	}
 	standing, err := issuer.Standing()
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "This node has lost the network's earlier orders. Giving it those %d again.\n", len(standing))
+	has := map[client.Order]bool{}
+	for _, order := range known {
+		has[client.Order{Issued: order.Issued.UTC(), Text: order.Text}] = true
+	}
+	standing = slices.DeleteFunc(standing, func(o member.Order) bool { return has[client.Order{Issued: o.Time().UTC(), Text: o.String()}] })
+	if len(standing) > 0 {
+		fmt.Fprintf(os.Stderr, "This node lacks some of the network's earlier orders. Giving it those %d again.\n", len(standing))
+	}
 	for _, order := range standing {
 		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -59,7 +60,11 @@ func TestAFreshStartUndoesNoOrder(t *testing.T) {
 		}
 		return nil
 	})
-	m.expect(0, "those 3 again", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", desk.API}, ids...)...)
+	founding, _ := os.ReadFile(filepath.Join(m.AuthorityDir(), "orders", "found"))
+	if err := desk.Client.SubmitOrder(t.Context(), founding); err != nil { // as a laptop would that has missed the others
+		t.Fatal(err)
+	}
+	m.expect(0, "those 2 again", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", desk.API}, ids...)...)
 	if _, err := desk.Client.Put(t.Context(), banned); !errors.Is(err, client.ErrGone) {
 		t.Errorf("putting it again: %v", err)
 	}

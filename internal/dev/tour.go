@@ -40,6 +40,10 @@ func (p *playground) tour(ctx context.Context) error {
 	// Two crashes are the promise, but the survivors must still be enough to take puts.
 	victims := slices.DeleteFunc(holders, func(node *localnet.Node) bool { return node == p.anchor })
 	victims = victims[:min(quorum-1, size-quorum, len(victims))]
+	if err := awaitStrength(ctx, p.network.Nodes()); err != nil && ctx.Err() == nil {
+		p.warn("Killing nobody, since %v.", err)
+		victims = nil
+	}
 	if len(victims) == 0 {
 		p.heading("Reading the blobs back through random nodes")
 		return p.readBlobs(ctx)
@@ -56,6 +60,22 @@ func (p *playground) tour(ctx context.Context) error {
 		return err
 	}
 	return p.watchHealing(ctx, crash)
+}
+
+// awaitStrength waits until a network can afford two crashes. One that is taken up again may be mending those of its last run, with the user's blobs.
+func awaitStrength(ctx context.Context, nodes []*localnet.Node) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errors.New("the network has not recovered from its last run"))
+	defer cancel()
+	return localnet.Poll(ctx, func() error {
+		for _, node := range nodes {
+			if status, err := node.Client.Status(ctx); err != nil {
+				return err
+			} else if !status.Voting || slices.Contains(status.Troubles, "at-risk") || slices.Contains(status.Troubles, "doubt") {
+				return fmt.Errorf("%s is still catching up", node.Name)
+			}
+		}
+		return nil
+	})
 }
 
 // putBlobs returns the holders of the first blob.

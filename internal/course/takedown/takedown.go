@@ -78,12 +78,14 @@ func CheckUnchanged(ctx context.Context, store course.Store, editions []names.Ed
 	for _, edition := range editions {
 		file, err := library.Open(ctx, edition.Key)
 		if err == nil {
-			file, err = library.Descend(ctx, file, path)
+			if file, err = library.Descend(ctx, file, path); errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrMalformed) {
+				continue // nobody can have seen it there. A root that is not found may be a sum, whose hint can be buried
+			}
 		}
 		switch {
-		case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrGone), errors.Is(err, client.ErrMalformed): // nobody can have seen it there
+		case errors.Is(err, client.ErrGone):
 		case err != nil:
-			return fmt.Errorf("edition %d cannot be read: %w", edition.Number, err)
+			return fmt.Errorf("edition %d cannot be read: %v", edition.Number, err)
 		case file.Key != key:
 			return fmt.Errorf("edition %d has another file there (%s/%s)", edition.Number, edition.Key, path)
 		}

@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/course/names"
 )
 
 func TestEveryWayToNameAFileLeadsToAllOfIt(t *testing.T) {
@@ -119,5 +120,13 @@ func TestALargeFilesSumGoesInAGap(t *testing.T) {
 	})
 	if plan, err := Alone(t.Context(), store, film.Key, ""); err != nil || plan.Sum == nil {
 		t.Errorf("%+v, %v", plan, err)
+	}
+}
+
+func TestAnEditionThatIsNoLongerFoundMayHaveBeenSeen(t *testing.T) {
+	store := coursetest.NewStore()
+	editions := []names.Edition{{Number: 2, Key: store.Add([]byte("another's part"))}, {Number: 1, Key: blob.KeyOf([]byte("its hint is buried"))}}
+	if CheckUnchanged(t.Context(), store, editions, "", editions[0].Key) == nil {
+		t.Error("it is passed over")
 	}
 }

@@ -103,6 +103,11 @@ func TestWhatARefusedUploadLeftIsOfferedOnlyWithThreeCopies(t *testing.T) {
 		if g.Do("PUT", "/lfs/objects/"+client.KeyOf(data), string(data)); !isOffered(1) {
 			t.Errorf("of %d bytes: its last copy is not offered once it has been acknowledged", len(data))
 		}
+		g.Store.Before(func(coursetest.Call) error { return client.ErrForbidden })
+		g.Do("PUT", "/lfs/objects/"+client.KeyOf(data), string(data))
+		if g.Store.Before(nil); !isOffered(1) {
+			t.Errorf("of %d bytes: a second push that was refused has hidden it", len(data))
+		}
 	}
 }
 

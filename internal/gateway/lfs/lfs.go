@@ -37,25 +37,29 @@ const (
 	maxDoubts = 5
 	// git-lfs hangs up after 30 s of silence. An answer that waits for proofs sends a space at each heartbeat.
 	maxSilence, heartbeat = 25 * time.Second, 2 * time.Second
-	// maxProofs is how many objects of a batch are hashed at once, and proofTries how often one may be out of reach.
-	maxProofs, proofTries = 4, 3
+	// maxProofs is how many objects of a batch are hashed at once, and proofTries how often one may be out of reach: for four minutes or so.
+	maxProofs, proofTries = 4, 16
 )
 
 var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being looked for, or checked against its sum")
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{courses, memo.New[blob.Key, int](maxObjects, 5*time.Minute), openUnsettled(courses.Dir), semaphore.NewWeighted(maxAllChecks)}
+	g := gateway{
+		courses: courses, doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks),
+		unsettled: openUnsettled(courses.Dir), acknowledged: memo.New[blob.Key, bool](maxObjects, 30*24*time.Hour),
+	}
 	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(g.batch))) // a download begins with it too
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
 }
 
 type gateway struct {
-	courses   *files.Courses
-	doubts    *memo.Table[blob.Key, int] // how many batches an object has held up
-	unsettled *unsettled
-	checks    *semaphore.Weighted
+	courses      *files.Courses
+	doubts       *memo.Table[blob.Key, int] // how many batches an object has held up
+	unsettled    *unsettled
+	acknowledged *memo.Table[blob.Key, bool] // a second upload of one takes nothing from it
+	checks       *semaphore.Weighted
 }
 
 type batchMessage struct {
@@ -177,10 +181,11 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 	var proofs errgroup.Group
 	proofs.SetLimit(maxProofs)
+	var isHopeless atomic.Bool // or each lost object would take as long
 	for i, o := range objects {
 		if oid, _ := blob.ParseKey(o.OID); o.isHearsay {
 			proofs.Go(func() error {
-				if err := g.prove(ctx, oid); err != nil {
+				if err := g.prove(ctx, oid, &isHopeless); err != nil {
 					objects[i].refuse(err)
 				}
 				return nil
@@ -191,12 +196,16 @@ func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 }
 
 // prove tries again by itself, since it is too late to have git-lfs do so.
-func (g gateway) prove(ctx context.Context, oid blob.Key) (err error) {
+func (g gateway) prove(ctx context.Context, oid blob.Key, isHopeless *atomic.Bool) (err error) {
 	for tries := 0; ctx.Err() == nil; time.Sleep(heartbeat) {
 		if _, err = g.courses.Library.OpenBytes(ctx, oid); !errors.Is(err, course.ErrProofsBusy) {
 			tries++
 		}
-		if tries == proofTries || !errors.Is(err, client.ErrRetryLater) {
+		if !errors.Is(err, client.ErrRetryLater) {
+			return err
+		}
+		if tries == proofTries || tries > 0 && isHopeless.Load() {
+			isHopeless.Store(true)
 			return err
 		}
 	}
@@ -234,8 +243,13 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer done()
 	wasUnsettled := g.unsettled.has(oid)
-	g.unsettled.add(oid)
+	if _, ok := g.acknowledged.Get(oid); !ok {
+		g.unsettled.add(oid)
+	}
 	_, err = publish.Object(ctx, g.courses.Store, oid, api.Upload(w, r))
+	if err == nil {
+		g.acknowledged.Put(oid, true, 1)
+	}
 	if err == nil || !wasUnsettled && errors.Is(err, course.ErrWrongSum) {
 		g.unsettled.remove(oid)
 	}

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
@@ -106,5 +107,27 @@ func TestManyBatchesAtOnceMakeFewCalls(t *testing.T) {
 		}
 		close(stuck)
 		batches.Wait()
+	})
+}
+
+func TestABatchRidesOutALinkThatDropsDuringItsProofs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, data := coursetest.NewStore(), coursetest.Random(1, 5<<20)
+		file, back := store.AddFile(data, data[:3<<20], data[3<<20:]), time.Now().Add(3*time.Minute)
+		course.PostHint(t.Context(), store, file)
+		store.Before(func(call coursetest.Call) error {
+			if call.Key == blob.KeyOf(data[3<<20:]) && time.Now().Before(back) {
+				return client.ErrRetryLater
+			}
+			return nil
+		})
+		server, answer := api.New(nil, ""), httptest.NewRecorder()
+		lfs.Register(server, files.NewCourses(names.Config{Store: store}))
+		request := httptest.NewRequest("POST", "http://localhost/lfs/objects/batch", strings.NewReader(fmt.Sprintf(`{"operation":"download","objects":[{"oid":"%s","size":%d}]}`, file.Sum, file.Size)))
+		request.RemoteAddr = "127.0.0.1:1"
+		if server.ServeHTTP(answer, request); !strings.Contains(answer.Body.String(), "href") {
+			t.Errorf("got %s", answer.Body)
+		}
+		time.Sleep(time.Hour)
 	})
 }

@@ -1,0 +1,22 @@
+package dev
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/localnet"
+)
+
+func TestTheTourWaitsForVotesAndCopies(t *testing.T) {
+	story := []client.Status{{}, {Voting: true, Troubles: []string{"at-risk"}}, {Voting: true, Troubles: []string{"doubt"}}, {Voting: true}}
+	var asked atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(story[asked.Add(1)-1]) }))
+	defer node.Close()
+	if err := awaitStrength(t.Context(), []*localnet.Node{{Client: client.New(node.URL)}}); err != nil || int(asked.Load()) != len(story) {
+		t.Errorf("it went on after %d answers: %v", asked.Load(), err)
+	}
+}
