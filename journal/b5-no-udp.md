@@ -9,8 +9,12 @@
 The danger was a node that takes to TCP because its peers are paused or dead, and then stays a guest. So silence only starts a trial. The node gives UDP up once a peer has returned nine pings by TCP and no echo by UDP,
 and any datagram by UDP brings it back.
 
-**Cost.** Every node listens on one more port, which answers strangers' pings, and holds up to 256 connections with 64 KiB queued for each. Strangers can crowd guests out of those.
+**Cost.** Every node listens on one more port, which answers strangers' pings, and holds up to 256 connections with 64 KiB queued for each. Strangers at hundreds of addresses can crowd guests out of those.
 A node that hears nobody dials a few addresses in vain. The meter of upkeep does not count TCP's own bytes. Measured on loopback, on two busy cores: such a guest is ready in 5 s, and moves 60 MiB in 3 s either way.
 It was not tried on a link with delay or loss.
 
 **Tests.** `TestANodeWithoutUDPReachesMembersByTCP` in `internal/localnet`. `TestDatagramsGoByTCPOnlyWhileNoUDPPasses`, `TestAPeerThatOnlyKeepsSilentIsNotTunnelledTo` and `TestStrangersHoldOnlySoManyTunnels` in `internal/transport/datagram`.
+
+**Three bugs in the fix.** An independent check showed that a stranger behind the same NAT could call by TCP from a laptop's UDP port, and was then sent all its datagrams. A caller now gets an address that is nobody's.
+A second reading found that one stranger could crowd all guests out, and that a tunnel whose path had died was kept for a minute.
+`TestAStrangersTunnelTakesNobodysAddress`, `TestOneStrangerCrowdsNoGuestOut` and `TestATunnelWhosePathHasDiedIsDialledAnew` show them.

@@ -32,6 +32,6 @@ The count of an object's doubts also starts afresh once it has been found. `Test
 
 **Cost,** reckoned. No object of a batch arrives before all its large ones are hashed, and those that the cache cannot hold together cross the network twice. A prune reads each large object once. An upload syncs one more folder.
 
-**Two bugs in that fix,** which a third independent check found. A pull failed if the link dropped for a minute during its proofs. The batch now tries for four (`TestABatchRidesOutALinkThatDropsDuringItsProofs`).
+**Two bugs in that fix,** which a third independent check found. A pull failed if the link dropped for a minute during its proofs, or had only 2 Mbit/s. The batch now tries for four (`TestABatchRidesOutALinkThatDropsDuringItsProofs`).
 And a second push that was refused hid an acknowledged object until it had three copies again. A node now remembers the last 10,000 that it has acknowledged, until it restarts.
 For others that is a cost: they get 503 at that node's `/lfs` until repair has made the third copy.

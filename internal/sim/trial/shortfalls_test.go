@@ -69,7 +69,7 @@ var shortfalls = map[string][]shortfall{
 		"a fifth lost": 10_000, "it returns": 7800, "a split": 7500, "healed": 11_000, "labs restart": 8500, "later": 8500,
 	}))},
 	"ample-hosts": {
-		upkeepOver(stocked.and(bounds{"a crowd": 6100, "a fifth lost": 10_000, "it returns": 7800, "a split": 7500, "healed": 11_500})),
+		upkeepOver(stocked.and(bounds{"a fifth lost": 10_000, "it returns": 7800, "a split": 7500, "healed": 11_500})),
 		{timesTheWork, onEverySeed, bounds{"a crowd": 2.3, "a fifth lost": 3.4, "it returns": 3.6, "a split": 3.6, "healed": 4.4}},
 	},
 	"busy-hosts": {

@@ -74,7 +74,7 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 
 func (s *Socket) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 	if s.tunnels == nil {
-		return nil, true
+		return nil, !standIns.Contains(to.Addr())
 	}
 	return s.tunnels.route(to)
 }
@@ -83,7 +83,7 @@ func (s *Socket) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 // On Linux that is one system call.
 func (s *Socket) SendBatch(to netip.AddrPort, datagrams []byte) {
 	// A refusal is not remembered. It may be of this destination or its route alone, and costs only one call more.
-	if t, _ := s.route(to); t == nil && s.system.sendOffloaded(to, datagrams) {
+	if t, byUDP := s.route(to); t == nil && byUDP && s.system.sendOffloaded(to, datagrams) {
 		return
 	}
 	for datagram := range slices.Chunk(datagrams, peer.MaxDatagram) {
@@ -111,7 +111,7 @@ func (s *Socket) Serve(link, bulk Handler) {
 			return
 		}
 		// Windows reports here what became of an earlier datagram, which is no reason to stop.
-		if err != nil || b.size == 0 || b.size > peer.MaxDatagram {
+		if err != nil || b.size == 0 || b.size > peer.MaxDatagram || standIns.Contains(b.from.Addr()) {
 			continue
 		}
 		for datagram := range slices.Chunk(b.bytes, b.size) {

@@ -23,6 +23,7 @@ const (
 // A tunnel carries datagrams over one TCP connection, each after its length in two bytes. One of no bytes is a ping, which the callee returns.
 type tunnel struct {
 	peer   netip.AddrPort
+	host   netip.Addr // where it really leads
 	ctx    context.Context
 	close  context.CancelFunc
 	queued chan struct{}
@@ -34,19 +35,20 @@ type tunnel struct {
 	nonce            nonce
 	pongs            int
 	usedAt, pingedAt time.Time
+	isPinging        bool // its last ping has not been returned
 }
 
-func newTunnel(ctx context.Context, peer netip.AddrPort) *tunnel {
-	t := &tunnel{peer: peer, queued: make(chan struct{}, 1), usedAt: time.Now()}
+func newTunnel(ctx context.Context, peer netip.AddrPort, host netip.Addr) *tunnel {
+	t := &tunnel{peer: peer, host: host, queued: make(chan struct{}, 1), usedAt: time.Now()}
 	t.ctx, t.close = context.WithCancel(ctx)
 	return t
 }
 
-// send never waits.
+// send never waits. A ping is never lost, for its tunnel would be taken for dead.
 func (t *tunnel) send(datagram []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.queue) < maxQueued {
+	if len(t.queue) < maxQueued || len(datagram) == 0 && len(t.queue) < 2*maxQueued {
 		t.queue = append(binary.BigEndian.AppendUint16(t.queue, uint16(len(datagram))), datagram...)
 	}
 	select {

@@ -1,11 +1,14 @@
 package datagram
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,15 +26,25 @@ const (
 	suspectAfter = 3 * time.Second
 	// A trial is so many pings, so far apart, within trialTime. No address has a second within retryAfter.
 	trialPings, pingGap, trialTime, retryAfter = 8, 100 * time.Millisecond, 8 * time.Second, 20 * time.Second
-	// pingEvery is how often a tunnel in use looks whether UDP has come back.
-	pingEvery = 10 * time.Second
-	dialTime  = 3 * time.Second
+	// A tunnel in use looks every pingEvery whether UDP has come back, and is dialled anew if that ping takes over pingTime.
+	pingEvery, pingTime = 5 * time.Second, 5 * time.Second
+	dialTime            = 3 * time.Second
 
-	// Beyond maxTrials no more begin. Beyond the other two, the tunnel that has been idle longest makes way.
+	// Beyond maxTrials no more begin. Beyond the other two, the idlest tunnel of the host with the most makes way.
 	maxTrials, maxDialled, maxAccepted = 6, 128, 256
 )
 
 type nonce [8]byte
+
+// standIns has the addresses by which the layers know those who call by TCP. A caller's own might be another's by UDP, behind the same NAT.
+// The prefix is one that no network routes (RFC 6666).
+var standIns = netip.MustParsePrefix("100::/64")
+
+func newStandIn() netip.AddrPort {
+	addr := standIns.Addr().As16()
+	rand.Read(addr[8:])
+	return netip.AddrPortFrom(netip.AddrFrom16(addr), 1)
+}
 
 type tunnels struct {
 	socket   *Socket
@@ -79,6 +92,11 @@ func (ts *tunnels) close() {
 
 // route returns the tunnel that leads to an address, if any, and whether to send by UDP.
 func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
+	if standIns.Contains(to.Addr()) {
+		ts.mu.Lock()
+		defer ts.mu.Unlock()
+		return ts.accepted[to], false
+	}
 	now := time.Now()
 	ts.silentFrom.CompareAndSwap(0, int64(now.Sub(ts.began)))
 	if ts.open.Load() == 0 && !ts.isSilent(now) {
@@ -86,10 +104,11 @@ func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if t := ts.accepted[to]; t != nil {
-		return t, false
-	}
 	t := ts.dialled[to]
+	if t != nil && t.pongs > 0 && t.isPinging && now.Sub(t.pingedAt) > pingTime { // its path has died
+		t.close()
+		t = nil
+	}
 	if t == nil && ts.isSilent(now) && (ts.hasNoUDP || ts.mayTry(now, to)) {
 		t = ts.dial(to)
 	}
@@ -97,7 +116,7 @@ func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 		return nil, true
 	}
 	if t.usedAt = now; now.Sub(t.pingedAt) > pingEvery {
-		t.pingedAt = now
+		t.pingedAt, t.isPinging = now, true
 		t.send(nil)
 	}
 	return t, t.pongs == 0 // this network may pass UDP again, and no TCP
@@ -152,7 +171,7 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 	if ts.deliver == nil || ts.ctx.Err() != nil {
 		return nil
 	}
-	t := newTunnel(ts.ctx, to)
+	t := newTunnel(ts.ctx, to, to.Addr())
 	rand.Read(t.nonce[:])
 	request := append([]byte{echoRequest}, t.nonce[:]...)
 	t.send(request)
@@ -194,6 +213,7 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 func (ts *tunnels) notePong(t *tunnel) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
+	t.isPinging = false
 	switch t.pongs++; {
 	case ts.hasNoUDP || t.ctx.Err() != nil:
 	case t.pongs > trialPings:
@@ -212,7 +232,7 @@ func (ts *tunnels) accept() {
 			time.Sleep(pingGap)
 			continue
 		}
-		t := newTunnel(ts.ctx, unmap(conn.RemoteAddr().(*net.TCPAddr).AddrPort()))
+		t := newTunnel(ts.ctx, newStandIn(), conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
 		ts.mu.Lock()
 		ts.add(ts.accepted, maxAccepted, t, func() { t.run(conn, func(datagram []byte) { ts.answer(t, datagram) }) })
 		ts.mu.Unlock()
@@ -243,11 +263,13 @@ func (ts *tunnels) add(table map[netip.AddrPort]*tunnel, limit int, t *tunnel, r
 	}
 	old := table[t.peer]
 	if old == nil && len(table) >= limit {
+		counts := map[netip.Addr]int{}
 		for _, other := range table {
-			if old == nil || other.usedAt.Before(old.usedAt) {
-				old = other
-			}
+			counts[other.host]++
 		}
+		old = slices.MinFunc(slices.Collect(maps.Values(table)), func(a, b *tunnel) int {
+			return cmp.Or(counts[b.host]-counts[a.host], a.usedAt.Compare(b.usedAt))
+		})
 	}
 	if old != nil {
 		remove(old)

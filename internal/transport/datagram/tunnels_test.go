@@ -132,3 +132,64 @@ func TestStrangersHoldOnlySoManyTunnels(t *testing.T) {
 		}
 	}
 }
+
+// greet calls from an address by TCP, and returns the connection with the address by which the callee knows it.
+func greet(t *testing.T, from netip.AddrPort, to *Socket, log <-chan heard) (net.Conn, netip.AddrPort) {
+	conn, err := (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(from)}).Dial("tcp", to.Addr().String())
+	if err != nil {
+		t.Skip("this machine cannot call from there:", err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	conn.Write([]byte("\x00\x02hi"))
+	return conn, (<-log).from
+}
+
+func TestAStrangersTunnelTakesNobodysAddress(t *testing.T) {
+	t.Parallel()
+	member, log := withTunnels(t)
+	laptop, laptopLog := serve(t, "127.92.0.1:0")
+	greet(t, laptop.Addr(), member, log)
+	member.Send(laptop.Addr(), []byte("for the laptop"))
+	select {
+	case <-laptopLog:
+	case <-time.After(idleAfter / 2):
+		t.Error("the stranger has it")
+	}
+}
+
+func TestOneStrangerCrowdsNoGuestOut(t *testing.T) {
+	t.Parallel()
+	member, log := withTunnels(t)
+	guest, known := greet(t, netip.MustParseAddrPort("127.92.0.2:0"), member, log)
+	for range maxAccepted {
+		greet(t, netip.MustParseAddrPort("127.92.0.3:0"), member, log)
+	}
+	member.Send(known, []byte("still there"))
+	if _, err := guest.Read(make([]byte, 1)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATunnelWhosePathHasDiedIsDialledAnew(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.92.0.4:0")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer listener.Close()
+	calls := make(chan heard, 16)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			defer conn.Close()
+			conn.Write(make([]byte, 2*(trialPings+1))) // it returns the trial's pings, and no more
+			calls <- heard{}
+		}
+	}()
+	guest, _ := withTunnels(t)
+	to := listener.Addr().(*net.TCPAddr).AddrPort()
+	sendUntil(t, guest, to, calls, func(heard) bool { return true })
+	began := time.Now()
+	if sendUntil(t, guest, to, calls, func(heard) bool { return true }); time.Since(began) > idleAfter*3/4 {
+		t.Errorf("only after %v", time.Since(began))
+	}
+}
