@@ -221,7 +221,6 @@ func TestSpreadKeepersKeepTheirMarginThroughAReboot(t *testing.T) {
 }
 
 func TestSpreadKeepersGetNoGapHoweverLongACampusIsAway(t *testing.T) {
-	known.Issue(t, "lies in a gap")
 	restartWhileACampusIsAway(t, 2*time.Minute)
 }
 

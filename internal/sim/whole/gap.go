@@ -2,6 +2,7 @@ package whole
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,33 +50,38 @@ func (w *World) GapMayLast(err error) bool {
 	})
 }
 
-// A term is a list of a partition's, and for how long some disk had yet to retire it.
+// A term is a list of a partition's, and from when until when some disk had yet to retire it.
 type term struct {
 	quorum.Config
-	until time.Duration
+	from, until time.Duration
 }
 
 func (w *World) termsOf(p partition.ID) map[quorum.ConfigID]term {
 	terms := map[quorum.ConfigID]term{}
-	note := func(h quorum.History, until time.Duration) {
+	note := func(h quorum.History, from, until time.Duration) {
 		for _, c := range h.Active {
-			terms[c.ConfigID] = term{c, max(until, terms[c.ConfigID].until)}
+			had, known := terms[c.ConfigID]
+			if !known {
+				had.from = from
+			}
+			c.Open = c.Open || had.Open
+			terms[c.ConfigID] = term{c, min(from, had.from), max(until, had.until)}
 		}
 	}
 	for _, m := range w.Machines {
 		until := m.stoppedAt
 		if m.Process != nil {
 			until = w.now
-			note(m.Process.Storage.Index.Vote(p).History, until)
+			note(m.Process.Storage.Index.Vote(p).History, w.now, until)
 		}
 		for _, e := range slices.Backward(m.histories) {
 			if !e.span.Contains(p) {
 				continue
 			}
 			if slices.ContainsFunc(w.rollbacks, func(r *rollback) bool { return r.of == m && r.from >= e.at && r.from <= until }) {
-				note(e.History, peer.Never) // an old disk has brought it back
+				note(e.History, e.at, peer.Never) // an old disk has brought it back
 			}
-			note(e.History, until)
+			note(e.History, e.at, until)
 			until = e.at
 		}
 	}
@@ -108,7 +114,12 @@ func (w *World) writeOffLeftAGap(p partition.ID) bool {
 // restartsWereAQuorum reports whether one campus's restarted machines, with any that were written off, could have been
 // a quorum of a list that was still waited for. Some run of the list's machines must be left that is not vouched for.
 func (w *World) restartsWereAQuorum(p partition.ID, vouched []uint32) bool {
-	for _, t := range w.termsOf(p) {
+	terms := w.termsOf(p)
+	stillSpread := w.stillSpread(terms)
+	for _, t := range terms {
+		if stillSpread[t.ConfigID] {
+			continue
+		}
 		l, named, restarted, unvouched := w.listOf(t.Config), w.named(t), map[ring.ID]bool{}, false
 		for _, member := range t.Members {
 			for _, run := range w.runsOf(member) {
@@ -125,6 +136,40 @@ func (w *World) restartsWereAQuorum(p partition.ID, vouched []uint32) bool {
 		}
 	}
 	return false
+}
+
+// stillSpread marks the lists whose keepers were spread when the restarts began, and have all returned, with no write-off.
+// Those may leave no gap. It takes no list's word on who was away: that is whoever was down when the list was made.
+func (w *World) stillSpread(terms map[quorum.ConfigID]term) map[quorum.ConfigID]bool {
+	still, keepers := map[quorum.ConfigID]bool{}, map[quorum.ConfigID][]quorum.Member{}
+	if len(w.rollbacks) > 0 || slices.ContainsFunc(w.orders, func(o *order) bool { return len(o.gone) > 0 }) {
+		return nil
+	}
+	ids := slices.SortedFunc(maps.Keys(terms), quorum.ConfigID.Compare)
+	for i, id := range ids {
+		t := terms[id]
+		keepers[id] = slices.Clone(t.Members)
+		for _, before := range slices.Backward(ids[:i]) {
+			if b := terms[before]; !b.Open || before.Epoch == id.Epoch || b.from > t.from {
+				continue
+			}
+			for _, member := range keepers[before] {
+				if m := w.byID[member.ID]; still[before] && m != nil && !w.listOf(t.Config).has(m.ID) && m.returnedFrom(t.from) {
+					keepers[id] = append(keepers[id], member)
+				}
+			}
+			break
+		}
+		still[id] = w.listOf(quorum.Config{Members: keepers[id]}).spread()
+	}
+	return still
+}
+
+// returnedFrom reports whether the machine was down at some time, without having drained, and is back on its own disk.
+func (m *Machine) returnedFrom(at time.Duration) bool {
+	return m.Process != nil && len(m.mishaps) == 0 && !slices.ContainsFunc(m.runs, func(p *Process) bool {
+		return p.startedAt <= at && (p.Storage.Role.Draining || !p.dead || p.breaks[len(p.breaks)-1] > at)
+	})
 }
 
 // runsOf lists the run that was a member, and the others on its disk, or a copy of it, that have run since it began.

@@ -14,15 +14,18 @@ type list struct {
 	id      quorum.ConfigID
 	members []quorum.Member
 	campus  map[ring.ID]int
+	// held says that it would be spread with the keepers that it names as away, and so a quorum must be on two campuses.
+	held bool
 }
 
 func (w *World) listOf(c quorum.Config) list {
-	l := list{c.ConfigID, c.Members, map[ring.ID]int{}}
+	l := list{c.ConfigID, c.Members, map[ring.ID]int{}, false}
 	for _, member := range c.Members {
 		if l.campus[member.ID] = -1; w.byID[member.ID] != nil { // or a rogue made it up
 			l.campus[member.ID] = w.byID[member.ID].Campus
 		}
 	}
+	l.held = len(c.Away) > 0 && l.off(1) > 0 && w.listOf(quorum.Config{Members: slices.Concat(c.Members, c.Away)}).spread()
 	return l
 }
 
@@ -89,7 +92,7 @@ func (l list) isQuorum(some list) bool {
 	if l.margin() == fullMargin {
 		least = min(least, l.off(1)-besides)
 	}
-	return some.len() >= least && some.off(1) >= l.margin()
+	return some.len() >= least && some.off(1) >= l.margin() && (!l.held || some.off(1) > 0)
 }
 
 // takesWrite is isQuorum, but a list of three takes two for a put or a change.

@@ -60,6 +60,9 @@ func (id ConfigID) Compare(other ConfigID) int {
 type Config struct {
 	ConfigID
 	Members []Member // nil if a message left them out
+	// Away are keepers that have no vote in it, and with whom it would be spread. While there are any, a quorum is
+	// on two campuses. Else the restart of one campus would leave a gap, however many of the others returned.
+	Away []Member
 	// AsOf is the date of the latest write-off that its proposer knew. Only later ones apply to its members.
 	AsOf int64
 	// Marginless marks one from data format 2. Its writes had no margin, so its reads may not count on one.

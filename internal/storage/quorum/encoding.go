@@ -47,9 +47,10 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
+		hasAway := len(c.Away) > 0 && !omitted
 		brief := known.Brief && !omitted && c.where(func(m Member) bool { return placeOf(m, before, earlier) == 0 }).len() >= briefFrom
 		c.ConfigID.write(w)
-		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy, brief)
+		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy, brief, hasAway)
 		w.Uvarint(uint64(c.HandedOff))
 		if w.Uvarint(uint64(c.Inherited)); len(c.Heirs) > 0 {
 			w.Uvarint(uint64(len(c.Heirs)))
@@ -60,7 +61,9 @@ func (h History) Write(w *wire.Writer, known *Known) {
 		if !omitted {
 			known.spelt = append(known.spelt, c.writeMembers(w, before, earlier, brief)...)
 		}
-		before = c.Members
+		if before = c.Members; hasAway {
+			c.writeAway(w)
+		}
 	}
 	w.Uvarint(uint64(len(h.Retired)))
 	for _, id := range h.Retired {
@@ -135,6 +138,20 @@ func (m Member) write(w *wire.Writer) {
 	w.U32(m.Incarnation)
 }
 
+func (c Config) writeAway(w *wire.Writer) {
+	w.Uvarint(uint64(len(c.Away)))
+	for _, m := range c.Away {
+		w.U64(uint64(m.ID))
+		w.U16(uint16(m.Campus))
+	}
+}
+
+func (c *Config) readAway(r *wire.Reader) {
+	for range r.Count(peer.WindowSize) {
+		c.Away = append(c.Away, Member{ID: ring.ID(r.U64()), Campus: peer.Campus(r.U16())})
+	}
+}
+
 // hasLine is added to the epoch of an id whose line is not zero, and follows its nonce.
 const hasLine = 1 << 32
 
@@ -156,8 +173,8 @@ func Read(r *wire.Reader, known *Known) History {
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
 		c := Config{ConfigID: readID(r)}
-		var omitted, margin, hasHeirs, modern, brief bool
-		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern, &brief)
+		var omitted, margin, hasHeirs, modern, brief, hasAway bool
+		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern, &brief, &hasAway)
 		c.Marginless, c.Legacy, c.HandedOff, c.Inherited = !margin, !modern, Set(readNumber(r)), Set(readNumber(r))
 		if hasHeirs {
 			heirs := make([]uint32, r.Count(maxRestarts))
@@ -169,8 +186,11 @@ func Read(r *wire.Reader, known *Known) History {
 		if !omitted {
 			known.spelt = append(known.spelt, c.readMembers(r, known, before, earlier, brief)...)
 		}
+		if hasAway {
+			c.readAway(r)
+		}
 		if had, _ := known.find(c.ConfigID); had.Members != nil {
-			c.Members, c.AsOf, c.Marginless, c.Legacy = had.Members, had.AsOf, had.Marginless, had.Legacy
+			c.Members, c.Away, c.AsOf, c.Marginless, c.Legacy = had.Members, had.Away, had.AsOf, had.Marginless, had.Legacy
 		}
 		h.Active, before = append(h.Active, c), c.Members
 	}

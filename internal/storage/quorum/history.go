@@ -121,7 +121,7 @@ func (h History) Merge(other History) History {
 		m := &merged.Active[last]
 		m.Open, m.HandedOff, m.Inherited = m.Open || c.Open, m.HandedOff|c.HandedOff, m.Inherited|c.Inherited
 		if *m = m.withHeirs(c.Heirs...); m.Members == nil {
-			m.Members, m.AsOf, m.Marginless, m.Legacy = c.Members, c.AsOf, c.Marginless, c.Legacy
+			m.Members, m.Away, m.AsOf, m.Marginless, m.Legacy = c.Members, c.Away, c.AsOf, c.Marginless, c.Legacy
 		}
 	}
 	return merged.tidy()

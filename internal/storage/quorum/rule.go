@@ -29,9 +29,25 @@ func (c Config) Quorum() int {
 	}
 }
 
-// Margin is how many of a quorum must be off its largest campus. It is zero unless the configuration is spread,
-// which means that without any one campus it still has a quorum on two.
-func (c Config) Margin() int { return c.rule().margin }
+// Spread reports whether, without any one campus, the members still have a quorum on two. There may be more of them
+// than a configuration can have.
+func (c Config) Spread() bool {
+	counts, largest := map[peer.Campus]int{}, 0
+	for _, m := range c.Members {
+		counts[m.Campus]++
+		largest = max(largest, counts[m.Campus])
+	}
+	return len(c.Members) > MinMembers && len(counts) > 2 && len(c.Members)-largest >= c.Quorum()
+}
+
+// Margin is how many of a quorum must be off its largest campus. It is zero unless the configuration is spread.
+func (c Config) Margin() int {
+	c.Away = nil
+	return c.rule().margin
+}
+
+// OnOneCampus reports whether all the members are.
+func (c Config) OnOneCampus() bool { return len(c.rule().campuses) < 2 }
 
 // Lacks reports whether one crash could keep the configuration from being retired, which one more member on a campus would mend.
 // It is never retired without a member off its largest campus, so it must not have just one there.
@@ -61,6 +77,9 @@ func (c Config) rule() rule {
 		// Writes must go on while the largest campus is away, with half of those off the next largest to spare.
 		rest := c.all() &^ r.campuses[0] &^ r.campuses[1]
 		r.margin = min(MaxMargin, r.size/2, (rest.len()+1)/2)
+	}
+	if len(c.Away) > 0 && len(r.campuses) > 1 {
+		r.margin = max(r.margin, 1)
 	}
 	if r.margin == MaxMargin { // one campus may have two thirds of the members
 		r.size = min(r.size, (c.all()&^r.campuses[0]).len()-2)

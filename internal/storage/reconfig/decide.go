@@ -261,7 +261,7 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 		}
 	}
 	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
-	next.Line = next.Nonce
+	next.Line, next.Away = next.Nonce, l.away(pieces, next)
 	return next
 }
 
@@ -280,6 +280,9 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		return false
 	}
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
+	if len(next.Away) > 0 && next.OnOneCampus() { // the others vote, and may be about to keep again
+		return now-l.outgrownAt >= marginWait
+	}
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
 		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait
 	}
@@ -315,7 +318,7 @@ func soleChange(pieces []piece, next quorum.Config) (id ring.ID) {
 
 // outgrown reports whether a configuration should make way for the next.
 func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
-	if !c.Open {
+	if !c.Open || len(c.Away) > 0 && len(next.Away) == 0 {
 		return true
 	}
 	dead, added, restarted := 0, 0, false

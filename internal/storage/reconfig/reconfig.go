@@ -265,6 +265,11 @@ func (r *Reconfigurer) Missing() []ring.ID {
 	missing := r.writeOffs.vanished(r.Overlay.Keepers())
 	for _, run := range r.Index.In(partition.Everything) {
 		h := run.Value.History
+		for _, m := range h.Current().Away {
+			if r.writeOffs.gone[m.ID] <= h.Current().AsOf && m.ID != r.Self.ID && r.hasLeftView(m.ID) {
+				missing = append(missing, m.ID)
+			}
+		}
 		for _, c := range h.Active {
 			for _, m := range c.Pending() {
 				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && now.Disk != m.Disk })

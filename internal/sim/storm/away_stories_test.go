@@ -1,0 +1,97 @@
+package storm
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+)
+
+// Nobody is away for long, but some campus is nearly always restarting, and the leaders are in doubt.
+func TestSpreadKeepersGetNoGapFromBurstsOfRestarts(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		for range 3 {
+			for range 8 {
+				some := slices.Clone(s.Machines)
+				s.Rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+				hit := oneOf(s, s.onCampus(s.Rand.IntN(3)), some[:1+s.Rand.IntN(8)], some)
+				if s.Chance(0.7) {
+					each(hit, (*whole.Machine).Kill)
+					s.Run(s.Between(0, 3*time.Second))
+					each(hit, func(m *whole.Machine) { m.Start(); s.Run(s.Between(0, 300*time.Millisecond)) })
+				} else {
+					d := s.Between(time.Second, 6*time.Second)
+					s.isolate(hit, d)
+					s.Run(d)
+				}
+				s.Run(s.Between(0, 5*time.Second))
+			}
+			s.Run(serviceTime)
+			s.mustAnswerAbsent(env.ErrNotFound)
+		}
+	})
+}
+
+// closeInTurn has campuses go down, each a while after the last.
+func (s *storm) closeInTurn(order ...int) {
+	for _, campus := range order {
+		each(s.onCampus(campus), kill)
+		s.Run(2 * time.Minute)
+	}
+}
+
+func TestLabsThatCloseCampusByCampusOpenWithNoGap(t *testing.T) {
+	for _, layout := range [][]int{{3, 2, 2}, {4, 4, 4}, {3, 3, 3, 3, 3}, {13, 13, 13}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			campuses(t, layout, func(t *testing.T, s *storm) {
+				for campus := len(layout) - 1; campus > 1; campus-- {
+					s.closeInTurn(campus)
+					s.mustAnswerAbsent(env.ErrNotFound)
+				}
+				s.restartAtOnce(s.onCampus(1)) // its leaders must not forget who is away
+				s.closeInTurn(1, 0)
+				for campus := range layout {
+					each(s.onCampus(campus), start)
+					s.Run(40 * time.Second)
+				}
+				s.Run(40 * time.Second)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+// The last campus takes puts once the operator has given up either of the others in time, or both.
+func TestAWriteOffEndsTheWaitForCampusesThatAreAway(t *testing.T) {
+	for name, inTime := range map[string]bool{"after the first": true, "after the second": false} {
+		t.Run(name, func(t *testing.T) {
+			campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+				s.closeInTurn(2)
+				s.restartAtOnce(s.Members())
+				s.mustBeMissed(true, s.onCampus(2)[0], s.Members())
+				if inTime {
+					s.OrderWriteOff()
+					s.Run(20 * time.Second)
+					s.closeInTurn(1)
+					s.mustPut(s.Members(), 10)
+					return
+				}
+				s.closeInTurn(1)
+				s.OrderWriteOff()
+				s.Run(20 * time.Second)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestACampusThatHasDrainedIsNotWaitedFor(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		s.drainAll(s.onCampus(2))
+		s.closeInTurn(1)
+		s.mustPut(s.onCampus(0), 10)
+	})
+}
