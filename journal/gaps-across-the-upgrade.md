@@ -8,14 +8,18 @@ And under 7103b56 one of three keepers took puts alone. Its disk was restored at
 **Causes.** A history of format 3 was read as having no gap. And one heir among three leaves none because a write takes two, which was not so then.
 
 **Fix.** A list says whether it is of format 3 or before (`Config.Legacy`). One heir among three leaves a restart gap in such a list.
-A node that has one marks the gap of a write-off if the history was started afresh, or if its orders name a quorum's worth of machines there that it no longer waits for.
+A node that has such a list, and knows of any write-off by the old program, marks the gap of a write-off. The new program signs write-offs as another kind of order, so no later one is taken for an old one.
 
-**Cost.** One flag, under the same rise of the link and the format. The lists that those orders retired are forgotten, so the count can err both ways.
-Several small write-offs, or that of one campus among spread keepers, now end 404s for ever at the upgrade, though they hid nothing.
-And where the network has grown since, a true gap can be missed, which is among the known issues. To mark every old write-off would close that, but end 404s wherever one dead machine was ever written off.
+**A first fix guessed, and erred both ways.** It marked the gap only if the old orders named as many machines as are now a quorum. Further independent checks found a false 404 where the network had grown since,
+and needless gaps where it had not.
 
-**Tests.** `TestAWriteOffFromBeforeTheUpgradeLeavesItsGap` in `internal/sim/storm`, and `TestOneHeirAmongThreeLeavesAGapOnlyInALegacyConfiguration` in `internal/storage/quorum`. Both fail without the fix.
+**Why both cannot be had.** Format 3 forgets a list once it is retired. Take six keepers and an old order that names two others. They may have been eight, and then nothing was hidden.
+Or they were four, the two took puts behind a cut and died, and four newcomers have joined. The histories and orders are the same, and a journal that has been rewritten keeps nothing else.
+With one name it is the same: three keepers, of which one was a quorum, and which kept every partition however large the network is now. So every old order must leave a gap, or some will leave a false 404.
+The operator may know, but a vouch must not lift this gap, for it says only that no disk was restored.
 
-**What that fix broke (open).** A further independent check found that it also leaves a gap for ever after a write-off that hid nothing: one machine of four, two of five, or a campus of three. The contract allows none there.
-Measuring the order against the list as it may have been would spare the first two, but would miss a lost recorder that has since been replaced, and that is a false 404. A 503 is the lesser harm, so the fix stays.
-`TestAHarmlessWriteOffFromBeforeTheUpgradeLeavesNoGap` is marked as expected to fail.
+**Cost.** One flag and one kind of order, under the same rise of the link and the format. A network that wrote off any machine under the old program has no 404s and no confirmed names after the upgrade, for ever.
+The contract allows no gap where the order hid nothing, so that stays among the known issues: `TestAHarmlessWriteOffFromBeforeTheUpgradeLeavesNoGap` is marked as expected to fail.
+
+**Tests.** In `internal/sim/storm`: `TestAWriteOffFromBeforeTheUpgradeLeavesItsGap`, the same `InANetworkThatHasGrown`, and `TestAWriteOffFromAfterTheUpgradeLeavesNoGapInOldLists`.
+`TestAWriteOffByTheOldProgramLeavesAGapAtTheUpgrade` in `internal/node` has folders that 7103b56 wrote. `TestOneHeirAmongThreeLeavesAGapOnlyInALegacyConfiguration` is in `internal/storage/quorum`. All fail without the fix.

@@ -20,7 +20,7 @@ The command now waits out the node's first ten seconds, calls the roll, and name
 (`TestAWriteOffNamesNobodyWhoAnswers`, `TestAWriteOffWaitsForTheWordOfThoseThatAnswer`).
 
 **Cost.** In a gap, absent keys get 503 and names are unconfirmed, for ever. The link's version is 6 and the data format 4, since an old node would hand off without the mark:
-all machines must be upgraded together. A write-off that the old program obeyed is [marked at the upgrade](gaps-across-the-upgrade.md), as far as that can be done.
+all machines must be upgraded together. A write-off that the old program obeyed is [marked at the upgrade](gaps-across-the-upgrade.md).
 
 **Tests.** `TestAWriteOffLeavesAGapOnlyWhereAKeyMayBeHidden`, `TestAHistoryThatStartsAfreshDeniesNothing` and `TestAForgedGapOutlastsNeitherItsForgerNorAVouch` in `internal/sim/storm`.
 `TestFoldersOfFormat3StartWithNothingLost` in `internal/node` starts folders that 7103b56 wrote.

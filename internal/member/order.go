@@ -21,8 +21,8 @@ const (
 	Revoke OrderKind = 1 + iota
 	// Takedown erases some blobs for good.
 	Takedown
-	// WriteOff says that some machines, as they were at the order's date, will not come back.
-	WriteOff
+	// LegacyWriteOff is a WriteOff from before data format 4, which was obeyed without leaving a gap.
+	LegacyWriteOff
 	// Found lets the node that has it in its data folder begin the network. To the others it is news
 	// that this was done.
 	Found
@@ -30,6 +30,8 @@ const (
 	Vouch
 	// RollCall names the runs that were there when the WriteOff of the same date was signed.
 	RollCall
+	// WriteOff says that some machines, as they were at the order's date, will not come back.
+	WriteOff
 )
 
 const (
@@ -143,7 +145,7 @@ func (o Order) String() string {
 		return "revoke " + o.Node().String()
 	case Takedown:
 		return "takedown " + strings.Trim(fmt.Sprint(o.Keys()), "[]")
-	case WriteOff:
+	case WriteOff, LegacyWriteOff:
 		return "write-off " + strings.Trim(fmt.Sprint(o.Nodes()), "[]")
 	case Found:
 		return "found"

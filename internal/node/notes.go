@@ -78,8 +78,12 @@ func (n *Node) RevokedAt(id ring.ID) (at time.Time) {
 // LastWriteOff is when the authority last gave machines up for lost, or the zero time.
 func (n *Node) LastWriteOff() (at time.Time) {
 	n.loop.enter(func(peer.Time) {
-		for order := range n.orders.OfKind(member.WriteOff) {
-			at = order.Time()
+		for _, kind := range []member.OrderKind{member.LegacyWriteOff, member.WriteOff} {
+			for order := range n.orders.OfKind(kind) {
+				if order.Time().After(at) {
+					at = order.Time()
+				}
+			}
 		}
 	})
 	return at

@@ -81,6 +81,9 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		for _, key := range banned {
 			n.storage.Inventory.Ban(key) // its record stays, so keepers agree whether or not they have the order yet
 		}
+	case member.LegacyWriteOff:
+		n.storage.MarkLegacyGaps()
+		fallthrough
 	case member.WriteOff:
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())

@@ -204,6 +204,9 @@ func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 }
 
+// MarkLegacyGaps is to be called for every write-off from before data format 4.
+func (n *Node) MarkLegacyGaps() { n.reconfig.MarkLegacyGaps() }
+
 // RollCalled takes the runs that answered the operator's roll call for the write-off of that date.
 // Only they may start a lost history afresh on it.
 func (n *Node) RollCalled(now peer.Time, runs []uint32, issued time.Time) {

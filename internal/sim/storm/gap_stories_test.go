@@ -367,6 +367,7 @@ func (s *storm) upgradeAfter(writtenOff int) {
 				}
 			}
 			for i := range writtenOff {
+				m.Process.Storage.MarkLegacyGaps()
 				m.Process.Storage.WriteOff(now, ring.ID(1+i), time.Unix(1, 0))
 			}
 		})
@@ -375,7 +376,7 @@ func (s *storm) upgradeAfter(writtenOff int) {
 }
 
 func TestAWriteOffFromBeforeTheUpgradeLeavesItsGap(t *testing.T) {
-	for named, want := range map[int]bool{2: false, 3: true} {
+	for named, want := range map[int]bool{0: false, 1: true, 3: true} {
 		t.Run(fmt.Sprint(named, " named"), func(t *testing.T) {
 			campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
 				s.upgradeAfter(named)
@@ -387,10 +388,19 @@ func TestAWriteOffFromBeforeTheUpgradeLeavesItsGap(t *testing.T) {
 
 // Two of four keepers were written off, and the network has since grown to six.
 func TestAWriteOffFromBeforeTheUpgradeLeavesItsGapInANetworkThatHasGrown(t *testing.T) {
-	known.Issue(t, "has a gap: false")
 	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
 		s.upgradeAfter(2)
 		s.mustKnowGap(true)
+	})
+}
+
+// A keeper has been off since before the upgrade, and hears of the order while it still has its old lists.
+func TestAWriteOffFromAfterTheUpgradeLeavesNoGapInOldLists(t *testing.T) {
+	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+		s.upgradeAfter(0)
+		s.Machines[0].Process.WriteOff([]ring.ID{1, 2, 3})
+		s.Run(10 * time.Second)
+		s.mustKnowGap(false)
 	})
 }
 

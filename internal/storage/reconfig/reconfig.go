@@ -213,7 +213,6 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
 	member := r.anyHistory(partition.Everything, func(h quorum.History) bool { return hasID(h.Pending(), id) })
 	r.writeOffs.add(r.Overlay.Keepers(), id, issued, id == r.Self.ID || member || slices.Contains(r.writeOffs.seen, id))
-	r.markLegacyGaps()
 	// A node that becomes a keeper only after the roll call has no better proof that the order is new than that it
 	// was running, and hears of it at once. A wrong clock would have to be wrong by just the order's age.
 	if age := r.Wall(now).Sub(issued); age.Abs() < budget.Refresh && age.Abs() < now-r.StartedAt {
@@ -230,16 +229,14 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 }
 
-// markLegacyGaps makes up for the orders that were obeyed under data format 3, which left no mark.
-func (r *Reconfigurer) markLegacyGaps() {
-	for _, run := range r.Index.In(partition.Everything) {
-		if h := run.Value.History; !h.Gaps.WrittenOff && r.writeOffs.mayHaveLeftGap(h, run.Span) {
-			r.Index.Amend(run.Span, func(h quorum.History) quorum.History {
-				h.Gaps.WrittenOff = true
-				return h
-			})
-		}
-	}
+// MarkLegacyGaps makes up for an order that was obeyed under data format 3, and so left no mark. The lists that it retired
+// are forgotten. Any of them may have been of three machines that kept every partition, where one was a quorum.
+func (r *Reconfigurer) MarkLegacyGaps() {
+	r.writeOffs.legacy = true
+	r.Index.Amend(partition.Everything, func(h quorum.History) quorum.History {
+		h.Gaps.WrittenOff = h.Gaps.WrittenOff || slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return c.Legacy })
+		return h
+	})
 }
 
 // RollCalled takes the runs that were there when the write-off of that date was signed.

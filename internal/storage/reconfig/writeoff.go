@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
@@ -17,6 +16,7 @@ import (
 type writeOffs struct {
 	gone   quorum.WriteOffs
 	latest time.Time
+	legacy bool // some order is from before data format 4
 	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
 	seen []ring.ID
 	// draining is when some of those last said that they drain. They are not missed.
@@ -84,29 +84,11 @@ func (w *writeOffs) explains(h quorum.History, view peer.Keepers) bool {
 			named++
 		}
 	}
-	return h.Empty() && len(w.gone) > 0 || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
+	return w.legacy || h.Empty() && len(w.gone) > 0 || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
 		return named >= c.Quorum() || w.gone.WereQuorum(c)
 	})
 }
 
-// mayHaveLeftGap reports whether a history of data format 3 may have given up a quorum. Its earlier lists are forgotten.
-// So it has if it was started afresh, or if the orders name a quorum's worth of machines that it no longer waits for.
-func (w *writeOffs) mayHaveLeftGap(h quorum.History, span partition.Span) bool {
-	const afresh = 1 << 24 // an epoch that only an order's date can have given
-	return slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
-		if !c.Legacy {
-			return false
-		}
-		start, pending, named := span.First.Start(), h.Pending(), 0
-		for id := range w.gone {
-			follows := func(m quorum.Member) bool { return start.DistanceTo(id) <= start.DistanceTo(m.ID) }
-			if !hasID(pending, id) && (len(c.Members) < peer.WindowSize || slices.ContainsFunc(c.Members, follows)) {
-				named++
-			}
-		}
-		return named >= c.Quorum() || c.Epoch >= afresh
-	})
-}
 
 // asOf is the date for a new configuration.
 func (w *writeOffs) asOf() int64 { return max(0, w.latest.UnixMilli()) }
