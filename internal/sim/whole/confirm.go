@@ -39,7 +39,7 @@ func (e historyEntry) leaves(c confirmation) bool {
 
 // suffices reports whether the confirmers are a quorum, without those that knew when they were asked that they had left the list.
 func (c confirmation) suffices(asked func(write) time.Duration) bool {
-	return c.keepers.takesWrite(c.keepers.where(func(id ring.ID) bool {
+	return c.keepers.isQuorum(c.keepers.where(func(id ring.ID) bool {
 		return slices.ContainsFunc(c.confirmers, func(w write) bool {
 			return w.by.m.ID == id && !slices.ContainsFunc(w.by.m.histories, func(e historyEntry) bool { return e.at < asked(w) && e.leaves(c) && w.by.remembers(e.write) })
 		})

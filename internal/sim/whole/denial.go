@@ -167,7 +167,7 @@ func (d denial) byClones(c confirmation) bool {
 		})
 	})
 	rest := c.confirmed().where(func(id ring.ID) bool { return !clones.has(id) })
-	return clones.len() > 0 && !c.keepers.takesWrite(rest) && (clones.off(1) > 0 || !c.keepers.spread())
+	return clones.len() > 0 && !c.keepers.isQuorum(rest) && (clones.off(1) > 0 || !c.keepers.spread())
 }
 
 // bearing is the unwitnessed rollbacks that forgot something on which the key rests.

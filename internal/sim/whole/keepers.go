@@ -56,12 +56,12 @@ func (l list) off(largest int) (left int) {
 	return left
 }
 
-// quorum is about a third.
+// quorum is about a third, but two of three.
 func (l list) quorum() int {
 	switch n := l.len(); {
-	case n < 4:
+	case n < 3:
 		return 1
-	case n == 4:
+	case n <= 4:
 		return 2
 	default:
 		return min(max((n+1)/3, 3), 7)
@@ -93,11 +93,6 @@ func (l list) isQuorum(some list) bool {
 		least = min(least, l.off(1)-besides)
 	}
 	return some.len() >= least && some.off(1) >= l.margin() && (!l.held || some.off(1) > 0)
-}
-
-// takesWrite is isQuorum, but a list of three takes two for a put or a change.
-func (l list) takesWrite(some list) bool {
-	return l.isQuorum(some) && (l.len() != 3 || some.len() >= 2)
 }
 
 // lists reports whether a run is itself one of the keepers, and not only the heir to one.

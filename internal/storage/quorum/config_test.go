@@ -121,7 +121,7 @@ func TestWhoeverRetiresMeetsWhoeverOpened(t *testing.T) {
 func naiveMargin(c Config) int {
 	left := len(c.Members) // by the loss of any two campuses
 	for _, lost := range c.Members {
-		if c.where(func(m Member) bool { return m.Campus != lost.Campus }).len() < c.Quorum() {
+		if len(c.Members) < 4 || c.where(func(m Member) bool { return m.Campus != lost.Campus }).len() < c.Quorum() {
 			return 0
 		}
 		for _, next := range c.Members {

@@ -23,7 +23,7 @@ type backing struct {
 // noteBackings finds the configurations that would each have been enough, by themselves.
 func (w *world) noteBackings(write int, t *Tally, proposal Config, gone WriteOffs) {
 	for _, c := range t.History.Active {
-		b, alone := backing{write: write, in: c}, Tally{History: History{Active: []Config{c}}, votes: t.votes, lone: t.lone}
+		b, alone := backing{write: write, in: c}, Tally{History: History{Active: []Config{c}}, votes: t.votes}
 		enough, _ := alone.Recorded()
 		if write >= maxKeys {
 			alone.History.Active = append(alone.History.Active, proposal)

@@ -57,11 +57,10 @@ func (c Config) mayHide() bool {
 	return r.anyCampus(func(campus Set) bool { return r.quorum(c.pending() | heirs&campus) })
 }
 
-// restartGap is what it leaves to wait no longer for a configuration. One heir among three members leaves none:
-// see Tally.writeRule, which came with data format 4.
+// restartGap is what it leaves to wait no longer for a configuration.
 func (c Config) restartGap() (g Gaps) {
 	heirs := c.Inherited &^ c.HandedOff
-	if heirs == 0 || len(c.Members) == MinMembers && !c.Legacy && (c.all()&^c.HandedOff).len() == 1 || !c.mayHide() {
+	if heirs == 0 || !c.mayHide() {
 		return g
 	}
 	runs := c.Heirs

@@ -127,7 +127,6 @@ func (s state) successors(visit func(state)) {
 			continue
 		}
 		ballots := tally(r.ballots)
-		ballots.lone = s.format3
 		canvassing := r.leads() && !ballots.MayOpen(r.proposal.ConfigID, s.gone)
 		for j, other := range s.runs {
 			if other.stopped {

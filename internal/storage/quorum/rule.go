@@ -18,11 +18,12 @@ const MaxMargin = 3
 
 // Quorum is about a third of the members, so that writes go on after most have vanished, while a read
 // still bears six that are silent. Four members or more leave a write possible after two crashes.
+// Of three it is two, so that the restart of one hides nothing, even from an old disk. Data format 3 took one.
 func (c Config) Quorum() int {
 	switch n := len(c.Members); {
-	case n < 4:
+	case n < MinMembers || n == MinMembers && c.Legacy:
 		return 1
-	case n == 4:
+	case n <= 4:
 		return 2
 	default:
 		return min(max((n+1)/3, 3), 7)
@@ -73,7 +74,7 @@ func (c Config) rule() rule {
 		r.campuses, left = append(r.campuses, there), left&^there
 	}
 	slices.SortFunc(r.campuses, func(a, b Set) int { return b.len() - a.len() })
-	if len(r.campuses) > 2 && !c.Marginless && (c.all()&^r.campuses[0]).len() >= r.size {
+	if len(c.Members) > MinMembers && len(r.campuses) > 2 && !c.Marginless && (c.all()&^r.campuses[0]).len() >= r.size {
 		// Writes must go on while the largest campus is away, with half of those off the next largest to spare.
 		rest := c.all() &^ r.campuses[0] &^ r.campuses[1]
 		r.margin = min(MaxMargin, r.size/2, (rest.len()+1)/2)

@@ -70,8 +70,6 @@ func (v Vote) Forget() (minEpoch uint32, may bool) {
 type Tally struct {
 	History History
 	votes   []Vote
-	// lone lets one of three members write, as data format 3 did. Reads must still bear that, so the model check does it.
-	lone bool
 }
 
 // Add counts a vote. One node has one, at however many addresses it runs.
@@ -106,16 +104,6 @@ func (v Vote) serves(c Config) bool {
 	return v.History.Knows(c.ConfigID) && v.History.Current().Compare(c.ConfigID) <= 0
 }
 
-// writeRule is the configuration's rule, but takes two of three members where a read reckons with one. So the restart of
-// one of them hides nothing, even from an old disk, and need leave no gap.
-func (t *Tally) writeRule(c Config) rule {
-	r := c.rule()
-	if len(c.Members) == MinMembers && !t.lone {
-		r.size = 2
-	}
-	return r
-}
-
 // Recorded reports whether a key is safe with these voters, each of which synced it before it voted.
 // Without a margin one campus may have all the votes that count. It is then final only if it could have had no company.
 func (t *Tally) Recorded() (recorded, final bool) {
@@ -125,7 +113,7 @@ func (t *Tally) Recorded() (recorded, final bool) {
 		if !c.Open || len(c.Members) < MinMembers || backers == 0 {
 			continue
 		}
-		if r := t.writeRule(c); r.records(backers, heirs) {
+		if r := c.rule(); r.records(backers, heirs) {
 			recorded, final = true, final || r.onTwoCampuses(backers)
 		}
 	}
@@ -156,7 +144,7 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) })
 		backers := (members | heirs) & c.pending()
 		opens := c.Open && c.mayOpen(proposal)
-		if opens && t.writeRule(c).records(backers, heirs) {
+		if opens && c.rule().records(backers, heirs) {
 			return true
 		}
 		backers |= gone.Among(c) & c.pending()

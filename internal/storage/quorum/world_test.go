@@ -118,7 +118,6 @@ func tally(votes []Vote) (t Tally) {
 
 func (w *world) writersTally(votes []Vote) *Tally {
 	t := tally(votes)
-	t.lone = w.format3
 	for i := range t.History.Active {
 		t.History.Active[i].Marginless = w.mistake == noMargin
 	}

@@ -89,7 +89,6 @@ func (w *writeOffs) explains(h quorum.History, view peer.Keepers) bool {
 	})
 }
 
-
 // asOf is the date for a new configuration.
 func (w *writeOffs) asOf() int64 { return max(0, w.latest.UnixMilli()) }
 
@@ -135,7 +134,7 @@ func (w *writeOffs) givesUp(now peer.Time, list, view []peer.Info) bool {
 		}
 	}
 	leftOut := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return w.latest.Sub(time.UnixMilli(w.gone[k.ID])) < orderInForce })
-	return len(named) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list))}.Quorum()
+	return len(named) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list)), Legacy: true}.Quorum()
 }
 
 // noteLack is told at each beat whether some partition that this node keeps has no history.
