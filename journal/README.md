@@ -157,7 +157,9 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
 - [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
+- [S7: what one rogue keeper forged outlasted its revocation](s7-one-rogue-keeper.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
+- [T4: two stories that held only on their own seeds](t4-stories-bound-to-their-seeds.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
 - [B2 to B5, S7 and T4: shown, and not fixed](open-under-load.md)

@@ -1,17 +1,22 @@
 # Spread keepers that all returned were left in a gap
 
-Found by an independent check of puts and gets under faults, and again by one of the gaps.
+Found by an independent check of puts and gets under faults, again by one of the gaps, and again by a check of the promises (`margin-2-crashes`, seed 102).
 
-**How it showed.** Of four labs on three campuses, a lone one was down for 20 s while the campus of two restarted. All returned, and absent keys got 503 until a vouch. So they did after campuses had closed one after another.
+**How it showed.** Of four labs on three campuses, a lone one was down for 20 s while the campus of two restarted. All returned, and absent keys got 503 until a vouch. So they did after campuses had closed one after another,
+and after half a minute of overlapping restarts among twelve labs, none of which was down for over four seconds.
 
-**Cause.** After ten seconds the keepers in reach agreed on a list that was not spread. One campus's heirs were a quorum of that, and it could have taken puts, so its gap is a true one.
+**Cause.** The keepers in reach agreed on a list that was not spread. One campus's heirs were a quorum of that, and it could have taken puts, so its gap was a true one.
+Two earlier fixes made the list wait, 10 s and then 25 s. That covers no night, and a leader in doubt, as all are after a restart, did not wait at all.
 
-**Fix, in part.** A list now waits 25 s, which with the time to notice is half a minute. That covers a quick reboot, and no night.
+**Fix.** A list that is not spread only for want of silent or restarting keepers names those as *away* (`Config.Away`, `reconfig/away.go`), and its quorums must then be on two campuses.
+So no one campus can have recorded a key, and its restart hides nothing. Those who are away have no vote and are not waited for, so the list still bears two deaths, which the old one would not if it simply stayed.
+They are carried from list to list, on disk, until they answer or are written off, and `status` lists them as missing. One that has drained or resigned is not away.
 
-**Why the rest stays.** A campus that has closed looks like one that is lost. To wait for ever would mend the gap, but puts would stop whenever one campus is left on.
-And after a real loss the list would stay as it is, so that two more deaths, or one more restart among four, would need a write-off, whose gap no vouch ends. No answer is wrong as it is.
-It is among the known issues, and `TestSpreadKeepersGetNoGapHoweverLongACampusIsAway` shows it.
+**Cost.** Puts. With one campus of three away, the loss of a second stops them, where the last used to go on alone. So does one campus's restart while a keeper is dead. Either lasts until the machines return, or a write-off, which then leaves no gap.
+A campus that is gone for good should be written off, to end that. Both cannot be had: a campus that may take puts alone may be restored alone, and that looks just like its restart.
+Such a list takes ten bytes more for each keeper that is away, wherever its members are spelt out.
 
-**Cost.** Where the loss or the drain of a campus leaves fewer than three, the list follows 15 s later than it did. Further losses in that time count together with the first.
+**The judge.** Storms now fail a restart's gap that only such a list explains. The judge works out for itself who was down when the list was made.
 
-**Test.** `TestSpreadKeepersKeepTheirMarginThroughAReboot` in `internal/sim/storm` fails without the fix.
+**Tests.** In `internal/sim/storm`: `TestSpreadKeepersGetNoGapHoweverLongACampusIsAway`, `TestLabsThatCloseCampusByCampusOpenWithNoGap` and `TestSpreadKeepersGetNoGapFromBurstsOfRestarts`, which fail without the fix.
+`TestAWriteOffEndsTheWaitForCampusesThatAreAway` and `TestACampusThatHasDrainedIsNotWaitedFor` show the ways out. The model's random walks make such lists too.

@@ -11,9 +11,7 @@ or of keepers that had only agreed to a change. Once an old edition was called c
 Marks are merged with the history, so nobody learns of the retirement without them. A search that meets one, in the key's partition or its fallback, ends in a 503 that says so,
 and a listing is not complete. `client.Retry` stops at that error.
 
-A rogue must not leave a gap for ever. A report that brings one is believed if the node's own orders name a quorum's worth of machines around it, and else on two keepers' word.
-That leaves a hole, which is among the known issues: after a large write-off that left no gap, a forged one is believed, and a node with no history believes it beside any write-off.
-Histories are not signed, and a node that refused a true mark could never again merge with the far side of a cut.
+A rogue must not leave a gap for ever. A report that brings one is believed if the node's own orders explain it, and else on two keepers' word. [S7](s7-one-rogue-keeper.md) has the rest.
 
 **What an independent check then found.** Just after a power cut, `write-off` without ids named machines that were running but no keepers yet, and so left a gap for ever.
 The command now waits out the node's first ten seconds, calls the roll, and names nobody who answers with its own disk. And a leader waits for the hand-off of any follower that answers, named or not

@@ -17,7 +17,7 @@ Found by an independent review of 7103b56.
 - Small lists now also wait ten seconds before they give up their margin, or a campus's restart on the heels of another's would leave spread keepers a gap.
 - One heir among three keepers leaves no gap, so a write there now takes two of the three. With one, a keeper that went on alone with two newcomers, and was then restored,
   looked to the other two like a plain restart, and they denied its puts. Three promises cannot all hold there: puts with a third of the keepers, no gap from one restart, and no false 404.
-  The first gave way. The model check still lets one write, which only adds to what it searches.
+  The first gave way. Reads [now reckon with two](s7-one-rogue-keeper.md) as well.
 
 **Cost.** On one or two campuses, absent keys get 503 and names are unconfirmed from a power cut until the vouch. Gets, puts and publishing do not wait for it.
 Of exactly three keepers, if two are lost and replaced, puts now wait for the write-off, where only 404s did. So they do if one is lost and another restarts.

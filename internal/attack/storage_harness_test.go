@@ -216,7 +216,8 @@ func (n *network) settle(c *caller) {
 		for _, leader := range n.keepers {
 			for _, node := range n.keepers {
 				h := c.read(node, keyset.FirstAt(contactOf(leader).ID)).History
-				if len(h.Current().Members) != len(n.keepers) || len(h.Active) > 1 && !h.RetirableBy(h.Current().Members) {
+				lingers := func(c quorum.Config) bool { return !c.RetirableBy(h.Current().Members) }
+				if len(h.Current().Members) != len(n.keepers) || len(h.Active) > 1 && slices.ContainsFunc(h.Active, lingers) {
 					return false
 				}
 			}

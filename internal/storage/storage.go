@@ -229,6 +229,7 @@ func (n *Node) CallRoll(now peer.Time, p partition.ID, done func(peer.Time, reco
 // no more of its messages. Its copies count for nothing, and whatever records it has falsified are put right.
 func (n *Node) Revoke(now peer.Time, id ring.ID, issued time.Time) {
 	n.partners.Revoke(now, id)
+	n.reconfig.Revoke(id)
 	if n.env.Wall(now).Sub(issued) < placement.OutAfter {
 		n.repair.RecordAnew()
 	}

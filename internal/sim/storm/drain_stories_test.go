@@ -30,19 +30,21 @@ func TestADrainEndsDespiteAProposalThatNobodyBelieves(t *testing.T) {
 }
 
 // Those who are away may have made a proposal with the draining machine in it. It cannot know until they are back.
+// They are on all three campuses, or they would be no quorum and leave no doubt.
 func TestADrainWaitsWhileAnOldListIsInDoubt(t *testing.T) {
-	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
-	away := slices.Clone(s.Machines[7:])
-	each(away, kill)
-	s.Run(30 * time.Second)
-	newcomer := s.newcomer()
-	s.Run(30 * time.Second)
-	newcomer.Process.Drain()
-	if s.Run(time.Minute); newcomer.Process.Drained() {
-		t.Fatal("it calls itself drained")
-	}
-	each(away, start)
-	s.drainAll([]*whole.Machine{newcomer})
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		away := slices.Clone(s.Machines[7:])
+		each(away, kill)
+		s.Run(30 * time.Second)
+		newcomer := s.enrol(1, whole.Spec{AlwaysOn: true})[0]
+		s.Run(30 * time.Second)
+		newcomer.Process.Drain()
+		if s.Run(time.Minute); newcomer.Process.Drained() {
+			t.Fatal("it calls itself drained")
+		}
+		each(away, start)
+		s.drainAll([]*whole.Machine{newcomer})
+	})
 }
 
 // If only a leader knew that it has handed off, the loss of that one would turn the drained machine into a dead one.

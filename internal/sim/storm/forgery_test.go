@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func (s *storm) forge(forger *whole.Machine, h quorum.History) {
 		}
 	}
 	s.Run(5 * time.Second)
-	forger.Destroy()
+	s.Expel(forger)
 	s.Run(20 * time.Second)
 }
 
@@ -41,11 +42,14 @@ func TestAForgedHistoryDoesNoHarm(t *testing.T) {
 	}
 }
 
-// Among three keepers nothing can be retired without any one of them, so none can be doubted.
+// The other two have taken it, as nodes do that have just started and cannot judge.
 func TestAWriteOffEndsAForgeryOfTheHighestEpochThatIsBelieved(t *testing.T) {
 	s := story(t, shape{Size: 3, Campuses: 3, AlwaysOn: 1})
 	forged := s.Ghosts(uint32(s.Calendar().Unix()))
 	forged.Active[0].Members[0] = quorum.Member{}
+	for _, victim := range s.Machines[:2] {
+		victim.Process.Do(func(peer.Time) { victim.Process.Storage.Index.Amend(partition.Everything, forged.Merge) })
+	}
 	s.forge(s.Machines[2], forged)
 	s.newcomer()
 	s.Run(20 * time.Second)
@@ -96,4 +100,71 @@ func TestAProposalThatNobodyConfirmsIsOutbid(t *testing.T) {
 		t.Fatal("the proposal causes no doubt")
 	}
 	s.demand(PutsWork, s.Await(2*serviceTime, denied))
+}
+
+// The forger is one of three keepers, and the only one on its campus. It is then revoked, and replaced.
+func TestAForgedHistoryEndsWithItsForger(t *testing.T) {
+	s := story(t, shape{Size: 3, Campuses: 3, AlwaysOn: 1})
+	forged := s.Ghosts(uint32(s.Calendar().Unix()))
+	forged.Active[0].Members[0] = quorum.Member{}
+	s.forge(s.Machines[2], forged)
+	s.newcomer()
+	s.Run(5 * time.Minute)
+	s.expectDenials(t)
+}
+
+// The rogue proposes a configuration of real nodes that cannot be retired without it.
+func TestARogueLeadersDoubtEndsWithIt(t *testing.T) {
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	leads := func(m *whole.Machine) int { return m.Process.Storage.Stats().Reconfig.Partitions }
+	forger, other := s.Machines[0], s.Machines[1]
+	for _, m := range s.Machines {
+		if leads(m) > leads(forger) {
+			forger, other = m, forger
+		}
+	}
+	members := []quorum.Member{other.Process.Storage.Index.Member, forger.Process.Storage.Index.Member}
+	s.forge(forger, quorum.Found(quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}, Members: members}))
+	s.Run(5 * time.Minute)
+	s.expectDenials(t)
+}
+
+// Lists of real keepers must be taken on a leader's word. These cannot be retired without it, or bring a gap if they are.
+func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
+	type members = []quorum.Member
+	ghosts := members{{ID: 1, Campus: 1}, {ID: 2, Campus: 2}}
+	for name, forge := range map[string]func(self quorum.Member, others, reimaged members) quorum.Config{
+		"it alone is off the campus": func(self quorum.Member, others, _ members) quorum.Config {
+			return quorum.Config{Members: append(others[:4:4], self)}
+		},
+		"every put needs it": func(self quorum.Member, others, _ members) quorum.Config {
+			return quorum.Config{Members: append(others[:4:4], self), Away: ghosts}
+		},
+		"it is a quorum": func(self quorum.Member, others, _ members) quorum.Config {
+			return quorum.Config{Members: append(others[:2:2], self), Legacy: true}
+		},
+		"it is a quorum with ghosts": func(self quorum.Member, others, _ members) quorum.Config {
+			return quorum.Config{Members: slices.Concat(others, ghosts, members{self})}
+		},
+		"a quorum is written off": func(_ quorum.Member, _, reimaged members) quorum.Config { return quorum.Config{Members: reimaged} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+				runsOn := func(campus int) (runs members) {
+					each(s.onCampus(campus), func(m *whole.Machine) { runs = append(runs, m.Process.Storage.Index.Member) })
+					return runs
+				}
+				reimaged, forger := runsOn(0), s.onCampus(2)[0]
+				s.reimage(s.onCampus(0))
+				s.Run(20 * time.Second)
+				s.Machines[1].Process.WriteOff(idsOf(s.onCampus(0)))
+				s.Run(20 * time.Second)
+				forged := forge(forger.Process.Storage.Index.Member, runsOn(1), reimaged)
+				forged.Epoch = 1000
+				s.forge(forger, quorum.Found(forged))
+				s.Run(time.Minute)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
 }

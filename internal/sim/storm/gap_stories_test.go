@@ -60,7 +60,7 @@ func TestAWriteOffLeavesAGapOnlyWhereAKeyMayBeHidden(t *testing.T) {
 		want   error
 	}{
 		{[]int{5}, 2, env.ErrNotFound}, {[]int{10, 2}, 2, env.ErrNotFound}, {[]int{2, 2, 2}, 2, env.ErrNotFound},
-		{[]int{3}, 1, env.ErrGapAfterWriteOff}, {[]int{3}, 2, env.ErrGapAfterWriteOff}, {[]int{4}, 2, env.ErrGapAfterWriteOff}, {[]int{5, 5}, 5, env.ErrGapAfterWriteOff},
+		{[]int{3}, 1, env.ErrNotFound}, {[]int{3}, 2, env.ErrGapAfterWriteOff}, {[]int{4}, 2, env.ErrGapAfterWriteOff}, {[]int{5, 5}, 5, env.ErrGapAfterWriteOff},
 		{[]int{8, 8, 8}, 20, env.ErrGapAfterWriteOff},
 	} {
 		t.Run(fmt.Sprint(c.layout, " less ", c.lost), func(t *testing.T) {
@@ -314,7 +314,6 @@ func TestARollCallReachesEveryKeeperAndWhomTheyWaitFor(t *testing.T) {
 
 // A campus has been reimaged and written off. That left no gap, but could have.
 func TestAForgedGapDoesNotLastAfterALargeWriteOff(t *testing.T) {
-	known.Issue(t, "lies in a gap")
 	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
 		s.reimage(s.onCampus(0))
 		s.Run(20 * time.Second)

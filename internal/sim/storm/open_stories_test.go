@@ -8,7 +8,6 @@ import (
 	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/quorum"
 )
 
 // Each story here shows a hole that is still open. docs/security.md lists them as out of scope.
@@ -37,31 +36,31 @@ func TestOneKeeperCannotStopThe404s(t *testing.T) {
 	s.expectDenials(t)
 }
 
-// Among three keepers no history can be doubted. The forger is then cut off, as by a revocation, and replaced.
-func TestAForgedHistoryEndsWithItsForger(t *testing.T) {
-	known.Issue(t, `absent keys get no 404`)
-	s := story(t, shape{Size: 3, Campuses: 3, AlwaysOn: 1})
-	forged := s.Ghosts(uint32(s.Calendar().Unix()))
-	forged.Active[0].Members[0] = quorum.Member{}
-	s.forge(s.Machines[2], forged)
-	s.newcomer()
-	s.Run(5 * time.Minute)
+// Its ballots are all that it has forged, and they go with it.
+func TestThe404sAreBackOnceAKeeperThatStoppedThemIsRevoked(t *testing.T) {
+	s := story(t, shape{Size: 35, Campuses: 5, AlwaysOn: 1})
+	s.Run(20 * time.Second)
+	s.Machines[34].Conduct = whole.Sabotages
+	s.Run(40 * time.Second)
+	s.Expel(s.Machines[34])
+	s.Run(20 * time.Second)
 	s.expectDenials(t)
 }
 
-// The rogue proposes a configuration of real nodes that cannot be retired without it.
-func TestARogueLeadersDoubtEndsWithIt(t *testing.T) {
+// The others have just restarted, and have met too few keepers to tell ghosts from members that are cut off.
+func TestAForgeryThatNobodyCouldJudgeEndsWithItsForger(t *testing.T) {
 	known.Issue(t, `absent keys get no 404`)
 	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
-	leads := func(m *whole.Machine) int { return m.Process.Storage.Stats().Reconfig.Partitions }
-	forger, other := s.Machines[0], s.Machines[1]
-	for _, m := range s.Machines {
-		if leads(m) > leads(forger) {
-			forger, other = m, forger
+	s.reboot(s.Machines[:5])
+	for range 20 {
+		s.Run(200 * time.Millisecond)
+		for _, victim := range s.Machines[:5] {
+			for _, own := range victim.Process.Storage.Role.Ranges() {
+				s.Machines[5].Process.ForgeReport(victim, own.Span, s.Ghosts(1000))
+			}
 		}
 	}
-	members := []quorum.Member{other.Process.Storage.Index.Member, forger.Process.Storage.Index.Member}
-	s.forge(forger, quorum.Found(quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}, Members: members}))
-	s.Run(5 * time.Minute)
+	s.Expel(s.Machines[5])
+	s.Run(2 * time.Minute)
 	s.expectDenials(t)
 }

@@ -95,7 +95,8 @@ func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
 	}
 }
 
-// The put is already trying again when the keepers that it needs arrive.
+// The put is already trying again when the keepers that it needs arrive. They are lab machines, since laptops would be drafted
+// just as its time is up, and on all campuses, since no list is retired without the only keeper off a campus.
 func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
@@ -110,9 +111,7 @@ func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
 			founder.Destroy()
 		})
 		s.Run(3 * time.Second)
-		for range 6 {
-			s.newcomer()
-		}
+		s.enrol(6, whole.Spec{AlwaysOn: true})
 		s.Run(10 * time.Second)
 		if err := s.Await(serviceTime, s.checkService); err != nil {
 			t.Errorf("seed %d: %v", seed, err)

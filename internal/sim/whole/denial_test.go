@@ -566,6 +566,15 @@ func TestAFalse404IsCondemnedWhereAGapIsDue(t *testing.T) {
 		{"a change on the only campus undone but for two", 1, func(s *scene) { s.changeKeepersInACutOffCampus(2) }},
 		{"only a far machine knows, which was cut off from the keepers", 3, func(s *scene) { s.cutOffLately(s.leaveARecorder(peer.WindowSize)) }},
 		{"all who confirmed a change are written off", 3, func(s *scene) { s.loseAChange(0, untouched) }},
+		{"all but one, which is rolled back", 3, func(s *scene) {
+			s.asker.CutPower()
+			s.Run(time.Second)
+			rollBack := snapshot(s.labs)
+			s.loseAChange(1, func(m *Machine) {
+				rollBack(m)
+				m.Start()
+			})
+		}},
 		{"a put undone twice, first before a witness", 1, func(s *scene) { s.undoAPutTwice(false) }},
 		{"a change undone twice, first before a witness", 1, func(s *scene) { s.undoAChangeTwice(false) }},
 		{"only a guest saw the later life", 3, func(s *scene) {

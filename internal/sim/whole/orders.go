@@ -10,9 +10,9 @@ import (
 	"driftwood/internal/storage/reconfig"
 )
 
-// An order is a write-off, with its roll call, or a vouch. Nodes keep it on their disks, and it spreads as package orders would spread it.
+// An order is a write-off, with its roll call, a vouch or a revocation. Nodes keep it on their disks, and it spreads as package orders would spread it.
 type order struct {
-	gone            []ring.ID
+	gone, revoked   []ring.ID
 	issued          time.Time
 	called, vouched []uint32 // runs
 
@@ -53,6 +53,12 @@ func (p *Process) WriteOff(gone []ring.ID) {
 		o.called = roll.Running
 	}
 	p.give(o)
+}
+
+// Expel revokes a member, and ends it, since no link would hear it any more. It is for machines with no Host.
+func (w *World) Expel(m *Machine) {
+	m.Destroy()
+	w.Pick((*Machine).Running).Process.give(&order{revoked: []ring.ID{m.ID}})
 }
 
 // Vouch hands a node the operator's word that the machines which have restarted did so on their own latest disks.
@@ -125,6 +131,9 @@ func (p *Process) take(orders []*order) {
 func (p *Process) obey(now peer.Time, o *order) {
 	for _, id := range o.gone {
 		p.Storage.WriteOff(now, id, o.issued)
+	}
+	for _, id := range o.revoked {
+		p.Storage.Revoke(now, id, o.issued)
 	}
 	if p.Storage.RollCalled(now, o.called, o.issued); len(o.vouched) > 0 {
 		p.Storage.Vouch(o.vouched)

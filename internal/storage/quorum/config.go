@@ -20,6 +20,7 @@ package quorum
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -142,3 +143,22 @@ func (w WriteOffs) Among(c Config) Set {
 
 // WereQuorum reports whether the members that are written off could have recorded a key by themselves.
 func (w WriteOffs) WereQuorum(c Config) bool { return c.rule().quorum(w.Among(c)) }
+
+// WithRevoked counts the members that are expelled as written off too, unless that could leave a history a gap for ever.
+func (w WriteOffs) WithRevoked(revoked map[ring.ID]bool, h History) WriteOffs {
+	if len(revoked) == 0 {
+		return w
+	}
+	all := WriteOffs{}
+	for _, c := range h.Active {
+		for _, m := range c.Members {
+			if all[m.ID] = w[m.ID]; revoked[m.ID] {
+				all[m.ID] = math.MaxInt64
+			}
+		}
+	}
+	if slices.ContainsFunc(h.Active, func(c Config) bool { return all.WereQuorum(c) && !w.WereQuorum(c) }) {
+		return w
+	}
+	return all
+}

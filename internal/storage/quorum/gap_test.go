@@ -49,11 +49,12 @@ func TestManyRestartsKeepAHistorySmallAndTheLatestUnvouched(t *testing.T) {
 
 func TestGapsAndHeirsAreReadAsTheyWereWritten(t *testing.T) {
 	h := afterRestart(afterRestart(oneCampus(6), 100, 0), 200, 1)
-	h.Gaps.WrittenOff = true
+	h.Gaps.WrittenOff, h.Active[1].Away = true, []Member{{ID: 9, Campus: 2}}
 	var w wire.Writer
 	h.Write(&w, new(Known))
 	r := wire.NewReader(w)
-	if got := Read(r, new(Known)); !r.OK() || !got.Equal(h) || len(got.Gaps.Restarts) != 6 || !slices.Equal(got.Active[0].Heirs, []uint32{200, 201, 202, 203, 204}) {
+	if got := Read(r, new(Known)); !r.OK() || !got.Equal(h) || len(got.Gaps.Restarts) != 6 || !slices.Equal(got.Active[1].Away, h.Active[1].Away) ||
+		!slices.Equal(got.Active[0].Heirs, []uint32{200, 201, 202, 203, 204}) {
 		t.Errorf("wrote %+v\nread %+v", h, got)
 	}
 }

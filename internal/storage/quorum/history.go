@@ -224,9 +224,13 @@ func (h History) Succeeded() (members []Member) {
 	return members
 }
 
-// RetirableBy reports whether there are configurations, and these nodes could retire them all.
-func (h History) RetirableBy(nodes []Member) bool {
-	return !h.Empty() && !slices.ContainsFunc(h.Active, func(c Config) bool { return !c.RetirableBy(nodes) })
+// SoundAmong reports whether there are configurations, and these nodes must have heard of whatever follows each:
+// they could retire it, or the members that are not among them are no quorum.
+func (h History) SoundAmong(nodes []Member) bool {
+	return !h.Empty() && !slices.ContainsFunc(h.Active, func(c Config) bool {
+		others := c.all() &^ c.where(func(m Member) bool { return slices.Contains(nodes, m) })
+		return !c.RetirableBy(nodes) && (c.Members == nil || c.rule().quorum(others))
+	})
 }
 
 // Awaits reports whether m has yet to hand off some configuration, as a member or as an heir.

@@ -79,6 +79,8 @@ var networks = map[string]bounds{
 	"founder":    {"XYYY", 1, nil, allowance{proposals: 1, clones: 1}},
 	"move":       {"YYYY", 3, nil, allowance{proposals: 1, earlyReads: 2}},
 	"move of 5":  {"YYYYY", 4, proposing(4, 3, 2), allowance{earlyReads: 1}},
+	"move out":   {"YYYYY", 3, proposing(4, 3, 2), allowance{}},
+	"two forget": {"YYYYY", 3, inTurn(proposing(4, 3, 2), func(w *world) { w.canvass(4, 0); w.canvass(4, 1); w.open(4) }), allowance{forgets: 2}},
 	"forget":     {"YYYY", 3, proposing(3, 2, 1), allowance{forgets: 1}},
 	"restart":    {"YYYY", 3, proposing(3, 2, 1), allowance{restarts: 1}},
 	"clone":      {"XYY", 3, nil, allowance{proposals: 1, clones: 1}},
@@ -396,19 +398,21 @@ func TestEveryStateOfSmallNetworks(t *testing.T) {
 	}
 }
 
-// These networks are so small that a write to two of three would hide some of the mistakes. The walks find them without format 3.
+// Each is tried under both rules. Two of three hide a mistake that costs one vote, so those take a larger network.
 func TestTheSearchNoticesMistakes(t *testing.T) {
 	t.Parallel()
-	for m, network := range map[mistake]string{
-		mergeWithoutKeys: "move", openAtOnce: "move", heirsAsMembers: "two clones", noCampuses: "two clones",
-		emptiedAsHeir: "two empty", forgetUntold: "forget",
+	for m, network := range map[mistake]struct{ now, inFormat3 string }{
+		mergeWithoutKeys: {"move out", "move"}, openAtOnce: {"move out", "move"}, heirsAsMembers: {"two clones", "two clones"},
+		noCampuses: {"two clones", "two clones"}, emptiedAsHeir: {"two empty", "two empty"}, forgetUntold: {"two forget", "forget"},
 	} {
-		t.Run(string(m), func(t *testing.T) {
-			t.Parallel()
-			f, err := networks[network].inFormat3().search(m, 100_000)
-			if t.Logf("%d states, %d steps", f.states, f.depth+1); err == nil || errors.Is(err, errWrong404) != m.unsafe() {
-				t.Fatalf("got %v", err)
-			}
-		})
+		for name, b := range map[string]bounds{string(m): networks[network.now], string(m) + " in format 3": networks[network.inFormat3].inFormat3()} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				f, err := b.search(m, 100_000)
+				if t.Logf("%d states, %d steps", f.states, f.depth+1); err == nil || errors.Is(err, errWrong404) != m.unsafe() {
+					t.Fatalf("got %v", err)
+				}
+			})
+		}
 	}
 }

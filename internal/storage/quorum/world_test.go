@@ -160,6 +160,9 @@ func (w *world) propose(i int, members []Member, rank uint32) {
 		id.Line = id.Nonce
 	}
 	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce, Legacy: w.format3}, nil
+	if rank == 3 && !w.format3 { // only the walks go so high
+		r.proposal.Away = members[:1]
+	}
 	r.learn(History{Active: []Config{r.proposal}})
 }
 

@@ -16,8 +16,10 @@ import (
 //
 //  1. A report must be about partitions that one of the two nodes may lead, and come from near them.
 //  2. A history is sound if the keepers of the list, as this node has met them, could retire all of it without
-//     the sender. A sound one takes no configuration that is not, unless two keepers of the list have that too.
-//  3. A gap that lasts for ever needs orders that can explain it, or the same two keepers. Any other gap ends with a vouch.
+//     the sender, or meet every quorum of it. A sound one takes no configuration that they could not retire,
+//     unless two keepers of the list have that too.
+//  3. A gap that lasts for ever needs orders that explain it in a configuration that this node has, or the same two keepers.
+//     Any other gap ends with a vouch.
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
@@ -73,7 +75,7 @@ func (x *exchanger) hasSay(theirs *report) bool {
 			(len(list) < mayLead || start.DistanceTo(id) <= start.DistanceTo(list[mayLead-1].ID))
 	}
 	needsIt := func(mine run) bool {
-		return mine.Value.History.Includes(teller) || !mine.Value.History.RetirableBy(x.present(mine.First, teller.ID))
+		return mine.Value.History.Includes(teller) || !mine.Value.History.SoundAmong(x.present(mine.First, teller.ID))
 	}
 	return leads(teller.ID) || leads(x.Self.ID) && (view.Arc.Contains(teller.ID) || slices.ContainsFunc(x.Index.In(span), needsIt))
 }
@@ -113,6 +115,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		return nil
 	}
 	r := &rumour{run: told, teller: teller.ID, present: x.present(told.First, teller.ID), needed: 2}
+	r.needy = !had.SoundAmong(r.present)
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
 	for _, c := range merged.Active {
 		if had.Knows(c.ConfigID) {
@@ -120,16 +123,19 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		}
 		helpers := r.present
 		if len(list) > 0 && leaderOf(list).ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
-			helpers = x.real(c)
+			if helpers = x.real(c); !r.needy && !outlasts(c, helpers, teller) {
+				helpers = nil
+			}
 		}
-		c.HandedOff |= x.writeOffs.gone.Among(c)
+		if r.needy || had.Gaps.WrittenOff || !x.writeOffs.gone.WereQuorum(c) { // or it would bring about a gap
+			c.HandedOff |= x.writeOffs.gone.Among(c)
+		}
 		// One that is dated ahead would be beyond the reach of write-offs.
 		if !c.RetirableBy(helpers) || c.AsOf > x.writeOffs.asOf() {
 			r.configs = append(r.configs, c)
 		}
 	}
-	r.needy = !had.RetirableBy(r.present)
-	r.gap = merged.Gaps.WrittenOff && !had.Gaps.WrittenOff && !x.writeOffs.explains(had, x.Overlay.Keepers())
+	r.gap = merged.Gaps.WrittenOff && !had.Gaps.WrittenOff && !x.writeOffs.explains(had) && !(r.needy && x.writeOffs.mayExplain(had, x.Overlay.Keepers()))
 	for _, m := range r.present {
 		if k, _ := x.Directory.InView(m.ID); m.ID != x.Self.ID {
 			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})
@@ -138,12 +144,18 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	if placement.Includes(list, teller.ID) && !r.needy {
 		r.needed--
 	}
-	if len(r.configs) == 0 || len(r.present) < quorum.MinMembers || r.needy && 3*len(r.present) <= 2*len(list) {
+	if len(r.configs) == 0 || len(r.witnesses) < r.needed || r.needy && 3*len(r.present) <= 2*len(list) {
 		if r.configs = nil; !r.gap {
 			return nil
 		}
 	}
 	return r
+}
+
+// outlasts reports whether a leader's configuration could be retired, with no gap, once that leader is revoked.
+func outlasts(c quorum.Config, real []quorum.Member, leader quorum.Member) bool {
+	others := slices.DeleteFunc(slices.Clone(real), func(m quorum.Member) bool { return m.ID == leader.ID })
+	return c.RetirableBy(others) || len(real) == len(c.Members) && c.Quorum() > 1
 }
 
 // real lists the members of a configuration as this node has met them. Those that it has not met count if it
@@ -179,7 +191,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			if its != nil {
 				h = its.runs[0].Value.History
 			}
-			if (r.confirmedBy(h) || r.needy && !h.RetirableBy(r.present)) && (!r.gap || h.Gaps.WrittenOff) {
+			if (r.confirmedBy(h) || r.needy && !h.SoundAmong(r.present)) && (!r.gap || h.Gaps.WrittenOff) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

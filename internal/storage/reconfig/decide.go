@@ -81,10 +81,10 @@ func (l *leader) pieces() (pieces []piece) {
 // write members off, open a proposal, propose, or start afresh.
 func (l *leader) decide(now peer.Time) {
 	gone := l.writeOffs.gone
-	if len(gone) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
+	if len(gone)+len(l.writeOffs.revoked) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
 		for _, p := range l.pieces() {
-			if !p.awaitsVoter() {
-				l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(gone) })
+			if !p.awaitsVoter() && p.votersKnow(gone) {
+				l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(l.writeOffs.of(h)) })
 			}
 		}
 	}
@@ -93,7 +93,7 @@ func (l *leader) decide(now peer.Time) {
 	var replaceable, lost []piece
 	l.refusing, l.doubting = 0, 0
 	for _, p := range pieces {
-		tally, newest := p.tally(), p.history().Newest()
+		tally, newest, gone := p.tally(), p.history().Newest(), l.writeOffs.of(p.history())
 		if recorded, _ := tally.Recorded(); !recorded {
 			l.refusing += p.span.Len()
 		}
@@ -159,6 +159,14 @@ func (p piece) awaitsVoter() bool {
 	return slices.ContainsFunc(p.votes, func(v quorum.Vote) bool {
 		v.History = p.history()
 		return !v.HandOff().Equal(v.History) || !v.Inherit().Equal(v.History)
+	})
+}
+
+// votersKnow reports whether every voter has heard of the configurations whose write-off would leave a gap.
+// They believe a gap that they can work out for themselves.
+func (p piece) votersKnow(gone quorum.WriteOffs) bool {
+	return p.history().Gaps.WrittenOff || !slices.ContainsFunc(p.history().Active, func(c quorum.Config) bool {
+		return gone.WereQuorum(c) && slices.ContainsFunc(p.votes, func(v quorum.Vote) bool { return !v.History.Knows(c.ConfigID) })
 	})
 }
 

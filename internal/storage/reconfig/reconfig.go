@@ -229,6 +229,14 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 }
 
+// Revoke takes the operator's word that a member is expelled. No configuration that it has made need wait for it.
+func (r *Reconfigurer) Revoke(id ring.ID) {
+	r.writeOffs.revoked[id] = true
+	for _, l := range r.leaders {
+		l.reviewAt = 0
+	}
+}
+
 // MarkLegacyGaps makes up for an order that was obeyed under data format 3, and so left no mark. The lists that it retired
 // are forgotten. Any of them may have been of three machines that kept every partition, where one was a quorum.
 func (r *Reconfigurer) MarkLegacyGaps() {

@@ -14,9 +14,10 @@ import (
 
 // writeOffs is the operator's word on machines that are gone. Nothing else ends a doubt: time does not.
 type writeOffs struct {
-	gone   quorum.WriteOffs
-	latest time.Time
-	legacy bool // some order is from before data format 4
+	gone    quorum.WriteOffs
+	revoked map[ring.ID]bool
+	latest  time.Time
+	legacy  bool // some order is from before data format 4
 	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
 	seen []ring.ID
 	// draining is when some of those last said that they drain. They are not missed.
@@ -33,7 +34,7 @@ type writeOffs struct {
 
 func newWriteOffs() writeOffs {
 	return writeOffs{
-		gone: quorum.WriteOffs{}, draining: map[ring.ID]peer.Time{}, stoodBy: map[ring.ID]time.Duration{},
+		gone: quorum.WriteOffs{}, revoked: map[ring.ID]bool{}, draining: map[ring.ID]peer.Time{}, stoodBy: map[ring.ID]time.Duration{},
 		pertinent: map[ring.ID]bool{}, called: map[int64]peer.Time{},
 	}
 }
@@ -76,17 +77,23 @@ func (w *writeOffs) inForce(now peer.Time) []ring.ID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.pertinent)), func(id ring.ID) bool { return !w.calledWithin(now, id, orderInForce) })
 }
 
-// explains reports whether the orders could have left a gap in a history: they name a quorum's worth of machines around here.
-func (w *writeOffs) explains(h quorum.History, view peer.Keepers) bool {
+// of is whom a history need not wait for.
+func (w *writeOffs) of(h quorum.History) quorum.WriteOffs { return w.gone.WithRevoked(w.revoked, h) }
+
+// explains reports whether the orders give up a quorum of one of a history's configurations.
+func (w *writeOffs) explains(h quorum.History) bool {
+	return w.legacy || slices.ContainsFunc(h.Active, w.gone.WereQuorum)
+}
+
+// mayExplain reports whether they could have done so for a later one: they name a quorum's worth of machines around here.
+func (w *writeOffs) mayExplain(h quorum.History, view peer.Keepers) bool {
 	named := 0
 	for id := range w.gone {
 		if view.Arc.Contains(id) {
 			named++
 		}
 	}
-	return w.legacy || h.Empty() && len(w.gone) > 0 || slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
-		return named >= c.Quorum() || w.gone.WereQuorum(c)
-	})
+	return h.Empty() && len(w.gone) > 0 || slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return named >= c.Quorum() })
 }
 
 // asOf is the date for a new configuration.
