@@ -9,9 +9,9 @@ Found by an independent check of the operator's commands.
 **Fix.** A guest that drains reports like any other node. One whose journal fails sends a report with nothing in it, which needs no sync, and merges the reply.
 Its own hand-off then stays in its memory, so it still waits if the others need that. A keeper does not miss a machine whose last report said that it drains.
 
-**What is left.** Only those that it reports to know of the drain. Laptops and distant keepers still list it, which is among the known issues: to tell them would take a message to every node that has it in view.
+Laptops and distant keepers hear no such report. But every keeper that has the machine in view hears it say that it is no lab machine any more, and passes that on with the list that laptops copy.
 
-**Cost.** None but those reports. No message has changed.
+**Cost.** Those reports, and one byte, once, in each laptop's copy of the list.
 
-**Tests.** In `internal/sim/storm`, `TestADrainEndsOnAGuestAndWithAJournalThatFails` and `TestKeepersListNoDrainedMachineAsMissing` fail without the fix.
+**Tests.** In `internal/sim/storm`, `TestADrainEndsOnAGuestAndWithAJournalThatFails`, `TestKeepersListNoDrainedMachineAsMissing` and `TestALaptopListsNoDrainedMachineAsMissing` fail without the fix.
 `TestADrainWaitsForAHandOffThatItsJournalCannotTake` guards against a drain that ends too soon.

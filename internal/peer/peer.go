@@ -98,6 +98,8 @@ type Keepers struct {
 	List []Info
 	// Copied says that it is another node's word. A keeper verifies its own, once it has been one for a moment.
 	Copied bool
+	// Drained are lab machines that have left List by their own word.
+	Drained []ring.ID
 }
 
 // Index is the place in List of the first keeper at or after a position in Arc. It may be one past the end.

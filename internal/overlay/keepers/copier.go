@@ -31,11 +31,12 @@ type copier struct {
 	port      *gossip.Port
 	neighbour func() (peer.Contact, bool)
 
-	list   []peer.Info // clockwise from the node
-	whole  bool
-	copies uint64 // grows with each change
-	source peer.Contact
-	lot    uint8
+	list    []peer.Info // clockwise from the node
+	whole   bool
+	drained drained
+	copies  uint64 // grows with each change
+	source  peer.Contact
+	lot     uint8
 
 	asked            ring.ID     // whom the poll in flight went to
 	had              []peer.Info // the list that it described
@@ -135,11 +136,22 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 	}
 	wasSource := c.asked == c.source.ID
 	if c.asked = 0; !m.Role.Keeper {
+		if at := c.index(m.From.ID); at >= 0 && c.list[at].Stable && !m.From.Stable {
+			c.drained.add(c.list[at])
+		}
 		c.set(c.without(m.From.ID), c.whole)
 	}
 	c.pause, c.pollAt = l.pause, now+l.pause
 	switch {
 	case l.covers && m.Role.Keeper && len(l.list) > 0:
+		for _, at := range l.drained {
+			if int(at) < len(c.had) {
+				c.drained.add(c.had[at])
+			}
+		}
+		for _, keeper := range l.list {
+			c.drained.remove(keeper.ID)
+		}
 		sortFrom(c.port.Self.ID, l.list)
 		c.set(slices.CompactFunc(l.list, func(a, b peer.Info) bool { return a.ID == b.ID }), l.whole)
 		c.source, c.search = Source(c.list, c.port.Self.ID, c.lot).Contact, firstSearch

@@ -147,6 +147,7 @@ func (k *Keepers) compose() peer.Keepers {
 	if k.keeping {
 		picture.List = append(picture.List, self)
 	}
+	picture.Drained = k.copier.drained.ids()
 	sortFrom(picture.Arc.First, picture.List)
 	return picture
 }
@@ -181,7 +182,7 @@ func (k *Keepers) Suggest(now peer.Time, keepers []peer.Info) {
 
 // Heard takes the word of any peer that has sent a message.
 func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
-	if k.view != nil {
+	if k.noteDrain(m); k.view != nil {
 		k.view.Heard(now, m)
 	}
 }

@@ -34,6 +34,7 @@ type listing struct {
 	unchanged bool // the asker's list is right, so it is left out
 	pause     time.Duration
 	list      []peer.Info
+	drained   []byte // places in the asker's list
 }
 
 const spelledOut = math.MaxUint8
@@ -49,6 +50,9 @@ func (l *listing) encode(theirs []uint16, salt uint16) (w wire.Writer) {
 		if w.U8(uint8(at)); at < 0 {
 			l.list[i].Write(&w)
 		}
+	}
+	if len(w) < peer.MaxMessage/2 {
+		w.Raw(l.drained)
 	}
 	return w
 }
@@ -75,6 +79,7 @@ func readListing(m *gossip.Message, ours []peer.Info) (l listing, ok bool) {
 			l.list = append(l.list, keeper)
 		}
 	}
+	l.drained = r.Rest()
 	return l, r.OK()
 }
 
@@ -107,6 +112,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 		l = listing{busy: true, pause: k.followers.join(now, m.From.ID)}
 	case covers:
 		l.covers, l.whole, l.list = true, picture.Arc.IsWhole() && len(list) == len(picture.List), list
+		l.drained = k.copier.drained.among(theirs, m.Stamp)
 		if Source(list, m.From.ID, lot).ID == k.port.Self.ID { // else the asker moves on
 			l.pause = k.followers.join(now, m.From.ID)
 		}

@@ -1,11 +1,11 @@
 package storm
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/partition"
@@ -144,15 +144,22 @@ func TestKeepersListNoDrainedMachineAsMissing(t *testing.T) {
 	})
 }
 
+// Among thirty labs, some keepers have old histories that still name it.
 func TestALaptopListsNoDrainedMachineAsMissing(t *testing.T) {
-	known.Issue(t, "as missing: true")
-	university(t, 8, 3, func(t *testing.T, s *storm) {
-		laptops, drained := s.enrol(1, whole.Spec{Reader: true}), s.Machines[7]
-		s.Run(10 * time.Second)
-		s.drainAll([]*whole.Machine{drained})
-		s.Run(time.Minute)
-		s.mustBeMissed(false, drained, laptops)
-	})
+	for _, labs := range []int{8, 30} {
+		t.Run(fmt.Sprint(labs), func(t *testing.T) {
+			university(t, labs, 3, func(t *testing.T, s *storm) {
+				laptops, drained := s.enrol(6, whole.Spec{Reader: true}), s.Machines[7]
+				s.Run(10 * time.Second)
+				s.drainAll([]*whole.Machine{drained})
+				s.Run(time.Minute)
+				if s.mustBeMissed(false, drained, s.Members()); labs == 8 {
+					s.Machines[6].Destroy()
+					s.mustBeMissed(true, s.Machines[6], laptops)
+				}
+			})
+		})
+	}
 }
 
 // The others have all restarted since it was retired, so they tell it no keys.

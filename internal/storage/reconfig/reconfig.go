@@ -277,6 +277,9 @@ func (r *Reconfigurer) Missing() []ring.ID {
 		}
 		for _, c := range h.Active {
 			for _, m := range c.Pending() {
+				if _, drained := r.writeOffs.draining[m.ID]; drained && r.Role.Ranges().At(run.First) == nil { // this history may be old
+					continue
+				}
 				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && now.Disk != m.Disk })
 				if r.writeOffs.gone[m.ID] <= c.AsOf && (emptied || m.ID != r.Self.ID && r.hasLeftView(m.ID)) {
 					missing = append(missing, m.ID)

@@ -117,6 +117,11 @@ func (w *writeOffs) note(now peer.Time, wall time.Time, view peer.Keepers) {
 			w.seen = append(w.seen[max(0, len(w.seen)+1-maxSeen):], k.ID)
 		}
 	}
+	for _, id := range view.Drained {
+		if !placement.Includes(view.List, id) {
+			w.noteDrain(now, id, true)
+		}
+	}
 	maps.DeleteFunc(w.draining, func(id ring.ID, at peer.Time) bool {
 		isBack := now-at > budget.Settle && placement.Includes(view.List, id)
 		return isBack || !slices.Contains(w.seen, id)
