@@ -4,15 +4,17 @@ Found by an independent review of 7103b56. All results are simulated.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A leader made a list of real keepers that could not be retired without it. | A revoked member was waited for like a dead one. | It counts as written off, wherever it is no quorum. A leader's list that this would not end is refused: one with made-up members that it needs, or in which it is a quorum. |
+| A leader made a list of real keepers that could not be retired without it. | A revoked member was waited for like a dead one. | It counts as written off, wherever it is no quorum. A leader's list that this would not end is refused: one that also needs made-up or dead members, or in which it is a quorum. |
 | Among three keepers, one forged a list of ghosts. | A read reckoned with a quorum of one of three, so no two could judge the third. Nor could any number on one campus judge the only keeper off it. | Reads reckon with two of three, as writes already took. A history counts as sound where the other keepers meet every quorum of it. |
 | After a large write-off, a keeper forged its gap, or a list of the machines that were named. | A gap was believed beside any order that named enough machines. | A node believes a gap that its orders explain in a list that it has. Any other, and any list that would bring one, needs a second keeper's word. A leader waits until its voters have the list. |
 
 Two of three is now the one rule for reads and writes, so two special cases are gone, and three keepers that lose one need no write-off. Lists of data format 3 keep a quorum of one.
 
-**Cost.** A write-off that leaves a gap can take one more round of reports. No message has changed.
+An honest leader is refused too, if its newcomers die before anybody else has met them. Nothing used to end that. Its deputy now stands in, and outbids the proposal (`TestALeaderThatNobodyBelievesIsOutbidByItsDeputy`).
 
-**Tests.** In `internal/sim/storm`: `TestARogueLeadersDoubtEndsWithIt`, `TestNoListThatARogueLeaderMakesOutlastsIt`, `TestAForgedHistoryEndsWithItsForger` and `TestAForgedGapDoesNotLastAfterALargeWriteOff`, which fail without the fix.
+**Cost.** A small list may take in a newcomer some seconds later, once its members have met it. A write-off that leaves a gap can take one more round of reports. No message has changed.
+
+**Tests.** In `internal/sim/storm`: `TestARogueLeadersDoubtEndsWithIt`, `TestNoListThatARogueLeaderMakesOutlastsIt`, `TestARogueLeadersListOfDeadKeepersLeavesNoGap`, `TestAForgedHistoryEndsWithItsForger` and `TestAForgedGapDoesNotLastAfterALargeWriteOff`, which fail without the fix.
 
 ## What stays open
 
@@ -21,5 +23,5 @@ But the rogue need only say instead that it has a record of the key. The only ho
 Only records that their publishers had signed would tell the two apart, and none that exists is. To leave one ballot out would stop no rogue that means harm, and could overrule a lone honest one.
 It ends with the revocation (`TestThe404sAreBackOnceAKeeperThatStoppedThemIsRevoked`).
 
-**A node that cannot judge believes a forgery, and is then its second witness** (`TestAForgeryThatNobodyCouldJudgeEndsWithItsForger`). That is a node which has just started, or whose keepers are mostly gone.
+**A node that cannot judge believes a forgery, and is then its second witness** (`TestAForgeryThatNobodyCouldJudgeEndsWithItsForger`). That is a node which has just started, or whose keepers are mostly gone. A rogue that is the only keeper off a campus cannot be outbid either, so its lists may have some ghosts among real members.
 It may need a stranger's history, and made-up members look just like real ones beyond a cut. To drop a list when its teller is revoked would deny the keys of a true one. It would take signed lists, with a chain of proofs behind each floor.

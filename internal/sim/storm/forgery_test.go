@@ -17,7 +17,7 @@ import (
 
 // forge has a member tell all others a history, for the partitions of every leader, and then expels it.
 func (s *storm) forge(forger *whole.Machine, h quorum.History) {
-	for _, victim := range s.Select(func(m *whole.Machine) bool { return m != forger }) {
+	for _, victim := range s.Select(func(m *whole.Machine) bool { return m != forger && m.Running() }) {
 		forger.Process.ForgeReport(victim, partition.Everything, h)
 		for _, own := range victim.Process.Storage.Role.Ranges() {
 			forger.Process.ForgeReport(victim, own.Span, h)
@@ -164,6 +164,48 @@ func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
 				s.forge(forger, quorum.Found(forged))
 				s.Run(time.Minute)
 				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+// The machines have died, and a write-off has left no gap. The others still remember having met them.
+func TestARogueLeadersListOfDeadKeepersLeavesNoGap(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		three := slices.Clone(s.Machines[6:])
+		forged := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}}
+		each(three, func(m *whole.Machine) { forged.Members = append(forged.Members, m.Process.Storage.Index.Member) })
+		each(three[:2], destroy)
+		s.Run(20 * time.Second)
+		s.Machines[0].Process.WriteOff(idsOf(three[:2]))
+		s.Run(10 * time.Second)
+		s.forge(three[2], quorum.Found(forged))
+		s.Run(time.Minute)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// An honest leader's newcomers may die before anybody else has met them. Its proposal is then not believed.
+func TestALeaderThatNobodyBelievesIsOutbidByItsDeputy(t *testing.T) {
+	for _, layout := range [][]int{{2, 2, 2}, {5}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			campuses(t, layout, func(t *testing.T, s *storm) {
+				absent := s.NewBlob(1 << 10)
+				p, leader := partition.Of(absent.Key), s.keepersFrom(absent.Key)[0].Process
+				leader.Do(func(peer.Time) {
+					leader.Storage.Index.Amend(partition.Span{First: p, Last: p}, func(h quorum.History) quorum.History {
+						proposal := s.Ghosts(h.Newest().Epoch + 1).Newest()
+						proposal.Open, proposal.Members = false, slices.Concat(h.Current().Members, proposal.Members[:4])
+						return h.With(proposal)
+					})
+				})
+				s.demand(PutsWork, s.Await(2*serviceTime, func() error {
+					if err := s.answerOf(s.Machines[0].Get, absent); !errors.Is(err, env.ErrNotFound) {
+						return fmt.Errorf("an absent key gets: %w", err)
+					}
+					return nil
+				}))
+				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 			})
 		})
 	}

@@ -90,6 +90,9 @@ type rumour struct {
 	needy     bool // this node's own history is not sound
 	witnesses []witness
 	needed    int
+
+	byLeader    bool
+	dispensable bool // this node's own history can be retired without the teller
 }
 
 type witness struct {
@@ -115,15 +118,17 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		return nil
 	}
 	r := &rumour{run: told, teller: teller.ID, present: x.present(told.First, teller.ID), needed: 2}
-	r.needy = !had.SoundAmong(r.present)
 	list, _ := placement.PreferenceList(x.Overlay.Keepers(), told.First)
+	r.byLeader, r.needy = len(list) > 0 && leaderOf(list).ID == teller.ID, !had.SoundAmong(r.present)
+	r.dispensable = !r.needy && !slices.ContainsFunc(had.Active, func(c quorum.Config) bool { return !c.RetirableBy(r.present) })
 	for _, c := range merged.Active {
 		if had.Knows(c.ConfigID) {
 			continue
 		}
 		helpers := r.present
-		if len(list) > 0 && leaderOf(list).ID == teller.ID { // nobody can confirm a leader's new proposal, so it need only be of real nodes
-			if helpers = x.real(c); !r.needy && !outlasts(c, helpers, teller) {
+		// Nobody can confirm a leader's new proposal, and a teller that is needed cannot be outbid. So their lists need only be of real nodes.
+		if r.byLeader || !r.dispensable && !r.needy {
+			if helpers = x.real(c); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
 				helpers = nil
 			}
 		}
@@ -152,10 +157,13 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	return r
 }
 
-// outlasts reports whether a leader's configuration could be retired, with no gap, once that leader is revoked.
-func outlasts(c quorum.Config, real []quorum.Member, leader quorum.Member) bool {
-	others := slices.DeleteFunc(slices.Clone(real), func(m quorum.Member) bool { return m.ID == leader.ID })
-	return c.RetirableBy(others) || len(real) == len(c.Members) && c.Quorum() > 1
+// outlasts reports whether a leader's configuration could be retired once that leader is revoked.
+func (x *exchanger) outlasts(c quorum.Config, real []quorum.Member, leader quorum.Member) bool {
+	others := slices.DeleteFunc(slices.Clone(real), func(m quorum.Member) bool {
+		_, inView := x.Directory.InView(m.ID)
+		return m.ID == leader.ID || !inView && m.ID != x.Self.ID
+	})
+	return c.RetirableBy(others) || len(others) == len(c.Members)-1 && hasID(c.Members, leader.ID)
 }
 
 // real lists the members of a configuration as this node has met them. Those that it has not met count if it

@@ -17,12 +17,15 @@ import (
 
 // A keeper in a crash loop stays first in its list, and never finishes a change. So the second keeper, its deputy,
 // leads as well when the first has kept restarting, or has left dead members in place: it may crash before it says a word.
+// It does so too while the first tells of a configuration that nobody believes, which only another leader can outbid.
 // A later keeper is a deputy too, while it has found all those ahead of it to be unfit.
 type deputy struct {
 	restartedAt peer.Time // when the leader was last seen to restart
 	troubledAt  peer.Time // since when either sign has shown, or zero
 	until       peer.Time // it stands in until then, or zero
 	restedAt    peer.Time // dead members may be beyond any leader's help, so they count again only from then
+
+	disbelieved ring.ID // the leader, if its last report was refused
 
 	unfit   map[ring.ID]peer.Time // when each of the keepers just ahead last restarted, or left a greeting unanswered
 	probeAt peer.Time
@@ -38,7 +41,7 @@ const (
 func (d *deputy) review(now peer.Time, hasDead bool) (changed bool) {
 	was := d.until != 0
 	looping := d.restartedAt != 0 && now-d.restartedAt < budget.Settle
-	if d.troubledAt = cmp.Or(d.troubledAt, now); !looping && (!hasDead || now < d.restedAt) {
+	if d.troubledAt = cmp.Or(d.troubledAt, now); !looping && d.disbelieved == 0 && (!hasDead || now < d.restedAt) {
 		d.troubledAt = 0
 	}
 	if d.troubledAt != 0 && now-d.troubledAt >= deputyPatience {
@@ -80,6 +83,9 @@ func (r *Reconfigurer) leads(own placement.Range) bool {
 // watchLeaders reports whether this node should lead other lists than it does.
 func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	d := &r.deputy
+	if d.disbelieved != 0 && !r.isDeputyOf(d.disbelieved) {
+		d.disbelieved = 0
+	}
 	changed = d.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected))
 	if d.troubledAt == 0 && d.until == 0 || now < d.probeAt {
 		return changed
@@ -117,15 +123,20 @@ func (x *exchanger) isDeputy(own placement.Range) (leader ring.ID, is bool) {
 	return able[0].ID, true
 }
 
+func (x *exchanger) isDeputyOf(id ring.ID) bool {
+	return slices.ContainsFunc(x.Role.Ranges(), func(own placement.Range) bool {
+		leader, is := x.isDeputy(own)
+		return is && leader == id
+	})
+}
+
 // Restarted is told when a node's messages show a new run.
 func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
 	if placement.Includes(r.justAhead(), id) {
 		r.deputy.unfit[id] = now
 	}
-	for _, own := range r.Role.Ranges() {
-		if leader, is := r.isDeputy(own); is && leader == id {
-			r.deputy.restartedAt = now
-		}
+	if r.isDeputyOf(id) {
+		r.deputy.restartedAt = now
 	}
 }
 

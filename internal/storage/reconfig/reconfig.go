@@ -119,6 +119,9 @@ func (r *Reconfigurer) restsOnHeirs(h quorum.History) bool {
 
 func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
 	if theirs.asLeader {
+		if r.deputy.disbelieved == from.ID {
+			r.deputy.disbelieved = 0
+		}
 		r.member.spoke(now, theirs.span, true)
 		for _, l := range r.leaders {
 			l.overhear(now, from, theirs)
@@ -149,6 +152,9 @@ func (r *Reconfigurer) outbid(refused *rumour) {
 	epoch := refused.configs[len(refused.configs)-1].Epoch
 	if epoch > r.Index.Vote(refused.First).History.Newest().Epoch+maxLeap {
 		return
+	}
+	if refused.byLeader && refused.dispensable && r.isDeputyOf(refused.teller) {
+		r.deputy.disbelieved = refused.teller
 	}
 	for _, l := range r.leaders {
 		if l.span.Overlaps(refused.Span) {
