@@ -158,6 +158,9 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
 - [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
 - [S7: what one rogue keeper forged outlasted its revocation](s7-one-rogue-keeper.md)
+- [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
+- [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
+- [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
 - [T4: two stories that held only on their own seeds](t4-stories-bound-to-their-seeds.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)

@@ -11,7 +11,7 @@ And under 7103b56 one of three keepers took puts alone. Its disk was restored at
 A node that has such a list, and knows of any write-off by the old program, marks the gap of a write-off. The new program signs write-offs as another kind of order, so no later one is taken for an old one.
 
 **A first fix guessed, and erred both ways.** It marked the gap only if the old orders named as many machines as are now a quorum. Further independent checks found a false 404 where the network had grown since,
-and needless gaps where it had not.
+needless gaps where it had not, and one for a write-off from after the upgrade, when an old folder came back.
 
 **Why both cannot be had.** Format 3 forgets a list once it is retired. Take six keepers and an old order that names two others. They may have been eight, and then nothing was hidden.
 Or they were four, the two took puts behind a cut and died, and four newcomers have joined. The histories and orders are the same, and a journal that has been rewritten keeps nothing else.

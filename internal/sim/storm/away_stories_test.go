@@ -95,3 +95,18 @@ func TestACampusThatHasDrainedIsNotWaitedFor(t *testing.T) {
 		s.mustPut(s.onCampus(0), 10)
 	})
 }
+
+// A script shuts the labs down one after another, campus by campus. The last two do not come back.
+func TestAFullMarginOutlastsAStaggeredPowerOffAndTwoDeaths(t *testing.T) {
+	for _, span := range []time.Duration{20 * time.Second, 28 * time.Second} {
+		t.Run(span.String(), func(t *testing.T) {
+			campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+				order := slices.Concat(s.onCampus(0), s.onCampus(1), s.onCampus(2))
+				each(order, func(m *whole.Machine) { m.Kill(); s.Run(span / 24) })
+				each(order[:22], start)
+				s.Run(serviceTime)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}

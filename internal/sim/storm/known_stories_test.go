@@ -62,3 +62,20 @@ func TestClonesOfFourKeepersOfSixAreJudgedAsTwoLiveSides(t *testing.T) {
 		}
 	})
 }
+
+// To the restored campus this is a power cut of a network that has no other. To the rest, one campus of three is lost.
+func TestACampusRestoredToWhenItWasAloneTakesNoPutsThatOthersDeny(t *testing.T) {
+	known.Issue(t, "does not exist")
+	campuses(t, []int{3}, func(t *testing.T, s *storm) {
+		first := slices.Clone(s.Machines)
+		rollBack := snapshot(first)
+		for i := range 6 {
+			s.Add(whole.Spec{Campus: 1 + i%2, AlwaysOn: true}, first...).Start()
+		}
+		s.Run(time.Minute)
+		s.isolate(first, time.Hour)
+		each(first, kill, rollBack, start)
+		s.Run(30 * time.Second)
+		s.denyNothing(t, s.Machines[3:], s.putThrough(first, 10))
+	})
+}

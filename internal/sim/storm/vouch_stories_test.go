@@ -51,3 +51,15 @@ func TestAVouchCoversTheMarksOfAMachineThatWasAway(t *testing.T) {
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
+
+// Storm 3000950. The order names a machine that is running, which then draws a new incarnation.
+func TestAVouchCoversARunThatIsThenWrittenOff(t *testing.T) {
+	campuses(t, []int{6}, func(t *testing.T, s *storm) {
+		s.reboot(s.Machines)
+		s.Run(time.Second)
+		s.Machines[0].Process.Vouch()
+		s.Machines[0].Process.WriteOff(idsOf(s.Machines[5:]))
+		s.Run(time.Minute)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}

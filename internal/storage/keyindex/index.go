@@ -222,8 +222,9 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 			v.Incarnation = incarnation
 			s.History = v.HandOff()
 		}
-		if x.inheriting {
-			s.History = x.vote(s).Inherit()
+		if v := x.vote(s); x.inheriting {
+			v.Incarnation = x.incarnations[0] // a vouch may have named it before it resigned
+			s.History = v.Inherit()
 		}
 		s.History.Gaps = s.History.Gaps.Without(x.Vouched)
 		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")

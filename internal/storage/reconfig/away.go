@@ -31,6 +31,11 @@ func (l *leader) away(pieces []piece, next quorum.Config) (away []quorum.Member)
 	return away
 }
 
+// missesSome reports whether a proposal leaves out members that may only be restarting.
+func (l *leader) missesSome(c, next quorum.Config) bool {
+	return slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return !hasID(next.Members, m.ID) && !l.hasMovedOn(m) })
+}
+
 // hasMovedOn reports whether a member is left out for another reason than a restart: it has resigned, or is pushed out.
 func (l *leader) hasMovedOn(m quorum.Member) bool {
 	if f := find(l.followers, m.ID); f != nil && f.report != nil && (f.report.member.Is(m) || f.report.draining) {

@@ -23,7 +23,7 @@ const (
 	quietPeriod = 45 * time.Second
 	// stillFor is about how far apart a view notices deaths of the same instant.
 	stillFor = 3 * time.Second
-	// marginWait is how long a list waits before it gives up its whole margin. With the time to notice, it is half a minute.
+	// marginWait is how long a list waits before it gives up a full margin, or the whole of a smaller one. With the time to notice, it is half a minute.
 	// Meanwhile a list that has lost a campus for good bears little more (journal/margin-given-up-too-soon.md).
 	marginWait = 25 * time.Second
 	// roundsPerChange are to ask afresh, to propose, to open and to retire.
@@ -290,6 +290,10 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
 	if len(next.Away) > 0 && next.OnOneCampus() { // the others vote, and may be about to keep again
 		return now-l.outgrownAt >= marginWait
+	}
+	// A full margin must outlast the restart of all, though they stop one after another.
+	if was := pieces[0].history().Newest(); was.Margin() == quorum.MaxMargin && next.Margin() < quorum.MaxMargin && l.missesSome(was, next) {
+		return l.refusing > 0 || now-l.outgrownAt >= marginWait
 	}
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
 		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait

@@ -1,0 +1,22 @@
+# A campus that is restored to when it was alone takes puts that the others deny (open)
+
+Found by an independent check of puts and gets under faults, on real processes.
+
+**How it shows.** A network begins on one campus, which is backed up. Two more join. Later the first is restored from that backup while it is cut off, or while the others are paused.
+It acknowledges puts, and the others say 404 for all of them until the two sides meet. Nobody was written off, no clone runs, and nobody vouched, so it is neither of the contract's two situations.
+
+**Cause.** Every member of the backup's list is back as an heir, so they open a new list. That leaves a gap, but only they know of it, and puts go on in a gap.
+
+**Why no rule mends it and keeps the other promises.** One of the sides must hold back, and each sees exactly what it would in a case where it may not.
+
+| Side | Has the same disks and messages as | Where the contract demands | To hold back would cost |
+|---|---|---|---|
+| The restored campus | a network of one campus after a power cut | puts, with no wait for a vouch | every put in such a network, after each power cut, until an operator signs |
+| The others | spread keepers that have lost one campus | 404s, with no operator | every 404 while the founder's campus is away, in any network, for ever, since the founder was once a list by itself |
+
+The age of the disks is no evidence, for a power cut may be long and a clock wrong. Inode numbers show some restores of files, but no image, and they also change when a folder is moved.
+
+It is a third way to [two live sides](two-situations.md). It takes a backup in which all the keepers of a list are on one campus. One that was made while the others were only switched off does not do it,
+since such a list [names them as away](margin-given-up-too-soon.md). The storms' judge has no excuse for it.
+
+**Test.** `TestACampusRestoredToWhenItWasAloneTakesNoPutsThatOthersDeny` in `internal/sim/storm` is marked as expected to fail.
