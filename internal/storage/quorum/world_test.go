@@ -161,7 +161,7 @@ func (w *world) propose(i int, members []Member, rank uint32) {
 	}
 	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce, Legacy: w.format3}, nil
 	if rank == 3 && !w.format3 { // only the walks go so high
-		r.proposal.Away = members[:1]
+		r.proposal.Away = []Member{{ID: 99, Campus: 1}}
 	}
 	r.learn(History{Active: []Config{r.proposal}})
 }
