@@ -162,6 +162,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
+- [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [T4: two stories that held only on their own seeds](t4-stories-bound-to-their-seeds.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)

@@ -193,7 +193,7 @@ func (l *leader) looksStuck(h quorum.History) bool {
 
 // agrees reports whether a leader with these histories has nothing pressing to tell the follower, or to hear from it.
 func (f *follower) agrees(histories []partition.Run[keyindex.State]) bool {
-	if f.report == nil || f.report.catchingUp {
+	if f.report == nil || f.report.catchingUp || f.listed && !f.report.keeper { // the view or the report is out of date
 		return false
 	}
 	for _, theirs := range f.report.runs {
