@@ -1,6 +1,6 @@
 # Spread keepers that all returned were left in a gap
 
-Found by an independent check of puts and gets under faults, again by one of the gaps, and again by a check of the promises (`margin-2-crashes`, seed 102).
+Found by an independent check of puts and gets under faults, again by one of the gaps, and again by a check of the promises (`margin-2-crashes`, seeds 2 and 102).
 
 **How it showed.** Of four labs on three campuses, a lone one was down for 20 s while the campus of two restarted. All returned, and absent keys got 503 until a vouch. So they did after campuses had closed one after another,
 and after half a minute of overlapping restarts among twelve labs, none of which was down for over four seconds.
@@ -16,7 +16,7 @@ They are carried from list to list, on disk, until they answer or are written of
 A campus that is gone for good should be written off, to end that. Both cannot be had: a campus that may take puts alone may be restored alone, and that looks just like its restart.
 Such a list takes ten bytes more for each keeper that is away, wherever its members are spelt out.
 
-**The judge.** Storms now fail a restart's gap that only such a list explains. The judge works out for itself who was down when the list was made.
+**The judge.** Storms now fail a restart's gap that only such a list explains. The judge works out for itself who was down when the list was made. `TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned` shows it.
 
 **Tests.** In `internal/sim/storm`: `TestSpreadKeepersGetNoGapHoweverLongACampusIsAway`, `TestLabsThatCloseCampusByCampusOpenWithNoGap` and `TestSpreadKeepersGetNoGapFromBurstsOfRestarts`, which fail without the fix.
 `TestAWriteOffEndsTheWaitForCampusesThatAreAway` and `TestACampusThatHasDrainedIsNotWaitedFor` show the ways out. The model's random walks make such lists too.

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // Nobody is away for long, but some campus is nearly always restarting, and the leaders are in doubt.
@@ -109,4 +112,26 @@ func TestAFullMarginOutlastsAStaggeredPowerOffAndTwoDeaths(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The keepers are given the list that they used to make, which names nobody as away.
+func TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		each(s.onCampus(2), kill)
+		s.Run(time.Second)
+		short := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}}
+		each(s.Members(), func(m *whole.Machine) { short.Members = append(short.Members, m.Process.Storage.Index.Member) })
+		each(s.Members(), func(m *whole.Machine) {
+			m.Process.Do(func(peer.Time) { m.Process.Storage.Index.Amend(partition.Everything, quorum.Found(short).Merge) })
+		})
+		s.Run(5 * time.Second)
+		s.reboot(s.onCampus(0))
+		each(s.onCampus(2), start)
+		s.Run(40 * time.Second)
+		_ = s.answerOf(s.Machines[0].Get, s.NewBlob(1))
+		if s.Broken == nil || s.Broken.Promise != whole.NoNeedlessGap {
+			t.Errorf("the verdict is %v", s.Broken)
+		}
+		s.Broken = nil
+	})
 }
