@@ -3,7 +3,7 @@ package quorum
 // Backers returns the first of some nodes that could record a key or a proposal by themselves, if they can.
 // Whatever they all know, every read that is covered hears of.
 func (c Config) Backers(nodes []Member) (backers []Member, enough bool) {
-	rule := new(Tally).writeRule(c)
+	rule := c.rule()
 	var members, heirs Set
 	for i, m := range nodes {
 		is, inherits := Vote{Member: m}.places(c)

@@ -86,7 +86,8 @@ func (l *leader) spareDistant(pieces []piece, next quorum.Config) (rest []piece,
 	start := l.span.First.Start()
 	slices.SortFunc(all, func(a, b quorum.Member) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
 	both := next
-	if both.Members = all[:min(len(all), peer.WindowSize)]; len(all) > len(here) && both.WorksWith(here) {
+	both.Members = all[:min(len(all), peer.WindowSize)]
+	if both.Away = l.away(pieces, both); len(all) > len(here) && both.WorksWith(here) {
 		return rest, both
 	}
 	return rest, next
