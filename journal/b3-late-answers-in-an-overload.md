@@ -10,7 +10,7 @@ Found by an independent review of 7103b56.
 - The door cannot know that a get is for 2 MB and not for 1 KB.
 
 **Fix.** A get that has spent a quarter of its time under lag ends with 503 after seven seconds, less four times the lag, and stops its transfer. Lag does not grow with a slow link, so slow readers keep their time.
-Two long waits in a row close the door at once. A node that is half a second behind begins no large body. The limit of 16 KiB/s, which only the real node had, is now in storage too.
+Two long waits in a row close the door at once. A node that is half a second behind begins no large body. A transfer that has brought nothing in its time is ended too, which only the real node did.
 
 | Simulated: 25 nodes sized for small blobs are asked for lectures | Seeds with a late answer | The longest |
 |---|---|---|

@@ -40,7 +40,7 @@ const (
 var (
 	errNoKeeper = errors.New("none of the machines that keep this key can be reached")
 	errStarved  = errors.New("the network or this machine is too overloaded to bring the blob in time")
-	errCrawls   = errors.New("the blob is coming too slowly")
+	errStalled  = errors.New("the blob was offered, but none of it has come")
 	errNoProof  = errors.New("the blob was not found, but the network is too busy to make sure that it does not exist")
 )
 
@@ -203,8 +203,8 @@ func (g *get) watch(now peer.Time) {
 	switch {
 	case g.starved > took/4 && took+4*lag > limit(usualRate): // it waited before it began, and will wait ever longer
 		g.Abandon(now, errStarved)
-	case took > limit(slowestRate):
-		g.Abandon(now, errCrawls)
+	case took > limit(slowestRate) && g.Received() == 0: // one that only crawls may yet serve a retry
+		g.Abandon(now, errStalled)
 	default:
 		g.lookAt = now + budget.Beat
 		g.Alarms.SetUnless(g.lookAt, g.Over, g.watch)

@@ -88,7 +88,7 @@ func (m report) asQuestion() report {
 }
 
 func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, request *report) (*report, bool) {
-	x.met[x.Self.ID] = x.Index.Member
+	x.meet(x.Index.Member) // a report may name this run by its fingerprint
 	m, ok := readReport(body, from, &quorum.Known{Histories: historiesOf(x.Index.In(partition.Everything)), Others: maps.Values(x.met)}, request)
 	if ok = ok && x.Believable(now, m.epoch()); ok {
 		x.meet(m.member)
