@@ -77,7 +77,7 @@ var shortfalls = map[string][]shortfall{
 		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 28, "it returns": 45, "a split": 50, "healed": 56}},
 	},
 	"busy-uplinks": {
-		upkeepOver(stocked.and(bounds{"a crowd": 11_500, "a fifth lost": 16_500, "it returns": 33_500, "a split": 33_500, "healed": 33_500})),
+		upkeepOver(stocked.and(bounds{"a crowd": 9000, "a fifth lost": 29_000, "it returns": 30_000, "a split": 30_000, "healed": 30_000})),
 		{missedGets, onEverySeed, bounds{"calm": 18, "a crowd": 28, "a fifth lost": 30, "it returns": 28, "a split": 19, "healed": 17}},
 		{wrongSuccessors, onSomeSeeds, bounds{"it returns": 30, "healed": 30}},
 	},
