@@ -100,6 +100,7 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 				keyindex.Records{}.Write(&w)
 				fetch.Answer{}.Write(&w)
 				leads.Write(&w)
+				rpc.Contacts{}.Write(&w) // the lost
 				attacker.do(func() { respond(host.Steady(), rpc.Raw(w)) })
 				lies.Add(1)
 			}()

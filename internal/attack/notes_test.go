@@ -183,7 +183,8 @@ func (c *caller) witnesses(nodes []*localnet.Node, key blob.Key) (signatures str
 		keyindex.ReadState(r, new(quorum.Known))
 		new(keyindex.Records).Read(r)
 		new(fetch.Answer).Read(r)
-		new(rpc.Contacts).Read(r)
+		new(rpc.Contacts).Read(r) // leads
+		new(rpc.Contacts).Read(r) // the lost
 		signatures += string(r.Rest())
 	}
 	return signatures

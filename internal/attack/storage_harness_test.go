@@ -123,6 +123,7 @@ func (c *caller) vote(kind rpc.Kind, h quorum.History, records keyindex.Records,
 	records.Write(&w)
 	fetch.Answer{}.Write(&w)
 	rpc.Contacts(leads).Write(&w)
+	rpc.Contacts{}.Write(&w) // the lost
 	c.do(func() {
 		rpc.Handle(c.calls, kind, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
 			votes.Add(1)

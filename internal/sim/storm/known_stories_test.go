@@ -1,12 +1,15 @@
 package storm
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
 )
 
 // These are the two situations in which an acknowledged blob can get 404. See the README's known issues.
@@ -78,4 +81,29 @@ func TestACampusRestoredToWhenItWasAloneTakesNoPutsThatOthersDeny(t *testing.T) 
 		s.Run(30 * time.Second)
 		s.denyNothing(t, s.Machines[3:], s.putThrough(first, 10))
 	})
+}
+
+// The far side has long been without the near one, whose machines are in reach from the instant of the heal.
+func TestNothingIsDeniedOnceTheCutBetweenTwoLiveSidesHasHealed(t *testing.T) {
+	for _, labs := range []int{12, 45} {
+		t.Run(fmt.Sprint(labs, " labs"), func(t *testing.T) {
+			university(t, labs, 3, func(t *testing.T, s *storm) {
+				near, far := split(s.Machines, 1)
+				s.isolate(far, time.Hour)
+				s.Run(time.Minute)
+				near[0].Process.WriteOff(idsOf(far))
+				s.Run(time.Minute)
+				blobs := s.mustPut(near, 20)
+				s.end(s.undo[0])
+				for _, b := range blobs {
+					oneOf(s, far...).Get(b, func(a whole.Answer) {
+						if errors.Is(a.Err, env.ErrNotFound) {
+							t.Errorf("%v was denied", b)
+						}
+					})
+				}
+				s.denyNothing(t, far, blobs)
+			})
+		})
+	}
 }

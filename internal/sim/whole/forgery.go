@@ -73,7 +73,8 @@ func (s *saboteur) vote(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.R
 	keyindex.State{History: s.m.w.Ghosts(forgedEpoch)}.Write(&w, new(quorum.Known))
 	keyindex.Records{}.Write(&w)
 	fetch.Answer{}.Write(&w)
-	rpc.Contacts{}.Write(&w)
+	rpc.Contacts{}.Write(&w) // leads
+	rpc.Contacts{}.Write(&w) // the lost
 	respond(now, rpc.Raw(w))
 }
 

@@ -62,6 +62,9 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 			s.finish(now, s.soFar())
 		}
 	}
+	if s.poll != nil { // they were asked about both names
+		p.givenUp = s.poll.givenUp
+	}
 	s.poll = p
 	p.start(now, keepers)
 }

@@ -63,6 +63,7 @@ type ballot struct {
 	records           keyindex.Records // those asked about that it has
 	answer            fetch.Answer
 	leads             rpc.Contacts // the preference list as it knows it, in case the asker was misled
+	lost              rpc.Contacts // lab machines that would be on it, had they not fallen silent
 	rider             string       // a witness's signature of a note's key, or the keeper's clock beside a listing
 }
 
@@ -73,6 +74,7 @@ func (m ballot) Write(w *wire.Writer) {
 	m.records.Write(w)
 	m.answer.Write(w)
 	m.leads.Write(w)
+	m.lost.Write(w)
 	w.Raw([]byte(m.rider))
 }
 
@@ -81,6 +83,7 @@ func (m *ballot) Read(r *wire.Reader) {
 	m.records.Read(r)
 	m.answer.Read(r)
 	m.leads.Read(r)
+	m.lost.Read(r)
 	if m.rider = string(r.Rest()); !m.state.History.Complete() {
 		r.Fail()
 	}
@@ -94,6 +97,7 @@ func (m ballot) vote(from peer.Identity) quorum.Vote {
 // cast adds this node's vote to a ballot, as it is at the same instant as the ballot's records.
 func (s *Service) cast(now peer.Time, key blob.Key, b ballot, respond rpc.Respond) {
 	v := s.Index.Vote(partition.Of(key))
+	b.lost = s.Directory.Lost(now, partition.Of(key), b.leads)
 	if !s.Index.Inheriting() { // a witness may yet show that its disk is old
 		v.Disk = 0
 	}

@@ -28,13 +28,15 @@ type poll struct {
 
 	hops    int
 	reserve rpc.Contacts // asked only if the others are overdue, or do not suffice
+	lost    rpc.Contacts // asked in case a cut has just healed
+	givenUp rpc.Contacts // those of them that have had their time
 	sought  []ring.ID
 	routed  bool // it has only one lookup's word for the list
 	lookups int  // under way
 }
 
-// maxPolled bounds the calls that rogues and old histories can add to a poll.
-const maxPolled = 256
+// maxPolled bounds the calls that rogues and old histories can add to a poll, and maxLost those to machines that are thought gone.
+const maxPolled, maxLost = 256, 12
 
 func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *poll {
 	p := &poll{Service: s, key: key, heard: func(peer.Time, ballot, rpc.Reply) {}}
@@ -81,6 +83,21 @@ func (p *poll) hear(now peer.Time, _ peer.Info, b ballot, reply rpc.Reply) {
 		first := p.add(reply.From, b)
 		if p.heard(now, b, reply); first {
 			p.ask(now, b.leads)
+			p.askLost(now, b.lost)
+		}
+	}
+}
+
+// askLost gives machines that have fallen silent a moment to answer. They may have recorded keys beyond a cut.
+func (p *poll) askLost(now peer.Time, list rpc.Contacts) {
+	for _, to := range list {
+		if len(p.lost) < maxLost && !p.tally.Has(to.ID) && !slices.Contains(p.givenUp, to) && p.calls.Ask(now, peer.Info{Contact: to}) {
+			p.lost = append(p.lost, to)
+			p.calls.Doubt(to)
+			p.Alarms.SetUnless(now+budget.Answer, p.calls.Closed, func(now peer.Time) {
+				p.givenUp = append(p.givenUp, to)
+				p.calls.Advance(now)
+			})
 		}
 	}
 }
@@ -133,8 +150,15 @@ func (p *poll) searchFor(now peer.Time, id ring.ID) {
 }
 
 // lull reports whether all who were asked have answered or are overdue, and exhausted whether nothing more will be heard.
-func (p *poll) lull() bool      { return len(p.calls.Expected()) == 0 }
-func (p *poll) exhausted() bool { return len(p.calls.Waiting())+p.lookups == 0 }
+func (p *poll) lull() bool { return !slices.ContainsFunc(p.calls.Expected(), p.awaits) }
+func (p *poll) exhausted() bool {
+	return p.lookups == 0 && !slices.ContainsFunc(p.calls.Waiting(), p.awaits)
+}
+
+// awaits leaves out the lost that have had their time, unless a keeper has them on its list.
+func (p *poll) awaits(k peer.Info) bool {
+	return !slices.Contains(p.givenUp, k.Contact) || slices.Contains(p.named, k.Contact)
+}
 
 // gaps is what a conclusive poll still cannot speak for.
 func (p *poll) gaps() quorum.Gaps { return p.tally.Gaps().Without(p.Index.Vouched) }

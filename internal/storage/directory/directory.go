@@ -19,6 +19,7 @@ type Directory struct {
 	*env.Env
 	learnt      []learnt    // the latest last
 	view        []peer.Info // as of the last Follow
+	lost        []lost      // the latest last
 	whereabouts map[ring.ID]*whereabouts
 	queue       []ring.ID // searches that wait for one of the running to end
 	running     int

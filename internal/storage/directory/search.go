@@ -56,6 +56,7 @@ func (d *Directory) Follow(now peer.Time) {
 			}
 		}
 	}
+	d.noteLost(now, d.Overlay.Keepers())
 	d.view = slices.Clone(view)
 }
 
