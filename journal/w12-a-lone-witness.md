@@ -16,8 +16,25 @@ The rumour names no address, or any member could aim the witnesses at a victim, 
 **Cost.** Modelled: about 700 bytes sent by each node for one keeper's restart, and at most 12 KB at once and then 100 bytes a second. A guest that has talked to a keeper spends up to 170 bytes a second on asking,
 and a member gives turns so that guests cost it about 300. Readers may now send the greeting, whose body has changed.
 
-**What is left.** The news of thousands of restarts at once does not fit under the limit on maintenance, and any member can crowd it out with false news.
-A witness that is no keeper, is not greeted and does not call within the six seconds is then missed, as before. That is among the README's known issues, and `TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours` shows it.
+**Where the news finds no room.** That of thousands of restarts at once does not fit under the limit on maintenance, and any member can crowd it out with false news.
+A witness that was not greeted was then missed, as before.
+
+| Option | Verdict |
+|---|---|
+| Every keeper waits longer | More time gives the news little more room, and every power cut would pay. |
+| A late proof leaves a gap | The 404s before it are still false. One late proof must leave no gap, and the list by which to count several is retired by then. |
+| A crowded witness calls every keeper that it has a stamp of | About a thousand calls to each lab, every morning (reckoned). |
+| **It calls by lot, and each old disk earns three calls more** | Chosen (`witness/sample.go`). A lone witness matters only where most of a list is old, and then the calls reach them all. After a plain restart they come to one in five seconds. |
+
+A keeper waits for those calls, for up to 40 s, while most who answer its greetings say that they have no room. A first form waited on any such answer.
+It failed `TestServiceReturnsSoonAfterEverybodyRestarts`, where some of 160 nodes are at their ceilings and the rumours spread well without them.
+
+That costs 404s and confirmed names up to 34 s more after a restart of over a hundred keepers. Puts do not wait, since a new list opens meanwhile. A crowded witness spends about 400 B/s, while its ceiling has room,
+and a waiting keeper greets once in two seconds (both reckoned). The answer to a greeting has a byte of flags.
+
+The calls are drawn by lot, so they are no proof. A witness with stamps of many keepers, of which few were restored, is likely to miss those few while the rumours are crowded out.
+That gives a false 404 only if the few are nearly all of some list, and no other member of it is in reach.
+`TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours` failed without this, and passes on 10 seeds of 10 (simulated).
 
 **Tests.** `witness_stories_test.go` in `internal/sim/storm`: a witness among 150 and 200 laptops, a guest, one that starts with the labs, and labs at new addresses. In most, gets begin as the labs start.
 

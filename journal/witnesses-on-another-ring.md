@@ -10,8 +10,10 @@ The two rings took up to 35 s to merge. From the ninth second on acknowledged bl
 **Fix.** A witness remembers the lab machines that leave its view. While they outnumber those that are left, fewer than three are left, and its ring has under 64 members,
 it calls one a second, and all once one has answered (`witness/lost.go`). Any call shows its stamps.
 
-**What is left.** It calls only their last addresses, and only under those conditions. Otherwise it still hangs on the rings' merging in time, which is among the known issues
-(`TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved`). A late proof could leave a gap, which would end the 404s from then on. That was not tried: one late proof must leave none, so keepers would have to count them together.
+**Labs that have moved.** It calls only their last addresses. With eleven labs of twelve at new ones, it took longer than six seconds to find the twelfth.
+So a keeper now waits 40 s if a lab machine that it remembers turns up at another address, and so it does while others answer that their disks have proved old. After such a restart 404s come back 34 s later.
+`TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved` failed without that, and passes on 10 seeds of 10. So do, on 8 of 8, rings of 1 to 80 laptops, of three new labs, and a lone guest (simulated).
+If no machine of either ring has a live address of the other, nothing can bring them together.
 
 **Cost.** Such a node spends one unanswered call a second, under its ceiling, for as long as the labs are away: under 1 KB/s (reckoned). No message has changed.
 

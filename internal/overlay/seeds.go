@@ -34,6 +34,9 @@ type seeds struct {
 	// joined is whether the node has met the ring of a join address. It may have found its place through others.
 	joined bool
 	named  []peer.Contact // who are on that ring, by the latest referrals
+
+	labs  []peer.Contact // the lab machines among the remembered, until each is heard
+	moved bool           // one of them was at another address
 }
 
 func newSeeds(config *Config) seeds {
@@ -42,7 +45,9 @@ func newSeeds(config *Config) seeds {
 	s.setJoin(config.Join)
 	for _, info := range config.Remembered {
 		if info.ID != config.ID && gossip.Dialable(info.Addr) && len(s.remembered) < maxRemembered {
-			s.remembered = append(s.remembered, info.Addr)
+			if s.remembered = append(s.remembered, info.Addr); info.Stable {
+				s.labs = append(s.labs, info.Contact)
+			}
 		}
 	}
 	if len(s.remembered) == 0 {
@@ -66,6 +71,16 @@ func (s *seeds) heard(from peer.Contact) {
 		s.joined, s.named = true, nil
 	}
 }
+
+// met takes a member's own word on where it is.
+func (s *seeds) met(member peer.Contact) {
+	if i := slices.IndexFunc(s.labs, func(lab peer.Contact) bool { return lab.ID == member.ID }); i >= 0 {
+		s.moved, s.labs = s.moved || s.labs[i] != member, slices.Delete(s.labs, i, i+1)
+	}
+}
+
+// Moved reports whether a lab machine that the node remembers from an earlier run has turned up at another address.
+func (o *Overlay) Moved() bool { return o.seeds.moved }
 
 // SetJoin replaces Config.Join.
 func (o *Overlay) SetJoin(join []netip.AddrPort) { o.seeds.setJoin(join) }

@@ -98,6 +98,13 @@ func (w *Witness) LastRun(id ring.ID) (run uint32, known bool) {
 // HasStamps reports whether this node is anybody's witness.
 func (w *Witness) HasStamps() bool { return len(w.recent)+len(w.older) > 0 }
 
+// Witnessed lists the peers of which it holds a stamp.
+func (w *Witness) Witnessed() []ring.ID {
+	all := slices.AppendSeq(slices.Collect(maps.Keys(w.recent)), maps.Keys(w.older))
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
 // SawBeyond reports whether another run of a peer had got further than where this one began.
 func (w *Witness) SawBeyond(id ring.ID, began Mark) bool {
 	return slices.ContainsFunc(w.of(id).but(began.Run), func(stamp []byte) bool { return MarkOf(stamp).After(began) })

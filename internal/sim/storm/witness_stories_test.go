@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
@@ -134,16 +133,19 @@ func TestAWitnessInReachIsHeardBeforeAnyAnswer(t *testing.T) {
 }
 
 func TestWitnessesOnARingOfTheirOwnAreHeardInTime(t *testing.T) {
-	restoreBesideARingOfWitnesses(t, 6, 0)
+	restoreBesideARingOfWitnesses(t, 6, 0, 5, whole.Spec{Reader: true})
 }
 
 func TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved(t *testing.T) {
-	known.Issue(t, "does not exist")
-	restoreBesideARingOfWitnesses(t, 12, 11)
+	restoreBesideARingOfWitnesses(t, 12, 11, 5, whole.Spec{Reader: true})
+}
+
+func TestAGuestThatKnowsOneLiveAddressIsHeardByLabsThatHaveMoved(t *testing.T) {
+	restoreBesideARingOfWitnesses(t, 12, 11, 1, whole.Spec{Reader: true, Guest: true})
 }
 
 // The witnesses came after the image was made. Their join addresses, and most others that they remember, are of laptops that have left.
-func restoreBesideARingOfWitnesses(t *testing.T, count, moved int) {
+func restoreBesideARingOfWitnesses(t *testing.T, count, moved, others int, spec whole.Spec) {
 	t.Parallel()
 	for seed := range uint64(max(4, moved, *seeds)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -153,8 +155,8 @@ func restoreBesideARingOfWitnesses(t *testing.T, count, moved int) {
 			s.Run(30 * time.Second)
 			rollBack := snapshot(labs)
 			var witnesses []*whole.Machine
-			for range 5 {
-				witnesses = append(witnesses, s.Add(whole.Spec{Reader: true}, leaving[:3]...))
+			for range others {
+				witnesses = append(witnesses, s.Add(spec, leaving[:3]...))
 			}
 			each(witnesses, start)
 			s.Run(15 * time.Second)
@@ -200,9 +202,8 @@ func TestRunsOnAnEmptyDiskTakeNoProofFromAWitness(t *testing.T) {
 
 // When thousands of keepers restart at once, nodes have no room to pass on the news of each.
 func TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours(t *testing.T) {
-	known.Issue(t, "does not exist")
 	t.Parallel()
-	for seed := range uint64(3) {
+	for seed := range uint64(max(3, *seeds)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Campuses: 3})
 			labs := s.enrol(6, whole.Spec{AlwaysOn: true})

@@ -52,6 +52,7 @@ type Overlay interface {
 	Self() peer.Info
 	Ready() bool
 	Guest() bool
+	Moved() bool
 	SetRole(now peer.Time, role peer.Role)
 	Keepers() peer.Keepers
 	KeepersVersion() uint64

@@ -62,14 +62,22 @@ func (m *greeting) Read(r *wire.Reader) { r.Flags(&m.reply, &m.withNews); m.news
 // Hello is a greeting that only draws a reply.
 var Hello rpc.Message = greeting{reply: true}
 
-// answer is the reply to a greeting. It is empty unless that asked for the news.
+// answer is the reply to a greeting. It has news only if that asked for it.
 type answer struct {
-	pause time.Duration // before the next such call
-	news  news
+	crowded bool          // its sender has lately had no room for rumours
+	old     bool          // it has just found its own disk to be an old copy
+	pause   time.Duration // before the next call for news
+	news    news
 }
 
-func (m answer) Write(w *wire.Writer) { w.Uvarint(uint64(m.pause / ageUnit)); m.news.Write(w) }
+func (m answer) Write(w *wire.Writer) {
+	w.Flags(m.crowded, m.old)
+	w.Uvarint(uint64(m.pause / ageUnit))
+	m.news.Write(w)
+}
+
 func (m *answer) Read(r *wire.Reader) {
+	r.Flags(&m.crowded, &m.old)
 	m.pause = time.Duration(uint16(r.Uvarint())) * ageUnit
 	m.news.Read(r)
 }
@@ -77,9 +85,20 @@ func (m *answer) Read(r *wire.Reader) {
 // rumours is the restarts that a node has lately heard of.
 type rumours struct {
 	*env.Env
-	list    []rumour
-	telling bool
+	list         []rumour
+	telling      bool
+	crowdedUntil peer.Time
 }
+
+// crowded reports whether some news may lately have found no room.
+func (rs *rumours) crowded(now peer.Time) bool {
+	if !rs.Budget.Allows(now, budget.Restarts) {
+		rs.noteCrowd(now)
+	}
+	return now < rs.crowdedUntil
+}
+
+func (rs *rumours) noteCrowd(now peer.Time) { rs.crowdedUntil = now + newsLife }
 
 type rumour struct {
 	restart
@@ -127,7 +146,11 @@ func (rs *rumours) tell(now peer.Time) {
 	rs.expire(now)
 	slices.SortStableFunc(rs.list, func(a, b rumour) int { return cmp.Compare(a.told, b.told) })
 	to, ok := rs.Overlay.RandomMember()
-	if rs.telling = ok && len(rs.list) > 0 && rs.list[0].told < tellings && rs.affordable(now); !rs.telling {
+	untold := ok && len(rs.list) > 0 && rs.list[0].told < tellings
+	if rs.telling = untold && rs.affordable(now); !rs.telling {
+		if untold {
+			rs.noteCrowd(now)
+		}
 		return
 	}
 	var m greeting

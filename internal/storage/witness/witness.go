@@ -5,6 +5,9 @@
 //  2. That news spreads as a rumour (news.go). Whoever may have been passed over asks for it.
 //  3. A node that holds a stamp from beyond that point greets the keeper, until it is heard. After a plain restart nobody does.
 //  4. A node on a small ring that has lost its lab machines calls them without waiting for news (lost.go).
+//  5. Where the news finds no room, witnesses call keepers by lot (sample.go).
+//
+// The last two are slow, so the keeper waits longer on any sign that it depends on them.
 package witness
 
 import (
@@ -20,6 +23,7 @@ import (
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
 )
 
 const (
@@ -28,6 +32,8 @@ const (
 	// hearing is how long a keeper goes on from its first answer. A node that has just started, or has been alone,
 	// is deaf for two seconds. The rumour takes as long to reach a thousand, and a witness may have to look the keeper up.
 	hearing = 3 * budget.Call
+	// longestHearing is half of the 40 rounds in which 404s are promised back, and longer than a sweep of the overlay's knocks.
+	longestHearing = 4 * budget.Settle
 	// A witness waits up to pausePerNode for each member before it calls, so that a crowd does not come at once.
 	pausePerNode, longestPause = 2 * time.Millisecond, time.Second
 	// A node asks for the news once in askEvery while it may be passed over. Those who ask are given turns, so that
@@ -41,12 +47,15 @@ type Service struct {
 	index     *keyindex.Index
 	directory *directory.Directory
 
-	greeting bool
-	answered bool          // some member has answered a greeting
-	heardFor time.Duration // since then, in beats: a pause does not count
+	greeting         bool
+	answers, crowded int           // to its greetings, and those of them whose senders had no room for the news
+	heardFor         time.Duration // since the first, in beats: a pause does not count
+	quietFor         time.Duration // the same, since the last sign that witnesses may be late
+	oldAt            peer.Time     // when it found its disk to be old, or zero
 
 	rumours         rumours
 	lost            lost
+	sample          sample
 	calling         map[ring.ID]bool
 	view            []peer.Info
 	askAt, askUntil peer.Time
@@ -78,8 +87,12 @@ func (s *Service) Beat(now peer.Time) {
 		s.greeting = true
 		s.beginGreeting(now)
 	}
+	if s.oldAt == 0 && s.index.FoundOld() {
+		s.oldAt = now
+	}
 	s.askForNews(now)
 	s.seekLost(now)
+	s.sampleIfCrowded(now)
 }
 
 func (s *Service) isHeir() bool {
@@ -92,14 +105,20 @@ func (s *Service) beginGreeting(now peer.Time) {
 	s.greetSome(now, greeted)
 	var next func(peer.Time)
 	next = func(now peer.Time) {
-		if s.answered {
-			s.heardFor += budget.Beat
+		if s.answers > 0 {
+			s.heardFor, s.quietFor = s.heardFor+budget.Beat, s.quietFor+budget.Beat
 		}
-		if s.heardFor >= hearing {
+		// A rumour spreads well while half pass it on. Where labs have moved, a witness on another ring knocks at the wrong doors.
+		if 2*s.crowded > s.answers || s.Overlay.Moved() {
+			s.quietFor = 0
+		}
+		if s.quietFor >= hearing || s.heardFor >= longestHearing {
 			s.index.Inherit()
 			return
 		}
-		s.greetSome(now, 1)
+		if s.heardFor < hearing || s.heardFor%budget.Call == 0 && s.isHeir() && s.Ceiling.Fits(now, upkeep.Holders, budget.LookupBytes) {
+			s.greetSome(now, 1)
+		}
 		s.Alarms.Set(now+budget.Beat, next)
 	}
 	s.Alarms.Set(now+budget.Beat, next)
@@ -112,8 +131,20 @@ func (s *Service) greetSome(now peer.Time, count int) {
 	for range count {
 		if to, ok := s.Overlay.RandomMember(); ok && !asked[to.Contact] {
 			asked[to.Contact] = true
-			rpc.Call(s.Calls, now, to.Contact, rpc.Greet, hello, func(_ peer.Time, _ answer, reply rpc.Reply) { s.answered = s.answered || reply.OK })
+			rpc.Call(s.Calls, now, to.Contact, rpc.Greet, hello, s.noteAnswer)
 		}
+	}
+}
+
+func (s *Service) noteAnswer(_ peer.Time, m answer, reply rpc.Reply) {
+	if !reply.OK {
+		return
+	}
+	if s.answers++; m.crowded {
+		s.crowded++
+	}
+	if m.old { // others may have been restored with it
+		s.quietFor = 0
 	}
 }
 
@@ -139,19 +170,22 @@ func (s *Service) askForNews(now peer.Time) {
 		s.askAt = now + askEvery
 		rpc.Call(s.Calls, now, to.Contact, rpc.Greet, greeting{reply: true, withNews: true}, func(now peer.Time, m answer, _ rpc.Reply) {
 			s.askAt = max(s.askAt, now+min(m.pause, longestTurn))
-			s.hear(now, m.news)
+			if s.hear(now, m.news); m.crowded || len(m.news) == maxTold {
+				s.rumours.noteCrowd(now)
+			}
 		})
 	}
 }
 
 func (s *Service) serve(now peer.Time, _ peer.Identity, m greeting, respond rpc.Respond) {
 	s.hear(now, m.news)
-	switch {
-	case m.reply && m.withNews:
+	reply := answer{crowded: s.rumours.crowded(now), old: s.index.FoundOld() && (s.oldAt == 0 || now-s.oldAt < longestHearing)}
+	if m.reply && m.withNews {
 		s.lastTurn = min(max(s.lastTurn, now)+askGap, now+longestTurn)
-		respond(now, answer{s.lastTurn - now, s.rumours.latest(now)})
-	case m.reply:
-		respond(now, answer{})
+		reply.pause, reply.news = s.lastTurn-now, s.rumours.latest(now)
+	}
+	if m.reply {
+		respond(now, reply)
 	}
 }
 
@@ -177,32 +211,40 @@ func (s *Service) testify(now peer.Time, r restart, until peer.Time, search bool
 		delete(s.calling, r.ID)
 		return
 	}
-	again := func(now peer.Time) {
-		s.Alarms.Set(now+budget.Beat, func(now peer.Time) { s.testify(now, r, until, !search) })
-	}
-	call := func(now peer.Time, to peer.Contact) {
-		before, _ := s.Calls.LastRun(r.ID)
-		rpc.Call(s.Calls, now, to, rpc.Greet, Hello, func(now peer.Time, _ answer, reply rpc.Reply) {
-			if !reply.OK {
-				again(now)
-				return
+	before, _ := s.Calls.LastRun(r.ID)
+	s.call(now, r.ID, search, func(now peer.Time, answered bool) {
+		if !answered {
+			s.Alarms.Set(now+budget.Beat, func(now peer.Time) { s.testify(now, r, until, !search) })
+			return
+		}
+		delete(s.calling, r.ID)
+		if run, _ := s.Calls.LastRun(r.ID); run != before { // it was no false alarm
+			s.Budget.Charge(now, r.ID, budget.Alarms, -1)
+		}
+	})
+}
+
+// call shows a keeper this node's stamps of it. It takes the view's address, unless it is told to search.
+func (s *Service) call(now peer.Time, id ring.ID, search bool, done func(now peer.Time, answered bool)) {
+	greet := func(now peer.Time, to peer.Contact) {
+		before, _ := s.Calls.LastRun(id)
+		rpc.Call(s.Calls, now, to, rpc.Greet, Hello, func(now peer.Time, m answer, reply rpc.Reply) {
+			if run, _ := s.Calls.LastRun(id); reply.OK && m.old && run != before {
+				s.foundOld(now)
 			}
-			delete(s.calling, r.ID)
-			if run, _ := s.Calls.LastRun(r.ID); run != before { // it was no false alarm
-				s.Budget.Charge(now, r.ID, budget.Alarms, -1)
-			}
+			done(now, reply.OK)
 		})
 	}
-	if keeper, inView := s.directory.InView(r.ID); inView && !search {
-		call(now, keeper.Contact)
+	if keeper, inView := s.directory.InView(id); inView && !search {
+		greet(now, keeper.Contact)
 		return
 	}
 	s.Calls.CountAsReconfiguration(now, budget.LookupBytes)
-	s.Overlay.Search(now, r.ID, func(now peer.Time, found peer.Found) {
-		if found.OK && found.Owner.ID == r.ID {
-			call(now, found.Owner.Contact)
+	s.Overlay.Search(now, id, func(now peer.Time, found peer.Found) {
+		if found.OK && found.Owner.ID == id {
+			greet(now, found.Owner.Contact)
 		} else {
-			again(now)
+			done(now, false)
 		}
 	})
 }
