@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -38,18 +37,27 @@ type Mark struct {
 	Run        uint32 // new at each start
 	Synced     uint64
 	Generation uint64 // raised when the disk is found to be old
+	// Life is when the last run that wrote to the disk began, by its clock, but always later than the run before.
+	// It tells apart two lives that went on from one image, of which the older may have the longer log.
+	Life uint32
 }
 
-// After reports whether m is further on than another mark of the same disk.
+// After reports whether m has something that another mark of the same disk lacks. Across a fork each may be after the other.
 func (m Mark) After(other Mark) bool {
-	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Synced, other.Synced)) > 0
+	if m.Generation != other.Generation {
+		return m.Generation > other.Generation
+	}
+	return m.Synced > other.Synced || m.Life > other.Life
 }
 
 // Text is what a stamp seals.
 func (m Mark) Text() (w wire.Writer) {
 	w.U32(m.Run)
-	if w.Uvarint(m.Synced); m.Generation != 0 {
+	if w.Uvarint(m.Synced); m.Generation != 0 || m.Life != 0 {
 		w.Uvarint(m.Generation)
+	}
+	if m.Life != 0 {
+		w.U32(m.Life)
 	}
 	return w
 }
@@ -60,6 +68,9 @@ func ReadMark(text []byte) Mark {
 	m := Mark{Run: r.U32(), Synced: r.Uvarint()}
 	if r.More() {
 		m.Generation = r.Uvarint()
+	}
+	if r.More() {
+		m.Life = r.U32()
 	}
 	return m
 }
@@ -73,7 +84,7 @@ const (
 	// SealSize makes a forged stamp one chance in 2^48.
 	SealSize = 6
 
-	minStamp, maxStamp = 5 + SealSize, 24
+	minStamp, maxStamp = 5 + SealSize, 28
 	// maxHeld runs are a disk that was lost, two that stood in for it, and the present one. Each has a bit in a reply.
 	maxHeld = 4
 	// maxWitnessed peers fill the recent stamps, which then become the older ones.

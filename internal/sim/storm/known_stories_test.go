@@ -107,3 +107,22 @@ func TestNothingIsDeniedOnceTheCutBetweenTwoLiveSidesHasHealed(t *testing.T) {
 		})
 	}
 }
+
+// Storm 3000553. The only witness is cut off when the old disks start. It is back for a later restart, when the logs have outgrown its stamps.
+func TestALaterRestartMakesNoRollbackWitnessed(t *testing.T) {
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		labs := s.Machines[:6:6]
+		witness := s.enrol(1, whole.Spec{Guest: true})
+		s.Run(5 * time.Second)
+		rollBack := snapshot(labs)
+		blobs := s.mustPut(witness, 5)
+		s.Run(15 * time.Second)
+		s.isolate(witness, time.Hour)
+		each(labs, kill, rollBack, start)
+		s.Run(20 * time.Second)
+		s.mustPut(labs, 50)
+		s.end(s.undo[0])
+		each(labs, kill, start)
+		s.keepAsking(labs, blobs, 30*time.Second)
+	})
+}

@@ -223,3 +223,24 @@ func TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours(t *testing.T) {
 		})
 	}
 }
+
+// The operator restores too old an image, which nobody can tell, and then a newer one. That has the longer log,
+// but lacks what a laptop has put in between.
+func TestARollbackToALongerLogIsWitnessedToo(t *testing.T) {
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		labs := s.Machines[:6:6]
+		tooOld := snapshot(labs)
+		s.mustPut(labs, 300)
+		each(labs, kill, start)
+		s.Run(20 * time.Second)
+		newer := snapshot(labs)
+		each(labs, kill, tooOld, start)
+		s.Run(20 * time.Second)
+		witness := s.enrol(1, whole.Spec{Guest: true})
+		s.Run(5 * time.Second)
+		blobs := s.mustPut(witness, 5)
+		s.Run(15 * time.Second)
+		each(labs, kill, newer, start)
+		s.denyNothing(t, labs, blobs)
+	})
+}

@@ -92,7 +92,9 @@ func callNumber(frame []byte) uint32 { return binary.BigEndian.Uint32(frame[1:])
 // keyIn returns the bytes of a question from its key on.
 func keyIn(frame []byte) []byte {
 	r := wire.NewReader(frame[frameHeader:])
-	r.Bytes() // two stamps
-	r.Bytes()
+	r.Bytes()               // the sender's stamp
+	for range r.U8() % 16 { // and those that it holds of the receiver
+		r.Bytes()
+	}
 	return frame[len(frame)-len(r.Rest()):]
 }

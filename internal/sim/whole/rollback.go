@@ -35,6 +35,7 @@ type rollback struct {
 
 // A start is the moment at which an old disk ran again, and who was in reach of it.
 type start struct {
+	by      *Process
 	at      time.Duration
 	inReach []*Machine
 }
@@ -71,13 +72,17 @@ func (m *Machine) noteClone(other *Machine) {
 }
 
 // noteStart watches who is in reach of an old disk that starts. Nobody can be asked in no time, so they must stay
-// in reach for a few seconds. A guest can be, since it calls by itself.
+// in reach for a few seconds. A guest can be, since it calls by itself. A second start counts only if the first was
+// cut short: after that the disk is no longer the old one, but has a life of its own.
 func (p *Process) noteStart() {
 	const greeting, gap = 5 * time.Second, 100 * time.Millisecond
 	m, w := p.m, p.m.w
-	s := &start{at: w.now}
+	s := &start{by: p, at: w.now}
+	lived := func(s *start) bool {
+		return s.by != nil && s.by.Storage.Index.Inheriting() && s.by.ranFor(s.at) >= greeting
+	}
 	for _, r := range w.rollbacks {
-		if r.oldDiskIn == m {
+		if r.oldDiskIn == m && !slices.ContainsFunc(r.starts, lived) {
 			r.starts, s.inReach = append(r.starts, s), slices.Clone(w.Machines)
 		}
 	}

@@ -22,13 +22,14 @@ type identity struct {
 	// Resets counts the times that this run has become another member.
 	Resets int
 
-	secret       [16]byte // seals this disk's stamps
-	generation   uint64   // zero, or a clock's reading when the disk was last found to be old or damaged
-	renewed      bool     // that was in this run
-	incarnations []uint32 // of this run
-	startedAt    uint64   // the length of the log when this run began
-	stamp        []byte
-	stampedAt    uint64
+	secret         [16]byte // seals this disk's stamps
+	generation     uint64   // zero, or a clock's reading when the disk was last found to be old or damaged
+	renewed        bool     // that was in this run
+	life, lastLife uint32   // see rpc.Mark: this run's, and the disk's when it began
+	incarnations   []uint32 // of this run
+	startedAt      uint64   // the length of the log when this run began
+	stamp          []byte
+	stampedAt      uint64
 }
 
 func (i *identity) entry() wire.Writer {
@@ -36,6 +37,7 @@ func (i *identity) entry() wire.Writer {
 	w.U32(i.Member.Disk)
 	w.Raw(i.secret[:])
 	w.Uvarint(i.generation)
+	w.U32(i.life)
 	return w
 }
 
@@ -44,6 +46,9 @@ func (i *identity) read(r *wire.Reader) {
 	if r.Fill(i.secret[:]); r.More() {
 		i.generation = r.Uvarint()
 	}
+	if r.More() {
+		i.life = r.U32()
+	}
 }
 
 // Open ends the restoring and begins a new incarnation.
@@ -51,6 +56,9 @@ func (i *identity) read(r *wire.Reader) {
 func (x *Index) Open(now peer.Time, founder bool) {
 	x.Member.ID, x.Member.Campus = x.env.Self.ID, x.env.Self.Campus
 	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
+	if x.lastLife = x.life; x.Restarted() {
+		x.life, x.log.Preface = max(x.life+1, uint32(max(0, x.env.Wall(now).Unix()))), x.entry
+	}
 	x.reincarnate()
 	x.Digest(ring.Whole, keyset.KeysAlone) // the first digests take a second on a full machine, and nobody waits yet
 	x.Digest(ring.Whole, keyset.WithValues)
@@ -112,7 +120,11 @@ func (x *Index) Stamp() []byte {
 }
 
 func (i *identity) mark(synced uint64) rpc.Mark {
-	return rpc.Mark{Run: i.Member.Incarnation, Synced: synced, Generation: i.generation}
+	m := rpc.Mark{Run: i.Member.Incarnation, Synced: synced, Generation: i.generation, Life: i.lastLife}
+	if synced > i.startedAt {
+		m.Life = i.life
+	}
+	return m
 }
 
 // Began is where the log was when this run began. A stamp of another run from beyond that is proof of an old disk.

@@ -74,6 +74,8 @@ type Log struct {
 	keepers []Keeper
 	// Damaged says that Restore may have missed synced records.
 	Damaged bool
+	// Preface, if set, is a record that goes ahead of the next one. So a run that learns nothing writes nothing.
+	Preface func() wire.Writer
 
 	appended, synced uint64 // records, since the disk was new
 	bytes, rewritten int
@@ -107,6 +109,10 @@ func (l *Log) Restore(record []byte) {
 
 // Append adds a record, which the caller does not use again.
 func (l *Log) Append(record wire.Writer) {
+	if preface := l.Preface; preface != nil {
+		l.Preface = nil
+		l.Append(preface())
+	}
 	l.appended++
 	l.bytes += len(record)
 	l.journal.Append(record)
