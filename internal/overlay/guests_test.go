@@ -55,7 +55,10 @@ func TestANodeChangesStandingWithItsNetwork(t *testing.T) {
 	w.within(10*time.Second, "the ring closes over it", w.ringRight)
 	w.lookUpFromEverywhere()
 	move(nil)
-	w.within(25*time.Second, "it is a member again", w.ringRight)
+	w.within(25*time.Second, "it is a member again, and the next has stopped answering for its keys", func() bool {
+		next := w.Running()[8].Overlay.Status()
+		return w.ringRight() && lists(n.ID, next.Predecessors[:1])
+	})
 	w.lookUpFromEverywhere()
 }
 

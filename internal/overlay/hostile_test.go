@@ -56,7 +56,7 @@ func TestALiarNeitherFillsViewsNorEvicts(t *testing.T) {
 		}
 	}
 	mostInvented := 0
-	w.throughout(20*time.Second, "the ring and the keepers are right", func() bool {
+	unharmed := func() bool {
 		lie()
 		invented := 0
 		for _, sample := range victim.Overlay.Status().Samples {
@@ -66,7 +66,11 @@ func TestALiarNeitherFillsViewsNorEvicts(t *testing.T) {
 		}
 		mostInvented = max(mostInvented, invented)
 		return w.right()
-	})
+	}
+	// The liar's share may at first be full of true samples, which it gave as the fleet grew.
+	for i := 0; i < 10 && mostInvented == 0; i++ {
+		w.throughout(20*time.Second, "the ring and the keepers are right", unharmed)
+	}
 	// The liar has a share of six, and honest peers may hand back some that they got from the victim.
 	if mostInvented == 0 || mostInvented > 12 {
 		t.Errorf("up to %d of the victim's 24 samples were invented", mostInvented)

@@ -37,11 +37,20 @@ func grown(t *testing.T, nodes int, keeperShare, guestShare float64) world {
 	return newWorld(t, keeperShare, guestShare).grow(nodes)
 }
 
+// grow has the keepers come first. Else the first of them gets a line of followers, whose turns can be half a minute off.
 func (w world) grow(nodes int) world {
 	w.Start(w.NewMember(), nil, nil)
+	var keepers, others []*fleet.Node
 	for range nodes - 1 {
+		if n := w.NewNode(); n.Role.Keeper && n.Dialable() {
+			keepers = append(keepers, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	for _, n := range append(keepers, others...) {
 		w.Run(beat)
-		w.join(w.NewNode())
+		w.join(n)
 	}
 	w.within(15*time.Second, "the fleet is right", w.right)
 	return w
