@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"slices"
+
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/upkeep"
@@ -13,8 +15,9 @@ const (
 	// sweepRounds is how long a node takes to knock on all its doors, since it may be the only one
 	// that knows the right one. The promised 40 rounds allow for two sweeps, in case a knock is lost, and a merge.
 	sweepRounds = 16
-	// A ring of more than sweepers shares the work of that many, since its nodes have lost much the same campuses.
-	sweepers = 128
+	// While bytes are short, a ring of more than sweepers shares the work of that many, since its nodes have lost much the same campuses.
+	// So it does for mergeRounds after a stranger has answered, or a heal would have them all meet all that they had lost.
+	sweepers, mergeRounds = 128, 8
 )
 
 func (o *Overlay) knock(now peer.Time) {
@@ -30,13 +33,23 @@ func (o *Overlay) knock(now peer.Time) {
 	if !o.seeds.joined {
 		atJoin = max(atJoin, o.shareOfSweep(min(len(o.seeds.join), sweepRounds)))
 	}
-	doors := int(float64(len(o.reservoir.Peers())) * min(1, sweepers/o.Population()))
+	doors := len(o.reservoir.Peers())
+	if o.round < o.merging || !o.port.Affords(now, upkeep.Absence) {
+		doors = int(float64(doors) * min(1, sweepers/o.Population()))
+	}
 	if doors > sweepRounds/knockPace && o.port.Affords(now, upkeep.Holders) {
 		atSilent = max(atSilent, o.shareOfSweep(doors))
 	}
 	for range atJoin {
 		o.seeds.turn++
-		o.samples.Knock(now, o.seeds.join[o.seeds.turn%len(o.seeds.join)])
+		o.samples.Knock(now, o.seeds.join[o.seeds.turn%len(o.seeds.join)], o.seeds.doors()...)
+	}
+	if untried := o.seeds.untried; o.seeds.joined && o.port.Affords(now, upkeep.Holders) {
+		for range o.shareOfSweep(min(len(untried), sweepRounds)) {
+			next := untried[0]
+			untried = append(slices.Delete(untried, 0, 1), next)
+			o.samples.Knock(now, next, o.seeds.doors()...)
+		}
 	}
 	for range atSilent {
 		if silent, ok := o.reservoir.Next(); ok && o.isNeighbour(silent) {
@@ -59,6 +72,7 @@ func (o *Overlay) isNeighbour(p peer.Info) bool {
 func (o *Overlay) greet(now peer.Time, m *gossip.Message) {
 	if o.samples.Knocked(m) && !o.Guest() && !o.table.Ring.Arc().Contains(m.From.ID) {
 		o.table.Ring.Introduce(now, m.ReplyTo)
+		o.merging = o.round + mergeRounds
 	}
 }
 

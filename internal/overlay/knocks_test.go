@@ -83,3 +83,50 @@ func TestReferralsFromAnotherMemberDoNotEndTheKnocksAtAJoinAddress(t *testing.T)
 	w.Blocked = nil
 	w.within(40*w.Round, "there is one ring", w.ringRight)
 }
+
+// Twelve founders have each stayed alone. One node of the ring was given the address of each, beside one that answered first.
+func TestAJoinAddressIsTriedThoughAnotherHasAnswered(t *testing.T) {
+	w := grown(t, 60, 0.2, 0)
+	w.split()
+	for _, member := range w.Members()[:12] {
+		founder := w.separate(1, nil, nil)
+		w.Start(w.NewMember(), []netip.AddrPort{member.Host.Addr(), founder.Host.Addr()}, nil)
+	}
+	w.Run(30 * time.Second)
+	w.Blocked = nil
+	w.within(40*w.Round, "there is one ring", w.ringRight)
+}
+
+// All have the founder's address, and a few have a second.
+func TestARareJoinAddressIsTriedBesideACommonOne(t *testing.T) {
+	w := grown(t, 2, 1, 0)
+	common := w.Members()[0].Host.Addr()
+	w.split()
+	for i := range 120 {
+		join := []netip.AddrPort{common}
+		if i >= 110 {
+			join = append(join, w.separate(1, nil, nil).Host.Addr())
+		}
+		w.Start(w.NewMember(), join, nil)
+		w.Run(beat)
+	}
+	w.Run(30 * time.Second)
+	w.Blocked = nil
+	w.within(40*w.Round, "there is one ring", w.ringRight)
+}
+
+// Eight nodes of a ring of hundreds each remember one founder that has stayed alone, and 63 laptops that have left.
+func TestOneRememberedPeerIsEnoughOnALargeRing(t *testing.T) {
+	w := grown(t, 400, 0.2, 0)
+	w.split()
+	for _, member := range w.Members()[:8] {
+		remembered := []peer.Info{w.separate(1, nil, nil).Info()}
+		for len(remembered) < 64 {
+			remembered = append(remembered, w.NewMember().Info())
+		}
+		w.Start(w.NewMember(), []netip.AddrPort{member.Host.Addr()}, remembered)
+	}
+	w.Run(10 * time.Second)
+	w.Blocked = nil
+	w.within(40*w.Round, "there is one ring", w.ringRight)
+}

@@ -57,6 +57,7 @@ type Overlay struct {
 	roundAt   peer.Time
 	seekAt    peer.Time // when a node that knows nobody next looks
 	now       peer.Time // of the latest call
+	merging   uint64    // the round until which an answered knock may be at work
 	routable  bool
 	readyBy   peer.Time
 	ready     bool
@@ -115,7 +116,9 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		o.clones.Receive(now, &m)
 	case gossip.Shuffle, gossip.ShuffleReply:
 		o.greet(now, &m)
-		o.samples.Receive(now, &m)
+		if o.samples.Receive(now, &m); m.Kind == gossip.ShuffleReply {
+			o.seeds.takeAssignment(&m)
+		}
 	case gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply:
 		if o.keepers.Receive(now, &m); !o.ready {
 			o.findKeepers(now)

@@ -34,6 +34,9 @@ type seeds struct {
 	// joined is whether the node has met the ring of a join address. It may have found its place through others.
 	joined bool
 	named  []peer.Contact // who are on that ring, by the latest referrals
+	namer  netip.AddrPort // the address that gave them
+	// untried is the join addresses whose rings it has yet to meet, but for those that are left to others (sampling/doors.go).
+	untried []netip.AddrPort
 
 	labs  []peer.Contact // the lab machines among the remembered, until each is heard
 	moved bool           // one of them was at another address
@@ -62,13 +65,35 @@ func newSeeds(config *Config) seeds {
 // setJoin leaves this node out, since every lab machine may be given the same list.
 func (s *seeds) setJoin(join []netip.AddrPort) {
 	join = slices.DeleteFunc(slices.Clone(join), func(addr netip.AddrPort) bool { return slices.Contains(s.own, addr) })
-	s.join, s.joined = join, s.joined && slices.Equal(join, s.join)
+	if !slices.Equal(join, s.join) {
+		s.join, s.joined, s.untried = join, false, slices.Clone(join)
+	}
 }
 
 // heard takes note of a member that goes into the node's views.
 func (s *seeds) heard(from peer.Contact) {
-	if !s.joined && (slices.Contains(s.join, from.Addr) || slices.Contains(s.named, from)) {
-		s.joined, s.named = true, nil
+	door := from.Addr
+	if slices.Contains(s.named, from) {
+		door, s.named = s.namer, nil
+	}
+	if slices.Contains(s.join, door) {
+		s.joined = true
+		s.untried = slices.DeleteFunc(s.untried, func(addr netip.AddrPort) bool { return addr == door || addr == from.Addr })
+	}
+}
+
+// doors is what to name to a join address.
+func (s *seeds) doors() []netip.AddrPort {
+	if len(s.join) > 1 && len(s.untried) > 0 {
+		return s.join
+	}
+	return nil
+}
+
+// takeAssignment is given the reply to a shuffle, once its samples have been read.
+func (s *seeds) takeAssignment(m *gossip.Message) {
+	if own, told := sampling.Assigned(m, s.join); told && slices.Contains(s.join, m.ReplyTo.Addr) {
+		s.untried = slices.DeleteFunc(s.untried, func(addr netip.AddrPort) bool { return !slices.Contains(own, addr) })
 	}
 }
 
@@ -122,7 +147,7 @@ func (o *Overlay) nextSeed() (peer.Contact, bool) {
 	seed, ok := o.seeds.next()
 	if ok && seed.ID == 0 && !o.routable && slices.Contains(o.seeds.join, seed.Addr) {
 		o.seeds.enquiring = true
-		o.samples.Enquire(o.now, seed)
+		o.samples.Enquire(o.now, seed, o.seeds.doors()...)
 		return peer.Contact{}, false
 	}
 	return seed, ok
@@ -142,7 +167,8 @@ func (o *Overlay) takeReferrals(now peer.Time, m *gossip.Message) {
 	}
 	o.seeds.referrals = append(o.seeds.referrals, m.ReplyTo)
 	if slices.Contains(o.seeds.join, m.ReplyTo.Addr) { // else it is the reply to an ordinary shuffle
-		o.seeds.named = o.seeds.referrals
+		o.seeds.named, o.seeds.namer = o.seeds.referrals, m.ReplyTo.Addr
+		o.seeds.takeAssignment(m)
 	}
 	o.seeds.turn += (3 - o.seeds.turn%3) % 3 // they are next
 	o.seekAt = now

@@ -115,12 +115,15 @@ type Message struct {
 func (m *Message) Answers() bool { return m.Kind.isReply() || m.Kind == DialDone }
 
 // AddrHash is what Header.SentTo holds. It is salted, so that no two addresses collide for long.
-func AddrHash(addr netip.AddrPort, salt uint16) uint8 {
+func AddrHash(addr netip.AddrPort, salt uint16) uint8 { return uint8(AddrPrint(addr, salt)) }
+
+// AddrPrint is the same in two bytes.
+func AddrPrint(addr netip.AddrPort, salt uint16) uint16 {
 	sum := uint64(addr.Port())<<16 | uint64(salt)
 	for _, b := range addr.Addr().As16() {
 		sum = sum*257 + uint64(b)
 	}
-	return uint8(Mix(sum))
+	return uint16(Mix(sum))
 }
 
 // Mix scatters the bits of x. It is the finaliser of SplitMix64, and no defence against an adversary.

@@ -43,6 +43,7 @@ type View struct {
 	sent     []ring.ID        // what it offered
 	knocked  []netip.AddrPort // where the latest knocks went, until they are answered
 	referred int              // newcomers since the last shuffle
+	doors    []door
 }
 
 type sample struct {
@@ -105,16 +106,19 @@ func (v *View) shuffleWithOldest(now peer.Time) {
 	v.port.Send(now, partner.Contact, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, offer) })
 }
 
-// Enquire asks a peer for samples and offers none. The caller reads the reply, with Read.
-func (v *View) Enquire(now peer.Time, to peer.Contact) {
-	v.port.Send(now, to, gossip.Shuffle, func(w *wire.Writer) { gossip.WriteDescriptors(w, now, nil) })
+// Enquire asks a peer for samples and offers none. The caller reads the reply, with Read, and with Assigned if it has named doors.
+func (v *View) Enquire(now peer.Time, to peer.Contact, doors ...netip.AddrPort) {
+	v.port.Send(now, to, gossip.Shuffle, func(w *wire.Writer) {
+		gossip.WriteDescriptors(w, now, nil)
+		writeDoors(w, doors)
+	})
 }
 
 // Knock shuffles with whoever is now at an address that has probably gone silent. If it lies beyond a cut
 // that has healed, the samples of the two sides begin to mix, and T-Man does the rest.
-func (v *View) Knock(now peer.Time, addr netip.AddrPort) {
+func (v *View) Knock(now peer.Time, addr netip.AddrPort, doors ...netip.AddrPort) {
 	v.knocked = append(v.knocked[max(0, len(v.knocked)+1-maxKnocks):], addr)
-	v.Enquire(now, peer.Contact{Addr: addr})
+	v.Enquire(now, peer.Contact{Addr: addr}, doors...)
 }
 
 // Read takes the samples out of a shuffle or its reply.
@@ -169,6 +173,7 @@ func (v *View) fillUp(now peer.Time, offer []gossip.Descriptor) []gossip.Descrip
 func (v *View) reply(now peer.Time, m *gossip.Message, offer []gossip.Descriptor) {
 	var w wire.Writer
 	gossip.WriteDescriptors(&w, now, offer)
+	v.assign(m, &w)
 	v.port.Reply(now, m, w)
 }
 
