@@ -38,13 +38,38 @@ shuffles once with a `--join` address, so a mass restart brings those more traff
 A first form also knocked at remembered peers that were neighbours again, which after a restart is most of them. With it the trial `busy-hosts` failed, at 5,008 B/s in the crowd.
 Such peers now leave the reservoir with no knock, and the trial passes. But that minute's bytes were mostly histories (B2), so the new draws may have done more for it than the saving.
 
+## A second `--join` address (fixed)
+
+Once one had answered, the others were tried only once in as many rounds as the ring has nodes. To try them all would triple what a crowd costs its three addresses.
+So a node now names its addresses to the one that answers, and the first eight who name an address are told to try it (`sampling/doors.go`).
+That costs two bytes an address in the first question, and a shuffle with each address that is rare.
+`TestAJoinAddressIsTriedThoughAnotherHasAnswered` and `TestARareJoinAddressIsTriedBesideACommonOne` show it.
+
+## One who remembers, on a large ring (fixed)
+
+A ring of 400 swept its reservoirs at a third of the pace. A node now keeps the full pace while its ceiling has room for the least urgent work, but for eight rounds after a stranger has answered.
+That is up to 620 B/s in a ring of any size (calculated). `TestOneRememberedPeerIsEnoughOnALargeRing` shows it.
+
+## Behind busy uplinks (partly fixed)
+
+The trial sizes each campus's uplink by the calm, at 4 to 12 KB/s, with a queue of 200 ms. Any burst is dropped and repeated, and from then on the uplinks are given 5 to 15 times what they carry.
+A short queue delays nothing, so few nodes took that for congestion. They evicted live neighbours after eight tries, and spent more on meeting them again. Only the first two tries carried a summary, so most answers taught nothing.
+
+A node now measures the loss, by the tries that live peers' answers take (`gossip/loss.go`). Above a third it gives a peer 40 s, hurries only with its two nearest, and always sends those a summary.
+
+| Simulated, 25 nodes | Seeds with one ring in 40 rounds | The worst uplink is given |
+|---|---|---|
+| Before | 2 of 16 | 5 to 15 times its rate |
+| Patience, but no summaries | 2 of 8 | the same |
+| **With summaries (kept)** | 12 of 16 | the same; 10 to 30 on three of the four that fail |
+| An earlier form of that, with loss counted as congestion in every layer | 7 of 8 | 3 to 9 times |
+
+The last row would also have refused 404s and held back hedges wherever datagrams are lost, so it was not kept. The cost of the fix is that under such loss a death takes 40 s to notice, where it took four.
+`TestARingHoldsWhileMostDatagramsBetweenCampusesAreLost` shows the fix, and `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` what is left.
+
 ## Still open
 
-- **A second `--join` address.** Once one has answered, the others are tried at the old pace. To try all would triple what a crowd costs its three addresses.
-  `TestAJoinAddressIsTriedThoughAnotherHasAnswered` shows it. A lone rememberer that has no room, or is on a large ring, is slow too.
+- **One who remembers, and has no room.** It knocks once in five rounds, since more would pass the limit on maintenance. `TestOneRememberedPeerIsEnoughForANodeWithNoRoom` shows it.
 - **After extreme churn.** At 400% a minute among 100 nodes, 3 seeds of 14 ended without one ring. In each, one node was alone. In two of them no live node knew its address, and it knew
   none that was live, so no protocol could have helped. The third was the case of the second address.
-- **Behind busy uplinks.** Traced on one seed of 25 nodes, and not fixed. The trial sizes each campus's uplink by the calm, at 4 to 12 KB/s. After the heal, gossip, histories and the watch on copies alone
-  are more than that, and about half of all datagrams are dropped, so wrong successors come and go. It needs upkeep that slows down on loss between campuses.
-  `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` shows it.
 - **All restart as guests.** Not reproduced: 48 variants, of 3 to 30 nodes whose firewalls were taken away, each gave one ring in time.

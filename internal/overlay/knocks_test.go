@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/engine"
 	"driftwood/internal/sim/fleet"
@@ -28,7 +29,15 @@ func (w world) separate(nodes int, join []netip.AddrPort, remembered []peer.Info
 func (w world) split() { w.Blocked = func(from, to *engine.Host) bool { return from.Side != to.Side } }
 
 // One node of each small ring remembers one of the first ring, and 63 laptops that have left.
-func TestOneRememberedPeerAmongManyDeadIsEnough(t *testing.T) {
+func TestOneRememberedPeerAmongManyDeadIsEnough(t *testing.T) { rememberOnePeer(t, 0) }
+
+func TestOneRememberedPeerIsEnoughForANodeWithNoRoom(t *testing.T) {
+	known.Issue(t, `not within 1m20s: there is one ring`)
+	rememberOnePeer(t, upkeep.Limit)
+}
+
+// That node spends so many bytes a second on other work.
+func rememberOnePeer(t *testing.T, spent int) {
 	w := grown(t, 10, 1, 0)
 	w.split()
 	for _, lab := range w.Members()[:4] {
@@ -36,7 +45,8 @@ func TestOneRememberedPeerAmongManyDeadIsEnough(t *testing.T) {
 		for len(remembered) < 64 {
 			remembered = append(remembered, w.NewMember().Info())
 		}
-		w.separate(8, nil, remembered)
+		n := w.separate(8, nil, remembered)
+		w.EachSecond = append(w.EachSecond, func() { n.Spend(w.Now(), spent) })
 	}
 	w.Run(2 * time.Minute)
 	w.Blocked = nil
@@ -129,4 +139,17 @@ func TestOneRememberedPeerIsEnoughOnALargeRing(t *testing.T) {
 	w.Run(10 * time.Second)
 	w.Blocked = nil
 	w.within(40*w.Round, "there is one ring", w.ringRight)
+}
+
+// Each campus's uplink drops most of what it is given, and for longer than a member has tries.
+func TestARingHoldsWhileMostDatagramsBetweenCampusesAreLost(t *testing.T) {
+	w := grown(t, 30, 0.5, 0)
+	lose := func(share float64) {
+		w.Blocked = func(from, to *engine.Host) bool { return from.Campus != to.Campus && w.Rand.Float64() < share }
+	}
+	lose(0.35)
+	w.Run(time.Minute)
+	lose(0.55)
+	w.Run(time.Minute)
+	w.throughout(time.Minute, "every successor is right", w.ringRight)
 }

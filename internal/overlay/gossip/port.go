@@ -36,6 +36,7 @@ type Port struct {
 	// Fingered is the finger requests that the node takes gladly. Without it the first nodes of a fleet become everybody's fingers.
 	Fingered peer.Allowance
 	Credit   Credit
+	Loss     Loss
 	Traffic  [Kinds]uint64 // IP bytes, sent plus received
 
 	// Alarm is the earliest time that a layer has asked to be woken at.

@@ -25,6 +25,8 @@ const (
 	fullTries = 2
 	// silentTries in a row are missed by one live peer in 100,000, at 1% loss.
 	silentTries = 3
+	// Under heavy loss a peer is asked for so long, or the views would lose the living, and spend yet more on meeting them again.
+	lossyPatience = 40 * time.Second
 	// populationSteps to each doubling put a population of up to 2^31 in a byte, to within 5%.
 	populationSteps = 8
 )
@@ -76,14 +78,27 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	}
 	// The waits grow, so that eight tries take nearly four seconds.
 	e.retryAt = now + v.port.Patience(e.Campus)*time.Duration(1+e.tries/3)
+	lossy := v.port.Loss.Heavy(now)
+	if lossy && v.leads(e) {
+		e.retryAt = now + v.port.Patience(e.Campus)
+	} else if lossy {
+		e.retryAt = now + v.port.Round*time.Duration(1+e.tries/3)
+	}
 	v.port.WakeAt(e.retryAt)
 	// A member in doubt is asked only for a sign of life, unless the summary would tell it of a loss.
 	brief := e.doubted && e.answered && !slices.ContainsFunc(v.members, func(m Entry) bool { return m.silent })
-	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; e.tries <= fullTries && !brief && v.admits(&v.port.Self) {
+	if e.tries, e.doubted = min(e.tries+1, math.MaxUint8-1), false; (e.tries <= fullTries && !brief || lossy && v.leads(e)) && v.admits(&v.port.Self) {
 		v.Introduce(now, e.Contact)
 	} else {
 		v.port.Send(now, e.Contact, v.Kind, nil)
 	}
+}
+
+// leads reports whether a peer is next to the node on the ring, or would be. Under heavy loss only such a one is asked in haste.
+func (v *View) leads(e *Entry) bool {
+	self := v.port.Self.ID
+	return v.Kind == gossip.Ring && (len(v.members) == 0 || self.DistanceTo(e.ID) <= self.DistanceTo(v.members[0].ID) ||
+		self.DistanceTo(e.ID) >= self.DistanceTo(v.members[len(v.members)-1].ID))
 }
 
 // Introduce sends a request, to a peer of which only the address need be known.
@@ -101,6 +116,8 @@ func (v *View) retry(now peer.Time) {
 			case e.tries == 0:
 			case now < e.retryAt:
 				v.port.WakeAt(e.retryAt)
+			case v.port.Loss.Heavy(now) && now-e.askedAt < lossyPatience && (isMember || v.leads(e)):
+				v.ask(now, e)
 			case !isMember && e.tries >= v.HearsayTries, isMember && e.tries >= v.Tries && v.port.Blames(now, e.askedAt):
 				gone = append(gone, e.Info)
 			case e.tries >= v.Tries: // nobody has answered since, so the node may be cut off

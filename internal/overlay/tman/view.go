@@ -128,6 +128,11 @@ func (v *View) wants(info *peer.Info) bool {
 // Heard takes a peer's word about itself, from any message, over all that others have said.
 func (v *View) Heard(now peer.Time, m *gossip.Message) {
 	heard := Entry{Descriptor: gossip.Descriptor{Info: m.From, Heard: now}, spent: m.Spent, lent: m.Crowded, answered: m.Kind == v.Kind+1}
+	for _, t := range [...]Table{v.members, v.hearsay} {
+		if e := t.Find(v.port.Self.ID, heard.ID); heard.answered && e != nil && e.tries > 0 && heard.Campus != v.port.Self.Campus {
+			v.port.Loss.Note(now, int(e.tries))
+		}
+	}
 	switch e := v.members.Find(v.port.Self.ID, heard.ID); {
 	case m.Standing == gossip.Untested || m.Standing == gossip.Clone:
 	case m.Standing == gossip.Guest || !v.admits(&heard.Info):
@@ -171,7 +176,9 @@ func (v *View) changed(now peer.Time) {
 func (v *View) Drop(now peer.Time, id ring.ID) {
 	self := v.port.Self.ID
 	if e := v.hearsay.Find(self, id); e != nil {
-		v.port.Credit.Charge(now, e.source)
+		if !v.port.Loss.Heavy(now) {
+			v.port.Credit.Charge(now, e.source)
+		}
 		v.hearsay.remove(self, id)
 		v.graves.Add(id, now)
 		v.hurry(now)
