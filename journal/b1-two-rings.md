@@ -42,7 +42,7 @@ Such peers now leave the reservoir with no knock, and the trial passes. But that
 
 Once one had answered, the others were tried only once in as many rounds as the ring has nodes. To try them all would triple what a crowd costs its three addresses.
 So a node now names its addresses to the one that answers, and the first eight who name an address are told to try it (`sampling/doors.go`).
-That costs two bytes an address in the first question, and a shuffle with each address that is rare.
+That costs two bytes an address in the first question, and a shuffle with each address that is rare. A first form knocked there once in 16 rounds, and failed a run in which both knocks were lost. It is now once in eight.
 `TestAJoinAddressIsTriedThoughAnotherHasAnswered` and `TestARareJoinAddressIsTriedBesideACommonOne` show it.
 
 ## One who remembers, on a large ring (fixed)

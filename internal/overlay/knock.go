@@ -45,7 +45,7 @@ func (o *Overlay) knock(now peer.Time) {
 		o.samples.Knock(now, o.seeds.join[o.seeds.turn%len(o.seeds.join)], o.seeds.doors()...)
 	}
 	if untried := o.seeds.untried; o.seeds.joined && o.port.Affords(now, upkeep.Holders) {
-		for range o.shareOfSweep(min(len(untried), sweepRounds)) {
+		for range o.shareOfSweep(min(2*len(untried), sweepRounds)) { // twice, for one knock in 25 is lost
 			next := untried[0]
 			untried = append(slices.Delete(untried, 0, 1), next)
 			o.samples.Knock(now, next, o.seeds.doors()...)
