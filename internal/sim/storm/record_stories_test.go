@@ -22,15 +22,21 @@ func knows(m *whole.Machine, b *whole.Blob) bool {
 func TestAPutTellsAFewKeepersAndTheRestHearWithoutAPull(t *testing.T) {
 	s := story(t, shape{Size: 60, Campuses: 5})
 	s.Run(2 * time.Minute)
-	b := s.NewBlob(smallBlob)
-	knowing := func() int {
-		return len(s.Select(func(m *whole.Machine) bool { return m.Process.Storage.Index.Len() > 0 }))
+	const puts = 20
+	overtaken := 0 // by the relay, as happens when a voter is far from the publisher
+	for range puts {
+		b := s.NewBlob(smallBlob)
+		knowing := func() int { return len(s.Select(func(m *whole.Machine) bool { return knows(m, b) })) }
+		atAck, list := 0, len(s.listOf(b))
+		s.Pick(member).Put(b, func(whole.Answer) { atAck = knowing() })
+		if s.Run(2 * time.Second); atAck == 0 || knowing() != list {
+			t.Errorf("of %d keepers, %d knew the key when it was acknowledged, and %d do now", list, atAck, knowing())
+		} else if atAck == list {
+			overtaken++
+		}
 	}
-	atAck := 0
-	s.Pick(member).Put(b, func(whole.Answer) { atAck = knowing() })
-	s.Run(2 * time.Second)
-	if list := len(s.listOf(b)); atAck == 0 || atAck == list || knowing() != list {
-		t.Errorf("of %d keepers, %d knew the key when it was acknowledged, and %d do now", list, atAck, knowing())
+	if t.Logf("%d were overtaken", overtaken); overtaken > puts/2 {
+		t.Errorf("all the keepers knew %d keys of %d when they were acknowledged", overtaken, puts)
 	}
 }
 
