@@ -28,6 +28,8 @@ A witness that was not greeted was then missed, as before.
 
 A keeper waits for those calls, for up to 40 s, while most who answer its greetings say that they have no room. A first form waited on any such answer.
 It failed `TestServiceReturnsSoonAfterEverybodyRestarts`, where some of 160 nodes are at their ceilings and the rumours spread well without them.
+A second form also waited where it had greeted every member. Under a power cut every 12 s its heirs then never handed off, and `TestATermOfPowerCutsStopsNoPut` ended in doubt.
+That price remains in a larger network: for those 40 s, a list of heirs may not bear the loss of a campus.
 
 That costs 404s and confirmed names up to 34 s more after a restart of over a hundred keepers. Puts do not wait, since a new list opens meanwhile. A crowded witness spends about 400 B/s, while its ceiling has room,
 and a waiting keeper greets once in two seconds (both reckoned). The answer to a greeting has a byte of flags.

@@ -48,6 +48,7 @@ type Service struct {
 	directory *directory.Directory
 
 	greeting         bool
+	greeted          map[ring.ID]bool
 	answers, crowded int           // to its greetings, and those of them whose senders had no room for the news
 	heardFor         time.Duration // since the first, in beats: a pause does not count
 	quietFor         time.Duration // the same, since the last sign that witnesses may be late
@@ -64,7 +65,7 @@ type Service struct {
 
 // New begins to serve.
 func New(e *env.Env, index *keyindex.Index, dir *directory.Directory) *Service {
-	s := &Service{Env: e, index: index, directory: dir, calling: map[ring.ID]bool{}}
+	s := &Service{Env: e, index: index, directory: dir, calling: map[ring.ID]bool{}, greeted: map[ring.ID]bool{}}
 	s.rumours.Env = e
 	rpc.Handle(e.Calls, rpc.Greet, s.serve)
 	return s
@@ -108,8 +109,9 @@ func (s *Service) beginGreeting(now peer.Time) {
 		if s.answers > 0 {
 			s.heardFor, s.quietFor = s.heardFor+budget.Beat, s.quietFor+budget.Beat
 		}
-		// A rumour spreads well while half pass it on. Where labs have moved, a witness on another ring knocks at the wrong doors.
-		if 2*s.crowded > s.answers || s.Overlay.Moved() {
+		// A rumour spreads well while half pass it on, and is not needed where all have been greeted.
+		// Where labs have moved, a witness on another ring knocks at the wrong doors.
+		if 2*s.crowded > s.answers && float64(len(s.greeted)+1) < s.Overlay.Population() || s.Overlay.Moved() {
 			s.quietFor = 0
 		}
 		if s.quietFor >= hearing || s.heardFor >= longestHearing {
@@ -126,14 +128,24 @@ func (s *Service) beginGreeting(now peer.Time) {
 
 // greetSome draws replies, and with them whatever stamps of its former runs those members have.
 func (s *Service) greetSome(now peer.Time, count int) {
-	asked := map[peer.Contact]bool{}
 	hello := greeting{reply: true, news: news{{ID: s.Self.ID, began: s.index.Began()}}}
-	for range count {
-		if to, ok := s.Overlay.RandomMember(); ok && !asked[to.Contact] {
-			asked[to.Contact] = true
+	for i := range count {
+		if to, fresh := s.stranger(); fresh || i == 0 && to.ID != 0 {
+			s.greeted[to.ID] = true
 			rpc.Call(s.Calls, now, to.Contact, rpc.Greet, hello, s.noteAnswer)
 		}
 	}
+}
+
+// stranger picks a member that has not been greeted, if it can find one.
+func (s *Service) stranger() (to peer.Info, fresh bool) {
+	for range len(s.greeted) + 1 {
+		var ok bool
+		if to, ok = s.Overlay.RandomMember(); ok && !s.greeted[to.ID] {
+			return to, true
+		}
+	}
+	return to, false
 }
 
 func (s *Service) noteAnswer(_ peer.Time, m answer, reply rpc.Reply) {
