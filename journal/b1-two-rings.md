@@ -55,16 +55,17 @@ That is up to 620 B/s in a ring of any size (calculated). `TestOneRememberedPeer
 The trial sizes each campus's uplink by the calm, at 4 to 12 KB/s, with a queue of 200 ms. Any burst is dropped and repeated, and from then on the uplinks are given 5 to 15 times what they carry.
 A short queue delays nothing, so few nodes took that for congestion. They evicted live neighbours after eight tries, and spent more on meeting them again. Only the first two tries carried a summary, so most answers taught nothing.
 
-A node now measures the loss, by the tries that live peers' answers take (`gossip/loss.go`). Above a third it gives a peer 40 s, hurries only with its two nearest, and always sends those a summary.
+A node now measures the loss, by the tries that live peers' answers take (`gossip/loss.go`). If two in five requests need repeating it gives a peer 20 s, hurries only with its two nearest, and always sends those a summary.
 
 | Simulated, 25 nodes | Seeds with one ring in 40 rounds | The worst uplink is given |
 |---|---|---|
 | Before | 2 of 16 | 5 to 15 times its rate |
 | Patience, but no summaries | 2 of 8 | the same |
-| **With summaries (kept)** | 12 of 16 | the same; 10 to 30 on three of the four that fail |
+| **With summaries (kept)** | 12 of 16 | the same |
 | An earlier form of that, with loss counted as congestion in every layer | 7 of 8 | 3 to 9 times |
 
-The last row would also have refused 404s and held back hedges wherever datagrams are lost, so it was not kept. The cost of the fix is that under such loss a death takes 40 s to notice, where it took four.
+The last row would also have refused 404s and held back hedges wherever datagrams are lost, so it was not kept. The cost of the fix is that under such loss a death takes 20 s to notice, where it took four.
+With 40 s the trial `busy-uplinks` was late in closing the ring over a lost fifth. A first gauge counted every try, and so could take a campus's restart for loss. With it `TestRepairKeepsUpWhileEveryHolderKeepsRestarting` failed once.
 `TestARingHoldsWhileMostDatagramsBetweenCampusesAreLost` shows the fix, and `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` what is left.
 
 ## Still open

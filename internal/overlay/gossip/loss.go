@@ -7,27 +7,30 @@ import (
 )
 
 const (
-	// lossyAbove is more than a tenth of all datagrams lost explains. lossWeight follows the last few dozen requests.
-	lossyAbove, lossWeight = 0.33, 1.0 / 32
-	// mostLost of one peer's tries count, since it may have been paused, or may lie.
-	mostLost = 3
+	// lossyAbove is more than a tenth of all datagrams lost explains. lossWeight follows the last few dozen samples.
+	lossyAbove, lossWeight = 0.4, 1.0 / 16
+	// sampleGap makes only a lasting loss count. A campus that restarts answers many requests late, but all at once.
+	sampleGap = 500 * time.Millisecond
 	// lossMemory is for a node that no longer hears any other campus.
 	lossMemory = 20 * time.Second
 )
 
-// Loss is the share of requests to other campuses that were lost. Only peers that answered in the end count,
+// Loss is the share of requests to other campuses that had to be repeated. Only peers that answered in the end count,
 // so deaths and cuts do not raise it. A full uplink does, though its short queue delays nothing.
 type Loss struct {
-	share  float64
-	lostAt peer.Time
+	share          float64
+	lostAt, nextAt peer.Time
 }
 
 // Note takes the number of tries that an answer took.
 func (l *Loss) Note(now peer.Time, tries int) {
-	for range min(tries-1, mostLost) {
-		l.share, l.lostAt = l.share+lossWeight*(1-l.share), now
+	if now < l.nextAt {
+		return
 	}
-	l.share *= 1 - lossWeight
+	l.share, l.nextAt = l.share*(1-lossWeight), now+sampleGap
+	if tries > 1 {
+		l.share, l.lostAt = l.share+lossWeight, now
+	}
 }
 
 // Heavy reports whether so many are lost that silence says little, and haste only adds to the loss.

@@ -26,7 +26,7 @@ const (
 	// silentTries in a row are missed by one live peer in 100,000, at 1% loss.
 	silentTries = 3
 	// Under heavy loss a peer is asked for so long, or the views would lose the living, and spend yet more on meeting them again.
-	lossyPatience = 40 * time.Second
+	lossyPatience = 20 * time.Second
 	// populationSteps to each doubling put a population of up to 2^31 in a byte, to within 5%.
 	populationSteps = 8
 )
