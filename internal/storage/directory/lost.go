@@ -31,7 +31,9 @@ func (d *Directory) noteLost(now peer.Time, view peer.Keepers) {
 			d.lost = append(d.lost[max(0, len(d.lost)+1-maxLost):], lost{k.Contact, now})
 		}
 	}
-	d.lost = slices.DeleteFunc(d.lost, func(k lost) bool { return placement.Includes(view.List, k.ID) })
+	d.lost = slices.DeleteFunc(d.lost, func(k lost) bool {
+		return placement.Includes(view.List, k.ID) || slices.Contains(view.Drained, k.ID)
+	})
 }
 
 // Lost lists the first lab machines that would be on a partition's preference list, had they not left the view.
