@@ -16,6 +16,10 @@ They are carried from list to list, on disk, until they answer or are written of
 A campus that is gone for good should be written off, to end that. Both cannot be had: a campus that may take puts alone may be restored alone, and that looks just like its restart.
 Such a list takes ten bytes more for each keeper that is away, wherever its members are spelt out.
 
+**What stays open.** An independent check found that puts stay refused when the campus that went first returns while the second is still off, though two of three are then on
+(`TestPutsAreTakenWhenTheCampusThatClosedFirstOpensFirst`). A list that had simply kept all three would refuse them too: one campus is away, and the other has restarted and may be on old disks.
+If those who were away could stand in as the second campus, every restart would have to wait for them, or leave the gap again. The fix stays, since this ends by itself when the campus returns, and the gap never did.
+
 **The judge.** Storms now fail a restart's gap that only such a list explains. The judge works out for itself who was down when the list was made. `TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned` shows it.
 
 **Tests.** In `internal/sim/storm`: `TestSpreadKeepersGetNoGapHoweverLongACampusIsAway`, `TestLabsThatCloseCampusByCampusOpenWithNoGap` and `TestSpreadKeepersGetNoGapFromBurstsOfRestarts`, which fail without the fix.

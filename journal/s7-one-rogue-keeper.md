@@ -4,13 +4,16 @@ Found by an independent review of 7103b56. All results are simulated.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A leader made a list of real keepers that could not be retired without it. | A revoked member was waited for like a dead one. | It counts as written off, wherever it is no quorum. A leader's list that this would not end is refused: one that also needs made-up or dead members, or in which it is a quorum. |
+| A leader made a list of real keepers that could not be retired without it. | A revoked member was waited for like a dead one. | A list is retired without it, wherever it is no quorum. A leader's list that this would not end is refused: one that also needs made-up or dead members, or in which it is a quorum. |
 | Among three keepers, one forged a list of ghosts. | A read reckoned with a quorum of one of three, so no two could judge the third. Nor could any number on one campus judge the only keeper off it. | Reads reckon with two of three, as writes already took. A history counts as sound where the other keepers meet every quorum of it. |
 | After a large write-off, a keeper forged its gap, or a list of the machines that were named. | A gap was believed beside any order that named enough machines. | A node believes a gap that its orders explain in a list that it has. Any other, and any list that would bring one, needs a second keeper's word. A leader waits until its voters have the list. |
 
 Two of three is now the one rule for reads and writes, so two special cases are gone, and three keepers that lose one need no write-off. Lists of data format 3 keep a quorum of one.
 
 An honest leader is refused too, if its newcomers die before anybody else has met them. Nothing used to end that. Its deputy now stands in, and outbids the proposal (`TestALeaderThatNobodyBelievesIsOutbidByItsDeputy`).
+
+**What that fix broke.** At first a revocation also stood in for the keeper's vote on a new list. An independent check showed that a restored campus could then go on behind a cut, and the others denied its puts.
+It no longer does (`TestARevocationLetsNoSideGoOnWithoutAQuorum`). So a list that needs its rogue for every put takes a write-off as well, which leaves no gap.
 
 **Cost.** A small list may take in a newcomer some seconds later, once its members have met it. A write-off that leaves a gap can take one more round of reports. No message has changed.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -133,5 +134,16 @@ func TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned(t *testing.T) {
 			t.Errorf("the verdict is %v", s.Broken)
 		}
 		s.Broken = nil
+	})
+}
+
+// The list of the last two campuses cannot be left without both.
+func TestPutsAreTakenWhenTheCampusThatClosedFirstOpensFirst(t *testing.T) {
+	known.Issue(t, "puts were acknowledged")
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		s.closeInTurn(2, 1)
+		each(s.onCampus(2), start)
+		s.Run(serviceTime)
+		s.mustPut(s.Members(), 10)
 	})
 }

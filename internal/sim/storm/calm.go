@@ -91,7 +91,7 @@ func (s *storm) restoreService() {
 		s.Guests, s.Tight = 0, 0
 		s.newcomer()
 	}
-	if !s.SomeDiskWasRestored() || s.LastVouchWasCutShort() {
+	if !s.SomeDiskWasRestored() {
 		s.Pick(member).Process.Vouch()
 	}
 	began, complaint := s.Now(), s.awaitService()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
@@ -161,7 +162,9 @@ func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
 				s.Run(20 * time.Second)
 				forged := forge(forger.Process.Storage.Index.Member, runsOn(1), reimaged)
 				forged.Epoch = 1000
-				s.forge(forger, quorum.Found(forged))
+				if s.forge(forger, quorum.Found(forged)); len(forged.Away) > 0 { // only a write-off stands in for a vote
+					s.Machines[1].Process.WriteOff([]ring.ID{forger.ID})
+				}
 				s.Run(time.Minute)
 				s.mustAnswerAbsent(env.ErrNotFound)
 			})
@@ -209,4 +212,27 @@ func TestALeaderThatNobodyBelievesIsOutbidByItsDeputy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A write-off would let the restored campus go on, and its signer is told the risk. A revocation must not.
+func TestARevocationLetsNoSideGoOnWithoutAQuorum(t *testing.T) {
+	campuses(t, []int{3, 1}, func(t *testing.T, s *storm) {
+		first, lone := s.onCampus(0), s.onCampus(1)[0]
+		rollBack := snapshot(first)
+		for i := range 6 {
+			s.Add(whole.Spec{Campus: 1 + i%2, AlwaysOn: true}, first...).Start()
+		}
+		s.Run(time.Minute)
+		lone.Destroy()
+		s.isolate(first, time.Hour)
+		each(first, kill, rollBack, start)
+		s.Run(20 * time.Second)
+		for _, m := range first {
+			m.Process.Do(func(now peer.Time) { m.Process.Storage.Revoke(now, lone.ID, s.Calendar()) })
+		}
+		s.Run(20 * time.Second)
+		if taken := s.putThrough(first, 10); len(taken) > 0 {
+			t.Errorf("the restored campus took %d puts", len(taken))
+		}
+	})
 }

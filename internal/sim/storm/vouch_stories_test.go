@@ -5,11 +5,35 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/reconfig"
 )
+
+func (s *storm) mustNameAsSilent(t *testing.T, desk *whole.Process, others []*whole.Machine) {
+	waiting := 1
+	desk.Do(func(now peer.Time) {
+		desk.Storage.CallRoll(now, 0, func(_ peer.Time, page reconfig.RollPage) {
+			if waiting--; !slices.Equal(slices.Sorted(slices.Values(page.Silent)), slices.Sorted(slices.Values(idsOf(others)))) {
+				t.Errorf("the operator is told of %d that did not answer, and there are %d", len(page.Silent), len(others))
+			}
+		})
+	})
+	s.awaitAnswers(&waiting)
+}
+
+// A keeper knows only those that share a list with it.
+func TestAVouchBehindACutNamesFarKeepersToo(t *testing.T) {
+	known.Issue(t, "the operator is told of")
+	s := story(t, shape{Size: 56, Campuses: 2, AlwaysOn: 1})
+	others, desk := slices.Clone(s.Machines), s.newcomer()
+	s.Run(15 * time.Second)
+	s.isolate(others, time.Hour)
+	s.Run(20 * time.Second)
+	s.mustNameAsSilent(t, desk.Process, others)
+}
 
 // Storm 2000666. To those beyond the cut, such a vouch looks like one from before their restart, so it must not cover them.
 func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
@@ -17,15 +41,7 @@ func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
 		desk, others := s.Machines[0].Process, s.Machines[1:]
 		s.isolate(s.Machines[:1], 50*time.Second)
 		s.restartAtOnce(others)
-		waiting := 1
-		desk.Do(func(now peer.Time) {
-			desk.Storage.CallRoll(now, 0, func(_ peer.Time, page reconfig.RollPage) {
-				if waiting--; !slices.Equal(slices.Sorted(slices.Values(page.Silent)), slices.Sorted(slices.Values(idsOf(others)))) {
-					t.Errorf("the operator is told that %v did not answer", page.Silent)
-				}
-			})
-		})
-		s.awaitAnswers(&waiting)
+		s.mustNameAsSilent(t, desk, others)
 		desk.Vouch()
 		s.Run(serviceTime)
 		s.mustAnswerAbsent(env.ErrGapAfterRestart)

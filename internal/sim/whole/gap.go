@@ -42,11 +42,11 @@ func (w *World) mayHaveAGap(err error) bool {
 }
 
 // GapMayLast reports whether err tells of a gap that need not have ended, with everybody in reach: one of a write-off,
-// or one of a restart unless there has been a vouch since the last start. Whether it could arise is judged at each get.
+// or one of a restart unless a vouch has reached all machines since the last start. Whether it could arise is judged at each get.
 func (w *World) GapMayLast(err error) bool {
 	return errors.Is(err, env.ErrGapAfterWriteOff) || errors.Is(err, env.ErrGapAfterRestart) && !slices.ContainsFunc(w.orders, func(o *order) bool {
 		restartedSince := func(m *Machine) bool { return m.Process != nil && m.Process.startedAt >= o.at }
-		return len(o.vouched) > 0 && !slices.ContainsFunc(w.Machines, restartedSince)
+		return len(o.vouched) > 0 && !o.cutShort && !slices.ContainsFunc(w.Machines, restartedSince)
 	})
 }
 

@@ -93,7 +93,7 @@ func (l *leader) decide(now peer.Time) {
 	var replaceable, lost []piece
 	l.refusing, l.doubting = 0, 0
 	for _, p := range pieces {
-		tally, newest, gone := p.tally(), p.history().Newest(), l.writeOffs.of(p.history())
+		tally, newest := p.tally(), p.history().Newest()
 		if recorded, _ := tally.Recorded(); !recorded {
 			l.refusing += p.span.Len()
 		}

@@ -77,7 +77,7 @@ func (w *writeOffs) inForce(now peer.Time) []ring.ID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.pertinent)), func(id ring.ID) bool { return !w.calledWithin(now, id, orderInForce) })
 }
 
-// of is whom a history need not wait for.
+// of is whose hand-offs a history need not wait for. The revoked are not counted for an opening, which would let one side of a cut go on alone.
 func (w *writeOffs) of(h quorum.History) quorum.WriteOffs { return w.gone.WithRevoked(w.revoked, h) }
 
 // explains reports whether the orders give up a quorum of one of a history's configurations.
