@@ -2,10 +2,12 @@
 
 **How it showed.** `dev --dir --nodes 5` was stopped at its prompt and started again, several times. Absent keys then got 503 for good, and up to 1,773 of the user's blobs fell to one copy. Found by an independent check of the operator's tools.
 
-**Cause,** by reading. Each start's tour destroys two disks, and waited only for the ring.
+**Cause.** Each start's tour destroys two disks, and waited only for the ring. And a newcomer's campus went by its number, which starts afresh with each run. In the run that was traced, the three survivors
+of five were all on one campus, and so no quorum.
 
-**Fix.** It first waits until every node has its votes, and none reports a doubt or a blob at risk. If that does not come, it kills nobody.
+**Fix.** A newcomer goes to the emptiest campus. The tour waits until every node has its votes, and none reports a doubt or a blob at risk. If that does not come, it kills nobody.
+The wait alone did not end the 503s (two runs of two), nor did killing only newcomers (two of three), which was undone.
 
 **Cost.** A few seconds more before the tour's crash.
 
-**Test.** `TestTheTourWaitsForVotesAndCopies` in `internal/dev` covers the wait alone. The symptom showed only on some runs of real processes.
+**Tests.** `TestNewcomersGoToTheEmptiestCampus` and `TestTheTourWaitsForVotesAndCopies` in `internal/dev`. The symptom showed only on some runs of real processes.

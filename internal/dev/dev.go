@@ -141,8 +141,15 @@ func (p *playground) newSpec(taken []localnet.Spec) localnet.Spec {
 	}
 	for spec.Name == "" || slices.ContainsFunc(taken, func(other localnet.Spec) bool { return other.Name == spec.Name }) {
 		p.named++
-		spec.Name, spec.Campus = fmt.Sprint(kind, "-", p.named), campuses[(p.named+p.named/labEvery)%len(campuses)]
+		spec.Name = fmt.Sprint(kind, "-", p.named)
 	}
+	crowd := map[string]int{} // the survivors of two crashes are no quorum if they are all on one campus
+	for _, other := range taken {
+		if crowd[other.Campus]++; spec.AlwaysOn && other.AlwaysOn {
+			crowd[other.Campus] += len(taken)
+		}
+	}
+	spec.Campus = slices.MinFunc(campuses[:], func(a, b string) int { return crowd[a] - crowd[b] })
 	return spec
 }
 

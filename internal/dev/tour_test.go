@@ -20,3 +20,12 @@ func TestTheTourWaitsForVotesAndCopies(t *testing.T) {
 		t.Errorf("it went on after %d answers: %v", asked.Load(), err)
 	}
 }
+
+func TestNewcomersGoToTheEmptiestCampus(t *testing.T) {
+	for _, campus := range campuses {
+		taken := []localnet.Spec{{Name: "a", Campus: campus, AlwaysOn: true}, {Name: "b", Campus: campus}}
+		if spec := new(playground).newSpec(taken); spec.Campus == campus {
+			t.Errorf("a third of three goes to %s", campus)
+		}
+	}
+}

@@ -46,8 +46,11 @@ const (
 // IsHello picks out the datagrams that may cost a handshake.
 func IsHello(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == kindHello }
 
-// Cost is the size of a datagram with its UDP and IP headers.
+// Cost is the size of a datagram with its UDP and IP headers. By TCP it has a length, and is acknowledged by a segment of its own.
 func Cost(addr netip.AddrPort, datagram []byte) int {
+	if peer.StandIns.Contains(addr.Addr()) {
+		return 2*(20+32) + 2 + len(datagram)
+	}
 	if addr.Addr().Unmap().Is4() {
 		return 20 + 8 + len(datagram)
 	}

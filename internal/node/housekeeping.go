@@ -74,6 +74,9 @@ func (h *housekeeper) doChores() {
 		}
 		due = now >= h.nextSave || alone && len(h.memory.Members) > 0
 		troubles, ready = h.troubles(now), h.overlay.Ready()
+		if h.config.AlwaysOn && ready && !h.overlay.Guest() { // labs that all turned guest in an outage of UDP would forget each other
+			h.sockets.main.KeepToUDP()
+		}
 		if link := h.link.Stats(); alone && !ready && link.Refusals >= refusalsToGiveUp && len(h.refused) == 0 {
 			h.refused <- link.Refusal
 		}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math"
+	"net/netip"
 	"time"
 )
 
@@ -39,3 +40,7 @@ type Sender interface {
 	// Send does not keep message. It returns the IP bytes that it cost, for layers on a budget.
 	Send(now Time, to Contact, message []byte) int
 }
+
+// StandIns has the addresses by which the layers know those who call by TCP. A caller's own might be another's by UDP, behind the same NAT.
+// The prefix is one that no network routes (RFC 6666).
+var StandIns = netip.MustParsePrefix("100::/64")

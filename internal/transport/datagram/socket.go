@@ -74,7 +74,7 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 
 func (s *Socket) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 	if s.tunnels == nil {
-		return nil, !standIns.Contains(to.Addr())
+		return nil, !peer.StandIns.Contains(to.Addr())
 	}
 	return s.tunnels.route(to)
 }
@@ -111,7 +111,7 @@ func (s *Socket) Serve(link, bulk Handler) {
 			return
 		}
 		// Windows reports here what became of an earlier datagram, which is no reason to stop.
-		if err != nil || b.size == 0 || b.size > peer.MaxDatagram || standIns.Contains(b.from.Addr()) {
+		if err != nil || b.size == 0 || b.size > peer.MaxDatagram || peer.StandIns.Contains(b.from.Addr()) {
 			continue
 		}
 		for datagram := range slices.Chunk(b.bytes, b.size) {

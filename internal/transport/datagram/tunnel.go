@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// maxQueued is what may wait to enter one tunnel. Beyond it datagrams are lost, as at any router.
+	// maxQueued is what may wait to enter one tunnel, of messages and again of bodies. Beyond it datagrams are lost, as at any router.
 	maxQueued = 64 << 10
+	// Messages go ahead of bodies, which are written maxUnsent at a time. One that has waited for staleAfter is dropped, so that its sender slows down.
+	maxUnsent, staleAfter = 4 << 10, 100 * time.Millisecond
 	// stallAfter ends a tunnel whose other end takes nothing, and idleAfter one on which it says nothing.
 	stallAfter, idleAfter = 10 * time.Second, time.Minute
 )
@@ -28,14 +30,20 @@ type tunnel struct {
 	close  context.CancelFunc
 	queued chan struct{}
 
-	mu    sync.Mutex
-	queue []byte
+	mu       sync.Mutex
+	messages []byte
+	bodies   []waiting
 
 	// These are under the lock of its tunnels.
 	nonce            nonce
 	pongs            int
 	usedAt, pingedAt time.Time
 	isPinging        bool // its last ping has not been returned
+}
+
+type waiting struct {
+	frame []byte
+	since time.Time
 }
 
 func newTunnel(ctx context.Context, peer netip.AddrPort, host netip.Addr) *tunnel {
@@ -48,8 +56,13 @@ func newTunnel(ctx context.Context, peer netip.AddrPort, host netip.Addr) *tunne
 func (t *tunnel) send(datagram []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.queue) < maxQueued || len(datagram) == 0 && len(t.queue) < 2*maxQueued {
-		t.queue = append(binary.BigEndian.AppendUint16(t.queue, uint16(len(datagram))), datagram...)
+	frame := append(binary.BigEndian.AppendUint16(nil, uint16(len(datagram))), datagram...)
+	if len(datagram) > 0 && datagram[0] >= firstBulkKind {
+		if len(t.bodies) < maxQueued/peer.MaxDatagram {
+			t.bodies = append(t.bodies, waiting{frame, time.Now()})
+		}
+	} else if len(t.messages) < maxQueued || len(datagram) == 0 && len(t.messages) < 2*maxQueued {
+		t.messages = append(t.messages, frame...)
 	}
 	select {
 	case t.queued <- struct{}{}:
@@ -62,6 +75,7 @@ func (t *tunnel) run(conn net.Conn, receive func(datagram []byte)) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer t.close()
+	limitUnsent(conn.(*net.TCPConn))
 	writer.Go(func() { t.write(conn) })
 	context.AfterFunc(t.ctx, func() { conn.Close() })
 	in, buffer := bufio.NewReader(conn), make([]byte, peer.MaxDatagram)
@@ -89,13 +103,22 @@ func (t *tunnel) write(conn net.Conn) {
 			return
 		case <-t.queued:
 		}
-		t.mu.Lock()
-		frames := t.queue
-		t.queue = nil
-		t.mu.Unlock()
-		_ = conn.SetWriteDeadline(time.Now().Add(stallAfter)) // if it fails, so does the write
-		if _, err := conn.Write(frames); err != nil {
-			return
+		for frames := t.take(); len(frames) > 0; frames = t.take() {
+			_ = conn.SetWriteDeadline(time.Now().Add(stallAfter)) // if it fails, so does the write
+			if _, err := conn.Write(frames); err != nil {
+				return
+			}
 		}
 	}
+}
+
+func (t *tunnel) take() (frames []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for frames, t.messages = t.messages, nil; len(t.bodies) > 0 && len(frames) < maxUnsent; t.bodies = t.bodies[1:] {
+		if time.Since(t.bodies[0].since) < staleAfter {
+			frames = append(frames, t.bodies[0].frame...)
+		}
+	}
+	return frames
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"driftwood/internal/peer"
 )
 
 // A node that hears no UDP reaches others through tunnels to their TCP port of the same number. To them it is a guest behind a NAT.
@@ -36,12 +38,8 @@ const (
 
 type nonce [8]byte
 
-// standIns has the addresses by which the layers know those who call by TCP. A caller's own might be another's by UDP, behind the same NAT.
-// The prefix is one that no network routes (RFC 6666).
-var standIns = netip.MustParsePrefix("100::/64")
-
 func newStandIn() netip.AddrPort {
-	addr := standIns.Addr().As16()
+	addr := peer.StandIns.Addr().As16()
 	rand.Read(addr[8:])
 	return netip.AddrPortFrom(netip.AddrFrom16(addr), 1)
 }
@@ -62,6 +60,7 @@ type tunnels struct {
 	dialled, accepted map[netip.AddrPort]*tunnel
 	tried             map[netip.AddrPort]time.Time
 	hasNoUDP          bool
+	keepsToUDP        bool
 }
 
 // AddTunnels lets datagrams go by TCP where UDP does not pass. Call it before the socket is used.
@@ -72,6 +71,13 @@ func (s *Socket) AddTunnels() (err error) {
 	s.tunnels = ts
 	ts.listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(ts.ctx, "tcp", s.Addr().String())
 	return err
+}
+
+// KeepToUDP has the socket try no tunnels from now on. It still takes others'.
+func (s *Socket) KeepToUDP() {
+	s.tunnels.mu.Lock()
+	defer s.tunnels.mu.Unlock()
+	s.tunnels.keepsToUDP = true
 }
 
 func (ts *tunnels) start(deliver func(from netip.AddrPort, datagram []byte)) {
@@ -92,7 +98,7 @@ func (ts *tunnels) close() {
 
 // route returns the tunnel that leads to an address, if any, and whether to send by UDP.
 func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
-	if standIns.Contains(to.Addr()) {
+	if peer.StandIns.Contains(to.Addr()) {
 		ts.mu.Lock()
 		defer ts.mu.Unlock()
 		return ts.accepted[to], false
@@ -128,6 +134,9 @@ func (ts *tunnels) isSilent(now time.Time) bool {
 }
 
 func (ts *tunnels) mayTry(now time.Time, to netip.AddrPort) bool {
+	if ts.keepsToUDP {
+		return false
+	}
 	for addr, at := range ts.tried {
 		if now.Sub(at) > retryAfter {
 			delete(ts.tried, addr)
@@ -217,7 +226,7 @@ func (ts *tunnels) notePong(t *tunnel) {
 	switch t.pongs++; {
 	case ts.hasNoUDP || t.ctx.Err() != nil:
 	case t.pongs > trialPings:
-		ts.hasNoUDP = ts.isSilent(time.Now())
+		ts.hasNoUDP = ts.isSilent(time.Now()) && !ts.keepsToUDP
 	default:
 		time.AfterFunc(pingGap, func() { t.send(nil) })
 	}

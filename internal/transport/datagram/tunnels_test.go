@@ -6,7 +6,10 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"driftwood/internal/known"
 )
 
 // withTunnels returns a socket that answers nothing by itself, and who has sent it what.
@@ -192,4 +195,46 @@ func TestATunnelWhosePathHasDiedIsDialledAnew(t *testing.T) {
 	if sendUntil(t, guest, to, calls, func(heard) bool { return true }); time.Since(began) > idleAfter*3/4 {
 		t.Errorf("only after %v", time.Since(began))
 	}
+}
+
+// tunnelsWithin reports whether anything that a socket sends gets past a firewall in a while. It calls meanwhile between tries.
+func tunnelsWithin(t *testing.T, while time.Duration, s *Socket, meanwhile func()) bool {
+	member, log := withTunnels(t)
+	front := firewall(t, member, new(atomic.Bool))
+	for began := time.Now(); time.Since(began) < while && len(log) == 0; time.Sleep(pingGap) {
+		meanwhile()
+		s.Send(front, []byte("hello"))
+	}
+	return len(log) > 0
+}
+
+func TestALabThatHasBeenOnTheRingTriesNoTunnel(t *testing.T) {
+	t.Parallel()
+	lab, _ := withTunnels(t)
+	if lab.KeepToUDP(); tunnelsWithin(t, 3*suspectAfter, lab, func() {}) {
+		t.Error("it has")
+	}
+}
+
+func TestANeighboursUDPKeepsNobodyFromTCP(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "it tries no tunnel")
+	guest, _ := withTunnels(t)
+	neighbour, _ := withTunnels(t)
+	if !tunnelsWithin(t, 3*suspectAfter, guest, func() { neighbour.Send(guest.Addr(), []byte("hello")) }) {
+		t.Error("it tries no tunnel")
+	}
+}
+
+func TestMessagesOvertakeBodiesAndStaleBodiesAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tunnel := newTunnel(t.Context(), netip.AddrPort{}, netip.Addr{})
+		tunnel.send([]byte("\x80stale"))
+		time.Sleep(staleAfter)
+		tunnel.send([]byte("\x80b"))
+		tunnel.send([]byte("m"))
+		if got := string(tunnel.take()); got != "\x00\x01m\x00\x02\x80b" {
+			t.Errorf("it writes %q", got)
+		}
+	})
 }
