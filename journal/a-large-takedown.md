@@ -19,11 +19,17 @@ A running node that still lacks many takedowns after 3 s asks its [leads](labs-t
 | 30,000 keys, 9 nodes, no loss | 7 to 8 s | 1,900 B/s |
 | 30,000 keys, 9 nodes, 1% loss | 15 to 30 s | 3,500 B/s |
 
+**A second fault.** With 3% loss, and ten gets of parts a second at each of nine real nodes, 10,000 parts took over a minute and 5,951 B/s of maintenance. Found by an independent check of this fix.
+Each query brings one order, and each hole between two of those then cost a search. A node now asks for the eight spaces below the hole that it has just filled. The same case ends in 24 to 32 s, at 4,220 B/s at most (measured, two runs).
+`TestTheHolesInALargeTakedownAreFilledSoonAndCheaply` took 68 s and 283 KB without that, and takes 8 s and 74 KB.
+
+That check also measured all traffic in the minute of such a takedown: 8 to 38 KB/s a node, nearly all of it counted as repair. These pages do not yield to clients, as repair's bodies do.
+
 **Still open.** Thousands of separate commands are thousands of signatures. Each order costs a node 107 bytes to receive and as many to pass on, so no exchange can bring 3,000 in under a minute within 5 KB/s.
 Those blobs are no longer served meanwhile, but they are erased late. `TestThousandsOfSeparateTakedownsReachEveryNodeInSeconds` is the old test under a new name, and is still expected to fail.
 
 **Tests.** `TestThousandsOfTakedownsReachEveryNodeInSeconds`, `TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread` and `TestAKeyIsSettledThoughItsTagIsInManyLargeTakedowns` in `internal/orders`,
 and `TestEveryKeyOfALargeTakedownIsGoneAlsoAfterARestart` in `internal/node`.
 
-**Cost.** A takedown's subject may be several keys, and asks and queries have new fields (link version 6, data format 4). An older program would obey only the first key.
+**Cost.** A takedown's subject may be several keys, and asks and queries have new fields (link version 6, data format 4). An unreleased build from before, with the same link version, would obey only the first key until it is upgraded.
 While a node lacks many takedowns its gets take a round trip more, at the reader and at the holder. A sender counts a page as repair on the asker's word, so a page that is lost is not charged to its ceiling.

@@ -266,6 +266,9 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	}
 	next := pendingAsk{to: asked.to, follows: true, promised: true, induced: asked.induced}
 	switch {
+	case p.rung >= len(asked.ladder) && asked.hungry && !g.downloading() && g.mayHurry(now):
+		next.promised = false
+		g.ask(now, next)
 	case p.rung >= len(asked.ladder):
 	case asked.ladder[p.rung].count > 0:
 		s := asked.ladder[p.rung].span
@@ -286,6 +289,10 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		g.ask(now, next)
 	case news > 0 && p.more:
 		g.download(now, next, span{asked.ladder[p.rung].low, placeOf(p.orders[0])}, news)
+	case worth(learnt) > 0 && !g.downloading() && asked.ladder[p.rung].low != bottom && g.hasRoom(now, asked.ladder[p.rung].span):
+		// Queries leave a large takedown full of holes. To look just below the last is far cheaper than a search for each.
+		next.hungry, next.ladder = true, g.book.gapsBelow(asked.ladder[p.rung].low)
+		g.ask(now, next)
 	case (news > 0 || !asked.follows) && (!g.downloading() && !g.informed || (!g.downloading() || news > 0 && g.overtakes(asked)) && g.mayHurry(now)):
 		next.promised = news > 0
 		g.ask(now, next)

@@ -87,6 +87,27 @@ func TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread(t *testing.T) {
 	}
 }
 
+// Queries bring single orders from all over a large takedown, and so leave as many holes between them.
+func TestTheHolesInALargeTakedownAreFilledSoonAndCheaply(t *testing.T) {
+	f := newFleet(5)
+	var all []member.Order
+	for i, order := range member.TakedownsOf(someKeys(10_000)) {
+		all = append(all, issuer.Order(order, time.UnixMilli(int64(i))))
+	}
+	f.restoreEverywhere(all)
+	n := f.add()
+	for _, order := range all {
+		if f.dice.IntN(3) == 0 {
+			n.Restore(f.now, order)
+		}
+	}
+	f.loss = 0.03
+	took := f.await(t, 30*time.Second, obeyed(len(all)))
+	if spent := n.bytes - int(n.RepairBytes()); spent > 60*upkeep.Limit/3 {
+		t.Errorf("it spent %d bytes of upkeep in %v", spent, took)
+	}
+}
+
 // Each order is a page, and the keys of twenty start alike.
 func TestAKeyIsSettledThoughItsTagIsInManyLargeTakedowns(t *testing.T) {
 	f, keys := newFleet(5), someKeys(30_000)
