@@ -10,6 +10,7 @@ It is not informed while it has leads, and serves no key before they have answer
 So neither a liar nor a lead that has died stops gets, or puts after a power cut, which was [the older bug](deaf-behind-takedowns.md).
 
 A first form fetched half of all pages from leads. The one node with the whole book then spent 5,067 B/s (simulated). Leads are now asked for pages only when others have had nothing for 2 s.
+Nodes with leads also went on searching with no room under the ceiling, as any that is behind does: 5,075 B/s in `TestAnyBooksBecomeOneUnderTheCeilingAndThenRest`. They now wait for room, and none of 150 seeds passes 4,600.
 
 **Tests.** `TestNodesThatReturnTogetherServeNothingThatWasTakenDown` fails without the fix. It also passed on 24 further seeds, with 5 to 40 nodes and 1% loss.
 `TestAClaimToALongBookHoldsANodeUpOnlyForAWhile` bounds what a liar gains. At first a lead's answer also counted as a witness's, so three liars could hide a takedown (`TestLeadsAreNoWitnesses`).

@@ -274,7 +274,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		s := asked.ladder[p.rung].span
 		if asked.download {
 			g.missing = s
-		} else if asked.whole && s.low == bottom && (g.downloading() || g.informed && (!g.maySearch(now, s) || g.searching(now))) {
+		} else if asked.whole && s.low == bottom && (g.downloading() || g.canWait() && (!g.maySearch(now, s) || g.searching(now))) {
 			break
 		}
 		// A partner that keeps saying so, and gives nothing, holds the node up only for a while.
@@ -293,7 +293,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		// Queries leave a large takedown full of holes. To look just below the last is far cheaper than a search for each.
 		next.hungry, next.ladder = true, g.book.gapsBelow(asked.ladder[p.rung].low)
 		g.ask(now, next)
-	case (news > 0 || !asked.follows) && (!g.downloading() && !g.informed || (!g.downloading() || news > 0 && g.overtakes(asked)) && g.mayHurry(now)):
+	case (news > 0 || !asked.follows) && (!g.downloading() && !g.canWait() || (!g.downloading() || news > 0 && g.overtakes(asked)) && g.mayHurry(now)):
 		next.promised = news > 0
 		g.ask(now, next)
 	}

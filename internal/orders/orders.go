@@ -223,6 +223,9 @@ func (g *Gossip) notice(now peer.Time) {
 // lacks reports whether the node knows that there are orders which it has yet to fetch.
 func (g *Gossip) lacks() bool { return g.downloading() || len(g.leads.all()) > 0 }
 
+// canWait reports whether the node's asks can wait for room. One with leads is safe meanwhile, as it asks them about each key.
+func (g *Gossip) canWait() bool { return g.informed || g.briefed && len(g.leads.proved) > 0 }
+
 // expects reports whether orders above a place are on their way.
 func (g *Gossip) expects(above place) bool {
 	return g.missing.high.compare(above) > 0 || slices.ContainsFunc(g.asks, func(a pendingAsk) bool {
@@ -256,7 +259,7 @@ func (g *Gossip) Tick(now peer.Time) {
 	if behind && !g.downloading() && g.mayHurry(now) {
 		partners = witnesses + 1 // one to spare
 	}
-	if !g.mayHurry(now) && g.informed && now-g.askedAt < calmPeriod && now-g.heardAt <= 2*calmPeriod {
+	if !g.mayHurry(now) && g.canWait() && now-g.askedAt < calmPeriod && now-g.heardAt <= 2*calmPeriod {
 		g.nextAsk = now + pulse
 		return
 	}
