@@ -24,15 +24,15 @@ A witness that was not greeted was then missed, as before.
 | Every keeper waits longer | More time gives the news little more room, and every power cut would pay. |
 | A late proof leaves a gap | The 404s before it are still false. One late proof must leave no gap, and the list by which to count several is retired by then. |
 | A crowded witness calls every keeper that it has a stamp of | About a thousand calls to each lab, every morning (reckoned). |
-| **It calls by lot, and each old disk earns three calls more** | Chosen (`witness/sample.go`). A lone witness matters only where most of a list is old, and then the calls reach them all. After a plain restart they come to one in five seconds. |
+| **It calls by lot, and each old disk earns three calls more** | Chosen (`witness/sample.go`). A lone witness matters only where most of a list is old, and then the calls reach them all. After a plain restart they come to one in four seconds. |
 
-A keeper waits for those calls, for up to 40 s, while most who answer its greetings say that they have no room. A first form waited on any such answer.
+A keeper waits for those calls, for up to 14 s, while most who answer its greetings say that they have no room. A first form waited on any such answer.
 It failed `TestServiceReturnsSoonAfterEverybodyRestarts`, where some of 160 nodes are at their ceilings and the rumours spread well without them.
 A second form also waited where it had greeted every member. Under a power cut every 12 s its heirs then never handed off, and `TestATermOfPowerCutsStopsNoPut` ended in doubt.
-That price remains in a larger network: for those 40 s, a list of heirs may not bear the loss of a campus.
+That price remains in a larger network: for those 14 s, a list of heirs may not bear the loss of a campus.
 
-That costs 404s and confirmed names up to 34 s more after a restart of over a hundred keepers. Puts do not wait, since a new list opens meanwhile. A crowded witness spends about 400 B/s, while its ceiling has room,
-and a waiting keeper greets once in two seconds (both reckoned). The answer to a greeting has a byte of flags.
+That costs 404s and confirmed names up to 8 s more after a restart of some eighty keepers. Puts do not wait, since a new list opens meanwhile. A crowded witness spends about 500 B/s, while its ceiling has room,
+and a waiting keeper greets once a second (both reckoned). The answer to a greeting has a byte of flags.
 
 The calls are drawn by lot, so they are no proof. A witness with stamps of many keepers, of which few were restored, is likely to miss those few while the rumours are crowded out.
 That gives a false 404 only if the few are nearly all of some list, and no other member of it is in reach.

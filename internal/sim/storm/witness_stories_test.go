@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
@@ -138,6 +139,11 @@ func TestWitnessesOnARingOfTheirOwnAreHeardInTime(t *testing.T) {
 
 func TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved(t *testing.T) {
 	restoreBesideARingOfWitnesses(t, 12, 11, 5, whole.Spec{Reader: true})
+}
+
+func TestWitnessesThatKnowNoLiveAddressAreHeard(t *testing.T) {
+	known.Issue(t, "does not exist")
+	restoreBesideARingOfWitnesses(t, 12, 12, 5, whole.Spec{Reader: true})
 }
 
 func TestAGuestThatKnowsOneLiveAddressIsHeardByLabsThatHaveMoved(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
@@ -34,10 +35,10 @@ func (s *Service) noteLost(view []peer.Info) {
 	l.many = left < quorum.MinMembers && len(l.keepers) > left
 }
 
-// seekLost calls one at a time, and all once one has answered.
+// seekLost calls two at a time, and all once one has answered.
 func (s *Service) seekLost(now peer.Time) {
 	l := &s.lost
-	if !l.many || l.calls > 0 || len(l.keepers) == 0 || s.Overlay.Population() >= smallRing || !s.rumours.affordable(now) {
+	if !l.many || l.calls > 1 || len(l.keepers) == 0 || s.Overlay.Population() >= smallRing || !s.rumours.affordable(now) {
 		return
 	}
 	next := l.keepers[0]
@@ -55,6 +56,8 @@ func (s *Service) callLost(now peer.Time, to peer.Contact, answered func(peer.Ti
 		if s.lost.calls--; reply.OK {
 			s.lost.keepers = slices.DeleteFunc(s.lost.keepers, func(k peer.Contact) bool { return k == to })
 			answered(now)
+		} else {
+			s.Alarms.Set(now+budget.Beat/4, s.seekLost) // an idle node's beats are too far apart
 		}
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// sampleEvery gives a witness several tries while the keepers wait, and each of them a few dozen calls in all.
-	sampleEvery = 5 * time.Second
+	sampleEvery = 4 * time.Second
 	// Each old disk earns so many calls more. They reach all the keepers if most are old, and soon end if under a third are.
 	earnedByOldDisk = 3
 )

@@ -32,8 +32,9 @@ const (
 	// hearing is how long a keeper goes on from its first answer. A node that has just started, or has been alone,
 	// is deaf for two seconds. The rumour takes as long to reach a thousand, and a witness may have to look the keeper up.
 	hearing = 3 * budget.Call
-	// longestHearing is half of the 40 rounds in which 404s are promised back, and longer than a sweep of the overlay's knocks.
-	longestHearing = 4 * budget.Settle
+	// longHearing is for a sign that witnesses may be late, which a plain power cut can give too. Its heirs hand nothing off meanwhile.
+	// longestHearing is for when some disk has proved old. It is longer than a sweep of the overlay's knocks.
+	longHearing, longestHearing = 7 * budget.Call, 4 * budget.Settle
 	// A witness waits up to pausePerNode for each member before it calls, so that a crowd does not come at once.
 	pausePerNode, longestPause = 2 * time.Millisecond, time.Second
 	// A node asks for the news once in askEvery while it may be passed over. Those who ask are given turns, so that
@@ -52,6 +53,7 @@ type Service struct {
 	answers, crowded int           // to its greetings, and those of them whose senders had no room for the news
 	heardFor         time.Duration // since the first, in beats: a pause does not count
 	quietFor         time.Duration // the same, since the last sign that witnesses may be late
+	metOld           bool          // an answer came from a disk that has proved old
 	oldAt            peer.Time     // when it found its disk to be old, or zero
 
 	rumours         rumours
@@ -114,11 +116,11 @@ func (s *Service) beginGreeting(now peer.Time) {
 		if 2*s.crowded > s.answers && float64(len(s.greeted)+1) < s.Overlay.Population() || s.Overlay.Moved() {
 			s.quietFor = 0
 		}
-		if s.quietFor >= hearing || s.heardFor >= longestHearing {
+		if s.quietFor >= hearing || s.heardFor >= longHearing && !s.metOld || s.heardFor >= longestHearing {
 			s.index.Inherit()
 			return
 		}
-		if s.heardFor < hearing || s.heardFor%budget.Call == 0 && s.isHeir() && s.Ceiling.Fits(now, upkeep.Holders, budget.LookupBytes) {
+		if s.heardFor < hearing || s.heardFor%(budget.Call/2) == 0 && s.isHeir() && s.Ceiling.Fits(now, upkeep.Holders, budget.LookupBytes) {
 			s.greetSome(now, 1)
 		}
 		s.Alarms.Set(now+budget.Beat, next)
@@ -156,7 +158,7 @@ func (s *Service) noteAnswer(_ peer.Time, m answer, reply rpc.Reply) {
 		s.crowded++
 	}
 	if m.old { // others may have been restored with it
-		s.quietFor = 0
+		s.quietFor, s.metOld = 0, true
 	}
 }
 
