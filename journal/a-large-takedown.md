@@ -21,6 +21,7 @@ A running node that still lacks many takedowns after 3 s asks its [leads](labs-t
 
 **A second fault.** With 3% loss, and ten gets of parts a second at each of nine real nodes, 10,000 parts took over a minute and 5,951 B/s of maintenance. Found by an independent check of this fix.
 Each query brings one order, and each hole between two of those then cost a search. A node now asks for the eight spaces below the hole that it has just filled. The same case ends in 24 to 32 s, at 4,220 B/s at most (measured, two runs).
+Of five later runs, two took 16 to 32 s. Three shared four cores with each other and a test: they took 48 s to over a minute, and stayed under 4,900 B/s.
 `TestTheHolesInALargeTakedownAreFilledSoonAndCheaply` took 68 s and 283 KB without that, and takes 8 s and 74 KB.
 
 That check also measured all traffic in the minute of such a takedown: 8 to 38 KB/s a node, nearly all of it counted as repair. These pages do not yield to clients, as repair's bodies do.
