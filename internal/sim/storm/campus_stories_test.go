@@ -397,24 +397,27 @@ func TestAQuietFleetGoesQuiet(t *testing.T) {
 	})
 }
 
-// Two campuses of four are off, which leaves most blobs two copies in reach.
-func TestACopyInItsUsualNightlyAbsenceCountsAsLive(t *testing.T) {
-	for name, usual := range map[string]bool{"as every night": true, "at noon": false} {
+// Two campuses of four are off. A blob with a copy on each would have two in reach.
+func TestAUsualNightMovesNothingAndLeavesThreeCopiesAwake(t *testing.T) {
+	for name, usual := range map[string]bool{"as every night": true, "with no such habit": false} {
 		t.Run(name, func(t *testing.T) {
 			university(t, 12, 4, func(t *testing.T, s *storm) {
 				hour := s.Calendar().UTC().Hour()
-				if !usual {
-					hour = (hour + 12) % 24
-				}
 				_, nightly := split(s.Machines, 2)
-				each(nightly, func(m *whole.Machine) { m.Process.Storage.Role.Off = 1 << hour })
+				if usual {
+					each(nightly, func(m *whole.Machine) { m.Process.Storage.Role.Off = 1 << hour })
+				}
 				s.Run(5 * time.Second)
-				s.mustPut(s.Machines, 100)
+				blobs := s.mustPut(s.Machines, 100)
 				s.Run(10 * time.Second)
 				each(nightly, kill)
-				before := s.moved()
-				if s.Run(3 * time.Minute); (s.moved() == before) != usual {
-					t.Errorf("%d copies were made", s.moved()-before)
+				if s.Run(3 * time.Minute); slices.ContainsFunc(blobs, func(b *whole.Blob) bool { return b.Sound > 4 }) == usual {
+					t.Errorf("%d copies were made", s.moved())
+				}
+				for _, b := range blobs {
+					if awake := slices.DeleteFunc(slices.Clone(b.Holders()), func(m *whole.Machine) bool { return !m.Running() }); len(awake) < 3 {
+						t.Errorf("%v has %d copies in reach", b, len(awake))
+					}
 				}
 				s.demand(GetsWork, s.checkGets()())
 			})

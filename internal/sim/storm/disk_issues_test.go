@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
 func TestTheLossOfTwoCampusesAtClosingTimeIsRepaired(t *testing.T) {
-	known.Issue(t, "two more crashes could lose a blob")
 	s := storyOf(t, 1, 0, shape{Campuses: 4})
 	s.enrol(16, whole.Spec{AlwaysOn: true})
 	s.Run(15 * time.Second)
@@ -24,6 +22,20 @@ func TestTheLossOfTwoCampusesAtClosingTimeIsRepaired(t *testing.T) {
 	if err := s.Await(repairTime, safe(blobs)); err != nil {
 		t.Errorf("two more crashes could lose a blob: %v", err)
 	}
+}
+
+// No copy can have been put on a machine that stays on.
+func TestTheLossOfTwoCampusesIsRepairedWhereEveryCampusCloses(t *testing.T) {
+	university(t, 16, 4, func(t *testing.T, s *storm) {
+		next := (s.Calendar().UTC().Hour() + 1) % 24
+		each(s.Machines, func(m *whole.Machine) { m.Process.Storage.Role.Off = 1 << next })
+		s.Run(5 * time.Second)
+		blobs := s.mustPut(s.Machines, 50)
+		s.Run(10 * time.Second)
+		doomed, _ := split(s.Machines, 2)
+		each(doomed, destroy)
+		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+	})
 }
 
 func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {

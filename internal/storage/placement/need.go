@@ -20,8 +20,8 @@ const (
 	Down
 	// Leaving copies are in reach, but on a machine that drains or is a keeper no longer.
 	Leaving
-	// Asleep copies are on a machine in its usual nightly absence, with those that share its habit. They count as live,
-	// but no blob relies on those of any one campus: its loss looks just like its closing.
+	// Asleep copies are on a machine in its usual nightly absence, with those that share its habit. Its loss looks just like that,
+	// so a blob still needs three that are awake. It is urgent only if it relies on the sleeping copies of one campus.
 	Asleep
 	// Live copies are on a keeper that answers.
 	Live
@@ -90,7 +90,7 @@ const (
 	None Reason = iota
 	// MakeRoom moves a copy off an overfull store.
 	MakeRoom
-	// Routine adds slack: the fourth copy, or one on a machine that stays on.
+	// Routine adds slack: the fourth copy, one on a machine that stays on, or a third that is awake.
 	Routine
 	// Drain moves a copy off a machine that is to be switched off.
 	Drain
@@ -137,11 +137,11 @@ type Need struct {
 
 // NeedOf judges a blob's copies. Three live ones on three campuses can wait for a fourth that is down.
 func NeedOf(copies []Copy, choice Choice) Need {
-	var live, counted, stayOn int
+	var live, asleep, counted, stayOn int
 	campuses := make(campusCount, 0, Campuses)
 	for _, c := range copies {
 		if c.State >= Leaving {
-			live++
+			live, asleep = live+1, asleep+count(c.State == Asleep)
 		}
 		if c.State >= Asleep {
 			campuses.add(c.Campus)
@@ -151,6 +151,7 @@ func NeedOf(copies []Copy, choice Choice) Need {
 			stayOn += count(StaysOn(c.Role))
 		}
 	}
+	awake := live - asleep
 	live -= mostAsleepOnOneCampus(copies)
 	newCampus := func(c peer.Campus) bool { return !slices.Contains(campuses, c) }
 	newHolder := func(k peer.Info) bool { return !slices.ContainsFunc(copies, func(c Copy) bool { return c.ID == k.ID }) }
@@ -160,8 +161,8 @@ func NeedOf(copies []Copy, choice Choice) Need {
 	case live < SafeCopies:
 		return Need{Reason: Urgent}
 	case len(campuses) < Campuses && slices.ContainsFunc(choice.campuses, newCampus):
-		return Need{Reason: Spread, campus: counted >= Copies}
-	case counted < Copies:
+		return Need{Reason: Spread, campus: counted >= Copies && awake >= SafeCopies}
+	case counted < Copies, awake < SafeCopies: // a night must not take the room, or the turn, of a loss that is certain
 		return Need{Reason: Routine}
 	case stayOn < stayOnCopies && slices.ContainsFunc(choice.stayOn, newHolder):
 		return Need{Reason: Routine, stayOn: true}

@@ -30,7 +30,8 @@ func TestNeedIsAsUrgentAsTheRisk(t *testing.T) {
 		"a b c d":                         None,
 		"a b c c":                         None,
 		"a b c d:down":                    None,
-		"a b c:asleep d:asleep":           None,
+		"a b c d:asleep":                  None,
+		"a b c:asleep d:asleep":           Routine,
 		"a b c:asleep c:asleep":           Urgent,
 		"a b c:asleep d:down":             Urgent,
 		"a b d c:asleep c:asleep":         None,
@@ -43,7 +44,7 @@ func TestNeedIsAsUrgentAsTheRisk(t *testing.T) {
 		"a a b c:down":                    Spread,
 		"a b:down c:down d:down":          Critical,
 		"a:leaving b:out c:out d:out":     Critical,
-		"a:nightly b:down c:asleep d:asleep e f:out": None,
+		"a:nightly b:down c:asleep d:asleep e f:out": Routine,
 	} {
 		if got := NeedOf(copiesFrom(copies), choice).Reason; got != want {
 			t.Errorf("%s: reason %d, want %d", copies, got, want)
@@ -86,6 +87,40 @@ func TestRepairEndsWithTheFewestCopiesThatWillDo(t *testing.T) {
 			}
 			if made != want {
 				t.Fatalf("%s, key %d: %d copies were made, want %d", text, n, made, want)
+			}
+		}
+	}
+}
+
+// Where no machine stays on, those that are still awake must do.
+func TestABlobNeedsThreeCopiesThatAreAwake(t *testing.T) {
+	keepers := labs(24, 6)
+	for i := range keepers {
+		keepers[i].Nightly = true
+	}
+	for text, want := range map[string]Need{
+		"a:nightly b:nightly c:nightly d:asleep": {},
+		"a:nightly b:nightly c:asleep d:asleep":  {Reason: Routine},
+	} {
+		if got := NeedOf(copiesFrom(text), ChoiceAmong(keepers)); got != want {
+			t.Errorf("%s needs %+v", text, got)
+		}
+	}
+}
+
+func TestFourCopiesDoByDayWhereverMachinesStayOn(t *testing.T) {
+	for staying := range peer.Campus(5) {
+		keepers := labs(24, 4)
+		for i := range keepers {
+			keepers[i].Nightly = keepers[i].Campus >= staying
+		}
+		for n := range 50 {
+			var copies []Copy
+			for _, k := range Rank(keyOf(n), keepers, nil, Copies) {
+				copies = append(copies, Copy{k, Live})
+			}
+			if need := NeedOf(copies, ChoiceAmong(keepers)); need.Reason != None {
+				t.Fatalf("with %d campuses that stay on, key %d needs %+v", staying, n, need)
 			}
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	SafeCopies = 3
 	// Campuses is how many the live copies must be on, where there are so many.
 	Campuses = 3
-	// stayOnCopies go to machines that are not off at night, where there are such.
+	// stayOnCopies are on machines that are not off at night, where there are such, even if that takes a fifth copy.
 	stayOnCopies = 2
 	// listedCopies go to the key's preference list, before any go to other keepers.
 	listedCopies = 2
@@ -29,7 +29,8 @@ func StaysOn(r peer.Role) bool { return r.Stable && !r.Nightly }
 
 // Rank returns up to limit keepers, in the order in which they should be given the next copies of a blob that
 // the holders have already. Those with room come first, then campuses without a copy, then machines that stay
-// on until two do. The rest is weighted rendezvous hashing, so every node that asks gets the same order.
+// on until three do, so that a night needs no copy. Once three campuses have one, those two swap places.
+// The rest is weighted rendezvous hashing, so every node that asks gets the same order.
 // It avoids, as far as it can, the campuses of holders that are down. They will probably be back.
 func Rank(key blob.Key, keepers, holders []peer.Info, limit int, down ...peer.Campus) []peer.Info {
 	type entrant struct {
@@ -46,7 +47,9 @@ func Rank(key blob.Key, keepers, holders []peer.Info, limit int, down ...peer.Ca
 			entrants = append(entrants, entrant{Info: k, lot: lot(key, k), awaited: count(slices.Contains(down, k.Campus))})
 		}
 	}
+	taken := make(campusCount, 0, Campuses)
 	place := func(holder peer.Info) {
+		taken.add(holder.Campus)
 		stayOn += count(StaysOn(holder.Role))
 		for i := range entrants {
 			entrants[i].onCampus += count(entrants[i].Campus == holder.Campus)
@@ -56,12 +59,14 @@ func Rank(key blob.Key, keepers, holders []peer.Info, limit int, down ...peer.Ca
 		place(h)
 	}
 	better := func(a, b entrant) int {
+		nights := count(stayOn < SafeCopies) * (count(StaysOn(b.Role)) - count(StaysOn(a.Role)))
 		return cmp.Or(
 			count(a.Weight == 0)-count(b.Weight == 0),
 			count(laptopsResign && !a.Stable)-count(laptopsResign && !b.Stable),
+			nights*count(len(taken) == Campuses),
 			a.onCampus-b.onCampus,
 			a.awaited-b.awaited,
-			count(stayOn < stayOnCopies && !StaysOn(a.Role))-count(stayOn < stayOnCopies && !StaysOn(b.Role)),
+			nights,
 			cmp.Compare(a.lot, b.lot),
 		)
 	}
