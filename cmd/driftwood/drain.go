@@ -35,7 +35,7 @@ func (c drainCommand) Run(ctx context.Context) error {
 	var left int64
 	for {
 		status, err := node.Status(ctx)
-		switch unreadable := slices.Index(status.Troubles, "unreadable"); {
+		switch files := max(slices.Index(status.Troubles, "unreadable"), slices.Index(status.Troubles, "vanished")); {
 		case err != nil:
 			return err
 		case !status.Draining:
@@ -45,8 +45,8 @@ func (c drainCommand) Run(ctx context.Context) error {
 		case status.Drained:
 			fmt.Println("Drained: this machine can go.")
 			return nil
-		case time.Since(reported) >= drainReport && unreadable >= 0:
-			fmt.Fprintln(os.Stderr, status.Warnings[unreadable])
+		case time.Since(reported) >= drainReport && files >= 0:
+			fmt.Fprintln(os.Stderr, status.Warnings[files])
 			reported = time.Now()
 		case time.Since(reported) >= drainReport && status.Store.Blobs == 0 && slices.Contains(status.Troubles, "disk"):
 			fmt.Fprintln(os.Stderr, "its disk takes no write, so it waits until the others can do without its votes; if that lasts, mend the disk, or else stop the node and write it off")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
 )
@@ -36,4 +37,49 @@ func TestADrainWaitsForFilesThatCannotBeReadJustNow(t *testing.T) {
 	f.eventually(func() error {
 		return demand(leaver.Status().Drained, "the drain does not end once the disk has recovered")
 	})
+}
+
+// All of a blob's holders keep their stores on one volume, which is taken away.
+func TestADrainWaitsForFilesWhoseVolumeIsAway(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]bool{"while it runs": false, "as it starts": true} {
+		t.Run(name, func(t *testing.T) {
+			f, data := newFleet(t).grow(4), randomBlob(100)
+			key := blob.KeyOf(data)
+			leaver := f.node(f.put(f.nodes[0], data).Holders[0])
+			f.awaitCopies(data, 4)
+			file := "store/" + disk.CopyName(key, 100)
+			var holders []*Node
+			for _, n := range f.nodes {
+				if n.config.Disk.Rename(file, "away") == nil && n != leaver {
+					holders = append(holders, n)
+				}
+			}
+			if restart {
+				f.eventually(func() (err error) {
+					leaver.loop.enter(func(peer.Time) { err = demand(len(leaver.storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
+					return err
+				})
+				leaver.Close()
+				f.nodes = holders
+				leaver = f.restart(leaver.config)
+			} else if _, err := leaver.Local(t.Context(), key); err == nil {
+				t.Fatal("the file was to be gone")
+			}
+			leaver.Drain()
+			f.eventually(func() (err error) {
+				leaver.loop.enter(func(peer.Time) { err = demand(leaver.storage.Drained(), "it has not handed its keys over") })
+				return err
+			})
+			if status := leaver.Status(); status.Drained || !troubled(leaver, "vanished") {
+				t.Errorf("with the last copies out of sight: drained %t, troubles %v", status.Drained, status.Troubles)
+			}
+			for _, n := range holders {
+				n.config.Disk.Rename("away", file)
+			}
+			f.eventually(func() error {
+				return demand(leaver.Status().Drained, "the drain does not end once the others have their copies back")
+			})
+		})
+	}
 }

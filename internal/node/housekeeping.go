@@ -34,6 +34,7 @@ type housekeeper struct {
 	unsaved    []byte          // stamps
 	addresses  []netip.Addr
 	wasReady   bool
+	accounting accounting
 }
 
 func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
@@ -69,6 +70,7 @@ func (h *housekeeper) doChores() {
 	var troubles []trouble
 	h.loop.enter(func(now peer.Time) {
 		h.countUptime(now)
+		h.accountForVanished(now)
 		if alone || now >= h.nextSave {
 			h.memory.meet(h.overlay.Remember())
 		}

@@ -191,6 +191,9 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 		n.storage.Inventory.Stored(key)
 		blank = false
 	}
+	for key := range n.storage.Inventory.Unfound() {
+		n.folder.store.SetVanished(key, true)
+	}
 	founding, err := readFounding(n.folder.fs, credential)
 	if err != nil {
 		return err

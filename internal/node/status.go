@@ -135,6 +135,10 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
 			"mend the disk, or delete those that the log names once `driftwood where` finds them elsewhere", files)
 	}
+	if files := n.folder.store.Unaccounted(); files > 0 && n.storage.Role.Draining {
+		add("vanished", "the drain waits for %d blobs whose files have gone from the store, until three other machines are found to have each: "+
+			"if that lasts, mount the store's volume or put the files back; if they are gone for good, the machine can go", files)
+	}
 	if used, limit := n.shelf.Space(); n.overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")
 	}

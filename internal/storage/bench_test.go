@@ -38,6 +38,7 @@ type host struct {
 	signed  int // keys of notes
 
 	readsHang, readsFail bool
+	hashTime             time.Duration
 }
 
 func newBench() *bench {
@@ -71,8 +72,10 @@ func (h *host) load() {
 	}
 }
 
-func (b *bench) later(do func(peer.Time)) {
-	b.alarms.Set(b.now+20*time.Millisecond, func(peer.Time) { b.call(do) })
+func (b *bench) later(do func(peer.Time)) { b.after(0, do) }
+
+func (b *bench) after(d time.Duration, do func(peer.Time)) {
+	b.alarms.Set(b.now+d+20*time.Millisecond, func(peer.Time) { b.call(do) })
 }
 
 func (b *bench) call(do func(peer.Time)) {
@@ -145,7 +148,7 @@ func (h *host) Cancel()                                         {}
 
 func (h *host) Check(key blob.Key, done func(peer.Time, bool)) {
 	if !h.readsHang {
-		h.later(func(now peer.Time) { done(now, h.store[key] && !h.readsFail) })
+		h.after(h.hashTime, func(now peer.Time) { done(now, h.store[key] && !h.readsFail) })
 	}
 }
 

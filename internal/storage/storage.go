@@ -14,6 +14,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"driftwood/internal/blob"
@@ -256,6 +257,22 @@ func (n *Node) Margin() (least int) {
 // Drained reports whether switching the machine off would cost nothing: no copy, here or on its way, and no vote.
 func (n *Node) Drained() bool {
 	return n.Role.Draining && n.Inventory.Len() == 0 && n.intake.Idle() && !n.Role.KeptLately() && n.reconfig.Released()
+}
+
+// Secured reports whether a blob can do without this machine: three others have hashed their copies,
+// or it was taken down, or never acknowledged.
+func (n *Node) Secured(now peer.Time, key blob.Key, done func(peer.Time, bool)) {
+	n.Blobs.Where(now, key, func(now peer.Time, holders []blobs.Holder, err error) {
+		if errors.Is(err, env.ErrGone) || errors.Is(err, env.ErrNotFound) {
+			done(now, true)
+			return
+		}
+		var others []peer.Contact
+		for _, h := range holders {
+			others = append(others, h.Contact)
+		}
+		n.repair.Vouched(now, key, others, done)
+	})
 }
 
 // Voting reports whether the node has its votes back after a restart, or needs none.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,32 @@ func TestVouchesFromBeforeASleepDeleteNothing(t *testing.T) {
 		}
 		if holder.store[key] != kept {
 			t.Errorf("after a sleep of %v it has the copy: %t", sleep, !kept)
+		}
+	}
+}
+
+// One holder takes long to hash its copy. The three that have answered may lose theirs meanwhile.
+func TestADeletionRestsOnNoOldVouch(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		b, key := newBench(), blob.KeyOf(nil)
+		b.run(5 * time.Second)
+		var holder *host
+		b.hosts[0].Blobs.Put(b.now, key, 1, false, func(_ peer.Time, holders []ring.ID, _ error) { holder = b.hosts[holders[0]>>61] })
+		b.run(5 * time.Second)
+		others := slices.DeleteFunc(slices.Clone(b.hosts), func(h *host) bool { return h == holder })
+		others[0].hashTime = 30 * time.Second
+		for holder.Role.Draining = true; !holder.Inventory.Leaving(key) && b.now < 2*time.Minute; {
+			b.run(time.Second)
+		}
+		b.run(5 * time.Second)
+		b.tap = func(from, to *host, frame []byte) []byte {
+			if lost && (slices.Contains(others[1:], from) || slices.Contains(others[1:], to)) {
+				return nil
+			}
+			return frame
+		}
+		if b.run(40 * time.Second); holder.store[key] != lost {
+			t.Errorf("three others are lost: %t; it has the copy: %t", lost, holder.store[key])
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"slices"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -62,18 +63,54 @@ func (s *Store) adopt(key blob.Key, size int64) {
 	}
 }
 
+// errShort keeps a file that somebody may still be copying in. It could be a blob's last copy.
+var errShort = errors.New("the file is shorter than its name says")
+
 func (s *Store) recover(key blob.Key, size int64) bool {
 	defer s.lockName(key)()
 	if _, replaced := s.Size(key); replaced {
 		return false
 	}
-	err := s.look(key, size, hashCheck(key))
+	err := s.look(key, size, func(file vfs.File, size int64) error {
+		if length, err := file.Size(); err != nil || length < size {
+			return errors.Join(err, errShort, file.Close())
+		}
+		_ = file.Sync() // whoever put it there may not have; a read-only volume may refuse
+		return hashCheck(key)(file, size)
+	})
 	if err == nil {
+		_ = s.fs.SyncDir(dir)
 		s.index(key, size, 0)
 	} else if errors.Is(err, spool.ErrCorrupt) {
+		if err == errGone {
+			s.SetVanished(key, true)
+		}
 		_ = s.remove(key) // else the next start counts it, until it is read
 	}
 	return err == nil
+}
+
+// Vanished lists the blobs whose files have gone, and that are not known to be safe without them.
+func (s *Store) Vanished() []blob.Key {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.vanished))
+}
+
+// Unaccounted counts those.
+func (s *Store) Unaccounted() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.vanished)
+}
+
+// SetVanished puts a blob on that list, or takes it off.
+func (s *Store) SetVanished(key blob.Key, vanished bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.vanished[key] = true; !vanished {
+		delete(s.vanished, key)
+	}
 }
 
 // Writable reports whether the disk takes copies, without touching it. Once it has refused one, only Probe says yes again.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"driftwood/internal/blob"
@@ -34,5 +35,22 @@ func TestACopyThatCouldNotBeDeletedStaysGivenUp(t *testing.T) {
 	s.Delete(blob.KeyOf(data))
 	if _, back := s.Audit(); len(back) > 0 || !s.Empty() {
 		t.Error("a drain of this store would never end")
+	}
+}
+
+func TestAFileThatIsBeingPutBackIsLeftAloneAndThenSynced(t *testing.T) {
+	mem := vfs.NewMem(1 << 30)
+	s, data := open(t, mem, roomy), body(1, 100)
+	file, _ := mem.Create(fileName(blob.KeyOf(data), 100))
+	file.WriteAt(data[:50], 0)
+	s.Audit()
+	file.WriteAt(data[50:], 50)
+	if _, back := s.Audit(); len(back) != 1 {
+		t.Fatal("the file was deleted while it was written")
+	}
+	for seed := range uint64(10) {
+		if err := open(t, mem.Crash(rand.New(rand.NewPCG(seed, 0))), roomy).Check(blob.KeyOf(data)); err != nil {
+			t.Fatalf("after a power cut: %v", err)
+		}
 	}
 }

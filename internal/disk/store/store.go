@@ -24,6 +24,8 @@ import (
 
 const dir, probeFile = "store", "probe"
 
+var errGone = fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
+
 // Store is safe for concurrent use.
 type Store struct {
 	fs     vfs.FS
@@ -38,6 +40,7 @@ type Store struct {
 	sizes    map[blob.Key]uint32
 	aside    map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
 	stuck    map[blob.Key]bool  // the files that could not be deleted. They are no copies until the next start
+	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
 	used     int64              // by copies, and by those files
 	wasted   int64              // by those files
 	reserved int64              // by Writers
@@ -49,7 +52,7 @@ type Store struct {
 
 // Open finds the copies by their names alone, and clears away unfinished ones.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
-	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}, stuck: map[blob.Key]bool{}}
+	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}, stuck: map[blob.Key]bool{}, vanished: map[blob.Key]bool{}}
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -89,11 +92,11 @@ func (s *Store) Unreadable() int {
 	return len(s.aside)
 }
 
-// Empty reports whether nothing would be lost with the disk: no copy is there, set aside, or on its way.
+// Empty reports whether nothing would be lost with the disk: no copy is there, set aside, on its way, or unaccounted for.
 func (s *Store) Empty() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.used == s.wasted && s.reserved == 0 && len(s.aside) == 0
+	return s.used == s.wasted && s.reserved == 0 && len(s.aside)+len(s.vanished) == 0
 }
 
 // Capacity is how large the store could grow: its limit, or less if the disk is short.
@@ -175,6 +178,7 @@ func (s *Store) inspect(key blob.Key, c check) error {
 	case err == nil || spool.Passes(err):
 		return err
 	case errors.Is(err, spool.ErrCorrupt):
+		s.SetVanished(key, err == errGone)
 		return errors.Join(err, s.remove(key))
 	default:
 		s.mu.Lock()
@@ -189,7 +193,7 @@ func (s *Store) look(key blob.Key, size int64, c check) error {
 	file, err := s.fs.Open(fileName(key, size))
 	if errors.Is(err, fs.ErrNotExist) {
 		s.missed.Store(true)
-		return fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
+		return errGone
 	} else if err != nil {
 		return err
 	}
@@ -199,6 +203,7 @@ func (s *Store) look(key blob.Key, size int64, c check) error {
 // Delete drops a copy, if there is one. A crash may bring it back, which harms nobody.
 func (s *Store) Delete(key blob.Key) error {
 	defer s.lockName(key)()
+	s.SetVanished(key, false)
 	return s.remove(key)
 }
 
@@ -237,6 +242,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	s.sizes[key] = uint32(size)
 	delete(s.aside, key)
 	delete(s.stuck, key)
+	delete(s.vanished, key)
 }
 
 func (s *Store) lockName(key blob.Key) (unlock func()) {

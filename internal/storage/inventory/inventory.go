@@ -62,7 +62,13 @@ func New(bodies env.Bodies, log *wal.Log) *Inventory {
 }
 
 // Stored notes a copy that the store had at the start. The log has been restored.
-func (v *Inventory) Stored(key blob.Key) { v.set(key, v.restored[key]) }
+func (v *Inventory) Stored(key blob.Key) {
+	v.set(key, v.restored[key])
+	delete(v.restored, key)
+}
+
+// Unfound lists, until Open, the copies that the log tells of and the store lacks. Some may have been given up.
+func (v *Inventory) Unfound() iter.Seq[blob.Key] { return maps.Keys(v.restored) }
 
 // Open ends the loading.
 func (v *Inventory) Open() { v.restored = nil }

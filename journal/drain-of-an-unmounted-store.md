@@ -1,0 +1,15 @@
+# A machine was drained while its store was not mounted
+
+**How it showed.** The holders of a blob had their stores taken away. `drain` on one of them said that it could go, with what might be the last copy on its volume. Found by reading, in an independent check of the disks, and then reproduced by the test.
+
+**Cause.** A volume that is not mounted looks like an emptied folder, so the copies counted as lost, and nothing was left to hand over.
+
+**Fix.** The store remembers which files have gone unasked, and at a start the log tells which should have been there. A drain looks for each of those blobs,
+and waits until three other machines have hashed it, or it proves to be taken down. Meanwhile it reports the trouble `vanished`.
+
+**Cost.** A search for each such blob, four at a time, and only in a drain. After a restart that includes copies which were given up since the log was last rewritten.
+A blob that is lost everywhere keeps the drain from ending, and the message says that the machine can then go. No format or message changes.
+
+**Limits.** A rewrite of the log forgets the files that are gone, so a restart after that does too. A whole data folder that is not mounted at the start is a new machine's.
+
+**Test.** `TestADrainWaitsForFilesWhoseVolumeIsAway`.
