@@ -55,6 +55,7 @@ type Shelf struct {
 	work      sync.WaitGroup
 	caching   chan struct{} // a token for each body that waits to be written to the cache
 	cacheTurn chan struct{} // has a token unless one of them is being written
+	lingering chan struct{} // a token for each body that stays in hand unused
 	fetches   atomic.Int32
 	resting   atomic.Bool
 	space     atomic.Int64
@@ -77,6 +78,7 @@ func New(config Config) *Shelf {
 		disk:      config.Spool.Disk(),
 		cacheTurn: make(chan struct{}, 1),
 		caching:   make(chan struct{}, maxCaching),
+		lingering: make(chan struct{}, maxLingering),
 		inHand:    map[blob.Key]*shared{},
 		opening:   map[blob.Key]*opening{},
 		arriving:  map[blob.Key]arrival{},
@@ -192,9 +194,36 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 		handle := <-o.handles
 		return handle, o.err
 	}
+	began := time.Now()
 	handle, err := s.load(key)
+	if took := time.Since(began); err == nil && took > slowOpening && handle.Size() >= largeBody {
+		s.linger(key, handle, took)
+	}
 	s.share(key, o, handle, err)
 	return handle, err
+}
+
+// A large body that takes over slowOpening to read and hash may come too late for those who asked. It stays in hand
+// for their next try, or a slow disk would never send it. No more than maxLingering do.
+const largeBody, slowOpening, leastLinger, maxLingering = 4 << 20, time.Second, time.Minute, 8
+
+func (s *Shelf) linger(key blob.Key, first *Handle, took time.Duration) {
+	select {
+	case s.lingering <- struct{}{}:
+	default:
+		return
+	}
+	s.mu.Lock()
+	handle := s.use(key, first.entry)
+	s.mu.Unlock()
+	go func() {
+		select {
+		case <-time.After(leastLinger + took):
+		case <-s.ctx.Done():
+		}
+		handle.Close()
+		<-s.lingering
+	}()
 }
 
 // An opening is a read of the disk that all who ask meanwhile wait for.

@@ -304,3 +304,32 @@ func TestARepairIsGivenUpOnlyWhenItsTransferStalls(t *testing.T) {
 		}
 	})
 }
+
+// The reader has given up by the time that the body is ready, and asks again a little later.
+func TestALargeBodyThatWasSlowToOpenIsReadyForTheNextTry(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		large := make([]byte, 9<<20)
+		roomy := disk.Limits{Size: 1 << 30}
+		b.Store, _ = store.Open(b.disk, b.Spool, roomy)
+		w, _ := b.Store.Create(blob.KeyOf(large), int64(len(large)))
+		if w.Write(large); w.Commit() != nil {
+			t.Fatal("it cannot be stored")
+		}
+		defer b.disk.Hang(func(vfs.Op) bool { time.Sleep(100 * time.Millisecond); return false })()
+		for try := range 2 {
+			began := time.Now()
+			body, _, err := b.Upload(blob.KeyOf(large))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if slow := time.Since(began) > time.Second; slow != (try == 0) {
+				t.Errorf("try %d took %v", try, time.Since(began))
+			}
+			body.Close()
+			time.Sleep(30 * time.Second)
+		}
+		if time.Sleep(5 * time.Minute); b.InHand(blob.KeyOf(large)) != nil {
+			t.Error("it stays in hand for ever")
+		}
+	})
+}

@@ -12,8 +12,6 @@ const (
 	MaxSources = 16
 	// refusedTime is how long it waits for another source when all have refused: a distant offer's way.
 	refusedTime = 100 * time.Millisecond
-	// openTime is what a source may need, for each chunk, to read and check a body before it sends any: 40 MB/s.
-	openTime = 30 * time.Microsecond
 	// stealMargin is how much sooner a second source must promise a chunk, to be worth its bytes.
 	stealMargin = 10 * time.Millisecond
 )
@@ -24,15 +22,17 @@ type patience struct {
 	late time.Duration
 	// stall, plus some round trips, is how long the fetch goes on without a new chunk.
 	stall time.Duration
+	// open is what a source may need, for each chunk, to read and check a body before it sends any.
+	open time.Duration
 	// It also fails once they have fallen drip behind a chunk every dripGap.
 	drip, dripGap time.Duration
 }
 
 var (
-	// A client bears a scheduler's delay, and 16 KB/s. Its drip covers the opening of the largest body.
-	ofAClient = patience{late: 10 * time.Millisecond, stall: time.Second, drip: 3 * time.Second, dripGap: 70 * time.Millisecond}
-	// A repair may have a small share of a slow link, where asking again only lengthens the queue, and starting over wastes all.
-	ofARepair = patience{late: 200 * time.Millisecond, stall: 10 * time.Second, drip: 30 * time.Second, dripGap: 2 * time.Second}
+	// A client bears a scheduler's delay, a disk of 40 MB/s and a link of 16 KB/s.
+	ofAClient = patience{late: 10 * time.Millisecond, stall: time.Second, open: 30 * time.Microsecond, drip: 3 * time.Second, dripGap: 70 * time.Millisecond}
+	// A repair may have a small share of a slow disk or link, where asking again only lengthens the queue, and starting over wastes all.
+	ofARepair = patience{late: 200 * time.Millisecond, stall: 10 * time.Second, open: 2 * time.Millisecond, drip: 30 * time.Second, dripGap: 2 * time.Second}
 )
 
 // Fetch is one body on its way.
@@ -94,7 +94,7 @@ func (f *Fetch) checkProgress(now peer.Time) {
 	if !alive && len(f.streams) > 0 {
 		limit = refusedTime
 	} else if f.missing == f.chunks {
-		limit += time.Duration(f.chunks) * openTime
+		limit += time.Duration(f.chunks) * f.patience.open
 	}
 	if now-f.movedAt > limit || f.behind > f.patience.drip {
 		f.stalled = true
@@ -104,7 +104,8 @@ func (f *Fetch) checkProgress(now peer.Time) {
 
 // chargeSources counts time in which the downlink had room to spare, if they owed anything.
 func (f *Fetch) chargeSources(elapsed time.Duration) {
-	if slices.ContainsFunc(f.streams, func(s *stream) bool { return !s.refused && s.outstanding > 0 }) {
+	opening := f.background && f.missing == f.chunks // which has a limit of its own
+	if !opening && slices.ContainsFunc(f.streams, func(s *stream) bool { return !s.refused && s.outstanding > 0 }) {
 		f.behind += elapsed
 	}
 }

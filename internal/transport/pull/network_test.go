@@ -119,6 +119,7 @@ type node struct {
 	gone     bool
 	diskTime time.Duration // for each batch
 	diskBad  bool
+	opensAt  peer.Time // before which it is reading and checking the body
 
 	starved            time.Duration // the mean wait for a core, which the process then has for a millisecond
 	wakesAt, runsUntil peer.Time
@@ -214,7 +215,7 @@ func (h *node) arm() {
 }
 
 func (h *node) Transmit(u *Upload, batch Batch) {
-	h.after(h.diskTime, func() {
+	h.after(max(h.diskTime, h.opensAt-h.now), func() {
 		defer h.arm()
 		if h.diskBad {
 			h.server.Fail(u)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/known"
 )
 
@@ -69,5 +70,17 @@ func TestARepairGivesUpOnASourceThatFallsSilentOrDrips(t *testing.T) {
 		if n.runFor(2 * time.Minute); !r.Stalled() {
 			t.Errorf("a %s source is still waited for", name)
 		}
+	}
+}
+
+// The source's disk reads a megabyte a second.
+func TestARepairWaitsForASlowDiskToOpenTheLargestBody(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(1)
+	source := n.add(lab, 10*ms)
+	source.opensAt = 64 * time.Second
+	r := n.add(lab, 10*ms).start(blob.MaxSize, true, source)
+	if n.runUntil(func() bool { return r.Stalled() || r.FirstByte() > 0 }); r.Stalled() {
+		t.Errorf("it is given up after %v", n.now)
 	}
 }
