@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,5 +34,19 @@ func TestOneSlowKeeperDoesNotHoldUpRepair(t *testing.T) {
 		if short > 0 {
 			t.Errorf("%d blobs still have under three copies", short)
 		}
+	})
+}
+
+// Every holder chooses the same keeper, whose bytes keep coming and would take half an hour.
+func TestACopyThatOnlyDripsHoldsUpNoOther(t *testing.T) {
+	university(t, 8, 2, func(t *testing.T, s *storm) {
+		blobs := s.Stock(1, 8<<20)
+		s.Run(10 * time.Second)
+		slow := s.Add(whole.Spec{AlwaysOn: true, Campus: 2}, s.Machines[:3]...)
+		slow.LimitDownload(10_000)
+		slow.Start()
+		s.Run(5 * time.Second)
+		each(slices.Clone(blobs[0].Holders()[:2]), destroy)
+		s.demand(FullCopies, s.Await(3*time.Minute, safe(blobs)))
 	})
 }

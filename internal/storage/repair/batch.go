@@ -41,6 +41,8 @@ const (
 	fewRequests = 4
 	// A holder that has been silent for under briefAbsence is probably rebooting, and is no reason for a new record.
 	briefAbsence = 10 * time.Minute
+	// A call is late after a minute and its bytes' time at lateRate, whatever progress the keeper tells of.
+	lateRate = 256 << 10
 )
 
 func (b *batch) decide(now peer.Time) {
@@ -131,7 +133,7 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placement.Copy) {
 	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason}
 	unfit := func(k peer.Info) bool {
-		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) ||
+		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) || b.stores[k.ID].awaits(key) ||
 			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
 	}
 	var targets []peer.Info
@@ -150,7 +152,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		return
 	}
 	to := b.stores.choose(now, targets, r.Reason)
-	if r.Size < ticketBelow {
+	if r.Size < ticketBelow || b.late[key] > 0 { // another holder may be dripping it
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
 		r.Ticket = offer.Ticket
 	}
@@ -163,8 +165,8 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	if b.stores.promise(to, r); b.stores[to.ID].load == loadOf(r.Size) {
 		b.stores[to.ID].awaitedFrom = now
 	}
-	b.pace.begin(now, key, r.Size)
-	b.stores[to.ID].pace.begin(now, key, r.Size)
+	b.pace.begin(now, trip{key, to.ID}, r.Size)
+	b.stores[to.ID].pace.begin(now, trip{key: key}, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
 }
 
@@ -174,9 +176,23 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 	if s := r.stores[to.ID]; len(requests) > fewRequests && (!s.known || now-s.heardAt > budget.Call) {
 		first = requests[:1]
 	}
+	// The keeper or its source may drip for ever. The blobs of a late call get in line again, and it goes on beside them.
+	ended, late, lateAt := false, false, now+budget.Refresh
+	for _, request := range first {
+		lateAt += time.Duration(request.Size) * time.Second / lateRate
+	}
+	r.Alarms.SetUnless(lateAt, func() bool { return ended }, func(now peer.Time) {
+		late = true
+		for _, request := range requests {
+			r.taken += loadOf(request.Size)
+			r.late[request.Key]++
+			r.release(now, request.Key)
+		}
+		r.sweepAt = now
+	})
 	rpc.Call(r.Calls, now, to.Contact, rpc.Copy, first, func(now peer.Time, m intake.Outcome, reply rpc.Reply) {
 		rest := requests[len(first):]
-		if m.Stored.Has(0) && len(rest) > 0 {
+		if ended = true; m.Stored.Has(0) && len(rest) > 0 && !late {
 			requests = first
 			defer r.send(now, to, rest)
 		}
@@ -189,16 +205,28 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 		r.stores[to.ID].took = now - sentAt
 		for i, request := range requests {
 			stored := m.Stored.Has(i) && i < len(first)
-			r.stores[to.ID].pace.end(now, request.Key, stored)
-			if r.pace.end(now, request.Key, stored); stored {
+			r.stores[to.ID].pace.end(now, trip{key: request.Key}, stored)
+			if r.pace.end(now, trip{request.Key, to.ID}, stored); stored {
 				r.Partners.Add(now, request.Key, to)
 				r.relocate(request.Key)
 				r.retryGap = 0
 			}
-			r.release(now, request.Key)
+			if late {
+				r.releaseLate(now, request)
+			} else {
+				r.release(now, request.Key)
+			}
 			r.review(request.Key) // after a refusal, for the next keeper
 		}
 	})
+}
+
+func (r *Repairer) releaseLate(now peer.Time, request intake.Request) {
+	if r.late[request.Key]--; r.late[request.Key] == 0 {
+		delete(r.late, request.Key)
+	}
+	r.taken -= loadOf(request.Size)
+	r.wake(now)
 }
 
 // misplaced reports whether the key's record would mislead a get: it names a holder that is gone, or too few

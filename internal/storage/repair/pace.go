@@ -5,17 +5,24 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 // pace keeps the copies under way to what the link has lately carried in paceTime. More would only share it,
 // and all end late: a holder that died meanwhile would have saved none. On a fast link it doubles with each round of replies.
 type pace struct {
-	underWay map[blob.Key]*sending
+	underWay map[trip]*sending
 	fresh    []*sending // in the order in which they began; some have ended
 	load     int64      // of those
 	beganAt  peer.Time  // the latest
 	carried  int64      // fades over paceTime
 	at       peer.Time
+}
+
+// A trip is one blob's way to one keeper.
+type trip struct {
+	key blob.Key
+	to  ring.ID
 }
 
 type sending struct {
@@ -45,18 +52,18 @@ func (p *pace) hasRoom(now peer.Time, canWait bool) bool {
 	return count < few || p.load+leastLoad/2 <= most || now-p.beganAt >= min(overdue*time.Duration(count)/fewCopies, longestWait)
 }
 
-func (p *pace) begin(now peer.Time, key blob.Key, size int64) {
+func (p *pace) begin(now peer.Time, t trip, size int64) {
 	if p.underWay == nil {
-		p.underWay = map[blob.Key]*sending{}
+		p.underWay = map[trip]*sending{}
 	}
 	s := &sending{load: loadOf(size), since: now, fresh: true}
-	p.underWay[key], p.fresh, p.load, p.beganAt = s, append(p.fresh, s), p.load+s.load, now
+	p.underWay[t], p.fresh, p.load, p.beganAt = s, append(p.fresh, s), p.load+s.load, now
 }
 
 // end counts as much of a copy as was carried in paceTime.
-func (p *pace) end(now peer.Time, key blob.Key, stored bool) {
-	s := p.underWay[key]
-	delete(p.underWay, key)
+func (p *pace) end(now peer.Time, t trip, stored bool) {
+	s := p.underWay[t]
+	delete(p.underWay, t)
 	p.drop(s)
 	if p.pass(now); stored {
 		p.carried = min(p.carried+s.load*int64(paceTime)/int64(max(now-s.since, paceTime)), 2*window)

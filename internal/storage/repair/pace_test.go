@@ -11,19 +11,19 @@ import (
 // round begins as many small copies as there is room for, and has them stored 50 ms later.
 func (p *pace) round(now peer.Time) (count int) {
 	for ; count < window/leastLoad && p.hasRoom(now, false); count++ {
-		p.begin(now, blob.Key{byte(count), byte(count >> 8)}, 1)
+		p.begin(now, trip{key: blob.Key{byte(count), byte(count >> 8)}}, 1)
 	}
 	for i := range count {
-		p.end(now+50*time.Millisecond, blob.Key{byte(i), byte(i >> 8)}, true)
+		p.end(now+50*time.Millisecond, trip{key: blob.Key{byte(i), byte(i >> 8)}}, true)
 	}
 	return count
 }
 
 func TestAFastLinkIsSoonFullEvenBehindCopiesThatNeverEnd(t *testing.T) {
 	for stuck, now := range map[int]peer.Time{0: 0, fewCopies: overdue, 200: longestWait} {
-		p, count := pace{underWay: map[blob.Key]*sending{}}, 0
+		p, count := pace{underWay: map[trip]*sending{}}, 0
 		for i := range stuck {
-			p.begin(0, blob.Key{31: byte(i + 1)}, 1)
+			p.begin(0, trip{key: blob.Key{31: byte(i + 1)}}, 1)
 		}
 		for range 15 {
 			count, now = p.round(now), now+50*time.Millisecond
@@ -37,7 +37,7 @@ func TestAFastLinkIsSoonFullEvenBehindCopiesThatNeverEnd(t *testing.T) {
 func TestOneSmallCopyStartsThePaceBehindCopiesThatNeverEnd(t *testing.T) {
 	var p pace
 	for i := range fewCopies {
-		p.begin(0, blob.Key{31: byte(i + 1)}, 1)
+		p.begin(0, trip{key: blob.Key{31: byte(i + 1)}}, 1)
 	}
 	count := 0
 	for now := overdue; now < overdue+2*time.Second; now += 50*time.Millisecond + rest {

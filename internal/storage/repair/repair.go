@@ -55,6 +55,7 @@ type Repairer struct {
 	next    [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
 	emptyAt [priorities]peer.Time // when each last was
 	working map[blob.Key]int64    // the part of the window that each blob takes
+	late    map[blob.Key]int      // its copies that are not waited for any longer. They keep their part
 	taken   int64
 	pace    pace
 	waking  bool
@@ -112,7 +113,7 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, stores: stores{}}
+	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, late: map[blob.Key]int{}, stores: stores{}}
 	r.Log.Attach(&r.scrubber)
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
@@ -209,7 +210,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		return a
 	}
 	a.need = placement.NeedOf(a.copies, r.choice)
-	primary := placement.Primary(key, a.copies) == 0
+	primary := placement.Primary(key, a.copies) == 0 && r.late[key] == 0 // or it stands in for itself, after all other work
 	switch reason := a.need.Reason; {
 	case primary && reason != placement.None:
 		a.priority = priorityOf[reason]

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/budget"
@@ -49,6 +50,9 @@ func (s *store) delay(now peer.Time) time.Duration {
 	}
 	return max(s.took, now-s.awaitedFrom)
 }
+
+// awaits reports whether a copy of the blob is on its way there.
+func (s *store) awaits(key blob.Key) bool { return s != nil && s.pace.underWay[trip{key: key}] != nil }
 
 // unproven reports whether it has been given far more than it has lately stored.
 func (s *store) unproven() bool {
