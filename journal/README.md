@@ -84,6 +84,11 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [L7: copies on hung volumes counted as live](l7-dead-volumes.md)
 - [L8: copies that were counted on old hearsay](l8-copies-counted-on-hearsay.md)
 - [Three small ways to lose a copy](l9-store-mishaps.md)
+- [A copy was deleted on the word of holders that had died since](old-vouches.md)
+- [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
+- [A file that was being put back into the store was deleted](files-put-back.md)
+- [A machine was drained while its store was not mounted](drain-of-an-unmounted-store.md)
+- [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
 - [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)
 - [L11: a node destroyed the files in its `--data`](l11-foreign-data-folder.md)

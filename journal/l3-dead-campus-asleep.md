@@ -12,7 +12,23 @@ a blob is urgent unless it has three live or sleeping copies without the sleepin
 That is most blobs in a network of two or three campuses that close, and few where there are more. On one campus, the machines that stay on are sent three copies of everything, as far as they have room.
 A campus of under ten that leaves one machine on counts as down, and not as asleep. None of this was measured. No format or message changes.
 
-**Left.** Machines of two campuses that are all lost in their usual night still count as asleep on one of them, for up to 18 hours. Nothing in reach tells that from a night.
-To count no sleeper at all would copy the whole of every closing campus to those that stay on. It is a known issue: `TestTheLossOfTwoCampusesAtClosingTimeIsRepaired`.
-
 **Tests.** `TestTheLossOfACampusAtClosingTimeIsRepaired`, and new rows in `TestNeedIsAsUrgentAsTheRisk` and `TestAMachineIsAsleepOnlyWithThoseThatShareItsHabit`.
+
+## Two campuses
+
+**How it showed.** Two campuses that were lost in their usual night still counted as asleep on one of them, for up to 18 hours. Two more crashes could then lose a blob.
+Nothing in reach tells such a loss from a night, so a blob must be safe in both.
+
+**Fix.** A blob needs three copies that are awake. So that a night still moves nothing, three copies go to machines that stay on, where two did.
+
+| A blob that lacks them is | Why, or why not |
+|---|---|
+| Urgent | Urgent copies may take a store's last byte. Where most campuses close, each night would fill the rest, and leave no room for a put or for a loss that is certain. |
+| **Routine** | Chosen. It begins at once, but behind the urgent, and stops at stores that are 90% full. |
+
+**Cost,** simulated with 40 TB on 600 lab machines of 1 TB, of which half close, on one seed. Ten days moved 62 TB where they moved 36, and 255 TB were stored where 230 were. The fullest disk was at 80%, and not 73%.
+In return 2% of the blobs had under three copies in reach at the worst time of the tenth day, where 17% had. TIGHT
+Where machines stay on at only two campuses, one of those has two copies, so its outage is no longer free. No format or message changes.
+
+**Tests.** `TestTheLossOfTwoCampusesAtClosingTimeIsRepaired`, `TestTheLossOfTwoCampusesIsRepairedWhereEveryCampusCloses` and `TestABlobNeedsThreeCopiesThatAreAwake`.
+`TestAUsualNightMovesNothingAndLeavesThreeCopiesAwake` replaces a test whose control, an outage at noon, now moves nothing either. It also counts the copies in reach.
