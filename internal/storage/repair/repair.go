@@ -62,6 +62,7 @@ type Repairer struct {
 	stores  stores
 
 	startAt   peer.Time
+	beatAt    peer.Time // the latest
 	changedAt peer.Time // the last change among the partners that it has taken up
 	sweep     *sweep    // nil between sweeps
 	sweepAt   peer.Time
@@ -134,7 +135,7 @@ func (r *Repairer) review(key blob.Key) {
 
 // Beat goes on with the sweep, the work and the scrub.
 func (r *Repairer) Beat(now peer.Time) {
-	if r.startAt == 0 {
+	if r.beatAt = now; r.startAt == 0 {
 		r.startAt = now
 		if r.Inventory.Len() > 0 { // let the machines that were switched on together with this one come up
 			r.startAt += budget.Settle
@@ -216,7 +217,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		a.priority = priorityOf[reason]
 	case reason >= placement.Urgent:
 		a.priority = backingUp
-	case r.wouldShed(a.copies) != placement.None:
+	case r.wouldShed(key, a.copies) != placement.None:
 		a.priority = shedding
 	case reason == placement.None && !r.misplaced(key, a.copies):
 	case primary:
