@@ -89,6 +89,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A file that was being put back into the store was deleted](files-put-back.md)
 - [A machine was drained while its store was not mounted](drain-of-an-unmounted-store.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
+- [B4: a put leaves five copies or more](b4-five-copies.md)
 - [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
 - [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)
 - [L11: a node destroyed the files in its `--data`](l11-foreign-data-folder.md)
@@ -196,7 +197,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
-- [Many puts at once over a slow uplink are all refused (open)](many-puts-on-a-slow-uplink.md)
+- [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)

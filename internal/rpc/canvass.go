@@ -149,6 +149,24 @@ func (c *Canvass[M, P]) Moved() (last peer.Time) {
 	return last
 }
 
+// Moving counts the peers whose work has lately made progress.
+func (c *Canvass[M, P]) Moving(now peer.Time) (count int) {
+	for _, call := range c.calls {
+		if call.progress > 0 && now-call.movedAt <= longestStall {
+			count++
+		}
+	}
+	return count
+}
+
+// Rate is the progress in a second of all that are still at work, as they tell it.
+func (c *Canvass[M, P]) Rate(now peer.Time) (sum int64) {
+	for _, call := range c.calls {
+		sum += int64(float64(min(call.progress, 1<<40)) / max(now-call.began, firstWait).Seconds())
+	}
+	return sum
+}
+
 // Close ends it: nothing more is sent or heard.
 func (c *Canvass[M, P]) Close()       { c.closed = true }
 func (c *Canvass[M, P]) Closed() bool { return c.closed }

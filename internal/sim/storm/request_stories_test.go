@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -160,7 +159,6 @@ func TestAGetFindsALikelyHolderThatTheRecordDoesNotName(t *testing.T) {
 }
 
 func TestEightPutsAtOnceAreTakenOverASlowUplink(t *testing.T) {
-	known.Issue(t, `\d+ of 8 puts are refused`)
 	s := story(t, shape{Size: 4, Campuses: 3, AlwaysOn: 1})
 	s.Run(time.Minute)
 	publisher := s.Add(whole.Spec{Guest: true}, s.Machines[:3]...)
@@ -178,5 +176,35 @@ func TestEightPutsAtOnceAreTakenOverASlowUplink(t *testing.T) {
 	}
 	if s.Run(5 * time.Minute); refused > 0 {
 		t.Errorf("%d of 8 puts are refused", refused)
+	}
+}
+
+func TestManyPutsOfAnySizeShareASlowUplink(t *testing.T) {
+	for name, c := range map[string]struct{ count, size, streams, rate int64 }{
+		"large": {40, 1 << 20, 1, 250_000},
+		"small": {40, 200_000, 3, 250_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			university(t, 6, 3, func(t *testing.T, s *storm) {
+				publisher := s.Add(whole.Spec{Guest: true}, s.Machines[:3]...)
+				publisher.LimitUpload(c.rate)
+				publisher.Start()
+				s.Run(15 * time.Second)
+				s.Punctual = false // as above
+				taken := int64(0)
+				for range c.count {
+					publisher.Put(s.NewBlob(c.size), func(a whole.Answer) {
+						if a.Err != nil {
+							t.Log(a.Err)
+						} else {
+							taken++
+						}
+					})
+				}
+				if s.Run(2 * time.Duration(c.count*c.size*c.streams/c.rate) * time.Second); taken < c.count {
+					t.Errorf("%d of %d puts are taken", taken, c.count)
+				}
+			})
+		})
 	}
 }

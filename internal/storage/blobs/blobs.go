@@ -42,8 +42,8 @@ type Parts struct {
 type Service struct {
 	Parts
 	// Door is for the host to ask before it begins a get or a put.
-	Door      admission.Door
-	largePuts int // under way, which share this node's uplink
+	Door   admission.Door
+	uplink uplink
 }
 
 // New begins to serve.

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,6 +56,8 @@ type put struct {
 	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
+	crowded bool // as the uplink last said
+
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
 	holders    []peer.Info
@@ -70,16 +73,33 @@ type put struct {
 // record cannot go to the fallback partition.
 func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done func(peer.Time, []ring.ID, error)) {
 	p := &put{Service: s, key: key, size: size, note: note, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}}
-	if size > chainAbove {
-		s.largePuts++
-	}
 	if s.Inventory.Banned(key) {
 		p.finish(now, env.ErrGone)
 		return
 	}
-	p.until = now + timeLimit + p.timeAt(crawlRate)
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
+	if size <= tinySize {
+		p.start(now)
+		return
+	}
+	s.uplink.waiting = append(s.uplink.waiting, p)
+	if s.uplink.advance(now); p.stores == nil {
+		s.Alarms.SetUnless(now+budget.Answer, p.isOver, s.uplink.advance)
+	}
+}
+
+// start ends the wait for the uplink.
+func (p *put) start(now peer.Time) {
+	p.followLine(now)
+	p.began, p.until = now, now+timeLimit+p.timeAt(crawlRate)
 	p.findKeepers(now)
+}
+
+// followLine gives a put that waits the time of those ahead of it, unless it is processors that they wait for.
+func (p *put) followLine(now peer.Time) {
+	if p.Peers.Lag(now) < budget.Answer/4 {
+		p.moved = max(p.moved, p.uplink.movedAt)
+	}
 }
 
 func (p *put) isOver() bool { return p.over }
@@ -97,7 +117,18 @@ func (p *put) timeAt(rate int64) time.Duration {
 // watch ends a put whose time is up. If the link proves to be far slower than crawlRate, the time for which
 // the bytes have flowed does not count.
 func (p *put) watch(now peer.Time) {
-	if flowing := min(p.stores.Flowing(), p.timeAt(slowestRate)); flowing > p.timeAt(crawlRate)+timeLimit/2 {
+	if p.uplink.advance(now); p.over {
+		return
+	}
+	if p.crowded && !p.uplink.crowded(now, p) {
+		p.crowded = false
+		if p.stores.Advance(now); p.over {
+			return
+		}
+	}
+	if p.stores == nil {
+		p.followLine(now)
+	} else if flowing := min(p.stores.Flowing(), p.timeAt(slowestRate)); flowing > p.timeAt(crawlRate)+timeLimit/2 {
 		p.until = max(p.until, p.began+timeLimit+flowing)
 	}
 	if deadline := p.deadline(); now >= deadline {
@@ -109,7 +140,10 @@ func (p *put) watch(now peer.Time) {
 
 // deadline gives a large body its time on the wire only while it is there.
 func (p *put) deadline() peer.Time {
-	p.moved = max(p.moved, p.stores.Moved())
+	if p.stores == nil {
+		return p.moved + timeLimit
+	}
+	p.moved, p.uplink.movedAt = max(p.moved, p.stores.Moved()), max(p.uplink.movedAt, p.stores.Moved())
 	return min(p.until, p.moved+timeLimit)
 }
 
@@ -123,6 +157,7 @@ func (p *put) findKeepers(now peer.Time) {
 			p.confirm(now, p.awaitRelief)
 		case len(stores.Waiting())+looking == 0:
 			stores.Close()
+			p.uplink.leave(now, p)
 			p.again(now, p.findKeepers)
 		}
 	}
@@ -146,7 +181,9 @@ func (p *put) findKeepers(now peer.Time) {
 func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 	p.stores = &rpc.Canvass[intake.Receipt, *intake.Receipt]{
 		Endpoint: p.Calls, Kind: rpc.Store, Request: p.storeRequest, Ranked: p.ranked, Width: p.width,
+		Overdue: func(now peer.Time, _ peer.Info) { p.crowded = p.uplink.crowded(now, p) },
 		Heard: func(now peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
+			p.crowded = false
 			if receipt == intake.Busy {
 				p.stores.Overloaded()
 			}
@@ -154,11 +191,14 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
 				p.holders, p.heardAt[keeper.ID], p.moved = append(p.holders, keeper), now, now
+				if p.size > chainAbove && keeper.ID != p.Self.ID || len(p.holders) >= placement.SafeCopies {
+					p.uplink.sent(now, p)
+				}
 			}
 		},
 	}
-	if p.size > chainAbove {
-		p.stores.Sharing = func() int { return p.largePuts }
+	if p.size > tinySize {
+		p.stores.Sharing = p.uplink.sharing
 	}
 	return p.stores
 }
@@ -168,7 +208,7 @@ func (p *put) width() int {
 	switch {
 	case len(p.candidates) < placement.SafeCopies: // it would only leave copies of a blob that was refused
 		return 0
-	case len(p.stores.Waiting()) >= maxStoring:
+	case len(p.stores.Waiting()) >= maxStoring, p.crowded:
 		return 0
 	case p.size > chainAbove && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
 		return 0
@@ -304,7 +344,9 @@ func (p *put) again(now peer.Time, step func(peer.Time)) {
 }
 
 func (p *put) fail(now peer.Time) {
-	switch {
+	switch p.uplink.failed(p); {
+	case p.stores == nil:
+		p.finish(now, errors.New("this node's earlier puts have not left it yet"))
 	case p.own != nil:
 		p.finish(now, fmt.Errorf("the blob is stored but could not be recorded: %s", p.own.doubt()))
 	case len(p.candidates) < placement.SafeCopies:
@@ -334,8 +376,8 @@ func (p *put) finish(now peer.Time, err error) {
 		return
 	}
 	p.over = true
-	if p.size > chainAbove {
-		p.largePuts--
+	if p.size > tinySize {
+		defer p.uplink.leave(now, p)
 	}
 	if p.stores != nil {
 		p.stores.Close()
