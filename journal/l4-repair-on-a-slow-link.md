@@ -13,10 +13,12 @@ A repair has no deadline. The transport gives it up after 10 s without a chunk, 
 **Measured,** on real processes: on three seeds, every blob had three copies 113 to 120 s after the two deaths, and the nodes sent exactly the bytes that they delivered.
 
 **Cost.** On a fast link repair takes seven rounds of replies to reach its full pace, and each body some round trips more. A source that dies in a repair's transfer is missed after 10 s, and not after one.
-A source that drips can hold one copy for as long as it keeps that pace. No format or message changes.
+A source that drips could hold a copy for as long as it kept that pace ([mended since](a-copy-that-drips.md)). No format or message changes.
 
-**Left.** Simulated, with a buffer of 300 ms, repairs cost up to 1.1 times their bytes on a cable of 70 KB/s, 1.4 at 40 KB/s, and 1.8 to 2.8 at 20 KB/s. Under `--upload-limit` at that rate nothing is wasted.
-A least window of one chunk wasted less, but starved a transfer or slowed distant ones. It is a known issue: `TestRepairsOnTheSlowestCableWasteLittle`.
+**The slowest cables.** The least windows of four repairs are sixteen datagrams, and a buffer of 300 ms at 20 KB/s holds five. Repairs there cost 1.8 times their bytes or more, and some starved.
+A least window of one chunk wasted less, but starved a transfer or slowed distant ones. So a repair that meets loss in a long queue now pauses between its asks, for two round trips at most.
+Simulated, four cost 1.07 to 1.14 times their bytes at 20 KB/s and 1.09 at 40. Eight at 20 KB/s, which is twice what a holder begins there, cost 1.32 where they cost 2.14.
+The price is that a repair yields further behind somebody else's full buffer. On paths of 60 and 150 ms with up to 10% of random loss it is as fast as before. The test is `TestRepairsOnTheSlowestCableWasteLittle`.
 
 **Tests.** `TestTheLastHolderOnASlowLinkSavesBlobsAsFastAsItsLinkAllows` fails on 10 seeds of 10 without the fix. `TestRepairsThatShareASlowLinkAllEndAndWasteLittle` holds the bytes to 1.25 times,
 where they were up to 3.4. Also `TestARepairIsGivenUpOnlyWhenItsTransferStalls`. The fix's own risks: `TestAFastLinkIsSoonFullEvenBehindCopiesThatNeverEnd`, `TestARepairGivesUpOnASourceThatFallsSilentOrDrips`.

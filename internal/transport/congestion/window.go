@@ -69,6 +69,11 @@ func (w *Window) Admits(outstanding int) bool {
 	return room
 }
 
+// Overflows reports whether a loss is likely to be a full buffer's, which no smaller window can prevent.
+func (w *Window) Overflows() bool {
+	return w.size < 2*leastWindow && w.RTT() > bloatedQueue && w.queue > allowedQueue
+}
+
 // Lost notes one datagram's loss.
 func (w *Window) Lost() { w.round.lost++ }
 

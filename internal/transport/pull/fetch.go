@@ -113,7 +113,7 @@ func (f *Fetch) chargeSources(elapsed time.Duration) {
 // askOne asks for one more chunk, at most lookahead beyond what the caller has taken, and reports
 // whether it could.
 func (f *Fetch) askOne(now peer.Time, lookahead int) bool {
-	s := f.soonest()
+	s := f.soonest(now)
 	if s == nil {
 		return false
 	}
@@ -139,7 +139,7 @@ func (f *Fetch) askOne(now peer.Time, lookahead int) bool {
 
 // soonest returns the usable stream that would answer first. So the nearest source does all the work
 // if it can, and the others get what it has no room for, unless it would be done before they answered.
-func (f *Fetch) soonest() (best *stream) {
+func (f *Fetch) soonest(now peer.Time) (best *stream) {
 	bound := peer.Never
 	left := f.chunks - f.fresh + len(f.again)
 	for _, s := range f.streams {
@@ -148,7 +148,7 @@ func (f *Fetch) soonest() (best *stream) {
 		}
 	}
 	for _, s := range f.streams {
-		if delay := s.delay(s.outstanding); delay <= bound && s.usable() {
+		if delay := s.delay(s.outstanding); delay <= bound && s.usable(now) {
 			best, bound = s, delay
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 )
 
 type slowLink struct {
@@ -36,8 +35,10 @@ func shareSlowLink(t *testing.T, c slowLink) {
 
 // Its buffer holds five datagrams, and the least windows of four repairs are sixteen.
 func TestRepairsOnTheSlowestCableWasteLittle(t *testing.T) {
-	known.Issue(t, `the source sent [\d.]+ times`)
-	shareSlowLink(t, slowLink{0, 20_000, 4, 256 << 10})
+	t.Parallel()
+	for _, c := range []slowLink{{0, 20_000, 4, 256 << 10}, {0, 20_000, 4, 2 << 20}, {0, 40_000, 4, 256 << 10}} {
+		shareSlowLink(t, c)
+	}
 }
 
 // But for the last, each has as many at once as a holder on such a link asks for.

@@ -18,6 +18,10 @@ const (
 	probeSize = 2
 	// gapMemory is how many datagrams the mean gap between them looks back: more than a batch.
 	gapMemory = 64
+	// Even the least window overflows the buffer of a very slow link. A repair then pauses between its asks: half as long again
+	// after each round trip with a loss, and a little less after each chunk, which settles at a loss of some percent.
+	// It still asks in every second round trip, for the loss may be somebody else's doing.
+	leastPause, pauseMemory = 10 * time.Millisecond, 32
 )
 
 // An ask is a chunk that a source owes.
@@ -54,6 +58,8 @@ type stream struct {
 	gap                     time.Duration // the mean time that the source takes for a chunk
 	probes                  int           // since it was last heard
 	probedAt                peer.Time
+	pause                   time.Duration // between two asks
+	askedAt, slowedAt       peer.Time
 	refused                 bool
 	bytes                   int64
 }
@@ -67,13 +73,13 @@ func (s *stream) delay(before int) time.Duration {
 func (s *stream) silent() bool { return s.probes > 0 }
 
 // usable reports whether the stream can take another ask, or two for one chunk.
-func (s *stream) usable() bool {
-	return !s.refused && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding)
+func (s *stream) usable(now peer.Time) bool {
+	return now-s.askedAt >= s.pause && !s.refused && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding)
 }
 
 func (s *stream) ask(now peer.Time, chunk int) {
 	s.asks = append(s.asks, ask{chunk: chunk, at: now})
-	s.outstanding++
+	s.outstanding, s.askedAt = s.outstanding+1, now
 	if last := len(s.runs) - 1; s.repeated[0] > 0 && s.runs[last].chunk+s.runs[last].count == chunk {
 		s.runs[last].count++
 	} else {
@@ -99,6 +105,9 @@ func (s *stream) answered(now peer.Time, number uint32, held, waited time.Durati
 	queue := rtt - s.window.Base()
 	s.gap += (now - max(s.heardAt, a.at+s.window.Base()) - s.gap) / gapMemory
 	s.heardAt, s.probes = now, 0
+	if s.pause -= s.pause / pauseMemory; s.pause < leastPause {
+		s.pause = 0
+	}
 	s.arrived++
 	s.queueSum += queue
 	return queue, true
@@ -116,7 +125,9 @@ func (s *stream) findLosses(now peer.Time) (lost int) {
 		}
 		s.outstanding--
 		s.lost++
-		s.window.Lost()
+		if s.window.Lost(); s.fetch.background && s.window.Overflows() && a.at > s.slowedAt {
+			s.pause, s.slowedAt = min(max(s.pause*3/2, s.window.RTT()/4), 2*s.window.RTT()), now
+		}
 		lost++
 		if !a.doubled {
 			s.fetch.again = append(s.fetch.again, a.chunk)
