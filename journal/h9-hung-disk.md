@@ -11,6 +11,8 @@ Stopping also closed the shelf while the housekeeper could still give it work. I
 
 **Cost.** A resumed body is fetched whole. No format or message changes.
 
-**Left.** A body is still cut short if no other holder is in reach, if the memory for bodies is spent, or if it was asked of `/v1/local/`, which may not use the network. The client sees that by its length.
-Only holding every body in memory before its 200 would prevent it, and then a few large gets would shut out the rest. It is a known issue: `TestABodyWithNoOtherSourceIsWholeOrRefusedThoughItsDiskHangs`.
+**With no other source** the read is tried again for as long as the call's ten seconds allow, so a hang of up to six is outlasted (`TestABodyWithNoOtherSourceOutlastsOneReadThatHangs`).
+
+**Left.** After a longer one a body is still cut short if no other holder is in reach, if the memory for bodies is spent, or if it was asked of `/v1/local/`, which may not use the network. The client sees that by its length.
+Only holding every body in memory before its 200 would prevent it, since the bytes are then nowhere else. But one body of 64 MiB is all the memory for bodies, so one idle reader would shut out every other, which was [H3](h3-clients-fill-memory.md). It is a known issue: `TestABodyWithNoOtherSourceIsWholeOrRefusedThoughItsDiskHangs`.
 The system keeps a process until the calls that it has made to a hung disk return.

@@ -56,7 +56,7 @@ func (n *Node) Local(ctx context.Context, key blob.Key) (io.ReadSeekCloser, erro
 	} else if err != nil {
 		return nil, api.Errorf(client.ErrNotFound, "this node has no durable copy: /v1/blobs/ asks the network")
 	}
-	return n.serveAs(key, body, body, body)
+	return n.serveAs(key, body, patient{body}, body)
 }
 
 // serveAs lets a client read a body only if it hashes to the key, which a note does not.

@@ -174,6 +174,22 @@ func TestABodyWhoseFileFailsHalfwayIsFinishedFromTheNetwork(t *testing.T) {
 	}
 }
 
+func TestABodyWithNoOtherSourceOutlastsOneReadThatHangs(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(9<<20) // which lies in a file
+	f.put(f.nodes[0], data)
+	var hung atomic.Bool
+	sick := f.nodes[1]
+	body, err := sick.Local(t.Context(), blob.KeyOf(data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer body.Close()
+	defer sick.config.Disk.(*vfs.Mem).Hang(func(op vfs.Op) bool { return op == vfs.OpRead && !hung.Swap(true) })()
+	if got, err := new(bytes.Buffer).ReadFrom(body); err != nil {
+		t.Errorf("the body is cut short, after %d bytes: %v", got, err)
+	}
+}
+
 func TestABodyWithNoOtherSourceIsWholeOrRefusedThoughItsDiskHangs(t *testing.T) {
 	known.Issue(t, "the body is cut short")
 	f, data := newFleet(t).grow(3), randomBlob(9<<20) // which lies in a file

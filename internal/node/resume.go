@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"sync"
+	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
 	"driftwood/internal/node/shelf"
 )
@@ -34,6 +37,7 @@ func (r *resumer) ReadAt(p []byte, offset int64) (int, error) {
 	if r.body == nil {
 		return 0, fs.ErrClosed
 	}
+	began := time.Now()
 	count, err := r.body.ReadAt(p, offset)
 	if err == nil || err == io.EOF {
 		return count, err
@@ -41,7 +45,7 @@ func (r *resumer) ReadAt(p []byte, offset int64) (int, error) {
 	r.n.shelf.Spoil(r.key, r.body)
 	fresh, _, failed := r.n.obtain(r.ctx, r.key)
 	if failed != nil {
-		return count, err
+		return readPatiently(r.body, p, offset, began)
 	} else if fresh.Sum() != r.body.Sum() {
 		fresh.Close()
 		return count, err
@@ -49,6 +53,23 @@ func (r *resumer) ReadAt(p []byte, offset int64) (int, error) {
 	r.body.Close()
 	r.body = fresh
 	return r.body.ReadAt(p, offset)
+}
+
+// patient reads a body that has no other source. Its disk may hang only for a while.
+type patient struct{ body io.ReaderAt }
+
+func (r patient) ReadAt(p []byte, offset int64) (int, error) {
+	return readPatiently(r.body, p, offset, time.Now())
+}
+
+func readPatiently(body io.ReaderAt, p []byte, offset int64, began time.Time) (int, error) {
+	for {
+		count, err := body.ReadAt(p, offset)
+		if !errors.Is(err, vfs.ErrHung) || time.Since(began)+vfs.Patience > due.Limit {
+			return count, err
+		}
+		time.Sleep(vfs.Patience / 30) // for it may have failed at once
+	}
 }
 
 func (r *resumer) Close() error {
