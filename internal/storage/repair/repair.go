@@ -63,6 +63,7 @@ type Repairer struct {
 
 	startAt   peer.Time
 	beatAt    peer.Time // the latest
+	calmAt    peer.Time // when the last congestion counts as over
 	changedAt peer.Time // the last change among the partners that it has taken up
 	sweep     *sweep    // nil between sweeps
 	sweepAt   peer.Time
@@ -140,6 +141,9 @@ func (r *Repairer) Beat(now peer.Time) {
 		if r.Inventory.Len() > 0 { // let the machines that were switched on together with this one come up
 			r.startAt += budget.Settle
 		}
+	}
+	if r.Peers.Congested(now) {
+		r.calmAt = now + overloadPasses
 	}
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0

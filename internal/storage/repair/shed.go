@@ -21,8 +21,12 @@ import (
 // cut or stale belief leaves too few. Hashing may take a minute, in which those who answered first may die.
 // So if it was not quick, all who vouched are asked once more.
 
-// putSettles is how long after a put its holders give up surplus copies though they have room.
-const putSettles = 5 * budget.Refresh
+// For putSettles after a put, its holders give up surplus copies though they have room. But they leave an overload time to pass.
+const putSettles, overloadPasses = 10 * budget.Refresh, budget.Refresh / 2
+
+func (r *Repairer) tidies(key blob.Key) bool {
+	return r.beatAt >= r.calmAt && r.Inventory.PutSince(r.beatAt-putSettles, key)
+}
 
 // liveOthers are the copies that could vouch for this node's.
 func liveOthers(copies []placement.Copy) []placement.Copy {
@@ -44,7 +48,7 @@ func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Re
 		return placement.Drain
 	}
 	switch fill := placement.Fill(r.Bodies.Space()); {
-	case fill < placement.Crowded && (len(copies) <= placement.Copies || !r.Inventory.PutSince(r.beatAt-putSettles, key)):
+	case fill < placement.Crowded && (len(copies) <= placement.Copies || !r.tidies(key)):
 	case len(copies) > placement.Copies && r.needWithout(liveOthers(copies)).Reason == placement.None,
 		fill >= placement.Overfull && r.choice.HasRoom():
 		return placement.MakeRoom
