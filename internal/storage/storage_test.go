@@ -64,34 +64,6 @@ func TestADeletionRestsOnNoOldVouch(t *testing.T) {
 	}
 }
 
-// Two keepers store the blob and are not heard, so the put goes on to others.
-func TestAPutThatGoesRoundSlowKeepersEndsWithFourCopies(t *testing.T) {
-	b, key := newBench(), blob.KeyOf(nil)
-	b.run(5 * time.Second)
-	var unheard []*host
-	b.tap = func(from, _ *host, frame []byte) []byte {
-		if frame[0]&(1<<6-1) == byte(rpc.Store) && from != b.hosts[0] {
-			if len(unheard) < 2 && !slices.Contains(unheard, from) {
-				unheard = append(unheard, from)
-			}
-			if slices.Contains(unheard, from) {
-				return nil
-			}
-		}
-		return frame
-	}
-	copies := func() int {
-		return len(slices.DeleteFunc(slices.Clone(b.hosts), func(h *host) bool { return !h.store[key] }))
-	}
-	b.hosts[0].Blobs.Put(b.now, key, 1, false, func(peer.Time, []ring.ID, error) {})
-	if b.run(time.Second); copies() != 5 {
-		t.Fatalf("the put was to make five copies, and made %d", copies())
-	}
-	if b.run(time.Minute); copies() != 4 {
-		t.Errorf("%d copies are left", copies())
-	}
-}
-
 func TestALaptopWithNoViewYetWaitsBeforeItStores(t *testing.T) {
 	b := newBench()
 	laptop := b.hosts[1]

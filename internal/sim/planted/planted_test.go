@@ -120,7 +120,7 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/quorum/history.go", "c.pending()&^named == 0 {\n\t\t\tgaps = gaps.Merge(c.gapWithout(named))\n\t\t\tc.HandedOff |= named", "named != 0 {\n\t\t\tc.HandedOff = c.all()"},
 			"sim/storm", "TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut", string(whole.NoFalse404)},
 		"delete the last surplus copies together": {
-			bug{"storage/repair/shed.go", "sound && r.staysFor(from.ID, key)", "sound && !r.Role.Draining"},
+			bug{"storage/repair/shed.go", " && !r.Inventory.Leaving(key) && ", " && "},
 			"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
 	} {
 		t.Run(name, func(t *testing.T) {

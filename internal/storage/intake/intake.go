@@ -337,7 +337,6 @@ func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) 
 // arrived takes the sender's word for who else holds a new copy. Heartbeats will show if that is wrong.
 func (n *Intake) arrived(now peer.Time, sender ring.ID, r Request, size int64) {
 	if n.Inventory.Add(r.Key); r.Reason == placement.Put {
-		n.Inventory.NotePut(now, r.Key)
 		n.Inventory.SetPutting(r.Key, true) // but not for ever: its publisher may go
 		n.putBy[r.Key] = sender
 		ended := func() bool { return n.putBy[r.Key] != sender }

@@ -30,8 +30,7 @@ func (others) Hash() uint64 { return 0 }
 
 type entry struct {
 	others
-	heeded uint64    // see Heed
-	putAt  peer.Time // when it came for a put in this run, or zero
+	heeded uint64 // see Heed
 }
 
 // Inventory is one node's.
@@ -137,7 +136,7 @@ func (v *Inventory) set(key blob.Key, list others) {
 			v.shared[id].Add(key, 0)
 		}
 	}
-	v.copies.Put(key, entry{list, old.heeded, old.putAt})
+	v.copies.Put(key, entry{list, old.heeded})
 }
 
 // TakeChanged visits up to limit of the copies that have come, gone or got other holders since it last did.
@@ -154,22 +153,9 @@ func (v *Inventory) TakeChanged(limit int, visit func(key blob.Key, left []ring.
 func (v *Inventory) Heed(key blob.Key, record uint64) bool {
 	c, has := v.copies.Get(key)
 	if has && c.heeded != record {
-		v.copies.Put(key, entry{c.others, record, c.putAt})
+		v.copies.Put(key, entry{c.others, record})
 	}
 	return has && c.heeded != record
-}
-
-// NotePut says that a copy has come for a put.
-func (v *Inventory) NotePut(now peer.Time, key blob.Key) {
-	if c, has := v.copies.Get(key); has {
-		v.copies.Put(key, entry{c.others, c.heeded, now})
-	}
-}
-
-// PutSince reports whether one has, after some moment.
-func (v *Inventory) PutSince(moment peer.Time, key blob.Key) bool {
-	c, _ := v.copies.Get(key)
-	return c.putAt > max(moment, 0)
 }
 
 // SetPutting marks a copy whose put is under way, and so must not be helped along by repair, or ends that.

@@ -53,7 +53,7 @@ func (b *batch) decide(now peer.Time) {
 		if a.priority == shedding { // the others must be enough without this node
 			counted = liveOthers(a.copies)
 			if a.need = b.needWithout(counted); a.need.Reason != placement.None {
-				a.need.Reason = b.wouldShed(key, a.copies)
+				a.need.Reason = b.wouldShed(a.copies)
 			}
 		} else if b.Role.Draining && a.need.Reason != placement.None {
 			a.need.Reason = max(a.need.Reason, placement.Drain)

@@ -62,8 +62,6 @@ type Repairer struct {
 	stores  stores
 
 	startAt   peer.Time
-	beatAt    peer.Time // the latest
-	calmAt    peer.Time // when the last congestion counts as over
 	changedAt peer.Time // the last change among the partners that it has taken up
 	sweep     *sweep    // nil between sweeps
 	sweepAt   peer.Time
@@ -136,14 +134,11 @@ func (r *Repairer) review(key blob.Key) {
 
 // Beat goes on with the sweep, the work and the scrub.
 func (r *Repairer) Beat(now peer.Time) {
-	if r.beatAt = now; r.startAt == 0 {
+	if r.startAt == 0 {
 		r.startAt = now
 		if r.Inventory.Len() > 0 { // let the machines that were switched on together with this one come up
 			r.startAt += budget.Settle
 		}
-	}
-	if r.Peers.Congested(now) {
-		r.calmAt = now + overloadPasses
 	}
 	if r.changedAt != r.Partners.ChangedAt { // machines fail together, so it is worth a moment to hear of the rest
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
@@ -221,7 +216,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		a.priority = priorityOf[reason]
 	case reason >= placement.Urgent:
 		a.priority = backingUp
-	case r.wouldShed(key, a.copies) != placement.None:
+	case r.wouldShed(a.copies) != placement.None:
 		a.priority = shedding
 	case reason == placement.None && !r.misplaced(key, a.copies):
 	case primary:

@@ -5,7 +5,6 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyset"
@@ -14,19 +13,11 @@ import (
 )
 
 // A surplus copy is kept until its room is needed, for it makes the next repair free (as in Carbonite).
-// But a put is to leave four. It and the repair after it go round slow keepers, who may store their copies all the same.
 //
 // To delete one, a holder first marks it as leaving, and then asks the others. Each hashes its own copy, and
 // vouches only if that is not leaving. Whoever marked last was answered by enough that had not, so no race,
 // cut or stale belief leaves too few. Hashing may take a minute, in which those who answered first may die.
 // So if it was not quick, all who vouched are asked once more.
-
-// For putSettles after a put, its holders give up surplus copies though they have room. But they leave an overload time to pass.
-const putSettles, overloadPasses = 10 * budget.Refresh, budget.Refresh / 2
-
-func (r *Repairer) tidies(key blob.Key) bool {
-	return r.beatAt >= r.calmAt && r.Inventory.PutSince(r.beatAt-putSettles, key)
-}
 
 // liveOthers are the copies that could vouch for this node's.
 func liveOthers(copies []placement.Copy) []placement.Copy {
@@ -43,12 +34,12 @@ func (r *Repairer) needWithout(others []placement.Copy) placement.Need {
 }
 
 // wouldShed says why this node wants to be rid of its copy, if it does.
-func (r *Repairer) wouldShed(key blob.Key, copies []placement.Copy) placement.Reason {
+func (r *Repairer) wouldShed(copies []placement.Copy) placement.Reason {
 	if r.Role.Draining {
 		return placement.Drain
 	}
 	switch fill := placement.Fill(r.Bodies.Space()); {
-	case fill < placement.Crowded && (len(copies) <= placement.Copies || !r.tidies(key)):
+	case fill < placement.Crowded:
 	case len(copies) > placement.Copies && r.needWithout(liveOthers(copies)).Reason == placement.None,
 		fill >= placement.Overfull && r.choice.HasRoom():
 		return placement.MakeRoom
@@ -145,26 +136,19 @@ func (r *Repairer) Vouched(now peer.Time, key blob.Key, holders []peer.Contact, 
 	}
 }
 
-func (r *Repairer) serveVouch(now peer.Time, from peer.Identity, m vouchRequest, respond rpc.Respond) {
+func (r *Repairer) serveVouch(now peer.Time, _ peer.Identity, m vouchRequest, respond rpc.Respond) {
+	staying := func(key blob.Key) bool { return r.Inventory.Has(key) && !r.Inventory.Leaving(key) && !r.Role.Draining }
 	if m.again {
-		respond(now, m.keys.Where(func(key blob.Key) bool { return !r.Role.Resting && r.staysFor(from.ID, key) }))
+		respond(now, m.keys.Where(func(key blob.Key) bool { return staying(key) && !r.Role.Resting }))
 		return
 	}
 	checked, waiting := map[blob.Key]bool{}, len(m.keys)
 	for _, key := range m.keys {
 		r.Inventory.CheckForPeer(now, key, func(now peer.Time, sound bool) {
-			checked[key] = sound && r.staysFor(from.ID, key)
+			checked[key] = sound && staying(key)
 			if waiting--; waiting == 0 {
 				respond(now, m.keys.Where(func(key blob.Key) bool { return checked[key] && r.Inventory.Has(key) }))
 			}
 		})
 	}
-}
-
-// staysFor reports whether another holder can rely on this node's copy. Of two that want to leave at once, one gives way, by lot.
-func (r *Repairer) staysFor(other ring.ID, key blob.Key) bool {
-	if !r.Role.Draining && placement.Hash(key, other) < placement.Hash(key, r.Self.ID) {
-		r.Inventory.SetLeaving(key, false)
-	}
-	return r.Inventory.Has(key) && !r.Inventory.Leaving(key) && !r.Role.Draining
 }
