@@ -21,6 +21,25 @@ is known to have had the blob. Word of the run that the receiver knows too needs
 **Cost.** After a cut behind which machines restarted, more comparisons go at full speed, and so more maintenance comes in the first minute.
 A request to copy is up to five bytes longer for each holder that it names (link version 6). The data format is the same.
 
-**Not traced.** Two reports from overloaded real processes (23 blobs short for over a minute; 46 at one copy for 20 s) may have other causes.
-
 **Tests.** `hearsay_stories_test.go` in `internal/sim/storm`. Its two scripted stories each failed on 10 seeds of 10 without the fix, and pass on 20 of 20 with it.
+
+## Overloaded and frozen machines (open)
+
+Two reports from real processes had other causes: 23 blobs short for over a minute in an overload, and 46 at one copy for 20 s on frozen nodes.
+
+**An overload,** simulated with 25 nodes, 1,000 blobs and nine times the calm's gets. After two deaths the last blob had its third copy 30 to over 60 s later, on six seeds.
+A congested node is slow to believe a silence, so repair began only after 20 to 30 s. Each copy then took about two seconds of waiting for processors, and both holder and keeper do few at once under lag.
+
+| Tried | Of 260 blobs, still short when the judge stops the worst seed |
+|---|---|
+| Nothing | 18 |
+| A keeper takes a request to copy though it has gone stale | 30 |
+| Blobs at risk do not wait for the holder's pace while processors lag | 11 |
+| And a keeper fetches 16 of those at once, whatever its lag | 2 |
+
+The last gains some ten seconds, and no more: the time grows with the blobs, since repair is meant to yield to clients. None was kept. To believe silences sooner is what makes an overload feed itself ([amplifiers](amplifiers.md)).
+
+**Frozen nodes,** measured once with 18 processes that ran 7% of the time. Frozen together, they mended 21 blobs within 80 s, which is under six of running. Frozen each by itself, they mended 2 of 77 in 100 s, and the rest once that ended.
+By reading, that is because a request that has waited half a second is dropped as stale, and nearly all have. No blob was lost.
+
+**Test.** `TestRepairKeepsUpInAnOverload`, which is marked as expected to fail.
