@@ -10,6 +10,7 @@ and waits until three other machines have hashed it, or it proves to be taken do
 **Cost.** A search for each such blob, four at a time, and only in a drain. After a restart that includes copies which were given up since the log was last rewritten.
 A blob that is lost everywhere keeps the drain from ending, and the message says that the machine can then go. No format or message changes.
 
-**Limits.** A rewrite of the log forgets the files that are gone, so a restart after that does too. A whole data folder that is not mounted at the start is a new machine's.
+**Limits.** A rewrite of the log keeps the files that were missing at the start, if most were: an independent check found that a second start forgot them.
+It forgets any others, so a restart after it does too. A whole data folder that is not mounted at the start is a new machine's.
 
 **Test.** `TestADrainWaitsForFilesWhoseVolumeIsAway`.

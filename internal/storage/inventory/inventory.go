@@ -3,6 +3,7 @@
 package inventory
 
 import (
+	"bytes"
 	"iter"
 	"maps"
 	"slices"
@@ -46,7 +47,7 @@ type Inventory struct {
 	putting  map[blob.Key]bool
 	banned   map[blob.Key]bool
 	changed  keyset.Table[others]
-	restored map[blob.Key]others // until Open
+	restored map[blob.Key]others // from the log; after Open, those that are still looked for
 	checking int
 	waiting  []func(peer.Time) // to be checked
 }
@@ -67,11 +68,15 @@ func (v *Inventory) Stored(key blob.Key) {
 	delete(v.restored, key)
 }
 
-// Unfound lists, until Open, the copies that the log tells of and the store lacks. Some may have been given up.
+// Unfound lists the copies that the log tells of and the store lacks. Some may have been given up.
 func (v *Inventory) Unfound() iter.Seq[blob.Key] { return maps.Keys(v.restored) }
 
-// Open ends the loading.
-func (v *Inventory) Open() { v.restored = nil }
+// Open ends the loading. If most copies were not found, their volume may be away, so the log goes on telling of them.
+func (v *Inventory) Open() {
+	if len(v.restored) <= v.Len() {
+		v.restored = nil
+	}
+}
 
 // Len counts the copies.
 func (v *Inventory) Len() int { return v.copies.Len() }
@@ -95,6 +100,7 @@ func (v *Inventory) Keys(first blob.Key, limit int) []blob.Key {
 
 // Add notes a copy that has just been synced. One that was on its way out stays.
 func (v *Inventory) Add(key blob.Key) {
+	delete(v.restored, key)
 	if delete(v.leaving, key); !v.Has(key) {
 		v.set(key, nil)
 		v.changed.Put(key, nil)
@@ -280,7 +286,11 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 }
 
 // Snapshot implements wal.Keeper.
-func (v *Inventory) Snapshot(func(wire.Writer)) {}
+func (v *Inventory) Snapshot(emit func(wire.Writer)) {
+	for _, key := range slices.SortedFunc(v.Unfound(), func(a, b blob.Key) int { return bytes.Compare(a[:], b[:]) }) {
+		emit(Entry(key, v.restored[key]))
+	}
+}
 
 // Page implements wal.Table.
 func (v *Inventory) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, found bool) {

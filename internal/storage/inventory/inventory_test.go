@@ -1,0 +1,27 @@
+package inventory
+
+import (
+	"slices"
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/wal"
+	"driftwood/internal/wire"
+)
+
+func TestARewriteOfTheLogKeepsTheCopiesOfAStoreThatIsAway(t *testing.T) {
+	records := []wire.Writer{Entry(blob.KeyOf(nil), []ring.ID{1})}
+	for start := range 3 {
+		v := New(nil, wal.New(nil))
+		for _, record := range records {
+			v.Restore(wal.Holders, wire.NewReader(record[1:]))
+		}
+		if len(slices.Collect(v.Unfound())) != 1 {
+			t.Fatalf("start %d misses no copy", start)
+		}
+		v.Open()
+		records = nil
+		v.Snapshot(func(record wire.Writer) { records = append(records, record) })
+	}
+}
