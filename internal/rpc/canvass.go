@@ -149,10 +149,10 @@ func (c *Canvass[M, P]) Moved() (last peer.Time) {
 	return last
 }
 
-// Moving counts the peers whose work has lately made progress.
-func (c *Canvass[M, P]) Moving(now peer.Time) (count int) {
+// Partway counts the peers whose work has lately made progress, and has yet to reach its end.
+func (c *Canvass[M, P]) Partway(now peer.Time, end uint64) (count int) {
 	for _, call := range c.calls {
-		if call.progress > 0 && now-call.movedAt <= longestStall {
+		if call.progress > 0 && call.progress < end && now-call.movedAt <= longestStall {
 			count++
 		}
 	}

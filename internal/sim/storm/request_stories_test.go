@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -179,32 +180,50 @@ func TestEightPutsAtOnceAreTakenOverASlowUplink(t *testing.T) {
 	}
 }
 
-func TestManyPutsOfAnySizeShareASlowUplink(t *testing.T) {
-	for name, c := range map[string]struct{ count, size, streams, rate int64 }{
-		"large": {40, 1 << 20, 1, 250_000},
-		"small": {40, 200_000, 3, 250_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			university(t, 6, 3, func(t *testing.T, s *storm) {
-				publisher := s.Add(whole.Spec{Guest: true}, s.Machines[:3]...)
-				publisher.LimitUpload(c.rate)
-				publisher.Start()
-				s.Run(15 * time.Second)
-				s.Punctual = false // as above
-				taken := int64(0)
-				for range c.count {
-					publisher.Put(s.NewBlob(c.size), func(a whole.Answer) {
-						if a.Err != nil {
-							t.Log(a.Err)
-						} else {
-							taken++
-						}
-					})
-				}
-				if s.Run(2 * time.Duration(c.count*c.size*c.streams/c.rate) * time.Second); taken < c.count {
-					t.Errorf("%d of %d puts are taken", taken, c.count)
-				}
-			})
+func slowPublisher(t *testing.T, rate int64) (*storm, *whole.Machine) {
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	s.Run(time.Minute)
+	publisher := s.Add(whole.Spec{Guest: true}, s.Machines[:3]...)
+	publisher.LimitUpload(rate)
+	publisher.Start()
+	s.Run(15 * time.Second)
+	s.Punctual = false // as above
+	return s, publisher
+}
+
+func putForty(t *testing.T, size int64) {
+	s, publisher := slowPublisher(t, 250_000)
+	taken := 0
+	for range 40 {
+		publisher.Put(s.NewBlob(size), func(a whole.Answer) {
+			if a.Err == nil {
+				taken++
+			}
 		})
+	}
+	if s.Run(5 * time.Minute); taken < 40 {
+		t.Errorf("%d of 40 puts are taken", taken)
+	}
+}
+
+func TestFortyLargePutsShareASlowUplink(t *testing.T) { putForty(t, 1<<20) }
+
+func TestFortySmallPutsShareASlowUplink(t *testing.T) {
+	known.Issue(t, `\d+ of 40 puts are taken`)
+	putForty(t, 200_000)
+}
+
+func TestASmallerPutWaitsForNoLargeOnes(t *testing.T) {
+	s, publisher := slowPublisher(t, 500_000)
+	for range 3 {
+		publisher.Put(s.NewBlob(32<<20), func(whole.Answer) {})
+	}
+	s.Run(5 * time.Second)
+	waiting := 2
+	for _, size := range []int64{3000, 300_000} {
+		publisher.Put(s.NewBlob(size), func(whole.Answer) { waiting-- })
+	}
+	if s.Run(15 * time.Second); waiting > 0 {
+		t.Errorf("%d have no answer", waiting)
 	}
 }

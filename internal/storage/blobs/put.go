@@ -57,6 +57,7 @@ type put struct {
 	tries int       // of a step that has failed
 
 	crowded bool // as the uplink last said
+	slow    bool // its body was still on its way after some seconds
 
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
@@ -78,7 +79,7 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 		return
 	}
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
-	if size <= tinySize {
+	if size <= chainAbove {
 		p.start(now)
 		return
 	}
@@ -120,6 +121,7 @@ func (p *put) watch(now peer.Time) {
 	if p.uplink.advance(now); p.over {
 		return
 	}
+	p.slow = p.slow || p.stores != nil && now-p.began >= budget.Call && p.partway(now) > 0
 	if p.crowded && !p.uplink.crowded(now, p) {
 		p.crowded = false
 		if p.stores.Advance(now); p.over {
@@ -181,7 +183,7 @@ func (p *put) findKeepers(now peer.Time) {
 func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 	p.stores = &rpc.Canvass[intake.Receipt, *intake.Receipt]{
 		Endpoint: p.Calls, Kind: rpc.Store, Request: p.storeRequest, Ranked: p.ranked, Width: p.width,
-		Overdue: func(now peer.Time, _ peer.Info) { p.crowded = p.uplink.crowded(now, p) },
+		Overdue: func(now peer.Time, _ peer.Info) { p.crowded = p.size > chainAbove && p.uplink.crowded(now, p) },
 		Heard: func(now peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
 			p.crowded = false
 			if receipt == intake.Busy {
@@ -191,13 +193,13 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
 				p.holders, p.heardAt[keeper.ID], p.moved = append(p.holders, keeper), now, now
-				if p.size > chainAbove && keeper.ID != p.Self.ID || len(p.holders) >= placement.SafeCopies {
+				if keeper.ID != p.Self.ID {
 					p.uplink.sent(now, p)
 				}
 			}
 		},
 	}
-	if p.size > tinySize {
+	if p.size > chainAbove {
 		p.stores.Sharing = p.uplink.sharing
 	}
 	return p.stores
@@ -376,7 +378,7 @@ func (p *put) finish(now peer.Time, err error) {
 		return
 	}
 	p.over = true
-	if p.size > tinySize {
+	if p.size > chainAbove {
 		defer p.uplink.leave(now, p)
 	}
 	if p.stores != nil {

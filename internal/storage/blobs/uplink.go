@@ -6,11 +6,12 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/placement"
 )
 
-// uplink lets as many puts send at once as this node's link can feed. More would each get so little that
+// uplink lets as many large puts send at once as this node's link can feed. More would each get so little that
 // their keepers gave them up, and all would fail together. The rest wait in line for as long as bytes move.
+//
+// Only bytes that are seen to flow slowly narrow it. Round trips, syncs and keepers that hang say nothing of the link.
 type uplink struct {
 	waiting, sending []*put
 	carried          int64 // bytes a second, as of the last put that was sent; zero before the first
@@ -20,29 +21,21 @@ type uplink struct {
 const (
 	// fairShare is the bytes a second that a put should have. A link is taken to have two such until it shows otherwise.
 	fairShare, firstGuess = 256 << 10, crawlRate
-	// A body of tinySize costs about as much as the calls around it, so it waits for nothing.
-	tinySize = 2 << 10
+	// A put that is overtakes times smaller than all that are being sent waits for none of them.
+	overtakes = 4
 )
 
-// streams is how many keepers fetch the body from this node at once.
-func (p *put) streams() int64 {
-	if p.size > chainAbove {
-		return 1
-	}
-	return placement.SafeCopies
-}
-
-func (p *put) share() int64 { return min(p.size*p.streams(), fairShare) }
-
-// taken leaves out the puts that are slow to find any keeper.
+// taken leaves out the puts that have had time to show that they use the link, and do not.
 func (u *uplink) taken(now peer.Time) (shares int64) {
 	for _, p := range u.sending {
-		if now-p.began < slowStep || len(p.stores.Waiting()) > 0 {
-			shares += p.share()
+		if now-p.began < budget.Call || p.partway(now) > 0 {
+			shares += fairShare
 		}
 	}
 	return shares
 }
+
+func (p *put) partway(now peer.Time) int { return p.stores.Partway(now, uint64(p.size)) }
 
 func (u *uplink) guess() int64 {
 	if u.carried == 0 {
@@ -51,29 +44,24 @@ func (u *uplink) guess() int64 {
 	return u.carried
 }
 
-// rate is what the link has carried, or what it is seen to carry now if that is more.
-func (u *uplink) rate(now peer.Time) int64 {
+// full judges by what the link has carried, or by what it is seen to carry now if that is more.
+func (u *uplink) full(now peer.Time) bool {
 	var seen int64
 	for _, p := range u.sending {
 		seen += p.stores.Rate(now)
 	}
-	return max(u.guess(), seen)
+	taken := u.taken(now)
+	return taken > 0 && taken+fairShare > max(u.guess(), seen)
 }
 
 // sharing is rpc.Canvass.Sharing. It has a keeper count as slow at a quarter of its share of the link, or less on a fast one.
-func (u *uplink) sharing() int {
-	var streams int64
-	for _, p := range u.sending {
-		streams += p.streams()
-	}
-	return int(4 * max(streams, 1) * fairShare / u.guess())
-}
+func (u *uplink) sharing() int { return int(4 * int64(max(len(u.sending), 1)) * fairShare / u.guess()) }
 
 // crowded reports whether a put whose bytes are flowing had better not ask one more keeper.
 // A put that is alone may ask a second, to find out which end is slow.
 func (u *uplink) crowded(now peer.Time, p *put) bool {
-	flowing := int64(p.stores.Moving(now))
-	return flowing >= p.streams() && (flowing > p.streams() || len(u.sending) > 1) && u.taken(now)+fairShare > u.rate(now)
+	flowing := p.partway(now)
+	return (flowing > 1 || flowing == 1 && len(u.sending) > 1) && u.full(now)
 }
 
 // advance starts the puts that there is room for.
@@ -82,25 +70,30 @@ func (u *uplink) advance(now peer.Time) {
 		u.carried = 0
 	}
 	for len(u.waiting) > 0 {
-		p := u.waiting[0]
-		if taken := u.taken(now); taken > 0 && taken+p.share() > u.rate(now) {
+		i := 0
+		if u.full(now) {
+			i = slices.IndexFunc(u.waiting, func(p *put) bool {
+				return !slices.ContainsFunc(u.sending, func(other *put) bool { return other.size < overtakes*p.size })
+			})
+		}
+		if i < 0 {
 			return
 		}
-		u.waiting, u.sending = u.waiting[1:], append(u.sending, p)
+		p := u.waiting[i]
+		u.waiting, u.sending = slices.Delete(u.waiting, i, i+1), append(u.sending, p)
 		p.start(now)
 	}
 }
 
-// sent frees a put's place, and learns from the time that it took.
+// sent frees a put's place. One that was slow tells the link's rate, and any other makes room for one more.
 func (u *uplink) sent(now peer.Time, p *put) {
 	if slices.Contains(u.sending, p) {
-		took := max(now-p.began, time.Millisecond)
-		alone := p.size * p.streams() * int64(time.Second) / int64(took)
-		least := u.carried / 2
-		if took < slowStep { // which were mostly round trips
-			least = u.guess()
+		least := u.guess() + fairShare
+		if p.slow {
+			least = max(u.carried/2, slowestRate)
 		}
-		u.carried, u.movedAt = max(alone*max(u.taken(now), p.share())/p.share(), least, slowestRate), now
+		alone := p.size * int64(time.Second) / int64(max(now-p.began, time.Millisecond))
+		u.carried, u.movedAt = max(alone*int64(len(u.sending)), least), now
 		u.leave(now, p)
 	}
 }
