@@ -33,5 +33,8 @@ With half the disk that [the manual](../docs/capacity.md) asks for (20 TB on 150
 We also tried making the third such copy by day. In a fleet as tight it crowded out other blobs' first, and 99.4% were in reach at night where 99.9% had been.
 Where machines stay on at only two campuses, one of those has two copies, so its outage is no longer free. No format or message changes.
 
+**Left.** Where every store that is awake is 90% full, no such copy is made. An independent check lost 6 blobs of 1,600 so, with two more crashes. The last tenth is kept for puts and for losses that are certain,
+since a night would otherwise use it up: that is reasoned, and was not measured. It is a known issue: `TestAStoreThatIsNineTenthsFullTakesACopyOfABlobWithTwoAwake`.
+
 **Tests.** `TestTheLossOfTwoCampusesAtClosingTimeIsRepaired`, `TestTheLossOfTwoCampusesIsRepairedWhereEveryCampusCloses` and `TestABlobNeedsThreeCopiesThatAreAwake`.
 `TestAUsualNightMovesNothingAndLeavesThreeCopiesAwake` replaces a test whose control, an outage at noon, now moves nothing either, and which counted blobs from before the habit. It also counts the copies in reach.

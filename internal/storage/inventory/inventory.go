@@ -72,9 +72,11 @@ func (v *Inventory) Stored(key blob.Key) {
 func (v *Inventory) Unfound() iter.Seq[blob.Key] { return maps.Keys(v.restored) }
 
 // Open ends the loading. If most copies were not found, their volume may be away, so the log goes on telling of them.
+// It then names no holder, by which later starts know them, however full repair has made the store again.
 func (v *Inventory) Open() {
 	if len(v.restored) <= v.Len() {
-		v.restored = nil
+		maps.DeleteFunc(v.restored, func(_ blob.Key, list others) bool { return len(list) > 0 })
+		v.restored = maps.Collect(maps.All(v.restored)) // which frees the rest
 	}
 }
 
@@ -288,7 +290,7 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 // Snapshot implements wal.Keeper.
 func (v *Inventory) Snapshot(emit func(wire.Writer)) {
 	for _, key := range slices.SortedFunc(v.Unfound(), func(a, b blob.Key) int { return bytes.Compare(a[:], b[:]) }) {
-		emit(Entry(key, v.restored[key]))
+		emit(Entry(key, nil))
 	}
 }
 

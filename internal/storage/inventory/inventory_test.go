@@ -17,6 +17,9 @@ func TestARewriteOfTheLogKeepsTheCopiesOfAStoreThatIsAway(t *testing.T) {
 		for _, record := range records {
 			v.Restore(wal.Holders, wire.NewReader(record[1:]))
 		}
+		for i := range 2 * start { // repair has brought others
+			v.Stored(blob.Key{byte(i)})
+		}
 		if len(slices.Collect(v.Unfound())) != 1 {
 			t.Fatalf("start %d misses no copy", start)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -230,5 +231,14 @@ func TestAMachineIsAsleepOnlyWithThoseThatShareItsHabit(t *testing.T) {
 	const afternoons = nights | 0x03c000
 	if StateOfSilent(peer.Role{Stable: true}, Habit{Off: nights}, time.Minute, OutAfter, midnight, fellows(afternoons, "SSSS")) != Down {
 		t.Error("machines with another habit were taken as its fellows")
+	}
+}
+
+// Campuses c and d may have been lost.
+func TestAStoreThatIsNineTenthsFullTakesACopyOfABlobWithTwoAwake(t *testing.T) {
+	known.Issue(t, "two more crashes could lose it")
+	need := NeedOf(copiesFrom("a:nightly b:nightly c:asleep d:asleep"), ChoiceAmong(labs(24, 4)))
+	if !Takes(need.Reason, 1, 91, 100) {
+		t.Error("no copy is made, and two more crashes could lose it")
 	}
 }
