@@ -33,8 +33,8 @@ func (s shortfall) kind() string {
 
 // Most trials begin in one of two ways.
 var (
-	assembled = bounds{"cold start": 8200}
-	stocked   = bounds{"cold start": 8200, "the keepers restart with full stores": 14_500}
+	assembled = bounds{"cold start": 6600}
+	stocked   = bounds{"cold start": 6600, "the keepers restart with full stores": 11_000}
 )
 
 func (b bounds) and(more bounds) bounds {
@@ -55,26 +55,26 @@ var shortfalls = map[string][]shortfall{
 	"hostile":         {upkeepOver(assembled)},
 	"upkeep":          {upkeepOver(assembled)},
 	"crowd":           {upkeepOver(assembled)},
-	"boot":            {upkeepOver(bounds{"cold start": 8500})},
-	"rush":            {upkeepOver(bounds{"cold start": 13_500})},
-	"young":           {upkeepOver(bounds{"cold start": 15_000})},
+	"boot":            {upkeepOver(bounds{"cold start": 7400})},
+	"rush":            {upkeepOver(bounds{"cold start": 9500})},
+	"young":           {upkeepOver(bounds{"cold start": 10_400})},
 	"busy-split":      {upkeepOver(bounds{"cold start": 22_000})},
-	"consortium":      {upkeepOver(assembled.and(bounds{"a site is lost": 5800, "a split": 7700, "healed": 8800}))},
+	"consortium":      {upkeepOver(assembled.and(bounds{"a site is lost": 5300, "a split": 6400, "healed": 7200}))},
 	"full-stores":     {upkeepOver(assembled.and(bounds{"the keepers restart with full stores": 8000}))},
 	"three-addresses": {upkeepOver(stocked)},
 	"floods":          {upkeepOver(stocked)},
 	"prices":          {upkeepOver(stocked.and(bounds{"a split": 6800}))},
-	"lab-restart":     {upkeepOver(stocked.and(bounds{"labs restart": 8500, "later": 8500}))},
+	"lab-restart":     {upkeepOver(stocked.and(bounds{"labs restart": 6500, "later": 6500}))},
 	"shocks": {upkeepOver(stocked.and(bounds{
-		"a fifth lost": 10_000, "it returns": 7800, "a split": 7500, "healed": 11_000, "labs restart": 8500, "later": 8500,
+		"a fifth lost": 5800, "it returns": 5500, "a split": 7500, "healed": 11_000, "labs restart": 6500, "later": 6500,
 	}))},
 	"ample-hosts": {
-		upkeepOver(stocked.and(bounds{"a fifth lost": 10_000, "it returns": 7800, "a split": 7500, "healed": 11_500})),
-		{timesTheWork, onEverySeed, bounds{"a crowd": 2.3, "a fifth lost": 3.4, "it returns": 3.6, "a split": 3.6, "healed": 4.4}},
+		upkeepOver(stocked.and(bounds{"a fifth lost": 5800, "it returns": 5500, "a split": 7500, "healed": 11_500})),
+		{timesTheWork, onEverySeed, bounds{"a crowd": 2, "a fifth lost": 2.9, "it returns": 3, "a split": 3.3, "healed": 4.4}},
 	},
 	"busy-hosts": {
-		upkeepOver(stocked.and(bounds{"a fifth lost": 10_500, "it returns": 15_500, "a split": 15_500, "healed": 15_500})),
-		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 28, "it returns": 45, "a split": 50, "healed": 56}},
+		upkeepOver(stocked.and(bounds{"a fifth lost": 7500, "it returns": 10_500, "a split": 10_500, "healed": 10_500})),
+		{missedGets, onEverySeed, bounds{"a crowd": 15, "a fifth lost": 25, "it returns": 33, "a split": 35, "healed": 42}},
 	},
 	"busy-uplinks": {
 		upkeepOver(stocked.and(bounds{"a crowd": 9000, "a fifth lost": 29_000, "it returns": 30_000, "a split": 30_000, "healed": 30_000})),
