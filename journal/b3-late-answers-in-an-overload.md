@@ -19,6 +19,8 @@ Two long waits in a row close the door at once. A node that is half a second beh
 | And four times the lag in place of twice | 2 of 24 | 11.2 s |
 | **And no large body when far behind** | **0 of 24** | **8.4 s** |
 
+On real processes, with the first two of those, the thirty nodes then answered all 8,647 calls in time, and were well 10 s after the flood (one run).
+
 **Test.** `TestAnOverloadedNodeAnswersWithinTenSeconds`, which was an expected failure. The trials `busy-hosts` and `busy-uplinks` may no longer answer late: the second did so 400 to 950 times.
 
 **Cost.** In an overload a get that would have brought its blob after ten seconds or more now gets 503, and what it had received is lost. That holds for a file that is being played, too.
