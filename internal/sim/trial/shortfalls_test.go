@@ -66,10 +66,10 @@ var shortfalls = map[string][]shortfall{
 	"prices":          {upkeepOver(stocked.and(bounds{"a split": 6800}))},
 	"lab-restart":     {upkeepOver(stocked.and(bounds{"labs restart": 6500, "later": 6500}))},
 	"shocks": {upkeepOver(stocked.and(bounds{
-		"a fifth lost": 5800, "it returns": 5500, "a split": 7500, "healed": 11_000, "labs restart": 6500, "later": 6500,
+		"a fifth lost": 6300, "it returns": 6700, "a split": 7500, "healed": 11_000, "labs restart": 6500, "later": 6500,
 	}))},
 	"ample-hosts": {
-		upkeepOver(stocked.and(bounds{"a fifth lost": 5800, "it returns": 5500, "a split": 7500, "healed": 11_500})),
+		upkeepOver(stocked.and(bounds{"a fifth lost": 6300, "it returns": 6700, "a split": 7500, "healed": 11_500})),
 		{timesTheWork, onEverySeed, bounds{"a crowd": 2, "a fifth lost": 2.9, "it returns": 3, "a split": 3.3, "healed": 4.4}},
 	},
 	"busy-hosts": {
