@@ -19,9 +19,12 @@ Two long waits in a row close the door at once. A node that is half a second beh
 | And four times the lag in place of twice | 2 of 24 | 11.2 s |
 | **And no large body when far behind** | **0 of 24** | **8.4 s** |
 
-On real processes, with the first two of those, the thirty nodes then answered all 8,647 calls in time, and were well 10 s after the flood (one run).
+On real processes, with the first two of those, the thirty nodes then answered all 8,647 calls in time, and were well 10 s after the flood. So they were with the final form, on another seed (one run each).
 
 **Test.** `TestAnOverloadedNodeAnswersWithinTenSeconds`, which was an expected failure. The trials `busy-hosts` and `busy-uplinks` may no longer answer late: the second did so 400 to 950 times.
+
+**A bug of the fix.** An independent check stopped a reader for 80 ms of every 200, on a slow link, and it never got 8 MiB. Lag now counts only beside other gets, or while the door is in overload, which takes 250 ms.
+With the door's word alone, the thirty real nodes answered 152 calls late. The test is `TestAThrottledReaderOnASlowLinkGetsALargeBlob`. Such a reader must ask for one large blob at a time, and one that is always over 250 ms behind still gets no blob that takes over seven seconds.
 
 **Cost.** In an overload a get that would have brought its blob after ten seconds or more now gets 503, and what it had received is lost. That holds for a file that is being played, too.
 A get during which the node itself was paused for over a second may get 503. No format or message has changed.

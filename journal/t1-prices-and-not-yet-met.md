@@ -14,4 +14,4 @@ with a bound for each phase (`shortfalls_test.go`, `known.Bounded`). The test fa
 The work beside the calm's and the 20 rounds are named as missed targets. The other targets of speed are met in this fleet, and stay plain checks.
 
 A bound is the worst of four to twelve seeds, plus about a fifth, or more where the seeds differ widely. One was too tight, and was raised: behind busy uplinks the loss of a fifth took 17,519 and 23,925 B/s on later seeds, where eight had stayed under 13,800. So a smaller regression can pass. Tighter bounds would fail by the seed,
-which every change of protocol deals anew. To measure a trial again: `driftwood-sim trial NAME --nodes 70 --always-on 50 --blobs 50 --seed N`.
+which every change of protocol deals anew. Where all of a trial's bounds on upkeep are under twice the limit, it passes on some seeds already, so the test cannot tell when that miss has gone for good. To measure a trial again: `driftwood-sim trial NAME --nodes 70 --always-on 50 --blobs 50 --seed N`.

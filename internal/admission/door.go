@@ -54,6 +54,11 @@ type Door struct {
 	overloadEnds [Stream]peer.Time
 }
 
+// Overloaded reports whether gets are being turned away, or would be. A machine that is merely slow is not.
+func (d *Door) Overloaded(now peer.Time) bool {
+	return now < d.overloadEnds[Get] || d.Lag(now) > ramps[Get].onset
+}
+
 // Admit reports whether a call may begin.
 func (d *Door) Admit(now peer.Time, class Class) bool {
 	lag := d.Lag(now)

@@ -38,3 +38,25 @@ func TestTheLastHolderOnASlowLinkSavesBlobsAsFastAsItsLinkAllows(t *testing.T) {
 		}
 	})
 }
+
+// A processor quota stops the reader for a part of each moment. That is lag, but no overload, and the wire takes the time.
+func TestAThrottledReaderOnASlowLinkGetsALargeBlob(t *testing.T) {
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		b := s.NewBlob(8 << 20)
+		s.Machines[0].Put(b, func(whole.Answer) {})
+		reader := s.enrol(1, whole.Spec{Reader: true})[0]
+		s.Run(10 * time.Second)
+		reader.LimitDownload(400_000)
+		var answer *whole.Answer
+		reader.Get(b, func(a whole.Answer) { answer = &a })
+		for began := s.Now(); answer == nil && s.Now()-began < time.Minute; {
+			reader.Process.Pause()
+			s.Run(170 * time.Millisecond)
+			reader.Process.Resume()
+			s.Run(60 * time.Millisecond)
+		}
+		if answer == nil || answer.Err != nil {
+			t.Errorf("the get ended with %+v", answer)
+		}
+	})
+}

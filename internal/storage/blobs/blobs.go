@@ -43,6 +43,7 @@ type Service struct {
 	Parts
 	// Door is for the host to ask before it begins a get or a put.
 	Door   admission.Door
+	gets   int // under way
 	uplink uplink
 }
 

@@ -78,7 +78,9 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 	}
 	g := &get{Service: s, Fetch: s.Fetcher.New(key, env.ForClient), key: key, began: now, lookAt: now + budget.Call/2}
 	g.Slow, g.Dry, g.Refusal = g.widen, g.giveUp, g.refusal
+	s.gets++
 	g.Done = func(now peer.Time, err error) {
+		s.gets--
 		if g.search != nil {
 			g.search.close()
 		}
@@ -196,7 +198,7 @@ func (g *get) refusal(now peer.Time, size int64) error {
 // watch ends a get that is late through no need of its bytes. One overload in passing does not end a long transfer.
 func (g *get) watch(now peer.Time) {
 	lag, took := max(g.Peers.LagOrSurge(now), now-g.lookAt), now-g.began
-	if lag >= starvedLag {
+	if lag >= budget.Call/2 || lag >= starvedLag && (g.gets > 1 || g.Door.Overloaded(now)) { // alone, it holds up nobody
 		g.starved += now - g.lookAt + budget.Beat
 	}
 	limit := func(rate int64) time.Duration { return timeLimit + time.Duration(g.Size*int64(time.Second)/rate) }
