@@ -216,3 +216,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Verdicts of the check of the promises, seed 201](check-seed-201.md)
 - [B5: a node without UDP never worked](b5-no-udp.md)
 - [`dev --dir` killed two machines before its network had recovered](dev-killed-too-soon.md)
+- [Heirs handed off, and their leader did not ask](heirs-that-nobody-asked.md)

@@ -274,6 +274,9 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	if f.silent && theirs != nil {
 		l.searchAfresh()
 	}
+	if f.hasInherited(theirs) && l.Budget.Grant(now, f.ID, budget.Returns, 1) { // the calls until now say nothing against it
+		f.tries = 0
+	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
 	f.disbelieved, f.stale = f.disbelieved && f.silent, false
 	mine, floor := l.Index.In(l.span), uint32(0)
@@ -305,11 +308,21 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	f.tries++
 }
 
-// heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
+// hasInherited reports whether a new report shows that the follower has ended its wait for witnesses.
+func (f *follower) hasInherited(theirs *report) bool {
+	return f.report != nil && theirs != nil && f.report.owesHandOff() && !theirs.owesHandOff()
+}
+
+// heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, has caught up,
+// or has heard its witnesses.
 func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
 	f := find(l.followers, from.ID)
-	if f != nil && !f.calling && (f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper) &&
-		l.Budget.Grant(now, f.ID, budget.Returns, 1) {
+	if f == nil || f.calling {
+		return
+	}
+	changed := f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper ||
+		f.hasInherited(theirs)
+	if changed && l.Budget.Grant(now, f.ID, budget.Returns, 1) {
 		if f.silent {
 			l.searchAfresh()
 		}

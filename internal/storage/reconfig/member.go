@@ -23,6 +23,7 @@ type member struct {
 	lookAt    peer.Time
 	locating  bool
 	reporting int
+	inherits  bool // as of its last beat
 
 	leaving  bool                // it drains, and has resigned
 	kept     partition.Map[flag] // its preference list has had this node, since forgetAt was set
@@ -35,6 +36,7 @@ type spoken struct {
 	at     peer.Time
 	gap    time.Duration
 	called bool // by the leader, who has therefore met this run
+	early  bool // it had yet to hand off as an heir, for it waited for its witnesses
 }
 
 func (s spoken) Equal(other spoken) bool { return s == other }
@@ -64,7 +66,8 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 	if called && m.Role.Ranges().At(span.First) != nil {
 		gap = budget.Call
 	}
-	m.spoken.Set(span, spoken{now, gap, called})
+	mine := report{member: m.Index.Member, runs: m.Index.In(span)}
+	m.spoken.Set(span, spoken{now, gap, called, !m.Index.Inheriting() && mine.owesHandOff()})
 }
 
 func (m *member) work(now peer.Time) {
@@ -77,6 +80,9 @@ func (m *member) work(now peer.Time) {
 		m.takeLeave()
 	}
 	m.leaving = leaving
+	if m.inherits != m.Index.Inheriting() {
+		m.inherits, m.lookAt = m.Index.Inheriting(), 0
+	}
 	m.report(now)
 }
 
@@ -174,6 +180,8 @@ func (m *member) next(now peer.Time) (first partition.ID, due bool) {
 func (m *member) reportTime(p partition.ID) peer.Time {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
 	switch listed := m.Role.Ranges().At(p) != nil; {
+	case last.early && m.inherits: // its hand-off is on this disk alone, and the leader asks ever more seldom
+		return last.at
 	case m.awaited(h) && last.gap == 0 && listed: // the leader may have restarted too, and then it calls
 		return m.readyAt + budget.Call
 	case m.awaited(h) && last.gap == 0: // its view may not yet show that it is listed

@@ -140,6 +140,14 @@ func (m *report) awaitsWitnesses(in run) bool {
 	return v.History.Newest().Open && !v.Inherit().Equal(v.History)
 }
 
+// owesHandOff is awaitsWitnesses for any run, and also while a proposal is under way.
+func (m *report) owesHandOff() bool {
+	return slices.ContainsFunc(m.runs, func(in run) bool {
+		v := quorum.Vote{Member: m.member, History: in.Value.History, MinEpoch: in.Value.MinEpoch}
+		return !v.Inherit().Equal(v.History)
+	})
+}
+
 // vote is the reporter's on a partition, if the report covers it.
 func (m *report) vote(p partition.ID) (quorum.Vote, bool) {
 	for _, run := range m.runs {
