@@ -9,6 +9,9 @@ Found by an independent sweep of storms, on seed 3000553, where every keeper was
 **Fix.** A stamp also says when its run began, by that machine's clock, and the log keeps that of its own last run. A stamp of a run that began later is proof too.
 Each run counts as later than the one before on its disk, so a wrong clock can only miss a proof, and never invent one. A run that learns nothing still writes nothing.
 
+A first form compared those times only within one generation. An independent check then got 404s with a newer image of disks that had once found themselves old.
+They now count across generations (`TestARollbackToALaterGenerationIsWitnessedToo`, which failed on 4 seeds of 4 before).
+
 The other option was a list of its runs on each disk. That needs no clock, but a lone witness could not tell from a rumour whether it should call.
 
 **The judge was wrong as well,** in two ways.

@@ -44,10 +44,7 @@ type Mark struct {
 
 // After reports whether m has something that another mark of the same disk lacks. Across a fork each may be after the other.
 func (m Mark) After(other Mark) bool {
-	if m.Generation != other.Generation {
-		return m.Generation > other.Generation
-	}
-	return m.Synced > other.Synced || m.Life > other.Life
+	return m.Life > other.Life || m.Generation > other.Generation || m.Generation == other.Generation && m.Synced > other.Synced
 }
 
 // Text is what a stamp seals.

@@ -232,10 +232,22 @@ func TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours(t *testing.T) {
 
 // The operator restores too old an image, which nobody can tell, and then a newer one. That has the longer log,
 // but lacks what a laptop has put in between.
-func TestARollbackToALongerLogIsWitnessedToo(t *testing.T) {
+func TestARollbackToALongerLogIsWitnessedToo(t *testing.T) { restoreTwoImages(t, false) }
+
+// The newer image is of disks that have each once been restored, and found that out.
+func TestARollbackToALaterGenerationIsWitnessedToo(t *testing.T) { restoreTwoImages(t, true) }
+
+func restoreTwoImages(t *testing.T, foundOld bool) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs := s.Machines[:6:6]
 		tooOld := snapshot(labs)
+		for i := 0; foundOld && i < len(labs); i++ {
+			rollBack := snapshot(labs[i : i+1])
+			s.mustPut(labs, 10)
+			s.Run(10 * time.Second)
+			each(labs[i:i+1], kill, rollBack, start)
+			s.Run(20 * time.Second)
+		}
 		s.mustPut(labs, 300)
 		each(labs, kill, start)
 		s.Run(20 * time.Second)

@@ -150,6 +150,7 @@ func (x *Index) Shown(now peer.Time, stamp []byte) (superseded bool) {
 	}
 	later := shown.After(x.Began()) && (shown.Generation == x.generation || !x.renewed)
 	if later && !slices.Contains(x.incarnations, shown.Run) {
+		x.life = max(x.life, shown.Life) // or a clock that is behind would let the same stamp prove the next restart too
 		x.reset(now, shown.Generation)
 	}
 	return !shown.After(x.mark(x.log.Synced()))
