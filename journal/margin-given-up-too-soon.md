@@ -20,6 +20,9 @@ Such a list takes ten bytes more for each keeper that is away, wherever its memb
 (`TestPutsAreTakenWhenTheCampusThatClosedFirstOpensFirst`). A list that had simply kept all three would refuse them too: one campus is away, and the other has restarted and may be on old disks.
 If those who were away could stand in as the second campus, every restart would have to wait for them, or leave the gap again. The fix stays, since this ends by itself when the campus returns, and the gap never did.
 
+The same check found that the last laptop to go home then stopped the puts of a campus of labs. So a list names nobody as away unless two of its campuses each have a lab machine, or three laptops (`TestNoPutOfTheLabsHangsOnALaptop`).
+Such a list can get the gap as before, which the judge allows and `TestKeepersThatOnlyLaptopsMadeSpreadGetNoGap` shows.
+
 **The judge.** Storms now fail a restart's gap that only such a list explains. The judge works out for itself who was down when the list was made. `TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned` shows it.
 
 **Tests.** In `internal/sim/storm`: `TestSpreadKeepersGetNoGapHoweverLongACampusIsAway`, `TestLabsThatCloseCampusByCampusOpenWithNoGap` and `TestSpreadKeepersGetNoGapFromBurstsOfRestarts`, which fail without the fix.

@@ -147,3 +147,32 @@ func TestPutsAreTakenWhenTheCampusThatClosedFirstOpensFirst(t *testing.T) {
 		s.mustPut(s.Members(), 10)
 	})
 }
+
+// Laptops make the keepers spread, and go home one after another.
+func (s *storm) sendLaptopsHome() (laptops []*whole.Machine) {
+	for _, campus := range []int{2, 2, 1, 1} {
+		laptops = append(laptops, s.Add(whole.Spec{Campus: campus}, s.Machines[:3]...))
+	}
+	each(laptops, start)
+	s.Run(time.Minute)
+	each(laptops, func(m *whole.Machine) { m.Kill(); s.Run(45 * time.Second) })
+	return laptops
+}
+
+func TestNoPutOfTheLabsHangsOnALaptop(t *testing.T) {
+	campuses(t, []int{4}, func(t *testing.T, s *storm) {
+		s.sendLaptopsHome()
+		s.mustPut(s.Members(), 10)
+	})
+}
+
+func TestKeepersThatOnlyLaptopsMadeSpreadGetNoGap(t *testing.T) {
+	known.Issue(t, "lies in a gap")
+	campuses(t, []int{4}, func(t *testing.T, s *storm) {
+		laptops := s.sendLaptopsHome()
+		s.reboot(s.onCampus(0))
+		each(laptops, start)
+		s.Run(serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}

@@ -160,9 +160,27 @@ func (w *World) stillSpread(terms map[quorum.ConfigID]term) map[quorum.ConfigID]
 			}
 			break
 		}
-		still[id] = w.listOf(quorum.Config{Members: keepers[id]}).spread()
+		still[id] = w.listOf(quorum.Config{Members: keepers[id]}).spread() && (w.listOf(t.Config).spread() || w.firmCampuses(t.Members) > 1)
 	}
 	return still
+}
+
+// firmCampuses counts those with a lab machine among the members, or three laptops. With fewer than two, a list may
+// give up its absent keepers, or every put would hang on a laptop. That is among the README's known issues.
+func (w *World) firmCampuses(members []quorum.Member) (firm int) {
+	counts, labs := map[int]int{}, map[int]bool{}
+	for _, member := range members {
+		if m := w.byID[member.ID]; m != nil {
+			counts[m.Campus]++
+			labs[m.Campus] = labs[m.Campus] || !slices.ContainsFunc(m.runs, func(p *Process) bool { return !p.Storage.Role.Stable })
+		}
+	}
+	for campus, count := range counts {
+		if labs[campus] || count >= 3 {
+			firm++
+		}
+	}
+	return firm
 }
 
 // returnedFrom reports whether the machine was down at some time, without having drained, and is back on its own disk.

@@ -11,7 +11,7 @@ import (
 // away lists the keepers for want of whom a proposal is not spread: see quorum.Config.Away. Nothing in reach tells
 // a campus that has closed from one that is lost, so they stay until they answer or are written off.
 func (l *leader) away(pieces []piece, next quorum.Config) (away []quorum.Member) {
-	if next.Spread() {
+	if next.Spread() || hangsOnLaptops(next, l.list) {
 		return nil
 	}
 	for _, p := range pieces {
@@ -29,6 +29,22 @@ func (l *leader) away(pieces []piece, next quorum.Config) (away []quorum.Member)
 		return nil
 	}
 	return away
+}
+
+// hangsOnLaptops reports whether two laptops that go home could leave no second campus for a quorum.
+func hangsOnLaptops(c quorum.Config, list []peer.Info) bool {
+	const firm = 3
+	weights, firmCampuses := map[peer.Campus]int{}, 0
+	for _, m := range c.Members {
+		before := weights[m.Campus]
+		if weights[m.Campus]++; !slices.ContainsFunc(list, func(k peer.Info) bool { return k.ID == m.ID && !k.Stable }) {
+			weights[m.Campus] += firm
+		}
+		if before < firm && weights[m.Campus] >= firm {
+			firmCampuses++
+		}
+	}
+	return len(weights) > 1 && firmCampuses < 2
 }
 
 // missesSome reports whether a proposal leaves out members that may only be restarting.
