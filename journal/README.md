@@ -194,6 +194,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
+- [T4: tests that held only on their own seed](t4-tests-on-other-seeds.md)
 - [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)

@@ -66,11 +66,13 @@ A node now measures the loss, by the tries that live peers' answers take (`gossi
 
 The last row would also have refused 404s and held back hedges wherever datagrams are lost, so it was not kept. The cost of the fix is that under such loss a death takes 20 s to notice, where it took four.
 With 40 s the trial `busy-uplinks` was late in closing the ring over a lost fifth. A first gauge counted every try, and so could take a campus's restart for loss. With it `TestRepairKeepsUpWhileEveryHolderKeepsRestarting` failed once.
-`TestARingHoldsWhileMostDatagramsBetweenCampusesAreLost` shows the fix, and `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` what is left.
+The gauge is not steady: at 55% loss a successor is still wrong now and then on 5 seeds of 29, and at 45% on 11 of 30.
+`TestARingHoldsWhileMostDatagramsBetweenCampusesAreLost` shows the fix on its own seed, and `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` what is left.
 
 ## Still open
 
 - **One who remembers, and has no room.** It knocks once in five rounds, since more would pass the limit on maintenance. `TestOneRememberedPeerIsEnoughForANodeWithNoRoom` shows it.
 - **After extreme churn.** At 400% a minute among 100 nodes, 3 seeds of 14 ended without one ring. In each, one node was alone. In two of them no live node knew its address, and it knew
   none that was live, so no protocol could have helped. The third was the case of the second address.
+  So it is with `driftwood-sim --nodes 2000 --churn 256 --duration 30s --seed 2`: three newcomers never get ready. The three addresses of each are dead, and no running node has its own. All else is one ring.
 - **All restart as guests.** Not reproduced: 48 variants, of 3 to 30 nodes whose firewalls were taken away, each gave one ring in time.

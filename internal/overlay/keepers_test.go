@@ -10,8 +10,9 @@ import (
 
 func (w world) keepersOwnViewsRight() bool { return w.CheckKeepers(1).WrongKeepers == 0 }
 
-func TestMostKeepersResignAfterABoot(t *testing.T) {
-	w := grown(t, 120, 1, 0)
+func TestMostKeepersResignAfterABoot(t *testing.T) { grown(t, 120, 1, 0).resignMost() }
+
+func (w world) resignMost() {
 	for _, n := range w.Running() {
 		stays := w.Rand.IntN(5) == 0
 		w.SetRole(n, peer.Role{Keeper: stays, Stable: stays})
