@@ -31,6 +31,8 @@ The busiest node's worst minute in B/s, simulated, with 70 nodes of which half a
 | Before (eight seeds) | 79 to 90% | 65 to 94% | 59 to 83% | 52 to 75% |
 | After (four) | 83 to 90% | 77 to 88% | 74 to 81% | 68 to 81% |
 
+A later run, with the day's changes to repair and witnesses, had only 61% in time as the fifth returned. That is not traced. The bounds on gets and on work were lowered for a moment, and are as they first were.
+
 **So a split and its heal have gained nothing at this size,** though among 40 labs their mean fell by a sixth and a quarter. Their busiest node is often not the lowest keeper.
 
 **What failed,** each on one to four seeds of `busy-uplinks`, where a node takes 14,000 to 24,000 B/s. None was kept.

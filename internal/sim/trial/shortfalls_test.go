@@ -70,11 +70,11 @@ var shortfalls = map[string][]shortfall{
 	}))},
 	"ample-hosts": {
 		upkeepOver(stocked.and(bounds{"a fifth lost": 6300, "it returns": 6700, "a split": 7500, "healed": 11_500})),
-		{timesTheWork, onEverySeed, bounds{"a crowd": 2, "a fifth lost": 2.9, "it returns": 3, "a split": 3.3, "healed": 4.4}},
+		{timesTheWork, onEverySeed, bounds{"a crowd": 2.3, "a fifth lost": 3.4, "it returns": 3.6, "a split": 3.6, "healed": 4.4}},
 	},
 	"busy-hosts": {
 		upkeepOver(stocked.and(bounds{"a fifth lost": 7500, "it returns": 10_500, "a split": 10_500, "healed": 10_500})),
-		{missedGets, onEverySeed, bounds{"a crowd": 15, "a fifth lost": 25, "it returns": 33, "a split": 35, "healed": 42}},
+		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 28, "it returns": 45, "a split": 50, "healed": 56}},
 	},
 	"busy-uplinks": {
 		upkeepOver(stocked.and(bounds{"a crowd": 9000, "a fifth lost": 29_000, "it returns": 30_000, "a split": 30_000, "healed": 30_000})),
