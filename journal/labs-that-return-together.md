@@ -6,7 +6,7 @@
 so the node could settle as informed with a fraction of the book. Nothing that a partner said told how much was missing, or who had it.
 
 **Fix.** Every page says how many takedowns its sender has. A node that is behind remembers the partners with the longest books, its [leads](../internal/orders/leads.go), and names the best to others.
-It is not informed while it has leads, and serves no key before they have answered. A claim holds only for 10 s after the last order that came, and a key waits 1.5 s at most for a silent lead.
+It is not informed while it has leads, and serves no key before they have answered. A claim holds only for 10 s after the last order that came ([two minutes](a-large-takedown.md) in a large takedown), and a key waits 1.5 s at most for a silent lead.
 So neither a liar nor a lead that has died stops gets, or puts after a power cut, which was [the older bug](deaf-behind-takedowns.md).
 
 A first form fetched half of all pages from leads. The one node with the whole book then spent 5,067 B/s (simulated). Leads are now asked for pages only when others have had nothing for 2 s.

@@ -6,7 +6,7 @@
 
 **Fix.** The 16 newest takedowns have their own rung in a ladder, and are searched during a download too. Pages of older ones leave 15 KB of the ceiling free.
 
-**Left open then, and [since mostly fixed](a-large-takedown.md).** The large takedown itself takes minutes, though takedowns were promised within seconds. An order is 110 bytes, and a node may spend 5 KB/s on all its upkeep, sent and received,
+**Left open then, and [since made less harmful](a-large-takedown.md).** The large takedown itself takes minutes, though takedowns were promised within seconds. An order is 110 bytes, and a node may spend 5 KB/s on all its upkeep, sent and received,
 so no exchange could bring thousands in seconds. The exchange was replaced once ([H1](h1-orders-never-agree.md)), and still does not reach that bound. One order for many keys would be three times shorter, which is not enough either.
 It was also tried to have a running node ask its partners about each key while it fetches takedowns. Among nine real nodes, 6 and 15 of 45 gets of parts were still served, in place of 24 to 31,
 since few partners have the order either. That would have cost every get up to 0.75 s for minutes, and was left.

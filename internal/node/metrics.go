@@ -72,7 +72,7 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 	p.value(int64(ring.Keepers), "part", "keepers")
 	p.value(int64(ring.Reach), "part", "reach")
 	p.value(n.storage.Stats().MaintenanceBytes, "part", "storage")
-	p.value(int64(orders.Sent+orders.Received)-n.orders.ClientBytes()-n.orders.RepairBytes(), "part", "orders")
+	p.value(int64(orders.Sent+orders.Received)-n.orders.ClientBytes(), "part", "orders")
 
 	bodies, link := n.sockets.bulk.Stats(), n.link.Stats()
 	p.metric("body_bytes_total", "Bytes of blobs moved between nodes.")
@@ -100,7 +100,7 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	p.metric("partitions_in_doubt", "Those of its partitions that cannot say not-found.").value(int64(s.Reconfig.InDoubt))
 	p.metric("repaired_copies_total", "Copies fetched by repair.").value(s.RepairedCopies)
 	p.metric("repaired_bytes_total", "Bytes fetched by repair.").value(s.RepairedBytes)
-	p.metric("repair_message_bytes_total", "IP bytes of key records, of the keys of large takedowns, and of the messages that arrange repairs.").value(s.RepairBytes + n.orders.RepairBytes())
+	p.metric("repair_message_bytes_total", "IP bytes of key records, and of the messages that arrange repairs.").value(s.RepairBytes)
 	p.metric("bad_copies_total", "Durable copies that were found corrupt.").value(n.storage.Inventory.Bad)
 	p.metric("deleted_copies_total", "Copies deleted to make room, or in a drain.").value(s.Repair.Deleted)
 	p.metric("configurations_opened_total", "Configurations that this node has opened.").value(s.Reconfig.Opened)

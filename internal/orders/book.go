@@ -41,11 +41,6 @@ type span struct{ low, high place }
 
 func (s span) ofTakedowns() bool { return s.high.compare(middle) <= 0 }
 
-// apartFrom is false of a span that has no places.
-func (s span) apartFrom(other span) bool {
-	return s.low.compare(s.high) < 0 && (s.low.compare(other.high) >= 0 || s.high.compare(other.low) <= 0)
-}
-
 // A digest is a hash, and no sum: a member that picks which orders to pass on could make two sums agree.
 type digest [16]byte
 
@@ -101,7 +96,8 @@ func (b *book) in(s span) []member.Order {
 	return b.orders[first:max(first, end)]
 }
 
-func (b *book) takedowns() int { return len(b.in(span{bottom, middle})) }
+// takedowns counts their keys.
+func (b *book) takedowns() int { return len(b.in(span{bottom, middle})) + b.extra }
 
 // isOld reports whether a span lies among the takedowns, below the recent ones.
 func (b *book) isOld(s span) bool {

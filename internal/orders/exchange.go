@@ -23,10 +23,6 @@ const (
 	pageCost = 2*peer.MaxDatagram + 1000
 	// cheapRung is as many orders as are hashed in the time of one signature's check.
 	cheapRung = 1024
-	// keyBytes is what the promise on maintenance allows for a key that is delivered: its bytes and a quarter.
-	keyBytes = 40
-	// maxPages of a large takedown go in one answer. That is 4,000 keys a second between campuses.
-	maxPages = 8
 )
 
 type pendingAsk struct {
@@ -38,7 +34,7 @@ type pendingAsk struct {
 	follows  bool // as in ask
 	promised bool // the partner has shown, or said, that it has more
 	download bool // it is for the span that the node is fetching page by page
-	hungry   bool // as in ask, though it is for another span
+	probe    bool // it is for the holes below one that was just filled
 	induced  bool // the partner began this exchange
 	repeat   bool
 }
@@ -69,26 +65,8 @@ func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
 	}
 }
 
-// worth is the bytes that count as repair when orders are delivered to a node that lacked them: those of the keys of a
-// large takedown. It is nearly all that a full one costs, so its pages are not held to the pace of upkeep.
-func worth(orders []member.Order) (bytes int) {
-	for _, o := range orders {
-		if keys := len(o.Keys()); o.IsTakedown() && keys > 1 {
-			bytes += keys * keyBytes
-		}
-	}
-	return bytes
-}
-
-// lessRepair takes the worth of some orders off the bytes of the page that delivers them.
-func (g *Gossip) lessRepair(bytes int, delivered []member.Order) int {
-	repair := min(bytes, worth(delivered))
-	g.repairBytes += int64(repair)
-	return bytes - repair
-}
-
-// RepairBytes is the part of the layer's IP bytes, sent and received, that delivered the keys of large takedowns.
-func (g *Gossip) RepairBytes() int64 { return g.repairBytes }
+// isLarge reports whether an order takes down many keys, and so may fill a page by itself.
+func isLarge(o member.Order) bool { return o.IsTakedown() && len(o.Keys()) > 1 }
 
 // chargeAsk counts the bytes of an ask of this node's, or of its answer.
 func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
@@ -108,7 +86,7 @@ func (g *Gossip) ask(now peer.Time, a pendingAsk) {
 	}
 	a.nonce, a.sentAt = g.config.Rand.Uint32(), now
 	g.asks = append(g.asks, a)
-	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now, a.ladder[0].span), a.download || a.hungry, a.ladder}.encode()))
+	g.chargeAsk(now, a, g.config.Sender.Send(now, a.to, ask{a.nonce, a.follows, !g.hasRoom(now, a.ladder[0].span), a.ladder}.encode()))
 }
 
 // expire drops the asks that got no answer. A search that is on the track of news outlives one lost datagram.
@@ -188,20 +166,18 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 			most = 1
 		}
 		p.orders, p.more = g.book.page(a.ladder[p.rung:], most)
-		for sent := 1; sent < maxPages && a.hungry && p.more && worth(p.orders) >= pageRoom; sent++ {
-			g.send(now, asker, page{nonce: a.nonce, ahead: true, orders: p.orders})
-			p.orders, p.more = g.book.page(ladder{{span: span{a.ladder[p.rung].low, placeOf(p.orders[0])}}}, most)
+		if most == 1 && slices.ContainsFunc(p.orders, isLarge) {
+			if g.trickle.Allows(now) {
+				g.trickle.Spend(now, len(p.orders[0].Marshal()))
+			} else {
+				p.orders, p.more = nil, true
+			}
 		}
 	}
-	g.send(now, asker, p)
+	g.charge(now, g.config.Sender.Send(now, asker, p.encode()), true)
 	if lacks && !a.follows {
 		g.askInTurn(now, asker)
 	}
-}
-
-// send takes the asker's word that it lacks the page's orders.
-func (g *Gossip) send(now peer.Time, to peer.Contact, p page) {
-	g.charge(now, g.lessRepair(g.config.Sender.Send(now, to, p.encode()), p.orders), true)
 }
 
 // matches reports whether this node has the very same rung, unless it has hashed too much for others to find out.
@@ -239,19 +215,15 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		return false
 	}
 	asked := g.asks[i]
-	// A backlog is no rumour. A large takedown becomes one once it has all come.
-	backlog := p.more || p.ahead || asked.download && asked.ladder[0].ofTakedowns() && worth(p.orders) == 0
+	backlog := p.more || asked.download && asked.ladder[0].ofTakedowns() // which is no rumour
 	learnt, genuine := g.take(now, p.orders, !backlog)
 	news := 0
 	for _, order := range learnt {
 		news += len(order.Marshal())
 	}
-	if g.chargeAsk(now, asked, g.lessRepair(from.Cost, learnt)); !genuine {
+	if g.chargeAsk(now, asked, from.Cost); !genuine {
 		// The ask stays open, and unanswerable, so that a forger is not soon asked again: each forgery costs a signature check.
 		g.asks[i].nonce, g.asks[i].promised = g.config.Rand.Uint32(), false
-		return true
-	}
-	if p.ahead {
 		return true
 	}
 	g.asks = slices.Delete(g.asks, i, i+1)
@@ -266,7 +238,7 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	}
 	next := pendingAsk{to: asked.to, follows: true, promised: true, induced: asked.induced}
 	switch {
-	case p.rung >= len(asked.ladder) && asked.hungry && !g.downloading() && g.mayHurry(now):
+	case p.rung >= len(asked.ladder) && asked.probe && !g.downloading() && g.mayHurry(now):
 		next.promised = false
 		g.ask(now, next)
 	case p.rung >= len(asked.ladder):
@@ -281,17 +253,17 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		next.download, next.promised = asked.download, now-g.learntAt < promiseLife
 		next.ladder = g.book.split(s)
 		g.ask(now, next)
-	case news > 0 && p.more && g.overtakes(asked) && g.mayHurry(now):
-		// The rest of a large takedown costs next to nothing, and to search for it again would.
-		if rest := (span{asked.ladder[p.rung].low, placeOf(p.orders[0])}); worth(learnt) >= pageRoom && rest.apartFrom(g.missing) && g.hasRoom(now, rest) {
-			next.hungry, next.ladder = true, g.book.split(rest)
+	case p.more && len(p.orders) == 0: // the partner has no room for a large takedown
+		if s := asked.ladder[p.rung].span; s.ofTakedowns() && g.believes(now) {
+			g.download(now, next, s, 0)
 		}
+	case news > 0 && p.more && g.overtakes(asked) && g.mayHurry(now):
 		g.ask(now, next)
 	case news > 0 && p.more:
 		g.download(now, next, span{asked.ladder[p.rung].low, placeOf(p.orders[0])}, news)
-	case worth(learnt) > 0 && !g.downloading() && asked.ladder[p.rung].low != bottom && g.hasRoom(now, asked.ladder[p.rung].span):
+	case slices.ContainsFunc(learnt, isLarge) && !g.downloading() && asked.ladder[p.rung].low != bottom && g.hasRoom(now, asked.ladder[p.rung].span):
 		// Queries leave a large takedown full of holes. To look just below the last is far cheaper than a search for each.
-		next.hungry, next.ladder = true, g.book.gapsBelow(asked.ladder[p.rung].low)
+		next.probe, next.ladder = true, g.book.gapsBelow(asked.ladder[p.rung].low)
 		g.ask(now, next)
 	case (news > 0 || !asked.follows) && (!g.downloading() && !g.canWait() || (!g.downloading() || news > 0 && g.overtakes(asked)) && g.mayHurry(now)):
 		next.promised = news > 0

@@ -18,7 +18,9 @@ const (
 	maxLeads = witnesses
 	// leadGap is how seldom a node asks a lead for orders, since all that are behind may have the same.
 	leadGap = resumeAfter
-	// lagPatience is how long an informed node serves while it fetches. A large takedown of one command has mostly come by then.
+	// slowLeadGap is the same in a large takedown. All wait for room then, and their asks would overrun the lead.
+	slowLeadGap = 20 * time.Second
+	// lagPatience is how long an informed node serves while it fetches. A few hundred keys have mostly come by then.
 	lagPatience = 3 * time.Second
 	// leadTries is how often a key's leads are asked before it does without their word. That takes a second and a half.
 	leadTries = 6
@@ -77,7 +79,7 @@ func (g *Gossip) noteLeads(now peer.Time, from peer.Contact, p page) {
 // One that has only just settled may have done so among partners that were all behind.
 func (g *Gossip) lags(now peer.Time, p page) bool {
 	near := g.book.takedowns() + recent
-	if max(p.has, p.lead.has) <= near || now-g.learntAt > promiseLife {
+	if max(p.has, p.lead.has) <= near || !g.believes(now) {
 		return false
 	}
 	if g.leads.goal <= near || now-g.leads.goalAt > promiseLife {
@@ -98,7 +100,9 @@ func (l *leads) giveUp(now peer.Time, silent []lead) {
 // hasLeads drops those that are of no more use. A mere claim holds the node up only for a while.
 func (g *Gossip) hasLeads(now peer.Time) bool {
 	mine := g.book.takedowns()
-	g.leads.drop(func(l lead) bool { return l.has <= mine || now-l.heardAt > staleAfter || now-g.learntAt > promiseLife })
+	g.leads.drop(func(l lead) bool {
+		return l.has <= mine || now-l.heardAt > staleAfter && now >= g.slowUntil || !g.believes(now)
+	})
 	return len(g.leads.all()) > 0
 }
 
@@ -113,8 +117,12 @@ func (g *Gossip) leadFor(id ring.ID) lead {
 
 // partner draws whom to ask for orders. That is a lead only if the others have had nothing for a while.
 func (g *Gossip) partner(now peer.Time) (peer.Contact, bool) {
-	if all := g.leads.all(); len(all) > 0 && now >= g.leads.askAt && now-g.learntAt > resumeAfter {
-		g.leads.askAt = now + leadGap
+	gap := leadGap
+	if now < g.slowUntil {
+		gap = slowLeadGap
+	}
+	if all := g.leads.all(); len(all) > 0 && now >= g.leads.askAt && now-g.learntAt > gap {
+		g.leads.askAt = now + gap
 		return all[g.config.Rand.IntN(len(all))].Contact, true
 	}
 	partner, ok := g.config.Partner()

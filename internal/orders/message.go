@@ -20,6 +20,8 @@ const (
 	maxPageOrders = pageRoom / len(member.Signature{})
 	// maxMarks fill a query.
 	maxMarks = 100
+	// maxHas is as many keys as the three bytes of a page's header count.
+	maxHas = 1<<21 - 1
 )
 
 // ask says what the asker has, and so asks for the rest.
@@ -27,14 +29,13 @@ type ask struct {
 	nonce   uint32
 	follows bool // it goes on with an exchange, and so is no reason to ask in turn
 	tight   bool // the asker has no room for a full page
-	hungry  bool // it goes on with a long run of orders, and may draw several pages
 	ladder  ladder
 }
 
 func (a ask) encode() []byte {
 	w := wire.Writer{kindAsk}
 	w.U32(a.nonce)
-	w.Flags(a.follows, a.tight, a.hungry)
+	w.Flags(a.follows, a.tight)
 	w.Uvarint(uint64(len(a.ladder)))
 	for i, r := range a.ladder {
 		if i == 0 {
@@ -50,7 +51,7 @@ func (a ask) encode() []byte {
 
 func readAsk(r *wire.Reader) (a ask) {
 	a.nonce = r.U32()
-	r.Flags(&a.follows, &a.tight, &a.hungry)
+	r.Flags(&a.follows, &a.tight)
 	rungs, high := r.Count(maxRungs), readPlace(r)
 	for range rungs {
 		next := rung{span: span{readPlace(r), high}}
@@ -106,8 +107,7 @@ type page struct {
 	informed bool // the answerer is not itself catching up
 	lacking  bool // it knows of orders that it has yet to fetch
 	more     bool // it has left orders out
-	ahead    bool // it only brings orders, and another page of the same answer follows
-	has      int  // takedowns, in the answerer's book
+	has      int  // keys taken down, in the answerer's book
 	agreed   int  // how many of the first rungs it has just the same
 	// rung is the first in which it has an order that the asker lacks, or else the number of rungs.
 	// If the asker has none there, these are the highest of them.
@@ -131,7 +131,7 @@ func highest(orders []member.Order, most int) []member.Order {
 func (p page) encode() []byte {
 	w := wire.Writer{kindPage}
 	w.U32(p.nonce)
-	w.Flags(p.informed, p.lacking, p.more, p.ahead)
+	w.Flags(p.informed, p.lacking, p.more)
 	w.U8(uint8(p.agreed))
 	w.U8(uint8(p.rung))
 	w.Uvarint(uint64(len(p.orders)))
@@ -140,7 +140,7 @@ func (p page) encode() []byte {
 	}
 	named := p.lead.has > 0 && len(p.orders) == 0
 	if p.has > 0 || named { // most networks have no takedowns
-		w.Uvarint(uint64(p.has))
+		w.Uvarint(uint64(min(p.has, maxHas)))
 	}
 	if named {
 		w.U64(uint64(p.lead.ID))
@@ -152,16 +152,16 @@ func (p page) encode() []byte {
 
 func readPage(r *wire.Reader) (p page) {
 	p.nonce = r.U32()
-	r.Flags(&p.informed, &p.lacking, &p.more, &p.ahead)
+	r.Flags(&p.informed, &p.lacking, &p.more)
 	p.agreed, p.rung = int(r.U8()), int(r.U8())
 	for range r.Count(maxPageOrders) {
 		p.orders = append(p.orders, member.ReadOrder(r))
 	}
 	if r.More() {
-		p.has = int(min(r.Uvarint(), MaxOrders))
+		p.has = int(min(r.Uvarint(), maxHas))
 	}
 	if r.More() {
-		p.lead = lead{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, has: int(min(r.Uvarint(), MaxOrders))}
+		p.lead = lead{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, has: int(min(r.Uvarint(), maxHas))}
 	}
 	return p
 }

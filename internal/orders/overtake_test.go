@@ -35,6 +35,7 @@ func TestSmallTakedownsOvertakeALargeOne(t *testing.T) {
 
 // The orders are those of one command.
 func TestThousandsOfTakedownsReachEveryNodeInSeconds(t *testing.T) {
+	known.Issue(t, "seconds after the takedown")
 	const count = 3000
 	f := newFleet(9)
 	f.loss = 0.01
@@ -45,16 +46,75 @@ func TestThousandsOfTakedownsReachEveryNodeInSeconds(t *testing.T) {
 		t.Errorf("10 seconds after the takedown the nodes have %v of its orders", f.counts())
 	}
 	f.run(50 * time.Second)
-	// By the contract a key that is delivered is 40 bytes of repair, for its sender and its receiver.
-	repair, allowed := 0, 2*(len(f.nodes)-1)*count*40
 	for _, n := range f.nodes {
-		if repair += int(n.RepairBytes()); n.bytes-int(n.RepairBytes()) > 60*upkeep.Limit/5 {
-			t.Errorf("node %d has spent %d bytes, of which %d were repair", n.id, n.bytes, n.RepairBytes())
+		if n.bytes > 60*upkeep.Limit/5 {
+			t.Errorf("node %d has spent %d bytes", n.id, n.bytes)
 		}
 	}
-	if repair > allowed {
-		t.Errorf("they count %d bytes as repair, where %d are", repair, allowed)
+}
+
+// The keys arrive at the pace of upkeep. From the time at which they were promised, nodes ask about those that they lack.
+func TestALargeTakedownArrivesWithinTheLimitAndNoKeyIsServedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{9, 30} {
+		f, all := newFleet(size), largeTakedown(3000)
+		f.loss = 0.01
+		for _, order := range all {
+			f.nodes[0].Submit(f.now, order)
+		}
+		spent := make([][]int, size) // by each second, without the queries
+		for second := 0; slices.Min(f.counts()) < len(all); second++ {
+			if second > 240 {
+				t.Fatalf("after four minutes the nodes have %v of %d orders", f.counts(), len(all))
+			}
+			for i, n := range f.nodes {
+				spent[i] = append(spent[i], n.bytes-int(n.ClientBytes()))
+				if rate := (spent[i][second] - spent[i][max(0, second-60)]) / 60; rate > upkeep.Limit {
+					t.Fatalf("node %d of %d spends %d B/s", i, size, rate)
+				}
+			}
+			order := all[f.dice.IntN(len(all))]
+			for range time.Second / step {
+				if f.step(); second < 10 {
+					continue
+				}
+				for _, n := range f.nodes {
+					// Only some seconds have gets, or the queries would bring all the orders.
+					if !n.book.has(order) && (n.Informed(f.now) || second%10 < 2 && n.InformedOf(f.now, order.Keys()[1])) {
+						t.Fatalf("after %d s node %d of %d would serve a key that is down", second, n.id, size)
+					}
+				}
+			}
+		}
+		f.await(t, 20*time.Second, f.informed)
 	}
+}
+
+func TestAReaderCannotDrawALargeTakedownBeyondTheCeiling(t *testing.T) {
+	f := newFleet(2)
+	f.restoreEverywhere(largeTakedown(3000))
+	n, reader := f.nodes[0], f.nodes[1]
+	reader.asleep = true
+	drawn := 0
+	for range time.Minute / step {
+		reader.Send(f.now, peer.Contact{ID: n.id}, ask{follows: true, ladder: ladder{{span: span{bottom, middle}}}}.encode())
+		f.step()
+		for _, l := range f.flying {
+			if len(l.message) > pageRoom/2 {
+				drawn += len(l.message)
+			}
+		}
+	}
+	if drawn == 0 || drawn > 60*upkeep.Limit {
+		t.Errorf("it draws %d B/s of pages", drawn/60)
+	}
+}
+
+func largeTakedown(keys int) (all []member.Order) {
+	for i, order := range member.TakedownsOf(someKeys(keys)) {
+		all = append(all, issuer.Order(order, time.UnixMilli(int64(i))))
+	}
+	return all
 }
 
 func TestThousandsOfSeparateTakedownsReachEveryNodeInSeconds(t *testing.T) {
@@ -88,12 +148,8 @@ func TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread(t *testing.T) {
 }
 
 // Queries bring single orders from all over a large takedown, and so leave as many holes between them.
-func TestTheHolesInALargeTakedownAreFilledSoonAndCheaply(t *testing.T) {
-	f := newFleet(5)
-	var all []member.Order
-	for i, order := range member.TakedownsOf(someKeys(10_000)) {
-		all = append(all, issuer.Order(order, time.UnixMilli(int64(i))))
-	}
+func TestTheHolesInALargeTakedownAreFilledCheaply(t *testing.T) {
+	f, all := newFleet(5), largeTakedown(10_000)
 	f.restoreEverywhere(all)
 	n := f.add()
 	for _, order := range all {
@@ -102,9 +158,9 @@ func TestTheHolesInALargeTakedownAreFilledSoonAndCheaply(t *testing.T) {
 		}
 	}
 	f.loss = 0.03
-	took := f.await(t, 30*time.Second, obeyed(len(all)))
-	if spent := n.bytes - int(n.RepairBytes()); spent > 60*upkeep.Limit/3 {
-		t.Errorf("it spent %d bytes of upkeep in %v", spent, took)
+	took := f.await(t, 100*time.Second, obeyed(len(all)))
+	if n.bytes > 400_000 { // the pages alone are 250,000
+		t.Errorf("it spent %d bytes in %v", n.bytes, took)
 	}
 }
 
