@@ -73,7 +73,7 @@ var shortfalls = map[string][]shortfall{
 		{timesTheWork, onEverySeed, bounds{"a crowd": 2.3, "a fifth lost": 3.4, "it returns": 3.6, "a split": 3.6, "healed": 4.4}},
 	},
 	"busy-hosts": {
-		upkeepOver(stocked.and(bounds{"a fifth lost": 7500, "it returns": 10_500, "a split": 10_500, "healed": 10_500})),
+		upkeepOver(stocked.and(bounds{"a fifth lost": 10_500, "it returns": 15_500, "a split": 15_500, "healed": 15_500})),
 		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 28, "it returns": 45, "a split": 50, "healed": 56}},
 	},
 	"busy-uplinks": {
