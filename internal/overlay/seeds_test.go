@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"testing"
+	"time"
 
 	"driftwood/internal/known"
 )
@@ -11,6 +12,21 @@ func TestAFleetSettlesInTimeOnEverySeed(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(400) {
 		worldOf(t, seed, 0.2, 0.3).grow(120)
+	}
+}
+
+// Here the keepers come among the others.
+func TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `not within 15s: the fleet is right`)
+	for seed := range uint64(400) {
+		w := worldOf(t, seed, 0.2, 0.3)
+		w.Start(w.NewMember(), nil, nil)
+		for range 119 {
+			w.Run(beat)
+			w.join(w.NewNode())
+		}
+		w.within(15*time.Second, "the fleet is right", w.right)
 	}
 }
 

@@ -153,7 +153,7 @@ func TestAGuestThatKnowsOneLiveAddressIsHeardByLabsThatHaveMoved(t *testing.T) {
 // The witnesses came after the image was made. Their join addresses, and most others that they remember, are of laptops that have left.
 func restoreBesideARingOfWitnesses(t *testing.T, count, moved, others int, spec whole.Spec) {
 	t.Parallel()
-	for seed := range uint64(max(4, *seeds)) {
+	for seed := range uint64(max(4, moved, *seeds)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Campuses: 3})
 			labs := s.enrol(count, whole.Spec{AlwaysOn: true})
