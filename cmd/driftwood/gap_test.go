@@ -55,7 +55,13 @@ func (m members) rebootAll(meanwhile func(*localnet.Node) error) (ids []string) 
 
 func TestAVouchEndsTheGapOfAPowerCut(t *testing.T) {
 	t.Parallel()
-	m := members{localtest.Start(t, 3), t}
+	m := members{localtest.Start(t, 0), t}
+	for i := range 3 { // on one campus, since no campus of one machine is a quorum
+		if _, err := m.Add(localtest.Context(t), localnet.Spec{Name: fmt.Sprint("lab-", i), Campus: "north"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.Grow(0) // waits for the ring
 	m.Put(m.Nodes()[0], []byte("before"))
 	m.awaitAbsent(client.ErrNotFound)
 	m.rebootAll(func(*localnet.Node) error { return nil })
