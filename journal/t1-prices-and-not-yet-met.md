@@ -15,3 +15,13 @@ The work beside the calm's and the 20 rounds are named as missed targets. The ot
 
 A bound is the worst of four to twelve seeds, plus about a fifth, or more where the seeds differ widely. One was too tight, and was raised: behind busy uplinks the loss of a fifth took 17,519 and 23,925 B/s on later seeds, where eight had stayed under 13,800. So a smaller regression can pass. Tighter bounds would fail by the seed,
 which every change of protocol deals anew. Where all of a trial's bounds on upkeep are under twice the limit, it passes on some seeds already, so the test cannot tell when that miss has gone for good. To measure a trial again: `driftwood-sim trial NAME --nodes 70 --always-on 50 --blobs 50 --seed N`.
+
+**Two of the first bounds were wrong, and were raised.** In `busy-uplinks` it is the upkeep as a fifth is lost: from 16,500 to 29,000 B/s, after 17,519 and 23,925 were seen.
+In `busy-hosts` it is the gets that miss in the same phase: from 28% to 40%, after 36% was seen. On seeds 1 to 14 the old bound also fails the code that it was set for, so it held only by its seed.
+
+| Simulated, seeds 1 to 14 | Gets missed, mean | Worst | Seeds over 28% |
+|---|---|---|---|
+| a62d44f, where nothing bounded it | 17.0% | 29% | 2 |
+| 1a38cdd | 13.6% | 33% | 1 |
+| 09dd4b9 | 13.7% | 33% | 1 |
+| 85343ed | 13.8% | 36% | 1 |

@@ -74,7 +74,7 @@ var shortfalls = map[string][]shortfall{
 	},
 	"busy-hosts": {
 		upkeepOver(stocked.and(bounds{"a fifth lost": 10_500, "it returns": 15_500, "a split": 15_500, "healed": 15_500})),
-		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 28, "it returns": 45, "a split": 50, "healed": 56}},
+		{missedGets, onEverySeed, bounds{"a crowd": 22, "a fifth lost": 40, "it returns": 45, "a split": 50, "healed": 56}},
 	},
 	"busy-uplinks": {
 		upkeepOver(stocked.and(bounds{"a crowd": 9000, "a fifth lost": 29_000, "it returns": 30_000, "a split": 30_000, "healed": 30_000})),
