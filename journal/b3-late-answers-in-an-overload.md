@@ -26,5 +26,9 @@ On real processes, with the first two of those, the thirty nodes then answered a
 **A bug of the fix.** An independent check stopped a reader for 80 ms of every 200, on a slow link, and it never got 8 MiB. Lag now counts only beside other gets, or while the door is in overload, which takes 250 ms.
 With the door's word alone, the thirty real nodes answered 152 calls late. The test is `TestAThrottledReaderOnASlowLinkGetsALargeBlob`. Such a reader must ask for one large blob at a time, and one that is always over 250 ms behind still gets no blob that takes over seven seconds.
 
+**Three bodies at once.** When a change elsewhere dealt the test's seeds anew, seed 11 answered five gets late, one after 13 s. A node whose door was in overload was only 118 ms behind,
+began three lectures in one turn, and their bytes then held its processor for eight seconds. Now a node that is in overload and 50 ms behind begins no second large body, and that get has 503.
+Only that seed shows it: 66 others passed just before. Nodes that share a processor can still each begin one.
+
 **Cost.** In an overload a get that would have brought its blob after ten seconds or more now gets 503, and what it had received is lost. That holds for a file that is being played, too.
 A get during which the node itself was paused for over a second may get 503. No format or message has changed.

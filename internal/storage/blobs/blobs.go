@@ -44,6 +44,7 @@ type Service struct {
 	// Door is for the host to ask before it begins a get or a put.
 	Door   admission.Door
 	gets   int // under way
+	large  int // those of them that have begun a large body
 	uplink uplink
 }
 

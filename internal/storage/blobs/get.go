@@ -68,6 +68,7 @@ type get struct {
 
 	lookAt  peer.Time
 	starved time.Duration // so far
+	isLarge bool          // it has begun a large body
 }
 
 // Get finds a blob and has the host fetch it ForClient. It calls done once.
@@ -80,7 +81,9 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) {
 	g.Slow, g.Dry, g.Refusal = g.widen, g.giveUp, g.refusal
 	s.gets++
 	g.Done = func(now peer.Time, err error) {
-		s.gets--
+		if s.gets--; g.isLarge {
+			s.large--
+		}
 		if g.search != nil {
 			g.search.close()
 		}
@@ -187,10 +190,19 @@ func (g *get) read(now peer.Time) {
 }
 
 // refusal spares a node that is far behind a large body, whose price the door could not know.
+// In an overload it begins only one, for the lag shows their price when it is too late to stop them.
 func (g *get) refusal(now peer.Time, size int64) error {
 	const large, farBehind = 256 << 10, 500 * time.Millisecond
-	if size > large && g.Peers.LagOrSurge(now) > farBehind {
+	if size <= large {
+		return nil
+	}
+	lag := g.Peers.LagOrSurge(now)
+	if lag > farBehind || !g.isLarge && g.large > 0 && lag >= starvedLag && g.Door.Overloaded(now) {
 		return errStarved
+	}
+	if !g.isLarge {
+		g.isLarge = true
+		g.large++
 	}
 	return nil
 }
