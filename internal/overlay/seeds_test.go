@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,8 +11,13 @@ import (
 // This is the set-up of other tests here.
 func TestAFleetSettlesInTimeOnEverySeed(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(400) {
-		worldOf(t, seed, 0.2, 0.3).grow(120)
+	for first := uint64(0); first < 400; first += 50 {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			for seed := first; seed < first+50; seed++ {
+				worldOf(t, seed, 0.2, 0.3).grow(120)
+			}
+		})
 	}
 }
 

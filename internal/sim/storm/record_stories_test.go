@@ -2,6 +2,7 @@ package storm
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,8 +58,16 @@ func TestAPutOutlivesMostOfItsPreferenceList(t *testing.T) {
 }
 
 // Nearly all of a key's list is cut off, and misses a put. When it is back, whoever learnt the key is away.
+// On about one seed in ten somebody has the record after all, and the fallback is not needed.
 func TestAKeyThatOnlyItsFallbackKnowsIsNotDenied(t *testing.T) {
-	s := story(t, shape{Size: 100, Campuses: 5})
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) { askForAKeyInItsFallback(t, seed+1) })
+	}
+}
+
+func askForAKeyInItsFallback(t *testing.T, seed uint64) {
+	s := storyOf(t, seed, impatient, shape{Size: 100, Campuses: 5})
 	s.Run(time.Minute)
 	b := s.NewBlob(smallBlob)
 	list := s.listOf(b)
@@ -68,7 +77,7 @@ func TestAKeyThatOnlyItsFallbackKnowsIsNotDenied(t *testing.T) {
 	if err := s.answerOf(list[0].Put, b); err != nil {
 		t.Fatal(err)
 	}
-	for _, m := range s.Select(func(m *whole.Machine) bool { return knows(m, b) }) {
+	for _, m := range s.Select(func(m *whole.Machine) bool { return knows(m, b) || m.Process.Storage.Inventory.Has(b.Key) }) {
 		m.Kill()
 	}
 	heal()
