@@ -99,6 +99,22 @@ func TestOneSendersTransferKeepsNoCopyFromAnother(t *testing.T) {
 	}
 }
 
+// A publisher that keeps a copy of its refused put repairs it too, and a repair yields to all other traffic.
+func TestAPutThatIsTriedAgainWaitsForNoRepairOfItsOwn(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	keeper, publisher := b.hosts[0], b.hosts[1]
+	keeper.env.Bodies = &dripping{host: keeper}
+	r := intake.Request{Key: blob.KeyOf(nil), Size: 1, Reason: placement.Urgent, Ticket: []byte{1}}
+	publisher.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Copy, intake.Requests{r})
+	b.run(time.Second)
+	r.Reason = placement.Put
+	publisher.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Store, r)
+	if b.run(5 * time.Second); !keeper.store[r.Key] {
+		t.Error("it waits")
+	}
+}
+
 // large is a disk whose blobs are all of the largest size.
 type large struct{ *host }
 

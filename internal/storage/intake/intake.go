@@ -217,7 +217,7 @@ func (n *Intake) refusal(r Request) Receipt {
 // take sees to it that there is a sound copy, and calls done later.
 func (n *Intake) take(now peer.Time, from peer.Identity, r Request, l *load, done func(peer.Time, Receipt)) *arrival {
 	others, a := n.arriving[r.Key], &arrival{sender: from.ID, repair: r.Reason != placement.Put}
-	if i := slices.IndexFunc(others, func(o *arrival) bool { return o.sender == from.ID }); i >= 0 {
+	if i := slices.IndexFunc(others, func(o *arrival) bool { return o.sender == from.ID && (a.repair || !o.repair) }); i >= 0 { // a repair may crawl
 		a = others[i]
 	} else {
 		n.arriving[r.Key] = append(others, a)
