@@ -37,4 +37,4 @@ The longest that a blob stayed under three copies while it could be mended was 2
 ## Afterwards
 
 `lab-restart` was played once more with the same seed, on six cores of its own, to tell the load from the fault. It then broke only P22, at 9,835 B/s. The verdicts of the first run stand.
-Outside this check, scripts of the same tester broke P2 and P7 (one campus restored from a backup made before the others joined) and P25 (labs that go off within 20 s, of which two do not return).
+Outside this check, other scripts broke P2 and P7 (one campus restored from a backup made before the others joined) and P25 (labs that go off within 20 s, of which two do not return).

@@ -27,3 +27,6 @@ Such a list can get the gap as before, which the judge allows and `TestKeepersTh
 
 **Tests.** In `internal/sim/storm`: `TestSpreadKeepersGetNoGapHoweverLongACampusIsAway`, `TestLabsThatCloseCampusByCampusOpenWithNoGap` and `TestSpreadKeepersGetNoGapFromBurstsOfRestarts`, which fail without the fix.
 `TestAWriteOffEndsTheWaitForCampusesThatAreAway` and `TestACampusThatHasDrainedIsNotWaitedFor` show the ways out. The model's random walks make such lists too.
+
+**A price that is not traced.** An independent check let 18 of 27 labs die, six whole campuses of nine, three machines every 9 s. From the fifteenth on, absent keys got 503 that asks for a write-off, in three runs of three.
+a62d44f went on giving 404. Puts went on, and the contract promises no 404 there. That this fix is the cause is a guess.
