@@ -30,3 +30,6 @@ Such a list can get the gap as before, which the judge allows and `TestKeepersTh
 
 **A price that is not traced.** An independent check let 18 of 27 labs die, six whole campuses of nine, three machines every 9 s. From the fifteenth on, absent keys got 503 that asks for a write-off, in three runs of three.
 a62d44f went on giving 404. Puts went on, and the contract promises no 404 there. That this fix is the cause is a guess.
+
+**Still open.** The rule that no put may hang on a campus's last laptop forgets all who are away, lab machines too. So one laptop that stays on at a closed campus brings the gap back, and the storms' judge excuses that.
+Found by an independent check of that rule. `TestOneLaptopGivesThreeCampusesOfLabsNoGap` shows it. To keep naming the away where the list already names some has not been tried.

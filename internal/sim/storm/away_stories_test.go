@@ -176,3 +176,22 @@ func TestKeepersThatOnlyLaptopsMadeSpreadGetNoGap(t *testing.T) {
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
+
+func TestOneLaptopGivesThreeCampusesOfLabsNoGap(t *testing.T) {
+	known.Issue(t, "lies in a gap")
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		labs := [][]*whole.Machine{s.onCampus(0), s.onCampus(1), s.onCampus(2)}
+		s.Add(whole.Spec{Campus: 1}, s.Machines[:3]...).Start()
+		s.Run(time.Minute)
+		for _, campus := range []int{2, 1} {
+			each(labs[campus], kill)
+			s.Run(2 * time.Minute)
+		}
+		s.reboot(labs[0])
+		s.Run(40 * time.Second)
+		each(labs[1], start)
+		each(labs[2], start)
+		s.Run(2 * serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
