@@ -11,11 +11,11 @@ import (
 
 func TestDotDotNamesWhatItDoesForOtherPrograms(t *testing.T) {
 	top, _ := filepath.EvalSymlinks(t.TempDir())
-	if err := errors.Join(os.MkdirAll(top+"/share/work", 0o700), os.Symlink("share/work", top+"/work")); err != nil {
+	if err := errors.Join(os.MkdirAll(top+"/share/desk", 0o700), os.Symlink("share/desk", top+"/desk")); err != nil {
 		t.Fatal(err)
 	}
-	t.Chdir(top + "/work")
-	for path, want := range map[string]string{"../notes": "/share/notes", top + "/work/../notes": "/share/notes", "..": "/share", "..notes": "/work/..notes"} {
+	t.Chdir(top + "/desk")
+	for path, want := range map[string]string{"../notes": "/share/notes", top + "/desk/../notes": "/share/notes", "..": "/share", "..notes": "/desk/..notes"} {
 		line, err := newParser().Parse([]string{"put", path})
 		if err != nil {
 			t.Fatal(err)
