@@ -220,3 +220,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Heirs handed off, and their leader did not ask](heirs-that-nobody-asked.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
 - [Verdicts of the check of the promises, seed 202](check-seed-202.md)
+- [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)

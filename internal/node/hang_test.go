@@ -96,6 +96,10 @@ func TestAPutPassesOverACampusWhoseDisksAllHang(t *testing.T) {
 		publisher.loop.enter(func(peer.Time) { err = demand(len(publisher.overlay.Keepers().List) == 18, "it lacks keepers") })
 		return err
 	})
+	// Until then the list in force may be an early one, most of which is on that campus.
+	f.eventually(func() error {
+		return demand(!slices.ContainsFunc(f.nodes, func(n *Node) bool { return !n.Status().Voting }), "a keeper has no vote")
+	})
 	for i := 2; i < len(f.nodes); i += 3 {
 		defer f.nodes[i].config.Disk.(*vfs.Mem).Hang(func(vfs.Op) bool { return true })()
 	}

@@ -87,9 +87,9 @@ func (m *Mem) Flip(name string, offset int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	node := m.names[name]
-	node.data[offset] ^= 1
-	if offset < int64(len(node.durable)) {
-		node.durable[offset] ^= 1
+	node.data.from(offset)[0] ^= 1
+	if offset < node.durable.size {
+		node.durable.from(offset)[0] ^= 1
 	}
 }
 
@@ -120,7 +120,7 @@ func (m *Mem) isDir(name string) bool {
 func (m *Mem) free() int64 {
 	free := m.capacity
 	for _, node := range m.names {
-		free -= int64(len(node.data))
+		free -= node.data.size
 	}
 	return free
 }

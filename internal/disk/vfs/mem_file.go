@@ -2,14 +2,15 @@ package vfs
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"syscall"
 )
 
 type inode struct {
 	isDir   bool
-	data    []byte   // as running programs see it
-	durable []byte   // as of the last sync
+	data    content  // as running programs see it
+	durable content  // as of the last sync
 	dirty   []change // what the next sync will make durable
 }
 
@@ -19,29 +20,79 @@ type change struct {
 	data   []byte
 }
 
-func (c change) applyTo(file []byte) []byte {
-	end := int(c.offset) + len(c.data)
-	file = append(file, make([]byte, max(0, end-len(file)))...)
-	if c.data == nil {
-		return file[:end]
+// content is a file's bytes. They lie in pages, so that a large file is not copied again and again as it grows.
+type content struct {
+	size  int64
+	pages [][]byte
+}
+
+const pageSize = 16 << 10
+
+func (f *content) apply(c change) {
+	if end := c.offset + int64(len(c.data)); end > f.size || c.data == nil {
+		f.resize(end)
 	}
-	copy(file[c.offset:], c.data)
-	return file
+	for len(c.data) > 0 {
+		n := copy(f.from(c.offset), c.data)
+		c = change{c.offset + int64(n), c.data[n:]}
+	}
+}
+
+func (f *content) resize(size int64) {
+	for f.size > size {
+		last := len(f.pages) - 1
+		kept := max(0, size-int64(last)*pageSize)
+		f.pages[last], f.size = f.pages[last][:kept], int64(last)*pageSize+kept
+		if kept == 0 {
+			f.pages = f.pages[:last]
+		}
+	}
+	for f.size < size {
+		if f.size%pageSize == 0 {
+			f.pages = append(f.pages, nil)
+		}
+		last, more := len(f.pages)-1, min(size-f.size, pageSize-f.size%pageSize)
+		f.pages[last], f.size = append(f.pages[last], make([]byte, more)...), f.size+more
+	}
+}
+
+// from returns the bytes from offset to the end of their page.
+func (f *content) from(offset int64) []byte { return f.pages[offset/pageSize][offset%pageSize:] }
+
+func (f *content) readAt(p []byte, offset int64) (n int, err error) {
+	if offset < 0 {
+		return 0, syscall.EINVAL
+	}
+	for n < len(p) && offset+int64(n) < f.size {
+		n += copy(p[n:], f.from(offset+int64(n)))
+	}
+	if n < len(p) || offset >= f.size {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (f *content) clone() content {
+	pages := make([][]byte, len(f.pages))
+	for i, page := range f.pages {
+		pages[i] = bytes.Clone(page)
+	}
+	return content{f.size, pages}
 }
 
 // afterCrash keeps the unsynced changes up to a random point, which may be in the middle of one.
 func (n *inode) afterCrash(random *rand.Rand) *inode {
-	data := bytes.Clone(n.durable)
+	data := n.durable.clone()
 	if random != nil {
 		kept := n.dirty[:random.IntN(len(n.dirty)+1)]
 		for i, c := range kept {
 			if i == len(kept)-1 && len(c.data) > 0 {
 				c.data = c.data[:1+random.IntN(len(c.data))]
 			}
-			data = c.applyTo(data)
+			data.apply(c)
 		}
 	}
-	return &inode{isDir: n.isDir, data: data, durable: bytes.Clone(data)}
+	return &inode{isDir: n.isDir, data: data, durable: data.clone()}
 }
 
 type memFile struct {
@@ -52,7 +103,7 @@ type memFile struct {
 
 func (f *memFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.disk.do(OpRead, f.name, func() (err error) {
-		n, err = bytes.NewReader(f.data).ReadAt(p, offset)
+		n, err = f.data.readAt(p, offset)
 		return err
 	})
 	return n, err
@@ -72,10 +123,11 @@ func (f *memFile) Truncate(size int64) error { return f.change("truncate", chang
 
 func (f *memFile) change(op Op, c change) error {
 	return f.disk.do(op, f.name, func() error {
-		if c.offset+int64(len(c.data)-len(f.data)) > f.disk.free() {
+		if c.offset+int64(len(c.data))-f.data.size > f.disk.free() {
 			return syscall.ENOSPC
 		}
-		f.data, f.dirty = c.applyTo(f.data), append(f.dirty, c)
+		f.data.apply(c)
+		f.dirty = append(f.dirty, c)
 		return nil
 	})
 }
@@ -88,7 +140,7 @@ func (f *memFile) Sync() error {
 	f.disk.mu.Unlock()
 	return f.disk.do(OpSync, f.name, func() error {
 		for _, c := range dirty {
-			f.durable = c.applyTo(f.durable)
+			f.durable.apply(c)
 		}
 		return nil
 	})
@@ -96,7 +148,7 @@ func (f *memFile) Sync() error {
 
 func (f *memFile) Size() (size int64, err error) {
 	err = f.disk.do("size", f.name, func() error {
-		size = int64(len(f.data))
+		size = f.data.size
 		return nil
 	})
 	return size, err
