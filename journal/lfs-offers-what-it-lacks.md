@@ -35,3 +35,6 @@ The count of an object's doubts also starts afresh once it has been found. `Test
 **Two bugs in that fix,** which a third independent check found. A pull failed if the link dropped for a minute during its proofs, or had only 2 Mbit/s. The batch now tries for four (`TestABatchRidesOutALinkThatDropsDuringItsProofs`).
 And a second push that was refused hid an acknowledged object until it had three copies again. A node now remembers the last 10,000 that it has acknowledged, until it restarts.
 For others that is a cost: they get 503 at that node's `/lfs` until repair has made the third copy.
+
+**A stranger's hint** with three copies made a refused upload count as safe. An independent check had read that in the code. A blob that has copies now needs three itself, and otherwise every hint does.
+`TestAStrangersHintMakesNoRefusedUploadSafe` shows it. It costs a look-up for each hint, and only for uploads that were refused.

@@ -7,3 +7,5 @@
 **Fix.** Every gateway goes through `api.ServeContent`. The first now gets 416, an empty blob gets 200, and refusals carry `{"error"}`. It costs nothing.
 
 **Test.** `TestARangeOfNoBytesIsNoPartialAnswerAndRefusalsAreJSON` in `internal/gateway/files`.
+
+Two such ranges in one header, as in `bytes=-0,-0`, still got 206, since the first match took the comma that the second began with. An independent check had read that in the code. `TestSeveralRangesOfNoBytesAreNoPartialAnswer` shows it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -37,17 +38,23 @@ func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (su
 	return false, verdict
 }
 
-// CheckSafe returns nil if what leads to a file, its one blob or a hint, has as many copies as an acknowledged put.
+// CheckSafe returns nil if what leads to a file has as many copies as an acknowledged put.
+// That is its one blob, if there is any, or else every hint, since any of them may be the true one.
 func (l *Library) CheckSafe(ctx context.Context, sum blob.Key) error {
-	if copies, _ := l.store.Copies(ctx, sum); copies >= safeCopies {
-		return nil
+	isShort := func(key blob.Key) bool {
+		copies, _ := l.store.Copies(ctx, key)
+		return copies < safeCopies
 	}
-	for _, hint := range ListAuthors(ctx, l.store, hintLabel(sum)).Keys {
-		if copies, _ := l.store.Copies(ctx, hint); copies >= safeCopies {
-			return nil
-		}
+	copies, _ := l.store.Copies(ctx, sum)
+	safe := copies >= safeCopies
+	if copies == 0 {
+		hints := ListAuthors(ctx, l.store, hintLabel(sum)).Keys
+		safe = len(hints) > 0 && !slices.ContainsFunc(hints, isShort)
 	}
-	return fmt.Errorf("%w: the upload of %s was refused, and it has too few copies: push it again", client.ErrRetryLater, sum)
+	if !safe {
+		return fmt.Errorf("%w: the upload of %s was refused, and it has too few copies: push it again", client.ErrRetryLater, sum)
+	}
+	return nil
 }
 
 // checkBlob asks the keepers, which moves no bytes. If they cannot tell, the blob may yet be in this node's cache.

@@ -58,7 +58,7 @@ func serveBlob(w http.ResponseWriter, r *http.Request, key blob.Key, body io.Rea
 }
 
 // emptySuffix is a range of the last no bytes.
-var emptySuffix = regexp.MustCompile(`([=,])\s*-\s*0+\s*(,|$)`)
+var emptySuffix = regexp.MustCompile(`([=,])\s*-\s*0+\b`)
 
 // ServeContent is http.ServeContent with refusals in JSON, and without its 206 for a range of no bytes.
 func ServeContent(w http.ResponseWriter, r *http.Request, body io.ReadSeeker) {
@@ -67,7 +67,7 @@ func ServeContent(w http.ResponseWriter, r *http.Request, body io.ReadSeeker) {
 		if size, err := body.Seek(0, io.SeekEnd); err == nil && size == 0 {
 			r.Header.Del("Range")
 		} else if err == nil {
-			r.Header.Set("Range", emptySuffix.ReplaceAllString(ranges, fmt.Sprintf("${1}%d-${2}", size)))
+			r.Header.Set("Range", emptySuffix.ReplaceAllString(ranges, fmt.Sprintf("${1}%d-", size)))
 		}
 	}
 	http.ServeContent(&jsonErrors{ResponseWriter: w, advice: "check the Range and If- headers against its size and key"}, r, "", time.Time{}, body)

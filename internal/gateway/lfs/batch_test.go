@@ -111,6 +111,25 @@ func TestWhatARefusedUploadLeftIsOfferedOnlyWithThreeCopies(t *testing.T) {
 	}
 }
 
+func TestAStrangersHintMakesNoRefusedUploadSafe(t *testing.T) {
+	for _, data := range [][]byte{[]byte("small"), coursetest.Random(1, 5<<20)} {
+		g, sum := filestest.Start(t, lfs.Register), blob.KeyOf(data)
+		g.Store.Before(func(coursetest.Call) error { return client.ErrForbidden })
+		g.Do("PUT", "/lfs/objects/"+sum.String(), string(data))
+		g.Store.Before(nil)
+		if _, err := publish.Object(t.Context(), g.Store, sum, bytes.NewReader(data)); err != nil {
+			t.Fatal(err)
+		}
+		g.Store.SetCopies(append(course.ListAuthors(t.Context(), g.Store, "sha256/"+sum.String()).Keys, sum)[0], 1)
+		if err := course.PostHint(t.Context(), g.Store.As(666), g.Store.AddFile(data, []byte("a "), []byte("lie"))); err != nil {
+			t.Fatal(err)
+		}
+		if strings.Contains(askAbout(g, "download", data).Text, "href") {
+			t.Errorf("of %d bytes: its one copy is offered", len(data))
+		}
+	}
+}
+
 func TestEachDoubtOfAnObjectHoldsUpItsBatch(t *testing.T) {
 	g, objects := filestest.Start(t, lfs.Register), [][]byte{[]byte("sound"), []byte("now and then in doubt")}
 	g.Store.Add(objects[0])
