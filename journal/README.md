@@ -221,3 +221,9 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
 - [Verdicts of the check of the promises, seed 202](check-seed-202.md)
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
+- [A large file that had been taken down was acknowledged again](a-banned-file-was-acknowledged.md)
+- [A write-off carried out a takedown that had been refused, and not those that a restore had undone](a-refused-takedown-was-carried-out.md)
+- [A drain never ended on a node that may not store](drain-without-the-right-to-store.md)
+- [`fetch` wrote through a link, and left a path with another file's bytes](fetch-through-a-link.md)
+- [rclone joined two editions of a file](rclone-joins-two-editions.md)
+- [A small upload was refused after 19 seconds](small-uploads-refused-late.md)

@@ -9,6 +9,6 @@ Found by an independent check of the operator's tools.
 At first it did so only if the founding was lacking. A second independent check showed that one stale laptop brings that.
 Until the write-off such a network takes no put, and it has no blob.
 
-**Cost.** An order that was signed, but never reached a node, takes effect then too.
+**Cost.** An order that was signed, but never reached a node, took effect then too, which [erased a blob](a-refused-takedown-was-carried-out.md). It no longer does.
 
 **Test.** `TestAFreshStartUndoesNoOrder` in `cmd/driftwood`.

@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"slices"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
@@ -61,10 +64,7 @@ func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Ord
 	if order.Kind == member.Revoke && status.ID == order.Node().String() {
 		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", flags.API)}
 	}
-	if order, err = issuer.Order(order, time.Now()); err != nil {
-		return err
-	}
-	if err := flags.client().SubmitOrder(ctx, order.Marshal()); err != nil {
+	if err := give(ctx, issuer, flags.client(), order); err != nil {
 		return err
 	}
 	if flags.JSON {
@@ -72,4 +72,60 @@ func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Ord
 	}
 	_, err = fmt.Printf("Node %s has the order %q, and is passing it on.\n", status.ID, order)
 	return err
+}
+
+// give signs a revocation or a takedown, and hands it to a node.
+func give(ctx context.Context, issuer *authority.Authority, node *client.Client, order member.Order) error {
+	order, err := issuer.Order(order, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
+		return err
+	}
+	return issuer.NoteGiven(order)
+}
+
+// restoreOrders gives those of the authority's orders again that the network has lost with its disks, or with their restore.
+// The founding is among them only if some keepers lack their history.
+func restoreOrders(ctx context.Context, issuer *authority.Authority, node *client.Client, founding bool) error {
+	standing, err := issuer.Standing()
+	standing = slices.DeleteFunc(standing, func(o member.Order) bool { return o.Kind == member.Found && !founding })
+	if err != nil || len(standing) == 0 {
+		return err
+	}
+	known, err := node.Orders(ctx)
+	if err != nil {
+		return err
+	}
+	has := map[string]bool{}
+	for _, order := range known {
+		has[order.Text] = true
+	}
+	var lost []member.Order
+	for _, order := range standing {
+		known := has[order.String()]
+		if order.IsTakedown() {
+			known = !slices.ContainsFunc(order.Keys(), func(key blob.Key) bool { return !has[member.TakedownOf(key).String()] })
+		}
+		switch {
+		case known:
+			if err := issuer.NoteGiven(order); err != nil {
+				return err
+			}
+		case order.Kind == member.Found || issuer.WasGiven(order):
+			lost = append(lost, order)
+		default:
+			fmt.Fprintf(os.Stderr, "This node lacks the order %q, which was signed but may have been refused. If you still mean it, give it again.\n", order)
+		}
+	}
+	if len(lost) > 0 {
+		fmt.Fprintf(os.Stderr, "This node lacks some of the network's earlier orders. Giving it those %d again.\n", len(lost))
+	}
+	for _, order := range lost {
+		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
+			return err
+		}
+	}
+	return nil
 }

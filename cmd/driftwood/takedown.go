@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -59,11 +58,7 @@ func (c takedownCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Erasing %d parts for good, and with them any other file that has one. Leaving %d that are known to be shared.\n", len(plan.Parts), plan.Spared)
 	}
 	for _, order := range slices.Concat(member.TakedownsOf(plan.Sum), member.TakedownsOf(plan.Parts)) {
-		order, err := issuer.Order(order, time.Now())
-		if err == nil {
-			err = node.SubmitOrder(ctx, order.Marshal())
-		}
-		if err != nil {
+		if err := give(ctx, issuer, node, order); err != nil {
 			return err
 		}
 	}

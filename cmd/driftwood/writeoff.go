@@ -51,6 +51,8 @@ Examples:
 // lookAgainAfter is how long an order takes to spread. Its traffic can prove one more disk to be an old copy.
 const lookAgainAfter = 5 * time.Second
 
+const unrestored = "nothing was written off, since the network's earlier orders could not be given again: %w"
+
 func (c writeOffCommand) Run(ctx context.Context) error {
 	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
 	if err != nil {
@@ -58,6 +60,9 @@ func (c writeOffCommand) Run(ctx context.Context) error {
 	}
 	if err := c.awaitView(ctx); err != nil {
 		return err
+	}
+	if err := restoreOrders(ctx, issuer, c.client(), false); err != nil {
+		return fmt.Errorf(unrestored, err)
 	}
 	node, gone, err := c.order(ctx, issuer, nil)
 	if err != nil {
@@ -114,8 +119,8 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 		}
 	}
 	if roll.Lacking {
-		if err := restoreOrders(ctx, issuer, node); err != nil {
-			return "", nil, fmt.Errorf("nothing was written off, since the network's earlier orders could not be given again: %w", err)
+		if err := restoreOrders(ctx, issuer, node, true); err != nil {
+			return "", nil, fmt.Errorf(unrestored, err)
 		}
 	}
 	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
@@ -130,32 +135,6 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 		return "", nil, fmt.Errorf("the write-off stands, but keepers that have lost their whole history may go on waiting, so give it again, with the ids %v: %w", gone, errors.Join(rollErr, err))
 	}
 	return status.ID, gone, nil
-}
-
-// restoreOrders gives those of the authority's orders again that the network has lost with its disks.
-func restoreOrders(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
-	known, err := node.Orders(ctx)
-	if err != nil {
-		return err
-	}
-	standing, err := issuer.Standing()
-	if err != nil {
-		return err
-	}
-	has := map[client.Order]bool{}
-	for _, order := range known {
-		has[client.Order{Issued: order.Issued.UTC(), Text: order.Text}] = true
-	}
-	standing = slices.DeleteFunc(standing, func(o member.Order) bool { return has[client.Order{Issued: o.Time().UTC(), Text: o.String()}] })
-	if len(standing) > 0 {
-		fmt.Fprintf(os.Stderr, "This node lacks some of the network's earlier orders. Giving it those %d again.\n", len(standing))
-	}
-	for _, order := range standing {
-		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // machines returns those that the command names, in ring order.

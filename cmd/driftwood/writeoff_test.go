@@ -69,3 +69,51 @@ func TestAFreshStartUndoesNoOrder(t *testing.T) {
 		t.Errorf("putting it again: %v", err)
 	}
 }
+
+// An order that the node has taken is given again by any write-off, if the node has lost it. One that it has refused never is.
+func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
+	t.Parallel()
+	m := members{localtest.Start(t, 3), t}
+	for i, lacking := range []bool{false, true} {
+		var (
+			mu      sync.Mutex
+			refuses bool
+			taken   int
+		)
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case r.Method == http.MethodPost && refuses:
+				http.Error(w, `{"error":"not for you"}`, http.StatusForbidden)
+			case r.Method == http.MethodPost:
+				taken++
+				_, _ = io.WriteString(w, "{}")
+			case r.URL.Path == "/v1/orders":
+				_, _ = io.WriteString(w, "[]")
+			default:
+				_ = json.NewEncoder(w).Encode(client.Roll{Lacking: lacking})
+			}
+		}))
+		defer node.Close()
+		order := func(exit int, args ...string) (given int) {
+			mu.Lock()
+			refuses, taken = exit != 0, 0
+			mu.Unlock()
+			m.expect(exit, "", append([]string{"authority", args[0], m.AuthorityDir(), "--api", node.Listener.Addr().String()}, args[1:]...)...)
+			mu.Lock()
+			defer mu.Unlock()
+			return taken
+		}
+		writeOff := []string{"write-off", "--they-are-gone", ring.ID(9).String()}
+		order(0, "revoke", ring.ID(1).String())
+		usual := order(0, writeOff...)
+		if usual < 2 {
+			t.Errorf("lacking %t: the write-off gave %d orders, so not the lost one", lacking, usual)
+		}
+		order(exitRefused, "revoke", ring.ID(2+i).String())
+		if given := order(0, writeOff...); given != usual {
+			t.Errorf("lacking %t: after a refused order the write-off gave %d, and not %d", lacking, given, usual)
+		}
+	}
+}

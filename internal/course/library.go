@@ -66,7 +66,7 @@ func NewLibrary(store Store) *Library {
 // or else a file of its own bytes.
 func (l *Library) Root(ctx context.Context, key blob.Key) (manifest.Entry, error) {
 	if root, ok := l.roots.Get(key); ok {
-		return root, l.checkKey(ctx, key)
+		return root, CheckKey(ctx, l.store, key)
 	}
 	body, err := l.open(ctx, key, blob.MaxSize)
 	if err != nil {
@@ -132,7 +132,7 @@ func (l *Library) list(ctx context.Context, entry manifest.Entry, limit int) (li
 		if err != nil {
 			return listing{}, err
 		}
-	} else if err := l.checkKey(ctx, entry.Key); err != nil {
+	} else if err := CheckKey(ctx, l.store, entry.Key); err != nil {
 		return listing{}, err
 	}
 	if folder.size != entry.Size || folder.count != entry.Count {
@@ -231,14 +231,15 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 // CheckTakedown returns client.ErrGone if a file was taken down by its key or by its sum. The sum of a
 // file that was cut is no blob's key, so no get would notice.
 func (l *Library) CheckTakedown(ctx context.Context, file manifest.Entry) error {
-	if err := l.checkKey(ctx, file.Key); err != nil || !file.IsCut() {
+	if err := CheckKey(ctx, l.store, file.Key); err != nil || !file.IsCut() {
 		return err
 	}
-	return l.checkKey(ctx, file.Sum)
+	return CheckKey(ctx, l.store, file.Sum)
 }
 
-func (l *Library) checkKey(ctx context.Context, key blob.Key) error {
-	gone, err := l.store.TakenDown(ctx, key)
+// CheckKey returns client.ErrGone if a key, or a file's sum, was taken down.
+func CheckKey(ctx context.Context, store Store, key blob.Key) error {
+	gone, err := store.TakenDown(ctx, key)
 	if err == nil && gone {
 		return fmt.Errorf("%w by the network's authority: %s", client.ErrGone, key)
 	}

@@ -18,7 +18,7 @@ const safeCopies = 3
 // CheckStored returns nil if the network has a file with this sha256sum, without reading a large one. So of a file
 // that was cut it may have only a publisher's word, and is then not sure. size says no more than where to look first.
 func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (sure bool, _ error) {
-	if err := l.checkKey(ctx, sum); err != nil {
+	if err := CheckKey(ctx, l.store, sum); err != nil {
 		return false, err
 	}
 	if _, ok := l.remembered(ctx, sum); ok {

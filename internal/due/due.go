@@ -16,22 +16,29 @@ const (
 	leastStep = time.Second
 )
 
-type deadline struct {
-	at  time.Time
-	met atomic.Bool
-}
+// A deadline is nil once it has been met.
+type deadline = atomic.Pointer[time.Time]
 
 type key struct{}
 
 // Start begins a call.
 func Start(ctx context.Context) context.Context {
-	return context.WithValue(ctx, key{}, &deadline{at: time.Now().Add(Limit)})
+	ctx = context.WithValue(ctx, key{}, new(deadline))
+	Resume(ctx, Limit)
+	return ctx
 }
 
 // Met lifts the call's deadline.
 func Met(ctx context.Context) {
 	if d, _ := ctx.Value(key{}).(*deadline); d != nil {
-		d.met.Store(true)
+		d.Store(nil)
+	}
+}
+
+// Resume gives a call a deadline again, that far from now.
+func Resume(ctx context.Context, left time.Duration) {
+	if d, _ := ctx.Value(key{}).(*deadline); d != nil {
+		d.Store(new(time.Now().Add(left)))
 	}
 }
 
@@ -42,8 +49,10 @@ func Without(ctx context.Context) context.Context {
 
 // Patience is for how long a step may be tried again: at most for wanted.
 func Patience(ctx context.Context, wanted time.Duration) time.Duration {
-	if d, _ := ctx.Value(key{}).(*deadline); d != nil && !d.met.Load() {
-		return min(wanted, time.Until(d.at))
+	if d, _ := ctx.Value(key{}).(*deadline); d != nil {
+		if at := d.Load(); at != nil {
+			return min(wanted, time.Until(*at))
+		}
 	}
 	return wanted
 }

@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
+	"driftwood/internal/member"
 	"driftwood/internal/peer"
 )
 
@@ -81,5 +84,15 @@ func TestADrainWaitsForFilesWhoseVolumeIsAway(t *testing.T) {
 				return demand(leaver.Status().Drained, "the drain does not end once the others have their copies back")
 			})
 		})
+	}
+}
+
+func TestANodeThatMayNotHandOverItsCopiesRefusesToDrain(t *testing.T) {
+	f := newFleet(t).grow(3)
+	f.put(f.nodes[0], randomBlob(100))
+	config := f.cutPower(f.nodes[2])
+	config.Credential = f.issuer.Issue(member.Terms{Campus: "campus-2"})
+	if err := f.restart(config).Drain(); !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -253,8 +253,12 @@ func (n *Node) Refused() <-chan error { return n.refused }
 
 // Drain has the node hand its durable copies over, and take no more until it is restarted.
 // It deletes each only once others have proved that they hold it. Status shows how far it is.
-func (n *Node) Drain() {
+func (n *Node) Drain() error {
+	if !n.config.Credential.MayStore && !n.folder.store.Empty() {
+		return errMayNotDrain
+	}
 	n.loop.enter(func(peer.Time) { n.storage.Role.Draining = true })
+	return nil
 }
 
 // Close stops the node without a goodbye: to the others, leaving and crashing are the same.

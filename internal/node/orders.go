@@ -32,9 +32,10 @@ const (
 )
 
 var (
-	errCatchingUp = errors.New("this node is still fetching the authority's orders: retry in a moment")
-	errNoRoll     = errors.New("no keeper answers this node: wait, or ask another")
-	errNotAnOrder = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
+	errCatchingUp  = errors.New("this node is still fetching the authority's orders: retry in a moment")
+	errMayNotDrain = api.Errorf(client.ErrForbidden, "no node takes copies from one whose credential may not store: start it with one that may, and drain it then")
+	errNoRoll      = errors.New("no keeper answers this node: wait, or ask another")
+	errNotAnOrder  = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
 )
 
 // startOrders runs inside loop.enter, once the layers that obey are there.

@@ -96,11 +96,11 @@ func mark(sum blob.Key) time.Duration {
 	return time.Duration(1+binary.BigEndian.Uint64(sum[:])%uint64(time.Second/step-1)) * step
 }
 
-// folder makes a folder, in the place of a file if need be.
+// folder makes a folder, in the place of a file if need be. Through a link, two paths of a tree could be one file.
 func (j *job) folder(path string) error {
 	j.naming.Lock()
 	defer j.naming.Unlock()
-	if info, err := j.root.Lstat(path); err == nil && info.Mode().IsRegular() {
+	if info, err := j.root.Lstat(path); err == nil && !info.IsDir() {
 		if err := j.keepUsersFile(path, blob.Key{}); err != nil {
 			return err
 		}

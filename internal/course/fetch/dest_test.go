@@ -121,3 +121,15 @@ func TestTheRestOfATreeIsFetchedAfterAFoldersTakedown(t *testing.T) {
 	}
 	coursetest.Tree{"z": []byte("last")}.Check(t, dest)
 }
+
+func TestAFolderIsNotWrittenThroughALink(t *testing.T) {
+	store, folder := coursetest.NewStore(), coursetest.Tree{"week-1/notes": []byte("week 1")}.Write(t)
+	if err := os.Symlink("week-1", filepath.Join(folder, "current")); err != nil {
+		t.Skip("no links here:", err)
+	}
+	root := store.AddFolder("", store.AddFolder("current", store.AddSmallFile("notes", "week 2")))
+	_, err := fetchKey(t, store, root.Key, "", folder)
+	if notes, _ := os.ReadFile(filepath.Join(folder, "week-1", "notes")); err == nil || string(notes) != "week 1" {
+		t.Errorf("week 1 now has %q, and the fetch says %v", notes, err)
+	}
+}

@@ -29,6 +29,9 @@ const (
 // with course.ErrWrongSum, and leaves no manifest or hint behind.
 func Object(ctx context.Context, store course.Store, sum blob.Key, r io.Reader) (Result, error) {
 	return run(ctx, store, Options{}, func(p *publication) (manifest.Entry, error) {
+		if err := course.CheckKey(p.ctx, store, sum); err != nil {
+			return manifest.Entry{}, err
+		}
 		file, err := p.file(r, false)
 		if err == nil && file.Sum != sum {
 			err = course.ErrWrongSum
@@ -111,6 +114,9 @@ func (w *partsWriter) add(body []byte) error {
 }
 
 func (w *partsWriter) finish(sum blob.Key) (manifest.Entry, error) {
+	if err := course.CheckKey(w.p.ctx, w.p.store, sum); err != nil { // it is no blob's key, so no put would notice
+		return manifest.Entry{}, err
+	}
 	file := manifest.File{Sum: sum, Parts: append(w.lists, w.tail...)}
 	body := file.Encode()
 	if len(body) > manifest.MaxPartsSize {

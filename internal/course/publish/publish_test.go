@@ -238,3 +238,14 @@ func TestPublishingAgainMendsCopiesThatHaveRotted(t *testing.T) {
 	}
 	checkReadsBack(t, store, publishBytes(t, store, data, first.Key).Root.Key, data)
 }
+
+func TestAFileWhoseSumWasTakenDownIsRefused(t *testing.T) {
+	store, data := coursetest.NewStore(), coursetest.Random(1, manifest.MaxPartSize+1)
+	store.TakeDown(blob.KeyOf(data))
+	if _, err := Object(t.Context(), store, blob.KeyOf(data), bytes.NewReader(data)); !errors.Is(err, client.ErrGone) || len(store.Keys()) > 0 {
+		t.Errorf("with its sum given: %v, and %d blobs are stored", err, len(store.Keys()))
+	}
+	if _, err := Stream(t.Context(), store, "", bytes.NewReader(data), Options{}); !errors.Is(err, client.ErrGone) {
+		t.Errorf("as a stream: %v", err)
+	}
+}

@@ -21,7 +21,7 @@ type Operated interface {
 	// CallRoll asks the keepers of one partition for their runs.
 	CallRoll(ctx context.Context, from uint16) (client.Roll, error)
 	// Drain has the node hand its durable copies over.
-	Drain()
+	Drain() error
 }
 
 var errOrderTooLarge = Errorf(client.ErrTooLarge, "that is no order: give one with `driftwood authority`")
@@ -29,7 +29,9 @@ var errOrderTooLarge = Errorf(client.ErrTooLarge, "that is no order: give one wi
 // RegisterOperator adds /v1/drain, /v1/orders and /v1/roll to s.
 func RegisterOperator(s *Server, node Operated) {
 	s.Call("POST /v1/drain", func(w http.ResponseWriter, _ *http.Request) error {
-		node.Drain()
+		if err := node.Drain(); err != nil {
+			return err
+		}
 		return WriteJSON(w, http.StatusAccepted, struct{}{})
 	})
 	s.Call("GET /v1/orders", func(w http.ResponseWriter, r *http.Request) error {

@@ -113,7 +113,7 @@ func (c *Courses) publish(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer done()
-	result, err := publish.Stream(ctx, c.Store, name, api.Upload(w, r), publish.Options{})
+	result, err := publish.Stream(ctx, c.Store, name, Upload(w, r), publish.Options{})
 	if err != nil {
 		return err
 	}

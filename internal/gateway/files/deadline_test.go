@@ -2,8 +2,10 @@ package files_test
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,14 +32,9 @@ func (n cutOff) Get(ctx context.Context, _ blob.Key) (api.Fetched, error) {
 func TestAFileThatCannotBeHadIsRefusedInTenSeconds(t *testing.T) {
 	for _, after := range []time.Duration{0, 3 * time.Second, 7 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			node := cutOff{after: after}
-			server := api.New(node, "")
-			files.Register(server, files.NewCourses(names.Config{Store: files.InProcess(node, node)}))
-			request := httptest.NewRequest("GET", "http://localhost/files/"+blob.KeyOf(nil).String(), nil)
-			request.RemoteAddr = "127.0.0.1:1"
-			answer, began := httptest.NewRecorder(), time.Now()
-			if server.ServeHTTP(answer, request); answer.Code != http.StatusServiceUnavailable || time.Since(began) > 10*time.Second {
-				t.Errorf("with gets that fail after %v: %d after %v", after, answer.Code, time.Since(began))
+			answer, took := askCutOff(after, httptest.NewRequest("GET", "http://localhost/files/"+blob.KeyOf(nil).String(), nil))
+			if answer.Code != http.StatusServiceUnavailable || took > 10*time.Second {
+				t.Errorf("with gets that fail after %v: %d after %v", after, answer.Code, took)
 			}
 		})
 	}
@@ -45,4 +42,31 @@ func TestAFileThatCannotBeHadIsRefusedInTenSeconds(t *testing.T) {
 
 func (cutOff) List(context.Context, blob.Key) (api.Page, error) {
 	return api.Page{}, client.ErrRetryLater
+}
+
+func (n cutOff) Put(context.Context, io.Reader, int64, *blob.Key) (client.Receipt, error) {
+	time.Sleep(n.after)
+	return client.Receipt{}, client.ErrRetryLater
+}
+
+func TestASmallFileThatCannotBeStoredIsRefusedInTenSeconds(t *testing.T) {
+	for _, after := range []time.Duration{0, 3 * time.Second, 7 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			answer, took := askCutOff(after, httptest.NewRequest("POST", "http://localhost/v1/files", strings.NewReader("small")))
+			if answer.Code != http.StatusServiceUnavailable || took > 10*time.Second {
+				t.Errorf("with puts that fail after %v: %d after %v", after, answer.Code, took)
+			}
+		})
+	}
+}
+
+func askCutOff(after time.Duration, request *http.Request) (*httptest.ResponseRecorder, time.Duration) {
+	node := cutOff{after: after}
+	server := api.New(node, "token")
+	files.Register(server, files.NewCourses(names.Config{Store: files.InProcess(node, node)}))
+	request.RemoteAddr = "127.0.0.1:1"
+	request.Header.Set("Authorization", "Bearer token")
+	answer, began := httptest.NewRecorder(), time.Now()
+	server.ServeHTTP(answer, request)
+	return answer, time.Since(began)
 }

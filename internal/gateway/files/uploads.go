@@ -2,7 +2,9 @@ package files
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/course/manifest"
@@ -25,4 +27,24 @@ func (c *Courses) BeginUpload(r *http.Request) (ctx context.Context, done func()
 		return nil, nil, api.Errorf(client.ErrRetryLater, "this node is taking too many files at once: retry in a moment")
 	}
 	return c.window.Share(r.Context()), func() { c.uploads.Release(size) }, nil
+}
+
+// Upload is api.Upload for a file. One that proves small is answered within ten seconds of its last byte, since its client
+// can send it again for little. A put takes up to seven of those, so one may be tried again only in the first two.
+func Upload(w http.ResponseWriter, r *http.Request) io.Reader {
+	return &upload{body: api.Upload(w, r), call: r.Context()}
+}
+
+type upload struct {
+	body io.Reader
+	call context.Context
+	size int64
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.body.Read(p)
+	if u.size += int64(n); err == io.EOF && u.size <= manifest.MaxPartSize {
+		due.Resume(u.call, 2*time.Second)
+	}
+	return n, err
 }

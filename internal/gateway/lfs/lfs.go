@@ -246,7 +246,7 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	if _, ok := g.acknowledged.Get(oid); !ok {
 		g.unsettled.add(oid)
 	}
-	_, err = publish.Object(ctx, g.courses.Store, oid, api.Upload(w, r))
+	_, err = publish.Object(ctx, g.courses.Store, oid, files.Upload(w, r))
 	if err == nil {
 		g.acknowledged.Put(oid, true, 1)
 	}

@@ -33,6 +33,24 @@ func (a *Authority) Order(order member.Order, now time.Time) (member.Order, erro
 	return order, nil
 }
 
+// NoteGiven records that a node has had an order. One that was only signed may have been refused, and thought better of.
+func (a *Authority) NoteGiven(order member.Order) error {
+	if _, err := createOrRead(a.givenPath(order), nil); err != nil {
+		return fmt.Errorf("the order stands, but that cannot be recorded: %w", err)
+	}
+	return nil
+}
+
+// WasGiven reports whether NoteGiven has recorded an order.
+func (a *Authority) WasGiven(order member.Order) bool {
+	_, err := os.Stat(a.givenPath(order))
+	return err == nil
+}
+
+func (a *Authority) givenPath(order member.Order) string {
+	return filepath.Join(a.dir, "given", filepath.Base(a.orderPath(order)))
+}
+
 // HasRevoked reports whether it has signed the order that expels a member.
 func (a *Authority) HasRevoked(id ring.ID) (bool, error) {
 	_, err := os.Stat(a.orderPath(member.Revocation(id)))
@@ -78,7 +96,7 @@ func (a *Authority) LastWriteOff() (last time.Time) {
 func (a *Authority) Standing() ([]member.Order, error) {
 	dir := filepath.Join(a.dir, "orders")
 	entries, err := os.ReadDir(dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var standing, founding []member.Order
