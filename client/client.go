@@ -149,6 +149,9 @@ func (c *Client) send(ctx context.Context, method, path string, body io.Reader) 
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
+		if errors.Is(err, ErrForbidden) { // by the caller's own transport
+			return nil, errors.Unwrap(err)
+		}
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.base, errors.Unwrap(err))
 	}
 	// Most redirects turn a write into a GET, whose answer must not pass for the write's.

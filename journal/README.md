@@ -227,3 +227,6 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [`fetch` wrote through a link, and left a path with another file's bytes](fetch-through-a-link.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
+- [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
+- [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
+- [Another login took a node past 500 MB, with headers or lists of orders](headers-and-orders-filled-memory.md)

@@ -12,3 +12,6 @@ And when all labs were restored from last night's backup and written off, today'
 **Cost.** A write-off reads the node's list of orders. An order of an older program that the network has lost before any write-off saw it is listed, and not given.
 
 **Test.** `TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne` shows both.
+
+**Two bugs that were left,** which the same check found. A refused revocation still ended the member's renewals, so a new order that is surely refused is now removed.
+And the revocations of older programs were no longer given again. Now every revocation that is kept is. An older program's takedown is still only listed, since it may have been refused, and would erase a blob. The same test shows both.

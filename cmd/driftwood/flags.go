@@ -25,6 +25,7 @@ type apiFlags struct {
 func (f apiFlags) client() *client.Client {
 	c := client.New(f.API)
 	c.Token = f.Token
+	guardAgainstImpostors(c)
 	return c
 }
 

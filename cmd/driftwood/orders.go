@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -76,14 +77,10 @@ func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Ord
 
 // give signs a revocation or a takedown, and hands it to a node.
 func give(ctx context.Context, issuer *authority.Authority, node *client.Client, order member.Order) error {
-	order, err := issuer.Order(order, time.Now())
-	if err != nil {
-		return err
-	}
-	if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
-		return err
-	}
-	return issuer.NoteGiven(order)
+	return issuer.Give(order, time.Now(), func(order member.Order) (bool, error) {
+		err := node.SubmitOrder(ctx, order.Marshal())
+		return errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrUnauthorized), err
+	})
 }
 
 // restoreOrders gives those of the authority's orders again that the network has lost with its disks, or with their restore.
@@ -113,9 +110,9 @@ func restoreOrders(ctx context.Context, issuer *authority.Authority, node *clien
 			if err := issuer.NoteGiven(order); err != nil {
 				return err
 			}
-		case order.Kind == member.Found || issuer.WasGiven(order):
+		case !order.IsTakedown() || issuer.WasGiven(order): // a revocation that is signed ends the renewals anyway
 			lost = append(lost, order)
-		default:
+		case !founding: // or else it has been said
 			fmt.Fprintf(os.Stderr, "This node lacks the order %q, which was signed but may have been refused. If you still mean it, give it again.\n", order)
 		}
 	}

@@ -11,13 +11,18 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
+	"driftwood/internal/member"
+	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
 )
 
@@ -74,11 +79,15 @@ func TestAFreshStartUndoesNoOrder(t *testing.T) {
 func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 	t.Parallel()
 	m := members{localtest.Start(t, 3), t}
+	issuer, err := authority.Open(m.AuthorityDir())
+	if err != nil {
+		t.Fatal(err)
+	}
 	for i, lacking := range []bool{false, true} {
 		var (
 			mu      sync.Mutex
 			refuses bool
-			taken   int
+			kinds   []member.OrderKind
 		)
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			mu.Lock()
@@ -87,7 +96,9 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 			case r.Method == http.MethodPost && refuses:
 				http.Error(w, `{"error":"not for you"}`, http.StatusForbidden)
 			case r.Method == http.MethodPost:
-				taken++
+				signed, _ := io.ReadAll(r.Body)
+				order, _ := issuer.Network().ParseOrder(signed)
+				kinds = append(kinds, order.Kind)
 				_, _ = io.WriteString(w, "{}")
 			case r.URL.Path == "/v1/orders":
 				_, _ = io.WriteString(w, "[]")
@@ -98,12 +109,12 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 		defer node.Close()
 		order := func(exit int, args ...string) (given int) {
 			mu.Lock()
-			refuses, taken = exit != 0, 0
+			refuses, kinds = exit != 0, nil
 			mu.Unlock()
 			m.expect(exit, "", append([]string{"authority", args[0], m.AuthorityDir(), "--api", node.Listener.Addr().String()}, args[1:]...)...)
 			mu.Lock()
 			defer mu.Unlock()
-			return taken
+			return len(kinds)
 		}
 		writeOff := []string{"write-off", "--they-are-gone", ring.ID(9).String()}
 		order(0, "revoke", ring.ID(1).String())
@@ -114,6 +125,15 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 		order(exitRefused, "revoke", ring.ID(2+i).String())
 		if given := order(0, writeOff...); given != usual {
 			t.Errorf("lacking %t: after a refused order the write-off gave %d, and not %d", lacking, given, usual)
+		}
+		if revoked, _ := issuer.HasRevoked(ring.ID(2 + i)); revoked {
+			t.Error("a refused revocation ends the member's renewals")
+		}
+		// As an older program leaves them.
+		_, _ = issuer.Order(member.Revocation(ring.ID(4+i)), time.Now())
+		_, _ = issuer.Order(member.TakedownOf(blob.Key{byte(i)}), time.Now())
+		if given := order(0, writeOff...); given <= usual || slices.Contains(kinds, member.Takedown) {
+			t.Errorf("lacking %t: with orders that may have been refused, it gave %v", lacking, kinds)
 		}
 	}
 }

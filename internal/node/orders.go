@@ -144,6 +144,12 @@ func (n *Node) Submit(signed []byte) error {
 	return explain(n.folder.fs.Do(n.orderFile.Sync))
 }
 
+// CountOrders implements api.Operated.
+func (n *Node) CountOrders() (count int) {
+	n.loop.enter(func(peer.Time) { count = n.orders.Subjects() })
+	return count
+}
+
 // Orders implements api.Operated.
 func (n *Node) Orders() []client.Order {
 	var known []member.Order

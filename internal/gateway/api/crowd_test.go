@@ -3,12 +3,18 @@ package api_test
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"driftwood/client"
 	"driftwood/internal/gateway/api"
 )
 
@@ -62,4 +68,60 @@ func TestLinksFollowAProxysScheme(t *testing.T) {
 			t.Errorf("with %s it is %s", name, api.BaseURL(request))
 		}
 	}
+}
+
+// Each name takes a hundred bytes of memory, however short it is.
+func TestAHeaderOfManyLinesIsRefusedBeforeItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, listener, stopped := api.New(newFakeNode(), token), make(pipes), make(chan error)
+		go func() { stopped <- server.Serve(t.Context(), listener) }()
+		t.Cleanup(func() { <-stopped })
+		client, conn := net.Pipe()
+		defer client.Close()
+		listener <- conn
+		answers, lines := bufio.NewReader(client), strings.Repeat("a:\n", 2000)
+		for range 2 { // the lines of a body do not count
+			go fmt.Fprintf(client, "GET /readyz HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s", lines[:3*90], len(lines), lines)
+			answer, err := http.ReadResponse(answers, nil)
+			if err != nil || answer.StatusCode != http.StatusOK {
+				t.Fatalf("%+v, %v", answer, err)
+			}
+			answer.Body.Close()
+		}
+		go fmt.Fprint(client, "GET /readyz HTTP/1.1\r\n", lines)
+		began := time.Now()
+		if _, _ = io.Copy(io.Discard, answers); time.Since(began) > time.Second {
+			t.Errorf("the header was kept for %v", time.Since(began))
+		}
+	})
+}
+
+// longBook is a node whose list of orders takes all the room that there is for such lists.
+type longBook struct {
+	api.Operated
+	listed atomic.Int32
+}
+
+func (*longBook) CountOrders() int { return 100_000 }
+
+func (b *longBook) Orders() []client.Order {
+	b.listed.Add(1)
+	time.Sleep(time.Minute)
+	return nil
+}
+
+func TestOrdersAreListedOnlyOnceThereIsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, book := api.New(newFakeNode(), token), &longBook{}
+		api.RegisterOperator(server, book)
+		var calls sync.WaitGroup
+		for range 20 {
+			request := httptest.NewRequest("GET", "http://localhost/v1/orders", nil)
+			request.RemoteAddr = loopback.String()
+			calls.Go(func() { server.ServeHTTP(httptest.NewRecorder(), request) })
+		}
+		if calls.Wait(); book.listed.Load() != 1 {
+			t.Errorf("%d lists were made at once", book.listed.Load())
+		}
+	})
 }

@@ -18,6 +18,8 @@ type Operated interface {
 	Submit(signed []byte) error
 	// Orders lists those that the node has, oldest first.
 	Orders() []client.Order
+	// CountOrders is how long that list would be.
+	CountOrders() int
 	// CallRoll asks the keepers of one partition for their runs.
 	CallRoll(ctx context.Context, from uint16) (client.Roll, error)
 	// Drain has the node hand its durable copies over.
@@ -36,11 +38,10 @@ func RegisterOperator(s *Server, node Operated) {
 	})
 	s.Call("GET /v1/orders", func(w http.ResponseWriter, r *http.Request) error {
 		const roomPerOrder = 512
-		orders := node.Orders()
-		if err := room.Take(r.Context(), int64(len(orders))*roomPerOrder); err != nil {
+		if err := room.Take(r.Context(), int64(node.CountOrders())*roomPerOrder); err != nil {
 			return err
 		}
-		return WriteJSON(w, http.StatusOK, orders)
+		return WriteJSON(w, http.StatusOK, node.Orders())
 	})
 	s.Call("GET /v1/roll", func(w http.ResponseWriter, r *http.Request) error {
 		from, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("from"), "0"), 10, 16)

@@ -24,10 +24,12 @@ const (
 	// bodyTimeout is for a body that is no upload, and leaves time to answer within ten seconds.
 	bodyTimeout = 8 * time.Second
 	// maxHeader is what other servers allow. Go's own megabyte, on every connection, would fill the memory.
-	maxHeader = 8 << 10
+	maxHeader, maxHeaderLines = 8 << 10, 100
 	// shutdownGrace lets short requests finish when the node stops, without waiting for a lecture to end.
 	shutdownGrace = 2 * time.Second
 )
+
+var errManyLines = Errorf(client.ErrInvalid, "a request may have %d header lines at most", maxHeaderLines)
 
 // Server answers HTTP requests from a Node.
 type Server struct {
@@ -117,6 +119,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
+	if len(r.Header) > maxHeaderLines {
+		WriteError(w, errManyLines)
+		return
+	}
 	ctx, leave := s.room.Enter(due.Start(r.Context()))
 	defer leave()
 	r = r.WithContext(ctx)
@@ -163,6 +169,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ctx = context.WithValue(ctx, seatKey{}, conn.(*impatientConn).seat)
 		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
 	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) { conn.(*impatientConn).enter(state) }
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(impatientListener{listener, &s.crowd}) }()
 	select {

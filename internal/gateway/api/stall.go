@@ -1,10 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +39,17 @@ type impatientConn struct {
 
 	mu        sync.Mutex
 	lookAgain bool // when the read deadline passes
+
+	inHeader atomic.Bool
+	lines    int // of that header, so far
+}
+
+// enter is told of each http.ConnState.
+func (c *impatientConn) enter(state http.ConnState) {
+	if state == http.StateNew || state == http.StateIdle {
+		c.lines = 0
+	}
+	c.inHeader.Store(state == http.StateNew || state == http.StateIdle)
 }
 
 func (c *impatientConn) Close() error {
@@ -50,7 +64,21 @@ func (c *impatientConn) SetReadDeadline(deadline time.Time) error {
 	return c.Conn.SetReadDeadline(deadline)
 }
 
+// Read gives net/http a header in sips. The last may reach into the body, so lines count only once it asks for more.
 func (c *impatientConn) Read(p []byte) (int, error) {
+	const sip = 512
+	if !c.inHeader.Load() {
+		return c.read(p)
+	}
+	if c.lines > maxHeaderLines {
+		return 0, errManyLines
+	}
+	n, err := c.read(p[:min(len(p), sip)])
+	c.lines += bytes.Count(p[:n], []byte("\n"))
+	return n, err
+}
+
+func (c *impatientConn) read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.extendOnce() {
 		return c.Conn.Read(p)

@@ -31,6 +31,8 @@ const logTail = 2000
 // Program is the path of a driftwood executable.
 type Program string
 
+var raceOptions = os.Getenv("GORACE")
+
 // Build compiles the program. It skips the test under -short.
 func Build(t testing.TB) Program {
 	t.Helper()
@@ -41,7 +43,7 @@ func Build(t testing.TB) Program {
 	args := []string{"build", "-buildvcs=false", "-o", path}
 	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")
-		os.Setenv("GORACE", "atexit_sleep_ms=0") // or every command would linger for a second
+		os.Setenv("GORACE", raceOptions+" atexit_sleep_ms=0") // or every command would linger for a second
 	}
 	if output, err := exec.Command("go", append(args, "driftwood/cmd/driftwood")...).CombinedOutput(); err != nil {
 		t.Fatalf("cannot build the program: %v\n%s", err, output)

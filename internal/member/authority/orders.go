@@ -33,7 +33,24 @@ func (a *Authority) Order(order member.Order, now time.Time) (member.Order, erro
 	return order, nil
 }
 
-// NoteGiven records that a node has had an order. One that was only signed may have been refused, and thought better of.
+// Give signs a revocation or a takedown, and has deliver hand it to a node. If that is surely refused, a new order is forgotten.
+func (a *Authority) Give(order member.Order, now time.Time, deliver func(member.Order) (refused bool, _ error)) error {
+	_, err := os.Stat(a.orderPath(order))
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if order, err = a.Order(order, now); err != nil {
+		return err
+	}
+	switch refused, err := deliver(order); {
+	case err == nil:
+		return a.NoteGiven(order)
+	case refused && isNew:
+		return errors.Join(err, os.Remove(a.orderPath(order)))
+	default:
+		return err
+	}
+}
+
+// NoteGiven records that a node has had an order. One that was only signed may never have arrived, and been thought better of.
 func (a *Authority) NoteGiven(order member.Order) error {
 	if _, err := createOrRead(a.givenPath(order), nil); err != nil {
 		return fmt.Errorf("the order stands, but that cannot be recorded: %w", err)

@@ -1,0 +1,10 @@
+# Another login took a node past 500 MB, with headers or lists of orders
+
+Found by an independent check of what other logins can do.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| 510 MB, with 2,500 empty headers on each connection | Only a header's bytes were bounded, and each name takes a hundred | A header may have 100 lines, and is given up as soon as it has more | `TestAHeaderOfManyLinesIsRefusedBeforeItEnds` |
+| 600 MB, with 1,500 calls of `GET /v1/orders` | The list was made, and only then waited for room | It waits first | `TestOrdersAreListedOnlyOnceThereIsRoom` |
+
+**Cost.** A header is read 512 bytes at a time. That was not measured.
