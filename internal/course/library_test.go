@@ -233,3 +233,44 @@ func FuzzHint(f *testing.F) {
 		}
 	})
 }
+
+func TestAPartThatFailedAheadOfNeedIsGotAgain(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		outage, playing time.Duration
+		wantWhole       bool
+	}{
+		{"the link is back before it is needed", 35 * time.Second, time.Minute, true},
+		{"it is needed just before it fails", 20 * time.Second, 12 * time.Second, true},
+		{"the link stays down", time.Hour, time.Minute, false},
+	} {
+		for _, lost := range []string{"part", "list"} {
+			t.Run(lost+", "+c.name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					const first = 300 << 10
+					store, data := coursetest.NewStore(), coursetest.Random(1, first+100)
+					list := manifest.List{{Key: store.Add(data[first:]), Size: 100}}
+					key := store.Add(manifest.File{Sum: blob.KeyOf(data), Parts: manifest.List{
+						{Key: store.Add(data[:first]), Size: first}, {Key: store.Add(list.Encode()), Size: 100, IsList: true},
+					}}.Encode())
+					away, began := map[string]blob.Key{"part": list[0].Key, "list": blob.KeyOf(list.Encode())}[lost], time.Now()
+					store.Before(func(call coursetest.Call) error {
+						if call.Key == away && time.Since(began) < c.outage {
+							return client.ErrRetryLater
+						}
+						return nil
+					})
+					file := manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: blob.KeyOf(data), Size: int64(len(data))}
+					reader := course.NewLibrary(course.Patient(store, 15*time.Second)).NewReader(t.Context(), file)
+					defer reader.Close()
+					head, _ := io.ReadAll(io.LimitReader(reader, first))
+					time.Sleep(c.playing)
+					tail, err := io.ReadAll(reader)
+					if bytes.Equal(append(head, tail...), data) != c.wantWhole || (err == nil) != c.wantWhole || time.Since(began) > 2*time.Minute {
+						t.Errorf("%d bytes of %d after %v: %v", len(head)+len(tail), len(data), time.Since(began), err)
+					}
+				})
+			})
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 
+	"driftwood/client"
 	"driftwood/internal/course/manifest"
 )
 
@@ -64,7 +65,12 @@ func (r *Reader) advance() (err error) {
 		r.run = r.library.newRun(r.ctx, r.file, r.offset)
 	}
 	r.body.release()
+	wasAhead := len(r.run.ahead) > 0
 	r.span, r.body, err = r.run.take()
+	if wasAhead && errors.Is(err, client.ErrRetryLater) && r.ctx.Err() == nil {
+		r.Close() // it spent its tries before it was needed, and so may those behind it have
+		return r.advance()
+	}
 	if err != nil && r.ctx.Err() == nil {
 		r.library.proofs.forget(r.file)
 	}
