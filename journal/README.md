@@ -231,3 +231,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
 - [Another login took a node past 500 MB, with headers or lists of orders](headers-and-orders-filled-memory.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
+- [`git lfs push` timed out on a slow uplink](lfs-push-on-a-slow-uplink.md)

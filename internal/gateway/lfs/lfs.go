@@ -237,6 +237,9 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return api.Errorf(client.ErrInvalid, "%w", err)
 	}
+	if isGitLFS(r) { // on a slow uplink its parts wait for minutes
+		defer api.KeepWaiting(r)()
+	}
 	ctx, done, err := g.courses.BeginUpload(r)
 	if err != nil {
 		return err
