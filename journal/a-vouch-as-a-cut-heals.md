@@ -8,6 +8,7 @@ Found by a sweep of 800 fresh seeds.
 It cannot cover more: to a machine beyond the cut, it looks just like a vouch from before its restart, which must not count. But the command said that it covered "the restarts so far", and the storms' judge took it at its word.
 
 **Fix.** A page of the roll lists who was asked or sought in vain. The command names those, and says to vouch again once they are in reach. The storms' judge demands that a gap ends after a vouch that reached every running machine. The storms' operator gives one in each calm, unless a disk was restored, as in that storm.
+An independent check found that nothing then demanded the gap's end. So a storm whose last vouch was given behind a cut now ends with another, after which no such gap may last. It comes last, so that it excuses no false 404.
 
 **Cost.** One more field in `GET /v1/roll` and in the command's JSON. Keepers far from the node's place on the ring, in a large network that is cut, may be missed without being named, since nobody in reach knows of them. That is among the known issues (`TestAVouchBehindACutNamesFarKeepersToo`).
 

@@ -51,6 +51,18 @@ func (s *storm) calm() {
 		s.retireOne()
 	}
 	s.drill()
+	s.finishVouch()
+}
+
+// finishVouch has the operator do as a vouch behind a cut has asked, and demands that the gap then ends.
+// It comes last, since a vouch after a restore would excuse false 404s.
+func (s *storm) finishVouch() {
+	if s.Broken != nil || !s.LastVouchWasCutShort() {
+		return
+	}
+	s.counts["calm: a vouch that was given behind a cut was given again"]++
+	s.Pick(member).Process.Vouch()
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
 
 func (s *storm) sample(blobs []*whole.Blob) []*whole.Blob {

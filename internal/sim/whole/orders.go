@@ -71,6 +71,16 @@ func (p *Process) Vouch() {
 	})
 }
 
+// LastVouchWasCutShort reports whether the operator was told to vouch again, since some machines were out of reach.
+func (w *World) LastVouchWasCutShort() (was bool) {
+	for _, o := range w.orders {
+		if len(o.vouched) > 0 {
+			was = o.cutShort
+		}
+	}
+	return was
+}
+
 func (p *Process) reaches(m *Machine) bool {
 	return m.Running() && !m.w.severed(m, p.m) && !m.w.severed(p.m, m)
 }
