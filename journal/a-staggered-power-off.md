@@ -11,3 +11,27 @@ Found by an independent check of puts and gets under faults, on real processes.
 **Cost.** After a true loss that lowers the margin, the list follows up to 25 s later. A wave that lasts over half a minute still counts as a loss, and then a restart.
 
 **Test.** `TestAFullMarginOutlastsAStaggeredPowerOffAndTwoDeaths` in `internal/sim/storm` fails without the fix.
+
+## Labs that died a few at a time lost their 404s
+
+Found by an independent check of the witnesses, on real processes.
+
+**How it showed.** Of 27 labs on nine campuses, 18 died, three every 9 s. From the fifteenth on, absent keys got 503 until a write-off. a62d44f had gone on giving 404.
+
+**Cause.** The wait above. Fifteen members have a margin of 2 however they are spread, so the list of 18 waited 25 s, and meanwhile the dead became a quorum of it.
+
+**Fix.** The wait ends once the losses have paused for 3 s, if the list can still be retired and the rest have all the margin that their number allows. Without the pause, 8 of 12 shutdowns of four campuses of five needed an operator.
+The wait also ended when any of a leader's partitions refused puts, which let the others follow a shutdown down to six members. Only those that would change count now.
+
+| Simulated | Before | After |
+|---|---|---|
+| Three deaths every 12 s keep the 404s | 0 of 4 | 6 of 6 |
+| Every 10 or 11 s | not run | 10 of 12 |
+| Every 9 s | 0 of 4, and 0 of 4 with no wait at all | 0 of 6 |
+| Shutdowns within 28 s and two deaths need no operator (three layouts, in order or not) | 33 of 36 | 72 of 72 |
+
+At 9 s the deaths come as fast as a list can follow. On real processes a62d44f itself kept its 404s in one of two more runs, as did a build with no wait, and this one lost them in its one run. Nothing promises them there.
+
+**Cost.** A shutdown that pauses for over three seconds, with under 17 machines left, counts as a loss and then a restart.
+
+**Tests.** `TestLabsThatDieAFewAtATimeKeepTheir404s` and `TestAFullMarginOutlastsAPowerOffInAnyOrder` fail without the fix.

@@ -195,3 +195,30 @@ func TestOneLaptopGivesThreeCampusesOfLabsNoGap(t *testing.T) {
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
+
+// Some lists then refuse puts while others could still follow the wave down.
+func TestAFullMarginOutlastsAPowerOffInAnyOrder(t *testing.T) {
+	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+		order := slices.Concat(s.onCampus(0), s.onCampus(1), s.onCampus(2))
+		s.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+		each(order, func(m *whole.Machine) { m.Kill(); s.Run(28 * time.Second / 24) })
+		each(order[:22], start)
+		s.Run(serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+func TestLabsThatDieAFewAtATimeKeepTheir404s(t *testing.T) {
+	campuses(t, slices.Repeat([]int{3}, 9), func(t *testing.T, s *storm) {
+		var doomed []*whole.Machine
+		for i := range 18 {
+			doomed = append(doomed, s.onCampus(3 + i%6)[i/6])
+		}
+		for wave := range slices.Chunk(doomed, 3) {
+			each(wave, kill)
+			s.Run(14 * time.Second)
+		}
+		s.Run(30 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}

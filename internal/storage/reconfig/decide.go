@@ -56,6 +56,12 @@ func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
 	return t
 }
 
+// refuses reports whether the voters could take no put.
+func (p piece) refuses() bool {
+	recorded, _ := p.tally().Recorded()
+	return !recorded
+}
+
 func (l *leader) pieces() (pieces []piece) {
 	starts := partition.Edges(l.Index.In(l.span))
 	for _, f := range l.followers {
@@ -293,7 +299,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	}
 	// A full margin must outlast the restart of all, though they stop one after another.
 	if was := pieces[0].history().Newest(); was.Margin() == quorum.MaxMargin && next.Margin() < quorum.MaxMargin && l.missesSome(was, next) {
-		return l.refusing > 0 || now-l.outgrownAt >= marginWait
+		return slices.ContainsFunc(pieces, piece.refuses) || now-l.outgrownAt >= marginWait || l.onlyThinsOut(now, next)
 	}
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
 		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait
@@ -303,6 +309,13 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		return len(c.Members) < largeConfig && !onlyGrows(c, next)
 	})
 	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
+}
+
+// onlyThinsOut reports whether machines have stopped going silent, and a proposal has all the margin that its size allows.
+// That is no shutdown, and to wait would let the next losses add up to a quorum.
+func (l *leader) onlyThinsOut(now peer.Time, next quorum.Config) bool {
+	paused := len(l.list) == len(next.Members) && now-l.movedAt >= stillFor
+	return paused && l.doubting == 0 && next.Margin() == next.Quorum()/2
 }
 
 // onlyGrows reports whether a proposal adds members to a configuration, and bears no more failures for it.
