@@ -16,20 +16,45 @@ They are carried from list to list, on disk, until they answer or are written of
 A campus that is gone for good should be written off, to end that. Both cannot be had: a campus that may take puts alone may be restored alone, and that looks just like its restart.
 Such a list takes ten bytes more for each keeper that is away, wherever its members are spelt out.
 
-**What stays open.** An independent check found that puts stay refused when the campus that went first returns while the second is still off, though two of three are then on
-(`TestPutsAreTakenWhenTheCampusThatClosedFirstOpensFirst`). A list that had simply kept all three would refuse them too: one campus is away, and the other has restarted and may be on old disks.
-If those who were away could stand in as the second campus, every restart would have to wait for them, or leave the gap again. The fix stays, since this ends by itself when the campus returns, and the gap never did.
-
-The same check found that the last laptop to go home then stopped the puts of a campus of labs. So a list names nobody as away unless two of its campuses each have a lab machine, or three laptops (`TestNoPutOfTheLabsHangsOnALaptop`).
-Such a list can get the gap as before, which the judge allows and `TestKeepersThatOnlyLaptopsMadeSpreadGetNoGap` shows.
-
-**The judge.** Storms now fail a restart's gap that only such a list explains. The judge works out for itself who was down when the list was made. `TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned` shows it.
+**The judge.** Storms fail a restart's gap that only such a list explains. The judge works out for itself who was down when the list was made. `TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned` shows it.
 
 **Tests.** In `internal/sim/storm`: `TestSpreadKeepersGetNoGapHoweverLongACampusIsAway`, `TestLabsThatCloseCampusByCampusOpenWithNoGap` and `TestSpreadKeepersGetNoGapFromBurstsOfRestarts`, which fail without the fix.
 `TestAWriteOffEndsTheWaitForCampusesThatAreAway` and `TestACampusThatHasDrainedIsNotWaitedFor` show the ways out. The model's random walks make such lists too.
 
-**A price that is not traced.** An independent check let 18 of 27 labs die, six whole campuses of nine, three machines every 9 s. From the fifteenth on, absent keys got 503 that asks for a write-off, in three runs of three.
-a62d44f went on giving 404. Puts went on, and the contract promises no 404 there. That this fix is the cause is a guess.
+## A laptop as the second campus
 
-**Still open.** The rule that no put may hang on a campus's last laptop forgets all who are away, lab machines too. So one laptop that stays on at a closed campus brings the gap back, and the storms' judge excuses that.
-Found by an independent check of that rule. `TestOneLaptopGivesThreeCampusesOfLabsNoGap` shows it. To keep naming the away where the list already names some has not been tried.
+Found by two independent checks of that fix.
+
+**How it showed.** First, the last laptop to go home stopped the puts of a campus of labs. So a list whose second campus was only a laptop or two named nobody as away.
+Then one laptop that stayed on at a closed campus gave three campuses of labs the gap again, and the storms' judge had the same exception.
+
+**Cause.** The list forgot the labs along with the laptops. To go on naming them is no cure: every quorum would need that laptop, even with all the labs back.
+
+**Fix.** The lab machines that are away become *standbys* (`Config.Standbys`). A quorum still needs its usual number of members, but a standby may supply the second campus of one that opens a new list.
+The one test for a quorum covers them, so a read or a retirement waits for them exactly when they could have been part of one. Any run of a standby counts for opening, and only as an heir for reading, so a copy of its disk hides nothing.
+A list that laptops keep spread remembers the labs too, unless it is full: in a large network that would add to every report at night.
+The judge's exception now counts the lab machines among all the keepers, and no longer covers a list on one campus. A keeper that is revoked is no longer counted as away.
+
+**Cost.** Once the laptop has left too, the last campus refuses puts until a lab returns, as it would have with no laptop. If it restarts, 404s wait for the standbys, where there was a gap. A keeper that is away takes 14 bytes, not 10.
+
+**Tests.** `TestOneLaptopGivesThreeCampusesOfLabsNoGap`, `TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap`, `TestTheJudgeFailsAGapThatOneLaptopBrings` and `TestACampusThatIsRevokedIsNotWaitedFor` fail without the fix.
+`TestLabsThatOpenAgainWaitForNoLaptop` and `TestACampusThatWentOnWithStandbysAndIsRestoredDeniesNothing` guard its two edges. The model has standbys in two searches and 2,000 walks, which find a false 404 if readers ignore them.
+
+## What stays open, and why
+
+Take campuses A, B and C. C closes, and the list becomes A and B.
+
+**A cannot take puts alone.** Run 1: B closes, A restarts, and all return. Run 2: B closes, A takes a put alone, is restored from an image of just before, and all return. Every disk and message is then the same.
+Run 1 must have no gap, since spread keepers have all returned, and run 2 must have no 404. So A must refuse that put, as any one campus of spread keepers does.
+Where B and C are only laptops the choice goes the other way, since laptops need not return: `TestNoPutOfTheLabsHangsOnALaptop` and `TestKeepersThatOnlyLaptopsMadeSpreadGetNoGap` are those two runs, and no rule passes both.
+
+**A and C could, at a price.** Puts stay refused if C returns while B is off (`TestPutsAreTakenWhenTheCampusThatClosedFirstOpensFirst`). If C has restarted, a list that had kept all three would refuse them too.
+If it was only cut off, such a list would take them. Making every lab that is away a standby was tried, and passes that test (simulated). But a side that may take puts must be heard before a 404:
+
+| While C is away | As it is | With C as standbys |
+|---|---|---|
+| B is off, and C returns | puts wait for B | puts go on, unless A has restarted too |
+| A restarts | 404s go on | 404s wait for C. If it is dead, they need a write-off and a vouch |
+| B and C are lost in turn, and written off | no gap | a gap for ever, and `TestAWriteOffEndsTheWaitForCampusesThatAreAway` fails |
+
+Neither gives a wrong answer. The first column's cost ends when B returns or is written off, and the second's may never end. So standbys are used only where the choice is between them and a gap.

@@ -178,7 +178,6 @@ func TestKeepersThatOnlyLaptopsMadeSpreadGetNoGap(t *testing.T) {
 }
 
 func TestOneLaptopGivesThreeCampusesOfLabsNoGap(t *testing.T) {
-	known.Issue(t, "lies in a gap")
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
 		labs := [][]*whole.Machine{s.onCampus(0), s.onCampus(1), s.onCampus(2)}
 		s.Add(whole.Spec{Campus: 1}, s.Machines[:3]...).Start()
@@ -193,6 +192,80 @@ func TestOneLaptopGivesThreeCampusesOfLabsNoGap(t *testing.T) {
 		each(labs[2], start)
 		s.Run(2 * serviceTime)
 		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// closeLabsBesideLaptops has the labs of two campuses close in turn, while a laptop stays on at each of some campuses.
+func (s *storm) closeLabsBesideLaptops(campuses ...int) (closed, laptops []*whole.Machine) {
+	first, second := s.onCampus(2), s.onCampus(1)
+	for _, campus := range campuses {
+		laptops = append(laptops, s.Add(whole.Spec{Campus: campus}, s.Machines[:3]...))
+	}
+	each(laptops, start)
+	s.Run(time.Minute)
+	for _, labs := range [][]*whole.Machine{first, second} {
+		each(labs, kill)
+		s.Run(time.Minute)
+	}
+	s.mustAnswerAbsent(env.ErrNotFound)
+	return slices.Concat(first, second), laptops
+}
+
+func TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap(t *testing.T) {
+	for _, at := range [][]int{{2}, {1, 1, 1}, {2, 2, 1, 1}} {
+		t.Run(fmt.Sprint("on campuses ", at), func(t *testing.T) {
+			campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+				closed, laptops := s.closeLabsBesideLaptops(at...)
+				each(laptops, func(m *whole.Machine) { m.Kill(); s.Run(45 * time.Second) })
+				s.restartAtOnce(s.onCampus(0))
+				each(slices.Concat(closed, laptops), start)
+				s.Run(serviceTime)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestLabsThatOpenAgainWaitForNoLaptop(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		closed, laptops := s.closeLabsBesideLaptops(1)
+		laptops[0].Destroy()
+		s.Run(time.Minute)
+		each(closed, start)
+		s.Run(30 * time.Second)
+		s.mustPut(s.Members(), 10)
+		s.OrderWriteOff()
+		s.Run(20 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// The labs that stand by take puts with the first campus, and close again. The laptop has seen none of it.
+func TestACampusThatWentOnWithStandbysAndIsRestoredDeniesNothing(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		first := s.onCampus(0)
+		closed, laptops := s.closeLabsBesideLaptops(1)
+		rollBack := snapshot(first)
+		each(laptops, pause)
+		each(closed, start)
+		s.Run(40 * time.Second)
+		blobs := s.mustPut(first, 10)
+		each(slices.Concat(first, closed), kill)
+		each(first, rollBack, start)
+		laptops[0].Process.Resume()
+		s.Run(time.Minute)
+		s.mustNotBeDenied(blobs, first)
+	})
+}
+
+func TestACampusThatIsRevokedIsNotWaitedFor(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		expelled := s.onCampus(2)
+		s.closeInTurn(2)
+		each(expelled, s.Expel)
+		s.Run(20 * time.Second)
+		s.closeInTurn(1)
+		s.mustPut(s.onCampus(0), 10)
 	})
 }
 
@@ -220,5 +293,26 @@ func TestLabsThatDieAFewAtATimeKeepTheir404s(t *testing.T) {
 		}
 		s.Run(30 * time.Second)
 		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// The keepers are given the list that they used to make, which forgets the labs since its second campus is a laptop.
+func TestTheJudgeFailsAGapThatOneLaptopBrings(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		closed, _ := s.closeLabsBesideLaptops(1)
+		short := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}}
+		each(s.Members(), func(m *whole.Machine) { short.Members = append(short.Members, m.Process.Storage.Index.Member) })
+		each(s.Members(), func(m *whole.Machine) {
+			m.Process.Do(func(peer.Time) { m.Process.Storage.Index.Amend(partition.Everything, quorum.Found(short).Merge) })
+		})
+		s.Run(5 * time.Second)
+		s.restartAtOnce(s.onCampus(0))
+		each(closed, start)
+		s.Run(40 * time.Second)
+		_ = s.answerOf(s.Machines[0].Get, s.NewBlob(1))
+		if s.Broken == nil || s.Broken.Promise != whole.NoNeedlessGap {
+			t.Errorf("the verdict is %v", s.Broken)
+		}
+		s.Broken = nil
 	})
 }

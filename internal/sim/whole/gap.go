@@ -88,18 +88,16 @@ func (w *World) termsOf(p partition.ID) map[quorum.ConfigID]term {
 	return terms
 }
 
-// named is the keepers that an order gave up while their list was still waited for.
-func (w *World) named(t term) list {
-	return w.listOf(t.Config).where(func(id ring.ID) bool {
-		return slices.ContainsFunc(w.orders, func(o *order) bool { return o.at <= t.until && slices.Contains(o.gone, id) })
-	})
+// named reports whether an order gave a keeper up while its list was still waited for.
+func (w *World) named(t term, id ring.ID) bool {
+	return slices.ContainsFunc(w.orders, func(o *order) bool { return o.at <= t.until && slices.Contains(o.gone, id) })
 }
 
 // writeOffLeftAGap reports whether orders named keepers that could by themselves have been a quorum, or started a history afresh.
 func (w *World) writeOffLeftAGap(p partition.ID) bool {
 	terms := w.termsOf(p)
 	for _, t := range terms {
-		if w.listOf(t.Config).isQuorum(w.named(t)) {
+		if w.listOf(t.Config).couldGoOn(func(id ring.ID, _ int) bool { return w.named(t, id) }) {
 			return true
 		}
 	}
@@ -120,22 +118,38 @@ func (w *World) restartsWereAQuorum(p partition.ID, vouched []uint32) bool {
 		if stillSpread[t.ConfigID] {
 			continue
 		}
-		l, named, restarted, unvouched := w.listOf(t.Config), w.named(t), map[ring.ID]bool{}, false
-		for _, member := range t.Members {
+		l, restarted, unvouched := w.listOf(t.Config), map[ring.ID]bool{}, false
+		for _, member := range slices.Concat(t.Members, lastListed(terms, t)) {
 			for _, run := range w.runsOf(member) {
-				heir := run.startedAt <= t.until && !l.lists(run)
-				if restarted[member.ID] = restarted[member.ID] || heir; heir || named.has(member.ID) {
+				heir := run.startedAt <= t.until && !slices.Contains(run.Storage.Index.Incarnations(), member.Incarnation)
+				if restarted[member.ID] = restarted[member.ID] || heir; heir || w.named(t, member.ID) {
 					unvouched = unvouched || slices.ContainsFunc(run.Storage.Index.Incarnations(), func(i uint32) bool { return !slices.Contains(vouched, i) })
 				}
 			}
 		}
-		for _, campus := range l.campus {
-			if unvouched && l.isQuorum(l.where(func(id ring.ID) bool { return named.has(id) || restarted[id] && l.campus[id] == campus })) {
+		for _, one := range slices.AppendSeq(slices.Collect(maps.Values(l.campus)), maps.Values(l.standbys)) {
+			if unvouched && l.couldGoOn(func(id ring.ID, campus int) bool { return w.named(t, id) || restarted[id] && campus == one }) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// lastListed is a list's standbys, each as the run that an earlier list last had.
+func lastListed(terms map[quorum.ConfigID]term, t term) (runs []quorum.Member) {
+	if len(t.Standbys) == 0 {
+		return nil
+	}
+	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(terms), quorum.ConfigID.Compare)) {
+		for _, member := range terms[id].Members {
+			same := func(other quorum.Member) bool { return other.ID == member.ID }
+			if id.Compare(t.ConfigID) < 0 && slices.ContainsFunc(t.Standbys, same) && !slices.ContainsFunc(runs, same) {
+				runs = append(runs, member)
+			}
+		}
+	}
+	return runs
 }
 
 // stillSpread marks the lists whose keepers were spread when the restarts began, and have all returned, with no write-off.
@@ -160,23 +174,25 @@ func (w *World) stillSpread(terms map[quorum.ConfigID]term) map[quorum.ConfigID]
 			}
 			break
 		}
-		still[id] = w.listOf(quorum.Config{Members: keepers[id]}).spread() && (w.listOf(t.Config).spread() || w.firmCampuses(t.Members) > 1)
+		still[id] = w.listOf(quorum.Config{Members: keepers[id]}).spread() && (w.listOf(t.Config).spread() || w.firmCampuses(keepers[id], t.Members) > 1)
 	}
 	return still
 }
 
-// firmCampuses counts those with a lab machine among the members, or three laptops. With fewer than two, a list may
-// give up its absent keepers, or every put would hang on a laptop. That is among the README's known issues.
-func (w *World) firmCampuses(members []quorum.Member) (firm int) {
+// firmCampuses counts those with a lab machine among the keepers, or three laptops that have yet to go home. With fewer than two,
+// a list may give up its absent keepers, or every put would hang on a laptop. That is among the README's known issues.
+func (w *World) firmCampuses(keepers, present []quorum.Member) (firm int) {
 	counts, labs := map[int]int{}, map[int]bool{}
-	for _, member := range members {
+	for _, member := range keepers {
 		if m := w.byID[member.ID]; m != nil {
-			counts[m.Campus]++
+			if slices.Contains(present, member) {
+				counts[m.Campus]++
+			}
 			labs[m.Campus] = labs[m.Campus] || !slices.ContainsFunc(m.runs, func(p *Process) bool { return !p.Storage.Role.Stable })
 		}
 	}
-	for campus, count := range counts {
-		if labs[campus] || count >= 3 {
+	for campus, hasLab := range labs {
+		if hasLab || counts[campus] >= 3 {
 			firm++
 		}
 	}

@@ -16,17 +16,24 @@ type list struct {
 	campus  map[ring.ID]int
 	// held says that it would be spread with the keepers that it names as away, and so a quorum must be on two campuses.
 	held bool
+	// standbys are the campuses of those among them that may be the second one, though they count for nothing else.
+	standbys map[ring.ID]int
 }
 
 func (w *World) listOf(c quorum.Config) list {
-	l := list{c.ConfigID, c.Members, map[ring.ID]int{}, false}
-	for _, member := range c.Members {
-		if l.campus[member.ID] = -1; w.byID[member.ID] != nil { // or a rogue made it up
-			l.campus[member.ID] = w.byID[member.ID].Campus
+	l := list{id: c.ConfigID, members: c.Members, campus: w.campusesOf(c.Members), standbys: w.campusesOf(c.Standbys)}
+	l.held = c.NamesAway() && l.off(1) > 0 && w.listOf(quorum.Config{Members: slices.Concat(c.Members, c.Away, c.Standbys)}).spread()
+	return l
+}
+
+func (w *World) campusesOf(members []quorum.Member) map[ring.ID]int {
+	campuses := map[ring.ID]int{}
+	for _, member := range members {
+		if campuses[member.ID] = -1; w.byID[member.ID] != nil { // or a rogue made it up
+			campuses[member.ID] = w.byID[member.ID].Campus
 		}
 	}
-	l.held = len(c.Away) > 0 && l.off(1) > 0 && w.listOf(quorum.Config{Members: slices.Concat(c.Members, c.Away)}).spread()
-	return l
+	return campuses
 }
 
 func (l list) has(id ring.ID) bool {
@@ -36,9 +43,20 @@ func (l list) has(id ring.ID) bool {
 
 // where returns the keepers that pass a test.
 func (l list) where(test func(ring.ID) bool) list {
-	l.campus = maps.Clone(l.campus)
+	l.campus, l.standbys = maps.Clone(l.campus), nil
 	maps.DeleteFunc(l.campus, func(id ring.ID, _ int) bool { return !test(id) })
 	return l
+}
+
+// couldGoOn reports whether the keepers that pass a test are a quorum, if need be with a standby for its second campus.
+func (l list) couldGoOn(test func(id ring.ID, campus int) bool) bool {
+	some := l.where(func(id ring.ID) bool { return test(id, l.campus[id]) })
+	for id, campus := range l.standbys {
+		if test(id, campus) && some.where(func(id ring.ID) bool { return l.campus[id] != campus }).len() > 0 {
+			l.held = false
+		}
+	}
+	return l.isQuorum(some)
 }
 
 func (l list) len() int { return len(l.campus) }

@@ -64,6 +64,10 @@ type Config struct {
 	// Away are keepers that have no vote in it, and with whom it would be spread. While there are any, a quorum is
 	// on two campuses. Else the restart of one campus would leave a gap, however many of the others returned.
 	Away []Member
+	// Standbys are away too, but one of them can be the second campus of a quorum that opens a successor. The price is that
+	// they must be heard before it is retired, whenever one campus's heirs would be a quorum with them. They follow
+	// the members in each Set, and every run of theirs is an heir.
+	Standbys []Member
 	// AsOf is the date of the latest write-off that its proposer knew. Only later ones apply to its members.
 	AsOf int64
 	// Marginless marks one from data format 2. Its writes had no margin, so its reads may not count on one.
@@ -78,13 +82,28 @@ type Config struct {
 	Heirs []uint32
 }
 
+// NamesAway reports whether it has keepers that are away, as standbys or not.
+func (c Config) NamesAway() bool { return len(c.Away)+len(c.Standbys) > 0 }
+
 // Set is some members of one configuration, a bit for each.
 type Set uint32
 
 func (s Set) has(i int) bool { return s&(1<<i) != 0 }
 func (s Set) len() int       { return bits.OnesCount32(uint32(s)) }
 
-func (c Config) all() Set { return 1<<len(c.Members) - 1 }
+// MaxSeats is how many members and standbys a Set has room for.
+const MaxSeats = 32
+
+// seats is the members, and then the standbys.
+func (c Config) seats() []Member {
+	if len(c.Standbys) == 0 {
+		return c.Members
+	}
+	return slices.Concat(c.Members, c.Standbys)
+}
+
+func (c Config) all() Set     { return 1<<(len(c.Members)+len(c.Standbys)) - 1 }
+func (c Config) members() Set { return 1<<len(c.Members) - 1 }
 
 // pending is the members for which nobody has handed off.
 func (c Config) pending() Set { return c.all() &^ c.HandedOff &^ c.Inherited }
@@ -94,7 +113,7 @@ func (c Config) Pending() []Member { return c.list(c.pending()) }
 
 func (c Config) list(s Set) (members []Member) {
 	members = slices.Grow(members, s.len())
-	for i, m := range c.Members {
+	for i, m := range c.seats() {
 		if s.has(i) {
 			members = append(members, m)
 		}
@@ -103,7 +122,7 @@ func (c Config) list(s Set) (members []Member) {
 }
 
 func (c Config) where(test func(Member) bool) (s Set) {
-	for i, m := range c.Members {
+	for i, m := range c.seats() {
 		if test(m) {
 			s |= 1 << i
 		}
@@ -125,8 +144,8 @@ func (c Config) heard(members, heirs Set) Config {
 	return c
 }
 
-// Includes reports whether m, or the member that it is heir to, is one of the members.
-func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.Members, m.actsFor) }
+// Includes reports whether m, or the member that it is heir to, is one of the members or standbys.
+func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.seats(), m.actsFor) }
 
 func (m Member) actsFor(other Member) bool { return m.Is(other) || m.HeirOf(other) }
 
@@ -151,7 +170,7 @@ func (w WriteOffs) WithRevoked(revoked map[ring.ID]bool, h History) WriteOffs {
 	}
 	all := WriteOffs{}
 	for _, c := range h.Active {
-		for _, m := range c.Members {
+		for _, m := range c.seats() {
 			if all[m.ID] = w[m.ID]; revoked[m.ID] {
 				all[m.ID] = math.MaxInt64
 			}

@@ -47,7 +47,7 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
-		hasAway := len(c.Away) > 0 && !omitted
+		hasAway := c.NamesAway() && !omitted
 		brief := known.Brief && !omitted && c.where(func(m Member) bool { return placeOf(m, before, earlier) == 0 }).len() >= briefFrom
 		c.ConfigID.write(w)
 		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy, brief, hasAway)
@@ -139,17 +139,38 @@ func (m Member) write(w *wire.Writer) {
 }
 
 func (c Config) writeAway(w *wire.Writer) {
-	w.Uvarint(uint64(len(c.Away)))
-	for _, m := range c.Away {
-		w.U64(uint64(m.ID))
-		w.U16(uint16(m.Campus))
+	for _, away := range [][]Member{c.Away, c.Standbys} {
+		w.Uvarint(uint64(len(away)))
+		for _, m := range away {
+			w.U64(uint64(m.ID))
+			w.U16(uint16(m.Campus))
+			w.U32(m.Disk)
+		}
 	}
 }
 
 func (c *Config) readAway(r *wire.Reader) {
-	for range r.Count(peer.WindowSize) {
-		c.Away = append(c.Away, Member{ID: ring.ID(r.U64()), Campus: peer.Campus(r.U16())})
+	for _, away := range []*[]Member{&c.Away, &c.Standbys} {
+		for range r.Count(peer.WindowSize) {
+			*away = append(*away, Member{ID: ring.ID(r.U64()), Campus: peer.Campus(r.U16()), Disk: r.U32()})
+		}
 	}
+	if len(c.seats()) > MaxSeats || repeats(c.seats()) {
+		r.Fail()
+	}
+	if c.Members == nil || !r.OK() { // their places in a Set are unknown
+		c.Standbys = nil
+	}
+}
+
+// repeats reports whether a node has two places, and so might be a quorum by itself.
+func repeats(members []Member) bool {
+	for i, m := range members {
+		if slices.ContainsFunc(members[:i], func(other Member) bool { return other.ID == m.ID }) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasLine is added to the epoch of an id whose line is not zero, and follows its nonce.
@@ -190,7 +211,7 @@ func Read(r *wire.Reader, known *Known) History {
 			c.readAway(r)
 		}
 		if had, _ := known.find(c.ConfigID); had.Members != nil {
-			c.Members, c.Away, c.AsOf, c.Marginless, c.Legacy = had.Members, had.Away, had.AsOf, had.Marginless, had.Legacy
+			c.spellAs(had)
 		}
 		h.Active, before = append(h.Active, c), c.Members
 	}
@@ -233,10 +254,8 @@ func (c *Config) readMembers(r *wire.Reader, known *Known, before, earlier []Mem
 	if !complete {
 		c.Members = nil
 	}
-	for i, m := range c.Members { // or one node could be a quorum by itself
-		if slices.ContainsFunc(c.Members[:i], func(other Member) bool { return other.ID == m.ID }) {
-			r.Fail()
-		}
+	if repeats(c.Members) {
+		r.Fail()
 	}
 	return spelt
 }

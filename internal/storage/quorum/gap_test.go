@@ -72,3 +72,16 @@ func TestOneHeirAmongThreeLeavesAGapOnlyInALegacyConfiguration(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbysAreReadAsTheyWereWritten(t *testing.T) {
+	for id, sound := range map[ring.ID]bool{9: true, 1: false} { // the second is a member too
+		h := oneCampus(4)
+		h.Active[0].Standbys = []Member{{ID: id, Campus: 2, Disk: 7}}
+		var w wire.Writer
+		h.Write(&w, new(Known))
+		r := wire.NewReader(w)
+		if got := Read(r, new(Known)); r.OK() != sound || sound && !slices.Equal(got.Active[0].Standbys, h.Active[0].Standbys) {
+			t.Errorf("wrote %+v\nread %+v", h, got)
+		}
+	}
+}

@@ -121,10 +121,16 @@ func (h History) Merge(other History) History {
 		m := &merged.Active[last]
 		m.Open, m.HandedOff, m.Inherited = m.Open || c.Open, m.HandedOff|c.HandedOff, m.Inherited|c.Inherited
 		if *m = m.withHeirs(c.Heirs...); m.Members == nil {
-			m.Members, m.Away, m.AsOf, m.Marginless, m.Legacy = c.Members, c.Away, c.AsOf, c.Marginless, c.Legacy
+			m.spellAs(c)
 		}
 	}
 	return merged.tidy()
+}
+
+// spellAs fills in what a message may leave out.
+func (c *Config) spellAs(other Config) {
+	c.Members, c.Away, c.Standbys = other.Members, other.Away, other.Standbys
+	c.AsOf, c.Marginless, c.Legacy = other.AsOf, other.Marginless, other.Legacy
 }
 
 // floorOf is the epoch below which every configuration of a line is retired.
@@ -192,10 +198,12 @@ func (h History) superseded(change func(*Config)) History {
 
 // WriteOff hands off in the name of the machines that the operator has given up. That leaves a gap if they may have
 // known what nobody else does. It waits until nobody else is pending: any other may know of keys that they never saw.
+// Standbys may not, unless they could have been part of a quorum.
 func (h History) WriteOff(gone WriteOffs) History {
 	var gaps Gaps
 	h = h.superseded(func(c *Config) {
-		if named := gone.Among(*c); c.pending()&^named == 0 {
+		named := gone.Among(*c)
+		if others := c.pending() &^ named; others == 0 || others&c.members() == 0 && !c.mayHide() {
 			gaps = gaps.Merge(c.gapWithout(named))
 			c.HandedOff |= named
 		}

@@ -89,6 +89,8 @@ var networks = map[string]bounds{
 	"campus":     {"XXXY", 4, inTurn(cloning(0, 1, 2), proposing(4, 5, 3)), allowance{}},
 	"spread":     {"XXAB", 4, cloning(0, 1), allowance{proposals: 1}},
 	"spread off": {"XXABC", 4, inTurn(cloning(0, 1), proposing(5, 6, 4)), allowance{writeOffs: 1}},
+	"standby":    {"XXYZ", 3, inTurn((*world).useStandbys, cloning(0, 1), proposing(0, 1, 3)), allowance{}},
+	"standby X":  {"YYZX", 3, inTurn((*world).useStandbys, cloning(3), proposing(0, 1, 3)), allowance{}},
 	"emptied":    {"YYY", 3, nil, allowance{proposals: 1, emptied: 1}},
 	"two empty":  {"ABCD", 4, nil, allowance{emptied: 2}},
 	"rivals":     {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 3)), allowance{}},

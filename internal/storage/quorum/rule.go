@@ -43,7 +43,7 @@ func (c Config) Spread() bool {
 
 // Margin is how many of a quorum must be off its largest campus. It is zero unless the configuration is spread.
 func (c Config) Margin() int {
-	c.Away = nil
+	c.Away, c.Standbys = nil, nil
 	return c.rule().margin
 }
 
@@ -57,54 +57,66 @@ func (c Config) Lacks(campus peer.Campus) bool {
 	if r.size < 2 || len(r.campuses) != 2 || r.campuses[1].len() > 1 {
 		return false
 	}
-	return c.where(func(m Member) bool { return m.Campus == campus }) != r.campuses[0]
+	return c.where(func(m Member) bool { return m.Campus == campus })&r.members != r.campuses[0]
 }
 
 // rule says which sets of a configuration's members are quorums.
 type rule struct {
 	size, margin int
+	members      Set
 	campuses     []Set // the members on each, the largest campus first
+	seats        []Set // the members and standbys on each
+}
+
+// byCampus divides a set, and puts its largest campus first.
+func (c Config) byCampus(left Set) []Set {
+	campuses := make([]Set, 0, left.len())
+	for left != 0 {
+		campus := c.seats()[bits.TrailingZeros32(uint32(left))].Campus
+		there := left & c.where(func(m Member) bool { return m.Campus == campus })
+		campuses, left = append(campuses, there), left&^there
+	}
+	slices.SortFunc(campuses, func(a, b Set) int { return b.len() - a.len() })
+	return campuses
 }
 
 func (c Config) rule() rule {
-	r := rule{size: c.Quorum(), campuses: make([]Set, 0, len(c.Members))}
-	for left := c.all(); left != 0; {
-		campus := c.Members[bits.TrailingZeros32(uint32(left))].Campus
-		there := c.where(func(m Member) bool { return m.Campus == campus })
-		r.campuses, left = append(r.campuses, there), left&^there
+	r := rule{size: c.Quorum(), members: c.members(), campuses: c.byCampus(c.members())}
+	if r.seats = r.campuses; len(c.Standbys) > 0 {
+		r.seats = c.byCampus(c.all())
 	}
-	slices.SortFunc(r.campuses, func(a, b Set) int { return b.len() - a.len() })
-	if len(c.Members) > MinMembers && len(r.campuses) > 2 && !c.Marginless && (c.all()&^r.campuses[0]).len() >= r.size {
+	if len(c.Members) > MinMembers && len(r.campuses) > 2 && !c.Marginless && (r.members&^r.campuses[0]).len() >= r.size {
 		// Writes must go on while the largest campus is away, with half of those off the next largest to spare.
-		rest := c.all() &^ r.campuses[0] &^ r.campuses[1]
+		rest := r.members &^ r.campuses[0] &^ r.campuses[1]
 		r.margin = min(MaxMargin, r.size/2, (rest.len()+1)/2)
 	}
-	if len(c.Away) > 0 && len(r.campuses) > 1 {
+	if c.NamesAway() && len(r.campuses) > 1 {
 		r.margin = max(r.margin, 1)
 	}
 	if r.margin == MaxMargin { // one campus may have two thirds of the members
-		r.size = min(r.size, (c.all()&^r.campuses[0]).len()-2)
+		r.size = min(r.size, (r.members&^r.campuses[0]).len()-2)
 	}
 	return r
 }
 
 // quorum is the one test on which recording, opening and retiring rest. Whatever contains a quorum is one.
 func (r rule) quorum(s Set) bool {
-	return s.len() >= r.size && !r.anyCampus(func(campus Set) bool { return (s &^ campus).len() < r.margin })
+	return (s&r.members).len() >= r.size && !r.anyCampus(func(campus Set) bool { return (s &^ campus).len() < r.margin })
 }
 
 func (r rule) anyCampus(test func(campus Set) bool) bool {
-	return slices.ContainsFunc(r.campuses, test)
+	return slices.ContainsFunc(r.seats, test)
 }
 
-// onTwoCampuses reports whether s is on two campuses, where there are two.
+// onTwoCampuses reports whether the members in s are on two campuses, where there are two.
 func (r rule) onTwoCampuses(s Set) bool {
-	return len(r.campuses) < 2 || !r.anyCampus(func(campus Set) bool { return s&^campus == 0 })
+	return len(r.campuses) < 2 || !r.anyCampus(func(campus Set) bool { return s&r.members&^campus == 0 })
 }
 
 // records reports whether the backers of a key or a proposal are a quorum, whichever campus's heirs run on old
-// copies of its disks.
+// copies of its disks. A standby counts though it is an heir, since no reader takes another run of it at its word.
 func (r rule) records(backers, heirs Set) bool {
+	heirs &= r.members
 	return r.quorum(backers) && !r.anyCampus(func(campus Set) bool { return heirs&campus != 0 && !r.quorum(backers&^(heirs&campus)) })
 }
 

@@ -53,6 +53,11 @@ func (v Vote) places(c Config) (members, heirs Set) {
 			heirs |= 1 << i
 		}
 	}
+	for i, m := range c.Standbys {
+		if v.actsFor(m) {
+			heirs |= 1 << (len(c.Members) + i)
+		}
+	}
 	return members, heirs
 }
 
@@ -109,7 +114,7 @@ func (v Vote) serves(c Config) bool {
 func (t *Tally) Recorded() (recorded, final bool) {
 	for _, c := range t.History.Active {
 		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) })
-		backers := members&^c.HandedOff | heirs&c.pending()
+		backers := members&^c.HandedOff | heirs&c.pending()&c.members()
 		if !c.Open || len(c.Members) < MinMembers || backers == 0 {
 			continue
 		}
@@ -147,9 +152,10 @@ func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
 		if opens && c.rule().records(backers, heirs) {
 			return true
 		}
-		backers |= gone.Among(c) & c.pending()
+		waited := c.pending() & c.members()
+		backers = (backers | gone.Among(c)) & waited
 		enough = enough || opens && backers.len() >= c.Quorum()
-		unanimous = unanimous && c.Members != nil && backers == c.pending()
+		unanimous = unanimous && c.Members != nil && backers == waited
 	}
 	// If every member is here, or its heir, or is gone, then nobody is left who could remember more. But a newer
 	// proposal may be open by now, and the write-offs may have retired the rest without a word from anybody.
@@ -164,7 +170,7 @@ func (t *Tally) Covered() bool {
 		return false
 	}
 	// Three members at least must know it, so that one liar with a history of its own making proves nothing.
-	if members, heirs := t.count(current, func(v Vote) bool { return v.History.Knows(current.ConfigID) }); (members | heirs).len() < MinMembers {
+	if members, heirs := t.count(current, func(v Vote) bool { return v.History.Knows(current.ConfigID) }); (members | heirs&current.members()).len() < MinMembers {
 		return false
 	}
 	// No configuration may have been able to record a key without any of the voters.

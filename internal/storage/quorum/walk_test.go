@@ -303,6 +303,19 @@ func TestRandomWalksInFormat3(t *testing.T) {
 	}
 }
 
+func TestRandomWalksWithStandbys(t *testing.T) {
+	t.Parallel()
+	totals := &walkTotals{excused: map[excuse]int{}}
+	for seed := range uint64(effort(2000)) {
+		w := newWalk(seed, 3+int(seed%4), "", totals)
+		w.useStandbys()
+		w.backups = [][]run{slices.Clone(w.runs)}
+		if err := w.run(100); err != nil {
+			t.Fatalf("seed %d, %v", seed, err)
+		}
+	}
+}
+
 func TestTheWalksNoticeMistakes(t *testing.T) {
 	t.Parallel()
 	for _, m := range []mistake{mergeWithoutKeys, openAtOnce, heirsAsMembers, noCampuses, emptiedAsHeir, noMinEpoch} {

@@ -14,6 +14,7 @@ import (
 type world struct {
 	mistake  mistake
 	format3  bool   // writers take one of three members, as they did under data format 3
+	standbys bool   // most configurations have some
 	campuses string // a letter for each node
 	runs     []run
 	gone     WriteOffs
@@ -163,7 +164,30 @@ func (w *world) propose(i int, members []Member, rank uint32) {
 	if rank == 3 && !w.format3 { // only the walks go so high
 		r.proposal.Away = []Member{{ID: 99, Campus: 1}}
 	}
+	if w.standbys && rank != 0 {
+		r.proposal.Standbys = w.others(r.proposal)
+	}
 	r.learn(History{Active: []Config{r.proposal}})
+}
+
+// others is some nodes that have no seat in a configuration.
+func (w *world) others(c Config) (others []Member) {
+	for _, r := range slices.Backward(w.runs) {
+		if len(others) < 4 && !repeats(slices.Concat(c.Members, others, []Member{r.Member})) {
+			others = append(others, r.Member)
+		}
+	}
+	return others
+}
+
+// useStandbys is for a new world. The nodes that are not in its first configuration become standbys.
+func (w *world) useStandbys() {
+	w.standbys = true
+	first := w.runs[0].History.Current()
+	first.Standbys = w.others(first)
+	for i := range w.runs {
+		w.runs[i].History = Found(first)
+	}
 }
 
 func (r *run) leads() bool { return r.proposal.Members != nil }

@@ -8,43 +8,77 @@ import (
 	"driftwood/internal/storage/quorum"
 )
 
-// away lists the keepers for want of whom a proposal is not spread: see quorum.Config.Away. Nothing in reach tells
-// a campus that has closed from one that is lost, so they stay until they answer or are written off.
-func (l *leader) away(pieces []piece, next quorum.Config) (away []quorum.Member) {
-	if next.Spread() || hangsOnLaptops(next, l.list) {
-		return nil
+// Nothing in reach tells a campus that has closed from one that is lost. So keepers that were spread stay so: a list names
+// the silent ones that it needs for that, and no campus goes on alone. See quorum.Config.Away and Standbys.
+
+// withAway names the keepers for want of whom a proposal is not spread.
+func (l *leader) withAway(pieces []piece, next quorum.Config) quorum.Config {
+	next.Away, next.Standbys = nil, nil
+	labsHere := slices.DeleteFunc(slices.Clone(next.Members), func(m quorum.Member) bool { return !l.wasLab(m) })
+	if next.Spread() && (len(next.Members) == peer.WindowSize || l.firmCampuses(labsHere) > 1) {
+		return next
 	}
+	away := l.silentKeepers(pieces, next)
+	labs := slices.DeleteFunc(slices.Clone(away), isLaptop)
+	switch {
+	case next.Spread(): // by a few laptops, which will go home
+		if l.firmCampuses(slices.Concat(labsHere, labs)) > 1 {
+			next.Away = labs
+		}
+	case !(quorum.Config{Members: slices.Concat(next.Members, away)}).Spread():
+	case next.OnOneCampus() || l.firmCampuses(next.Members) > 1:
+		next.Away = away
+	case l.firmCampuses(slices.Concat(next.Members, labs)) > 1: // or the labs could all be back, and wait for a laptop
+		next.Standbys = labs[:min(len(labs), quorum.MaxSeats-len(next.Members))]
+		next.Away = slices.DeleteFunc(away, func(m quorum.Member) bool { return hasID(next.Standbys, m.ID) })
+	}
+	return next
+}
+
+// silentKeepers lists those of spread keepers that a proposal leaves out, and that may return. Only a lab machine keeps its Disk.
+func (l *leader) silentKeepers(pieces []piece, next quorum.Config) (away []quorum.Member) {
 	for _, p := range pieces {
 		c := p.history().Current()
-		if !c.Spread() && len(c.Away) == 0 {
+		if !c.Spread() && !c.NamesAway() {
 			continue
 		}
-		for _, m := range slices.Concat(c.Away, c.Members) {
-			if !hasID(next.Members, m.ID) && !hasID(away, m.ID) && len(away) < peer.WindowSize && l.writeOffs.gone[m.ID] <= c.AsOf && !l.hasMovedOn(m) {
-				away = append(away, quorum.Member{ID: m.ID, Campus: m.Campus})
+		for _, m := range slices.Concat(c.Standbys, c.Members, c.Away) {
+			if hasID(next.Members, m.ID) || hasID(away, m.ID) || len(away) == peer.WindowSize || l.writeOffs.givenUp(m.ID, c) || l.hasMovedOn(m) {
+				continue
 			}
+			if hasID(c.Members, m.ID) && !l.wasLab(m) {
+				m.Disk = 0
+			}
+			away = append(away, quorum.Member{ID: m.ID, Campus: m.Campus, Disk: m.Disk})
 		}
-	}
-	if next.Members = slices.Concat(next.Members, away); !next.Spread() {
-		return nil
 	}
 	return away
 }
 
-// hangsOnLaptops reports whether two laptops that go home could leave no second campus for a quorum.
-func hangsOnLaptops(c quorum.Config, list []peer.Info) bool {
+func isLaptop(away quorum.Member) bool { return away.Disk == 0 }
+
+// wasLab reports whether a member is a lab machine. A leader that has never seen it takes it for its own kind.
+func (l *leader) wasLab(m quorum.Member) bool {
+	if k, inView := l.Directory.InView(m.ID); inView {
+		return k.Stable
+	}
+	return slices.Contains(l.writeOffs.seen, m.ID) || l.Role.Stable && l.Directory.LeftAt(m.ID) == 0
+}
+
+// firmCampuses counts those that two laptops cannot take away by going home. Those that are not on the list count as lab machines.
+func (l *leader) firmCampuses(keepers []quorum.Member) (count int) {
 	const firm = 3
-	weights, firmCampuses := map[peer.Campus]int{}, 0
-	for _, m := range c.Members {
+	weights := map[peer.Campus]int{}
+	for _, m := range keepers {
 		before := weights[m.Campus]
-		if weights[m.Campus]++; !slices.ContainsFunc(list, func(k peer.Info) bool { return k.ID == m.ID && !k.Stable }) {
+		if weights[m.Campus]++; !slices.ContainsFunc(l.list, func(k peer.Info) bool { return k.ID == m.ID && !k.Stable }) {
 			weights[m.Campus] += firm
 		}
 		if before < firm && weights[m.Campus] >= firm {
-			firmCampuses++
+			count++
 		}
 	}
-	return len(weights) > 1 && firmCampuses < 2
+	return count
 }
 
 // missesSome reports whether a proposal leaves out members that may only be restarting.

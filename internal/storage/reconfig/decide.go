@@ -275,8 +275,8 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 		}
 	}
 	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
-	next.Line, next.Away = next.Nonce, l.away(pieces, next)
-	return next
+	next.Line = next.Nonce
+	return l.withAway(pieces, next)
 }
 
 // due lets large configurations wait while the list is still moving, as it is for some seconds after many
@@ -343,7 +343,7 @@ func soleChange(pieces []piece, next quorum.Config) (id ring.ID) {
 
 // outgrown reports whether a configuration should make way for the next.
 func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
-	if !c.Open || len(c.Away) > 0 && len(next.Away) == 0 {
+	if !c.Open || c.NamesAway() && !next.NamesAway() || len(c.Standbys) != len(next.Standbys) {
 		return true
 	}
 	dead, added, restarted := 0, 0, false

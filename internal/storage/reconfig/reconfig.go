@@ -277,7 +277,7 @@ func (r *Reconfigurer) Missing() []ring.ID {
 	for _, run := range r.Index.In(partition.Everything) {
 		h := run.Value.History
 		for _, m := range h.Current().Away {
-			if r.writeOffs.gone[m.ID] <= h.Current().AsOf && m.ID != r.Self.ID && r.hasLeftView(m.ID) {
+			if !r.writeOffs.givenUp(m.ID, h.Current()) && m.ID != r.Self.ID && r.hasLeftView(m.ID) {
 				missing = append(missing, m.ID)
 			}
 		}

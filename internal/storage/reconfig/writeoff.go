@@ -80,6 +80,11 @@ func (w *writeOffs) inForce(now peer.Time) []ring.ID {
 // of is whose hand-offs a history need not wait for. The revoked are not counted for an opening, which would let one side of a cut go on alone.
 func (w *writeOffs) of(h quorum.History) quorum.WriteOffs { return w.gone.WithRevoked(w.revoked, h) }
 
+// givenUp reports whether a keeper of a configuration is written off or revoked, and so is not expected back.
+func (w *writeOffs) givenUp(id ring.ID, c quorum.Config) bool {
+	return w.gone[id] > c.AsOf || w.revoked[id]
+}
+
 // explains reports whether the orders give up a quorum of one of a history's configurations.
 func (w *writeOffs) explains(h quorum.History) bool {
 	return w.legacy || slices.ContainsFunc(h.Active, w.gone.WereQuorum)
