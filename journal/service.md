@@ -48,6 +48,10 @@ A report now says whether its sender drains, and the leader holds one more round
 Smaller lists are told anyway or promise less. The same gap remains for a member that has died,
 until the next round a minute later. Three deaths within that minute are more than the margin is meant for.
 
+An independent check of the operator's commands found that lists of eleven or more with a smaller margin were not told either. Of labs 7, 4 and 1, one was drained, and the first campus was lost five seconds later.
+Half of all absent keys got 503, and the write-off named the drained machine and left a gap. The round is now held at any margin, which costs one call to each follower after a drain.
+`TestADrainedMachineIsNotMissedWhenACampusIsLost` fails without that.
+
 ## A proof just after a write-off, once more
 
 [A write-off does without a few disks that are proved old after it](restarts.md), unless they are a quorum together with one campus's heirs. In storm 100269 they were:

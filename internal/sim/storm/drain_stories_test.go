@@ -8,6 +8,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -178,4 +179,19 @@ func TestAMachineThatAllHaveForgottenCanStillDrain(t *testing.T) {
 	forgotten.Start()
 	s.drainAll([]*whole.Machine{forgotten})
 	s.neverDenied(blobs, 10*time.Second)
+}
+
+// With a margin of 1, the lost campus and the drained machine are a quorum of the list that it has left.
+func TestADrainedMachineIsNotMissedWhenACampusIsLost(t *testing.T) {
+	campuses(t, []int{7, 4, 1}, func(t *testing.T, s *storm) {
+		s.mustPut(s.Machines, 20)
+		drained := s.onCampus(1)[3]
+		s.drainAll([]*whole.Machine{drained})
+		if s.Run(5 * time.Second); slices.Contains(s.Missing(), drained.ID) {
+			t.Error("some keeper still waits for the drained machine")
+		}
+		each(s.onCampus(0), destroy)
+		s.Run(serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
 }

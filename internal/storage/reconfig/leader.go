@@ -120,10 +120,10 @@ func (l *leader) enrol(now peer.Time) {
 	if healed {
 		l.searchAfresh()
 	}
-	// One that drains will be switched off. If only this node knew that it is needed no more, it could count as
-	// a third dead machine, where a full margin must bear two and this node's campus.
+	// One that drains will be switched off. If only this node knew that it is needed no more, it would count as
+	// a dead machine if this node's campus were lost.
 	released := func(f *follower) bool { return f.report != nil && f.report.draining && find(l.followers, f.ID) == nil }
-	if slices.ContainsFunc(old, released) && l.Index.Vote(l.span.Last).History.Current().Margin() == quorum.MaxMargin {
+	if slices.ContainsFunc(old, released) {
 		l.freshFrom = now
 	}
 }
