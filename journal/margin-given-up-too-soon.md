@@ -40,6 +40,11 @@ The judge's exception now counts the lab machines among all the keepers, and no 
 **Tests.** `TestOneLaptopGivesThreeCampusesOfLabsNoGap`, `TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap`, `TestTheJudgeFailsAGapThatOneLaptopBrings` and `TestACampusThatIsRevokedIsNotWaitedFor` fail without the fix.
 `TestLabsThatOpenAgainWaitForNoLaptop` and `TestACampusThatWentOnWithStandbysAndIsRestoredDeniesNothing` guard its two edges. The model has standbys in two searches and 2,000 walks, which find a false 404 if readers ignore them.
 
+## A closed campus that was switched on only to be drained
+
+Found by an independent check of the operator's commands. Its drain ended before it was a member again, so it stayed away for good, and later the closing of a second campus stopped puts.
+A drain now lasts until no list names the machine as away, and its report has the leader make such a list. `TestAClosedCampusThatIsDrainedAtOnceIsNotWaitedFor` fails without that.
+
 ## What stays open, and why
 
 Take campuses A, B and C. C closes, and the list becomes A and B.

@@ -316,3 +316,19 @@ func TestTheJudgeFailsAGapThatOneLaptopBrings(t *testing.T) {
 		s.Broken = nil
 	})
 }
+
+// It is switched on only to be drained, and is never a member again.
+func TestAClosedCampusThatIsDrainedAtOnceIsNotWaitedFor(t *testing.T) {
+	campuses(t, []int{3, 3, 2}, func(t *testing.T, s *storm) {
+		closed := s.onCampus(2)
+		s.closeInTurn(2)
+		s.restartAtOnce(s.onCampus(0))
+		for _, m := range closed {
+			m.Start()
+			s.drainAll([]*whole.Machine{m})
+		}
+		s.Run(20 * time.Second)
+		s.closeInTurn(1)
+		s.mustPut(s.onCampus(0), 10)
+	})
+}

@@ -43,7 +43,7 @@ func (l *leader) silentKeepers(pieces []piece, next quorum.Config) (away []quoru
 			continue
 		}
 		for _, m := range slices.Concat(c.Standbys, c.Members, c.Away) {
-			if hasID(next.Members, m.ID) || hasID(away, m.ID) || len(away) == peer.WindowSize || l.writeOffs.givenUp(m.ID, c) || l.hasMovedOn(m) {
+			if hasID(next.Members, m.ID) || hasID(away, m.ID) || len(away) == peer.WindowSize || l.writeOffs.givenUp(m.ID, c) || l.hasMovedOn(m) || hasID(c.Away, m.ID) && hasID(l.leaving, m.ID) {
 				continue
 			}
 			if hasID(c.Members, m.ID) && !l.wasLab(m) {
@@ -79,6 +79,19 @@ func (l *leader) firmCampuses(keepers []quorum.Member) (count int) {
 		}
 	}
 	return count
+}
+
+// noteLeaving takes the word of a keeper that is away, and so is no follower, that it drains.
+func (l *leader) noteLeaving(theirs *report) {
+	m := theirs.member
+	if theirs.draining && !hasID(l.leaving, m.ID) && l.anyHistory(l.span, func(h quorum.History) bool { return hasID(h.Current().Away, m.ID) }) {
+		l.leaving, l.reviewAt = append(l.leaving, m), 0
+	}
+}
+
+// expects reports whether a history has a node in some configuration, or names it as away.
+func expects(h quorum.History, m quorum.Member) bool {
+	return h.Includes(m) || hasID(h.Current().Away, m.ID)
 }
 
 // missesSome reports whether a proposal leaves out members that may only be restarting.

@@ -144,7 +144,7 @@ func (l *leader) decide(now peer.Time) {
 
 // propose enters a configuration for all of some pieces, so that they become one run.
 func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
-	l.openedAt, l.outgrownAt, l.canvassing = now, 0, true
+	l.openedAt, l.outgrownAt, l.canvassing, l.leaving = now, 0, true, nil
 	if id := soleChange(pieces, next); id == l.restless {
 		l.restlessFor++
 	} else {
@@ -343,7 +343,7 @@ func soleChange(pieces []piece, next quorum.Config) (id ring.ID) {
 
 // outgrown reports whether a configuration should make way for the next.
 func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
-	if !c.Open || c.NamesAway() && !next.NamesAway() || len(c.Standbys) != len(next.Standbys) {
+	if !c.Open || len(c.Away) > len(next.Away) || len(c.Standbys) != len(next.Standbys) {
 		return true
 	}
 	dead, added, restarted := 0, 0, false

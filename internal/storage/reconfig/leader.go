@@ -31,6 +31,8 @@ type leader struct {
 
 	canvassing bool // its proposal is with the backers alone
 
+	leaving []quorum.Member // those of the away that have said, since its last proposal, that they drain
+
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
 	restless    ring.ID // the one node for which its last proposals were made
@@ -316,6 +318,7 @@ func (f *follower) hasInherited(theirs *report) bool {
 // heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, has caught up,
 // or has heard its witnesses.
 func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
+	l.noteLeaving(theirs)
 	f := find(l.followers, from.ID)
 	if f == nil || f.calling {
 		return

@@ -194,7 +194,7 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.movedAt + budget.Call
 	case listed:
 		return last.at + neglect
-	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
+	case m.Role.Draining && (expects(h, self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
 	case h.Awaits(self) || bool(m.untold.At(p)):
 		return last.at + last.gap

@@ -206,7 +206,7 @@ func (r *Reconfigurer) Voting() bool {
 // Released reports whether no configuration that is still active has this node, and the leaders know it,
 // so that it will not be missed.
 func (r *Reconfigurer) Released() bool {
-	return !r.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(r.Index.Member) }) &&
+	return !r.anyHistory(partition.Everything, func(h quorum.History) bool { return expects(h, r.Index.Member) }) &&
 		!slices.ContainsFunc(r.untold.In(partition.Everything), func(run partition.Run[flag]) bool { return bool(run.Value) })
 }
 
