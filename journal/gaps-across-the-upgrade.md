@@ -23,3 +23,7 @@ The contract allows no gap where the order hid nothing, so that stays among the 
 
 **Tests.** In `internal/sim/storm`: `TestAWriteOffFromBeforeTheUpgradeLeavesItsGap`, the same `InANetworkThatHasGrown`, and `TestAWriteOffFromAfterTheUpgradeLeavesNoGapInOldLists`.
 `TestAWriteOffByTheOldProgramLeavesAGapAtTheUpgrade` in `internal/node` has folders that 7103b56 wrote. `TestOneHeirAmongThreeLeavesAGapOnlyInALegacyConfiguration` is in `internal/storage/quorum`. All fail without the fix.
+
+**An order that the old program signs after the upgrade.** Found by an independent check of the operator's commands: the authority's machine still had the old program, and its write-off left the gap, though no old node had obeyed it.
+A node now refuses such an order from a client if it is dated within ten minutes of the present, and says to upgrade. Older ones, and those that other nodes pass on, are taken as before. A wrong clock costs only the refusal.
+`TestAWriteOffThatTheOldProgramSignsAfterTheUpgradeIsRefused` fails without that. The test of an old order now dates it an hour back.

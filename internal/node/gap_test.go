@@ -103,7 +103,7 @@ func TestAWriteOffByTheOldProgramLeavesAGapAtTheUpgrade(t *testing.T) {
 	f, issuer := startFormat3(t)
 	old := member.WriteOffsOf([]ring.ID{1})[0]
 	old.Kind = 3
-	old, err := issuer.Order(old, time.Now())
+	old, err := issuer.Order(old, time.Now().Add(-time.Hour))
 	for _, n := range f.nodes {
 		err = errors.Join(err, n.Submit(old.Marshal()))
 	}
@@ -132,5 +132,18 @@ func TestFoldersOfFormat3StartWithNothingLost(t *testing.T) {
 		if err := getOnce(n, blob.KeyOf(oldBlob(4))); !errors.Is(err, client.ErrGone) {
 			t.Errorf("a blob that was taken down gets %v", err)
 		}
+	}
+}
+
+func TestAWriteOffThatTheOldProgramSignsAfterTheUpgradeIsRefused(t *testing.T) {
+	f, issuer := startFormat3(t)
+	old := member.WriteOffsOf([]ring.ID{1})[0]
+	old.Kind = member.LegacyWriteOff
+	old, err := issuer.Order(old, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := f.nodes[0].Submit(old.Marshal()); !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("the order was answered with %v", err)
 	}
 }
