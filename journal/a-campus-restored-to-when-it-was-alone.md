@@ -14,6 +14,15 @@ It acknowledges puts, and the others say 404 for all of them until the two sides
 | The restored campus | a network of one campus after a power cut | puts, with no wait for a vouch | every put in such a network, after each power cut, until an operator signs |
 | The others | spread keepers that have lost one campus | 404s, with no operator | every 404 while the founder's campus is away, in any network, for ever, since the founder was once a list by itself |
 
+Exactly: let three labs of one campus stop at some instant, and keep their disks. In run 1 they start again, with a way out of the campus that is down, and nothing else has ever existed.
+In run 2 those disks are a backup. The network has since grown to three campuses, and the labs start from the backup behind a cut. They read the same bytes, hear the same messages, and in neither run has anybody a write-off to give,
+so they take a put in both or in neither. In run 3 the network has grown likewise, and the first campus burns down at the instant of the cut. The other two campuses cannot tell run 2 from run 3, so they say 404 in both or in neither.
+Run 1 must take the put (a put waits only for missing keepers, and goes on in a gap). Run 3 must say 404 (spread keepers that lose a campus have no gap). So run 2 denies an acknowledged blob, and one of these three promises must give way.
+
+**An attempt.** One more condition in `Tally.Recorded` has a list on one campus refuse puts while it has a restart's gap. The restored campus then takes none (simulated), and a false vouch would make it the second of the two situations.
+But so does every network of one campus after every power cut, until somebody fetches the authority's key and signs: `TestAVouchCoversTheRestartsBeforeItAndNoneAfter` fails in its three such layouts, with 0 of 10 puts.
+That is a certain outage in plain use. The false 404 needs a backup from before the second campus joined, its restore on all that campus's keepers, and a cut, all at once, and it ends with the cut. So the attempt was not kept.
+
 The age of the disks is no evidence, for a power cut may be long and a clock wrong. Inode numbers show some restores of files, but no image, and they also change when a folder is moved.
 
 It is a third way to [two live sides](two-situations.md). It takes a backup in which all the keepers of a list are on one campus. One that was made while the others were only switched off does not do it,

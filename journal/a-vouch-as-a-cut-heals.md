@@ -10,6 +10,6 @@ It cannot cover more: to a machine beyond the cut, it looks just like a vouch fr
 **Fix.** A page of the roll lists who was asked or sought in vain. The command names those, and says to vouch again once they are in reach. The storms' judge demands that a gap ends after a vouch that reached every running machine. The storms' operator gives one in each calm, unless a disk was restored, as in that storm.
 An independent check found that nothing then demanded the gap's end. So a storm whose last vouch was given behind a cut now ends with another, after which no such gap may last. It comes last, so that it excuses no false 404.
 
-**Cost.** One more field in `GET /v1/roll` and in the command's JSON. Keepers far from the node's place on the ring, in a large network that is cut, may be missed without being named, since nobody in reach knows of them. That is among the known issues (`TestAVouchBehindACutNamesFarKeepersToo`).
+**Cost.** One more field in `GET /v1/roll` and in the command's JSON. Keepers far from the node's place on the ring, in a large network that is cut, may be missed without being named, since nobody in reach knows of them: that side would be the same if they had never joined. The command says that there may be others. That is among the known issues (`TestAVouchBehindACutNamesFarKeepersToo`).
 
 **Tests.** `TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap` in `internal/sim/storm` replaces the test that was bound to that seed. `TestAVouchNamesTheKeepersThatDidNotAnswer` is the command's.

@@ -18,6 +18,13 @@ Or they were four, the two took puts behind a cut and died, and four newcomers h
 With one name it is the same: three keepers, of which one was a quorum, and which kept every partition however large the network is now. So every old order must leave a gap, or some will leave a false 404.
 The operator may know, but a vouch must not lift this gap, for it says only that no disk was restored.
 
+**What else the old disks have.** None of it is a proof.
+
+- *The date of the present list.* One that is older than the order may have been opened first, and its predecessor retired by the order afterwards. That is the usual way of a write-off that hides keys.
+- *How many machines the orders name.* A hidden key has three holders, but two may be newcomers that died before any list on this side had them, and that nobody knew to write off.
+- *The journal's earlier histories.* They are gone once it has passed 1 MiB, and a keeper that joined later never had them. Neither the histories nor their hand-offs are dated, so they do not say whether a list was retired by its members or by the order,
+  and nearly every network began with a list of three or fewer. Each keeper would need its own proof, since one that marks the gap marks it for all.
+
 **Cost.** One flag and one kind of order, under the same rise of the link and the format. A network that wrote off any machine under the old program has no 404s and no confirmed names after the upgrade, for ever.
 The contract allows no gap where the order hid nothing, so that stays among the known issues: `TestAHarmlessWriteOffFromBeforeTheUpgradeLeavesNoGap` is marked as expected to fail.
 

@@ -68,7 +68,7 @@ func (c vouchCommand) Run(ctx context.Context) error {
 	})
 	slices.Sort(silent)
 	if silent = slices.Compact(silent); len(silent) > 0 {
-		fmt.Fprintf(os.Stderr, "These keepers did not answer, so their restarts may not be covered. Vouch again once they are in reach: %s\n", strings.Join(silent, " "))
+		fmt.Fprintf(os.Stderr, "These keepers did not answer, so their restarts may not be covered, nor those of any others beyond the same cut. Vouch again once they are in reach: %s\n", strings.Join(silent, " "))
 	}
 	if c.JSON {
 		return printJSON(map[string]any{"vouched": len(runs), "silent": silent, "node": status.ID})
