@@ -11,24 +11,30 @@ import (
 // Nothing in reach tells a campus that has closed from one that is lost. So keepers that were spread stay so: a list names
 // the silent ones that it needs for that, and no campus goes on alone. See quorum.Config.Away and Standbys.
 
+// absences is a leader's reckoning of who is away.
+type absences struct {
+	*leader
+	leaving []quorum.Member // those of the away that have said, since the last proposal, that they drain
+}
+
 // withAway names the keepers for want of whom a proposal is not spread.
-func (l *leader) withAway(pieces []piece, next quorum.Config) quorum.Config {
+func (a *absences) withAway(pieces []piece, next quorum.Config) quorum.Config {
 	next.Away, next.Standbys = nil, nil
-	labsHere := slices.DeleteFunc(slices.Clone(next.Members), func(m quorum.Member) bool { return !l.wasLab(m) })
-	if next.Spread() && (len(next.Members) == peer.WindowSize || l.firmCampuses(labsHere) > 1) {
+	labsHere := slices.DeleteFunc(slices.Clone(next.Members), func(m quorum.Member) bool { return !a.wasLab(m) })
+	if next.Spread() && (len(next.Members) == peer.WindowSize || a.firmCampuses(labsHere) > 1) {
 		return next
 	}
-	away := l.silentKeepers(pieces, next)
+	away := a.silentKeepers(pieces, next)
 	labs := slices.DeleteFunc(slices.Clone(away), isLaptop)
 	switch {
 	case next.Spread(): // by a few laptops, which will go home
-		if l.firmCampuses(slices.Concat(labsHere, labs)) > 1 {
+		if a.firmCampuses(slices.Concat(labsHere, labs)) > 1 {
 			next.Away = labs
 		}
 	case !(quorum.Config{Members: slices.Concat(next.Members, away)}).Spread():
-	case next.OnOneCampus() || l.firmCampuses(next.Members) > 1:
+	case next.OnOneCampus() || a.firmCampuses(next.Members) > 1:
 		next.Away = away
-	case l.firmCampuses(slices.Concat(next.Members, labs)) > 1: // or the labs could all be back, and wait for a laptop
+	case a.firmCampuses(slices.Concat(next.Members, labs)) > 1: // or the labs could all be back, and wait for a laptop
 		next.Standbys = labs[:min(len(labs), quorum.MaxSeats-len(next.Members))]
 		next.Away = slices.DeleteFunc(away, func(m quorum.Member) bool { return hasID(next.Standbys, m.ID) })
 	}
@@ -36,17 +42,18 @@ func (l *leader) withAway(pieces []piece, next quorum.Config) quorum.Config {
 }
 
 // silentKeepers lists those of spread keepers that a proposal leaves out, and that may return. Only a lab machine keeps its Disk.
-func (l *leader) silentKeepers(pieces []piece, next quorum.Config) (away []quorum.Member) {
+func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quorum.Member) {
 	for _, p := range pieces {
 		c := p.history().Current()
 		if !c.Spread() && !c.NamesAway() {
 			continue
 		}
 		for _, m := range slices.Concat(c.Standbys, c.Members, c.Away) {
-			if hasID(next.Members, m.ID) || hasID(away, m.ID) || len(away) == peer.WindowSize || l.writeOffs.givenUp(m.ID, c) || l.hasMovedOn(m) || hasID(c.Away, m.ID) && hasID(l.leaving, m.ID) {
+			gone := a.writeOffs.givenUp(m.ID, c) || a.hasMovedOn(m) || hasID(c.Away, m.ID) && hasID(a.leaving, m.ID)
+			if gone || hasID(next.Members, m.ID) || hasID(away, m.ID) || len(away) == peer.WindowSize {
 				continue
 			}
-			if hasID(c.Members, m.ID) && !l.wasLab(m) {
+			if hasID(c.Members, m.ID) && !a.wasLab(m) {
 				m.Disk = 0
 			}
 			away = append(away, quorum.Member{ID: m.ID, Campus: m.Campus, Disk: m.Disk})
@@ -58,20 +65,20 @@ func (l *leader) silentKeepers(pieces []piece, next quorum.Config) (away []quoru
 func isLaptop(away quorum.Member) bool { return away.Disk == 0 }
 
 // wasLab reports whether a member is a lab machine. A leader that has never seen it takes it for its own kind.
-func (l *leader) wasLab(m quorum.Member) bool {
-	if k, inView := l.Directory.InView(m.ID); inView {
+func (a *absences) wasLab(m quorum.Member) bool {
+	if k, inView := a.Directory.InView(m.ID); inView {
 		return k.Stable
 	}
-	return slices.Contains(l.writeOffs.seen, m.ID) || l.Role.Stable && l.Directory.LeftAt(m.ID) == 0
+	return slices.Contains(a.writeOffs.seen, m.ID) || a.Role.Stable && a.Directory.LeftAt(m.ID) == 0
 }
 
 // firmCampuses counts those that two laptops cannot take away by going home. Those that are not on the list count as lab machines.
-func (l *leader) firmCampuses(keepers []quorum.Member) (count int) {
+func (a *absences) firmCampuses(keepers []quorum.Member) (count int) {
 	const firm = 3
 	weights := map[peer.Campus]int{}
 	for _, m := range keepers {
 		before := weights[m.Campus]
-		if weights[m.Campus]++; !slices.ContainsFunc(l.list, func(k peer.Info) bool { return k.ID == m.ID && !k.Stable }) {
+		if weights[m.Campus]++; !slices.ContainsFunc(a.list, func(k peer.Info) bool { return k.ID == m.ID && !k.Stable }) {
 			weights[m.Campus] += firm
 		}
 		if before < firm && weights[m.Campus] >= firm {
@@ -82,10 +89,10 @@ func (l *leader) firmCampuses(keepers []quorum.Member) (count int) {
 }
 
 // noteLeaving takes the word of a keeper that is away, and so is no follower, that it drains.
-func (l *leader) noteLeaving(theirs *report) {
+func (a *absences) noteLeaving(theirs *report) {
 	m := theirs.member
-	if theirs.draining && !hasID(l.leaving, m.ID) && l.anyHistory(l.span, func(h quorum.History) bool { return hasID(h.Current().Away, m.ID) }) {
-		l.leaving, l.reviewAt = append(l.leaving, m), 0
+	if theirs.draining && !hasID(a.leaving, m.ID) && a.anyHistory(a.span, func(h quorum.History) bool { return hasID(h.Current().Away, m.ID) }) {
+		a.leaving, a.reviewAt = append(a.leaving, m), 0
 	}
 }
 
@@ -95,15 +102,15 @@ func expects(h quorum.History, m quorum.Member) bool {
 }
 
 // missesSome reports whether a proposal leaves out members that may only be restarting.
-func (l *leader) missesSome(c, next quorum.Config) bool {
-	return slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return !hasID(next.Members, m.ID) && !l.hasMovedOn(m) })
+func (a *absences) missesSome(c, next quorum.Config) bool {
+	return slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return !hasID(next.Members, m.ID) && !a.hasMovedOn(m) })
 }
 
 // hasMovedOn reports whether a member is left out for another reason than a restart: it has resigned, or is pushed out.
-func (l *leader) hasMovedOn(m quorum.Member) bool {
-	if f := find(l.followers, m.ID); f != nil && f.report != nil && (f.report.member.Is(m) || f.report.draining) {
+func (a *absences) hasMovedOn(m quorum.Member) bool {
+	if f := find(a.followers, m.ID); f != nil && f.report != nil && (f.report.member.Is(m) || f.report.draining) {
 		return true
 	}
-	_, inView := l.Directory.InView(m.ID)
-	return inView && !placement.Includes(l.list, m.ID)
+	_, inView := a.Directory.InView(m.ID)
+	return inView && !placement.Includes(a.list, m.ID)
 }

@@ -144,7 +144,7 @@ func (l *leader) decide(now peer.Time) {
 
 // propose enters a configuration for all of some pieces, so that they become one run.
 func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
-	l.openedAt, l.outgrownAt, l.canvassing, l.leaving = now, 0, true, nil
+	l.openedAt, l.outgrownAt, l.canvassing, l.absences.leaving = now, 0, true, nil
 	if id := soleChange(pieces, next); id == l.restless {
 		l.restlessFor++
 	} else {
@@ -276,7 +276,7 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	}
 	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
 	next.Line = next.Nonce
-	return l.withAway(pieces, next)
+	return l.absences.withAway(pieces, next)
 }
 
 // due lets large configurations wait while the list is still moving, as it is for some seconds after many
@@ -298,7 +298,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		return now-l.outgrownAt >= marginWait
 	}
 	// A full margin must outlast the restart of all, though they stop one after another.
-	if was := pieces[0].history().Newest(); was.Margin() == quorum.MaxMargin && next.Margin() < quorum.MaxMargin && l.missesSome(was, next) {
+	if was := pieces[0].history().Newest(); was.Margin() == quorum.MaxMargin && next.Margin() < quorum.MaxMargin && l.absences.missesSome(was, next) {
 		return slices.ContainsFunc(pieces, piece.refuses) || now-l.outgrownAt >= marginWait || l.onlyThinsOut(now, next)
 	}
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting

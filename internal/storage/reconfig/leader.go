@@ -31,7 +31,7 @@ type leader struct {
 
 	canvassing bool // its proposal is with the backers alone
 
-	leaving []quorum.Member // those of the away that have said, since its last proposal, that they drain
+	absences absences
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
@@ -318,7 +318,7 @@ func (f *follower) hasInherited(theirs *report) bool {
 // heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, has caught up,
 // or has heard its witnesses.
 func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
-	l.noteLeaving(theirs)
+	l.absences.noteLeaving(theirs)
 	f := find(l.followers, from.ID)
 	if f == nil || f.calling {
 		return

@@ -78,6 +78,7 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 			continue
 		}
 		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, openedAt: now}
+		l.absences.leader = l
 		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == own.Last && l.span.First <= own.First }); i >= 0 {
 			l = old[i] // its votes cover what is left of its partitions
 		}
