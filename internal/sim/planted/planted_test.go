@@ -117,7 +117,7 @@ func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
 			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},
 			"sim/storm", "TestEmptiedDisksDenyNothingWithThoseThatMissedThePut", string(whole.NoFalse404)},
 		"one write-off retires a whole configuration": {
-			bug{"storage/quorum/history.go", "c.pending()&^named == 0 {\n\t\t\tgaps = gaps.Merge(c.gapWithout(named))\n\t\t\tc.HandedOff |= named", "named != 0 {\n\t\t\tc.HandedOff = c.all()"},
+			bug{"storage/quorum/history.go", "others == 0 || others&c.members() == 0 && !c.mayHide() {\n\t\t\tgaps = gaps.Merge(c.gapWithout(named))\n\t\t\tc.HandedOff |= named", "named&^others != 0 {\n\t\t\tc.HandedOff = c.all()"},
 			"sim/storm", "TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut", string(whole.NoFalse404)},
 		"delete the last surplus copies together": {
 			bug{"storage/repair/shed.go", " && !r.Inventory.Leaving(key) && ", " && "},
