@@ -181,6 +181,9 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 		Offence: func(id ring.ID, what string) {
 			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
 		},
+		Excess: func(id ring.ID, what string) {
+			n.log.Warn("a member brings very much, perhaps through no fault of its own: see Rogues in docs/security.md", "member", id.String(), "what", what)
+		},
 	})
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.storage.Restore)

@@ -35,6 +35,7 @@ func TestNoQuotaSlowsATrueCatchUpOrBlamesItsSource(t *testing.T) {
 	emptied.journal = nil
 	emptied.start(Boot{})
 	emptied.env.Budget.Offence = func(id ring.ID, what string) { t.Errorf("%v is accused: %s", id, what) }
+	emptied.env.Budget.Excess = emptied.env.Budget.Offence
 	for _, h := range b.hosts {
 		emptied.env.Budget.Charge(b.now, h.self.ID, budget.Hearsay, emptied.env.Budget.Left(b.now, h.self.ID, budget.Hearsay)-1000)
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	Private bool
 	// Offence, if set, is told what a member has done that no honest one does.
 	Offence func(id ring.ID, what string)
+	// Excess, if set, is told what a member has brought too much of. That may be another's doing.
+	Excess func(id ring.ID, what string)
 }
 
 // Node is one machine's part in storage. It is a peer.Layer. Make it with New, give it what the disk
@@ -84,7 +86,7 @@ type Node struct {
 func New(c Config) *Node {
 	e := &c.Env
 	e.Alarms, e.Budget = new(rpc.Alarms), budget.New()
-	e.Budget.Offence = c.Offence
+	e.Budget.Offence, e.Budget.Excess = c.Offence, c.Excess
 	e.Calls = rpc.NewEndpoint(rpc.Config{
 		Self: c.Self, Sender: c.Sender, Alarms: e.Alarms, Peers: c.Peers, Ceiling: c.Ceiling, Offence: e.Budget.Complain, First: c.Rand.Uint32(),
 	})

@@ -136,12 +136,13 @@ func (p *Process) build(now peer.Time) {
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Owns: l.Owns, Join: join, Remembered: m.disk.remembered,
 		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send,
 	})
+	accuse := func(id ring.ID, what string) {
+		w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
+	}
 	p.Storage = storage.New(storage.Config{
 		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf},
 		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter,
-		Offence: func(id ring.ID, what string) {
-			w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
-		},
+		Offence: accuse, Excess: accuse,
 	})
 	p.attach(mux.Overlay, p.Overlay)
 	p.attach(mux.Lookups, p.Overlay.Router())

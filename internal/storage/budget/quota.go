@@ -34,20 +34,22 @@ const (
 	Alarms
 	// Claims is the labels that are listed for a publisher, to see whether they are free.
 	Claims
-	// Complaints is the times that a member is named in the log.
+	// Complaints and Remarks are the times that a member is named in the log.
 	Complaints
+	Remarks
 
 	quotas
 )
 
-// A quota with an offence is beyond any honest need, and whoever uses it up is named in the log.
+// A quota with an excess is beyond any ordinary need, and the log says who has used it up. That accuses nobody:
+// keepers pass on each other's word, and one false source of a body puts all under suspicion.
 var quotaRules = [quotas]struct {
 	peer.Allowance
-	offence string
+	excess string
 }{
 	Writes:        {peer.Allowance{Rate: 100, Burst: 1_000_000}, "it puts too many blobs"},
-	Hearsay:       {peer.Allowance{Rate: 100, Burst: 400_000}, "it brings too many key records"},
-	Cuts:          {peer.Allowance{Rate: 0.2, Burst: 256}, "it cuts the partitions into too many runs"},
+	Hearsay:       {peer.Allowance{Rate: 100, Burst: 400_000}, "it passes on too many key records"},
+	Cuts:          {peer.Allowance{Rate: 0.2, Burst: 256}, "it passes on too many runs of partitions"},
 	Rumours:       {peer.Allowance{Rate: 0.1, Burst: 32}, "it reports configurations that nobody confirms"},
 	Returns:       {peer.Allowance{Rate: 0.05, Burst: 16}, ""},
 	Introductions: {peer.Allowance{Rate: 0.05, Burst: 256}, ""},
@@ -58,6 +60,7 @@ var quotaRules = [quotas]struct {
 	Alarms:        {peer.Allowance{Rate: 1.0 / 60, Burst: 3}, ""},
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
+	Remarks:       {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 }
 
 // maxQuotas fill the recent ones, which then become the older. So only a quota that has long been idle is forgotten.
@@ -72,6 +75,8 @@ type quotaOf struct {
 type Quotas struct {
 	// Offence, if set, is told what a member has done, a few times a minute at most.
 	Offence func(id ring.ID, what string)
+	// Excess, if set, is told likewise what a member has brought too much of. That may be another's doing.
+	Excess func(id ring.ID, what string)
 
 	recent, older map[quotaOf]*peer.Allowance
 }
@@ -99,8 +104,8 @@ func (q *Quotas) Grant(now peer.Time, id ring.ID, quota Quota, amount int) bool 
 		b.Spend(now, amount)
 		return true
 	}
-	if what := quotaRules[quota].offence; what != "" {
-		q.Complain(now, id, what)
+	if what := quotaRules[quota].excess; what != "" {
+		q.Remark(now, id, what)
 	}
 	return false
 }
@@ -127,5 +132,12 @@ func (q *Quotas) Charge(now peer.Time, id ring.ID, quota Quota, amount int) {
 func (q *Quotas) Complain(now peer.Time, id ring.ID, what string) {
 	if q.Offence != nil && q.Grant(now, id, Complaints, 1) {
 		q.Offence(id, what)
+	}
+}
+
+// Remark names a member in the log, for something that an honest one can be made to do.
+func (q *Quotas) Remark(now peer.Time, id ring.ID, what string) {
+	if q.Excess != nil && q.Grant(now, id, Remarks, 1) {
+		q.Excess(id, what)
 	}
 }

@@ -5,6 +5,7 @@
 package keyindex
 
 import (
+	"fmt"
 	"iter"
 	"maps"
 
@@ -103,7 +104,7 @@ func (x *Index) Count(arc ring.Arc) uint32 { return x.records.Count(arc) }
 func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records ...Record) (news Records, ok bool) {
 	if quota == budget.Writes && !x.brought.allows(from, x.size()) {
 		if x.size() < maxRecords && from != x.env.Self.ID {
-			x.env.Budget.Complain(now, from, "it puts too many blobs")
+			x.env.Budget.Remark(now, from, "it puts too many blobs")
 		}
 		return nil, false
 	}
@@ -131,8 +132,10 @@ func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records .
 	if len(news) > 0 {
 		x.log.Append(RecordsEntry(news))
 		x.env.Budget.Charge(now, from, quota, x.size()-before)
-		if quota == budget.Writes {
-			x.brought.add(x.log, from, x.size()-before)
+		if had := x.brought[from]; quota == budget.Writes {
+			if x.brought.add(x.log, from, x.size()-before); x.brought[from]/remarkStep > had/remarkStep && from != x.env.Self.ID {
+				x.env.Budget.Remark(now, from, fmt.Sprintf("its own puts have brought %d key records", x.brought[from]))
+			}
 		}
 	}
 	return news, ok

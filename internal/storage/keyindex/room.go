@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// maxRecords bounds memory to about 600 MB. A full lab machine has a quarter as many.
+	// maxRecords bounds memory to about 500 MB. A full lab machine has a quarter as many.
 	// Other keepers' word fills it only up to maxHearsay, so that they cannot leave puts without room.
 	maxRecords, maxHearsay = 6_000_000, 5_000_000
 	// broughtStep is how finely the log counts what a publisher has brought. Most never get an entry.
 	broughtStep = 1024
+	// remarkStep is how often a publisher is named, well before the keepers that pass its records on can be.
+	remarkStep = 100_000
 )
 
 // size counts a note as many records, for its proof takes room and time.

@@ -119,7 +119,7 @@ func (t *Table[V]) Put(key blob.Key, value V) {
 		p.values[i] = value
 		return
 	}
-	p.keys, p.values = slices.Insert(p.keys, i, key), slices.Insert(p.values, i, value)
+	p.keys, p.values = insert(p.keys, i, key), insert(p.values, i, value)
 	t.size++
 	if half := pageSize / 2; len(p.keys) == pageSize {
 		t.pages = slices.Replace(t.pages, at, at+1, pageOf(p.keys[:half], p.values[:half]), pageOf(p.keys[half:], p.values[half:]))
@@ -128,6 +128,14 @@ func (t *Table[V]) Put(key blob.Key, value V) {
 			t.pages[at+1].sum(depth)
 		}
 	}
+}
+
+// insert grows a page by little. Go would double it, and the pages of a table all fill at about the same time.
+func insert[T any](page []T, i int, entry T) []T {
+	if len(page) == cap(page) {
+		page = append(slices.Grow([]T(nil), len(page)+1+len(page)/8), page...)
+	}
+	return slices.Insert(page, i, entry)
 }
 
 // Remove drops a key, if the table has it.
