@@ -38,6 +38,9 @@ Examples:
 	driftwood authority takedown authority $SHA256SUM`
 }
 
+// How many parts' takedowns leave a node at once, and then at the pace of upkeep, with some to spare.
+const partsInSeconds, partsInAMinute = 200, 600
+
 func (c takedownCommand) Run(ctx context.Context) error {
 	issuer, err := authority.Open(c.Dir)
 	if err != nil {
@@ -61,6 +64,9 @@ func (c takedownCommand) Run(ctx context.Context) error {
 		if err := give(ctx, issuer, node, order); err != nil {
 			return err
 		}
+	}
+	if len(plan.Parts) > partsInSeconds {
+		fmt.Fprintf(os.Stderr, "Keep this node running for %d minutes, until the others have all the orders. If it stops, repeat the command at another.\n", 2+len(plan.Parts)/partsInAMinute)
 	}
 	if plan.IsCut && !c.EraseParts {
 		fmt.Fprintln(os.Stderr, "Its parts stay, since other files may have them too. Whoever knows a part's key can still read that.")

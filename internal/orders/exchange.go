@@ -203,6 +203,9 @@ func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news []m
 		if !g.learn(now, order, tell) {
 			return news, false
 		}
+		if isLarge(order) { // A node that is handed such orders by the operator has no more to wait for.
+			g.slowUntil = now + slowLife
+		}
 		news = append(news, order)
 	}
 	return news, true

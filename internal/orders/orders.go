@@ -138,9 +138,6 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 	if !order.IsTakedown() { // there may be more
 		g.briefAt = now + settleTime
 	}
-	if isLarge(order) {
-		g.slowUntil = now + slowLife
-	}
 	if g.learntAt = now; tell && (g.informed || g.alone) { // What a node learns in catching up is news to nobody else.
 		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, max(now, g.askedAt+eagerPeriod))
 	}

@@ -265,3 +265,35 @@ func returnTogether(t *testing.T, seed uint64, size int) {
 		}
 	}
 }
+
+// It alone has the whole book, so the others can settle no key quickly without its word.
+func TestTheNodeThatTookALargeTakedownIsInformedSoonAfterASleep(t *testing.T) {
+	f := newFleet(9)
+	first := f.nodes[0]
+	for _, order := range largeTakedown(3000) {
+		first.Submit(f.now, order)
+	}
+	f.run(12 * time.Second)
+	first.asleep = true
+	f.run(5 * time.Second)
+	first.asleep = false
+	f.await(t, 10*time.Second, func(n *node) bool { return n != first || n.Informed(f.now) })
+	f.run(10 * time.Second)
+	f.await(t, inquiryPatience-step, func(n *node) bool { return n.InformedOf(f.now, blob.Key{}) })
+}
+
+func TestALargeTakedownOutlastsTheNodeThatTookIt(t *testing.T) {
+	known.Issue(t, "orders are with no other node")
+	f, all := newFleet(9), largeTakedown(3000)
+	for _, order := range all {
+		f.nodes[0].Submit(f.now, order)
+	}
+	f.run(12 * time.Second)
+	f.nodes[0].asleep = true
+	f.run(time.Minute)
+	if all = slices.DeleteFunc(all, func(o member.Order) bool {
+		return slices.ContainsFunc(f.nodes[1:], func(n *node) bool { return n.book.has(o) })
+	}); len(all) > 0 {
+		t.Errorf("%d orders are with no other node", len(all))
+	}
+}
