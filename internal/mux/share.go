@@ -87,12 +87,18 @@ func (m *Mux) deliverWithinShares(now peer.Time, id LayerID, from peer.Identity,
 	if m.layers[id].Receive(now, from, message); crowded {
 		m.Ceiling.Settle(everything)
 	}
-	drawn := int(m.meters[id].Sent-sent) - peer.Amplification*from.Cost
-	m.replies.charge(now, from.ID, replyShare, drawn*max(replyShares, m.replies.standing)/replyShares)
+	m.Drawn(now, from, int(m.meters[id].Sent-sent))
 	m.upkeep.charge(now, from.ID, upkeepShare, int(m.Ceiling.Total()-spent))
 	if taken := room - m.Ceiling.Room(now, upkeep.Ring); taken > 0 && crowded {
 		m.Ceiling.Charge(now, -taken)
 	} else if taken > 0 && short {
 		m.crowd = m.crowd.plus(now, crowdShare, taken)
+	}
+}
+
+// Drawn charges a reader for the replies to one message. It implements rpc.Shares.
+func (m *Mux) Drawn(now peer.Time, by peer.Identity, bytes int) {
+	if bytes -= peer.Amplification * by.Cost; !by.MayStore {
+		m.replies.charge(now, by.ID, replyShare, bytes*max(replyShares, m.replies.standing)/replyShares)
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/link"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/upkeep"
 )
 
@@ -175,5 +177,62 @@ func TestHundredsOfReadersCannotFillTheUplinkWithReplies(t *testing.T) {
 	}
 	if say(20*time.Second, greedy-2); s.heard[greedy-2] == 0 {
 		t.Error("another reader is not heard")
+	}
+}
+
+// A vote waits for a sync, and the answer to a lookup for other nodes.
+func TestAReaderCannotFillTheUplinkWithRepliesThatComeLater(t *testing.T) {
+	addr, config := netip.MustParseAddrPort("10.0.0.1:1"), fake.Config(greedy, "north", 0)
+	config.Credential = fake.Credential(greedy, member.Terms{Campus: "north"})
+	var alarms rpc.Alarms
+	var now peer.Time
+	var reader, m *Mux
+	drawn := 0
+	carry := func(to *Mux, d []byte) {
+		d = bytes.Clone(d)
+		alarms.Set(now+time.Millisecond, func(now peer.Time) { to.Receive(now, addr, d) })
+	}
+	reader = New(link.New(0, config), func(_ netip.AddrPort, d []byte) { carry(m, d) })
+	m = New(link.New(0, fake.Config(1, "north", 0)), func(_ netip.AddrPort, d []byte) { drawn += len(d); carry(reader, d) })
+	endpoint := func(of *Mux, id ring.ID) *rpc.Endpoint {
+		e := rpc.NewEndpoint(rpc.Config{
+			Self: peer.Identity{Contact: peer.Contact{ID: id}}, Sender: of.Sender(Storage), Alarms: &alarms, Peers: new(rpc.Peers), Ceiling: of.Ceiling,
+		})
+		of.Attach(Storage, &calls{Endpoint: e})
+		return e
+	}
+	asker, callee := endpoint(reader, greedy), endpoint(m, 1)
+	rpc.Handle(callee, rpc.Borrow, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
+		alarms.Set(now+time.Millisecond, func(now peer.Time) { respond(now, make(rpc.Raw, 20_000)) })
+	})
+	const began, span = time.Minute, 2 * time.Second
+	for now = began; now < began+span; now += time.Millisecond {
+		alarms.Ring(now)
+		rpc.Call(asker, now, peer.Contact{ID: 1, Addr: addr}, rpc.Borrow, rpc.Raw{}, func(peer.Time, rpc.Raw, rpc.Reply) {})
+	}
+	if share := replyShare.rate * int((span + replyShare.burst).Seconds()); drawn > share*11/10 || drawn < share/2 {
+		t.Errorf("it drew %d bytes, and its share is %d", drawn, share)
+	}
+}
+
+// calls is a layer of nothing but an endpoint.
+type calls struct {
+	*rpc.Endpoint
+	server
+}
+
+func (c *calls) Receive(now peer.Time, from peer.Identity, message []byte) {
+	c.Endpoint.Receive(now, from, message)
+}
+
+func TestAKeeperCannotUseUpTheCeiling(t *testing.T) {
+	known.Issue(t, "no room for reports")
+	m := newMux()
+	m.Attach(Storage, &server{heard: map[ring.ID]int{}, work: func(now peer.Time, _ peer.Identity) { m.Ceiling.Charge(now, 300) }})
+	for now := peer.Time(0); now < time.Minute; now += 10 * time.Millisecond {
+		port{m}.Deliver(now, peer.Identity{Contact: peer.Contact{ID: greedy}, MayStore: true, Cost: 60}, []byte{byte(Storage), 0})
+		if !m.Ceiling.Fits(now, upkeep.Absence, 1000) {
+			t.Fatalf("after %v there is no room for reports", now)
+		}
 	}
 }

@@ -35,3 +35,15 @@ func TestOneReaderCannotStretchItsCampusTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerCannotFreeThePlaceOfACallThatIsAtWork(t *testing.T) {
+	atWork := 0
+	p := newPair(func(peer.Time, peer.Identity, []byte, respond, *Progress) { atWork++ })
+	for number := range uint32(2 * maxLoadPerPeer) {
+		p.caller.send(0, calleeID.Contact, frameRequest, kind, number, nil)
+		p.caller.send(0, calleeID.Contact, frameWaiting, kind, number, []byte{noteReceived})
+	}
+	if p.alarms.Ring(time.Second); atWork == 0 || atWork > maxLoadPerPeer {
+		t.Errorf("%d of its calls are at work", atWork)
+	}
+}

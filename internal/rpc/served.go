@@ -41,6 +41,12 @@ func poolOf(from peer.Identity) pool {
 	return readers
 }
 
+// Shares is a Sender that holds callers to a share of replies. It sees for itself those that are sent at once.
+type Shares interface {
+	// Drawn is told the IP bytes of a reply that had to wait.
+	Drawn(now peer.Time, by peer.Identity, bytes int)
+}
+
 type served struct {
 	calls    map[callID]*incoming
 	load     map[ring.ID]int
@@ -105,7 +111,9 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, f frame) {
 	switch waiting := f.typ == frameWaiting; {
 	case c.kind != f.kind:
 	case waiting && len(f.bytes) > 0 && f.bytes[0] == noteReceived:
-		e.forget(c)
+		if c.answered { // or the work would go on, and no longer count
+			e.forget(c)
+		}
 	case c.handled && f.index > 0: // one part of a repeat is enough to act on
 	case c.answered:
 		e.answer(now, c, frameReply, c.reply)
@@ -154,13 +162,17 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, request []byte) {
 	s := &e.served
 	c.handled, c.request = true, assembly{}
+	later := false
 	e.handlers[c.kind](now, from, request, func(now peer.Time, reply []byte) {
 		if s.calls[c.callID] != c {
 			return
 		}
 		c.answered, c.reply, c.progress = true, reply, nil
 		s.charge(c, len(reply)/partSize)
-		e.answer(now, c, frameReply, reply)
+		cost := e.answer(now, c, frameReply, reply)
+		if shares, ok := e.Sender.(Shares); ok && later {
+			shares.Drawn(now, from, cost)
+		}
 		e.settle(&c.invited, c.invited)
 		// A repair makes thousands of calls a second, and must leave the keeper room for its clients'.
 		// A reply of one part cannot be mixed with another, so a repeat may as well be handled anew.
@@ -168,12 +180,14 @@ func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, reques
 			e.forget(c)
 		}
 	}, &c.progress)
+	later = true
 }
 
-func (e *Endpoint) answer(now peer.Time, c *incoming, typ frameType, body []byte) {
-	cost := e.send(now, c.from, typ, c.kind, c.number, body)
+func (e *Endpoint) answer(now peer.Time, c *incoming, typ frameType, body []byte) (cost int) {
+	cost = e.send(now, c.from, typ, c.kind, c.number, body)
 	e.count(now, c.kind, cost)
 	e.settle(&c.invited, cost)
+	return cost
 }
 
 func (e *Endpoint) forgetLater(now peer.Time, c *incoming) {

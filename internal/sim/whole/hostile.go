@@ -57,6 +57,7 @@ const (
 
 // tamperer stands between a hostile member's layer and its link. The conduct may change while it runs.
 type tamperer struct {
+	shares rpc.Shares
 	peer.Layer
 	sender peer.Sender
 	id     mux.LayerID
@@ -64,11 +65,16 @@ type tamperer struct {
 }
 
 func (p *Process) sender(id mux.LayerID) peer.Sender {
-	return tamperer{sender: labelling{p.mux.Sender(id), id, p.m.w}, id: id, m: p.m}
+	return tamperer{sender: labelling{p.mux.Sender(id), id, p.m.w}, shares: p.mux, id: id, m: p.m}
 }
 
 func (p *Process) attach(id mux.LayerID, layer peer.Layer) {
 	p.mux.Attach(id, &tamperer{Layer: layer, id: id, m: p.m})
+}
+
+// Drawn implements rpc.Shares.
+func (t tamperer) Drawn(now peer.Time, by peer.Identity, bytes int) {
+	t.shares.Drawn(now, by, bytes)
 }
 
 func (t tamperer) is(message []byte, kind rpc.Kind) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 )
 
 // slander has a reader pull without pause, and report a queue of three seconds and heavy loss, until stop.
@@ -225,5 +226,19 @@ func TestHundredsOfReadersCannotHaveAHolderHashWithoutEnd(t *testing.T) {
 	}
 	if !reader.get(twoMB, source).wait().whole() {
 		t.Error("another reader is not served")
+	}
+}
+
+func TestAReaderCannotHaveManyBodiesOpenedInVainAtOnce(t *testing.T) {
+	known.Issue(t, "opened in a second")
+	n := newNetwork(1)
+	rogue, source := n.add(laptop, 0), n.add(lab, ms)
+	for range maxUploadsEach {
+		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, blob.MaxSize, rogue.contact()))
+		rogue.Send(source.addr, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
+	}
+	n.runFor(time.Second)
+	if opened := source.server.BytesSent() / ChunkSize * blob.MaxSize; opened > wasteBurst+wasteRate+blob.MaxSize {
+		t.Errorf("%d MiB were opened in a second", opened>>20)
 	}
 }
