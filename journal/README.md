@@ -235,3 +235,5 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Another login took a node past 500 MB, with headers or lists of orders](headers-and-orders-filled-memory.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [`git lfs push` timed out on a slow uplink](lfs-push-on-a-slow-uplink.md)
+- [Verdicts of the check of the promises, seed 203](check-seed-203.md)
+- [What the fixes cost a first read](what-the-fixes-cost-a-read.md)

@@ -15,3 +15,4 @@ And when all labs were restored from last night's backup and written off, today'
 
 **Two bugs that were left,** which the same check found. A refused revocation still ended the member's renewals, so a new order that is surely refused is now removed.
 And the revocations of older programs were no longer given again. Now every revocation that is kept is. An older program's takedown is still only listed, since it may have been refused, and would erase a blob. The same test shows both.
+The expected failure `TestAFreshStartUndoesNoTakedownOfAnOlderProgram` shows what is left.

@@ -19,6 +19,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/member"
@@ -135,5 +136,23 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 		if given := order(0, writeOff...); given <= usual || slices.Contains(kinds, member.Takedown) {
 			t.Errorf("lacking %t: with orders that may have been refused, it gave %v", lacking, kinds)
 		}
+	}
+}
+
+func TestAFreshStartUndoesNoTakedownOfAnOlderProgram(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "it was put again")
+	m, banned := members{localtest.Start(t, 3), t}, []byte("banned")
+	issuer, err := authority.Open(m.AuthorityDir())
+	if err == nil { // as the authority's folder is once every node has lost the order
+		_, err = issuer.Order(member.TakedownOf(blob.KeyOf(banned)), time.Now())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	desk := m.Nodes()[0]
+	m.expect(0, "", "authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", desk.API, ring.ID(1).String())
+	if _, err := client.Retry(t.Context(), localtest.Patience, func() (client.Receipt, error) { return desk.Client.Put(t.Context(), banned) }); err == nil {
+		t.Error("it was put again")
 	}
 }
