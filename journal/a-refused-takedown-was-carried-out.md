@@ -16,3 +16,6 @@ And when all labs were restored from last night's backup and written off, today'
 **Two bugs that were left,** which the same check found. A refused revocation still ended the member's renewals, so a new order that is surely refused is now removed.
 And the revocations of older programs were no longer given again. Now every revocation that is kept is. An older program's takedown is still only listed, since it may have been refused, and would erase a blob. The same test shows both.
 The expected failure `TestAFreshStartUndoesNoTakedownOfAnOlderProgram` shows what is left.
+
+A second check found that any write-off then carried out an older program's refused revocation. A revocation with no note is now given only if keepers lack their history, as before all this, and is otherwise listed.
+So an older program's revocation that a restore has undone is listed too, and not given.

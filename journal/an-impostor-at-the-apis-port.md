@@ -9,3 +9,5 @@
 **Still open.** Root, and anybody with a token, may rightly use another user's node, so they do not know whose it should be. curl, git and browsers do not ask. A port below 1024 covers every client.
 
 **Tests.** `TestAnotherLoginAtTheAPIsPortAcknowledgesNoUsersPut`, and the expected failure `TestAnotherLoginAtTheAPIsPortAcknowledgesNoPutOfRoots`.
+
+A second check got past the first form of this with a listener that was bound to `lo`, which the kernel did not find, and with other spellings of the address. The check is now made of the address that was dialled, and trusts no listener that it cannot find.

@@ -8,3 +8,5 @@ Found by an independent check of what other logins can do.
 | 600 MB, with 1,500 calls of `GET /v1/orders` | The list was made, and only then waited for room | It waits first | `TestOrdersAreListedOnlyOnceThereIsRoom` |
 
 **Cost.** A header is read 512 bytes at a time. That was not measured.
+
+A second check got to 460 MB with one `Trailer` line of 3,000 names. Those now count as lines (`TestARequestThatAnnouncesTrailersIsRefused`).

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,37 +15,35 @@ import (
 )
 
 // ownNodeOnly sends no change to another login's port. A node there would refuse it, and an impostor could acknowledge it.
-type ownNodeOnly struct{ http.RoundTripper }
+type ownNodeOnly struct{ reads, changes http.RoundTripper }
 
 // guardAgainstImpostors leaves root and the holder of a token alone, since they may use anybody's node.
 func guardAgainstImpostors(c *client.Client) {
-	if runtime.GOOS == "linux" && os.Geteuid() != 0 && c.Token == "" {
-		c.HTTP.Transport = ownNodeOnly{c.HTTP.Transport}
+	if reads, ok := c.HTTP.Transport.(*http.Transport); ok && runtime.GOOS == "linux" && os.Geteuid() != 0 && c.Token == "" {
+		changes := reads.Clone()
+		changes.DialContext = dialOwnNode
+		c.HTTP.Transport = ownNodeOnly{reads, changes}
 	}
 }
 
 func (t ownNodeOnly) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead && isAnotherLogins(r.URL.Hostname(), cmp.Or(r.URL.Port(), "80")) {
-		if r.Body != nil {
-			r.Body.Close()
-		}
-		return nil, fmt.Errorf("%w: that port is another user's, so you may only read through it: run a node of your own, or give the file %s of its data folder with --token",
-			client.ErrForbidden, api.TokenFile)
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return t.reads.RoundTrip(r)
 	}
-	return t.RoundTripper.RoundTrip(r)
+	return t.changes.RoundTrip(r)
 }
 
-func isAnotherLogins(host, port string) bool {
-	hosts := []string{host}
-	if host == "localhost" {
-		hosts = []string{"127.0.0.1", "::1"}
+// dialOwnNode asks after the listener, since a connection has no owner until it is accepted. One that cannot be found is not trusted.
+func dialOwnNode(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
 	}
-	for _, host := range hosts {
-		if at, err := netip.ParseAddrPort(net.JoinHostPort(host, port)); err == nil && at.Addr().IsLoopback() {
-			if own, err := caller.IsOwnUser(at, netip.AddrPortFrom(at.Addr(), 0)); err == nil && !own { // a listener has no peer's port
-				return true
-			}
-		}
+	at := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	if own, _ := caller.IsOwnUser(at, netip.AddrPortFrom(at.Addr(), 0)); own || !at.Addr().IsLoopback() {
+		return conn, nil
 	}
-	return false
+	conn.Close()
+	return nil, fmt.Errorf("%w: that port is not your user's, so you may only read through it: run a node of your own, or give the file %s of its data folder with --token",
+		client.ErrForbidden, api.TokenFile)
 }

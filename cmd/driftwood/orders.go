@@ -84,7 +84,7 @@ func give(ctx context.Context, issuer *authority.Authority, node *client.Client,
 }
 
 // restoreOrders gives those of the authority's orders again that the network has lost with its disks, or with their restore.
-// The founding is among them only if some keepers lack their history.
+// Only if some keepers lack their history is the founding among them, or a revocation that may never have arrived.
 func restoreOrders(ctx context.Context, issuer *authority.Authority, node *client.Client, founding bool) error {
 	standing, err := issuer.Standing()
 	standing = slices.DeleteFunc(standing, func(o member.Order) bool { return o.Kind == member.Found && !founding })
@@ -110,7 +110,7 @@ func restoreOrders(ctx context.Context, issuer *authority.Authority, node *clien
 			if err := issuer.NoteGiven(order); err != nil {
 				return err
 			}
-		case !order.IsTakedown() || issuer.WasGiven(order): // a revocation that is signed ends the renewals anyway
+		case issuer.WasGiven(order), founding && !order.IsTakedown():
 			lost = append(lost, order)
 		case !founding: // or else it has been said
 			fmt.Fprintf(os.Stderr, "This node lacks the order %q, which was signed but may have been refused. If you still mean it, give it again.\n", order)

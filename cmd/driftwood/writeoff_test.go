@@ -133,7 +133,7 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 		// As an older program leaves them.
 		_, _ = issuer.Order(member.Revocation(ring.ID(4+i)), time.Now())
 		_, _ = issuer.Order(member.TakedownOf(blob.Key{byte(i)}), time.Now())
-		if given := order(0, writeOff...); given <= usual || slices.Contains(kinds, member.Takedown) {
+		if given := order(0, writeOff...); (given > usual) != lacking || slices.Contains(kinds, member.Takedown) {
 			t.Errorf("lacking %t: with orders that may have been refused, it gave %v", lacking, kinds)
 		}
 	}

@@ -96,6 +96,17 @@ func TestAHeaderOfManyLinesIsRefusedBeforeItEnds(t *testing.T) {
 	})
 }
 
+func TestARequestThatAnnouncesTrailersIsRefused(t *testing.T) {
+	request, answer := httptest.NewRequest("GET", "http://localhost/v1/status", nil), httptest.NewRecorder()
+	request.RemoteAddr, request.Trailer = loopback.String(), http.Header{}
+	for i := range 3000 {
+		request.Trailer[fmt.Sprint(i)] = nil
+	}
+	if api.New(newFakeNode(), token).ServeHTTP(answer, request); answer.Code != http.StatusBadRequest || len(request.Trailer) > 0 {
+		t.Errorf("got %d, and %d names are kept", answer.Code, len(request.Trailer))
+	}
+}
+
 // longBook is a node whose list of orders takes all the room that there is for such lists.
 type longBook struct {
 	api.Operated

@@ -119,7 +119,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	if len(r.Header) > maxHeaderLines {
+	if len(r.Header)+len(r.Trailer) > maxHeaderLines {
+		r.Header, r.Trailer = nil, nil // or net/http would keep them while it waits for the body
+		w.Header().Set("Connection", "close")
 		WriteError(w, errManyLines)
 		return
 	}
