@@ -27,4 +27,21 @@ The same check found four more.
   The busiest lab of six then spent 5,070 B/s by the kernel's count, in one run, which is still over the limit.
 - At 1 Mbit/s no put of 1 MB was taken, since messages waited behind seconds of bodies. They now go first, and a body's datagram is dropped after 100 ms (`TestMessagesOvertakeBodiesAndStaleBodiesAreDropped`).
   Such a put then took 45 to 49 s, against 42 by UDP.
-- **Still open.** Silence is judged for the whole socket, so two nodes that hear each other on one LAN never try TCP (`TestANeighboursUDPKeepsNobodyFromTCP`). To judge it for each peer would have every node dial each dead one. That was not tried.
+- The tests of those three were each seen to fail with their fix taken out.
+- One byte of UDP from any stranger, every two seconds, kept a laptop from TCP. Only what comes from an address that it has sent to counts now (`TestANeighboursUDPKeepsNobodyFromTCP`).
+  One that can forge a peer's address still can.
+- An independent check of hostile strangers sent frames of one byte. 10 MB/s took two cores, and that lab refused every put. Small frames are now read by turns, 20,000 a second in all
+  (`TestTinyFramesAreReadNoFasterThanTheyCanBeJudged`). Under such a flood through all 256 tunnels, a guest gets 78 messages a second to that node (calculated).
+
+**Pings that nobody counted.** What the meter still missed of those 70 guests was mostly pings: each tunnel in use had one every five seconds, at about 200 bytes with TCP's own, only to set off a call for an echo.
+That call now goes by itself, and a tunnel is pinged only when it brings no answer (`TestATunnelThatIsAnsweredIsNotPinged`). A dead path is noticed in eight seconds, where it took five to ten. The meter and the kernel now agree to within 2 to 15%.
+By the kernel the busiest lab spent 5,252 and 5,278 B/s in the second minute after the guests came, and 4,706 and 4,592 in the third (measured, two runs). The first is the excess of any boot (B2): the labs are still at their ceilings.
+The second run kept idle tunnels for 150 s in place of 60. That gained nothing, and was not kept.
+
+## Still open
+
+**Peers on one LAN.** Silence is judged for the whole socket, so two nodes that are each other's peers behind a border that passes only TCP never try it (`TestAPeerOnTheSameLANKeepsNobodyFromTCP`).
+To judge it for each peer was thought through and not built. Both sides of such a border see the same thing, a peer that answers by TCP alone, and the side that takes to it stops being a ring.
+So one machine with a wrong firewall could turn a sound network into guests. A node cannot tell which side is the larger, and `--always-on` may be missing.
+
+**A lab that loses UDP while it runs** stays cut off until it is restarted, for the reason above: labs that all lose it together would all turn guest (`TestALabThatHasBeenOnTheRingTriesNoTunnel` pins that).

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftwood/internal/peer"
@@ -29,16 +30,19 @@ type tunnel struct {
 	ctx    context.Context
 	close  context.CancelFunc
 	queued chan struct{}
+	// answered is whether anything has come through since the caller last looked.
+	answered atomic.Bool
 
 	mu       sync.Mutex
 	messages []byte
 	bodies   []waiting
 
 	// These are under the lock of its tunnels.
-	nonce            nonce
-	pongs            int
-	usedAt, pingedAt time.Time
-	isPinging        bool // its last ping has not been returned
+	nonce             nonce
+	pongs             int
+	usedAt, pingedAt  time.Time
+	askedAt, echoedAt time.Time // the first send since it was answered, and the last call for an echo
+	isPinging         bool      // its last ping has not been returned
 }
 
 type waiting struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"hash/maphash"
 	"maps"
 	"net"
 	"net/netip"
@@ -19,7 +20,8 @@ import (
 // A node that hears no UDP reaches others through tunnels to their TCP port of the same number. To them it is a guest behind a NAT.
 //
 // It takes that way only on positive evidence. After each ping that a tunnel returns, it asks for an echo by UDP, and gives UDP up only if
-// many bring none. So peers that are dead, paused or cut off change nothing. Any datagram by UDP ends the tunnels.
+// many bring none. So peers that are dead, paused or cut off change nothing. Any datagram by UDP ends the tunnels,
+// if it comes from where this node has sent one.
 const (
 	// These start the two datagrams of an echo, whose rest is the tunnel's nonce. The request is also a tunnel's first datagram.
 	echoRequest, echoReply = 0x7e, 0x7d
@@ -28,12 +30,17 @@ const (
 	suspectAfter = 3 * time.Second
 	// A trial is so many pings, so far apart, within trialTime. No address has a second within retryAfter.
 	trialPings, pingGap, trialTime, retryAfter = 8, 100 * time.Millisecond, 8 * time.Second, 20 * time.Second
-	// A tunnel in use looks every pingEvery whether UDP has come back, and is dialled anew if that ping takes over pingTime.
-	pingEvery, pingTime = 5 * time.Second, 5 * time.Second
+	// A tunnel in use looks every echoEvery whether UDP has come back. It is pinged only if nothing has come through it for suspectAfter
+	// since something was sent, for no ceiling counts pings, and is dialled anew if that takes over pingTime.
+	echoEvery, pingTime = 5 * time.Second, 5 * time.Second
 	dialTime            = 3 * time.Second
 
 	// Beyond maxTrials no more begin. Beyond the other two, the idlest tunnel of the host with the most makes way.
 	maxTrials, maxDialled, maxAccepted = 6, 128, 256
+
+	// A frame of three bytes costs as much to judge as a datagram, and anybody can send them. So all callers together are read
+	// one small frame in each smallGap, after a burst. Each waits for one turn at a time, so a flood leaves every tunnel its share.
+	smallFrame, smallGap, smallBurst = 512, 50 * time.Microsecond, 100 * time.Millisecond
 )
 
 type nonce [8]byte
@@ -42,6 +49,21 @@ func newStandIn() netip.AddrPort {
 	addr := peer.StandIns.Addr().As16()
 	rand.Read(addr[8:])
 	return netip.AddrPortFrom(netip.AddrFrom16(addr), 1)
+}
+
+// called is the addresses that were lately sent to, by their hashes. One may push out another.
+type called [1024]atomic.Uint64
+
+var calledSeed = maphash.MakeSeed()
+
+func (c *called) add(addr netip.AddrPort) {
+	hash := maphash.Comparable(calledSeed, addr)
+	c[hash%uint64(len(c))].Store(hash)
+}
+
+func (c *called) has(addr netip.AddrPort) bool {
+	hash := maphash.Comparable(calledSeed, addr)
+	return c[hash%uint64(len(c))].Load() == hash
 }
 
 type tunnels struct {
@@ -55,10 +77,12 @@ type tunnels struct {
 	began      time.Time
 	silentFrom atomic.Int64 // the first send since UDP was last heard, after began, or zero
 	open       atomic.Int64 // len(dialled) + len(accepted), for a look without the lock
+	called     called
 
 	mu                sync.Mutex
 	dialled, accepted map[netip.AddrPort]*tunnel
 	tried             map[netip.AddrPort]time.Time
+	smallAt           time.Time // the last turn that a small frame was given
 	hasNoUDP          bool
 	keepsToUDP        bool
 }
@@ -104,6 +128,7 @@ func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 		return ts.accepted[to], false
 	}
 	now := time.Now()
+	ts.called.add(unmap(to))
 	ts.silentFrom.CompareAndSwap(0, int64(now.Sub(ts.began)))
 	if ts.open.Load() == 0 && !ts.isSilent(now) {
 		return nil, true
@@ -121,9 +146,15 @@ func (ts *tunnels) route(to netip.AddrPort) (_ *tunnel, byUDP bool) {
 	if t == nil || !ts.hasNoUDP {
 		return nil, true
 	}
-	if t.usedAt = now; now.Sub(t.pingedAt) > pingEvery {
+	if t.usedAt = now; t.answered.Swap(false) || t.askedAt.IsZero() {
+		t.askedAt = now
+	} else if now.Sub(t.askedAt) > suspectAfter && !t.isPinging {
 		t.pingedAt, t.isPinging = now, true
 		t.send(nil)
+	}
+	if now.Sub(t.echoedAt) > echoEvery {
+		t.echoedAt = now
+		ts.socket.system.send(to, append([]byte{echoRequest}, t.nonce[:]...))
 	}
 	return t, t.pongs == 0 // this network may pass UDP again, and no TCP
 }
@@ -151,18 +182,28 @@ func (ts *tunnels) mayTry(now time.Time, to netip.AddrPort) bool {
 
 // heard takes note of a datagram that came by UDP, and reports whether it was part of an echo.
 func (ts *tunnels) heard(from netip.AddrPort, datagram []byte) (isEcho bool) {
-	wasSilent := ts.isSilent(time.Now())
-	ts.silentFrom.Store(0)
 	isEcho = len(datagram) == 1+len(nonce{}) && (datagram[0] == echoRequest || datagram[0] == echoReply)
-	if !wasSilent && (!isEcho || ts.open.Load() == 0) {
+	isAnswer := ts.called.has(from)
+	isBack := isAnswer && (isEcho || ts.isSilent(time.Now()))
+	if isAnswer {
+		ts.silentFrom.Store(0)
+	}
+	if !isBack && (!isEcho || ts.open.Load() == 0) {
 		return isEcho
 	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	ts.hasNoUDP = false
-	clear(ts.tried)
+	// A machine with several addresses may send the echo from another.
 	for _, t := range ts.dialled {
-		t.close()
+		isBack = isBack || isEcho && datagram[0] == echoReply && t.nonce == nonce(datagram[1:])
+	}
+	if isBack {
+		ts.hasNoUDP = false
+		ts.silentFrom.Store(0)
+		clear(ts.tried)
+		for _, t := range ts.dialled {
+			t.close()
+		}
 	}
 	if isEcho && datagram[0] == echoRequest {
 		for _, t := range ts.accepted {
@@ -185,7 +226,7 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 	request := append([]byte{echoRequest}, t.nonce[:]...)
 	t.send(request)
 	t.send(nil)
-	t.pingedAt = time.Now()
+	t.echoedAt = time.Now()
 	trial := time.AfterFunc(trialTime, func() {
 		ts.mu.Lock()
 		defer ts.mu.Unlock()
@@ -208,7 +249,7 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 			return
 		}
 		t.run(conn, func(datagram []byte) {
-			if len(datagram) > 0 {
+			if t.answered.Store(true); len(datagram) > 0 {
 				ts.deliver(to, datagram)
 				return
 			}
@@ -254,12 +295,22 @@ func (ts *tunnels) answer(t *tunnel, datagram []byte) {
 	if t.usedAt = time.Now(); isRequest {
 		t.nonce, t.pongs = nonce(datagram[1:]), 1
 	}
+	wait := ts.turnOf(t.usedAt, len(datagram))
 	ts.mu.Unlock()
-	if len(datagram) == 0 {
+	if time.Sleep(wait); len(datagram) == 0 {
 		t.send(nil)
 	} else if !isRequest {
 		ts.deliver(t.peer, datagram)
 	}
+}
+
+// turnOf runs under the lock, and says how long a caller's frame must wait.
+func (ts *tunnels) turnOf(now time.Time, size int) time.Duration {
+	if size >= smallFrame {
+		return 0
+	}
+	ts.smallAt = now.Add(max(ts.smallAt.Sub(now), -smallBurst) + smallGap)
+	return ts.smallAt.Sub(now)
 }
 
 // add runs under the lock. The tunnel is in the table until run returns.

@@ -218,12 +218,44 @@ func TestALabThatHasBeenOnTheRingTriesNoTunnel(t *testing.T) {
 
 func TestANeighboursUDPKeepsNobodyFromTCP(t *testing.T) {
 	t.Parallel()
+	guest, _ := withTunnels(t)
+	neighbour, _ := withTunnels(t)
+	if !tunnelsWithin(t, 2*time.Minute, guest, func() { neighbour.Send(guest.Addr(), []byte("hello")) }) {
+		t.Error("it tries no tunnel")
+	}
+}
+
+// Here the neighbour is a peer, which is called and answers.
+func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
+	t.Parallel()
 	known.Issue(t, "it tries no tunnel")
 	guest, _ := withTunnels(t)
 	neighbour, _ := withTunnels(t)
-	if !tunnelsWithin(t, 3*suspectAfter, guest, func() { neighbour.Send(guest.Addr(), []byte("hello")) }) {
+	if !tunnelsWithin(t, 3*suspectAfter, guest, func() {
+		guest.Send(neighbour.Addr(), []byte("hello"))
+		neighbour.Send(guest.Addr(), []byte("welcome"))
+	}) {
 		t.Error("it tries no tunnel")
 	}
+}
+
+func TestATunnelThatIsAnsweredIsNotPinged(t *testing.T) {
+	s, to := new(Socket), netip.MustParseAddrPort("127.92.0.5:1")
+	udp, _ := serve(t, "127.0.0.1:0")
+	s.system = udp.system
+	synctest.Test(t, func(t *testing.T) {
+		way := newTunnel(t.Context(), to, to.Addr())
+		way.pongs = trialPings + 1
+		s.tunnels = &tunnels{socket: s, began: time.Now(), hasNoUDP: true, dialled: map[netip.AddrPort]*tunnel{to: way}}
+		s.tunnels.open.Add(1)
+		for range 10 {
+			if s.Send(to, []byte("m")); string(way.take()) != "\x00\x01m" {
+				t.Fatal("it is pinged")
+			}
+			way.answered.Store(true)
+			time.Sleep(10 * time.Second)
+		}
+	})
 }
 
 func TestMessagesOvertakeBodiesAndStaleBodiesAreDropped(t *testing.T) {
@@ -235,6 +267,22 @@ func TestMessagesOvertakeBodiesAndStaleBodiesAreDropped(t *testing.T) {
 		tunnel.send([]byte("m"))
 		if got := string(tunnel.take()); got != "\x00\x01m\x00\x02\x80b" {
 			t.Errorf("it writes %q", got)
+		}
+	})
+}
+
+func TestTinyFramesAreReadNoFasterThanTheyCanBeJudged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts := &tunnels{deliver: func(netip.AddrPort, []byte) {}}
+		takes := func(size int) time.Duration {
+			began, way, frame := time.Now(), newTunnel(t.Context(), netip.AddrPort{}, netip.Addr{}), make([]byte, size)
+			for range 60_000 {
+				ts.answer(way, frame)
+			}
+			return time.Since(began)
+		}
+		if bodies, tiny := takes(1000), takes(1); bodies > 0 || tiny < 2*time.Second {
+			t.Errorf("bodies take %v, and tiny frames %v", bodies, tiny)
 		}
 	})
 }
