@@ -91,6 +91,8 @@ const (
 	maxLine, maxLineEach = 4096, 512
 	// headStart is how long a repair waits for another holder's of the same blob, which nearly always makes it needless.
 	headStart = budget.Refresh / 2
+	// putsHeadStart is the same for a put's, which any publisher can make crawl.
+	putsHeadStart = budget.Call
 )
 
 var errNoSource = errors.New("no holder could send it")
@@ -231,7 +233,7 @@ func (n *Intake) take(now peer.Time, from peer.Identity, r Request, l *load, don
 	return a
 }
 
-// begin stores a copy. A repair lets an earlier one of the same blob try first, so that a slow link carries it once.
+// begin stores a copy. A repair lets an earlier arrival of the same blob try first, so that a slow link carries it once.
 func (n *Intake) begin(now peer.Time, from peer.Identity, r Request, a *arrival, earlier []*arrival) {
 	begun := false
 	store := func(now peer.Time) {
@@ -240,9 +242,13 @@ func (n *Intake) begin(now peer.Time, from peer.Identity, r Request, a *arrival,
 			n.store(now, from, r, a)
 		}
 	}
-	if i := slices.IndexFunc(earlier, func(o *arrival) bool { return o.repair }); a.repair && i >= 0 {
+	i, wait := slices.IndexFunc(earlier, func(o *arrival) bool { return o.repair }), headStart
+	if i < 0 {
+		i, wait = len(earlier)-1, putsHeadStart
+	}
+	if a.repair && i >= 0 {
 		earlier[i].waiters = append(earlier[i].waiters, func(now peer.Time, _ Receipt) { n.Alarms.Set(now, store) })
-		n.Alarms.SetUnless(now+headStart, func() bool { return begun }, store)
+		n.Alarms.SetUnless(now+wait, func() bool { return begun }, store)
 	} else {
 		store(now)
 	}
