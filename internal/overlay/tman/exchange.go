@@ -25,7 +25,7 @@ const (
 	fullTries = 2
 	// silentTries in a row are missed by one live peer in 100,000, at 1% loss.
 	silentTries = 3
-	// Under heavy loss a peer is asked for so long, or the views would lose the living, and spend yet more on meeting them again.
+	// Under heavy loss a peer is asked for up to so long, or the views would lose the living, and spend yet more on meeting them again.
 	lossyPatience = 20 * time.Second
 	// populationSteps to each doubling put a population of up to 2^31 in a byte, to within 5%.
 	populationSteps = 8
@@ -79,7 +79,7 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	// The waits grow, so that eight tries take nearly four seconds.
 	e.retryAt = now + v.port.Patience(e.Campus)*time.Duration(1+e.tries/3)
 	lossy := v.port.Loss.Heavy(now)
-	if lossy && v.leads(e) {
+	if (lossy || e.tries >= v.Tries) && v.leads(e) {
 		e.retryAt = now + v.port.Patience(e.Campus)
 	} else if lossy {
 		e.retryAt = now + v.port.Round*time.Duration(1+e.tries/3)
@@ -94,11 +94,31 @@ func (v *View) ask(now peer.Time, e *Entry) {
 	}
 }
 
-// leads reports whether a peer is next to the node on the ring, or would be. Under heavy loss only such a one is asked in haste.
+// leads reports whether a peer is next to the node on the ring, or would be without those that have had their usual tries.
+// Under heavy loss only such a one is asked in haste.
 func (v *View) leads(e *Entry) bool {
-	self := v.port.Self.ID
-	return v.Kind == gossip.Ring && (len(v.members) == 0 || self.DistanceTo(e.ID) <= self.DistanceTo(v.members[0].ID) ||
-		self.DistanceTo(e.ID) >= self.DistanceTo(v.members[len(v.members)-1].ID))
+	if v.Kind != gossip.Ring {
+		return false
+	}
+	i, found := v.members.Search(v.port.Self.ID, e.ID)
+	before, after := v.members[:i], v.members[i:]
+	if found {
+		after = after[1:]
+	}
+	hopeful := func(m Entry) bool { return m.tries < v.Tries }
+	return !slices.ContainsFunc(before, hopeful) || !slices.ContainsFunc(after, hopeful)
+}
+
+// excused reports whether loss is a reason to go on asking a peer. One that leads is asked often, and so can be judged sooner.
+func (v *View) excused(now peer.Time, e *Entry, isMember bool) bool {
+	heavy := v.port.Loss.Heavy(now)
+	switch {
+	case now-e.askedAt >= lossyPatience || !heavy && (!isMember || e.tries < v.Tries):
+		return false
+	case v.leads(e):
+		return v.port.Loss.Explains(now, int(e.tries))
+	}
+	return heavy && isMember
 }
 
 // Introduce sends a request, to a peer of which only the address need be known.
@@ -116,7 +136,7 @@ func (v *View) retry(now peer.Time) {
 			case e.tries == 0:
 			case now < e.retryAt:
 				v.port.WakeAt(e.retryAt)
-			case v.port.Loss.Heavy(now) && now-e.askedAt < lossyPatience && (isMember || v.leads(e)):
+			case v.excused(now, e, isMember):
 				v.ask(now, e)
 			case !isMember && e.tries >= v.HearsayTries, isMember && e.tries >= v.Tries && v.port.Blames(now, e.askedAt):
 				gone = append(gone, e.Info)

@@ -129,8 +129,11 @@ func (v *View) wants(info *peer.Info) bool {
 func (v *View) Heard(now peer.Time, m *gossip.Message) {
 	heard := Entry{Descriptor: gossip.Descriptor{Info: m.From, Heard: now}, spent: m.Spent, lent: m.Crowded, answered: m.Kind == v.Kind+1}
 	for _, t := range [...]Table{v.members, v.hearsay} {
-		if e := t.Find(v.port.Self.ID, heard.ID); heard.answered && e != nil && e.tries > 0 && heard.Campus != v.port.Self.Campus {
-			v.port.Loss.Note(now, int(e.tries))
+		if e := t.Find(v.port.Self.ID, heard.ID); e != nil && e.tries > 0 && heard.Campus != v.port.Self.Campus {
+			// A peer that misses requests is often heard by one of its own first, and must count all the same.
+			if missed := e.Missed() || !heard.answered && now-e.askedAt > v.port.Patience(e.Campus); missed || heard.answered {
+				v.port.Loss.Note(now, missed)
+			}
 		}
 	}
 	switch e := v.members.Find(v.port.Self.ID, heard.ID); {
