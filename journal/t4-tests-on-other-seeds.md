@@ -11,8 +11,30 @@ Found by an independent review of 7103b56. All figures are simulated. None of th
 
 We first tried to mend the line itself: a follower that met a keeper whom it did not list polled sooner. That made the lines longer, and 20 fleets of 400 missed the 15 s, where 4 of 200 had.
 
+## Lists of keepers
+
+**A fleet that joins in any order** (fixed). The late nodes had been given turns up to 23 s off by one of the first keepers, with a list of 4 to 10 where there were soon 12. Most of such a line is idle, since its members move to other keepers.
+A keeper now shortens its line in proportion as keepers come. A follower that hears from a keeper that its list lacks asks early, by a new lot. It does not ask that keeper itself, or any rogue could make itself believed.
+`TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed` is no longer an expected failure.
+
+**Four keepers in five resign** (partly fixed). There were two causes. A keeper with no room meets one peer a second, and spent all those turns on samples that still called the resigned keepers.
+It now heeds only the members of its view while it has no room. And a keeper that was the last to learn of another had by then given its followers turns of 7 to 9 s, where the test allows six.
+Where all keepers are known, turns now come twice as fast for 15 s after their number changes.
+
+| Tried | Fleets that were late |
+|---|---|
+| Before | about 1 in 7 |
+| Asking the freshest hearsay first | 3 of 60 |
+| Dropping old hearsay once some has proved false | 12 of 100 |
+| **The two changes above (kept)** | 4 of 200 |
+| Those, and dropping old hearsay | 2 of 200, too little for a third rule |
+
+**Cost.** Up to 300 B/s more on a keeper with many followers, for those 15 s and only while it has room, and a poll with a handshake for each early turn (calculated). No message has changed.
+
 ## Still open
 
-- `TestMostKeepersResignAfterABoot` fails on 4 seeds of 29, and `TestWhenAllKeepersDieTheListsEmptyAndFillAgain` on one. They were not traced. `TestKeepersFindEachOtherInTimeOnEverySeed` is the expected failure.
-- `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` failed on one seed of four, and one lookup of `TestFleetsOfEverySizeFindOwnersAndWindows` on one of 29.
+- The fleets that are still late are so by a few seconds: a keeper is at its ceiling, or has drawn a dozen followers. Nothing promises those times. `TestKeepersFindEachOtherInTimeOnEverySeed` is the expected failure, and allows 8 of 200.
+  Each of them must still be right within 40 rounds.
+- `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` is no regression. It failed on 3 seeds of 16 at a62d44f, with 20 to 57 copies where it allows 19, and on 1 of 16 at 146db3c, with 22.
+- `TestWhenAllKeepersDieTheListsEmptyAndFillAgain` failed on one seed of 29, and so did one lookup of `TestFleetsOfEverySizeFindOwnersAndWindows`. They were not traced.
 - Storm 3295's island was not looked at again.

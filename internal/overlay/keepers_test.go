@@ -10,7 +10,13 @@ import (
 
 func (w world) keepersOwnViewsRight() bool { return w.CheckKeepers(1).WrongKeepers == 0 }
 
-func TestMostKeepersResignAfterABoot(t *testing.T) { grown(t, 120, 1, 0).resignMost() }
+func TestMostKeepersResignAfterABoot(t *testing.T) {
+	w := grown(t, 120, 1, 0)
+	w.resignMost()
+	w.within(25*time.Second, "the keepers know each other", w.keepersOwnViewsRight)
+	w.within(6*time.Second, "everybody knows the keepers", w.keepersRight)
+	w.lookUpFromEverywhere()
+}
 
 func (w world) resignMost() {
 	for _, n := range w.Running() {
@@ -18,9 +24,6 @@ func (w world) resignMost() {
 		w.SetRole(n, peer.Role{Keeper: stays, Stable: stays})
 		w.Run(10 * time.Millisecond)
 	}
-	w.within(25*time.Second, "the keepers know each other", w.keepersOwnViewsRight)
-	w.within(6*time.Second, "everybody knows the keepers", w.keepersRight)
-	w.lookUpFromEverywhere()
 }
 
 func TestAChangeOfRoleReachesTheOtherKeepersWithinSeconds(t *testing.T) {

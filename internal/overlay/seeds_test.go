@@ -8,24 +8,27 @@ import (
 	"driftwood/internal/known"
 )
 
-// This is the set-up of other tests here.
-func TestAFleetSettlesInTimeOnEverySeed(t *testing.T) {
+// onEverySeed plays so many seeds, fifty to a core.
+func onEverySeed(t *testing.T, seeds uint64, play func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	for first := uint64(0); first < 400; first += 50 {
+	for first := uint64(0); first < seeds; first += 50 {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			t.Parallel()
 			for seed := first; seed < first+50; seed++ {
-				worldOf(t, seed, 0.2, 0.3).grow(120)
+				play(t, seed)
 			}
 		})
 	}
 }
 
+// This is the set-up of other tests here.
+func TestAFleetSettlesInTimeOnEverySeed(t *testing.T) {
+	onEverySeed(t, 400, func(t *testing.T, seed uint64) { worldOf(t, seed, 0.2, 0.3).grow(120) })
+}
+
 // Here the keepers come among the others.
 func TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, `not within 15s: the fleet is right`)
-	for seed := range uint64(400) {
+	onEverySeed(t, 400, func(t *testing.T, seed uint64) {
 		w := worldOf(t, seed, 0.2, 0.3)
 		w.Start(w.NewMember(), nil, nil)
 		for range 119 {
@@ -33,13 +36,28 @@ func TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed(t *testing.T) {
 			w.join(w.NewNode())
 		}
 		w.within(15*time.Second, "the fleet is right", w.right)
-	}
+	})
 }
 
+// The limits are those of TestMostKeepersResignAfterABoot. One fleet in seven used to miss them.
 func TestKeepersFindEachOtherInTimeOnEverySeed(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, `not within \d+s: (the keepers know each other|everybody knows the keepers)`)
-	for seed := range uint64(200) {
-		worldOf(t, seed, 1, 0).grow(120).resignMost()
+	if testing.Short() { // as known.Issue does
+		t.Skip("known issue, not tried")
 	}
+	t.Parallel()
+	const seeds, mostLate = 200, 8
+	var late []uint64
+	for seed := range uint64(seeds) {
+		w := worldOf(t, seed, 1, 0).grow(120)
+		if w.resignMost(); !w.reaches(25*time.Second, w.keepersOwnViewsRight) || !w.reaches(6*time.Second, w.keepersRight) {
+			late = append(late, seed)
+			w.within(40*w.Round, "everybody knows the keepers", w.keepersRight)
+		}
+		w.lookUpFromEverywhere()
+	}
+	var misses []known.Miss
+	if late != nil {
+		misses = append(misses, known.Miss{What: fmt.Sprint("lists of keepers are late on seeds ", late), Figure: float64(len(late)), Bound: mostLate})
+	}
+	known.Bounded(t, "known issue", false, misses)
 }

@@ -74,12 +74,19 @@ func (w world) right() bool { return w.ringRight() && w.keepersRight() }
 func (w world) within(limit time.Duration, what string, holds func() bool) {
 	w.t.Helper()
 	began := w.Now()
-	for ; !holds(); w.Run(beat) {
-		if w.Now()-began >= limit {
-			w.t.Fatalf("not within %v: %s (%d successors wrong, keepers %+v)", limit, what, w.WrongSuccessors(), w.CheckKeepers(1))
-		}
+	if !w.reaches(limit, holds) {
+		w.t.Fatalf("not within %v: %s (%d successors wrong, keepers %+v)", limit, what, w.WrongSuccessors(), w.CheckKeepers(1))
 	}
 	w.t.Logf("after %v: %s", w.Now()-began, what)
+}
+
+func (w world) reaches(limit time.Duration, holds func() bool) bool {
+	for began := w.Now(); !holds(); w.Run(beat) {
+		if w.Now()-began >= limit {
+			return false
+		}
+	}
+	return true
 }
 
 // throughout runs the simulation, and fails as soon as a condition does not hold.

@@ -44,6 +44,8 @@ type copier struct {
 	askedAt          peer.Time   // when the first of those left
 	polledAt, pollAt peer.Time
 	pause, search    time.Duration
+	early            bool // the next poll is out of turn
+	inVain           bool // the last was, and brought no news
 }
 
 func (c *copier) picture() peer.Keepers {
@@ -78,6 +80,16 @@ func (c *copier) pollBy(at peer.Time) {
 	if c.asked == 0 {
 		c.pollAt = min(c.pollAt, at)
 		c.port.WakeAt(c.pollAt)
+	}
+}
+
+// met is told of a keeper that has spoken. If the list should have all and lacks it, the turn that came with that list may be far off:
+// a network's first keepers have long lines. So the node asks early, by a new lot, and never again after it has done so in vain.
+func (c *copier) met(now peer.Time, keeper ring.ID) {
+	if c.whole && len(c.list) > 0 && c.asked == 0 && !c.inVain && c.pollAt > now+2*minPause && c.index(keeper) < 0 {
+		c.lot++
+		c.source, c.early = Source(c.list, c.port.Self.ID, c.lot).Contact, true
+		c.pollBy(now + minPause)
 	}
 }
 
@@ -142,6 +154,7 @@ func (c *copier) receive(now peer.Time, m *gossip.Message) (named []peer.Info) {
 		c.set(c.without(m.From.ID), c.whole)
 	}
 	c.pause, c.pollAt = l.pause, now+l.pause
+	c.inVain, c.early = c.early && len(l.list) <= len(c.had), false
 	switch {
 	case l.covers && m.Role.Keeper && len(l.list) > 0:
 		for _, at := range l.drained {

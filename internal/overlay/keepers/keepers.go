@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 // side has two spares, so that a keeper still knows all of its windows while it replaces a neighbour.
@@ -185,11 +186,15 @@ func (k *Keepers) Heard(now peer.Time, m *gossip.Message) {
 	if k.noteDrain(m); k.view != nil {
 		k.view.Heard(now, m)
 	}
+	if !k.keeping && m.Standing == gossip.Member && m.From.Keeper {
+		k.copier.met(now, m.From.ID)
+	}
 }
 
-// Offer considers a peer that somebody has spoken of.
+// Offer considers a peer that somebody has spoken of. Without room the view has few turns, and keeps them for the word
+// of its own members. What others say of a role may be minutes old.
 func (k *Keepers) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
-	if k.keeping {
+	if k.keeping && (k.port.Affords(now, upkeep.Ring) || !k.view.Placed() || k.view.Members().Find(k.port.Self.ID, from) != nil) {
 		k.view.Offer(now, d, from)
 	}
 }
@@ -243,8 +248,8 @@ func (k *Keepers) Receive(now peer.Time, m *gossip.Message) {
 		k.serveCopy(now, m)
 	case m.Kind == gossip.CopyReply:
 		for _, keeper := range k.copier.receive(now, m) {
-			if k.port.Credit.Believes(now, gossip.SourceOf(m.From.ID)) {
-				k.Offer(now, gossip.Descriptor{Info: keeper, Heard: now - listAge}, m.From.ID)
+			if k.keeping && k.port.Credit.Believes(now, gossip.SourceOf(m.From.ID)) {
+				k.view.Offer(now, gossip.Descriptor{Info: keeper, Heard: now - listAge}, m.From.ID)
 			}
 		}
 		k.port.WakeAt(k.copier.pollAt)

@@ -22,6 +22,8 @@ const (
 	pollGap  = 600 * time.Millisecond
 	minPause = 2 * time.Second
 	maxPause = 2 * time.Minute
+	// briskTime is about how long the keepers' own views take to follow a change of many.
+	briskTime = 15 * time.Second
 )
 
 // A poll is the sender's lot, and the fingerprints of the list that it has: two bytes of each keeper's hash.
@@ -99,6 +101,7 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 		return
 	}
 	picture, from := k.Current(), k.port.Self.ID
+	k.followers.share(now, len(picture.List), picture.Arc.IsWhole() && !m.Refused)
 	if picture.Arc.Contains(m.From.ID) {
 		from = m.From.ID
 	}
@@ -124,15 +127,33 @@ func (k *Keepers) serveCopy(now peer.Time, m *gossip.Message) {
 
 // line is the turns of the nodes that copy from this one. Each poll is given the next.
 type line struct {
-	end    peer.Time
-	latest [4]ring.ID // so that no one member can lengthen it much
+	end        peer.Time
+	latest     [4]ring.ID // so that no one member can lengthen it much
+	keepers    int        // as many as the last follower was told of
+	briskUntil peer.Time
+}
+
+// share takes the number of keepers. Where all are known, a change of it is likely to have more behind it, so turns come faster for a while.
+// And when more have come, most who are in the line will move to those.
+func (l *line) share(now peer.Time, keepers int, mayHurry bool) {
+	if keepers != l.keepers && mayHurry {
+		l.briskUntil = now + briskTime
+	}
+	if was, is := min(l.keepers, sourceChoice), min(keepers, sourceChoice); is > was && l.end > now {
+		l.end = now + (l.end-now)*time.Duration(was)/time.Duration(is)
+	}
+	l.keepers = keepers
 }
 
 // join returns how long the sender of a poll must pause before its next.
 func (l *line) join(now peer.Time, from ring.ID) time.Duration {
 	if !slices.Contains(l.latest[:], from) {
 		l.latest = [...]ring.ID{from, l.latest[0], l.latest[1], l.latest[2]}
-		l.end = min(max(l.end, now)+pollGap, now+maxPause)
+		gap := pollGap
+		if now < l.briskUntil {
+			gap /= 2
+		}
+		l.end = min(max(l.end, now)+gap, now+maxPause)
 	}
 	return max(minPause, l.end-now)
 }
