@@ -50,6 +50,17 @@ That costs two bytes an address in the first question, and a shuffle with each a
 A ring of 400 swept its reservoirs at a third of the pace. A node now keeps the full pace while its ceiling has room for the least urgent work, but for eight rounds after a stranger has answered.
 That is up to 620 B/s in a ring of any size (calculated). `TestOneRememberedPeerIsEnoughOnALargeRing` shows it.
 
+## One who remembers, and has no room (fixed)
+
+It knocked once in five rounds, since more would pass the limit on maintenance. That was the third patch to the pace of knocks, so the sweep was replaced.
+A knock is dear because it is a hello, and nearly every door is dead. A node now *taps* first, with a datagram of five bytes that any node returns, and knocks only where that is answered (`overlay/tap.go`).
+It taps at every door once in 10 rounds, whatever its ceiling says.
+
+That costs 105 B/s with a full reservoir, where the knocks took up to 620, or 30 without room (calculated). It adds two kinds of datagram under link version 6. A stranger can tell by a tap that a node is there, as it could by a bounce.
+Without room a node still knocks at only one answering door in five rounds, so many live peers of its own ring that are not its neighbours can hold up the one that matters. They leave the reservoir as they answer.
+
+`TestOneRememberedPeerIsEnoughForANodeWithNoRoom` was the expected failure. `TestAStrangersTapsDrawNoMoreThanTheyAreAndTakeLittleRoom` guards the new datagram.
+
 ## Behind busy uplinks (partly fixed)
 
 The trial sizes each campus's uplink by the calm, at 4 to 12 KB/s, with a queue of 200 ms. Any burst is dropped and repeated, and from then on the uplinks are given 5 to 15 times what they carry.
@@ -66,12 +77,18 @@ A node now measures the loss, by the tries that live peers' answers take (`gossi
 
 The last row would also have refused 404s and held back hedges wherever datagrams are lost, so it was not kept. The cost of the fix is that under such loss a death takes 20 s to notice, where it took four.
 With 40 s the trial `busy-uplinks` was late in closing the ring over a lost fifth. A first gauge counted every try, and so could take a campus's restart for loss. With it `TestRepairKeepsUpWhileEveryHolderKeepsRestarting` failed once.
-The gauge is not steady: at 55% loss a successor is still wrong now and then on 5 seeds of 29, and at 45% on 11 of 30.
+That gauge read too low, and [has been mended](the-gauge-of-loss.md).
 `TestARingHoldsWhileMostDatagramsBetweenCampusesAreLost` shows the fix on its own seed, and `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` what is left.
+
+## A newcomer that forgot its referrals (fixed)
+
+With the gauge mended, the runs behind busy uplinks that still failed all had one ring but for a newcomer, which had been trying to get ready for minutes.
+It tried each referral once, and then had only its `--join` addresses. A call by address alone is challenged, so it crosses the network four times where one by name does twice. And if that address died, it was stranded for good.
+It now keeps the referrals among its seeds until it can route. Whether a helper may test it without a third member is drawn by lot, since turns could fall in step with those of the seeds.
+`TestANewcomerTriesItsReferralsAgain` shows it. It costs no more calls, as they take turns.
 
 ## Still open
 
-- **One who remembers, and has no room.** It knocks once in five rounds, since more would pass the limit on maintenance. `TestOneRememberedPeerIsEnoughForANodeWithNoRoom` shows it.
 - **After extreme churn.** At 400% a minute among 100 nodes, 3 seeds of 14 ended without one ring. In each, one node was alone. In two of them no live node knew its address, and it knew
   none that was live, so no protocol could have helped. The third was the case of the second address.
   So it is with `driftwood-sim --nodes 2000 --churn 256 --duration 30s --seed 2`: three newcomers never get ready. The three addresses of each are dead, and no running node has its own. All else is one ring.

@@ -168,7 +168,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
 		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
 		Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers,
-		Sender: n.mux.Sender(mux.Overlay), Lookups: n.mux.Sender(mux.Lookups), SendProbe: n.sockets.probe.Send,
+		Sender: n.mux.Sender(mux.Overlay), Lookups: n.mux.Sender(mux.Lookups), SendProbe: n.sockets.probe.Send, SendTap: n.sockets.main.Send,
 	})
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
@@ -244,6 +244,8 @@ func (n *Node) receive(from netip.AddrPort, waited time.Duration, datagram []byt
 		}
 		if overlay.IsProbe(datagram) {
 			n.overlay.ReceiveProbe(now, datagram)
+		} else if overlay.IsTap(datagram) {
+			n.overlay.ReceiveTap(now, from, datagram)
 		} else {
 			n.mux.Receive(now, from, datagram)
 		}

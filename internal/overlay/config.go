@@ -47,4 +47,6 @@ type Config struct {
 	// SendProbe sends a datagram, as it is, from a second socket that is used for nothing else.
 	// A firewall that only lets replies in will drop it, which is the point.
 	SendProbe func(to netip.AddrPort, datagram []byte)
+	// SendTap sends a datagram, as it is, from the node's own socket.
+	SendTap func(to netip.AddrPort, datagram []byte)
 }

@@ -117,6 +117,9 @@ func newBare(nodes int, onSend func([]byte)) *bare {
 				message = bytes.Clone(message)
 				at(to.Addr, func(o *overlay.Overlay) { o.Receive(b.now, peer.Identity{Contact: self, MayStore: true}, message) })
 			}),
+			SendTap: func(to netip.AddrPort, datagram []byte) {
+				at(to, func(o *overlay.Overlay) { o.ReceiveTap(b.now, self.Addr, datagram) })
+			},
 			SendProbe: func(to netip.AddrPort, datagram []byte) {
 				at(to, func(o *overlay.Overlay) { o.ReceiveProbe(b.now, datagram) })
 			},
@@ -184,6 +187,7 @@ func FuzzReceive(f *testing.F) {
 		for _, o := range b.nodes[:2] {
 			o.Receive(b.now, peer.Identity{Contact: peer.Contact{ID: o.Self().ID + 1, Addr: bareAddr(99)}, MayStore: true}, message)
 			o.ReceiveProbe(b.now, message)
+			o.ReceiveTap(b.now, bareAddr(99), message)
 		}
 		b.run(10 * time.Second)
 		for i, o := range b.nodes {
@@ -231,5 +235,21 @@ func TestInventedPeersAreSoonNoLongerAsked(t *testing.T) {
 				t.Error("the victim gets more than one datagram a second")
 			}
 		})
+	}
+}
+
+func TestAStrangersTapsDrawNoMoreThanTheyAreAndTakeLittleRoom(t *testing.T) {
+	ceiling, returned := new(upkeep.Ceiling), 0
+	o := overlay.New(0, overlay.Config{
+		ID: 1, Rand: rand.New(rand.NewPCG(1, 2)), Ceiling: ceiling, Peers: new(rpc.Peers),
+		SendTap: func(_ netip.AddrPort, datagram []byte) { returned += len(datagram) },
+	})
+	const taps, tap = 10_000, "\x7cabcd"
+	for range taps {
+		o.ReceiveTap(0, bareAddr(9), []byte(tap))
+		o.ReceiveTap(0, bareAddr(9), []byte("\x7babcd"))
+	}
+	if returned != taps*len(tap) || ceiling.Total() > 6000 {
+		t.Errorf("it has returned %d bytes, and charged %d", returned, ceiling.Total())
 	}
 }

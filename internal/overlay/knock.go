@@ -4,41 +4,48 @@ import (
 	"slices"
 
 	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
 	"driftwood/internal/upkeep"
 )
 
 // Knocks keep peer sampling from forgetting the far side of a cut, however long that lasts.
 const (
-	// knockPace is the most rounds between knocks on the doors of silent peers.
-	knockPace = 5
-	// sweepRounds is how long a node takes to knock on all its doors, since it may be the only one
+	// A node knocks where its taps were answered (tap.go): at so many doors in a round, or without room at one in knockPace rounds.
+	mostKnocks, knockPace = 4, 5
+	// sweepRounds is how long a node takes to knock at all its join addresses, since it may be the only one
 	// that knows the right one. The promised 40 rounds allow for two sweeps, in case a knock is lost, and a merge.
 	sweepRounds = 16
-	// While bytes are short, a ring of more than sweepers shares the work of that many, since its nodes have lost much the same campuses.
-	// So it does for mergeRounds after a stranger has answered, or a heal would have them all meet all that they had lost.
+	// The nodes of a ring of more than sweepers have lost much the same campuses. They keep to knockPace while bytes are at all short,
+	// and for mergeRounds after a stranger has answered, or a heal would have them all meet all that they had lost.
 	sweepers, mergeRounds = 128, 8
 )
 
 func (o *Overlay) knock(now peer.Time) {
-	var atJoin, atSilent int
+	if !o.Guest() {
+		o.knockAtJoin(now)
+	}
+	shares := o.Population() > sweepers && (o.round < o.merging || !o.port.Affords(now, upkeep.Absence))
+	switch {
+	case !shares && o.port.Affords(now, upkeep.Holders):
+		o.knocks = mostKnocks
+	case o.knocks > 0 || o.round%knockPace == knockPace/2 || !o.Guest() && len(o.table.Ring.Members()) <= fewSamples:
+		o.knocks = 1
+	}
+	o.knockAtStirring(now)
+	o.tapDoors(now)
+}
+
+func (o *Overlay) knockAtJoin(now peer.Time) {
+	var atJoin int
 	// After a long cut, churn has replaced all who remember the other side, and only the join addresses are
 	// common ground. A whole ring knocks there about once a round.
 	if len(o.seeds.join) > 0 && o.port.Rand.Float64()*max(2, o.Population()) < 1 {
 		atJoin = 1
-	} else if o.round%knockPace == knockPace/2 || len(o.table.Ring.Members()) <= fewSamples {
-		atSilent = 1
 	}
 	// These are so few that they need not wait for room.
 	if !o.seeds.joined {
 		atJoin = max(atJoin, o.shareOfSweep(min(len(o.seeds.join), sweepRounds)))
-	}
-	doors := len(o.reservoir.Peers())
-	if o.round < o.merging || !o.port.Affords(now, upkeep.Absence) {
-		doors = int(float64(doors) * min(1, sweepers/o.Population()))
-	}
-	if doors > sweepRounds/knockPace && o.port.Affords(now, upkeep.Holders) {
-		atSilent = max(atSilent, o.shareOfSweep(doors))
 	}
 	for range atJoin {
 		o.seeds.turn++
@@ -51,20 +58,39 @@ func (o *Overlay) knock(now peer.Time) {
 			o.samples.Knock(now, next, o.seeds.doors()...)
 		}
 	}
-	for range atSilent {
-		if silent, ok := o.reservoir.Next(); ok && o.isNeighbour(silent) {
-			o.reservoir.Drop(silent.ID)
-		} else if ok {
-			o.samples.Knock(now, silent.Addr)
+}
+
+func (o *Overlay) knockAtStirring(now peer.Time) {
+	for o.knocks > 0 {
+		switch door, ok := o.reservoir.NextStirring(); {
+		case !ok:
+			return
+		case o.isNeighbour(door):
+			o.reservoir.Drop(door.ID)
+		case !o.isListed(door):
+			o.knocks--
+			o.samples.Knock(now, door.Addr)
 		}
 	}
 }
 
-// isNeighbour reports whether a peer is back in the ring view or the keepers'. After a restart or a heal most are,
+// isNeighbour reports whether a peer is back in the ring view or the keepers', or its address is. After a restart or a heal most are,
 // and to knock there would cost a shuffle each when bytes are scarcest.
-func (o *Overlay) isNeighbour(p peer.Info) bool {
-	self := o.port.Self.ID
-	return o.table.Ring.Members().Find(self, p.ID) != nil || o.keepers.Members().Find(self, p.ID) != nil
+func (o *Overlay) isNeighbour(p peer.Contact) bool {
+	for _, t := range [...]tman.Table{o.table.Ring.Members(), o.keepers.Members()} {
+		for i := range t {
+			if (t[i].ID == p.ID || t[i].Addr == p.Addr) && !t[i].Missed() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isListed reports whether a peer is in a copied list of keepers. That may be out of date, so the peer only misses its turn.
+func (o *Overlay) isListed(p peer.Contact) bool {
+	picture := o.Keepers()
+	return picture.Copied && slices.ContainsFunc(picture.List, func(k peer.Info) bool { return k.Contact == p })
 }
 
 // greet has an exchange of T-Man with a stranger that answers a knock. Its few samples may all lie far from this

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/engine"
 	"driftwood/internal/sim/fleet"
@@ -32,7 +31,6 @@ func (w world) split() { w.Blocked = func(from, to *engine.Host) bool { return f
 func TestOneRememberedPeerAmongManyDeadIsEnough(t *testing.T) { rememberOnePeer(t, 0) }
 
 func TestOneRememberedPeerIsEnoughForANodeWithNoRoom(t *testing.T) {
-	known.Issue(t, `not within 1m20s: there is one ring`)
 	rememberOnePeer(t, upkeep.Limit)
 }
 
@@ -152,4 +150,34 @@ func TestARingHoldsWhileMostDatagramsBetweenCampusesAreLost(t *testing.T) {
 	lose(0.55)
 	w.Run(time.Minute)
 	w.throughout(time.Minute, "every successor is right", w.ringRight)
+}
+
+// lossy is a ring that has long lost a share of the datagrams between campuses.
+func lossy(t *testing.T, seed uint64, share float64) world {
+	w := worldOf(t, seed, 0.5, 0).grow(30)
+	w.Blocked = func(from, to *engine.Host) bool { return from.Campus != to.Campus && w.Rand.Float64() < share }
+	w.Run(90 * time.Second)
+	return w
+}
+
+// Here the gauge of loss used to read about what counts as heavy, and so to go on and off.
+func TestARingHoldsWhileNearlyHalfOfAllDatagramsAreLost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := lossy(t, seed, 0.45)
+		w.throughout(time.Minute, "every successor is right", w.ringRight)
+	}
+}
+
+func TestTheDeadAreAskedNoLongerThanTheLossExplains(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := lossy(t, seed, 0.3)
+		for i, n := range w.Running() {
+			if i%6 < 2 {
+				w.Kill(n)
+			}
+		}
+		w.within(20*time.Second, "the ring has closed", w.ringRight)
+	}
 }

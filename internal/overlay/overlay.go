@@ -52,12 +52,14 @@ type Overlay struct {
 	sendProbe func(netip.AddrPort, []byte)
 	owns      func(netip.AddrPort) bool
 	seeds     seeds
+	taps      taps
 
 	round     uint64
 	roundAt   peer.Time
 	seekAt    peer.Time // when a node that knows nobody next looks
 	now       peer.Time // of the latest call
 	merging   uint64    // the round until which an answered knock may be at work
+	knocks    int       // that it may still make in this round
 	routable  bool
 	readyBy   peer.Time
 	ready     bool
@@ -75,6 +77,7 @@ func New(now peer.Time, config Config) *Overlay {
 		Ceiling: config.Ceiling, Answered: now,
 	}
 	o.seeds = newSeeds(&config)
+	o.taps = taps{send: config.SendTap, counted: peer.Allowance{Rate: tapsCounted, Burst: 20 * tapsCounted}}
 	if o.seeds.none() {
 		o.port.Standing = gossip.Member
 	}
@@ -242,7 +245,7 @@ func (o *Overlay) settle(now peer.Time) {
 		o.readyBy = now + readyWait
 	}
 	if !o.routable && (o.table.Placed() || o.Guest() && !o.lonely() || now >= o.readyBy) {
-		o.routable, o.roundAt = true, now
+		o.routable, o.roundAt, o.seeds.tried = true, now, nil
 		o.port.WakeAt(now)
 		o.findKeepers(now)
 	}

@@ -202,3 +202,23 @@ func TestTheRingStaysRightAtTenPercentLoss(t *testing.T) {
 	w.Engine.Network.Loss = 0.1
 	w.throughout(time.Minute, "the ring is right", w.ringRight)
 }
+
+// Its one join address names some members, and dies. Nothing then gets through until it has tried them all.
+func TestANewcomerTriesItsReferralsAgain(t *testing.T) {
+	w := grown(t, 12, 1, 0)
+	w.Engine.Network.Loss = 0
+	door, n := w.Running()[0], w.NewMember()
+	sent := 0
+	w.Blocked = func(from, _ *engine.Host) bool { // but for its hello, and that again with a cookie
+		if from == n.Host {
+			sent++
+		}
+		return from == n.Host && sent > 2
+	}
+	w.Start(n, []netip.AddrPort{door.Host.Addr()}, nil)
+	w.Run(500 * time.Millisecond)
+	w.Kill(door)
+	w.throughout(10*time.Second, "it is not ready", func() bool { return !n.Overlay.Ready() })
+	w.Blocked = nil
+	w.within(40*w.Round, "there is one ring", func() bool { return n.Overlay.Ready() && w.ringRight() })
+}

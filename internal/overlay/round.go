@@ -38,7 +38,7 @@ func (o *Overlay) doRound(now peer.Time) {
 		o.samples.Add(d)
 	}
 	o.samples.Round(now, o.round)
-	if o.table.Placed() {
+	if o.table.Placed() || o.Guest() {
 		o.knock(now)
 	}
 }

@@ -30,6 +30,9 @@ type seeds struct {
 	// referrals stand in for the join addresses, until each has been tried. The first are the enrolment's sample.
 	referrals []peer.Contact
 	enquiring bool // a join address has been asked for some
+	// tried stay among the seeds until the node can route. A call by address alone crosses the network four times
+	// where one by name does twice, so under heavy loss a join address may not answer again for minutes.
+	tried []peer.Contact
 
 	// joined is whether the node has met the ring of a join address. It may have found its place through others.
 	joined bool
@@ -130,6 +133,8 @@ func (s *seeds) next() (peer.Contact, bool) {
 			return peer.Contact{Addr: s.remembered[i%len(s.remembered)]}, true
 		case kind == 2 && s.caller.ID != 0:
 			return s.caller, true
+		case kind == 2 && len(s.referrals) == 0 && len(s.tried) > 0:
+			return s.tried[i%len(s.tried)], true
 		}
 	}
 	return peer.Contact{}, false
@@ -166,6 +171,7 @@ func (o *Overlay) takeReferrals(now peer.Time, m *gossip.Message) {
 		}
 	}
 	o.seeds.referrals = append(o.seeds.referrals, m.ReplyTo)
+	o.seeds.tried = o.seeds.referrals
 	if slices.Contains(o.seeds.join, m.ReplyTo.Addr) { // else it is the reply to an ordinary shuffle
 		o.seeds.named, o.seeds.namer = o.seeds.referrals, m.ReplyTo.Addr
 		o.seeds.takeAssignment(m)

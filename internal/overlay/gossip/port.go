@@ -133,6 +133,9 @@ func (p *Port) Open(now peer.Time, from peer.Identity, message []byte, m *Messag
 // to thousands, and the promise allows for that.
 func (m *Message) exempt() bool { return m.Kind == Shuffle && m.Standing == Untested }
 
+// Count is for bytes that went round the link, on behalf of a kind of message.
+func (p *Port) Count(now peer.Time, kind Kind, bytes int) { p.charge(now, kind, bytes, nil) }
+
 // charge counts bytes, which are those of a message that was received or of the reply to it, if that is given.
 func (p *Port) charge(now peer.Time, kind Kind, bytes int, about *Message) {
 	switch p.Traffic[kind] += uint64(bytes); {

@@ -153,7 +153,7 @@ func (t *Tester) ask(now peer.Time) {
 	t.unconfirmed++
 	t.nextAt = now + min(askPatience*time.Duration(1+t.unconfirmed/lonelyAfter), t.port.Round)
 	if helper, ok := t.helper(); ok {
-		e := errand{nonce: t.nonce, alone: t.unconfirmed > lonelyAfter && t.unconfirmed%2 == 0}
+		e := errand{nonce: t.nonce, alone: t.unconfirmed > lonelyAfter && t.port.Rand.IntN(2) == 0}
 		t.port.Send(now, helper, gossip.DialAsk, e.write)
 	}
 }

@@ -14,7 +14,8 @@ const reservoirSize = 64
 // Reservoir holds peers that once answered and then fell silent. Most are dead, but some may lie beyond
 // a cut, and after a long one they are all that is left of the other side. They never expire.
 type Reservoir struct {
-	peers []peer.Info // in the order of their turns
+	peers    []peer.Info // in the order of their turns
+	stirring []ring.ID   // those at whose addresses something has answered, the earliest first
 }
 
 // Add takes a peer in. When full it drops a random one of the campus that has most, not the oldest:
@@ -74,6 +75,24 @@ func (r *Reservoir) Next() (peer.Info, bool) {
 	next := r.peers[0]
 	r.peers = append(slices.Delete(r.peers, 0, 1), next)
 	return next, true
+}
+
+// Stirred notes a sign of life at a peer's address.
+func (r *Reservoir) Stirred(id ring.ID) {
+	if !slices.Contains(r.stirring, id) {
+		r.stirring = append(r.stirring[max(0, len(r.stirring)+1-reservoirSize):], id)
+	}
+}
+
+// NextStirring takes the earliest sign of life. The peer itself stays until it has answered.
+func (r *Reservoir) NextStirring() (peer.Contact, bool) {
+	for len(r.stirring) > 0 {
+		i := slices.IndexFunc(r.peers, func(p peer.Info) bool { return p.ID == r.stirring[0] })
+		if r.stirring = r.stirring[1:]; i >= 0 {
+			return r.peers[i].Contact, true
+		}
+	}
+	return peer.Contact{}, false
 }
 
 // Peers is all of them. It is not to be changed.

@@ -74,6 +74,7 @@ func (n *Node) boot(f *Fleet, config overlay.Config) {
 	config.Ceiling, config.Peers = n.mux.Ceiling, new(rpc.Peers)
 	config.Sender, config.Lookups = muffled{n.mux.Sender(mux.Overlay), f}, n.mux.Sender(mux.Lookups)
 	config.SendProbe = func(to netip.AddrPort, datagram []byte) { n.Host.SendFromSpare(to, datagram) }
+	config.SendTap = func(to netip.AddrPort, datagram []byte) { n.Host.Send(to, datagram) }
 	n.Overlay = overlay.New(now, config)
 	n.mux.Attach(mux.Overlay, n.Overlay)
 	n.mux.Attach(mux.Lookups, n.Overlay.Router())
@@ -98,6 +99,8 @@ type program Node
 func (p *program) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
 	if overlay.IsProbe(datagram) {
 		p.Overlay.ReceiveProbe(now, datagram)
+	} else if overlay.IsTap(datagram) {
+		p.Overlay.ReceiveTap(now, from, datagram)
 	} else {
 		p.mux.Receive(now, from, datagram)
 	}

@@ -134,7 +134,7 @@ func (p *Process) build(now peer.Time) {
 	p.Ceiling, p.peers = p.mux.Ceiling, new(rpc.Peers)
 	p.Overlay = overlay.New(now, overlay.Config{
 		ID: m.ID, Campus: self.Campus, Listen: m.addr, Owns: l.Owns, Join: join, Remembered: m.disk.remembered,
-		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send,
+		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send, SendTap: send,
 	})
 	accuse := func(id ring.ID, what string) {
 		w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
@@ -200,6 +200,8 @@ func (p *Process) receive(from netip.AddrPort, datagram []byte) {
 		return
 	case overlay.IsProbe(datagram):
 		p.Overlay.ReceiveProbe(p.clock(), datagram)
+	case overlay.IsTap(datagram):
+		p.Overlay.ReceiveTap(p.clock(), from, datagram)
 	default:
 		p.m.w.sender = p.m.w.byAddr[from]
 		p.mux.Receive(p.clock(), from, datagram)
