@@ -194,6 +194,10 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [The two situations in which a 404 can still be false](two-situations.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
+- [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
+- [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
+- [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
+- [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
 - [T4: tests that held only on their own seed](t4-tests-on-other-seeds.md)
 - [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)

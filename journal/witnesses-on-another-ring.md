@@ -11,12 +11,22 @@ The two rings took up to 35 s to merge. From the ninth second on acknowledged bl
 it calls two a second, and all once one has answered (`witness/lost.go`). Any call shows its stamps.
 
 **Labs that have moved.** It calls only their last addresses. With eleven labs of twelve at new ones, it took longer than six seconds to find the twelfth.
-So a keeper now waits 14 s if a lab machine that it remembers turns up at another address, and up to 40 s while others answer that their disks have proved old. After such a restart 404s come back 8 s later.
+So a keeper was made to wait 14 s if a lab machine that it remembers turns up at another address, and up to 40 s while others answer that their disks have proved old. After such a restart 404s come back 8 s later.
 A first form waited 40 s for both. It failed the case `reboot-new-addresses` on 3 seeds of 3: 404s were late, and after a second reboot puts were refused, since no heir had handed off.
 `TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved` failed without that, and passes on 10 seeds of 10. So does a lone guest (simulated).
 
-**What is left.** If no machine of either ring has a live address of the other, nothing can bring them together: the labs see just what they would after a power cut that dealt their addresses anew, where 404s are promised back.
-A few witnesses that know one live address among dozens of dead ones may also take longer than 14 s. That is among the known issues (`TestWitnessesThatKnowNoLiveAddressAreHeard`).
+**Addresses that were dealt anew.** A witness calls a lab by its name, which fails if another lab now has that address. Only the overlay's knocks could then find it, in up to 32 s, and a guest did not knock at all.
+With one such address among twelve, a guest was missed on 12 seeds of 20, and two laptops on 3 of 20. Now a node that has lost its labs [taps](b1-two-rings.md) at all their addresses in four seconds, guest or not.
+`TestAGuestThatKnowsOnlyAnotherLabsAddressIsHeard` and `TestAWitnessThatKnowsOnlyAnotherLabsAddressIsHeard` pass on 20 seeds of 20 (simulated).
+That costs such a node up to 530 B/s, in place of the knocks' 620 (calculated).
+
+**The wait was a regression.** `reboot-new-addresses` asks for 404s 15 s after there is one ring, and failed twice on busy cores. They came back after 3.5 to 4.7 s at a62d44f, and after 13.2 to 14.4 s with the wait of 14 s (measured).
+The taps have time for two tries in ten seconds, so that is now the wait for labs that have moved. `TestAbsentKeysSoonGet404AfterLabsHaveMoved` shows it.
+
+**What is left.** If no machine of either ring has a live address of the other, nothing can bring them together. `TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers` shows that this is so in the failing run:
+at no time does a table, a memory or a `--join` list on one side hold an address that is in use on the other. No datagram can be addressed across, so the labs receive exactly what they would if the witnesses were switched off,
+or if there had only been a power cut that dealt their addresses anew. In that case 404s are promised back, with no gap. Any rule that avoids the false 404 here breaks that promise there.
+The storms' judge still counts such a witness as in reach, and it stays among the known issues (`TestWitnessesThatKnowNoLiveAddressAreHeard`).
 
 **Cost.** Such a node spends two unanswered calls a second, under its ceiling, for as long as the labs are away: about 1 KB/s (reckoned). No message has changed.
 

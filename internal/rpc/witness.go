@@ -24,13 +24,25 @@ type Witness struct {
 	Shown func(now peer.Time, stamp []byte) (superseded bool)
 	// Restarted is told when a peer's stamp shows a new start.
 	Restarted func(now peer.Time, id ring.ID)
+	// Wall reads the calendar clock.
+	Wall func(now peer.Time) time.Time
 
 	recent, older map[ring.ID]held
 	unsaved       bool
 }
 
 // held is one peer's stamps, that of the run which spoke last first. It is never changed in place.
-type held [][]byte
+type held []sighting
+
+// A sighting is a stamp, and when it first came by this node's clock, in Unix seconds.
+type sighting struct {
+	stamp []byte
+	at    uint32
+}
+
+func (s sighting) mark() Mark { return MarkOf(s.stamp) }
+
+func (s sighting) same(other sighting) bool { return bytes.Equal(s.stamp, other.stamp) }
 
 // A Mark is how far the log of one run had got.
 type Mark struct {
@@ -86,6 +98,8 @@ const (
 	maxHeld = 4
 	// maxWitnessed peers fill the recent stamps, which then become the older ones.
 	maxWitnessed = 1024
+	// skew is the seconds by which right clocks may differ.
+	skew = 3
 )
 
 func (w *Witness) of(id ring.ID) held {
@@ -98,7 +112,7 @@ func (w *Witness) of(id ring.ID) held {
 // LastRun is the run of a peer that this node last had a stamp from.
 func (w *Witness) LastRun(id ring.ID) (run uint32, known bool) {
 	if stamps := w.of(id); stamps != nil {
-		return MarkOf(stamps[0]).Run, true
+		return stamps[0].mark().Run, true
 	}
 	return 0, false
 }
@@ -113,13 +127,23 @@ func (w *Witness) Witnessed() []ring.ID {
 	return slices.Compact(all)
 }
 
-// SawBeyond reports whether another run of a peer had got further than where this one began.
-func (w *Witness) SawBeyond(id ring.ID, began Mark) bool {
-	return slices.ContainsFunc(w.of(id).but(began.Run), func(stamp []byte) bool { return MarkOf(stamp).After(began) })
+// SawBeyond reports whether another run of a peer had got further than where this one began. So it may have if its life is dated
+// earlier, and yet was still going on when the disk's last began, or that is dated in the future: one of the peer's clocks was wrong.
+func (w *Witness) SawBeyond(now peer.Time, id ring.ID, began Mark) bool {
+	return slices.ContainsFunc(w.of(id).but(began.Run), func(s sighting) bool {
+		return s.mark().After(began) || s.mark().Life < began.Life && (s.at > began.Life+skew || w.clock(now)+skew < began.Life)
+	})
+}
+
+func (w *Witness) clock(now peer.Time) uint32 {
+	if w.Wall == nil {
+		return 0
+	}
+	return uint32(max(0, w.Wall(now).Unix()))
 }
 
 func (h held) but(run uint32) held {
-	return slices.DeleteFunc(slices.Clone(h), func(stamp []byte) bool { return MarkOf(stamp).Run == run })
+	return slices.DeleteFunc(slices.Clone(h), func(s sighting) bool { return s.mark().Run == run })
 }
 
 // Unsaved returns all the stamps for the host to save, or nil if none has changed since the last call.
@@ -128,19 +152,22 @@ func (w *Witness) Unsaved() (saved wire.Writer) {
 		return nil
 	}
 	w.unsaved = false
+	var times wire.Writer // come last, for older files have none
 	for _, peers := range []map[ring.ID]held{w.recent, w.older} {
 		var entries wire.Writer
 		count := 0
 		for _, id := range slices.Sorted(maps.Keys(peers)) {
-			for _, stamp := range peers[id] {
+			for _, s := range peers[id] {
 				entries.U64(uint64(id))
-				entries.Bytes(stamp)
+				entries.Bytes(s.stamp)
+				times.U32(s.at)
 				count++
 			}
 		}
 		saved.Uvarint(uint64(count))
 		saved.Raw(entries)
 	}
+	saved.Raw(times)
 	return saved
 }
 
@@ -148,11 +175,20 @@ func (w *Witness) Unsaved() (saved wire.Writer) {
 func (w *Witness) Load(saved []byte) {
 	r := wire.NewReader(saved)
 	w.recent, w.older = map[ring.ID]held{}, map[ring.ID]held{}
+	type entry struct {
+		peers map[ring.ID]held
+		id    ring.ID
+		stamp []byte
+	}
+	var entries []entry
 	for _, peers := range []map[ring.ID]held{w.recent, w.older} {
 		for range r.Count(maxWitnessed * maxHeld) {
-			if id, stamp := ring.ID(r.U64()), r.Raw(r.Count(maxStamp)); len(stamp) >= minStamp && len(peers[id]) < maxHeld {
-				peers[id] = append(peers[id], stamp)
-			}
+			entries = append(entries, entry{peers, ring.ID(r.U64()), r.Raw(r.Count(maxStamp))})
+		}
+	}
+	for _, e := range entries {
+		if at := r.U32(); len(e.stamp) >= minStamp && len(e.peers[e.id]) < maxHeld {
+			e.peers[e.id] = append(e.peers[e.id], sighting{e.stamp, at})
 		}
 	}
 }
@@ -165,8 +201,8 @@ func (w *Witness) begin(theirs held, superseded uint8) (message wire.Writer) {
 	}
 	message.Bytes(own)
 	message.U8(superseded<<maxHeld | uint8(len(theirs)))
-	for _, stamp := range theirs {
-		message.Bytes(stamp)
+	for _, s := range theirs {
+		message.Bytes(s.stamp)
 	}
 	return message
 }
@@ -184,17 +220,18 @@ func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, showed
 		return had, superseded
 	}
 	mark := MarkOf(theirs)
-	if i := slices.IndexFunc(had, func(stamp []byte) bool { return MarkOf(stamp).Run == mark.Run }); i >= 0 && !mark.After(MarkOf(had[i])) {
-		theirs = had[i] // a message may be repeated, or overtaken
+	var latest sighting
+	if i := slices.IndexFunc(had, func(s sighting) bool { return s.mark().Run == mark.Run }); i >= 0 && !mark.After(had[i].mark()) {
+		latest = had[i] // a message may be repeated, or overtaken
 	} else {
-		theirs = bytes.Clone(theirs)
+		latest = sighting{bytes.Clone(theirs), w.clock(now)}
 	}
-	former = slices.DeleteFunc(had.but(mark.Run), func(stamp []byte) bool {
-		i := slices.IndexFunc(showed, func(shown []byte) bool { return bytes.Equal(shown, stamp) })
+	former = slices.DeleteFunc(had.but(mark.Run), func(s sighting) bool {
+		i := slices.IndexFunc(showed, s.same)
 		return i >= 0 && counts>>maxHeld&(1<<i) != 0
 	})
-	w.hold(from.ID, append(held{theirs}, former...))
-	if had != nil && MarkOf(had[0]).Run != mark.Run && w.Restarted != nil {
+	w.hold(from.ID, append(held{latest}, former...))
+	if had != nil && had[0].mark().Run != mark.Run && w.Restarted != nil {
 		w.Restarted(now, from.ID)
 	}
 	return former, superseded
@@ -205,13 +242,13 @@ func (w *Witness) hold(id ring.ID, stamps held) {
 	if len(stamps) > maxHeld {
 		least := len(stamps) - 1
 		for i := least - 1; i > 0; i-- {
-			if MarkOf(stamps[least]).After(MarkOf(stamps[i])) {
+			if stamps[least].mark().After(stamps[i].mark()) {
 				least = i
 			}
 		}
 		stamps = slices.Delete(stamps, least, least+1)
 	}
-	w.unsaved = w.unsaved || !slices.EqualFunc(w.of(id), stamps, bytes.Equal)
+	w.unsaved = w.unsaved || !slices.EqualFunc(w.of(id), stamps, sighting.same)
 	if w.recent == nil || len(w.recent) >= maxWitnessed {
 		w.recent, w.older = map[ring.ID]held{}, w.recent
 	}

@@ -110,6 +110,7 @@ func New(c Config) *Node {
 	})
 	n.witness = witness.New(e, n.Index, dir)
 	n.Witness = &e.Calls.Witness
+	n.Witness.Wall = e.Wall
 	e.Calls.Stamp = n.Index.Stamp
 	e.Calls.Shown = n.Index.Shown
 	e.Calls.Restarted = func(now peer.Time, id ring.ID) {

@@ -141,6 +141,60 @@ func TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved(t *testing.T) {
 	restoreBesideARingOfWitnesses(t, 12, 11, 5, whole.Spec{Reader: true})
 }
 
+func TestAWitnessThatKnowsOnlyAnotherLabsAddressIsHeard(t *testing.T) {
+	dealOneAddress(t, 2, whole.Spec{Reader: true})
+}
+
+// All labs have moved, and one has been dealt another's old address. So a call to any of them by its name fails.
+func dealOneAddress(t *testing.T, others int, spec whole.Spec) {
+	t.Parallel()
+	for seed := range uint64(max(9, *seeds)) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := storyOf(t, seed, 0, shape{Campuses: 3})
+			labs, _, blobs := s.restoreUnseen(12, others, spec)
+			old := labs[3].Addr()
+			each(labs, (*whole.Machine).Move)
+			labs[6].MoveTo(old)
+			each(labs, start)
+			s.denyNothing(t, labs, blobs)
+		})
+	}
+}
+
+// No disk was restored. Each lab's wait for its witnesses must leave time for the hand-off.
+func TestAbsentKeysSoonGet404AfterLabsHaveMoved(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		s.Run(time.Minute)
+		each(s.Machines, kill, (*whole.Machine).Move, start)
+		s.Run(16 * time.Second)
+		for _, m := range s.Machines {
+			if err := s.answerOf(m.Get, s.NewBlob(1<<10)); !errors.Is(err, env.ErrNotFound) {
+				t.Fatalf("%v says: %v", m, err)
+			}
+		}
+	})
+}
+
+// So in the test below no datagram can ever pass between the two, and the labs see just what they would if the witnesses were off.
+func TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers(t *testing.T) {
+	s := storyOf(t, 0, 0, shape{Campuses: 3})
+	labs, witnesses, _ := s.restoreUnseen(12, 5, whole.Spec{Reader: true})
+	each(labs, (*whole.Machine).Move, start)
+	for range 40 {
+		for _, sides := range [][2][]*whole.Machine{{labs, witnesses}, {witnesses, labs}} {
+			for _, m := range sides[0] {
+				known := append(m.Process.Overlay.Remember(), m.Process.Overlay.Status().Samples...)
+				for _, other := range sides[1] {
+					if slices.Contains(m.Join, other) || slices.ContainsFunc(known, func(p peer.Info) bool { return p.Addr == other.Addr() }) {
+						t.Fatalf("%v knows where %v is", m, other)
+					}
+				}
+			}
+		}
+		s.Run(time.Second)
+	}
+}
+
 func TestWitnessesThatKnowNoLiveAddressAreHeard(t *testing.T) {
 	known.Issue(t, "does not exist")
 	restoreBesideARingOfWitnesses(t, 12, 12, 5, whole.Spec{Reader: true})
@@ -150,34 +204,43 @@ func TestAGuestThatKnowsOneLiveAddressIsHeardByLabsThatHaveMoved(t *testing.T) {
 	restoreBesideARingOfWitnesses(t, 12, 11, 1, whole.Spec{Reader: true, Guest: true})
 }
 
-// The witnesses came after the image was made. Their join addresses, and most others that they remember, are of laptops that have left.
+func TestAGuestThatKnowsOnlyAnotherLabsAddressIsHeard(t *testing.T) {
+	dealOneAddress(t, 1, whole.Spec{Reader: true, Guest: true})
+}
+
 func restoreBesideARingOfWitnesses(t *testing.T, count, moved, others int, spec whole.Spec) {
 	t.Parallel()
 	for seed := range uint64(max(4, moved, *seeds)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Campuses: 3})
-			labs := s.enrol(count, whole.Spec{AlwaysOn: true})
-			leaving := s.enrol(30, whole.Spec{Reader: true})
-			s.Run(30 * time.Second)
-			rollBack := snapshot(labs)
-			var witnesses []*whole.Machine
-			for range others {
-				witnesses = append(witnesses, s.Add(spec, leaving[:3]...))
-			}
-			each(witnesses, start)
-			s.Run(15 * time.Second)
-			blobs := s.mustPut(labs, 20)
-			s.Run(5 * time.Second)
-			witnesses[0].Get(s.NewBlob(1<<10), func(whole.Answer) {})
-			each(leaving, kill)
-			s.Run(15 * time.Second)
-			each(labs, kill, rollBack)
-			s.Run(25 * time.Second)
+			labs, _, blobs := s.restoreUnseen(count, others, spec)
 			each(labs[:moved], (*whole.Machine).Move)
 			each(labs, start)
 			s.denyNothing(t, labs, blobs)
 		})
 	}
+}
+
+// restoreUnseen leaves the labs off, with old disks. The witnesses came after the image was made.
+// Their join addresses, and most others that they remember, are of laptops that have left.
+func (s *storm) restoreUnseen(count, others int, spec whole.Spec) (labs, witnesses []*whole.Machine, blobs []*whole.Blob) {
+	labs = s.enrol(count, whole.Spec{AlwaysOn: true})
+	leaving := s.enrol(30, whole.Spec{Reader: true})
+	s.Run(30 * time.Second)
+	rollBack := snapshot(labs)
+	for range others {
+		witnesses = append(witnesses, s.Add(spec, leaving[:3]...))
+	}
+	each(witnesses, start)
+	s.Run(15 * time.Second)
+	blobs = s.mustPut(labs, 20)
+	s.Run(5 * time.Second)
+	witnesses[0].Get(s.NewBlob(1<<10), func(whole.Answer) {})
+	each(leaving, kill)
+	s.Run(15 * time.Second)
+	each(labs, kill, rollBack)
+	s.Run(25 * time.Second)
+	return labs, witnesses, blobs
 }
 
 // The labs' folders are lost, and they run on empty ones, several times and for longer than they had run before.
@@ -230,14 +293,66 @@ func TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours(t *testing.T) {
 	}
 }
 
+// The labs' first runs on the old disks are cut short while the witness is off. By then they have written more than was lost.
+func TestARunThatIsCutShortTakesNoProofFromAWitness(t *testing.T) {
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		labs := s.Machines[:6:6]
+		rollBack := snapshot(labs)
+		witness := s.enrol(1, whole.Spec{Guest: true})
+		s.Run(5 * time.Second)
+		blobs := s.mustPut(witness, 1)
+		s.Run(15 * time.Second)
+		each(witness, kill)
+		each(labs, kill, rollBack)
+		for range 3 {
+			each(labs, start)
+			s.Run(4500 * time.Millisecond)
+			each(labs, kill)
+		}
+		each(witness, start)
+		s.Run(3 * time.Second)
+		each(labs, start)
+		s.denyNothing(t, labs, blobs)
+	})
+}
+
+// The stamps of such runs are no proof themselves.
+func TestRunsThatAreCutShortMakeNoDiskOld(t *testing.T) {
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		labs := s.Machines[:6:6]
+		s.mustPut(labs, 5)
+		for range 12 {
+			each(labs, oneOf(s, kill, (*whole.Machine).CutPower), start)
+			s.After(3*time.Second, s.put)
+			s.Run(s.Between(time.Second, 9*time.Second))
+			for _, m := range labs {
+				if m.Process.Storage != nil && m.Process.Storage.Index.FoundOld() {
+					t.Fatalf("%v takes its disk for old", m)
+				}
+			}
+		}
+	})
+}
+
 // The operator restores too old an image, which nobody can tell, and then a newer one. That has the longer log,
 // but lacks what a laptop has put in between.
-func TestARollbackToALongerLogIsWitnessedToo(t *testing.T) { restoreTwoImages(t, false) }
+func TestARollbackToALongerLogIsWitnessedToo(t *testing.T) { restoreTwoImages(t, false, 0) }
 
 // The newer image is of disks that have each once been restored, and found that out.
-func TestARollbackToALaterGenerationIsWitnessedToo(t *testing.T) { restoreTwoImages(t, true) }
+func TestARollbackToALaterGenerationIsWitnessedToo(t *testing.T) { restoreTwoImages(t, true, 0) }
 
-func restoreTwoImages(t *testing.T, foundOld bool) {
+// The labs' clocks are behind while they run on the older image, so that life seems to be the earlier one.
+func TestARollbackIsWitnessedThoughTheLabsClocksWereSetBack(t *testing.T) {
+	restoreTwoImages(t, false, time.Hour)
+}
+
+// Those disks remember no life from before they were found to be old, and that is when the other seems to have been.
+func TestARollbackToALaterGenerationIsWitnessedThoughTheClocksWereSetBack(t *testing.T) {
+	known.Issue(t, "were denied")
+	restoreTwoImages(t, true, time.Hour)
+}
+
+func restoreTwoImages(t *testing.T, foundOld bool, behind time.Duration) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs := s.Machines[:6:6]
 		tooOld := snapshot(labs)
@@ -252,13 +367,13 @@ func restoreTwoImages(t *testing.T, foundOld bool) {
 		each(labs, kill, start)
 		s.Run(20 * time.Second)
 		newer := snapshot(labs)
-		each(labs, kill, tooOld, start)
+		each(labs, kill, tooOld, func(m *whole.Machine) { m.ClockError = -behind }, start)
 		s.Run(20 * time.Second)
 		witness := s.enrol(1, whole.Spec{Guest: true})
 		s.Run(5 * time.Second)
 		blobs := s.mustPut(witness, 5)
 		s.Run(15 * time.Second)
-		each(labs, kill, newer, start)
+		each(labs, kill, newer, func(m *whole.Machine) { m.ClockError = 0 }, start)
 		s.denyNothing(t, labs, blobs)
 	})
 }

@@ -96,6 +96,12 @@ func (m *Machine) Move() {
 	m.w.byAddr[m.addr] = m
 }
 
+// MoveTo is Move to an address that another machine has left.
+func (m *Machine) MoveTo(addr netip.AddrPort) { m.addr, m.w.byAddr[addr] = addr, m }
+
+// Addr is where the machine listens.
+func (m *Machine) Addr() netip.AddrPort { return m.addr }
+
 // Running reports whether the machine has a process that is not paused.
 func (m *Machine) Running() bool { return m.Process != nil && !m.Process.paused }
 

@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,6 +17,17 @@ import (
 	"driftwood/internal/wire"
 )
 
+// maxFormer is two months of mornings.
+const maxFormer = 64
+
+// A life is a past run that wrote to the disk.
+type life struct {
+	began uint32 // see rpc.Mark
+	// end is how long it left the log. That is kept until a later run has waited for its witnesses, and is zero from then on.
+	// A run that is cut short writes too, and would else take their proof away.
+	end uint64
+}
+
 // identity is who this node is to the quorum rule.
 type identity struct {
 	Member quorum.Member
@@ -26,6 +38,8 @@ type identity struct {
 	generation     uint64   // zero, or a clock's reading when the disk was last found to be old or damaged
 	renewed        bool     // that was in this run
 	life, lastLife uint32   // see rpc.Mark: this run's, and the disk's when it began
+	former         []life   // the disk's latest lives before this one, in order, since it was last found to be old
+	heard          bool     // this run has waited for its witnesses
 	incarnations   []uint32 // of this run
 	startedAt      uint64   // the length of the log when this run began
 	stamp          []byte
@@ -38,6 +52,13 @@ func (i *identity) entry() wire.Writer {
 	w.Raw(i.secret[:])
 	w.Uvarint(i.generation)
 	w.U32(i.life)
+	for _, l := range i.former {
+		if i.heard {
+			l.end = 0
+		}
+		w.U32(l.began)
+		w.Uvarint(l.end)
+	}
 	return w
 }
 
@@ -49,6 +70,9 @@ func (i *identity) read(r *wire.Reader) {
 	if r.More() {
 		i.life = r.U32()
 	}
+	for i.former = nil; r.More() && len(i.former) < maxFormer; {
+		i.former = append(i.former, life{r.U32(), r.Uvarint()})
+	}
 }
 
 // Open ends the restoring and begins a new incarnation.
@@ -57,6 +81,11 @@ func (x *Index) Open(now peer.Time, founder bool) {
 	x.Member.ID, x.Member.Campus = x.env.Self.ID, x.env.Self.Campus
 	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
 	if x.lastLife = x.life; x.Restarted() {
+		last := life{began: x.life}
+		if x.Stamp() != nil { // else it may never wait for witnesses
+			last.end = x.startedAt
+		}
+		x.former = append(x.former[max(0, len(x.former)+1-maxFormer):], last)
 		x.life, x.log.Preface = max(x.life+1, uint32(max(0, x.env.Wall(now).Unix()))), x.entry
 	}
 	x.reincarnate()
@@ -102,7 +131,7 @@ func (x *Index) reset(now peer.Time, shownGeneration uint64) {
 	} else {
 		x.generation, x.renewed = max(x.generation+1, shownGeneration+1, uint64(max(0, x.env.Wall(now).Unix()))), true
 	}
-	x.Member.Disk, x.stamp = random.Uint32()|1, nil
+	x.Member.Disk, x.stamp, x.former = random.Uint32()|1, nil, nil
 	x.Revision++
 	x.Resets++
 	x.log.Rewrite()
@@ -127,8 +156,15 @@ func (i *identity) mark(synced uint64) rpc.Mark {
 	return m
 }
 
-// Began is where the log was when this run began. A stamp of another run from beyond that is proof of an old disk.
-func (i *identity) Began() rpc.Mark { return i.mark(i.startedAt) }
+// Began is where the log was when this run began, or the first of those just before it that were cut short.
+// Whoever has a stamp of another run from beyond that may have proof of an old disk.
+func (i *identity) Began() rpc.Mark {
+	m := i.mark(i.startedAt)
+	if at := slices.IndexFunc(i.former, func(l life) bool { return l.end > 0 }); at >= 0 {
+		m.Life, m.Synced = i.former[at].began, i.former[at].end
+	}
+	return m
+}
 
 // Restarted reports whether another run has used this disk.
 func (i *identity) Restarted() bool { return i.startedAt > 0 }
@@ -139,8 +175,18 @@ func (i *identity) seal(text []byte) []byte {
 	return mac.Sum(text[:len(text):len(text)])[:len(text)+rpc.SealSize]
 }
 
+// missed reports whether a mark is from beyond the end of a life that the disk remembers, or from one that is dated among those and is none of them.
+func (i *identity) missed(m rpc.Mark) bool {
+	at, had := slices.BinarySearchFunc(i.former, m.Life, func(l life, began uint32) int { return cmp.Compare(l.began, began) })
+	if had {
+		return i.former[at].end > 0 && m.Generation == i.generation && m.Synced > i.former[at].end
+	}
+	return 0 < at && at < len(i.former)
+}
+
 // Shown takes a stamp that a peer had from this node. One from another run, which had got further than this
 // one started, proves that the disk is an old copy or a clone. It then speaks for no former member.
+// So does one that no earlier run of this disk can have made, whatever the clock said then.
 // A later generation proves it too, but only once in a run, or two clones would reset each other for ever.
 // It reports whether this run's stamps prove all that this one does.
 func (x *Index) Shown(now peer.Time, stamp []byte) (superseded bool) {
@@ -148,7 +194,7 @@ func (x *Index) Shown(now peer.Time, stamp []byte) (superseded bool) {
 	if shown.Run == x.Member.Incarnation || !hmac.Equal(stamp, x.seal(shown.Text())) {
 		return false
 	}
-	later := shown.After(x.Began()) && (shown.Generation == x.generation || !x.renewed)
+	later := shown.After(x.mark(x.startedAt)) && (shown.Generation == x.generation || !x.renewed) || x.missed(shown)
 	if later && !slices.Contains(x.incarnations, shown.Run) {
 		x.life = max(x.life, shown.Life) // or a clock that is behind would let the same stamp prove the next restart too
 		x.reset(now, shown.Generation)

@@ -247,6 +247,9 @@ func (x *Index) Inheriting() bool { return x.inheriting }
 // Inherit lets the node vote and hand off for its former runs, from now on.
 func (x *Index) Inherit() {
 	x.inheriting = true
+	if x.heard = true; len(x.former) > 0 && x.log.Preface == nil { // else the preface will say so
+		x.log.Append(x.entry())
+	}
 	x.Amend(partition.Everything, func(h quorum.History) quorum.History { return h })
 }
 

@@ -35,6 +35,8 @@ const (
 	// longHearing is for a sign that witnesses may be late, which a plain power cut can give too. Its heirs hand nothing off meanwhile.
 	// longestHearing is for when some disk has proved old. It is longer than a sweep of the overlay's knocks.
 	longHearing, longestHearing = 7 * budget.Call, 4 * budget.Settle
+	// movedHearing is for labs at new addresses. Their witnesses tap at all the old ones in two rounds, so that is time for two tries.
+	movedHearing = 5 * budget.Call
 	// A witness waits up to pausePerNode for each member before it calls, so that a crowd does not come at once.
 	pausePerNode, longestPause = 2 * time.Millisecond, time.Second
 	// A node asks for the news once in askEvery while it may be passed over. Those who ask are given turns, so that
@@ -112,11 +114,11 @@ func (s *Service) beginGreeting(now peer.Time) {
 			s.heardFor, s.quietFor = s.heardFor+budget.Beat, s.quietFor+budget.Beat
 		}
 		// A rumour spreads well while half pass it on, and is not needed where all have been greeted.
-		// Where labs have moved, a witness on another ring knocks at the wrong doors.
-		if 2*s.crowded > s.answers && float64(len(s.greeted)+1) < s.Overlay.Population() || s.Overlay.Moved() {
+		if 2*s.crowded > s.answers && float64(len(s.greeted)+1) < s.Overlay.Population() {
 			s.quietFor = 0
 		}
-		if s.quietFor >= hearing || s.heardFor >= longHearing && !s.metOld || s.heardFor >= longestHearing {
+		// Where labs have moved, a witness on another ring calls at the wrong doors.
+		if s.quietFor >= hearing && (!s.Overlay.Moved() || s.heardFor >= movedHearing) || s.heardFor >= longHearing && !s.metOld || s.heardFor >= longestHearing {
 			s.index.Inherit()
 			return
 		}
@@ -208,7 +210,7 @@ func (s *Service) hear(now peer.Time, told news) {
 		if r.ID == s.Self.ID {
 			continue
 		}
-		if s.rumours.add(now, r) && !s.calling[r.ID] && s.hasProof(r) && s.Budget.Grant(now, r.ID, budget.Alarms, 1) {
+		if s.rumours.add(now, r) && !s.calling[r.ID] && s.hasProof(now, r) && s.Budget.Grant(now, r.ID, budget.Alarms, 1) {
 			s.calling[r.ID] = true
 			pause := min(time.Duration(s.Overlay.Population())*pausePerNode, longestPause)
 			s.Alarms.Set(now+time.Duration(s.Rand.Int64N(int64(pause)+1)), func(now peer.Time) { s.testify(now, r, now+budget.Settle, false) })
@@ -217,11 +219,13 @@ func (s *Service) hear(now peer.Time, told news) {
 }
 
 // hasProof reports whether this node holds a stamp that a restarted keeper should see, and may not have seen.
-func (s *Service) hasProof(r restart) bool { return s.Calls.SawBeyond(r.ID, r.began) }
+func (s *Service) hasProof(now peer.Time, r restart) bool {
+	return s.Calls.SawBeyond(now, r.ID, r.began)
+}
 
 // testify greets a keeper until it answers. Its address is never taken from the rumour, or any member could aim the crowd.
 func (s *Service) testify(now peer.Time, r restart, until peer.Time, search bool) {
-	if now >= until || !s.hasProof(r) {
+	if now >= until || !s.hasProof(now, r) {
 		delete(s.calling, r.ID)
 		return
 	}

@@ -1,0 +1,17 @@
+# A second start hid a rollback from its witness
+
+Found by an independent check of the core.
+
+**How it showed.** Six labs were restored, ran for two to four seconds, and were killed. The laptop that had put a blob in their lost life was in reach of their second start, and the blob got 404.
+
+**Cause.** A keeper writes to its log while it waits for its witnesses, since puts go on in a new list. Its next run compared stamps with where that had left the log, which was further on, and of a later life, than the witness's.
+So the witness did not call, and its stamp would have proved nothing.
+
+**Fix.** The disk [remembers its lives](a-rollback-under-a-wrong-clock.md), and now also how long each left the log, until some later run has waited for its witnesses to the end.
+The rumour of a restart names the earliest such point. A stamp is proof if it is from beyond the end of its own life, or of a life that the disk never had. So the stamps of the short runs prove nothing.
+
+The other option was to give out no new stamps during the wait. A put that was taken in that time would then have had no witness.
+
+**Cost.** One more record in the log for each run that writes. After a run that was cut short, those who spoke with it call the next once, in vain (by reading). No message has changed.
+
+**Tests.** `TestARunThatIsCutShortTakesNoProofFromAWitness`, and `TestRunsThatAreCutShortMakeNoDiskOld` for the other side.
