@@ -2,6 +2,7 @@ package overlay_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 
 // onEverySeed plays so many seeds, fifty to a core.
 func onEverySeed(t *testing.T, seeds uint64, play func(t *testing.T, seed uint64)) {
-	t.Parallel()
 	for first := uint64(0); first < seeds; first += 50 {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			t.Parallel()
@@ -23,11 +23,13 @@ func onEverySeed(t *testing.T, seeds uint64, play func(t *testing.T, seed uint64
 
 // This is the set-up of other tests here.
 func TestAFleetSettlesInTimeOnEverySeed(t *testing.T) {
+	t.Parallel()
 	onEverySeed(t, 400, func(t *testing.T, seed uint64) { worldOf(t, seed, 0.2, 0.3).grow(120) })
 }
 
 // Here the keepers come among the others.
 func TestAFleetThatJoinsInAnyOrderSettlesInTimeOnEverySeed(t *testing.T) {
+	t.Parallel()
 	onEverySeed(t, 400, func(t *testing.T, seed uint64) {
 		w := worldOf(t, seed, 0.2, 0.3)
 		w.Start(w.NewMember(), nil, nil)
@@ -46,18 +48,20 @@ func TestKeepersFindEachOtherInTimeOnEverySeed(t *testing.T) {
 	}
 	t.Parallel()
 	const seeds, mostLate = 200, 8
-	var late []uint64
-	for seed := range uint64(seeds) {
-		w := worldOf(t, seed, 1, 0).grow(120)
-		if w.resignMost(); !w.reaches(25*time.Second, w.keepersOwnViewsRight) || !w.reaches(6*time.Second, w.keepersRight) {
-			late = append(late, seed)
-			w.within(40*w.Round, "everybody knows the keepers", w.keepersRight)
-		}
-		w.lookUpFromEverywhere()
-	}
+	late := make([]bool, seeds)
+	t.Run("seeds", func(t *testing.T) {
+		onEverySeed(t, seeds, func(t *testing.T, seed uint64) {
+			w := worldOf(t, seed, 1, 0).grow(120)
+			w.resignMost()
+			if late[seed] = !w.reaches(25*time.Second, w.keepersOwnViewsRight) || !w.reaches(6*time.Second, w.keepersRight); late[seed] {
+				w.within(40*w.Round, "everybody knows the keepers", w.keepersRight)
+			}
+			w.lookUpFromEverywhere()
+		})
+	})
 	var misses []known.Miss
-	if late != nil {
-		misses = append(misses, known.Miss{What: fmt.Sprint("lists of keepers are late on seeds ", late), Figure: float64(len(late)), Bound: mostLate})
+	if count := len(slices.DeleteFunc(late, func(was bool) bool { return !was })); count > 0 {
+		misses = append(misses, known.Miss{What: "fleets whose lists of keepers are late", Figure: float64(count), Bound: mostLate})
 	}
 	known.Bounded(t, "known issue", false, misses)
 }
