@@ -14,6 +14,9 @@ build: ## the program, as ./driftwood
 # The simulation of whole nodes has one thread, so the race detector would only make it ten times slower.
 ONE_THREAD := /internal/sim/(whole|storm|trial|planted|capacity)$$
 
+# These repeat on hundreds of seeds what other tests of the overlay do under the race detector.
+SWEEPS := InTimeOnEverySeed
+
 # These run on a simulated clock, and use every processor for minutes. Beside them, tests on the real clock would starve.
 SIMULATED := /internal/(overlay|orders|storage|sim|transport/pull)(/|$$)
 
@@ -24,8 +27,9 @@ export GORACE := clear_shadow_mmap_threshold=134217728
 # Go's test cache cannot see the sources of a program that a test builds, hence -count=1.
 test: needs lint cross ## every check, with the race detector and real processes
 	CGO_ENABLED=1 go test -race -count=1 -timeout=20m $$(go list ./... | grep -Ev '$(SIMULATED)')
-	CGO_ENABLED=1 go test -race -count=1 -timeout=40m $$(go list ./... | grep -E '$(SIMULATED)' | grep -Ev '$(ONE_THREAD)')
+	CGO_ENABLED=1 go test -race -count=1 -timeout=40m -skip '$(SWEEPS)' $$(go list ./... | grep -E '$(SIMULATED)' | grep -Ev '$(ONE_THREAD)')
 	go test -count=1 -timeout=40m $$(go list ./... | grep -E '$(ONE_THREAD)')
+	go test -count=1 -timeout=40m -run '$(SWEEPS)' ./internal/overlay
 	go run ./cmd/driftwood-sim storm --seeds 300
 
 quick: ## the tests that take seconds
