@@ -41,7 +41,7 @@ func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 		return api.Fetched{}, explain(err)
 	}
 	again := n.newResumer(ctx, key, body)
-	fetched.Body, err = n.serveAs(key, body.Body, again, again)
+	fetched.Body, err = n.serveAs(ctx, key, body.Body, again, again)
 	return fetched, err
 }
 
@@ -56,15 +56,18 @@ func (n *Node) Local(ctx context.Context, key blob.Key) (io.ReadSeekCloser, erro
 	} else if err != nil {
 		return nil, api.Errorf(client.ErrNotFound, "this node has no durable copy: /v1/blobs/ asks the network")
 	}
-	return n.serveAs(key, body, patient{body}, body)
+	return n.serveAs(ctx, key, body, patient{body}, body)
 }
 
 // serveAs lets a client read a body only if it hashes to the key, which a note does not.
-func (n *Node) serveAs(key blob.Key, body *spool.Body, reader io.ReaderAt, closer io.Closer) (io.ReadSeekCloser, error) {
+func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, reader io.ReaderAt, closer io.Closer) (io.ReadSeekCloser, error) {
 	if body.Sum() != key {
 		return nil, errors.Join(errNotABlob, closer.Close())
 	}
-	giveBack, err := body.Lend()
+	giveBack, err := body.LendToAnybody()
+	if err != nil && api.IsForOwnUser(ctx) {
+		giveBack, err = body.Lend()
+	}
 	if err != nil {
 		return nil, explain(errors.Join(err, closer.Close()))
 	}

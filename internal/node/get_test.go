@@ -3,9 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
 )
@@ -46,5 +51,43 @@ func TestAGetIsAnsweredHoweverLongItsSearchesTake(t *testing.T) {
 	defer cancel()
 	if _, err := reader.Get(ctx, key); !isRetryLater(err) || ctx.Err() != nil {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnotherLoginsDownloadsLeaveRoomForTheOwners(t *testing.T) {
+	n := newFleet(t).grow(1).nodes[0]
+	for size := int64(1 << 20); size > 0; size /= 2 { // from here on every body lies in a file
+		for used, _ := n.folder.spool.InUse(); used+size <= spoolMemory; used, _ = n.folder.spool.InUse() {
+			w, err := n.folder.spool.Create(size)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer w.Abort()
+		}
+	}
+	server := api.New(n, "sesame")
+	server.Call("GET /hold/{text}", func(_ http.ResponseWriter, r *http.Request) error {
+		body, err := n.spoolUpload(strings.NewReader(r.PathValue("text")), int64(len(r.PathValue("text"))))
+		if err != nil {
+			return err
+		}
+		held, err := n.serveAs(r.Context(), body.Sum(), body, body, body)
+		if err == nil {
+			t.Cleanup(func() { held.Close() })
+		}
+		return err
+	})
+	hold := func(i int, token string) bool {
+		request, answer := httptest.NewRequest("GET", fmt.Sprint("http://localhost/hold/", i), nil), httptest.NewRecorder()
+		request.RemoteAddr = "127.0.0.1:1"
+		request.SetBasicAuth("", token)
+		server.ServeHTTP(answer, request)
+		return answer.Code == http.StatusOK
+	}
+	for i := range 256 {
+		hold(i, "")
+	}
+	if !hold(256, "sesame") {
+		t.Error("the owner is refused")
 	}
 }

@@ -21,6 +21,7 @@ type Body struct {
 
 	lending   sync.Mutex
 	borrowers int
+	sharers   int // those of them that may be anybody
 
 	blocks   [][]byte
 	inMemory int64 // taken from the spool's budget
@@ -55,6 +56,50 @@ func (b *Body) Lend() (giveBack func(), err error) {
 			b.spool.lent.give(1)
 		}
 	}, nil
+}
+
+// LendToAnybody is Lend for a client that may be another login. It fails sooner.
+func (b *Body) LendToAnybody() (giveBack func(), err error) {
+	if b.file == nil {
+		return func() {}, nil
+	}
+	if !b.share() {
+		return nil, ErrBusy
+	}
+	endLoan, err := b.Lend()
+	if err != nil {
+		b.unshare()
+		return nil, err
+	}
+	return func() {
+		endLoan()
+		b.unshare()
+	}, nil
+}
+
+func (b *Body) share() bool {
+	b.lending.Lock()
+	defer b.lending.Unlock()
+	if b.sharers == 0 {
+		if !b.spool.shared.take(1) {
+			return false
+		}
+		if !b.spool.sharedDisk.take(b.onDisk) {
+			b.spool.shared.give(1)
+			return false
+		}
+	}
+	b.sharers++
+	return true
+}
+
+func (b *Body) unshare() {
+	b.lending.Lock()
+	defer b.lending.Unlock()
+	if b.sharers--; b.sharers == 0 {
+		b.spool.shared.give(1)
+		b.spool.sharedDisk.give(b.onDisk)
+	}
 }
 
 // Close gives the body's room back. Call it once.

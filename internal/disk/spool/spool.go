@@ -32,6 +32,8 @@ const (
 	maxFiles = 256
 	// maxLent leaves some of those for serving other nodes, however slowly this one's clients read.
 	maxLent = maxFiles * 3 / 4
+	// maxShared leaves some of those in turn to the node's own user, and so does a quarter of the disk.
+	maxShared = maxLent * 3 / 4
 
 	// UnknownSize is for a body whose end will show only when it comes.
 	UnknownSize = -1
@@ -60,6 +62,7 @@ type Spool struct {
 	limits              disk.Limits
 	memory, disk, files budget
 	lent                budget // files
+	shared, sharedDisk  budget // what is lent to anybody
 	serial              atomic.Uint64
 }
 
@@ -70,6 +73,7 @@ func Open(fsys vfs.FS, memory int64, limits disk.Limits) (*Spool, error) {
 	}
 	s := &Spool{fs: vfs.Watch(fsys), limits: limits}
 	s.memory.limit, s.disk.limit, s.files.limit, s.lent.limit = memory, limits.Size, maxFiles, maxLent
+	s.shared.limit, s.sharedDisk.limit = maxShared, limits.Size-limits.Size/4
 	return s, fsys.List(dir, func(name string) {
 		if disk.IsSerial(name) {
 			_ = fsys.Remove(path.Join(dir, name))

@@ -168,3 +168,34 @@ func TestClientsCannotBorrowEveryFile(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherLoginsLeaveFilesAndDiskToTheOwner(t *testing.T) {
+	const size = 1 << 10
+	for diskSize, want := range map[int64]int{1 << 30: maxShared, 8 * size: 6} {
+		s, _ := open(t, 0, diskSize)
+		for range 2 { // all of it comes back
+			func() {
+				for i := range want + 2 {
+					body, err := fill(s, size, random(size))
+					if err != nil {
+						t.Fatal(err)
+					}
+					defer body.Close()
+					owners, err := body.Lend()
+					if err != nil {
+						t.Fatalf("the owner's loan %d: %v", i, err)
+					}
+					defer owners()
+					for range 2 { // a body counts once, and though the owner has it too
+						giveBack, err := body.LendToAnybody()
+						if errors.Is(err, ErrBusy) != (i >= want) {
+							t.Fatalf("loan %d: %v", i, err)
+						} else if err == nil {
+							defer giveBack()
+						}
+					}
+				}
+			}()
+		}
+	}
+}

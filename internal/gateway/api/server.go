@@ -127,7 +127,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, leave := s.room.Enter(due.Start(r.Context()))
 	defer leave()
-	r = r.WithContext(ctx)
+	r = r.WithContext(s.withUser(ctx, r))
 	_, pattern := s.mux.Handler(r)
 	if err := s.admit(r, s.pages[pattern]); err != nil {
 		WriteError(w, err)
