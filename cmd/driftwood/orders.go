@@ -92,7 +92,7 @@ func restoreOrders(ctx context.Context, issuer *authority.Authority, node *clien
 		return err
 	}
 	known, err := node.Orders(ctx)
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrRetryLater) { // with no list it is given them all, which does no harm
 		return err
 	}
 	has := map[string]bool{}
@@ -113,11 +113,11 @@ func restoreOrders(ctx context.Context, issuer *authority.Authority, node *clien
 		case issuer.WasGiven(order), founding && !order.IsTakedown():
 			lost = append(lost, order)
 		case !founding: // or else it has been said
-			fmt.Fprintf(os.Stderr, "This node lacks the order %q, which was signed but may have been refused. If you still mean it, give it again.\n", order)
+			fmt.Fprintf(os.Stderr, "This node may lack the order %q, which was signed but may have been refused. If you still mean it, give it again.\n", order)
 		}
 	}
 	if len(lost) > 0 {
-		fmt.Fprintf(os.Stderr, "This node lacks some of the network's earlier orders. Giving it those %d again.\n", len(lost))
+		fmt.Fprintf(os.Stderr, "This node may lack some of the network's earlier orders. Giving it those %d again.\n", len(lost))
 	}
 	for _, order := range lost {
 		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,6 +88,7 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 	for i, lacking := range []bool{false, true} {
 		var (
 			mu      sync.Mutex
+			crowded atomic.Bool
 			refuses bool
 			kinds   []member.OrderKind
 		)
@@ -101,6 +103,8 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 				order, _ := issuer.Network().ParseOrder(signed)
 				kinds = append(kinds, order.Kind)
 				_, _ = io.WriteString(w, "{}")
+			case r.URL.Path == "/v1/orders" && crowded.Load():
+				http.Error(w, `{"error":"no room"}`, http.StatusServiceUnavailable)
 			case r.URL.Path == "/v1/orders":
 				_, _ = io.WriteString(w, "[]")
 			default:
@@ -130,6 +134,11 @@ func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
 		if revoked, _ := issuer.HasRevoked(ring.ID(2 + i)); revoked {
 			t.Error("a refused revocation ends the member's renewals")
 		}
+		crowded.Store(true)
+		if given := order(0, writeOff...); given != usual {
+			t.Errorf("lacking %t: with no room for its list, it gave %d, and not %d", lacking, given, usual)
+		}
+		crowded.Store(false)
 		// As an older program leaves them.
 		_, _ = issuer.Order(member.Revocation(ring.ID(4+i)), time.Now())
 		_, _ = issuer.Order(member.TakedownOf(blob.Key{byte(i)}), time.Now())

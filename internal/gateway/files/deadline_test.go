@@ -1,21 +1,25 @@
 package files_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
+	"driftwood/internal/known"
 )
 
 // cutOff is a node whose gets fail, after a while or when their time is up.
@@ -64,6 +68,42 @@ func askCutOff(after time.Duration, request *http.Request) (*httptest.ResponseRe
 	node := cutOff{after: after}
 	server := api.New(node, "token")
 	files.Register(server, files.NewCourses(names.Config{Store: files.InProcess(node, node)}))
+	return askServer(server, request)
+}
+
+func (cutOff) TakenDown(context.Context, blob.Key) (bool, error) { return false, nil }
+
+// uploadBehindALargeFile returns after how long the large file was refused, and the small one.
+func uploadBehindALargeFile(t *testing.T) (large, small time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		node := cutOff{after: 7 * time.Second}
+		server := api.New(node, "token")
+		files.Register(server, files.NewCourses(names.Config{Store: files.InProcess(node, node)}))
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			_, large = askServer(server, httptest.NewRequest("POST", "http://localhost/v1/files", bytes.NewReader(coursetest.Random(1, 26<<20))))
+		})
+		synctest.Wait()
+		_, small = askServer(server, httptest.NewRequest("POST", "http://localhost/v1/files?filename=a", bytes.NewReader(make([]byte, 4<<20))))
+		calls.Wait()
+	})
+	return large, small
+}
+
+func TestASmallFileWaitsBehindNoLargeOne(t *testing.T) {
+	if _, small := uploadBehindALargeFile(t); small > 10*time.Second {
+		t.Errorf("it was refused after %v", small)
+	}
+}
+
+func TestALargeFileThatCannotBeStoredIsRefusedInTenSeconds(t *testing.T) {
+	known.Issue(t, "refused after (1|2).\\.")
+	if large, _ := uploadBehindALargeFile(t); large > 10*time.Second {
+		t.Errorf("it was refused after %.1f s", large.Seconds())
+	}
+}
+
+func askServer(server *api.Server, request *http.Request) (*httptest.ResponseRecorder, time.Duration) {
 	request.RemoteAddr = "127.0.0.1:1"
 	request.Header.Set("Authorization", "Bearer token")
 	answer, began := httptest.NewRecorder(), time.Now()

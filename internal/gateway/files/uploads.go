@@ -18,15 +18,16 @@ const uploadRoom = 8 * manifest.MaxPartSize
 // BeginUpload waits for a turn to publish a request's body. Publish it with ctx, and then call done.
 func (c *Courses) BeginUpload(r *http.Request) (ctx context.Context, done func(), err error) {
 	size := r.ContentLength
+	ctx = r.Context() // the room of a small file covers all that it holds, so it waits behind no large one's parts
 	if size < 0 || size > manifest.MaxPartSize {
-		size = manifest.MaxPartSize
+		ctx, size = c.window.Share(ctx), manifest.MaxPartSize
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), due.Step(r.Context()))
+	turn, cancel := context.WithTimeout(r.Context(), due.Step(r.Context()))
 	defer cancel()
-	if c.uploads.Acquire(ctx, size) != nil {
+	if c.uploads.Acquire(turn, size) != nil {
 		return nil, nil, api.Errorf(client.ErrRetryLater, "this node is taking too many files at once: retry in a moment")
 	}
-	return c.window.Share(r.Context()), func() { c.uploads.Release(size) }, nil
+	return ctx, func() { c.uploads.Release(size) }, nil
 }
 
 // Upload is api.Upload for a file. One that proves small is answered within ten seconds of its last byte, since its client
