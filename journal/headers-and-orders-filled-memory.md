@@ -10,3 +10,4 @@ Found by an independent check of what other logins can do.
 **Cost.** A header is read 512 bytes at a time. That was not measured.
 
 A second check got to 460 MB with one `Trailer` line of 3,000 names. Those now count as lines (`TestARequestThatAnnouncesTrailersIsRefused`).
+It got to 319 MB with trailers that were not announced, so a GET may have no chunked body (`TestAGetWithAChunkedBodyIsRefused`).

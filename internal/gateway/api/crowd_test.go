@@ -107,6 +107,15 @@ func TestARequestThatAnnouncesTrailersIsRefused(t *testing.T) {
 	}
 }
 
+// Its trailers need no announcement, and would be kept for as long as the download lasts.
+func TestAGetWithAChunkedBodyIsRefused(t *testing.T) {
+	request, answer := httptest.NewRequest("GET", "http://localhost/v1/status", io.MultiReader()), httptest.NewRecorder()
+	request.RemoteAddr = loopback.String()
+	if api.New(newFakeNode(), token).ServeHTTP(answer, request); answer.Code != http.StatusBadRequest {
+		t.Errorf("got %d", answer.Code)
+	}
+}
+
 // longBook is a node whose list of orders takes all the room that there is for such lists.
 type longBook struct {
 	api.Operated
