@@ -87,8 +87,15 @@ It tried each referral once, and then had only its `--join` addresses. A call by
 It now keeps the referrals among its seeds until it can route. Whether a helper may test it without a third member is drawn by lot, since turns could fall in step with those of the seeds.
 `TestANewcomerTriesItsReferralsAgain` shows it. It costs no more calls, as they take turns.
 
+| Simulated, behind busy uplinks | Seeds with one ring in 40 rounds |
+|---|---|
+| With the gauge mended | 13 of 16 |
+| And the referrals kept | 15 of 16, in 16 to 73 s |
+
 ## Still open
 
+- **Behind busy uplinks.** In the one late run a successor was wrong. The uplinks are still given 3 to 13 times what they carry, about half of the datagrams being storage's upkeep.
+  The next thing to try is to have that upkeep yield to loss. `TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks` now plays all 16 seeds, and allows the four that were late before.
 - **After extreme churn.** At 400% a minute among 100 nodes, 3 seeds of 14 ended without one ring. In each, one node was alone. In two of them no live node knew its address, and it knew
   none that was live, so no protocol could have helped. The third was the case of the second address.
   So it is with `driftwood-sim --nodes 2000 --churn 256 --duration 30s --seed 2`: three newcomers never get ready. The three addresses of each are dead, and no running node has its own. All else is one ring.

@@ -34,7 +34,7 @@ Where all keepers are known, turns now come twice as fast for 15 s after their n
 ## Still open
 
 - The fleets that are still late are so by a few seconds: a keeper is at its ceiling, or has drawn a dozen followers. Nothing promises those times. `TestKeepersFindEachOtherInTimeOnEverySeed` is the expected failure, and allows 8 of 200.
-  Each of them must still be right within 40 rounds.
+  Each of them must still be right within 40 rounds. These sweeps run without the race detector, under which each would take many minutes.
 - `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` is no regression. It failed on 3 seeds of 16 at a62d44f, with 20 to 57 copies where it allows 19, and on 1 of 16 at 146db3c, with 22.
 - `TestWhenAllKeepersDieTheListsEmptyAndFillAgain` failed on one seed of 29, and so did one lookup of `TestFleetsOfEverySizeFindOwnersAndWindows`. They were not traced.
 - Storm 3295's island was not looked at again.

@@ -21,7 +21,8 @@ With one such address among twelve, a guest was missed on 12 seeds of 20, and tw
 That costs such a node up to 530 B/s, in place of the knocks' 620 (calculated).
 
 **The wait was a regression.** `reboot-new-addresses` asks for 404s 15 s after there is one ring, and failed twice on busy cores. They came back after 3.5 to 4.7 s at a62d44f, and after 13.2 to 14.4 s with the wait of 14 s (measured).
-The taps have time for two tries in ten seconds, so that is now the wait for labs that have moved. `TestAbsentKeysSoonGet404AfterLabsHaveMoved` shows it.
+The taps have time for two tries in ten seconds, so that is now the wait for labs that have moved. `TestAbsentKeysSoonGet404AfterLabsHaveMoved` shows it: 404s are back 14.5 s after the start, where they took 18.5 (simulated).
+The price is four seconds less for a witness that is slow for another reason. With 12 or 30 labs, one live address and 1% loss, none was missed in 32 runs, where six were before.
 
 **What is left.** If no machine of either ring has a live address of the other, nothing can bring them together. `TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers` shows that this is so in the failing run:
 at no time does a table, a memory or a `--join` list on one side hold an address that is in use on the other. No datagram can be addressed across, so the labs receive exactly what they would if the witnesses were switched off,

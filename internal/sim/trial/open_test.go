@@ -54,10 +54,14 @@ func (f *fleet) oneRingInTime() error {
 	return nil
 }
 
-// This is the trial busy-uplinks, with the calm's load kept up after the heal.
+// This is the trial busy-uplinks, with the calm's load kept up after the heal. About one seed in sixteen is late, so on some deals none is.
 func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
+	if testing.Short() { // as known.Issue does
+		t.Skip("known issue, not tried")
+	}
 	t.Parallel()
-	known.Issue(t, `40 rounds after the heal`)
+	const mostLate = 4
+	var late []error
 	search(t, func(f *fleet) error {
 		s := f.strain()
 		defer s.calm((*strained).uplinks, true)()
@@ -66,8 +70,16 @@ func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
 		heal := s.Sever(acrossTheSplit)
 		s.phase("a split", phaseTime)
 		heal()
-		return f.oneRingInTime()
+		if err := f.oneRingInTime(); err != nil {
+			late = append(late, err)
+		}
+		return nil
 	})
+	var misses []known.Miss
+	if late != nil {
+		misses = append(misses, known.Miss{What: fmt.Sprint(late), Figure: float64(len(late)), Bound: mostLate})
+	}
+	known.Bounded(t, "known issue", false, misses)
 }
 
 func TestUpkeepSettlesBehindACutBetweenTwoCampuses(t *testing.T) {
