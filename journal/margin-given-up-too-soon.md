@@ -45,6 +45,11 @@ The judge's exception now counts the lab machines among all the keepers, and no 
 Found by an independent check of the operator's commands. Its drain ended before it was a member again, so it stayed away for good, and later the closing of a second campus stopped puts.
 A drain now lasts until no list names the machine as away, and its report has the leader make such a list. `TestAClosedCampusThatIsDrainedAtOnceIsNotWaitedFor` fails without that.
 
+## Puts that waited for machines which nobody named
+
+Found by simulated nights of closings and restores. With a campus away, two machines of another were emptied and its third restarted. Puts waited for a write-off of the two, but no read was in doubt, and a leader named emptied members only in a doubt.
+So the write-off left them out. It now names them where puts wait, too. `TestAWriteOffNamesEmptiedKeepersForWhichOnlyPutsWait` fails without that.
+
 ## What stays open, and why
 
 Take campuses A, B and C. C closes, and the list becomes A and B.

@@ -332,3 +332,15 @@ func TestAClosedCampusThatIsDrainedAtOnceIsNotWaitedFor(t *testing.T) {
 		s.mustPut(s.onCampus(0), 10)
 	})
 }
+
+// One campus is no quorum of such a list, so nothing is in doubt. But its heir cannot open the next list alone.
+func TestAWriteOffNamesEmptiedKeepersForWhichOnlyPutsWait(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		s.closeInTurn(2)
+		s.reimage(s.onCampus(1)[:2])
+		s.restartAtOnce(s.onCampus(1)[2:])
+		s.OrderWriteOff()
+		s.Run(30 * time.Second)
+		s.mustPut(s.Members(), 10)
+	})
+}

@@ -341,9 +341,9 @@ func (l *leader) overhear(now peer.Time, from peer.Contact, theirs *report) {
 	}
 }
 
-// absentees are the members that the leader waits for in vain, where that causes doubt.
+// absentees are the members that the leader waits for in vain, where that causes doubt or stops puts.
 func (l *leader) absentees() (ids []ring.ID) {
-	if l.doubting == 0 {
+	if l.doubting+l.refusing == 0 {
 		return nil
 	}
 	for _, run := range l.Index.In(l.span) {
