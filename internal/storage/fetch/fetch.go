@@ -53,6 +53,7 @@ type Fetch struct {
 
 	transfer env.Transfer
 	sources  []candidate // of the transfer
+	crawling bool        // a reader began it, and it is slow
 	yielding bool        // it was cancelled for a smaller offer, through no known fault of theirs
 	attempts int
 	received int64 // by the transfers that have ended
@@ -74,6 +75,8 @@ const (
 	usualTime = 350 * time.Millisecond
 	// A body over nearAbove is worth asking its readers for at once, since one may be on this campus.
 	nearAbove = 256 << 10
+	// A transfer from readers that brings under leastStep bytes in a stepTime is helped by holders, busy as they are.
+	leastStep, stepTime = 512 << 10, 500 * time.Millisecond
 	// maxAttempts allows for one mixed transfer and then each source alone.
 	maxAttempts = 10
 )
@@ -306,17 +309,33 @@ func (f *Fetch) advance(now peer.Time) {
 		f.offers, f.sources, f.Size = f.offers[1:], []candidate{first}, first.size
 		f.attempts++
 		f.transfer = f.n.Bodies.Fetch(f.key, f.Size, f.purpose, first.Source, f.transferred)
+		if f.crawling = false; !first.keeper && f.purpose == env.ForClient {
+			f.watch(now, f.transfer, 0)
+		}
 		f.reinforce(now)
 	}
 }
 
-// reinforce adds the offers that are as good as the first. A suspect only ever sends alone, so that the
+// watch notices a transfer that crawls. An idle reader may be on a bad link, or drip on purpose.
+func (f *Fetch) watch(now peer.Time, t env.Transfer, had int64) {
+	moot := func() bool { return f.Over() || f.transfer != t }
+	f.n.Alarms.SetUnless(now+stepTime, moot, func(now peer.Time) {
+		if has := t.Received(); has-had >= leastStep {
+			f.watch(now, t, has)
+		} else {
+			f.crawling = true
+			f.Advance(now)
+		}
+	})
+}
+
+// reinforce adds the offers that are as good as the first, or merely busy if the transfer crawls. A suspect only ever sends alone, so that the
 // hash clears or convicts it.
 func (f *Fetch) reinforce(now peer.Time) {
 	first, dissenters, smaller := f.sources[0], 0, false
 	if f.n.strikesOf(now, first.ID) == 0 {
 		f.offers = slices.DeleteFunc(f.offers, func(c candidate) bool {
-			if c.size != f.Size || f.rank(now, c) > f.rank(now, first) {
+			if c.size != f.Size || f.rank(now, c) > f.rank(now, first) && !(f.crawling && f.n.strikesOf(now, c.ID) == 0) {
 				return false
 			}
 			f.sources = append(f.sources, c)

@@ -3,6 +3,7 @@ package fetch
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -16,8 +17,9 @@ import (
 // host notes who is given each transfer, and sends nothing.
 type host struct {
 	env.Bodies
-	sources []ring.ID // of the latest transfer
-	done    func(peer.Time, env.Fetched)
+	sources  []ring.ID // of the latest transfer
+	received int64
+	done     func(peer.Time, env.Fetched)
 }
 
 func (h *host) Fetch(_ blob.Key, _ int64, _ env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
@@ -54,4 +56,27 @@ func TestAReaderThatSpoilsABodyIsNotLeftToSendItAlone(t *testing.T) {
 	}
 }
 
-func (h *host) Received() int64 { return 0 }
+func (h *host) Received() int64 { return h.received }
+
+func TestBusyHoldersHelpAReaderOnlyOnceItIsSlow(t *testing.T) {
+	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers)}
+	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
+	f := (&Fetcher{Parts: Parts{Env: e, Private: true}, strikes: map[ring.ID]strike{}}).New(blob.Key{}, env.ForClient)
+	holder, reader := peer.Identity{Contact: peer.Contact{ID: 1}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2}}
+	f.Consider(1, Answer{Has: true, Offer: env.Offer{Size: blob.MaxSize, Busy: true}}, rpc.Reply{OK: true, From: holder})
+	f.Consider(1, Answer{Has: true, Offer: env.Offer{Size: blob.MaxSize}}, rpc.Reply{OK: true, From: reader})
+	f.Advance(1)
+	now := peer.Time(1)
+	sendFor := func(d time.Duration, rate int64) {
+		for end := now + d; now < end; {
+			now, h.received = now+time.Second/10, h.received+rate/10
+			e.Alarms.Ring(now)
+		}
+	}
+	if sendFor(3*time.Second, 5e6); len(h.sources) != 1 || h.sources[0] != reader.ID {
+		t.Fatalf("a quick reader shares the body with %v", h.sources)
+	}
+	if sendFor(time.Second, 20e3); len(h.sources) != 2 {
+		t.Errorf("a second after the reader slowed down, the body is left to %v", h.sources)
+	}
+}
