@@ -132,6 +132,24 @@ func TestLabsThatRestartOneAfterAnotherReplaceNoCopies(t *testing.T) {
 	})
 }
 
+// A view that fills at the calm pace has holes for half a minute, and those are no deaths.
+func TestLabsThatStartWithNoRoomForGossipReplaceNoCopies(t *testing.T) {
+	university(t, 30, 5, func(t *testing.T, s *storm) {
+		s.Stock(500, stockedBlob)
+		s.Run(20 * time.Second)
+		each(s.Machines, kill, func(m *whole.Machine) {
+			m.Start()
+			s.After(300*time.Millisecond, func() {
+				p := m.Process
+				p.Do(func(now peer.Time) { p.Ceiling.Charge(now, p.Ceiling.Room(now, upkeep.Ring)+10_000) })
+			})
+		})
+		if s.Run(time.Minute); s.moved() >= 500/20 {
+			t.Errorf("%d copies were made", s.moved())
+		}
+	})
+}
+
 // A repair's copy is not in the record while those that are may only be asleep.
 func TestAGetFindsALikelyHolderThatTheRecordDoesNotName(t *testing.T) {
 	s := story(t, shape{Size: 24, Campuses: 8, AlwaysOn: 1})

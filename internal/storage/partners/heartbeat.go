@@ -92,6 +92,7 @@ func (w watcher) heartbeatFor(id ring.ID) heartbeat {
 
 // beat calls those that are due: news first, and then whoever has waited longest.
 func (w watcher) beat(now peer.Time) {
+	w.watchView(now)
 	var due []*partner
 	var round time.Duration
 	for _, p := range w.list {
@@ -237,10 +238,33 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	}
 }
 
+// filling is how a run's view has grown.
+type filling struct {
+	largest int
+	grownAt peer.Time
+	slow    bool // it still does, and gossip has no room to hurry, so its holes are no deaths
+}
+
+// watchView mistrusts a view only while it is new and grows, since a node that keeps restarting must still replace the dead.
+func (t *Table) watchView(now peer.Time) {
+	v := &t.view
+	if size := len(t.Overlay.Keepers().List); size > v.largest {
+		v.largest, v.grownAt = size, now
+	}
+	was := v.slow
+	v.slow = now-t.openedAt < leastGap && now-v.grownAt < 3*budget.Call && !t.Ceiling.Fits(now, upkeep.Holders, 0)
+	if was && !v.slow {
+		t.ChangedAt = now
+	}
+}
+
 // sure reports whether repair may act on a partner's state. Machines that start together miss each other at first,
 // and have used up their ceilings by the time they should ask again. Until they have, that silence is no reason for a copy,
 // unless the view has lost the partner too: a node that keeps restarting must still replace the dead.
 func (t *Table) sure(p *partner) bool {
+	if t.view.slow && p.silent && !p.inView {
+		return false
+	}
 	missing := !p.inView && t.Overlay.Keepers().Arc.Contains(p.ID)
 	return p.tried && !(p.silent && p.early && !missing && t.now-t.openedAt < startUp)
 }

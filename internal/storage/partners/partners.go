@@ -47,6 +47,7 @@ type Table struct {
 	openedAt peer.Time
 	gap      time.Duration // between two heartbeats to one partner
 	searched int           // bytes of comparisons and checks that have yet to find anything
+	view     filling
 }
 
 type partner struct {
