@@ -56,7 +56,7 @@ func TestStormsCatchPlantedBugs(t *testing.T) {
 		"never merge rings": {
 			bug{"overlay/round.go", "o.knock(now)", ""}, storm.OneRing},
 		"take a history without its records": {
-			bug{"storage/antientropy/pull.go", "from.Keys.Count == 0 || p.complete(next) {\n\t\tp.pullLocations(now, from)", "true {"}, storm.SameRecords},
+			bug{"storage/antientropy/pull.go", "from.Keys.Count == 0 || p.isAhead(next) {\n\t\tp.pullLocations(now, from)", "true {"}, storm.SameRecords},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -89,7 +89,7 @@ func NewPuller(e *env.Env, index *keyindex.Index) *Puller {
 // the line. It may call done before it returns.
 func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now peer.Time, ok bool)) {
 	next := newPull(from, keyset.KeysAlone, from.Keys, done)
-	if next.freshAt = now; from.Keys.Count == 0 || p.complete(next) {
+	if next.freshAt = now; from.Keys.Count == 0 || p.isAhead(next) {
 		p.pullLocations(now, from)
 		done(now, true)
 		return
@@ -115,7 +115,7 @@ func newPull(from Source, depth keyset.Depth, theirs keyset.Digest, done func(pe
 func (p *Puller) pullLocations(now peer.Time, from Source) {
 	from.Refused = nil
 	next := newPull(from, keyset.WithValues, from.Located, func(peer.Time, bool) {})
-	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(next.overlaps) && !p.complete(next) {
+	if from.Located.Count > 0 && len(p.pulls) < maxPulls/2 && !p.has(next.overlaps) && !p.isAhead(next) {
 		p.pulls = append(p.pulls, next)
 		p.Alarms.Set(now, p.Advance)
 	}
@@ -146,7 +146,10 @@ func (p *Puller) Advance(now peer.Time) {
 		case next.depth == keyset.WithValues && !p.mayCall(now, next): // nobody waits for it, and to look is dear
 		case p.complete(next):
 			p.end(now, next, true)
-		case calling < maxCalling && p.mayCall(now, next):
+		case calling >= maxCalling || !p.mayCall(now, next):
+		case p.isAhead(next):
+			p.end(now, next, true)
+		default:
 			calling++
 			p.step(now, next)
 		}
@@ -165,6 +168,18 @@ func (p *Puller) complete(next *pull) bool {
 	for len(next.todo) > 0 {
 		d := next.todo[len(next.todo)-1]
 		if d.theirs.Count == 0 || d.theirs.Count != p.index.Count(d.arc()) || d.theirs != p.index.Digest(d.arc(), next.depth) {
+			return false
+		}
+		next.todo = next.todo[:len(next.todo)-1]
+	}
+	return true
+}
+
+// isAhead is complete, but also drops the differences in which this node has only heard of more. It is dearer.
+func (p *Puller) isAhead(next *pull) bool {
+	for !p.complete(next) {
+		d := next.todo[len(next.todo)-1]
+		if d.theirs.Count == 0 || !p.index.Latest.IsAheadOf(d.arc(), next.depth, d.theirs) {
 			return false
 		}
 		next.todo = next.todo[:len(next.todo)-1]

@@ -253,3 +253,33 @@ func TestAPullFailsIfItsSourceMayHaveLostRecordsMeanwhile(t *testing.T) {
 		t.Error("it succeeded")
 	}
 }
+
+// Under puts two keepers hear of the same keys, a little apart and not in the same order.
+func TestAKeeperThatIsOnlyAheadSearchesNothing(t *testing.T) {
+	const old = 2000
+	for name, c := range map[string]struct {
+		taker, giver []int // the latest keys of each
+		searches     bool
+	}{
+		"by one":             {[]int{1}, nil, false},
+		"by many":            {[]int{1, 2, 3, 4, 5, 6, 7, 8, 9}, []int{2, 1}, false},
+		"in another order":   {[]int{1, 2, 3, 4}, []int{4, 2}, false},
+		"and it lacks one":   {[]int{1, 2, 3}, []int{1, 4}, true},
+		"and it lacks a few": {[]int{1, 2, 3, 4, 5, 6, 7}, []int{8, 9, 10}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair()
+			for k, latest := range map[*keeper][]int{p.taker: c.taker, p.giver: c.giver} {
+				for i := range old {
+					k.index.Learn(0, 0, budget.Writes, recordOf(i, 1))
+				}
+				for _, i := range latest {
+					k.index.Learn(0, 0, budget.Writes, recordOf(old+i, 1))
+				}
+			}
+			if p.mustPull(t); p.taker.bytes > 0 != c.searches {
+				t.Errorf("it sent %d bytes", p.taker.bytes)
+			}
+		})
+	}
+}

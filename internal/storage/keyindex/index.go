@@ -44,6 +44,8 @@ type Index struct {
 	Vouched quorum.Vouched
 	// CrowdedOut is for the roll call.
 	CrowdedOut CrowdedOut
+	// Latest spares searches for records.
+	Latest Latest
 	// Banned, if set, reports whether a key has been taken down.
 	Banned func(blob.Key) bool
 
@@ -59,6 +61,7 @@ type Index struct {
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
 	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}, Vouched: quorum.Vouched{}}
+	x.Latest.records = &x.records
 	log.Attach(x)
 	return x
 }
@@ -124,6 +127,9 @@ func (x *Index) Learn(now peer.Time, from ring.ID, quota budget.Quota, records .
 		if !x.env.Believable(now, r.Version) {
 			r.Location = Location{}
 		}
+		if !found {
+			x.Latest.add(r.Key)
+		}
 		if !found || r.Newer(had.Location) {
 			x.put(r)
 			news = append(news, r)
@@ -158,6 +164,7 @@ func (x *Index) put(r Record) {
 
 func (x *Index) remove(span partition.Span) {
 	x.records.RemoveArc(span.Arc())
+	x.Latest.keys = nil
 	maps.DeleteFunc(x.proofs, func(key blob.Key, _ string) bool { return span.Contains(partition.Of(key)) })
 }
 

@@ -211,8 +211,13 @@ func (t *Table[V]) Count(arc ring.Arc) (count uint32) {
 
 // Digest sums up the entries on an arc. It hashes up to a page of keys at each end.
 func (t *Table[V]) Digest(arc ring.Arc, depth Depth) Digest {
+	sum := t.Sum(arc, depth)
+	return sum.Digest()
+}
+
+// Sum is what Digest shortens.
+func (t *Table[V]) Sum(arc ring.Arc, depth Depth) (sum Sum) {
 	t.summed = true
-	var sum Sum
 	at, i, _ := t.find(FirstAt(arc.First))
 	for _, p := range t.pages[at:] {
 		if i == 0 && p.last().Position() <= arc.Last {
@@ -221,13 +226,13 @@ func (t *Table[V]) Digest(arc ring.Arc, depth Depth) Digest {
 		}
 		for ; i < len(p.keys); i++ {
 			if p.keys[i].Position() > arc.Last {
-				return sum.Digest()
+				return sum
 			}
 			sum.Add(p.keys[i], HashAt(depth, p.values[i]))
 		}
 		i = 0
 	}
-	return sum.Digest()
+	return sum
 }
 
 // FirstAt is the least key at a position.
