@@ -144,6 +144,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
 - [B3, in part: gets as most labs close](b3-gets-as-most-labs-close.md)
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
+- [B2, in part: changes of keepers that could wait, and searches that found nothing](b2-work-that-can-wait.md)
 - [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)

@@ -43,7 +43,7 @@ A later run, with the day's changes to repair and witnesses, had only 61% in tim
 | And leave 30 s between changes while congested. | Proposals were 1.5 again, and the peak 19,931. |
 | Ration calls to silent followers, at 500 B/s. | 21,500 to 23,900, against 18,500 to 23,300. |
 
-**Next steps,** by what was counted:
+**Next steps,** by what was counted. [A later attempt](b2-work-that-can-wait.md) took most of the first four.
 
 - After a heal each node asks some 17 witnesses about lists that it cannot judge, and retires the lists of both sides.
 - In a split each leader looks up every silent member. In a small ring those lookups meet at one node, with up to 4,400 B/s. A ring that is wholly in view could answer them itself.

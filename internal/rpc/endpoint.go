@@ -93,6 +93,8 @@ func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
 		e.Ceiling.Charge(now, bytes)
 	} else if class == Reconfiguration && e.Paced {
 		e.Ceiling.ChargeSparing(now, upkeep.AntiEntropy, bytes)
+	} else if class == Reconfiguration {
+		e.Ceiling.Count(now, bytes)
 	}
 }
 

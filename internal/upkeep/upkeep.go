@@ -24,6 +24,8 @@ const (
 	perMinute = 60 * Limit * 11 / 12
 	// Rate is the bytes a second by which the room grows, at the least. It is above the fastest gossip.
 	Rate = 2300
+	// calmRate is what a keeper spends when nothing happens.
+	calmRate = 1400
 	// MaxExchange is the most that one exchange may cost.
 	MaxExchange = 10_000
 
@@ -48,6 +50,7 @@ var leaves = [...]int{Ring: 0, Holders: 15_000, AntiEntropy: leaveForAntiEntropy
 // Ceiling is one node's. The zero Ceiling has had nothing charged.
 type Ceiling struct {
 	seconds [61]int32 // the bytes of each, the latest first
+	beside  [61]int32 // the same, of bytes that took no room
 	second  int64     // the latest, which has yet to end
 	spare   int       // the room that there was at its start
 	invited int
@@ -88,6 +91,24 @@ func (c *Ceiling) Charge(now peer.Time, bytes int) {
 	c.total += int64(bytes)
 }
 
+// Count is for bytes that take no room from other work, and that only Slack shows.
+func (c *Ceiling) Count(now peer.Time, bytes int) {
+	c.refill(now)
+	c.beside[0] = int32(min(int(c.beside[0])+bytes, perMinute))
+}
+
+// Slack is how many more bytes the node can spend before some minute is over the limit, by all that it has spent,
+// if it then needs no more than in a calm.
+func (c *Ceiling) Slack(now peer.Time) int {
+	c.refill(now)
+	slack, past := perMinute, 0
+	for age := range c.seconds {
+		past += int(c.seconds[age]) + int(c.beside[age])
+		slack = min(slack, perMinute-past-(60-age)*calmRate)
+	}
+	return slack
+}
+
 // Invite sets room aside for an answer that the node has asked for. Settle must follow, when it
 // has come and been charged, or is no longer expected.
 func (c *Ceiling) Invite(bytes int) { c.invited += bytes }
@@ -106,6 +127,8 @@ func (c *Ceiling) refill(now peer.Time) {
 	passed := min(second-c.second, int64(len(c.seconds)))
 	copy(c.seconds[passed:], c.seconds[:])
 	clear(c.seconds[:passed])
+	copy(c.beside[passed:], c.beside[:])
+	clear(c.beside[:passed])
 	c.second, c.spare = second, perMinute
 	past := 0
 	for age, bytes := range c.seconds {

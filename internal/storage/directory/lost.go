@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
@@ -34,6 +35,11 @@ func (d *Directory) noteLost(now peer.Time, view peer.Keepers) {
 	d.lost = slices.DeleteFunc(d.lost, func(k lost) bool {
 		return placement.Includes(view.List, k.ID) || slices.Contains(view.Drained, k.ID)
 	})
+}
+
+// IsLost reports whether a member is a lab machine that has left the view, and is not known to have drained.
+func (d *Directory) IsLost(id ring.ID) bool {
+	return slices.ContainsFunc(d.lost, func(k lost) bool { return k.ID == id })
 }
 
 // Lost lists the first lab machines that would be on a partition's preference list, had they not left the view.

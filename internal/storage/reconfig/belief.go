@@ -91,6 +91,8 @@ type rumour struct {
 	witnesses []witness
 	needed    int
 
+	next []func(peer.Time) // see joinInquiry
+
 	byLeader    bool
 	dispensable bool // this node's own history can be retired without the teller
 }
@@ -188,10 +190,15 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 		r.witnesses[0], r.witnesses[i] = r.witnesses[i], r.witnesses[0]
 	}
 	question := x.compose(partition.Span{First: r.First, Last: r.First}, nil).asQuestion()
+	x.inquiries = append(x.inquiries, r)
 	var ask func(peer.Time, []witness)
 	ask = func(now peer.Time, unasked []witness) {
 		if r.needed == 0 || len(unasked) < r.needed {
+			x.inquiries = slices.DeleteFunc(x.inquiries, func(other *rumour) bool { return other == r })
 			done(now, r.needed == 0)
+			for _, next := range r.next {
+				next(now)
+			}
 			return
 		}
 		x.call(now, unasked[0].Contact, question, func(now peer.Time, its *report) {
@@ -206,6 +213,18 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 		})
 	}
 	ask(now, r.witnesses[:min(len(r.witnesses), witnesses)])
+}
+
+// joinInquiry reports whether witnesses are being asked about the same configurations, and then has next called when that ends.
+// After a heal every follower tells of the same at once.
+func (x *exchanger) joinInquiry(r *rumour, next func(peer.Time)) bool {
+	for _, other := range x.inquiries {
+		if other.Overlaps(r.Span) && slices.EqualFunc(r.configs, other.configs, func(a, b quorum.Config) bool { return a.ConfigID == b.ConfigID }) {
+			other.next = append(other.next, next)
+			return true
+		}
+	}
+	return false
 }
 
 // confirmedBy reports whether a history has every one of the configurations, or has retired it.

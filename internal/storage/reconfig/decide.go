@@ -21,8 +21,6 @@ const (
 	// Within quietPeriod of the last, it takes one more dead, or twice as many new. One death reaches 24 leaders
 	// at once, and each such wave costs a keeper a tenth of a minute's maintenance.
 	quietPeriod = 45 * time.Second
-	// stillFor is about how far apart a view notices deaths of the same instant.
-	stillFor = 3 * time.Second
 	// marginWait is how long a list waits before it gives up a full margin, or the whole of a smaller one. With the time to notice, it is half a minute.
 	// Meanwhile a list that has lost a campus for good bears little more (journal/margin-given-up-too-soon.md).
 	marginWait = 25 * time.Second
@@ -140,11 +138,13 @@ func (l *leader) decide(now peer.Time) {
 	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now)) && sought {
 		l.propose(now, replaceable, next)
 	}
+	l.busyUntil = now + budget.Call
 }
 
 // propose enters a configuration for all of some pieces, so that they become one run.
 func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
 	l.openedAt, l.outgrownAt, l.canvassing, l.absences.leaving = now, 0, true, nil
+	l.stirredAt = now
 	if id := soleChange(pieces, next); id == l.restless {
 		l.restlessFor++
 	} else {
@@ -304,11 +304,15 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
 		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait
 	}
+	if l.refusing == 0 && !slices.ContainsFunc(pieces, func(p piece) bool { return !l.pace().onlyTakesIn(p.history().Newest(), next) }) {
+		allReady := len(next.Members) >= len(l.list) || now-l.outgrownAt >= longestStir
+		return now-l.outgrownAt >= longestGrowth || now-l.movedAt >= stillFor && allReady
+	}
 	small := slices.ContainsFunc(pieces, func(p piece) bool {
 		c := p.history().Newest()
-		return len(c.Members) < largeConfig && !onlyGrows(c, next)
+		return len(c.Members) < largeConfig && !onlyGrows(c, next) && (len(c.Members) < smallestConfig || c.Margin() == 0 || !l.absences.missesSome(c, next))
 	})
-	return small || l.refusing > 0 || now-l.movedAt >= stillFor || now-l.outgrownAt >= 2*stillFor
+	return small || l.refusing > 0 || now >= l.stillAt()
 }
 
 // onlyThinsOut reports whether machines have stopped going silent, and a proposal has all the margin that its size allows.

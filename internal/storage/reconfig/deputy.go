@@ -132,6 +132,7 @@ func (x *exchanger) isDeputyOf(id ring.ID) bool {
 
 // Restarted is told when a node's messages show a new run.
 func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
+	r.thrift.notUntil = max(r.thrift.notUntil, now+budget.Refresh/2)
 	if placement.Includes(r.justAhead(), id) {
 		r.deputy.unfit[id] = now
 	}
@@ -150,9 +151,9 @@ func (r *Reconfigurer) neglected(own placement.Range) bool {
 }
 
 // hasLeftView reports whether this node's view would show a node if it were a keeper, and does not.
-func (r *Reconfigurer) hasLeftView(id ring.ID) bool {
-	_, inView := r.Directory.InView(id)
-	return !inView && r.Overlay.Keepers().Arc.Contains(id)
+func (x *exchanger) hasLeftView(id ring.ID) bool {
+	_, inView := x.Directory.InView(id)
+	return !inView && x.Overlay.Keepers().Arc.Contains(id)
 }
 
 // countGone counts the members that have left the view.

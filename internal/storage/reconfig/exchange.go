@@ -38,6 +38,8 @@ type exchanger struct {
 	met       map[ring.ID]quorum.Member // see belief.go
 	fellows   map[ring.ID]bool          // see fellows.go
 	outbox    map[peer.Contact]*letter  // see pair.go
+	thrift    thrift                    // see pace.go
+	inquiries []*rumour                 // under way
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
 	// refused is told of each rumour that nobody confirmed.
@@ -165,6 +167,7 @@ func (x *exchanger) hasNews(theirs *report) bool {
 // merge takes over a node's records, and only then its history: every 404 rests on that order.
 func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urgent bool, done func(peer.Time, bool)) {
 	serial := x.Index.Serial
+	waited := false
 	var proceed func(peer.Time, bool)
 	proceed = func(now peer.Time, ok bool) {
 		switch r := x.rumourIn(theirs); {
@@ -172,6 +175,8 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 			done(now, false)
 		case r == nil:
 			done(now, x.adopt(now, theirs, theirs.runs...))
+		case !waited && x.joinInquiry(r, func(now peer.Time) { proceed(now, true) }):
+			waited = true
 		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
 			done(now, false)
 		default:

@@ -19,12 +19,13 @@ type leader struct {
 	span      partition.Span
 	list      []peer.Info // the preference list
 	followers []*follower // the list in order, then the members outside it
+	stir                  // of the list
 
 	startAt, reviewAt peer.Time
 	revision          uint64 // of the index, when it last reviewed
 
 	openedAt   peer.Time // when it last proposed
-	movedAt    peer.Time // when the list last changed
+	busyUntil  peer.Time // a change that has begun is seen through until then
 	outgrownAt peer.Time // since when a new configuration has been due, or zero
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
@@ -65,6 +66,9 @@ func (l *leader) work(now peer.Time) {
 	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
 		return
 	}
+	if l.pace().putsOff(now) {
+		return
+	}
 	l.reviewAt = now + budget.Call
 	if l.enrol(now); l.heardEnough(now) {
 		l.canvassing = false
@@ -101,7 +105,7 @@ func (l *leader) enrol(now peer.Time) {
 		case f == nil || listed && (!f.listed || f.Addr != contact.Addr):
 			healed = healed || f != nil && f.silent
 			f = &follower{Contact: contact} // what was known of it is out of date
-		case f.listed && !listed && !f.silent: // it has died, or has only been pushed out: a call is cheaper than a search
+		case f.listed && !listed && !f.silent && !l.pace().isPushedOut(f): // it may have died or resigned: a call is cheaper than a search
 			f = &follower{Contact: f.Contact}
 		}
 		f.listed = listed
@@ -181,6 +185,9 @@ func (l *leader) holdRound(now peer.Time) {
 		case !f.listed && f.silent && l.Calls.Paced && !l.affords(now, 2*peer.WindowSize): // it reports by itself if it returns
 		case !f.listed && f.heardAt == 0 && atLeisure && l.hasLeftView(f.ID): // so does one that has only resigned
 			f.silent, f.heardAt, f.notUntil, l.reviewAt = true, now, now+budget.Refresh, 0
+		case !f.listed && f.heardAt == 0 && l.pace().wentWithOthers(now, f.ID):
+			l.heard(now, f, nil)
+		case !f.listed && f.silent && !l.pace().maySearch(now, f):
 		default:
 			l.contact(now, f)
 		}
@@ -239,6 +246,9 @@ func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 // contact exchanges reports with a follower, and first looks for it if its address is in doubt.
 func (l *leader) contact(now peer.Time, f *follower) {
 	f.calling, f.calledAt = true, now
+	if !f.Addr.IsValid() && !f.silent && l.Directory.IsLost(f.ID) {
+		f.Addr, _ = l.Directory.Address(now, f.ID)
+	}
 	if f.listed || f.Addr.IsValid() && !f.silent {
 		l.call(now, f)
 		return
@@ -321,6 +331,10 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 	l.absences.noteLeaving(theirs)
 	f := find(l.followers, from.ID)
 	if f == nil || f.calling {
+		return
+	}
+	if f.hasInherited(theirs) && f.report.member == theirs.member && !f.report.catchingUp && theirs.span == l.span {
+		l.heard(now, f, theirs) // it has said all that it would be asked
 		return
 	}
 	changed := f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper ||

@@ -18,7 +18,7 @@ type member struct {
 	*exchanger
 	spoken    partition.Map[spoken]
 	readyAt   peer.Time // when this run first worked
-	movedAt   peer.Time // when its ranges last changed
+	stir                // of its ranges
 	orderedAt peer.Time // when the last fresh write-off came
 	lookAt    peer.Time
 	locating  bool
@@ -54,7 +54,8 @@ const (
 )
 
 func (m *member) follow(now peer.Time) {
-	m.movedAt, m.lookAt = now, 0
+	m.move(now)
+	m.lookAt = 0
 	for _, own := range m.Role.Ranges() {
 		m.kept.Set(own.Span, true)
 	}
@@ -71,6 +72,9 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 }
 
 func (m *member) work(now peer.Time) {
+	if m.readyAt == 0 && m.Index.Restarted() {
+		m.thrift.notUntil = now + budget.Refresh
+	}
 	m.readyAt, m.forgetAt = cmp.Or(m.readyAt, now), cmp.Or(m.forgetAt, now+forgetAfter)
 	if now >= m.forgetAt {
 		m.forget(now)
@@ -133,7 +137,7 @@ func (m *member) report(now peer.Time) {
 		}
 		leader, span := leaderOf(found.Keepers), partition.LedFrom(first, found.Keepers[0].ID)
 		mine := m.compose(span, nil)
-		if m.spoken.At(first).gap == 0 { // if the guess is wrong, the next report makes up for it
+		if last := m.spoken.At(first); last.gap == 0 || last.called { // if the guess is wrong, the next report makes up for it
 			mine = m.compose(span, m.knownTo(leader.ID, span))
 		}
 		m.spoke(now, mine.span, false)
@@ -151,7 +155,10 @@ func (m *member) report(now peer.Time) {
 // mustWait reports whether a report has to wait for room, of which it leaves leaders their rounds. One that puts or a drain may be waiting for does not.
 func (m *member) mustWait(now peer.Time, h quorum.History) bool {
 	needed := m.awaited(h) && (h.Current().Margin() == 0 || len(h.Current().Members) < largeConfig)
-	return m.Calls.Paced && !needed && !m.Role.Draining && !m.affords(now, 2*peer.WindowSize)
+	if needed || m.Role.Draining {
+		return false
+	}
+	return m.Calls.Paced && !m.affords(now, 2*peer.WindowSize) || m.Role.Current().Keeper && m.thrift.waitsForSlack(m.exchanger, now, h)
 }
 
 // awaited reports whether puts may be waiting for this node: it is an heir in the current configuration,
@@ -183,7 +190,7 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 	case last.early && m.inherits: // its hand-off is on this disk alone, and the leader asks ever more seldom
 		return last.at
 	case m.awaited(h) && last.gap == 0 && listed: // the leader may have restarted too, and then it calls
-		return m.readyAt + budget.Call
+		return m.calledBy(h, m.readyAt)
 	case m.awaited(h) && last.gap == 0: // its view may not yet show that it is listed
 		return m.readyAt + budget.Settle
 	case m.awaited(h) && !last.called:
@@ -191,11 +198,15 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
 		return m.orderedAt
 	case listed && last.gap == 0: // a newcomer: the leader is about to call
-		return m.movedAt + budget.Call
+		return m.calledBy(h, m.movedAt)
 	case listed:
 		return last.at + neglect
 	case m.Role.Draining && (expects(h, self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
+	case h.Awaits(self) && last.called && len(h.Active) == 1 && m.Role.Current().Keeper && !m.awaited(h): // it is only pushed out, as its leader knows
+		return last.at + max(last.gap, longestGrowth+budget.Settle)
+	case h.Awaits(self) && m.Role.Current().Keeper && m.Overlay.Keepers().Arc.Contains(p.Start()):
+		return max(last.at+last.gap, m.calledBy(h, m.stirredAt))
 	case h.Awaits(self) || bool(m.untold.At(p)):
 		return last.at + last.gap
 	case h.Includes(self): // it cannot forget the partition until it hears that it is retired

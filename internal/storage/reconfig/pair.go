@@ -31,7 +31,7 @@ func encode(m rpc.Message) rpc.Raw {
 
 // post is rpc.Call for a report.
 func (x *exchanger) post(now peer.Time, to peer.Contact, mine report, done func(peer.Time, rpc.Raw, rpc.Reply)) {
-	const company = 5 * time.Millisecond // each waits for a sync of its own
+	const company = 50 * time.Millisecond // each waits for a sync of its own
 	l := &letter{encode(mine), done}
 	if wraps := mine.span.First == 0 || mine.span.Last == partition.Everything.Last; !mine.asLeader || !wraps || len(l.body) > peer.MaxMessage {
 		rpc.Call(x.Calls, now, to, rpc.Report, l.body, done)

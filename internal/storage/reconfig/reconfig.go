@@ -23,11 +23,12 @@ import (
 // Reconfigurer is one node's part: as the leader of some partitions, and as a member of others.
 type Reconfigurer struct {
 	exchanger
-	leaders []*leader
-	member  member
-	deputy  deputy
-	resets  int // of the index, that it has seen
-	stats   Stats
+	leaders  []*leader
+	member   member
+	deputy   deputy
+	resets   int // of the index, that it has seen
+	stats    Stats
+	searchAt peer.Time // see maySearch
 	// StartedAt is when this run began.
 	StartedAt peer.Time
 }
@@ -83,11 +84,12 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 			l = old[i] // its votes cover what is left of its partitions
 		}
 		if !slices.EqualFunc(l.list, own.Keepers, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
-			l.movedAt = now
+			l.move(now)
 		}
 		l.span, l.list, l.reviewAt = own.Span, own.Keepers, 0
 		r.leaders = append(r.leaders, l)
 	}
+	r.thrift.leads = len(r.leaders)
 }
 
 // Beat compares what is with what should be.
@@ -226,7 +228,7 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 		r.writeOffs.call(now, issued)
 	}
 	if fresh { // whoever has a history now brings it, and leaders give them the time
-		r.member.orderedAt = now
+		r.member.orderedAt, r.thrift.notUntil = now, now+budget.Refresh
 	}
 	if fresh && member { // no leader hands off in its name while any follower is catching up
 		r.Puller.HurryUntil = now + budget.Refresh
@@ -261,7 +263,7 @@ func (r *Reconfigurer) RollCalled(now peer.Time, runs []uint32, issued time.Time
 	}
 	r.writeOffs.call(now, issued)
 	r.writeOffs.note(now, r.Wall(now), r.Overlay.Keepers())
-	r.member.orderedAt = now
+	r.member.orderedAt, r.thrift.notUntil = now, now+budget.Refresh
 	for _, l := range r.leaders {
 		l.reviewAt, l.lostAt = 0, 0
 	}

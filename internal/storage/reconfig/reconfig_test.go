@@ -164,7 +164,7 @@ func (o vainOverlay) Search(now peer.Time, _ ring.ID, done func(peer.Time, peer.
 func TestALeaderInDoubtLooksForAMemberOnceAMinute(t *testing.T) {
 	var lookups []peer.Time
 	e := &env.Env{Overlay: vainOverlay{lookups: &lookups}, Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers)}
-	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: e.Peers})
+	e.Calls = rpc.NewEndpoint(rpc.Config{Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
 	parts := Parts{Env: e, Index: new(keyindex.Index), Directory: directory.New(e)}
 	l := &leader{Reconfigurer: &Reconfigurer{exchanger: exchanger{Parts: parts}}, doubting: 1, followers: []*follower{{Contact: peer.Contact{ID: 1}}}}
 	for now := time.Second; now < 30*time.Minute; now += time.Second {
