@@ -14,4 +14,10 @@ The other option was to give out no new stamps during the wait. A put that was t
 
 **Cost.** One more record in the log for each run that writes. After a run that was cut short, those who spoke with it call the next once, in vain (by reading). No message has changed.
 
+**Two bugs in the fix,** found by an independent check.
+
+- A short first run after the upgrade noted the end of a life that the older program then went on with, if the operator went back. At the next upgrade every disk was taken for old, and puts stopped.
+  No end is now noted for a run of that program (`TestGoingBackToAnOlderProgramMakesNoDiskOld`). Do not give it a folder that the new program made and has started only twice.
+- A crash loop of over 64 starts pushed the life before it out. That one now stays (`TestACrashLoopTakesNoProofFromAWitness`). A lost life with a restart in it is still missed after such a loop.
+
 **Tests.** `TestARunThatIsCutShortTakesNoProofFromAWitness`, and `TestRunsThatAreCutShortMakeNoDiskOld` for the other side.

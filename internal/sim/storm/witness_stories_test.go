@@ -352,6 +352,31 @@ func TestARollbackToALaterGenerationIsWitnessedThoughTheClocksWereSetBack(t *tes
 	restoreTwoImages(t, true, time.Hour)
 }
 
+// The clocks were ahead at one start, long before. Both lives that go on from the older image are dated by that.
+func TestARollbackIsWitnessedThoughTheClocksWereOnceAhead(t *testing.T) {
+	known.Issue(t, "were denied")
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		labs := s.Machines[:6:6]
+		restart := func(ahead time.Duration, steps ...func(*whole.Machine)) {
+			each(labs, kill)
+			each(labs, append(steps, func(m *whole.Machine) { m.ClockError = ahead }, start)...)
+			s.Run(20 * time.Second)
+		}
+		restart(2 * time.Hour)
+		tooOld := snapshot(labs)
+		restart(0)
+		s.mustPut(labs, 300)
+		newer := snapshot(labs)
+		restart(0, tooOld)
+		witness := s.enrol(1, whole.Spec{Guest: true})
+		s.Run(5 * time.Second)
+		blobs := s.mustPut(witness, 5)
+		s.Run(15 * time.Second)
+		each(labs, kill, newer, start)
+		s.denyNothing(t, labs, blobs)
+	})
+}
+
 func restoreTwoImages(t *testing.T, foundOld bool, behind time.Duration) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs := s.Machines[:6:6]

@@ -40,6 +40,7 @@ type identity struct {
 	life, lastLife uint32   // see rpc.Mark: this run's, and the disk's when it began
 	former         []life   // the disk's latest lives before this one, in order, since it was last found to be old
 	heard          bool     // this run has waited for its witnesses
+	dated          bool     // the last run was of a program that dates its runs
 	incarnations   []uint32 // of this run
 	startedAt      uint64   // the length of the log when this run began
 	stamp          []byte
@@ -67,7 +68,7 @@ func (i *identity) read(r *wire.Reader) {
 	if r.Fill(i.secret[:]); r.More() {
 		i.generation = r.Uvarint()
 	}
-	if r.More() {
+	if i.dated = r.More(); i.dated {
 		i.life = r.U32()
 	}
 	for i.former = nil; r.More() && len(i.former) < maxFormer; {
@@ -82,8 +83,11 @@ func (x *Index) Open(now peer.Time, founder bool) {
 	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
 	if x.lastLife = x.life; x.Restarted() {
 		last := life{began: x.life}
-		if x.Stamp() != nil { // else it may never wait for witnesses
+		if x.dated && x.Stamp() != nil { // else that life may yet go on, or this run never wait for witnesses
 			last.end = x.startedAt
+		}
+		if x.crashLooped() { // the life before the loop stays
+			x.former = slices.Delete(x.former, 1, 2)
 		}
 		x.former = append(x.former[max(0, len(x.former)+1-maxFormer):], last)
 		x.life, x.log.Preface = max(x.life+1, uint32(max(0, x.env.Wall(now).Unix()))), x.entry
@@ -181,8 +185,11 @@ func (i *identity) missed(m rpc.Mark) bool {
 	if had {
 		return i.former[at].end > 0 && m.Generation == i.generation && m.Synced > i.former[at].end
 	}
-	return 0 < at && at < len(i.former)
+	return 0 < at && at < len(i.former) && (at > 1 || !i.crashLooped())
 }
+
+// crashLooped reports whether all the runs that the disk remembers were cut short. Some after the first may then be forgotten.
+func (i *identity) crashLooped() bool { return len(i.former) == maxFormer && i.former[0].end > 0 }
 
 // Shown takes a stamp that a peer had from this node. One from another run, which had got further than this
 // one started, proves that the disk is an old copy or a clone. It then speaks for no former member.

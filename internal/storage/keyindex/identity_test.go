@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -68,5 +69,46 @@ func TestANodeThatResignsAndThenFindsItsDiskOldStillHandsOff(t *testing.T) {
 	x.Amend(partition.Everything, func(h quorum.History) quorum.History { return h.With(next) })
 	if active := x.Vote(0).History.Active; len(active) != 1 {
 		t.Errorf("still active are %v", active)
+	}
+}
+
+// An older program dates no runs. It may use the disk again after a short run of this one, and its stamps are then of the same life.
+func TestGoingBackToAnOlderProgramMakesNoDiskOld(t *testing.T) {
+	first := start(0, nil)
+	undated := first.entry()[:len(first.entry())-4]
+	short := restart(first, time.Minute, undated).entry()
+	last := restart(first, 2*time.Minute, undated, short, short, short)
+	if last.Shown(2*time.Minute, first.seal(rpc.Mark{Run: 7, Synced: 4}.Text())); last.FoundOld() {
+		t.Error("it takes its disk for old")
+	}
+}
+
+// restart runs the founder again, on a log of these records.
+func restart(first *Index, now peer.Time, records ...wire.Writer) *Index {
+	x := New(first.env, wal.New(noDisk{}))
+	for _, record := range records {
+		x.log.Restore(record)
+	}
+	x.states.Set(partition.Everything, first.states.At(0))
+	x.Open(now, false)
+	return x
+}
+
+func TestACrashLoopTakesNoProofFromAWitness(t *testing.T) {
+	first := start(0, nil)
+	log := []wire.Writer{first.entry()}
+	var stamps [][]byte
+	for i := range 2 * maxFormer {
+		short := restart(first, time.Duration(i+1)*time.Minute, log...)
+		log, stamps = append(log, short.entry()), append(stamps, short.seal(short.mark(uint64(len(log)+1)).Text()))
+	}
+	last := restart(first, 24*time.Hour, log...)
+	for _, stamp := range stamps {
+		if last.Shown(0, stamp); last.FoundOld() {
+			t.Fatal("one of the short runs is taken for proof")
+		}
+	}
+	if last.Shown(0, first.seal(rpc.Mark{Run: 7, Synced: 2}.Text())); !last.FoundOld() {
+		t.Error("the lost life proves nothing")
 	}
 }
