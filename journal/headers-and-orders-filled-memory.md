@@ -10,4 +10,5 @@ Found by an independent check of what other logins can do.
 **Cost.** A header is read 512 bytes at a time. That was not measured.
 
 A second check got to 460 MB with one `Trailer` line of 3,000 names. Those now count as lines (`TestARequestThatAnnouncesTrailersIsRefused`).
-It got to 319 MB with trailers that were not announced, so a GET may have no chunked body (`TestAGetWithAChunkedBodyIsRefused`).
+It got to 319 MB with trailers that were not announced. To refuse a GET with a chunked body left every other method, with which a third check got to 435 MB.
+So that was taken out again, and no trailers are kept at all (`TestNoTrailersAreKeptWhileAnAnswerWaits`). A request with a chunked body is now the last on its connection.

@@ -107,12 +107,31 @@ func TestARequestThatAnnouncesTrailersIsRefused(t *testing.T) {
 	}
 }
 
-// Its trailers need no announcement, and would be kept for as long as the download lasts.
-func TestAGetWithAChunkedBodyIsRefused(t *testing.T) {
-	request, answer := httptest.NewRequest("GET", "http://localhost/v1/status", io.MultiReader()), httptest.NewRecorder()
-	request.RemoteAddr = loopback.String()
-	if api.New(newFakeNode(), token).ServeHTTP(answer, request); answer.Code != http.StatusBadRequest {
-		t.Errorf("got %d", answer.Code)
+// Trailers need no announcement, and would be kept for as long as the answer takes.
+func TestNoTrailersAreKeptWhileAnAnswerWaits(t *testing.T) {
+	for _, call := range []string{"GET /", "HEAD /", "PROPFIND /", "PROPFIND /?read"} {
+		synctest.Test(t, func(t *testing.T) {
+			server, listener, requests := api.New(newFakeNode(), token), make(pipes), make(chan *http.Request, 1)
+			server.Mount("/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Query().Has("read") {
+					_, _ = io.Copy(io.Discard, r.Body)
+				}
+			}))
+			front := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				server.ServeHTTP(w, r)
+				requests <- r
+			})}
+			go front.Serve(listener)
+			defer front.Close()
+			client, conn := net.Pipe()
+			defer client.Close()
+			listener <- conn
+			go fmt.Fprint(client, call, " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer ", token, "\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: b\r\n\r\n")
+			r := <-requests
+			if synctest.Wait(); len(r.Trailer) > 0 {
+				t.Errorf("%s keeps %v", call, r.Trailer)
+			}
+		})
 	}
 }
 

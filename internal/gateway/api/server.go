@@ -29,7 +29,7 @@ const (
 	shutdownGrace = 2 * time.Second
 )
 
-var errManyLines = Errorf(client.ErrInvalid, "a request may have %d header lines at most, and a GET no chunked body, which could end in more", maxHeaderLines)
+var errManyLines = Errorf(client.ErrInvalid, "a request may have %d header lines at most", maxHeaderLines)
 
 // Server answers HTTP requests from a Node.
 type Server struct {
@@ -119,7 +119,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	if len(r.Header)+len(r.Trailer) > maxHeaderLines || r.Method == http.MethodGet && r.ContentLength < 0 {
+	if len(r.Header)+len(r.Trailer) > maxHeaderLines {
 		r.Header, r.Trailer = nil, nil // or net/http would keep them while it waits for the body
 		w.Header().Set("Connection", "close")
 		WriteError(w, errManyLines)
@@ -127,7 +127,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, leave := s.room.Enter(due.Start(r.Context()))
 	defer leave()
+	body := dropTrailers(w, r)
 	r = r.WithContext(s.withUser(ctx, r))
+	r.Body = body
 	_, pattern := s.mux.Handler(r)
 	if err := s.admit(r, s.pages[pattern]); err != nil {
 		WriteError(w, err)

@@ -68,3 +68,26 @@ func (u *upload) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// dropTrailers keeps what follows a chunked body out of memory, where net/http would hold it until the answer has been taken.
+// It reads no more of a body, before the answer, on a connection that is to be closed.
+func dropTrailers(w http.ResponseWriter, r *http.Request) io.ReadCloser {
+	if r.ContentLength >= 0 {
+		return r.Body
+	}
+	w.Header().Set("Connection", "close")
+	return untrailed{r.Body, r}
+}
+
+type untrailed struct {
+	io.ReadCloser
+	request *http.Request
+}
+
+func (b untrailed) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err != nil {
+		b.request.Trailer = nil
+	}
+	return n, err
+}
