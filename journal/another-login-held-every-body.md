@@ -18,4 +18,4 @@ The check's script read on from its first 224 downloads, and crashed on those th
     -[s.recv(2048, socket.MSG_DONTWAIT) for s in socks[:224]]
     +[s.recv(2048, socket.MSG_DONTWAIT) for s in socks if select.select([s], [], [], 0)[0]]
 
-**Still open,** and with no test yet. A second check found that the owner is refused a large file by its sum if another login, which has used up its share, began the proof of that file first. It gets the file by its key.
+**Still open** (`TestTheOwnerIsNotRefusedWithAnotherLoginsProof`). A second check found that the owner is refused a large file by its sum if another login, which has used up its share, began the proof of that file first. It gets the file by its key.

@@ -1,0 +1,41 @@
+package course_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/known"
+)
+
+type anotherLogin struct{}
+
+// spent is a node at which other logins have used up their room.
+type spent struct{ course.Store }
+
+func (s spent) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
+	if ctx.Value(anotherLogin{}) != nil {
+		time.Sleep(time.Second)
+		return nil, client.ErrRetryLater
+	}
+	return s.Store.Get(ctx, key, limit)
+}
+
+func TestTheOwnerIsNotRefusedWithAnotherLoginsProof(t *testing.T) {
+	known.Issue(t, "the owner is refused")
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(2 * time.Hour)
+		store := coursetest.NewStore()
+		library, file := course.NewLibrary(spent{store}), store.AddFile([]byte("ab"), []byte("a"), []byte("b"))
+		go library.Prove(context.WithValue(t.Context(), anotherLogin{}, true), file)
+		synctest.Wait()
+		if err := library.Prove(t.Context(), file); err != nil {
+			t.Error("the owner is refused:", err)
+		}
+	})
+}
