@@ -40,6 +40,14 @@ The judge's exception now counts the lab machines among all the keepers, and no 
 **Tests.** `TestOneLaptopGivesThreeCampusesOfLabsNoGap`, `TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap`, `TestTheJudgeFailsAGapThatOneLaptopBrings` and `TestACampusThatIsRevokedIsNotWaitedFor` fail without the fix.
 `TestLabsThatOpenAgainWaitForNoLaptop` and `TestACampusThatWentOnWithStandbysAndIsRestoredDeniesNothing` guard its two edges. The model has standbys in two searches and 2,000 walks, which find a false 404 if readers ignore them.
 
+An independent check of the standbys found three more ways round them, of which two ended in a false 404 once a campus was restored behind a cut.
+
+| How it showed | Fix | Test, which fails without it |
+|---|---|---|
+| The last laptop resigned, and its vote opened a list on one campus, which could take puts alone. | No such list is proposed while another campus's labs are silent. The laptop's drain waits for them, or their write-off. | `TestALaptopThatResignsLeavesNoCampusAlone` |
+| The laptop was revoked, so the list was retired without it. It then opened another with the restored campus. | A list with standbys waits for a revoked member until it is written off. | `TestAConfigurationWithStandbysWaitsForARevokedMember` |
+| A laptop that came on at night took the closed labs for laptops, and named no standbys. | A leader takes a member that it has never seen for a lab machine. | `TestALaptopThatComesOnAtNightForgetsNoLabs` |
+
 ## A closed campus that was switched on only to be drained
 
 Found by an independent check of the operator's commands. Its drain ended before it was a member again, so it stayed away for good, and later the closing of a second campus stopped puts.

@@ -344,3 +344,41 @@ func TestAWriteOffNamesEmptiedKeepersForWhichOnlyPutsWait(t *testing.T) {
 		s.mustPut(s.Members(), 10)
 	})
 }
+
+// It still votes, and so could open a list without itself.
+func TestALaptopThatResignsLeavesNoCampusAlone(t *testing.T) {
+	for _, campus := range []int{1, 2} {
+		t.Run(fmt.Sprint("on campus ", campus), func(t *testing.T) {
+			campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+				closed, laptops := s.closeLabsBesideLaptops(campus)
+				laptops[0].Process.Drain()
+				s.Run(time.Minute)
+				laptops[0].Kill()
+				s.restartAtOnce(s.onCampus(0))
+				each(slices.Concat(closed, laptops), start)
+				s.Run(serviceTime)
+				s.mustAnswerAbsent(env.ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestALaptopThatComesOnAtNightForgetsNoLabs(t *testing.T) {
+	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+		closed := slices.Concat(s.onCampus(1), s.onCampus(2))
+		sleeper := s.Add(whole.Spec{Campus: 1}, s.Machines[:3]...)
+		sleeper.Start()
+		s.Run(time.Minute)
+		sleeper.Process.Pause()
+		each(closed, kill)
+		s.Run(time.Minute)
+		s.Add(whole.Spec{}, s.onCampus(0)...).Start()
+		s.Run(30 * time.Second)
+		sleeper.Process.Resume()
+		s.Run(time.Minute)
+		s.restartAtOnce(s.onCampus(0))
+		each(closed, start)
+		s.Run(serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}

@@ -164,6 +164,7 @@ func (w WriteOffs) Among(c Config) Set {
 func (w WriteOffs) WereQuorum(c Config) bool { return c.rule().quorum(w.Among(c)) }
 
 // WithRevoked counts the members that are expelled as written off too, unless that could leave a history a gap for ever.
+// Nor does it where there are standbys: the members can open a successor without them, so no member may go unheard.
 func (w WriteOffs) WithRevoked(revoked map[ring.ID]bool, h History) WriteOffs {
 	if len(revoked) == 0 {
 		return w
@@ -176,7 +177,9 @@ func (w WriteOffs) WithRevoked(revoked map[ring.ID]bool, h History) WriteOffs {
 			}
 		}
 	}
-	if slices.ContainsFunc(h.Active, func(c Config) bool { return all.WereQuorum(c) && !w.WereQuorum(c) }) {
+	if slices.ContainsFunc(h.Active, func(c Config) bool {
+		return all.WereQuorum(c) && !w.WereQuorum(c) || len(c.Standbys) > 0 && (all.Among(c)&^w.Among(c))&c.members() != 0
+	}) {
 		return w
 	}
 	return all

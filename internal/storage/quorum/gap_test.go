@@ -85,3 +85,12 @@ func TestStandbysAreReadAsTheyWereWritten(t *testing.T) {
 		}
 	}
 }
+
+// With one campus's old disks, the revoked member could still open a successor, and the standbys would not hear of it.
+func TestAConfigurationWithStandbysWaitsForARevokedMember(t *testing.T) {
+	h := oneCampus(4)
+	h.Active[0].Members[3].Campus, h.Active[0].Standbys = 1, []Member{{ID: 9, Campus: 2, Disk: 7}}
+	if gone := (WriteOffs{}).WithRevoked(map[ring.ID]bool{h.Active[0].Members[3].ID: true}, h); gone.Among(h.Active[0]) != 0 {
+		t.Error("the revocation stands in for its hand-off")
+	}
+}

@@ -64,12 +64,12 @@ func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quo
 
 func isLaptop(away quorum.Member) bool { return away.Disk == 0 }
 
-// wasLab reports whether a member is a lab machine. A leader that has never seen it takes it for its own kind.
+// wasLab reports whether a member is a lab machine. A leader that has never seen it takes it for one.
 func (a *absences) wasLab(m quorum.Member) bool {
 	if k, inView := a.Directory.InView(m.ID); inView {
 		return k.Stable
 	}
-	return slices.Contains(a.writeOffs.seen, m.ID) || a.Role.Stable && a.Directory.LeftAt(m.ID) == 0
+	return slices.Contains(a.writeOffs.seen, m.ID) || a.Directory.LeftAt(m.ID) == 0
 }
 
 // firmCampuses counts those that two laptops cannot take away by going home. Those that are not on the list count as lab machines.
@@ -86,6 +86,17 @@ func (a *absences) firmCampuses(keepers []quorum.Member) (count int) {
 		}
 	}
 	return count
+}
+
+// strandsLabs reports whether a proposal would let one campus go on alone, while the labs of another are only closed.
+func (a *absences) strandsLabs(pieces []piece, next quorum.Config) bool {
+	return next.OnOneCampus() && slices.ContainsFunc(pieces, func(p piece) bool {
+		c := p.history().Current()
+		return slices.ContainsFunc(slices.Concat(next.Away, c.Standbys), func(m quorum.Member) bool {
+			f := find(a.followers, m.ID)
+			return !isLaptop(m) && m.Campus != next.Members[0].Campus && !a.writeOffs.givenUp(m.ID, c) && (f == nil || f.report == nil)
+		})
+	})
 }
 
 // noteLeaving takes the word of a keeper that is away, and so is no follower, that it drains.

@@ -132,7 +132,7 @@ func (l *leader) decide(now peer.Time) {
 		return
 	}
 	replaceable, next = l.spareDistant(replaceable, next)
-	if l.shrinksTooFar(replaceable, next) || !l.due(now, replaceable, next) {
+	if l.shrinksTooFar(replaceable, next) || l.absences.strandsLabs(replaceable, next) || !l.due(now, replaceable, next) {
 		return
 	}
 	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now)) && sought {
