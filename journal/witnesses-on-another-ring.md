@@ -24,6 +24,9 @@ That costs such a node up to 530 B/s, in place of the knocks' 620 (calculated).
 The taps have time for two tries in ten seconds, so that is now the wait for labs that have moved. `TestAbsentKeysSoonGet404AfterLabsHaveMoved` shows it: 404s are back 14.5 s after the start, where they took 18.5 (simulated).
 The price is four seconds less for a witness that is slow for another reason. With 12 or 30 labs, one live address and 1% loss, none was missed in 32 runs, where six were before.
 
+**A witness that has just started** (open), found by an independent check. It neither taps nor calls the labs until it has met a member, and tries its seeds one by one, so it can miss the labs' wait though none has moved.
+No fix has been tried. It could tap at the labs that it remembers, and seek at those that answer. `TestAWitnessThatRestartsWhileTheLabsAreDownIsHeard` is the expected failure.
+
 **What is left.** If no machine of either ring has a live address of the other, nothing can bring them together. `TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers` shows that this is so in the failing run:
 at no time does a table, a memory or a `--join` list on one side hold an address that is in use on the other. No datagram can be addressed across, so the labs receive exactly what they would if the witnesses were switched off,
 or if there had only been a power cut that dealt their addresses anew. In that case 404s are promised back, with no gap. Any rule that avoids the false 404 here breaks that promise there.

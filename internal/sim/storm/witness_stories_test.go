@@ -175,6 +175,21 @@ func TestAbsentKeysSoonGet404AfterLabsHaveMoved(t *testing.T) {
 	})
 }
 
+// It has met nobody in this run, and so tries all that it remembers one by one. No lab has moved.
+func TestAWitnessThatRestartsWhileTheLabsAreDownIsHeard(t *testing.T) {
+	known.Issue(t, "does not exist|were denied")
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := storyOf(t, seed, 0, shape{Campuses: 3})
+			labs, witness, blobs := s.restoreUnseen(6, 1, whole.Spec{Reader: true})
+			each(witness, kill, start)
+			s.Run(time.Duration(20+9*seed) * time.Second)
+			each(labs, start)
+			s.denyNothing(t, labs, blobs)
+		})
+	}
+}
+
 // So in the test below no datagram can ever pass between the two, and the labs see just what they would if the witnesses were off.
 func TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers(t *testing.T) {
 	s := storyOf(t, 0, 0, shape{Campuses: 3})
