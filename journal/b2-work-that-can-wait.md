@@ -32,6 +32,9 @@ The busiest node's worst minute in B/s, simulated. "Before" is one seed, and "af
 
 The last two "before" already have the changes to leaders.
 
+Measured on real processes by the kernel's count, on two seeds of the check of the promises: `growth` took 4,704 and 4,664 B/s. In `upkeep` the cold start took 4,381 and 4,255, the split 4,306 and 3,917, and its heal 4,839 and 4,523.
+**The restart of every lab a minute later took 5,356 and 6,297,** so P22 is still broken there. The second minute began 45 s before the restart, and probably has a change that had waited since the heal. The first seed was played on an earlier form of the fix.
+
 **What failed.**
 
 | Attempt | Outcome |

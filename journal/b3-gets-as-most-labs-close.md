@@ -19,4 +19,17 @@ that would have found the one keeper left. For a second opinion on the list it a
 **Cost.** A get whose keepers are all silent makes up to 16 calls and a lookup more, out of the same budget.
 
 **Still open: busy hosts and uplinks.** There the misses are gets that the door turns away, since a mass failure adds more than the 30% that the hosts have to spare. The syncs of repair, reports and gossip take about a third each of that.
-[Cheaper changes of keepers](b2-cheaper-changes.md) have helped: see its last table. Nothing else was tried.
+[Cheaper changes of keepers](b2-cheaper-changes.md) have helped: see its last table.
+
+**Since then,** [fewer changes of keepers](b2-work-that-can-wait.md) leave more to gets, and 99% is still missed. Gets in time in `busy-hosts`, simulated:
+
+| | A fifth lost | It returns | A split | Healed |
+|---|---|---|---|---|
+| Before (three seeds) | 64 to 95% | 59 to 81% | 61 to 81% | 53 to 73% |
+| After (six) | 76 to 97% | 63 to 91% | 75 to 93% | 72 to 99% |
+
+On two of those six, and on none of the three, one ring took over 20 rounds as the fifth returned. That is not traced.
+
+**Puts on starved processors.** [One check](check-seed-202.md) saw calm networks refuse most puts while their host withheld half of its time. The door's rules are as at a62d44f.
+With three networks of 24 side by side on one core, of which two thirds was withheld, a62d44f refused 8% of puts, 146db3c 15% and this version 9% (measured once, and the three did not overlap fully).
+With two cores, half withheld, none refused any. So no regression was shown. One weakness stays, by reading: once a lag of 250 ms has begun an overload, puts are refused for as long as the lag stays over 50 ms, whatever causes it.
