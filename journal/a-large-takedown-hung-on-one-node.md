@@ -7,6 +7,7 @@ If it was switched off, 40% of the parts stayed served (measured). Found by an i
 So each query about a key waited out its patience. And orders that have not left a node exist on no other.
 
 **Fix.** Only an order that came from a partner starts that wait. `TestTheNodeThatTookALargeTakedownIsInformedSoonAfterASleep` failed without this.
+After the same sleep the median get took 0.10 s, and 5 of 300 took over a second (measured once).
 
 **Still open.** The orders leave at the pace of upkeep, and the command ends before they have. To wait would make it take minutes, and it cannot see other nodes' books. That was not built.
 It now says how long the node must stay up. `TestALargeTakedownOutlastsTheNodeThatTookIt` is expected to fail.

@@ -8,6 +8,7 @@ And a page of the index doubled when it grew. Keys are hashes, so all pages spli
 
 **Fix.** Only a member's own act is an offence. A quota that is used up is logged in other words, which advise no revocation. A keeper also names a publisher for each 100,000 records
 that it has brought itself, which is long before the keepers that pass them on are named. A page grows by an eighth.
+Under the same attack nobody was accused, and the keepers took 253 MB with 2.6 million records, and 291 MB after a restart (measured once).
 
 **Still open.** An index may hold six million records, which is about 500 MB (reckoned). A lower bound would halve what one publisher can store, and let it stop the sharing of records
 in minutes, which is the worse harm. Records cannot be dropped ([why](s5-full-indexes-and-endless-hashing.md)), and six million keys alone are 192 MB. The way left is an index on disk.
