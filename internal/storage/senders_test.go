@@ -143,3 +143,24 @@ func TestAPublishersRequestsToStoreWhatIsStoredWaitForItsQuota(t *testing.T) {
 		t.Errorf("in %d s the holder hashed 64 MiB %d times", seconds, hashed)
 	}
 }
+
+// Two publishers ask for all the places that they can get, and send nothing.
+func TestTwoPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	keeper := b.hosts[0]
+	store := func(from *host, n int) blob.Key {
+		r := intake.Request{Key: blob.KeyOf([]byte{byte(n)}), Size: 1, Reason: placement.Put, Ticket: []byte{1}}
+		from.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Store, r)
+		b.run(50 * time.Millisecond)
+		return r.Key
+	}
+	for n := range 200 {
+		keeper.env.Bodies = &dripping{host: keeper}
+		store(b.hosts[1+n%2], n)
+	}
+	keeper.env.Bodies = keeper
+	if !keeper.store[store(b.hosts[3], 200)] {
+		t.Error("a third publisher's put finds no place")
+	}
+}

@@ -81,6 +81,12 @@ func (l *load) add(sender ring.ID, size int64, change int) {
 	l.count, l.bytes = l.count+change, l.bytes+int64(change)*size
 }
 
+// admits lets a sender that has under an even share go beyond the bound, since those that fill it may send nothing on purpose.
+func (l *load) admits(sender ring.ID) bool {
+	own := l.senders[sender]
+	return own < maxPerSender && (l.count < maxOfAKind || l.count < 2*maxOfAKind && own < maxOfAKind/(len(l.senders)+1))
+}
+
 const (
 	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
 	// so that they never hold up those that cannot, and a node that lags does far fewer.
@@ -113,7 +119,7 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 		respond(now, NoRight)
 	case refusal != Stored:
 		respond(now, refusal)
-	case n.puts.count >= maxOfAKind || n.puts.senders[from.ID] >= maxPerSender:
+	case !n.puts.admits(from.ID):
 		respond(now, Busy)
 	default:
 		a := n.take(now, from, r, &n.puts, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
