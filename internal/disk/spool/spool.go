@@ -87,6 +87,9 @@ func (s *Spool) Disk() *vfs.Watchdog { return s.fs }
 // InUse is the bytes that bodies take now.
 func (s *Spool) InUse() (memory, disk int64) { return s.memory.used.Load(), s.disk.used.Load() }
 
+// Short reports that nearly all of the files are taken, which is more than this node's own clients may have.
+func (s *Spool) Short() bool { return s.files.used.Load() > (maxLent+maxFiles)/2 }
+
 // Create starts a body of that size, or of UnknownSize.
 func (s *Spool) Create(size int64) (*Writer, error) {
 	if size > blob.MaxSize {

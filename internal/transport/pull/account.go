@@ -2,6 +2,7 @@ package pull
 
 import (
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -73,6 +74,29 @@ func (s *Server) makeRoom(a *account) bool {
 	return len(s.uploads) < maxUploads
 }
 
+// A reader with up to fewUploads is never trimmed. trimGap lets the host close one body before the next is given up,
+// and trimPause keeps the reader from opening another in its place.
+const fewUploads, trimGap, trimPause = 4, 2 * time.Millisecond, time.Second
+
+// trim takes an open body from the reader that has most, while the host is short of room for them.
+// It may have far less than maxUploads, and an upload keeps its body for as long as it is pulled at all.
+func (s *Server) trim(now peer.Time) {
+	if s.Short == nil || now < s.trimAt || !s.Short() {
+		return
+	}
+	var victim *grant
+	most := fewUploads
+	for _, u := range s.uploads {
+		if u.sent > 0 && !u.busy && !u.ended() && u.grant.account.uploads > most {
+			victim, most = u.grant, u.grant.account.uploads
+		}
+	}
+	if s.trimAt = now + trimGap; victim != nil {
+		s.refuse(victim)
+		victim.account.opensAt = max(victim.account.opensAt, now+trimPause)
+	}
+}
+
 func (s *Server) forgetGrant(g *grant) {
 	delete(s.grants, g.name)
 	g.account.grants = slices.DeleteFunc(g.account.grants, func(other *grant) bool { return other == g })
@@ -102,7 +126,7 @@ func (s *Server) settle(u *Upload) {
 		wait = max(wait, a.lean.Wait(s.now))
 	}
 	if wait > 0 {
-		a.opensAt = s.now + wait
+		a.opensAt = max(a.opensAt, s.now+wait)
 	}
 }
 

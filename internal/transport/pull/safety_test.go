@@ -311,3 +311,38 @@ func TestAFewMembersCannotTakeAllOfASourcesUploads(t *testing.T) {
 		t.Error("another member was refused")
 	}
 }
+
+// Three readers keep as many uploads open as they may, and begin another for each that is refused.
+func TestAFewReadersCannotKeepAllOfASourcesBodiesOpen(t *testing.T) {
+	t.Parallel()
+	const short, most = 224, 256
+	n := newNetwork(1)
+	source := n.add(laptop, 0)
+	s := source.server
+	open := func() (bodies int) {
+		for _, u := range s.uploads {
+			if u.sent > 0 {
+				bodies++
+			}
+		}
+		return bodies
+	}
+	s.Short = func() bool { return open() > short }
+	readers := []*node{n.add(laptop, 0), n.add(laptop, 0), n.add(laptop, 0)}
+	tickets := make([]ticket, len(readers)*maxUploadsEach)
+	for round := range uint32(6) {
+		for i := range tickets {
+			if g := s.grants[tickets[i].name]; g == nil || g.closed {
+				tickets[i], _ = parseTicket(s.Grant(n.now, blob.Key{}, 20_000, readers[i%len(readers)].contact()))
+			}
+			source.receive(sealedPull(tickets[i], 1+round, encode(pull{runs: []run{{0, 1}}})))
+			n.runFor(2 * ms)
+		}
+		if round > 0 && open() >= most {
+			t.Fatalf("%d bodies are open", open())
+		}
+	}
+	if !n.add(laptop, 0).get(1000, source).wait().whole() {
+		t.Error("another member was refused")
+	}
+}

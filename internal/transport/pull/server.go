@@ -70,6 +70,10 @@ type grant struct {
 // Server answers pulls. It shares the uplink evenly among readers, and keeps their asks waiting
 // here, in order not to overflow a queue that gossip and lookups must pass as well.
 type Server struct {
+	// Short, if set, reports that the host can open hardly any more bodies. It must not block.
+	Short func() bool
+
+	trimAt   peer.Time
 	host     Host
 	random   io.Reader
 	uplink   *congestion.Uplink
@@ -286,6 +290,7 @@ func (s *Server) Tick(now peer.Time) {
 			s.end(u)
 		}
 	}
+	s.trim(now)
 	for u := s.next(now); u != nil && s.uplink.Ready(now); u = s.next(now) {
 		batch := u.dequeue(min(int(math.Ceil(s.uplink.Rate(now)*batchTime.Seconds())), MaxBatch))
 		s.uplink.Take(now, batch.count)
