@@ -215,6 +215,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
 - [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
 - [Two ways round a reader's share](two-ways-round-a-readers-share.md)
+- [Places that brought nothing did not yield](idle-places-did-not-yield.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
 - [An empty argument, or `..` after a link, named another file](paths-that-named-another-file.md)

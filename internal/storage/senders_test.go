@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/upkeep"
 )
 
 func TestAHolderCountsNoCopyOnWordThatCanBeRepeated(t *testing.T) {
@@ -163,4 +165,52 @@ func TestTwoPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) {
 	if !keeper.store[store(b.hosts[3], 200)] {
 		t.Error("a third publisher's put finds no place")
 	}
+}
+
+// A stalling store gets no byte of any body, until its transfer is cancelled.
+type stalling struct {
+	*host
+	done func(peer.Time, env.Fetched)
+}
+
+func (s stalling) Fetch(_ blob.Key, _ int64, _ env.Purpose, _ env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	return stalling{s.host, done}
+}
+
+func (s stalling) Cancel() {
+	s.later(func(now peer.Time) { s.done(now, env.Fetched{Err: context.Canceled}) })
+}
+
+func TestFortyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	keeper, honest := b.hosts[0], b.hosts[1]
+	request := func(n ...byte) intake.Request {
+		return intake.Request{Key: blob.KeyOf(n), Size: 1, Reason: placement.Put, Ticket: []byte{1}}
+	}
+	keeper.env.Bodies = stalling{host: keeper}
+	for i := range byte(40) {
+		self := peer.Identity{Contact: peer.Contact{ID: 100 + ring.ID(i), Addr: honest.self.Addr}, MayPublish: true}
+		rogue := rpc.NewEndpoint(rpc.Config{Self: self, Sender: straightTo{keeper, self}, Alarms: new(rpc.Alarms), Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
+		for n := range byte(48) {
+			rogue.Tell(b.now, keeper.self.Contact, rpc.Store, request(i, n))
+		}
+		b.run(25 * time.Millisecond)
+	}
+	keeper.env.Bodies = keeper
+	honest.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Store, request())
+	if b.run(time.Second); !keeper.store[request().Key] {
+		t.Error("another publisher's put finds no place")
+	}
+}
+
+// straightTo hands a host the messages of a member that is not on the bench.
+type straightTo struct {
+	to   *host
+	from peer.Identity
+}
+
+func (s straightTo) Send(now peer.Time, _ peer.Contact, message []byte) int {
+	s.to.env.Calls.Receive(now, s.from, slices.Clone(message))
+	return len(message)
 }

@@ -416,6 +416,15 @@ func (f *Fetch) Abandon(now peer.Time, err error) {
 	f.Finish(now, err)
 }
 
+// Stop is Abandon, but waits for the transfer's end, so that a body which is stored all the same is reported.
+func (f *Fetch) Stop(now peer.Time, err error) {
+	if f.LastAttempt(); f.transfer != nil {
+		f.transfer.Cancel()
+	} else {
+		f.Finish(now, err)
+	}
+}
+
 // strike counts a source's part in failed transfers.
 type strike struct {
 	count int

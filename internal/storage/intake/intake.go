@@ -3,7 +3,9 @@
 package intake
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"driftwood/internal/blob"
@@ -48,6 +50,7 @@ type Intake struct {
 type arrival struct {
 	sender  ring.ID
 	repair  bool
+	ousted  bool         // its place has gone to another sender
 	fetch   *fetch.Fetch // nil until there is one, and while a copy that was here already is hashed
 	waiters []func(peer.Time, Receipt)
 }
@@ -101,7 +104,10 @@ const (
 	putsHeadStart = budget.Call
 )
 
-var errNoSource = errors.New("no holder could send it")
+var (
+	errNoSource = errors.New("no holder could send it")
+	errOusted   = errors.New("another sender needed its place")
+)
 
 // New begins to serve.
 func New(parts Parts) *Intake {
@@ -119,12 +125,35 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 		respond(now, NoRight)
 	case refusal != Stored:
 		respond(now, refusal)
-	case !n.puts.admits(from.ID):
+	case !n.puts.admits(from.ID) && !n.displace(now, from.ID):
 		respond(now, Busy)
 	default:
 		a := n.take(now, from, r, &n.puts, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
 		respond(now, rpc.Progress(a.progress))
 	}
+}
+
+// displace makes room for a sender that has next to none. It stops the put that has brought least, of the sender that has most.
+func (n *Intake) displace(now peer.Time, sender ring.ID) bool {
+	const few = 4
+	places := n.puts.senders
+	if places[sender] >= few || n.puts.count >= 3*maxOfAKind { // a put counts until its transfer has stopped
+		return false
+	}
+	var victim *arrival
+	for _, key := range slices.SortedFunc(maps.Keys(n.arriving), blob.Key.Compare) {
+		for _, a := range n.arriving[key] {
+			if !a.repair && !a.ousted && a.fetch != nil && places[a.sender] > places[sender]+1 &&
+				(victim == nil || cmp.Or(places[victim.sender]-places[a.sender], cmp.Compare(a.progress(), victim.progress())) < 0) {
+				victim = a
+			}
+		}
+	}
+	if victim != nil {
+		victim.ousted = true
+		victim.fetch.Stop(now, errOusted)
+	}
+	return victim != nil
 }
 
 // serveConfirm asks the disk, for the inventory is the last to hear that a volume hangs or has been emptied.

@@ -74,7 +74,7 @@ func (s *Server) makeRoom(a *account) bool {
 	return len(s.uploads) < maxUploads
 }
 
-// A reader with up to fewUploads is never trimmed. trimGap lets the host close one body before the next is given up,
+// A reader with up to fewUploads is trimmed only if it hardly pulls. trimGap lets the host close one body before the next is given up,
 // and trimPause keeps the reader from opening another in its place.
 const fewUploads, trimGap, trimPause = 4, 2 * time.Millisecond, time.Second
 
@@ -91,11 +91,28 @@ func (s *Server) trim(now peer.Time) {
 			victim, most = u.grant, u.grant.account.uploads
 		}
 	}
+	if victim == nil {
+		victim = s.idlest(now)
+	}
 	if s.trimAt = now + trimGap; victim != nil {
 		s.refuse(victim)
 		victim.account.opensAt = max(victim.account.opensAt, now+trimPause)
 	}
 }
+
+// idlest finds the open body whose reader has longest asked for less than any client would put up with, if there is one.
+func (s *Server) idlest(now peer.Time) (victim *grant) {
+	longest := trimIdle
+	for _, u := range s.uploads {
+		if idle := u.idle + now - u.sentAt; u.sent > 0 && !u.busy && !u.ended() && len(u.waiting) == 0 && idle > longest {
+			victim, longest = u.grant, idle
+		}
+	}
+	return victim
+}
+
+// trimIdle is several round trips.
+const trimIdle = 500 * time.Millisecond
 
 func (s *Server) forgetGrant(g *grant) {
 	delete(s.grants, g.name)

@@ -242,3 +242,38 @@ func TestAReaderCannotHaveManyBodiesOpenedInVainAtOnce(t *testing.T) {
 		t.Errorf("%d MiB were opened in a second", opened>>20)
 	}
 }
+
+// Each has so few that it is not greedy, and takes a datagram of each now and then.
+func TestHundredsOfReadersCannotKeepASourcesBodiesOpenByDripping(t *testing.T) {
+	t.Parallel()
+	const short, most = 224, 256
+	n := newNetwork(1)
+	source := n.add(lab, 0)
+	s := source.server
+	open := func() (bodies int) {
+		for _, u := range s.uploads {
+			if u.sent > 0 {
+				bodies++
+			}
+		}
+		return bodies
+	}
+	s.Short = func() bool { return open() > short }
+	var tickets []ticket
+	for range most {
+		ticket, _ := parseTicket(s.Grant(n.now, blob.Key{}, 200_000, n.add(laptop, 0).contact()))
+		tickets = append(tickets, ticket)
+	}
+	for round := range uint32(6) {
+		for _, ticket := range tickets {
+			source.receive(sealedPull(ticket, 1+round, encode(pull{firstAsk: round, runs: []run{{int(round), 1}}})))
+			n.runFor(ms)
+		}
+		if round == 0 && open() != most {
+			t.Fatalf("only %d bodies were opened", open())
+		}
+	}
+	if open() != short {
+		t.Errorf("%d bodies are open", open())
+	}
+}

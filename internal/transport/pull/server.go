@@ -222,7 +222,7 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 
 // Sent says that an upload's batch has left.
 func (s *Server) Sent(now peer.Time, u *Upload) {
-	u.busy = false
+	u.busy, u.sentAt = false, now
 	s.forgetIfOver(u)
 	s.Tick(now)
 }

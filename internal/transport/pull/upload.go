@@ -3,6 +3,7 @@ package pull
 import (
 	"math"
 	"net/netip"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -28,6 +29,8 @@ type Upload struct {
 	sent             int64 // bytes; the host opens the body for the first
 	servedAt         int64 // the number of its last batch, among all of the server's
 	heardAt, askedAt peer.Time
+	sentAt           peer.Time     // when its last batch left
+	idle             time.Duration // spent with nothing asked for, less a dripGap for each chunk since
 }
 
 // Batch is a stretch of a body to be sent.
@@ -75,6 +78,9 @@ func (u *Upload) dequeue(limit int) Batch {
 	batch.Offset = int64(batch.chunk) * ChunkSize
 	batch.Size = int(min(int64(batch.count)*ChunkSize, u.Size-batch.Offset))
 
+	if u.sent > 0 {
+		u.idle = max(0, u.idle+max(0, batch.askedAt-u.sentAt)-time.Duration(batch.count)*ofAClient.dripGap)
+	}
 	head.run = run{head.chunk + batch.count, head.count - batch.count}
 	head.firstAsk += uint32(batch.count)
 	if u.chunksWaiting -= batch.count; head.count == 0 {
