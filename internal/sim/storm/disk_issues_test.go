@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/upkeep"
 )
 
 func TestTheLossOfTwoCampusesAtClosingTimeIsRepaired(t *testing.T) {
@@ -36,6 +37,41 @@ func TestTheLossOfTwoCampusesIsRepairedWhereEveryCampusCloses(t *testing.T) {
 		each(doomed, destroy)
 		s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
 	})
+}
+
+// nightWithFullStores has two campuses of four labs lost at closing time. The other labs have a campus each, and stores that are 91% full.
+func nightWithFullStores(t *testing.T, others int) (*storm, []*whole.Blob) {
+	const size = 4 << 10
+	campuses := []int{0, 1, 0, 1, 0, 1, 0, 1}
+	for i := range others {
+		campuses = append(campuses, 2+i)
+	}
+	s := lopsided(t, campuses...)
+	next := (s.Calendar().UTC().Hour() + 1) % 24
+	blobs := s.Stock(1000, size)
+	s.Run(20 * time.Second)
+	each(s.Machines, func(m *whole.Machine) {
+		m.Process.Storage.Role.Off = 1 << next
+		m.StoreSize = int64(m.Process.Storage.Inventory.Len()) * size * 100 / 91
+	})
+	s.Run(40 * time.Second)
+	each(s.Machines[:8], destroy)
+	return s, blobs
+}
+
+func TestTheLossOfTwoCampusesAtNightIsRepairedThoughStoresAreNineTenthsFull(t *testing.T) {
+	s, blobs := nightWithFullStores(t, 24)
+	s.demand(FullCopies, s.Await(repairTime, safe(blobs)))
+}
+
+func TestANightThatFindsNoRoomCountsAsARiskAndIsQuiet(t *testing.T) {
+	s, _ := nightWithFullStores(t, 10)
+	s.Run(2 * repairTime)
+	atRisk := 0
+	each(s.Members(), func(m *whole.Machine) { atRisk += m.Process.Storage.Stats().Repair.AtRisk })
+	if rate := s.busiestAtRest(); atRisk == 0 || rate > upkeep.Limit {
+		t.Errorf("%d blobs count as at risk, and the busiest spends %d B/s", atRisk, rate)
+	}
 }
 
 func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {

@@ -90,8 +90,10 @@ const (
 	None Reason = iota
 	// MakeRoom moves a copy off an overfull store.
 	MakeRoom
-	// Routine adds slack: the fourth copy, one on a machine that stays on, or a third that is awake.
+	// Routine adds slack: the fourth copy, or one on a machine that stays on.
 	Routine
+	// Night mends a blob that two crashes could destroy, if the campuses that seem asleep have been lost.
+	Night
 	// Drain moves a copy off a machine that is to be switched off.
 	Drain
 	// Spread mends a blob that the loss of two campuses could destroy.
@@ -162,7 +164,9 @@ func NeedOf(copies []Copy, choice Choice) Need {
 		return Need{Reason: Urgent}
 	case len(campuses) < Campuses && slices.ContainsFunc(choice.campuses, newCampus):
 		return Need{Reason: Spread, campus: counted >= Copies && awake >= SafeCopies}
-	case counted < Copies, awake < SafeCopies: // a night must not take the room, or the turn, of a loss that is certain
+	case awake < SafeCopies:
+		return Need{Reason: Night}
+	case counted < Copies:
 		return Need{Reason: Routine}
 	case stayOn < stayOnCopies && slices.ContainsFunc(choice.stayOn, newHolder):
 		return Need{Reason: Routine, stayOn: true}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -32,7 +31,7 @@ func TestNeedIsAsUrgentAsTheRisk(t *testing.T) {
 		"a b c c":                         None,
 		"a b c d:down":                    None,
 		"a b c d:asleep":                  None,
-		"a b c:asleep d:asleep":           Routine,
+		"a b c:asleep d:asleep":           Night,
 		"a b c:asleep c:asleep":           Urgent,
 		"a b c:asleep d:down":             Urgent,
 		"a b d c:asleep c:asleep":         None,
@@ -45,7 +44,7 @@ func TestNeedIsAsUrgentAsTheRisk(t *testing.T) {
 		"a a b c:down":                    Spread,
 		"a b:down c:down d:down":          Critical,
 		"a:leaving b:out c:out d:out":     Critical,
-		"a:nightly b:down c:asleep d:asleep e f:out": Routine,
+		"a:nightly b:down c:asleep d:asleep e f:out": Night,
 	} {
 		if got := NeedOf(copiesFrom(copies), choice).Reason; got != want {
 			t.Errorf("%s: reason %d, want %d", copies, got, want)
@@ -101,7 +100,7 @@ func TestABlobNeedsThreeCopiesThatAreAwake(t *testing.T) {
 	}
 	for text, want := range map[string]Need{
 		"a:nightly b:nightly c:nightly d:asleep": {},
-		"a:nightly b:nightly c:asleep d:asleep":  {Reason: Routine},
+		"a:nightly b:nightly c:asleep d:asleep":  {Reason: Night},
 	} {
 		if got := NeedOf(copiesFrom(text), ChoiceAmong(keepers)); got != want {
 			t.Errorf("%s needs %+v", text, got)
@@ -236,7 +235,6 @@ func TestAMachineIsAsleepOnlyWithThoseThatShareItsHabit(t *testing.T) {
 
 // Campuses c and d may have been lost.
 func TestAStoreThatIsNineTenthsFullTakesACopyOfABlobWithTwoAwake(t *testing.T) {
-	known.Issue(t, "two more crashes could lose it")
 	need := NeedOf(copiesFrom("a:nightly b:nightly c:asleep d:asleep"), ChoiceAmong(labs(24, 4)))
 	if !Takes(need.Reason, 1, 91, 100) {
 		t.Error("no copy is made, and two more crashes could lose it")

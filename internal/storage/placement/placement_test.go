@@ -172,7 +172,7 @@ func TestWeightDoesNotFlap(t *testing.T) {
 }
 
 func TestTheFullerAStoreTheBetterTheReasonMustBe(t *testing.T) {
-	for used, least := range map[int64]Reason{50: MakeRoom, 85: Routine, 92: Drain, 99: Drain, 100: Put + 1} {
+	for used, least := range map[int64]Reason{50: MakeRoom, 85: Routine, 92: Night, 98: Night, 99: Drain, 100: Put + 1} {
 		for why := MakeRoom; why <= Put; why++ {
 			if got := Takes(why, 1, used, 100); got != (why >= least) {
 				t.Errorf("%d%% full, reason %d: takes is %v", used, why, got)

@@ -11,6 +11,8 @@ const (
 	Full = 0.90
 	// Overfull stores move copies to others.
 	Overfull = 0.93
+	// Brimful stores keep the rest for puts, and for losses that are certain. A night could otherwise use it up.
+	Brimful = 0.99
 )
 
 const (
@@ -50,6 +52,8 @@ func Takes(why Reason, size, used, limit int64) bool {
 		return fill < Crowded
 	case Routine:
 		return Fill(used, limit) < Full && fill <= 1
+	case Night:
+		return Fill(used, limit) < Brimful && fill <= 1
 	}
 	return used+size <= limit
 }

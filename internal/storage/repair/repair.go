@@ -83,6 +83,8 @@ const (
 	shedding
 	routine
 	spreading
+	// nightly is urgent if the holders that seem asleep have been lost.
+	nightly
 	// backingUp is standingIn for a blob with too few live copies. Its primary may be swamped, or reach more holders.
 	backingUp
 	urgent
@@ -91,7 +93,9 @@ const (
 	priorities
 )
 
-var priorityOf = [...]priority{placement.Routine: routine, placement.Spread: spreading, placement.Urgent: urgent, placement.Critical: critical}
+var priorityOf = [...]priority{
+	placement.Routine: routine, placement.Spread: spreading, placement.Night: nightly, placement.Urgent: urgent, placement.Critical: critical,
+}
 
 type sweep struct {
 	next          blob.Key
@@ -176,7 +180,7 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		if a.priority != nothing && r.working[key] == 0 {
 			r.queues[a.priority].Put(key, keyset.None{})
 		}
-		if a.need.Reason >= placement.Spread {
+		if a.need.Reason >= placement.Night {
 			s.atRisk++
 		} else if a.need.Reason != placement.None {
 			s.short++
