@@ -175,7 +175,7 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	case c.heard && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1:
 		e.transmit(now, c, frameWaiting, nil)
 	case e.mayRepeat(now, c):
-		if c.reply.have > 0 || now-c.triedAt > rule.memory()/2 {
+		if c.reply.have > 0 || now-c.triedAt > rule.memory()/2 && !rule.vital {
 			e.renumber(c)
 		}
 		e.sendRequest(now, c)

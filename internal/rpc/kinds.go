@@ -71,6 +71,9 @@ type rule struct {
 	prompt bool
 	// A public request holds no key, so it can ride in a handshake. It goes to strangers, so it is sent only twice.
 	public bool
+	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
+	// which has one part, though the caller has slept.
+	vital bool
 }
 
 const (
@@ -109,13 +112,13 @@ var rules = [kinds]rule{
 	Publish: {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	List:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	Share:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
-	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true},
+	Copy:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long, progresses: true, vital: true},
 	Vouch:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: long},
 
 	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
 	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
-	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
+	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Compare:   {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},
 	Greet:     {mayAsk: anybody, mayAnswer: anybody, class: Reconfiguration, work: brief},

@@ -6,6 +6,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
 )
 
 func TestAStandingQueueIsCongestionButPausesAreNot(t *testing.T) {
@@ -120,5 +121,22 @@ func TestKeepersThatDropEveryRequestTellOfTheirLagAndLookupsDoNotHideIt(t *testi
 	}
 	if lag := caller.Peers.Lag(m.now); lag < maxLag/2 || !caller.Peers.Congested(m.now) {
 		t.Errorf("the lag is %v", lag)
+	}
+}
+
+// On waking, a node's timers may come before the replies that have waited for it.
+func TestAHeartbeatsReplyOutlastsItsCallersShortSleep(t *testing.T) {
+	var reply Respond
+	p, answered := newPair(nil), false
+	p.keepers = true
+	Handle(p.callee, Heartbeat, func(_ peer.Time, _ peer.Identity, _ Raw, r Respond) { reply = r })
+	Maintain(p.caller, 0, calleeID.Contact, Heartbeat, upkeep.Holders, Raw{}, 0, func(_ peer.Time, _ Raw, r Reply) { answered = r.OK })
+	p.alarms.Ring(10 * time.Millisecond)
+	p.lose = func() bool { return true }
+	p.alarms.Ring(2 * time.Second)
+	p.lose = func() bool { return false }
+	reply(2*time.Second, Raw{})
+	if p.alarms.Ring(2*time.Second + 10*time.Millisecond); !answered {
+		t.Error("the reply was ignored")
 	}
 }

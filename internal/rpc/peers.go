@@ -42,6 +42,9 @@ const (
 // That is a reason to ask others first. It is no proof that the peer is gone.
 func (p *Peers) Silent(now peer.Time, id ring.ID) bool { return now < p.trouble[id].silentUntil }
 
+// Misses counts the calls in a row that a peer has left unanswered. Any word from it, even a request, ends the row.
+func (p *Peers) Misses(id ring.ID) int { return int(p.trouble[id].misses) }
+
 // SilentLast reorders a ranked list, and returns it.
 func (p *Peers) SilentLast(now peer.Time, ranked []peer.Info) []peer.Info {
 	silence := func(k peer.Info) peer.Time { return max(now, p.trouble[k.ID].silentUntil) }

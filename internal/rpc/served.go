@@ -136,7 +136,7 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	s, r := &e.served, wire.NewReader(f.bytes)
 	isUpkeep := rules[f.kind].class == Maintenance
 	begins := f.typ == frameRequest && (f.index == 0 || !isUpkeep) || f.typ == frameWaiting && isUpkeep && r.U8() == noteAnnounce
-	stale := from.ID != e.Self.ID && e.Peers.lag.isStale(now)
+	stale := from.ID != e.Self.ID && e.Peers.lag.isStale(now) && !rules[f.kind].vital
 	if !begins || stale || s.load[from.ID] >= s.share(poolOf(from)) {
 		cost := from.Cost
 		// Silence would look like a crash, and be met with retries.

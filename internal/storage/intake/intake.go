@@ -42,6 +42,7 @@ type Intake struct {
 	arriving      map[blob.Key][]*arrival
 	putBy         map[blob.Key]ring.ID // of the copies whose put has yet to end
 	puts, repairs load
+	pressing      load // the repairs that cannot wait
 	line          []*batch
 	ended         int64 // the progress of the arrivals that are over
 }
@@ -94,6 +95,8 @@ const (
 	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
 	// so that they never hold up those that cannot, and a node that lags does far fewer.
 	maxOfAKind, maxRepairBytes = 64, 32 << 20 // puts, and repairs
+	// hurried keeps a processor at work while each copy waits for its turns there.
+	hurried = 16
 	// No one sender may take all the places.
 	maxPerSender = 48
 	// maxLine is the batches that a hundred honest holders may have waiting, and maxLineEach the most that one could.
@@ -112,7 +115,7 @@ var (
 // New begins to serve.
 func New(parts Parts) *Intake {
 	n := &Intake{Parts: parts, arriving: map[blob.Key][]*arrival{}, putBy: map[blob.Key]ring.ID{}}
-	n.puts.senders, n.repairs.senders = map[ring.ID]int{}, map[ring.ID]int{}
+	n.puts.senders, n.repairs.senders, n.pressing.senders = map[ring.ID]int{}, map[ring.ID]int{}, map[ring.ID]int{}
 	rpc.Handle(n.Calls, rpc.Store, n.servePut)
 	rpc.Handle(n.Calls, rpc.Confirm, n.serveConfirm)
 	rpc.Handle(n.Calls, rpc.Copy, n.serveRepairs)
@@ -211,13 +214,15 @@ func (n *Intake) progress() int64 {
 // advance starts the repairs that there is room for.
 func (n *Intake) advance(now peer.Time) {
 	n.line = slices.DeleteFunc(n.line, func(b *batch) bool {
-		for ; b.started < len(b.Requests) && n.hasPlace(now, b.from.ID, b.Requests[b.started].Reason); b.started++ {
+		for ; b.started < len(b.Requests) && n.hasPlace(now, b.from.ID, b.Requests[b.started]); b.started++ {
 			i, r := b.started, b.Requests[b.started]
 			if refusal := n.refusal(r); refusal != Stored {
 				b.ended(now, i, refusal)
 				continue
 			}
+			n.press(b.from.ID, r, 1)
 			n.take(now, b.from, r, &n.repairs, func(now peer.Time, receipt Receipt) {
+				n.press(b.from.ID, r, -1)
 				b.ended(now, i, receipt)
 				n.Alarms.Set(now, n.advance)
 			})
@@ -226,16 +231,26 @@ func (n *Intake) advance(now peer.Time) {
 	})
 }
 
-func (n *Intake) hasPlace(now peer.Time, sender ring.ID, reason placement.Reason) bool {
-	l, share := &n.repairs, 1
-	if reason < placement.Urgent {
-		share = 2
+func (n *Intake) press(sender ring.ID, r Request, change int) {
+	if r.Reason >= placement.Urgent {
+		n.pressing.add(sender, r.Size, change)
+	}
+}
+
+// hasPlace has a repair that cannot wait count only its like, for one large body may use up all the bytes and the leeway.
+func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
+	l, ahead, share := &n.repairs, &n.pressing, 1
+	places := n.Peers.Leeway(now, maxOfAKind)
+	if r.Reason < placement.Urgent {
+		ahead, share = l, 2
+	} else if r.Hurry {
+		places = max(places, hurried)
 	}
 	hogged := len(l.senders) == 1 && l.senders[sender] == 0 // by one that may be sending slowly on purpose
 	if l.count >= maxOfAKind/share && !hogged || l.senders[sender] >= maxPerSender {
 		return false
 	}
-	return hogged || l.bytes < maxRepairBytes/int64(share) && l.count < n.Peers.Leeway(now, maxOfAKind)
+	return hogged || ahead.bytes < maxRepairBytes/int64(share) && ahead.count < places
 }
 
 // refusal is Stored if there is none.

@@ -13,7 +13,9 @@ type Request struct {
 	Key    blob.Key
 	Size   int64
 	Reason placement.Reason
-	Pass   fetch.Pass // the sender's, if it has no durable copy
+	// Hurry has a repair that cannot wait go ahead of clients, where processors lag.
+	Hurry bool
+	Pass  fetch.Pass // the sender's, if it has no durable copy
 	// Ticket, if there is one, admits the keeper to the sender's copy without asking.
 	Ticket []byte
 	// Holders are the others that have a copy. Those that cannot be reached have no address.
@@ -26,6 +28,7 @@ func (m Request) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
 	w.Uvarint(uint64(m.Size))
 	w.U8(uint8(m.Reason))
+	w.Flags(m.Hurry)
 	w.Uvarint(uint64(m.Pass))
 	w.Bytes(m.Ticket)
 	m.Holders.Write(w)
@@ -43,8 +46,9 @@ func (m Request) run(holder int) uint32 {
 
 func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
-	m.Size, m.Reason, m.Pass = fetch.ReadSize(r), placement.Reason(r.U8()), fetch.Pass(r.Uvarint())
-	m.Ticket = r.Bytes()
+	m.Size, m.Reason = fetch.ReadSize(r), placement.Reason(r.U8())
+	r.Flags(&m.Hurry)
+	m.Pass, m.Ticket = fetch.Pass(r.Uvarint()), r.Bytes()
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()
 	}

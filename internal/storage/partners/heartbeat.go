@@ -22,6 +22,8 @@ type watcher struct{ *Table }
 type pulse struct {
 	beatAt    peer.Time // zero if there is news of it
 	heldFrom  peer.Time // since when that news has waited for the ceiling, or zero
+	askedAt   peer.Time // when it was last sent a heartbeat, or heard
+	owedFrom  peer.Time // when the first heartbeat began that it has been let off since it was heard, or zero
 	early     bool      // it fell silent in this node's first seconds, and has not been asked since
 	inView    bool
 	calling   bool
@@ -40,6 +42,8 @@ const (
 	startUp = 4 * budget.Settle
 	// A silent partner is called ever more rarely, up to this. It calls by itself when it is back.
 	longestGap = 10 * time.Minute
+	// A node with oversleep between two beats has slept. It is then deaf until it has asked for the authority's orders.
+	oversleep = budget.Call
 )
 
 // heartbeat goes both ways.
@@ -96,11 +100,14 @@ func (w watcher) beat(now peer.Time) {
 	var due []*partner
 	var round time.Duration
 	for _, p := range w.list {
-		if !p.calling && now >= p.beatAt {
-			due = append(due, p)
-		}
 		if !p.silent {
 			round += gapPerPartner
+		}
+	}
+	congested := w.Peers.Congested(now) // the view is then slow to tell of a death, or never does
+	for _, p := range w.list {
+		if !p.calling && (now >= p.beatAt || congested && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
+			due = append(due, p)
 		}
 	}
 	w.gap = max(leastGap, round)
@@ -131,7 +138,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 		w.missed(now, p)
 		return true
 	}
-	due := p.beatAt
+	due, hearing := p.beatAt, w.heardAnyAt > p.owedFrom
 	p.beatAt = now + w.gap
 	p.calling = rpc.Maintain(w.Calls, now, at, rpc.Heartbeat, priority, w.heartbeatFor(p.ID), heartbeatSize, func(now peer.Time, m heartbeat, reply rpc.Reply) {
 		defer func() { p.refused = reply.Later }()
@@ -149,16 +156,28 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 			if w.heard(now, p, reply.From, p.Role, p.off); !p.refused {
 				p.beatAt = min(p.beatAt, now)
 			}
-		case p.inView && !p.silent && w.Peers.Congested(now): // it is probably only behind, and copies would add to that
-			p.beatAt = min(p.beatAt, now+budget.Settle)
-		default:
+		case !w.letsOff(now, p, hearing):
 			w.missed(now, p)
+		case p.owedFrom == 0:
+			p.beatAt, p.owedFrom = min(p.beatAt, now), p.askedAt
+		default:
+			p.beatAt = min(p.beatAt, now+budget.Settle)
 		}
 	})
-	if !p.calling {
+	if p.calling {
+		p.askedAt = now
+	} else {
 		p.beatAt = due
 	}
 	return p.calling
+}
+
+// letsOff reports whether a partner that has missed a heartbeat may only be behind, or this node may be. Copies would add to that.
+// It is not let off twice with no word between, if this node was hearing: another partner was heard before the second began.
+func (w watcher) letsOff(now peer.Time, p *partner, hearing bool) bool {
+	slept := w.wokeAt > p.askedAt || now-w.now > oversleep
+	gone := p.owedFrom != 0 && hearing && w.Peers.Misses(p.ID) > 1
+	return p.inView && !p.silent && (w.Peers.Congested(now) || slept) && !gone
 }
 
 func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool {
@@ -229,7 +248,7 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	}
 	// What others have said of its copies, and it has not confirmed, may be from before it lost them. No stamp would show that.
 	p.restarted = p.restarted || p.heardAt.IsZero() || p.hearsay && p.news.Len() > 0
-	p.silent, p.sought, p.disagreed, p.heldFrom, p.books = true, false, false, 0, books{}
+	p.silent, p.sought, p.disagreed, p.heldFrom, p.owedFrom, p.books = true, false, false, 0, 0, books{}
 	if p.Stable && p.state != placement.Out {
 		w.Log.Append(p.entry(now))
 	}
@@ -276,6 +295,7 @@ func (w watcher) heard(now peer.Time, p *partner, from peer.Identity, role peer.
 	unsaved := p.heardAt.IsZero() || p.Addr != from.Addr || p.absentFrom != 0 || p.writtenOff
 	p.Contact, p.Campus, p.Role, p.off = from.Contact, from.Campus, role, off
 	p.heardAt, p.silent, p.writtenOff, p.heldFrom = w.Wall(now), false, false, 0
+	p.askedAt, p.owedFrom, w.heardAnyAt = now, 0, now
 	if resting := role.Stable && !role.Keeper; resting {
 		p.absentFrom = cmp.Or(p.absentFrom, now)
 	} else {

@@ -41,13 +41,16 @@ type Table struct {
 	// ChangedAt is when some partner's copies last became worth more or less.
 	ChangedAt peer.Time
 
-	list     []*partner // by id
-	revoked  map[ring.ID]bool
-	now      peer.Time // of the last beat
-	openedAt peer.Time
-	gap      time.Duration // between two heartbeats to one partner
-	searched int           // bytes of comparisons and checks that have yet to find anything
-	view     filling
+	list       []*partner // by id
+	revoked    map[ring.ID]bool
+	now        peer.Time // of the last beat
+	openedAt   peer.Time
+	wokeAt     peer.Time
+	heardAnyAt peer.Time     // from a partner
+	gap        time.Duration // between two heartbeats to one partner
+	lost       int           // see LatelyLost
+	searched   int           // bytes of comparisons and checks that have yet to find anything
+	view       filling
 }
 
 type partner struct {
@@ -211,6 +214,9 @@ func (t *Table) Absent(id ring.ID) (absent bool, since time.Duration) {
 	return false, 0
 }
 
+// LatelyLost counts the partners that have fallen silent in the last five minutes, as of the last beat.
+func (t *Table) LatelyLost() int { return t.lost }
+
 // Others appends a blob's other copies that are not Out. It is not sure until each of their holders has been tried.
 func (t *Table) Others(key blob.Key, copies []placement.Copy) (_ []placement.Copy, sure bool) {
 	sure = true
@@ -229,6 +235,9 @@ func (t *Table) Beat(now peer.Time) {
 	if end := t.openedAt + startUp; t.now < end && now >= end {
 		t.ChangedAt = now // every silence counts from now on
 	}
+	if now-t.now > oversleep {
+		t.wokeAt = now
+	}
 	t.now = now
 	t.list = slices.DeleteFunc(t.list, func(p *partner) bool {
 		idle := p.tried && p.beatAt != 0 && now >= p.beatAt && !p.disagreed && p.news.Len() == 0 && t.Inventory.Shared(p.ID).Count == 0
@@ -237,9 +246,13 @@ func (t *Table) Beat(now peer.Time) {
 		return !p.calling && (idle || forgotten)
 	})
 	watcher{t}.beat(now)
+	t.lost = 0
 	for _, p := range t.list {
 		if p.absentFrom != 0 {
 			t.judge(now, p)
+		}
+		if p.silent && now-p.absentFrom < 5*budget.Refresh {
+			t.lost++
 		}
 		reconciler{t}.advance(now, p)
 	}

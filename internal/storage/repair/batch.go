@@ -66,7 +66,7 @@ func (b *batch) decide(now peer.Time) {
 		case a.need.Reason == placement.None:
 			b.relocate(key)
 			b.release(now, key)
-		case !b.pace.hasRoom(now, a.priority < urgent):
+		case !b.mayBegin(now, a.priority):
 			b.putBack(key, a.priority)
 		case !b.located || !b.span.Contains(partition.Of(key)):
 			b.locate(now, partition.Of(key))
@@ -131,7 +131,7 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 
 // copy chooses the keeper for one more copy. If there is none, a drain makes do with three, and any other step has failed for now.
 func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placement.Copy) {
-	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason}
+	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason, Hurry: b.hurries(a.priority)}
 	unfit := func(k peer.Info) bool {
 		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) || b.stores[k.ID].awaits(key) ||
 			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
@@ -152,7 +152,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		return
 	}
 	to := b.stores.choose(now, targets, r.Reason)
-	if r.Size < ticketBelow || b.late[key] > 0 { // another holder may be dripping it
+	if r.Size < ticketBelow || b.late[key] > 0 || b.Peers.Congested(now) { // another holder may be dripping it, or drop the question as stale
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
 		r.Ticket = offer.Ticket
 	}
@@ -165,7 +165,9 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	if b.stores.promise(to, r); b.stores[to.ID].load == loadOf(r.Size) {
 		b.stores[to.ID].awaitedFrom = now
 	}
-	b.pace.begin(now, trip{key, to.ID}, r.Size)
+	if b.pace.begin(now, trip{key, to.ID}, r.Size); r.Reason >= placement.Urgent {
+		b.pressing++
+	}
 	b.stores[to.ID].pace.begin(now, trip{key: key}, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
 }
@@ -205,7 +207,9 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 		r.stores[to.ID].took = now - sentAt
 		for i, request := range requests {
 			stored := m.Stored.Has(i) && i < len(first)
-			r.stores[to.ID].pace.end(now, trip{key: request.Key}, stored)
+			if r.stores[to.ID].pace.end(now, trip{key: request.Key}, stored); request.Reason >= placement.Urgent {
+				r.pressing--
+			}
 			if r.pace.end(now, trip{request.Key, to.ID}, stored); stored {
 				r.Partners.Add(now, request.Key, to)
 				r.relocate(request.Key)

@@ -51,15 +51,16 @@ type Repairer struct {
 	stats  Stats
 	choice placement.Choice // among the keepers in view
 
-	queues  [priorities]keyset.Table[keyset.None]
-	next    [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
-	emptyAt [priorities]peer.Time // when each last was
-	working map[blob.Key]int64    // the part of the window that each blob takes
-	late    map[blob.Key]int      // its copies that are not waited for any longer. They keep their part
-	taken   int64
-	pace    pace
-	waking  bool
-	stores  stores
+	queues   [priorities]keyset.Table[keyset.None]
+	next     [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
+	emptyAt  [priorities]peer.Time // when each last was
+	working  map[blob.Key]int64    // the part of the window that each blob takes
+	late     map[blob.Key]int      // its copies that are not waited for any longer. They keep their part
+	taken    int64
+	pressing int // the copies under way of blobs that cannot wait
+	pace     pace
+	waking   bool
+	stores   stores
 
 	startAt   peer.Time
 	changedAt peer.Time // the last change among the partners that it has taken up
@@ -238,7 +239,7 @@ func (r *Repairer) work(now peer.Time) {
 		limit /= 16
 	}
 	var keys []blob.Key
-	for p := critical; p > nothing && now >= r.startAt && r.pace.hasRoom(now, p < urgent); p-- {
+	for p := critical; p > nothing && now >= r.startAt && r.mayBegin(now, p); p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
 		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.emptyAt[p]+2*budget.Settle {
 			continue
@@ -246,7 +247,7 @@ func (r *Repairer) work(now peer.Time) {
 		if p < urgent {
 			limit = min(limit, window*3/4) // the rest is kept for what may come
 		}
-		for queue := &r.queues[p]; queue.Len() > 0 && r.taken < limit && looks > 0; looks-- {
+		for queue := &r.queues[p]; queue.Len() > 0 && (r.taken < limit || r.overtakes(p) && len(keys) == 0 && r.taken < window) && looks > 0; looks-- {
 			key := append(queue.Keys(r.next[p], ring.Whole.Last, 1), queue.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 			r.next[p] = key
 			queue.Remove(key)
@@ -265,6 +266,20 @@ func (r *Repairer) work(now peer.Time) {
 		r.wake(now)
 	}
 	(&batch{Repairer: r, keys: keys}).decide(now)
+}
+
+// overtakes reports whether a blob that cannot wait would wait only for those that can.
+func (r *Repairer) overtakes(p priority) bool { return p >= urgent && r.pressing == 0 }
+
+// hurries reports whether a blob's copy goes ahead of clients. It does after the two crashes that every blob must survive.
+// More are most likely a cut or a power cut, whose repair would take the processors for minutes, and so silence more machines.
+func (r *Repairer) hurries(p priority) bool {
+	return p >= urgent && r.Partners.LatelyLost() < placement.SafeCopies
+}
+
+// mayBegin goes by the pace, unless that measures the wait for processors and not the link.
+func (r *Repairer) mayBegin(now peer.Time, p priority) bool {
+	return r.pace.hasRoom(now, p < urgent) || r.overtakes(p) || r.hurries(p) && r.Peers.Lag(now) > budget.Answer/4
 }
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies

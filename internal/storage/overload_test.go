@@ -1,0 +1,211 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/intake"
+	"driftwood/internal/storage/placement"
+)
+
+// The bench's views never lose a machine, and nor do those of nodes that keep being frozen.
+
+func (b *bench) put(count int) (keys []blob.Key) {
+	for i := range count {
+		keys = append(keys, blob.KeyOf([]byte{byte(i)}))
+		b.hosts[0].Blobs.Put(b.now, keys[i], 1, false, func(peer.Time, []ring.ID, error) {})
+		b.run(100 * time.Millisecond)
+	}
+	b.run(10 * time.Second)
+	return keys
+}
+
+func copiesOn(hosts []*host, key blob.Key) (copies int) {
+	for _, h := range hosts {
+		if h.store[key] {
+			copies++
+		}
+	}
+	return copies
+}
+
+// stutter has each of some hosts run for one moment in each period, as a node does that is frozen nearly all the time.
+// Its timers come first, and then the frames that have waited, unless it is deaf. All other hosts are dead.
+func (b *bench) stutter(hosts []*host, period func(*host) time.Duration, d time.Duration, deaf func(*host) bool) {
+	type arrival struct {
+		from  *host
+		frame []byte
+		at    peer.Time
+	}
+	inbox, wakeAt := map[*host][]arrival{}, map[*host]peer.Time{}
+	b.tap = func(from, to *host, frame []byte) []byte {
+		inbox[to] = append(inbox[to], arrival{from, frame, b.now})
+		return nil
+	}
+	for end := b.now + d; b.now < end; b.now += 10 * time.Millisecond {
+		b.alarms.Ring(b.now)
+		for _, h := range hosts {
+			if b.now < wakeAt[h] {
+				continue
+			}
+			waiting := inbox[h]
+			inbox[h], wakeAt[h] = nil, b.now+period(h)
+			h.Tick(b.now)
+			for _, a := range waiting {
+				if !deaf(h) {
+					h.env.Peers.NoteLag(b.now, b.now-a.at)
+					h.Receive(b.now, a.from.self, a.frame)
+				}
+			}
+		}
+	}
+	b.tap = func(_, _ *host, frame []byte) []byte { return frame }
+}
+
+func aboutTwoSeconds(h *host) time.Duration {
+	return 1500*time.Millisecond + 170*time.Millisecond*time.Duration(h.self.Campus)
+}
+
+// ticketed is a disk whose offers have tickets, as real ones do, and whose blobs are too large to be sent with one in a calm.
+type ticketed struct{ *host }
+
+func (ticketed) Size(blob.Key) int64 { return 1 << 20 }
+
+func (ticketed) Offer(blob.Key, peer.Identity) (env.Offer, bool) {
+	return env.Offer{Size: 1 << 20, Ticket: []byte{1}}, true
+}
+
+func TestNodesThatAreFrozenSeparatelyReplaceTheirDead(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	keys, left := b.put(20), b.hosts[:3]
+	for _, h := range left {
+		h.env.Bodies = ticketed{h}
+	}
+	b.stutter(left, aboutTwoSeconds, 90*time.Second, func(*host) bool { return false })
+	if short := slices.DeleteFunc(keys, func(key blob.Key) bool { return copiesOn(left, key) == placement.SafeCopies }); len(short) > 0 {
+		t.Errorf("%d blobs still have two copies", len(short))
+	}
+}
+
+// A node that has slept hears nothing until it has asked for the authority's orders.
+func TestAFrozenNodeThatHearsNobodyGivesNobodyUp(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	b.put(20)
+	sleeper := b.hosts[0]
+	b.stutter(b.hosts, func(h *host) time.Duration {
+		if h == sleeper {
+			return 3500 * time.Millisecond
+		}
+		return 0
+	}, 2*time.Minute, func(h *host) bool { return h == sleeper })
+	if lost := sleeper.partners.LatelyLost(); lost > 0 {
+		t.Errorf("it has given up %d partners", lost)
+	}
+}
+
+// stuck is a disk on which the first blob is of the largest size, and never arrives.
+type stuck struct {
+	*host
+	begun map[blob.Key]bool
+}
+
+var stuckKey = blob.KeyOf([]byte{0})
+
+func (s stuck) Size(key blob.Key) int64 {
+	if key == stuckKey {
+		return blob.MaxSize
+	}
+	return 1
+}
+
+func (s stuck) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	if s.begun[key] = true; key == stuckKey && purpose == env.ForRepair {
+		return s.host
+	}
+	return s.host.Fetch(key, size, purpose, first, done)
+}
+
+func (b *bench) runLagging(d time.Duration) {
+	for end := b.now + d; b.now < end; b.run(100 * time.Millisecond) {
+		for _, h := range b.hosts {
+			h.env.Peers.NoteLag(b.now, 200*time.Millisecond)
+		}
+	}
+}
+
+func TestAKeeperLetsNoLargeFourthCopyHoldUpAThird(t *testing.T) {
+	b, key := newBench(), blob.KeyOf(nil)
+	b.run(10 * time.Second)
+	keeper, holder := b.hosts[0], b.hosts[1]
+	keeper.env.Bodies = stuck{keeper, map[blob.Key]bool{}}
+	for _, r := range []intake.Request{{Key: stuckKey, Size: blob.MaxSize, Reason: placement.Routine}, {Key: key, Size: 1, Reason: placement.Urgent}} {
+		r.Ticket = []byte{1}
+		holder.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Copy, intake.Requests{r})
+		b.run(time.Second)
+	}
+	if !keeper.store[key] {
+		t.Error("it waits")
+	}
+}
+
+func TestACongestedHolderLetsNoLargeFourthCopyHoldUpAThird(t *testing.T) {
+	b, key := newBench(), blob.KeyOf(nil)
+	b.run(10 * time.Second)
+	begun := map[blob.Key]bool{}
+	for _, h := range b.hosts {
+		h.env.Bodies = stuck{h, begun}
+	}
+	// Only the primary has a fourth copy made.
+	copies := []placement.Copy{{Info: b.hosts[0].Self(), State: placement.Live}, {Info: b.hosts[1].Self(), State: placement.Live}, {Info: b.hosts[2].Self(), State: placement.Live}}
+	holder := b.hosts[placement.Primary(stuckKey, copies)]
+	for _, h := range b.hosts[:3] {
+		h.store[stuckKey] = true
+		h.Inventory.Add(stuckKey)
+		for _, other := range b.hosts[:3] {
+			h.partners.Add(b.now, stuckKey, other.Self())
+		}
+	}
+	if b.runLagging(3 * time.Second); !begun[stuckKey] {
+		t.Fatal("no fourth copy is under way")
+	}
+	holder.store[key] = true
+	holder.Inventory.Add(key)
+	if b.runLagging(5 * time.Second); copiesOn(b.hosts, key) < placement.SafeCopies {
+		t.Errorf("the blob has %d copies", copiesOn(b.hosts, key))
+	}
+}
+
+// slow is a disk on which each transfer waits two seconds for its processors.
+type slow struct{ *host }
+
+func (s slow) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	s.after(2*time.Second, func(peer.Time) { s.host.Fetch(key, size, purpose, first, done) })
+	return s.host
+}
+
+func TestThirdCopiesDoNotGoOneByOneWhereProcessorsLag(t *testing.T) {
+	b := newBench()
+	b.run(10 * time.Second)
+	keys, left := b.put(200), b.hosts[:3]
+	for _, h := range left {
+		h.env.Bodies = slow{h}
+	}
+	b.tap = func(from, to *host, frame []byte) []byte {
+		if !slices.Contains(left, from) || !slices.Contains(left, to) {
+			return nil
+		}
+		return frame
+	}
+	b.runLagging(time.Minute)
+	if short := slices.DeleteFunc(keys, func(key blob.Key) bool { return copiesOn(left, key) == placement.SafeCopies }); len(short) > 0 {
+		t.Errorf("%d blobs still have two copies", len(short))
+	}
+}
