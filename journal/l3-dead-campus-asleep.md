@@ -25,7 +25,7 @@ A blob that lacks them gets the rest on its first night, and keeps them until th
 | A blob that lacks them is | Why, or why not |
 |---|---|
 | Urgent | Urgent copies may take a store's last byte. Where most campuses close, each night would fill the rest, and leave no room for a put or for a loss that is certain. |
-| **Routine** | Chosen. It begins at once, but behind the urgent, and stops at stores that are 90% full. |
+| Routine | Chosen at first. It begins at once, but behind the urgent, and stops at stores that are 90% full. |
 
 **Cost,** simulated with 40 TB on 600 lab machines of 1 TB, of which half close, on one seed. Ten days moved 61 TB where they moved 36, and 254 TB were stored where 230 were. The fullest disk was at 80%, and not 73%.
 In return 2% of the blobs had under three copies in reach at the worst time of the tenth day, where 17% had.
@@ -33,8 +33,20 @@ With half the disk that [the manual](../docs/capacity.md) asks for (20 TB on 150
 We also tried making the third such copy by day. In a fleet as tight it crowded out other blobs' first, and 99.4% were in reach at night where 99.9% had been.
 Where machines stay on at only two campuses, one of those has two copies, so its outage is no longer free. No format or message changes.
 
-**Left.** Where every store that is awake is 90% full, no such copy is made. An independent check lost 6 blobs of 1,600 so, with two more crashes. The last tenth is kept for puts and for losses that are certain,
-since a night would otherwise use it up: that is reasoned, and was not measured. It is a known issue: `TestAStoreThatIsNineTenthsFullTakesACopyOfABlobWithTwoAwake`.
-
 **Tests.** `TestTheLossOfTwoCampusesAtClosingTimeIsRepaired`, `TestTheLossOfTwoCampusesIsRepairedWhereEveryCampusCloses` and `TestABlobNeedsThreeCopiesThatAreAwake`.
 `TestAUsualNightMovesNothingAndLeavesThreeCopiesAwake` replaces a test whose control, an outage at noon, now moves nothing either, and which counted blobs from before the habit. It also counts the copies in reach.
+
+## Stores that are nine tenths full
+
+**How it showed.** Found by an independent check of repair. With every store 90.2% full, 342 of 1,600 blobs stayed at two copies, none counted as at risk, and two more crashes lost 6.
+
+**Cause.** The third waking copy was routine, and a store that is 90% full takes none of those.
+
+**Fix.** It has a reason of its own, *night*. That comes right behind the urgent, counts as at risk, and may fill a store to 99%. The last hundredth stays for puts and for losses that are certain,
+since where most campuses close a night would use up any room that it is given. A fleet that has only that hundredth left counts as having no room for a night, and says so.
+
+**Cost,** simulated on one seed with a third of the disk that the manual asks for (20 TB on 150 lab machines, of which half close). Six days moved 85 TB where they moved 62, and the fullest disk was full on every night, not only on the first two.
+At the worst time of the last four days 99.5 to 99.9% of the blobs were in reach, where 99.6 to 99.98% had been. A fleet whose stores stay under 90% makes the same copies as before.
+The reasons in a request to store have new numbers (link version 6).
+
+**Tests.** `TestTheLossOfTwoCampusesAtNightIsRepairedThoughStoresAreNineTenthsFull`, `TestANightThatFindsNoRoomCountsAsARiskAndIsQuiet` and `TestAStoreThatIsNineTenthsFullTakesACopyOfABlobWithTwoAwake`. Each fails without the fix.

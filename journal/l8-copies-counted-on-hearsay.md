@@ -23,23 +23,40 @@ A request to copy is up to five bytes longer for each holder that it names (link
 
 **Tests.** `hearsay_stories_test.go` in `internal/sim/storm`. Its two scripted stories each failed on 10 seeds of 10 without the fix, and pass on 20 of 20 with it.
 
-## Overloaded and frozen machines (open)
+## Overloaded and frozen machines (partly open)
 
 Two reports from real processes had other causes: 23 blobs short for over a minute in an overload, and 46 at one copy for 20 s on frozen nodes.
 
-**An overload,** simulated with 25 nodes, 1,000 blobs and nine times the calm's gets. After two deaths the last blob had its third copy 30 to over 60 s later, on six seeds.
-A congested node is slow to believe a silence, so repair began only after 20 to 30 s. Each copy then took about two seconds of waiting for processors, and both holder and keeper do few at once under lag.
+**Causes,** traced in simulated overloads and on 18 real processes that each ran 7% of the time.
 
-| Tried | Of 260 blobs, still short when the judge stops the worst seed |
-|---|---|
-| Nothing | 18 |
-| A keeper takes a request to copy though it has gone stale | 30 |
-| Blobs at risk do not wait for the holder's pace while processors lag | 11 |
-| And a keeper fetches 16 of those at once, whatever its lag | 2 |
+1. A congested holder believed no silence of a partner that was in its view. An overloaded view took 25 to 35 s to drop the dead, and a frozen node's never did, since it forgives everybody at each waking.
+2. Nearly every heartbeat and request to copy had waited half a second, and was dropped as stale. So was a keeper's question for a large body. A frozen caller had also renumbered its call before it read the reply.
+3. Under lag a keeper fetched one copy at a time, and a holder's pace took the wait for processors for a slow link.
+4. One large fourth copy took all of a keeper's bytes, or of a congested holder's window, and third copies waited for its end. Found by reading.
 
-The last gains some ten seconds, and no more: the time grows with the blobs, since repair is meant to yield to clients. None was kept. To believe silences sooner is what makes an overload feed itself ([amplifiers](amplifiers.md)).
+**Fix.**
 
-**Frozen nodes,** measured once with 18 processes that ran 7% of the time. Frozen together, they mended 21 blobs within 80 s, which is under six of running. Frozen each by itself, they mended 2 of 77 in 100 s, and the rest once that ended.
-By reading, that is because a request that has waited half a second is dropped as stale, and nearly all have. No blob was lost.
+1. A congested holder sends its heartbeats every 10 s. It believes the second miss in a row, if it has had no word from that partner between, and has heard another. A node that has slept is as careful, since it may be deaf.
+2. Heartbeats and requests to copy are never stale, and keep their numbers through a sleep. A congested holder always sends a ticket.
+3. While a holder has lost at most two partners, its third copies ignore the pace under lag, and a keeper fetches 16 of them at once. The lag then rises, and clients are turned away.
+4. A third copy counts only its like, at both ends.
 
-**Test.** `TestRepairKeepsUpInAnOverload`, which is marked as expected to fail.
+| After two deaths, until every blob has three copies | Before | Now |
+|---|---|---|
+| 24 real processes on one core, 4,000 blobs, 1,800 gets a second (measured once) | 30 to 35 s | 20 to 25 s |
+| Simulated, 25 nodes, 1,000 blobs, nine times the calm's gets (ten seeds) | 45 to 60 s, and over 60 on three | 25 to 60 s, and over 60 on one |
+| The same with 4,000 blobs | over 60 s on six of six | 45 to 60 s on four of ten |
+| 18 real processes, each frozen 93% of the time: of some 35 blobs, still short after 70 s | 38 | 5 to 8 |
+
+**What failed.** We let every third copy go 16 at once. On hosts that are 70% busy, with 4,000 blobs, a split then fed itself: 6 and 7% of the gets were in time as it healed, where 52 and 40% had been. With four at once it was 12 to 27%.
+Hence the limit of two partners. To keep datagrams for five seconds, in place of two, gained nothing.
+
+**Cost.** Repair begins earlier in a mass failure too. In the minute after a fifth of those busy hosts was lost, 74 to 90% of the gets were in time, where 86 to 91% had been. Later phases were the same within the seeds' spread (simulated, four seeds).
+A congested holder spends up to 500 B/s on heartbeats, under the ceiling. After the frozen run some 200 blobs of 600 had five copies or more, where 60 had: a deaf machine now counts as silent.
+A request to store is one byte longer (link version 6).
+
+**Left.** In the simulated overload all hosts together have 50 ms of processor time a second, of which 29 go on idling and on refusing gets. A copy costs at least 1.1 ms, and one seed has 1,007 blobs to mend.
+Repair there now makes about 11 copies a second, and with no get served could make under 20. So `TestRepairKeepsUpInAnOverload` is still expected to fail.
+And a node that is frozen for over two or three seconds is deaf until it has asked for the authority's orders, which it cannot finish in one moment. A blob whose last two holders are both such waits. To hear at once would let a revoked member in.
+
+**Tests.** `overload_test.go` in `internal/storage`, and `TestAHeartbeatsReplyOutlastsItsCallersShortSleep` in `internal/rpc`. Each was seen to fail without its part of the fix.
