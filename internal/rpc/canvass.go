@@ -159,6 +159,14 @@ func (c *Canvass[M, P]) Partway(now peer.Time, end uint64) (count int) {
 	return count
 }
 
+// Lacking is the progress that the peers which are still at work have yet to tell of.
+func (c *Canvass[M, P]) Lacking(end uint64) (sum int64) {
+	for _, call := range c.calls {
+		sum += int64(end - min(call.progress, end))
+	}
+	return sum
+}
+
 // Rate is the progress in a second of all that are still at work, as they tell it.
 func (c *Canvass[M, P]) Rate(now peer.Time) (sum int64) {
 	for _, call := range c.calls {

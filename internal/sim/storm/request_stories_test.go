@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -226,10 +225,7 @@ func putForty(t *testing.T, size int64) {
 
 func TestFortyLargePutsShareASlowUplink(t *testing.T) { putForty(t, 1<<20) }
 
-func TestFortySmallPutsShareASlowUplink(t *testing.T) {
-	known.Issue(t, `\d+ of 40 puts are taken`)
-	putForty(t, 200_000)
-}
+func TestFortySmallPutsShareASlowUplink(t *testing.T) { putForty(t, 200_000) }
 
 func TestASmallerPutWaitsForNoLargeOnes(t *testing.T) {
 	s, publisher := slowPublisher(t, 500_000)

@@ -46,6 +46,7 @@ type Service struct {
 	gets   int // under way
 	large  int // those of them that have begun a large body
 	uplink uplink
+	window window
 }
 
 // New begins to serve.

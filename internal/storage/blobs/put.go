@@ -58,6 +58,8 @@ type put struct {
 
 	crowded bool // as the uplink last said
 	slow    bool // its body was still on its way after some seconds
+	turn    turn
+	held    bool // as the window last said
 
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
@@ -79,6 +81,11 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 		return
 	}
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
+	if p.isSmall() {
+		s.window.waiting = append(s.window.waiting, p)
+		s.window.advance(now)
+		return
+	}
 	if size <= chainAbove {
 		p.start(now)
 		return
@@ -98,8 +105,27 @@ func (p *put) start(now peer.Time) {
 
 // followLine gives a put that waits the time of those ahead of it, unless it is processors that they wait for.
 func (p *put) followLine(now peer.Time) {
-	if p.Peers.Lag(now) < budget.Answer/4 {
+	switch {
+	case p.Peers.Lag(now) >= budget.Answer/4:
+	case p.isSmall():
+		p.moved = max(p.moved, p.window.movedAt)
+	default:
 		p.moved = max(p.moved, p.uplink.movedAt)
+	}
+}
+
+// followWindow gives a small put the time of those beside it, while bodies are seen to be slow. It then asks the keepers that it has held back.
+func (p *put) followWindow(now peer.Time) {
+	if p.partway(now) > 0 && now-p.began >= quickBody {
+		p.window.movedAt, p.window.crawledAt = now, now
+	}
+	if p.window.crawledAt > p.began && !p.turn.quick {
+		p.followLine(now)
+		p.until = max(p.until, p.began+timeLimit+p.crawlTime())
+	}
+	if p.held && !p.window.holds(now, p) {
+		p.held = false
+		p.stores.Advance(now)
 	}
 }
 
@@ -118,7 +144,12 @@ func (p *put) timeAt(rate int64) time.Duration {
 // watch ends a put whose time is up. If the link proves to be far slower than crawlRate, the time for which
 // the bytes have flowed does not count.
 func (p *put) watch(now peer.Time) {
-	if p.uplink.advance(now); p.over {
+	if p.uplink.advance(now); p.isSmall() {
+		if p.window.advance(now); p.stores != nil && !p.over {
+			p.followWindow(now)
+		}
+	}
+	if p.over {
 		return
 	}
 	p.slow = p.slow || p.stores != nil && now-p.began >= budget.Call && p.partway(now) > 0
@@ -157,6 +188,9 @@ func (p *put) findKeepers(now peer.Time) {
 		case len(p.holders) >= placement.SafeCopies:
 			stores.Close()
 			p.confirm(now, p.awaitRelief)
+		case p.overflowed():
+			stores.Close()
+			p.window.narrow(now, p)
 		case len(stores.Waiting())+looking == 0:
 			stores.Close()
 			p.uplink.leave(now, p)
@@ -183,7 +217,9 @@ func (p *put) findKeepers(now peer.Time) {
 func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 	p.stores = &rpc.Canvass[intake.Receipt, *intake.Receipt]{
 		Endpoint: p.Calls, Kind: rpc.Store, Request: p.storeRequest, Ranked: p.ranked, Width: p.width,
-		Overdue: func(now peer.Time, _ peer.Info) { p.crowded = p.size > chainAbove && p.uplink.crowded(now, p) },
+		Overdue: func(now peer.Time, _ peer.Info) {
+			p.crowded, p.held = p.size > chainAbove && p.uplink.crowded(now, p), p.window.holds(now, p)
+		},
 		Heard: func(now peer.Time, keeper peer.Info, receipt intake.Receipt, _ rpc.Reply) {
 			p.crowded = false
 			if receipt == intake.Busy {
@@ -193,7 +229,9 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
 				p.holders, p.heardAt[keeper.ID], p.moved = append(p.holders, keeper), now, now
-				if keeper.ID != p.Self.ID {
+				if keeper.ID != p.Self.ID && p.isSmall() {
+					p.window.stored(now, p)
+				} else if keeper.ID != p.Self.ID {
 					p.uplink.sent(now, p)
 				}
 			}
@@ -210,10 +248,12 @@ func (p *put) width() int {
 	switch {
 	case len(p.candidates) < placement.SafeCopies: // it would only leave copies of a blob that was refused
 		return 0
-	case len(p.stores.Waiting()) >= maxStoring, p.crowded:
+	case len(p.stores.Waiting()) >= maxStoring, p.crowded, p.overflowed():
 		return 0
 	case p.size > chainAbove && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
 		return 0
+	case p.held:
+		return placement.SafeCopies - len(p.holders) - len(p.stores.Waiting()) + len(p.stores.Expected())
 	}
 	return placement.SafeCopies - len(p.holders)
 }
@@ -380,6 +420,8 @@ func (p *put) finish(now peer.Time, err error) {
 	p.over = true
 	if p.size > chainAbove {
 		defer p.uplink.leave(now, p)
+	} else if p.isSmall() {
+		defer p.window.leave(now, p)
 	}
 	if p.stores != nil {
 		p.stores.Close()
