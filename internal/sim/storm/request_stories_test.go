@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"errors"
 	"slices"
 	"testing"
@@ -210,6 +211,10 @@ func slowPublisher(t *testing.T, rate int64) (*storm, *whole.Machine) {
 
 func putForty(t *testing.T, size int64) {
 	s, publisher := slowPublisher(t, 250_000)
+	putFortyThrough(t, s, publisher, size)
+}
+
+func putFortyThrough(t *testing.T, s *storm, publisher *whole.Machine, size int64) {
 	taken := 0
 	for range 40 {
 		publisher.Put(s.NewBlob(size), func(a whole.Answer) {
@@ -226,6 +231,26 @@ func putForty(t *testing.T, size int64) {
 func TestFortyLargePutsShareASlowUplink(t *testing.T) { putForty(t, 1<<20) }
 
 func TestFortySmallPutsShareASlowUplink(t *testing.T) { putForty(t, 200_000) }
+
+// Publishing a new edition puts every old part again.
+func TestPutsOfWhatTheKeepersHaveSayNothingOfTheUplink(t *testing.T) {
+	for _, size := range []int64{2 << 20, 200_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s, publisher := slowPublisher(t, 250_000)
+			var old []*whole.Blob
+			for range 40 {
+				old = append(old, s.NewBlob(size))
+				s.demand(PutsWork, s.answerOf(s.Machines[0].Put, old[len(old)-1]))
+			}
+			s.Run(10 * time.Second)
+			for _, b := range old {
+				publisher.Put(b, func(whole.Answer) {})
+				s.Run(300 * time.Millisecond)
+			}
+			putFortyThrough(t, s, publisher, min(size, 1<<20))
+		})
+	}
+}
 
 func TestASmallerPutWaitsForNoLargeOnes(t *testing.T) {
 	s, publisher := slowPublisher(t, 500_000)

@@ -64,6 +64,7 @@ type put struct {
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
 	holders    []peer.Info
+	lentTo     []ring.ID             // the keepers that have asked this node for the body
 	heardAt    map[ring.ID]peer.Time // when each last said that it has the body
 	refusals   [intake.Receipts]int
 	proof      string // of a note
@@ -229,11 +230,7 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
 				p.holders, p.heardAt[keeper.ID], p.moved = append(p.holders, keeper), now, now
-				if keeper.ID != p.Self.ID && p.isSmall() {
-					p.window.stored(now, p)
-				} else if keeper.ID != p.Self.ID {
-					p.uplink.sent(now, p)
-				}
+				p.arrived(now, keeper.ID)
 			}
 		},
 	}
@@ -241,6 +238,33 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 		p.stores.Sharing = p.uplink.sharing
 	}
 	return p.stores
+}
+
+// lent notes a keeper that is about to fetch the body of a put.
+func (s *Service) lent(key blob.Key, to ring.ID) {
+	for _, sending := range [][]*put{s.uplink.sending, s.window.sending} {
+		for _, p := range sending {
+			if p.key == key && p.stores != nil && placement.Includes(p.stores.Waiting(), to) && !slices.Contains(p.lentTo, to) {
+				p.lentTo = append(p.lentTo, to)
+			}
+		}
+	}
+}
+
+// arrived tells the line of a new holder. One that had the body already says nothing of the link.
+func (p *put) arrived(now peer.Time, at ring.ID) {
+	switch sent := slices.Contains(p.lentTo, at); {
+	case at == p.Self.ID:
+	case p.isSmall() && sent:
+		p.window.stored(now, p)
+	case p.isSmall():
+		p.window.movedAt = now
+	case sent:
+		p.uplink.sent(now, p)
+	case slices.Contains(p.uplink.sending, p):
+		p.uplink.movedAt = now
+		p.uplink.leave(now, p)
+	}
 }
 
 func (p *put) width() int {

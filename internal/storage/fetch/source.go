@@ -31,6 +31,9 @@ type Parts struct {
 // Fetcher is one node's side of all fetches, its own and others'.
 type Fetcher struct {
 	Parts
+	// Lent, if set, is told of each node that has been offered a body on its pass.
+	Lent func(key blob.Key, to ring.ID)
+
 	secret  []byte
 	strikes map[ring.ID]strike
 	readers readers
@@ -99,6 +102,9 @@ func (n *Fetcher) answer(now peer.Time, from peer.Identity, q Question, offers b
 	}
 	if offers {
 		a.Offer, a.Has = n.Bodies.Offer(q.Key, from)
+	}
+	if a.Has && q.pass != 0 && n.Lent != nil {
+		n.Lent(q.Key, from.ID)
 	}
 	if a.Durable = a.Has && n.Inventory.Has(q.Key); !a.Durable {
 		if location, known := n.Index.Locate(q.Key); known {
