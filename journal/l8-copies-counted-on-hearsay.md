@@ -36,8 +36,8 @@ Two reports from real processes had other causes: 23 blobs short for over a minu
 
 **Fix.**
 
-1. A congested holder sends its heartbeats every 10 s. It believes the second miss in a row, if it has had no word from that partner between, and has heard another. A node that has slept is as careful, since it may be deaf.
-2. Heartbeats and requests to copy are never stale, and keep their numbers through a sleep. A congested holder always sends a ticket.
+1. Where processors lag, a holder sends its heartbeats every 10 s. It believes the second miss in a row, if it has had no word from that partner between, and has heard another. A node that has slept is as careful, since it may be deaf.
+2. Heartbeats and requests to copy are never stale, and keep their numbers through a sleep. Under lag a holder always sends a ticket.
 3. While a holder has lost at most two partners, its third copies ignore the pace under lag, and a keeper fetches 16 of them at once. The lag then rises, and clients are turned away.
 4. A third copy counts only its like, at both ends.
 
@@ -50,10 +50,11 @@ Two reports from real processes had other causes: 23 blobs short for over a minu
 
 **What failed.** We let every third copy go 16 at once. On hosts that are 70% busy, with 4,000 blobs, a split then fed itself: 6 and 7% of the gets were in time as it healed, where 52 and 40% had been. With four at once it was 12 to 27%.
 Hence the limit of two partners. To keep datagrams for five seconds, in place of two, gained nothing.
+A first form also sent more heartbeats where links were full. The trial `busy-uplinks` then had wrong successors in two more phases, so those are left as they were.
 
 **Cost.** Repair begins earlier in a mass failure too. In the minute after a fifth of those busy hosts was lost, 74 to 90% of the gets were in time, where 86 to 91% had been. Later phases were the same within the seeds' spread (simulated, four seeds).
-A congested holder spends up to 500 B/s on heartbeats, under the ceiling. After the frozen run some 200 blobs of 600 had five copies or more, where 60 had: a deaf machine now counts as silent.
-A request to store is one byte longer (link version 6).
+Under lag a holder spends up to 500 B/s on heartbeats, under the ceiling. After the frozen run some 200 blobs of 600 had five copies or more, where 60 had: a deaf machine now counts as silent.
+A request to store has a new bit (link version 6).
 
 **Left.** In the simulated overload all hosts together have 50 ms of processor time a second, of which 29 go on idling and on refusing gets. A copy costs at least 1.1 ms, and one seed has 1,007 blobs to mend.
 Repair there now makes about 11 copies a second, and with no get served could make under 20. So `TestRepairKeepsUpInAnOverload` is still expected to fail.

@@ -46,6 +46,9 @@ func (p *Peers) Lag(now peer.Time) time.Duration {
 	return max(p.lag.here.median(now), p.lag.keepers.median(now))
 }
 
+// Lagging reports whether the node is congested for want of processors, and not only of links.
+func (p *Peers) Lagging(now peer.Time) bool { return p.Lag(now) > congestedLag }
+
 // LagOrSurge is Lag, but two long waits in a row raise it at once. A node that is far behind takes few samples,
 // and would let calls in for many seconds before their median moved.
 func (p *Peers) LagOrSurge(now peer.Time) time.Duration { return max(p.Lag(now), p.lag.surge(now)) }

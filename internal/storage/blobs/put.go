@@ -117,7 +117,7 @@ func (p *put) followLine(now peer.Time) {
 
 // followWindow gives a small put the time of those beside it, while bodies are seen to be slow. It then asks the keepers that it has held back.
 func (p *put) followWindow(now peer.Time) {
-	if p.partway(now) > 0 && now-p.began >= quickBody {
+	if p.partway(now) > 0 && now-p.began >= quickBody && !p.turn.quick {
 		p.window.movedAt, p.window.crawledAt = now, now
 	}
 	if p.window.crawledAt > p.began && !p.turn.quick {

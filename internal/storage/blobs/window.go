@@ -82,8 +82,10 @@ func (w *window) advance(now peer.Time) {
 func (w *window) stored(now peer.Time, p *put) {
 	if w.movedAt = now; now-p.began < quickBody {
 		w.size, w.quickTurn, p.turn.quick = min(w.size+p.size, 64*firstWindow), max(w.quickTurn, p.turn.number), true
-	} else if w.crawledAt = now; now-p.began > 2*quickBody && w.size > firstWindow/4 { // too long for round trips and syncs
-		w.size -= p.size
+	} else if !p.turn.quick { // else it is that keeper which is slow
+		if w.crawledAt = now; now-p.began > 2*quickBody && w.size > firstWindow/4 { // too long for round trips and syncs
+			w.size -= p.size
+		}
 	}
 }
 
@@ -99,7 +101,7 @@ func (p *put) crawlTime() time.Duration {
 // Unless bodies have lately been slow, they are not if a put that began no sooner has been quick.
 func (w *window) holds(now peer.Time, p *put) bool {
 	switch waited := now - p.began; {
-	case !p.isSmall():
+	case !p.isSmall() || p.unsent() == 0:
 		return false
 	case w.crawledAt == 0 || now-w.crawledAt > timeLimit:
 		return w.quickTurn < p.turn.number && waited < min(p.turn.share(), 2*quickBody)

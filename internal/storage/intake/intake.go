@@ -243,7 +243,7 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
 	places := n.Peers.Leeway(now, maxOfAKind)
 	if r.Reason < placement.Urgent {
 		ahead, share = l, 2
-	} else if r.Hurry {
+	} else if r.Hurry && n.Peers.Lagging(now) {
 		places = max(places, hurried)
 	}
 	hogged := len(l.senders) == 1 && l.senders[sender] == 0 // by one that may be sending slowly on purpose

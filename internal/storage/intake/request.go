@@ -24,11 +24,16 @@ type Request struct {
 	Runs []uint32
 }
 
+const hurryBit = 1 << 7
+
 func (m Request) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
 	w.Uvarint(uint64(m.Size))
-	w.U8(uint8(m.Reason))
-	w.Flags(m.Hurry)
+	reason := uint8(m.Reason)
+	if m.Hurry {
+		reason |= hurryBit
+	}
+	w.U8(reason)
 	w.Uvarint(uint64(m.Pass))
 	w.Bytes(m.Ticket)
 	m.Holders.Write(w)
@@ -46,8 +51,9 @@ func (m Request) run(holder int) uint32 {
 
 func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
-	m.Size, m.Reason = fetch.ReadSize(r), placement.Reason(r.U8())
-	r.Flags(&m.Hurry)
+	m.Size = fetch.ReadSize(r)
+	reason := r.U8()
+	m.Reason, m.Hurry = placement.Reason(reason&^hurryBit), reason&hurryBit != 0
 	m.Pass, m.Ticket = fetch.Pass(r.Uvarint()), r.Bytes()
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()

@@ -104,9 +104,9 @@ func (w watcher) beat(now peer.Time) {
 			round += gapPerPartner
 		}
 	}
-	congested := w.Peers.Congested(now) // the view is then slow to tell of a death, or never does
+	lagging := w.Peers.Lagging(now) // the view is then slow to tell of a death, or never does
 	for _, p := range w.list {
-		if !p.calling && (now >= p.beatAt || congested && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
+		if !p.calling && (now >= p.beatAt || lagging && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
 			due = append(due, p)
 		}
 	}
@@ -158,7 +158,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 			}
 		case !w.letsOff(now, p, hearing):
 			w.missed(now, p)
-		case p.owedFrom == 0:
+		case p.owedFrom == 0 && w.isLate(now, p):
 			p.beatAt, p.owedFrom = min(p.beatAt, now), p.askedAt
 		default:
 			p.beatAt = min(p.beatAt, now+budget.Settle)
@@ -175,9 +175,14 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 // letsOff reports whether a partner that has missed a heartbeat may only be behind, or this node may be. Copies would add to that.
 // It is not let off twice with no word between, if this node was hearing: another partner was heard before the second began.
 func (w watcher) letsOff(now peer.Time, p *partner, hearing bool) bool {
-	slept := w.wokeAt > p.askedAt || now-w.now > oversleep
 	gone := p.owedFrom != 0 && hearing && w.Peers.Misses(p.ID) > 1
-	return p.inView && !p.silent && (w.Peers.Congested(now) || slept) && !gone
+	return p.inView && !p.silent && (w.Peers.Congested(now) || w.isLate(now, p)) && !gone
+}
+
+// isLate reports whether processors lag, or this node has slept through some of a heartbeat. Full links are another matter:
+// they lose datagrams, so two misses prove little, and to ask again at once would add to the load.
+func (w watcher) isLate(now peer.Time, p *partner) bool {
+	return w.Peers.Lagging(now) || w.wokeAt > p.askedAt || now-w.now > oversleep
 }
 
 func (w watcher) seek(now peer.Time, p *partner, priority upkeep.Priority) bool {

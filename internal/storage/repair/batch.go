@@ -152,7 +152,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		return
 	}
 	to := b.stores.choose(now, targets, r.Reason)
-	if r.Size < ticketBelow || b.late[key] > 0 || b.Peers.Congested(now) { // another holder may be dripping it, or drop the question as stale
+	if r.Size < ticketBelow || b.late[key] > 0 || b.Peers.Lagging(now) { // another holder may be dripping it, or drop the question as stale
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
 		r.Ticket = offer.Ticket
 	}

@@ -279,7 +279,7 @@ func (r *Repairer) hurries(p priority) bool {
 
 // mayBegin goes by the pace, unless that measures the wait for processors and not the link.
 func (r *Repairer) mayBegin(now peer.Time, p priority) bool {
-	return r.pace.hasRoom(now, p < urgent) || r.overtakes(p) || r.hurries(p) && r.Peers.Lag(now) > budget.Answer/4
+	return r.pace.hasRoom(now, p < urgent) || r.overtakes(p) || r.hurries(p) && r.Peers.Lagging(now)
 }
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
