@@ -72,13 +72,16 @@ func aboutTwoSeconds(h *host) time.Duration {
 	return 1500*time.Millisecond + 170*time.Millisecond*time.Duration(h.self.Campus)
 }
 
-// ticketed is a disk whose offers have tickets, as real ones do, and whose blobs are too large to be sent with one in a calm.
-type ticketed struct{ *host }
+// ticketed is a disk whose offers have tickets, as real ones do.
+type ticketed struct {
+	*host
+	size int64
+}
 
-func (ticketed) Size(blob.Key) int64 { return 1 << 20 }
+func (d ticketed) Size(blob.Key) int64 { return d.size }
 
-func (ticketed) Offer(blob.Key, peer.Identity) (env.Offer, bool) {
-	return env.Offer{Size: 1 << 20, Ticket: []byte{1}}, true
+func (d ticketed) Offer(blob.Key, peer.Identity) (env.Offer, bool) {
+	return env.Offer{Size: d.size, Ticket: []byte{1}}, true
 }
 
 func TestNodesThatAreFrozenSeparatelyReplaceTheirDead(t *testing.T) {
@@ -86,7 +89,7 @@ func TestNodesThatAreFrozenSeparatelyReplaceTheirDead(t *testing.T) {
 	b.run(10 * time.Second)
 	keys, left := b.put(20), b.hosts[:3]
 	for _, h := range left {
-		h.env.Bodies = ticketed{h}
+		h.env.Bodies = ticketed{h, 1 << 20} // too large to be sent with a ticket in a calm
 	}
 	b.stutter(left, aboutTwoSeconds, 90*time.Second, func(*host) bool { return false })
 	if short := slices.DeleteFunc(keys, func(key blob.Key) bool { return copiesOn(left, key) == placement.SafeCopies }); len(short) > 0 {

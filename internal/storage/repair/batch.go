@@ -152,7 +152,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		return
 	}
 	to := b.stores.choose(now, targets, r.Reason)
-	if r.Size < ticketBelow || b.late[key] > 0 || b.Peers.Lagging(now) { // another holder may be dripping it, or drop the question as stale
+	if b.sendsTicket(now, r) {
 		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
 		r.Ticket = offer.Ticket
 	}
@@ -170,6 +170,12 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	}
 	b.stores[to.ID].pace.begin(now, trip{key: key}, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
+}
+
+// sendsTicket reports whether the keeper is to fetch a body from this node without asking. Another holder may be dripping it,
+// or drop the question as stale. But a holder that may lack the blob's takedown answers only once it knows.
+func (r *Repairer) sendsTicket(now peer.Time, m intake.Request) bool {
+	return !r.mayBeDown(now, m.Key, m.Reason) && (m.Size < ticketBelow || r.late[m.Key] > 0 || r.Peers.Lagging(now))
 }
 
 // send tries a keeper that has not answered lately with one blob first, for a long request to a dead one is dear.
@@ -220,7 +226,7 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 			} else {
 				r.release(now, request.Key)
 			}
-			r.review(request.Key) // after a refusal, for the next keeper
+			r.review(now, request.Key) // after a refusal, for the next keeper
 		}
 	})
 }

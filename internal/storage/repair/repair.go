@@ -131,10 +131,17 @@ func (r *Repairer) Follow(now peer.Time) {
 }
 
 // review looks at one blob whose holders have changed. Unless it is short of live copies, only a sweep stands in for another holder.
-func (r *Repairer) review(key blob.Key) {
-	if a := r.assess(key); a.priority > relocating && r.working[key] == 0 {
+func (r *Repairer) review(now peer.Time, key blob.Key) {
+	a := r.assess(key)
+	if a.priority > relocating && r.working[key] == 0 {
 		r.queues[a.priority].Put(key, keyset.None{})
 	}
+	r.mayBeDown(now, key, a.need.Reason) // every holder asks, or the last to hear of a takedown would find the blob at risk
+}
+
+// mayBeDown reports whether a copy that can wait may have been erased by a takedown that this node lacks. It then asks about that key.
+func (r *Repairer) mayBeDown(now peer.Time, key blob.Key, reason placement.Reason) bool {
+	return (reason == placement.Routine || reason == placement.Spread) && r.InformedOf != nil && !r.InformedOf(now, key)
 }
 
 // Beat goes on with the sweep, the work and the scrub.
@@ -149,10 +156,17 @@ func (r *Repairer) Beat(now peer.Time) {
 		r.changedAt, r.sweepAt, r.retryGap = r.Partners.ChangedAt, min(r.sweepAt, now+budget.Call), 0
 	}
 	r.Inventory.TakeChanged(2*sweepStep, func(key blob.Key, left []ring.ID) {
-		for _, id := range left {
-			r.Partners.Tell(key, id)
+		tell := func(peer.Time) {
+			for _, id := range left {
+				r.Partners.Tell(key, id)
+			}
 		}
-		r.review(key)
+		if r.Inventory.Banned(key) { // the order should reach them first, or they would replace the copy
+			r.Alarms.Set(now+budget.Settle, tell)
+		} else {
+			tell(now)
+		}
+		r.review(now, key)
 	})
 	for p := range r.queues {
 		if r.queues[p].Len() == 0 {
