@@ -206,6 +206,9 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
+- [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
+- [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
+- [A copy that was taken down was replaced](a-takedown-was-repaired.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)

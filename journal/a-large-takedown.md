@@ -21,7 +21,7 @@ A running node that still lacks many takedowns after 3 s asks its [leads](labs-t
 From 10 s after a takedown of 3,000 keys, none of 182 gets at a node that lacked the order would have been served, among 9 to 100 nodes. Among 200 nodes one of 25 would, at 10 s (simulated).
 
 On nine real nodes, on a busy machine, 3,000 keys took 135 s. No node's maintenance passed 4,700 B/s in the first minute of 3,000 or 10,000 keys (measured, three runs).
-In each run the file's manifest was also copied once or twice, which is 730 KB for 10,000 parts. It seems that repair acts in the seconds in which only some holders have its order. That was not traced.
+In each run the file's manifest was also copied once or twice, which is 730 KB for 10,000 parts. [That is now fixed](a-takedown-was-repaired.md).
 
 **A reading that was undone.** The contract counts keys that are delivered to a machine that lacked them as repair. A first form read that as the keys of takedowns too, sent their pages past the ceiling,
 eight at a time, and reworded T4 to match. 3,000 keys then took 5 to 8 s. An independent check measured 8 to 38 KB/s a node in the minute of 10,000 keys, while the meter of maintenance showed under 3 KB/s.

@@ -9,7 +9,7 @@ and while the link is full a put whose bytes flow asks no other. A put that wait
 
 **A first form** lined up every put of over 2 KiB, and took the link's rate from how long each had taken. It also mended thirty puts of 200 KB. But an independent check found that long round trips,
 slow syncs and hung keepers then narrowed the line on a fast link, so that puts were late or refused, and that 3 KB waited 40 s behind two large bodies.
-Now only a body that is seen partway narrows it. A small one is never seen so, and so small puts do not wait, and many at once can still be refused: `TestFortySmallPutsShareASlowUplink` is expected to fail.
+Now only a body that is seen partway narrows it. A small one is seldom seen so, and has [a window of its own](#small-puts).
 
 **Measured,** on real processes, once each. The eight took 70 s, of a least possible 67, and sent 1.01 times their bytes. With the cable that slow and no limit set they took 73 s.
 Forty of 300 KB took 50 s (48). With round trips of 300 ms, or three keepers of nine hung, every put of 300 KB was taken within 5.1 s.
@@ -18,3 +18,33 @@ Forty of 300 KB took 50 s (48). With round trips of 300 ms, or three keepers of 
 The first put on an unknown link goes round a slow keeper a second or two later. No format or message changes.
 
 **Tests.** `TestEightPutsAtOnceAreTakenOverASlowUplink`, `TestFortyLargePutsShareASlowUplink` and `TestASmallerPutWaitsForNoLargeOnes`.
+
+## Small puts
+
+**How it showed.** Of forty puts of 200 KB at 250 KB/s, one was taken (simulated). Each went to five keepers, and had ten seconds.
+
+**Fix** (`blobs/window.go`). Time alone cannot tell a slow link from round trips or syncs, which was the first form's fault. So the window is wide, 4 MiB, and narrows to a quarter only when two keepers give up a body that none had quickly.
+That put waits in line again. While bodies are seen to be slow, a put has the time of those beside it, and asks no further keeper for the ones that still lack bytes.
+
+| Real processes, measured once each | Before | Now |
+|---|---|---|
+| 40 of 200 KB at 250 KB/s, whose bytes need 96 s | refused | all taken in 102 s |
+| Round trips of 400 ms, 100 of 50 KB, 16 at once | 15 s, the longest 2.6 s | the same |
+| Three of nine keepers sync in 4 s, 64 of 200 KB, 32 at once | the longest 5.4 s | 5.6 s |
+| A campus's disks hang, 96 of 200 KB, 32 at once | the longest 2.8 s | 3.5 s |
+
+A first form took a slow sync for a slow link, and refused 12 of those 64. A keeper that has all its bytes, or a put that has had one quick receipt, now says nothing against the link.
+
+**Cost.** A burst of over 4 MiB or 40 puts waits for its first ones: with round trips of 400 ms, the longest of 64 puts of 100 KB at once took 7 s. On a slow link the first window is sent in vain. No format or message changes.
+
+**Tests.** `TestFortySmallPutsShareASlowUplink` and `TestSmallPutsWhoseTransfersFailTogetherTakeTurns` fail without the fix. `TestSmallPutsDoNotTakeTurnsBehindSlowRoundTrips` fails with a narrow first window.
+
+## A repeated put opened the line
+
+**How it showed.** After one put of a blob that the keepers had, eight new ones of 2 MiB at 250 KB/s were all refused. Found by an independent check of the clients. The line had caused it.
+
+**Cause.** Its receipt came at once, and was taken for a body that had been sent at tens of MB/s.
+
+**Fix.** Only a keeper that has asked the publisher for the body tells of the link. The eight then took 69 s, of a least possible 67 (measured once). It costs nothing.
+
+**Test.** `TestPutsOfWhatTheKeepersHaveSayNothingOfTheUplink` fails without the fix.
