@@ -104,9 +104,10 @@ func (w watcher) beat(now peer.Time) {
 			round += gapPerPartner
 		}
 	}
-	lagging := w.Peers.Lagging(now) // the view is then slow to tell of a death, or never does
+	// Under lag the view is slow to tell of a death, or never does. Machines fail together, so one miss has the others asked sooner.
+	wary := w.Peers.Lagging(now) && (w.lost > 0 || slices.ContainsFunc(w.list, func(p *partner) bool { return p.owedFrom != 0 }))
 	for _, p := range w.list {
-		if !p.calling && (now >= p.beatAt || lagging && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
+		if !p.calling && (now >= p.beatAt || wary && !p.silent && now-p.askedAt >= max(budget.Settle, round)) {
 			due = append(due, p)
 		}
 	}
