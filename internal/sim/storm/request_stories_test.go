@@ -1,8 +1,8 @@
 package storm
 
 import (
-	"fmt"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
