@@ -209,6 +209,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
+- [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)

@@ -15,6 +15,11 @@ Simulated, on hosts that stay 70% busy, 31 of 165 blobs have over four copies a 
 
 On real processes that were frozen 93% of the time, the first also had a copy deleted, made again and another deleted within a second or so, as holders knew of different copies. A fifth copy costs only room, so it stays.
 
+**Traced again,** copy by copy, in six simulated overloads: 41 of 249 blobs had over four. In 36 the put itself had four to six keepers store it, mostly asked before any had answered.
+In the other five a holder had a second fourth copy made, since it had not heard of the first.
+A put cannot tell a late keeper from a hung one, and must get past two of those. So a bound on how many it asks would refuse puts that are promised, and was not tried.
+What would close it is a store in two steps, in which a body counts as a copy only once the put has named its keeper. That has not been built.
+
 Behind the cut no deletion would last. A holder on one side cannot tell it from the death of the other, and needs three copies in its own reach. With three campuses that is five, unless two happen to be on the third.
 Only counting a copy on another node's word would avoid that, and [S3](s3-false-holders.md) and [L8](l8-copies-counted-on-hearsay.md) show what that loses.
 
