@@ -46,7 +46,9 @@ Two reports from real processes had other causes: 23 blobs short for over a minu
 | 24 real processes on one core, 4,000 blobs, 1,800 gets a second (measured once) | 30 to 35 s | 20 to 25 s |
 | Simulated, 25 nodes, 1,000 blobs, nine times the calm's gets (ten seeds) | 45 to 60 s, and over 60 on three | 35 to 55 s, and over 60 on one |
 | The same with 4,000 blobs | over 60 s on six of six | 45 to 60 s on four of ten |
-| 18 real processes, each frozen 93% of the time: of some 35 blobs, still short after 70 s | 38 | 5 to 8 |
+| 18 real processes, each frozen 93% of the time: of 30 to 40 blobs, still short after 70 s | 38 | 14 |
+
+The first row, the third and the cost in a mass failure are from a form that always sent heartbeats every 10 s under lag. It left 5 to 8 of the frozen blobs short.
 
 **What failed.** We let every third copy go 16 at once. On hosts that are 70% busy, with 4,000 blobs, a split then fed itself: 6 and 7% of the gets were in time as it healed, where 52 and 40% had been. With four at once it was 12 to 27%.
 Hence the limit of two partners. To keep datagrams for five seconds, in place of two, gained nothing.
@@ -54,7 +56,7 @@ A first form also sent more heartbeats where links were full. The trial `busy-up
 To send them every 10 s under any lag cost a tenth of the gets that `floods` serves, and failed its verdict on the gets afterwards on one seed of eight. Now it passes on all eight.
 
 **Cost.** Repair begins earlier in a mass failure too. In the minute after a fifth of those busy hosts was lost, 74 to 90% of the gets were in time, where 86 to 91% had been. Later phases were the same within the seeds' spread (simulated, four seeds).
-Under lag a holder spends up to 500 B/s on heartbeats, under the ceiling. After the frozen run some 200 blobs of 600 had five copies or more, where 60 had: a deaf machine now counts as silent.
+Under lag a holder spends up to 500 B/s on heartbeats, under the ceiling. After the frozen run some 180 blobs of 600 had five copies or more, where 60 had: a deaf machine now counts as silent.
 A request to store has a new bit (link version 6).
 
 **Left.** In the simulated overload all hosts together have 50 ms of processor time a second, of which 29 go on idling and on refusing gets. A copy costs at least 1.1 ms, and one seed has 1,007 blobs to mend.
