@@ -64,7 +64,7 @@ type put struct {
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
 	holders    []peer.Info
-	lentTo     []ring.ID             // the keepers that have asked this node for the body
+	lentAt     map[ring.ID]peer.Time // when each keeper last asked this node for the body
 	heardAt    map[ring.ID]peer.Time // when each last said that it has the body
 	refusals   [intake.Receipts]int
 	proof      string // of a note
@@ -76,7 +76,7 @@ type put struct {
 // the holders are at least three, and each has synced it. A note is a blob that Notes must list, so its
 // record cannot go to the fallback partition.
 func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done func(peer.Time, []ring.ID, error)) {
-	p := &put{Service: s, key: key, size: size, note: note, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}}
+	p := &put{Service: s, key: key, size: size, note: note, began: now, moved: now, done: done, heardAt: map[ring.ID]peer.Time{}, lentAt: map[ring.ID]peer.Time{}}
 	if s.Inventory.Banned(key) {
 		p.finish(now, env.ErrGone)
 		return
@@ -117,10 +117,10 @@ func (p *put) followLine(now peer.Time) {
 
 // followWindow gives a small put the time of those beside it, while bodies are seen to be slow. It then asks the keepers that it has held back.
 func (p *put) followWindow(now peer.Time) {
-	if p.partway(now) > 0 && now-p.began >= quickBody && !p.turn.quick {
+	if p.partway(now) > 0 && p.stores.Flowing() >= quickBody && !p.turn.quick {
 		p.window.movedAt, p.window.crawledAt = now, now
 	}
-	if p.window.crawledAt > p.began && !p.turn.quick {
+	if p.turn.share() > 0 && p.window.crawledAt > p.began && !p.turn.quick {
 		p.followLine(now)
 		p.until = max(p.until, p.began+timeLimit+p.crawlTime())
 	}
@@ -241,11 +241,11 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 }
 
 // lent notes a keeper that is about to fetch the body of a put.
-func (s *Service) lent(key blob.Key, to ring.ID) {
+func (s *Service) lent(now peer.Time, key blob.Key, to ring.ID) {
 	for _, sending := range [][]*put{s.uplink.sending, s.window.sending} {
 		for _, p := range sending {
-			if p.key == key && p.stores != nil && placement.Includes(p.stores.Waiting(), to) && !slices.Contains(p.lentTo, to) {
-				p.lentTo = append(p.lentTo, to)
+			if p.key == key && p.stores != nil && placement.Includes(p.stores.Waiting(), to) {
+				p.lentAt[to] = now
 			}
 		}
 	}
@@ -253,10 +253,10 @@ func (s *Service) lent(key blob.Key, to ring.ID) {
 
 // arrived tells the line of a new holder. One that had the body already says nothing of the link.
 func (p *put) arrived(now peer.Time, at ring.ID) {
-	switch sent := slices.Contains(p.lentTo, at); {
+	switch lentAt, sent := p.lentAt[at]; {
 	case at == p.Self.ID:
 	case p.isSmall() && sent:
-		p.window.stored(now, p)
+		p.window.stored(now, p, now-lentAt)
 	case p.isSmall():
 		p.window.movedAt = now
 	case sent:

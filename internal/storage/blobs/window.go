@@ -46,7 +46,10 @@ func (p *put) isSmall() bool { return p.size > tinySize && p.size <= chainAbove 
 
 // unsent counts whole bodies until the keepers have been asked.
 func (p *put) unsent() int64 {
-	if p.stores.Count() == 0 || p.stores.Closed() {
+	switch {
+	case p.stores.Closed():
+		return 0
+	case p.stores.Count() == 0:
 		return p.size * int64(max(0, placement.SafeCopies-len(p.holders)))
 	}
 	return p.stores.Lacking(uint64(p.size))
@@ -78,12 +81,12 @@ func (w *window) advance(now peer.Time) {
 	}
 }
 
-// stored takes another node's word that it has a body.
-func (w *window) stored(now peer.Time, p *put) {
-	if w.movedAt = now; now-p.began < quickBody {
+// stored takes another node's word that it has a body, so long after it asked for it.
+func (w *window) stored(now peer.Time, p *put, took time.Duration) {
+	if w.movedAt = now; took < quickBody {
 		w.size, w.quickTurn, p.turn.quick = min(w.size+p.size, 64*firstWindow), max(w.quickTurn, p.turn.number), true
 	} else if !p.turn.quick { // else it is that keeper which is slow
-		if w.crawledAt = now; now-p.began > 2*quickBody && w.size > firstWindow/4 { // too long for round trips and syncs
+		if w.crawledAt = now; took > 2*quickBody && w.size > firstWindow/4 { // too long for round trips and syncs
 			w.size -= p.size
 		}
 	}

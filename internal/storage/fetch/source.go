@@ -32,7 +32,7 @@ type Parts struct {
 type Fetcher struct {
 	Parts
 	// Lent, if set, is told of each node that has been offered a body on its pass.
-	Lent func(key blob.Key, to ring.ID)
+	Lent func(now peer.Time, key blob.Key, to ring.ID)
 
 	secret  []byte
 	strikes map[ring.ID]strike
@@ -104,7 +104,7 @@ func (n *Fetcher) answer(now peer.Time, from peer.Identity, q Question, offers b
 		a.Offer, a.Has = n.Bodies.Offer(q.Key, from)
 	}
 	if a.Has && q.pass != 0 && n.Lent != nil {
-		n.Lent(q.Key, from.ID)
+		n.Lent(now, q.Key, from.ID)
 	}
 	if a.Durable = a.Has && n.Inventory.Has(q.Key); !a.Durable {
 		if location, known := n.Index.Locate(q.Key); known {
