@@ -28,7 +28,7 @@ That put waits in line again. While bodies are seen to be slow, a put has the ti
 
 | Real processes, measured once each | Before | Now |
 |---|---|---|
-| 40 of 200 KB at 250 KB/s, whose bytes need 96 s | refused | all taken in 102 s, and in 108 on busy cores |
+| 40 of 200 KB at 250 KB/s, whose bytes need 96 s | refused | all taken in 102 s, and in 107 on busy cores |
 | Round trips of 400 ms, 100 of 50 KB, 16 at once | 15 s, the longest 2.6 s | the same |
 | Three of nine keepers sync in 4 s, 64 of 200 KB, 32 at once | the longest 5.4 s | 5.6 s |
 | A campus's disks hang, 96 of 200 KB, 32 at once | the longest 2.8 s | 3.5 s |
@@ -36,7 +36,7 @@ That put waits in line again. While bodies are seen to be slow, a put has the ti
 A first form took a slow sync for a slow link, and refused 12 of those 64. A keeper that has all its bytes, or a put that has had one quick receipt, now says nothing against the link.
 It also timed a body from its put's start. A put that had long found no keepers then passed for a slow link, and was answered late in storms 8, 8100012 and 8100021. A body is now timed from its keeper's question.
 
-**Cost.** A burst of over 4 MiB or 40 puts waits for its first ones: with round trips of 400 ms, the longest of 64 puts of 100 KB at once took 7 s. On a slow link the first window is sent in vain, so the last puts of a burst can be a little late: 3 of 40 by under 2 s, in one run of two. No format or message changes.
+**Cost.** A burst of over 4 MiB or 40 puts waits for its first ones: with round trips of 400 ms, the longest of 64 puts of 100 KB at once took 7 s. On a slow link the first window is sent in vain, so the last puts of a burst can miss their ten seconds beyond the bytes' time. On busy cores 2 to 5 of 40 did, and up to 18 of 100 puts of 30 KB, by up to 5 s. No format or message changes.
 
 **Tests.** `TestFortySmallPutsShareASlowUplink` and `TestSmallPutsWhoseTransfersFailTogetherTakeTurns` fail without the fix. `TestSmallPutsDoNotTakeTurnsBehindSlowRoundTrips` fails with a narrow first window.
 
