@@ -369,7 +369,6 @@ func TestARollbackToALaterGenerationIsWitnessedThoughTheClocksWereSetBack(t *tes
 
 // The clocks were ahead at one start, long before. Both lives that go on from the older image are dated by that.
 func TestARollbackIsWitnessedThoughTheClocksWereOnceAhead(t *testing.T) {
-	known.Issue(t, "were denied")
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs := s.Machines[:6:6]
 		restart := func(ahead time.Duration, steps ...func(*whole.Machine)) {

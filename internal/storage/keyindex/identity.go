@@ -20,6 +20,9 @@ import (
 // maxFormer is two months of mornings.
 const maxFormer = 64
 
+// A clock that is over clockSlack seconds behind the last life cannot date the next, which is then drawn from so many.
+const clockSlack, datesByLot = 30, 1024
+
 // A life is a past run that wrote to the disk.
 type life struct {
 	began uint32 // see rpc.Mark
@@ -90,7 +93,11 @@ func (x *Index) Open(now peer.Time, founder bool) {
 			x.former = slices.Delete(x.former, 1, 2)
 		}
 		x.former = append(x.former[max(0, len(x.former)+1-maxFormer):], last)
-		x.life, x.log.Preface = max(x.life+1, uint32(max(0, x.env.Wall(now).Unix()))), x.entry
+		wall := uint32(max(0, x.env.Wall(now).Unix()))
+		if x.life > wall+clockSlack { // two lives that go on from one image must not get the same date
+			x.life += x.Serial % datesByLot
+		}
+		x.life, x.log.Preface = max(x.life+1, wall), x.entry
 	}
 	x.reincarnate()
 	x.Digest(ring.Whole, keyset.KeysAlone) // the first digests take a second on a full machine, and nobody waits yet
