@@ -250,3 +250,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Verdicts of the check of the promises, seed 203](check-seed-203.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
+- [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)

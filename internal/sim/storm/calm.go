@@ -33,11 +33,7 @@ const (
 // calm ends every fault, and demands that the fleet recovers.
 func (s *storm) calm() {
 	s.Tell("CALM")
-	for len(s.undo) > 0 {
-		s.end(s.undo[0])
-	}
-	s.Weather = whole.Weather{}
-	s.demand(OneRing, s.Await(whole.RingTime, s.CheckRing))
+	s.endFaults()
 	s.restoreService()
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
 	for _, b := range s.sample(s.acked) {
@@ -54,6 +50,14 @@ func (s *storm) calm() {
 	s.finishVouch()
 }
 
+func (s *storm) endFaults() {
+	for len(s.undo) > 0 {
+		s.end(s.undo[0])
+	}
+	s.Weather = whole.Weather{}
+	s.demand(OneRing, s.Await(whole.RingTime, s.CheckRing))
+}
+
 // finishVouch has the operator do as a vouch behind a cut has asked, and demands that the gap then ends.
 // It comes last, since a vouch after a restore would excuse false 404s.
 func (s *storm) finishVouch() {
@@ -61,6 +65,9 @@ func (s *storm) finishVouch() {
 		return
 	}
 	s.counts["calm: a vouch that was given behind a cut was given again"]++
+	if len(s.undo) > 0 { // the drill's cut, behind which puts must be refused and this vouch would be cut short too
+		s.endFaults()
+	}
 	s.Pick(member).Process.Vouch()
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }

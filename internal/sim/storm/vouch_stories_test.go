@@ -79,3 +79,18 @@ func TestAVouchCoversARunThatIsThenWrittenOff(t *testing.T) {
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
+
+// The storms' last demand is for service everywhere, which a campus that the drill has cut off must refuse.
+func TestTheLastVouchWaitsForTheDrillsCutToHeal(t *testing.T) {
+	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+		s.cutOffAndPut(s.onCampus(0))
+		s.onCampus(1)[0].Process.Vouch()
+		s.Run(time.Minute)
+		if !s.LastVouchWasCutShort() {
+			t.Fatal("the vouch reached everybody")
+		}
+		if s.finishVouch(); s.LastVouchWasCutShort() {
+			t.Error("the last vouch was cut short too")
+		}
+	})
+}
