@@ -251,3 +251,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
+- [A retired list came back when a campus was lost](a-retired-list-came-back.md)

@@ -179,7 +179,7 @@ func (l *leader) holdRound(now peer.Time) {
 	}
 	for _, f := range l.followers {
 		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
-		case f.calling, f.spared && l.canvassing, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine):
+		case f.calling, f.spared && l.canvassing, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine, l.hasLeftView):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.silent && l.Calls.Paced && !l.affords(now, 2*peer.WindowSize): // it reports by itself if it returns
@@ -201,13 +201,13 @@ func (l *leader) looksStuck(h quorum.History) bool {
 }
 
 // agrees reports whether a leader with these histories has nothing pressing to tell the follower, or to hear from it.
-func (f *follower) agrees(histories []partition.Run[keyindex.State]) bool {
+func (f *follower) agrees(histories []partition.Run[keyindex.State], dead func(ring.ID) bool) bool {
 	if f.report == nil || f.report.catchingUp || f.listed && !f.report.keeper { // the view or the report is out of date
 		return false
 	}
 	for _, theirs := range f.report.runs {
 		for _, mine := range histories {
-			if mine.Overlaps(theirs.Span) && f.lacks(mine.Value.History, theirs.Value.History) {
+			if mine.Overlaps(theirs.Span) && f.lacks(mine.Value.History, theirs.Value.History, dead) {
 				return false
 			}
 		}
@@ -215,14 +215,27 @@ func (f *follower) agrees(histories []partition.Run[keyindex.State]) bool {
 	return true
 }
 
-// lacks is isNews, but one that is spared need not hear that a large configuration is retired. An heir must, to have its votes back.
-func (f *follower) lacks(mine, theirs quorum.History) bool {
+// lacks is isNews or waitsForFrailer, but one that is spared need not hear that a large configuration is retired. An heir must, to have its votes back.
+func (f *follower) lacks(mine, theirs quorum.History, dead func(ring.ID) bool) bool {
 	if f.spared {
 		theirs.Active = slices.DeleteFunc(slices.Clone(theirs.Active), func(c quorum.Config) bool {
 			return !mine.Knows(c.ConfigID) && len(c.Members) >= smallestConfig && !slices.ContainsFunc(c.Members, f.report.member.HeirOf)
 		})
 	}
-	return isNews(mine, theirs, f.report.member)
+	return isNews(mine, theirs, f.report.member) || waitsForFrailer(mine, theirs, dead)
+}
+
+// waitsForFrailer reports whether a history has a retired configuration that bears less than the current one's full margin.
+// After the loss of a campus, those who are left could not retire it again. So they must know.
+func waitsForFrailer(mine, theirs quorum.History, dead func(ring.ID) bool) bool {
+	current := mine.Current()
+	ended := func(m quorum.Member) bool {
+		return !slices.Contains(current.Members, m) && (hasID(current.Members, m.ID) || dead(m.ID))
+	}
+	return slices.ContainsFunc(theirs.Active, func(c quorum.Config) bool {
+		return !mine.Knows(c.ConfigID) && current.Margin() == quorum.MaxMargin &&
+			(c.Margin() < quorum.MaxMargin || slices.ContainsFunc(c.Pending(), ended))
+	})
 }
 
 // isNews leaves out that a configuration is retired, if its members' own hand-offs say as much to anybody who asks
@@ -295,7 +308,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)
 	}
-	if f.agrees(mine) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
+	if f.agrees(mine, l.hasLeftView) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
 		f.tries, f.floor = 0, floor
 	}
 	isFounder := func(h quorum.History) bool {

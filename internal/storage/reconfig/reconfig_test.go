@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -197,6 +198,30 @@ func TestAListInMuchDoubtIsReplacedBeforeOneCampusLosesItsQuorum(t *testing.T) {
 		}
 		if got := p.hasRoom(nil); got != want {
 			t.Errorf("with %d of one campus's 12 dead, room is %t", dead, got)
+		}
+	}
+}
+
+func TestARetirementIsToldWhereTheOldListBoreLess(t *testing.T) {
+	all := members(25)
+	restarted := slices.Clone(all[:24])
+	restarted[0].Incarnation++
+	twoCampuses := slices.DeleteFunc(slices.Clone(all[:24]), func(m quorum.Member) bool { return m.Campus > 1 })
+	for name, c := range map[string]struct {
+		old, next []quorum.Member
+		dead      ring.ID
+		want      bool
+	}{
+		"the old list had no margin": {twoCampuses, all[:24], 0, true},
+		"it has a dead member":       {all[:24], all[1:], all[0].ID, true},
+		"it has one that restarted":  {all[:24], restarted, 0, true},
+		"one was only pushed out":    {all[:24], all[1:], 0, false},
+		"neither has a margin":       {twoCampuses, twoCampuses[1:], all[0].ID, false},
+	} {
+		next, backer := config(2, true, c.next), follower{report: &report{member: all[1]}}
+		theirs := quorum.Found(config(1, true, c.old)).With(next)
+		if got := backer.lacks(quorum.Found(next), theirs, func(id ring.ID) bool { return id == c.dead }); got != c.want {
+			t.Errorf("%s: a backer is told: %t", name, got)
 		}
 	}
 }
