@@ -84,7 +84,7 @@ That gauge read too low, and [has been mended](the-gauge-of-loss.md).
 
 With the gauge mended, the runs behind busy uplinks that still failed all had one ring but for a newcomer, which had been trying to get ready for minutes.
 It tried each referral once, and then had only its `--join` addresses. A call by address alone is challenged, so it crosses the network four times where one by name does twice. And if that address died, it was stranded for good.
-It now keeps the referrals among its seeds until it can route. Whether a helper may test it without a third member is drawn by lot, since turns could fall in step with those of the seeds.
+It now keeps the referrals among its seeds until it can route. Whether a peer may test it without a third member is drawn by lot, since turns could fall in step with those of the seeds.
 `TestANewcomerTriesItsReferralsAgain` shows it. It costs no more calls, as they take turns.
 
 | Simulated, behind busy uplinks | Seeds with one ring in 40 rounds |
