@@ -15,6 +15,11 @@ An honest leader is refused too, if its newcomers die before anybody else has me
 **What that fix broke.** At first a revocation also stood in for the keeper's vote on a new list. An independent check showed that a restored campus could then go on behind a cut, and the others denied its puts.
 It no longer does (`TestARevocationLetsNoSideGoOnWithoutAQuorum`). So a list that needs its rogue for every put takes a write-off as well, which leaves no gap.
 
+**Still open: a revoked keeper that comes back.** Found by reading, after [the same with standbys](margin-given-up-too-soon.md) was fixed. A list of three labs on one campus and one on another is retired without that one, once it is revoked.
+The first campus is then restored behind a cut, and the revoked lab starts there. None of them knows of the order, and every member has an heir, so they open a successor and take puts. The others say 404 for those, on 4 of 4 seeds (simulated).
+A write-off in place of the revocation does the same (4 of 4). With neither order the others go on waiting for the lab, and deny nothing (4 of 4). No fix has been tried.
+`TestARevokedKeeperAndARestoredCampusTakeNoPutsThatOthersDeny` is expected to fail.
+
 **Cost.** A small list may take in a newcomer some seconds later, once its members have met it. A write-off that leaves a gap can take one more round of reports. No message has changed.
 
 **Tests.** In `internal/sim/storm`: `TestARogueLeadersDoubtEndsWithIt`, `TestNoListThatARogueLeaderMakesOutlastsIt`, `TestARogueLeadersListOfDeadKeepersLeavesNoGap`, `TestAForgedHistoryEndsWithItsForger` and `TestAForgedGapDoesNotLastAfterALargeWriteOff`, which fail without the fix.

@@ -126,3 +126,26 @@ func TestALaterRestartMakesNoRollbackWitnessed(t *testing.T) {
 		s.keepAsking(labs, blobs, 30*time.Second)
 	})
 }
+
+// The revocation lets the far side retire the old list without the one member off the first campus. Behind the cut nobody
+// has heard of it, and all the members of that list are back, as after a power cut.
+func TestARevokedKeeperAndARestoredCampusTakeNoPutsThatOthersDeny(t *testing.T) {
+	known.Issue(t, "does not exist")
+	campuses(t, []int{3, 1}, func(t *testing.T, s *storm) {
+		first, revoked := s.onCampus(0), s.onCampus(1)[0]
+		rollBack := snapshot(first)
+		revoked.Kill()
+		for i := range 6 {
+			s.Add(whole.Spec{Campus: 1 + i%2, AlwaysOn: true}, first...).Start()
+		}
+		far := s.Machines[4:]
+		s.Run(time.Minute)
+		far[0].Process.Revoke(revoked)
+		s.Run(30 * time.Second)
+		s.isolate(far, time.Hour)
+		each(first, kill, rollBack, start)
+		revoked.Start()
+		s.Run(40 * time.Second)
+		s.mustNotBeDenied(s.putThrough(first, 10), far)
+	})
+}

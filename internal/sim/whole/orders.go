@@ -61,6 +61,9 @@ func (w *World) Expel(m *Machine) {
 	w.Pick((*Machine).Running).Process.give(&order{revoked: []ring.ID{m.ID}})
 }
 
+// Revoke expels a member that lives on. The story must keep it from those who know of that, as their links would.
+func (p *Process) Revoke(m *Machine) { p.give(&order{revoked: []ring.ID{m.ID}}) }
+
 // Vouch hands a node the operator's word that the machines which have restarted did so on their own latest disks.
 func (p *Process) Vouch() {
 	p.m.w.Tell("the operator vouches at %v", p.m)
