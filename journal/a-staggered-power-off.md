@@ -35,3 +35,5 @@ At 9 s the deaths come as fast as a list can follow. On real processes a62d44f i
 **Cost.** A shutdown that pauses for over three seconds, with under 17 machines left, counts as a loss and then a restart.
 
 **Tests.** `TestLabsThatDieAFewAtATimeKeepTheir404s` and `TestAFullMarginOutlastsAPowerOffInAnyOrder` fail without the fix.
+
+**Still open** at 9 s, on 4 of 4 seeds (simulated). A write-off then leaves a gap (4 of 4). `TestLabsThatDieThreeEveryNineSecondsKeepTheir404s` is expected to fail.
