@@ -49,3 +49,18 @@ It also timed a body from its put's start. A put that had long found no keepers 
 **Fix.** Only a keeper that has asked the publisher for the body tells of the link. The eight then took 69 s, of a least possible 67 (measured once). It costs nothing.
 
 **Test.** `TestPutsOfWhatTheKeepersHaveSayNothingOfTheUplink` fails without the fix.
+
+## Still open: an uplink of 1 Mbit/s
+
+Found by an independent check of uploads, on real processes: `git lfs push` of twelve files of 3.9 MB had 98 of 100 puts refused, and gave up ten files. The fix above does not mend it. The cause is not established, and no fix has been tried.
+
+| Simulated, one seed | At 125 KB/s | At 250 KB/s |
+|---|---|---|
+| Eight of 3.9 MB at once | all refused within 14 s | all taken |
+| One of 3.9 MB, or of 1 MB | refused, with five or four keepers too slow | not run |
+| Eight of 200 KB | all taken | not run |
+| Forty of 200 KB | 22 refused | all taken |
+| 100 of 30 KB | one refused, and the last answered 15 s beyond the bytes' time | all taken in time |
+| 120 of 30 KB | four refused, and the last 17 s beyond it | not run |
+
+**Tests.** `TestEightPutsOfFourMegabytesAreTakenAtOneMegabit` and `TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime` are expected to fail.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 )
 
@@ -59,4 +60,40 @@ func TestAThrottledReaderOnASlowLinkGetsALargeBlob(t *testing.T) {
 			t.Errorf("the get ended with %+v", answer)
 		}
 	})
+}
+
+const oneMegabit = 125_000 // bytes a second
+
+// putAtOnce returns the answers to a burst of puts over an uplink of one megabit.
+func putAtOnce(t *testing.T, count int, size int64) (answers []whole.Answer) {
+	s, publisher := slowPublisher(t, oneMegabit)
+	for range count {
+		publisher.Put(s.NewBlob(size), func(a whole.Answer) { answers = append(answers, a) })
+	}
+	for began := s.Now(); len(answers) < count; s.Run(time.Second) {
+		if s.Broken != nil || s.Now()-began > 20*time.Minute {
+			t.Fatalf("only %d of %d puts have an answer", len(answers), count)
+		}
+	}
+	return answers
+}
+
+// That is how git-lfs pushes files that are just too small to be cut into parts.
+func TestEightPutsOfFourMegabytesAreTakenAtOneMegabit(t *testing.T) {
+	known.Issue(t, "is refused: .* too slow")
+	for _, a := range putAtOnce(t, 8, 3_900_000) {
+		if a.Err != nil {
+			t.Errorf("a put is refused: %v", a.Err)
+		}
+	}
+}
+
+// The first of them are sent in vain, and the last have to wait for that too.
+func TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime(t *testing.T) {
+	known.Issue(t, "beyond the time of all the bytes")
+	const count, size, copies = 120, 30_000, 3
+	answers := putAtOnce(t, count, size)
+	if over := answers[count-1].Wait - count*size*copies*time.Second/oneMegabit; over > 10*time.Second {
+		t.Errorf("the last is answered %v beyond the time of all the bytes", over)
+	}
 }
