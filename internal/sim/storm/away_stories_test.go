@@ -396,3 +396,28 @@ func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
+
+// There is no lab machine. A newcomer that leads takes the laptops that it never saw for labs, and waits for them.
+// Whether one leads is up to the ids, so the story is played on several seeds.
+func TestANewLaptopWaitsForNoLaptopsThatWentHome(t *testing.T) {
+	known.Issue(t, "puts were acknowledged")
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := storyOf(t, seed, 0, shape{Campuses: 3})
+			for i := range 9 {
+				s.Add(whole.Spec{Campus: i % 3}, slices.Clone(s.Machines[:min(i, 3)])...).Start()
+			}
+			s.Run(time.Minute)
+			s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+			each(s.onCampus(2), kill)
+			s.Run(8 * time.Second)
+			for range 7 {
+				s.Add(whole.Spec{}, s.onCampus(0)[:3]...).Start()
+			}
+			s.Run(time.Minute)
+			each(s.onCampus(1), func(m *whole.Machine) { m.Kill(); s.Run(20 * time.Second) })
+			s.Run(serviceTime)
+			s.mustPut(s.onCampus(0), 50)
+		})
+	}
+}
