@@ -64,3 +64,11 @@ Found by an independent check of uploads, on real processes: `git lfs push` of t
 | 120 of 30 KB | four refused, and the last 17 s beyond it | not run |
 
 **Tests.** `TestEightPutsOfFourMegabytesAreTakenAtOneMegabit` and `TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime` are expected to fail.
+
+## Still open: small puts wait in line to be refused
+
+Found by an independent check of the window, which caused it. With three nodes of five paused, the last of 190 puts of 10 KB got its 503 after 11.9 s on real processes, where 146db3c answered all within 7 s. With six disks of nine hung, the last of 100 of 200 KB took 15.7 s.
+
+**Cause.** A put that leaves the window's line gets its whole time anew, and every receipt counts as movement for those that wait, even one of a put that will get only two. No fix has been tried.
+
+**Test.** `TestABurstOfSmallPutsThatCannotBeStoredIsRefusedInTime` is expected to fail.

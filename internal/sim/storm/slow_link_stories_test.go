@@ -97,3 +97,16 @@ func TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime(t *testing.T) {
 		t.Errorf("the last is answered %v beyond the time of all the bytes", over)
 	}
 }
+
+// The link is fast, and the line waits for keepers that hang. But a put that leaves the line gets its whole time anew.
+func TestABurstOfSmallPutsThatCannotBeStoredIsRefusedInTime(t *testing.T) {
+	known.Issue(t, "has not answered the put")
+	university(t, 5, 3, func(t *testing.T, s *storm) {
+		s.Punctual = true
+		each(s.Machines[2:], pause)
+		for range 190 {
+			s.Machines[1].Put(s.NewBlob(10_000), func(whole.Answer) {})
+		}
+		s.Run(30 * time.Second)
+	})
+}
