@@ -10,3 +10,6 @@ Under the same attack all 30 gets were served, and two crashes were repaired in 
 **Cost.** An honest reader with many uploads at a holder whose spool is nearly full must ask again. Some sixty readers together can still take every file, with four each. No format or message changes.
 
 **Test.** `TestAFewReadersCannotKeepAllOfASourcesBodiesOpen` in `internal/transport/pull` fails without the fix.
+
+**Still open.** An independent check found that the fix also cuts off readers that pull at full speed, with equal shares, while nobody waits for a file. Five laptops got 50 blobs each from one holder, and 25 of the 250 got 503, where 146db3c served all (measured).
+No fix has been tried. `TestHonestReadersAreNotTrimmedWhileNobodyWaits` is expected to fail.
