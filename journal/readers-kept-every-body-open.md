@@ -11,5 +11,5 @@ Under the same attack all 30 gets were served, and two crashes were repaired in 
 
 **Test.** `TestAFewReadersCannotKeepAllOfASourcesBodiesOpen` in `internal/transport/pull` fails without the fix.
 
-**Still open.** An independent check found that the fix also cuts off readers that pull at full speed, with equal shares, while nobody waits for a file. Five laptops got 50 blobs each from one holder, and 25 of the 250 got 503, where 146db3c served all (measured).
+**Still open.** The fix also cuts off readers that pull at full speed, with equal shares, while nobody waits for a file. Of 250 transfers from one holder to five readers, 28 were cut off, and none without the trim (simulated, in the transport alone).
 No fix has been tried. `TestHonestReadersAreNotTrimmedWhileNobodyWaits` is expected to fail.
