@@ -48,9 +48,9 @@ An independent check of the standbys found three more ways round them, of which 
 | The laptop was revoked, so the list was retired without it. It then opened another with the restored campus. | A list with standbys waits for a revoked member until it is written off. | `TestAConfigurationWithStandbysWaitsForARevokedMember` |
 | A laptop that came on at night took the closed labs for laptops, and named no standbys. | A leader takes a member that it has never seen for a lab machine. | `TestALaptopThatComesOnAtNightForgetsNoLabs` |
 
-**Still open: what the last of those broke.** Found by an independent check of upkeep. With three campuses of laptops and no lab, one campus goes home, new laptops come on at another, and the second goes home too.
+**What the last of those broke.** Found by an independent check of upkeep. With three campuses of laptops and no lab, one campus goes home, new laptops come on at another, and the second goes home too.
 A new leader takes the first campus's laptops for labs and makes them standbys, so no list of the last campus alone is made. On real processes 12 to 30% of puts were refused, where 146db3c took all.
-Simulated, a write-off brings the puts back. No fix has been tried. `TestANewLaptopWaitsForNoLaptopsThatWentHome` is expected to fail.
+A leader now takes a member that it never saw for a lab only if it has some lab machine in view. `TestANewLaptopWaitsForNoLaptopsThatWentHome` shows it. By reading, one lab machine among the laptops brings the wait back.
 
 ## A closed campus that was switched on only to be drained
 

@@ -397,10 +397,9 @@ func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
 	})
 }
 
-// There is no lab machine. A newcomer that leads takes the laptops that it never saw for labs, and waits for them.
+// There is no lab machine. A newcomer that leads must not take the laptops that it never saw for labs, and wait for them.
 // Whether one leads is up to the ids, so the story is played on several seeds.
 func TestANewLaptopWaitsForNoLaptopsThatWentHome(t *testing.T) {
-	known.Issue(t, "puts were acknowledged")
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Campuses: 3})

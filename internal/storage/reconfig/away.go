@@ -64,12 +64,13 @@ func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quo
 
 func isLaptop(away quorum.Member) bool { return away.Disk == 0 }
 
-// wasLab reports whether a member is a lab machine. A leader that has never seen it takes it for one.
+// wasLab reports whether a member is a lab machine. A leader that has never seen it takes it for one, if it knows of any.
 func (a *absences) wasLab(m quorum.Member) bool {
 	if k, inView := a.Directory.InView(m.ID); inView {
 		return k.Stable
 	}
-	return slices.Contains(a.writeOffs.seen, m.ID) || a.Directory.LeftAt(m.ID) == 0
+	hasLabs := a.Role.Stable || slices.ContainsFunc(a.Overlay.Keepers().List, func(k peer.Info) bool { return k.Stable })
+	return slices.Contains(a.writeOffs.seen, m.ID) || hasLabs && a.Directory.LeftAt(m.ID) == 0
 }
 
 // firmCampuses counts those that two laptops cannot take away by going home. Those that are not on the list count as lab machines.
