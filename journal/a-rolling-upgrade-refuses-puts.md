@@ -6,6 +6,6 @@ Found by an independent check of repair, on real processes.
 
 **Cause.** 1de9491 put `Night` in the middle of `placement.Reason`, whose number goes on the wire. A put was 7 and is 8, which an older keeper drops as malformed. So it does a repair that has the bit for hurry.
 
-**Still open.** No fix has been tried. The old numbers could stay on the wire, with the new facts in trailing fields.
+**Still open.** No fix has been tried. The old numbers could stay on the wire, with the new facts in trailing fields. But ballots and lists have changed since a62d44f too, so the remedy is to raise the link's version once more, which keeps the two from hearing each other.
 
 **Test.** `TestAnOlderKeeperCanReadTheReasonOfARequest` in `internal/storage/intake` is expected to fail.

@@ -62,3 +62,5 @@ They also break P5 and P12 in `power-cuts`, but only in the record's last tenth 
 
 Outside this check, a script broke P2 and P7. Labs on three campuses were restored from old images, and restarted again within four seconds, after which their witness could prove nothing.
 Another broke P68: when the node that had taken a takedown of 3,000 parts was switched off 12 s later, about two parts in five were still served.
+
+All 94 variants of the recorded cases, those of the bugs and those that passed before, were also run on real processes: at 146db3c on seed 301, and at e1c70d5 on seed 302. All passed.
