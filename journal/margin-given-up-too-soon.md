@@ -50,7 +50,7 @@ An independent check of the standbys found three more ways round them, of which 
 
 **What the last of those broke.** Found by an independent check of upkeep. With three campuses of laptops and no lab, one campus goes home, new laptops come on at another, and the second goes home too.
 A new leader takes the first campus's laptops for labs and makes them standbys, so no list of the last campus alone is made. On real processes 12 to 30% of puts were refused, where 146db3c took all.
-A leader now takes a member that it never saw for a lab only if it has some lab machine in view. `TestANewLaptopWaitsForNoLaptopsThatWentHome` shows it. By reading, one lab machine among the laptops brings the wait back.
+A leader now takes a member that it never saw for a lab only if it has some lab machine in view. `TestANewLaptopWaitsForNoLaptopsThatWentHome` shows it. With lab machines on the last campus the wait is still there, which is a regression: `TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome` is expected to fail. Lists would have to say which members are labs. The fix is kept, since the old bug could, by reading, leave one campus alone, whose restore gives false 404s.
 
 ## A closed campus that was switched on only to be drained
 

@@ -399,12 +399,20 @@ func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
 
 // There is no lab machine. A newcomer that leads must not take the laptops that it never saw for labs, and wait for them.
 // Whether one leads is up to the ids, so the story is played on several seeds.
-func TestANewLaptopWaitsForNoLaptopsThatWentHome(t *testing.T) {
+func TestANewLaptopWaitsForNoLaptopsThatWentHome(t *testing.T) { laptopsGoHome(t, false) }
+
+func TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome(t *testing.T) {
+	known.Issue(t, "puts were acknowledged")
+	laptopsGoHome(t, true)
+}
+
+// laptopsGoHome leaves one campus of three, whose first machines may be labs.
+func laptopsGoHome(t *testing.T, labs bool) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Campuses: 3})
 			for i := range 9 {
-				s.Add(whole.Spec{Campus: i % 3}, slices.Clone(s.Machines[:min(i, 3)])...).Start()
+				s.Add(whole.Spec{Campus: i % 3, AlwaysOn: labs && i%3 == 0}, slices.Clone(s.Machines[:min(i, 3)])...).Start()
 			}
 			s.Run(time.Minute)
 			s.demand(PutsWork, s.Await(serviceTime, s.checkService))
