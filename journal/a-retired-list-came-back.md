@@ -18,3 +18,5 @@ Each failed on seven of eight seeds without the fix. `TestARetirementIsToldWhere
 
 **Cost.** Such a change takes one more exchange with each backer, six or more of the 23 followers. No message or file has changed.
 Lists with a margin of 1 or 2 are as before: the loss of a campus within a minute of a change can find them as frail as their predecessors.
+
+An independent check found what looks like the same bug on real processes: a campus and two machines were lost 20 to 28 s after a heal, and 404s ended in 4 runs of 12. With this fix its script held in 9 runs of 9. Its histories were not looked at.
