@@ -252,4 +252,4 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
-- [In a rolling upgrade, an upgraded node's puts are refused](a-rolling-upgrade-refuses-puts.md)
+- [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)

@@ -1,4 +1,4 @@
-# In a rolling upgrade, an upgraded node's puts are refused (open)
+# In a rolling upgrade, an upgraded node's puts were refused
 
 Found by an independent check of repair, on real processes.
 
@@ -6,6 +6,9 @@ Found by an independent check of repair, on real processes.
 
 **Cause.** 1de9491 put `Night` in the middle of `placement.Reason`, whose number goes on the wire. A put was 7 and is 8, which an older keeper drops as malformed. So it does a repair that has the bit for hurry.
 
-**Still open.** No fix has been tried. The old numbers could stay on the wire, with the new facts in trailing fields. But ballots and lists have changed since a62d44f too, so the remedy is to raise the link's version once more, which keeps the two from hearing each other.
+**Fix.** The link's version is now 7, so the two programs do not hear each other at all, as with every earlier version. Ballots and lists had changed too, so keeping the old numbers would not have been enough.
+The data format is the same.
 
-**Test.** `TestAnOlderKeeperCanReadTheReasonOfARequest` in `internal/storage/intake` is expected to fail.
+**Cost.** An upgrade from any commit of version 6 is the manual's upgrade of all machines together. Until most have restarted, the upgraded ones answer 503.
+
+**Test.** `TestAnEarlierVersionIsNotHeard` in `internal/link`. It replaces the expected failure `TestAnOlderKeeperCanReadTheReasonOfARequest`, whose premise was that both speak one version.

@@ -150,7 +150,7 @@ func TestAForgedChallengeDeliversNothingTwice(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()
 	a.say(b, "once")
-	challenge := append(append([]byte{0x64}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
+	challenge := append(append([]byte{0x74}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
 	w.bring(packet{stranger, a.addr, challenge})
 	if len(w.flying) != 2 {
 		t.Fatal("the challenge was not taken up")
@@ -164,7 +164,7 @@ func TestAnOldDatagramCannotBeBounced(t *testing.T) {
 	a, b := w.pair()
 	a.ask(b, direct)
 	a.ask(b, direct)
-	bounce := packet{stranger, a.addr, append([]byte{0x63}, w.record[2].bytes[1:]...)}
+	bounce := packet{stranger, a.addr, append([]byte{0x73}, w.record[2].bytes[1:]...)}
 	w.now += 5 * time.Second
 	w.expectHarmless(bounce)
 	a.ask(b, direct)
@@ -389,4 +389,17 @@ func TestACalleesFalseWelcomesCostFewSignatureChecks(t *testing.T) {
 	if checked := suite.verified - before; checked == 0 || checked > 8 {
 		t.Errorf("checked %d signatures", checked)
 	}
+}
+
+// Programs of version 6 give other meanings to the same messages. 0x60 is their hello.
+func TestAnEarlierVersionIsNotHeard(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	a.say(b, "misread")
+	hello := w.take()[0]
+	if hello.bytes[0] == 0x60 {
+		t.Fatal("version 6 would take this hello for its own")
+	}
+	hello.bytes[0] = 0x60
+	w.expectHarmless(hello)
 }

@@ -29,7 +29,7 @@ const (
 
 const (
 	// version rises when a mixed network could give a wrong answer, or could not talk at all.
-	version = 6
+	version = 7
 
 	headSize = 1 + 4
 
