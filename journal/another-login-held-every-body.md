@@ -18,4 +18,5 @@ The check's script read on from its first 224 downloads, and crashed on those th
     -[s.recv(2048, socket.MSG_DONTWAIT) for s in socks[:224]]
     +[s.recv(2048, socket.MSG_DONTWAIT) for s in socks if select.select([s], [], [], 0)[0]]
 
-**Still open** (`TestTheOwnerIsNotRefusedWithAnotherLoginsProof`). A second check found that the owner is refused a large file by its sum if another login, which has used up its share, began the proof of that file first. It gets the file by its key.
+**Another route.** A second check found that the owner was refused a large file by its sum if another login, which had used up its share, began the proof of that file first. A proof reads with the rights of whoever began it.
+The owner's proofs are now apart from other logins', and eight of the 64 places are kept for them. A file that both ask for at once is hashed twice. `TestTheOwnerIsNotRefusedWithAnotherLoginsProof` shows it.

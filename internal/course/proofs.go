@@ -16,11 +16,12 @@ import (
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/memo"
 	"driftwood/internal/due"
+	"driftwood/internal/login"
 	"driftwood/internal/ring"
 )
 
 const (
-	// These bound the files being hashed at once. One author's hints cannot take all the places.
+	// These bound the files being hashed at once. One author's hints cannot take all the places, nor can other logins.
 	maxProofs, maxProofsEach = 64, 8
 	// A proof holds for good, and a day of them spares a class the hashing of its lecture.
 	rememberedProofs = 4096
@@ -48,7 +49,13 @@ type proofs struct {
 	lingering *semaphore.Weighted
 
 	mu      sync.Mutex
-	running map[manifest.Entry]*proof
+	running map[job]*proof
+}
+
+// A job names a proof. Other logins' are apart from the owner's, since a proof reads with the rights of whoever began it.
+type job struct {
+	manifest.Entry
+	isOwn bool
 }
 
 // A proof is the hashing of one file. It goes on while any search waits for it.
@@ -64,7 +71,7 @@ func newProofs() *proofs {
 	return &proofs{
 		proven:    memo.New[blob.Key, provenFile](rememberedProofs, proofLifetime),
 		lingering: semaphore.NewWeighted(maxLingering),
-		running:   map[manifest.Entry]*proof{},
+		running:   map[job]*proof{},
 	}
 }
 
@@ -90,11 +97,12 @@ func (l *Library) awaitProof(ctx context.Context, author ring.ID, file manifest.
 	if proven, ok := l.proofs.proven.Get(file.Sum); ok && proven.Entry == file {
 		return proven, false, nil
 	}
-	p, shared := l.joinProof(ctx, author, file)
+	j := job{file, login.IsOwn(ctx)}
+	p, shared := l.joinProof(ctx, author, j)
 	if p == nil {
 		return provenFile{}, false, ErrProofsBusy
 	}
-	defer l.proofs.leave(file, p)
+	defer l.proofs.leave(j, p)
 	select {
 	case <-p.done:
 		return p.value, shared, p.err
@@ -104,37 +112,37 @@ func (l *Library) awaitProof(ctx context.Context, author ring.ID, file manifest.
 }
 
 // joinProof returns nil if there is no room for another.
-func (l *Library) joinProof(ctx context.Context, author ring.ID, file manifest.Entry) (p *proof, shared bool) {
+func (l *Library) joinProof(ctx context.Context, author ring.ID, j job) (p *proof, shared bool) {
 	l.proofs.mu.Lock()
 	defer l.proofs.mu.Unlock()
-	if p := l.proofs.running[file]; p != nil && !p.isDone() {
+	if p := l.proofs.running[j]; p != nil && !p.isDone() {
 		p.waiters++
 		return p, true
 	}
-	own := 0
-	for _, other := range l.proofs.running {
-		if other.author == author {
-			own++
+	authors := 0
+	for other, p := range l.proofs.running {
+		if p.author == author && other.isOwn == j.isOwn {
+			authors++
 		}
 	}
-	if own >= maxProofsEach || len(l.proofs.running) >= maxProofs {
+	if room := maxProofs - len(l.proofs.running); authors >= maxProofsEach || room <= 0 || room <= maxProofsEach && !j.isOwn {
 		return nil, false
 	}
 	p = &proof{author: author, waiters: 1}
 	ctx, p.cancel = context.WithCancel(due.Without(context.WithoutCancel(ctx)))
-	p.future = begin(func() (provenFile, error) { return l.hash(ctx, file, p) })
-	l.proofs.running[file] = p
+	p.future = begin(func() (provenFile, error) { return l.hash(ctx, j.Entry, p) })
+	l.proofs.running[j] = p
 	return p, false
 }
 
-func (ps *proofs) leave(file manifest.Entry, p *proof) {
+func (ps *proofs) leave(j job, p *proof) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p.waiters--; p.waiters > 0 {
 		return
 	}
-	if p.cancel(); ps.running[file] == p {
-		delete(ps.running, file)
+	if p.cancel(); ps.running[j] == p {
+		delete(ps.running, j)
 	}
 }
 

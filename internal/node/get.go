@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
+	"driftwood/internal/login"
 	"driftwood/internal/node/shelf"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/blobs"
@@ -65,7 +66,7 @@ func (n *Node) serveAs(ctx context.Context, key blob.Key, body *spool.Body, read
 		return nil, errors.Join(errNotABlob, closer.Close())
 	}
 	giveBack, err := body.LendToAnybody()
-	if err != nil && api.IsForOwnUser(ctx) {
+	if err != nil && login.IsOwn(ctx) {
 		giveBack, err = body.Lend()
 	}
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/host/caller"
+	"driftwood/internal/login"
 )
 
 var errNeedsToken = Errorf(client.ErrUnauthorized, "from another machine, or through a proxy, this API needs its token: "+
@@ -139,20 +140,11 @@ func (s *Server) admitChange(r *http.Request) error {
 	return nil
 }
 
-// ownUserKey is the key of a func() bool in a request's context.
-type ownUserKey struct{}
-
-// IsForOwnUser reports whether work is for somebody who may act as this node, or for no request at all.
-func IsForOwnUser(ctx context.Context) bool {
-	isOwn, isRequest := ctx.Value(ownUserKey{}).(func() bool)
-	return !isRequest || isOwn()
-}
-
 // withUser puts off asking the kernel until somebody wants to know.
 func (s *Server) withUser(ctx context.Context, r *http.Request) context.Context {
 	hasToken, forwarded, bare := s.hasToken(r), isForwarded(r), r.WithContext(ctx)
 	bare.Header = nil // its handler may be changing that
-	return context.WithValue(ctx, ownUserKey{}, sync.OnceValue(func() bool { return hasToken || !forwarded && s.admitChange(bare) == nil }))
+	return login.With(ctx, sync.OnceValue(func() bool { return hasToken || !forwarded && s.admitChange(bare) == nil }))
 }
 
 func isFromOwnUser(r *http.Request) (bool, error) {
