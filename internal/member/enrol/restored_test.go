@@ -2,11 +2,13 @@ package enrol
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/member/keyfile"
@@ -31,6 +33,25 @@ func TestAnAuthorityFromAnOldBackupRenewsOnTheSameTerms(t *testing.T) {
 	}
 	o.pass(365 * day)
 	expectRefusal(t, "membership ended")(Renew(t.Context(), c))
+}
+
+func TestAnAuthorityFromAnOldBackupHonoursNoSpentToken(t *testing.T) {
+	known.Issue(t, "a second machine has joined")
+	o := openOffice(t)
+	token, backup := o.invite(1), filepath.Join(t.TempDir(), "backup")
+	dir := o.Authority.InvitationDir(token.Secret)
+	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Join(t.Context(), token); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Join(t.Context(), token); err == nil {
+		t.Error("a second machine has joined by a token for one")
+	}
 }
 
 func TestARenewalSparesANewerCredential(t *testing.T) {
