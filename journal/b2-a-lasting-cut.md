@@ -19,4 +19,7 @@ The truce failed since a rival's range and list seldom stay the same, and each d
 **Tests.** `TestUpkeepSettlesBehindACutBetweenTwoCampuses`, which was an expected failure, and `TestListsKeepMembersBehindACutUntilTheyDie`.
 
 **Cost.** A member that dies behind such a cut is replaced up to a minute later, when the leader next asks. Two hostile keepers can keep dead members in a list, though never so many that it stops working,
-so it bears fewer further crashes. Where the third campus has only one keeper in a list, the two leaders still take turns. A report can carry the ids that are sought.
+so it bears fewer further crashes. A report can carry the ids that are sought.
+
+**Still open.** Where the third campus has only one keeper in a list, the two leaders still take turns. In the fourth minute of the cut the busiest node takes 5,717 to 6,238 B/s among 11 keepers,
+and 9,206 to 11,134 among 21 (simulated, five seeds each). To go by one follower's word would let one hostile keeper hold dead members in a list. `TestUpkeepSettlesBehindACutThatOneKeeperBridges` is expected to fail.

@@ -13,6 +13,9 @@ All blobs got 404, at the laptop too.
 A witness holds the furthest stamp of each run, up to four, and shows them all. It drops one only when the keeper has answered that its own stamps now prove as much, which a run on another disk never can.
 
 **Cost.** One byte in every storage message, and about 13 more to a keeper whose disk was replaced. The `stamps` file of 7103b56 is read as it is.
-After a restart of most keepers, 404s come back four seconds later than they did. Four replaced disks in a row can still push a proof out, if each got further than it.
+After a restart of most keepers, 404s come back four seconds later than they did.
 
 **Tests.** `TestAWitnessInReachIsHeardBeforeAnyAnswer` and `TestRunsOnAnEmptyDiskTakeNoProofFromAWitness` in `internal/sim/storm`. Both fail without the fix, and pass on 30 seeds with it (simulated).
+
+**Still open.** Replaced disks can push a proof out, since the stamp that has got least far is dropped, and a later start counts as further. Three disks that were each started twice do it on 4 seeds of 4.
+Two such disks do not, and nor do four that were started once (simulated). `TestThreeReplacedDisksTakeNoProofFromAWitness` is expected to fail.

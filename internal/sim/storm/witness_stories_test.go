@@ -284,6 +284,35 @@ func TestRunsOnAnEmptyDiskTakeNoProofFromAWitness(t *testing.T) {
 	})
 }
 
+// A witness holds four stamps of a keeper, and drops the one with the earliest date first.
+func TestThreeReplacedDisksTakeNoProofFromAWitness(t *testing.T) {
+	known.Issue(t, "does not exist|were denied")
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		labs := s.Machines[:6:6]
+		witness := s.enrol(1, whole.Spec{Reader: true})[0]
+		s.Run(5 * time.Second)
+		rollBack := snapshot(labs)
+		blobs := s.mustPut(labs, 20)
+		s.Run(5 * time.Second)
+		witness.Get(s.NewBlob(1<<10), func(whole.Answer) {})
+		s.Run(15 * time.Second)
+		each(labs, kill)
+		for range 3 {
+			each(labs, wipe)
+			for range 2 {
+				each(labs, start)
+				s.Run(15 * time.Second)
+				s.putThrough(labs, 30)
+				witness.Get(s.NewBlob(1<<10), func(whole.Answer) {})
+				s.Run(5 * time.Second)
+				each(labs, kill)
+			}
+		}
+		each(labs, rollBack, start)
+		s.denyNothing(t, labs, blobs)
+	})
+}
+
 // When thousands of keepers restart at once, nodes have no room to pass on the news of each.
 func TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours(t *testing.T) {
 	t.Parallel()

@@ -97,6 +97,22 @@ func TestUpkeepSettlesBehindACutBetweenTwoCampuses(t *testing.T) {
 	})
 }
 
+// A leader keeps a member that is out of its sight only if two followers see it.
+func TestUpkeepSettlesBehindACutThatOneKeeperBridges(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `an idle node still takes \d+ B/s`)
+	search(t, func(f *fleet) error {
+		f.labs(10, 10, 1)
+		f.Sever(betweenTwoCampuses)
+		f.Run(3 * time.Minute)
+		p := f.begin("later")
+		if f.Run(time.Minute); p.over > 0 {
+			return fmt.Errorf("three minutes after the cut began, an idle node still takes %.0f B/s", p.busiest.Rate())
+		}
+		return nil
+	})
+}
+
 func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
 	t.Parallel()
 	known.Issue(t, `a node takes \d+ B/s`)
