@@ -44,7 +44,7 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 | [readers.md](readers.md) | A review of all that one reader can do to others. |
 | [rogues.md](rogues.md) | Whom a keeper believes, quotas for each member, and signed note keys. |
 | **Breaking it** | |
-| [bugs.md](bugs.md) | Every bug, what found it, and its test. |
+| [bugs.md](bugs.md) | Every bug up to 7103b56, what found it, and its test. The later ones are [below](#bugs). |
 | [simulator.md](simulator.md), [storm.md](storm.md) | Simulating the ring, and whole nodes under faults. |
 | [lab.md](lab.md), [final-check.md](final-check.md) | Independent checks, on real processes. |
 | [storms-second.md](storms-second.md) | Judging the second design of storage by the contract: the bugs, and what is left. |
@@ -73,17 +73,17 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 ## Bugs
 
 One file for each bug: how it showed, who found it, its cause, the fix and the test. Letters and numbers are those of an independent review of 7103b56:
-L for losses, W wrong answers, H hangs and outages, S security, B other broken promises and T tests. The rest were found later.
+L for losses, W wrong answers, H hangs and outages, S security, B other broken promises, T tests and D documents. The rest were found later.
 
 - [L1: a takedown erased blobs that nobody had named](l1-takedown-erases-others.md)
-- [A read-only store served nothing, and was then drained of nothing](l2-read-only-disk.md)
+- [L2: a read-only store served nothing, and was then drained of nothing](l2-read-only-disk.md)
 - [L3: a campus's dead machines counted as asleep](l3-dead-campus-asleep.md)
 - [L4: repair over a slow link timed out all at once](l4-repair-on-a-slow-link.md)
 - [L5: `publish` succeeded on rotten copies](l5-publish-on-rotten-copies.md)
 - [L6: a refused edition overruled a confirmed one](l6-refused-edition.md)
 - [L7: copies on hung volumes counted as live](l7-dead-volumes.md)
 - [L8: copies that were counted on old hearsay](l8-copies-counted-on-hearsay.md)
-- [Three small ways to lose a copy](l9-store-mishaps.md)
+- [L9: three small ways to lose a copy](l9-store-mishaps.md)
 - [A copy was deleted on the word of holders that had died since](old-vouches.md)
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A file that was being put back into the store was deleted](files-put-back.md)
@@ -147,6 +147,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [B2, in part: changes of keepers that could wait, and searches that found nothing](b2-work-that-can-wait.md)
 - [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
+- [D1, D2: documents that were not true](d1-d2-documents.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
@@ -156,7 +157,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Two machines that called each other at once never met](crossing-calls.md)
 - [Nodes that were deaf behind thousands of takedowns](deaf-behind-takedowns.md)
 - [A drain never ended on a guest, or with a journal that fails](drain-of-a-guest.md)
-- [`drain` does not end on a volume that has turned read-only](drain-of-a-read-only-volume.md)
+- [`drain` did not end on a volume that had turned read-only](drain-of-a-read-only-volume.md)
 - [When every keeper rested, a new reader got nothing](every-keeper-rests.md)
 - [`fetch` could not follow an edition that changed what a name is](fetch-cannot-follow-an-edition.md)
 - [Two data folders that no longer started](folders-that-did-not-start.md)
@@ -175,7 +176,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [T4: two stories that held only on their own seeds](t4-stories-bound-to-their-seeds.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
-- [B2 to B5, S7 and T4: shown, and not fixed](open-under-load.md)
+- [B2 to B5, S7 and T4: how they first showed](open-under-load.md)
 - [A woken node served its own copy of a blob that was taken down](own-copy-after-a-takedown.md)
 - [A published page could not load its own modules or fonts](pages-and-their-modules.md)
 - [Behind a proxy, `Host: localhost` needed no token](proxy-clients-need-no-token.md)

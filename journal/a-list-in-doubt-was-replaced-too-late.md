@@ -1,7 +1,7 @@
 # A list in much doubt was replaced too late, and then refused puts
 
 **How it showed.** `TestATermOfPowerCutsStopsNoPut/2_campuses` failed on two seeds of six while the scrub logged after every check, and passed once it logged less. That had only dealt the seeds anew.
-Traced on one of them: a fifth of the partitions refused puts, and went on refusing until a write-off. No answer was wrong.
+Traced on one of them: a fifth of the partitions refused puts, and went on refusing until a write-off. No answer was wrong. Found by that test.
 
 **Cause.** With eight configurations in doubt, a leader added another only when a third of the members were gone, or when puts would fail without its last three voters. Those may be newcomers, with no say.
 But once two campuses have restarted, each needs a quorum by itself, both for a put and to open a successor. With 12 members on each, the rule left about two deaths between the first try and too late, and none if they fell on one campus.

@@ -11,4 +11,7 @@ The data format is the same.
 
 **Cost.** An upgrade from any commit of version 6 is the manual's upgrade of all machines together. Until most have restarted, the upgraded ones answer 503.
 
+**Other mixtures of version 6,** found by independent checks of the witnesses, the tunnels and the orders. An upgraded lab could not read the ballots of a62d44f, and a laptop of a62d44f obeyed one key in 25 of a takedown. The new version ends both.
+Going back to a62d44f is not mended, since it takes a folder of format 4. It reads a journal with a newer kind of record as damaged, and every keeper then loses its votes. The manual says not to go back.
+
 **Test.** `TestAnEarlierVersionIsNotHeard` in `internal/link`. It replaces the expected failure `TestAnOlderKeeperCanReadTheReasonOfARequest`, whose premise was that both speak one version.

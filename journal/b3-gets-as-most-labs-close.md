@@ -19,7 +19,7 @@ that would have found the one keeper left. For a second opinion on the list it a
 **Cost.** A get whose keepers are all silent makes up to 16 calls and a lookup more, out of the same budget.
 
 **Still open: busy hosts and uplinks.** There the misses are gets that the door turns away, since a mass failure adds more than the 30% that the hosts have to spare. The syncs of repair, reports and gossip take about a third each of that.
-[Cheaper changes of keepers](b2-cheaper-changes.md) have helped: see its last table.
+[Cheaper changes of keepers](b2-cheaper-changes.md) have helped: see its last table. `TestGetsStayInTimeOnBusyHostsAsAFifthIsLost` is expected to fail.
 
 **Since then,** [fewer changes of keepers](b2-work-that-can-wait.md) leave more to gets, and 99% is still missed. Gets in time in `busy-hosts`, simulated:
 

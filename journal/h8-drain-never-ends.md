@@ -13,3 +13,5 @@ that are alive and silent. So it waited for the teller, whom only the new list c
 **Cost.** In a fleet of five or fewer, a list may be one member shorter for some seconds. A rogue keeper gains nothing, since it could do the same by resigning.
 
 **Test.** `TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves`, which failed on 8 seeds of 8 without the fix, and passes on 20 of 20 with it.
+
+**Not traced.** Two more drains took too long in storms that had [the waiting of large fleets](reports.md) forced on. No repeat of those runs after this fix is recorded.

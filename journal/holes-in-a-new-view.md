@@ -1,7 +1,7 @@
 # Holes in a new view were taken for deaths
 
 **How it showed.** `TestLabsThatRestartOneAfterAnotherReplaceNoCopies` failed on one seed in ten, and on its own seed once [another change](b2-work-that-can-wait.md) had dealt those anew.
-After a restart of every lab, up to 35 of 2,000 blobs got a copy that they did not need.
+After a restart of every lab, up to 35 of 2,000 blobs got a copy that they did not need. Found by that test.
 
 **Cause.** A node whose ceiling is spent fills its view at the calm pace, and cannot call its partners either. Ten seconds after its start it took those that its view still lacked for dead.
 

@@ -1,6 +1,6 @@
-# A read-only store served nothing, and was then drained of nothing
+# L2: a read-only store served nothing, and was then drained of nothing
 
-**How it showed.** An independent check remounted three stores read-only, as ext4 does after an error. No copy was served or repaired from them.
+**How it showed.** An independent review of 7103b56 remounted three stores read-only, as ext4 does after an error. No copy was served or repaired from them.
 `drain` then said that each machine could go, and all 200 blobs left with them.
 
 **Cause.** Every file was opened for writing, so each read failed and the copy was set aside. `Drained` counted only copies, and not the files that were set aside, whatever the error had been.

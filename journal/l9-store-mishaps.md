@@ -1,6 +1,6 @@
-# Three small ways to lose a copy
+# L9: three small ways to lose a copy
 
-An independent check found them, the first on real processes and the others on the disk that crashes in tests.
+An independent review of 7103b56 found them, the first on real processes and the others on the disk that crashes in tests.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

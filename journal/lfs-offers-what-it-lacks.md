@@ -7,13 +7,13 @@
 **Fix.** An object is offered only if its blob has a holder or can be got, or if a hint for it leads to a manifest with its sum. Otherwise it gets 404, 410 or 503. If all of a batch are in doubt, it gets 429, and git-lfs asks again.
 
 **Still open.** A false hint passes, since to prove every object of a batch would read a whole clone twice, in silence. And an upload asks even for objects that are stored, so a clone that lacks some cannot push:
-only a put of the bytes proves three sound copies. Both are among the README's known issues.
+only a put of the bytes proves three sound copies. The first is [fixed since](#the-two-that-were-left). The second is among the README's known issues, with `TestAnObjectThatIsStoredIsNotAskedFor`.
 
 **Cost.** A look-up for each object before its download. One that stays in doubt for eight seconds, among others that do not, fails that pull, where git-lfs used to try it eight times more. No format or protocol changes.
 
 **Tests.** `TestOnlyWhatIsStoredIsOffered` in `internal/gateway/lfs`. `TestObjectsRoundTrip` demanded the false offer, and now demands the offer after the upload.
 
-A second independent check found one more way, which is open too: prune trusts the copies that a refused upload has left. A pull must get an object's last copy, and its batch looks the same.
+A second independent check found one more way, which is open in part: prune trusts the copies that a refused upload has left. A pull must get an object's last copy, and its batch looks the same.
 `TestPruneIsNotOfferedTheOneCopyOfARefusedUpload` shows it.
 
 **A bug in the fix.** A second independent check found that `git lfs pull` now failed on a slow link, and in any passing doubt: the look-up downloaded small objects, and one that was late was refused for good.

@@ -1,8 +1,9 @@
-# B2 to B5, S7 and T4: shown, and not fixed
+# B2 to B5, S7 and T4: how they first showed
 
-Found by an independent review of 7103b56. No fix of these was tried, but for [slow bodies under congestion](slow-bodies-under-congestion.md). Each has an expected failure, and an entry
+Found by an independent review of 7103b56. When this was written no fix of these had been tried, but for [slow bodies under congestion](slow-bodies-under-congestion.md). Each has an expected failure, and an entry
 in the README's known issues. A change of protocol deals every seed anew, so the tests in `internal/sim/trial` try up to 16 seeds and end at the first that shows the bug. All figures are simulated.
-[The lasting cut](b2-a-lasting-cut.md) and [the late answers](b3-late-answers-in-an-overload.md) have been fixed since.
+[The lasting cut](b2-a-lasting-cut.md) and [the late answers](b3-late-answers-in-an-overload.md) have been fixed since. So, in part, have [upkeep's peaks](b2-work-that-can-wait.md) and [the gets as labs close](b3-gets-as-most-labs-close.md).
+[B4](b4-five-copies.md) has had its attempts.
 
 | Bug | Situation | Seen | Seeds |
 |---|---|---|---|
@@ -16,4 +17,4 @@ in the README's known issues. A change of protocol deals every seed anew, so the
 | T4 | 120 nodes start, and get 15 s to settle | A few copies of the keepers' list are wrong. Not traced | 3 of 100 |
 
 B5 has been [built since](b5-no-udp.md). S7's holes are in [security.md](../docs/security.md#out-of-scope).
-The two stories and the storm that T4 names by their seeds were not traced.
+T4's [two stories](t4-stories-bound-to-their-seeds.md) and [the late lists](t4-tests-on-other-seeds.md) have been traced since. Storm 3295 has not.

@@ -13,7 +13,7 @@ A member may have 256 MiB hashed in that way at once, and then 64 MiB a second. 
 A member that may store, or a publisher that gives each keeper other records, can still fill the five sixths of an index that other keepers' word may fill. Puts then go on, but those keepers
 take over no more keys. A total for each keeper's word would stop an honest newcomer, which learns everything from one or two. The README lists this.
 
-**Tests.** `full_index_test.go` and `index_room_test.go` in `internal/storage`, and `TestAPublishersRequestsToStoreWhatIsStoredWaitForItsQuota` there. All fail without the fix, and one is marked as a known issue.
+**Tests.** `full_index_test.go` and `index_room_test.go` in `internal/storage`, and `TestAPublishersRequestsToStoreWhatIsStoredWaitForItsQuota` there. All fail without the fix, and `TestKeepersShareRecordsAgainOnceAMemberThatFilledTheirIndexesIsRevoked` is expected to fail.
 `store_hashing_linux_test.go` in `internal/attack` plays the same on real nodes, but can only fail on a machine that hashes faster than the quota.
 
 **Cost.** One publisher can have three million records at a keeper, where it was six; a full lab machine has a million and a half. Putting again what is stored goes at 64 MiB a second

@@ -10,7 +10,7 @@
 so no exchange could bring thousands in seconds. The exchange was replaced once ([H1](h1-orders-never-agree.md)), and still does not reach that bound. One order for many keys would be three times shorter, which is not enough either.
 It was also tried to have a running node ask its partners about each key while it fetches takedowns. Among nine real nodes, 6 and 15 of 45 gets of parts were still served, in place of 24 to 31,
 since few partners have the order either. That would have cost every get up to 0.75 s for minutes, and was left.
-Exempting orders from the ceiling would break the brief's limit instead.
+Exempting orders from the ceiling would break the limit on upkeep instead.
 
 **Tests.** `TestSmallTakedownsOvertakeALargeOne` in `internal/orders` fails without the fix.
 

@@ -10,6 +10,6 @@ or a power cut, where it must take puts. To remove this, a partition that has lo
 To remove this, every restart of two campuses would leave a gap. Labs close every night, so somebody would have to vouch every morning for
 disks that they cannot know about. That would only move the wrong answer.
 
-**Fix.** None. Both are among the README's known issues.
+**Fix.** None is possible, so there is no cost. Both are among the README's known issues.
 
-**Tests.** `known_stories_test.go` in `internal/sim/storm` has one for each, marked as expected to fail. Storms count each on a line of its own.
+**Tests.** `known_stories_test.go` in `internal/sim/storm` has one for each, marked as expected to fail: `TestAPutAfterAWriteOffIsNotDeniedBeyondTheCut` and `TestOldDisksOnSeveralCampusesThatNobodyWitnessedDenyNothing`. Storms count each on a line of its own.

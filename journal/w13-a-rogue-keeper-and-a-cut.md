@@ -24,3 +24,5 @@ Larger lists are the same: a quorum may be one campus and three machines, and 40
 A fix needs reads and writes that share two keepers, and so one crash less of tolerance than is promised.
 
 **What holds.** The rogue must have the right to store, and every honest keeper that has the key must be out of reach. Any one in reach overrules it.
+
+**Tests.** `TestARogueKeeperBehindACutDeniesNothing` and `TestARogueKeeperThatSeesACutFirstDeniesNothing` are expected to fail. Nothing was changed, so there is no cost.

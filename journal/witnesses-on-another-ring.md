@@ -13,6 +13,7 @@ it calls two a second, and all once one has answered (`witness/lost.go`). Any ca
 **Labs that have moved.** It calls only their last addresses. With eleven labs of twelve at new ones, it took longer than six seconds to find the twelfth.
 So a keeper was made to wait 14 s if a lab machine that it remembers turns up at another address, and up to 40 s while others answer that their disks have proved old. After such a restart 404s come back 8 s later.
 A first form waited 40 s for both. It failed the case `reboot-new-addresses` on 3 seeds of 3: 404s were late, and after a second reboot puts were refused, since no heir had handed off.
+An independent check also found that one moved lab then left a small network 40 s in which it could not bear the loss of a campus. Its script held once the wait was 14 s.
 `TestWitnessesOnARingOfTheirOwnAreHeardByLabsThatHaveMoved` failed without that, and passes on 10 seeds of 10. So does a lone guest (simulated).
 
 **Addresses that were dealt anew.** A witness calls a lab by its name, which fails if another lab now has that address. Only the overlay's knocks could then find it, in up to 32 s, and a guest did not knock at all.
