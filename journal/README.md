@@ -75,6 +75,8 @@ and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchm
 One file for each bug: how it showed, who found it, its cause, the fix and the test. Letters and numbers are those of an independent review of 7103b56:
 L for losses, W wrong answers, H hangs and outages, S security, B other broken promises, T tests and D documents. The rest were found later.
 
+### Found by the review of 7103b56
+
 - [L1: a takedown erased blobs that nobody had named](l1-takedown-erases-others.md)
 - [L2: a read-only store served nothing, and was then drained of nothing](l2-read-only-disk.md)
 - [L3: a campus's dead machines counted as asleep](l3-dead-campus-asleep.md)
@@ -84,12 +86,6 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [L7: copies on hung volumes counted as live](l7-dead-volumes.md)
 - [L8: copies that were counted on old hearsay](l8-copies-counted-on-hearsay.md)
 - [L9: three small ways to lose a copy](l9-store-mishaps.md)
-- [A copy was deleted on the word of holders that had died since](old-vouches.md)
-- [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
-- [A file that was being put back into the store was deleted](files-put-back.md)
-- [A machine was drained while its store was not mounted](drain-of-an-unmounted-store.md)
-- [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
-- [B4: a put leaves five copies or more](b4-five-copies.md)
 - [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
 - [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)
 - [L11: a node destroyed the files in its `--data`](l11-foreign-data-folder.md)
@@ -116,6 +112,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [W12: a lone witness that is no keeper was missed](w12-a-lone-witness.md)
 - [W13: one rogue keeper and a cut give a 404 (open)](w13-a-rogue-keeper-and-a-cut.md)
 - [W13: a title was claimed again behind a cut, and a fast clock misordered editions](w13-titles-and-clocks.md)
+- [The two situations in which a 404 can still be false](two-situations.md)
 - [H1: orders that never reached all nodes](h1-orders-never-agree.md)
 - [H2: a newcomer, and a revocation, behind thousands of takedowns](h2-orders-behind-takedowns.md)
 - [H3: any local login could fill a node's memory, or pin its spool](h3-clients-fill-memory.md)
@@ -138,22 +135,50 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [S4: a publisher could block any course's name](s4-second-claim.md)
 - [S5: a publisher that filled the key indexes, or kept a holder hashing](s5-full-indexes-and-endless-hashing.md)
 - [S6: a hidden order, and tickets that outlived an order](s6-hidden-orders-and-old-tickets.md)
+- [S7: what one rogue keeper forged outlasted its revocation](s7-one-rogue-keeper.md)
+- [S7: a keeper has a blob stored that no publisher put (open)](s7-a-blob-that-nobody-put.md)
+- [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
+- [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [B1: two rings for more than 40 rounds](b1-two-rings.md)
 - [B2, in part: lists of laptops changed without room to](b2-laptops-change-lists-too-often.md)
 - [B2, in part: two leaders replaced each other's lists for ever](b2-a-lasting-cut.md)
 - [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
+- [B2, in part: changes of keepers that could wait, and searches that found nothing](b2-work-that-can-wait.md)
 - [B3, in part: gets as most labs close](b3-gets-as-most-labs-close.md)
 - [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
-- [B2, in part: changes of keepers that could wait, and searches that found nothing](b2-work-that-can-wait.md)
-- [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
-- [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
-- [D1, D2: documents that were not true](d1-d2-documents.md)
+- [B4: a put leaves five copies or more](b4-five-copies.md)
+- [B5: a node without UDP never worked](b5-no-udp.md)
+- [B2 to B5, S7 and T4: how they first showed](open-under-load.md)
 - [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
 - [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
+- [T4: two stories that held only on their own seeds](t4-stories-bound-to-their-seeds.md)
+- [T4: tests that held only on their own seed](t4-tests-on-other-seeds.md)
+- [D1, D2: documents that were not true](d1-d2-documents.md)
+
+### Checks of the fixes
+
+P1 to P79 are the promises that the documents made at 7103b56, as an independent check numbered them. Its scripts, and the consortium's cases that these pages name, are not in this repository.
+
+- [Verdicts of the check of the promises, seed 101](check-seed-101.md)
+- [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
+- [Verdicts of the check of the promises, seed 102](check-seed-102.md)
+- [Verdicts of the check of the promises, seed 201](check-seed-201.md)
+- [Verdicts of the check of the promises, seed 202](check-seed-202.md)
+- [Verdicts of the check of the promises, seed 203](check-seed-203.md)
+- [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
+
+### Found later
+
+- [A copy was deleted on the word of holders that had died since](old-vouches.md)
+- [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
+- [A file that was being put back into the store was deleted](files-put-back.md)
+- [A machine was drained while its store was not mounted](drain-of-an-unmounted-store.md)
+- [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
+- [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
+- [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
-- [Verdicts of the check of the promises, seed 101](check-seed-101.md)
 - [Two machines that called each other at once never met](crossing-calls.md)
 - [Nodes that were deaf behind thousands of takedowns](deaf-behind-takedowns.md)
 - [A drain never ended on a guest, or with a journal that fails](drain-of-a-guest.md)
@@ -167,16 +192,13 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
 - [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
-- [S7: what one rogue keeper forged outlasted its revocation](s7-one-rogue-keeper.md)
 - [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
-- [T4: two stories that held only on their own seeds](t4-stories-bound-to-their-seeds.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
-- [B2 to B5, S7 and T4: how they first showed](open-under-load.md)
 - [A woken node served its own copy of a blob that was taken down](own-copy-after-a-takedown.md)
 - [A published page could not load its own modules or fonts](pages-and-their-modules.md)
 - [Behind a proxy, `Host: localhost` needed no token](proxy-clients-need-no-token.md)
@@ -186,23 +208,18 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
-- [S7: a keeper has a blob stored that no publisher put (open)](s7-a-blob-that-nobody-put.md)
-- [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
-- [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
 - [A takedown went ahead in doubt](takedown-in-doubt.md)
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
 - [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
-- [The two situations in which a 404 can still be false](two-situations.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
-- [T4: tests that held only on their own seed](t4-tests-on-other-seeds.md)
 - [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
@@ -210,8 +227,6 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
-- [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
-- [Verdicts of the check of the promises, seed 102](check-seed-102.md)
 - [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
@@ -230,12 +245,9 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
 - [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
-- [Verdicts of the check of the promises, seed 201](check-seed-201.md)
-- [B5: a node without UDP never worked](b5-no-udp.md)
 - [`dev --dir` killed two machines before its network had recovered](dev-killed-too-soon.md)
 - [Heirs handed off, and their leader did not ask](heirs-that-nobody-asked.md)
 - [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
-- [Verdicts of the check of the promises, seed 202](check-seed-202.md)
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
 - [A large file that had been taken down was acknowledged again](a-banned-file-was-acknowledged.md)
 - [A write-off carried out a takedown that had been refused, and not those that a restore had undone](a-refused-takedown-was-carried-out.md)
@@ -248,8 +260,6 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [Another login took a node past 500 MB, with headers or lists of orders](headers-and-orders-filled-memory.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [`git lfs push` timed out on a slow uplink](lfs-push-on-a-slow-uplink.md)
-- [Verdicts of the check of the promises, seed 203](check-seed-203.md)
-- [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
