@@ -36,25 +36,50 @@ func (d *download) open() (err error) {
 	if d.entry.Kind == manifest.KindProgram {
 		mode = 0o777
 	}
-	if _, err := d.existing(d.partial); err != nil {
+	const anew = os.O_RDWR | os.O_CREATE | os.O_EXCL
+	left, err := d.existing(d.partial)
+	if err != nil {
 		return err
 	}
-	if d.file, err = d.root.OpenFile(d.partial, os.O_RDWR|os.O_CREATE, mode); err != nil {
-		return err
+	if left == nil {
+		d.file, err = d.root.OpenFile(d.partial, anew, mode)
+	} else {
+		d.file, err = d.root.OpenFile(d.partial, os.O_RDWR, 0)
 	}
-	if err := lock(d.file); err == nil {
-		opened, _ := d.file.Stat()
-		if named, _ := d.root.Lstat(d.partial); os.SameFile(opened, named) { // and not what another has just finished
-			d.resumable = named.Size()
+	if err == nil {
+		if d.claim(left == nil) {
 			return nil
 		}
-	} else if !errors.Is(err, errLocked) { // this disk has no locks
-		_ = d.root.Remove(d.partial)
+		d.file.Close()
 	}
-	d.file.Close()
 	d.partial, d.private = d.partial+"-"+rand.Text(), true
-	d.file, err = d.root.OpenFile(d.partial, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	d.file, err = d.root.OpenFile(d.partial, anew, mode)
 	return err
+}
+
+// claim locks the open partial file, unless another fetch has it or another login has planted it.
+func (d *download) claim(madeNow bool) bool {
+	opened, err := d.file.Stat()
+	if err != nil {
+		return false
+	}
+	if !madeNow {
+		if folder, err := d.root.Stat(filepath.Dir(d.partial)); err != nil || isPlanted(opened, folder) {
+			return false
+		}
+	}
+	if err := lock(d.file); err != nil {
+		if !errors.Is(err, errLocked) { // this disk has no locks
+			_ = d.root.Remove(d.partial)
+		}
+		return false
+	}
+	named, _ := d.root.Lstat(d.partial)
+	if !os.SameFile(opened, named) { // another has just finished it
+		return false
+	}
+	d.resumable = named.Size()
+	return true
 }
 
 // existing describes the file at path, or returns nil if there is none. Anything else there is an error.

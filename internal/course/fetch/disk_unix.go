@@ -5,6 +5,7 @@ package fetch
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,12 @@ func lock(file *os.File) error {
 		return errLocked
 	}
 	return err
+}
+
+// isPlanted reports whether somebody else could write to a file. The folder's owner could replace it anyway.
+func isPlanted(file, folder os.FileInfo) bool {
+	f := file.Sys().(*syscall.Stat_t)
+	return f.Nlink > 1 || int(f.Uid) != os.Geteuid() && f.Uid != folder.Sys().(*syscall.Stat_t).Uid
 }
 
 func syncFolder(root *os.Root, path string) error {
