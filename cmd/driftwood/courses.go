@@ -21,7 +21,7 @@ type courseFlags struct {
 }
 
 func (f courseFlags) store(node *client.Client) course.Store {
-	return course.Patient(course.Remote(node), f.Retry)
+	return course.Unhurried(course.Remote(node), f.Retry)
 }
 
 // source is KEY-OR-NAME[/PATH], resolved.

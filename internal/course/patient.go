@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/due"
@@ -12,11 +14,36 @@ import (
 
 // Patient returns a Store that rides out "retry later". Every call may be repeated safely, because
 // blobs and notes are named by their content.
-func Patient(store Store, patience time.Duration) Store { return patient{store, patience} }
+func Patient(store Store, patience time.Duration) Store { return patient{store, patience, nil} }
+
+// getsAgain is how many gets that have failed a command repeats at once.
+const getsAgain = 4
+
+// Unhurried is Patient for one command. Gets that have failed wait for their turns, since on a slow link
+// a whole Window of them would each be too slow again.
+func Unhurried(store Store, patience time.Duration) Store {
+	return patient{store, patience, semaphore.NewWeighted(getsAgain)}
+}
 
 type patient struct {
 	store    Store
 	patience time.Duration
+	turns    *semaphore.Weighted // or nil
+}
+
+func getInTurn[T any](ctx context.Context, p patient, get func() (T, error)) (T, error) {
+	tries, hasTurn := 0, false
+	defer func() {
+		if hasTurn {
+			p.turns.Release(1)
+		}
+	}()
+	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (T, error) {
+		if tries++; tries == 2 && p.turns != nil {
+			hasTurn = p.turns.Acquire(ctx, 1) == nil // or else the get fails with its context
+		}
+		return get()
+	})
 }
 
 func (p patient) Put(ctx context.Context, key blob.Key, body []byte) error {
@@ -24,11 +51,11 @@ func (p patient) Put(ctx context.Context, key blob.Key, body []byte) error {
 }
 
 func (p patient) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
-	return client.Retry(ctx, due.Patience(ctx, p.patience), func() ([]byte, error) { return p.store.Get(ctx, key, limit) })
+	return getInTurn(ctx, p, func() ([]byte, error) { return p.store.Get(ctx, key, limit) })
 }
 
 func (p patient) Lend(ctx context.Context, key blob.Key, limit int64) (Body, error) {
-	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (Body, error) { return borrow(ctx, p.store, key, limit) })
+	return getInTurn(ctx, p, func() (Body, error) { return borrow(ctx, p.store, key, limit) })
 }
 
 // Copies is asked once: whoever cannot count the copies puts the blob again.
