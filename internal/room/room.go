@@ -10,6 +10,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/due"
+	"driftwood/internal/login"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	large = 2 << 20
 	// slight is what any request may hold without asking.
 	slight = 32 << 10
+	// The node's own user may hold this much, whatever other logins hold.
+	ownersShare = Limit / 4
 )
 
 // Each kind has its own Limit. A loan is brief, and must not wait for what is held at a client's pace.
@@ -33,16 +36,18 @@ var errFull = fmt.Errorf("%w: this node holds too much for other requests", clie
 
 // Room is shared by all requests. Its zero is ready, and safe for concurrent use.
 type Room struct {
-	mu    sync.Mutex
-	held  [kinds]int64
-	freed chan struct{} // closed when some is given back
+	mu     sync.Mutex
+	held   [kinds]int64
+	owners [kinds]int64  // the part of that which the node's own user holds
+	freed  chan struct{} // closed when some is given back
 }
 
 // A share is one request's.
 type share struct {
 	*Room
-	own  [kinds]int64
-	left bool
+	own      [kinds]int64
+	left     bool
+	isOwners bool
 }
 
 type shareKey struct{}
@@ -85,8 +90,9 @@ func await(ctx context.Context, kind int, bytes int64) (giveBack func(), err err
 	if s == nil {
 		return func() {}, nil
 	}
+	isOwners := login.IsOwn(ctx)
 	for timeout := time.After(due.Step(ctx)); ; {
-		freed := s.try(kind, bytes)
+		freed := s.try(kind, bytes, isOwners)
 		if freed == nil {
 			return func() {
 				s.mu.Lock()
@@ -105,10 +111,11 @@ func await(ctx context.Context, kind int, bytes int64) (giveBack func(), err err
 }
 
 // try takes the bytes, or returns what to wait for.
-func (s *share) try(kind int, bytes int64) <-chan struct{} {
+func (s *share) try(kind int, bytes int64, isOwners bool) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.own[kind]+bytes <= slight || s.held[kind] < Limit {
+	s.isOwners = isOwners // the same all through a request
+	if s.own[kind]+bytes <= slight || s.held[kind] < Limit || isOwners && s.owners[kind] < ownersShare {
 		s.add(kind, bytes)
 		return nil
 	}
@@ -123,6 +130,9 @@ func (s *share) add(kind int, bytes int64) {
 		return
 	}
 	s.own[kind], s.held[kind] = s.own[kind]+bytes, s.held[kind]+bytes
+	if s.isOwners {
+		s.owners[kind] += bytes
+	}
 	if bytes < 0 && s.freed != nil {
 		close(s.freed)
 		s.freed = nil

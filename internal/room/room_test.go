@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/login"
 )
 
 func TestRequestsShareOneBound(t *testing.T) {
@@ -53,6 +54,22 @@ func TestAHugeRequestHoldsUpOnlyLargeOnes(t *testing.T) {
 		}
 		if leave(); Take(other, large+1) != nil {
 			t.Error("the room was not given back")
+		}
+	})
+}
+
+func TestOtherLoginsLeaveRoomForTheOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Room
+		other, _ := r.Enter(login.With(t.Context(), func() bool { return false }))
+		for Take(other, large) == nil {
+		}
+		owner, _ := r.Enter(t.Context())
+		var taken int64
+		for ; Take(owner, large) == nil; taken += large {
+		}
+		if taken != Limit/4 {
+			t.Errorf("the owner could take %d bytes", taken)
 		}
 	})
 }
