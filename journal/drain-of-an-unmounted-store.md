@@ -11,6 +11,10 @@ and waits until three other machines have hashed it, or it proves to be taken do
 A blob that is lost everywhere keeps the drain from ending, and the message says that the machine can then go. No format or message changes.
 
 **Limits.** A rewrite of the log keeps the files that were missing at the start, if most were: an independent check found that a second start forgot them.
-It forgets any others, so a restart after it does too. A whole data folder that is not mounted at the start is a new machine's.
+It forgets a minority that went while the node was down, since those look like copies that were given up. A whole data folder that is not mounted at the start is a new machine's.
 
 **Test.** `TestADrainWaitsForFilesWhoseVolumeIsAway`.
+
+**Another route.** An independent check of the operator's tools had the volumes drop off under running nodes, and then put enough for the log to be rewritten. After a restart, `drain` said that the machine could go, with 20 last copies on its volume.
+Only the files that were missing at a start were kept through a rewrite. Now a copy that is lost while the node runs is logged as missing at once, and stays so until it is stored again. That costs 34 bytes of the log for each, in a record that older programs read too.
+`TestAFileThatWentWhileTheNodeRanIsStillMissedAfterARewriteAndARestart` shows it.

@@ -46,15 +46,9 @@ var (
 // Claim takes a folder for this process alone, until the result is closed.
 // It changes nothing in a folder of a format that it cannot read, or that is somebody else's.
 func Claim(fsys vfs.FS) (io.Closer, error) {
-	text, err := vfs.ReadFile(fsys, formatFile, blockSize)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	text, err := readFormat(fsys)
+	if err != nil {
 		return nil, err
-	}
-	switch version := formatOf(string(text)); {
-	case version > Format:
-		return nil, fmt.Errorf("%w, in format %d, and this one reads none after format %d", ErrNewerFormat, version, Format)
-	case version < oldestFormat && version != 0:
-		return nil, fmt.Errorf("%w, in format %d, and this one reads none before format %d", ErrOlderFormat, version, oldestFormat)
 	}
 	if !strings.Contains(string(text), "drift") { // which damage seldom takes from both lines
 		if err := CheckNotForeign(fsys); err != nil {
@@ -73,6 +67,26 @@ func Claim(fsys vfs.FS) (io.Closer, error) {
 		}
 	}
 	return lock, nil
+}
+
+// CheckFormat refuses a folder of a format that this program cannot read.
+func CheckFormat(fsys vfs.FS) error {
+	_, err := readFormat(fsys)
+	return err
+}
+
+func readFormat(fsys vfs.FS) ([]byte, error) {
+	text, err := vfs.ReadFile(fsys, formatFile, blockSize)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	switch version := formatOf(string(text)); {
+	case version > Format:
+		return nil, fmt.Errorf("%w, in format %d, and this one reads none after format %d", ErrNewerFormat, version, Format)
+	case version < oldestFormat && version != 0:
+		return nil, fmt.Errorf("%w, in format %d, and this one reads none before format %d", ErrOlderFormat, version, oldestFormat)
+	}
+	return text, nil
 }
 
 // formatText has the version twice, because one flipped bit turns a 3 into a 7.
@@ -121,9 +135,9 @@ type Limits struct {
 	Floor int64 // nor grows if that would leave the disk fewer free bytes than this
 }
 
-// CheckFloor returns ErrFull unless the disk can spare that many bytes.
-func (l Limits) CheckFloor(fsys vfs.FS, bytes int64) error {
-	free, err := fsys.Free()
+// CheckFloor returns ErrFull unless the disk of the part's directory can spare that many bytes.
+func (l Limits) CheckFloor(fsys vfs.FS, dir string, bytes int64) error {
+	free, err := fsys.Free(dir)
 	if err == nil && free-bytes < l.Floor {
 		return fmt.Errorf("%w: %d bytes are free, and %d are left to the machine's owner", ErrFull, free, l.Floor)
 	}

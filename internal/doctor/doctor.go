@@ -17,8 +17,10 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member/keyfile"
+	"driftwood/internal/node"
 )
 
 // Verdict says how much a finding matters.
@@ -65,7 +67,7 @@ var concerns = map[string]string{
 func Examine(ctx context.Context, p Patient, now time.Time) []Finding {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	findings := []Finding{checkCredential(p.Credential, now), checkClock(now), checkDisk(p.DataDir)}
+	findings := []Finding{checkCredential(p.Credential, now), checkClock(now), checkDisk(p.DataDir, p.Credential)}
 	status, err := p.Node.Status(ctx)
 	if err != nil {
 		return append(findings,
@@ -115,21 +117,30 @@ func checkClock(now time.Time) Finding {
 }
 
 // checkDisk writes as a put would.
-func checkDisk(dir string) Finding {
+func checkDisk(dir, credential string) Finding {
 	const check = "disk"
 	probe := "doctor-" + rand.Text()
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return finding(check, Notice, "%s does not exist yet: the node makes it when it first starts", dir)
 	}
-	var free int64
-	began := time.Now()
+	var free, freeInStore int64
 	folder, err := vfs.OS(dir)
+	if err == nil {
+		if err := checkFolder(folder, credential); err != nil {
+			return finding(check, Bad, "no node can start from %s: %v", dir, err)
+		}
+	}
+	began := time.Now()
 	if err == nil {
 		err = vfs.WriteFile(folder, probe, []byte(probe))
 	}
 	took := time.Since(began)
 	if err == nil {
-		free, err = folder.Free()
+		free, err = folder.Free(".")
+		if err == nil {
+			freeInStore, err = folder.Free("store")
+		}
+		free = min(free, freeInStore)
 		err = errors.Join(err, folder.Remove(probe))
 	}
 	switch {
@@ -139,6 +150,16 @@ func checkDisk(dir string) Finding {
 		return finding(check, Notice, "only %s is free in %s, so the node keeps little or nothing: free some", humanize.IBytes(uint64(free)), dir)
 	}
 	return finding(check, Good, "%s has %s free, and syncs a file in %v", dir, humanize.IBytes(uint64(free)), took.Round(100*time.Microsecond))
+}
+
+// checkFolder refuses what a node would at its start.
+func checkFolder(folder vfs.FS, credential string) error {
+	if c, err := keyfile.Load(credential); err == nil { // or else its own check says so
+		if err := node.CheckNetwork(folder, c.Network); err != nil {
+			return err
+		}
+	}
+	return disk.CheckFormat(folder)
 }
 
 func checkNode(status client.Status) Finding {

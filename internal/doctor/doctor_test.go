@@ -1,9 +1,11 @@
 package doctor
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -35,6 +37,10 @@ func TestEachTroubleShowsInItsOwnCheckAlone(t *testing.T) {
 		"clock reset":   {func(s *scene) { s.now = time.Unix(0, 0) }, verdicts{"clock": Bad}},
 		"clock off":     {func(s *scene) { s.status.Troubles, s.status.Warnings = []string{"clock"}, []string{"off"} }, verdicts{"clock": Bad}},
 		"not a folder":  {func(s *scene) { s.DataDir = s.Credential }, verdicts{"disk": Bad}},
+		"newer format": {func(s *scene) {
+			os.WriteFile(filepath.Join(s.DataDir, "format"), []byte("driftwood data format 99\n"), 0o600)
+		}, verdicts{"disk": Bad}},
+		"other network": {func(s *scene) { os.WriteFile(filepath.Join(s.DataDir, "network"), bytes.Repeat([]byte{1}, 64), 0o600) }, verdicts{"disk": Bad}},
 		"guest":         {func(s *scene) { s.status.Guest = true }, verdicts{"reachability": Notice}},
 		"alone":         {func(s *scene) { s.status.Successors = nil }, verdicts{"reachability": Unknown, "ring": Notice, "quorum": Unknown}},
 		"not spread":    {func(s *scene) { s.status.Margin = 0 }, verdicts{"quorum": Notice}},

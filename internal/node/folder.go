@@ -39,7 +39,7 @@ func openFolder(config Config) (_ *folder, err error) {
 		}
 	}
 	f := &folder{fs: vfs.Watch(config.Disk)}
-	if err := checkNetwork(f.fs, config.Credential.Network); err != nil {
+	if err := CheckNetwork(f.fs, config.Credential.Network); err != nil {
 		return nil, err
 	}
 	if f.claim, err = disk.Claim(f.fs); err != nil {

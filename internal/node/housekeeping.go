@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/disk"
+	"driftwood/internal/disk/journal"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
 	"driftwood/internal/peer"
@@ -61,6 +62,7 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 
 func (h *housekeeper) doChores() {
 	h.reclaim()
+	h.mendJournals()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()
 	h.mindManners()
@@ -99,6 +101,21 @@ func (h *housekeeper) reclaim() {
 	if !h.folder.fs.Hangs() {
 		_ = h.folder.fs.Do(func() error { return disk.Reclaim(h.folder.fs) }) // or else next time
 	}
+}
+
+// mendJournals writes those anew whose files have gone, and tries again with orders that the disk did not take.
+func (h *housekeeper) mendJournals() {
+	if h.isGone(h.journal.Journal) {
+		h.loop.enter(h.storage.JournalGone)
+	}
+	if h.isGone(h.orderFile.Journal) {
+		h.loop.enter(func(peer.Time) { h.orderFile.Rewrite(marshalled(h.orders.Orders())) })
+	}
+	h.orderFile.flush()
+}
+
+func (h *housekeeper) isGone(j *journal.Journal) bool {
+	return !h.folder.fs.Hangs() && h.folder.fs.Do(j.Check) == journal.ErrGone
 }
 
 func (h *housekeeper) mindManners() {

@@ -16,8 +16,8 @@ const networkFile = "network"
 
 var errOtherNetwork = errors.New("it belongs to another network than the credential does: check --credential, or move the folder away if that network is no more")
 
-// checkNetwork refuses the folder of another network, and changes nothing in it.
-func checkNetwork(fsys vfs.FS, network member.Network) error {
+// CheckNetwork refuses the folder of another network, and changes nothing in it.
+func CheckNetwork(fsys vfs.FS, network member.Network) error {
 	text, _ := vfs.ReadFile(fsys, networkFile, int64(2*len(network)))
 	if half := len(network); len(text) == 2*half && bytes.Equal(text[:half], text[half:]) && !bytes.Equal(text[:half], make([]byte, half)) {
 		if !bytes.Equal(text[:half], network[:]) {
@@ -41,7 +41,7 @@ func checkNetwork(fsys vfs.FS, network member.Network) error {
 	return nil
 }
 
-// bindNetwork marks a folder that checkNetwork has passed. If the disk is full, the next start does it.
+// bindNetwork marks a folder that CheckNetwork has passed. If the disk is full, the next start does it.
 func bindNetwork(fsys vfs.FS, network member.Network) {
 	own := bytes.Repeat(network[:], 2)
 	if text, _ := vfs.ReadFile(fsys, networkFile, int64(len(own))); !bytes.Equal(text, own) {

@@ -121,7 +121,7 @@ func Start(config Config) (*Node, error) {
 			if kept {
 				n.storage.Found(now, key)
 			} else {
-				n.storage.Inventory.Lost(key)
+				n.storage.Inventory.Mislaid(key)
 			}
 		},
 	})

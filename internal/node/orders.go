@@ -50,14 +50,13 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 		Partner: n.overlay.RandomMember, Founder: founder, Keep: n.orderFile.keep, Obey: n.obey,
 	})
 	var kept []member.Order
-	var sound [][]byte
 	file, damaged, err := journal.Open(n.folder.fs, ordersFile, func(record []byte) {
 		if order, ok := network.ParseOrder(record); ok {
-			kept, sound = append(kept, order), append(sound, order.Marshal())
+			kept = append(kept, order)
 		}
 	})
 	if err == nil && damaged > 0 { // Other nodes have the rest.
-		file.Rewrite(sound)
+		file.Rewrite(marshalled(kept))
 	}
 	// They came newest first, and each would have to be put in front of all the others.
 	slices.SortFunc(kept, func(a, b member.Order) int { return cmp.Compare(a.Issued, b.Issued) })
@@ -66,6 +65,13 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 	}
 	n.orderFile.Journal = file
 	return err
+}
+
+func marshalled(orders []member.Order) (records [][]byte) {
+	for _, order := range orders {
+		records = append(records, order.Marshal())
+	}
+	return records
 }
 
 func (n *Node) obey(now peer.Time, order member.Order) {
@@ -218,6 +224,10 @@ type orderFile struct {
 
 func (f *orderFile) keep(order member.Order) {
 	f.Append(order.Marshal())
+	f.flush()
+}
+
+func (f *orderFile) flush() {
 	select {
 	case f.wake <- struct{}{}:
 	default:
@@ -225,13 +235,15 @@ func (f *orderFile) keep(order member.Order) {
 }
 
 func (f *orderFile) run(ctx context.Context) {
-	for ctx.Err() == nil {
+	for failing := false; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-f.wake:
-			if err := f.Sync(); err != nil {
-				f.log.Error("cannot write the authority's orders to the data folder", "err", err)
+			err := f.Sync()
+			if err != nil && !failing {
+				f.log.Error("cannot write the authority's orders to the data folder: trying again", "err", err)
 			}
+			failing = err != nil
 		}
 	}
 }

@@ -300,3 +300,6 @@ func (n *Node) Stats() Stats {
 		RepairBytes:      n.env.Calls.Bytes(rpc.Repair),
 	}
 }
+
+// JournalGone says that the journal's file was deleted under the running node, which then writes it anew.
+func (n *Node) JournalGone(now peer.Time) { n.log.Gone(now) }

@@ -129,7 +129,7 @@ func (c *Cache) makeRoom(bytes int64) error {
 	for {
 		err := disk.ErrFull
 		if _, used := c.Usage(); used+bytes <= c.limits.Size {
-			err = c.limits.CheckFloor(c.fs, bytes)
+			err = c.limits.CheckFloor(c.fs, dir, bytes)
 		}
 		oldest, ok := c.oldest()
 		if !errors.Is(err, disk.ErrFull) || !ok {

@@ -72,12 +72,12 @@ func TestItShrinksToALowerLimitAndToTheFloor(t *testing.T) {
 	mem := vfs.NewMem(10 * size)
 	add(open(t, mem, disk.Limits{Size: 6 * size}), "abcdef")
 	c := open(t, mem, disk.Limits{Size: 4 * size, Floor: 4 * size})
-	if free, _ := mem.Free(); free != 6*size || len(read(t, c, "abcdef")) != 4 {
+	if free, _ := mem.Free(dir); free != 6*size || len(read(t, c, "abcdef")) != 4 {
 		t.Errorf("under a lower limit it kept %q, with %d bytes free", read(t, c, "abcdef"), free)
 	}
 	vfs.WriteFile(mem, "the owner's", make([]byte, 4*size))
 	add(c, "g")
-	if free, _ := mem.Free(); free != 4*size || read(t, c, "g") != "g" {
+	if free, _ := mem.Free(dir); free != 4*size || read(t, c, "g") != "g" {
 		t.Errorf("on a crowded disk it left %d bytes free", free)
 	}
 }

@@ -20,7 +20,10 @@ const maxBacklog = 32 << 20
 // ErrOverrun means that records had to be thrown away. No Sync succeeds again until a Rewrite.
 var ErrOverrun = errors.New("the journal has dropped records that the disk would not take")
 
-// Journal is safe for concurrent use. Only Open, Sync and Close touch the disk.
+// ErrGone means that the file was deleted or replaced while it was open. Only a Rewrite mends that.
+var ErrGone = errors.New("the journal's file has gone from the data folder")
+
+// Journal is safe for concurrent use. Only Open, Sync, Check and Close touch the disk.
 type Journal struct {
 	fs   vfs.FS
 	name string
@@ -174,7 +177,39 @@ func (j *Journal) writeAt(offset int64, frames []byte) (err error) {
 	if _, err := j.file.WriteAt(frames, offset); err != nil {
 		return err
 	}
-	return j.file.Sync()
+	if err := j.file.Sync(); err != nil {
+		return err
+	}
+	return j.checkName(offset + int64(len(frames)))
+}
+
+// Check returns ErrGone if the file no longer has what was synced. It does not wait for a Sync, which looks too.
+func (j *Journal) Check() error {
+	if !j.syncing.TryLock() {
+		return nil
+	}
+	defer j.syncing.Unlock()
+	j.mu.Lock()
+	replace, settled := j.replace, j.settled
+	j.mu.Unlock()
+	if replace {
+		return nil
+	}
+	return j.checkName(settled)
+}
+
+// checkName is needed because an open file takes writes and syncs without a name. Being out of file handles is no loss.
+func (j *Journal) checkName(length int64) error {
+	file, err := j.fs.Open(j.name)
+	if err == nil {
+		defer file.Close()
+		if size, err := file.Size(); err == nil && size < length {
+			return ErrGone
+		}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return ErrGone
+	}
+	return nil
 }
 
 // Close does not sync.

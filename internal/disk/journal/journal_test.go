@@ -224,3 +224,17 @@ func FuzzScan(f *testing.F) {
 		}
 	})
 }
+
+func TestNothingIsSyncedToAFileThatWasDeleted(t *testing.T) {
+	disk := written(t, "first")
+	j, _, _ := open(t, disk)
+	disk.Remove(j.name)
+	j.Append([]byte("second"))
+	if check, sync := j.Check(), j.Sync(); check != ErrGone || sync != ErrGone {
+		t.Errorf("got %v and %v", check, sync)
+	}
+	j.Rewrite([][]byte{[]byte("first"), []byte("second")})
+	if err := errors.Join(j.Check(), j.Sync(), j.Check()); err != nil {
+		t.Error(err)
+	}
+}

@@ -136,7 +136,7 @@ func (s *Spool) createFile(b *Body, size int64) error {
 	}
 	name := path.Join(dir, strconv.FormatUint(s.serial.Add(1), 10))
 	created, err := vfs.Await(s.fs, func() (*file, error) {
-		if err := s.limits.CheckFloor(s.fs, size); err != nil {
+		if err := s.limits.CheckFloor(s.fs, dir, size); err != nil {
 			return nil, err
 		}
 		raw, err := vfs.CreateAnyway(s.fs, name)

@@ -17,7 +17,7 @@ import (
 func (s *Store) Suspect() bool { return s.missed.Load() }
 
 // Audit compares the index with the folder. It returns the copies whose files are gone, which it has dropped,
-// and those that can be read again: after they were set aside, or after their volume was away.
+// and those that can be read again: after they were set aside, or after their volume was away. It deletes those that were stuck.
 func (s *Store) Audit() (gone, back []blob.Key) {
 	defer s.missed.Store(false)
 	s.mu.Lock()
@@ -38,8 +38,13 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 		s.adopt(key, size)
 	}
 	s.mu.Lock()
-	aside := maps.Clone(s.aside)
+	aside, stuck := maps.Clone(s.aside), maps.Clone(s.stuck)
 	s.mu.Unlock()
+	for key := range stuck {
+		unlock := s.lockName(key)
+		_ = s.unlink(key) // or else next time
+		unlock()
+	}
 	for key := range unseen { // a listing may miss a file that is replaced meanwhile, so each is looked for
 		if err := s.inspect(key, func(file vfs.File, _ int64) error { return file.Close() }); errors.Is(err, spool.ErrCorrupt) {
 			gone = append(gone, key)
@@ -58,7 +63,8 @@ func (s *Store) adopt(key blob.Key, size int64) {
 	defer s.lockName(key)()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, known := s.sizes[key]; !known && !s.stuck[key] {
+	_, known := s.sizes[key]
+	if _, stuck := s.stuck[key]; !known && !stuck {
 		s.aside[key] = size
 	}
 }
@@ -82,10 +88,7 @@ func (s *Store) recover(key blob.Key, size int64) bool {
 		_ = s.fs.SyncDir(dir)
 		s.index(key, size, 0)
 	} else if errors.Is(err, spool.ErrCorrupt) {
-		if err == errGone {
-			s.SetVanished(key, true)
-		}
-		_ = s.remove(key) // else the next start counts it, until it is read
+		_ = s.drop(key, err) // or else at the next Audit
 	}
 	return err == nil
 }

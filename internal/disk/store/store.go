@@ -39,20 +39,20 @@ type Store struct {
 	mu       sync.Mutex
 	sizes    map[blob.Key]uint32
 	aside    map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
-	stuck    map[blob.Key]bool  // the files that could not be deleted. They are no copies until the next start
+	stuck    map[blob.Key]int64 // the sizes of files that could not be deleted. They are no copies until the next start
 	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
-	used     int64              // by copies, and by those files
-	wasted   int64              // by those files
+	used     int64              // by copies, and by files that are stuck
 	reserved int64              // by Writers
 	serial   uint64
 
+	removing atomic.Int32
 	missed   atomic.Bool // a file was found gone, since the last Audit
 	refusing atomic.Bool // the disk has refused a copy, and no trial since
 }
 
 // Open finds the copies by their names alone, and clears away unfinished ones.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
-	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}, stuck: map[blob.Key]bool{}, vanished: map[blob.Key]bool{}}
+	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}, stuck: map[blob.Key]int64{}, vanished: map[blob.Key]bool{}}
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -96,13 +96,13 @@ func (s *Store) Unreadable() int {
 func (s *Store) Empty() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.used == s.wasted && s.reserved == 0 && len(s.aside)+len(s.vanished) == 0
+	return s.reserved == 0 && s.removing.Load() == 0 && len(s.sizes)+len(s.aside)+len(s.vanished) == 0
 }
 
 // Capacity is how large the store could grow: its limit, or less if the disk is short.
 func (s *Store) Capacity() int64 {
 	_, used := s.Usage()
-	free, err := s.fs.Free()
+	free, err := s.fs.Free(dir)
 	if err != nil {
 		return used
 	}
@@ -178,8 +178,7 @@ func (s *Store) inspect(key blob.Key, c check) error {
 	case err == nil || spool.Passes(err):
 		return err
 	case errors.Is(err, spool.ErrCorrupt):
-		s.SetVanished(key, err == errGone)
-		return errors.Join(err, s.remove(key))
+		return errors.Join(err, s.drop(key, err))
 	default:
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -207,28 +206,61 @@ func (s *Store) Delete(key blob.Key) error {
 	return s.remove(key)
 }
 
-func (s *Store) remove(key blob.Key) error {
-	s.mu.Lock()
-	size, ok := s.sizes[key]
-	asideSize, aside := s.aside[key]
-	delete(s.sizes, key)
-	delete(s.aside, key)
-	s.mu.Unlock()
-	var counted int64
-	if ok {
-		counted = disk.Footprint(int64(size))
-	} else if size = uint32(asideSize); !aside {
-		return nil
+// drop removes a copy that has failed its check. Nothing is deleted if the file is gone, for its volume may come back at any moment.
+func (s *Store) drop(key blob.Key, why error) error {
+	if why != errGone {
+		return s.remove(key)
 	}
-	err := vfs.RemoveIfThere(s.fs, fileName(key, int64(size)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil { // and the file still counts against the limit
-		s.stuck[key], s.wasted = true, s.wasted+counted
-	} else {
-		s.used -= counted
+	s.stick(key)
+	s.unstick(key)
+	s.vanished[key] = true
+	return nil
+}
+
+func (s *Store) remove(key blob.Key) error {
+	s.removing.Add(1)
+	defer s.removing.Add(-1)
+	s.mu.Lock()
+	s.stick(key)
+	s.mu.Unlock()
+	return s.unlink(key)
+}
+
+// stick makes a file no copy. It counts against the limit until it has gone.
+func (s *Store) stick(key blob.Key) {
+	if size, ok := s.sizes[key]; ok {
+		s.stuck[key] = int64(size)
+	} else if size, ok := s.aside[key]; ok {
+		s.stuck[key], s.used = size, s.used+disk.Footprint(size)
+	}
+	delete(s.sizes, key)
+	delete(s.aside, key)
+}
+
+// unlink deletes a file that is stuck. Its name is locked.
+func (s *Store) unlink(key blob.Key) error {
+	s.mu.Lock()
+	size, stuck := s.stuck[key]
+	s.mu.Unlock()
+	if !stuck {
+		return nil
+	}
+	err := vfs.RemoveIfThere(s.fs, fileName(key, size))
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.unstick(key)
 	}
 	return err
+}
+
+func (s *Store) unstick(key blob.Key) {
+	if size, stuck := s.stuck[key]; stuck {
+		s.used -= disk.Footprint(size)
+		delete(s.stuck, key)
+	}
 }
 
 // index counts a copy in place of the room that was reserved for it.
@@ -241,7 +273,7 @@ func (s *Store) index(key blob.Key, size, reserved int64) {
 	}
 	s.sizes[key] = uint32(size)
 	delete(s.aside, key)
-	delete(s.stuck, key)
+	s.unstick(key)
 	delete(s.vanished, key)
 }
 

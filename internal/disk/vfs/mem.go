@@ -209,7 +209,7 @@ func (m *Mem) SyncDir(dir string) error {
 	})
 }
 
-func (m *Mem) Free() (free int64, err error) {
+func (m *Mem) Free(string) (free int64, err error) {
 	err = m.do("free", ".", func() error {
 		free = m.free()
 		return nil

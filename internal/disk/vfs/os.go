@@ -59,7 +59,14 @@ func (o osFS) Rename(from, to string) error   { return o.root.Rename(from, to) }
 func (o osFS) Remove(name string) error       { return o.root.Remove(name) }
 func (o osFS) Mkdir(dir string) error         { return o.root.MkdirAll(dir, 0o700) }
 func (o osFS) SyncDir(dir string) error       { return syncDir(filepath.Join(o.root.Name(), dir)) }
-func (o osFS) Free() (int64, error)           { return freeBytes(o.root.Name()) }
+
+func (o osFS) Free(dir string) (int64, error) {
+	free, err := freeBytes(filepath.Join(o.root.Name(), dir))
+	if errors.Is(err, fs.ErrNotExist) { // it will be made again
+		return freeBytes(o.root.Name())
+	}
+	return free, err
+}
 
 func (o osFS) open(name string, flags int) (File, error) {
 	file, err := o.root.OpenFile(name, flags, 0o600)

@@ -29,8 +29,8 @@ type FS interface {
 	// List visits the names in a directory in no order, without holding them all in memory.
 	List(dir string, visit func(name string)) error
 	SyncDir(dir string) error
-	// Free is how many more bytes the disk will take.
-	Free() (int64, error)
+	// Free is how many more bytes the disk of a directory will take. That may be a volume of its own.
+	Free(dir string) (int64, error)
 	// Lock claims the folder until the result is closed or the process ends, or returns ErrLocked.
 	Lock() (io.Closer, error)
 }

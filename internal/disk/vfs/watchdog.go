@@ -126,12 +126,12 @@ func (w *Watchdog) open(kind *operations, open func(string) (File, error), name 
 	return watchedFile{file, w}, nil
 }
 
-func (w *Watchdog) Free() (int64, error) {
+func (w *Watchdog) Free(dir string) (int64, error) {
 	if w.reads.stuck() {
 		return 0, ErrHung
 	}
 	defer w.reads.end(w.reads.begin())
-	return w.FS.Free()
+	return w.FS.Free(dir)
 }
 
 // List watches the wait for each name, since a whole listing may take long.

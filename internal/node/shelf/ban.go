@@ -1,6 +1,11 @@
 package shelf
 
-import "driftwood/internal/blob"
+import (
+	"maps"
+	"slices"
+
+	"driftwood/internal/blob"
+)
 
 // Ban makes a body unreadable at once, and erases it from the cache. The store's copy is for Delete.
 // It does not block.
@@ -23,5 +28,17 @@ func (s *Shelf) IsBanned(key blob.Key) bool {
 func (s *Shelf) uncache(key blob.Key) {
 	if err := s.Cache.Delete(key); err != nil {
 		s.Log.Error("cannot erase a blob that was taken down: check the disk", "key", key, "err", err)
+	}
+}
+
+// uncacheBanned tries again with those that the disk would not delete.
+func (s *Shelf) uncacheBanned() {
+	s.mu.Lock()
+	banned := slices.Collect(maps.Keys(s.banned))
+	s.mu.Unlock()
+	for _, key := range banned {
+		if _, cached := s.Cache.Size(key); cached {
+			_ = s.Cache.Delete(key) // the first failure was logged
+		}
 	}
 }

@@ -204,6 +204,15 @@ func (v *Inventory) Lost(key blob.Key) {
 	}
 }
 
+// Mislaid is Lost for a copy whose volume may only be away. The log goes on telling of it, as after Open.
+func (v *Inventory) Mislaid(key blob.Key) {
+	if v.Has(key) {
+		v.restored[key] = nil
+		v.log.Append(Entry(key, nil))
+	}
+	v.Lost(key)
+}
+
 func (v *Inventory) drop(key blob.Key) {
 	v.changed.Put(key, v.Others(key))
 	v.set(key, nil)

@@ -149,6 +149,13 @@ func (l *Log) Durably(now peer.Time, then func(now peer.Time, synced bool)) {
 	})
 }
 
+// Gone says that the journal has lost its file. It fails until Tend has written it anew.
+func (l *Log) Gone(now peer.Time) {
+	if l.failing = true; l.retryAt == 0 {
+		l.retryAt = now
+	}
+}
+
 // Healthy reports whether the journal neither fails nor hangs. It is patient, for keepers that share a busy
 // disk must not all resign: reads need no sync.
 func (l *Log) Healthy() bool { return !l.failing && l.stalled < budget.Refresh }

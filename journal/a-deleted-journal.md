@@ -1,0 +1,12 @@
+# A journal that was deleted under a running node went unnoticed
+
+**How it showed.** `journal` was removed at six labs in turn. They went on acknowledging puts. After a restart of all, every put and every absent key got 503 for good. Found by an independent check of the operator's tools, on real processes.
+
+**Cause.** The file stays open, and one that has no name still takes writes and syncs.
+
+**Fix.** After each sync, and every two seconds, the node opens the file by its name. If it is gone, or shorter than what was synced, the sync fails and the log is written anew from memory. So is `orders`.
+A file that is replaced by another at least as long is not noticed until the next start, where it is an old disk like any other.
+
+**Cost.** One more `open` and `fstat` for each sync, not measured. No format or protocol changes.
+
+**Tests.** `TestNothingIsSyncedToAFileThatWasDeleted` and `TestJournalsThatAreDeletedUnderAnIdleNodeAreWrittenAgain`.

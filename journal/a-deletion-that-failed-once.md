@@ -1,0 +1,12 @@
+# A blob that was taken down stayed on a disk that had once refused to delete it
+
+**How it showed.** A store was read-only for ten seconds, in which a takedown came. The file was still there 90 s after, though gets said 410. Found by an independent check of the operator's tools, on real processes.
+
+**Cause.** The store noted the file as stuck, and nothing tried again before the next start.
+
+**Fix.** Each audit of the store deletes what is stuck, and what the cache has of blobs that were taken down.
+A file that was merely missing is no longer deleted at all. Beneath a volume that is away the folder may be read-only, and the file would have counted as stuck, and been deleted on its return.
+
+**Cost.** None. No format or protocol changes.
+
+**Tests.** `TestAFileThatCouldNotBeDeletedGoesOnceItCan`, and `TestAFileWhoseVolumeWasAwayIsNotDeleted` for the second rule. The cache's part has no test of its own.
