@@ -165,6 +165,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Verdicts of the check of the promises, seed 201](check-seed-201.md)
 - [Verdicts of the check of the promises, seed 202](check-seed-202.md)
 - [Verdicts of the check of the promises, seed 203](check-seed-203.md)
+- [Verdicts of the check of the promises, seed 204](check-seed-204.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 
 ### Found later
@@ -264,3 +265,12 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
 - [A retired list came back when a campus was lost](a-retired-list-came-back.md)
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
+- [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
+- [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
+- [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
+- [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
+- [Root's `fetch` resumed a file that another login had planted](a-planted-partial-file.md)
+- [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
+- [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
+- [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
+- [Orders that met a full disk were never saved](orders-that-met-a-full-disk.md)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/overlay/chord"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -154,6 +155,20 @@ func TestAPresumedOwnerIsPassedOverOnlyAfterFourTries(t *testing.T) {
 	r.expectSentTo(t, 1, 1, 1, 1, 2)
 	if last := r.queries[4]; !slices.Equal(last.dead, []ring.ID{1}) || last.at < 250*time.Millisecond {
 		t.Errorf("the next owner got %+v", last)
+	}
+}
+
+func TestAnOwnerThatPausesForHalfASecondIsNotPassedOver(t *testing.T) {
+	known.Issue(t, "the next node is told that it is the owner")
+	r := newRig()
+	r.owners = true
+	for range 20 {
+		r.Peers.NoteRoundTrip(r.now, peer.Identity{}, 20*time.Millisecond)
+	}
+	r.start()
+	r.run(500 * time.Millisecond)
+	if slices.ContainsFunc(r.queries, func(q sentQuery) bool { return len(q.dead) > 0 }) {
+		t.Error("the next node is told that it is the owner")
 	}
 }
 
