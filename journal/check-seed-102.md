@@ -30,5 +30,5 @@ Played again with cores to itself, `lab-restart` broke only P22, at 10,406 B/s.
 Two of these are not down to the load.
 
 - **P2.** Four false 404s in `two-live-sides` are not counted apart, since a machine with the record was in reach. The first came 0.3 s after the heal, for a put that was acknowledged 0.3 s before it. The other three were not looked at.
-  That is the first of the README's known issues, but the contract's wording does not cover it. 114 more were counted apart.
+  That is [two live sides](two-situations.md), but the contract's wording does not cover it. 114 more were counted apart.
 - **P26.** In `margin-2-crashes`, spread keepers were left with a restart's gap after one burst. It was not traced. It looks like the known issue of labs that close campus by campus.

@@ -22,7 +22,7 @@ The others that broke P22 are `cuts`, `two-crashes`, `island`, `frozen`, `damage
 
 | | Verdict | What happened in the record |
 |---|---|---|
-| P2 | Held, in 419,324 checks | The only false 404s were 139 in `two-live-sides`, which the contract counts apart. They are wrong answers all the same, and the README's first known issue. There were none with old disks. |
+| P2 | Held, in 419,324 checks | The only false 404s were 139 in `two-live-sides`, which the contract counts apart. They are wrong answers all the same, and [a known issue](two-situations.md). There were none with old disks. |
 | P7 | Held, in 20,779 checks | No node that came back with an old or empty disk gave a wrong answer. |
 | P24 | Held | In every judged period all puts were taken and all absent keys got 404, also under 4% churn (1,736 of 1,736 of each). |
 | P25 | Held | In `margin-3` the last refusal came 8 s after a blow, in `busy-hosts` 10 s, and in `lab-restart` 51 s. |

@@ -30,7 +30,7 @@ The others that broke P22 are `busy-hosts`, `churn`, `cloned-before-growth`, `cl
 
 | | Verdict | What happened in the record |
 |---|---|---|
-| P2 | Held, in 351,753 checks | The only false 404s were 145 in `two-live-sides`, which the contract counts apart. They are wrong answers all the same, and the README's first known issue. There were none with old disks. |
+| P2 | Held, in 351,753 checks | The only false 404s were 145 in `two-live-sides`, which the contract counts apart. They are wrong answers all the same, and [a known issue](two-situations.md). There were none with old disks. |
 | P7 | Held, in 22,443 checks | No node that came back with an old or empty disk gave a wrong answer. |
 | P25 | Broken, as above | In `margin-3` the last refusal came 10 s after a blow, and in `busy-hosts` 14 s. |
 | P26 | Held | With a margin of 2 no gap stayed, and the last refusal came after 8 s at most, where seed 201 had 28. In `margin-0` each restart of all left a gap, which the vouch ended within 12 s. |

@@ -42,7 +42,7 @@ and in `lab-restart` the check itself ran out of open files, just as the labs we
 
 | | Verdict | What happened in the record |
 |---|---|---|
-| P2 | Held, in 383,967 checks | The only false 404s were 27 in `two-live-sides`, which the contract counts apart. They are wrong answers all the same, and the README's first known issue. There were none with old disks. |
+| P2 | Held, in 383,967 checks | The only false 404s were 27 in `two-live-sides`, which the contract counts apart. They are wrong answers all the same, and [a known issue](two-situations.md). There were none with old disks. |
 | P7 | Held, in 20,434 checks | No node that came back with an old or empty disk gave a wrong answer. |
 | P3, P4 | Held, in 196,783 and 26,584 checks | Every named holder had its copy, also after a power cut. |
 
