@@ -18,3 +18,6 @@ It forgets a minority that went while the node was down, since those look like c
 **Another route.** An independent check of the operator's tools had the volumes drop off under running nodes, and then put enough for the log to be rewritten. After a restart, `drain` said that the machine could go, with 20 last copies on its volume.
 Only the files that were missing at a start were kept through a rewrite. Now a copy that is lost while the node runs is logged as missing at once, and stays so until it is stored again. That costs 34 bytes of the log for each, in a record that older programs read too.
 `TestAFileThatWentWhileTheNodeRanIsStillMissedAfterARewriteAndARestart` shows it.
+
+The same check then started a node without its volume, let its store fill beyond what it had, and restarted it before any rewrite. The missing files were now a minority, and were forgotten.
+So those that are missing at a start are logged at once too. `TestFilesThatWereMissingAtAStartAreStillMissedOnceTheStoreHasFilledAgain` shows it.

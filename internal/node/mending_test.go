@@ -90,6 +90,33 @@ func TestAFileThatWentWhileTheNodeRanIsStillMissedAfterARewriteAndARestart(t *te
 	}
 }
 
+func TestFilesThatWereMissingAtAStartAreStillMissedOnceTheStoreHasFilledAgain(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(100)
+	key, n := blob.KeyOf(data), f.nodes[0]
+	f.put(n, data)
+	f.eventually(func() (err error) {
+		n.loop.enter(func(peer.Time) { err = demand(len(n.storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
+		return err
+	})
+	stop := func() Config { n.journal.Journal.Sync(); return f.cutPower(n) }
+	config := stop()
+	for len(f.nodes) > 0 {
+		f.cutPower(f.nodes[0])
+	}
+	config.Disk.Remove("store/" + disk.CopyName(key, 100))
+	n = f.restart(config)
+	config = stop()
+	for i := range byte(3) {
+		vfs.WriteFile(config.Disk, "store/"+disk.CopyName(blob.KeyOf([]byte{i}), 1), []byte{i})
+	}
+	n = f.restart(config)
+	n.loop.enter(func(peer.Time) {
+		if !slices.Contains(slices.Collect(n.storage.Inventory.Unfound()), key) {
+			t.Error("the next rewrite of the log forgets it")
+		}
+	})
+}
+
 func TestANodeStartsFromAFolderThatHasTurnedReadOnly(t *testing.T) {
 	known.Issue(t, "read-only file system")
 	f := newLoneFleet(t).grow(1)

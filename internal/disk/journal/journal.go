@@ -20,7 +20,7 @@ const maxBacklog = 32 << 20
 // ErrOverrun means that records had to be thrown away. No Sync succeeds again until a Rewrite.
 var ErrOverrun = errors.New("the journal has dropped records that the disk would not take")
 
-// ErrGone means that the file was deleted or replaced while it was open. Only a Rewrite mends that.
+// ErrGone means that the file was deleted or cut short while it was open. Only a Rewrite mends that.
 var ErrGone = errors.New("the journal's file has gone from the data folder")
 
 // Journal is safe for concurrent use. Only Open, Sync, Check and Close touch the disk.
@@ -173,6 +173,9 @@ func (j *Journal) writeAt(offset int64, frames []byte) (err error) {
 		if j.file, err = j.fs.Edit(j.name); err != nil {
 			return err
 		}
+	}
+	if size, err := j.file.Size(); err == nil && size < offset { // a write would hide that it was cut short
+		return ErrGone
 	}
 	if _, err := j.file.WriteAt(frames, offset); err != nil {
 		return err

@@ -238,3 +238,13 @@ func TestNothingIsSyncedToAFileThatWasDeleted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNothingIsSyncedToAFileThatWasCutShort(t *testing.T) {
+	disk := written(t, "first")
+	j, _, _ := open(t, disk)
+	j.file.Truncate(0)
+	j.Append([]byte("second"))
+	if err := j.Sync(); err != ErrGone {
+		t.Errorf("got %v", err)
+	}
+}

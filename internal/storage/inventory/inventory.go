@@ -80,6 +80,20 @@ func (v *Inventory) Open() {
 	}
 }
 
+// LogUnfound has the log say so now, since the next start may come before a rewrite.
+func (v *Inventory) LogUnfound() {
+	for key, list := range v.restored {
+		if len(list) > 0 {
+			v.logMissing(key)
+		}
+	}
+}
+
+func (v *Inventory) logMissing(key blob.Key) {
+	v.restored[key] = nil
+	v.log.Append(Entry(key, nil))
+}
+
 // Len counts the copies.
 func (v *Inventory) Len() int { return v.copies.Len() }
 
@@ -207,8 +221,7 @@ func (v *Inventory) Lost(key blob.Key) {
 // Mislaid is Lost for a copy whose volume may only be away. The log goes on telling of it, as after Open.
 func (v *Inventory) Mislaid(key blob.Key) {
 	if v.Has(key) {
-		v.restored[key] = nil
-		v.log.Append(Entry(key, nil))
+		v.logMissing(key)
 	}
 	v.Lost(key)
 }
