@@ -65,10 +65,23 @@ Found by an independent check of uploads, on real processes: `git lfs push` of t
 
 **Tests.** `TestEightPutsOfFourMegabytesAreTakenAtOneMegabit` and `TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime` are expected to fail.
 
-## Still open: small puts wait in line to be refused
+## Puts were answered late on a fast link
 
-Found by an independent check of the window, which caused it. With three nodes of five paused, the last of 190 puts of 10 KB got its 503 after 11.9 s on real processes, where 146db3c answered all within 7 s. With six disks of nine hung, the last of 100 of 200 KB took 15.7 s.
+**How it showed.** With three nodes of five paused, the last of 190 puts of 10 KB got its 503 after 11.9 s on real processes, where 146db3c answered all within 7 s. With six disks of nine hung, the last of 100 of 200 KB took 15.7 s.
+Found by an independent check of the window, which caused it. Storms 9201151 and 9201298 each left a put of 200 KB unanswered after 10.39 s, while datagrams were lost.
 
-**Cause.** A put that leaves the window's line gets its whole time anew, and every receipt counts as movement for those that wait, even one of a put that will get only two. No fix has been tried.
+**Causes.** Nothing bounded a small put from the moment at which it came.
 
-**Test.** `TestABurstOfSmallPutsThatCannotBeStoredIsRefusedInTime` is expected to fail.
+1. One that left the line got its whole time anew, and every receipt counted as movement for those that waited.
+2. One body that took three seconds passed for a slow link, though a lost datagram does that too. Every put beside it then got eight seconds more, or over, even one that had its three holders. That was both storms.
+3. A large put that had waited in line took the publisher's own copy for movement, and so had seven seconds anew: 12.1 s, with four keepers of five paused (simulated).
+
+**Fix.** A small put ends nine seconds after it came, plus its bytes' time at 512 KiB/s. That moment moves only while it has bytes to send and the link is seen to be full.
+It is if a body is seen to flow slowly, or if four keepers at once say that they lack bytes for which they asked two seconds before, and for as long as the line then keeps moving. A large put's own copy no longer makes up for its wait.
+
+A first form counted six keepers that had not answered. At 40% loss that was met once in 20 seeds of the second test below, since the answers may be what is lost. By their own word, 1,079 slow bodies in 40 seeds never had over two beside them.
+
+**Cost.** A burst that needs over nine seconds, on a link that never looks full, has its last puts refused where they were taken late. Of 50 simulated bursts at 60 KB/s to 1.5 MB/s, four lost puts, all of which needed 9.5 to 9.6 s:
+one of 2, one of 4, one of 8, and 14 of 190. The rest were taken as before. No format or message changes.
+
+**Tests.** `TestABurstOfSmallPutsThatCannotBeStoredIsRefusedInTime`, `TestSmallPutsAreAnsweredInTimeWhileDatagramsAreLost` and `TestLargePutsThatWaitedInLineAreRefusedInTime`. The last two fail on ten seeds of ten without the fix.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 )
 
 // A Canvass puts one kind of request to peers, and none of them twice. Its owner fills in the exported fields.
@@ -165,6 +166,16 @@ func (c *Canvass[M, P]) Lacking(end uint64) (sum int64) {
 		sum += int64(end - min(call.progress, end))
 	}
 	return sum
+}
+
+// ShortAt is when a peer that is still at work last said that it had yet to reach the end, or zero.
+func (c *Canvass[M, P]) ShortAt(id ring.ID, end uint64) (at peer.Time) {
+	for _, call := range c.calls {
+		if call.to.ID == id && call.progress < end {
+			at = max(at, call.toldAt)
+		}
+	}
+	return at
 }
 
 // Rate is the progress in a second of all that are still at work, as they tell it.

@@ -125,6 +125,7 @@ type outgoing struct {
 	replaced       bool
 	progress       uint64
 	movedAt        peer.Time // when the progress last grew
+	toldAt         peer.Time // when the peer last told of it
 	reply          assembly
 	cost           int
 }
@@ -330,8 +331,10 @@ func (e *Endpoint) noteFirstWord(now peer.Time, c *outgoing, from peer.Identity,
 
 func (e *Endpoint) receiveNote(now peer.Time, c *outgoing, from peer.Identity, r *wire.Reader) {
 	switch what, number := r.U8(), r.Uvarint(); {
-	case what == noteProgress && number > c.progress && rules[c.kind].progresses:
-		c.progress, c.movedAt = number, now
+	case what == noteProgress && rules[c.kind].progresses:
+		if c.toldAt = now; number > c.progress {
+			c.progress, c.movedAt = number, now
+		}
 	case what == noteGoOn && c.announce != nil:
 		c.announce, c.movedAt = nil, now
 		e.transmit(now, c, frameRequest, c.request)

@@ -98,9 +98,8 @@ func TestTheLastOfManySmallPutsOnASlowUplinkIsAnsweredInTime(t *testing.T) {
 	}
 }
 
-// The link is fast, and the line waits for keepers that hang. But a put that leaves the line gets its whole time anew.
+// The link is fast, and the line waits for keepers that hang. That wait is a part of a put's ten seconds.
 func TestABurstOfSmallPutsThatCannotBeStoredIsRefusedInTime(t *testing.T) {
-	known.Issue(t, "has not answered the put")
 	university(t, 5, 3, func(t *testing.T, s *storm) {
 		s.Punctual = true
 		each(s.Machines[2:], pause)
@@ -108,5 +107,31 @@ func TestABurstOfSmallPutsThatCannotBeStoredIsRefusedInTime(t *testing.T) {
 			s.Machines[1].Put(s.NewBlob(10_000), func(whole.Answer) {})
 		}
 		s.Run(30 * time.Second)
+	})
+}
+
+// The same for large ones, where the publisher's own copy is all that moves.
+func TestLargePutsThatWaitedInLineAreRefusedInTime(t *testing.T) {
+	university(t, 5, 3, func(t *testing.T, s *storm) {
+		s.Punctual = true
+		each(s.Machines[1:], pause)
+		for range 8 {
+			s.Machines[0].Put(s.NewBlob(300_000), func(whole.Answer) {})
+		}
+		s.Run(30 * time.Second)
+	})
+}
+
+// The link is fast, but a lost datagram now and then makes a body slow.
+func TestSmallPutsAreAnsweredInTimeWhileDatagramsAreLost(t *testing.T) {
+	university(t, 5, 3, func(t *testing.T, s *storm) {
+		s.Punctual = true
+		s.Weather = whole.Weather{Loss: 0.4, Jitter: 700 * time.Millisecond}
+		for range 120 {
+			for _, m := range s.Machines {
+				m.Put(s.NewBlob(200<<10), func(whole.Answer) {})
+			}
+			s.Run(time.Second)
+		}
 	})
 }

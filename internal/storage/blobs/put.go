@@ -28,6 +28,8 @@ const (
 	maxStoring = 5
 	// A put may take timeLimit beyond its bytes' time at crawlRate, and longer while they keep flowing at slowestRate.
 	crawlRate, slowestRate = 512 << 10, 16 << 10 // bytes a second
+	// lastCall is when a small put ends at the latest, beyond its bytes' time at crawlRate, unless its link is seen to be the cause.
+	lastCall = timeLimit + budget.Call
 	// slowStep is when a step that should be over is doubted: the list of keepers, or the key's own partition.
 	slowStep = 700 * time.Millisecond
 	// firstVoters is a full configuration's quorum and two to spare. Each costs a handshake and a sync,
@@ -53,6 +55,7 @@ type put struct {
 	over  bool
 	until peer.Time // its deadline, if its bytes keep moving
 	moved peer.Time // when they last did
+	due   peer.Time // the latest deadline of a small put, whatever moves
 	stage int       // counts the steps that have succeeded
 	tries int       // of a step that has failed
 
@@ -83,6 +86,7 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 	}
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
 	if p.isSmall() {
+		p.due = now + lastCall + p.timeAt(crawlRate)
 		s.window.waiting = append(s.window.waiting, p)
 		s.window.advance(now)
 		return
@@ -118,7 +122,7 @@ func (p *put) followLine(now peer.Time) {
 // followWindow gives a small put the time of those beside it, while bodies are seen to be slow. It then asks the keepers that it has held back.
 func (p *put) followWindow(now peer.Time) {
 	if p.partway(now) > 0 && p.stores.Flowing() >= quickBody && !p.turn.quick {
-		p.window.movedAt, p.window.crawledAt = now, now
+		p.window.movedAt, p.window.crawledAt, p.window.fullAt = now, now, now
 	}
 	if p.turn.share() > 0 && p.window.crawledAt > p.began && !p.turn.quick {
 		p.followLine(now)
@@ -149,6 +153,9 @@ func (p *put) watch(now peer.Time) {
 		if p.window.advance(now); p.stores != nil && !p.over {
 			p.followWindow(now)
 		}
+		if p.window.isFull(now) && (p.stores == nil || p.unsent() > 0) {
+			p.due = max(p.due, now+timeLimit)
+		}
 	}
 	if p.over {
 		return
@@ -174,11 +181,15 @@ func (p *put) watch(now peer.Time) {
 
 // deadline gives a large body its time on the wire only while it is there.
 func (p *put) deadline() peer.Time {
+	last := peer.Never
+	if p.isSmall() {
+		last = p.due
+	}
 	if p.stores == nil {
-		return p.moved + timeLimit
+		return min(last, p.moved+timeLimit)
 	}
 	p.moved, p.uplink.movedAt = max(p.moved, p.stores.Moved()), max(p.uplink.movedAt, p.stores.Moved())
-	return min(p.until, p.moved+timeLimit)
+	return min(last, p.until, p.moved+timeLimit)
 }
 
 func (p *put) findKeepers(now peer.Time) {
@@ -229,7 +240,12 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 			if receipt != intake.Stored {
 				p.refusals[receipt]++
 			} else if !placement.Includes(p.holders, keeper.ID) {
-				p.holders, p.heardAt[keeper.ID], p.moved = append(p.holders, keeper), now, now
+				p.holders, p.heardAt[keeper.ID] = append(p.holders, keeper), now
+				if keeper.ID == p.Self.ID && p.size > chainAbove { // that does not make up for a wait in line
+					p.moved = min(now, p.moved+now-p.began)
+				} else {
+					p.moved = now
+				}
 				p.arrived(now, keeper.ID)
 			}
 		},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/placement"
 )
@@ -20,6 +21,7 @@ type window struct {
 	narrowedTurn     int       // the last that was given before it was narrowed
 	movedAt          peer.Time // when a body last arrived, or it was narrowed
 	crawledAt        peer.Time // the same, for one that was slow
+	fullAt           peer.Time // when it was last the link that puts waited for
 }
 
 // turn is a small put's part in the window.
@@ -40,6 +42,8 @@ const (
 	mostTurns = 4
 	// mostPuts is under what a keeper takes from one sender at once.
 	mostPuts = 40
+	// Lost datagrams make a body slow now and then. A full link makes manyBodies slow at once.
+	manyBodies = 4
 )
 
 func (p *put) isSmall() bool { return p.size > tinySize && p.size <= chainAbove }
@@ -83,14 +87,36 @@ func (w *window) advance(now peer.Time) {
 
 // stored takes another node's word that it has a body, so long after it asked for it.
 func (w *window) stored(now peer.Time, p *put, took time.Duration) {
+	if w.isFull(now) && len(w.waiting) > 0 { // the line keeps it so, however quick each body is
+		w.fullAt = now
+	}
 	if w.movedAt = now; took < quickBody {
 		w.size, w.quickTurn, p.turn.quick = min(w.size+p.size, 64*firstWindow), max(w.quickTurn, p.turn.number), true
 	} else if !p.turn.quick { // else it is that keeper which is slow
-		if w.crawledAt = now; took > 2*quickBody && w.size > firstWindow/4 { // too long for round trips and syncs
+		if w.crawled(now); took > 2*quickBody && w.size > firstWindow/4 { // too long for round trips and syncs
 			w.size -= p.size
 		}
 	}
 }
+
+// crawled takes note of a body that was slow, or was given up. Only keepers that have asked for theirs,
+// and say seconds later that they lack some of it, speak against the link.
+func (w *window) crawled(now peer.Time) {
+	bodies := 0
+	for _, p := range w.sending {
+		for _, keeper := range p.stores.Waiting() {
+			if at, lent := p.lentAt[keeper.ID]; lent && !p.stores.Closed() && p.stores.ShortAt(keeper.ID, uint64(p.size)) >= at+budget.Call {
+				bodies++
+			}
+		}
+	}
+	if w.crawledAt = now; bodies >= manyBodies {
+		w.fullAt = now
+	}
+}
+
+// isFull reports whether the link has lately been seen to hold small puts up. Only then is their wait the time of bytes on the wire.
+func (w *window) isFull(now peer.Time) bool { return w.fullAt > 0 && now-w.fullAt < timeLimit }
 
 // share is how long the bytes beside a put take on a slow link. It is zero if they are few.
 func (t turn) share() time.Duration { return time.Duration(t.beside/fairShare) * time.Second }
@@ -124,7 +150,8 @@ func (p *put) overflowed() bool {
 func (w *window) narrow(now peer.Time, p *put) {
 	if p.turn.number > w.narrowedTurn { // those that fail together count once
 		w.size, w.narrowedTurn = max(min(w.size, p.turn.beside)/4, p.size), w.turns
-		w.movedAt, w.crawledAt = now, now
+		w.movedAt = now
+		w.crawled(now)
 	}
 	w.sending = slices.DeleteFunc(w.sending, func(other *put) bool { return other == p })
 	w.waiting, p.stores, p.held = slices.Insert(w.waiting, 0, p), nil, false
