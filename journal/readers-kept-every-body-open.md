@@ -11,5 +11,16 @@ Under the same attack all 30 gets were served, and two crashes were repaired in 
 
 **Test.** `TestAFewReadersCannotKeepAllOfASourcesBodiesOpen` in `internal/transport/pull` fails without the fix.
 
-**Still open.** The fix also cuts off readers that pull at full speed, with equal shares, while nobody waits for a file. Of 250 transfers from one holder to five readers, 28 were cut off, and none without the trim (simulated, in the transport alone).
-No fix has been tried. `TestHonestReadersAreNotTrimmedWhileNobodyWaits` is expected to fail.
+## The fix cut off honest readers
+
+**How it showed.** It also cut off readers that pull at full speed, with equal shares, while nobody waited for a file. Of 250 transfers from one holder to five readers, 28 were cut off, and none without the trim (simulated, in the transport alone).
+Found by an independent check of the fix.
+
+**Cause.** A count of 225 open bodies was taken for an attack, though 31 files were free.
+
+**Fix.** From 224 on, only bodies that are hardly pulled are taken. The reader that has most loses its own only once 252 files are taken, and then as before, for two seconds.
+
+**Cost.** Hostile readers that pull busily can hold 251 files and not 224, so a sudden crowd may find none for some milliseconds. Three of them left none free at 2 moments of 100, and at none before (simulated).
+Honest readers that together want 252 bodies or more still lose about 30, as a few would anyway. No format or message changes.
+
+**Tests.** `TestHonestReadersAreNotTrimmedWhileNobodyWaits` fails without the fix, and `TestBusyReadersCannotKeepAllOfASourcesBodiesOpen` if only idle bodies are taken.

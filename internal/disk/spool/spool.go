@@ -90,6 +90,9 @@ func (s *Spool) InUse() (memory, disk int64) { return s.memory.used.Load(), s.di
 // Short reports that nearly all of the files are taken, which is more than this node's own clients may have.
 func (s *Spool) Short() bool { return s.files.used.Load() > (maxLent+maxFiles)/2 }
 
+// RunningOut reports that only the last few are left.
+func (s *Spool) RunningOut() bool { return s.files.used.Load() >= maxFiles-4 }
+
 // Create starts a body of that size, or of UnknownSize.
 func (s *Spool) Create(size int64) (*Writer, error) {
 	if size > blob.MaxSize {

@@ -30,8 +30,8 @@ type Config struct {
 	// Open finds the body that a ticket was granted for, and its size. It may block, and may be
 	// called from several goroutines.
 	Open func(blob.Key) (Body, int64, error)
-	// Short may be nil. It is pull.Server.Short.
-	Short func() bool
+	// Short and RunningOut may be nil. They are pull.Server's.
+	Short, RunningOut func() bool
 	// UploadLimit and DownloadLimit cap all bodies together, in bytes a second. Zero is no cap.
 	UploadLimit, DownloadLimit int64
 }

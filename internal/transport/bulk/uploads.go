@@ -34,7 +34,7 @@ var bufferPool = sync.Pool{New: func() any { return new(batchBuffers) }}
 func newUploads(config Config) *uploads {
 	u := &uploads{config: config, batches: map[*pull.Upload]chan pull.Batch{}}
 	u.server = pull.NewServer(serverHost{u}, rand.Reader, config.UploadLimit)
-	u.server.Short = config.Short
+	u.server.Short, u.server.RunningOut = config.Short, config.RunningOut
 	u.start(u.server)
 	return u
 }

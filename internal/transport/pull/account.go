@@ -78,16 +78,19 @@ func (s *Server) makeRoom(a *account) bool {
 // and trimPause keeps the reader from opening another in its place.
 const fewUploads, trimGap, trimPause = 4, 2 * time.Millisecond, time.Second
 
-// trim takes an open body from the reader that has most, while the host is short of room for them.
-// It may have far less than maxUploads, and an upload keeps its body for as long as it is pulled at all.
+// trim takes an open body from a reader that hardly pulls, while the host is short of room for them. Once it is running out,
+// the reader that has most loses one first. It may have far less than maxUploads, and an upload keeps its body for as long as it is pulled at all.
 func (s *Server) trim(now peer.Time) {
 	if s.Short == nil || now < s.trimAt || !s.Short() {
 		return
 	}
+	if s.RunningOut != nil && s.RunningOut() {
+		s.outUntil = now + uploadIdle
+	}
 	var victim *grant
 	most := fewUploads
 	for _, u := range s.uploads {
-		if u.sent > 0 && !u.busy && !u.ended() && u.grant.account.uploads > most {
+		if now < s.outUntil && u.sent > 0 && !u.busy && !u.ended() && u.grant.account.uploads > most {
 			victim, most = u.grant, u.grant.account.uploads
 		}
 	}

@@ -70,10 +70,11 @@ type grant struct {
 // Server answers pulls. It shares the uplink evenly among readers, and keeps their asks waiting
 // here, in order not to overflow a queue that gossip and lookups must pass as well.
 type Server struct {
-	// Short, if set, reports that the host can open hardly any more bodies. It must not block.
-	Short func() bool
+	// Short, if set, reports that the host can open few more bodies, and RunningOut that it is down to the last. They must not block.
+	Short, RunningOut func() bool
 
 	trimAt   peer.Time
+	outUntil peer.Time // the host has lately been running out
 	host     Host
 	random   io.Reader
 	uplink   *congestion.Uplink
