@@ -38,3 +38,6 @@ For others that is a cost: they get 503 at that node's `/lfs` until repair has m
 
 **A stranger's hint** with three copies made a refused upload count as safe. An independent check had read that in the code. A blob that has copies now needs three itself, and otherwise every hint does.
 `TestAStrangersHintMakesNoRefusedUploadSafe` shows it. It costs a look-up for each hint, and only for uploads that were refused.
+
+**A count that failed** passed for no copies, so the hints then spoke for a blob that might have one, and a listing that was cut short passed for all of them. An independent check had read that in the code. Either is now a 503.
+`TestAFileIsNotCalledSafeWhileItsCopiesCannotBeCounted` shows it. The cost, reckoned: a large object whose last upload through that node was refused is not offered there while its keepers are out of reach.

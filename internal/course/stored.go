@@ -45,11 +45,17 @@ func (l *Library) CheckSafe(ctx context.Context, sum blob.Key) error {
 		copies, _ := l.store.Copies(ctx, key)
 		return copies < safeCopies
 	}
-	copies, _ := l.store.Copies(ctx, sum)
+	copies, err := l.store.Copies(ctx, sum)
+	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrGap) {
+		return err
+	}
 	safe := copies >= safeCopies
 	if copies == 0 {
-		hints := ListAuthors(ctx, l.store, hintLabel(sum)).Keys
-		safe = len(hints) > 0 && !slices.ContainsFunc(hints, isShort)
+		hints := ListAuthors(ctx, l.store, hintLabel(sum))
+		if !hints.Final() {
+			return fmt.Errorf("%w: the upload of %s was refused, and its copies cannot be counted now", client.ErrRetryLater, sum)
+		}
+		safe = len(hints.Keys) > 0 && !slices.ContainsFunc(hints.Keys, isShort)
 	}
 	if !safe {
 		return fmt.Errorf("%w: the upload of %s was refused, and it has too few copies: push it again", client.ErrRetryLater, sum)
