@@ -51,3 +51,6 @@ At the worst time of the last four days 99.5 to 99.9% of the blobs were in reach
 The reasons in a request to store have new numbers (link version 6).
 
 **Tests.** `TestTheLossOfTwoCampusesAtNightIsRepairedThoughStoresAreNineTenthsFull`, `TestANightThatFindsNoRoomCountsAsARiskAndIsQuiet` and `TestAStoreThatIsNineTenthsFullTakesACopyOfABlobWithTwoAwake`. Each fails without the fix.
+
+**The last hundredth** was not kept after all, as an independent check read in the code: a store just under 99% took a night's copy of any size that fitted. The copy must now end within the 99%.
+`TestNoCopyForANightReachesIntoTheLastHundredth` shows it. It costs a night at most one blob's room in each store.

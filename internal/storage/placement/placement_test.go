@@ -180,3 +180,9 @@ func TestTheFullerAStoreTheBetterTheReasonMustBe(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCopyForANightReachesIntoTheLastHundredth(t *testing.T) {
+	if Takes(Night, 20, 980, 1000) || !Takes(Night, 10, 980, 1000) || !Takes(Urgent, 20, 980, 1000) {
+		t.Error("a store that is 98% full should have 1% for a night, and 2% for a certain loss")
+	}
+}

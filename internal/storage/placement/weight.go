@@ -53,7 +53,7 @@ func Takes(why Reason, size, used, limit int64) bool {
 	case Routine:
 		return Fill(used, limit) < Full && fill <= 1
 	case Night:
-		return Fill(used, limit) < Brimful && fill <= 1
+		return fill <= Brimful
 	}
 	return used+size <= limit
 }
