@@ -111,7 +111,7 @@
 | overlay: lookups, dial-backs and hearsay could be aimed at any address | The same | `TestLookupsCannotBeAimed`, `TestDialBacksCannotBeAimed`, `TestInventedPeersAreSoonNoLongerAsked` |
 | transport: one reader's false reports slowed a source for all | An independent check | `TestFalseReportsDoNotSlowAHolderForOthers` |
 | transport: one reader could have most of the turns, and push out all tickets | Reading the code for the above | `TestManyStreamsEarnAReaderNoMoreOfTheUplink`, `TestOneMemberCannotPushOutAnothersTicket` |
-| storage: a put asked five keepers of the one campus that lacked a copy, though all their disks hung | Freezing one campus's volume, on real processes | `TestAPutPassesOverACampusWhoseDisksAllHang` |
+| storage: a put asked five keepers of the one campus that lacked a copy, though all their disks hung | Freezing one campus's volume, on real processes | `TestAPutPassesOverACampusWhoseStoresAllHang` |
 | reconfig: a write-off given before the view had dropped the dead left them counted as missing, and puts were refused until a second order | A new test of courses | `TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines` |
 
 ## In the second design of storage

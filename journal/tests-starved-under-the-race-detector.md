@@ -17,5 +17,6 @@ That one test now waits for the votes before it hangs the campus, and asserts wh
 
 **Tests.** `TestPagesHoldWhatOneSliceWould` checks the pages. On ten shared cores the package went from 378 s and two failures to 130 s and none (measured once each).
 With its first fix taken out of `put.ranked`, the test of the campus passes, both with the old set-up and with the new. So it now shows only that the put is taken, and not why.
+`TestAPutPassesOverACampusWhoseStoresAllHang`, on the simulated clock, has keepers that hang and go on answering. It fails with that fix taken out.
 
 **Cost.** The program is unchanged. CI takes about three minutes more.

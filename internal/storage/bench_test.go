@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -16,7 +17,7 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// bench is five keepers on one clock, each with a perfect view.
+// bench is some keepers, as a rule five, on one clock, each with a perfect view.
 type bench struct {
 	now    peer.Time
 	alarms rpc.Alarms
@@ -41,11 +42,13 @@ type host struct {
 	hashTime             time.Duration
 }
 
-func newBench() *bench {
+func newBench() *bench { return benchOf(5, 5) }
+
+func benchOf(keepers, campuses int) *bench {
 	b := &bench{tap: func(_, _ *host, frame []byte) []byte { return frame }}
-	for i := range 5 {
-		contact := peer.Contact{ID: ring.ID(i)<<61 + 1, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i))}
-		self := peer.Identity{Contact: contact, Campus: peer.Campus(1 + i), MayPublish: true, MayStore: true}
+	for i := range keepers {
+		contact := peer.Contact{ID: ring.ID(i%8)<<61 + ring.ID(i/8)<<58 + 1, Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i))}
+		self := peer.Identity{Contact: contact, Campus: peer.Campus(1 + i%campuses), MayPublish: true, MayStore: true}
 		b.hosts = append(b.hosts, &host{bench: b, self: self, store: map[blob.Key]bool{}})
 	}
 	for i, h := range b.hosts {
@@ -117,6 +120,7 @@ func (h *host) Keepers() peer.Keepers {
 			keepers.List = append(keepers.List, other.Self())
 		}
 	}
+	slices.SortFunc(keepers.List, func(a, b peer.Info) int { return cmp.Compare(a.ID, b.ID) })
 	return keepers
 }
 

@@ -68,3 +68,31 @@ func TestSmallPutsDoNotTakeTurnsBehindSlowRoundTrips(t *testing.T) {
 		t.Errorf("%d of 20 puts are taken, and the last is answered after %v", taken, last)
 	}
 }
+
+// A hungStore never ends a copy. Its node goes on answering that it is at work.
+type hungStore struct{ *host }
+
+func (h hungStore) Fetch(blob.Key, int64, env.Purpose, env.Source, func(peer.Time, env.Fetched)) env.Transfer {
+	return h.host
+}
+
+// That campus has more keepers than a put may wait for at once, and it is the one that lacks a copy.
+func TestAPutPassesOverACampusWhoseStoresAllHang(t *testing.T) {
+	b := benchOf(18, 3)
+	b.run(20 * time.Second)
+	for i := 2; i < len(b.hosts); i += 3 {
+		b.hosts[i].env.Bodies = hungStore{b.hosts[i]}
+	}
+	const count = 16 // since each key ranks the keepers in its own way
+	taken := 0
+	for i := range count {
+		b.hosts[0].Blobs.Put(b.now, blob.KeyOf([]byte{byte(i)}), 100, false, func(_ peer.Time, _ []ring.ID, err error) {
+			if err == nil {
+				taken++
+			}
+		})
+	}
+	if b.run(10 * time.Second); taken < count {
+		t.Errorf("%d of %d puts are taken", taken, count)
+	}
+}
