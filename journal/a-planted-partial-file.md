@@ -4,8 +4,9 @@
 
 **Cause.** Any plain file of that name was resumed.
 
-**Fix.** On Unix, one is resumed only if it has a single link, and belongs to the user or to the folder's owner. Otherwise the fetch starts anew under a random name.
+**Fix.** On Unix, one is resumed only if it has a single link and, in a sticky folder, is the user's own. Otherwise the fetch starts anew under a random name.
+An independent check of that fix planted the whole file, with the right bytes, and it was left in place. That is now replaced too. In a folder that is not sticky, whoever may write there can replace any file, and no fetch can help.
 
-**Cost.** A fetch into a shared folder of a file system that changes owners may not resume. No format or protocol changes.
+**Cost.** A user other than root can no longer fetch onto another login's file in a sticky folder, even if its bytes are right. No format or protocol changes.
 
-**Tests.** `TestAPartialFileThatAnotherLoginPlantedIsNotResumed`.
+**Tests.** `TestAPartialFileThatAnotherLoginPlantedIsNotResumed` and `TestAWholeFileThatAnotherLoginPlantedIsReplaced`.

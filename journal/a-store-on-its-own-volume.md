@@ -4,8 +4,11 @@
 
 **Cause.** Free room was always asked of the data folder's root.
 
-**Fix.** The store, the cache and the spool each ask about their own folder. `doctor` gives the lesser of the root's and the store's.
+**Fix.** The store, the cache and the spool each ask about their own folder. The node's trouble `full` shows that in `doctor`.
 
 **Cost.** None. No format or protocol changes.
 
 **Tests.** `TestAStoreIsMeasuredByItsOwnVolume`.
+
+**Two bugs in the first fix,** which an independent check of it found. `doctor` measured the store's volume too, and hung with it. That is undone. And a volume that failed every call was reported as full.
+A directory that cannot be measured now has the room of the data folder, as before, so that a write shows what is wrong (`TestADirectoryThatCannotBeMeasuredHasTheRoomOfItsFolder`).

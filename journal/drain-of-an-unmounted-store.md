@@ -11,7 +11,8 @@ and waits until three other machines have hashed it, or it proves to be taken do
 A blob that is lost everywhere keeps the drain from ending, and the message says that the machine can then go. No format or message changes.
 
 **Limits.** A rewrite of the log keeps the files that were missing at the start, if most were: an independent check found that a second start forgot them.
-It forgets a minority that went while the node was down, since those look like copies that were given up. A whole data folder that is not mounted at the start is a new machine's.
+It forgets a minority that went while the node was down, since those look like copies that were given up.
+That is open (`TestAFewFilesThatWentWhileTheNodeWasDownAreNotForgotten`). To log each copy that is given up would close it, and has not been tried. A whole data folder that is not mounted at the start is a new machine's.
 
 **Test.** `TestADrainWaitsForFilesWhoseVolumeIsAway`.
 

@@ -123,7 +123,7 @@ func checkDisk(dir, credential string) Finding {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return finding(check, Notice, "%s does not exist yet: the node makes it when it first starts", dir)
 	}
-	var free, freeInStore int64
+	var free int64
 	folder, err := vfs.OS(dir)
 	if err == nil {
 		if err := checkFolder(folder, credential); err != nil {
@@ -137,10 +137,6 @@ func checkDisk(dir, credential string) Finding {
 	took := time.Since(began)
 	if err == nil {
 		free, err = folder.Free(".")
-		if err == nil {
-			freeInStore, err = folder.Free("store")
-		}
-		free = min(free, freeInStore)
 		err = errors.Join(err, folder.Remove(probe))
 	}
 	switch {

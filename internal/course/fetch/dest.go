@@ -60,13 +60,8 @@ func (d *download) open() (err error) {
 // claim locks the open partial file, unless another fetch has it or another login has planted it.
 func (d *download) claim(madeNow bool) bool {
 	opened, err := d.file.Stat()
-	if err != nil {
+	if err != nil || !madeNow && (hasOtherNames(opened) || d.isPlanted(d.partial, opened)) {
 		return false
-	}
-	if !madeNow {
-		if folder, err := d.root.Stat(filepath.Dir(d.partial)); err != nil || isPlanted(opened, folder) {
-			return false
-		}
 	}
 	if err := lock(d.file); err != nil {
 		if !errors.Is(err, errLocked) { // this disk has no locks
@@ -80,6 +75,12 @@ func (d *download) claim(madeNow bool) bool {
 	}
 	d.resumable = named.Size()
 	return true
+}
+
+// isPlanted reports whether a file that was there already would stay another login's to change.
+func (j *job) isPlanted(path string, file fs.FileInfo) bool {
+	folder, err := j.root.Stat(filepath.Dir(path))
+	return err != nil || isAnothers(file, folder)
 }
 
 // existing describes the file at path, or returns nil if there is none. Anything else there is an error.

@@ -19,11 +19,12 @@ func lock(file *os.File) error {
 	return err
 }
 
-// isPlanted reports whether somebody else could write to a file. The folder's owner could replace it anyway.
-func isPlanted(file, folder os.FileInfo) bool {
-	f := file.Sys().(*syscall.Stat_t)
-	return f.Nlink > 1 || int(f.Uid) != os.Geteuid() && f.Uid != folder.Sys().(*syscall.Stat_t).Uid
+// isAnothers reports whether another login owns a file in a folder such as /tmp. In any other it could replace the file anyway.
+func isAnothers(file, folder os.FileInfo) bool {
+	return folder.Mode()&os.ModeSticky != 0 && int(file.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()
 }
+
+func hasOtherNames(file os.FileInfo) bool { return file.Sys().(*syscall.Stat_t).Nlink > 1 }
 
 func syncFolder(root *os.Root, path string) error {
 	folder, err := root.Open(path)

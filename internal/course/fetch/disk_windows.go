@@ -20,5 +20,6 @@ func lock(file *os.File) error {
 // syncFolder cannot be done through an os.Root here. A power cut may then undo a rename, which the next fetch makes good.
 func syncFolder(*os.Root, string) error { return nil }
 
-// isPlanted is left to the folder's access list.
-func isPlanted(_, _ os.FileInfo) bool { return false }
+// These are left to the folder's access list.
+func isAnothers(_, _ os.FileInfo) bool { return false }
+func hasOtherNames(os.FileInfo) bool   { return false }

@@ -49,7 +49,7 @@ func (j *job) file(path string, entry manifest.Entry) error {
 
 func (j *job) isInPlace(path string, entry manifest.Entry) bool {
 	info, err := j.root.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() != entry.Size {
+	if err != nil || !info.Mode().IsRegular() || info.Size() != entry.Size || j.isPlanted(path, info) {
 		return false
 	}
 	f, err := j.root.Open(path)

@@ -62,7 +62,7 @@ func (o osFS) SyncDir(dir string) error       { return syncDir(filepath.Join(o.r
 
 func (o osFS) Free(dir string) (int64, error) {
 	free, err := freeBytes(filepath.Join(o.root.Name(), dir))
-	if errors.Is(err, fs.ErrNotExist) { // it will be made again
+	if err != nil { // a write will make it again, or show what is wrong with it
 		return freeBytes(o.root.Name())
 	}
 	return free, err

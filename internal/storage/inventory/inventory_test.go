@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
@@ -26,5 +27,16 @@ func TestARewriteOfTheLogKeepsTheCopiesOfAStoreThatIsAway(t *testing.T) {
 		v.Open()
 		records = nil
 		v.Snapshot(func(record wire.Writer) { records = append(records, record) })
+	}
+}
+
+// They look like copies that were given up, of which the log does not tell.
+func TestAFewFilesThatWentWhileTheNodeWasDownAreNotForgotten(t *testing.T) {
+	known.Issue(t, "the next rewrite forgets it")
+	v := New(nil, wal.New(nil))
+	v.Restore(wal.Holders, wire.NewReader(Entry(blob.KeyOf(nil), []ring.ID{1})[1:]))
+	v.Stored(blob.Key{1})
+	if v.Open(); len(slices.Collect(v.Unfound())) != 1 {
+		t.Error("the next rewrite forgets it")
 	}
 }
