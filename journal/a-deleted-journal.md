@@ -6,6 +6,7 @@
 
 **Fix.** After each sync, and every two seconds, the node opens the file by its name. If it is gone, or shorter than what was synced, the sync fails and the log is written anew from memory. So is `orders`.
 A file that is replaced by another at least as long is not noticed until the next start, where it is an old disk like any other.
+An independent check of the fix emptied the file under load, and the next write made it long again. So its length is also checked before each write.
 
 **Cost.** One more `open` and two `fstat` for each sync, not measured. No format or protocol changes.
 

@@ -17,7 +17,7 @@ import (
 func (s *Store) Suspect() bool { return s.missed.Load() }
 
 // Audit compares the index with the folder. It returns the copies whose files are gone, which it has dropped,
-// and those that can be read again: after they were set aside, or after their volume was away. It deletes those that were stuck.
+// and those that can be read again: after they were set aside, or after their volume was away. It tries failed deletions again.
 func (s *Store) Audit() (gone, back []blob.Key) {
 	defer s.missed.Store(false)
 	s.mu.Lock()
@@ -38,9 +38,9 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 		s.adopt(key, size)
 	}
 	s.mu.Lock()
-	aside, stuck := maps.Clone(s.aside), maps.Clone(s.stuck)
+	aside, unwanted := maps.Clone(s.aside), maps.Clone(s.unwanted)
 	s.mu.Unlock()
-	for key := range stuck {
+	for key := range unwanted {
 		unlock := s.lockName(key)
 		_ = s.unlink(key) // or else next time
 		unlock()
@@ -88,7 +88,7 @@ func (s *Store) recover(key blob.Key, size int64) bool {
 		_ = s.fs.SyncDir(dir)
 		s.index(key, size, 0)
 	} else if errors.Is(err, spool.ErrCorrupt) {
-		_ = s.drop(key, err) // or else at the next Audit
+		_ = s.drop(key, err) // else the next start counts it, until it is read
 	}
 	return err == nil
 }

@@ -40,6 +40,7 @@ type Store struct {
 	sizes    map[blob.Key]uint32
 	aside    map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
 	stuck    map[blob.Key]int64 // the sizes of files that could not be deleted. They are no copies until the next start
+	unwanted map[blob.Key]bool  // those of them that Delete was called for. The others were corrupt, and may have been mended
 	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
 	used     int64              // by copies, and by files that are stuck
 	reserved int64              // by Writers
@@ -52,7 +53,10 @@ type Store struct {
 
 // Open finds the copies by their names alone, and clears away unfinished ones.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
-	s := &Store{fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{}, stuck: map[blob.Key]int64{}, vanished: map[blob.Key]bool{}}
+	s := &Store{
+		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
+		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
+	}
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -203,7 +207,13 @@ func (s *Store) look(key blob.Key, size int64, c check) error {
 func (s *Store) Delete(key blob.Key) error {
 	defer s.lockName(key)()
 	s.SetVanished(key, false)
-	return s.remove(key)
+	err := s.remove(key)
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.unwanted[key] = true
+	}
+	return err
 }
 
 // drop removes a copy that has failed its check. Nothing is deleted if the file is gone, for its volume may come back at any moment.
@@ -260,6 +270,7 @@ func (s *Store) unstick(key blob.Key) {
 	if size, stuck := s.stuck[key]; stuck {
 		s.used -= disk.Footprint(size)
 		delete(s.stuck, key)
+		delete(s.unwanted, key)
 	}
 }
 
