@@ -194,6 +194,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
 - [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
 - [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
+- [A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)](a-revoked-keeper-and-a-restored-campus.md)
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)

@@ -4,7 +4,7 @@ Found by an independent review of 7103b56. All results are simulated.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A leader made a list of real keepers that could not be retired without it. | A revoked member was waited for like a dead one. | A list is retired without it, wherever it is no quorum. A leader's list that this would not end is refused: one that also needs made-up or dead members, or in which it is a quorum. |
+| A leader made a list of real keepers that could not be retired without it. | A revoked member was waited for like a dead one. | A list is retired without it, wherever it is no quorum and the rest are on two campuses. A leader's list that this would not end is refused: one that also needs made-up or dead members, or in which it is a quorum. |
 | Among three keepers, one forged a list of ghosts. | A read reckoned with a quorum of one of three, so no two could judge the third. Nor could any number on one campus judge the only keeper off it. | Reads reckon with two of three, as writes already took. A history counts as sound where the other keepers meet every quorum of it. |
 | After a large write-off, a keeper forged its gap, or a list of the machines that were named. | A gap was believed beside any order that named enough machines. | A node believes a gap that its orders explain in a list that it has. Any other, and any list that would bring one, needs a second keeper's word. A leader waits until its voters have the list. |
 
@@ -15,10 +15,7 @@ An honest leader is refused too, if its newcomers die before anybody else has me
 **What that fix broke.** At first a revocation also stood in for the keeper's vote on a new list. An independent check showed that a restored campus could then go on behind a cut, and the others denied its puts.
 It no longer does (`TestARevocationLetsNoSideGoOnWithoutAQuorum`). So a list that needs its rogue for every put takes a write-off as well, which leaves no gap.
 
-**Still open: a revoked keeper that comes back.** Found by reading, after [the same with standbys](margin-given-up-too-soon.md) was fixed. A list of three labs on one campus and one on another is retired without that one, once it is revoked.
-The first campus is then restored behind a cut, and the revoked lab starts there. None of them knows of the order, and every member has an heir, so they open a successor and take puts. The others say 404 for those, on 4 of 4 seeds (simulated).
-A write-off in place of the revocation does the same (4 of 4). With neither order the others go on waiting for the lab, and deny nothing (4 of 4). No fix has been tried.
-`TestARevokedKeeperAndARestoredCampusTakeNoPutsThatOthersDeny` is expected to fail.
+Nor does it stand in for the hand-off of a list's only keepers off one campus, [which could end in a false 404 too](a-revoked-keeper-and-a-restored-campus.md).
 
 **Cost.** A small list may take in a newcomer some seconds later, once its members have met it. A write-off that leaves a gap can take one more round of reports. No message has changed.
 

@@ -105,13 +105,27 @@ func TestAProposalThatNobodyConfirmsIsOutbid(t *testing.T) {
 
 // The forger is one of three keepers, and the only one on its campus. It is then revoked, and replaced.
 func TestAForgedHistoryEndsWithItsForger(t *testing.T) {
-	s := story(t, shape{Size: 3, Campuses: 3, AlwaysOn: 1})
-	forged := s.Ghosts(uint32(s.Calendar().Unix()))
-	forged.Active[0].Members[0] = quorum.Member{}
-	s.forge(s.Machines[2], forged)
-	s.newcomer()
-	s.Run(5 * time.Minute)
-	s.expectDenials(t)
+	forgeAndReplace := func(s *storm) {
+		forged := s.Ghosts(uint32(s.Calendar().Unix()))
+		forged.Active[0].Members[0] = quorum.Member{}
+		s.forge(s.Machines[2], forged)
+		s.newcomer()
+	}
+	t.Run("the others are on two campuses", func(t *testing.T) {
+		campuses(t, []int{1, 1, 1}, func(t *testing.T, s *storm) {
+			forgeAndReplace(s)
+			s.Run(5 * time.Minute)
+			s.expectDenials(t)
+		})
+	})
+	// Their own list waits for it then, as for an honest keeper. No order names the ghosts.
+	t.Run("the others are on one", func(t *testing.T) {
+		s := story(t, shape{Size: 3, Campuses: 3, AlwaysOn: 1})
+		forgeAndReplace(s)
+		s.Machines[0].Process.WriteOff([]ring.ID{s.Machines[2].ID})
+		s.Run(5 * time.Minute)
+		s.expectDenials(t)
+	})
 }
 
 // The rogue proposes a configuration of real nodes that cannot be retired without it.
@@ -212,6 +226,18 @@ func TestALeaderThatNobodyBelievesIsOutbidByItsDeputy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The list waits for it as for a dead machine, and says so.
+func TestAWriteOffEndsTheWaitForARevokedKeeperThatWasAloneOffTheCampus(t *testing.T) {
+	campuses(t, []int{4, 1}, func(t *testing.T, s *storm) {
+		s.Expel(s.onCampus(1)[0])
+		s.Run(time.Minute)
+		s.mustPut(s.Members(), 10)
+		s.OrderWriteOff()
+		s.Run(20 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
 }
 
 // A write-off would let the restored campus go on, and its signer is told the risk. A revocation must not.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/known"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -127,24 +128,33 @@ func TestALaterRestartMakesNoRollbackWitnessed(t *testing.T) {
 	})
 }
 
-// The revocation lets the far side retire the old list without the one member off the first campus. Behind the cut nobody
-// has heard of it, and all the members of that list are back, as after a power cut.
+// A revocation must not let the far side retire the old list without the one member off the first campus.
 func TestARevokedKeeperAndARestoredCampusTakeNoPutsThatOthersDeny(t *testing.T) {
+	restoreBesideKeeperThatWasGivenUp(t, (*whole.Process).Revoke)
+}
+
+// A write-off must, and may leave no gap, since one keeper is no quorum.
+func TestAWrittenOffKeeperAndARestoredCampusTakeNoPutsThatOthersDeny(t *testing.T) {
 	known.Issue(t, "does not exist")
+	restoreBesideKeeperThatWasGivenUp(t, func(p *whole.Process, m *whole.Machine) { p.WriteOff([]ring.ID{m.ID}) })
+}
+
+// Behind the cut nobody has heard of the order, and all the members of the old list are back, as after a power cut.
+func restoreBesideKeeperThatWasGivenUp(t *testing.T, giveUp func(*whole.Process, *whole.Machine)) {
 	campuses(t, []int{3, 1}, func(t *testing.T, s *storm) {
-		first, revoked := s.onCampus(0), s.onCampus(1)[0]
+		first, lone := s.onCampus(0), s.onCampus(1)[0]
 		rollBack := snapshot(first)
-		revoked.Kill()
+		lone.Kill()
 		for i := range 6 {
 			s.Add(whole.Spec{Campus: 1 + i%2, AlwaysOn: true}, first...).Start()
 		}
 		far := s.Machines[4:]
 		s.Run(time.Minute)
-		far[0].Process.Revoke(revoked)
+		giveUp(far[0].Process, lone)
 		s.Run(30 * time.Second)
 		s.isolate(far, time.Hour)
 		each(first, kill, rollBack, start)
-		revoked.Start()
+		lone.Start()
 		s.Run(40 * time.Second)
 		s.mustNotBeDenied(s.putThrough(first, 10), far)
 	})

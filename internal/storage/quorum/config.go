@@ -164,7 +164,7 @@ func (w WriteOffs) Among(c Config) Set {
 func (w WriteOffs) WereQuorum(c Config) bool { return c.rule().quorum(w.Among(c)) }
 
 // WithRevoked counts the members that are expelled as written off too, unless that could leave a history a gap for ever.
-// Nor does it where there are standbys: the members can open a successor without them, so no member may go unheard.
+// Nor does it where the rest are on one campus: its old disks and the expelled could open a successor, and nobody else would hear of it.
 func (w WriteOffs) WithRevoked(revoked map[ring.ID]bool, h History) WriteOffs {
 	if len(revoked) == 0 {
 		return w
@@ -178,7 +178,8 @@ func (w WriteOffs) WithRevoked(revoked map[ring.ID]bool, h History) WriteOffs {
 		}
 	}
 	if slices.ContainsFunc(h.Active, func(c Config) bool {
-		return all.WereQuorum(c) && !w.WereQuorum(c) || len(c.Standbys) > 0 && (all.Among(c)&^w.Among(c))&c.members() != 0
+		unheard := all.Among(c) & c.pending()
+		return all.WereQuorum(c) && !w.WereQuorum(c) || unheard&^w.Among(c) != 0 && !c.rule().onTwoCampuses(c.all()&^unheard)
 	}) {
 		return w
 	}

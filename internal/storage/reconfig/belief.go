@@ -130,7 +130,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		helpers := r.present
 		// Nobody can confirm a leader's new proposal, and a teller that is needed cannot be outbid. So their lists need only be of real nodes.
 		if r.byLeader || !r.dispensable && !r.needy {
-			if helpers = x.real(c); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
+			if helpers = x.real(c); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(had.Current(), c, helpers, teller) {
 				helpers = nil
 			}
 		}
@@ -159,13 +159,15 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	return r
 }
 
-// outlasts reports whether a leader's configuration could be retired once that leader is revoked.
-func (x *exchanger) outlasts(c quorum.Config, real []quorum.Member, leader quorum.Member) bool {
+// outlasts reports whether a leader's configuration could be retired once that leader is revoked. It could not if all
+// the others are on one campus, which is borne only where the one that it replaces is on one campus too.
+func (x *exchanger) outlasts(replaced, c quorum.Config, real []quorum.Member, leader quorum.Member) bool {
 	others := slices.DeleteFunc(slices.Clone(real), func(m quorum.Member) bool {
 		_, inView := x.Directory.InView(m.ID)
 		return m.ID == leader.ID || !inView && m.ID != x.Self.ID
 	})
-	return c.RetirableBy(others) || len(others) == len(c.Members)-1 && hasID(c.Members, leader.ID)
+	needlesslyAlone := !replaced.OnOneCampus() && !c.OnOneCampus() && quorum.Config{Members: others}.OnOneCampus()
+	return c.RetirableBy(others) || len(others) == len(c.Members)-1 && hasID(c.Members, leader.ID) && !needlesslyAlone
 }
 
 // real lists the members of a configuration as this node has met them. Those that it has not met count if it

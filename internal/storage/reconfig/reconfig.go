@@ -238,7 +238,7 @@ func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 }
 
-// Revoke takes the operator's word that a member is expelled. No configuration that it has made need wait for it.
+// Revoke takes the operator's word that a member is expelled. See quorum.WriteOffs.WithRevoked for who still waits for it.
 func (r *Reconfigurer) Revoke(id ring.ID) {
 	r.writeOffs.revoked[id] = true
 	for _, l := range r.leaders {
