@@ -46,11 +46,14 @@ An independent check of the standbys found three more ways round them, of which 
 |---|---|---|
 | The last laptop resigned, and its vote opened a list on one campus, which could take puts alone. | No such list is proposed while another campus's labs are silent. The laptop's drain waits for them, or their write-off. | `TestALaptopThatResignsLeavesNoCampusAlone` |
 | The laptop was revoked, so the list was retired without it. It then opened another with the restored campus. | A list with standbys waits for a revoked member until it is written off. | `TestAConfigurationWithStandbysWaitsForARevokedMember` |
-| A laptop that came on at night took the closed labs for laptops, and named no standbys. | A leader takes a member that it has never seen for a lab machine. | `TestALaptopThatComesOnAtNightForgetsNoLabs` |
+| A laptop that came on at night took the closed labs for laptops, and named no standbys. | A list says which of its members are lab machines. At first a leader guessed: see below. | `TestALaptopThatComesOnAtNightForgetsNoLabs` |
 
 **What the last of those broke.** Found by an independent check of upkeep. With three campuses of laptops and no lab, one campus goes home, new laptops come on at another, and the second goes home too.
 A new leader takes the first campus's laptops for labs and makes them standbys, so no list of the last campus alone is made. On real processes 12 to 30% of puts were refused, where 146db3c took all.
-A leader now takes a member that it never saw for a lab only if it has some lab machine in view. `TestANewLaptopWaitsForNoLaptopsThatWentHome` shows it. With lab machines on the last campus the wait is still there, which is a regression: `TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome` is expected to fail. Lists would have to say which members are labs. The fix is kept, since the old bug could, by reading, leave one campus alone, whose restore gives false 404s.
+The cause was a guess: a leader took any member that it had never seen for a lab. To guess so only with some lab machine in view left the wait wherever the last campus had labs.
+So the guess is gone. Whoever proposes a list marks its lab machines (`Config.Labs`), and later leaders read that. It costs a byte wherever a list of labs is spelt out, and up to four if it has laptops too (reckoned).
+A list from an earlier program marks none until it is replaced, as it is after the restart for the upgrade. Earlier programs of data format 4 cannot read a list that has the marks.
+`TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome` fails without the fix, and `TestALaptopThatComesOnAtNightForgetsNoLabs` if the marks are ignored. `TestANewLaptopWaitsForNoLaptopsThatWentHome` has no lab at all.
 
 ## A closed campus that was switched on only to be drained
 

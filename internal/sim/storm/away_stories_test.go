@@ -401,10 +401,7 @@ func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
 // Whether one leads is up to the ids, so the story is played on several seeds.
 func TestANewLaptopWaitsForNoLaptopsThatWentHome(t *testing.T) { laptopsGoHome(t, false) }
 
-func TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome(t *testing.T) {
-	known.Issue(t, "puts were acknowledged")
-	laptopsGoHome(t, true)
-}
+func TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome(t *testing.T) { laptopsGoHome(t, true) }
 
 // laptopsGoHome leaves one campus of three, whose first machines may be labs.
 func laptopsGoHome(t *testing.T, labs bool) {

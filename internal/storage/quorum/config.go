@@ -61,6 +61,8 @@ func (id ConfigID) Compare(other ConfigID) int {
 type Config struct {
 	ConfigID
 	Members []Member // nil if a message left them out
+	// Labs are the members that were lab machines when it was proposed. No count rests on them.
+	Labs Set
 	// Away are keepers that have no vote in it, and with whom it would be spread. While there are any, a quorum is
 	// on two campuses. Else the restart of one campus would leave a gap, however many of the others returned.
 	Away []Member
@@ -84,6 +86,17 @@ type Config struct {
 
 // NamesAway reports whether it has keepers that are away, as standbys or not.
 func (c Config) NamesAway() bool { return len(c.Away)+len(c.Standbys) > 0 }
+
+// WithLabs marks the members that are lab machines.
+func (c Config) WithLabs(isLab func(Member) bool) Config {
+	c.Labs = c.where(isLab) & c.members()
+	return c
+}
+
+// HasLab reports whether a node is a member, and marked as a lab machine.
+func (c Config) HasLab(id ring.ID) bool {
+	return c.Labs&c.where(func(m Member) bool { return m.ID == id }) != 0
+}
 
 // Set is some members of one configuration, a bit for each.
 type Set uint32

@@ -47,10 +47,10 @@ func (h History) Write(w *wire.Writer, known *Known) {
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
-		hasAway := c.NamesAway() && !omitted
+		hasAway, hasLabs := c.NamesAway() && !omitted, c.Labs != 0 && !omitted
 		brief := known.Brief && !omitted && c.where(func(m Member) bool { return placeOf(m, before, earlier) == 0 }).len() >= briefFrom
 		c.ConfigID.write(w)
-		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy, brief, hasAway)
+		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy, brief, hasAway, hasLabs)
 		w.Uvarint(uint64(c.HandedOff))
 		if w.Uvarint(uint64(c.Inherited)); len(c.Heirs) > 0 {
 			w.Uvarint(uint64(len(c.Heirs)))
@@ -63,6 +63,9 @@ func (h History) Write(w *wire.Writer, known *Known) {
 		}
 		if before = c.Members; hasAway {
 			c.writeAway(w)
+		}
+		if hasLabs { // the laptops, since most lists have none
+			w.Uvarint(uint64(c.members() &^ c.Labs))
 		}
 	}
 	w.Uvarint(uint64(len(h.Retired)))
@@ -194,8 +197,8 @@ func Read(r *wire.Reader, known *Known) History {
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
 		c := Config{ConfigID: readID(r)}
-		var omitted, margin, hasHeirs, modern, brief, hasAway bool
-		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern, &brief, &hasAway)
+		var omitted, margin, hasHeirs, modern, brief, hasAway, hasLabs bool
+		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern, &brief, &hasAway, &hasLabs)
 		c.Marginless, c.Legacy, c.HandedOff, c.Inherited = !margin, !modern, Set(readNumber(r)), Set(readNumber(r))
 		if hasHeirs {
 			heirs := make([]uint32, r.Count(maxRestarts))
@@ -209,6 +212,9 @@ func Read(r *wire.Reader, known *Known) History {
 		}
 		if hasAway {
 			c.readAway(r)
+		}
+		if hasLabs {
+			c.Labs = c.members() &^ Set(readNumber(r))
 		}
 		if had, _ := known.find(c.ConfigID); had.Members != nil {
 			c.spellAs(had)

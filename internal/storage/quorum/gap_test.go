@@ -94,3 +94,20 @@ func TestAConfigurationWithStandbysWaitsForARevokedMember(t *testing.T) {
 		t.Error("the revocation stands in for its hand-off")
 	}
 }
+
+func TestLabsAreReadAsTheyWereWritten(t *testing.T) {
+	for _, labs := range []Set{0, 0b0110, 0b1111} {
+		h := oneCampus(4)
+		h.Active[0].Labs = labs
+		var w wire.Writer
+		written, known := new(Known), new(Known)
+		h.Write(&w, written)
+		h.Write(&w, written) // without its members, this time
+		r := wire.NewReader(w)
+		for range 2 {
+			if got := Read(r, known); !r.OK() || got.Active[0].Labs != labs {
+				t.Errorf("wrote %+v\nread %+v", h, got)
+			}
+		}
+	}
+}

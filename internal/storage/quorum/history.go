@@ -129,7 +129,7 @@ func (h History) Merge(other History) History {
 
 // spellAs fills in what a message may leave out.
 func (c *Config) spellAs(other Config) {
-	c.Members, c.Away, c.Standbys = other.Members, other.Away, other.Standbys
+	c.Members, c.Labs, c.Away, c.Standbys = other.Members, other.Labs, other.Away, other.Standbys
 	c.AsOf, c.Marginless, c.Legacy = other.AsOf, other.Marginless, other.Legacy
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 )
@@ -17,10 +18,11 @@ type absences struct {
 	leaving []quorum.Member // those of the away that have said, since the last proposal, that they drain
 }
 
-// withAway names the keepers for want of whom a proposal is not spread.
+// withAway marks a proposal's lab machines, and names the keepers for want of whom it is not spread.
 func (a *absences) withAway(pieces []piece, next quorum.Config) quorum.Config {
 	next.Away, next.Standbys = nil, nil
-	labsHere := slices.DeleteFunc(slices.Clone(next.Members), func(m quorum.Member) bool { return !a.wasLab(m) })
+	next = next.WithLabs(func(m quorum.Member) bool { return a.isLab(pieces, m.ID) })
+	labsHere := slices.DeleteFunc(slices.Clone(next.Members), func(m quorum.Member) bool { return !next.HasLab(m.ID) })
 	if next.Spread() && (len(next.Members) == peer.WindowSize || a.firmCampuses(labsHere) > 1) {
 		return next
 	}
@@ -53,7 +55,7 @@ func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quo
 			if gone || hasID(next.Members, m.ID) || hasID(away, m.ID) || len(away) == peer.WindowSize {
 				continue
 			}
-			if hasID(c.Members, m.ID) && !a.wasLab(m) {
+			if hasID(c.Members, m.ID) && !a.isLab(pieces, m.ID) {
 				m.Disk = 0
 			}
 			away = append(away, quorum.Member{ID: m.ID, Campus: m.Campus, Disk: m.Disk})
@@ -64,13 +66,14 @@ func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quo
 
 func isLaptop(away quorum.Member) bool { return away.Disk == 0 }
 
-// wasLab reports whether a member is a lab machine. A leader that has never seen it takes it for one, if it knows of any.
-func (a *absences) wasLab(m quorum.Member) bool {
-	if k, inView := a.Directory.InView(m.ID); inView {
+// isLab reports whether a keeper is a lab machine. For one that is out of view, a list must say so, or the leader must have seen it.
+func (a *absences) isLab(pieces []piece, id ring.ID) bool {
+	if k, inView := a.Directory.InView(id); inView {
 		return k.Stable
 	}
-	hasLabs := a.Role.Stable || slices.ContainsFunc(a.Overlay.Keepers().List, func(k peer.Info) bool { return k.Stable })
-	return slices.Contains(a.writeOffs.seen, m.ID) || hasLabs && a.Directory.LeftAt(m.ID) == 0
+	return slices.Contains(a.writeOffs.seen, id) || slices.ContainsFunc(pieces, func(p piece) bool {
+		return slices.ContainsFunc(p.history().Active, func(c quorum.Config) bool { return c.HasLab(id) })
+	})
 }
 
 // firmCampuses counts those that two laptops cannot take away by going home. Those that are not on the list count as lab machines.
