@@ -211,16 +211,21 @@ func (s *storm) closeLabsBesideLaptops(campuses ...int) (closed, laptops []*whol
 	return slices.Concat(first, second), laptops
 }
 
+// mustOpenWithNoGap restarts the first campus, switches the others on, and demands the 404s.
+func (s *storm) mustOpenWithNoGap(off []*whole.Machine) {
+	s.restartAtOnce(s.onCampus(0))
+	each(off, start)
+	s.Run(serviceTime)
+	s.mustAnswerAbsent(env.ErrNotFound)
+}
+
 func TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap(t *testing.T) {
 	for _, at := range [][]int{{2}, {1, 1, 1}, {2, 2, 1, 1}} {
 		t.Run(fmt.Sprint("on campuses ", at), func(t *testing.T) {
 			campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
 				closed, laptops := s.closeLabsBesideLaptops(at...)
 				each(laptops, func(m *whole.Machine) { m.Kill(); s.Run(45 * time.Second) })
-				s.restartAtOnce(s.onCampus(0))
-				each(slices.Concat(closed, laptops), start)
-				s.Run(serviceTime)
-				s.mustAnswerAbsent(env.ErrNotFound)
+				s.mustOpenWithNoGap(slices.Concat(closed, laptops))
 			})
 		})
 	}
@@ -354,10 +359,7 @@ func TestALaptopThatResignsLeavesNoCampusAlone(t *testing.T) {
 				laptops[0].Process.Drain()
 				s.Run(time.Minute)
 				laptops[0].Kill()
-				s.restartAtOnce(s.onCampus(0))
-				each(slices.Concat(closed, laptops), start)
-				s.Run(serviceTime)
-				s.mustAnswerAbsent(env.ErrNotFound)
+				s.mustOpenWithNoGap(slices.Concat(closed, laptops))
 			})
 		})
 	}
@@ -376,10 +378,7 @@ func TestALaptopThatComesOnAtNightForgetsNoLabs(t *testing.T) {
 		s.Run(30 * time.Second)
 		sleeper.Process.Resume()
 		s.Run(time.Minute)
-		s.restartAtOnce(s.onCampus(0))
-		each(closed, start)
-		s.Run(serviceTime)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustOpenWithNoGap(closed)
 	})
 }
 
