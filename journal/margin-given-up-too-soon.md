@@ -51,9 +51,10 @@ An independent check of the standbys found three more ways round them, of which 
 **What the last of those broke.** Found by an independent check of upkeep. With three campuses of laptops and no lab, one campus goes home, new laptops come on at another, and the second goes home too.
 A new leader takes the first campus's laptops for labs and makes them standbys, so no list of the last campus alone is made. On real processes 12 to 30% of puts were refused, where 146db3c took all.
 The cause was a guess: a leader took any member that it had never seen for a lab. To guess so only with some lab machine in view left the wait wherever the last campus had labs.
+It also had laptops that restarted while all labs were closed forget those, so that one campus went on alone. An independent check of puts and gets under faults found that, with its gap and its false 404s.
 So the guess is gone. Whoever proposes a list marks its lab machines (`Config.Labs`), and later leaders read that. It costs a byte wherever a list of labs is spelt out, and up to four if it has laptops too (reckoned).
-A list from an earlier program marks none until it is replaced, as it is after the restart for the upgrade. Earlier programs of data format 4 cannot read a list that has the marks.
-`TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome` fails without the fix, and `TestALaptopThatComesOnAtNightForgetsNoLabs` if the marks are ignored. `TestANewLaptopWaitsForNoLaptopsThatWentHome` has no lab at all.
+In a list of data format 3 every member that is out of view counts as a lab. One from an earlier program of format 4 marks none until it is replaced, and such programs cannot read a list that has marks.
+`TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome` and `TestLaptopsThatRestartWhileAllLabsAreClosedForgetNoLabs` fail without the fix, and `TestALaptopThatComesOnAtNightForgetsNoLabs` if the marks are ignored. `TestANewLaptopWaitsForNoLaptopsThatWentHome` has no lab at all.
 
 ## A closed campus that was switched on only to be drained
 

@@ -382,6 +382,28 @@ func TestALaptopThatComesOnAtNightForgetsNoLabs(t *testing.T) {
 	})
 }
 
+// No leader has then seen a lab machine. The last campus must not go on alone, or its restart leaves a gap.
+func TestLaptopsThatRestartWhileAllLabsAreClosedForgetNoLabs(t *testing.T) {
+	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+		labs := slices.Clone(s.Machines)
+		for i := range 7 {
+			s.Add(whole.Spec{Campus: i % 3}, labs[:3]...).Start()
+		}
+		s.Run(time.Minute)
+		each(labs, kill)
+		s.reboot(s.Machines[6:])
+		s.Run(time.Minute)
+		for _, campus := range []int{2, 1} {
+			each(s.onCampus(campus)[2:], kill)
+			s.Run(time.Minute)
+		}
+		s.restartAtOnce(s.onCampus(0)[2:])
+		each(slices.Concat(s.onCampus(0)[:2], s.onCampus(1), s.onCampus(2)), start)
+		s.Run(serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
 // The list cannot follow so fast, and the dead become a quorum of it.
 func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
 	known.Issue(t, `an absent key gets "cannot tell`)

@@ -93,9 +93,10 @@ func (c Config) WithLabs(isLab func(Member) bool) Config {
 	return c
 }
 
-// HasLab reports whether a node is a member, and marked as a lab machine.
+// HasLab reports whether a node is a member, and marked as a lab machine. Data format 3 had no marks, so there all may be.
 func (c Config) HasLab(id ring.ID) bool {
-	return c.Labs&c.where(func(m Member) bool { return m.ID == id }) != 0
+	member := c.where(func(m Member) bool { return m.ID == id })
+	return member&c.Labs != 0 || member != 0 && c.Legacy
 }
 
 // Set is some members of one configuration, a bit for each.
