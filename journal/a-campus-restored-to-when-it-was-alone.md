@@ -18,6 +18,7 @@ Exactly: let three labs of one campus stop at some instant, and keep their disks
 In run 2 those disks are a backup. The network has since grown to three campuses, and the labs start from the backup behind a cut. They read the same bytes, hear the same messages, and in neither run has anybody a write-off to give,
 so they take a put in both or in neither. In run 3 the network has grown likewise, and the first campus burns down at the instant of the cut. The other two campuses cannot tell run 2 from run 3, so they say 404 in both or in neither.
 Run 1 must take the put (a put waits only for missing keepers, and goes on in a gap). Run 3 must say 404 (spread keepers that lose a campus have no gap). So run 2 denies an acknowledged blob, and one of these three promises must give way.
+No timer helps: run 1's power cut may last as long as the backup is old, and run 3's loss may come any time after the growth.
 
 **An attempt.** One more condition in `Tally.Recorded` has a list on one campus refuse puts while it has a restart's gap. The restored campus then takes none (simulated), and a false vouch would make it the second of the two situations.
 But so does every network of one campus after every power cut, until somebody fetches the authority's key and signs: `TestAVouchCoversTheRestartsBeforeItAndNoneAfter` fails in its three such layouts, with 0 of 10 puts.

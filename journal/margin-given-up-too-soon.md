@@ -84,3 +84,6 @@ If it was only cut off, such a list would take them. Making every lab that is aw
 | B and C are lost in turn, and written off | no gap | a gap for ever, and `TestAWriteOffEndsTheWaitForCampusesThatAreAway` fails |
 
 Neither gives a wrong answer. The first column's cost ends when B returns or is written off, and the second's may never end. So standbys are used only where the choice is between them and a gap.
+
+**Both are regressions, and the old bug was worse.** 7103b56 took the puts of the one story and gave the 404s of the other, because it let a last campus go on alone and took its restart on trust.
+So the restore of that one campus made acknowledged blobs 404, with no sign of trouble ([one campus restored](w11-one-campus-restored.md)). What is left gives only 503s, which end with a campus's return, a write-off or a vouch.
