@@ -20,6 +20,10 @@ func (o *Overlay) doRound(now peer.Time) {
 	o.round++
 	// A little jitter keeps nodes that started together from staying in step. It only ever shortens a round.
 	o.roundAt = now + o.port.Round - time.Duration(o.port.Rand.Int64N(int64(o.port.Round/32)))
+	o.taps.expire(o.round)
+	if !o.routable && o.round > 1 { // most nodes are in by then
+		o.tapRemembered(now)
+	}
 	if o.port.Standing == gossip.Untested {
 		return
 	}
@@ -65,15 +69,19 @@ func (o *Overlay) seek(now peer.Time) {
 		if o.seekAt = now + seekPause; !o.port.Affords(now, upkeep.Holders) {
 			o.seekAt = now + o.port.Round
 		}
-		switch to, ok := o.anybody(); {
-		case !ok:
-		case o.Guest():
-			o.table.Fingers.Introduce(now, to)
-		default:
-			o.table.Ring.Introduce(now, to)
+		if to, ok := o.anybody(); ok {
+			o.introduce(now, to)
 		}
 	}
 	o.port.WakeAt(o.seekAt)
+}
+
+func (o *Overlay) introduce(now peer.Time, to peer.Contact) {
+	if o.Guest() {
+		o.table.Fingers.Introduce(now, to)
+	} else {
+		o.table.Ring.Introduce(now, to)
+	}
 }
 
 // anybody picks a peer that is known to be live, or else takes turns among all that might be.

@@ -43,7 +43,6 @@ type tap struct {
 
 // tapDoors taps at this round's share of the reservoir.
 func (o *Overlay) tapDoors(now peer.Time) {
-	o.taps.sent = slices.DeleteFunc(o.taps.sent, func(t tap) bool { return t.round+1 < o.round })
 	o.missLabs()
 	silent := slices.DeleteFunc(slices.Clone(o.reservoir.Peers()), func(p peer.Info) bool { return o.isListed(p.Contact) })
 	room := o.port.Affords(now, upkeep.Holders)
@@ -64,12 +63,44 @@ func (o *Overlay) tapDoors(now peer.Time) {
 			o.reservoir.Drop(p.ID)
 			continue
 		}
-		t := tap{p.Contact, o.port.Rand.Uint32(), o.round}
-		o.taps.sent = append(o.taps.sent, t)
-		datagram := binary.BigEndian.AppendUint32([]byte{tapMark}, t.token)
-		o.taps.send(p.Addr, datagram)
-		o.port.Count(now, gossip.Shuffle, link.Cost(p.Addr, datagram))
+		o.tapAt(now, p.Contact)
 	}
+}
+
+// tapRemembered is for a node that has restarted and finds nobody. It may be the only witness of labs that are about to come back,
+// and would reach them too late if it only tried its seeds in turn.
+func (o *Overlay) tapRemembered(now peer.Time) {
+	if !o.port.Affords(now, upkeep.Holders) {
+		return
+	}
+	o.knocks = mostKnocks
+	for _, lab := range labsAmong(o.reservoir.Peers()) {
+		o.tapAt(now, lab.Contact)
+	}
+}
+
+// seekAtStirring asks whoever now has a lab's address for what the node needs next. The seeds keep their turns, for it may be a stranger.
+func (o *Overlay) seekAtStirring(now peer.Time, door netip.AddrPort) {
+	if o.knocks == 0 {
+		return
+	}
+	if o.knocks--; o.port.Standing == gossip.Untested {
+		o.reach.AskAlso(now, peer.Contact{Addr: door})
+	} else {
+		o.introduce(now, peer.Contact{Addr: door})
+	}
+}
+
+func (o *Overlay) tapAt(now peer.Time, door peer.Contact) {
+	t := tap{door, o.port.Rand.Uint32(), o.round}
+	o.taps.sent = append(o.taps.sent, t)
+	datagram := binary.BigEndian.AppendUint32([]byte{tapMark}, t.token)
+	o.taps.send(door.Addr, datagram)
+	o.port.Count(now, gossip.Shuffle, link.Cost(door.Addr, datagram))
+}
+
+func (ts *taps) expire(round uint64) {
+	ts.sent = slices.DeleteFunc(ts.sent, func(t tap) bool { return t.round+1 < round })
 }
 
 // missLabs has a guest count the labs that have left its list as silent. It has no neighbours, and so no other word of that.
@@ -113,8 +144,12 @@ func (o *Overlay) ReceiveTap(now peer.Time, from netip.AddrPort, datagram []byte
 	token := binary.BigEndian.Uint32(datagram[1:])
 	if i := slices.IndexFunc(o.taps.sent, func(t tap) bool { return t.token == token }); i >= 0 {
 		o.port.Count(now, gossip.Shuffle, cost)
-		o.reservoir.Stirred(o.taps.sent[i].ID)
-		o.taps.sent = slices.Delete(o.taps.sent, i, i+1)
-		o.knockAtStirring(now)
+		door := o.taps.sent[i].Contact
+		if o.taps.sent = slices.Delete(o.taps.sent, i, i+1); o.routable {
+			o.reservoir.Stirred(door.ID)
+			o.knockAtStirring(now)
+		} else {
+			o.seekAtStirring(now, door.Addr)
+		}
 	}
 }

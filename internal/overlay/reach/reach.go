@@ -153,6 +153,13 @@ func (t *Tester) ask(now peer.Time) {
 	t.unconfirmed++
 	t.nextAt = now + min(askPatience*time.Duration(1+t.unconfirmed/lonelyAfter), t.port.Round)
 	if helper, ok := t.helper(); ok {
+		t.AskAlso(now, helper)
+	}
+}
+
+// AskAlso sends the request that is under way to one more helper.
+func (t *Tester) AskAlso(now peer.Time, helper peer.Contact) {
+	if t.unconfirmed > 0 {
 		e := errand{nonce: t.nonce, alone: t.unconfirmed > lonelyAfter && t.port.Rand.IntN(2) == 0}
 		t.port.Send(now, helper, gossip.DialAsk, e.write)
 	}

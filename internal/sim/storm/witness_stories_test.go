@@ -175,10 +175,10 @@ func TestAbsentKeysSoonGet404AfterLabsHaveMoved(t *testing.T) {
 	})
 }
 
-// It has met nobody in this run, and so tries all that it remembers one by one. No lab has moved.
+// It has met nobody in this run, and most that it remembers are dead. No lab has moved.
 func TestAWitnessThatRestartsWhileTheLabsAreDownIsHeard(t *testing.T) {
-	known.Issue(t, "does not exist|were denied")
-	for seed := range uint64(8) {
+	t.Parallel()
+	for seed := range uint64(max(8, *seeds)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Campuses: 3})
 			labs, witness, blobs := s.restoreUnseen(6, 1, whole.Spec{Reader: true})
@@ -186,6 +186,37 @@ func TestAWitnessThatRestartsWhileTheLabsAreDownIsHeard(t *testing.T) {
 			s.Run(time.Duration(20+9*seed) * time.Second)
 			each(labs, start)
 			s.denyNothing(t, labs, blobs)
+		})
+	}
+}
+
+func TestWitnessesThatHaveRestartedAreHeardWhereverTheyStand(t *testing.T) {
+	for name, c := range map[string]struct {
+		witnesses, moved int
+		guest            bool
+		longest          time.Duration // from their start to the labs'
+	}{
+		"one starts with the labs":         {1, 0, false, time.Second},
+		"one is a guest":                   {1, 0, true, time.Minute},
+		"one knows a single live address":  {1, 11, false, time.Minute},
+		"a guest knows a single one":       {1, 11, true, time.Minute},
+		"three have found each other":      {3, 0, false, time.Minute},
+		"three are finding each other":     {3, 0, false, 5 * time.Second},
+		"three guests can reach no others": {3, 0, true, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(max(2, *seeds)) {
+				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+					s := storyOf(t, seed, 0, shape{Campuses: 3})
+					labs, witnesses, blobs := s.restoreUnseen(12, c.witnesses, whole.Spec{Reader: true, Guest: c.guest})
+					each(witnesses, kill, start)
+					s.Run(s.Between(0, c.longest))
+					each(labs[:c.moved], (*whole.Machine).Move)
+					each(labs, start)
+					s.denyNothing(t, labs, blobs)
+				})
+			}
 		})
 	}
 }
