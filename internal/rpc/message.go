@@ -33,13 +33,13 @@ func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kin
 
 func newCall[M any, P Readable[M]](e *Endpoint, to peer.Info, kind Kind, request Message, done func(peer.Time, M, Reply)) *outgoing {
 	showed := e.Witness.of(to.ID)
-	w := append(opening(kind), e.Witness.begin(showed, 0)...)
+	w := append(opening(kind), e.Witness.begin(showed, showed.late())...)
 	request.Write(&w)
 	return &outgoing{to: to, kind: kind, request: w, done: func(now peer.Time, reply Reply) {
 		var m M
 		if reply.OK {
 			r := wire.NewReader(reply.Body)
-			e.Witness.take(now, reply.From, r, showed)
+			e.Witness.take(now, reply.From, r, false, showed)
 			if P(&m).Read(r); !r.OK() {
 				m, reply.OK = *new(M), false
 			}
@@ -70,7 +70,7 @@ func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, 
 		var m M
 		r := wire.NewReader(body)
 		r.Raw(len(opening(kind)))
-		former, superseded := e.Witness.take(now, from, r, nil)
+		former, superseded := e.Witness.take(now, from, r, true, nil)
 		if P(&m).Read(r); !r.OK() {
 			return
 		}

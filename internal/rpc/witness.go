@@ -22,6 +22,8 @@ type Witness struct {
 	Stamp func() []byte
 	// Shown is given each stamp that a peer says was this node's. It reports whether Stamp now proves all that it does.
 	Shown func(now peer.Time, stamp []byte) (superseded bool)
+	// ShownLate is first given each stamp that the peer, by its own clock, had after this node's present generation had begun.
+	ShownLate func(now peer.Time, stamp []byte)
 	// Restarted is told when a peer's stamp shows a new start.
 	Restarted func(now peer.Time, id ring.ID)
 	// Wall reads the calendar clock.
@@ -43,6 +45,21 @@ type sighting struct {
 func (s sighting) mark() Mark { return MarkOf(s.stamp) }
 
 func (s sighting) same(other sighting) bool { return bytes.Equal(s.stamp, other.stamp) }
+
+// outlived reports whether a run was heard after a later generation of its disk had begun. Its own date may hide that.
+func (s sighting) outlived(m Mark) bool {
+	return s.mark().Generation < m.Generation && uint64(s.at) > m.Generation+lateBy
+}
+
+// late has a bit for each stamp that outlived the generation of the run which spoke last.
+func (h held) late() (bits uint8) {
+	for i, s := range h {
+		if s.outlived(h[0].mark()) {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
 
 // A Mark is how far the log of one run had got.
 type Mark struct {
@@ -100,6 +117,8 @@ const (
 	maxWitnessed = 1024
 	// skew is the seconds by which right clocks may differ.
 	skew = 3
+	// lateBy seconds are less than two restores take, and more than most clocks are ahead.
+	lateBy = 30
 )
 
 func (w *Witness) of(id ring.ID) held {
@@ -116,6 +135,9 @@ func (w *Witness) LastRun(id ring.ID) (run uint32, known bool) {
 	}
 	return 0, false
 }
+
+// HasLate reports whether this node has yet to tell a peer that one of its runs outlived its generation.
+func (w *Witness) HasLate(id ring.ID) bool { return w.of(id).late() != 0 }
 
 // HasStamps reports whether this node is anybody's witness.
 func (w *Witness) HasStamps() bool { return len(w.recent)+len(w.older) > 0 }
@@ -193,14 +215,14 @@ func (w *Witness) Load(saved []byte) {
 	}
 }
 
-// begin opens a message. A reply has a bit for each of the request's stamps that is superseded.
-func (w *Witness) begin(theirs held, superseded uint8) (message wire.Writer) {
+// begin opens a message. A request has a bit for each of its stamps that is late, and the reply for each of those that is superseded.
+func (w *Witness) begin(theirs held, bits uint8) (message wire.Writer) {
 	var own []byte
 	if w.Stamp != nil {
 		own = w.Stamp()
 	}
 	message.Bytes(own)
-	message.U8(superseded<<maxHeld | uint8(len(theirs)))
+	message.U8(bits<<maxHeld | uint8(len(theirs)))
 	for _, s := range theirs {
 		message.Bytes(s.stamp)
 	}
@@ -208,10 +230,14 @@ func (w *Witness) begin(theirs held, superseded uint8) (message wire.Writer) {
 }
 
 // take reads what begin wrote, in a request or in the reply to one that showed some stamps. It returns what a reply should say.
-func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, showed held) (former held, superseded uint8) {
+func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, isRequest bool, showed held) (former held, superseded uint8) {
 	theirs, counts := r.Raw(r.Count(maxStamp)), r.U8()
 	for i := range min(counts%(1<<maxHeld), maxHeld) {
-		if own := r.Raw(r.Count(maxStamp)); w.Shown != nil && w.Shown(now, own) {
+		own := r.Raw(r.Count(maxStamp))
+		if isRequest && counts>>maxHeld&(1<<i) != 0 && w.ShownLate != nil {
+			w.ShownLate(now, own)
+		}
+		if w.Shown != nil && w.Shown(now, own) {
 			superseded |= 1 << i
 		}
 	}
@@ -228,7 +254,7 @@ func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, showed
 	}
 	former = slices.DeleteFunc(had.but(mark.Run), func(s sighting) bool {
 		i := slices.IndexFunc(showed, s.same)
-		return i >= 0 && counts>>maxHeld&(1<<i) != 0
+		return i >= 0 && counts>>maxHeld&(1<<i) != 0 && (!s.outlived(mark) || showed.late()&(1<<i) != 0)
 	})
 	w.hold(from.ID, append(held{latest}, former...))
 	if had != nil && had[0].mark().Run != mark.Run && w.Restarted != nil {

@@ -411,20 +411,60 @@ func TestRunsThatAreCutShortMakeNoDiskOld(t *testing.T) {
 
 // The operator restores too old an image, which nobody can tell, and then a newer one. That has the longer log,
 // but lacks what a laptop has put in between.
-func TestARollbackToALongerLogIsWitnessedToo(t *testing.T) { restoreTwoImages(t, false, 0) }
+func TestARollbackToALongerLogIsWitnessedToo(t *testing.T) { restoreTwoImages(t, false, 0, 0) }
 
 // The newer image is of disks that have each once been restored, and found that out.
-func TestARollbackToALaterGenerationIsWitnessedToo(t *testing.T) { restoreTwoImages(t, true, 0) }
+func TestARollbackToALaterGenerationIsWitnessedToo(t *testing.T) { restoreTwoImages(t, true, 0, 0) }
 
 // The labs' clocks are behind while they run on the older image, so that life seems to be the earlier one.
 func TestARollbackIsWitnessedThoughTheLabsClocksWereSetBack(t *testing.T) {
-	restoreTwoImages(t, false, time.Hour)
+	restoreTwoImages(t, false, time.Hour, 0)
 }
 
-// Those disks remember no life from before they were found to be old, and that is when the other seems to have been.
+// By its date that life could be one that those disks have already found to be lost. Only the witness's clock says that it is not.
 func TestARollbackToALaterGenerationIsWitnessedThoughTheClocksWereSetBack(t *testing.T) {
+	restoreTwoImages(t, true, time.Hour, 0)
+}
+
+// Every disk, clock and stamp is then as in the test below.
+func TestARollbackToALaterGenerationIsWitnessedThoughEveryClockWasSetBack(t *testing.T) {
 	known.Issue(t, "were denied")
-	restoreTwoImages(t, true, time.Hour)
+	restoreTwoImages(t, true, time.Hour, time.Hour)
+}
+
+// Each lab in turn is restored, and finds that out. A laptop that saw an earlier run of those lost lives comes back after the next power cut.
+func TestALateWitnessOfARollbackThatWasFoundMakesNoDiskOld(t *testing.T) {
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		labs := s.Machines[:6:6]
+		var laptops []*whole.Machine
+		for i := range labs {
+			lab := labs[i : i+1]
+			rollBack := snapshot(lab)
+			laptop := s.enrol(1, whole.Spec{Guest: true})
+			for range 2 {
+				each(lab, kill, start)
+				s.Run(20 * time.Second)
+				s.mustPut(labs, 5)
+				if laptop[0].Running() {
+					s.mustPut(laptop, 5)
+					s.Run(10 * time.Second)
+					each(laptop, kill)
+				}
+			}
+			each(lab, kill, rollBack, start)
+			s.Run(20 * time.Second)
+			laptops = append(laptops, laptop...)
+		}
+		each(labs, kill, start)
+		each(laptops, start)
+		s.Run(20 * time.Second)
+		s.mustPut(laptops, 20)
+		for _, m := range labs {
+			if m.Process.Storage.Index.FoundOld() {
+				t.Errorf("%v takes its disk for old", m)
+			}
+		}
+	})
 }
 
 // The clocks were ahead at one start, long before. Both lives that go on from the older image are dated by that.
@@ -451,7 +491,7 @@ func TestARollbackIsWitnessedThoughTheClocksWereOnceAhead(t *testing.T) {
 	})
 }
 
-func restoreTwoImages(t *testing.T, foundOld bool, behind time.Duration) {
+func restoreTwoImages(t *testing.T, foundOld bool, behind, witnessBehind time.Duration) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs := s.Machines[:6:6]
 		tooOld := snapshot(labs)
@@ -469,6 +509,7 @@ func restoreTwoImages(t *testing.T, foundOld bool, behind time.Duration) {
 		each(labs, kill, tooOld, func(m *whole.Machine) { m.ClockError = -behind }, start)
 		s.Run(20 * time.Second)
 		witness := s.enrol(1, whole.Spec{Guest: true})
+		witness[0].ClockError -= witnessBehind
 		s.Run(5 * time.Second)
 		blobs := s.mustPut(witness, 5)
 		s.Run(15 * time.Second)

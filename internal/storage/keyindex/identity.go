@@ -41,7 +41,7 @@ type identity struct {
 	generation     uint64   // zero, or a clock's reading when the disk was last found to be old or damaged
 	renewed        bool     // that was in this run
 	life, lastLife uint32   // see rpc.Mark: this run's, and the disk's when it began
-	former         []life   // the disk's latest lives before this one, in order, since it was last found to be old
+	former         []life   // the disk's latest lives before this one, in order, and the lost ones that have proved it old
 	heard          bool     // this run has waited for its witnesses
 	dated          bool     // the last run was of a program that dates its runs
 	incarnations   []uint32 // of this run
@@ -140,9 +140,12 @@ func (x *Index) reset(now peer.Time, shownGeneration uint64) {
 		binary.BigEndian.PutUint64(x.secret[:], random.Uint64())
 		binary.BigEndian.PutUint64(x.secret[8:], random.Uint64())
 	} else {
-		x.generation, x.renewed = max(x.generation+1, shownGeneration+1, uint64(max(0, x.env.Wall(now).Unix()))), true
+		x.generation, x.renewed = max(x.generation+1, shownGeneration+1, uint64(x.life), uint64(max(0, x.env.Wall(now).Unix()))), true
 	}
-	x.Member.Disk, x.stamp, x.former = random.Uint32()|1, nil, nil
+	x.Member.Disk, x.stamp = random.Uint32()|1, nil
+	for i := range x.former {
+		x.former[i].end = 0
+	}
 	x.Revision++
 	x.Resets++
 	x.log.Rewrite()
@@ -187,12 +190,21 @@ func (i *identity) seal(text []byte) []byte {
 }
 
 // missed reports whether a mark is from beyond the end of a life that the disk remembers, or from one that is dated among those and is none of them.
-func (i *identity) missed(m rpc.Mark) bool {
-	at, had := slices.BinarySearchFunc(i.former, m.Life, func(l life, began uint32) int { return cmp.Compare(l.began, began) })
+// A life from before the disk was last found old has been paid for, unless a witness says that it came later than its date.
+func (i *identity) missed(m rpc.Mark, late bool) bool {
+	if i.renewed {
+		return false
+	}
+	at, had := i.findLife(m.Life)
 	if had {
 		return i.former[at].end > 0 && m.Generation == i.generation && m.Synced > i.former[at].end
 	}
-	return 0 < at && at < len(i.former) && (at > 1 || !i.crashLooped())
+	paidFor := m.Generation < i.generation && uint64(m.Life) <= i.generation && !late
+	return 0 < at && at < len(i.former) && (at > 1 || !i.crashLooped()) && !paidFor
+}
+
+func (i *identity) findLife(began uint32) (at int, had bool) {
+	return slices.BinarySearchFunc(i.former, began, func(l life, began uint32) int { return cmp.Compare(l.began, began) })
 }
 
 // crashLooped reports whether all the runs that the disk remembers were cut short. Some after the first may then be forgotten.
@@ -208,10 +220,28 @@ func (x *Index) Shown(now peer.Time, stamp []byte) (superseded bool) {
 	if shown.Run == x.Member.Incarnation || !hmac.Equal(stamp, x.seal(shown.Text())) {
 		return false
 	}
-	later := shown.After(x.mark(x.startedAt)) && (shown.Generation == x.generation || !x.renewed) || x.missed(shown)
+	later := shown.After(x.mark(x.startedAt)) && (shown.Generation == x.generation || !x.renewed) || x.missed(shown, false)
 	if later && !slices.Contains(x.incarnations, shown.Run) {
-		x.life = max(x.life, shown.Life) // or a clock that is behind would let the same stamp prove the next restart too
-		x.reset(now, shown.Generation)
+		x.disown(now, shown)
 	}
 	return !shown.After(x.mark(x.log.Synced()))
+}
+
+// ShownLate takes a stamp that a peer says it had after the disk was last found old. That is believed only of a life that the disk
+// has truly lost, and once, so a liar or a wrong clock can make no disk old that was never restored.
+func (x *Index) ShownLate(now peer.Time, stamp []byte) {
+	shown := rpc.MarkOf(stamp)
+	if x.missed(shown, true) && hmac.Equal(stamp, x.seal(shown.Text())) && !slices.Contains(x.incarnations, shown.Run) {
+		x.disown(now, shown)
+	}
+}
+
+// disown acts on a proof. Both this life and the lost one are remembered, or the same stamp could prove the next restart too.
+func (x *Index) disown(now peer.Time, shown rpc.Mark) {
+	if at, had := x.findLife(min(x.life, shown.Life)); !had && at > 0 && shown.Life != x.life {
+		x.former = slices.Insert(x.former, at, life{began: min(x.life, shown.Life)})
+		x.former = x.former[max(0, len(x.former)-maxFormer):]
+	}
+	x.life = max(x.life, shown.Life)
+	x.reset(now, shown.Generation)
 }

@@ -112,3 +112,42 @@ func TestACrashLoopTakesNoProofFromAWitness(t *testing.T) {
 		t.Error("the lost life proves nothing")
 	}
 }
+
+// Any member may keep old stamps, and say what it likes of when they came.
+func TestAWitnessesClockProvesOnlyALostLifeAndOnlyOnce(t *testing.T) {
+	first := start(0, nil)
+	log := []wire.Writer{first.entry()}
+	var own, lost [][]byte
+	run := func(now peer.Time) *Index {
+		x := restart(first, now, log...)
+		own = append(own, x.seal(x.mark(x.startedAt+1).Text()))
+		return x
+	}
+	lose := func(now peer.Time) {
+		x := restart(first, now, log[0])
+		lost = append(lost, x.seal(x.mark(2).Text()))
+	}
+	log = append(log, run(time.Minute).entry())
+	lose(2 * time.Minute)
+	lose(4 * time.Minute)
+	found := run(3 * time.Minute)
+	if found.Shown(3*time.Minute, lost[1]); !found.FoundOld() {
+		t.Fatal("a later life proves nothing")
+	}
+	log = append(log, found.entry())
+
+	for i, want := range []bool{true, false, false} {
+		now := time.Duration(1+i) * time.Hour
+		x := run(now)
+		for _, stamp := range append(own, lost[1]) {
+			x.ShownLate(now, stamp)
+		}
+		if x.Shown(now, lost[0]); x.FoundOld() {
+			t.Fatalf("start %d: a life that it had, or has paid for, is taken for proof", i)
+		}
+		if x.ShownLate(now, lost[0]); x.FoundOld() != want {
+			t.Fatalf("start %d: found old: %v", i, x.FoundOld())
+		}
+		log = append(log, x.entry())
+	}
+}

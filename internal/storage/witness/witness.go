@@ -238,6 +238,9 @@ func (s *Service) testify(now peer.Time, r restart, until peer.Time, search bool
 		delete(s.calling, r.ID)
 		if run, _ := s.Calls.LastRun(r.ID); run != before { // it was no false alarm
 			s.Budget.Charge(now, r.ID, budget.Alarms, -1)
+			if s.Calls.HasLate(r.ID) { // which only the answer has shown
+				s.call(now, r.ID, search, func(peer.Time, bool) {})
+			}
 		}
 	})
 }
