@@ -23,6 +23,9 @@ const maxFormer = 64
 // A clock that is over clockSlack seconds behind the last life cannot date the next, which is then drawn from so many.
 const clockSlack, datesByLot = 30, 1024
 
+// openEnd is the end of a life under a program that dates no runs. It may yet go on, if the operator goes back to that.
+const openEnd = 1 << 48
+
 // A life is a past run that wrote to the disk.
 type life struct {
 	began uint32 // see rpc.Mark
@@ -86,8 +89,10 @@ func (x *Index) Open(now peer.Time, founder bool) {
 	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
 	if x.lastLife = x.life; x.Restarted() {
 		last := life{began: x.life}
-		if x.dated && x.Stamp() != nil { // else that life may yet go on, or this run never wait for witnesses
-			last.end = x.startedAt
+		if x.Stamp() != nil { // else this run may never wait for witnesses
+			if last.end = x.startedAt; !x.dated {
+				last.end = openEnd
+			}
 		}
 		if x.crashLooped() { // the life before the loop stays
 			x.former = slices.Delete(x.former, 1, 2)

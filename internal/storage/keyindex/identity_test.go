@@ -151,3 +151,18 @@ func TestAWitnessesClockProvesOnlyALostLifeAndOnlyOnce(t *testing.T) {
 		log = append(log, x.entry())
 	}
 }
+
+// The image is from before the upgrade, and its first run is cut short. A witness of the lost life must still be drawn by the next one's news.
+func TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses(t *testing.T) {
+	first := start(0, nil)
+	undated := first.entry()[:len(first.entry())-4]
+	lost := restart(first, time.Minute, undated).mark(2)
+	short := restart(first, 2*time.Minute, undated).entry()
+	last := restart(first, 3*time.Minute, undated, short, short)
+	if !lost.After(last.Began()) {
+		t.Error("its witness sees no reason to call")
+	}
+	if last.Shown(3*time.Minute, first.seal(lost.Text())); !last.FoundOld() {
+		t.Error("it proves nothing")
+	}
+}
