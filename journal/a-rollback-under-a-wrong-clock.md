@@ -16,8 +16,18 @@ A rollback that nobody witnessed can now be proved up to 64 starts later, if the
 **A clock that was once ahead,** found by an independent check. Each later life was dated one second after the last, so both that went on from one image got the same date.
 The step is now drawn from 1,024, so one disk in as many still misses it (`TestARollbackIsWitnessedThoughTheClocksWereOnceAhead`).
 
-**What is left.** A disk that is found old forgets those dates, and begins anew. Else every other witness of the same rollback would prove it again at a later start, on all labs at once, and stop their puts.
-So a life that is dated before that, or before the 64, is still missed. To tell those apart a disk would have to list the runs that it has lost, which it cannot know.
-`TestARollbackToALaterGenerationIsWitnessedThoughTheClocksWereSetBack` is the expected failure. A witness that is never greeted, and whose clock was set back with the labs', does not call.
+**A disk that had been found old** forgot those dates, so a life that was dated before that was still missed. By its stamp such a life looks like one that the earlier rollback lost, for which the disk has already given up its votes.
+
+| Attempt | Outcome (simulated) |
+|---|---|
+| Keep the dates, and take every unknown life for proof | No false 404, whatever the clocks say. But with right clocks, a late witness of the earlier rollback proves it again. All six labs of `TestALateWitnessOfARollbackThatWasFoundMakesNoDiskOld` lost their votes after a plain power cut, on 3 seeds of 3, and puts were refused on two. That could recur for each run that was lost. |
+| **Keep the dates, and ask the witness when it heard that life** | Chosen. A request has a bit for each stamp that came over 30 s after the disk's present generation began. Such a stamp is proof if its life is unknown. |
+
+The disk also notes the lost life that proved it old. So a member that lies, or whose clock is ahead, can use only a life that was truly lost, and only once (`TestAWitnessesClockProvesOnlyALostLifeAndOnlyOnce`).
+That is the cost, with one more call. The bits were unused, and the log's record keeps its form. `TestARollbackToALaterGenerationIsWitnessedThoughTheClocksWereSetBack` was the expected failure, and passes.
+
+**What is left.** If the witness's clock was set back too, every disk, stamp and clock reads as it would for a late witness of the earlier rollback. Only the first attempt can then avoid the 404, and it stops puts where no clock was ever wrong.
+`TestARollbackToALaterGenerationIsWitnessedThoughEveryClockWasSetBack` is the expected failure. Such a witness does not call either, unless it is greeted.
+A life that is dated before the last 64 is missed as well, since the disk cannot tell it from one of its own. So is one from before an older program found the disk old.
 
 **Test.** `TestARollbackIsWitnessedThoughTheLabsClocksWereSetBack`.

@@ -17,5 +17,9 @@ After a restart of most keepers, 404s come back four seconds later than they did
 
 **Tests.** `TestAWitnessInReachIsHeardBeforeAnyAnswer` and `TestRunsOnAnEmptyDiskTakeNoProofFromAWitness` in `internal/sim/storm`. Both fail without the fix, and pass on 30 seeds with it (simulated).
 
-**Still open.** Replaced disks can push a proof out, since the stamp that has got least far is dropped, and a later start counts as further. Three disks that were each started twice do it on 4 seeds of 4.
-Two such disks do not, and nor do four that were started once (simulated). `TestThreeReplacedDisksTakeNoProofFromAWitness` is expected to fail.
+**Replaced disks pushed a proof out,** found by an independent check. Each leaves a stamp for good, the one that had got least far was dropped, and a later start counts as further. Three disks that were each started twice did it on 4 seeds of 4 (simulated).
+A witness now holds twelve, and never drops the earliest. Every message still shows the latest four, and a witness's greeting shows all, which is up to 230 bytes more for a keeper with so many disks.
+The tests are `TestThreeReplacedDisksTakeNoProofFromAWitness` and `TestThirteenReplacedDisksTakeNoProofFromAWitness`.
+
+**Still open.** Any of a keeper's former disks may come back, and a witness's table must have a bound, so some number of them will always do it. It now takes thirteen, of which the restored one is not the first.
+`TestAWitnessKeepsTheStampOfASecondDiskThroughElevenMore` is expected to fail.

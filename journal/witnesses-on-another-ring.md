@@ -25,8 +25,11 @@ That costs such a node up to 530 B/s, in place of the knocks' 620 (calculated).
 The taps have time for two tries in ten seconds, so that is now the wait for labs that have moved. `TestAbsentKeysSoonGet404AfterLabsHaveMoved` shows it: 404s are back 14.5 s after the start, where they took 18.5 (simulated).
 The price is four seconds less for a witness that is slow for another reason. With 12 or 30 labs, one live address and 1% loss, none was missed in 32 runs, where six were before.
 
-**A witness that has just started** (open), found by an independent check. It neither taps nor calls the labs until it has met a member, and tries its seeds one by one, so it can miss the labs' wait though none has moved.
-No fix has been tried. It could tap at the labs that it remembers, and seek at those that answer. `TestAWitnessThatRestartsWhileTheLabsAreDownIsHeard` is the expected failure.
+**A witness that has just started,** found by an independent check. It neither tapped nor called the labs until it had met a member, and tried its seeds one by one, so it missed the labs' wait though none had moved.
+From its second round, a node that cannot route yet now taps at every lab that it remembers, once a round. It asks the first four that answer to test its address, or for its place on the ring.
+Those requests come on top of the seeds' turns, so a stranger that returns taps keeps nobody out. It costs such a node 17 B/s for each lab, up to 1,060 B/s, while its ceiling has room (calculated). No message has changed.
+`TestAWitnessThatRestartsWhileTheLabsAreDownIsHeard` failed on 9 seeds of 10 without it. `TestWitnessesThatHaveRestartedAreHeardWhereverTheyStand` has guests, moved labs and several witnesses, and failed on 24 runs of 70.
+With it they pass on all 240 (simulated). On real processes the witness was ready 3 to 4 s after the labs' start, where it took 25 s or more.
 
 **What is left.** If no machine of either ring has a live address of the other, nothing can bring them together. `TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers` shows that this is so in the failing run:
 at no time does a table, a memory or a `--join` list on one side hold an address that is in use on the other. No datagram can be addressed across, so the labs receive exactly what they would if the witnesses were switched off,

@@ -33,6 +33,9 @@ func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kin
 
 func newCall[M any, P Readable[M]](e *Endpoint, to peer.Info, kind Kind, request Message, done func(peer.Time, M, Reply)) *outgoing {
 	showed := e.Witness.of(to.ID)
+	if kind != Greet {
+		showed = showed.usual()
+	}
 	w := append(opening(kind), e.Witness.begin(showed, showed.late())...)
 	request.Write(&w)
 	return &outgoing{to: to, kind: kind, request: w, done: func(now peer.Time, reply Reply) {
@@ -79,7 +82,7 @@ func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, 
 				*progress = p
 				return
 			}
-			w := e.Witness.begin(former, superseded)
+			w := e.Witness.begin(former.usual(), superseded)
 			reply.Write(&w)
 			respond(now, w)
 		})

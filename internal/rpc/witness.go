@@ -21,9 +21,8 @@ type Witness struct {
 	// Stamp is this node's, or nil if it has nothing to forget. It is a Mark and a seal.
 	Stamp func() []byte
 	// Shown is given each stamp that a peer says was this node's. It reports whether Stamp now proves all that it does.
-	Shown func(now peer.Time, stamp []byte) (superseded bool)
-	// ShownLate is first given each stamp that the peer, by its own clock, had after this node's present generation had begun.
-	ShownLate func(now peer.Time, stamp []byte)
+	// It is late if the peer, by its own clock, heard it after this node's present generation had begun.
+	Shown func(now peer.Time, stamp []byte, late bool) (superseded bool)
 	// Restarted is told when a peer's stamp shows a new start.
 	Restarted func(now peer.Time, id ring.ID)
 	// Wall reads the calendar clock.
@@ -51,9 +50,12 @@ func (s sighting) outlived(m Mark) bool {
 	return s.mark().Generation < m.Generation && uint64(s.at) > m.Generation+lateBy
 }
 
+// usual is those that every message shows.
+func (h held) usual() held { return h[:min(len(h), maxShown)] }
+
 // late has a bit for each stamp that outlived the generation of the run which spoke last.
 func (h held) late() (bits uint8) {
-	for i, s := range h {
+	for i, s := range h.usual() {
 		if s.outlived(h[0].mark()) {
 			bits |= 1 << i
 		}
@@ -111,8 +113,9 @@ const (
 	SealSize = 6
 
 	minStamp, maxStamp = 5 + SealSize, 28
-	// maxHeld runs are a disk that was lost, two that stood in for it, and the present one. Each has a bit in a reply.
-	maxHeld = 4
+	// maxShown runs go with every message, and each has a bit there. A greeting shows all that are held.
+	// Each replaced disk leaves one for good, and with more the saved stamps could pass a megabyte.
+	maxShown, maxHeld = 4, 12
 	// maxWitnessed peers fill the recent stamps, which then become the older ones.
 	maxWitnessed = 1024
 	// skew is the seconds by which right clocks may differ.
@@ -222,7 +225,7 @@ func (w *Witness) begin(theirs held, bits uint8) (message wire.Writer) {
 		own = w.Stamp()
 	}
 	message.Bytes(own)
-	message.U8(bits<<maxHeld | uint8(len(theirs)))
+	message.U8(bits<<maxShown | uint8(len(theirs)))
 	for _, s := range theirs {
 		message.Bytes(s.stamp)
 	}
@@ -232,12 +235,9 @@ func (w *Witness) begin(theirs held, bits uint8) (message wire.Writer) {
 // take reads what begin wrote, in a request or in the reply to one that showed some stamps. It returns what a reply should say.
 func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, isRequest bool, showed held) (former held, superseded uint8) {
 	theirs, counts := r.Raw(r.Count(maxStamp)), r.U8()
-	for i := range min(counts%(1<<maxHeld), maxHeld) {
-		own := r.Raw(r.Count(maxStamp))
-		if isRequest && counts>>maxHeld&(1<<i) != 0 && w.ShownLate != nil {
-			w.ShownLate(now, own)
-		}
-		if w.Shown != nil && w.Shown(now, own) {
+	for i := range min(counts%(1<<maxShown), maxHeld) {
+		late := isRequest && counts>>maxShown&(1<<i) != 0
+		if own := r.Raw(r.Count(maxStamp)); w.Shown != nil && w.Shown(now, own, late) {
 			superseded |= 1 << i
 		}
 	}
@@ -254,7 +254,7 @@ func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, isRequ
 	}
 	former = slices.DeleteFunc(had.but(mark.Run), func(s sighting) bool {
 		i := slices.IndexFunc(showed, s.same)
-		return i >= 0 && counts>>maxHeld&(1<<i) != 0 && (!s.outlived(mark) || showed.late()&(1<<i) != 0)
+		return i >= 0 && counts>>maxShown&(1<<i) != 0 && (!s.outlived(mark) || showed.late()&(1<<i) != 0)
 	})
 	w.hold(from.ID, append(held{latest}, former...))
 	if had != nil && had[0].mark().Run != mark.Run && w.Restarted != nil {
@@ -264,9 +264,10 @@ func (w *Witness) take(now peer.Time, from peer.Identity, r *wire.Reader, isRequ
 }
 
 // hold makes room by dropping the former run that had got least far, so a crash loop on an empty disk pushes no proof out.
+// The earliest always stays, since all the others may have stood in for its disk.
 func (w *Witness) hold(id ring.ID, stamps held) {
 	if len(stamps) > maxHeld {
-		least := len(stamps) - 1
+		least := len(stamps) - 2
 		for i := least - 1; i > 0; i-- {
 			if stamps[least].mark().After(stamps[i].mark()) {
 				least = i

@@ -112,7 +112,7 @@ func New(c Config) *Node {
 	n.Witness = &e.Calls.Witness
 	n.Witness.Wall = e.Wall
 	e.Calls.Stamp = n.Index.Stamp
-	e.Calls.Shown, e.Calls.ShownLate = n.Index.Shown, n.Index.ShownLate
+	e.Calls.Shown = n.Index.Shown
 	e.Calls.Restarted = func(now peer.Time, id ring.ID) {
 		n.partners.Restarted(id)
 		n.reconfig.Restarted(now, id)

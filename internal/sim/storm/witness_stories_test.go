@@ -315,9 +315,13 @@ func TestRunsOnAnEmptyDiskTakeNoProofFromAWitness(t *testing.T) {
 	})
 }
 
-// A witness holds four stamps of a keeper, and drops the one with the earliest date first.
-func TestThreeReplacedDisksTakeNoProofFromAWitness(t *testing.T) {
-	known.Issue(t, "does not exist|were denied")
+// Each leaves a stamp that no later run can answer for, and that is dated later than the proof.
+func TestThreeReplacedDisksTakeNoProofFromAWitness(t *testing.T) { replaceDisks(t, 3) }
+
+// The proof is then beyond those that every message shows, and the witness has had to drop some.
+func TestThirteenReplacedDisksTakeNoProofFromAWitness(t *testing.T) { replaceDisks(t, 13) }
+
+func replaceDisks(t *testing.T, times int) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs := s.Machines[:6:6]
 		witness := s.enrol(1, whole.Spec{Reader: true})[0]
@@ -328,7 +332,7 @@ func TestThreeReplacedDisksTakeNoProofFromAWitness(t *testing.T) {
 		witness.Get(s.NewBlob(1<<10), func(whole.Answer) {})
 		s.Run(15 * time.Second)
 		each(labs, kill)
-		for range 3 {
+		for range times {
 			each(labs, wipe)
 			for range 2 {
 				each(labs, start)

@@ -219,34 +219,26 @@ func (i *identity) crashLooped() bool { return len(i.former) == maxFormer && i.f
 // one started, proves that the disk is an old copy or a clone. It then speaks for no former member.
 // So does one that no earlier run of this disk can have made, whatever the clock said then.
 // A later generation proves it too, but only once in a run, or two clones would reset each other for ever.
+// A peer's word that it came late counts only for a life that was truly lost, so no liar can make an honest disk old.
 // It reports whether this run's stamps prove all that this one does.
-func (x *Index) Shown(now peer.Time, stamp []byte) (superseded bool) {
+func (x *Index) Shown(now peer.Time, stamp []byte, late bool) (superseded bool) {
 	shown := rpc.MarkOf(stamp)
 	if shown.Run == x.Member.Incarnation || !hmac.Equal(stamp, x.seal(shown.Text())) {
 		return false
 	}
-	later := shown.After(x.mark(x.startedAt)) && (shown.Generation == x.generation || !x.renewed) || x.missed(shown, false)
+	later := shown.After(x.mark(x.startedAt)) && (shown.Generation == x.generation || !x.renewed) || x.missed(shown, late)
 	if later && !slices.Contains(x.incarnations, shown.Run) {
-		x.disown(now, shown)
+		x.noteLost(shown.Life)
+		x.reset(now, shown.Generation)
 	}
 	return !shown.After(x.mark(x.log.Synced()))
 }
 
-// ShownLate takes a stamp that a peer says it had after the disk was last found old. That is believed only of a life that the disk
-// has truly lost, and once, so a liar or a wrong clock can make no disk old that was never restored.
-func (x *Index) ShownLate(now peer.Time, stamp []byte) {
-	shown := rpc.MarkOf(stamp)
-	if x.missed(shown, true) && hmac.Equal(stamp, x.seal(shown.Text())) && !slices.Contains(x.incarnations, shown.Run) {
-		x.disown(now, shown)
+// noteLost remembers both this life and a lost one, or the same stamp could prove the next restart too.
+func (i *identity) noteLost(lost uint32) {
+	if at, had := i.findLife(min(i.life, lost)); !had && at > 0 && lost != i.life {
+		i.former = slices.Insert(i.former, at, life{began: min(i.life, lost)})
+		i.former = i.former[max(0, len(i.former)-maxFormer):]
 	}
-}
-
-// disown acts on a proof. Both this life and the lost one are remembered, or the same stamp could prove the next restart too.
-func (x *Index) disown(now peer.Time, shown rpc.Mark) {
-	if at, had := x.findLife(min(x.life, shown.Life)); !had && at > 0 && shown.Life != x.life {
-		x.former = slices.Insert(x.former, at, life{began: min(x.life, shown.Life)})
-		x.former = x.former[max(0, len(x.former)-maxFormer):]
-	}
-	x.life = max(x.life, shown.Life)
-	x.reset(now, shown.Generation)
+	i.life = max(i.life, lost)
 }

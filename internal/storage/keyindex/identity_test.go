@@ -38,11 +38,11 @@ func TestASecondRollbackToTheSameImageIsProvedToo(t *testing.T) {
 	first := start(time.Minute, image)
 	first.reset(time.Minute, 0)
 	second := start(2*time.Minute, image)
-	if second.Shown(2*time.Minute, first.Stamp()); second.Member.Disk == image.Member.Disk {
+	if second.Shown(2*time.Minute, first.Stamp(), false); second.Member.Disk == image.Member.Disk {
 		t.Fatal("it still takes itself for the image's heir")
 	}
 	restarted := start(3*time.Minute, second)
-	if restarted.Shown(3*time.Minute, first.Stamp()); restarted.Member.Disk != second.Member.Disk {
+	if restarted.Shown(3*time.Minute, first.Stamp(), false); restarted.Member.Disk != second.Member.Disk {
 		t.Error("the same stamp made a plain restart look like a third rollback")
 	}
 }
@@ -52,8 +52,8 @@ func TestClonesDoNotResetEachOtherForEver(t *testing.T) {
 	a, b := start(time.Minute, image), start(2*time.Minute, image)
 	a.reset(2*time.Minute, 0)
 	for range 5 {
-		b.Shown(3*time.Minute, a.Stamp())
-		a.Shown(3*time.Minute, b.Stamp())
+		b.Shown(3*time.Minute, a.Stamp(), false)
+		a.Shown(3*time.Minute, b.Stamp(), false)
 	}
 	if a.Resets != 1 || b.Resets != 1 {
 		t.Errorf("they were reset %d and %d times", a.Resets, b.Resets)
@@ -78,7 +78,7 @@ func TestGoingBackToAnOlderProgramMakesNoDiskOld(t *testing.T) {
 	undated := first.entry()[:len(first.entry())-4]
 	short := restart(first, time.Minute, undated).entry()
 	last := restart(first, 2*time.Minute, undated, short, short, short)
-	if last.Shown(2*time.Minute, first.seal(rpc.Mark{Run: 7, Synced: 4}.Text())); last.FoundOld() {
+	if last.Shown(2*time.Minute, first.seal(rpc.Mark{Run: 7, Synced: 4}.Text()), false); last.FoundOld() {
 		t.Error("it takes its disk for old")
 	}
 }
@@ -104,11 +104,11 @@ func TestACrashLoopTakesNoProofFromAWitness(t *testing.T) {
 	}
 	last := restart(first, 24*time.Hour, log...)
 	for _, stamp := range stamps {
-		if last.Shown(0, stamp); last.FoundOld() {
+		if last.Shown(0, stamp, false); last.FoundOld() {
 			t.Fatal("one of the short runs is taken for proof")
 		}
 	}
-	if last.Shown(0, first.seal(rpc.Mark{Run: 7, Synced: 2}.Text())); !last.FoundOld() {
+	if last.Shown(0, first.seal(rpc.Mark{Run: 7, Synced: 2}.Text()), false); !last.FoundOld() {
 		t.Error("the lost life proves nothing")
 	}
 }
@@ -131,7 +131,7 @@ func TestAWitnessesClockProvesOnlyALostLifeAndOnlyOnce(t *testing.T) {
 	lose(2 * time.Minute)
 	lose(4 * time.Minute)
 	found := run(3 * time.Minute)
-	if found.Shown(3*time.Minute, lost[1]); !found.FoundOld() {
+	if found.Shown(3*time.Minute, lost[1], false); !found.FoundOld() {
 		t.Fatal("a later life proves nothing")
 	}
 	log = append(log, found.entry())
@@ -140,12 +140,12 @@ func TestAWitnessesClockProvesOnlyALostLifeAndOnlyOnce(t *testing.T) {
 		now := time.Duration(1+i) * time.Hour
 		x := run(now)
 		for _, stamp := range append(own, lost[1]) {
-			x.ShownLate(now, stamp)
+			x.Shown(now, stamp, true)
 		}
-		if x.Shown(now, lost[0]); x.FoundOld() {
+		if x.Shown(now, lost[0], false); x.FoundOld() {
 			t.Fatalf("start %d: a life that it had, or has paid for, is taken for proof", i)
 		}
-		if x.ShownLate(now, lost[0]); x.FoundOld() != want {
+		if x.Shown(now, lost[0], true); x.FoundOld() != want {
 			t.Fatalf("start %d: found old: %v", i, x.FoundOld())
 		}
 		log = append(log, x.entry())
@@ -162,7 +162,7 @@ func TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses(t *testing.T) {
 	if !lost.After(last.Began()) {
 		t.Error("its witness sees no reason to call")
 	}
-	if last.Shown(3*time.Minute, first.seal(lost.Text())); !last.FoundOld() {
+	if last.Shown(3*time.Minute, first.seal(lost.Text()), false); !last.FoundOld() {
 		t.Error("it proves nothing")
 	}
 }
