@@ -30,6 +30,18 @@ that would have found the one keeper left. For a second opinion on the list it a
 
 On two of those six, and on none of the three, one ring took over 20 rounds as the fifth returned. That is not traced.
 
+**Three more attempts, of which none was kept.** Nearly every miss is a get that the door turned away. After a failure the work stands at 1.3 to 1.4 times the calm's, where 1.43 is all that the hosts have (one seed).
+No one cause stands out: syncs, the ring, histories and heartbeats each add up to 0.3 ms a second to a node's 1.8. Gets in time in `busy-hosts`, simulated on the same four seeds:
+
+| | A fifth lost | It returns | A split | Healed |
+|---|---|---|---|---|
+| As it is | 77 to 97% | 53 to 93% | 76 to 95% | 74 to 91% |
+| Background work yields from a lag of 50 ms, where the door does, and not from 100 | 78 to 98% | 69 to 96% | 72 to 92% | 67 to 90% |
+| Its window halves with each 4 ms of lag, and not each 10 | 81 to 96% | 71 to 89% | 79 to 87% | 78 to 92% |
+| The door refuses no gets below 125 ms, and not 50 | 83 to 97% | 75 to 92% | 81 to 94% | 82 to 87% |
+
+None reaches 99% in any of those phases on any seed. The first two would slow repair, and the third lets a longer lag stand. Their gains lie within what the seeds differ by.
+
 **Puts on starved processors.** [One check](check-seed-202.md) saw calm networks refuse most puts while their host withheld half of its time. The door's rules are as at a62d44f.
 With three networks of 24 side by side on one core, of which two thirds was withheld, a62d44f refused 8% of puts, 146db3c 15% and this version 9% (measured once, and the three did not overlap fully).
 With two cores, half withheld, none refused any. So no regression was shown. One weakness stays, by reading: once a lag of 250 ms has begun an overload, puts are refused for as long as the lag stays over 50 ms, whatever causes it.

@@ -29,6 +29,7 @@ The same check found four more.
   Such a put then took 45 to 49 s, against 42 by UDP.
 - The tests of those three were each seen to fail with their fix taken out.
 - One byte of UDP from any stranger, every two seconds, kept a laptop from TCP. Only what comes from an address that it has sent to counts now (`TestANeighboursUDPKeepsNobodyFromTCP`).
+  That test allows a slow host two minutes. `TestANeighboursUDPDelaysNoTrialOfTCP` holds the node to its three seconds, on a simulated clock.
   One that can forge a peer's address still can.
 - An independent check of hostile strangers sent frames of one byte. 10 MB/s took two cores, and that lab refused every put. Small frames are now read by turns, 20,000 a second in all
   (`TestTinyFramesAreReadNoFasterThanTheyCanBeJudged`). Under such a flood through all 256 tunnels, a guest gets 78 messages a second to that node (calculated).
@@ -39,6 +40,9 @@ By the kernel the busiest lab spent 5,252 and 5,278 B/s in the second minute aft
 The second run kept idle tunnels for 150 s in place of 60. That gained nothing, and was not kept.
 
 ## Still open
+
+**A crowd of guests.** `TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP` is the expected failure. The busiest of six labs takes 6,333 to 6,483 B/s as they come, and 5,340 to 5,543 if they have UDP (simulated, three seeds).
+So most of the excess is TCP's headers, and the rest is that of any crowd. No further fix was tried.
 
 **Peers on one LAN.** Silence is judged for the whole socket, so two nodes that are each other's peers behind a border that passes only TCP never try it (`TestAPeerOnTheSameLANKeepsNobodyFromTCP`).
 To judge it for each peer was thought through and not built. Both sides of such a border see the same thing, a peer that answers by TCP alone, and the side that takes to it stops being a ring.

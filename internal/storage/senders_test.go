@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
@@ -181,7 +182,15 @@ func (s stalling) Cancel() {
 	s.later(func(now peer.Time) { s.done(now, env.Fetched{Err: context.Canceled}) })
 }
 
-func TestFortyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) {
+func TestFortyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) { takeAllPlaces(t, 40, 48) }
+
+// Each has one place, so none has more than its share.
+func TestSeventyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) {
+	known.Issue(t, "finds no place")
+	takeAllPlaces(t, 70, 1)
+}
+
+func takeAllPlaces(t *testing.T, publishers, putsEach byte) {
 	b := newBench()
 	b.run(10 * time.Second)
 	keeper, honest := b.hosts[0], b.hosts[1]
@@ -189,13 +198,13 @@ func TestFortyPublishersCannotTakeAllOfAKeepersPlaces(t *testing.T) {
 		return intake.Request{Key: blob.KeyOf(n), Size: 1, Reason: placement.Put, Ticket: []byte{1}}
 	}
 	keeper.env.Bodies = stalling{host: keeper}
-	for i := range byte(40) {
+	for i := range publishers {
 		self := peer.Identity{Contact: peer.Contact{ID: 100 + ring.ID(i), Addr: honest.self.Addr}, MayPublish: true}
 		rogue := rpc.NewEndpoint(rpc.Config{Self: self, Sender: straightTo{keeper, self}, Alarms: new(rpc.Alarms), Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
-		for n := range byte(48) {
+		for n := range putsEach {
 			rogue.Tell(b.now, keeper.self.Contact, rpc.Store, request(i, n))
 		}
-		b.run(25 * time.Millisecond)
+		b.run(time.Second / time.Duration(publishers))
 	}
 	keeper.env.Bodies = keeper
 	honest.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Store, request())

@@ -225,6 +225,22 @@ func TestANeighboursUDPKeepsNobodyFromTCP(t *testing.T) {
 	}
 }
 
+// The test above allows for a slow host. This one holds the node to the three seconds of docs/protocol.md.
+func TestANeighboursUDPDelaysNoTrialOfTCP(t *testing.T) {
+	member, neighbour := netip.MustParseAddrPort("127.92.0.5:1"), netip.MustParseAddrPort("127.92.0.6:1")
+	synctest.Test(t, func(t *testing.T) {
+		ts := &tunnels{began: time.Now(), tried: map[netip.AddrPort]time.Time{}}
+		for range 3*time.Second/pingGap + 2 {
+			time.Sleep(pingGap)
+			ts.heard(neighbour, []byte("hello"))
+			ts.route(member)
+		}
+		if _, tried := ts.tried[member]; !tried {
+			t.Error("it tries no tunnel")
+		}
+	})
+}
+
 // Here the neighbour is a peer, which is called and answers.
 func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
 	t.Parallel()
