@@ -31,6 +31,9 @@ Those requests come on top of the seeds' turns, so a stranger that returns taps 
 `TestAWitnessThatRestartsWhileTheLabsAreDownIsHeard` failed on 9 seeds of 10 without it. `TestWitnessesThatHaveRestartedAreHeardWhereverTheyStand` has guests, moved labs and several witnesses, and failed on 24 runs of 70.
 With it they pass on all 240 (simulated). On real processes the witness was ready 3 to 4 s after the labs' start, where it took 25 s or more.
 
+A witness with no UDP was still missed, if the labs started ten seconds after it: it had just tried their addresses by TCP, and tried none twice in 20 s. An address that took no call is now tried again within eight
+(`TestAnAddressThatTookNoCallIsSoonTriedAgain`). It was then ready 5 s after the labs' start, and nothing got 404 (measured). A node that hears nobody makes up to six calls a second in vain, which no meter counts.
+
 **What is left.** If no machine of either ring has a live address of the other, nothing can bring them together. `TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers` shows that this is so in the failing run:
 at no time does a table, a memory or a `--join` list on one side hold an address that is in use on the other. No datagram can be addressed across, so the labs receive exactly what they would if the witnesses were switched off,
 or if there had only been a power cut that dealt their addresses anew. In that case 404s are promised back, with no gap. Any rule that avoids the false 404 here breaks that promise there.

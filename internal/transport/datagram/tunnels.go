@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"maps"
+	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -28,7 +29,7 @@ const (
 
 	// suspectAfter is how long nothing may come by UDP, after something was sent, before a tunnel is tried.
 	suspectAfter = 3 * time.Second
-	// A trial is so many pings, so far apart, within trialTime. No address has a second within retryAfter.
+	// A trial is so many pings, so far apart, within trialTime. No address that took the call has a second within retryAfter.
 	trialPings, pingGap, trialTime, retryAfter = 8, 100 * time.Millisecond, 8 * time.Second, 20 * time.Second
 	// A tunnel in use looks every echoEvery whether UDP has come back. It is pinged only if nothing has come through it for suspectAfter
 	// since something was sent, for no ceiling counts pings, and is dialled anew if that takes over pingTime.
@@ -242,6 +243,7 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 		defer trial.Stop()
 		conn, err := dialer.DialContext(t.ctx, "tcp", to.String())
 		if err != nil {
+			ts.retrySoon(to)
 			select { // so that a refusal is not met again by each datagram
 			case <-t.ctx.Done():
 			case <-time.After(time.Second):
@@ -258,6 +260,16 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 		})
 	})
 	return t
+}
+
+// retrySoon is for an address that took no call. A lab that starts there waits only seconds for its witnesses.
+// The wait is drawn by lot, so that the same few do not take all the trials.
+func (ts *tunnels) retrySoon(to netip.AddrPort) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if at, tried := ts.tried[to]; tried {
+		ts.tried[to] = at.Add(mathrand.N(trialTime) - retryAfter)
+	}
 }
 
 func (ts *tunnels) notePong(t *tunnel) {

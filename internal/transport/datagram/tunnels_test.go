@@ -241,6 +241,31 @@ func TestANeighboursUDPDelaysNoTrialOfTCP(t *testing.T) {
 	})
 }
 
+// It may be a lab that is about to start, and will wait only seconds for its witnesses.
+func TestAnAddressThatTookNoCallIsSoonTriedAgain(t *testing.T) {
+	t.Parallel()
+	guest, _ := withTunnels(t)
+	ts, lab := guest.tunnels, netip.MustParseAddrPort("127.92.0.7:1")
+	var first time.Time
+	for first.IsZero() {
+		guest.Send(lab, []byte("hello"))
+		time.Sleep(pingGap)
+		ts.mu.Lock()
+		if _, tried := ts.tried[lab]; tried {
+			first = time.Now()
+		}
+		ts.mu.Unlock()
+	}
+	for ts.open.Load() > 0 {
+		time.Sleep(pingGap)
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if !ts.mayTry(first.Add(trialTime), lab) {
+		t.Error("it is not")
+	}
+}
+
 // Here the neighbour is a peer, which is called and answers.
 func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
 	t.Parallel()
