@@ -64,3 +64,26 @@ Repair there now makes about 11 copies a second, and with no get served could ma
 And a node that is frozen for over two or three seconds is deaf until it has asked for the authority's orders, which it cannot finish in one moment. A blob whose last two holders are both such waits. To hear at once would let a revoked member in.
 
 **Tests.** `overload_test.go` in `internal/storage`, and `TestAHeartbeatsReplyOutlastsItsCallersShortSleep` in `internal/rpc`. Each was seen to fail without its part of the fix.
+
+## Three or four crashes, and frozen machines: further attempts
+
+All are simulated. The overload is 25 nodes, 1,000 blobs and nine times the calm's gets. The cost is the trial `busy-hosts` with 70 nodes and 4,000 blobs, on five seeds.
+
+**Kept: third copies go ahead of clients until five partners are lost,** and not three. It does not end the issue.
+
+| A minute after the crashes, in 32 seeds together | Three, before | Three, now | Four, before | Four, now |
+|---|---|---|---|---|
+| Blobs under three copies | 1,371 | 470 | 6,228 | 2,798 |
+| Those with one copy | 1 | 6 | 136 | 172 |
+| Seeds with none under three | 12 | 18 | 1 | 5 |
+| Blobs with five copies or more | 32 | 163 | 0 | 69 |
+
+So under half as many blobs are open to two more crashes, and somewhat more to one. We have not traced the second.
+Of the gets, 32% were in time in a split where 34% had been, and 59% in its heal as before. Earlier phases were the same. No format or message changes.
+`TestThirdCopiesDoNotGoOneByOneAfterFourCrashes` fails without it.
+
+**Failed: a last copy always goes ahead of clients.** After four crashes no blob then had one copy at 60 s, on eight seeds, where 11 had. But no seed was back at three copies,
+and every split paid for it: 26% of its gets were in time where 34% had been, and 50% in the heal where 59% had been.
+
+**Failed: a node that slept for under five seconds goes on hearing,** and keeps its questions for the orders. Each node ran for 0.25 s in about every 3.75 s, and two died. Of 130 short blobs, in four seeds, none was mended in 200 s as things are.
+With the change 108 were still short after a minute, and 37 after 200 s. That misses the minute by far, and a waking node would hear a member that was revoked while it slept. So it was not kept.

@@ -194,8 +194,11 @@ func (s slow) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Sou
 	return s.host
 }
 
-func TestThirdCopiesDoNotGoOneByOneWhereProcessorsLag(t *testing.T) {
-	b := newBench()
+func TestThirdCopiesDoNotGoOneByOneWhereProcessorsLag(t *testing.T) { loseAllButThree(t, newBench()) }
+
+func TestThirdCopiesDoNotGoOneByOneAfterFourCrashes(t *testing.T) { loseAllButThree(t, benchOf(7, 7)) }
+
+func loseAllButThree(t *testing.T, b *bench) {
 	b.run(10 * time.Second)
 	keys, left := b.put(200), b.hosts[:3]
 	for _, h := range left {
@@ -207,6 +210,7 @@ func TestThirdCopiesDoNotGoOneByOneWhereProcessorsLag(t *testing.T) {
 		}
 		return frame
 	}
+	keys = slices.DeleteFunc(keys, func(key blob.Key) bool { return copiesOn(left, key) == 0 })
 	b.runLagging(time.Minute)
 	if short := slices.DeleteFunc(keys, func(key blob.Key) bool { return copiesOn(left, key) == placement.SafeCopies }); len(short) > 0 {
 		t.Errorf("%d blobs still have two copies", len(short))

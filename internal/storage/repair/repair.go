@@ -285,10 +285,10 @@ func (r *Repairer) work(now peer.Time) {
 // overtakes reports whether a blob that cannot wait would wait only for those that can.
 func (r *Repairer) overtakes(p priority) bool { return p >= urgent && r.pressing == 0 }
 
-// hurries reports whether a blob's copy goes ahead of clients. It does after the two crashes that every blob must survive.
+// hurries reports whether a blob's copy goes ahead of clients. It does after the two crashes that every blob must survive, and two more.
 // More are most likely a cut or a power cut, whose repair would take the processors for minutes, and so silence more machines.
 func (r *Repairer) hurries(p priority) bool {
-	return p >= urgent && r.Partners.LatelyLost() < placement.SafeCopies
+	return p >= urgent && r.Partners.LatelyLost() <= 2*(placement.SafeCopies-1)
 }
 
 // mayBegin goes by the pace, unless that measures the wait for processors and not the link.
