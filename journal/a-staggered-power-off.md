@@ -36,4 +36,23 @@ At 9 s the deaths come as fast as a list can follow. On real processes a62d44f i
 
 **Tests.** `TestLabsThatDieAFewAtATimeKeepTheir404s` and `TestAFullMarginOutlastsAPowerOffInAnyOrder` fail without the fix.
 
-**Still open** at 9 s, on 4 of 4 seeds (simulated). A write-off then leaves a gap (4 of 4). `TestLabsThatDieThreeEveryNineSecondsKeepTheir404s` is expected to fail.
+## At nine seconds the list was still too slow
+
+**Cause.** Two waits of 3 s, each for a list to be still: the pause above, and the one that saves upkeep after a mass failure. A view needs about five seconds to notice a death, so the next wave came first.
+
+**Fix.** The pause was only a sign that the view has no more deaths to notice. Once half a quorum is gone and under 24 keepers are left, the leader asks them all, and goes on at once if all answer (`outrunsLosses`).
+In a shutdown some are always dead and still in view, so that wait stays.
+
+| Simulated: runs in which every absent key gets 404 | Three deaths every 9 s | Every 11 s | Shutdowns within 28 s and two deaths |
+|---|---|---|---|
+| 7103b56 | 1 of 6 | 6 of 6 | not run |
+| Before | 0 of 6 | 3 of 6 | not run |
+| Without one wait or the other | 0 of 6 each | not run | 12 of 12 with the pause kept |
+| Without both | 6 of 6 | 6 of 6 | 4 of 12 |
+| With the fix | 6 of 6 | 6 of 6 | 12 of 12 |
+
+Waves can always be too quick: at 8 s some keys lose their 404s in every run, and at 7 s nearly all did at 7103b56. That is the limit on keepers that are gone, which the README gives.
+
+**Cost.** Up to one more round of reports for each move of such a list (reckoned). Nothing changes while 24 keepers are in reach.
+
+**Test.** `TestLabsThatDieThreeEveryNineSecondsKeepTheir404s` fails without the fix.

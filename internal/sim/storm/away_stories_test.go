@@ -404,9 +404,8 @@ func TestLaptopsThatRestartWhileAllLabsAreClosedForgetNoLabs(t *testing.T) {
 	})
 }
 
-// The list cannot follow so fast, and the dead become a quorum of it.
+// A list that waited to be still could not follow so fast, and the dead would become a quorum of it.
 func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
-	known.Issue(t, `an absent key gets "cannot tell`)
 	campuses(t, slices.Repeat([]int{3}, 9), func(t *testing.T, s *storm) {
 		for i := range 18 {
 			if s.onCampus(3 + i%6)[i/6].Kill(); i%3 == 2 {
