@@ -9,7 +9,7 @@ On real nodes, forty publishers that sent nothing at all stopped no put (measure
 **Fix.** While the spool is short and no reader is greedy, the upload that has longest been pulled at under 16 KB/s goes, once it is half a second behind that pace. One whose asks wait at the holder never does.
 A publisher that has under four places, and finds none, takes one from the publisher that has most: the put that has brought least is stopped.
 
-**What is left.** Sixty readers that pull faster, or begin anew twice a second, still take every file, and 64 publishers with one place each leave nothing to take. So does an honest crowd.
+**What is left.** Sixty readers that pull faster, or begin anew twice a second, still take every file, and 64 publishers with one place each leave nothing to take. So does an honest crowd. `TestSeventyPublishersCannotTakeAllOfAKeepersPlaces` is expected to fail.
 
 **Tests.** `TestHundredsOfReadersCannotKeepASourcesBodiesOpenByDripping` and `TestFortyPublishersCannotTakeAllOfAKeepersPlaces`. Both failed without the fix.
 
