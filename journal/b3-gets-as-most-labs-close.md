@@ -42,6 +42,9 @@ No one cause stands out: syncs, the ring, histories and heartbeats each add up t
 
 None reaches 99% in any of those phases on any seed. The first two would slow repair, and the third lets a longer lag stand. Their gains lie within what the seeds differ by.
 
+**No regression shows.** On real processes `busy-hosts` was worse at [seed 203](check-seed-203.md) (146db3c) than at 201 (a62d44f). In the simulated trial, on the same four seeds and over those four phases,
+a mean of 73.5% of gets are in time at 7103b56, 72.9% at a62d44f, 73.5% at 146db3c and 84.2% now. The real scenario sets its own load at each run, and was not played again.
+
 **Puts on starved processors.** [One check](check-seed-202.md) saw calm networks refuse most puts while their host withheld half of its time. The door's rules are as at a62d44f.
 With three networks of 24 side by side on one core, of which two thirds was withheld, a62d44f refused 8% of puts, 146db3c 15% and this version 9% (measured once, and the three did not overlap fully).
 With two cores, half withheld, none refused any. So no regression was shown. One weakness stays, by reading: once a lag of 250 ms has begun an overload, puts are refused for as long as the lag stays over 50 ms, whatever causes it.
