@@ -135,3 +135,26 @@ func TestSmallPutsAreAnsweredInTimeWhileDatagramsAreLost(t *testing.T) {
 		}
 	})
 }
+
+// Each body is quick, since only forty puts send at once. But the link is full, and the line is ten seconds long.
+func TestASteadyStreamOfSmallPutsIsTakenOverAFullUplink(t *testing.T) {
+	const count, atOnce = 600, 250
+	s, publisher := slowPublisher(t, 350_000)
+	begun, taken := 0, 0
+	var put func()
+	put = func() {
+		if begun++; begun <= count {
+			publisher.Put(s.NewBlob(5000), func(a whole.Answer) {
+				if put(); a.Err == nil {
+					taken++
+				}
+			})
+		}
+	}
+	for range atOnce {
+		put()
+	}
+	if s.Run(time.Minute); taken < count {
+		t.Errorf("%d of %d puts are taken", taken, count)
+	}
+}

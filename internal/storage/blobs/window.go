@@ -87,7 +87,8 @@ func (w *window) advance(now peer.Time) {
 
 // stored takes another node's word that it has a body, so long after it asked for it.
 func (w *window) stored(now peer.Time, p *put, took time.Duration) {
-	if w.isFull(now) && len(w.waiting) > 0 { // the line keeps it so, however quick each body is
+	// mostPuts keeps each body quick on a full link. But not even the first of a put then comes as it would on an idle one.
+	if len(w.waiting) > 0 && (w.isFull(now) || len(w.sending) >= mostPuts && !p.turn.quick && took >= quickBody/3) {
 		w.fullAt = now
 	}
 	if w.movedAt = now; took < quickBody {
