@@ -89,4 +89,4 @@ one of 2, one of 4, one of 8, and 14 of 190. The rest were taken as before. No f
 **A bug in the fix.** An independent check put 700 blobs of 5 KB over a cable of 3.2 Mbit/s, 160 or 190 at a time, and 449 and 501 were refused. The limit of 40 puts kept each body quick, so the link never looked full.
 Each put then left the line just in time to send its bodies in vain. Now the link also counts as full if puts wait behind 40 others, and the first body of one takes a second or more. Then 2 and none were refused, as 1 and none had been before the fix (measured once each).
 Without the condition of the 40, the test of lost datagrams failed on 20 seeds of 20. The cost, reckoned: a line behind 40 puts also gets longer than ten seconds where round trips or all syncs take that second, for as long as it moves.
-`TestASteadyStreamOfSmallPutsIsTakenOverAFullUplink` fails without it.
+`TestASteadyStreamOfSmallPutsIsTakenOverAFullUplink` fails without it, and `TestALineOfSmallPutsBehindSlowRoundTripsIsAnsweredInTime`, which shows that cost, is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
@@ -94,5 +95,22 @@ func TestAPutPassesOverACampusWhoseStoresAllHang(t *testing.T) {
 	}
 	if b.run(10 * time.Second); taken < count {
 		t.Errorf("%d of %d puts are taken", taken, count)
+	}
+}
+
+// The link has no limit, but from the publisher's side a line behind slow round trips looks like one behind a full link.
+func TestALineOfSmallPutsBehindSlowRoundTripsIsAnsweredInTime(t *testing.T) {
+	known.Issue(t, "the last is answered after")
+	b, transfers := newBench(), 0
+	b.run(10 * time.Second)
+	for _, h := range b.hosts[1:] {
+		h.env.Bodies = cable{h, 2500 * time.Millisecond, 1000, &transfers}
+	}
+	began, last := b.now, time.Duration(0)
+	for i := range 190 {
+		b.hosts[0].Blobs.Put(b.now, blob.KeyOf([]byte{byte(i)}), 10_000, false, func(now peer.Time, _ []ring.ID, _ error) { last = now - began })
+	}
+	if b.run(time.Minute); last > 10*time.Second {
+		t.Errorf("the last is answered after %v", last)
 	}
 }
