@@ -21,7 +21,8 @@ The other option was to give out no new stamps during the wait. A put that was t
 - A crash loop of over 64 starts pushed the life before it out. That one now stays (`TestACrashLoopTakesNoProofFromAWitness`). A lost life with a restart in it is still missed after such a loop.
 
 **An image from before the upgrade,** found by reading. With no end noted for its life, the rumour of a second start named the short run's, and a witness of the lost life saw no reason to call.
-That life now has an open end. Every dated stamp lies beyond it, and none of the older program's (`TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses`). So a lost life under the older program itself is still missed at a second start.
+That life now has an open end, which the rumour names but which proves nothing (`TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses`).
+A first form named no true length. An independent check then got 404s at the first start, since a witness of the older program did not call (`TestAnOlderProgramsImageDrawsTheWitnessesOfThatProgram`). A lost life under the older program itself can still be missed at a second start, if the short run has written more than was lost.
 The other ends of zero hide nothing, by reading: they follow a run that has waited for its witnesses, or a disk that is nobody's heir.
 
 **Tests.** `TestARunThatIsCutShortTakesNoProofFromAWitness`, and `TestRunsThatAreCutShortMakeNoDiskOld` for the other side.

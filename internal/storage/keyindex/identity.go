@@ -23,7 +23,8 @@ const maxFormer = 64
 // A clock that is over clockSlack seconds behind the last life cannot date the next, which is then drawn from so many.
 const clockSlack, datesByLot = 30, 1024
 
-// openEnd is the end of a life under a program that dates no runs. It may yet go on, if the operator goes back to that.
+// openEnd is added to the end of a life under a program that dates no runs. That may yet go on, if the operator goes back,
+// so a stamp from beyond it is a reason to call, and no proof.
 const openEnd = 1 << 48
 
 // A life is a past run that wrote to the disk.
@@ -91,7 +92,7 @@ func (x *Index) Open(now peer.Time, founder bool) {
 		last := life{began: x.life}
 		if x.Stamp() != nil { // else this run may never wait for witnesses
 			if last.end = x.startedAt; !x.dated {
-				last.end = openEnd
+				last.end += openEnd
 			}
 		}
 		if x.crashLooped() { // the life before the loop stays
@@ -180,7 +181,7 @@ func (i *identity) mark(synced uint64) rpc.Mark {
 func (i *identity) Began() rpc.Mark {
 	m := i.mark(i.startedAt)
 	if at := slices.IndexFunc(i.former, func(l life) bool { return l.end > 0 }); at >= 0 {
-		m.Life, m.Synced = i.former[at].began, i.former[at].end
+		m.Life, m.Synced = i.former[at].began, i.former[at].end%openEnd
 	}
 	return m
 }

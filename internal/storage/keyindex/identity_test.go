@@ -166,3 +166,15 @@ func TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses(t *testing.T) {
 		t.Error("it proves nothing")
 	}
 }
+
+// The lost life ran under that program too, so only the length of the log tells its stamps from the image's.
+func TestAnOlderProgramsImageDrawsTheWitnessesOfThatProgram(t *testing.T) {
+	first := start(0, nil)
+	undated := first.entry()[:len(first.entry())-4]
+	upgraded := restart(first, time.Minute, undated)
+	for i, x := range []*Index{upgraded, restart(first, 2*time.Minute, undated, upgraded.entry())} {
+		if began := x.Began(); !(rpc.Mark{Synced: 2}).After(began) || (rpc.Mark{Synced: 1}).After(began) {
+			t.Errorf("start %d says that its log began at %+v", i+1, began)
+		}
+	}
+}

@@ -266,6 +266,19 @@ func TestAnAddressThatTookNoCallIsSoonTriedAgain(t *testing.T) {
 	}
 }
 
+// A witness that has restarted taps at all its labs at once. The calls to those that have moved hang, and the live one comes last.
+func TestTheLastOfManySilentAddressesIsTriedByTCPAtOnce(t *testing.T) {
+	known.Issue(t, "must wait for its trial")
+	ts := &tunnels{dialled: map[netip.AddrPort]*tunnel{}, tried: map[netip.AddrPort]time.Time{}}
+	for i := range byte(24) {
+		lab := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 92, 1, i}), 1)
+		if !ts.mayTry(time.Now(), lab) {
+			t.Fatalf("address %d must wait for its trial", i+1)
+		}
+		ts.dialled[lab] = new(tunnel)
+	}
+}
+
 // Here the neighbour is a peer, which is called and answers.
 func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
 	t.Parallel()
