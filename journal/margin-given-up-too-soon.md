@@ -56,6 +56,21 @@ So the guess is gone. Whoever proposes a list marks its lab machines (`Config.La
 In a list of data format 3 every member that is out of view counts as a lab. One from an earlier program of format 4 marks none until it is replaced, and such programs cannot read a list that has marks.
 `TestANewLaptopBesideLabsWaitsForNoLaptopsThatWentHome` and `TestLaptopsThatRestartWhileAllLabsAreClosedForgetNoLabs` fail without the fix, and `TestALaptopThatComesOnAtNightForgetsNoLabs` if the marks are ignored. `TestANewLaptopWaitsForNoLaptopsThatWentHome` has no lab at all.
 
+**What that cost (open).** Found by an independent check of the marks, on real processes. Laptops that are off during the upgrade from format 3 are taken for labs, so the last campus of laptops refuses puts (40 of 40) where it took them before.
+The old list does not say what they are. To take them for laptops would let a campus go on alone beside labs that were closed during the upgrade, and its restore could then give false 404s, which is worse.
+`TestLaptopsThatMissedTheUpgradeAreNotWaitedFor` is expected to fail.
+
+## Laptops that come and go at night (open)
+
+Found by the same check. The labs close, many laptops come on and go home, and the last campus takes puts alone. After its restart absent keys lie in a gap, though all have returned. It was so before the marks too.
+
+| Cause | A fix to try | Test, which is expected to fail |
+|---|---|---|
+| A list names at most 24 as away, and drops those that left first, which are the labs. | Drop laptops first. That held in one run on real processes. | `TestManyLaptopsThatComeAndGoAtNightForgetNoLabs` |
+| Visitors of the largest campus raise the quorum, so that members and away together are not spread, and the list names nobody. | Also count the members with the labs alone. Not tried. | `TestLaptopsThatComeAndGoOnOneCampusAtNightForgetNoLabs` |
+
+Neither has been made, for want of time to test them.
+
 ## A closed campus that was switched on only to be drained
 
 Found by an independent check of the operator's commands. Its drain ended before it was a member again, so it stayed away for good, and later the closing of a second campus stopped puts.

@@ -1,0 +1,73 @@
+package storm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/known"
+	"driftwood/internal/peer"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// A list names only 24 keepers as away, and the labs left first.
+func TestManyLaptopsThatComeAndGoAtNightForgetNoLabs(t *testing.T) {
+	known.Issue(t, "lies in a gap")
+	nightOfVisitors(t, 2, 4, 9, 2)
+}
+
+// With the visitors counted, the keepers would not be spread even if all returned.
+func TestLaptopsThatComeAndGoOnOneCampusAtNightForgetNoLabs(t *testing.T) {
+	known.Issue(t, "lies in a gap")
+	nightOfVisitors(t, 1, 3, 3, 1)
+}
+
+// nightOfVisitors closes the labs of three campuses, of which two also have laptops. Others come and go in waves of three.
+func nightOfVisitors(t *testing.T, labs, laptops, waves, visitedCampuses int) {
+	campuses(t, []int{labs, labs, labs}, func(t *testing.T, s *storm) {
+		closed := slices.Clone(s.Machines)
+		for i := range 2 * laptops {
+			s.Add(whole.Spec{Campus: i % 2}, closed[:3]...).Start()
+		}
+		first, second := s.onCampus(0)[labs:], s.onCampus(1)[labs:]
+		s.Run(time.Minute)
+		each(closed, func(m *whole.Machine) { m.Kill(); s.Run(15 * time.Second) })
+		for range waves {
+			var visitors []*whole.Machine
+			for i := range 3 {
+				visitors = append(visitors, s.Add(whole.Spec{Campus: i % visitedCampuses}, first[:3]...))
+			}
+			each(visitors, start)
+			s.Run(40 * time.Second)
+			each(visitors, func(m *whole.Machine) { m.Kill(); s.Run(15 * time.Second) })
+		}
+		each(second, kill)
+		s.Run(time.Minute)
+		s.restartAtOnce(first)
+		each(s.Select(func(m *whole.Machine) bool { return !m.Running() }), start)
+		s.Run(2 * serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// The keepers are given a list of data format 3, which does not say that the two who are at home are laptops.
+func TestLaptopsThatMissedTheUpgradeAreNotWaitedFor(t *testing.T) {
+	known.Issue(t, "puts were acknowledged")
+	s := storyOf(t, 0, 0, shape{Campuses: 3})
+	s.enrol(12, whole.Spec{})
+	s.Run(time.Minute)
+	old := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}, Legacy: true}
+	each(s.Machines, func(m *whole.Machine) { old.Members = append(old.Members, m.Process.Storage.Index.Member) })
+	each(s.Machines[10:], kill)
+	s.Run(20 * time.Second)
+	each(s.Members(), func(m *whole.Machine) {
+		m.Process.Do(func(peer.Time) { m.Process.Storage.Index.Amend(partition.Everything, quorum.Found(old).Merge) })
+	})
+	s.Run(time.Minute)
+	each(slices.Concat(s.onCampus(2)[:3], s.onCampus(1)[:3]), func(m *whole.Machine) { m.Kill(); s.Run(30 * time.Second) })
+	s.Run(serviceTime)
+	s.mustPut(s.onCampus(0), 20)
+}
