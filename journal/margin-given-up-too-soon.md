@@ -60,16 +60,17 @@ In a list of data format 3 every member that is out of view counts as a lab. One
 The old list does not say what they are. To take them for laptops would let a campus go on alone beside labs that were closed during the upgrade, and its restore could then give false 404s, which is worse.
 `TestLaptopsThatMissedTheUpgradeAreNotWaitedFor` is expected to fail.
 
-## Laptops that come and go at night (open)
+## Laptops that come and go at night
 
-Found by the same check. The labs close, many laptops come on and go home, and the last campus takes puts alone. After its restart absent keys lie in a gap, though all have returned. It was so before the marks too.
+Found by the same check. The labs close, many laptops come on and go home, and the last campus takes puts alone. After its restart absent keys lie in a gap, though all have returned.
+A restore of that campus behind a cut gave false 404s, in one run. It was so before the marks too.
 
-| Cause | A fix to try | Test, which is expected to fail |
+| Cause | Fix | Test |
 |---|---|---|
-| A list names at most 24 as away, and drops those that left first, which are the labs. | Drop laptops first. That held in one run on real processes. | `TestManyLaptopsThatComeAndGoAtNightForgetNoLabs` |
-| Visitors of the largest campus raise the quorum, so that members and away together are not spread, and the list names nobody. | Also count the members with the labs alone. Not tried. | `TestLaptopsThatComeAndGoOnOneCampusAtNightForgetNoLabs` |
+| A list names at most 24 as away, and dropped those that left first, which are the labs. | Laptops are dropped first. | `TestManyLaptopsThatComeAndGoAtNightForgetNoLabs` |
+| Visitors of the largest campus raise the quorum, so that members and away together are not spread, and the list named nobody. | It then names the labs alone, if the members are spread with those. | `TestLaptopsThatComeAndGoOnOneCampusAtNightForgetNoLabs` |
 
-Neither has been made, for want of time to test them.
+**Cost.** On such a night the last campus refuses puts, as on any other. No message or format changes.
 
 ## A closed campus that was switched on only to be drained
 

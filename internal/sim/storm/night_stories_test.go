@@ -15,13 +15,11 @@ import (
 
 // A list names only 24 keepers as away, and the labs left first.
 func TestManyLaptopsThatComeAndGoAtNightForgetNoLabs(t *testing.T) {
-	known.Issue(t, "lies in a gap")
 	nightOfVisitors(t, 2, 4, 9, 2)
 }
 
 // With the visitors counted, the keepers would not be spread even if all returned.
 func TestLaptopsThatComeAndGoOnOneCampusAtNightForgetNoLabs(t *testing.T) {
-	known.Issue(t, "lies in a gap")
 	nightOfVisitors(t, 1, 3, 3, 1)
 }
 

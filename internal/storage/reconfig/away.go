@@ -28,12 +28,18 @@ func (a *absences) withAway(pieces []piece, next quorum.Config) quorum.Config {
 	}
 	away := a.silentKeepers(pieces, next)
 	labs := slices.DeleteFunc(slices.Clone(away), isLaptop)
+	spreadWith := func(away []quorum.Member) bool {
+		return quorum.Config{Members: slices.Concat(next.Members, away)}.Spread()
+	}
+	if !spreadWith(away) { // laptops that have gone home must not outweigh the labs
+		away = slices.Clone(labs)
+	}
 	switch {
 	case next.Spread(): // by a few laptops, which will go home
 		if a.firmCampuses(slices.Concat(labsHere, labs)) > 1 {
 			next.Away = labs
 		}
-	case !(quorum.Config{Members: slices.Concat(next.Members, away)}).Spread():
+	case !spreadWith(away):
 	case next.OnOneCampus() || a.firmCampuses(next.Members) > 1:
 		next.Away = away
 	case a.firmCampuses(slices.Concat(next.Members, labs)) > 1: // or the labs could all be back, and wait for a laptop
@@ -52,7 +58,7 @@ func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quo
 		}
 		for _, m := range slices.Concat(c.Standbys, c.Members, c.Away) {
 			gone := a.writeOffs.givenUp(m.ID, c) || a.hasMovedOn(m) || hasID(c.Away, m.ID) && hasID(a.leaving, m.ID)
-			if gone || hasID(next.Members, m.ID) || hasID(away, m.ID) || len(away) == peer.WindowSize {
+			if gone || hasID(next.Members, m.ID) || hasID(away, m.ID) {
 				continue
 			}
 			if hasID(c.Members, m.ID) && !a.isLab(pieces, m.ID) {
@@ -61,7 +67,12 @@ func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quo
 			away = append(away, quorum.Member{ID: m.ID, Campus: m.Campus, Disk: m.Disk})
 		}
 	}
-	return away
+	for i := len(away) - 1; i >= 0 && len(away) > peer.WindowSize; i-- { // laptops make room for labs
+		if isLaptop(away[i]) {
+			away = slices.Delete(away, i, i+1)
+		}
+	}
+	return away[:min(len(away), peer.WindowSize)]
 }
 
 func isLaptop(away quorum.Member) bool { return away.Disk == 0 }
