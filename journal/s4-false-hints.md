@@ -15,7 +15,7 @@ when its file cannot be read, so a true hint whose parts are then withheld does 
 **Cost.** `fetch SUM` proves the file before it writes any of it, so it reads it twice, and shows no progress the first time. A lie can no longer fill its disk.
 On a link so slow that the first part takes over 8 s, a gateway says 503 first, and the next call joins the proof. No format or protocol changes.
 
-**What is left.** Eight publishers together can fill the eight pages of a listing, or the 64 places. The answer is then 503.
+**What is left.** Eight publishers together can fill the eight pages of a listing, or the 64 places. The answer is then 503. `TestEightPublishersCannotHideAFilesSum` is expected to fail.
 
 **Tests.** `TestSlowLiesDoNotHoldUpTheTruth`, `TestEndlessLiesAreAnsweredAndHoldUpNoOtherSum`, `TestALieThatWasTakenDownDoesNotSpeakForAFileOutOfReach`
 and `TestAProvenFileThatIsLostGivesWayToAnotherCut` in `internal/course`.

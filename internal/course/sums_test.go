@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
 	"driftwood/internal/room"
 )
@@ -137,6 +138,23 @@ func TestSlowLiesDoNotHoldUpTheTruth(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEightPublishersCannotHideAFilesSum(t *testing.T) {
+	known.Issue(t, "the file is hidden")
+	inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+		for i := range 64 {
+			absent := fmt.Append(nil, "absent ", i)
+			addSlowLie(t, store.As(ring.ID(2+i/8)), absent, 5000)
+			go library.Open(t.Context(), blob.KeyOf(absent))
+		}
+		time.Sleep(time.Second)
+		want := addHinted(t, store.As(99), []byte("ab"), []byte("a"), []byte("b"))
+		if _, err := openWithin(t, 10*time.Second, library, want.Sum); err != nil {
+			t.Error("the file is hidden:", err)
+		}
+		time.Sleep(5 * time.Minute)
+	})
 }
 
 func TestEndlessLiesAreAnsweredAndHoldUpNoOtherSum(t *testing.T) {
