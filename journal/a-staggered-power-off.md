@@ -36,23 +36,20 @@ At 9 s the deaths come as fast as a list can follow. On real processes a62d44f i
 
 **Tests.** `TestLabsThatDieAFewAtATimeKeepTheir404s` and `TestAFullMarginOutlastsAPowerOffInAnyOrder` fail without the fix.
 
-## At nine seconds the list was still too slow
+**Still open** at 9 s, on 4 of 4 seeds (simulated). A write-off then leaves a gap (4 of 4). `TestLabsThatDieThreeEveryNineSecondsKeepTheir404s` is expected to fail.
 
-**Cause.** Two waits of 3 s, each for a list to be still: the pause above, and the one that saves upkeep after a mass failure. A view needs about five seconds to notice a death, so the next wave came first.
+## An attempt at nine seconds, which was undone
 
-**Fix.** The pause was only a sign that the view has no more deaths to notice. Once half a quorum is gone and under 24 keepers are left, the leader asks them all, and goes on at once if all answer (`outrunsLosses`).
-In a shutdown some are always dead and still in view, so that wait stays.
+Two waits of 3 s hold the list up, and a view needs about five seconds to notice a death. In 2543d714, once half a quorum was gone and under 24 keepers were left, the leader asked them all, and went on at once if all answered.
 
 | Simulated: runs in which every absent key gets 404 | Three deaths every 9 s | Every 11 s | Shutdowns within 28 s and two deaths |
 |---|---|---|---|
 | 7103b56 | 1 of 6 | 6 of 6 | not run |
-| Before | 0 of 6 | 3 of 6 | not run |
+| As it is | 0 of 6 | 3 of 6 | not run |
 | Without one wait or the other | 0 of 6 each | not run | 12 of 12 with the pause kept |
 | Without both | 6 of 6 | 6 of 6 | 4 of 12 |
-| With the fix | 6 of 6 | 6 of 6 | 12 of 12 |
+| 2543d714 | 6 of 6 | 6 of 6 | 12 of 12 |
 
-Waves can always be too quick: at 8 s some keys lose their 404s in every run, and at 7 s nearly all did at 7103b56. That is the limit on keepers that are gone, which the README gives.
-
-**Cost.** Up to one more round of reports for each move of such a list (reckoned). Nothing changes while 24 keepers are in reach.
-
-**Test.** `TestLabsThatDieThreeEveryNineSecondsKeepTheir404s` fails without the fix.
+An independent check of it switched 20 labs off room by room, 7 or 8 s apart, on real processes. The list gave up its full margin, and with two dead the 404s did not come back: 4 runs of 4, where 3 of 3 held without it.
+Those 404s are promised, and those after the death of 18 labs of 27 are not, so the change was undone. Until the rest go or stay, the two events look the same. Rooms that are 10 s apart lose the margin either way.
+`TestAFullMarginOutlastsAPowerOffRoomByRoomAndTwoDeaths` fails with 2543d714.

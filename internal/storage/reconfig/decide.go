@@ -299,7 +299,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	}
 	// A full margin must outlast the restart of all, though they stop one after another.
 	if was := pieces[0].history().Newest(); was.Margin() == quorum.MaxMargin && next.Margin() < quorum.MaxMargin && l.absences.missesSome(was, next) {
-		return slices.ContainsFunc(pieces, piece.refuses) || now-l.outgrownAt >= marginWait || l.onlyThinsOut(now, was, next)
+		return slices.ContainsFunc(pieces, piece.refuses) || now-l.outgrownAt >= marginWait || l.onlyThinsOut(now, next)
 	}
 	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
 		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait
@@ -312,14 +312,14 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		c := p.history().Newest()
 		return len(c.Members) < largeConfig && !onlyGrows(c, next) && (len(c.Members) < smallestConfig || c.Margin() == 0 || !l.absences.missesSome(c, next))
 	})
-	return small || l.refusing > 0 || now >= l.stillAt() || l.pace().outrunsLosses(pieces[0].history().Newest(), next)
+	return small || l.refusing > 0 || now >= l.stillAt()
 }
 
 // onlyThinsOut reports whether machines have stopped going silent, and a proposal has all the margin that its size allows.
 // That is no shutdown, and to wait would let the next losses add up to a quorum.
-func (l *leader) onlyThinsOut(now peer.Time, was, next quorum.Config) bool {
+func (l *leader) onlyThinsOut(now peer.Time, next quorum.Config) bool {
 	paused := len(l.list) == len(next.Members) && now-l.movedAt >= stillFor
-	return l.doubting == 0 && next.Margin() == next.Quorum()/2 && (paused || l.pace().outrunsLosses(was, next))
+	return paused && l.doubting == 0 && next.Margin() == next.Quorum()/2
 }
 
 // onlyGrows reports whether a proposal adds members to a configuration, and bears no more failures for it.

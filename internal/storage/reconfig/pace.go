@@ -86,23 +86,7 @@ func (l pacer) putsOff(now peer.Time) bool {
 // seemsToTakePuts is for a large configuration, and a leader that has yet to ask. Without a margin, restarts can stop puts.
 func (l pacer) seemsToTakePuts(now peer.Time, c quorum.Config) bool {
 	_, enough := c.Backers(slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return l.hasLeftView(m.ID) }))
-	return enough && c.Open && len(c.Members) >= largeConfig && !l.isHalfLost(c) && (c.Margin() > 0 || now >= l.thrift.notUntil)
-}
-
-// isHalfLost reports whether a configuration has lost about half of what it can bear, and no keeper is left to fill the list.
-func (l pacer) isHalfLost(c quorum.Config) bool {
-	gone := l.countGone(c.Members)
-	return len(l.list) < peer.WindowSize && gone < c.Quorum() && gone >= c.Quorum()/2
-}
-
-// outrunsLosses reports whether such a one need not wait for its list to be still, since every keeper on that has answered
-// after it last moved: the view has then no more deaths to notice. It has those asked that have not.
-func (l pacer) outrunsLosses(c, next quorum.Config) bool {
-	if !l.isHalfLost(c) || len(l.list) != len(next.Members) {
-		return false
-	}
-	l.freshFrom = max(l.freshFrom, l.movedAt)
-	return !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.listed && f.heardAt < l.movedAt })
+	return enough && c.Open && len(c.Members) >= largeConfig && (c.Margin() > 0 || now >= l.thrift.notUntil)
 }
 
 // listsEnough reports whether a put finds a quorum of a configuration on the preference list, with one to spare.
