@@ -23,6 +23,38 @@ func TestLaptopsThatComeAndGoOnOneCampusAtNightForgetNoLabs(t *testing.T) {
 	nightOfVisitors(t, 1, 3, 3, 1)
 }
 
+// Only laptops make the third campus.
+func TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight(t *testing.T) {
+	known.Issue(t, "lies in a gap")
+	campuses(t, []int{12, 6, 0}, func(t *testing.T, s *storm) {
+		labs := slices.Concat(s.onCampus(1), s.onCampus(0))
+		for i := range 6 {
+			s.Add(whole.Spec{Campus: 2 * (i % 2)}, labs[:3]...).Start()
+		}
+		first, third := s.onCampus(0)[12:], s.onCampus(2)
+		s.Run(time.Minute)
+		for room := range slices.Chunk(labs, 3) {
+			each(room, kill)
+			s.Run(13 * time.Second)
+		}
+		for range 3 {
+			var visitors []*whole.Machine
+			for range 3 {
+				visitors = append(visitors, s.Add(whole.Spec{}, first...))
+			}
+			each(visitors, start)
+			s.Run(40 * time.Second)
+			each(visitors, func(m *whole.Machine) { m.Kill(); s.Run(15 * time.Second) })
+		}
+		each(third, kill)
+		s.Run(time.Minute)
+		s.restartAtOnce(first)
+		each(s.Select(func(m *whole.Machine) bool { return !m.Running() }), start)
+		s.Run(2 * serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
 // nightOfVisitors closes the labs of three campuses, of which two also have laptops. Others come and go in waves of three.
 func nightOfVisitors(t *testing.T, labs, laptops, waves, visitedCampuses int) {
 	campuses(t, []int{labs, labs, labs}, func(t *testing.T, s *storm) {
