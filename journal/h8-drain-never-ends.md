@@ -15,3 +15,7 @@ that are alive and silent. So it waited for the teller, whom only the new list c
 **Test.** `TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves`, which failed on 8 seeds of 8 without the fix, and passes on 20 of 20 with it.
 
 **Not traced.** Two more drains took too long in storms that had [the waiting of large fleets](reports.md) forced on. No repeat of those runs after this fix is recorded.
+
+**Still open where three keepers are left.** In storm 11000014, at 5c20fcf and since, one of four keepers drains after disks have failed now and then. It gives up its copies, and 150 s later still waits.
+It and one other have two unopened proposals for one arc, of which the first names it. The other two have neither. By reading, the leader does not believe them, and a list without their teller would have two members, which is too few to outbid them.
+No answer was wrong. It was found too late to change the protocol, so no fix has been tried. `TestADrainThatLeavesThreeKeepersEndsAfterDisksHaveFailed` is expected to fail.

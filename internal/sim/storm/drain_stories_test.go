@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -194,4 +195,12 @@ func TestADrainedMachineIsNotMissedWhenACampusIsLost(t *testing.T) {
 		s.Run(serviceTime)
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
+}
+
+// The storm is bound to its seed, which a change of protocol deals anew.
+func TestADrainThatLeavesThreeKeepersEndsAfterDisksHaveFailed(t *testing.T) {
+	known.Issue(t, "still has 0 copies, or a vote")
+	if outcome := Run(11000014, nil); outcome.Broken != nil {
+		t.Error(outcome.Broken)
+	}
 }
