@@ -166,6 +166,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Verdicts of the check of the promises, seed 202](check-seed-202.md)
 - [Verdicts of the check of the promises, seed 203](check-seed-203.md)
 - [Verdicts of the check of the promises, seed 204](check-seed-204.md)
+- [Verdicts of the check of the promises, seed 205](check-seed-205.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 
 ### Found later
