@@ -242,6 +242,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
 - [An empty argument, or `..` after a link, named another file](paths-that-named-another-file.md)
+- [A path with `./` was "not found", and `fetch -o -` made a file](dots-and-a-dash.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [False hints used up the room for a true one](false-hints-used-up-the-room.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)

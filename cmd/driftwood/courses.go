@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,7 +44,11 @@ func (s source) doubt(err error) error {
 func (f courseFlags) open(ctx context.Context, text string) (s source, err error) {
 	node := f.client()
 	ref, path, _ := strings.Cut(text, "/")
-	s = source{library: course.NewLibrary(f.store(node)), path: strings.Trim(path, "/")}
+	steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
+	if slices.Contains(steps, "..") {
+		return s, usageError{fmt.Errorf(`%q: give the path without ".."`, text)}
+	}
+	s = source{library: course.NewLibrary(f.store(node)), path: strings.Join(steps, "/")}
 	if s.key, err = blob.ParseKey(ref); err == nil {
 		_, err = node.Status(ctx) // a node that was never there is not worth waiting for
 		return s, err

@@ -252,3 +252,18 @@ func TestATakedownByAnyNameLeavesNothingOfAFileAndAllOfTheRest(t *testing.T) {
 	f.fetch(reader, rest, "it was taken down")
 	f.fetch(reader, rest, `.hidden", which is hidden`)
 }
+
+func TestAPathWithDotsIsNotDenied(t *testing.T) {
+	f := newFaculty(t, 3)
+	f.publish(coursetest.Tree{"week-1/a": []byte("notes")})
+	dest := f.TempDir()
+	f.expect(0, "", "fetch", "algebra/./week-1/./a", "-o", dest, "--api", f.lecturer.API)
+	coursetest.Tree{"a": []byte("notes")}.Check(t, dest)
+	f.expect(exitUsage, `".."`, "ls", "algebra/week-1/../week-1", "--api", f.lecturer.API)
+}
+
+func TestFetchTakesNoDashForAFile(t *testing.T) {
+	if _, err := newParser().Parse([]string{"fetch", "algebra/a", "-o", "-"}); err == nil {
+		t.Error(`it would exit 0, having written to a file named "-" and not to its pipe`)
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -26,6 +27,13 @@ Examples:
 	driftwood fetch algebra-2027
 	driftwood fetch algebra-2027/week-1/lecture.mp4 -o ~/Videos/
 	driftwood fetch $SHA256SUM -o dataset.tar`
+}
+
+func (c fetchCommand) Validate() error {
+	if c.Output == "-" {
+		return errors.New("fetch cannot write to standard output: name a file, or read /files/ with curl")
+	}
+	return nil
 }
 
 func (c fetchCommand) Run(ctx context.Context) error {
