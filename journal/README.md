@@ -225,6 +225,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
 - [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
+- [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)

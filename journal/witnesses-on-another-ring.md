@@ -32,11 +32,8 @@ Those requests come on top of the seeds' turns, so a stranger that returns taps 
 With it they pass on all 240 (simulated). On real processes the witness was ready 3 to 4 s after the labs' start, where it took 25 s or more.
 
 A witness with no UDP was still missed, if the labs started ten seconds after it: it had just tried their addresses by TCP, and tried none twice in 20 s. An address that took no call is now tried again within eight
-(`TestAnAddressThatTookNoCallIsSoonTriedAgain`). It was then ready 5 s after the labs' start, and nothing got 404 (measured). A node that hears nobody makes up to six calls a second in vain, which no meter counts.
-
-That is not enough among many silent addresses (open), as an independent check found. With 23 labs of 24 moved, such a witness was missed in 3 runs of 4, and with 6 or 12 labs in none of 8 (measured).
-Six trials at once cover 1.5 silent addresses a second, and the sooner retry probably lets the first of them crowd out the last. It stays, since without it a witness was missed where no lab had moved.
-To allow more calls that have yet to connect has not been tried. `TestTheLastOfManySilentAddressesIsTriedByTCPAtOnce` is the expected failure.
+(`TestAnAddressThatTookNoCallIsSoonTriedAgain`). It was then ready 5 s after the labs' start, and nothing got 404 (measured).
+That was not enough [among many silent addresses](a-witness-by-tcp-came-too-late.md).
 
 **What is left.** If no machine of either ring has a live address of the other, nothing can bring them together. `TestNeitherLabsThatHaveAllMovedNorTheirWitnessesKnowAWayToTheOthers` shows that this is so in the failing run:
 at no time does a table, a memory or a `--join` list on one side hold an address that is in use on the other. No datagram can be addressed across, so the labs receive exactly what they would if the witnesses were switched off,

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"hash/maphash"
 	"maps"
-	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -34,9 +33,11 @@ const (
 	// A tunnel in use looks every echoEvery whether UDP has come back. It is pinged only if nothing has come through it for suspectAfter
 	// since something was sent, for no ceiling counts pings, and is dialled anew if that takes over pingTime.
 	echoEvery, pingTime = 5 * time.Second, 5 * time.Second
-	dialTime            = 3 * time.Second
+	// An address that took no call may be a lab that is about to start, and will wait only seconds for its witnesses.
+	// So the next datagram calls it again, but no sooner than redialAfter.
+	dialTime, redialAfter = 3 * time.Second, time.Second
 
-	// Beyond maxTrials no more begin. Beyond the other two, the idlest tunnel of the host with the most makes way.
+	// Only the maxTrials tunnels that answer first are pinged on. Beyond the other two, the idlest of the host with the most makes way.
 	maxTrials, maxDialled, maxAccepted = 6, 128, 256
 
 	// A frame of three bytes costs as much to judge as a datagram, and anybody can send them. So all callers together are read
@@ -174,7 +175,7 @@ func (ts *tunnels) mayTry(now time.Time, to netip.AddrPort) bool {
 			delete(ts.tried, addr)
 		}
 	}
-	if _, lately := ts.tried[to]; lately || len(ts.dialled) >= maxTrials {
+	if _, lately := ts.tried[to]; lately || len(ts.dialled) >= maxDialled {
 		return false
 	}
 	ts.tried[to] = now
@@ -241,13 +242,16 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 	}
 	ts.add(ts.dialled, maxDialled, t, func() {
 		defer trial.Stop()
+		pause := time.After(redialAfter)
 		conn, err := dialer.DialContext(t.ctx, "tcp", to.String())
 		if err != nil {
-			ts.retrySoon(to)
-			select { // so that a refusal is not met again by each datagram
+			select {
 			case <-t.ctx.Done():
-			case <-time.After(time.Second):
+			case <-pause:
 			}
+			ts.mu.Lock()
+			defer ts.mu.Unlock()
+			delete(ts.tried, to)
 			return
 		}
 		t.run(conn, func(datagram []byte) {
@@ -262,16 +266,6 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 	return t
 }
 
-// retrySoon is for an address that took no call. A lab that starts there waits only seconds for its witnesses.
-// The wait is drawn by lot, so that the same few do not take all the trials.
-func (ts *tunnels) retrySoon(to netip.AddrPort) {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	if at, tried := ts.tried[to]; tried {
-		ts.tried[to] = at.Add(mathrand.N(trialTime) - retryAfter)
-	}
-}
-
 func (ts *tunnels) notePong(t *tunnel) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -280,9 +274,19 @@ func (ts *tunnels) notePong(t *tunnel) {
 	case ts.hasNoUDP || t.ctx.Err() != nil:
 	case t.pongs > trialPings:
 		ts.hasNoUDP = ts.isSilent(time.Now()) && !ts.keepsToUDP
-	default:
+	case ts.asFarAs(t) <= maxTrials:
 		time.AfterFunc(pingGap, func() { t.send(nil) })
 	}
+}
+
+// asFarAs counts the trials that have returned as many pings as one, itself included. It runs under the lock.
+func (ts *tunnels) asFarAs(t *tunnel) (count int) {
+	for _, other := range ts.dialled {
+		if other.pongs >= t.pongs {
+			count++
+		}
+	}
+	return count
 }
 
 func (ts *tunnels) accept() {

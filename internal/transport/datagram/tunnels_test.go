@@ -268,7 +268,6 @@ func TestAnAddressThatTookNoCallIsSoonTriedAgain(t *testing.T) {
 
 // A witness that has restarted taps at all its labs at once. The calls to those that have moved hang, and the live one comes last.
 func TestTheLastOfManySilentAddressesIsTriedByTCPAtOnce(t *testing.T) {
-	known.Issue(t, "must wait for its trial")
 	ts := &tunnels{dialled: map[netip.AddrPort]*tunnel{}, tried: map[netip.AddrPort]time.Time{}}
 	for i := range byte(24) {
 		lab := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 92, 1, i}), 1)
@@ -277,6 +276,45 @@ func TestTheLastOfManySilentAddressesIsTriedByTCPAtOnce(t *testing.T) {
 		}
 		ts.dialled[lab] = new(tunnel)
 	}
+}
+
+// Its labs may start at any moment, so it has no pause between calls but that of a second after a refusal.
+func TestAnAddressThatTookNoCallIsTriedAgainByTheNextDatagram(t *testing.T) {
+	t.Parallel()
+	guest, _ := withTunnels(t)
+	ts, lab := guest.tunnels, netip.MustParseAddrPort("127.92.0.8:1")
+	for guest.Send(lab, []byte("hello")); ts.open.Load() == 0; guest.Send(lab, []byte("hello")) {
+		time.Sleep(pingGap)
+	}
+	for ts.open.Load() > 0 {
+		time.Sleep(pingGap)
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if at, tried := ts.tried[lab]; tried {
+		t.Errorf("it must wait for %v", retryAfter-time.Since(at))
+	}
+}
+
+func TestOnlyAFewOfManyTunnelsThatAnswerAtOnceArePingedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts := &tunnels{dialled: map[netip.AddrPort]*tunnel{}}
+		for i := range byte(24) {
+			lab := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 92, 1, i}), 1)
+			ts.dialled[lab] = newTunnel(t.Context(), lab, lab.Addr())
+		}
+		for _, way := range ts.dialled {
+			ts.notePong(way)
+		}
+		time.Sleep(2 * pingGap)
+		pinged := 0
+		for _, way := range ts.dialled {
+			pinged += min(1, len(way.take()))
+		}
+		if pinged != maxTrials {
+			t.Errorf("%d are", pinged)
+		}
+	})
 }
 
 // Here the neighbour is a peer, which is called and answers.
