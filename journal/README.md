@@ -221,6 +221,8 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
 - [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
 - [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
+- [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
+- [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
 - [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
 - [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)

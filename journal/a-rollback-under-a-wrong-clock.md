@@ -28,6 +28,6 @@ That is the cost, with one more call. The bits were unused, and the log's record
 
 **What is left.** If the witness's clock was set back too, every disk, stamp and clock reads as it would for a late witness of the earlier rollback. Only the first attempt can then avoid the 404, and it stops puts where no clock was ever wrong.
 `TestARollbackToALaterGenerationIsWitnessedThoughEveryClockWasSetBack` is the expected failure. Such a witness does not call either, unless it is greeted.
-A life that is dated before the last 64 is missed as well, since the disk cannot tell it from one of its own. So is one from before an older program found the disk old.
+A life that is dated before the last 64 is missed as well, since the disk cannot tell it from one of its own. So is one from before an older program found the disk old. [A third attempt failed too](the-bounds-of-a-witness.md#every-clock-was-set-back).
 
 **Test.** `TestARollbackIsWitnessedThoughTheLabsClocksWereSetBack`.

@@ -17,12 +17,12 @@ The other option was to give out no new stamps during the wait. A put that was t
 **Two bugs in the fix,** found by an independent check.
 
 - A short first run after the upgrade noted the end of a life that the older program then went on with, if the operator went back. At the next upgrade every disk was taken for old, and puts stopped.
-  No end is now noted for a run of that program (`TestGoingBackToAnOlderProgramMakesNoDiskOld`). Do not give it a folder that the new program made and has started only twice.
-- A crash loop of over 64 starts pushed the life before it out. That one now stays (`TestACrashLoopTakesNoProofFromAWitness`). A lost life with a restart in it is still missed after such a loop.
+  For a while no end was noted for a run of that program (`TestGoingBackToAnOlderProgramMakesNoDiskOld`). That hid a rollback, and [was undone](a-life-lost-before-the-upgrade.md).
+- A crash loop of over 64 starts pushed the life before it out. That one now stays (`TestACrashLoopTakesNoProofFromAWitness`). A lost life with a restart in it is [still missed](the-bounds-of-a-witness.md#a-disk-forgets) after such a loop.
 
 **An image from before the upgrade,** found by reading. With no end noted for its life, the rumour of a second start named the short run's, and a witness of the lost life saw no reason to call.
-That life now has an open end, which the rumour names but which proves nothing (`TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses`).
-A first form named no true length. An independent check then got 404s at the first start, since a witness of the older program did not call (`TestAnOlderProgramsImageDrawsTheWitnessesOfThatProgram`). A lost life under the older program itself can still be missed at a second start, if the short run has written more than was lost.
+That life was given an open end, which the rumour named but which proved nothing (`TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses`).
+A first form named no true length. An independent check then got 404s at the first start, since a witness of the older program did not call (`TestAnOlderProgramsImageDrawsTheWitnessesOfThatProgram`). A lost life under the older program itself could still be missed at a second start, [until that end was closed](a-life-lost-before-the-upgrade.md).
 The other ends of zero hide nothing, by reading: they follow a run that has waited for its witnesses, or a disk that is nobody's heir.
 
 **Tests.** `TestARunThatIsCutShortTakesNoProofFromAWitness`, and `TestRunsThatAreCutShortMakeNoDiskOld` for the other side.

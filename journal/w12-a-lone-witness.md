@@ -35,7 +35,7 @@ That costs 404s and confirmed names up to 8 s more after a restart of some eight
 and a waiting keeper greets once a second (both reckoned). The answer to a greeting has a byte of flags.
 
 The calls are drawn by lot, so they are no proof. A witness with stamps of many keepers, of which few were restored, is likely to miss those few while the rumours are crowded out.
-That gives a false 404 only if the few are nearly all of some list, and no other member of it is in reach.
+That gives a false 404 only if the few are nearly all of some list, and no other member of it is in reach. [A test shows that](the-bounds-of-a-witness.md#calls-by-lot).
 `TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours` failed without this, and passes on 10 seeds of 10 (simulated).
 
 **Tests.** `witness_stories_test.go` in `internal/sim/storm`: a witness among 150 and 200 laptops, a guest, one that starts with the labs, and labs at new addresses. In most, gets begin as the labs start.

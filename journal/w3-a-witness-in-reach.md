@@ -22,4 +22,4 @@ A witness now holds twelve, and never drops the earliest. Every message still sh
 The tests are `TestThreeReplacedDisksTakeNoProofFromAWitness` and `TestThirteenReplacedDisksTakeNoProofFromAWitness`.
 
 **Still open.** Any of a keeper's former disks may come back, and a witness's table must have a bound, so some number of them will always do it. It now takes thirteen, of which the restored one is not the first.
-`TestAWitnessKeepsTheStampOfASecondDiskThroughElevenMore` is expected to fail.
+`TestAWitnessKeepsTheStampOfASecondDiskThroughElevenMore` is expected to fail, and [a further attempt failed](the-bounds-of-a-witness.md#a-witness-forgets).

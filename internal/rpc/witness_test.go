@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"driftwood/internal/known"
+	"driftwood/internal/ring"
 )
 
 // diskOf is the stamp of a disk's last run. The higher its number, the later that was.
@@ -30,6 +31,17 @@ func TestAWitnessKeepsTheStampsOfADozenDisksAndAlwaysTheFirst(t *testing.T) {
 func TestAWitnessKeepsTheStampOfASecondDiskThroughElevenMore(t *testing.T) {
 	known.Issue(t, "it has dropped the proof")
 	if !holdsAfter(13, 2) {
+		t.Error("it has dropped the proof")
+	}
+}
+
+func TestAWitnessKeepsAStampThroughThoseOfTwoThousandOtherKeepers(t *testing.T) {
+	known.Issue(t, "it has dropped the proof")
+	var w Witness
+	for id := range ring.ID(2*maxWitnessed + 1) {
+		w.hold(id, held{diskOf(1)})
+	}
+	if w.of(0) == nil {
 		t.Error("it has dropped the proof")
 	}
 }

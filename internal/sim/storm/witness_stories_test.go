@@ -372,6 +372,47 @@ func TestALoneWitnessIsHeardWhenNobodyHasRoomForRumours(t *testing.T) {
 	}
 }
 
+// Nine labs of 48 take a guest's puts behind a cut, and are restored before it heals. The guest has stamps of all 48, and no room for rumours.
+func TestAWitnessThatCallsByLotFindsTheFewThatWereRestored(t *testing.T) {
+	known.Issue(t, "does not exist")
+	t.Parallel()
+	for seed := range uint64(max(3, *seeds)) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { restoreAFew(t, seed, true) })
+	}
+}
+
+func TestAWitnessWithRoomForRumoursFindsTheFewThatWereRestored(t *testing.T) {
+	restoreAFew(t, 0, false)
+}
+
+func restoreAFew(t *testing.T, seed uint64, crowded bool) {
+	s := storyOf(t, seed, 0, shape{Campuses: 3})
+	labs := s.enrol(48, whole.Spec{AlwaysOn: true})
+	s.Run(time.Minute)
+	witness := s.enrol(1, whole.Spec{Guest: true})
+	s.Run(5 * time.Second)
+	s.mustPut(witness, 100)
+	s.Run(5 * time.Second)
+	few := s.keepersFrom(s.NewBlob(1 << 10).Key)[:9]
+	s.isolate(slices.Concat(few, witness), time.Hour)
+	rollBack := snapshot(few)
+	s.Run(30 * time.Second)
+	blobs := s.putThrough(witness, 100)
+	if len(blobs) == 0 {
+		t.Fatal("no put is taken behind the cut")
+	}
+	s.Run(15 * time.Second)
+	if crowded {
+		p := witness[0].Process
+		p.Do(func(now peer.Time) { p.Storage.Blobs.Budget.Spend(now, budget.Restarts, 1<<20) })
+	}
+	each(few, kill, rollBack)
+	s.end(s.undo[0])
+	s.Run(20 * time.Second)
+	each(few, start)
+	s.denyNothing(t, labs, blobs)
+}
+
 // The labs' first runs on the old disks are cut short while the witness is off. By then they have written more than was lost.
 func TestARunThatIsCutShortTakesNoProofFromAWitness(t *testing.T) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {

@@ -23,8 +23,7 @@ const maxFormer = 64
 // A clock that is over clockSlack seconds behind the last life cannot date the next, which is then drawn from so many.
 const clockSlack, datesByLot = 30, 1024
 
-// openEnd is added to the end of a life under a program that dates no runs. That may yet go on, if the operator goes back,
-// so a stamp from beyond it is a reason to call, and no proof.
+// openEnd was added by 5c20fcf to the end of a life under a program that dated no runs. It means nothing now.
 const openEnd = 1 << 48
 
 // A life is a past run that wrote to the disk.
@@ -47,7 +46,6 @@ type identity struct {
 	life, lastLife uint32   // see rpc.Mark: this run's, and the disk's when it began
 	former         []life   // the disk's latest lives before this one, in order, and the lost ones that have proved it old
 	heard          bool     // this run has waited for its witnesses
-	dated          bool     // the last run was of a program that dates its runs
 	incarnations   []uint32 // of this run
 	startedAt      uint64   // the length of the log when this run began
 	stamp          []byte
@@ -75,11 +73,11 @@ func (i *identity) read(r *wire.Reader) {
 	if r.Fill(i.secret[:]); r.More() {
 		i.generation = r.Uvarint()
 	}
-	if i.dated = r.More(); i.dated {
+	if r.More() {
 		i.life = r.U32()
 	}
 	for i.former = nil; r.More() && len(i.former) < maxFormer; {
-		i.former = append(i.former, life{r.U32(), r.Uvarint()})
+		i.former = append(i.former, life{r.U32(), r.Uvarint() % openEnd})
 	}
 }
 
@@ -91,9 +89,7 @@ func (x *Index) Open(now peer.Time, founder bool) {
 	if x.lastLife = x.life; x.Restarted() {
 		last := life{began: x.life}
 		if x.Stamp() != nil { // else this run may never wait for witnesses
-			if last.end = x.startedAt; !x.dated {
-				last.end += openEnd
-			}
+			last.end = x.startedAt
 		}
 		if x.crashLooped() { // the life before the loop stays
 			x.former = slices.Delete(x.former, 1, 2)
@@ -181,7 +177,7 @@ func (i *identity) mark(synced uint64) rpc.Mark {
 func (i *identity) Began() rpc.Mark {
 	m := i.mark(i.startedAt)
 	if at := slices.IndexFunc(i.former, func(l life) bool { return l.end > 0 }); at >= 0 {
-		m.Life, m.Synced = i.former[at].began, i.former[at].end%openEnd
+		m.Life, m.Synced = i.former[at].began, i.former[at].end
 	}
 	return m
 }

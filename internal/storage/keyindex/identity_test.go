@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
@@ -74,6 +75,7 @@ func TestANodeThatResignsAndThenFindsItsDiskOldStillHandsOff(t *testing.T) {
 
 // An older program dates no runs. It may use the disk again after a short run of this one, and its stamps are then of the same life.
 func TestGoingBackToAnOlderProgramMakesNoDiskOld(t *testing.T) {
+	known.Issue(t, "it takes its disk for old")
 	first := start(0, nil)
 	undated := first.entry()[:len(first.entry())-4]
 	short := restart(first, time.Minute, undated).entry()
@@ -167,6 +169,26 @@ func TestASecondStartOfAnOlderProgramsImageDrawsItsWitnesses(t *testing.T) {
 	}
 }
 
+// The lost life ran under that program too, and the short run has written more than was lost.
+func TestALifeThatWasLostUnderAnOlderProgramIsProvedAtASecondStart(t *testing.T) {
+	first := start(0, nil)
+	undated := first.entry()[:len(first.entry())-4]
+	short := restart(first, time.Minute, undated)
+	before := restart(first, time.Minute, undated) // as 5c20fcf noted it
+	before.former[0].end |= openEnd
+	for i, entry := range []wire.Writer{short.entry(), before.entry()} {
+		last := restart(first, 2*time.Minute, undated, entry, entry, entry)
+		for _, own := range []rpc.Mark{{Run: 6, Synced: 1}, short.mark(1), short.mark(4)} {
+			if last.Shown(2*time.Minute, first.seal(own.Text()), false); last.FoundOld() {
+				t.Fatalf("log %d: %+v, which it has lived through, is taken for proof", i, own)
+			}
+		}
+		if last.Shown(2*time.Minute, first.seal(rpc.Mark{Run: 7, Synced: 2}.Text()), false); !last.FoundOld() {
+			t.Errorf("log %d: it proves nothing", i)
+		}
+	}
+}
+
 // The lost life ran under that program too, so only the length of the log tells its stamps from the image's.
 func TestAnOlderProgramsImageDrawsTheWitnessesOfThatProgram(t *testing.T) {
 	first := start(0, nil)
@@ -176,5 +198,41 @@ func TestAnOlderProgramsImageDrawsTheWitnessesOfThatProgram(t *testing.T) {
 		if began := x.Began(); !(rpc.Mark{Synced: 2}).After(began) || (rpc.Mark{Synced: 1}).After(began) {
 			t.Errorf("start %d says that its log began at %+v", i+1, began)
 		}
+	}
+}
+
+// provesAfter reports whether a life that had a restart in it still proves a disk old, once that has been started so many times more.
+func provesAfter(starts int, cutShort bool) bool {
+	first := start(0, nil)
+	log := []wire.Writer{first.entry()}
+	lost := restart(first, time.Minute, log...).mark(2)
+	for i := range starts {
+		run := restart(first, time.Duration(i+2)*time.Minute, log...)
+		run.heard = !cutShort
+		log = append(log, run.entry())
+	}
+	last := restart(first, 24*time.Hour, log...)
+	last.Shown(24*time.Hour, first.seal(lost.Text()), false)
+	return last.FoundOld()
+}
+
+func TestALostLifeIsProvedAfterSixtyStarts(t *testing.T) {
+	if !provesAfter(60, false) || !provesAfter(60, true) {
+		t.Error("it proves nothing")
+	}
+}
+
+// So it is dated if the clock was far behind in that life.
+func TestALostLifeIsProvedThoughItIsDatedBeforeAllThatTheDiskRemembers(t *testing.T) {
+	known.Issue(t, "it proves nothing")
+	if !provesAfter(2*maxFormer, false) {
+		t.Error("it proves nothing")
+	}
+}
+
+func TestALostLifeWithARestartInItIsProvedAfterACrashLoop(t *testing.T) {
+	known.Issue(t, "it proves nothing")
+	if !provesAfter(2*maxFormer, true) {
+		t.Error("it proves nothing")
 	}
 }
