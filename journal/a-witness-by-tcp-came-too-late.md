@@ -17,7 +17,7 @@ Measured on real processes, with the labs started 15 to 23 s after the witness:
 | 9c462fe | 4 of 7 | in 4 to 9 s in three runs, and not within 35 s in the others |
 | With the fix | 0 of 7 | in 2.8 to 6.4 s |
 
-With the fix, one run with 62 labs of 63 moved and one with six labs that had not moved gave no false 404 either.
+With the fix, one run with 62 labs of 63 moved, and seven with 6 or 24 labs that had not moved, gave no false 404 either.
 
 **Cost.** A node that hears nobody makes more calls in vain, which no meter counts: about 45 B/s for each silent address. By the kernel's count that witness sent 1.7 to 1.8 KB/s while it was alone, where it sent 0.9.
 Laptops that were cut off from 66 labs sent 3.8 KB/s in the first 20 s and then up to 3.0, where they sent 2.6 and 1.7 (measured, one run). No message has changed.
