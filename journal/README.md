@@ -175,6 +175,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
 - [A file that was being put back into the store was deleted](files-put-back.md)
 - [A machine was drained while its store was not mounted](drain-of-an-unmounted-store.md)
+- [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
 - [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)

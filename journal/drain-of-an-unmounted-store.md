@@ -10,9 +10,7 @@ and waits until three other machines have hashed it, or it proves to be taken do
 **Cost.** A search for each such blob, four at a time, and only in a drain. After a restart that includes copies which were given up since the log was last rewritten.
 A blob that is lost everywhere keeps the drain from ending, and the message says that the machine can then go. No format or message changes.
 
-**Limits.** A rewrite of the log keeps the files that were missing at the start, if most were: an independent check found that a second start forgot them.
-It forgets a minority that went while the node was down, since those look like copies that were given up.
-That is open (`TestAFewFilesThatWentWhileTheNodeWasDownAreNotForgotten`). To log each copy that is given up would close it, and has not been tried. A whole data folder that is not mounted at the start is a new machine's.
+**Limits.** A start guessed by their number whether missing files had been given up. [That has been replaced](a-few-files-were-forgotten.md). A whole data folder that is not mounted at the start is a new machine's.
 
 **Test.** `TestADrainWaitsForFilesWhoseVolumeIsAway`.
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -94,5 +95,31 @@ func TestANodeThatMayNotHandOverItsCopiesRefusesToDrain(t *testing.T) {
 	config.Credential = f.issuer.Issue(member.Terms{Campus: "campus-2"})
 	if err := f.restart(config).Drain(); !errors.Is(err, client.ErrForbidden) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestADrainWaitsForOneFileOfSeveralThatWentTwoStartsAgo(t *testing.T) {
+	f, data := newFleet(t).grow(3), randomBlob(100)
+	key, n := blob.KeyOf(data), f.nodes[0]
+	for _, data := range [][]byte{data, randomBlob(100), randomBlob(100)} {
+		f.put(n, data)
+	}
+	f.eventually(func() (err error) {
+		n.loop.enter(func(peer.Time) { err = demand(len(n.storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
+		return err
+	})
+	n.journal.Journal.Sync()
+	config := f.cutPower(n)
+	for len(f.nodes) > 0 {
+		f.cutPower(f.nodes[0])
+	}
+	config.Disk.Remove("store/" + disk.CopyName(key, 100))
+	config.Disk.SyncDir("store")
+	n = f.restart(config)
+	n.config.Disk.Remove(journalFile) // which has it rewritten
+	n.config.Disk.SyncDir(".")
+	f.awaitRecordOf(n, journalFile, key)
+	if n = f.restart(f.cutPower(n)); !slices.Contains(n.folder.store.Vanished(), key) {
+		t.Error("a drain would not wait for it")
 	}
 }

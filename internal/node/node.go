@@ -206,7 +206,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
 	n.storage.Witness.Load(remembered.stamps)
 	n.storage.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged})
-	n.storage.Inventory.LogUnfound()
+	n.storage.Inventory.LogStored()
 	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses, &n.heard})
 	n.mux.Attach(mux.Lookups, overhearing{n.overlay.Router(), n.campuses, &n.heard})
 	if err := n.startOrders(now, founder); err != nil {

@@ -42,6 +42,7 @@ func (h *housekeeper) askAfterNext(now peer.Time) {
 	h.storage.Secured(now, key, func(now peer.Time, secured bool) {
 		if a.asking--; secured {
 			h.folder.store.SetVanished(key, false)
+			h.storage.Inventory.Forget(key)
 		}
 		a.nextAt = now + a.gap
 		h.askAfterNext(now)

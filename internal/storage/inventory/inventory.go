@@ -22,6 +22,8 @@ const (
 	MaxOthers = 11
 	// maxChecking bounds the hashing that other nodes can have this one do at once.
 	maxChecking = 16
+	// givenUp follows the Entry of a copy that the node let go on purpose. Older programs pass over it.
+	givenUp = 1
 )
 
 // others are a copy's other holders, as far as this node knows.
@@ -47,7 +49,9 @@ type Inventory struct {
 	putting  map[blob.Key]bool
 	banned   map[blob.Key]bool
 	changed  keyset.Table[others]
-	restored map[blob.Key]others // from the log; after Open, those that are still looked for
+	restored map[blob.Key]others // from the log, until Open
+	missing  map[blob.Key]bool   // see Unfound
+	unlogged []blob.Key          // see LogStored
 	checking int
 	waiting  []func(peer.Time) // to be checked
 }
@@ -55,7 +59,7 @@ type Inventory struct {
 // New returns an empty inventory, which the log and Stored then fill.
 func New(bodies env.Bodies, log *wal.Log) *Inventory {
 	v := &Inventory{
-		bodies: bodies, log: log, shared: map[ring.ID]*keyset.Sum{},
+		bodies: bodies, log: log, shared: map[ring.ID]*keyset.Sum{}, missing: map[blob.Key]bool{},
 		leaving: map[blob.Key]bool{}, putting: map[blob.Key]bool{}, banned: map[blob.Key]bool{}, restored: map[blob.Key]others{},
 	}
 	log.Attach(v)
@@ -64,34 +68,34 @@ func New(bodies env.Bodies, log *wal.Log) *Inventory {
 
 // Stored notes a copy that the store had at the start. The log has been restored.
 func (v *Inventory) Stored(key blob.Key) {
-	v.set(key, v.restored[key])
-	delete(v.restored, key)
+	if v.set(key, v.restored[key]); !v.missing[key] {
+		v.unlogged = append(v.unlogged, key)
+	}
+	delete(v.missing, key)
 }
 
-// Unfound lists the copies that the log tells of and the store lacks. Some may have been given up.
-func (v *Inventory) Unfound() iter.Seq[blob.Key] { return maps.Keys(v.restored) }
-
-// Open ends the loading. If most copies were not found, their volume may be away, so the log goes on telling of them.
-// It then names no holder, by which later starts know them, however full repair has made the store again.
+// Open ends the loading.
 func (v *Inventory) Open() {
-	if len(v.restored) <= v.Len() {
-		maps.DeleteFunc(v.restored, func(_ blob.Key, list others) bool { return len(list) > 0 })
-		v.restored = maps.Collect(maps.All(v.restored)) // which frees the rest
-	}
+	v.restored, v.missing = nil, maps.Collect(maps.All(v.missing)) // which frees the rest
 }
 
-// LogUnfound has the log say so now, since the next start may come before a rewrite.
-func (v *Inventory) LogUnfound() {
-	for key, list := range v.restored {
-		if len(list) > 0 {
-			v.logMissing(key)
-		}
+// LogStored adds the copies that the log had no word of, or took for given up: a deletion may fail, or be undone by a crash.
+func (v *Inventory) LogStored() {
+	for _, key := range v.unlogged {
+		v.log.Append(Entry(key, v.Others(key)))
 	}
+	v.unlogged = nil
 }
 
-func (v *Inventory) logMissing(key blob.Key) {
-	v.restored[key] = nil
-	v.log.Append(Entry(key, nil))
+// Unfound lists the copies that the store lacks, and that were never given up. Their volume may only be away.
+func (v *Inventory) Unfound() iter.Seq[blob.Key] { return maps.Keys(v.missing) }
+
+// Forget gives up one of those, once its blob is known to be safe without it.
+func (v *Inventory) Forget(key blob.Key) {
+	if v.missing[key] {
+		delete(v.missing, key)
+		v.log.Append(append(Entry(key, nil), givenUp))
+	}
 }
 
 // Len counts the copies.
@@ -116,7 +120,7 @@ func (v *Inventory) Keys(first blob.Key, limit int) []blob.Key {
 
 // Add notes a copy that has just been synced. One that was on its way out stays.
 func (v *Inventory) Add(key blob.Key) {
-	delete(v.restored, key)
+	delete(v.missing, key)
 	if delete(v.leaving, key); !v.Has(key) {
 		v.set(key, nil)
 		v.changed.Put(key, nil)
@@ -218,10 +222,11 @@ func (v *Inventory) Lost(key blob.Key) {
 	}
 }
 
-// Mislaid is Lost for a copy whose volume may only be away. The log goes on telling of it, as after Open.
+// Mislaid is Lost for a copy whose volume may only be away. The log goes on telling of it.
 func (v *Inventory) Mislaid(key blob.Key) {
 	if v.Has(key) {
-		v.logMissing(key)
+		v.missing[key] = true
+		v.log.Append(Entry(key, nil)) // a rewrite under way would pass it over
 	}
 	v.Lost(key)
 }
@@ -272,6 +277,7 @@ func (v *Inventory) Leaving(key blob.Key) bool { return v.leaving[key] }
 func (v *Inventory) Delete(key blob.Key) {
 	env.Assert(v.leaving[key] || v.banned[key], "a copy is marked before it is deleted")
 	if v.bodies.Delete(key); v.Has(key) {
+		v.log.Append(append(Entry(key, v.Others(key)), givenUp))
 		v.drop(key)
 	}
 }
@@ -305,7 +311,9 @@ func (v *Inventory) Restore(kind wal.Kind, r *wire.Reader) {
 		for i := range list {
 			list[i] = ring.ID(r.U64())
 		}
-		v.restored[key] = list
+		if v.restored[key], v.missing[key] = list, true; r.More() && r.U8() == givenUp {
+			delete(v.missing, key)
+		}
 	}
 }
 

@@ -5,8 +5,9 @@ import (
 	"testing"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/wire"
 )
@@ -30,13 +31,77 @@ func TestARewriteOfTheLogKeepsTheCopiesOfAStoreThatIsAway(t *testing.T) {
 	}
 }
 
-// They look like copies that were given up, of which the log does not tell.
 func TestAFewFilesThatWentWhileTheNodeWasDownAreNotForgotten(t *testing.T) {
-	known.Issue(t, "the next rewrite forgets it")
 	v := New(nil, wal.New(nil))
 	v.Restore(wal.Holders, wire.NewReader(Entry(blob.KeyOf(nil), []ring.ID{1})[1:]))
 	v.Stored(blob.Key{1})
 	if v.Open(); len(slices.Collect(v.Unfound())) != 1 {
 		t.Error("the next rewrite forgets it")
+	}
+}
+
+// disk is a journal, and a store that deletes nothing.
+type disk struct {
+	env.Bodies
+	records [][]byte
+}
+
+func (d *disk) Append(record []byte)        { d.records = append(d.records, record) }
+func (d *disk) Rewrite(records [][]byte)    { d.records = records }
+func (d *disk) Sync(func(peer.Time, error)) {}
+func (d *disk) Delete(blob.Key)             {}
+
+func (d *disk) start(files ...blob.Key) *Inventory {
+	v := New(d, wal.New(d))
+	for _, record := range d.records {
+		v.log.Restore(record)
+	}
+	for _, key := range files {
+		v.Stored(key)
+	}
+	v.Open()
+	v.LogStored()
+	return v
+}
+
+func TestOnlyACopyThatWasGivenUpIsNotMissed(t *testing.T) {
+	key, other := blob.Key{1}, blob.Key{2}
+	take := func(v *Inventory) { v.Add(key); v.Note(key, 1, true) }
+	giveUp := func(v *Inventory) { v.SetLeaving(key, true); v.Delete(key) }
+	for name, c := range map[string]struct {
+		then   func(*disk, *Inventory)
+		missed bool
+	}{
+		"it went while the node was down": {func(*disk, *Inventory) {}, true},
+		"it went while the node ran":      {func(_ *disk, v *Inventory) { v.Mislaid(key); v.log.Rewrite() }, true},
+		"it was given up":                 {func(_ *disk, v *Inventory) { giveUp(v) }, false},
+		"it was taken down":               {func(_ *disk, v *Inventory) { v.Ban(key) }, false},
+		"it was taken again":              {func(_ *disk, v *Inventory) { giveUp(v); take(v) }, true},
+		"a crash undid its deletion":      {func(d *disk, v *Inventory) { giveUp(v); d.start(key, other) }, true},
+		"a drain found it safe":           {func(d *disk, _ *Inventory) { d.start(other).Forget(key) }, false},
+		"it came back meanwhile":          {func(_ *disk, v *Inventory) { v.Mislaid(key); take(v); v.Forget(key) }, true},
+	} {
+		d := new(disk)
+		v := d.start(other)
+		take(v)
+		c.then(d, v)
+		for start := range 3 {
+			v = d.start(other)
+			if missed := slices.Contains(slices.Collect(v.Unfound()), key); missed != c.missed || v.log.Damaged {
+				t.Errorf("%s, start %d: missed %t, damaged %t", name, start, missed, v.log.Damaged)
+			}
+			v.log.Rewrite()
+		}
+	}
+}
+
+// Otherwise it would be taken for its blob's last.
+func TestACopyWhoseDeletionWasUndoneKnowsItsOtherHolders(t *testing.T) {
+	d, key := new(disk), blob.Key{1}
+	v := d.start(key)
+	v.Note(key, 1, true)
+	v.SetLeaving(key, true)
+	if v.Delete(key); len(d.start(key).Others(key)) != 1 {
+		t.Error("it knows of none")
 	}
 }
