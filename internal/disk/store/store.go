@@ -96,6 +96,15 @@ func (s *Store) Unreadable() int {
 	return len(s.aside)
 }
 
+// HasRemains reports whether a blob has a file that is no copy, and that nobody has tried to Delete.
+func (s *Store) HasRemains(key blob.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, aside := s.aside[key]
+	_, stuck := s.stuck[key]
+	return aside || stuck && !s.unwanted[key]
+}
+
 // Empty reports whether nothing would be lost with the disk: no copy is there, set aside, on its way, or unaccounted for.
 func (s *Store) Empty() bool {
 	s.mu.Lock()

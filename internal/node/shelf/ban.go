@@ -7,7 +7,7 @@ import (
 	"driftwood/internal/blob"
 )
 
-// Ban makes a body unreadable at once, and erases it from the cache. The store's copy is for Delete.
+// Ban makes a body unreadable at once, and erases all of it but the store's copy, which is for Delete.
 // It does not block.
 func (s *Shelf) Ban(key blob.Key) {
 	s.mu.Lock()
@@ -16,6 +16,7 @@ func (s *Shelf) Ban(key blob.Key) {
 	if _, cached := s.Cache.Size(key); cached {
 		s.work.Go(func() { s.uncache(key) })
 	}
+	s.deleteRemains(key)
 }
 
 // IsBanned reports whether Ban was called for key.
@@ -25,14 +26,21 @@ func (s *Shelf) IsBanned(key blob.Key) bool {
 	return s.banned[key]
 }
 
+// deleteRemains sees to a file that the inventory does not know of, such as one that is set aside.
+func (s *Shelf) deleteRemains(key blob.Key) {
+	if s.Store.HasRemains(key) {
+		s.Delete(key)
+	}
+}
+
 func (s *Shelf) uncache(key blob.Key) {
 	if err := s.Cache.Delete(key); err != nil {
 		s.Log.Error("cannot erase a blob that was taken down: check the disk", "key", key, "err", err)
 	}
 }
 
-// uncacheBanned tries again with those that the disk would not delete.
-func (s *Shelf) uncacheBanned() {
+// eraseBanned tries again with those that the disk would not delete, or that have turned up since.
+func (s *Shelf) eraseBanned() {
 	s.mu.Lock()
 	banned := slices.Collect(maps.Keys(s.banned))
 	s.mu.Unlock()
@@ -40,5 +48,6 @@ func (s *Shelf) uncacheBanned() {
 		if _, cached := s.Cache.Size(key); cached {
 			_ = s.Cache.Delete(key) // the first failure was logged
 		}
+		s.deleteRemains(key)
 	}
 }

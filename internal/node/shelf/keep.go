@@ -174,8 +174,8 @@ func (s *Shelf) Audit() {
 			return
 		}
 		s.auditedAt = time.Now()
-		s.uncacheBanned()
 		gone, back := s.Store.Audit()
+		s.eraseBanned()
 		if len(gone) > 0 {
 			s.Log.Warn("files have gone from the store, and will be replaced: find out what deleted them", "copies", len(gone))
 		}

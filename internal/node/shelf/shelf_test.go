@@ -333,3 +333,34 @@ func TestALargeBodyThatWasSlowToOpenIsReadyForTheNextTry(t *testing.T) {
 		}
 	})
 }
+
+func TestATakedownErasesAFileThatIsSetAside(t *testing.T) {
+	name := "store/" + disk.CopyName(key, int64(len(body)))
+	for when, play := range map[string]func(*testing.T, *bench){
+		"before the order": func(t *testing.T, b *bench) {
+			b.mustStore(t)
+			b.disk.Inject(vfs.FailEvery(vfs.OpRead))
+			if b.Store.Check(key); b.Store.Unreadable() != 1 {
+				t.Fatal("the file was to be set aside")
+			}
+			b.Ban(key)
+			b.letIn()
+		},
+		"after it, as its volume returns": func(_ *testing.T, b *bench) {
+			b.Ban(key)
+			vfs.WriteFile(b.disk, name, body)
+			b.disk.Inject(vfs.FailEvery(vfs.OpRead))
+			b.audit()
+		},
+	} {
+		t.Run(when, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				play(t, b)
+				b.disk.Inject(nil)
+				if _, err := b.disk.Open(name); err == nil || !b.Store.Empty() {
+					t.Errorf("the file is still there, or a drain waits for it: %v", err)
+				}
+			})
+		})
+	}
+}
