@@ -85,6 +85,7 @@ L for losses, W wrong answers, H hangs and outages, S security, B other broken p
 - [L6: a refused edition overruled a confirmed one](l6-refused-edition.md)
 - [L7: copies on hung volumes counted as live](l7-dead-volumes.md)
 - [L8: copies that were counted on old hearsay](l8-copies-counted-on-hearsay.md)
+- [L8: last copies waited for other holders' third ones](l8-last-copies-waited.md)
 - [L9: three small ways to lose a copy](l9-store-mishaps.md)
 - [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
 - [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)

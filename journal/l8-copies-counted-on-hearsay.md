@@ -78,7 +78,7 @@ All are simulated. The overload is 25 nodes, 1,000 blobs and nine times the calm
 | Seeds with none under three | 12 | 18 | 1 | 5 |
 | Blobs with five copies or more | 32 | 163 | 0 | 69 |
 
-So under half as many blobs are open to two more crashes, and somewhat more to one. We have not traced the second.
+So under half as many blobs are open to two more crashes, and somewhat more to one. The second is [traced and mended](l8-last-copies-waited.md).
 Of the gets, 32% were in time in a split where 34% had been, and 59% in its heal as before. Earlier phases were the same. No format or message changes.
 `TestThirdCopiesDoNotGoOneByOneAfterFourCrashes` fails without it.
 

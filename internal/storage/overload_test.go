@@ -216,3 +216,63 @@ func loseAllButThree(t *testing.T, b *bench) {
 		t.Errorf("%d blobs still have two copies", len(short))
 	}
 }
+
+// sharing is a disk whose transfers wait in one line for a processor that all the keepers share.
+type sharing struct {
+	*host
+	freeAt *peer.Time
+}
+
+func (s sharing) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	*s.freeAt = max(*s.freeAt, s.now) + 100*time.Millisecond
+	s.after(*s.freeAt-s.now, func(peer.Time) { s.host.Fetch(key, size, purpose, first, done) })
+	return s.host
+}
+
+// One holder has last copies, and two others have blobs that lack only their third. All have lost the same four partners.
+func TestLastCopiesGoFirstAfterFourCrashes(t *testing.T) {
+	const lastCopies = 100
+	b := benchOf(9, 9)
+	b.run(10 * time.Second)
+	left, dead := b.hosts[:5], b.hosts[5:]
+	stock := func(kind byte, count int, alive ...*host) (keys []blob.Key) {
+		for i := range count {
+			key, holders := blob.KeyOf([]byte{kind, byte(i), byte(i >> 8)}), slices.Clone(alive)
+			for j := i; len(holders) < placement.Copies; j++ {
+				holders = append(holders, dead[j%len(dead)])
+			}
+			for _, h := range holders {
+				h.store[key] = true
+				h.Inventory.Add(key)
+				for _, other := range holders {
+					h.partners.Add(b.now, key, other.Self())
+				}
+			}
+			keys = append(keys, key)
+		}
+		return keys
+	}
+	lasts, others := stock(1, lastCopies, left[0]), stock(2, 4*lastCopies, left[1], left[2])
+	var freeAt peer.Time
+	for _, h := range left {
+		h.env.Bodies = sharing{h, &freeAt}
+	}
+	b.tap = func(from, to *host, frame []byte) []byte {
+		if slices.Contains(dead, from) || slices.Contains(dead, to) {
+			return nil
+		}
+		return frame
+	}
+	with := func(copies int, keys []blob.Key) int {
+		return len(slices.DeleteFunc(slices.Clone(keys), func(key blob.Key) bool { return copiesOn(left, key) != copies }))
+	}
+	for end := b.now + 2*time.Minute; with(1, lasts) > 0 && b.now < end; {
+		b.runLagging(time.Second)
+	}
+	if thirds := len(others) - with(2, others); with(1, lasts) > 0 || thirds >= 2*lastCopies { // which an even share for each holder would give
+		t.Errorf("%d third copies were made before the last of %d second ones, of which %d are still to come", thirds, lastCopies, with(1, lasts))
+	}
+	if b.runLagging(time.Minute); with(2, others) > 0 {
+		t.Errorf("a minute later %d blobs still have two copies", with(2, others))
+	}
+}

@@ -102,7 +102,7 @@ func New(c Config) *Node {
 	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir, Private: c.Private})
 	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role})
 	n.repair = repair.New(repair.Parts{
-		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
+		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
 	})
 	n.Blobs = blobs.New(blobs.Parts{
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,

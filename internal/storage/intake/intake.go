@@ -38,6 +38,8 @@ type Intake struct {
 	Parts
 	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
 	RepairedCopies, RepairedBytes int64
+	// CriticalAt is when a holder last brought a blob that had no other live copy, or zero.
+	CriticalAt peer.Time
 
 	arriving      map[blob.Key][]*arrival
 	putBy         map[blob.Key]ring.ID // of the copies whose put has yet to end
@@ -171,6 +173,9 @@ func (n *Intake) serveConfirm(_ peer.Time, _ peer.Identity, key rpc.Key, respond
 }
 
 func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Requests, respond rpc.Respond) {
+	if requests[0].Reason == placement.Critical {
+		n.CriticalAt = now
+	}
 	behind, own := 0, 0
 	for _, b := range n.line {
 		if b.Requests[0].Reason >= requests[0].Reason {

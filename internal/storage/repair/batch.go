@@ -131,7 +131,7 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 
 // copy chooses the keeper for one more copy. If there is none, a drain makes do with three, and any other step has failed for now.
 func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placement.Copy) {
-	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason, Hurry: b.hurries(a.priority)}
+	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason, Hurry: b.hurries(now, a.priority)}
 	unfit := func(k peer.Info) bool {
 		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) || b.stores[k.ID].awaits(key) ||
 			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
@@ -167,6 +167,9 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	}
 	if b.pace.begin(now, trip{key, to.ID}, r.Size); r.Reason >= placement.Urgent {
 		b.pressing++
+	}
+	if r.Reason == placement.Critical {
+		b.criticals, b.criticalAt = b.criticals+1, now
 	}
 	b.stores[to.ID].pace.begin(now, trip{key: key}, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
@@ -215,6 +218,9 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 			stored := m.Stored.Has(i) && i < len(first)
 			if r.stores[to.ID].pace.end(now, trip{key: request.Key}, stored); request.Reason >= placement.Urgent {
 				r.pressing--
+			}
+			if request.Reason == placement.Critical {
+				r.criticals--
 			}
 			if r.pace.end(now, trip{request.Key, to.ID}, stored); stored {
 				r.Partners.Add(now, request.Key, to)

@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
@@ -32,6 +33,7 @@ type Parts struct {
 	Log       *wal.Log
 	Inventory *inventory.Inventory
 	Partners  *partners.Table
+	Intake    *intake.Intake
 	Index     *keyindex.Index
 	Relay     *antientropy.Relay
 	Role      *role.Role
@@ -61,6 +63,9 @@ type Repairer struct {
 	pace     pace
 	waking   bool
 	stores   stores
+
+	criticals  int       // the copies under way of blobs that have only this one
+	criticalAt peer.Time // when the latest began, or zero
 
 	startAt   peer.Time
 	changedAt peer.Time // the last change among the partners that it has taken up
@@ -287,13 +292,24 @@ func (r *Repairer) overtakes(p priority) bool { return p >= urgent && r.pressing
 
 // hurries reports whether a blob's copy goes ahead of clients. It does after the two crashes that every blob must survive, and two more.
 // More are most likely a cut or a power cut, whose repair would take the processors for minutes, and so silence more machines.
-func (r *Repairer) hurries(p priority) bool {
-	return p >= urgent && r.Partners.LatelyLost() <= 2*(placement.SafeCopies-1)
+// After three or four, last copies go first, here and at other holders: all share the keepers' processors.
+func (r *Repairer) hurries(now peer.Time, p priority) bool {
+	most := 2 * (placement.SafeCopies - 1)
+	if p < critical && r.seesCritical(now) {
+		most = placement.SafeCopies - 1
+	}
+	return p >= urgent && r.Partners.LatelyLost() <= most
+}
+
+// seesCritical reports whether this node is sending a blob's last copy, or has lately sent one or been brought one.
+func (r *Repairer) seesCritical(now peer.Time) bool {
+	at := max(r.criticalAt, r.Intake.CriticalAt)
+	return r.criticals > 0 || at != 0 && now-at < budget.Settle
 }
 
 // mayBegin goes by the pace, unless that measures the wait for processors and not the link.
 func (r *Repairer) mayBegin(now peer.Time, p priority) bool {
-	return r.pace.hasRoom(now, p < urgent) || r.overtakes(p) || r.hurries(p) && r.Peers.Lagging(now)
+	return r.pace.hasRoom(now, p < urgent) || r.overtakes(p) || r.hurries(now, p) && r.Peers.Lagging(now)
 }
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
