@@ -16,6 +16,17 @@ that are alive and silent. So it waited for the teller, whom only the new list c
 
 **Not traced.** Two more drains took too long in storms that had [the waiting of large fleets](reports.md) forced on. No repeat of those runs after this fix is recorded.
 
-**Still open where three keepers are left.** In storm 11000014, at 5c20fcf and since, one of four keepers drains after disks have failed now and then. It gives up its copies, and 150 s later still waits.
-It and one other have two unopened proposals for one arc, of which the first names it. The other two have neither. By reading, the leader does not believe them, and a list without their teller would have two members, which is too few to outbid them.
-No answer was wrong. It was found too late to change the protocol, so no fix has been tried. `TestADrainThatLeavesThreeKeepersEndsAfterDisksHaveFailed` is expected to fail.
+## Where three keepers are left
+
+**How it showed.** In storm 11000014, of a sweep of fresh storms, one of four keepers drained after disks had failed now and then. It gave up its copies, and 150 s later still waited. No answer was wrong.
+
+**Cause.** A leader had two proposals that only the draining keeper had heard of, and the first named that one. The other two keepers did not believe the leader, so its deputy set out to outbid it.
+But a list without the teller would have had two members, and none has fewer than three. That arc's list could then not change until a fourth keeper came.
+
+**Fix.** Where the rest are too few, the one that is not believed is a member of the list that outbids it. The rest open that list and retire the old one without its word, as before.
+Nothing more is believed than was, and it would have been a member of the next list anyway.
+
+**Cost.** A rogue among three keepers can have a list replaced every 45 s, as it can among more. No message or format changes.
+
+**Tests.** `TestADrainThatLeavesThreeKeepersEndsDespiteAProposalThatNobodyBelieves` sets the storm's state up, and takes the place of a test that only played its seed.
+In `TestADrainEndsThoughItsOnlyReplacementIsNotBelieved` the teller is new to the list. Both fail on 20 seeds of 20 without the fix, and pass on all with it. The storm's drain now ends after 72 s.

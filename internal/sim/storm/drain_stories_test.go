@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -197,10 +196,43 @@ func TestADrainedMachineIsNotMissedWhenACampusIsLost(t *testing.T) {
 	})
 }
 
-// The storm is bound to its seed, which a change of protocol deals anew.
-func TestADrainThatLeavesThreeKeepersEndsAfterDisksHaveFailed(t *testing.T) {
-	known.Issue(t, "still has 0 copies, or a vote")
-	if outcome := Run(11000014, nil); outcome.Broken != nil {
-		t.Error(outcome.Broken)
-	}
+// Storm 11000014. One keeper of four has resigned, and only it and a leader know of a proposal that names it.
+// The other two do not believe them, and are too few for a list that would outbid it.
+func TestADrainThatLeavesThreeKeepersEndsDespiteAProposalThatNobodyBelieves(t *testing.T) {
+	university(t, 4, 1, func(t *testing.T, s *storm) {
+		keepers := s.Keepers()
+		leader, going := keepers[0], keepers[3]
+		proposal := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}}
+		each(keepers, func(m *whole.Machine) { proposal.Members = append(proposal.Members, m.Process.Storage.Index.Member) })
+		going.Process.Do(func(peer.Time) { going.Process.Storage.Role.Resting = true })
+		s.Run(time.Minute)
+		proposeAt(leader, partition.At(leader.ID), proposal)
+		s.Run(time.Minute)
+		proposeAt(going, partition.At(leader.ID), proposal)
+		s.drainAll([]*whole.Machine{going})
+		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}
+
+// The one that is not believed is new to the list, and is to take the place of the one that drains.
+func TestADrainEndsThoughItsOnlyReplacementIsNotBelieved(t *testing.T) {
+	university(t, 4, 1, func(t *testing.T, s *storm) {
+		keepers := s.Keepers()
+		going, teller := keepers[2], keepers[3]
+		teller.Process.Do(func(peer.Time) { teller.Process.Storage.Role.Resting = true })
+		s.Run(time.Minute)
+		proposal := s.Ghosts(1000).Newest()
+		proposal.Open = false
+		proposeAt(teller, partition.At(keepers[0].ID), proposal)
+		teller.Process.Do(func(peer.Time) { teller.Process.Storage.Role.Resting = false })
+		s.drainAll([]*whole.Machine{going})
+		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}
+
+// proposeAt enters a proposal on one machine alone.
+func proposeAt(m *whole.Machine, p partition.ID, proposal quorum.Config) {
+	m.Process.Do(func(peer.Time) {
+		m.Process.Storage.Index.Amend(partition.Span{First: p, Last: p}, func(h quorum.History) quorum.History { return h.With(proposal) })
+	})
 }

@@ -178,11 +178,11 @@ func (p piece) votersKnow(gone quorum.WriteOffs) bool {
 
 // shrinksTooFar reports whether a proposal would bear fewer crashes, only for want of keepers that are alive and
 // do not answer, as when their disks are full. One death could then leave a doubt that their return would not end.
-// It is no use to wait for one that is not believed, since only the proposal can bring that one back.
+// It is no use to wait for one that is left out because it is not believed, since only the proposal can bring that one back.
 func (l *leader) shrinksTooFar(pieces []piece, next quorum.Config) bool {
 	worthWaitingFor := slices.DeleteFunc(slices.Clone(l.list), func(k peer.Info) bool {
 		f := find(l.followers, k.ID)
-		return f != nil && f.disbelieved
+		return f != nil && f.disbelieved && !hasID(next.Members, k.ID)
 	})
 	return slices.ContainsFunc(pieces, func(p piece) bool {
 		return len(next.Members) < min(len(p.history().Current().Members), len(worthWaitingFor), quorum.BearsTwoCrashes)
@@ -194,7 +194,7 @@ func (l *leader) shrinksTooFar(pieces []piece, next quorum.Config) bool {
 func (p piece) lostNewcomer(proposal quorum.Config, followers []*follower) bool {
 	return slices.ContainsFunc(proposal.Members, func(m quorum.Member) bool {
 		f := find(followers, m.ID)
-		return !hasID(p.history().Current().Members, m.ID) && f != nil && (f.report == nil || !f.report.keeper)
+		return !hasID(p.history().Current().Members, m.ID) && f != nil && !f.waitsToBeOutbid() && (f.report == nil || !f.report.keeper)
 	})
 }
 
@@ -267,6 +267,12 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 		i := slices.IndexFunc(current, func(m quorum.Member) bool { return m.ID == k.ID })
 		if k.Failing && i >= 0 && !hasID(next.Members, k.ID) && len(next.Members) < peer.WindowSize && next.Lacks(k.Campus) {
 			next.Members = append(next.Members, current[i])
+		}
+	}
+	// One that is not believed waits to be outbid. If the rest are too few for that, it is a member of the list that does so.
+	for _, f := range l.followers {
+		if m, met := l.met[f.ID]; met && f.waitsToBeOutbid() && len(next.Members) < quorum.MinMembers && !hasID(next.Members, f.ID) {
+			next.Members = append(next.Members, m)
 		}
 	}
 	for _, p := range pieces {

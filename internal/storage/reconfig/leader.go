@@ -62,6 +62,9 @@ type follower struct {
 	disbelieved bool // it answers, and counts as silent until a new configuration has outbid what it tells of
 }
 
+// waitsToBeOutbid reports whether it is a keeper that counts as silent only because it is not believed.
+func (f *follower) waitsToBeOutbid() bool { return f.listed && f.silent && f.disbelieved }
+
 func (l *leader) work(now peer.Time) {
 	if now < l.startAt || now < l.reviewAt && l.revision == l.Index.Revision {
 		return
