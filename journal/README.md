@@ -201,6 +201,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
+- [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [In a gap the web page could not name a new course](naming-in-a-gap.md)
 - [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)

@@ -27,6 +27,6 @@ That is a certain outage in plain use. The false 404 needs a backup from before 
 The age of the disks is no evidence, for a power cut may be long and a clock wrong. Inode numbers show some restores of files, but no image, and they also change when a folder is moved.
 
 It is a third way to [two live sides](two-situations.md). It takes a backup in which all the keepers of a list are on one campus. One that was made while the others were only switched off does not do it,
-since such a list [names them as away](margin-given-up-too-soon.md). The storms' judge has no excuse for it.
+since such a list [names them as away](margin-given-up-too-soon.md), or an older one still waits for them. One that was made after they had [left for good](a-night-left-one-campus-alone.md#what-stays-open) does. The storms' judge has no excuse for it.
 
 **Test.** `TestACampusRestoredToWhenItWasAloneTakesNoPutsThatOthersDeny` in `internal/sim/storm` is marked as expected to fail.

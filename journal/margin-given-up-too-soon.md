@@ -72,6 +72,8 @@ A restore of that campus behind a cut gave false 404s, in one run. It was so bef
 
 **Cost.** On such a night the last campus refuses puts, as on any other. No message or format changes.
 
+Three more ways to forget the labs have [a page of their own](a-night-left-one-campus-alone.md).
+
 ## A closed campus that was switched on only to be drained
 
 Found by an independent check of the operator's commands. Its drain ended before it was a member again, so it stayed away for good, and later the closing of a second campus stopped puts.
@@ -103,6 +105,3 @@ Neither gives a wrong answer. The first column's cost ends when B returns or is 
 
 **Both are regressions, and the old bug was worse.** 7103b56 took the puts of the one story and gave the 404s of the other, because it let a last campus go on alone and took its restart on trust.
 So the restore of that one campus made acknowledged blobs 404, with no sign of trouble ([one campus restored](w11-one-campus-restored.md)). What is left gives only 503s, which end with a campus's return, a write-off or a vouch.
-
-**Still open where only laptops make the third campus.** An independent check of that fix played such a night with labs 12, 6 and 0, and laptops 3, 0 and 3, on real processes. Between 4 and 34 of 60 absent keys lay in a gap after all had returned.
-With nine visitors all 60 did, and one campus had taken puts alone. 5c20fcf does the same. It is not traced, and no fix has been tried. `TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight` is expected to fail.

@@ -25,7 +25,6 @@ func TestLaptopsThatComeAndGoOnOneCampusAtNightForgetNoLabs(t *testing.T) {
 
 // Only laptops make the third campus.
 func TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight(t *testing.T) {
-	known.Issue(t, "lies in a gap")
 	campuses(t, []int{12, 6, 0}, func(t *testing.T, s *storm) {
 		labs := slices.Concat(s.onCampus(1), s.onCampus(0))
 		for i := range 6 {
@@ -52,6 +51,80 @@ func TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight(t *testing.T) {
 		each(s.Select(func(m *whole.Machine) bool { return !m.Running() }), start)
 		s.Run(2 * serviceTime)
 		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+// The laptops drain, so only the labs that have closed can keep the first campus from going on alone.
+func TestACampusThatIsRestoredFromTheBackupOfANightTakesNoPutsThatOthersDeny(t *testing.T) {
+	for name, n := range map[string]night{
+		"visitors outweigh the labs":   {labs: []int{8, 3, 0}, laptops: []int{0, 0, 3}, visitors: 12},
+		"more visit than can be named": {labs: []int{4, 4, 0}, laptops: []int{0, 3, 3}, visitors: 27, thirdLeavesFirst: true},
+		"laptops fill the list":        {labs: []int{4, 4, 4}, laptops: []int{7, 7, 7}},
+	} {
+		n.resign = (*whole.Process).Drain
+		t.Run(name, n.restore)
+	}
+}
+
+// Once the last laptop has drained, this is a network of one campus. See TestACampusRestoredToWhenItWasAloneTakesNoPutsThatOthersDeny.
+func TestACampusThatAllOthersHadLeftIsRestoredAndTakesNoPutsThatTheyDeny(t *testing.T) {
+	known.Issue(t, "does not exist")
+	night{labs: []int{4, 0, 0}, laptops: []int{0, 3, 3}, resign: (*whole.Process).Drain}.restore(t)
+}
+
+// A night closes all labs but those of the first campus, which are then backed up. Laptops visit that one, and the rest go home.
+type night struct {
+	labs, laptops    []int // on each campus
+	visitors         int
+	thirdLeavesFirst bool                 // with no goodbye
+	resign           func(*whole.Process) // as the other laptops do before they go
+}
+
+// restore has the day begin, and then starts the first campus from the night's backup, behind a cut.
+func (n night) restore(t *testing.T) {
+	campuses(t, n.labs, func(t *testing.T, s *storm) {
+		first, closed := split(s.Machines, 1)
+		var laptops []*whole.Machine
+		for campus, count := range n.laptops {
+			for range count {
+				laptops = append(laptops, s.Add(whole.Spec{Campus: campus}, first[:3]...))
+			}
+		}
+		goHome := func(m *whole.Machine) {
+			if m.Running() {
+				n.resign(m.Process)
+				s.Run(15 * time.Second)
+				m.Kill()
+			}
+		}
+		each(laptops, start)
+		s.Run(time.Minute)
+		if n.thirdLeavesFirst {
+			each(s.onCampus(2), func(m *whole.Machine) { m.Kill(); s.Run(15 * time.Second) })
+		}
+		each(closed, func(m *whole.Machine) { m.Kill(); s.Run(15 * time.Second) })
+		s.Run(time.Minute)
+		for range n.visitors / 3 {
+			var visitors []*whole.Machine
+			for range 3 {
+				visitors = append(visitors, s.Add(whole.Spec{}, first[:3]...))
+			}
+			each(visitors, start)
+			s.Run(30 * time.Second)
+			each(visitors, func(m *whole.Machine) { m.Kill(); s.Run(10 * time.Second) })
+		}
+		each(laptops, goHome)
+		s.Run(time.Minute)
+		rollBack := snapshot(first)
+
+		_, others := split(s.Machines, 1)
+		each(others, start)
+		s.Run(2 * serviceTime)
+		s.mustAnswerAbsent(env.ErrNotFound)
+		s.isolate(first, time.Hour)
+		each(first, kill, rollBack, start)
+		s.Run(40 * time.Second)
+		s.mustNotBeDenied(s.putThrough(first, 10), others)
 	})
 }
 

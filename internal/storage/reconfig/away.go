@@ -12,6 +12,9 @@ import (
 // Nothing in reach tells a campus that has closed from one that is lost. So keepers that were spread stay so: a list names
 // the silent ones that it needs for that, and no campus goes on alone. See quorum.Config.Away and Standbys.
 
+// labsOfAFullList is how many closed labs a list names once laptops have filled it. In a large network all lists are so at night.
+const labsOfAFullList = 6
+
 // absences is a leader's reckoning of who is away.
 type absences struct {
 	*leader
@@ -23,20 +26,24 @@ func (a *absences) withAway(pieces []piece, next quorum.Config) quorum.Config {
 	next.Away, next.Standbys = nil, nil
 	next = next.WithLabs(func(m quorum.Member) bool { return a.isLab(pieces, m.ID) })
 	labsHere := slices.DeleteFunc(slices.Clone(next.Members), func(m quorum.Member) bool { return !next.HasLab(m.ID) })
-	if next.Spread() && (len(next.Members) == peer.WindowSize || a.firmCampuses(labsHere) > 1) {
+	if next.Spread() && a.firmCampuses(labsHere) > 1 {
 		return next
 	}
 	away := a.silentKeepers(pieces, next)
 	labs := slices.DeleteFunc(slices.Clone(away), isLaptop)
+	hasSecondLab := a.firmCampuses(slices.Concat(labsHere, labs)) > 1
 	spreadWith := func(away []quorum.Member) bool {
-		return quorum.Config{Members: slices.Concat(next.Members, away)}.Spread()
+		all := quorum.Config{Members: slices.Concat(next.Members, away)}
+		return all.Spread() || hasSecondLab && couldBeSpread(all.Members) // visitors of the largest campus must not outweigh the labs
 	}
-	if !spreadWith(away) { // laptops that have gone home must not outweigh the labs
+	if !spreadWith(away) { // nor must laptops that have gone home
 		away = slices.Clone(labs)
 	}
 	switch {
-	case next.Spread(): // by a few laptops, which will go home
-		if a.firmCampuses(slices.Concat(labsHere, labs)) > 1 {
+	case next.Spread(): // by laptops, which will go home
+		if hasSecondLab && len(next.Members) == peer.WindowSize {
+			next.Away = mostNeeded(labs, labsOfAFullList)
+		} else if hasSecondLab {
 			next.Away = labs
 		}
 	case !spreadWith(away):
@@ -47,6 +54,15 @@ func (a *absences) withAway(pieces []piece, next quorum.Config) quorum.Config {
 		next.Away = slices.DeleteFunc(away, func(m quorum.Member) bool { return hasID(next.Standbys, m.ID) })
 	}
 	return next
+}
+
+// couldBeSpread reports whether some of the keepers would be spread without the rest. Four on three campuses are.
+func couldBeSpread(keepers []quorum.Member) bool {
+	campuses := map[peer.Campus]bool{}
+	for _, m := range keepers {
+		campuses[m.Campus] = true
+	}
+	return len(keepers) > quorum.MinMembers && len(campuses) > 2
 }
 
 // silentKeepers lists those of spread keepers that a proposal leaves out, and that may return. Only a lab machine keeps its Disk.
@@ -67,12 +83,25 @@ func (a *absences) silentKeepers(pieces []piece, next quorum.Config) (away []quo
 			away = append(away, quorum.Member{ID: m.ID, Campus: m.Campus, Disk: m.Disk})
 		}
 	}
-	for i := len(away) - 1; i >= 0 && len(away) > peer.WindowSize; i-- { // laptops make room for labs
-		if isLaptop(away[i]) {
-			away = slices.Delete(away, i, i+1)
+	return mostNeeded(away, peer.WindowSize)
+}
+
+// mostNeeded cuts the away down to some number. One of each campus comes first, so that none is forgotten, and labs come before laptops.
+func mostNeeded(away []quorum.Member, room int) []quorum.Member {
+	if len(away) <= room {
+		return away
+	}
+	var firsts, rest []quorum.Member
+	labs := slices.DeleteFunc(slices.Clone(away), isLaptop)
+	laptops := slices.DeleteFunc(slices.Clone(away), func(m quorum.Member) bool { return !isLaptop(m) })
+	for _, m := range slices.Concat(labs, laptops) {
+		if slices.ContainsFunc(firsts, func(first quorum.Member) bool { return first.Campus == m.Campus }) {
+			rest = append(rest, m)
+		} else {
+			firsts = append(firsts, m)
 		}
 	}
-	return away[:min(len(away), peer.WindowSize)]
+	return slices.Concat(firsts, rest)[:room]
 }
 
 func isLaptop(away quorum.Member) bool { return away.Disk == 0 }

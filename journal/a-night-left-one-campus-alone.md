@@ -1,0 +1,27 @@
+# A night left one campus alone, and its backup gave false 404s
+
+Found by an independent check of [the keepers that are away](margin-given-up-too-soon.md), on real processes.
+
+**How it showed.** Labs 12, 6 and 0 and laptops 3, 0 and 3 were spread. The labs closed, visitors came and went, and the first campus took puts alone. After its restart absent keys lay in a gap, though all had returned.
+
+The check saw no wrong answer, but there is one (simulated). If the last laptop of another campus resigns before it goes, no list waits for anybody off the first campus.
+A backup of that night is then one of [when the campus was alone](a-campus-restored-to-when-it-was-alone.md). Restored behind a cut, it takes puts for which the others say 404. Neither of the two situations excuses that.
+
+**Cause.** A list forgot the labs that had closed, in three ways.
+
+| Cause | Fix |
+|---|---|
+| Newcomers of the largest campus raised the quorum, so that members and away together were not spread. With only laptops on the third campus, the labs alone were not either. | Where two campuses have labs, it is enough that some of them would be spread, which four on three campuses are. |
+| Of over 24 that are away, the oldest laptops were dropped, and with them the third campus. | One of each campus is kept first. |
+| A full list that laptops kept spread named nobody, to keep reports short. | It names six of the closed labs, unless its own labs are on two campuses. |
+
+**Cost.** On such a night the last campus refuses puts, as on any other. Labs of two campuses that laptops of a third once made spread need both campuses for a put until those return or are written off, where enough visitors used to end that.
+A full list at night takes up to 86 bytes more wherever it is spelt out (reckoned), and takes its newcomers in without waiting for more. No message or format changes.
+
+**Tests.** `TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight` is the first case. `TestACampusThatIsRestoredFromTheBackupOfANightTakesNoPutsThatOthersDeny` has a night for each cause, and each ends in a false 404 without the fix.
+
+## What stays open
+
+A list that names no closed labs goes onto one campus once its last keeper elsewhere has drained or been written off. That is a network of one campus, which must take puts after a power cut.
+If other campuses then join or return, a backup from in between is one of when it was alone, and [no rule mends that](a-campus-restored-to-when-it-was-alone.md).
+`TestACampusThatAllOthersHadLeftIsRestoredAndTakesNoPutsThatTheyDeny` is expected to fail.
