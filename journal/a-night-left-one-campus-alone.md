@@ -20,8 +20,24 @@ A full list at night takes up to 86 bytes more wherever it is spelt out (reckone
 
 **Tests.** `TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight` is the first case. `TestACampusThatIsRestoredFromTheBackupOfANightTakesNoPutsThatOthersDeny` has a night for each cause, and each ends in a false 404 without the fix.
 
+## Laptops that are unplugged
+
+**How it showed.** With that fix alone, 17 of 60 random nights still ended in a false 404 (simulated). They had 3 to 6 labs on the restored campus, up to three on each of the others, and laptops that mostly rested before they went home.
+
+**Cause.** A keeper that resigns is not away, so the keepers ceased to be spread, and no list named anybody. The last laptop off the campus then handed off, and retired the only list that waited for a second campus.
+One that vanishes does not: that list waits for it, and keeps a restored campus from going on alone.
+
+**Fix.** A keeper that rests does not resign if the rest are on one other campus (`Role.isSecondCampus`). It takes no copies. Of several, the one with the lowest id stays.
+It also comes back for that after a restart, and in the minute after it has resigned, since its view may still have shown the dead. Without that minute one night of the 60 failed. With it none of 120 did, that one among them.
+
+**Cost.** One laptop spends battery, or a metered link, on a keeper's upkeep. When it goes home it is missed as if it had been plugged in: absent keys get 503, and so do puts after a power cut of the other campus, until it returns or is written off.
+That holds for a network of two campuses too, which a third may yet join. No message or format changes.
+
+**Tests.** `TestLaptopsThatAreUnpluggedLeaveNoCampusAlone` ends in a false 404 without the fix. `TestOneRestingLaptopStaysAsTheSecondCampus` and `TestALaptopThatRestsJustAsALabDiesStaysAsTheSecondCampus` guard its edges.
+
 ## What stays open
 
 A list that names no closed labs goes onto one campus once its last keeper elsewhere has drained or been written off. That is a network of one campus, which must take puts after a power cut.
 If other campuses then join or return, a backup from in between is one of when it was alone, and [no rule mends that](a-campus-restored-to-when-it-was-alone.md).
 `TestACampusThatAllOthersHadLeftIsRestoredAndTakesNoPutsThatTheyDeny` is expected to fail.
+By reading, so is a backup from the seconds between that keeper's return and the next list, one from after it has resigned with a failing disk or become a guest, and one of a list that 24 keepers of one campus fill.

@@ -58,13 +58,77 @@ func TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight(t *testing.T) {
 func TestACampusThatIsRestoredFromTheBackupOfANightTakesNoPutsThatOthersDeny(t *testing.T) {
 	for name, n := range map[string]night{
 		"visitors outweigh the labs":   {labs: []int{8, 3, 0}, laptops: []int{0, 0, 3}, visitors: 12},
-		"more visit than can be named": {labs: []int{4, 4, 0}, laptops: []int{0, 3, 3}, visitors: 27, thirdLeavesFirst: true},
+		"more visit than can be named": {labs: []int{4, 4, 0}, laptops: []int{0, 3, 3}, visitors: 27, thirdVanishes: true},
 		"laptops fill the list":        {labs: []int{4, 4, 4}, laptops: []int{7, 7, 7}},
 	} {
 		n.resign = (*whole.Process).Drain
 		t.Run(name, n.restore)
 	}
 }
+
+// No list names closed labs here. The last laptop must not resign, so that the backup waits for it.
+func TestLaptopsThatAreUnpluggedLeaveNoCampusAlone(t *testing.T) {
+	for name, n := range map[string]night{
+		"labs on one campus":   {labs: []int{4, 0, 0}, laptops: []int{0, 3, 3}},
+		"labs on two campuses": {labs: []int{4, 1, 0}, laptops: []int{0, 3, 3}, thirdResigns: true},
+	} {
+		n.resign = rest
+		t.Run(name, n.restore)
+	}
+}
+
+// Just one of them stays, takes no copies, and keeps the 404s going. It resigns once another is plugged in.
+func TestOneRestingLaptopStaysAsTheSecondCampus(t *testing.T) {
+	campuses(t, []int{4}, func(t *testing.T, s *storm) {
+		labs := slices.Clone(s.Machines)
+		for i := range 4 {
+			s.Add(whole.Spec{Campus: 1 + i%2}, labs[:3]...).Start()
+		}
+		laptops := s.Machines[4:]
+		mustStay := func() *whole.Machine {
+			s.Run(time.Minute)
+			staying := s.Select(func(m *whole.Machine) bool { return !m.AlwaysOn && m.Process.Storage.Role.Current().Keeper })
+			if len(staying) != 1 {
+				t.Fatalf("the laptops %v are keepers", staying)
+			}
+			storage := staying[0].Process.Storage
+			had := storage.Inventory.Len()
+			if s.mustAnswerAbsent(env.ErrNotFound); storage.Role.Resting && storage.Inventory.Len() > had {
+				t.Error("it has taken copies")
+			}
+			return staying[0]
+		}
+		s.Run(time.Minute)
+		each(laptops, func(m *whole.Machine) { rest(m.Process) })
+		last := mustStay()
+		last.Kill()
+		s.Run(time.Minute)
+		last.Start()
+		rest(last.Process)
+		mustStay()
+		plugged := s.Add(whole.Spec{Campus: 1}, labs[:3]...)
+		if plugged.Start(); mustStay() != plugged {
+			t.Error("one that rests is still a keeper")
+		}
+	})
+}
+
+// It resigns in the belief that the lab is still there.
+func TestALaptopThatRestsJustAsALabDiesStaysAsTheSecondCampus(t *testing.T) {
+	campuses(t, []int{5, 1}, func(t *testing.T, s *storm) {
+		lab, laptop := s.onCampus(1)[0], s.Add(whole.Spec{Campus: 1}, s.onCampus(0)...)
+		laptop.Start()
+		s.Run(time.Minute)
+		lab.Kill()
+		rest(laptop.Process)
+		s.Run(2 * time.Minute)
+		if h := s.Machines[0].Process.Storage.Index.Vote(0).History; h.Current().OnOneCampus() {
+			t.Error("the list is on one campus")
+		}
+	})
+}
+
+func rest(p *whole.Process) { p.Do(func(peer.Time) { p.Storage.Role.Resting = true }) }
 
 // Once the last laptop has drained, this is a network of one campus. See TestACampusRestoredToWhenItWasAloneTakesNoPutsThatOthersDeny.
 func TestACampusThatAllOthersHadLeftIsRestoredAndTakesNoPutsThatTheyDeny(t *testing.T) {
@@ -74,10 +138,10 @@ func TestACampusThatAllOthersHadLeftIsRestoredAndTakesNoPutsThatTheyDeny(t *test
 
 // A night closes all labs but those of the first campus, which are then backed up. Laptops visit that one, and the rest go home.
 type night struct {
-	labs, laptops    []int // on each campus
-	visitors         int
-	thirdLeavesFirst bool                 // with no goodbye
-	resign           func(*whole.Process) // as the other laptops do before they go
+	labs, laptops               []int // on each campus
+	visitors                    int
+	thirdResigns, thirdVanishes bool                 // before the labs close
+	resign                      func(*whole.Process) // as the other laptops do before they go
 }
 
 // restore has the day begin, and then starts the first campus from the night's backup, behind a cut.
@@ -99,7 +163,9 @@ func (n night) restore(t *testing.T) {
 		}
 		each(laptops, start)
 		s.Run(time.Minute)
-		if n.thirdLeavesFirst {
+		if n.thirdResigns {
+			each(s.onCampus(2), func(m *whole.Machine) { n.resign(m.Process); s.Run(40 * time.Second); m.Kill() })
+		} else if n.thirdVanishes {
 			each(s.onCampus(2), func(m *whole.Machine) { m.Kill(); s.Run(15 * time.Second) })
 		}
 		each(closed, func(m *whole.Machine) { m.Kill(); s.Run(15 * time.Second) })

@@ -206,6 +206,11 @@ func (r *Reconfigurer) Voting() bool {
 	return r.Role.Idle() || len(r.Role.Ranges()) > 0
 }
 
+// Awaited reports whether some configuration waits for this node's hand-off.
+func (r *Reconfigurer) Awaited() bool {
+	return r.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Awaits(r.Index.Member) })
+}
+
 // Released reports whether no configuration that is still active has this node, and the leaders know it,
 // so that it will not be missed.
 func (r *Reconfigurer) Released() bool {

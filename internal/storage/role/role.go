@@ -20,13 +20,17 @@ type Role struct {
 	Resting  bool            // it resigns for a while, as if it slept
 	Draining bool            // it resigns for good
 
+	// Awaited says that it rests, and that some configuration waits for its hand-off.
+	Awaited bool
+
 	env                *env.Env
 	current            peer.Role
 	draft              draft
 	keptAt, reviewedAt peer.Time
 	weighAt            peer.Time // before which its weight only falls to zero, since each change goes to its whole view
 	healthyAt          peer.Time
-	version            uint64 // of the view that the ranges come from
+	mayStayUntil       peer.Time // see isSecondCampus
+	version            uint64    // of the view that the ranges come from
 	ranges             placement.Ranges
 }
 
@@ -83,7 +87,11 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 		r.healthyAt = now
 	}
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
-	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && (!r.Resting || r.lastResort()) && (r.Stable || d.needed), Stable: able && r.Stable}
+	if r.current.Keeper || r.Awaited { // its view may yet lose the dead
+		r.mayStayUntil = now + budget.Refresh
+	}
+	wanted := (!r.Resting || r.lastResort()) && (r.Stable || d.needed) || r.Resting && r.isSecondCampus(now)
+	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted, Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
 		r.keptAt, healthy = now, healthy && !r.Resting
 		if next.Nightly, next.Failing = r.Stable && r.Off != 0, !healthy; healthy && r.env.Bodies.Writable() {
@@ -105,6 +113,21 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 // lastResort reports whether a resting node must still be a keeper, since readers would find no other. It then only serves.
 func (r *Role) lastResort() bool {
 	return r.draft.judged && !slices.ContainsFunc(r.env.Overlay.Keepers().List, func(k peer.Info) bool { return k.ID != r.env.Self.ID && !k.Failing })
+}
+
+// isSecondCampus reports whether a resting node must still be a keeper, since it would leave the rest on one campus. A backup
+// of their disks would then wait for nobody else, and could go on alone when it is restored. Of several that rest, the first stays.
+func (r *Role) isSecondCampus(now peer.Time) bool {
+	if !r.draft.judged || now >= r.mayStayUntil {
+		return false
+	}
+	var rest quorum.Config
+	for _, k := range r.env.Overlay.Keepers().List {
+		if k.ID < r.env.Self.ID || k.ID > r.env.Self.ID && !k.Failing {
+			rest.Members = append(rest.Members, quorum.Member{Campus: k.Campus})
+		}
+	}
+	return len(rest.Members) >= quorum.MinMembers && rest.OnOneCampus() && rest.Members[0].Campus != r.env.Self.Campus
 }
 
 // relieved reports whether a node that cannot sync should resign. As a leader it can tell nobody of a history,
