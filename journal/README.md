@@ -216,6 +216,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
+- [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
 - [A takedown went ahead in doubt](takedown-in-doubt.md)
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
 - [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
@@ -242,7 +243,9 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
 - [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
+- [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
 - [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
+- [Requests that waited for room filled the memory](listings-that-waited-for-room.md)
 - [Two ways round a reader's share](two-ways-round-a-readers-share.md)
 - [Places that brought nothing did not yield](idle-places-did-not-yield.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)

@@ -30,6 +30,7 @@ type source struct {
 	library *course.Library
 	key     blob.Key
 	path    string
+	name    names.Name
 	edition *client.Edition // if it was a name
 }
 
@@ -53,7 +54,7 @@ func (f courseFlags) open(ctx context.Context, text string) (s source, err error
 		_, err = node.Status(ctx) // a node that was never there is not worth waiting for
 		return s, err
 	}
-	if _, err := names.Parse(ref); err != nil {
+	if s.name, err = names.Parse(ref); err != nil {
 		return s, err
 	}
 	edition, err := client.Retry(ctx, f.Retry, func() (client.Edition, error) { return node.Course(ctx, ref) })

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/orders"
+	"driftwood/internal/ring"
 )
 
 type takedownCommand struct {
@@ -113,11 +114,11 @@ func (c takedownCommand) plan(ctx context.Context, issuer *authority.Authority) 
 }
 
 func checkUnchanged(ctx context.Context, store course.Store, network member.Network, from source, file blob.Key) error {
-	name, err := names.Parse(from.edition.Name + "@" + from.edition.Publisher)
+	publisher, err := ring.ParseID(from.edition.Publisher)
 	if err != nil {
 		return err
 	}
-	editions, err := names.Editions(ctx, store, network, name)
+	editions, err := names.Editions(ctx, store, network, from.name, publisher)
 	if err != nil {
 		return err
 	}

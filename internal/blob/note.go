@@ -77,14 +77,22 @@ func (k Key) Serial() uint32 { return ^binary.BigEndian.Uint32(k[serialAt:]) }
 
 // MayFile reports whether a keeper may take key from the member that puts it. next returns the least
 // key that the keeper has recorded at or after another, or any key of another label if there is none.
-func MayFile(key Key, putter ring.ID, next func(from Key) Key) bool {
-	switch label := key.Label(); string(label[markAt:]) {
-	case sharedMark:
+// An author's claim is its first key under the label. Once that is down, its other notes there count for nothing.
+func MayFile(key Key, putter ring.ID, next func(from Key) Key, isDown func(Key) bool) bool {
+	if !key.IsNote() {
+		return true
+	}
+	label := key.Label()
+	if key.Author() != putter || !key.IsClaim() {
 		return key.Author() == putter
-	case exclusiveMark:
-		own := next(label.FirstKey(putter))
-		isFree := next(label.FirstKey(0)).Label() != label
-		return key.Author() == putter && (isFree || own.Label() == label && own.Author() == putter)
+	}
+	if own := next(label.FirstKey(putter)); own.Label() == label && own.Author() == putter {
+		return !isDown(own)
+	}
+	for claim := next(label.FirstKey(0)); claim.Label() == label; claim = next(label.FirstKey(claim.Author() + 1)) {
+		if isDown := isDown(claim); !isDown || claim.Author()+1 == 0 {
+			return isDown
+		}
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -28,6 +29,9 @@ func TestANoteMatchesOnlyTheKeyThatItsHeaderGives(t *testing.T) {
 
 func TestWhoMayFileANote(t *testing.T) {
 	recorded := []Key{noteBy("shared", 5, 0), noteBy("claim/one", 5, 0), noteBy("claim/two", 5, 0), noteBy("claim/two", 9, 0)}
+	down := []Key{noteBy("claim/down", 5, 2), noteBy("claim/down", math.MaxUint64, 0), noteBy("claim/anew", 5, 0)}
+	recorded = slices.Concat(recorded, down, []Key{noteBy("claim/down", 5, 0), noteBy("claim/anew", 9, 0)})
+	isDown := func(key Key) bool { return slices.Contains(down, key) }
 	next := func(from Key) Key { return append(NotesPage(from, slices.Clone(recorded)), Key{})[0] }
 	for _, c := range []struct {
 		label          string
@@ -38,12 +42,13 @@ func TestWhoMayFileANote(t *testing.T) {
 		{"claim/free", 6, 6, true}, {"claim/free", 5, 6, false},
 		{"claim/one", 5, 5, true}, {"claim/one", 4, 4, false}, {"claim/one", 6, 6, false}, {"claim/one", 6, 5, false},
 		{"claim/two", 9, 9, true}, {"claim/two", 7, 7, false},
+		{"claim/down", 7, 7, true}, {"claim/down", 5, 5, false}, {"claim/anew", 9, 9, true}, {"claim/anew", 7, 7, false},
 	} {
-		if got := MayFile(noteBy(c.label, c.author, 1), c.putter, next); got != c.want {
+		if got := MayFile(noteBy(c.label, c.author, 1), c.putter, next, isDown); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
-	if !MayFile(KeyOf(nil), 1, next) {
+	if !MayFile(KeyOf(nil), 1, next, isDown) {
 		t.Error("a blob is refused")
 	}
 }

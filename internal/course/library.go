@@ -100,6 +100,9 @@ func (l *Library) rootOf(ctx context.Context, key blob.Key, body Body) (manifest
 	return root, err
 }
 
+// ErrNoSuchPath says that a folder was read, and lacks a name.
+var ErrNoSuchPath = fmt.Errorf("%w in this edition", client.ErrNotFound)
+
 // Descend follows a slash-separated path down from entry.
 func (l *Library) Descend(ctx context.Context, entry manifest.Entry, path string) (manifest.Entry, error) {
 	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
@@ -109,7 +112,7 @@ func (l *Library) Descend(ctx context.Context, entry manifest.Entry, path string
 		}
 		var found bool
 		if entry, found = folder.Find(name); !found {
-			return manifest.Entry{}, fmt.Errorf("%q: %w in this edition", path, client.ErrNotFound)
+			return manifest.Entry{}, fmt.Errorf("%q: %w", path, ErrNoSuchPath)
 		}
 	}
 	return entry, nil
@@ -198,12 +201,9 @@ func (s Span) End() int64 { return s.Offset + s.Size }
 // Spans yields a file's parts in order, from the one that holds offset. An error is the last yield.
 func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) iter.Seq2[Span, error] {
 	return func(yield func(Span, error) bool) {
-		var each func(parts manifest.List, at int64, err error) bool
-		each = func(parts manifest.List, at int64, err error) bool {
-			var giveBack func()
-			if err == nil { // a reader holds a list for as long as it likes
-				giveBack, err = room.Hold(ctx, roomPerPart*int64(len(parts)))
-			}
+		var each func(at int64, load func() (manifest.List, error)) bool
+		each = func(at int64, load func() (manifest.List, error)) bool {
+			parts, giveBack, err := room.Keep(ctx, roomPerPart, load) // a reader holds a list for as long as it likes
 			if err != nil {
 				yield(Span{}, err)
 				return false
@@ -214,8 +214,7 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 				switch part := parts[i]; {
 				case at+part.Size <= offset:
 				case part.IsList:
-					inner, err := l.innerParts(ctx, part)
-					more = each(inner, at, err)
+					more = each(at, func() (manifest.List, error) { return l.innerParts(ctx, part) })
 				default:
 					more = yield(Span{part.Key, at, part.Size}, nil)
 				}
@@ -223,8 +222,7 @@ func (l *Library) Spans(ctx context.Context, file manifest.Entry, offset int64) 
 			}
 			return more
 		}
-		parts, err := l.outerParts(ctx, file)
-		each(parts, 0, err)
+		each(0, func() (manifest.List, error) { return l.outerParts(ctx, file) })
 	}
 }
 

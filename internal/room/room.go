@@ -74,24 +74,48 @@ func Take(ctx context.Context, bytes int64) error {
 
 // Hold is Take for what may be given back sooner.
 func Hold(ctx context.Context, bytes int64) (giveBack func(), err error) {
-	if bytes > large {
-		return await(ctx, takenLarge, bytes)
+	return await(ctx, takenKind(bytes), bytes, due.Step(ctx))
+}
+
+// Keep is Hold for a list whose length is known only once it has been loaded. If it must wait it drops the list, and loads it again.
+func Keep[List ~[]T, T any](ctx context.Context, bytesEach int64, load func() (List, error)) (_ List, giveBack func(), _ error) {
+	list, err := load()
+	if err != nil {
+		return nil, nil, err
 	}
-	return await(ctx, takenSmall, bytes)
+	bytes := bytesEach * int64(len(list))
+	if giveBack, err = await(ctx, takenKind(bytes), bytes, 0); err == nil {
+		return list, giveBack, nil
+	}
+	if giveBack, err = Hold(ctx, bytes); err != nil {
+		return nil, nil, err
+	}
+	if list, err = load(); err != nil {
+		giveBack()
+		return nil, nil, err
+	}
+	return list, giveBack, nil
+}
+
+func takenKind(bytes int64) int {
+	if bytes > large {
+		return takenLarge
+	}
+	return takenSmall
 }
 
 // Borrow is Take for a moment.
 func Borrow(ctx context.Context, bytes int64) (giveBack func(), err error) {
-	return await(ctx, lent, bytes)
+	return await(ctx, lent, bytes, due.Step(ctx))
 }
 
-func await(ctx context.Context, kind int, bytes int64) (giveBack func(), err error) {
+func await(ctx context.Context, kind int, bytes int64, patience time.Duration) (giveBack func(), err error) {
 	s, _ := ctx.Value(shareKey{}).(*share)
 	if s == nil {
 		return func() {}, nil
 	}
 	isOwners := login.IsOwn(ctx)
-	for timeout := time.After(due.Step(ctx)); ; {
+	for timeout := time.After(patience); ; {
 		freed := s.try(kind, bytes, isOwners)
 		if freed == nil {
 			return func() {

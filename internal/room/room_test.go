@@ -3,9 +3,11 @@ package room
 import (
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"driftwood/client"
 	"driftwood/internal/login"
@@ -70,6 +72,32 @@ func TestOtherLoginsLeaveRoomForTheOwner(t *testing.T) {
 		}
 		if taken != Limit/4 {
 			t.Errorf("the owner could take %d bytes", taken)
+		}
+	})
+}
+
+func TestAListThatWaitsForRoomIsNotKeptMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Room
+		hog, leave := r.Enter(context.Background())
+		late, _ := r.Enter(context.Background())
+		if err := Take(hog, Limit); err != nil {
+			t.Fatal(err)
+		}
+		var loaded weak.Pointer[byte]
+		time.AfterFunc(time.Second, func() {
+			if runtime.GC(); loaded.Value() != nil {
+				t.Error("it is held outside the bound")
+			}
+			leave()
+		})
+		list, _, err := Keep(late, 1, func() ([]byte, error) {
+			list := make([]byte, 2*large)
+			loaded = weak.Make(&list[0])
+			return list, nil
+		})
+		if len(list) != 2*large || r.held[takenLarge] != 2*large {
+			t.Errorf("%d bytes, room for %d, %v", len(list), r.held[takenLarge], err)
 		}
 	})
 }

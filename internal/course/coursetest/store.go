@@ -162,7 +162,8 @@ func (s *Store) TakenDown(_ context.Context, key blob.Key) (bool, error) {
 func (s *Store) PostNote(ctx context.Context, label string, serial uint32, text []byte) error {
 	key := blob.NoteKey(blob.NewNote(blob.LabelFor(label), s.author, serial, text))
 	return s.do(ctx, Call{Method: "PostNote", Key: key, Label: label}, func() error {
-		if !s.revoked[s.author].IsZero() || !blob.MayFile(key, s.author, func(from blob.Key) blob.Key { return append(s.page(from), blob.Key{})[0] }) {
+		next := func(from blob.Key) blob.Key { return append(s.page(from), blob.Key{})[0] }
+		if !s.revoked[s.author].IsZero() || !blob.MayFile(key, s.author, next, func(claim blob.Key) bool { return s.banned[claim] }) {
 			return client.ErrRetryLater
 		}
 		return s.keep(key, text)

@@ -412,3 +412,38 @@ func FuzzParseRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestAReaderLeavesASquatterWhoseOddClaimIsTakenDown(t *testing.T) {
+	inWorld(t, func(w world) {
+		squatter, lecturer, reader := w.member(true), w.member(true), w.member(false)
+		claim := w.notesOf(func() { squatter.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 1, nil) })
+		w.publish(squatter, algebra.by(squatter.Self.ID), 1)
+		w.expectAt(reader, algebra, 1, true)
+		w.expectAt(lecturer, algebra, 1, true)
+		w.TakeDown(claim...)
+		w.publish(lecturer, algebra, 2)
+		w.expectAt(reader, algebra, 2, true)
+	})
+}
+
+func TestEditionsLeavesOutNoneThatANameHasLedTo(t *testing.T) {
+	inWorld(t, func(w world) {
+		first, second := w.member(true), w.member(true)
+		editions := func(asked Name, by *Registry) ([]Edition, error) {
+			return Editions(w.Context(), w.Store, by.Self.Network, asked, by.Self.ID)
+		}
+		notes := w.notesOf(func() { w.publish(first, algebra, 1) })
+		w.publish(first, algebra, 2)
+		if got, err := editions(algebra, first); len(got) != 2 {
+			t.Fatal(got, err)
+		}
+		w.TakeDown(notes...)
+		w.publish(second, algebra, 3)
+		if got, err := editions(algebra.by(first.Self.ID), first); err == nil {
+			t.Error("without the one whose record is down:", got)
+		}
+		if got, err := editions(algebra, second); err == nil {
+			t.Error("without the first publisher's:", got)
+		}
+	})
+}

@@ -193,7 +193,7 @@ func numberAt(t time.Time) uint32 { return uint32(min(max(t.Unix(), 0), maxJump)
 func (g *Registry) prepareClaim(ctx context.Context, title string, claims course.Listing) (err error) {
 	claimants := g.claimants(ctx, claims)
 	if len(claimants) == 0 {
-		claimants, err = g.rememberedOwner(ctx, title)
+		claimants, err = g.rememberedOwner(ctx, title, claims)
 	}
 	switch {
 	case err != nil, slices.Contains(claimants, g.Self.ID):

@@ -152,7 +152,7 @@ func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing
 func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.ID, sure bool, err error) {
 	claims := course.ListAuthors(online, g.Store, claimsLabel(title))
 	claimants, sure := g.claimants(ctx, claims), claims.Complete
-	remembered, err := g.rememberedOwner(ctx, title)
+	remembered, err := g.rememberedOwner(ctx, title, claims)
 	if err != nil {
 		return 0, false, err
 	}
@@ -179,24 +179,24 @@ func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.
 func (g *Registry) isRevoked(id ring.ID) bool { return !g.Node.RevokedAt(id).IsZero() }
 
 // rememberedOwner returns whose course this node has served under a bare title, if anybody's.
-func (g *Registry) rememberedOwner(ctx context.Context, title string) ([]ring.ID, error) {
+func (g *Registry) rememberedOwner(ctx context.Context, title string, claims course.Listing) ([]ring.ID, error) {
 	note, err := g.memory.get(ctx, ownerSlot(title))
 	r := parseRecord(g.Self.Network, note)
 	if !r.exists() {
 		return nil, err
 	}
 	claim := blob.NoteKey(blob.NewNote(blob.LabelFor(claimsLabel(title)), r.Name.Publisher, 0, nil))
-	if g.isTakenDown(ctx, claim) {
+	if g.isTakenDown(ctx, append(claims.By(r.Name.Publisher), claim)[0]) {
 		return nil, nil
 	}
 	return []ring.ID{r.Name.Publisher}, nil
 }
 
 // claimants returns the authors of the notes under a title's label of claims. Their keys say all, so
-// a claim holds even if every copy of its note is lost.
+// a claim holds even if every copy of its note is lost. An author's first key is its claim, as it is to keepers.
 func (g *Registry) claimants(ctx context.Context, claims course.Listing) (authors []ring.ID) {
-	for _, key := range claims.Keys {
-		if !slices.Contains(authors, key.Author()) && !g.isTakenDown(ctx, key) {
+	for i, key := range claims.Keys {
+		if (i == 0 || claims.Keys[i-1].Author() != key.Author()) && !g.isTakenDown(ctx, key) {
 			authors = append(authors, key.Author())
 		}
 	}

@@ -72,18 +72,17 @@ func plan(ctx context.Context, store course.Store, root blob.Key, path string, w
 	return p, ctx.Err()
 }
 
-// CheckUnchanged fails if an edition has another file than key at path. Its publisher may have swapped the two since the operator looked.
+// CheckUnchanged fails unless each edition is seen to have key at path, or nothing. Its publisher may have swapped the two since the operator looked.
 func CheckUnchanged(ctx context.Context, store course.Store, editions []names.Edition, path string, key blob.Key) error {
 	library := course.NewLibrary(heedless{store})
 	for _, edition := range editions {
 		file, err := library.Open(ctx, edition.Key)
 		if err == nil {
-			if file, err = library.Descend(ctx, file, path); errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrMalformed) {
-				continue // nobody can have seen it there. A root that is not found may be a sum, whose hint can be buried
+			if file, err = library.Descend(ctx, file, path); errors.Is(err, course.ErrNoSuchPath) {
+				continue
 			}
 		}
 		switch {
-		case errors.Is(err, client.ErrGone):
 		case err != nil:
 			return fmt.Errorf("edition %d cannot be read: %v", edition.Number, err)
 		case file.Key != key:

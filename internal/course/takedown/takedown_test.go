@@ -130,3 +130,15 @@ func TestAnEditionThatIsNoLongerFoundMayHaveBeenSeen(t *testing.T) {
 		t.Error("it is passed over")
 	}
 }
+
+func TestAnEditionThatIsDownMayHaveBeenSeen(t *testing.T) {
+	store := coursetest.NewStore()
+	victim := store.AddSmallFile("a", "another's lecture")
+	seen := store.AddFolder("week", store.AddSmallFile("a", "spam"))
+	editions := []names.Edition{{Number: 2, Key: store.AddFolder("", store.AddFolder("week", victim)).Key}, {Number: 1, Key: store.AddFolder("", seen).Key}}
+	for _, down := range []blob.Key{seen.Key, editions[1].Key} {
+		if store.TakeDown(down); CheckUnchanged(t.Context(), store, editions, "week/a", victim.Key) == nil {
+			t.Errorf("it is passed over once %s is down", down)
+		}
+	}
+}

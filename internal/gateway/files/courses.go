@@ -85,11 +85,8 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (found Found, err 
 
 // List returns the entries of a folder, with room to write an answer about them.
 func (c *Courses) List(ctx context.Context, folder Found) (manifest.Folder, error) {
-	entries, err := c.Library.List(ctx, folder.Entry)
-	if err != nil {
-		return nil, err
-	}
-	return entries, room.Take(ctx, int64(len(entries))*roomPerEntry)
+	entries, _, err := room.Keep(ctx, roomPerEntry, func() (manifest.Folder, error) { return c.Library.List(ctx, folder.Entry) })
+	return entries, err
 }
 
 func (c *Courses) recentEdition(ctx context.Context, text string) (names.Resolved, error) {

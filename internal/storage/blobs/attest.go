@@ -52,10 +52,8 @@ func (s *Service) serveAttest(now peer.Time, from peer.Identity, m rpc.Key, resp
 		b.rider = s.Notary.Sign(key)
 	case s.Budget.Grant(now, from.ID, budget.Claims, 1):
 		// This node may be cut off, or no longer one of the label's keepers, so its own records do not show that the label is free.
-		s.List(now, key.Label().FirstKey(0), claimPatience, func(now peer.Time, page Page, _ error) {
-			if (page.Complete || page.Gap != nil) && blob.MayFile(key, from.ID, func(from blob.Key) blob.Key {
-				return append(blob.NotesPage(from, slices.DeleteFunc(slices.Clone(page.Keys), s.Inventory.Banned)), blob.Key{})[0]
-			}) {
+		s.checkClaim(now, key, 0, func(now peer.Time, isFree bool) {
+			if isFree {
 				b.rider = s.Notary.Sign(key)
 			}
 			s.cast(now, key, b, respond)
@@ -63,4 +61,22 @@ func (s *Service) serveAttest(now peer.Time, from peer.Identity, m rpc.Key, resp
 		return
 	}
 	s.cast(now, key, b, respond)
+}
+
+// checkClaim asks a quorum whether the label of a claim is free for its author. It reads on past a page of claims that are down.
+func (s *Service) checkClaim(now peer.Time, claim blob.Key, from ring.ID, done func(now peer.Time, isFree bool)) {
+	s.List(now, claim.Label().FirstKey(from), claimPatience, func(now peer.Time, page Page, _ error) {
+		next := func(from blob.Key) blob.Key {
+			return append(blob.NotesPage(from, slices.Clone(page.Keys)), blob.Key{})[0]
+		}
+		isFree := (page.Complete || page.Gap != nil) && blob.MayFile(claim, claim.Author(), next, s.Inventory.Banned)
+		isOwn := slices.ContainsFunc(page.Keys, func(key blob.Key) bool { return key.Author() == claim.Author() })
+		if isFree && !isOwn && len(page.Keys) == blob.NotesPerPage {
+			if from = page.Keys[len(page.Keys)-1].Author() + 1; from != 0 {
+				s.checkClaim(now, claim, from, done)
+				return
+			}
+		}
+		done(now, isFree)
+	})
 }

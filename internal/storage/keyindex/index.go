@@ -169,16 +169,13 @@ func (x *Index) remove(span partition.Span) {
 }
 
 // MayFile keeps a publisher out of other members' notes. Both halves of a put must ask it.
-// A claim that has been taken down is none.
 func (x *Index) MayFile(key blob.Key, publisher ring.ID) bool {
 	return blob.MayFile(key, publisher, func(from blob.Key) blob.Key {
 		for record := range x.From(from, from.Position()) {
-			if record.Key.Label() != from.Label() || x.Banned == nil || !x.Banned(record.Key) {
-				return record.Key
-			}
+			return record.Key
 		}
 		return blob.Key{}
-	})
+	}, func(claim blob.Key) bool { return x.Banned != nil && x.Banned(claim) })
 }
 
 // Mistrust drops what this node believes of where a blob is, but not that it exists.
