@@ -216,6 +216,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A title stayed blocked after its claim was taken down](squatters-title.md)
+- [A claim that was refused blocked a course](a-refused-claim-blocked-a-course.md)
 - [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
 - [A takedown went ahead in doubt](takedown-in-doubt.md)
 - [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)

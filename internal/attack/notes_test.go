@@ -221,6 +221,11 @@ func TestAHoardedClaimSparesACoursesReadersAndEndsWithItsAuthor(t *testing.T) {
 	n.plant(attacker, claim)
 	second := n.teach(n.keepers[0], "week 2")
 	n.expectCourse(student, second)
+	n.expectCourse(n.keepers[3], second) // a claim with no edition is no rival
+	edition := note(editions, attacker.ID, 1, attacker.credential)
+	edition.Proof += attacker.witnesses(n.keepers[:blob.NoteWitnesses], edition.Key)
+	n.plant(attacker, edition)
+	n.expectCourse(student, second)
 	if _, err := stranger.Client.Course(localtest.Context(t), title); !errors.Is(err, client.ErrConflict) {
 		t.Fatalf("a new reader, who cannot tell which claim came first, got %v", err)
 	}

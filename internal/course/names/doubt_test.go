@@ -185,3 +185,46 @@ func TestANameOpensOnADiskThatTakesNoWrites(t *testing.T) {
 		w.expectAt(student, algebra, 1, true)
 	})
 }
+
+// afterARefusedClaim has a claim hide behind a cut until another publisher's course has been acknowledged.
+func (w world) afterARefusedClaim() (refused *Registry) {
+	refused = w.member(true)
+	w.Outage(w.notesOf(func() { refused.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 0, nil) })...)
+	w.WriteOff() // so that a quorum answers without it
+	w.publish(w.member(true), algebra, 1)
+	w.Return()
+	return refused
+}
+
+func TestARefusedClaimThatTurnsUpBlocksNoCourse(t *testing.T) {
+	inWorld(t, func(w world) {
+		if _, err := w.afterARefusedClaim().Publish(w.Context(), algebra, blob.Key{66}); !errors.Is(err, client.ErrConflict) {
+			w.Error("when it tries again:", err)
+		}
+		w.expect(algebra, 1)
+	})
+}
+
+func TestARefusedClaimBlocksNoCourseOnceItsAuthorUsesItsFullName(t *testing.T) {
+	known.Issue(t, `twice over`)
+	inWorld(t, func(w world) {
+		refused := w.afterARefusedClaim()
+		w.publish(refused, algebra.by(refused.Self.ID), 66)
+		w.expect(algebra, 1)
+	})
+}
+
+func TestOfTwoClaimsWithNoEditionTheFirstToTryAgainHasTheTitle(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, bob := w.member(true), w.member(true)
+		w.Outage(w.notesOf(func() { alice.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 0, nil) })...)
+		w.WriteOff()
+		bob.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 0, nil)
+		w.Return()
+		w.publish(alice, algebra, 1)
+		if _, err := bob.Publish(w.Context(), algebra, blob.Key{2}); !errors.Is(err, client.ErrConflict) {
+			w.Error("the second:", err)
+		}
+		w.expect(algebra, 1)
+	})
+}

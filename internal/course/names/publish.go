@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/due"
+	"driftwood/internal/ring"
 )
 
 const (
@@ -190,16 +191,22 @@ func (g *Registry) timeOf(listing course.Listing) time.Time {
 func numberAt(t time.Time) uint32 { return uint32(min(max(t.Unix(), 0), maxJump)) }
 
 // prepareClaim fails unless a title is this member's, or a quorum says that it is free.
-func (g *Registry) prepareClaim(ctx context.Context, title string, claims course.Listing) (err error) {
+func (g *Registry) prepareClaim(ctx context.Context, title string, claims course.Listing) error {
 	claimants := g.claimants(ctx, claims)
-	if len(claimants) == 0 {
-		claimants, err = g.rememberedOwner(ctx, title, claims)
-	}
-	switch {
-	case err != nil, slices.Contains(claimants, g.Self.ID):
+	remembered, err := g.rememberedOwner(ctx, title, claims)
+	if err != nil {
 		return err
+	}
+	if len(claimants) == 0 {
+		claimants = remembered
+	} else if slices.Contains(claimants, g.Self.ID) {
+		claimants = g.settle(ctx, title, claimants, remembered)
+	}
+	switch rival := slices.IndexFunc(claimants, func(id ring.ID) bool { return id != g.Self.ID }); {
+	case rival >= 0:
+		return fmt.Errorf("%w by %s@%s: choose another, or publish as %[2]s@%[4]s", client.ErrConflict, title, claimants[rival], g.Self.ID)
 	case len(claimants) > 0:
-		return fmt.Errorf("%w by %s@%s: choose another, or publish as %[2]s@%[4]s", client.ErrConflict, title, claimants[0], g.Self.ID)
+		return nil
 	case !claims.Final():
 		return g.unsureIfFree(title)
 	}

@@ -147,33 +147,47 @@ func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing
 	return newest, sure && !listing.EndsAmid(name.Publisher)
 }
 
-// owner returns the one member that claims a title. Among rivals that is the one whose course this node has
-// served, so that a later claim takes nothing from those who use the first.
+// owner returns the one member that claims a title.
 func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.ID, sure bool, err error) {
 	claims := course.ListAuthors(online, g.Store, claimsLabel(title))
-	claimants, sure := g.claimants(ctx, claims), claims.Complete
 	remembered, err := g.rememberedOwner(ctx, title, claims)
 	if err != nil {
 		return 0, false, err
 	}
-	claimants = slices.Compact(slices.Sorted(slices.Values(append(claimants, remembered...))))
+	claimants := slices.Compact(slices.Sorted(slices.Values(append(g.claimants(ctx, claims), remembered...))))
+	switch claimants = g.settle(online, title, claimants, remembered); len(claimants) {
+	case 0:
+		return 0, false, absent(Name{Title: title}, claims.Complete, claims.Gap)
+	case 1:
+		return claimants[0], claims.Complete, nil
+	}
+	return 0, false, takenTwice(title, claimants)
+}
+
+// settle narrows rival claimants down to the one whose course this node has served, so that a later claim takes nothing from those who use the first.
+// Otherwise it leaves those that may have an edition, which can be none: a claim that was refused may still turn up.
+func (g *Registry) settle(ctx context.Context, title string, claimants, remembered []ring.ID) []ring.ID {
 	if inGoodStanding := slices.DeleteFunc(slices.Clone(claimants), g.isRevoked); len(inGoodStanding) > 0 {
 		claimants = inGoodStanding
 	}
-	if len(remembered) > 0 && slices.Contains(claimants, remembered[0]) {
-		claimants = remembered
+	switch {
+	case len(remembered) > 0 && slices.Contains(claimants, remembered[0]):
+		return remembered
+	case len(claimants) < 2:
+		return claimants
 	}
-	switch len(claimants) {
-	case 0:
-		return 0, false, absent(Name{Title: title}, sure, claims.Gap)
-	case 1:
-		return claimants[0], sure, nil
-	}
+	return slices.DeleteFunc(slices.Clone(claimants), func(id ring.ID) bool {
+		editions := g.list(ctx, editionsLabel(title), id)
+		return editions.Complete && len(editions.By(id)) == 0
+	})
+}
+
+func takenTwice(title string, claimants []ring.ID) error {
 	var full []string
 	for _, id := range claimants {
 		full = append(full, Name{Title: title}.by(id).String())
 	}
-	return 0, false, fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
+	return fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
 }
 
 func (g *Registry) isRevoked(id ring.ID) bool { return !g.Node.RevokedAt(id).IsZero() }
