@@ -168,6 +168,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Verdicts of the check of the promises, seed 203](check-seed-203.md)
 - [Verdicts of the check of the promises, seed 204](check-seed-204.md)
 - [Verdicts of the check of the promises, seed 205](check-seed-205.md)
+- [Verdicts of the check of the promises, seed 206](check-seed-206.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 
 ### Found later
@@ -193,6 +194,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [The founder was asked again too late](founder-asked-too-late.md)
 - [A node whose disk is full opens no new edition by name (open)](full-disk-and-names.md)
 - [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
+- [An upgrade of one machine after another leaves a gap](a-slow-upgrade-leaves-a-gap.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
 - [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
