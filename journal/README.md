@@ -282,6 +282,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
+- [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
 - [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)

@@ -10,4 +10,4 @@ Nor is a corrupt file tried again: an independent check of the fix saw that an o
 
 **Cost.** None. No format or protocol changes.
 
-**Tests.** `TestAFileThatCouldNotBeDeletedGoesOnceItCan`, and `TestAFileWhoseVolumeWasAwayIsNotDeleted` and `TestASoundFileThatIsPutOverOneThatCouldNotBeDeletedStays` for the two exceptions. The cache's part has no test of its own.
+**Tests.** `TestATakedownErasesAFileThatIsSetAside`, since [the fix had a bug](a-deletion-on-stale-word.md), and `TestAFileWhoseVolumeWasAwayIsNotDeleted` and `TestASoundFileThatIsPutOverOneThatCouldNotBeDeletedStays` for the two exceptions. The cache's part has no test of its own.

@@ -17,7 +17,7 @@ import (
 func (s *Store) Suspect() bool { return s.missed.Load() }
 
 // Audit compares the index with the folder. It returns the copies whose files are gone, which it has dropped,
-// and those that can be read again: after they were set aside, or after their volume was away. It tries failed deletions again.
+// and those that can be read again: after they were set aside, after their volume was away, or after they could not be deleted.
 func (s *Store) Audit() (gone, back []blob.Key) {
 	defer s.missed.Store(false)
 	s.mu.Lock()
@@ -37,14 +37,10 @@ func (s *Store) Audit() (gone, back []blob.Key) {
 	for key, size := range strays {
 		s.adopt(key, size)
 	}
+	s.takeBackUnwanted()
 	s.mu.Lock()
-	aside, unwanted := maps.Clone(s.aside), maps.Clone(s.unwanted)
+	aside := maps.Clone(s.aside)
 	s.mu.Unlock()
-	for key := range unwanted {
-		unlock := s.lockName(key)
-		_ = s.unlink(key) // or else next time
-		unlock()
-	}
 	for key := range unseen { // a listing may miss a file that is replaced meanwhile, so each is looked for
 		if err := s.inspect(key, func(file vfs.File, _ int64) error { return file.Close() }); errors.Is(err, spool.ErrCorrupt) {
 			gone = append(gone, key)
@@ -66,6 +62,26 @@ func (s *Store) adopt(key blob.Key, size int64) {
 	_, known := s.sizes[key]
 	if _, stuck := s.stuck[key]; !known && !stuck {
 		s.aside[key] = size
+	}
+}
+
+// takeBackUnwanted sets aside the files that could not be deleted, once the disk takes changes again. Each may be a last copy by now.
+func (s *Store) takeBackUnwanted() {
+	s.mu.Lock()
+	unwanted := maps.Clone(s.unwanted)
+	s.mu.Unlock()
+	if len(unwanted) == 0 || s.tryFile(0) != nil {
+		return
+	}
+	for key := range unwanted {
+		unlock := s.lockName(key)
+		s.mu.Lock()
+		if size, stuck := s.stuck[key]; stuck {
+			s.unstick(key)
+			s.aside[key] = size
+		}
+		s.mu.Unlock()
+		unlock()
 	}
 }
 
@@ -121,17 +137,23 @@ func (s *Store) Writable() bool { return !s.refusing.Load() }
 
 // Probe tries a small file on a disk that has refused a copy.
 func (s *Store) Probe() {
-	if s.Writable() {
-		return
+	if !s.Writable() {
+		s.refusing.Store(s.tryFile(disk.Footprint(0)) != nil)
 	}
+}
+
+// tryFile writes a file, and deletes it.
+func (s *Store) tryFile(size int64) error {
+	s.probing.Lock()
+	defer s.probing.Unlock()
 	name := path.Join(dir, probeFile+vfs.TempSuffix)
-	err := vfs.WriteFile(s.fs, name, make([]byte, disk.Footprint(0)))
+	err := vfs.WriteFile(s.fs, name, make([]byte, size))
 	if errors.Is(err, fs.ErrNotExist) {
 		_ = s.fs.Mkdir(dir) // it was deleted with its files
 	} else if err == nil {
 		err = s.fs.SyncDir(".") // it may have been made again, and a power cut would take it with every new copy
 	}
-	s.refusing.Store(errors.Join(err, vfs.RemoveIfThere(s.fs, name)) != nil)
+	return errors.Join(err, vfs.RemoveIfThere(s.fs, name))
 }
 
 // noteWrite takes the outcome of a write to the disk, and returns it.

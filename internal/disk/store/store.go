@@ -34,7 +34,8 @@ type Store struct {
 
 	// naming orders the publishing and the removal of one key's file. It is held across disk I/O, so
 	// it is striped, and apart from mu.
-	naming [64]sync.Mutex
+	naming  [64]sync.Mutex
+	probing sync.Mutex
 
 	mu       sync.Mutex
 	sizes    map[blob.Key]uint32
@@ -96,13 +97,13 @@ func (s *Store) Unreadable() int {
 	return len(s.aside)
 }
 
-// HasRemains reports whether a blob has a file that is no copy, and that nobody has tried to Delete.
+// HasRemains reports whether a blob has a file that is no copy.
 func (s *Store) HasRemains(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, aside := s.aside[key]
 	_, stuck := s.stuck[key]
-	return aside || stuck && !s.unwanted[key]
+	return aside || stuck
 }
 
 // Empty reports whether nothing would be lost with the disk: no copy is there, set aside, on its way, or unaccounted for.

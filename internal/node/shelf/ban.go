@@ -16,7 +16,9 @@ func (s *Shelf) Ban(key blob.Key) {
 	if _, cached := s.Cache.Size(key); cached {
 		s.work.Go(func() { s.uncache(key) })
 	}
-	s.deleteRemains(key)
+	if s.Store.HasRemains(key) { // of which the inventory does not know
+		s.Delete(key)
+	}
 }
 
 // IsBanned reports whether Ban was called for key.
@@ -24,13 +26,6 @@ func (s *Shelf) IsBanned(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.banned[key]
-}
-
-// deleteRemains sees to a file that the inventory does not know of, such as one that is set aside.
-func (s *Shelf) deleteRemains(key blob.Key) {
-	if s.Store.HasRemains(key) {
-		s.Delete(key)
-	}
 }
 
 func (s *Shelf) uncache(key blob.Key) {
@@ -48,6 +43,8 @@ func (s *Shelf) eraseBanned() {
 		if _, cached := s.Cache.Size(key); cached {
 			_ = s.Cache.Delete(key) // the first failure was logged
 		}
-		s.deleteRemains(key)
+		if s.Store.HasRemains(key) {
+			_ = s.Store.Delete(key) // or else next time
+		}
 	}
 }

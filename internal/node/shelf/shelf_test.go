@@ -346,6 +346,15 @@ func TestATakedownErasesAFileThatIsSetAside(t *testing.T) {
 			b.Ban(key)
 			b.letIn()
 		},
+		"after a deletion that failed": func(t *testing.T, b *bench) {
+			b.mustStore(t)
+			b.disk.Inject(vfs.FailEvery(vfs.OpRemove))
+			b.Ban(key)
+			b.Delete(key)
+			b.letIn()
+			b.disk.Inject(vfs.FailEvery(vfs.OpRead))
+			b.audit()
+		},
 		"after it, as its volume returns": func(_ *testing.T, b *bench) {
 			b.Ban(key)
 			vfs.WriteFile(b.disk, name, body)
