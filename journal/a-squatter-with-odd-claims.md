@@ -11,3 +11,6 @@ A witness reads on past a page of claims that are down.
 **Cost.** A publisher whose claim was taken down cannot claim that title again. One that keeps posting higher serials must be revoked first. No message changes.
 
 **Tests.** `TestAReaderLeavesASquatterWhoseOddClaimIsTakenDown`, `TestATitleIsFreeThoughItsSquatterHasClaimedItPastTheEndOfAListing` and `TestWhoMayFileANote`.
+
+**Its intents.** A second independent check kept the title blocked with intents that were dated ahead, and by merely repeating the refused `publish`. Intents no longer count once their author is revoked, or its claim is down.
+`TestTheIntentsOfOneWhoCannotClaimBlockNoTitle` shows it.

@@ -8,3 +8,5 @@ and left a file named `-`. An independent check of the clients noticed both.
 **Fix.** The commands pass over `.`, and refuse `..` and `-o -` with exit code 2. It costs nothing: `-o ./-` still names that file.
 
 **Tests.** `TestAPathWithDotsIsNotDenied` and `TestFetchTakesNoDashForAFile` in `cmd/driftwood`.
+
+**A bug in the fix.** `fetch algebra/.` then wrote into the current folder, and not under the course's name. Another independent check found it, and the same test now shows it.

@@ -259,6 +259,9 @@ func TestAPathWithDotsIsNotDenied(t *testing.T) {
 	dest := f.TempDir()
 	f.expect(0, "", "fetch", "algebra/./week-1/./a", "-o", dest, "--api", f.lecturer.API)
 	coursetest.Tree{"a": []byte("notes")}.Check(t, dest)
+	t.Chdir(f.TempDir())
+	f.expect(0, "", "fetch", "algebra/.", "--api", f.lecturer.API)
+	coursetest.Tree{"algebra/week-1/a": []byte("notes")}.Check(t, ".")
 	f.expect(exitUsage, `".."`, "ls", "algebra/week-1/../week-1", "--api", f.lecturer.API)
 }
 

@@ -42,7 +42,7 @@ func (c fetchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Output == "" {
-		c.Output = path.Base(c.Source)
+		c.Output = path.Base(path.Clean(c.Source))
 	} else if c.Output, err = withoutDotDot(c.Output); err != nil {
 		return err
 	}

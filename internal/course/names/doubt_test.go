@@ -228,3 +228,39 @@ func TestOfTwoClaimsWithNoEditionTheFirstToTryAgainHasTheTitle(t *testing.T) {
 		w.expect(algebra, 1)
 	})
 }
+
+func TestARefusedClaimDeniesNoCourseOfARevokedPublisher(t *testing.T) {
+	inWorld(t, func(w world) {
+		w.afterARefusedClaim()
+		course, _ := w.member(false).Resolve(w.Context(), algebra)
+		w.Revoke(course.Name.Publisher)
+		w.expect(algebra, 1)
+	})
+}
+
+func TestARefusedClaimIsNoConflictInDoubt(t *testing.T) {
+	inWorld(t, func(w world) {
+		refused := w.afterARefusedClaim()
+		w.Outage()
+		w.expectError(algebra, client.ErrRetryLater)
+		if _, err := refused.Publish(w.Context(), algebra, blob.Key{66}); err == nil {
+			w.Error("its author has the title")
+		}
+	})
+}
+
+func TestTheIntentsOfOneWhoCannotClaimBlockNoTitle(t *testing.T) {
+	for _, revoked := range []bool{true, false} {
+		inWorld(t, func(w world) {
+			squatter := w.member(true)
+			if revoked {
+				squatter.Store.PostNote(w.Context(), intentsLabel(algebra.Title), numberAt(time.Now().Add(time.Minute)), nil)
+				w.Revoke(squatter.Self.ID)
+			} else {
+				w.TakeDown(w.notesOf(func() { squatter.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 0, nil) })...)
+				squatter.Publish(w.Context(), algebra, blob.Key{66})
+			}
+			w.publish(w.member(true), algebra, 1)
+		})
+	}
+}

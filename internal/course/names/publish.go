@@ -194,15 +194,14 @@ func numberAt(t time.Time) uint32 { return uint32(min(max(t.Unix(), 0), maxJump)
 func (g *Registry) prepareClaim(ctx context.Context, title string, claims course.Listing) error {
 	claimants := g.claimants(ctx, claims)
 	remembered, err := g.rememberedOwner(ctx, title, claims)
-	if err != nil {
-		return err
-	}
 	if len(claimants) == 0 {
 		claimants = remembered
-	} else if slices.Contains(claimants, g.Self.ID) {
-		claimants = g.settle(ctx, title, claimants, remembered)
+	} else if err == nil && slices.Contains(claimants, g.Self.ID) {
+		claimants, err = g.settle(ctx, title, g.preferInGoodStanding(claimants), remembered)
 	}
 	switch rival := slices.IndexFunc(claimants, func(id ring.ID) bool { return id != g.Self.ID }); {
+	case err != nil:
+		return err
 	case rival >= 0:
 		return fmt.Errorf("%w by %s@%s: choose another, or publish as %[2]s@%[4]s", client.ErrConflict, title, claimants[rival], g.Self.ID)
 	case len(claimants) > 0:
@@ -210,22 +209,24 @@ func (g *Registry) prepareClaim(ctx context.Context, title string, claims course
 	case !claims.Final():
 		return g.unsureIfFree(title)
 	}
-	return g.announce(ctx, title, g.timeOf(claims))
+	return g.announce(ctx, title, claims)
 }
 
 func (g *Registry) unsureIfFree(title string) error {
 	return fmt.Errorf("%w: too few machines answer to say whether %s is taken: try later, or publish as %[2]s@%s", client.ErrRetryLater, title, g.Self.ID)
 }
 
-// announce posts an intent, which is an empty note whose serial is its time, and fails if it has a rival.
+// announce posts an intent, which is an empty note whose serial is its time, and fails if it has a rival that can claim.
 // Keepers refuse a second claim, but two at once could each reach some of them first. Of two intents, at least one gives way.
-func (g *Registry) announce(ctx context.Context, title string, now time.Time) error {
+func (g *Registry) announce(ctx context.Context, title string, claims course.Listing) error {
+	now := g.timeOf(claims)
 	if err := g.post(ctx, intentsLabel(title), numberAt(now), nil); err != nil {
 		return err
 	}
 	intents := g.listAuthors(ctx, intentsLabel(title))
 	for _, key := range intents.Keys {
-		if age := now.Sub(time.Unix(int64(key.Serial()), 0)); key.Author() != g.Self.ID && age.Abs() < intentLifetime {
+		if age := now.Sub(time.Unix(int64(key.Serial()), 0)); key.Author() != g.Self.ID && age.Abs() < intentLifetime &&
+			!g.isRevoked(key.Author()) && !g.hasLostClaim(ctx, title, claims, key.Author()) {
 			return fmt.Errorf("%w: %s is claiming it just now: choose another, or try again in %v", client.ErrConflict, key.Author(), intentLifetime)
 		}
 	}

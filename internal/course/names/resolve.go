@@ -155,39 +155,51 @@ func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.
 		return 0, false, err
 	}
 	claimants := slices.Compact(slices.Sorted(slices.Values(append(g.claimants(ctx, claims), remembered...))))
-	switch claimants = g.settle(online, title, claimants, remembered); len(claimants) {
-	case 0:
+	switch claimants, err = g.settle(online, title, claimants, remembered); {
+	case err != nil:
+		return 0, false, err
+	case len(claimants) == 0:
 		return 0, false, absent(Name{Title: title}, claims.Complete, claims.Gap)
-	case 1:
+	case len(claimants) == 1:
 		return claimants[0], claims.Complete, nil
 	}
-	return 0, false, takenTwice(title, claimants)
-}
-
-// settle narrows rival claimants down to the one whose course this node has served, so that a later claim takes nothing from those who use the first.
-// Otherwise it leaves those that may have an edition, which can be none: a claim that was refused may still turn up.
-func (g *Registry) settle(ctx context.Context, title string, claimants, remembered []ring.ID) []ring.ID {
-	if inGoodStanding := slices.DeleteFunc(slices.Clone(claimants), g.isRevoked); len(inGoodStanding) > 0 {
-		claimants = inGoodStanding
-	}
-	switch {
-	case len(remembered) > 0 && slices.Contains(claimants, remembered[0]):
-		return remembered
-	case len(claimants) < 2:
-		return claimants
-	}
-	return slices.DeleteFunc(slices.Clone(claimants), func(id ring.ID) bool {
-		editions := g.list(ctx, editionsLabel(title), id)
-		return editions.Complete && len(editions.By(id)) == 0
-	})
-}
-
-func takenTwice(title string, claimants []ring.ID) error {
 	var full []string
 	for _, id := range claimants {
 		full = append(full, Name{Title: title}.by(id).String())
 	}
-	return fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
+	return 0, false, fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
+}
+
+// settle narrows rivals down to those that have an edition, which can be none: a claim that was refused may still turn up.
+// Of those it keeps to the one whose course this node has served, so that a later claim takes nothing from those who use the first.
+func (g *Registry) settle(ctx context.Context, title string, claimants, remembered []ring.ID) ([]ring.ID, error) {
+	isKeptTo := func(ids []ring.ID) bool { return len(remembered) > 0 && slices.Contains(ids, remembered[0]) }
+	if len(claimants) < 2 {
+		return claimants, nil
+	} else if isKeptTo(g.preferInGoodStanding(claimants)) {
+		return remembered, nil
+	}
+	seen := map[ring.ID]bool{}
+	left := g.preferInGoodStanding(slices.DeleteFunc(slices.Clone(claimants), func(id ring.ID) bool {
+		editions := g.list(ctx, editionsLabel(title), id)
+		seen[id] = len(editions.By(id)) > 0
+		return editions.Complete && !seen[id]
+	}))
+	switch {
+	case isKeptTo(left):
+		return remembered, nil
+	case len(left) > 1 && slices.ContainsFunc(left, func(id ring.ID) bool { return !seen[id] }):
+		return nil, fmt.Errorf("%w: %s has been claimed twice, and too few machines answer to say whose it is: use its full name", client.ErrRetryLater, title)
+	}
+	return left, nil
+}
+
+// preferInGoodStanding leaves out the revoked, unless all are.
+func (g *Registry) preferInGoodStanding(ids []ring.ID) []ring.ID {
+	if inGoodStanding := slices.DeleteFunc(slices.Clone(ids), g.isRevoked); len(inGoodStanding) > 0 {
+		return inGoodStanding
+	}
+	return ids
 }
 
 func (g *Registry) isRevoked(id ring.ID) bool { return !g.Node.RevokedAt(id).IsZero() }
@@ -199,11 +211,16 @@ func (g *Registry) rememberedOwner(ctx context.Context, title string, claims cou
 	if !r.exists() {
 		return nil, err
 	}
-	claim := blob.NoteKey(blob.NewNote(blob.LabelFor(claimsLabel(title)), r.Name.Publisher, 0, nil))
-	if g.isTakenDown(ctx, append(claims.By(r.Name.Publisher), claim)[0]) {
+	if g.hasLostClaim(ctx, title, claims, r.Name.Publisher) {
 		return nil, nil
 	}
 	return []ring.ID{r.Name.Publisher}, nil
+}
+
+// hasLostClaim reports whether an author's claim is down: its first that is listed, or else the usual one.
+func (g *Registry) hasLostClaim(ctx context.Context, title string, claims course.Listing, author ring.ID) bool {
+	usual := blob.NoteKey(blob.NewNote(blob.LabelFor(claimsLabel(title)), author, 0, nil))
+	return g.isTakenDown(ctx, append(claims.By(author), usual)[0])
 }
 
 // claimants returns the authors of the notes under a title's label of claims. Their keys say all, so
