@@ -14,3 +14,6 @@ A witness reads on past a page of claims that are down.
 
 **Its intents.** A second independent check kept the title blocked with intents that were dated ahead, and by merely repeating the refused `publish`. Intents no longer count once their author is revoked, or its claim is down.
 `TestTheIntentsOfOneWhoCannotClaimBlockNoTitle` shows it.
+
+**Offline.** That check also saw a reader go back to the squatter once it could list no claims. A node now forgets the owner as soon as it sees its claim down (`TestAReaderThatGoesOfflineDoesNotGoBackToASquatter`).
+One that goes offline before it has opened the name again still serves the course that it had, marked unconfirmed.

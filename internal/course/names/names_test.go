@@ -447,3 +447,18 @@ func TestEditionsLeavesOutNoneThatANameHasLedTo(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderThatGoesOfflineDoesNotGoBackToASquatter(t *testing.T) {
+	inWorld(t, func(w world) {
+		squatter, reader := w.member(true), w.member(false)
+		claim := w.notesOf(func() { squatter.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 1, nil) })
+		w.publish(squatter, algebra.by(squatter.Self.ID), 1)
+		w.expectAt(reader, algebra, 1, true)
+		w.TakeDown(claim...)
+		reader.Resolve(w.Context(), algebra)
+		w.Outage(w.Keys()...)
+		if got, err := reader.Resolve(w.Context(), algebra); err == nil {
+			w.Errorf("it serves %+v", got)
+		}
+	})
+}

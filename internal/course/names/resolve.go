@@ -211,7 +211,8 @@ func (g *Registry) rememberedOwner(ctx context.Context, title string, claims cou
 	if !r.exists() {
 		return nil, err
 	}
-	if g.hasLostClaim(ctx, title, claims, r.Name.Publisher) {
+	if g.hasLostClaim(ctx, title, claims, r.Name.Publisher) { // which a listing may not show next time
+		_, _ = g.memory.replace(ctx, ownerSlot(title), nil, func(old []byte) bool { return slices.Equal(old, note) })
 		return nil, nil
 	}
 	return []ring.ID{r.Name.Publisher}, nil
