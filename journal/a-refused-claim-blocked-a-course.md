@@ -11,7 +11,7 @@ If it leaves nobody, intents decide, as for a free title.
 **Cost.** Where there are rivals, a listing for each. If two have editions, a publisher whose node has not served its own course must use the full name. No message changes.
 
 A second independent check found that first form incomplete. With the lecturer revoked, the rival without an edition was preferred, and the name got 404. And a listing in doubt gave 409.
-Editions now count before standing, and doubt gives 503. `TestARefusedClaimDeniesNoCourseOfARevokedPublisher` and `TestARefusedClaimIsNoConflictInDoubt` show those.
+Editions now count before standing, and doubt gives 503. `TestARefusedClaimDeniesNoCourseOfARevokedPublisher`, `TestARefusedClaimDeniesNoCourseWhenOneListingFails` and `TestARefusedClaimIsNoConflictInDoubt` show those.
 
 **Still open.** An edition does not say whether it was published under the bare name. So once the refused claimant publishes under its full name, new readers get 409, as they do after a hostile race with an edition.
 A second note that says "my claim was acknowledged" would not do: no existing course has one, so a hostile rival that posted it would take the title.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -261,6 +262,26 @@ func TestTheIntentsOfOneWhoCannotClaimBlockNoTitle(t *testing.T) {
 				squatter.Publish(w.Context(), algebra, blob.Key{66})
 			}
 			w.publish(w.member(true), algebra, 1)
+		})
+	}
+}
+
+func TestARefusedClaimDeniesNoCourseWhenOneListingFails(t *testing.T) {
+	for failing := range 6 {
+		inWorld(t, func(w world) {
+			w.afterARefusedClaim()
+			course, _ := w.member(false).Resolve(w.Context(), algebra)
+			w.Revoke(course.Name.Publisher)
+			var listings atomic.Int32
+			w.Before(func(call coursetest.Call) error {
+				if call.Method == "Notes" && listings.Add(1) == int32(1+failing) {
+					return client.ErrRetryLater
+				}
+				return nil
+			})
+			if _, err := w.member(false).Resolve(w.Context(), algebra); err != nil && !errors.Is(err, client.ErrRetryLater) {
+				w.Errorf("when listing %d fails: %v", failing, err)
+			}
 		})
 	}
 }

@@ -188,7 +188,7 @@ func (g *Registry) settle(ctx context.Context, title string, claimants, remember
 	switch {
 	case isKeptTo(left):
 		return remembered, nil
-	case len(left) > 1 && slices.ContainsFunc(left, func(id ring.ID) bool { return !seen[id] }):
+	case slices.ContainsFunc(left, func(id ring.ID) bool { return !seen[id] }):
 		return nil, fmt.Errorf("%w: %s has been claimed twice, and too few machines answer to say whose it is: use its full name", client.ErrRetryLater, title)
 	}
 	return left, nil
