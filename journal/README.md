@@ -291,3 +291,6 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
 - [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
 - [Orders that met a full disk were never saved](orders-that-met-a-full-disk.md)
+- [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
+- [A leader reports a doubt that has ended (open)](a-doubt-that-is-reported-too-long.md)
+- [A storm's last vouch demands 404s that only an order can bring (open)](the-last-vouch-demands-too-much.md)
