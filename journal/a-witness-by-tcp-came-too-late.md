@@ -23,3 +23,6 @@ With the fix, one run with 62 labs of 63 moved, and seven with 6 or 24 labs that
 Laptops that were cut off from 66 labs sent 3.8 KB/s in the first 20 s and then up to 3.0, where they sent 2.6 and 1.7 (measured, one run). No message has changed.
 
 **Tests.** `TestTheLastOfManySilentAddressesIsTriedByTCPAtOnce`, which was the expected failure, `TestAnAddressThatTookNoCallIsTriedAgainByTheNextDatagram` and `TestOnlyAFewOfManyTunnelsThatAnswerAtOnceArePingedOn`. All three fail without the fix.
+
+**A bug in the fix.** An independent check cut the six tunnels that had answered first, during their trial. The others were never pinged again, the witness came 20 s late, and acknowledged blobs got 404 in three runs of three.
+A trial that has stalled for half a second now keeps no other waiting. Two runs then gave no 404 (measured). `TestOtherTunnelsArePingedOnOnceTheFirstFewStall` shows it.

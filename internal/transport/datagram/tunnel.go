@@ -41,6 +41,7 @@ type tunnel struct {
 	nonce             nonce
 	pongs             int
 	usedAt, pingedAt  time.Time
+	pongedAt          time.Time
 	askedAt, echoedAt time.Time // the first send since it was answered, and the last call for an echo
 	isPinging         bool      // its last ping has not been returned
 }

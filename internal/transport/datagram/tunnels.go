@@ -37,6 +37,9 @@ const (
 	// So the next datagram calls it again, but no sooner than redialAfter.
 	dialTime, redialAfter = 3 * time.Second, time.Second
 
+	// A trial that has returned no ping for so long keeps no other waiting.
+	stalledAfter = 5 * pingGap
+
 	// Only the maxTrials tunnels that answer first are pinged on. Beyond the other two, the idlest of the host with the most makes way.
 	maxTrials, maxDialled, maxAccepted = 6, 128, 256
 
@@ -269,20 +272,32 @@ func (ts *tunnels) dial(to netip.AddrPort) *tunnel {
 func (ts *tunnels) notePong(t *tunnel) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	t.isPinging = false
-	switch t.pongs++; {
+	t.isPinging, t.pongedAt = false, time.Now()
+	t.pongs++
+	ts.goOn(t)
+}
+
+// goOn takes a trial's next step, or looks again soon if enough others are as far. It runs under the lock.
+func (ts *tunnels) goOn(t *tunnel) {
+	switch {
 	case ts.hasNoUDP || t.ctx.Err() != nil:
 	case t.pongs > trialPings:
 		ts.hasNoUDP = ts.isSilent(time.Now()) && !ts.keepsToUDP
-	case ts.asFarAs(t) <= maxTrials:
+	case ts.othersAsFarAs(t) < maxTrials:
 		time.AfterFunc(pingGap, func() { t.send(nil) })
+	default:
+		time.AfterFunc(pingGap, func() {
+			ts.mu.Lock()
+			defer ts.mu.Unlock()
+			ts.goOn(t)
+		})
 	}
 }
 
-// asFarAs counts the trials that have returned as many pings as one, itself included. It runs under the lock.
-func (ts *tunnels) asFarAs(t *tunnel) (count int) {
+// othersAsFarAs counts the trials that have returned as many pings as one, and have not stalled.
+func (ts *tunnels) othersAsFarAs(t *tunnel) (count int) {
 	for _, other := range ts.dialled {
-		if other.pongs >= t.pongs {
+		if other != t && other.pongs >= t.pongs && time.Since(other.pongedAt) < stalledAfter {
 			count++
 		}
 	}

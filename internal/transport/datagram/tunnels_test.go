@@ -317,6 +317,22 @@ func TestOnlyAFewOfManyTunnelsThatAnswerAtOnceArePingedOn(t *testing.T) {
 	})
 }
 
+func TestOtherTunnelsArePingedOnOnceTheFirstFewStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts := &tunnels{dialled: map[netip.AddrPort]*tunnel{}}
+		var last *tunnel
+		for i := range byte(maxTrials + 1) {
+			lab := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 92, 1, i}), 1)
+			last = newTunnel(t.Context(), lab, lab.Addr())
+			ts.dialled[lab] = last
+			ts.notePong(last)
+		}
+		if time.Sleep(time.Second); len(last.take()) == 0 {
+			t.Error("it still waits for the others")
+		}
+	})
+}
+
 // Here the neighbour is a peer, which is called and answers.
 func TestAPeerOnTheSameLANKeepsNobodyFromTCP(t *testing.T) {
 	t.Parallel()
