@@ -9,3 +9,5 @@
 **Cost.** A drained machine whose volume is mended drains again. No format or protocol changes.
 
 **Tests.** `TestAFileThatCouldNotBeDeletedIsACopyAgainOnceItCanBe` replaces `TestAFileThatCouldNotBeDeletedGoesOnceItCan`, which demanded the deletion. What that showed of takedowns is now in `TestATakedownErasesAFileThatIsSetAside`.
+
+**A bug in the fix.** Immutable files in a writable folder were taken back, and given up, at every audit. Another independent check found that. Each now comes back once, and otherwise waits for the next start (`TestAFileThatCanNeverBeDeletedComesBackOnlyOnce`).

@@ -78,7 +78,7 @@ func (s *Store) takeBackUnwanted() {
 		s.mu.Lock()
 		if size, stuck := s.stuck[key]; stuck {
 			s.unstick(key)
-			s.aside[key] = size
+			s.aside[key], s.retaken[key] = size, true
 		}
 		s.mu.Unlock()
 		unlock()

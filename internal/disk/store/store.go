@@ -42,6 +42,7 @@ type Store struct {
 	aside    map[blob.Key]int64 // the sizes of files that could not be read. They are no copies, unless they recover
 	stuck    map[blob.Key]int64 // the sizes of files that could not be deleted. They are no copies until the next start
 	unwanted map[blob.Key]bool  // those of them that Delete was called for. The others were corrupt, and may have been mended
+	retaken  map[blob.Key]bool  // unwanted files that came back as copies. Each does so once, since it may never be deletable
 	vanished map[blob.Key]bool  // the files that went unasked. Their volume may only be away, with a last copy
 	used     int64              // by copies, and by files that are stuck
 	reserved int64              // by Writers
@@ -56,7 +57,7 @@ type Store struct {
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Store, error) {
 	s := &Store{
 		fs: fsys, spool: spool, limits: limits, sizes: map[blob.Key]uint32{}, aside: map[blob.Key]int64{},
-		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
+		stuck: map[blob.Key]int64{}, unwanted: map[blob.Key]bool{}, retaken: map[blob.Key]bool{}, vanished: map[blob.Key]bool{},
 	}
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
@@ -218,9 +219,11 @@ func (s *Store) Delete(key blob.Key) error {
 	defer s.lockName(key)()
 	s.SetVanished(key, false)
 	err := s.remove(key)
-	if err != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		delete(s.retaken, key)
+	} else if !s.retaken[key] {
 		s.unwanted[key] = true
 	}
 	return err
