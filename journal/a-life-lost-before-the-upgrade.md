@@ -15,3 +15,5 @@ An operator who does so after a first run of a few seconds, and upgrades again, 
 Such a run's stamps and the lost life's read the same, so one of the two must be misjudged, and a false 404 is the worse.
 
 **Tests.** `TestALifeThatWasLostUnderAnOlderProgramIsProvedAtASecondStart` fails without the fix. `TestGoingBackToAnOlderProgramMakesNoDiskOld` is unchanged, and is now expected to fail.
+
+An independent check confirmed the conflict on real processes, and found no supported upgrade that makes a disk old. It pointed out that a new data format would make those commits refuse the folder. That has not been tried.

@@ -32,6 +32,8 @@ It also comes back for that after a restart, and in the minute after it has resi
 
 **Cost.** One laptop spends battery, or a metered link, on a keeper's upkeep. When it goes home it is missed as if it had been plugged in: absent keys get 503, and so do puts after a power cut of the other campus, until it returns or is written off.
 That holds for a network of two campuses too, which a third may yet join. No message or format changes.
+An independent check measured that on real processes: 12 of 12 absent keys got 503, and after a reboot of all labs no put was taken, where all had been right before. The fix stays, since the false 404 was worse.
+The expected failure `TestLabsOfOneCampusKeepTheir404sWhenARestingLaptopGoesHome` shows the price.
 
 **Tests.** `TestLaptopsThatAreUnpluggedLeaveNoCampusAlone` ends in a false 404 without the fix. `TestOneRestingLaptopStaysAsTheSecondCampus` and `TestALaptopThatRestsJustAsALabDiesStaysAsTheSecondCampus` guard its edges.
 

@@ -236,3 +236,10 @@ func proposeAt(m *whole.Machine, p partition.ID, proposal quorum.Config) {
 		m.Process.Storage.Index.Amend(partition.Span{First: p, Last: p}, func(h quorum.History) quorum.History { return h.With(proposal) })
 	})
 }
+
+// The storm in which a drain that left three keepers first failed to end.
+func TestADrainThatLeavesThreeKeepersEndsAfterDisksHaveFailed(t *testing.T) {
+	if outcome := Run(11000014, nil); outcome.Broken != nil {
+		t.Error(outcome.Broken)
+	}
+}

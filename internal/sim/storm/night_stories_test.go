@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -109,6 +110,25 @@ func TestOneRestingLaptopStaysAsTheSecondCampus(t *testing.T) {
 		plugged := s.Add(whole.Spec{Campus: 1}, labs[:3]...)
 		if plugged.Start(); mustStay() != plugged {
 			t.Error("one that rests is still a keeper")
+		}
+	})
+}
+
+// That is the price of the last test's rule.
+func TestLabsOfOneCampusKeepTheir404sWhenARestingLaptopGoesHome(t *testing.T) {
+	known.Issue(t, "once it has gone, an absent key gets")
+	campuses(t, []int{3}, func(t *testing.T, s *storm) {
+		labs := slices.Clone(s.Machines)
+		laptop := s.Add(whole.Spec{Campus: 1}, labs...)
+		laptop.Start()
+		s.Run(time.Minute)
+		rest(laptop.Process)
+		s.Run(time.Minute)
+		s.mustAnswerAbsent(env.ErrNotFound)
+		laptop.Kill()
+		s.Run(2 * time.Minute)
+		if err := s.answerOf(labs[0].Get, s.NewBlob(1)); !errors.Is(err, env.ErrNotFound) {
+			t.Errorf("once it has gone, an absent key gets %q", err)
 		}
 	})
 }
