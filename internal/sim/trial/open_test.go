@@ -198,6 +198,35 @@ func TestGetsStayInTimeOnBusyHostsAsAFifthIsLost(t *testing.T) {
 	})
 }
 
+// The trial floods raises its gets by steps, so its doors are half shut already. Here the flood comes out of a calm.
+func TestAFleetDoesFourFifthsOfItsBestInASuddenFlood(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, `a sudden flood leaves \d+% of the best`)
+	search(t, func(f *fleet) error {
+		const step, rest, flood = 15 * time.Second, 20 * time.Second, 25 * time.Second
+		f.Nodes = 70
+		s := f.strain()
+		defer s.calm((*strained).processors, true)()
+		calm := getsPerNode * float64(s.Nodes)
+		serve := func(perSecond float64, length time.Duration) float64 {
+			s.repeat(length, perSecond-calm, func() { s.get(s.Pick((*whole.Machine).Running)) })
+			s.phase(fmt.Sprintf("%.0f gets a second", perSecond), length)
+			p := s.current
+			s.Run(inTime)
+			return float64(p.inTime) / length.Seconds()
+		}
+		var best float64
+		for _, times := range []float64{1.8, 2.2, 2.6} {
+			best = max(best, serve(times*calm, step))
+		}
+		s.phase("calm again", rest)
+		if served := serve(2.5*best, flood); served < 0.8*best {
+			return fmt.Errorf("a sudden flood leaves %.0f%% of the best: %.0f gets a second in time, against %.0f", 100*served/best, served, best)
+		}
+		return nil
+	})
+}
+
 // One seed has about a hundred such gets, so a single miss breaks the promise there. The bound is on all seeds' together.
 func TestGetsStayInTimeAsMostLabsClose(t *testing.T) {
 	if testing.Short() { // as known.Issue does

@@ -1,0 +1,19 @@
+# A holder counted the copies of emptied disks for minutes (open)
+
+**How it showed.** In a sweep of fresh storms at 9c462fe, seed 12004670 broke "nothing lost": a blob had one copy in reach for 66 s, while a keeper had room. The storm has 20,000 blobs, and grows from 38 laptops to about 120 while cuts flap and campuses are reimaged again and again.
+Its replay takes a quarter of an hour, and needs that commit.
+
+**Cause.** The judge is right. The last holder took the blob for safe, since it counted copies on disks that had been emptied, at 137, 209 and 213 s. A replay with prints showed it still counting all three at 260 s.
+
+Only a heartbeat's digest begins the comparison that finds such a loss, and heartbeats wait for room under the ceiling. The first of those partners was followed until 200 s:
+
+- The holder's ceiling was full, so it had only its reserve, of 700 B/s. Its partners grew from 40 to 91, and 50 to 78 of them were due at once for most of that time.
+- All those of which there is news are due at time zero, and go in the order of their ids. Each flap and each newcomer brings more. The three emptied partners had high ids, and this one got no heartbeat for 56 s.
+- Meanwhile `presume` took the view's word that it was back, so its 6,000 old copies counted as live.
+- When its turn came, it had no room itself, and said "later". That counts as heard, and puts it behind all that have news.
+
+**Still open.** No fix was tried, since none could be tested well enough before the release. To serve news in the order of its coming would end the bias by id, but not shorten the line.
+A fix would have a restarted partner's copies checked outside the ceiling, or not count them until its digest has been compared. The first costs upkeep, and the second needless copies after each power cut.
+
+**Tests.** `TestEmptiedPartnersAreNoticedThoughACutFlapsAndCeilingsAreFull` is expected to fail. Among 32 labs a cut flaps, ten ceilings are kept full, and two of those ten disks are emptied. A minute later a blob has two copies, and a holder still counts an emptied one.
+It tries up to eight seeds. It shows the stale count, but was not traced to the same steps. Both seeds that were tried failed, and passed without the full ceilings, or with flaps of four seconds in place of six.
