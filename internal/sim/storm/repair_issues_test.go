@@ -6,15 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/placement"
 )
 
-// Storm 12004670. Each flap of the cut has most partners asked anew, and heartbeats that are due together go by id.
+// Storm 12004670. Each flap of the cut has most partners asked anew, and the emptied ones, whose ids are highest, must not wait behind them.
 func TestEmptiedPartnersAreNoticedThoughACutFlapsAndCeilingsAreFull(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `still counts the copy of emptied`)
 	const labs, cutOff, flap = 32, 22, 6 * time.Second
 	for seed := range uint64(8) {
 		s := &storm{World: whole.New(seed), shape: shape{Campuses: 3}, counts: map[string]int{}}

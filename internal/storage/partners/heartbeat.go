@@ -94,7 +94,15 @@ func (w watcher) heartbeatFor(id ring.ID) heartbeat {
 	return heartbeat{w.Role.Current(), w.Role.Off, w.Inventory.Shared(id)}
 }
 
-// beat calls those that are due: news first, and then whoever has waited longest.
+// rank puts first the partners whose copies count, though they may be gone.
+func (p *partner) rank() int {
+	if p.restarted && !p.silent {
+		return 0
+	}
+	return 1
+}
+
+// beat calls those that are due: by rank, then news, and then whoever has waited longest.
 func (w watcher) beat(now peer.Time) {
 	w.watchView(now)
 	var due []*partner
@@ -112,7 +120,9 @@ func (w watcher) beat(now peer.Time) {
 		}
 	}
 	w.gap = max(leastGap, round)
-	slices.SortStableFunc(due, func(a, b *partner) int { return cmp.Compare(a.beatAt, b.beatAt) })
+	slices.SortStableFunc(due, func(a, b *partner) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.beatAt, b.beatAt), cmp.Compare(a.askedAt, b.askedAt))
+	})
 	for _, p := range due {
 		if !w.call(now, p) && p.beatAt == 0 {
 			w.presume(now, p)
