@@ -295,5 +295,5 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
 - [A leader reports a doubt that has ended (open)](a-doubt-that-is-reported-too-long.md)
 - [A storm's last vouch demands 404s that only an order can bring (open)](the-last-vouch-demands-too-much.md)
-- [A holder counted the copies of emptied disks for minutes (open)](emptied-partners-wait-in-line.md)
+- [A holder counted the copies of emptied disks for minutes](emptied-partners-wait-in-line.md)
 - [A sudden flood of gets leaves under 80% of the best (open)](a-sudden-flood.md)

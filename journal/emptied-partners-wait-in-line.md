@@ -1,4 +1,4 @@
-# A holder counted the copies of emptied disks for minutes (open)
+# A holder counted the copies of emptied disks for minutes
 
 **How it showed.** In a sweep of fresh storms at 9c462fe, seed 12004670 broke "nothing lost": a blob had one copy in reach for 66 s, while a keeper had room. The storm has 20,000 blobs, and grows from 38 laptops to about 120 while cuts flap and campuses are reimaged again and again.
 Its replay takes a quarter of an hour, and needs that commit.
@@ -12,8 +12,12 @@ Only a heartbeat's digest begins the comparison that finds such a loss, and hear
 - Meanwhile `presume` took the view's word that it was back, so its 6,000 old copies counted as live.
 - When its turn came, it had no room itself, and said "later". That counts as heard, and puts it behind all that have news.
 
-**Still open.** No fix was tried, since none could be tested well enough before the release. To serve news in the order of its coming would end the bias by id, but not shorten the line.
-A fix would have a restarted partner's copies checked outside the ceiling, or not count them until its digest has been compared. The first costs upkeep, and the second needless copies after each power cut.
+**Fix.** Partners that have restarted, and whose copies count, are asked before all others. Among those that are due together, the one that was asked longest ago goes first, whatever its id.
 
-**Tests.** `TestEmptiedPartnersAreNoticedThoughACutFlapsAndCeilingsAreFull` is expected to fail. Among 32 labs a cut flaps, ten ceilings are kept full, and two of those ten disks are emptied. A minute later a blob has two copies, and a holder still counts an emptied one.
-It tries up to eight seeds. It shows the stale count, but was not traced to the same steps. Both seeds that were tried failed, and passed without the full ceilings, or with flaps of four seconds in place of six.
+**Cost.** No more heartbeats are sent, but other news waits behind those partners. No message or format changes.
+
+**What it does not show.** The line is no shorter, and a partner that has no room itself can still say "later". The change deals seed 12004670 anew, so that storm proves nothing now.
+To check a restarted partner's copies outside the ceiling would cost upkeep, and not to count them until then would cost needless copies after each power cut. Neither was tried.
+
+**Test.** `TestEmptiedPartnersAreNoticedThoughACutFlapsAndCeilingsAreFull`. Among 32 labs a cut flaps, ten ceilings are kept full, and two of those ten disks are emptied. Without the fix a blob has two copies a minute later, and a holder still counts an emptied one.
+With it all eight seeds pass (simulated). The story shows the stale count, but was not traced to the same steps as the storm.
