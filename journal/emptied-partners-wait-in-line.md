@@ -14,7 +14,8 @@ Only a heartbeat's digest begins the comparison that finds such a loss, and hear
 
 **Fix.** Partners that have restarted, and whose copies count, are asked before all others. Among those that are due together, the one that was asked longest ago goes first, whatever its id.
 
-**Cost.** No more heartbeats are sent, but other news waits behind those partners. No message or format changes.
+**Cost.** No more heartbeats are sent, but other news waits behind those partners. An independent check kept every ceiling full through restarts: the slowest holder noticed a death 3 s later on average, and 13 s at worst (simulated, 16 pairs).
+It found no starvation, but reckons that some 47 partners that stay restarted could take the whole reserve. No message or format changes.
 
 **What it does not show.** The line is no shorter, and a partner that has no room itself can still say "later". The change deals seed 12004670 anew, so that storm proves nothing now.
 To check a restarted partner's copies outside the ceiling would cost upkeep, and not to count them until then would cost needless copies after each power cut. Neither was tried.
