@@ -170,6 +170,7 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [Verdicts of the check of the promises, seed 205](check-seed-205.md)
 - [Verdicts of the check of the promises, seed 206](check-seed-206.md)
 - [Verdicts of the check of the promises, seed 207](check-seed-207.md)
+- [Verdicts of the check of the promises, seed 209](check-seed-209.md)
 - [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
 
 ### Found later
