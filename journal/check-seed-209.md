@@ -13,3 +13,6 @@ A run of seed 208 at eaaf46a was stopped after four minutes, with no verdict, si
 | P16, P18, P25, P31, P60 | `lab-restart` | **It collapsed after the restart,** with the cores 83% busy: 25% of gets were in time, and no put was taken from 80 to 120 s on. |
 
 No bytes were wrong, and no answer was late. The only false 404s were 132 in `two-live-sides`, which the contract counts apart. 633 blobs were lost with three copies or more: 580 in the scenarios that destroy all their holders, and 53 in `half`.
+
+**The collapse.** To see whether it was new, `lab-restart` was played again with the same seed, by 7398cb9 and by 9c462fe side by side, each on twelve cores of its own. Neither collapsed: the first broke only P22, and the second P22 and P13.
+So nothing shows a regression. It is the collapse of a fleet that is short of processors, as at [seeds 203](check-seed-203.md) and [207](check-seed-207.md), and it is not mended.
