@@ -297,4 +297,5 @@ P1 to P79 are the promises that the documents made at 7103b56, as an independent
 - [A leader reports a doubt that has ended (open)](a-doubt-that-is-reported-too-long.md)
 - [A storm's last vouch demands 404s that only an order can bring (open)](the-last-vouch-demands-too-much.md)
 - [A holder counted the copies of emptied disks for minutes](emptied-partners-wait-in-line.md)
+- [Two storms ended without their 404s (open)](two-storms-without-404s.md)
 - [A sudden flood of gets leaves under 80% of the best (open)](a-sudden-flood.md)
