@@ -150,7 +150,7 @@ func TestAForgedChallengeDeliversNothingTwice(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()
 	a.say(b, "once")
-	challenge := append(append([]byte{0x74}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
+	challenge := append(append([]byte{0x04}, w.record[0].bytes[1:5]...), make([]byte, 20)...)
 	w.bring(packet{stranger, a.addr, challenge})
 	if len(w.flying) != 2 {
 		t.Fatal("the challenge was not taken up")
@@ -164,7 +164,7 @@ func TestAnOldDatagramCannotBeBounced(t *testing.T) {
 	a, b := w.pair()
 	a.ask(b, direct)
 	a.ask(b, direct)
-	bounce := packet{stranger, a.addr, append([]byte{0x73}, w.record[2].bytes[1:]...)}
+	bounce := packet{stranger, a.addr, append([]byte{0x03}, w.record[2].bytes[1:]...)}
 	w.now += 5 * time.Second
 	w.expectHarmless(bounce)
 	a.ask(b, direct)
@@ -391,15 +391,15 @@ func TestACalleesFalseWelcomesCostFewSignatureChecks(t *testing.T) {
 	}
 }
 
-// Programs of version 6 give other meanings to the same messages. 0x60 is their hello.
+// Programs of version 7 give other meanings to the same messages. 0x70 is their hello.
 func TestAnEarlierVersionIsNotHeard(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()
 	a.say(b, "misread")
 	hello := w.take()[0]
-	if hello.bytes[0] == 0x60 {
-		t.Fatal("version 6 would take this hello for its own")
+	if hello.bytes[0] == 0x70 {
+		t.Fatal("version 7 would take this hello for its own")
 	}
-	hello.bytes[0] = 0x60
+	hello.bytes[0] = 0x70
 	w.expectHarmless(hello)
 }

@@ -19,7 +19,7 @@ import (
 //	challenge  head | cookie 20                        say hello again, with this
 //	refusal    head | reason 1                         a hint for the operator
 const (
-	kindHello = version<<4 + iota
+	kindHello = version%8<<4 + iota // the top bit belongs to the transfer of bodies
 	kindWelcome
 	kindData
 	kindBounce
@@ -29,7 +29,7 @@ const (
 
 const (
 	// version rises when a mixed network could give a wrong answer, or could not talk at all.
-	version = 7
+	version = 8
 
 	headSize = 1 + 4
 

@@ -12,7 +12,7 @@ import (
 // between the two. Each would then take that address for the other's. So a hello says which address it was
 // sent to, and the callee takes it only if that is its own. A session's address is then never a third
 // party's, and a welcome can say where the caller was seen, from which a node behind a NAT learns the
-// addresses that its machine does not know (journal/relays.md).
+// addresses that its machine does not know (journal/decisions/relays.md).
 
 // A place is a hash of an address, which is shorter than an IPv6 one.
 type place uint64

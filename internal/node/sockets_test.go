@@ -27,7 +27,7 @@ func TestANodeThatFallsBehindSkipsItsBacklog(t *testing.T) {
 }
 
 func TestAFloodOfHellosHoldsUpNoSession(t *testing.T) {
-	const hello, data = 0x70, 0x72
+	const hello, data = 0x00, 0x02
 	inbox := newInbox()
 	for inbox.put(&arrival{datagram: []byte{hello}}) {
 	}
