@@ -1,301 +1,32 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, what was chosen, what failed, and what we guessed wrong.
-Start with the first three. "The design's model" in them is a calculation or a rough simulation from before any code was written,
-and "the audit" is the consortium's acceptance test ([benchmarks](../docs/benchmarks.md#the-main-job)). Neither is in this repository.
+Why Driftwood is as it is. An entry gives the problem, the options with their numbers, the choice, what failed and what we guessed wrong.
+It tells of its own day, and is not kept up to date: [the manual](../docs/README.md) describes today's product.
+
+## Read these ten first
 
 | | |
 |---|---|
-| [target.md](target.md) | The job, the number that matters, and what it assumes. |
-| [transport.md](transport.md) | Why bodies move over our own UDP protocol, and not TCP. |
-| [not-found.md](not-found.md) | When a node may say that a blob does not exist. |
-| **The ring** | |
-| [round-length.md](round-length.md) | Rounds of two seconds, and the byte budget. |
-| [bursts.md](bursts.md) | What a crowd costs the members that it joins through, and a shock the keepers. |
-| [lookup-tail.md](lookup-tail.md) | The slowest 1% of lookups. |
-| [gossip-alone.md](gossip-alone.md) | One exchange on a Trickle timer, in place of repair, walks and death notices. |
-| [meetings.md](meetings.md) | What gossip spends in trouble: one budget, a ration of handshakes, and views that are right sooner. |
-| [keeper-view.md](keeper-view.md) | Knowing the nodes that store. |
-| [guests.md](guests.md) | Finding out that one is behind NAT. |
-| [clones.md](clones.md) | One credential on many machines. |
-| [link.md](link.md) | Authenticating every datagram inside 5 KB/s. |
-| [relays.md](relays.md) | Keeping a member from becoming another's address. |
-| [twins.md](twins.md) | Digests that a member cannot match. |
-| [secret-keys.md](secret-keys.md) | Keeping keys off the wire, and what that costs a get. |
-| [aiming.md](aiming.md) | One member that aims the network at a victim, floods a node, or lies about congestion. |
-| [hogs.md](hogs.md) | A reader that ignores loss, and why there is no proof of receipt. |
-| **Storage** | |
-| [second-design.md](second-design.md) | Repair by the holders, and records that say where a blob is. It replaces the first design, whose pages below use its words: roster, ledger, clerk, slice, annex. |
-| [restarts.md](restarts.md) | Old disks and clones: why a restarted node is only an heir. |
-| [margin.md](margin.md) | Why a cut-off campus refuses puts, what that buys, and the one check behind a 404. |
-| [placement.md](placement.md) | Why not three successors, how disks are kept even, and how long a silent machine is waited for. |
-| [full-stores.md](full-stores.md) | Keeping four copies when the holders have no room. |
-| [founding.md](founding.md) | Founding a network once, and naming the machines of a write-off. |
-| [annex.md](annex.md) | Puts after half the fleet vanishes, and after the founder does. |
-| [forgetting.md](forgetting.md) | Dropping the names of arcs that a keeper has left. |
-| [upkeep.md](upkeep.md) | The busiest node's maintenance: what it is made of, and what is left. |
-| [lines.md](lines.md) | Keeping a history small however long a doubt lasts. |
-| [blocks.md](blocks.md) | Changing configurations under the ceiling: built, measured and removed. |
-| [reports.md](reports.md) | Making those changes cheap, and having large fleets wait for room. |
-| [capacity.md](capacity.md) | Whether 400 TB fits, and survives. |
-| [hung-disks.md](hung-disks.md) | Answering in time when the disk does not. |
-| [disk.md](disk.md), [node-shell.md](node-shell.md) | The store, and the shell around the protocols. |
-| [forged-ledgers.md](forged-ledgers.md) | What a lying member could do to the first design. |
-| [readers.md](readers.md) | A review of all that one reader can do to others. |
-| [rogues.md](rogues.md) | Whom a keeper believes, quotas for each member, and signed note keys. |
-| **Breaking it** | |
-| [bugs.md](bugs.md) | Every bug up to 7103b56, what found it, and its test. The later ones are [below](#bugs). |
-| [simulator.md](simulator.md), [storm.md](storm.md) | Simulating the ring, and whole nodes under faults. |
-| [lab.md](lab.md), [final-check.md](final-check.md) | Independent checks, on real processes. |
-| [storms-second.md](storms-second.md) | Judging the second design of storage by the contract: the bugs, and what is left. |
-| [quorum-check.md](quorum-check.md) | Checking the quorum rule on a model: four flaws, and what no rule can promise. |
-| [scale.md](scale.md) | On real machines, and what gave way there. |
-| [copies.md](copies.md) | Holders that were misjudged, and repair in batches under the ceiling. |
-| [large-catalogue.md](large-catalogue.md) | Repair, catching up and growth with half a million blobs, on real processes. |
-| [cost.md](cost.md) | The profile: what a get and a put cost. |
-| [request-layer.md](request-layer.md) | One way to ask, one budget for extra work, and one ceiling for upkeep. |
-| [overload.md](overload.md) | An overload that outlasted its cause. |
-| [amplifiers.md](amplifiers.md) | What multiplied the work after a failure or a flood: repair, 404s, and a lag that nobody heard of. |
-| [shedding.md](shedding.md) | Which calls an overloaded node turns away: five doors, measured. |
-| [overload-simulator.md](overload-simulator.md) | Processors and uplinks in the simulator, and the collapse that they show. |
-| [storms-third.md](storms-third.md) | The storms judge by the contract alone, and the one false 404 that no rule can avoid. |
-| [service.md](service.md) | Doubts that no lost disk explains: clustered ids, unbelieved followers and full disks. |
-| [finishing.md](finishing.md) | Only the start of a change of keepers waits for the budget. |
-| [shape.md](shape.md) | Reading it all as a newcomer: what was reshaped, and two fragile tests. |
-| [flakes.md](flakes.md) | Tests that failed by luck, and the bug behind one. |
-| **Using and running it** | |
-| [front-door.md](front-door.md), [dev-and-page.md](dev-and-page.md) | Who may call the API; `driftwood dev` and the web page. |
-| [courses.md](courses.md) | Large files, folders and names, out of blobs. |
-| [editions.md](editions.md) | Names that open without a quorum, never go back, and withstand a flood. |
-| [witnesses.md](witnesses.md) | Why two keepers sign each note, besides its author. |
-| [orders.md](orders.md), [upgrade.md](upgrade.md) | Revocation and takedown; rolling upgrades. |
+| [The target](decisions/target.md) | The job, the number that matters, and what it assumes. |
+| [Gossip alone](decisions/gossip-alone.md) | One exchange on a Trickle timer, in place of repair, walks and death notices. |
+| [The transport](decisions/transport.md) | Why bodies move over our own UDP protocol, and not TCP. |
+| [The slowest lookups](decisions/lookup-tail.md) | What the slowest 1% wait for. |
+| [Placement](decisions/placement.md) | Why copies do not go to three successors. |
+| [The second design of storage](decisions/second-design.md) | Repair by the holders, and records that say where a blob is. |
+| [Not found](decisions/not-found.md) | When a node may say that a blob does not exist. |
+| [The margin](decisions/margin.md) | Why a campus that is cut off refuses puts. |
+| [Overload](decisions/overload.md) | An overload that outlasted its cause. |
+| [On real machines](runs/scale.md) | What gave way at size. |
 
-## Bugs
+## All entries
 
-One file for each bug: how it showed, who found it, its cause, the fix and the test. Letters and numbers are those of an independent review of 7103b56:
-L for losses, W wrong answers, H hangs and outages, S security, B other broken promises, T tests and D documents. The rest were found later.
+- [Decisions](decisions/README.md): one for each choice that had a real alternative.
+- [Bugs](bugs/README.md): how each showed, its cause, its fix and its test. [One page](bugs/bugs.md) has all those up to 7103b56.
+- [Runs](runs/README.md): checks and measurements of one commit.
 
-### Found by the review of 7103b56
+## Words in older entries
 
-- [L1: a takedown erased blobs that nobody had named](l1-takedown-erases-others.md)
-- [L2: a read-only store served nothing, and was then drained of nothing](l2-read-only-disk.md)
-- [L3: a campus's dead machines counted as asleep](l3-dead-campus-asleep.md)
-- [L4: repair over a slow link timed out all at once](l4-repair-on-a-slow-link.md)
-- [L5: `publish` succeeded on rotten copies](l5-publish-on-rotten-copies.md)
-- [L6: a refused edition overruled a confirmed one](l6-refused-edition.md)
-- [L7: copies on hung volumes counted as live](l7-dead-volumes.md)
-- [L8: copies that were counted on old hearsay](l8-copies-counted-on-hearsay.md)
-- [L8: last copies waited for other holders' third ones](l8-last-copies-waited.md)
-- [L9: three small ways to lose a copy](l9-store-mishaps.md)
-- [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
-- [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)
-- [L11: a node destroyed the files in its `--data`](l11-foreign-data-folder.md)
-- [L12: `fetch` overwrote a user's changes, and did not sync](l12-fetch-overwrites-changes.md)
-- [L12: `get -o` tore the file that it was to replace](l12-get-tears-a-file.md)
-- [L12: `authority issue` overwrote a credential](l12-issue-overwrites.md)
-- [L12: a file that shrank during `publish` was published short](l12-publish-of-a-changing-file.md)
-- [W1: a write-off turned a doubt into a false 404](w1-write-off-404.md)
-- [W2: an old write-off started a history afresh](w2-replayed-write-off.md)
-- [W3: a witness in reach was not heard](w3-a-witness-in-reach.md)
-- [W4: the data folder of another network](w4-another-networks-folder.md)
-- [W5: a large file could not be read by its sum while absent keys were in doubt](w5-sums-in-doubt.md)
-- [W6: an acknowledged Git LFS object got 404](w6-not-found-after-a-push.md)
-- [W7: a new member published the old member's record](w7-old-members-record.md)
-- [W8: a revocation's date hid a course, and a takedown did not end an edition](w8-revocations-and-editions.md)
-- [W9: `fetch` and `ls` said *not found* while in doubt](w9-commands-deny-a-path.md)
-- [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
-- [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
-- [W10: a wrong `--api` said "not found"](w10-api-with-a-path.md)
-- [W10: a note was taken under a key that was not a note's](w10-note-under-any-key.md)
-- [W10: `rclone sync` kept a changed file of the same size](w10-rclone-keeps-a-changed-file.md)
-- [W10: a stale edition was called confirmed for two seconds](w10-stale-name.md)
-- [W11: one campus's old disks gave false 404s](w11-one-campus-restored.md)
-- [W12: a lone witness that is no keeper was missed](w12-a-lone-witness.md)
-- [W13: one rogue keeper and a cut give a 404 (open)](w13-a-rogue-keeper-and-a-cut.md)
-- [W13: a title was claimed again behind a cut, and a fast clock misordered editions](w13-titles-and-clocks.md)
-- [The two situations in which a 404 can still be false](two-situations.md)
-- [H1: orders that never reached all nodes](h1-orders-never-agree.md)
-- [H2: a newcomer, and a revocation, behind thousands of takedowns](h2-orders-behind-takedowns.md)
-- [H3: any local login could fill a node's memory, or pin its spool](h3-clients-fill-memory.md)
-- [H4: a full send buffer stopped the node](h4-full-send-buffer.md)
-- [H5: the Debian package's service could not start](h5-debian-service.md)
-- [H5: a restored authority renewed nobody](h5-restored-authority.md)
-- [H5: the manual's write-off was refused after every disk was emptied](h5-write-off-after-reimaging.md)
-- [H6: a renewal could end a good certificate](h6-renewal-by-a-reset-clock.md)
-- [H6: one write-off that was dated ahead disabled all later ones](h6-write-off-dated-ahead.md)
-- [H7: three ways in which lists of keepers froze](h7-lists-that-froze.md)
-- [H8: a drain that never ended](h8-drain-never-ends.md)
-- [H9: a hung disk kept a node from stopping, and cut a body short](h9-hung-disk.md)
-- [H9: a large put, `/files/` and the commands answered late, or never](h9-late-answers.md)
-- [H9: naming a course was answered late, or never](h9-naming-calls.md)
-- [H10: no descriptors, and folders that were deleted](h10-descriptors-and-deleted-folders.md)
-- [S1: a reader that saved up a cost](s1-banked-cost.md)
-- [S2: `publish` followed a link that was swapped in](s2-publish-follows-a-link.md)
-- [S3: a publisher that stopped the repair of anybody's blob](s3-false-holders.md)
-- [S4: false hints blocked a file's sum](s4-false-hints.md)
-- [S4: a publisher could block any course's name](s4-second-claim.md)
-- [S5: a publisher that filled the key indexes, or kept a holder hashing](s5-full-indexes-and-endless-hashing.md)
-- [S6: a hidden order, and tickets that outlived an order](s6-hidden-orders-and-old-tickets.md)
-- [S7: what one rogue keeper forged outlasted its revocation](s7-one-rogue-keeper.md)
-- [S7: a keeper has a blob stored that no publisher put (open)](s7-a-blob-that-nobody-put.md)
-- [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
-- [S7: many readers together deafened a keeper](s7-many-readers.md)
-- [B1: two rings for more than 40 rounds](b1-two-rings.md)
-- [B2, in part: lists of laptops changed without room to](b2-laptops-change-lists-too-often.md)
-- [B2, in part: two leaders replaced each other's lists for ever](b2-a-lasting-cut.md)
-- [B2, in part: what a change of keepers costs](b2-cheaper-changes.md)
-- [B2, in part: changes of keepers that could wait, and searches that found nothing](b2-work-that-can-wait.md)
-- [B3, in part: gets as most labs close](b3-gets-as-most-labs-close.md)
-- [B3, in part: an overloaded node answered after its ten seconds](b3-late-answers-in-an-overload.md)
-- [B4: a put leaves five copies or more](b4-five-copies.md)
-- [B5: a node without UDP never worked](b5-no-udp.md)
-- [B2 to B5, S7 and T4: how they first showed](open-under-load.md)
-- [T1: a trial that measured nothing](t1-prices-and-not-yet-met.md)
-- [T2, T3: a judge that was wrong, and too kind](t2-t3-the-judge.md)
-- [T4: two stories that held only on their own seeds](t4-stories-bound-to-their-seeds.md)
-- [T4: tests that held only on their own seed](t4-tests-on-other-seeds.md)
-- [D1, D2: documents that were not true](d1-d2-documents.md)
-
-### Checks of the fixes
-
-P1 to P79 are the promises that the documents made at 7103b56, as an independent check numbered them. Its scripts, and the consortium's cases that these pages name, are not in this repository.
-
-- [Verdicts of the check of the promises, seed 101](check-seed-101.md)
-- [The new tests of repair, against the code before their fixes](repair-tests-against-the-old-code.md)
-- [Verdicts of the check of the promises, seed 102](check-seed-102.md)
-- [Verdicts of the check of the promises, seed 201](check-seed-201.md)
-- [Verdicts of the check of the promises, seed 202](check-seed-202.md)
-- [Verdicts of the check of the promises, seed 203](check-seed-203.md)
-- [Verdicts of the check of the promises, seed 204](check-seed-204.md)
-- [Verdicts of the check of the promises, seed 205](check-seed-205.md)
-- [Verdicts of the check of the promises, seed 206](check-seed-206.md)
-- [Verdicts of the check of the promises, seed 207](check-seed-207.md)
-- [Verdicts of the check of the promises, seed 209](check-seed-209.md)
-- [What the fixes cost a first read](what-the-fixes-cost-a-read.md)
-
-### Found later
-
-- [A copy was deleted on the word of holders that had died since](old-vouches.md)
-- [A copy that dripped held its blob at two copies](a-copy-that-drips.md)
-- [A file that was being put back into the store was deleted](files-put-back.md)
-- [A machine was drained while its store was not mounted](drain-of-an-unmounted-store.md)
-- [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
-- [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
-- [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
-- [One slow reader held another's get for minutes](a-slow-reader-held-a-get.md)
-- [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
-- [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
-- [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
-- [Two machines that called each other at once never met](crossing-calls.md)
-- [Nodes that were deaf behind thousands of takedowns](deaf-behind-takedowns.md)
-- [A drain never ended on a guest, or with a journal that fails](drain-of-a-guest.md)
-- [`drain` did not end on a volume that had turned read-only](drain-of-a-read-only-volume.md)
-- [When every keeper rested, a new reader got nothing](every-keeper-rests.md)
-- [`fetch` could not follow an edition that changed what a name is](fetch-cannot-follow-an-edition.md)
-- [Two data folders that no longer started](folders-that-did-not-start.md)
-- [The founder was asked again too late](founder-asked-too-late.md)
-- [A node whose disk is full opens no new edition by name (open)](full-disk-and-names.md)
-- [False 404s that came through the upgrade from data format 3](gaps-across-the-upgrade.md)
-- [An upgrade of one machine after another leaves a gap](a-slow-upgrade-leaves-a-gap.md)
-- [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
-- [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
-- [Git LFS offered objects that nobody had pushed](lfs-offers-what-it-lacks.md)
-- [A campus that is restored to when it was alone takes puts that the others deny (open)](a-campus-restored-to-when-it-was-alone.md)
-- [A revoked keeper and a restored campus took puts that the others denied (fixed; open after a write-off)](a-revoked-keeper-and-a-restored-campus.md)
-- [A staggered power-off cost a list its full margin](a-staggered-power-off.md)
-- [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
-- [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
-- [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
-- [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
-- [In a gap the web page could not name a new course](naming-in-a-gap.md)
-- [One keeper on a slow line held up everybody's repair](one-slow-keeper.md)
-- [A woken node served its own copy of a blob that was taken down](own-copy-after-a-takedown.md)
-- [A published page could not load its own modules or fonts](pages-and-their-modules.md)
-- [Behind a proxy, `Host: localhost` needed no token](proxy-clients-need-no-token.md)
-- [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
-- [A redirect turned a write into a read, which passed for success](redirect-passes-for-a-write.md)
-- [A renewal overwrote a newer credential](renewal-overwrites-a-credential.md)
-- [A running node never used the `--join` list of a renewal](renewed-join-list.md)
-- [A takedown of thousands of parts took minutes](a-large-takedown.md)
-- [Labs that returned together served what was taken down](labs-that-return-together.md)
-- [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
-- [A title stayed blocked after its claim was taken down](squatters-title.md)
-- [A claim that was refused blocked a course](a-refused-claim-blocked-a-course.md)
-- [A squatter outlasted the takedown of its claim](a-squatter-with-odd-claims.md)
-- [A takedown went ahead in doubt](takedown-in-doubt.md)
-- [Small takedowns that waited for a large one](takedowns-behind-a-large-one.md)
-- [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
-- [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
-- [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
-- [A rollback to a longer log was not witnessed](a-rollback-to-a-longer-log.md)
-- [A repair fetched what a put was bringing](a-repair-fetched-what-a-put-was-bringing.md)
-- [A second start hid a rollback from its witness](a-second-start-hid-a-rollback.md)
-- [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
-- [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
-- [A clock that was set back hid a rollback](a-rollback-under-a-wrong-clock.md)
-- [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
-- [A false 404 in the second after a heal](404-in-the-second-after-a-heal.md)
-- [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)
-- [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
-- [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
-- [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
-- [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
-- [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
-- [A copy that was taken down was replaced](a-takedown-was-repaired.md)
-- [Another login acted as the node's user, through a port that was used again](a-reset-connections-port.md)
-- [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
-- [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
-- [A renewal overwrote a new credential that it could not read](a-renewal-overwrote-what-it-could-not-read.md)
-- [A repeated `takedown --erase-parts` erased no parts, with exit code 0](a-repeated-erasure-erased-nothing.md)
-- [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
-- [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
-- [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
-- [Requests that waited for room filled the memory](listings-that-waited-for-room.md)
-- [Two ways round a reader's share](two-ways-round-a-readers-share.md)
-- [Places that brought nothing did not yield](idle-places-did-not-yield.md)
-- [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
-- [A publisher had honest keepers named for revocation, and took them past 300 MB](a-publisher-framed-honest-keepers.md)
-- [An empty argument, or `..` after a link, named another file](paths-that-named-another-file.md)
-- [A path with `./` was "not found", and `fetch -o -` made a file](dots-and-a-dash.md)
-- [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
-- [False hints used up the room for a true one](false-hints-used-up-the-room.md)
-- [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
-- [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
-- [A file was served under a false sum, and two files shared a tag](gateways-took-a-manifests-word.md)
-- [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
-- [`dev --dir` killed two machines before its network had recovered](dev-killed-too-soon.md)
-- [Heirs handed off, and their leader did not ask](heirs-that-nobody-asked.md)
-- [A put that was tried again waited for a repair](a-put-waited-for-its-own-repair.md)
-- [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
-- [A large file that had been taken down was acknowledged again](a-banned-file-was-acknowledged.md)
-- [A write-off carried out a takedown that had been refused, and not those that a restore had undone](a-refused-takedown-was-carried-out.md)
-- [A drain never ended on a node that may not store](drain-without-the-right-to-store.md)
-- [`fetch` wrote through a link, and left a path with another file's bytes](fetch-through-a-link.md)
-- [rclone joined two editions of a file](rclone-joins-two-editions.md)
-- [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
-- [A restored authority honoured tokens that had been spent or withdrawn](a-restored-authority-honours-old-tokens.md)
-- [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
-- [Another login took a node past 500 MB, with headers or lists of orders](headers-and-orders-filled-memory.md)
-- [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
-- [`git lfs push` timed out on a slow uplink](lfs-push-on-a-slow-uplink.md)
-- [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
-- [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
-- [A retired list came back when a campus was lost](a-retired-list-came-back.md)
-- [In a rolling upgrade, an upgraded node's puts were refused](a-rolling-upgrade-refuses-puts.md)
-- [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
-- [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
-- [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
-- [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
-- [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
-- [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
-- [Root's `fetch` resumed a file that another login had planted](a-planted-partial-file.md)
-- [A store on a volume of its own was measured by the wrong disk](a-store-on-its-own-volume.md)
-- [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
-- [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
-- [Orders that met a full disk were never saved](orders-that-met-a-full-disk.md)
-- [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
-- [A leader reports a doubt that has ended (open)](a-doubt-that-is-reported-too-long.md)
-- [A storm's last vouch demands 404s that only an order can bring (open)](the-last-vouch-demands-too-much.md)
-- [A holder counted the copies of emptied disks for minutes](emptied-partners-wait-in-line.md)
-- [Two storms ended without their 404s (open)](two-storms-without-404s.md)
-- [A sudden flood of gets leaves under 80% of the best (open)](a-sudden-flood.md)
+- *The design's model* is a calculation or a rough simulation from before any code was written. *The audit* is the consortium's acceptance test. Neither is in this repository.
+- *Roster, ledger, clerk, slice* and *annex* belong to the first design of storage.
+- Codes such as L1 or W3 number a review's finds: L for losses, W wrong answers, K leaks, H hangs and outages, S security, B other broken promises, T tests and D documents.
+  The reviews of 7103b56 and of cf50dd8 each count from 1. P1 to P79 are the promises as an independent check listed them at 7103b56.

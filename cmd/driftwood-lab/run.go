@@ -32,7 +32,7 @@ type runCommand struct {
 	Load      float64  `default:"1" help:"Multiplies the rate of gets in every phase."`
 	NodeArg   []string `sep:"none" help:"An argument for every node, as --node-arg=--cache-size=8MiB."`
 	NodeEnv   []string `sep:"none" help:"A variable for every node, as GOMAXPROCS=2."`
-	// Nice keeps an overloaded run from measuring the lab itself (journal/cost.md). Its gain was not measured apart from other changes.
+	// Nice keeps an overloaded run from measuring the lab itself (journal/decisions/cost.md). Its gain was not measured apart from other changes.
 	// It is off because real nodes do not run so. Turn it on when the nodes will fill the machine.
 	Nice bool `help:"Run the nodes under nice, so that a busy machine still sends and times their load."`
 

@@ -86,8 +86,8 @@ type authorityIssueCommand struct {
 	authorityDir
 	Campus string `required:"" placeholder:"NAME" help:"Where the node is. Nodes prefer to read from their own campus."`
 	Out    string `required:"" type:"path" placeholder:"FILE" help:"Where to write the credential. No file is overwritten."`
-	// These three limit what a hostile member can do: as a keeper (journal/rogues.md), or as a publisher
-	// (journal/s5-full-indexes-and-endless-hashing.md). That gain was not measured. They are off
+	// These three limit what a hostile member can do: as a keeper (journal/decisions/rogues.md), or as a publisher
+	// (journal/bugs/s5-full-indexes-and-endless-hashing.md). That gain was not measured. They are off
 	// because the operator issues by hand mostly for lab machines, which need both rights. Turn one on for any other machine.
 	NoPublish bool          `help:"Withhold the right to publish."`
 	NoStore   bool          `help:"Withhold the right to keep durable copies for the network."`

@@ -19,10 +19,10 @@ type inviteCommand struct {
 	Campus string `required:"" placeholder:"NAME" help:"Where the invited machines are."`
 	Server string `required:"" placeholder:"HOST:PORT" help:"Where they can reach \"driftwood authority serve\", now and for renewals."`
 	// Publisher lets the invited put blobs and name courses; there is no gain to measure. It is off because a token may be passed on, and a publisher
-	// can fill the disks. Turn it on for lecturers. journal/s5-full-indexes-and-endless-hashing.md has what a hostile one can do.
+	// can fill the disks. Turn it on for lecturers. journal/bugs/s5-full-indexes-and-endless-hashing.md has what a hostile one can do.
 	Publisher bool `help:"Let them publish as well as read."`
 	// Store adds the invited to those who keep copies; that gain was not measured. It is off because a keeper is believed about what was put
-	// (journal/rogues.md). Turn it on for lab machines.
+	// (journal/decisions/rogues.md). Turn it on for lab machines.
 	Store      bool          `help:"Let them keep durable copies for the network. Give this only to machines that you trust."`
 	Uses       int           `default:"1" placeholder:"N" help:"How many machines may join with it (default ${default})."`
 	Expires    time.Duration `default:"168h" placeholder:"TIME" help:"How long the token can be used (default ${default})."`

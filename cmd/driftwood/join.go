@@ -13,10 +13,10 @@ import (
 type joinCommand struct {
 	Token string `arg:"" help:"The token from the network's operator."`
 	// NoStart leaves the node to a service; there is no gain to measure. It is off so that one command has a student's node running.
-	// Turn it on in scripts, and where a service runs the node (journal/h5-debian-service.md).
+	// Turn it on in scripts, and where a service runs the node (journal/bugs/h5-debian-service.md).
 	NoStart bool `help:"Only get the credential, and do not run the node."`
 	// Replace lets a member join again, as with more rights; there is no gain to measure. It is off because the old key, and with it the names of its
-	// courses, is lost. Turn it on for a new invitation, and restart the node (journal/renewal-overwrites-a-credential.md).
+	// courses, is lost. Turn it on for a new invitation, and restart the node (journal/bugs/renewal-overwrites-a-credential.md).
 	Replace bool `help:"Give up this machine's present membership for the new one."`
 }
 

@@ -28,7 +28,7 @@ Examples:
 }
 
 type serviceInstallCommand struct {
-	// Print shows the service's file (journal/node-shell.md); there is no gain to measure. Turn it on to review that, or to install it by other means.
+	// Print shows the service's file (journal/decisions/node-shell.md); there is no gain to measure. Turn it on to review that, or to install it by other means.
 	// It is off because the command is there to install it.
 	Print bool `help:"Only print the file that would be installed."`
 }

@@ -27,19 +27,19 @@ type nodeSettings struct {
 	Join       []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it waits to be found."`
 	Advertise  addrPort   `placeholder:"IP:PORT" help:"Where others should dial this node, if that is not --listen."`
 	// AlwaysOn has a lab machine keep copies at once, before its uptime has shown what it is. Copies on such machines need little repair:
-	// 100 TB a day, against 6,150 on any three successors (modelled, journal/placement.md). The gain of the hint itself was not measured.
+	// 100 TB a day, against 6,150 on any three successors (modelled, journal/decisions/placement.md). The gain of the hint itself was not measured.
 	// It is off because most machines are laptops. Turn it on for a machine that stays on.
 	AlwaysOn  bool     `help:"This is a lab machine, so it should keep durable copies from the start."`
 	StoreSize byteSize `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
 	CacheSize byteSize `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
 	// The limits leave room on a slow or shared link. That gain was not measured. They are off because transfers already yield to other traffic
-	// (journal/transport.md), and a limit slows gets and repair. Set UploadLimit on an uplink under 40 Mbit/s, which a greedy reader can
-	// crowd (journal/hogs.md), and either one where a link has a quota.
+	// (journal/decisions/transport.md), and a limit slows gets and repair. Set UploadLimit on an uplink under 40 Mbit/s, which a greedy reader can
+	// crowd (journal/decisions/hogs.md), and either one where a link has a quota.
 	UploadLimit   byteSize   `placeholder:"BYTES" help:"The most to send of blobs in a second (default no limit)."`
 	DownloadLimit byteSize   `placeholder:"BYTES" help:"The most to receive of blobs in a second (default no limit)."`
 	LogLevel      slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
 	// OnBattery and OnMetered keep a node from resting, so the network keeps its copies and its cache in use. That gain was not measured.
-	// They are off because they spend the user's battery or allowance on others (journal/node-shell.md, "Resting").
+	// They are off because they spend the user's battery or allowance on others (journal/decisions/node-shell.md, "Resting").
 	// Turn one on where that costs nothing, as on a desktop whose UPS is taken for a battery, or a link that is wrongly marked.
 	OnBattery bool `help:"Store and serve for others on battery too."`
 	OnMetered bool `help:"Store and serve for others on a metered link too."`

@@ -22,9 +22,9 @@ type takedownCommand struct {
 	authorityDir
 	Source string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A blob's key, or a file's key, sha256sum or path in a course."`
 	// EraseParts takes a file's bytes off the disks, where they could still be read by their keys. That gain was not measured. It is off because it
-	// destroys every other file that shares a part (journal/l1-takedown-erases-others.md). Turn it on only if the bytes themselves must go.
+	// destroys every other file that shares a part (journal/bugs/l1-takedown-erases-others.md). Turn it on only if the bytes themselves must go.
 	EraseParts bool `xor:"parts" help:"Also erase the blobs that a large file is made of. Any file of any course that shares one is lost for good, and a hostile publisher can list other people's blobs as its parts."`
-	// KeepParts asks for the default, so it gains nothing and nobody need turn it on. It is there for older scripts (journal/l1-takedown-erases-others.md).
+	// KeepParts asks for the default, so it gains nothing and nobody need turn it on. It is there for older scripts (journal/bugs/l1-takedown-erases-others.md).
 	KeepParts bool `xor:"parts" hidden:""`
 	apiFlags
 	retryFlag

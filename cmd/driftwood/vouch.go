@@ -17,7 +17,7 @@ import (
 type vouchCommand struct {
 	authorityDir
 	// NoDiskWasRestored lets the command sign, which brings 404s back; that gain was not measured. It must be given each time, since after a restore that would deny
-	// acknowledged blobs (journal/w11-one-campus-restored.md). Give it after a plain power cut.
+	// acknowledged blobs (journal/bugs/w11-one-campus-restored.md). Give it after a plain power cut.
 	NoDiskWasRestored bool `required:"" help:"Confirm that no machine has been started from an image, a snapshot or a backup of its disk."`
 	apiFlags
 }

@@ -4,7 +4,7 @@
 // A node has few calls of its own, and shares its processor and its keepers with many others, so a limit on its calls
 // at once would not bound the load. Instead every node refuses a share of new calls that grows with the standing lag,
 // as in Floyd and Jacobson's "Random Early Detection" (1993). Together they hold the lag where gets are still in time.
-// journal/shedding.md has the rivals, and how the limits were chosen.
+// journal/decisions/shedding.md has the rivals, and how the limits were chosen.
 package admission
 
 import (

@@ -11,7 +11,7 @@ import (
 // a laptop that wakes must see that all it knew is hours old.
 func Steady() time.Duration {
 	var now unix.Timespec
-	// Raw, because an ordinary call wakes the scheduler's monitor thread (journal/cost.md). It cannot fail.
+	// Raw, because an ordinary call wakes the scheduler's monitor thread (journal/decisions/cost.md). It cannot fail.
 	unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	return time.Duration(now.Nano())
 }

@@ -1,4 +1,4 @@
-// Package known marks the tests that show a bug which is still open. The README's known issues describe those bugs.
+// Package known marks the tests that show a bug which is still open. docs/known-issues.md describes those bugs.
 package known
 
 import (
@@ -41,7 +41,7 @@ func Issue(t *testing.T, symptom string) {
 func judge(symptom, output string, failed bool) string {
 	switch {
 	case !failed:
-		return "the test passes now, so take off its mark and its entry in the README's known issues"
+		return "the test passes now, so take off its mark and its row in docs/known-issues.md"
 	case crash.MatchString(output) || !regexp.MustCompile(symptom).MatchString(output):
 		return "the test failed, but not just with " + symptom
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // DefaultRound is the longest that promise T3 allows. Gossip goes faster when there is news, so a shorter
-// one buys little but traffic (journal/round-length.md).
+// one buys little but traffic (journal/decisions/round-length.md).
 const DefaultRound = 2 * time.Second
 
 // Config is what a node starts from. With neither Join nor Remembered it is a ring of one, and waits to be found.

@@ -48,7 +48,7 @@ const (
 	Client Class = iota
 	Repair
 	Maintenance
-	// Reconfiguration is maintenance too, but only its caller waits for the ceiling, and not always (journal/reports.md).
+	// Reconfiguration is maintenance too, but only its caller waits for the ceiling, and not always (journal/decisions/reports.md).
 	Reconfiguration
 
 	classes

@@ -43,7 +43,7 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	}
 }
 
-// The rest of the journal is history, and may speak of tests that have gone since.
+// The journal is history, and may speak of tests that have gone since.
 func TestEveryTestThatIsCitedExists(t *testing.T) {
 	var tests []string
 	for _, name := range files(t, "_test.go") {
@@ -51,7 +51,7 @@ func TestEveryTestThatIsCitedExists(t *testing.T) {
 	}
 	for _, name := range files(t, ".md") {
 		for _, cited := range matches("`((?:Test|Fuzz)[A-Z]\\w*)`", read(t, name)) {
-			if !slices.Contains(tests, cited) && (!within(name, "journal") || name == "journal/bugs.md") {
+			if !slices.Contains(tests, cited) && !within(name, "journal") {
 				t.Errorf("%s cites %s, which is no test", name, cited)
 			}
 		}

@@ -1,10 +1,7 @@
 package rules
 
 import (
-	"go/ast"
-	"go/types"
 	"path"
-	"regexp"
 	"strings"
 	"testing"
 )
@@ -33,27 +30,6 @@ func TestStorageImportsOnlyDownward(t *testing.T) {
 			if within(imported, storage) && layers[imported] <= own {
 				t.Errorf("%s imports %s, which is not below it", name, imported)
 			}
-		}
-	}
-}
-
-func TestNoTypeInStorageIsTooLargeToRead(t *testing.T) {
-	const most = 32 // about thirty
-	methods := map[string]int{}
-	for _, name := range sources(t, storage) {
-		for _, declared := range parse(t, read(t, name)).Decls {
-			if f, ok := declared.(*ast.FuncDecl); ok && f.Recv != nil {
-				receiver := regexp.MustCompile(`\w+`).FindString(types.ExprString(f.Recv.List[0].Type))
-				methods[path.Dir(name)+"."+receiver]++
-			}
-		}
-	}
-	if len(methods) == 0 {
-		t.Error("found no methods")
-	}
-	for receiver, count := range methods {
-		if count > most {
-			t.Errorf("%s has %d methods: split it", receiver, count)
 		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 	"driftwood/internal/localnet/localtest"
 )
 
-// full tries courses at their real size, as in journal/courses.md. What more it finds was not measured. It is off because it is slow. Turn it on before a release.
+// full tries courses at their real size, as in journal/decisions/courses.md. What more it finds was not measured. It is off because it is slow. Turn it on before a release.
 var full = flag.Bool("full", false, "use a 2 GB file, 10,000 files and 20 nodes under steady churn")
 
 // sized chooses between the size for every run and the size for -full.

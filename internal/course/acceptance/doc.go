@@ -3,5 +3,5 @@
 //
 //	go test ./internal/course/acceptance -v -full -timeout 30m
 //
-// runs them at the sizes that journal/courses.md reports, which takes about 30 GB of disk.
+// runs them at the sizes that journal/decisions/courses.md reports, which takes about 30 GB of disk.
 package acceptance

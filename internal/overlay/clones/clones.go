@@ -4,7 +4,7 @@
 // A neighbour that hears one id from two addresses sends a hint. That proves nothing, and is also what a restart
 // at a new address looks like, so the node carries on and asks the other address how long it has run. The link lets
 // only the same credential answer. A node that is outranked is set aside: it is a guest for as long as its elder
-// keeps answering (journal/clones.md).
+// keeps answering (journal/decisions/clones.md).
 package clones
 
 import (

@@ -59,7 +59,7 @@ func (r *Router) forward(now peer.Time, h *hop) {
 	c.ForOther = h.own == nil || h.own.forGuest
 	c.Ranked = func(now peer.Time) []peer.Info {
 		// A hop that was only late has the query too, so each failover may fork it. The copies must not outlive
-		// the lookup, or they go on multiplying in the very queues that they fill (journal/overload.md).
+		// the lookup, or they go on multiplying in the very queues that they fill (journal/decisions/overload.md).
 		h.next = r.next(now, h)
 		h.age = now - h.began + r.Peers.OneWay(h.next.Campus)
 		if h.next.ID == r.Self().ID || h.age >= Patience || h.hops >= maxHops || c.Count() >= maxAsked {

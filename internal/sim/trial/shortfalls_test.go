@@ -13,7 +13,7 @@ type shortfall struct {
 }
 
 // bounds are by phase. Each is the worst figure of several seeds, with room for a worse one, since a change of protocol
-// deals the seeds anew (journal/t1-prices-and-not-yet-met.md). Lower them as the nodes get better. Raise one only
+// deals the seeds anew (journal/bugs/t1-prices-and-not-yet-met.md). Lower them as the nodes get better. Raise one only
 // if the code that it was set for misses it on other seeds, and put those figures there.
 type bounds map[string]float64
 

@@ -8,7 +8,7 @@ import (
 	"driftwood/internal/known"
 )
 
-// These are small. journal/storm.md has the figures at full size.
+// These are small. journal/decisions/storm.md has the figures at full size.
 func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates minutes")

@@ -10,7 +10,7 @@ import (
 	"driftwood/internal/member"
 )
 
-// What things cost a processor. journal/overload-simulator.md says how each was measured.
+// What things cost a processor. journal/decisions/overload-simulator.md says how each was measured.
 const (
 	idleCost     = 500 * time.Microsecond // of a process, each second: its runtime and its housekeeping
 	wakeCost     = 20 * time.Microsecond  // of a process that had nothing to do

@@ -13,7 +13,7 @@ import (
 
 // Sum stands for a set of entries, and follows it as they come and go (Bellare and Micciancio, 1997).
 // Members choose the keys, and equal digests end a pull. So a sum is far too wide for anybody to find
-// other entries that add up to it (journal/twins.md).
+// other entries that add up to it (journal/decisions/twins.md).
 type Sum struct {
 	Count uint32
 	lanes [32]uint64

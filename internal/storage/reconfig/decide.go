@@ -22,7 +22,7 @@ const (
 	// at once, and each such wave costs a keeper a tenth of a minute's maintenance.
 	quietPeriod = 45 * time.Second
 	// marginWait is how long a list waits before it gives up a full margin, or the whole of a smaller one. With the time to notice, it is half a minute.
-	// Meanwhile a list that has lost a campus for good bears little more (journal/margin-given-up-too-soon.md).
+	// Meanwhile a list that has lost a campus for good bears little more (journal/bugs/margin-given-up-too-soon.md).
 	marginWait = 25 * time.Second
 	// roundsPerChange are to ask afresh, to propose, to open and to retire.
 	roundsPerChange = 4

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// useCable runs the experiments of journal/transport.md and journal/hogs.md. It gains only those figures, and is off because they need root and minutes.
+// useCable runs the experiments of journal/decisions/transport.md and journal/decisions/hogs.md. It gains only those figures, and is off because they need root and minutes.
 // Turn it on after changing the congestion control.
 var useCable = flag.Bool("cable", false, "run the experiments beside the kernel's TCP (needs root, ip and some minutes)")
 

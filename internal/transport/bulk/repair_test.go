@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// measureRepair runs the experiment of journal/transport.md. It gains only those figures, and is off because it asserts nothing. Turn it on after changing the pace of repair.
+// measureRepair runs the experiment of journal/decisions/transport.md. It gains only those figures, and is off because it asserts nothing. Turn it on after changing the pace of repair.
 var measureRepair = flag.Bool("repair", false, "measure a fresh keeper's repair")
 
 // TestExperimentRepair has a node that has never moved a body fetch 32 at once in the background, on loopback.

@@ -26,7 +26,7 @@ var cutUp = func() []byte {
 }()
 
 // system makes raw system calls, which Go's scheduler is not told of. They never block, and each ordinary
-// one wakes the scheduler's monitor thread, which costs an idle node more than its datagrams do (journal/cost.md).
+// one wakes the scheduler's monitor thread, which costs an idle node more than its datagrams do (journal/decisions/cost.md).
 type system struct {
 	raw     syscall.RawConn
 	family  uint16

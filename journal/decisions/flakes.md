@@ -1,0 +1,52 @@
+# Tests that failed by luck
+
+## The problem
+
+A full run failed in `TestAnUploadThatStallsIsRefusedByEveryGateway`, which always passed on an idle machine. It left its fake clock while the HTTP server was still
+stopping on a timer. Run 64 at a time, twenty times each, it failed in 639 of 640 processes. It now waits for the server. An independent check planted five bugs,
+one in each of the three uploads and two in the dropping of slow readers: the old tests and the new caught each with the same message.
+
+So we went looking for more: every package under the race detector, on 12 cores of a shared machine with ten or more times as many threads waiting.
+
+## Found
+
+| Where | Cause | Done |
+|---|---|---|
+| `TestAFounderThatRestartsFindsTheMembersItRemembers`, 2 runs of 3 | It stopped the founder before any put, which [a network cannot bear](../../docs/promises.md#what-cannot-be-promised). | It puts a blob first. |
+| The same test, still 2 runs of about 130 | A bug of the system: see below. | Fixed. |
+| The takedown after a power cut, by reading | Six nodes came back at their old ports, which any socket may have taken. | Their ports are held meanwhile. At first they came back at new ones, which left no test of a real node at its old address. |
+| The operations guide's test, by reading | Its ports depend on the process id, and could be those of the lab's tests. | Its range ends below theirs. |
+
+## The founder, again
+
+A young network's first put [waits for the founder's relief](annex.md#the-founder), for 3 s from its start. But a newcomer whose first view shows no keeper takes
+3 s to become one. The wait then ran out just before the keepers came, and the put's next try went straight through, on the founder's roster of one.
+Now every try waits, and the 3 s count from when three keepers are in view. The new story found a second hole, in one seed of ten: for up to a beat after the view has
+changed the windows are still the old ones, and looked settled.
+
+Four real nodes whose founder dies at the first acknowledgement were stuck in 2 boots of about 360 before, and in 1 of 1,200 with the first half of the fix.
+In that one the hand-over itself took over 3 s. Waiting without a limit would cure it, but would refuse every put at a keeper that has one stuck slice, so we did not.
+In simulation, 14 of 900 boots of four or five nodes still doubt some absent keys if the founder dies at that instant. In the four that we traced, puts went on:
+only the founder knew of its own sign-off, or it sat on a roster of three.
+
+## Runs
+
+| Tests | Runs | Failed |
+|---|---|---|
+| On a fake clock | 400 to 600 each, and 70 of the five heaviest | 0 |
+| All others of under 0.15 s, outside the packages that start nodes | 225 (the ledger's 100) | 0 |
+| `link`'s with random keys, without the race detector | 1,000 | 0 |
+| `transport/bulk`, `gateway/files`, `member/enrol` | 72 or more | 0 |
+| `cmd/driftwood`, `gateway/ui`, `lab/drive` | 23, 22 and 15 | 0 |
+| `node` after the fixes: whole, without its three heaviest, and its four of the founder and of power cuts | 6, 46 and 190 | 0 |
+| `course/acceptance` | 31 | 2 |
+
+Two runs each of `overlay`, `transport/pull`, `sim/capacity` and 30 storm seeds printed the same.
+
+## Not cured
+
+Two tests move much data under the race detector, and have outrun their two minutes. We left their limits alone.
+
+- `TestMemoryStaysBoundedUnderManyOfTheLargestTransfers`, with `GOMAXPROCS=2`: its put of 64 MiB ended with two holders "too slow".
+- `TestCourses`, twice: publishers were still at work. The second time we had the nodes' metrics. No slice refused puts or was in doubt, and the lecturer's node
+  had dropped 479 datagrams for overload, and refused 452 puts against 320 acknowledged. That fits a starved node whose [door](overload.md) lets in one put at a time.
