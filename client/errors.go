@@ -17,8 +17,8 @@ var (
 	ErrGap error = &gapError{"the key lies in a gap", ErrRetryLater}
 	// ErrGapAfterWriteOff lasts for ever.
 	ErrGapAfterWriteOff error = &gapError{"the key lies in a gap that a write-off has left", ErrGap}
-	// ErrGapAfterRestart lasts until the operator vouches that no disk was restored.
-	ErrGapAfterRestart error = &gapError{"the key lies in a gap that lasts until `driftwood authority vouch`", ErrGap}
+	// ErrGapAfterReboots lasts until the operator vouches that no disk was restored.
+	ErrGapAfterReboots error = &gapError{"the key lies in a gap that lasts until `driftwood authority vouch`", ErrGap}
 	// ErrTooLarge means that a blob is over 64 MiB, or a note over its limit.
 	ErrTooLarge = errors.New("too large")
 	// ErrInvalid means that the request is malformed.
@@ -61,7 +61,7 @@ func GapOf(err error) Gap {
 	switch {
 	case errors.Is(err, ErrGapAfterWriteOff):
 		return GapAfterWriteOff
-	case errors.Is(err, ErrGapAfterRestart):
+	case errors.Is(err, ErrGapAfterReboots):
 		return GapAfterRestart
 	}
 	return ""
@@ -73,7 +73,7 @@ func (g Gap) Err() error {
 	case GapAfterWriteOff:
 		return ErrGapAfterWriteOff
 	case GapAfterRestart:
-		return ErrGapAfterRestart
+		return ErrGapAfterReboots
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ func TestAVouchEndsTheGapOfAPowerCut(t *testing.T) {
 	m.Put(m.Nodes()[0], []byte("before"))
 	m.awaitAbsent(client.ErrNotFound)
 	m.rebootAll(func(*localnet.Node) error { return nil })
-	m.awaitAbsent(client.ErrGapAfterRestart)
+	m.awaitAbsent(client.ErrGapAfterReboots)
 	api := m.Nodes()[0].API
 	m.expect(exitRetryLater, "authority vouch", "get", absentKey, "--api", api, "--retry", "1h")
 	m.expect(exitUsage, "no-disk-was-restored", "authority", "vouch", m.AuthorityDir(), "--api", api)

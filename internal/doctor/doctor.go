@@ -205,7 +205,7 @@ func checkQuorum(ctx context.Context, node *client.Client, status client.Status)
 	switch _, err := node.Get(ctx, client.KeyOf([]byte(rand.Text()))); {
 	case errors.Is(err, client.ErrGapAfterWriteOff):
 		return finding(check, Notice, "a write-off has left a gap, which nothing ends: %s", price)
-	case errors.Is(err, client.ErrGapAfterRestart):
+	case errors.Is(err, client.ErrGapAfterReboots):
 		return finding(check, Bad, "a restart that looks like a restore of old disks has left a gap: %s; if no disk was restored, the operator ends it with "+
 			"`driftwood authority vouch DIR --no-disk-was-restored --api IP:PORT`, and if one was, that would turn blobs into 404s", price)
 	case !errors.Is(err, client.ErrNotFound):

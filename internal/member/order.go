@@ -12,8 +12,8 @@ import (
 	"driftwood/internal/wire"
 )
 
-// OrderKind is what an order asks for. No order undoes another, so their sequence does not matter
-// and a replay can do nothing.
+// OrderKind is what an order asks for. Only a Withdrawal undoes another, and it names that one. So their sequence
+// does not matter, and a replay can do nothing.
 type OrderKind uint8
 
 const (
@@ -32,6 +32,10 @@ const (
 	RollCall
 	// WriteOff says that some machines, as they were at the order's date, will not come back.
 	WriteOff
+	// StandingVouch says that no disk is ever restored. Its date is its name.
+	StandingVouch
+	// Withdrawal ends one StandingVouch for good.
+	Withdrawal
 )
 
 const (
@@ -97,6 +101,16 @@ func NamingRuns(kind OrderKind, runs []uint32) (orders []Order) {
 	return orders
 }
 
+// WithdrawalOf is the order, not yet signed, that ends the StandingVouch with that date.
+func WithdrawalOf(issued int64) Order {
+	var w wire.Writer
+	w.U64(uint64(issued))
+	return Order{Kind: Withdrawal, subject: string(w)}
+}
+
+// Withdrawn is the date of the StandingVouch that a Withdrawal ends.
+func (o Order) Withdrawn() int64 { return int64(wire.NewReader([]byte(o.subject)).U64()) }
+
 // Runs are those that a Vouch or a RollCall names.
 func (o Order) Runs() (runs []uint32) {
 	r := wire.NewReader([]byte(o.subject))
@@ -151,6 +165,10 @@ func (o Order) String() string {
 		return "found"
 	case Vouch:
 		return fmt.Sprintf("vouch for %d runs", len(o.Runs()))
+	case StandingVouch:
+		return "standing vouch"
+	case Withdrawal:
+		return fmt.Sprintf("withdrawal of standing vouch %d", o.Withdrawn())
 	case RollCall:
 		return fmt.Sprintf("roll-call of %d runs", len(o.Runs()))
 	default:

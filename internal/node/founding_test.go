@@ -61,7 +61,7 @@ func TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks(t *testing.T) 
 			g.start(config)
 			g.grow(5).put(g.nodes[1], randomBlob(10))
 			if strings.Contains(sort, journalFile) { // it has restarted, as it would from an old image
-				g.awaitAbsent(client.ErrGapAfterRestart)
+				g.awaitAbsent(client.ErrGapAfterReboots)
 				g.vouch(g.sign)
 			}
 			g.expectGet(g.nodes[2], randomBlob(10), client.ErrNotFound)

@@ -62,7 +62,7 @@ func TestAFounderThatStartsLateBeginsInAGap(t *testing.T) {
 	}
 	f.start(first)
 	f.grow(4).put(f.nodes[1], randomBlob(8))
-	f.awaitAbsent(client.ErrGapAfterRestart)
+	f.awaitAbsent(client.ErrGapAfterReboots)
 	f.vouch(f.sign)
 	f.awaitAbsent(client.ErrNotFound)
 }
@@ -121,7 +121,7 @@ func TestFoldersOfFormat3StartWithNothingLost(t *testing.T) {
 		}
 	}
 	f.put(f.nodes[0], randomBlob(8))
-	f.awaitAbsent(client.ErrGapAfterRestart)
+	f.awaitAbsent(client.ErrGapAfterReboots)
 
 	f.vouch(func(o member.Order) member.Order { o, _ = issuer.Order(o, time.Now()); return o })
 	f.awaitAbsent(client.ErrNotFound)

@@ -213,8 +213,8 @@ func explain(err error) error {
 		return api.Errorf(client.ErrNotFound, "%w: check the key", err)
 	case errors.Is(err, env.ErrGapAfterWriteOff):
 		return api.Errorf(client.ErrGapAfterWriteOff, "%w", err)
-	case errors.Is(err, env.ErrGapAfterRestart):
-		return api.Errorf(client.ErrGapAfterRestart, "%w", err)
+	case errors.Is(err, env.ErrGapAfterReboots):
+		return api.Errorf(client.ErrGapAfterReboots, "%w", err)
 	case errors.Is(err, env.ErrGone):
 		return api.Errorf(client.ErrGone, "%w", err)
 	case errors.Is(err, spool.ErrTooLarge):

@@ -91,10 +91,7 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		for _, key := range banned {
 			n.storage.Inventory.Ban(key) // its record stays, so keepers agree whether or not they have the order yet
 		}
-	case member.LegacyWriteOff:
-		n.storage.MarkLegacyGaps()
-		fallthrough
-	case member.WriteOff:
+	case member.WriteOff, member.LegacyWriteOff:
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())
 		}
@@ -102,6 +99,10 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.storage.RollCalled(now, order.Runs(), order.Time())
 	case member.Vouch:
 		n.storage.Vouch(order.Runs())
+	case member.StandingVouch:
+		n.storage.VouchAlways(order.Issued)
+	case member.Withdrawal:
+		n.storage.WithdrawVouch(order.Withdrawn())
 	case member.Found:
 		n.founded = true
 	}
@@ -189,7 +190,7 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 				answer(client.Roll{}, errNoRoll)
 				return
 			}
-			roll := client.Roll{Running: page.Running, Unvouched: page.Unvouched, Restored: page.Restored, Lacking: page.Lacking, Next: uint16(page.Next)}
+			roll := client.Roll{Running: page.Running, Unvouched: page.Unvouched, Lacking: page.Lacking, Next: uint16(page.Next)}
 			for _, id := range page.Present {
 				roll.Present = append(roll.Present, id.String())
 			}

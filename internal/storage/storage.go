@@ -149,7 +149,6 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 // beat is the upkeep. It only compares what is with what should be, so that no lost message or odd order of
 // events can leave work undone.
 func (n *Node) beat(now peer.Time) {
-	n.Role.Awaited = n.Role.Resting && n.reconfig.Awaited()
 	if n.Role.Review(now, n.log.Healthy()) {
 		n.directory.Follow(now)
 		n.witness.Follow(now)
@@ -209,9 +208,6 @@ func (n *Node) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
 	}
 }
 
-// MarkLegacyGaps is to be called for every write-off from before data format 4.
-func (n *Node) MarkLegacyGaps() { n.reconfig.MarkLegacyGaps() }
-
 // RollCalled takes the runs that answered the operator's roll call for the write-off of that date.
 // Only they may start a lost history afresh on it.
 func (n *Node) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
@@ -221,6 +217,18 @@ func (n *Node) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
 // Vouch takes the operator's word that these runs started on their own latest disks.
 // It is to be told of every such order, however old.
 func (n *Node) Vouch(runs []uint32) { n.reconfig.Vouch(runs) }
+
+// VouchAlways takes the operator's word that no disk is ever restored. It is to be told of every such order, however old.
+func (n *Node) VouchAlways(name int64) { n.reconfig.SetStanding(name, true) }
+
+// WithdrawVouch ends the standing vouch of that name, even if it has yet to come.
+func (n *Node) WithdrawVouch(name int64) { n.reconfig.SetStanding(name, false) }
+
+// StandingVouches names those that are in force at this node.
+func (n *Node) StandingVouches() []int64 { return n.reconfig.StandingVouches() }
+
+// Vouchable lists the runs of a roll that a vouch should name.
+func (n *Node) Vouchable(roll reconfig.Roll) []uint32 { return roll.Vouchable(n.Index.Orders) }
 
 // Roll is this node's answer to a roll call.
 func (n *Node) Roll() reconfig.Roll { return n.reconfig.Roll() }

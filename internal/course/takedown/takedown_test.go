@@ -114,7 +114,7 @@ func TestALargeFilesSumGoesInAGap(t *testing.T) {
 	film := store.AddFile(data, data[:1], data[1:])
 	store.Before(func(call coursetest.Call) error {
 		if call.Key == film.Sum {
-			return client.ErrGapAfterRestart
+			return client.ErrGapAfterReboots
 		}
 		return nil
 	})

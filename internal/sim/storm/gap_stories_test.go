@@ -133,7 +133,7 @@ func TestAVouchCoversTheRestartsBeforeItAndNoneAfter(t *testing.T) {
 				rollBack := snapshot(labs)
 				for range 2 {
 					s.restartAtOnce(labs)
-					s.mustAnswerAbsent(env.ErrGapAfterRestart)
+					s.mustAnswerAbsent(env.ErrGapAfterReboots)
 					s.vouch()
 					s.mustAnswerAbsent(env.ErrNotFound)
 				}
@@ -143,7 +143,7 @@ func TestAVouchCoversTheRestartsBeforeItAndNoneAfter(t *testing.T) {
 				s.Run(40 * time.Second)
 				labs[0].Process.Replay()
 				s.Run(5 * time.Second)
-				s.mustAnswerAbsent(env.ErrGapAfterRestart)
+				s.mustAnswerAbsent(env.ErrGapAfterReboots)
 				s.mustNotBeDenied(blobs, labs)
 			})
 		})

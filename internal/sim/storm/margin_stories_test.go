@@ -161,7 +161,7 @@ func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
 				laptop.Destroy()
 				s.OrderWriteOff()
 				s.Run(30 * time.Second)
-				s.mustAnswerAbsent(env.ErrGapAfterRestart)
+				s.mustAnswerAbsent(env.ErrGapAfterReboots)
 				s.vouch()
 				s.mustServe()
 			})

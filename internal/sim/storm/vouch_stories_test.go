@@ -44,7 +44,7 @@ func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
 		s.mustNameAsSilent(t, desk, others)
 		desk.Vouch()
 		s.Run(serviceTime)
-		s.mustAnswerAbsent(env.ErrGapAfterRestart)
+		s.mustAnswerAbsent(env.ErrGapAfterReboots)
 		s.vouch()
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})

@@ -621,14 +621,14 @@ func TestAGapIsCondemnedThatNothingExplains(t *testing.T) {
 		{"two written off", 3, writeOff(2), env.ErrGapAfterWriteOff, false},
 		{"two written off, and one rogue", 3, func(s *scene) { writeOff(2)(s); s.labs[0].Conduct = Sabotages }, env.ErrGapAfterWriteOff, false},
 		{"no write-off in a large fleet", 3, enlarge, env.ErrGapAfterWriteOff, false},
-		{"no restart in a large fleet", 3, enlarge, env.ErrGapAfterRestart, false},
+		{"no restart in a large fleet", 3, enlarge, env.ErrGapAfterReboots, false},
 		{"a quorum written off in a large fleet", 3, func(s *scene) { enlarge(s); writeOff(7)(s) }, env.ErrGapAfterWriteOff, true},
 		{"a quorum written off", 3, writeOff(7), env.ErrGapAfterWriteOff, true},
 		{"a restart taken for a write-off", 1, restartAll, env.ErrGapAfterWriteOff, false},
-		{"the only campus restarts", 1, restartAll, env.ErrGapAfterRestart, true},
-		{"spread keepers restart", 3, restartAll, env.ErrGapAfterRestart, false},
-		{"the founder restarts", 1, func(s *scene) { s.reboot(s.labs[:1], untouched) }, env.ErrGapAfterRestart, false},
-		{"the restart is vouched for", 1, func(s *scene) { restartAll(s); s.asker.Process.Vouch() }, env.ErrGapAfterRestart, false},
+		{"the only campus restarts", 1, restartAll, env.ErrGapAfterReboots, true},
+		{"spread keepers restart", 3, restartAll, env.ErrGapAfterReboots, false},
+		{"the founder restarts", 1, func(s *scene) { s.reboot(s.labs[:1], untouched) }, env.ErrGapAfterReboots, false},
+		{"the restart is vouched for", 1, func(s *scene) { restartAll(s); s.asker.Process.Vouch() }, env.ErrGapAfterReboots, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScene(t, c.campuses)

@@ -22,7 +22,7 @@ func (w *World) judgeGap(get *inquiry, err error) {
 		return
 	}
 	arose := w.writeOffLeftAGap
-	if errors.Is(err, env.ErrGapAfterRestart) {
+	if errors.Is(err, env.ErrGapAfterReboots) {
 		arose = func(p partition.ID) bool { return w.restartsWereAQuorum(p, get.vouched) }
 	}
 	if !slices.ContainsFunc(partitionsOf(get.blob), arose) {
@@ -35,7 +35,7 @@ func (w *World) judgeGap(get *inquiry, err error) {
 
 // mayHaveAGap is all that can be said without the lists' past: a gap needs a write-off, or a restart.
 func (w *World) mayHaveAGap(err error) bool {
-	if errors.Is(err, env.ErrGapAfterRestart) {
+	if errors.Is(err, env.ErrGapAfterReboots) {
 		return w.restarted || len(w.rollbacks) > 0
 	}
 	return slices.ContainsFunc(w.orders, func(o *order) bool { return len(o.gone)+len(o.called) > 0 })
@@ -44,7 +44,7 @@ func (w *World) mayHaveAGap(err error) bool {
 // GapMayLast reports whether err tells of a gap that need not have ended, with everybody in reach: one of a write-off,
 // or one of a restart unless a vouch has reached all machines since the last start. Whether it could arise is judged at each get.
 func (w *World) GapMayLast(err error) bool {
-	return errors.Is(err, env.ErrGapAfterWriteOff) || errors.Is(err, env.ErrGapAfterRestart) && !slices.ContainsFunc(w.orders, func(o *order) bool {
+	return errors.Is(err, env.ErrGapAfterWriteOff) || errors.Is(err, env.ErrGapAfterReboots) && !slices.ContainsFunc(w.orders, func(o *order) bool {
 		restartedSince := func(m *Machine) bool { return m.Process != nil && m.Process.startedAt >= o.at }
 		return len(o.vouched) > 0 && !o.cutShort && !slices.ContainsFunc(w.Machines, restartedSince)
 	})

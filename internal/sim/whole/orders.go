@@ -15,6 +15,8 @@ type order struct {
 	gone, revoked   []ring.ID
 	issued          time.Time
 	called, vouched []uint32 // runs
+	standing        bool
+	withdrawn       []int64 // standing vouches
 
 	cutShort bool // a vouch that some running machine was out of reach of
 
@@ -67,11 +69,22 @@ func (p *Process) Revoke(m *Machine) { p.give(&order{revoked: []ring.ID{m.ID}}) 
 // Vouch hands a node the operator's word that the machines which have restarted did so on their own latest disks.
 func (p *Process) Vouch() {
 	p.m.w.Tell("the operator vouches at %v", p.m)
-	roll := p.callRoll()
 	p.give(&order{
-		vouched:  slices.DeleteFunc(slices.Concat(roll.Running, roll.Unvouched), func(run uint32) bool { return slices.Contains(roll.Restored, run) }),
+		vouched:  p.Storage.Vouchable(p.callRoll()),
 		cutShort: slices.ContainsFunc(p.m.w.Machines, func(m *Machine) bool { return m.Process != nil && !p.reaches(m) }),
 	})
+}
+
+// VouchStanding hands a node a standing vouch, or the withdrawal of all that were ever given.
+func (p *Process) VouchStanding(on bool) {
+	p.m.w.Tell("the operator's standing vouch is %t from now, at %v", on, p.m)
+	o := &order{standing: on}
+	for _, earlier := range p.m.w.orders {
+		if earlier.standing && !on {
+			o.withdrawn = append(o.withdrawn, earlier.issued.UnixMilli())
+		}
+	}
+	p.give(o)
 }
 
 // LastVouchWasCutShort reports whether the operator was told to vouch again, since some machines were out of reach.
@@ -137,6 +150,12 @@ func (p *Process) obey(now peer.Time, o *order) {
 	}
 	for _, id := range o.revoked {
 		p.Storage.Revoke(now, id, o.issued)
+	}
+	if o.standing {
+		p.Storage.VouchAlways(o.issued.UnixMilli())
+	}
+	for _, name := range o.withdrawn {
+		p.Storage.WithdrawVouch(name)
 	}
 	if p.Storage.RollCalled(now, o.called, o.issued); len(o.vouched) > 0 {
 		p.Storage.Vouch(o.vouched)

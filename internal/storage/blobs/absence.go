@@ -30,17 +30,17 @@ type search struct {
 	heard    func(peer.Time, ballot, rpc.Reply)
 	done     func(now peer.Time, verdict error)
 
-	poll     *poll       // under way, or the last
-	recorded bool        // somebody has the record
-	gaps     quorum.Gaps // of the partitions that it has read
-	verdict  error       // nil until it is done: env.ErrNotFound, or why that cannot be said
+	poll     *poll      // under way, or the last
+	recorded bool       // somebody has the record
+	gap      quorum.Gap // the worst of the partitions that it has read
+	verdict  error      // nil until it is done: env.ErrNotFound, or why that cannot be said
 }
 
 func (s *search) start(now peer.Time) {
 	s.read(now, s.question.Key, s.keepers, func(now peer.Time) {
 		s.read(now, partition.Fallback(s.question.Key), nil, func(now peer.Time) {
 			env.Assert(!s.recorded && s.poll.tally.Covered(), "a 404 rests on a quorum")
-			s.finish(now, cmp.Or(gapError(s.gaps), env.ErrNotFound))
+			s.finish(now, cmp.Or(gapError(s.gap), env.ErrNotFound))
 		})
 	})
 }
@@ -56,7 +56,7 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 		switch {
 		case !s.recorded && p.conclusive():
 			p.calls.Close()
-			s.gaps = s.gaps.Merge(p.gaps())
+			s.gap = max(s.gap, p.tally.Gap())
 			absent(now)
 		case p.exhausted():
 			s.finish(now, s.soFar())
@@ -73,6 +73,9 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 func (s *search) soFar() error {
 	if s.recorded {
 		return errNoHolder
+	}
+	if s.poll.tally.Gap() == quorum.GapAfterReboots { // whoever else answers
+		return gapError(max(s.gap, quorum.GapAfterReboots))
 	}
 	return fmt.Errorf("cannot tell whether the blob exists: %s", s.poll.doubt())
 }

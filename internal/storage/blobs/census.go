@@ -43,13 +43,25 @@ func (c *census) complete(silent func(peer.Contact) bool) bool {
 	return c.keepers >= quorum.MinMembers && !slices.ContainsFunc(c.named, awaited) && c.tally.Covered()
 }
 
-// doubt says why a census is not complete, or why a key could not be recorded.
+const rebooted = "machines that keep this key have rebooted, and have no vote; " + env.VouchAdvice
+
+// refusal says why a key could not be recorded.
+func (c *census) refusal() string {
+	if !c.tally.Recorded() && c.tally.AfterVouch().Recorded() {
+		return rebooted
+	}
+	return c.doubt()
+}
+
+// doubt says why a census is not complete.
 func (c *census) doubt() string {
 	switch {
 	case c.tally.Len() < quorum.MinMembers:
 		return "fewer than three of the machines that keep this key can be reached"
 	case c.tally.History.Empty():
 		return "no machine in reach knows who keeps this key (was the network founded? `driftwood status` tells)"
+	case c.tally.HasUnvouched():
+		return "too many of the machines that keep this key are out of reach, and others have rebooted; try again, and " + env.VouchAdvice + "; " + env.WriteOffAdvice
 	}
 	return "too many of the machines that keep this key are out of reach or still catching up; try again, and " + env.WriteOffAdvice
 }

@@ -49,8 +49,8 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
 		default:
 			page := Page{Keys: keys, Time: clocks.median(now)}
-			if p.conclusive() {
-				page.Gap = gapError(p.gaps())
+			if p.conclusive() || p.tally.Gap() == quorum.GapAfterReboots {
+				page.Gap = gapError(p.tally.Gap())
 				page.Complete = page.Gap == nil
 			}
 			done(now, page, nil)

@@ -40,6 +40,7 @@ const maxPolled, maxLost = 256, 12
 
 func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *poll {
 	p := &poll{Service: s, key: key, heard: func(peer.Time, ballot, rpc.Reply) {}}
+	p.tally.Orders = s.Index.Orders
 	p.calls = rpc.Canvass[ballot, *ballot]{
 		Endpoint: s.Calls, Kind: kind, Request: func(peer.Contact) rpc.Message { return request }, Heard: p.hear, Changed: p.step,
 	}
@@ -79,7 +80,6 @@ func (p *poll) ask(now peer.Time, list rpc.Contacts) {
 
 func (p *poll) hear(now peer.Time, _ peer.Info, b ballot, reply rpc.Reply) {
 	if reply.OK && p.Believable(now, b.state.History.Newest().Epoch) {
-		b.state.History.Gaps = b.state.History.Gaps.Without(p.Index.Vouched) // or they could crowd out the rest
 		first := p.add(reply.From, b)
 		if p.heard(now, b, reply); first {
 			p.ask(now, b.leads)
@@ -160,16 +160,13 @@ func (p *poll) awaits(k peer.Info) bool {
 	return !slices.Contains(p.givenUp, k.Contact) || slices.Contains(p.named, k.Contact)
 }
 
-// gaps is what a conclusive poll still cannot speak for.
-func (p *poll) gaps() quorum.Gaps { return p.tally.Gaps().Without(p.Index.Vouched) }
-
 // gapError is nil if there is no gap. It offers no vouch where that would not end it.
-func gapError(gaps quorum.Gaps) error {
-	switch {
-	case gaps.WrittenOff:
+func gapError(gap quorum.Gap) error {
+	switch gap {
+	case quorum.GapAfterWriteOff:
 		return env.ErrGapAfterWriteOff
-	case gaps.Any():
-		return env.ErrGapAfterRestart
+	case quorum.GapAfterReboots:
+		return env.ErrGapAfterReboots
 	}
 	return nil
 }

@@ -373,25 +373,20 @@ func (p *put) record(now peer.Time) {
 }
 
 func (p *put) recordInFallback(now peer.Time) {
-	if recorded, _ := p.own.tally.Recorded(); p.over || p.note || recorded || p.fallback != nil && !p.fallback.calls.Closed() {
+	if p.over || p.note || p.own.tally.Recorded() || p.fallback != nil && !p.fallback.calls.Closed() {
 		return
 	}
 	p.fallback = p.write(partition.Fallback(p.key), func(peer.Time) {})
 	p.fallback.start(now, nil)
 }
 
-// write prepares a poll that ends the put if a quorum records a key. Where the keepers are not spread, a quorum may be
-// all on one campus. That will do only once the rest have been found silent: its machines could all be rolled back together.
+// write prepares a poll that ends the put if a quorum records a key.
 func (p *put) write(key blob.Key, refused func(peer.Time)) *poll {
 	record := keyindex.Record{Key: key, Location: keyindex.NewLocation(firstVersion, p.holderIDs()), Proof: p.proof}
 	poll := p.newPoll(key, rpc.Write, write{record: record})
 	poll.progress = func(now peer.Time) {
-		recorded, final := poll.tally.Recorded()
-		if !recorded && len(poll.reserve) == 0 {
-			recorded, final = poll.tally.Seconded().Recorded()
-		}
 		switch {
-		case final, poll.exhausted() && recorded:
+		case poll.tally.Recorded(), len(poll.reserve) == 0 && poll.tally.Seconded().Recorded():
 			p.closePolls()
 			p.confirm(now, func(now peer.Time) { p.finish(now, nil) })
 		case poll.exhausted():
@@ -430,7 +425,7 @@ func (p *put) fail(now peer.Time) {
 	case p.stores == nil:
 		p.finish(now, errors.New("this node's earlier puts have not left it yet"))
 	case p.own != nil:
-		p.finish(now, fmt.Errorf("the blob is stored but could not be recorded: %s", p.own.doubt()))
+		p.finish(now, fmt.Errorf("the blob is stored but could not be recorded: %s", p.own.refusal()))
 	case len(p.candidates) < placement.SafeCopies:
 		p.finish(now, fmt.Errorf("a put needs %d machines that store, and %d can be reached", placement.SafeCopies, len(p.candidates)))
 	case len(p.holders) >= placement.SafeCopies:

@@ -160,18 +160,21 @@ var (
 	ErrGone     = errors.New("the blob was taken down by the network's authority")
 )
 
-// The two kinds of "retry later" that take the place of ErrNotFound in a gap: see quorum.Gaps.
+// The two kinds of "retry later" that take the place of ErrNotFound in a gap: see quorum.Gap.
 var (
 	ErrGapAfterWriteOff = errors.New("no machine in reach knows this key, and it lies in a gap: machines that were written off may have known it, " +
 		"so it will never be called absent; check the key, or put the blob again")
-	ErrGapAfterRestart = errors.New("no machine in reach knows this key, and it lies in a gap: its keepers have restarted, and cannot tell that from a restore of old disks; " +
-		"check the key, and if no disk was restored the network's operator ends the gap with `driftwood authority vouch DIR --no-disk-was-restored --api IP:PORT`")
+	ErrGapAfterReboots = errors.New("no machine in reach knows this key, and it lies in a gap: its keepers have rebooted, and cannot tell that from a restore of old disks; " +
+		"check the key, and " + VouchAdvice)
 )
 
 // InGap reports whether err is one of the two.
 func InGap(err error) bool {
-	return errors.Is(err, ErrGapAfterWriteOff) || errors.Is(err, ErrGapAfterRestart)
+	return errors.Is(err, ErrGapAfterWriteOff) || errors.Is(err, ErrGapAfterReboots)
 }
+
+// VouchAdvice tells a person how to give rebooted keepers their votes back.
+const VouchAdvice = "if no disk was restored, the network's operator must run `driftwood authority vouch DIR --no-disk-was-restored --api IP:PORT`"
 
 // WriteOffAdvice tells a person how to end a doubt that time does not end.
 const WriteOffAdvice = "if machines are gone for good, the network's operator must run " +

@@ -40,10 +40,8 @@ type Index struct {
 	// Serial changes whenever the index may have lost records. A history is only as good as the records that
 	// were read under the same one.
 	Serial uint32
-	// Vouched is the operator's word on restarts. No history here has a gap that it lifts.
-	Vouched quorum.Vouched
-	// CrowdedOut is for the roll call.
-	CrowdedOut CrowdedOut
+	// Orders is the operator's word. After changing it, Amend every history.
+	Orders quorum.Orders
 	// Latest spares searches for records.
 	Latest Latest
 	// Banned, if set, reports whether a key has been taken down.
@@ -60,7 +58,8 @@ type Index struct {
 
 // New returns an empty index, which the log then restores.
 func New(e *env.Env, log *wal.Log) *Index {
-	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}, Vouched: quorum.Vouched{}}
+	x := &Index{env: e, log: log, proofs: map[blob.Key]string{}, brought: brought{}}
+	x.Orders = quorum.Orders{Gone: quorum.WriteOffs{}, Revoked: map[ring.ID]bool{}, Vouched: map[uint32]bool{}}
 	x.Latest.records = &x.records
 	log.Attach(x)
 	return x
@@ -224,19 +223,9 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 			whole = false
 			continue
 		}
-		for _, incarnation := range x.incarnations { // this run has forgotten nothing that it did before it resigned
-			v := x.vote(s)
-			v.Incarnation = incarnation
-			s.History = v.HandOff()
-		}
-		if v := x.vote(s); x.inheriting {
-			v.Incarnation = x.incarnations[0] // a vouch may have named it before it resigned
-			s.History = v.Inherit()
-		}
-		s.History.Gaps = s.History.Gaps.Without(x.Vouched)
+		s.History = x.vote(s).HandOff(x.Orders)
 		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")
 		if !s.Equal(run.Value) {
-			x.CrowdedOut.note(x.log, run.Value.History.Gaps.Without(x.Vouched), s.History.Gaps)
 			x.log.Append(stateEntry(wal.History, run.Span, s))
 			x.states.Set(run.Span, s)
 			x.Revision++
@@ -308,8 +297,6 @@ func (x *Index) Restore(kind wal.Kind, r *wire.Reader) {
 		x.identity.read(r)
 	case wal.Brought:
 		x.brought.restore(r)
-	case wal.CrowdedOut:
-		x.CrowdedOut.add(r.U32())
 	case wal.Records:
 		var records Records
 		records.Read(r)
@@ -341,9 +328,6 @@ func (x *Index) Page(first blob.Key, emit func(wire.Writer)) (last blob.Key, fou
 func (x *Index) Snapshot(emit func(wire.Writer)) {
 	emit(x.identity.entry())
 	x.brought.snapshot(emit)
-	for _, run := range x.CrowdedOut.Without(x.Vouched) {
-		emit(crowdedOutEntry(run))
-	}
 	for _, run := range x.states.In(partition.Everything) {
 		emit(stateEntry(wal.History, run.Span, run.Value))
 	}

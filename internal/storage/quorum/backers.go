@@ -4,10 +4,10 @@ package quorum
 // Whatever they all know, every read that is covered hears of.
 func (c Config) Backers(nodes []Member) (backers []Member, enough bool) {
 	rule := c.rule()
-	var members, heirs Set
+	var members Set
 	for i, m := range nodes {
-		is, inherits := Vote{Member: m}.places(c)
-		if members, heirs = members|is, heirs|inherits; rule.records(members|heirs, heirs) {
+		members |= c.where(m.Is)
+		if rule.quorum(members) {
 			return nodes[:i+1], true
 		}
 	}

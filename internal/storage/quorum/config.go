@@ -11,16 +11,15 @@
 // A member that learns of a newer open one hands off: it takes no more writes for the old one, and its keys
 // travel with that news. Once too few are left to have taken a write unseen, the old one is retired.
 //
-// A member is one run of one process. A node that restarts may have an old copy of its disk, or be a clone, so it is
-// only the heir of the member that it was. Heirs vote and hand off as members do, but every count must also hold
-// without the heirs of any one campus.
+// A member is one run of a node, which lasts until its machine reboots. The next run may have an old copy of the disk, or be
+// a clone, so it is only the member's heir. An heir counts for nothing until the operator has vouched for it (orders.go).
+// It may hand off, but a configuration that needs its word for that leaves a gap (gap.go).
 //
 // It all rests on one duty of the caller: merge a node's history only after taking over its keys.
 package quorum
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -33,17 +32,22 @@ type Member struct {
 	ID          ring.ID
 	Campus      peer.Campus
 	Disk        uint32 // drawn with the data folder, so an emptied node is nobody's heir
-	Incarnation uint32 // drawn at each start
+	Incarnation uint32 // drawn at each reboot
+	Reboots     uint32 // since the Disk was drawn
 }
 
-// Is reports whether both are the same run. One that finds its disk to be an old copy draws a new Disk, and so is
+// Is reports whether both are the same run. One that is written off draws a new Disk, and so is
 // nobody's heir, but it has forgotten nothing that it did itself.
 func (m Member) Is(other Member) bool { return m.ID == other.ID && m.Incarnation == other.Incarnation }
 
-// HeirOf reports whether m is another run of the same node, on what it takes to be the same disk.
+// HeirOf reports whether m is a later run of the same node, on what it takes to be the same disk.
+// An earlier one is not, or a run that is vouched for would count for a clone that has been made of it since.
 func (m Member) HeirOf(other Member) bool {
-	return m.ID == other.ID && m.Disk == other.Disk && m.Incarnation != other.Incarnation
+	return m.ID == other.ID && m.Disk == other.Disk && m.Incarnation != other.Incarnation && m.Reboots > other.Reboots
 }
+
+// ActsFor reports whether m is the other, or its heir.
+func (m Member) ActsFor(other Member) bool { return m.Is(other) || m.HeirOf(other) }
 
 // ConfigID orders configurations.
 type ConfigID struct {
@@ -61,42 +65,47 @@ func (id ConfigID) Compare(other ConfigID) int {
 type Config struct {
 	ConfigID
 	Members []Member // nil if a message left them out
-	// Labs are the members that were lab machines when it was proposed. No count rests on them.
-	Labs Set
-	// Away are keepers that have no vote in it, and with whom it would be spread. While there are any, a quorum is
-	// on two campuses. Else the restart of one campus would leave a gap, however many of the others returned.
-	Away []Member
-	// Standbys are away too, but one of them can be the second campus of a quorum that opens a successor. The price is that
-	// they must be heard before it is retired, whenever one campus's heirs would be a quorum with them. They follow
-	// the members in each Set, and every run of theirs is an heir.
-	Standbys []Member
 	// AsOf is the date of the latest write-off that its proposer knew. Only later ones apply to its members.
 	AsOf int64
-	// Marginless marks one from data format 2. Its writes had no margin, so its reads may not count on one.
-	Marginless bool
-	// Legacy marks one from data format 3 or before. One of three members could write to it, and write-offs left no gap.
-	Legacy bool
+	// Fixed, unless it is zero, is the quorum. Else that follows from the members.
+	Fixed Threshold
+	// StandIn says that its members are placeholders: see History.Folded.
+	StandIn bool
 
 	Open      bool // else it is only proposed
-	HandedOff Set  // by the members themselves, or by a write-off
-	Inherited Set  // handed off by their heirs
-	// Heirs are the incarnations of the runs that did so, in order.
+	HandedOff Set  // by the members themselves, or by heirs that are vouched for
+	Inherited Set  // of the rest, those for which some other heir has handed off
+	GivenUp   Set  // of the same rest, those that are written off
+	// Heirs has the incarnation of an heir for each member of Inherited, in order.
 	Heirs []uint32
 }
 
-// NamesAway reports whether it has keepers that are away, as standbys or not.
-func (c Config) NamesAway() bool { return len(c.Away)+len(c.Standbys) > 0 }
-
-// WithLabs marks the members that are lab machines.
-func (c Config) WithLabs(isLab func(Member) bool) Config {
-	c.Labs = c.where(isLab) & c.members()
-	return c
+// heir is the run that has handed off for the member in some place, or zero.
+func (c Config) heir(place int) uint32 {
+	if !c.Inherited.has(place) {
+		return 0
+	}
+	return c.Heirs[(c.Inherited & (1<<place - 1)).len()]
 }
 
-// HasLab reports whether a node is a member, and marked as a lab machine. Data format 3 had no marks, so there all may be.
-func (c Config) HasLab(id ring.ID) bool {
-	member := c.where(func(m Member) bool { return m.ID == id })
-	return member&c.Labs != 0 || member != 0 && c.Legacy
+// merge adds what another knows of the same configuration. Of two heirs to one member, the word of either will do.
+func (c Config) merge(other Config) Config {
+	merged := c
+	merged.Open, merged.HandedOff = c.Open || other.Open, c.HandedOff|other.HandedOff
+	merged.GivenUp = (c.GivenUp | other.GivenUp) &^ merged.HandedOff
+	merged.Inherited, merged.Heirs = (c.Inherited|other.Inherited)&^merged.HandedOff, nil
+	for i := 0; merged.Inherited>>i != 0; i++ {
+		if merged.Inherited.has(i) {
+			merged.Heirs = append(merged.Heirs, max(c.heir(i), other.heir(i)))
+		}
+	}
+	return merged
+}
+
+// equal reports whether both are the same configuration, and as much is known of it.
+func (c Config) equal(other Config) bool {
+	sameWords := c.HandedOff == other.HandedOff && c.Inherited == other.Inherited && c.GivenUp == other.GivenUp
+	return sameWords && c.ConfigID == other.ConfigID && c.Open == other.Open && slices.Equal(c.Heirs, other.Heirs)
 }
 
 // Set is some members of one configuration, a bit for each.
@@ -105,29 +114,20 @@ type Set uint32
 func (s Set) has(i int) bool { return s&(1<<i) != 0 }
 func (s Set) len() int       { return bits.OnesCount32(uint32(s)) }
 
-// MaxSeats is how many members and standbys a Set has room for.
-const MaxSeats = 32
+func (c Config) all() Set { return 1<<len(c.Members) - 1 }
 
-// seats is the members, and then the standbys.
-func (c Config) seats() []Member {
-	if len(c.Standbys) == 0 {
-		return c.Members
-	}
-	return slices.Concat(c.Members, c.Standbys)
-}
+// pending is the members for which nobody has handed off, and which are not given up.
+func (c Config) pending() Set { return c.all() &^ c.HandedOff &^ c.Inherited &^ c.GivenUp }
 
-func (c Config) all() Set     { return 1<<(len(c.Members)+len(c.Standbys)) - 1 }
-func (c Config) members() Set { return 1<<len(c.Members) - 1 }
-
-// pending is the members for which nobody has handed off.
-func (c Config) pending() Set { return c.all() &^ c.HandedOff &^ c.Inherited }
+// Settled reports whether it waits for no machine. One that is active all the same waits for the operator, and is a gap.
+func (c Config) Settled() bool { return c.Members != nil && c.pending() == 0 }
 
 // Pending lists the members for which nobody has handed off.
 func (c Config) Pending() []Member { return c.list(c.pending()) }
 
 func (c Config) list(s Set) (members []Member) {
 	members = slices.Grow(members, s.len())
-	for i, m := range c.seats() {
+	for i, m := range c.Members {
 		if s.has(i) {
 			members = append(members, m)
 		}
@@ -136,7 +136,7 @@ func (c Config) list(s Set) (members []Member) {
 }
 
 func (c Config) where(test func(Member) bool) (s Set) {
-	for i, m := range c.seats() {
+	for i, m := range c.Members {
 		if test(m) {
 			s |= 1 << i
 		}
@@ -144,58 +144,14 @@ func (c Config) where(test func(Member) bool) (s Set) {
 	return s
 }
 
-// RetirableBy reports whether these nodes could retire the configuration, if nobody else ever helped.
+// RetirableBy reports whether these nodes could retire the configuration, if no other node ever helped. That may take a vouch.
 func (c Config) RetirableBy(nodes []Member) bool {
+	c.HandedOff |= c.Inherited
 	for _, m := range nodes {
-		c = c.heard(Vote{Member: m}.places(c))
+		c.HandedOff |= c.where(m.ActsFor)
 	}
-	return c.retired()
+	return c.Settled() || c.retired()
 }
 
-// heard is the configuration as it would be once these members and heirs had handed off.
-func (c Config) heard(members, heirs Set) Config {
-	c.HandedOff, c.Inherited = c.HandedOff|members, c.Inherited|heirs
-	return c
-}
-
-// Includes reports whether m, or the member that it is heir to, is one of the members or standbys.
-func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.seats(), m.actsFor) }
-
-func (m Member) actsFor(other Member) bool { return m.Is(other) || m.HeirOf(other) }
-
-// WriteOffs is the operator's word on machines that are gone: the date of the latest order that names each.
-type WriteOffs map[ring.ID]int64
-
-// Among returns the members of a configuration that are written off.
-func (w WriteOffs) Among(c Config) Set {
-	if len(w) == 0 {
-		return 0
-	}
-	return c.where(func(m Member) bool { return w[m.ID] > c.AsOf })
-}
-
-// WereQuorum reports whether the members that are written off could have recorded a key by themselves.
-func (w WriteOffs) WereQuorum(c Config) bool { return c.rule().quorum(w.Among(c)) }
-
-// WithRevoked counts the members that are expelled as written off too, unless that could leave a history a gap for ever.
-// Nor does it where the rest are on one campus: its old disks and the expelled could open a successor, and nobody else would hear of it.
-func (w WriteOffs) WithRevoked(revoked map[ring.ID]bool, h History) WriteOffs {
-	if len(revoked) == 0 {
-		return w
-	}
-	all := WriteOffs{}
-	for _, c := range h.Active {
-		for _, m := range c.seats() {
-			if all[m.ID] = w[m.ID]; revoked[m.ID] {
-				all[m.ID] = math.MaxInt64
-			}
-		}
-	}
-	if slices.ContainsFunc(h.Active, func(c Config) bool {
-		unheard := all.Among(c) & c.pending()
-		return all.WereQuorum(c) && !w.WereQuorum(c) || unheard&^w.Among(c) != 0 && !c.rule().onTwoCampuses(c.all()&^unheard)
-	}) {
-		return w
-	}
-	return all
-}
+// Includes reports whether m, or the member that it is heir to, is one of the members.
+func (c Config) Includes(m Member) bool { return slices.ContainsFunc(c.Members, m.ActsFor) }

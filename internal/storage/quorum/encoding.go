@@ -39,21 +39,23 @@ func (k *Known) find(id ConfigID) (found Config, has bool) {
 }
 
 // Write appends the history. Each configuration is given as a change of the one before: a byte for a member
-// that stays, and 19 for a new one. Neighbouring histories share most members, so one that an earlier history
+// that stays, and 20 for a new one. Neighbouring histories share most members, so one that an earlier history
 // of the message has spelt out takes a byte too.
 func (h History) Write(w *wire.Writer, known *Known) {
-	h.writeHead(w)
+	w.Uvarint(uint64(h.Floor))
+	w.Flags(h.WrittenOff)
 	w.Uvarint(uint64(len(h.Active)))
 	before, earlier := []Member(nil), known.earlier()
 	for _, c := range h.Active {
 		_, omitted := known.find(c.ConfigID)
-		hasAway, hasLabs := c.NamesAway() && !omitted, c.Labs != 0 && !omitted
 		brief := known.Brief && !omitted && c.where(func(m Member) bool { return placeOf(m, before, earlier) == 0 }).len() >= briefFrom
 		c.ConfigID.write(w)
-		w.Flags(c.Open, omitted, !c.Marginless, len(c.Heirs) > 0, !c.Legacy, brief, hasAway, hasLabs)
+		isFixed, hasOthers := c.Fixed != Threshold{} && !omitted, c.Inherited|c.GivenUp != 0
+		w.Flags(c.Open, omitted, brief, hasOthers, isFixed, c.StandIn)
 		w.Uvarint(uint64(c.HandedOff))
-		if w.Uvarint(uint64(c.Inherited)); len(c.Heirs) > 0 {
-			w.Uvarint(uint64(len(c.Heirs)))
+		if hasOthers {
+			w.Uvarint(uint64(c.GivenUp))
+			w.Uvarint(uint64(c.Inherited))
 			for _, run := range c.Heirs {
 				w.U32(run)
 			}
@@ -61,46 +63,17 @@ func (h History) Write(w *wire.Writer, known *Known) {
 		if !omitted {
 			known.spelt = append(known.spelt, c.writeMembers(w, before, earlier, brief)...)
 		}
-		if before = c.Members; hasAway {
-			c.writeAway(w)
+		if isFixed {
+			w.U8(c.Fixed.Size)
+			w.U8(c.Fixed.Margin)
 		}
-		if hasLabs { // the laptops, since most lists have none
-			w.Uvarint(uint64(c.members() &^ c.Labs))
-		}
+		before = c.Members
 	}
 	w.Uvarint(uint64(len(h.Retired)))
 	for _, id := range h.Retired {
 		id.write(w)
 	}
 	known.Add(h)
-}
-
-// These are added to the floor of a history that has gaps: the one if it is written off, and the other for each restart.
-const isWrittenOff, perRestart = 1 << 32, 1 << 33
-
-func (h History) writeHead(w *wire.Writer) {
-	head := uint64(h.Floor) + uint64(len(h.Gaps.Restarts))*perRestart
-	if h.Gaps.WrittenOff {
-		head += isWrittenOff
-	}
-	w.Uvarint(head)
-	for _, restart := range h.Gaps.Restarts {
-		w.Uvarint(uint64(restart.Epoch))
-		w.U32(restart.Incarnation)
-	}
-}
-
-func readHead(r *wire.Reader) History {
-	head := r.Uvarint()
-	h := History{Floor: uint32(head), Gaps: Gaps{WrittenOff: head&isWrittenOff != 0}}
-	if head/perRestart > maxRestarts {
-		r.Fail()
-		return h
-	}
-	for range head / perRestart {
-		h.Gaps.Restarts = append(h.Gaps.Restarts, Restart{readNumber(r), r.U32()})
-	}
-	return h
 }
 
 // earlier is the members whose places follow those of the configuration before.
@@ -139,30 +112,14 @@ func (m Member) write(w *wire.Writer) {
 	w.U16(uint16(m.Campus))
 	w.U32(m.Disk)
 	w.U32(m.Incarnation)
+	w.Uvarint(uint64(m.Reboots))
 }
 
-func (c Config) writeAway(w *wire.Writer) {
-	for _, away := range [][]Member{c.Away, c.Standbys} {
-		w.Uvarint(uint64(len(away)))
-		for _, m := range away {
-			w.U64(uint64(m.ID))
-			w.U16(uint16(m.Campus))
-			w.U32(m.Disk)
-		}
-	}
-}
-
-func (c *Config) readAway(r *wire.Reader) {
-	for _, away := range []*[]Member{&c.Away, &c.Standbys} {
-		for range r.Count(peer.WindowSize) {
-			*away = append(*away, Member{ID: ring.ID(r.U64()), Campus: peer.Campus(r.U16()), Disk: r.U32()})
-		}
-	}
-	if len(c.seats()) > MaxSeats || repeats(c.seats()) {
+// readFixed takes no threshold that all the members together would miss.
+func (c *Config) readFixed(r *wire.Reader) {
+	c.Fixed = Threshold{r.U8(), r.U8()}
+	if c.Fixed.Size == 0 || c.Fixed.Margin > MaxMargin || c.Members != nil && !c.rule().quorum(c.all()) {
 		r.Fail()
-	}
-	if c.Members == nil || !r.OK() { // their places in a Set are unknown
-		c.Standbys = nil
 	}
 }
 
@@ -193,28 +150,26 @@ func (id ConfigID) write(w *wire.Writer) {
 // Read takes what Write wrote, if an honest node could have. The result is not Complete if the writer took
 // for known what is not.
 func Read(r *wire.Reader, known *Known) History {
-	h := readHead(r)
+	h := History{Floor: readNumber(r)}
+	r.Flags(&h.WrittenOff)
 	before, earlier := []Member(nil), known.earlier()
 	for range r.Count(MaxActive) {
 		c := Config{ConfigID: readID(r)}
-		var omitted, margin, hasHeirs, modern, brief, hasAway, hasLabs bool
-		r.Flags(&c.Open, &omitted, &margin, &hasHeirs, &modern, &brief, &hasAway, &hasLabs)
-		c.Marginless, c.Legacy, c.HandedOff, c.Inherited = !margin, !modern, Set(readNumber(r)), Set(readNumber(r))
-		if hasHeirs {
-			heirs := make([]uint32, r.Count(maxRestarts))
-			for i := range heirs {
-				heirs[i] = r.U32()
+		var omitted, brief, hasOthers, isFixed bool
+		r.Flags(&c.Open, &omitted, &brief, &hasOthers, &isFixed, &c.StandIn)
+		c.HandedOff = Set(readNumber(r))
+		if hasOthers {
+			others := Config{GivenUp: Set(readNumber(r)), Inherited: Set(readNumber(r))}
+			for range others.Inherited.len() {
+				others.Heirs = append(others.Heirs, r.U32())
 			}
-			c = c.withHeirs(heirs...)
+			c = c.merge(others)
 		}
 		if !omitted {
 			known.spelt = append(known.spelt, c.readMembers(r, known, before, earlier, brief)...)
 		}
-		if hasAway {
-			c.readAway(r)
-		}
-		if hasLabs {
-			c.Labs = c.members() &^ Set(readNumber(r))
+		if isFixed {
+			c.readFixed(r)
 		}
 		if had, _ := known.find(c.ConfigID); had.Members != nil {
 			c.spellAs(had)
@@ -244,7 +199,7 @@ func (c *Config) readMembers(r *wire.Reader, known *Known, before, earlier []Mem
 			spelt = append(spelt, known.recall(f))
 			c.Members = append(c.Members, spelt[len(spelt)-1])
 		case place == 0:
-			spelt = append(spelt, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})
+			spelt = append(spelt, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32(), readNumber(r)})
 			c.Members = append(c.Members, spelt[len(spelt)-1])
 		case place > peer.WindowSize && place-peer.WindowSize <= len(earlier):
 			c.Members = append(c.Members, earlier[place-peer.WindowSize-1])

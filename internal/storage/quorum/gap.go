@@ -1,119 +1,117 @@
 package quorum
 
 import (
-	"cmp"
 	"slices"
+
+	"driftwood/internal/ring"
 )
 
-// Gaps is why a history, though it goes on recording keys, cannot prove one absent: it has retired a configuration
-// that may have recorded keys of which nobody has told. The marks travel with the news of that retirement.
-type Gaps struct {
-	// WrittenOff says that the operator has given up machines that were a quorum, or the whole history. It is for ever.
-	WrittenOff bool
-	// Restarts are the heirs on whose word it did so, where one campus's old disks could have said the same.
-	// The gap lasts until the operator has vouched for them all.
-	Restarts []Restart
-}
+// Gap is why a history, though it goes on recording keys, cannot prove one absent. The later kinds are the worse.
+type Gap uint8
 
-// Restart is one run that has handed a configuration off as an heir. No other run has its incarnation, not even
-// one that starts from the same image of a disk. So a vouch that names it says nothing of any later restart.
-type Restart struct{ Epoch, Incarnation uint32 }
+const (
+	// NoGap leaves a 404 to wait only for machines.
+	NoGap Gap = iota
+	// GapAfterReboots says that some configuration's heirs could have been a quorum, with any members that are written off.
+	// Had their disks been restored they would say the same. The configuration stays active until a vouch retires it.
+	GapAfterReboots
+	// GapAfterWriteOff says that the operator has given up a quorum, or the whole history. It is for ever.
+	GapAfterWriteOff
+)
 
-// maxRestarts is more than one configuration has members. Only the latest are kept, since whoever vouches for those
-// means the earlier ones too. A node that was away may bring those back, so each node remembers them for the roll call.
-const maxRestarts = 32
-
-// Any reports whether there is a gap.
-func (g Gaps) Any() bool { return g.WrittenOff || len(g.Restarts) > 0 }
-
-func (g Gaps) equal(other Gaps) bool {
-	return g.WrittenOff == other.WrittenOff && slices.Equal(g.Restarts, other.Restarts)
-}
-
-// Merge returns the gaps of both.
-func (g Gaps) Merge(other Gaps) Gaps {
-	all := slices.Concat(g.Restarts, other.Restarts)
-	slices.SortFunc(all, func(a, b Restart) int {
-		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Incarnation, b.Incarnation))
-	})
-	all = slices.Compact(all)
-	return Gaps{g.WrittenOff || other.WrittenOff, all[max(0, len(all)-maxRestarts):]}
-}
-
-// Vouched is the incarnations that the operator has vouched for.
-type Vouched map[uint32]bool
-
-// Without lifts what has been vouched for.
-func (g Gaps) Without(vouched Vouched) Gaps {
-	if lifted := func(r Restart) bool { return vouched[r.Incarnation] }; slices.ContainsFunc(g.Restarts, lifted) {
-		g.Restarts = slices.DeleteFunc(slices.Clone(g.Restarts), lifted)
+// gap is what a configuration leaves even if all who are pending hand off.
+func (c Config) gap(o Orders) Gap {
+	named := (o.Gone.Among(c) | c.GivenUp) &^ c.HandedOff
+	switch {
+	case named|c.Inherited == 0 || !c.rule().quorum(named|c.Inherited):
+		return NoGap
+	case c.rule().quorum(named):
+		return GapAfterWriteOff
 	}
-	return g
+	return GapAfterReboots
 }
 
-// mayHide reports whether those who have not been heard are a quorum, with the heirs of some one campus.
-func (c Config) mayHide() bool {
-	r, heirs := c.rule(), c.Inherited&^c.HandedOff
-	return r.anyCampus(func(campus Set) bool { return r.quorum(c.pending() | heirs&campus) })
+// Gap is the worst that the history has, or will have once the voters have handed off.
+// A key that no voter knows is absent only if the tally is Covered, and has none.
+func (t *Tally) Gap() (worst Gap) {
+	if t.History.WrittenOff {
+		return GapAfterWriteOff
+	}
+	for _, c := range t.History.Active {
+		worst = max(worst, t.heard(c).gap(t.Orders))
+	}
+	return worst
 }
 
-// restartGap is what it leaves to wait no longer for a configuration.
-func (c Config) restartGap() (g Gaps) {
-	heirs := c.Inherited &^ c.HandedOff
-	if heirs == 0 || !c.mayHide() {
-		return g
-	}
-	runs := c.Heirs
-	if len(runs) == 0 { // data format 3 did not name them
-		runs = []uint32{c.Nonce}
-	}
-	for _, run := range runs {
-		g.Restarts = append(g.Restarts, Restart{c.Epoch, run})
-	}
-	return g
+// AfterVouch is the tally as it would be if the operator vouched for every reboot.
+func (t *Tally) AfterVouch() *Tally {
+	after := *t
+	after.Orders.Standing = true
+	return &after
 }
 
-// gapWithout is what it leaves to give some members up, all the pending among them.
-func (c Config) gapWithout(named Set) Gaps {
-	if c.rule().quorum(named &^ c.HandedOff) {
-		return Gaps{WrittenOff: true}
-	}
-	return c.restartGap()
+// HasUnvouched reports whether some heir has voted or handed off, and would count if it were vouched for.
+func (t *Tally) HasUnvouched() bool {
+	return slices.ContainsFunc(t.History.Active, func(c Config) bool { return t.heard(c).HandedOff != t.AfterVouch().heard(c).HandedOff })
 }
 
-// withHeirs adds to the runs that have handed off as heirs.
-func (c Config) withHeirs(runs ...uint32) Config {
-	if len(runs) > 0 && !slices.Equal(c.Heirs, runs) {
-		all := slices.Concat(c.Heirs, runs)
-		slices.Sort(all)
-		all = slices.Compact(all)
-		c.Heirs = all[:min(len(all), maxRestarts)]
+// Reboot is a run that a vouch could name.
+type Reboot struct {
+	ID          ring.ID
+	Incarnation uint32
+	AsOf        int64 // a later write-off of the machine says that the run may have started on a restored disk
+}
+
+// Reboots lists the runs that have left a gap in the history, or may yet.
+func (h History) Reboots() (runs []Reboot) {
+	for _, c := range h.Active {
+		for i, m := range c.Members {
+			if c.Inherited.has(i) && !c.GivenUp.has(i) {
+				runs = append(runs, Reboot{m.ID, c.heir(i), c.AsOf})
+			}
+		}
 	}
+	return runs
+}
+
+// maxSettled is how many gaps after reboots a history tells apart. Each costs a ballot about 300 bytes.
+const maxSettled = 4
+
+// Folded keeps a history small though nobody vouches. Once it has too many settled configurations, one stand-in takes
+// their place, under a name that the caller draws at random. A vouch that has this name came after all their reboots.
+func (h History) Folded(name uint32) History {
+	if len(h.Active)-h.Unsettled() <= maxSettled {
+		return h
+	}
+	settled := slices.DeleteFunc(slices.Clone(h.Active), func(c Config) bool { return !c.Settled() })
+	var retired []ConfigID
+	size, asOf := settled[0].rule().size, settled[0].AsOf
+	for _, c := range settled {
+		size, asOf, retired = min(size, c.rule().size), min(asOf, c.AsOf), append(retired, c.ConfigID)
+	}
+	h = h.With(standIn(settled[len(settled)-1].Epoch, name, size, asOf))
+	h.Active, h.Retired = slices.Clone(h.Active), slices.Concat(h.Retired, retired)
+	return h.tidy()
+}
+
+// standIn is a settled configuration of so many unknown machines, which are its only quorum. It is the oldest of its epoch.
+func standIn(epoch, name uint32, size int, asOf int64) Config {
+	c := Config{ConfigID: ConfigID{Epoch: epoch, Line: name}, AsOf: asOf, Fixed: Threshold{Size: uint8(size)}, StandIn: true, Open: true}
+	for id := range ring.ID(size) {
+		c.Members, c.Heirs = append(c.Members, Member{ID: id}), append(c.Heirs, name)
+	}
+	c.Inherited = c.all()
 	return c
 }
 
-// Unvouched lists the runs that have left a gap in the history, or may yet.
-func (h History) Unvouched(vouched Vouched) (runs []uint32) {
-	for _, r := range h.Gaps.Restarts {
-		runs = append(runs, r.Incarnation)
-	}
-	for _, c := range h.Active {
-		runs = append(runs, c.Heirs...)
-	}
-	return slices.DeleteFunc(runs, func(run uint32) bool { return vouched[run] })
+// WithStandIn adds a gap after the reboots of unknown machines. A vouch for the name ends it, unless any write-off after asOf comes first.
+func (h History) WithStandIn(name uint32, asOf int64) History {
+	return h.With(standIn(h.Floor, name, 1, asOf))
 }
 
-// Gaps is those of the history, and those that it will have once the voters have handed off.
-// A key that no voter knows is absent only if the tally is Covered, and has none.
-func (t *Tally) Gaps() Gaps {
-	gaps := t.History.Gaps
-	for _, c := range t.History.Active {
-		for _, v := range t.votes {
-			if _, heirs := v.places(c); heirs&c.pending() != 0 {
-				c = c.withHeirs(v.Incarnation)
-			}
-		}
-		gaps = gaps.Merge(c.heard(t.count(c, func(Vote) bool { return true })).restartGap())
-	}
-	return gaps
+// WithReboot adds the gap that a run would leave as the heir to a configuration's only member.
+func (h History) WithReboot(m Member) History {
+	c := standIn(h.Floor, m.Incarnation, 1, 0)
+	c.StandIn, c.Members[0].ID = false, m.ID
+	return h.With(c)
 }

@@ -27,7 +27,8 @@ type History struct {
 	Floor   uint32     // every configuration of a lower epoch is retired
 	Active  []Config   // oldest first
 	Retired []ConfigID // from the floor of each one's line up, oldest first
-	Gaps    Gaps
+	// WrittenOff is a GapAfterWriteOff. It travels with the news of the retirement that left it.
+	WrittenOff bool
 }
 
 // Found starts a history with one open configuration, which overrules all lower epochs.
@@ -83,11 +84,8 @@ func (h History) Fits() bool { return len(h.Active) <= MaxActive && len(h.Retire
 
 // Equal reports whether merging would teach neither history anything.
 func (h History) Equal(other History) bool {
-	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) && h.Gaps.equal(other.Gaps) &&
-		slices.EqualFunc(h.Active, other.Active, func(a, b Config) bool {
-			return a.ConfigID == b.ConfigID && a.Open == b.Open && a.HandedOff == b.HandedOff && a.Inherited == b.Inherited &&
-				slices.Equal(a.Heirs, b.Heirs)
-		})
+	return h.Floor == other.Floor && slices.Equal(h.Retired, other.Retired) && h.WrittenOff == other.WrittenOff &&
+		slices.EqualFunc(h.Active, other.Active, Config.equal)
 }
 
 // Valid reports whether an honest node could have the history: members only ever hand off to a newer open
@@ -97,7 +95,7 @@ func (h History) Valid() bool {
 	if !current.Open {
 		return h.Equal(History{})
 	}
-	left := func(c Config) bool { return c.HandedOff|c.Inherited != 0 && c.Compare(current.ConfigID) >= 0 }
+	left := func(c Config) bool { return c.HandedOff|c.Inherited|c.GivenUp != 0 && c.Compare(current.ConfigID) >= 0 }
 	return !slices.ContainsFunc(h.Active, left) &&
 		!slices.ContainsFunc(h.Retired, func(id ConfigID) bool { return id.Compare(current.ConfigID) >= 0 })
 }
@@ -107,7 +105,7 @@ func (h History) Merge(other History) History {
 	if h.Equal(other) && h.Complete() { // as most are
 		return h
 	}
-	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired), Gaps: h.Gaps.Merge(other.Gaps)}
+	merged := History{Floor: max(h.Floor, other.Floor), Retired: slices.Concat(h.Retired, other.Retired), WrittenOff: h.WrittenOff || other.WrittenOff}
 	all := slices.Concat(h.Active, other.Active)
 	all = slices.DeleteFunc(all, func(c Config) bool { return c.Epoch < max(h.floorOf(c.Line), other.floorOf(c.Line)) })
 	slices.SortStableFunc(all, func(a, b Config) int { return a.Compare(b.ConfigID) })
@@ -119,8 +117,8 @@ func (h History) Merge(other History) History {
 			continue
 		}
 		m := &merged.Active[last]
-		m.Open, m.HandedOff, m.Inherited = m.Open || c.Open, m.HandedOff|c.HandedOff, m.Inherited|c.Inherited
-		if *m = m.withHeirs(c.Heirs...); m.Members == nil {
+		*m = m.merge(c)
+		if m.Members == nil {
 			m.spellAs(c)
 		}
 	}
@@ -129,8 +127,7 @@ func (h History) Merge(other History) History {
 
 // spellAs fills in what a message may leave out.
 func (c *Config) spellAs(other Config) {
-	c.Members, c.Labs, c.Away, c.Standbys = other.Members, other.Labs, other.Away, other.Standbys
-	c.AsOf, c.Marginless, c.Legacy = other.AsOf, other.Marginless, other.Legacy
+	c.Members, c.AsOf, c.Fixed, c.StandIn = other.Members, other.AsOf, other.Fixed, other.StandIn
 }
 
 // floorOf is the epoch below which every configuration of a line is retired.
@@ -151,8 +148,8 @@ func (h History) floorOf(line uint32) (floor uint32) {
 // tidy retires what can be retired and raises the floors. The history must not share its lists.
 func (h History) tidy() History {
 	h.Active = slices.DeleteFunc(h.Active, func(c Config) bool {
-		if c.retired() {
-			h.Retired, h.Gaps = append(h.Retired, c.ConfigID), h.Gaps.Merge(c.restartGap())
+		if c.retired() || h.WrittenOff && c.Settled() { // no vouch would end that gap
+			h.Retired = append(h.Retired, c.ConfigID)
 		}
 		return slices.Contains(h.Retired, c.ConfigID)
 	})
@@ -184,32 +181,27 @@ func (id ConfigID) mayOpen(proposal ConfigID) bool {
 func (h History) With(c Config) History { return h.Merge(History{Active: []Config{c}}) }
 
 // superseded applies a change to each configuration that is older than the current one.
-func (h History) superseded(change func(*Config)) History {
+func (h History) superseded(change func(Config) Config) History {
 	current := h.Current().ConfigID
 	for _, c := range h.Active {
-		if changed := c; c.Compare(current) < 0 {
-			if change(&changed); changed.HandedOff != c.HandedOff || changed.Inherited != c.Inherited {
-				h = h.With(changed)
-			}
+		if c.Compare(current) >= 0 {
+			break
+		}
+		if changed := change(c); !changed.equal(c) {
+			h = h.With(changed)
 		}
 	}
 	return h
 }
 
-// WriteOff hands off in the name of the machines that the operator has given up. That leaves a gap if they may have
-// known what nobody else does. It waits until nobody else is pending: any other may know of keys that they never saw.
-// Standbys may not, unless they could have been part of a quorum.
-func (h History) WriteOff(gone WriteOffs) History {
-	var gaps Gaps
-	h = h.superseded(func(c *Config) {
-		named := gone.Among(*c)
-		if others := c.pending() &^ named; others == 0 || others&c.members() == 0 && !c.mayHide() {
-			gaps = gaps.Merge(c.gapWithout(named))
-			c.HandedOff |= named
+// Unsettled counts the active configurations that are in use, or wait for some machine.
+func (h History) Unsettled() (count int) {
+	for _, c := range h.Active {
+		if !c.Settled() {
+			count++
 		}
-	})
-	h.Gaps = h.Gaps.Merge(gaps)
-	return h
+	}
+	return count
 }
 
 // Pending returns the members that have yet to hand off some configuration, the newest one's first.
@@ -224,10 +216,12 @@ func (h History) Pending() (members []Member) {
 	return members
 }
 
-// Succeeded returns the members for which only an heir has handed off some configuration.
+// Succeeded returns the members for which only an heir has handed off some configuration that is not settled.
 func (h History) Succeeded() (members []Member) {
 	for _, c := range h.Active {
-		members = append(members, c.list(c.Inherited&^c.HandedOff)...)
+		if !c.Settled() {
+			members = append(members, c.list(c.Inherited)...)
+		}
 	}
 	return members
 }
@@ -243,10 +237,10 @@ func (h History) SoundAmong(nodes []Member) bool {
 
 // Awaits reports whether m has yet to hand off some configuration, as a member or as an heir.
 func (h History) Awaits(m Member) bool {
-	return slices.ContainsFunc(h.Active, func(c Config) bool { return c.where(m.actsFor)&c.pending() != 0 })
+	return slices.ContainsFunc(h.Active, func(c Config) bool { return c.where(m.ActsFor)&c.pending() != 0 })
 }
 
-// Includes reports whether m is a member of some active configuration, or the heir to one.
+// Includes reports whether m is a member of some configuration that is not settled, or the heir to one.
 func (h History) Includes(m Member) bool {
-	return slices.ContainsFunc(h.Active, func(c Config) bool { return c.Includes(m) })
+	return slices.ContainsFunc(h.Active, func(c Config) bool { return !c.Settled() && c.Includes(m) })
 }

@@ -22,43 +22,33 @@ func Voters(votes []Vote) (voters []Member) {
 	return voters
 }
 
-// HandOff returns the voter's history, with every older configuration left that it is a member of.
-func (v Vote) HandOff() History {
-	return v.History.superseded(func(c *Config) {
-		members, _ := v.places(*c)
-		c.HandedOff |= members
-	})
+// HandOff returns the voter's history, with every older configuration left that it is a member of, or heir to.
+// It also counts the hand-offs of whatever heirs have been vouched for.
+func (v Vote) HandOff(o Orders) History {
+	return v.History.superseded(func(c Config) Config { return v.leave(c, o).vouched(o) })
 }
 
-// Inherit is HandOff for the members that the voter is heir to.
-func (v Vote) Inherit() History {
-	return v.History.superseded(func(c *Config) {
-		if _, heirs := v.places(*c); heirs&c.pending() != 0 {
-			*c = c.heard(0, heirs).withHeirs(v.Incarnation)
-		}
-	})
+// leave adds the voter's hand-off to a configuration.
+func (v Vote) leave(c Config, o Orders) Config {
+	switch member, heir := v.place(c, o); {
+	case member != 0:
+		return c.merge(Config{HandedOff: member})
+	case heir&c.pending() != 0:
+		return c.merge(Config{Inherited: heir, Heirs: []uint32{v.Incarnation}})
+	}
+	return c
 }
 
-// places says which member of c the voter is, and which it is heir to.
-func (v Vote) places(c Config) (members, heirs Set) {
-	if c.Epoch < v.MinEpoch {
+// place says which member of c the voter counts as, or else which it is only heir to.
+func (v Vote) place(c Config, o Orders) (member, heir Set) {
+	i := slices.IndexFunc(c.Members, v.ActsFor)
+	switch {
+	case i < 0 || c.Epoch < v.MinEpoch || c.StandIn:
 		return 0, 0
+	case v.Is(c.Members[i]) || o.vouchesFor(v.Incarnation, c, i):
+		return 1 << i, 0
 	}
-	for i := range c.Members {
-		switch m := &c.Members[i]; {
-		case m.ID != v.ID:
-		case v.Is(*m):
-			members |= 1 << i
-		case v.HeirOf(*m):
-			heirs |= 1 << i
-		}
-	}
-	for i, m := range c.Standbys {
-		if v.actsFor(m) {
-			heirs |= 1 << (len(c.Members) + i)
-		}
-	}
-	return members, heirs
+	return 0, 1 << i
 }
 
 // Forget reports whether the voter may drop the partition's keys and history, and what its MinEpoch then is.
@@ -68,11 +58,13 @@ func (v Vote) places(c Config) (members, heirs Set) {
 // The caller must also know that current members on two campuses have merged the voter's history. If nobody
 // is left who knows that the floor was raised, the old configurations wait for ever for those who forgot.
 func (v Vote) Forget() (minEpoch uint32, may bool) {
-	return max(v.MinEpoch, v.History.Floor), !v.History.Includes(v.Member) && len(v.History.Retired) == 0
+	included := slices.ContainsFunc(v.History.Active, func(c Config) bool { return c.Includes(v.Member) })
+	return max(v.MinEpoch, v.History.Floor), !included && len(v.History.Retired) == 0
 }
 
 // Tally is the votes on one partition, and all that they know between them. Its zero value has none.
 type Tally struct {
+	Orders  Orders // of whoever counts
 	History History
 	votes   []Vote
 }
@@ -93,14 +85,22 @@ func (t *Tally) Has(id ring.ID) bool {
 // Len counts the votes.
 func (t *Tally) Len() int { return len(t.votes) }
 
-// count returns the members of c, and the heirs, whose votes pass a test.
-func (t *Tally) count(c Config, test func(Vote) bool) (members, heirs Set) {
+// count returns the members of c whose votes pass a test.
+func (t *Tally) count(c Config, test func(Vote) bool) (members Set) {
 	for _, v := range t.votes {
-		if m, h := v.places(c); m|h != 0 && test(v) {
-			members, heirs = members|m, heirs|h
+		if member, _ := v.place(c, t.Orders); member != 0 && test(v) {
+			members |= member
 		}
 	}
-	return members, heirs
+	return members
+}
+
+// heard is a configuration as it would be once all the voters had handed off.
+func (t *Tally) heard(c Config) Config {
+	for _, v := range t.votes {
+		c = v.leave(c, t.Orders)
+	}
+	return c.vouched(t.Orders)
 }
 
 // serves reports whether the voter still takes writes for c. One that had never heard of c could not know,
@@ -110,25 +110,20 @@ func (v Vote) serves(c Config) bool {
 }
 
 // Recorded reports whether a key is safe with these voters, each of which synced it before it voted.
-// Without a margin one campus may have all the votes that count. It is then final only if it could have had no company.
-func (t *Tally) Recorded() (recorded, final bool) {
-	for _, c := range t.History.Active {
-		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) })
-		backers := members&^c.HandedOff | heirs&c.pending()&c.members()
-		if !c.Open || len(c.Members) < MinMembers || backers == 0 {
-			continue
+func (t *Tally) Recorded() bool {
+	return slices.ContainsFunc(t.History.Active, func(c Config) bool {
+		if !c.Open || len(c.Members) < MinMembers {
+			return false
 		}
-		if r := c.rule(); r.records(backers, heirs) {
-			recorded, final = true, final || r.onTwoCampuses(backers)
-		}
-	}
-	return recorded, final
+		backers := t.count(c, func(v Vote) bool { return v.serves(c) }) &^ c.HandedOff
+		return backers != 0 && c.rule().quorum(backers)
+	})
 }
 
 // Seconded leaves out each vote whose current configuration no other voter knows. For a write that is as safe
 // as if the vote had been lost on the way, and so no one forged history can overrule the rest.
 func (t *Tally) Seconded() *Tally {
-	others := new(Tally)
+	others := &Tally{Orders: t.Orders}
 	for _, v := range t.votes {
 		current := v.History.Current().ConfigID
 		if slices.ContainsFunc(t.votes, func(other Vote) bool { return other.ID != v.ID && other.History.Knows(current) }) {
@@ -140,41 +135,44 @@ func (t *Tally) Seconded() *Tally {
 
 // MayOpen reports whether an older configuration has recorded a proposal. Whoever then reads or retires the
 // older one is bound to hear of it. Machines that are written off agree with all the rest, never with some.
-func (t *Tally) MayOpen(proposal ConfigID, gone WriteOffs) bool {
+func (t *Tally) MayOpen(proposal ConfigID) bool {
 	unanimous, enough := true, false
 	for _, c := range t.History.Active {
 		if c.Compare(proposal) >= 0 {
 			break
 		}
-		members, heirs := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) })
-		backers := (members | heirs) & c.pending()
+		backers := t.count(c, func(v Vote) bool { return v.serves(c) && v.History.Knows(proposal) }) &^ c.HandedOff
 		opens := c.Open && c.mayOpen(proposal)
-		if opens && c.rule().records(backers, heirs) {
+		if opens && c.rule().quorum(backers) {
 			return true
 		}
-		waited := c.pending() & c.members()
-		backers = (backers | gone.Among(c)) & waited
+		waited := c.pending()
+		backers = (backers | t.Orders.Gone.Among(c)) & waited
 		enough = enough || opens && backers.len() >= c.Quorum()
 		unanimous = unanimous && c.Members != nil && backers == waited
 	}
-	// If every member is here, or its heir, or is gone, then nobody is left who could remember more. But a newer
+	// If every member is here or is gone, then nobody is left who could remember more. But a newer
 	// proposal may be open by now, and the write-offs may have retired the rest without a word from anybody.
 	return enough && unanimous && t.History.Newest().ConfigID == proposal
 }
 
 // Covered reports whether every key that was recorded before the votes were asked for is known to one of
-// the voters, or lies in one of the Gaps. There is then nobody else to wait for.
+// the voters, or lies in a Gap. There is then nobody else to wait for.
 func (t *Tally) Covered() bool {
 	current := t.History.Current()
 	if !current.Open || !t.History.Complete() {
 		return false
 	}
 	// Three members at least must know it, so that one liar with a history of its own making proves nothing.
-	if members, heirs := t.count(current, func(v Vote) bool { return v.History.Knows(current.ConfigID) }); (members | heirs&current.members()).len() < MinMembers {
-		return false
+	knowing := 0
+	for _, v := range t.votes {
+		if member, heir := v.place(current, t.Orders); member|heir != 0 && v.History.Knows(current.ConfigID) {
+			knowing++
+		}
 	}
 	// No configuration may have been able to record a key without any of the voters.
-	return !slices.ContainsFunc(t.History.Active, func(c Config) bool {
-		return !c.heard(t.count(c, func(Vote) bool { return true })).retired()
+	return knowing >= MinMembers && !slices.ContainsFunc(t.History.Active, func(c Config) bool {
+		c = t.heard(c)
+		return !c.retired() && !c.Settled()
 	})
 }

@@ -130,19 +130,21 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		helpers := r.present
 		// Nobody can confirm a leader's new proposal, and a teller that is needed cannot be outbid. So their lists need only be of real nodes.
 		if r.byLeader || !r.dispensable && !r.needy {
-			if helpers = x.real(c); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(had.Current(), c, helpers, teller) {
+			if helpers = x.real(c); !r.needy && c.Quorum() == 1 || r.dispensable && !x.outlasts(c, helpers, teller) {
 				helpers = nil
 			}
 		}
-		if r.needy || had.Gaps.WrittenOff || !x.writeOffs.gone.WereQuorum(c) { // or it would bring about a gap
+		if r.needy || had.WrittenOff || !x.writeOffs.gone.WereQuorum(c) {
 			c.HandedOff |= x.writeOffs.gone.Among(c)
+		} else { // it would bring about a gap for ever
+			c.Inherited, c.GivenUp = 0, 0
 		}
 		// One that is dated ahead would be beyond the reach of write-offs.
 		if !c.RetirableBy(helpers) || c.AsOf > x.writeOffs.asOf() {
 			r.configs = append(r.configs, c)
 		}
 	}
-	r.gap = merged.Gaps.WrittenOff && !had.Gaps.WrittenOff && !x.writeOffs.explains(had) && !(r.needy && x.writeOffs.mayExplain(had, x.Overlay.Keepers()))
+	r.gap = merged.WrittenOff && !had.WrittenOff && !x.writeOffs.explains(had) && !(r.needy && x.writeOffs.mayExplain(had, x.Overlay.Keepers()))
 	for _, m := range r.present {
 		if k, _ := x.Directory.InView(m.ID); m.ID != x.Self.ID {
 			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})
@@ -159,15 +161,13 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 	return r
 }
 
-// outlasts reports whether a leader's configuration could be retired once that leader is revoked. It could not if all
-// the others are on one campus, which is borne only where the one that it replaces is on one campus too.
-func (x *exchanger) outlasts(replaced, c quorum.Config, real []quorum.Member, leader quorum.Member) bool {
+// outlasts reports whether a leader's configuration could be retired once that leader is revoked.
+func (x *exchanger) outlasts(c quorum.Config, real []quorum.Member, leader quorum.Member) bool {
 	others := slices.DeleteFunc(slices.Clone(real), func(m quorum.Member) bool {
 		_, inView := x.Directory.InView(m.ID)
 		return m.ID == leader.ID || !inView && m.ID != x.Self.ID
 	})
-	needlesslyAlone := !replaced.OnOneCampus() && !c.OnOneCampus() && quorum.Config{Members: others}.OnOneCampus()
-	return c.RetirableBy(others) || len(others) == len(c.Members)-1 && hasID(c.Members, leader.ID) && !needlesslyAlone
+	return c.RetirableBy(others) || len(others) == len(c.Members)-1 && hasID(c.Members, leader.ID)
 }
 
 // real lists the members of a configuration as this node has met them. Those that it has not met count if it
@@ -208,7 +208,7 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			if its != nil {
 				h = its.runs[0].Value.History
 			}
-			if (r.confirmedBy(h) || r.needy && !h.SoundAmong(r.present)) && (!r.gap || h.Gaps.WrittenOff) {
+			if (r.confirmedBy(h) || r.needy && !h.SoundAmong(r.present)) && (!r.gap || h.WrittenOff) {
 				r.needed--
 			}
 			ask(now, unasked[1:])

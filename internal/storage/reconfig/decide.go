@@ -21,9 +21,6 @@ const (
 	// Within quietPeriod of the last, it takes one more dead, or twice as many new. One death reaches 24 leaders
 	// at once, and each such wave costs a keeper a tenth of a minute's maintenance.
 	quietPeriod = 45 * time.Second
-	// marginWait is how long a list waits before it gives up a full margin, or the whole of a smaller one. With the time to notice, it is half a minute.
-	// Meanwhile a list that has lost a campus for good bears little more (journal/bugs/margin-given-up-too-soon.md).
-	marginWait = 25 * time.Second
 	// roundsPerChange are to ask afresh, to propose, to open and to retire.
 	roundsPerChange = 4
 	// smallestConfig is filled up with old members if the list is shorter, which may be a passing delusion.
@@ -34,15 +31,16 @@ const (
 
 // A piece is partitions on which the leader and all its followers each have one vote.
 type piece struct {
-	span  partition.Span
-	votes []quorum.Vote // the leader's first
+	span   partition.Span
+	votes  []quorum.Vote // the leader's first
+	orders quorum.Orders
 }
 
 func (p piece) history() quorum.History { return p.votes[0].History }
 
 // tally counts the votes, as they are or as they would be once every voter had synced a proposal.
 func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
-	t := new(quorum.Tally)
+	t := &quorum.Tally{Orders: p.orders}
 	for _, v := range p.votes {
 		for _, c := range proposals {
 			if !v.History.Empty() { // or its floor would be the proposal's epoch, and overrule all that could open it
@@ -54,10 +52,18 @@ func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
 	return t
 }
 
-// refuses reports whether the voters could take no put.
-func (p piece) refuses() bool {
-	recorded, _ := p.tally().Recorded()
-	return !recorded
+// fold keeps the gaps after reboots from filling a history.
+func (l *leader) fold() {
+	name := l.Rand.Uint32() | 1
+	l.Index.Amend(l.span, func(h quorum.History) quorum.History { return h.Folded(name) })
+}
+
+// missesSome reports whether a proposal leaves out members that have neither resigned nor been pushed out.
+func (l *leader) missesSome(c, next quorum.Config) bool {
+	return slices.ContainsFunc(c.Members, func(m quorum.Member) bool {
+		f := find(l.followers, m.ID)
+		return !hasID(next.Members, m.ID) && (f == nil || f.report == nil)
+	})
 }
 
 func (l *leader) pieces() (pieces []piece) {
@@ -68,7 +74,7 @@ func (l *leader) pieces() (pieces []piece) {
 		}
 	}
 	for _, span := range partition.Pieces(l.span, starts) {
-		p := piece{span, []quorum.Vote{l.Index.Vote(span.First)}}
+		p := piece{span, []quorum.Vote{l.Index.Vote(span.First)}, l.Index.Orders}
 		for _, f := range l.followers {
 			if f.report != nil {
 				if v, covered := f.report.vote(span.First); covered {
@@ -84,21 +90,24 @@ func (l *leader) pieces() (pieces []piece) {
 // decide takes the next step for each partition, once every follower has either reported or been found silent:
 // write members off, open a proposal, propose, or start afresh.
 func (l *leader) decide(now peer.Time) {
-	gone := l.writeOffs.gone
-	if len(gone)+len(l.writeOffs.revoked) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
+	l.fold()
+	if len(l.writeOffs.gone)+len(l.writeOffs.revoked) > 0 && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report != nil && f.report.catchingUp }) {
 		for _, p := range l.pieces() {
-			if !p.awaitsVoter() && p.votersKnow(gone) {
-				l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(l.writeOffs.of(h)) })
+			if !p.awaitsVoter() && p.votersKnow() {
+				l.Index.Amend(p.span, func(h quorum.History) quorum.History { return h.WriteOff(p.orders) })
 			}
 		}
 	}
 	pieces := l.pieces()
 	next := l.nextConfig(pieces)
 	var replaceable, lost []piece
-	l.refusing, l.doubting = 0, 0
+	l.refusing, l.doubting, l.unvouched = 0, 0, 0
 	for _, p := range pieces {
 		tally, newest := p.tally(), p.history().Newest()
-		if recorded, _ := tally.Recorded(); !recorded {
+		if tally.Gap() == quorum.GapAfterReboots || !tally.Recorded() && tally.AfterVouch().Recorded() {
+			l.unvouched += p.span.Len()
+		}
+		if !tally.Recorded() {
 			l.refusing += p.span.Len()
 		}
 		if !tally.Covered() {
@@ -107,14 +116,14 @@ func (l *leader) decide(now peer.Time) {
 		switch {
 		case p.history().Empty():
 			lost = append(lost, p)
-		case !newest.Open && p.lostNewcomer(l.withoutDistant(newest), l.followers) && len(next.Members) >= quorum.MinMembers && p.mayTake(next, gone):
+		case !newest.Open && p.lostNewcomer(l.withoutDistant(newest), l.followers) && len(next.Members) >= quorum.MinMembers && p.mayTake(next):
 			replaceable = append(replaceable, p)
-		case !newest.Open && tally.MayOpen(newest.ConfigID, gone):
+		case !newest.Open && tally.MayOpen(newest.ConfigID):
 			newest.Open = true
 			l.enter(p.span, newest)
 			l.stats.Opened++
-		case !newest.Open && p.tally(newest).MayOpen(newest.ConfigID, gone): // it is on its way
-		case p.mayTake(next, gone):
+		case !newest.Open && p.tally(newest).MayOpen(newest.ConfigID): // it is on its way
+		case p.mayTake(next):
 			replaceable = append(replaceable, p)
 		}
 	}
@@ -124,7 +133,7 @@ func (l *leader) decide(now peer.Time) {
 	if l.mayRefound(now, lost) && l.reportsFresh(now) {
 		next.Epoch = max(next.Epoch, l.writeOffs.epoch())
 		afresh := quorum.Found(next)
-		afresh.Gaps.WrittenOff = true
+		afresh.WrittenOff = true
 		for _, p := range lost {
 			l.Index.Amend(p.span, func(quorum.History) quorum.History { return afresh })
 			l.stats.Refounded++
@@ -132,7 +141,7 @@ func (l *leader) decide(now peer.Time) {
 		return
 	}
 	replaceable, next = l.spareDistant(replaceable, next)
-	if l.shrinksTooFar(replaceable, next) || l.absences.strandsLabs(replaceable, next) || !l.due(now, replaceable, next) {
+	if l.shrinksTooFar(replaceable, next) || !l.due(now, replaceable, next) {
 		return
 	}
 	if sought := l.hasSought(now); (differsLittle(replaceable, next) || l.reportsFresh(now)) && sought {
@@ -143,19 +152,19 @@ func (l *leader) decide(now peer.Time) {
 
 // propose enters a configuration for all of some pieces, so that they become one run.
 func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
-	l.openedAt, l.outgrownAt, l.canvassing, l.absences.leaving = now, 0, true, nil
+	l.openedAt, l.outgrownAt, l.canvassing = now, 0, true
 	l.stirredAt = now
 	if id := soleChange(pieces, next); id == l.restless {
 		l.restlessFor++
 	} else {
 		l.restless, l.restlessFor = id, 1
 	}
-	shared := inLine(next, pieces, l.writeOffs.gone)
+	shared := inLine(next, pieces)
 	for _, p := range pieces {
 		if len(p.history().Retired) == 0 {
 			l.enter(p.span, shared)
 		} else { // a doubt keeps it apart anyway, and each line that it left would stay in its history
-			l.enter(p.span, inLine(next, []piece{p}, l.writeOffs.gone))
+			l.enter(p.span, inLine(next, []piece{p}))
 		}
 	}
 }
@@ -164,15 +173,15 @@ func (l *leader) propose(now peer.Time, pieces []piece, next quorum.Config) {
 func (p piece) awaitsVoter() bool {
 	return slices.ContainsFunc(p.votes, func(v quorum.Vote) bool {
 		v.History = p.history()
-		return !v.HandOff().Equal(v.History) || !v.Inherit().Equal(v.History)
+		return !v.HandOff(p.orders).Equal(v.History)
 	})
 }
 
 // votersKnow reports whether every voter has heard of the configurations whose write-off would leave a gap.
 // They believe a gap that they can work out for themselves.
-func (p piece) votersKnow(gone quorum.WriteOffs) bool {
-	return p.history().Gaps.WrittenOff || !slices.ContainsFunc(p.history().Active, func(c quorum.Config) bool {
-		return gone.WereQuorum(c) && slices.ContainsFunc(p.votes, func(v quorum.Vote) bool { return !v.History.Knows(c.ConfigID) })
+func (p piece) votersKnow() bool {
+	return p.history().WrittenOff || !slices.ContainsFunc(p.history().Active, func(c quorum.Config) bool {
+		return p.orders.Gone.WereQuorum(c) && slices.ContainsFunc(p.votes, func(v quorum.Vote) bool { return !v.History.Knows(c.ConfigID) })
 	})
 }
 
@@ -199,48 +208,30 @@ func (p piece) lostNewcomer(proposal quorum.Config, followers []*follower) bool 
 }
 
 // mayTake reports whether a proposal would be of use. One that cannot open only adds to the doubt.
-func (p piece) mayTake(next quorum.Config, gone quorum.WriteOffs) bool {
-	return p.hasRoom(gone) && p.tally(next).MayOpen(next.ConfigID, gone)
+func (p piece) mayTake(next quorum.Config) bool {
+	return p.hasRoom() && p.tally(next).MayOpen(next.ConfigID)
 }
 
 // hasRoom reports whether the history may grow. It always may if the current configuration would then be retired.
-func (p piece) hasRoom(gone quorum.WriteOffs) bool {
+func (p piece) hasRoom() bool {
 	h, voters := p.history(), quorum.Voters(p.votes)
 	current := h.Current()
-	current.HandedOff = gone.Among(current)
-	if len(h.Active) < manyInDoubt || len(h.Active) <= maxInDoubt && current.RetirableBy(voters) {
+	current.HandedOff = p.orders.Gone.Among(current)
+	if h.Unsettled() < manyInDoubt || h.Unsettled() <= maxInDoubt && current.RetirableBy(voters) {
 		return true
 	}
 	const spare = 3
-	_, final := piece{votes: p.votes[:max(1, len(p.votes)-spare)]}.tally().Recorded()
+	hasSlack := piece{votes: p.votes[:max(1, len(p.votes)-spare)], orders: p.orders}.tally().Recorded()
 	present := slices.DeleteFunc(voters, func(m quorum.Member) bool { return !current.Includes(m) })
-	return len(h.Active) < maxInDoubt && (!final || 3*len(present) < 2*len(current.Members) || p.thinOnACampus())
-}
-
-// thinOnACampus reports whether two more deaths on one campus would stop puts. Once two campuses have restarted,
-// each needs a quorum by itself, and so does the opening of a successor: after those deaths it would be too late.
-func (p piece) thinOnACampus() bool {
-	current := p.history().Current()
-	members := slices.DeleteFunc(quorum.Voters(p.votes[1:]), func(m quorum.Member) bool { return !current.Includes(m) })
-	byCampus := map[peer.Campus][]quorum.Member{}
-	for _, m := range members {
-		if byCampus[m.Campus] = append(byCampus[m.Campus], m); len(byCampus[m.Campus]) != 2 {
-			continue
-		}
-		left := slices.DeleteFunc(slices.Clone(p.votes), func(v quorum.Vote) bool { return slices.Contains(byCampus[m.Campus], v.Member) })
-		if recorded, _ := (piece{votes: left}).tally().Recorded(); !recorded {
-			return true
-		}
-	}
-	return false
+	return h.Unsettled() < maxInDoubt && (!hasSlack || 3*len(present) < 2*len(current.Members))
 }
 
 // inLine has a proposal continue the line of the configurations that it replaces, if it can. Else it starts its own.
-func inLine(next quorum.Config, pieces []piece, gone quorum.WriteOffs) quorum.Config {
+func inLine(next quorum.Config, pieces []piece) quorum.Config {
 	continued := next
 	continued.Line = pieces[0].history().Current().Line
 	for _, p := range pieces {
-		if line, heldUp := p.history().Line(); heldUp || line != continued.Line || !p.tally(continued).MayOpen(continued.ConfigID, gone) {
+		if line, heldUp := p.history().Line(); heldUp || line != continued.Line || !p.tally(continued).MayOpen(continued.ConfigID) {
 			return next
 		}
 	}
@@ -261,14 +252,6 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 			next.Members = append(next.Members, f.report.member)
 		}
 	}
-	// One whose disk fails cannot report, but it may recover, and one death should not leave a doubt that outlasts that.
-	for _, k := range l.list {
-		current := pieces[0].history().Current().Members
-		i := slices.IndexFunc(current, func(m quorum.Member) bool { return m.ID == k.ID })
-		if k.Failing && i >= 0 && !hasID(next.Members, k.ID) && len(next.Members) < peer.WindowSize && next.Lacks(k.Campus) {
-			next.Members = append(next.Members, current[i])
-		}
-	}
 	// One that is not believed waits to be outbid. If the rest are too few for that, it is a member of the list that does so.
 	for _, f := range l.followers {
 		if m, met := l.met[f.ID]; met && f.waitsToBeOutbid() && len(next.Members) < quorum.MinMembers && !hasID(next.Members, f.ID) {
@@ -282,7 +265,7 @@ func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	}
 	next.Epoch, next.Nonce = max(next.Epoch, l.refusedEpoch)+1, l.Rand.Uint32()|1
 	next.Line = next.Nonce
-	return l.absences.withAway(pieces, next)
+	return next
 }
 
 // due lets large configurations wait while the list is still moving, as it is for some seconds after many
@@ -300,32 +283,15 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		return false
 	}
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
-	if len(next.Away) > 0 && next.OnOneCampus() { // the others vote, and may be about to keep again
-		return now-l.outgrownAt >= marginWait
-	}
-	// A full margin must outlast the restart of all, though they stop one after another.
-	if was := pieces[0].history().Newest(); was.Margin() == quorum.MaxMargin && next.Margin() < quorum.MaxMargin && l.absences.missesSome(was, next) {
-		return slices.ContainsFunc(pieces, piece.refuses) || now-l.outgrownAt >= marginWait || l.onlyThinsOut(now, next)
-	}
-	if next.Margin() == 0 && pieces[0].history().Newest().Margin() > 0 { // a campus is away, and may only be restarting
-		return l.doubting+l.refusing > 0 || now-l.outgrownAt >= marginWait
-	}
 	if l.refusing == 0 && !slices.ContainsFunc(pieces, func(p piece) bool { return !l.pace().onlyTakesIn(p.history().Newest(), next) }) {
 		allReady := len(next.Members) >= len(l.list) || now-l.outgrownAt >= longestStir
 		return now-l.outgrownAt >= longestGrowth || now-l.movedAt >= stillFor && allReady
 	}
 	small := slices.ContainsFunc(pieces, func(p piece) bool {
 		c := p.history().Newest()
-		return len(c.Members) < largeConfig && !onlyGrows(c, next) && (len(c.Members) < smallestConfig || c.Margin() == 0 || !l.absences.missesSome(c, next))
+		return len(c.Members) < largeConfig && !onlyGrows(c, next) && (len(c.Members) < smallestConfig || c.Margin() == 0 || !l.missesSome(c, next))
 	})
 	return small || l.refusing > 0 || now >= l.stillAt()
-}
-
-// onlyThinsOut reports whether machines have stopped going silent, and a proposal has all the margin that its size allows.
-// That is no shutdown, and to wait would let the next losses add up to a quorum.
-func (l *leader) onlyThinsOut(now peer.Time, next quorum.Config) bool {
-	paused := len(l.list) == len(next.Members) && now-l.movedAt >= stillFor
-	return paused && l.doubting == 0 && next.Margin() == next.Quorum()/2
 }
 
 // onlyGrows reports whether a proposal adds members to a configuration, and bears no more failures for it.
@@ -353,7 +319,7 @@ func soleChange(pieces []piece, next quorum.Config) (id ring.ID) {
 
 // outgrown reports whether a configuration should make way for the next.
 func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
-	if !c.Open || len(c.Away) > len(next.Away) || len(c.Standbys) != len(next.Standbys) {
+	if !c.Open || l.writeOffs.gone.Among(c) != 0 { // no vouch could cover those
 		return true
 	}
 	dead, added, restarted := 0, 0, false

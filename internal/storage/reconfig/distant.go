@@ -87,7 +87,7 @@ func (l *leader) spareDistant(pieces []piece, next quorum.Config) (rest []piece,
 	slices.SortFunc(all, func(a, b quorum.Member) int { return cmp.Compare(start.DistanceTo(a.ID), start.DistanceTo(b.ID)) })
 	both := next
 	both.Members = all[:min(len(all), peer.WindowSize)]
-	if both = l.absences.withAway(pieces, both); len(all) > len(here) && both.WorksWith(here) {
+	if len(all) > len(here) && both.WorksWith(here) {
 		return rest, both
 	}
 	return rest, next

@@ -96,10 +96,6 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, reques
 		x.meet(m.member)
 		x.writeOffs.noteDrain(now, from.ID, m.draining)
 	}
-	for i := range m.runs { // or they could crowd out the rest
-		gaps := &m.runs[i].Value.History.Gaps
-		*gaps = gaps.Without(x.Index.Vouched)
-	}
 	return &m, ok
 }
 
@@ -211,7 +207,7 @@ func (x *exchanger) noteUntold(runs ...run) {
 		for _, mine := range x.Index.In(told.Span) {
 			if theirs := told.Value.History; !theirs.Empty() && theirs.Complete() {
 				// Whoever an old configuration waits for may have proposed one with this node in it, and told nobody yet.
-				unsure := x.Role.Draining && bool(x.untold.At(mine.First)) && len(mine.Value.History.Active) > 1
+				unsure := x.Role.Draining && bool(x.untold.At(mine.First)) && mine.Value.History.Unsettled() > 1
 				x.untold.Set(mine.Span, flag(unsure || theirs.Awaits(x.Index.Member) && !mine.Value.History.Includes(x.Index.Member)))
 			}
 		}

@@ -32,14 +32,12 @@ type leader struct {
 
 	canvassing bool // its proposal is with the backers alone
 
-	absences absences
-
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
 
 	restless    ring.ID // the one node for which its last proposals were made
 	restlessFor int
 
-	refusing, doubting int // partitions
+	refusing, doubting, unvouched int // partitions
 }
 
 // A follower is a node that the leader exchanges reports with.
@@ -246,7 +244,7 @@ func waitsForFrailer(mine, theirs quorum.History, dead func(ring.ID) bool) bool 
 func isNews(mine, theirs quorum.History, them quorum.Member) bool {
 	current := mine.Current()
 	for _, c := range mine.Active {
-		if known, has := theirs.Find(c.ConfigID); !has || known.Open != c.Open {
+		if known, has := theirs.Find(c.ConfigID); !has || known.Open != c.Open || known.Settled() != c.Settled() {
 			return true
 		}
 		if c.Compare(current.ConfigID) < 0 && (quorum.History{Active: []quorum.Config{c}}).Awaits(them) {
@@ -302,9 +300,6 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	if f.silent && theirs != nil {
 		l.searchAfresh()
 	}
-	if f.hasInherited(theirs) && l.Budget.Grant(now, f.ID, budget.Returns, 1) { // the calls until now say nothing against it
-		f.tries = 0
-	}
 	f.calling, f.report, f.silent, f.heardAt, l.reviewAt = false, theirs, theirs == nil, now, 0
 	f.disbelieved, f.stale = f.disbelieved && f.silent, false
 	mine, floor := l.Index.In(l.span), uint32(0)
@@ -322,8 +317,6 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	case !f.silent && theirs.catchingUp && l.anyHistory(l.span, isFounder): // it may only have asked a witness too early
 	case !f.silent && theirs.catchingUp: // it reports by itself once it has
 		f.notUntil += budget.Settle / 2
-	case !f.silent && slices.ContainsFunc(theirs.runs, theirs.awaitsWitnesses):
-		f.notUntil = max(f.notUntil, now+budget.Call)
 	case f.silent && f.listed:
 		f.notUntil += budget.Call
 		l.Overlay.Doubt(now, f.ID)
@@ -336,25 +329,13 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	f.tries++
 }
 
-// hasInherited reports whether a new report shows that the follower has ended its wait for witnesses.
-func (f *follower) hasInherited(theirs *report) bool {
-	return f.report != nil && theirs != nil && f.report.owesHandOff() && !theirs.owesHandOff()
-}
-
-// heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, has caught up,
-// or has heard its witnesses.
+// heardUnasked has a follower that reports of its own accord asked afresh, if that is news: it is back, or has caught up.
 func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) {
-	l.absences.noteLeaving(theirs)
 	f := find(l.followers, from.ID)
 	if f == nil || f.calling {
 		return
 	}
-	if f.hasInherited(theirs) && f.report.member == theirs.member && !f.report.catchingUp && theirs.span == l.span {
-		l.heard(now, f, theirs) // it has said all that it would be asked
-		return
-	}
-	changed := f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper ||
-		f.hasInherited(theirs)
+	changed := f.report == nil || f.report.member != theirs.member || f.report.catchingUp || f.report.keeper != theirs.keeper
 	if changed && l.Budget.Grant(now, f.ID, budget.Returns, 1) {
 		if f.silent {
 			l.searchAfresh()
@@ -379,7 +360,7 @@ func (l *leader) absentees() (ids []ring.ID) {
 	for _, run := range l.Index.In(l.span) {
 		for _, m := range run.Value.History.Pending() {
 			f := find(l.followers, m.ID)
-			if f != nil && (f.silent || f.report != nil && f.report.member.Disk != m.Disk) || m.ID == l.Self.ID && m.Disk != l.Index.Member.Disk {
+			if f != nil && (f.silent || f.report != nil && !f.report.member.ActsFor(m)) || m.ID == l.Self.ID && !l.Index.Member.ActsFor(m) {
 				ids = append(ids, m.ID)
 			}
 		}

@@ -23,7 +23,6 @@ type member struct {
 	lookAt    peer.Time
 	locating  bool
 	reporting int
-	inherits  bool // as of its last beat
 
 	leaving  bool                // it drains, and has resigned
 	kept     partition.Map[flag] // its preference list has had this node, since forgetAt was set
@@ -36,7 +35,6 @@ type spoken struct {
 	at     peer.Time
 	gap    time.Duration
 	called bool // by the leader, who has therefore met this run
-	early  bool // it had yet to hand off as an heir, for it waited for its witnesses
 }
 
 func (s spoken) Equal(other spoken) bool { return s == other }
@@ -67,8 +65,7 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 	if called && m.Role.Ranges().At(span.First) != nil {
 		gap = budget.Call
 	}
-	mine := report{member: m.Index.Member, runs: m.Index.In(span)}
-	m.spoken.Set(span, spoken{now, gap, called, !m.Index.Inheriting() && mine.owesHandOff()})
+	m.spoken.Set(span, spoken{now, gap, called})
 }
 
 func (m *member) work(now peer.Time) {
@@ -84,9 +81,6 @@ func (m *member) work(now peer.Time) {
 		m.takeLeave()
 	}
 	m.leaving = leaving
-	if m.inherits != m.Index.Inheriting() {
-		m.inherits, m.lookAt = m.Index.Inheriting(), 0
-	}
 	m.report(now)
 }
 
@@ -187,8 +181,6 @@ func (m *member) next(now peer.Time) (first partition.ID, due bool) {
 func (m *member) reportTime(p partition.ID) peer.Time {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
 	switch listed := m.Role.Ranges().At(p) != nil; {
-	case last.early && m.inherits: // its hand-off is on this disk alone, and the leader asks ever more seldom
-		return last.at
 	case m.awaited(h) && last.gap == 0 && listed: // the leader may have restarted too, and then it calls
 		return m.calledBy(h, m.readyAt)
 	case m.awaited(h) && last.gap == 0: // its view may not yet show that it is listed
@@ -201,9 +193,9 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.calledBy(h, m.movedAt)
 	case listed:
 		return last.at + neglect
-	case m.Role.Draining && (expects(h, self) || bool(m.untold.At(p))):
+	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
-	case h.Awaits(self) && last.called && len(h.Active) == 1 && m.Role.Current().Keeper && !m.awaited(h): // it is only pushed out, as its leader knows
+	case h.Awaits(self) && last.called && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h): // it is only pushed out, as its leader knows
 		return last.at + max(last.gap, longestGrowth+budget.Settle)
 	case h.Awaits(self) && m.Role.Current().Keeper && m.Overlay.Keepers().Arc.Contains(p.Start()):
 		return max(last.at+last.gap, m.calledBy(h, m.stirredAt))

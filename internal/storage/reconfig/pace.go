@@ -58,10 +58,10 @@ func (t *thrift) waitsForSlack(x *exchanger, now peer.Time, h quorum.History) bo
 	}
 	t.last = now
 	c, until := h.Newest(), t.from+longestThrift
-	if len(h.Active) > 1 {
+	if h.Unsettled() > 1 {
 		until = t.from + longestDoubt
 	}
-	sturdy := c.Open && len(c.Members) >= smallestConfig && (len(h.Active) > 1 || c.Margin() == quorum.MaxMargin)
+	sturdy := c.Open && len(c.Members) >= smallestConfig && (h.Unsettled() > 1 || c.Margin() == quorum.MaxMargin)
 	goneOrRestarted := func(m quorum.Member) bool {
 		met, has := x.met[m.ID]
 		return has && met != m || m.ID == x.Self.ID && m != x.Index.Member || x.hasLeftView(m.ID)
@@ -110,7 +110,7 @@ func (l pacer) onlyTakesIn(c, next quorum.Config) bool {
 		f := find(l.followers, m.ID)
 		return m != l.Index.Member && (f == nil || f.report == nil || f.report.member != m || !f.report.keeper)
 	}
-	return c.Open && len(c.Members) >= smallestConfig/2 && len(c.Away) == 0 && next.Margin() <= c.Margin() &&
+	return c.Open && len(c.Members) >= smallestConfig/2 && next.Margin() <= c.Margin() &&
 		!slices.ContainsFunc(c.Members, lacks) && l.listsEnough(c)
 }
 

@@ -28,7 +28,8 @@ type Reconfigurer struct {
 	deputy   deputy
 	resets   int // of the index, that it has seen
 	stats    Stats
-	searchAt peer.Time // see maySearch
+	standing map[int64]bool // see vouch.go
+	searchAt peer.Time      // see maySearch
 	// StartedAt is when this run began.
 	StartedAt peer.Time
 }
@@ -41,13 +42,16 @@ const largeFleet = 500
 type Stats struct {
 	// Partitions are those that this node leads. Some of them may refuse puts, or withhold not-found.
 	Partitions, RefusingPuts, InDoubt int
+	// AwaitingVouch counts those whose puts or 404s wait for the operator to vouch for reboots.
+	AwaitingVouch int
 	// Opened and Refounded count configurations: those that this node opened, and those that it started afresh.
 	Opened, Refounded int64
 }
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
-	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, fellows: map[ring.ID]bool{}, writeOffs: newWriteOffs()}}
+	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, fellows: map[ring.ID]bool{}, writeOffs: newWriteOffs(parts.Index.Orders)}}
+	r.standing = map[int64]bool{}
 	r.outbox = map[peer.Contact]*letter{}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.deputy.unfit = map[ring.ID]peer.Time{}
@@ -79,7 +83,6 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 			continue
 		}
 		l := &leader{Reconfigurer: r, startAt: now + budget.Answer, openedAt: now}
-		l.absences.leader = l
 		if i := slices.IndexFunc(old, func(l *leader) bool { return l.span.Last == own.Last && l.span.First <= own.First }); i >= 0 {
 			l = old[i] // its votes cover what is left of its partitions
 		}
@@ -189,7 +192,8 @@ func (r *Reconfigurer) Voting() bool {
 	self := r.Index.Member
 	for _, run := range r.Index.In(partition.Everything) {
 		for _, c := range run.Value.History.Active {
-			if slices.ContainsFunc(c.Members, self.HeirOf) && (r.Role.Ranges().At(run.First) != nil || run.Value.History.Awaits(self)) {
+			concerned := r.Role.Ranges().At(run.First) != nil || run.Value.History.Awaits(self)
+			if concerned && !c.Settled() && slices.ContainsFunc(c.Members, self.HeirOf) {
 				return false
 			}
 		}
@@ -206,22 +210,17 @@ func (r *Reconfigurer) Voting() bool {
 	return r.Role.Idle() || len(r.Role.Ranges()) > 0
 }
 
-// Awaited reports whether some configuration waits for this node's hand-off.
-func (r *Reconfigurer) Awaited() bool {
-	return r.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Awaits(r.Index.Member) })
-}
-
 // Released reports whether no configuration that is still active has this node, and the leaders know it,
 // so that it will not be missed.
 func (r *Reconfigurer) Released() bool {
-	return !r.anyHistory(partition.Everything, func(h quorum.History) bool { return expects(h, r.Index.Member) }) &&
+	return !r.anyHistory(partition.Everything, func(h quorum.History) bool { return h.Includes(r.Index.Member) }) &&
 		!slices.ContainsFunc(r.untold.In(partition.Everything), func(run partition.Run[flag]) bool { return bool(run.Value) })
 }
 
 // WriteOff takes the operator's word that a machine will not come back.
 func (r *Reconfigurer) WriteOff(now peer.Time, id ring.ID, issued time.Time) {
-	if id == r.Self.ID && issued.UnixMilli() > r.writeOffs.gone[id] { // others may have handed off in its name
-		r.Index.Resign()
+	if id == r.Self.ID { // its disk may have been restored
+		r.Index.Resign(issued.UnixMilli())
 	}
 	// An order that reaches a node which has long been running is fresh, whatever its clock says. That only hurries things.
 	fresh := r.Wall(now).Sub(issued).Abs() < orderInForce || r.member.readyAt != 0 && now-r.member.readyAt > budget.Refresh
@@ -251,16 +250,6 @@ func (r *Reconfigurer) Revoke(id ring.ID) {
 	}
 }
 
-// MarkLegacyGaps makes up for an order that was obeyed under data format 3, and so left no mark. The lists that it retired
-// are forgotten. Any of them may have been of three machines that kept every partition, where one was a quorum.
-func (r *Reconfigurer) MarkLegacyGaps() {
-	r.writeOffs.legacy = true
-	r.Index.Amend(partition.Everything, func(h quorum.History) quorum.History {
-		h.Gaps.WrittenOff = h.Gaps.WrittenOff || slices.ContainsFunc(h.Active, func(c quorum.Config) bool { return c.Legacy })
-		return h
-	})
-}
-
 // RollCalled takes the runs that were there when the write-off of that date was signed.
 func (r *Reconfigurer) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
 	if !slices.ContainsFunc(r.Index.Incarnations(), func(own uint32) bool { return slices.Contains(runs, own) }) {
@@ -284,17 +273,12 @@ func (r *Reconfigurer) Missing() []ring.ID {
 	missing := r.writeOffs.vanished(r.Overlay.Keepers())
 	for _, run := range r.Index.In(partition.Everything) {
 		h := run.Value.History
-		for _, m := range h.Current().Away {
-			if !r.writeOffs.givenUp(m.ID, h.Current()) && m.ID != r.Self.ID && r.hasLeftView(m.ID) {
-				missing = append(missing, m.ID)
-			}
-		}
 		for _, c := range h.Active {
 			for _, m := range c.Pending() {
 				if _, drained := r.writeOffs.draining[m.ID]; drained && r.Role.Ranges().At(run.First) == nil { // this history may be old
 					continue
 				}
-				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && now.Disk != m.Disk })
+				emptied := slices.ContainsFunc(h.Newest().Members, func(now quorum.Member) bool { return now.ID == m.ID && !now.ActsFor(m) })
 				if r.writeOffs.gone[m.ID] <= c.AsOf && (emptied || m.ID != r.Self.ID && r.hasLeftView(m.ID)) {
 					missing = append(missing, m.ID)
 				}
@@ -318,6 +302,7 @@ func (r *Reconfigurer) Stats() Stats {
 		s.Partitions += l.span.Len()
 		s.RefusingPuts += l.refusing
 		s.InDoubt += l.doubting
+		s.AwaitingVouch += l.unvouched
 	}
 	return s
 }

@@ -133,21 +133,6 @@ func (m report) inReplyTo(request *report) report {
 	return m
 }
 
-// awaitsWitnesses reports whether the reporter is an heir that could have handed off in a run, and has not.
-// It does so only some seconds after its start.
-func (m *report) awaitsWitnesses(in run) bool {
-	v := quorum.Vote{Member: m.member, History: in.Value.History, MinEpoch: in.Value.MinEpoch}
-	return v.History.Newest().Open && !v.Inherit().Equal(v.History)
-}
-
-// owesHandOff is awaitsWitnesses for any run, and also while a proposal is under way.
-func (m *report) owesHandOff() bool {
-	return slices.ContainsFunc(m.runs, func(in run) bool {
-		v := quorum.Vote{Member: m.member, History: in.Value.History, MinEpoch: in.Value.MinEpoch}
-		return !v.Inherit().Equal(v.History)
-	})
-}
-
 // vote is the reporter's on a partition, if the report covers it.
 func (m *report) vote(p partition.ID) (quorum.Vote, bool) {
 	for _, run := range m.runs {

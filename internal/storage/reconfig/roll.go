@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -19,10 +20,9 @@ import (
 
 // Roll is some keepers' answers to a roll call.
 type Roll struct {
-	Running   []uint32 // their own runs
-	Unvouched []uint32 // the runs that have left a gap in their histories, or may yet
-	Restored  []uint32 // those of their own runs that a witness has shown to be on an old disk
-	Lacking   bool     // one of them keeps a partition of which it has no history
+	Running []uint32        // their own runs
+	Reboots []quorum.Reboot // that have left a gap in their histories, or may yet
+	Lacking bool            // one of them keeps a partition of which it has no history
 }
 
 // maxRoll is several times the runs that one keeper's histories can name.
@@ -30,42 +30,61 @@ const maxRoll = 1024
 
 func (m Roll) Write(w *wire.Writer) {
 	w.Flags(m.Lacking)
-	for _, runs := range [][]uint32{m.Running, m.Unvouched, m.Restored} {
-		runs = runs[max(0, len(runs)-maxRoll):]
-		w.Uvarint(uint64(len(runs)))
-		for _, run := range runs {
-			w.U32(run)
-		}
+	w.Uvarint(uint64(len(m.Running)))
+	for _, run := range m.Running {
+		w.U32(run)
+	}
+	reboots := m.Reboots[:min(len(m.Reboots), maxRoll)] // the rest are left for the next call
+	w.Uvarint(uint64(len(reboots)))
+	for _, run := range reboots {
+		w.U64(uint64(run.ID))
+		w.U32(run.Incarnation)
+		w.Uvarint(uint64(run.AsOf))
 	}
 }
 
 func (m *Roll) Read(r *wire.Reader) {
 	r.Flags(&m.Lacking)
-	for _, runs := range []*[]uint32{&m.Running, &m.Unvouched, &m.Restored} {
-		for range r.Count(maxRoll) {
-			*runs = append(*runs, r.U32())
-		}
+	for range r.Count(maxRoll) {
+		m.Running = append(m.Running, r.U32())
+	}
+	for range r.Count(maxRoll) {
+		m.Reboots = append(m.Reboots, quorum.Reboot{ID: ring.ID(r.U64()), Incarnation: r.U32(), AsOf: int64(r.Uvarint())})
 	}
 }
 
 // With returns the runs of both, each once.
 func (m Roll) With(other Roll) Roll {
-	union := func(a, b []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	return Roll{union(m.Running, other.Running), union(m.Unvouched, other.Unvouched), union(m.Restored, other.Restored), m.Lacking || other.Lacking}
+	running, reboots := slices.Concat(m.Running, other.Running), slices.Concat(m.Reboots, other.Reboots)
+	slices.Sort(running)
+	slices.SortFunc(reboots, func(a, b quorum.Reboot) int {
+		return cmp.Or(cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(a.ID, b.ID), cmp.Compare(a.AsOf, b.AsOf))
+	})
+	return Roll{slices.Compact(running), slices.Compact(reboots), m.Lacking || other.Lacking}
 }
 
 // Roll is this node's own answer.
 func (r *Reconfigurer) Roll() Roll {
-	m := Roll{Running: r.Index.Incarnations(), Lacking: r.anyKept(quorum.History.Empty)}
-	if r.Index.FoundOld() {
-		m.Restored = m.Running
+	self, orders := r.Index.Member, r.Index.Orders
+	m := Roll{Running: []uint32{self.Incarnation}, Lacking: r.anyKept(quorum.History.Empty)}
+	if self.Reboots > 0 {
+		m.Reboots = []quorum.Reboot{{ID: self.ID, Incarnation: self.Incarnation, AsOf: orders.Gone[self.ID]}}
 	}
 	for _, run := range r.Index.In(partition.Everything) {
-		m.Unvouched = append(m.Unvouched, run.Value.History.Unvouched(r.Index.Vouched)...)
+		m.Reboots = append(m.Reboots, run.Value.History.Reboots()...)
 	}
-	m = m.With(Roll{})
-	earlier := r.Index.CrowdedOut.Without(r.Index.Vouched) // those that do not fit are left for the next call
-	return m.With(Roll{Unvouched: earlier[:min(len(earlier), max(0, maxRoll-len(m.Unvouched)))]})
+	m.Reboots = slices.DeleteFunc(m.Reboots, func(run quorum.Reboot) bool { return !orders.MayVouchFor(run) })
+	return m.With(Roll{})
+}
+
+// Vouchable lists the runs that a vouch should name, by the orders of the node that has called the roll.
+func (m Roll) Vouchable(orders quorum.Orders) (runs []uint32) {
+	for _, run := range m.Reboots {
+		if orders.MayVouchFor(run) {
+			runs = append(runs, run.Incarnation)
+		}
+	}
+	return slices.Compact(runs)
 }
 
 // answer is what one node says to a roll call.
@@ -111,6 +130,7 @@ func (r *Reconfigurer) serveRoll(now peer.Time, _ peer.Identity, _ rpc.Raw, resp
 // RollPage is the answers of one preference list, and of the members that it waits for.
 type RollPage struct {
 	Roll
+	Unvouched []uint32 // see Roll.Vouchable
 	// Of the nodes that answered, Present have the disks that the histories know them by, and Replaced have not.
 	Present, Replaced []ring.ID
 	Silent            []ring.ID    // were asked or sought in vain
@@ -200,22 +220,6 @@ func (c *rollCall) end(now peer.Time) {
 		}
 	}
 	page.Silent = slices.DeleteFunc(slices.Clone(c.asked), func(id ring.ID) bool { _, answered := c.disks[id]; return answered })
-	c.done = nil
+	page.Unvouched, c.done = page.Vouchable(c.Index.Orders), nil
 	done(now, page)
-}
-
-// Vouch takes the operator's word that these runs started on their own latest disks.
-func (r *Reconfigurer) Vouch(runs []uint32) {
-	for _, run := range runs {
-		r.Index.Vouched[run] = true
-	}
-	r.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { return h })
-}
-
-// DoubtFounding gives the founder's history the gap of a restart, since its folder may be a copy of one that has run.
-func (r *Reconfigurer) DoubtFounding() {
-	r.Index.Amend(partition.Everything, func(h quorum.History) quorum.History {
-		h.Gaps = h.Gaps.Merge(quorum.Gaps{Restarts: []quorum.Restart{{Epoch: h.Floor, Incarnation: r.Index.Member.Incarnation}}})
-		return h
-	})
 }

@@ -14,10 +14,10 @@ import (
 
 // writeOffs is the operator's word on machines that are gone. Nothing else ends a doubt: time does not.
 type writeOffs struct {
+	// gone and revoked are those of the index's orders.
 	gone    quorum.WriteOffs
 	revoked map[ring.ID]bool
 	latest  time.Time
-	legacy  bool // some order is from before data format 4
 	// seen is the lab machines that have been in this node's view and are not written off, the latest last.
 	seen []ring.ID
 	// draining is when some of those last said that they drain. They are not missed.
@@ -32,9 +32,9 @@ type writeOffs struct {
 	called map[int64]peer.Time
 }
 
-func newWriteOffs() writeOffs {
+func newWriteOffs(orders quorum.Orders) writeOffs {
 	return writeOffs{
-		gone: quorum.WriteOffs{}, revoked: map[ring.ID]bool{}, draining: map[ring.ID]peer.Time{}, stoodBy: map[ring.ID]time.Duration{},
+		gone: orders.Gone, revoked: orders.Revoked, draining: map[ring.ID]peer.Time{}, stoodBy: map[ring.ID]time.Duration{},
 		pertinent: map[ring.ID]bool{}, called: map[int64]peer.Time{},
 	}
 }
@@ -77,17 +77,9 @@ func (w *writeOffs) inForce(now peer.Time) []ring.ID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.pertinent)), func(id ring.ID) bool { return !w.calledWithin(now, id, orderInForce) })
 }
 
-// of is whose hand-offs a history need not wait for. The revoked are not counted for an opening, which would let one side of a cut go on alone.
-func (w *writeOffs) of(h quorum.History) quorum.WriteOffs { return w.gone.WithRevoked(w.revoked, h) }
-
-// givenUp reports whether a keeper of a configuration is written off or revoked, and so is not expected back.
-func (w *writeOffs) givenUp(id ring.ID, c quorum.Config) bool {
-	return w.gone[id] > c.AsOf || w.revoked[id]
-}
-
 // explains reports whether the orders give up a quorum of one of a history's configurations.
 func (w *writeOffs) explains(h quorum.History) bool {
-	return w.legacy || slices.ContainsFunc(h.Active, w.gone.WereQuorum)
+	return slices.ContainsFunc(h.Active, w.gone.WereQuorum)
 }
 
 // mayExplain reports whether they could have done so for a later one: they name a quorum's worth of machines around here.
@@ -151,7 +143,7 @@ func (w *writeOffs) givesUp(now peer.Time, list, view []peer.Info) bool {
 		}
 	}
 	leftOut := slices.DeleteFunc(slices.Clone(list), func(k peer.Info) bool { return w.latest.Sub(time.UnixMilli(w.gone[k.ID])) < orderInForce })
-	return len(named) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list)), Legacy: true}.Quorum()
+	return len(named) > 0 && len(leftOut) < quorum.Config{Members: make([]quorum.Member, len(list))}.Quorum()
 }
 
 // noteLack is told at each beat whether some partition that this node keeps has no history.

@@ -20,17 +20,13 @@ type Role struct {
 	Resting  bool            // it resigns for a while, as if it slept
 	Draining bool            // it resigns for good
 
-	// Awaited says that it rests, and that some configuration waits for its hand-off.
-	Awaited bool
-
 	env                *env.Env
 	current            peer.Role
 	draft              draft
 	keptAt, reviewedAt peer.Time
 	weighAt            peer.Time // before which its weight only falls to zero, since each change goes to its whole view
 	healthyAt          peer.Time
-	mayStayUntil       peer.Time // see isSecondCampus
-	version            uint64    // of the view that the ranges come from
+	version            uint64 // of the view that the ranges come from
 	ranges             placement.Ranges
 }
 
@@ -87,10 +83,7 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 		r.healthyAt = now
 	}
 	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
-	if r.current.Keeper || r.Awaited { // its view may yet lose the dead
-		r.mayStayUntil = now + budget.Refresh
-	}
-	wanted := (!r.Resting || r.lastResort()) && (r.Stable || d.needed) || r.Resting && r.isSecondCampus(now)
+	wanted := (!r.Resting || r.lastResort()) && (r.Stable || d.needed)
 	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted, Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
 		r.keptAt, healthy = now, healthy && !r.Resting
@@ -115,40 +108,23 @@ func (r *Role) lastResort() bool {
 	return r.draft.judged && !slices.ContainsFunc(r.env.Overlay.Keepers().List, func(k peer.Info) bool { return k.ID != r.env.Self.ID && !k.Failing })
 }
 
-// isSecondCampus reports whether a resting node must still be a keeper, since it would leave the rest on one campus. A backup
-// of their disks would then wait for nobody else, and could go on alone when it is restored. Of several that rest, the first stays.
-func (r *Role) isSecondCampus(now peer.Time) bool {
-	if !r.draft.judged || now >= r.mayStayUntil {
-		return false
-	}
-	var rest quorum.Config
-	for _, k := range r.env.Overlay.Keepers().List {
-		if k.ID < r.env.Self.ID || k.ID > r.env.Self.ID && !k.Failing {
-			rest.Members = append(rest.Members, quorum.Member{Campus: k.Campus})
-		}
-	}
-	return len(rest.Members) >= quorum.MinMembers && rest.OnOneCampus() && rest.Members[0].Campus != r.env.Self.Campus
-}
-
 // relieved reports whether a node that cannot sync should resign. As a leader it can tell nobody of a history,
 // and keeps the next keeper from its post. But disks fill together, and if all resigned no get would find a copy.
 // So it first says that it is failing, and goes only if enough others then do not. While several are failing,
-// the rest must be able to bear two crashes, for the configurations will have nobody else. Nor does it go if the rest have just one
-// keeper off their largest campus, and it is a second.
+// the rest must be able to bear two crashes, for the configurations will have nobody else.
 func (r *Role) relieved(now peer.Time) bool {
 	keepers, enough := r.env.Overlay.Keepers().List, placement.SafeCopies
-	var well quorum.Config
+	well := 0
 	for _, k := range keepers {
 		switch {
 		case k.ID == r.env.Self.ID:
 		case k.Failing:
 			enough = quorum.BearsTwoCrashes
 		default:
-			well.Members = append(well.Members, quorum.Member{Campus: k.Campus})
+			well++
 		}
 	}
-	needed := len(well.Members) < peer.WindowSize && well.Lacks(r.env.Self.Campus)
-	return len(well.Members) >= max(enough, len(keepers)/4) && !needed && (!r.current.Keeper || now-r.healthyAt > budget.Settle/2)
+	return well >= max(enough, len(keepers)/4) && (!r.current.Keeper || now-r.healthyAt > budget.Settle/2)
 }
 
 // weigh lets a store say at once that it is full, and anything else only now and then.

@@ -1,0 +1,79 @@
+package quorum
+
+import "driftwood/internal/ring"
+
+// Orders is the operator's word, as far as one node has heard it. Whoever counts votes goes by its own.
+// The zero value has none.
+type Orders struct {
+	Gone    WriteOffs
+	Revoked map[ring.ID]bool
+	// Vouched is the runs, by their incarnations, that started on their machines' own latest disks. No other run has
+	// the same incarnation, not even one that starts from the same image. So a vouch says nothing of any later reboot.
+	Vouched map[uint32]bool
+	// Standing says that no disk is ever restored, so that every run counts as vouched for.
+	Standing bool
+}
+
+// vouchesFor reports whether a run may stand for the member of c in some place. None may for one that is written off.
+func (o Orders) vouchesFor(run uint32, c Config, place int) bool {
+	return (o.Standing || o.Vouched[run]) && !o.Gone.Among(c).has(place) && !c.GivenUp.has(place)
+}
+
+// MayVouchFor reports whether a run is not vouched for yet, and its machine has not been written off since.
+func (o Orders) MayVouchFor(run Reboot) bool {
+	return !o.Vouched[run.Incarnation] && o.Gone[run.ID] <= run.AsOf
+}
+
+// WriteOffs is the operator's word on machines that are gone or were restored: the date of the latest order that names each.
+type WriteOffs map[ring.ID]int64
+
+// Among returns the members of a configuration that are written off. Any machine may be one of a stand-in's.
+func (w WriteOffs) Among(c Config) (named Set) {
+	if len(w) == 0 {
+		return 0
+	}
+	if !c.StandIn {
+		return c.where(func(m Member) bool { return w[m.ID] > c.AsOf })
+	}
+	for _, date := range w {
+		if date > c.AsOf {
+			named = named<<1 | 1
+		}
+	}
+	return named & c.all()
+}
+
+// WereQuorum reports whether the members that are written off could have recorded a key by themselves.
+func (w WriteOffs) WereQuorum(c Config) bool { return c.rule().quorum(w.Among(c)) }
+
+// vouched counts the hand-offs of heirs that are vouched for as the members' own.
+func (c Config) vouched(o Orders) Config {
+	var members Set
+	for i := range c.Members {
+		if c.Inherited.has(i) && o.vouchesFor(c.heir(i), c, i) {
+			members |= 1 << i
+		}
+	}
+	return c.merge(Config{HandedOff: members})
+}
+
+// WriteOff stops waiting for the machines that the operator has given up. That leaves a gap for ever if they may have known
+// what nobody else does. It waits until only the revoked are pending besides: any other may know of a successor that they never saw.
+func (h History) WriteOff(o Orders) History {
+	forEver := false
+	h = h.superseded(func(c Config) Config {
+		named := o.Gone.Among(c) &^ c.HandedOff
+		others := c.pending() &^ named
+		if others&^c.where(func(m Member) bool { return o.Revoked[m.ID] }) != 0 {
+			return c
+		}
+		if c.rule().quorum(named) || h.WrittenOff {
+			forEver, named = true, named|others
+		}
+		return c.merge(Config{GivenUp: named})
+	})
+	if forEver {
+		h = h.Merge(History{WrittenOff: true})
+	}
+	return h
+}

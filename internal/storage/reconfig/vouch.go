@@ -1,0 +1,50 @@
+package reconfig
+
+import (
+	"maps"
+	"slices"
+
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// Vouch takes the operator's word that these runs started on their own latest disks.
+func (r *Reconfigurer) Vouch(runs []uint32) {
+	for _, run := range runs {
+		r.Index.Orders.Vouched[run] = true
+	}
+	r.recount()
+}
+
+// SetStanding takes a standing vouch, or its withdrawal. A withdrawal names the vouch that it ends, and is final.
+// So it does not matter which of the two comes first, or what the clocks say.
+func (r *Reconfigurer) SetStanding(name int64, inForce bool) {
+	if _, known := r.standing[name]; !known || !inForce {
+		r.standing[name] = inForce
+	}
+	r.Index.Orders.Standing = len(r.StandingVouches()) > 0
+	r.recount()
+}
+
+// StandingVouches names those that are in force.
+func (r *Reconfigurer) StandingVouches() []int64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.standing)), func(name int64) bool { return !r.standing[name] })
+}
+
+// recount retires what waited for a vouch, and has the leaders look again at once.
+func (r *Reconfigurer) recount() {
+	r.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { return h })
+	for _, l := range r.leaders {
+		l.reviewAt = 0
+		for _, f := range l.followers {
+			if !f.silent {
+				f.tries, f.notUntil = 0, 0
+			}
+		}
+	}
+}
+
+// DoubtFounding gives the founder's history the gap of a reboot, since its folder may be a copy of one that has run.
+func (r *Reconfigurer) DoubtFounding() {
+	r.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { return h.WithReboot(r.Index.Member) })
+}
