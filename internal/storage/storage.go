@@ -165,6 +165,7 @@ func (n *Node) beat(now peer.Time) {
 	if !n.env.Overlay.Ready() {
 		return
 	}
+	n.reconfig.HeedStanding(now)
 	if n.witness.Beat(now); !n.env.Self.MayStore {
 		return
 	}

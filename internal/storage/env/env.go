@@ -25,6 +25,8 @@ type Env struct {
 	Wall func(peer.Time) time.Time
 	// InformedOf, if set, reports whether the node would know of a key's takedown. If not, it may soon.
 	InformedOf func(peer.Time, blob.Key) bool
+	// Briefed, if set, reports whether the node has all the other orders that those in reach have.
+	Briefed func(peer.Time) bool
 
 	Peers   *rpc.Peers
 	Calls   *rpc.Endpoint

@@ -40,6 +40,7 @@ type identity struct {
 	// Resets counts the times that this run has become another member.
 	Resets int
 
+	obeyed         int64
 	secret         [16]byte // seals this disk's stamps
 	generation     uint64   // zero, or a clock's reading when the disk was last found to be old or damaged
 	renewed        bool     // that was in this run
@@ -55,6 +56,8 @@ type identity struct {
 func (i *identity) entry() wire.Writer {
 	w := wire.Writer{wal.Identity}
 	w.U32(i.Member.Disk)
+	w.U32(i.Member.Reboots)
+	w.U64(uint64(i.obeyed))
 	w.Raw(i.secret[:])
 	w.Uvarint(i.generation)
 	w.U32(i.life)
@@ -69,7 +72,7 @@ func (i *identity) entry() wire.Writer {
 }
 
 func (i *identity) read(r *wire.Reader) {
-	i.Member.Disk = r.U32()
+	i.Member.Disk, i.Member.Reboots, i.obeyed = r.U32(), r.U32(), int64(r.U64())
 	if r.Fill(i.secret[:]); r.More() {
 		i.generation = r.Uvarint()
 	}
@@ -87,6 +90,7 @@ func (x *Index) Open(now peer.Time, founder bool) {
 	x.Member.ID, x.Member.Campus = x.env.Self.ID, x.env.Self.Campus
 	x.Serial, x.startedAt = x.env.Rand.Uint32(), x.log.Appended()
 	if x.lastLife = x.life; x.Restarted() {
+		x.Member.Reboots++
 		last := life{began: x.life}
 		if x.Stamp() != nil { // else this run may never wait for witnesses
 			last.end = x.startedAt
@@ -99,7 +103,8 @@ func (x *Index) Open(now peer.Time, founder bool) {
 		if x.life > wall+clockSlack { // two lives that go on from one image must not get the same date
 			x.life += x.Serial % datesByLot
 		}
-		x.life, x.log.Preface = max(x.life+1, wall), x.entry
+		x.life = max(x.life+1, wall)
+		x.log.Append(x.entry())
 	}
 	x.reincarnate()
 	x.Digest(ring.Whole, keyset.KeysAlone) // the first digests take a second on a full machine, and nobody waits yet
@@ -126,9 +131,13 @@ func (x *Index) reincarnate() {
 	x.incarnations = append(x.incarnations, x.Member.Incarnation)
 }
 
-// Resign ends the node's memberships as a restart would, so that it is only their heir, and a new configuration is due.
-func (x *Index) Resign() {
-	x.reincarnate()
+// Resign obeys the write-off of this machine with that date, once: the node becomes nobody's heir.
+func (x *Index) Resign(date int64) {
+	if date <= x.obeyed {
+		return
+	}
+	x.obeyed, x.Member.Disk, x.Member.Reboots = date, x.env.Rand.Uint32()|1, 0
+	x.log.Append(x.entry())
 	x.Revision++
 	x.Resets++
 }

@@ -16,7 +16,7 @@ import (
 
 // report is a node's votes on a span, with digests of the records that go with them.
 type report struct {
-	member        quorum.Member // only the disk and the incarnation are sent: the link proves the rest
+	member        quorum.Member // its id and campus are not sent: the link proves them
 	serial        uint32
 	asLeader      bool
 	keeper        bool
@@ -50,6 +50,7 @@ const (
 func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
+	w.Uvarint(uint64(m.member.Reboots))
 	w.U32(m.serial)
 	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining, m.sameDigests, m.sameRuns, m.brief, m.puzzled)
 	if m.puzzled {
@@ -78,7 +79,7 @@ func (m report) Write(w *wire.Writer) {
 // readReport fills in the members that were left out, as far as they are known. For a reply it takes the request too.
 func readReport(body rpc.Raw, from peer.Identity, known *quorum.Known, request *report) (m report, ok bool) {
 	r := wire.NewReader(body)
-	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
+	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32(), Reboots: uint32(r.Uvarint())}
 	m.serial = r.U32()
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining, &m.sameDigests, &m.sameRuns, &m.brief, &m.puzzled)
 	if m.puzzled || (m.sameDigests || m.sameRuns) && request == nil {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -22,8 +23,20 @@ func (r *Reconfigurer) SetStanding(name int64, inForce bool) {
 	if _, known := r.standing[name]; !known || !inForce {
 		r.standing[name] = inForce
 	}
-	r.Index.Orders.Standing = len(r.StandingVouches()) > 0
-	r.recount()
+	if len(r.StandingVouches()) == 0 {
+		r.Index.Orders.Standing = false
+	}
+}
+
+// HeedStanding puts a standing vouch to use, but not while its withdrawal may be among the orders that the node has yet to load.
+func (r *Reconfigurer) HeedStanding(now peer.Time) {
+	if r.Index.Orders.Standing || len(r.standing) == 0 || len(r.StandingVouches()) == 0 {
+		return
+	}
+	if r.Briefed == nil || r.Briefed(now) {
+		r.Index.Orders.Standing = true
+		r.recount()
+	}
 }
 
 // StandingVouches names those that are in force.
