@@ -176,7 +176,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 			Self: self, Overlay: n.overlay, Bodies: n.shelf, Notary: notary.Notary{Self: credential},
 			Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers, Wall: n.link.Wall,
 			InformedOf: func(now peer.Time, key blob.Key) bool { return n.orders.InformedOf(now, key) },
-			Briefed: func(now peer.Time) bool { return n.orders != nil && n.orders.Briefed(now) },
+			Briefed:    func(now peer.Time) bool { return n.orders != nil && n.orders.Briefed(now) },
 		},
 		Journal: n.journal, Sender: n.mux.Sender(mux.Storage), Private: n.config.Private,
 		Offence: func(id ring.ID, what string) {

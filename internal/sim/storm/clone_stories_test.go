@@ -18,7 +18,7 @@ func TestAMemberIsAskedThoughItsCloneHasHandedOff(t *testing.T) {
 	keepers := s.Keepers()
 	listed, original := keepers[1:1+peer.WindowSize], keepers[27]
 	span := partition.LedFrom(partition.ID(keepers[0].ID>>48)+1, listed[0].ID)
-	old := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}, Open: true, Inherited: 1}
+	old := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1000}, Open: true, Inherited: 1, Heirs: []uint32{1}}
 	cloned := original.Process.Storage.Index.Member
 	old.Members = []quorum.Member{cloned, {ID: 1, Campus: cloned.Campus}, {ID: 2, Campus: cloned.Campus}}
 	next := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 1001}, Open: true}

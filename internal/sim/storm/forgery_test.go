@@ -153,10 +153,10 @@ func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
 			return quorum.Config{Members: append(others[:4:4], self)}
 		},
 		"every put needs it": func(self quorum.Member, others, _ members) quorum.Config {
-			return quorum.Config{Members: append(others[:4:4], self), Away: ghosts}
+			return quorum.Config{Members: append(others[:4:4], self), Fixed: quorum.Threshold{Size: 3, Margin: 1}}
 		},
 		"it is a quorum": func(self quorum.Member, others, _ members) quorum.Config {
-			return quorum.Config{Members: append(others[:2:2], self), Legacy: true}
+			return quorum.Config{Members: append(others[:2:2], self), Fixed: quorum.Threshold{Size: 1}}
 		},
 		"it is a quorum with ghosts": func(self quorum.Member, others, _ members) quorum.Config {
 			return quorum.Config{Members: slices.Concat(others, ghosts, members{self})}
@@ -176,7 +176,7 @@ func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
 				s.Run(20 * time.Second)
 				forged := forge(forger.Process.Storage.Index.Member, runsOn(1), reimaged)
 				forged.Epoch = 1000
-				if s.forge(forger, quorum.Found(forged)); len(forged.Away) > 0 { // only a write-off stands in for a vote
+				if s.forge(forger, quorum.Found(forged)); forged.Fixed.Margin > 0 { // only a write-off stands in for a vote
 					s.Machines[1].Process.WriteOff([]ring.ID{forger.ID})
 				}
 				s.Run(time.Minute)

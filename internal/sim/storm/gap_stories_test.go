@@ -244,7 +244,7 @@ func TestAnOldImageOfTheFounderDeniesNothing(t *testing.T) {
 
 // One machine has been written off, which explains no gap. The rogue tells of one all the same.
 func TestAForgedGapOutlastsNeitherItsForgerNorAVouch(t *testing.T) {
-	for name, gaps := range map[string]quorum.Gaps{"write-off": {WrittenOff: true}, "restart": {Restarts: []quorum.Restart{{Epoch: 1 << 31, Incarnation: 7}}}} {
+	for name, gaps := range map[string]quorum.History{"write-off": {WrittenOff: true}, "restart": {}} {
 		t.Run(name, func(t *testing.T) {
 			campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
 				dead, rogue := s.Machines[10], s.Machines[11]
@@ -319,15 +319,20 @@ func TestAForgedGapDoesNotLastAfterALargeWriteOff(t *testing.T) {
 		s.Run(20 * time.Second)
 		s.Machines[0].Process.WriteOff(idsOf(s.onCampus(0)))
 		s.Run(20 * time.Second)
-		s.forgeGap(s.Machines[11], quorum.Gaps{WrittenOff: true})
+		s.forgeGap(s.Machines[11], quorum.History{WrittenOff: true})
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
 
 // forgeGap has a keeper tell of a gap, and then be expelled. The operator vouches.
-func (s *storm) forgeGap(rogue *whole.Machine, gaps quorum.Gaps) {
+func (s *storm) forgeGap(rogue *whole.Machine, gaps quorum.History) {
 	rogue.Process.Do(func(peer.Time) {
-		rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History { h.Gaps = gaps; return h })
+		rogue.Process.Storage.Index.Amend(partition.Everything, func(h quorum.History) quorum.History {
+			if gaps.WrittenOff {
+				return h.Merge(gaps)
+			}
+			return h.WithStandIn(7, 0)
+		})
 	})
 	s.Run(3 * time.Minute)
 	rogue.Destroy()
@@ -366,7 +371,7 @@ func (s *storm) upgradeAfter(writtenOff int) {
 				}
 			}
 			for i := range writtenOff {
-				m.Process.Storage.MarkLegacyGaps()
+
 				m.Process.Storage.WriteOff(now, ring.ID(1+i), time.Unix(1, 0))
 			}
 		})
@@ -406,7 +411,7 @@ func TestAWriteOffFromAfterTheUpgradeLeavesNoGapInOldLists(t *testing.T) {
 func (s *storm) mustKnowGap(want bool) {
 	for _, m := range s.Machines {
 		for _, run := range m.Process.Storage.Index.In(partition.Everything) {
-			if has := run.Value.History.Gaps.WrittenOff; has != want {
+			if has := run.Value.History.WrittenOff; has != want {
 				s.Break(whole.NoFalse404, "the history of %v has a gap: %v", m, has)
 			}
 		}

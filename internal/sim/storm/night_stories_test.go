@@ -248,7 +248,7 @@ func TestLaptopsThatMissedTheUpgradeAreNotWaitedFor(t *testing.T) {
 	s := storyOf(t, 0, 0, shape{Campuses: 3})
 	s.enrol(12, whole.Spec{})
 	s.Run(time.Minute)
-	old := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}, Legacy: true}
+	old := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}, Fixed: quorum.Threshold{Size: 1}}
 	each(s.Machines, func(m *whole.Machine) { old.Members = append(old.Members, m.Process.Storage.Index.Member) })
 	each(s.Machines[10:], kill)
 	s.Run(20 * time.Second)

@@ -56,7 +56,7 @@ func TestOneDeathWhileMostDisksAreFullLeavesNoDoubt(t *testing.T) {
 // One partition's list has just lost a member that it cannot do without. Its leader has yet to notice.
 func TestACalmIsNotOverWhileSomeListIsStuck(t *testing.T) {
 	s := story(t, shape{Size: 8, Campuses: 3, AlwaysOn: 1})
-	small := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}, Legacy: true} // one is a quorum
+	small := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}, Fixed: quorum.Threshold{Size: 1}} // one is a quorum
 	for _, m := range s.Machines[5:] {
 		small.Members = append(small.Members, m.Process.Storage.Index.Member)
 	}

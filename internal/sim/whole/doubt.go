@@ -108,12 +108,11 @@ func (w *World) needsOrder(votes []quorum.Vote, lost []ring.ID) bool {
 		v.History = h.With(next)
 		tally.Add(v)
 	}
-	next.Open = tally.MayOpen(next.ConfigID, nil)
+	next.Open = tally.MayOpen(next.ConfigID)
 	h = h.With(next)
 	for _, v := range votes {
 		v.History = h
-		v.History = v.HandOff()
-		h = v.Inherit()
+		h = v.HandOff(quorum.Orders{})
 	}
 	waits := len(h.Active) > 1 && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
 		return slices.Contains(lost, m.ID) || w.writtenOff(m.ID)

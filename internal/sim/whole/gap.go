@@ -119,7 +119,7 @@ func (w *World) restartsWereAQuorum(p partition.ID, vouched []uint32) bool {
 			continue
 		}
 		l, restarted, unvouched := w.listOf(t.Config), map[ring.ID]bool{}, false
-		for _, member := range slices.Concat(t.Members, lastListed(terms, t)) {
+		for _, member := range t.Members {
 			for _, run := range w.runsOf(member) {
 				heir := run.startedAt <= t.until && !slices.Contains(run.Storage.Index.Incarnations(), member.Incarnation)
 				if restarted[member.ID] = restarted[member.ID] || heir; heir || w.named(t, member.ID) {
@@ -134,22 +134,6 @@ func (w *World) restartsWereAQuorum(p partition.ID, vouched []uint32) bool {
 		}
 	}
 	return false
-}
-
-// lastListed is a list's standbys, each as the run that an earlier list last had.
-func lastListed(terms map[quorum.ConfigID]term, t term) (runs []quorum.Member) {
-	if len(t.Standbys) == 0 {
-		return nil
-	}
-	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(terms), quorum.ConfigID.Compare)) {
-		for _, member := range terms[id].Members {
-			same := func(other quorum.Member) bool { return other.ID == member.ID }
-			if id.Compare(t.ConfigID) < 0 && slices.ContainsFunc(t.Standbys, same) && !slices.ContainsFunc(runs, same) {
-				runs = append(runs, member)
-			}
-		}
-	}
-	return runs
 }
 
 // stillSpread marks the lists whose keepers were spread when the restarts began, and have all returned, with no write-off.

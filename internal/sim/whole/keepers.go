@@ -21,9 +21,7 @@ type list struct {
 }
 
 func (w *World) listOf(c quorum.Config) list {
-	l := list{id: c.ConfigID, members: c.Members, campus: w.campusesOf(c.Members), standbys: w.campusesOf(c.Standbys)}
-	l.held = c.NamesAway() && l.off(1) > 0 && w.listOf(quorum.Config{Members: slices.Concat(c.Members, c.Away, c.Standbys)}).spread()
-	return l
+	return list{id: c.ConfigID, members: c.Members, campus: w.campusesOf(c.Members)}
 }
 
 func (w *World) campusesOf(members []quorum.Member) map[ring.ID]int {

@@ -140,7 +140,7 @@ func (p *Process) build(now peer.Time) {
 		w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
 	}
 	p.Storage = storage.New(storage.Config{
-		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf},
+		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf, Briefed: p.briefed},
 		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter,
 		Offence: accuse, Excess: accuse,
 	})

@@ -44,6 +44,10 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 				p.obey(now, &order{gone: o.Nodes(), issued: o.Time()})
 			case member.RollCall:
 				p.obey(now, &order{called: o.Runs(), issued: o.Time()})
+			case member.StandingVouch:
+				p.Storage.VouchAlways(o.Issued)
+			case member.Withdrawal:
+				p.Storage.WithdrawVouch(o.Withdrawn())
 			case member.Vouch:
 				p.obey(now, &order{vouched: o.Runs(), issued: o.Time()})
 			}
@@ -63,8 +67,17 @@ func (p *Process) informedOf(now peer.Time, key blob.Key) bool {
 	return p.orders == nil || p.orders.InformedOf(now, key)
 }
 
+func (p *Process) briefed(now peer.Time) bool { return p.orders == nil || p.orders.Briefed(now) }
+
 func (p *Process) submit(given *order) {
-	for _, o := range slices.Concat(member.WriteOffsOf(given.gone), member.NamingRuns(member.RollCall, given.called), member.NamingRuns(member.Vouch, given.vouched)) {
+	var standing []member.Order
+	if given.standing {
+		standing = append(standing, member.Order{Kind: member.StandingVouch})
+	}
+	for _, name := range given.withdrawn {
+		standing = append(standing, member.WithdrawalOf(name))
+	}
+	for _, o := range slices.Concat(standing, member.WriteOffsOf(given.gone), member.NamingRuns(member.RollCall, given.called), member.NamingRuns(member.Vouch, given.vouched)) {
 		signed := authority.Order(o, p.m.w.Calendar())
 		p.Do(func(now peer.Time) { p.orders.Submit(now, signed) })
 	}

@@ -64,7 +64,7 @@ func TestClonesDoNotResetEachOtherForEver(t *testing.T) {
 // It is then not even the heir of the member that it was, and a second write-off used to be needed.
 func TestANodeThatResignsAndThenFindsItsDiskOldStillHandsOff(t *testing.T) {
 	x := start(0, nil)
-	x.Resign()
+	x.Resign(1)
 	x.reset(0, 0)
 	next := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 2}, Members: []quorum.Member{x.Member}, Open: true}
 	x.Amend(partition.Everything, func(h quorum.History) quorum.History { return h.With(next) })

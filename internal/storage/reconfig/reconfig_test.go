@@ -36,6 +36,7 @@ func TestWhatIsNewsToAFollower(t *testing.T) {
 	old, proposal, next := config(1, true, all[:24]), config(2, false, all[1:]), config(2, true, all[1:])
 	first, heir := quorum.Found(old), all[1]
 	heir.Incarnation++
+	heir.Reboots++
 	for name, c := range map[string]struct {
 		mine, theirs quorum.History
 		them         quorum.Member
@@ -72,7 +73,7 @@ func TestALongHistoryGrowsOnlyToKeepPutsGoingAndNotWithoutEnd(t *testing.T) {
 		doubts, voters int
 		want           bool
 	}{{0, 10, true}, {manyInDoubt, 24, true}, {manyInDoubt, 10, true}, {maxInDoubt - 1, 24, true}, {maxInDoubt - 1, 10, false}} {
-		if got := pieceWith(c.doubts, c.voters).hasRoom(nil); got != c.want {
+		if got := pieceWith(c.doubts, c.voters).hasRoom(); got != c.want {
 			t.Errorf("with %d in doubt and %d voters it has room: %t", c.doubts, c.voters, got)
 		}
 	}
@@ -175,29 +176,6 @@ func TestALeaderInDoubtLooksForAMemberOnceAMinute(t *testing.T) {
 		l.holdRound(now)
 		if e.Alarms.Ring(now); now-lookups[len(lookups)-1] > budget.Refresh {
 			t.Fatalf("by %v it has looked at %v", now, lookups)
-		}
-	}
-}
-
-// Both campuses have restarted, so each needs seven by itself. The last voters are newcomers, whose loss costs nothing.
-func TestAListInMuchDoubtIsReplacedBeforeOneCampusLosesItsQuorum(t *testing.T) {
-	all := members(28)
-	for i := range all {
-		all[i].Campus %= 2
-	}
-	h := quorum.Found(config(1, true, all[:24]))
-	for epoch := range uint32(manyInDoubt - 1) {
-		h = h.With(config(epoch+2, true, all[:24]))
-	}
-	for dead, want := range map[int]bool{3: false, 4: true, 5: true} {
-		var p piece
-		for i, m := range all {
-			if m.Incarnation += 1000; m.Campus == 0 || i/2 >= dead {
-				p.votes = append(p.votes, quorum.Vote{Member: m, History: h})
-			}
-		}
-		if got := p.hasRoom(nil); got != want {
-			t.Errorf("with %d of one campus's 12 dead, room is %t", dead, got)
 		}
 	}
 }
