@@ -53,8 +53,14 @@ type Image struct {
 // Backup takes an image of what is synced.
 func (m *Machine) Backup() Image { return Image{m.disk.clone(), new(big.Int).Set(&m.heardOf)} }
 
-// RollBack gives a machine that is down its disk of an earlier time.
+// RollBack restores a machine that is down from an image, which reboots it.
 func (m *Machine) RollBack(image Image) {
+	m.PutBack(image)
+	m.forgetRun()
+}
+
+// PutBack gives a machine whose process is down its data folder of an earlier time, and leaves its run folder alone.
+func (m *Machine) PutBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
 	m.noteRollback(image.disk)
 	m.noteMishap()

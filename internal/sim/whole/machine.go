@@ -43,6 +43,7 @@ type Machine struct {
 	number           int
 	addr             netip.AddrPort
 	disk             disk
+	note             []byte // in its run folder
 	pinholes         map[netip.AddrPort]peer.Time
 	uplink, downlink pipe
 	meter            *meter
@@ -110,11 +111,24 @@ func (m *Machine) Serving() bool {
 	return m.Running() && m.Conduct == Honest && m.Process.Overlay.Ready()
 }
 
-// Kill ends the process. Some of what it had not synced may still reach the disk.
+// Kill ends the process and leaves the machine running, so its next start is a restart.
+// Some of what the process had not synced may still reach the disk.
 func (m *Machine) Kill() { m.stop("is killed", m.w.Rand.Float64()) }
 
-// CutPower ends the process, and drops all that it had not synced.
-func (m *Machine) CutPower() { m.stop("loses power", 0) }
+// ShutDown is Kill for the whole machine, so its next start is a reboot.
+func (m *Machine) ShutDown() {
+	m.stop("shuts down", m.w.Rand.Float64())
+	m.forgetRun()
+}
+
+// CutPower is ShutDown, and drops all that was not synced.
+func (m *Machine) CutPower() {
+	m.stop("loses power", 0)
+	m.forgetRun()
+}
+
+// forgetRun empties the run folder.
+func (m *Machine) forgetRun() { m.note = nil }
 
 func (m *Machine) stop(how string, unsyncedKept float64) {
 	if m.Process != nil {
@@ -131,6 +145,7 @@ func (m *Machine) Destroy() {
 		m.noteMishap()
 	}
 	m.stop("is destroyed", 0)
+	m.forgetRun()
 	m.replaceDisk(newDisk())
 	m.Destroyed = true
 }
