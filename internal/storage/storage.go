@@ -48,6 +48,8 @@ type Config struct {
 	Journal env.Journal
 	// OutAfter is how long a silent lab machine is waited for. Zero is placement.OutAfter.
 	OutAfter time.Duration
+	// Waits is zero but in simulations.
+	Waits reconfig.Waits
 	// Private keeps the node from being named to other readers of what it has read.
 	Private bool
 	// Offence, if set, is told what a member has done that no honest one does.
@@ -95,7 +97,7 @@ func New(c Config) *Node {
 	n.Index, n.Inventory = keyindex.New(e, n.log), inventory.New(c.Bodies, n.log)
 	n.Index.Banned = n.Inventory.Banned
 	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
-	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir})
+	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir, Waits: c.Waits})
 	n.partners = partners.New(partners.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir, OutAfter: cmp.Or(c.OutAfter, placement.OutAfter),
 	})

@@ -29,6 +29,7 @@ type Parts struct {
 	Puller    *antientropy.Puller
 	Role      *role.Role
 	Directory *directory.Directory
+	Waits     Waits // zero for the defaults
 }
 
 // exchanger is both sides of an exchange.

@@ -52,7 +52,7 @@ const (
 )
 
 func (m *member) follow(now peer.Time) {
-	m.move(now)
+	m.move(now, m.Waits)
 	m.lookAt = 0
 	for _, own := range m.Role.Ranges() {
 		m.kept.Set(own.Span, true)
@@ -196,7 +196,7 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
 	case h.Awaits(self) && last.called && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h): // it is only pushed out, as its leader knows
-		return last.at + max(last.gap, longestGrowth+budget.Settle)
+		return last.at + max(last.gap, m.Waits.Growth+budget.Settle)
 	case h.Awaits(self) && m.Role.Current().Keeper && m.Overlay.Keepers().Arc.Contains(p.Start()):
 		return max(last.at+last.gap, m.calledBy(h, m.stirredAt))
 	case h.Awaits(self) || bool(m.untold.At(p)):

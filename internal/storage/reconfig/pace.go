@@ -2,7 +2,6 @@ package reconfig
 
 import (
 	"slices"
-	"time"
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -14,15 +13,8 @@ import (
 // This file has what is put off or left out to stay under the limit on upkeep, in a fleet of any size. No put waits for any of it.
 
 const (
-	// stillFor is about how far apart a view notices deaths of the same instant. longestStir bounds the wait for that.
-	stillFor, longestStir = 3 * time.Second, 6 * time.Second
-	// longestGrowth bounds how long a list that has lost nobody goes without its newcomers, while more keep coming.
-	longestGrowth = 30 * time.Second
 	// changeBytes is what a node spends on a change of one list that it leads, and again on those of the lists that it follows.
 	changeBytes = 22_000
-	// Work waits for slack for longestThrift at most. If 404s wait for it, that is longestDoubt,
-	// which leaves most of the 40 rounds in which they must be back.
-	longestThrift, longestDoubt = time.Minute, 30 * time.Second
 	// searchGap spreads the searches for silent members. All leaders seek the same ones, and so ask the same few nodes.
 	searchGap = 2 * budget.Call
 )
@@ -30,15 +22,15 @@ const (
 // A stir is moves of a list or a view that follow each other closely.
 type stir struct{ stirredAt, movedAt peer.Time }
 
-func (s *stir) move(now peer.Time) {
-	if now-s.movedAt >= stillFor || s.stirredAt == 0 {
+func (s *stir) move(now peer.Time, w Waits) {
+	if now-s.movedAt >= w.Still || s.stirredAt == 0 {
 		s.stirredAt = now
 	}
 	s.movedAt = now
 }
 
 // stillAt is when to stop waiting for its end, unless it goes on.
-func (s stir) stillAt() peer.Time { return min(s.movedAt+stillFor, s.stirredAt+longestStir) }
+func (s stir) stillAt(w Waits) peer.Time { return min(s.movedAt+w.Still, s.stirredAt+w.Stir) }
 
 // A thrift is a stretch in which the node is close to the limit.
 type thrift struct {
@@ -57,9 +49,9 @@ func (t *thrift) waitsForSlack(x *exchanger, now peer.Time, h quorum.History) bo
 		t.from = now
 	}
 	t.last = now
-	c, until := h.Newest(), t.from+longestThrift
+	c, until := h.Newest(), t.from+x.Waits.Thrift
 	if h.Unsettled() > 1 {
-		until = t.from + longestDoubt
+		until = t.from + x.Waits.Doubt
 	}
 	sturdy := c.Open && len(c.Members) >= smallestConfig && (h.Unsettled() > 1 || c.Margin() == quorum.MaxMargin)
 	goneOrRestarted := func(m quorum.Member) bool {
@@ -79,7 +71,7 @@ func (l *leader) pace() pacer { return pacer{l} }
 func (l pacer) putsOff(now peer.Time) bool {
 	return l.refusing == 0 && now >= l.busyUntil && !l.anyHistory(l.span, func(h quorum.History) bool {
 		c := h.Newest()
-		return !(now < l.stillAt() && l.seemsToTakePuts(now, c)) && !(l.listsEnough(c) && l.thrift.waitsForSlack(&l.exchanger, now, h))
+		return !(now < l.stillAt(l.Waits) && l.seemsToTakePuts(now, c)) && !(l.listsEnough(c) && l.thrift.waitsForSlack(&l.exchanger, now, h))
 	})
 }
 
@@ -101,7 +93,7 @@ func (m *member) calledBy(h quorum.History, since peer.Time) peer.Time {
 	if c := h.Newest(); !h.Empty() && len(c.Members) < largeConfig || m.awaited(h) && c.Margin() == 0 {
 		return since + budget.Call
 	}
-	return max(since, min(m.stillAt(), since+longestStir)) + budget.Call
+	return max(since, min(m.stillAt(m.Waits), since+m.Waits.Stir)) + budget.Call
 }
 
 // onlyTakesIn reports whether a proposal is for newcomers alone: every member is still there, and it bears no more failures.

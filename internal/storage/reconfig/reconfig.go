@@ -8,6 +8,7 @@
 package reconfig
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ type Stats struct {
 
 // New begins to serve.
 func New(parts Parts) *Reconfigurer {
+	parts.Waits = cmp.Or(parts.Waits, DefaultWaits())
 	r := &Reconfigurer{exchanger: exchanger{Parts: parts, met: map[ring.ID]quorum.Member{}, fellows: map[ring.ID]bool{}, writeOffs: newWriteOffs(parts.Index.Orders)}}
 	r.standing = map[int64]bool{}
 	r.outbox = map[peer.Contact]*letter{}
@@ -87,7 +89,7 @@ func (r *Reconfigurer) takePosts(now peer.Time) {
 			l = old[i] // its votes cover what is left of its partitions
 		}
 		if !slices.EqualFunc(l.list, own.Keepers, func(a, b peer.Info) bool { return a.Contact == b.Contact }) {
-			l.move(now)
+			l.move(now, r.Waits)
 		}
 		l.span, l.list, l.reviewAt = own.Span, own.Keepers, 0
 		r.leaders = append(r.leaders, l)
