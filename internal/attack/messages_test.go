@@ -55,11 +55,11 @@ func bodyOf(kind gossip.Kind, message []byte) (*wire.Reader, bool) {
 // emptyExchange asks a view for nothing.
 var emptyExchange []byte
 
-// frame is a whole request or reply of the request layer, with no stamps. A reply's kind has replyBit set.
+// frame is a whole request or reply of the request layer, from no process. A reply's kind has replyBit set.
 func frame(kind rpc.Kind, number uint32, body []byte) []byte {
 	w := wire.Writer{byte(kind)}
 	w.U32(number)
-	w.Raw([]byte{0, 1, 0, 0}) // the first part of one, and no stamps
+	w.Raw([]byte{0, 1, 0}) // the first part of one, and no process
 	return append(w, body...)
 }
 
@@ -153,7 +153,7 @@ func newAsk(key blob.Key) ask {
 	w := wire.Writer{kindAsk}
 	w.U32(rand.Uint32())
 	w.Raw([]byte{0, 1}) // the first part of one
-	w.Raw([]byte{0, 0}) // no stamps
+	w.U8(0)             // no process
 	w.Raw(key[:])
 	w.Raw([]byte{0, 0}) // no passes
 	return ask(w)
@@ -167,9 +167,8 @@ func (a ask) isAnsweredBy(m []byte) bool {
 // ticketIn returns the ticket in the answer to an ask, or nil.
 func ticketIn(answer []byte) *ticket {
 	r := wire.NewReader(answer)
-	r.Raw(7)  // the frame's head
-	r.Bytes() // two stamps
-	r.Bytes()
+	r.Raw(7)    // the frame's head
+	r.Uvarint() // its process
 	r.U8()      // flags
 	r.Uvarint() // size
 	t := r.Bytes()

@@ -7,7 +7,6 @@
 //	cache/   disposable copies (package cache)
 //	spool/   large bodies in transit (package spool)
 //	journal  what storage must not forget (package journal)
-//	stamps   how far other nodes' journals had got (rpc.Witness)
 package disk
 
 import (

@@ -29,7 +29,7 @@ func plant(t *testing.T, dir string, names ...string) (check func()) {
 
 func TestAFolderWithSomebodyElsesFilesIsRefusedUntouched(t *testing.T) {
 	f := newFleet(t)
-	for _, name := range []string{"cache/survey.csv", "spool/17", "store/1.tmp", "journal", "orders", "stamps", "memory.json", "network", "format", "format.tmp"} {
+	for _, name := range []string{"cache/survey.csv", "spool/17", "store/1.tmp", "journal", "orders", "memory.json", "network", "format", "format.tmp"} {
 		config := f.config()
 		config.Disk, config.DataDir = nil, t.TempDir()
 		check := plant(t, config.DataDir, name)
@@ -67,7 +67,7 @@ func TestAFolderThatWasEmptiedUnderItsNodeIsStillItsOwn(t *testing.T) {
 	f.prepare(folder)
 	n := f.start(config)
 	folder.List(".", func(name string) { os.RemoveAll(filepath.Join(config.DataDir, name)) })
-	plant(t, config.DataDir, stampsFile) // as the node may write at any time
+	plant(t, config.DataDir, memoryFile) // as the node may write at any time
 	n.Close()
 	if claim, err := disk.Claim(folder); err != nil {
 		t.Error(err)

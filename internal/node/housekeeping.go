@@ -7,10 +7,8 @@ import (
 
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
-	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
 	"driftwood/internal/peer"
-	"driftwood/internal/rpc"
 )
 
 const (
@@ -32,7 +30,6 @@ type housekeeper struct {
 	nextSave   peer.Time
 	savePeriod time.Duration
 	logged     map[string]bool // the troubles of last time
-	unsaved    []byte          // stamps
 	addresses  []netip.Addr
 	wasReady   bool
 	accounting accounting
@@ -43,18 +40,13 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 	h.mindManners()
 	ticker := time.NewTicker(chorePeriod)
 	defer ticker.Stop()
-	stamping := time.NewTicker(rpc.SaveStampsEvery)
-	defer stamping.Stop()
 	for {
 		select {
 		case <-ticker.C:
 			h.doChores()
-		case <-stamping.C:
-			h.saveStamps()
 		case <-n.stopping.Done():
 			h.reclaim()
 			h.save()
-			h.saveStamps()
 			return
 		}
 	}
@@ -165,19 +157,6 @@ func (h *housekeeper) save() {
 	memory := h.memory // the save may outlast this call
 	if err := h.folder.fs.Do(func() error { return memory.save(h.folder.fs, time.Now()) }); err != nil {
 		h.log.Error("cannot write to the data folder", "err", err)
-	}
-}
-
-// saveStamps keeps those that it could not write, and tries again.
-func (h *housekeeper) saveStamps() {
-	h.loop.enter(func(peer.Time) {
-		if stamps := h.storage.Witness.Unsaved(); stamps != nil {
-			h.unsaved = stamps
-		}
-	})
-	if stamps := h.unsaved; stamps != nil && !h.folder.fs.Hangs() &&
-		h.folder.fs.Do(func() error { return vfs.WriteFile(h.folder.fs, stampsFile, stamps) }) == nil {
-		h.unsaved = nil
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 
 const (
 	memoryFile    = "memory.json"
-	stampsFile    = "stamps"
 	maxMemoryFile = 1 << 20
 )
 
@@ -23,8 +22,6 @@ type memory struct {
 	Saved   time.Time        `json:"saved"`
 	Uptime  placement.Uptime `json:"uptime"`
 	Members []acquaintance   `json:"members"`
-
-	stamps []byte // see rpc.Witness: they change so often that they have a file of their own
 }
 
 type acquaintance struct {
@@ -40,7 +37,6 @@ func recall(fsys vfs.FS, alwaysOn bool, now time.Time) (m memory) {
 	if text, err := vfs.ReadFile(fsys, memoryFile, maxMemoryFile); err != nil || json.Unmarshal(text, &m) != nil {
 		m = memory{}
 	}
-	m.stamps, _ = vfs.ReadFile(fsys, stampsFile, maxMemoryFile) // a node without them is no witness
 	m.Uptime.Pass(now, now.Sub(m.Saved), false)
 	m.Uptime.Hint(alwaysOn)
 	return m

@@ -205,7 +205,6 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
 	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
-	n.storage.Witness.Load(remembered.stamps)
 	n.storage.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged})
 	n.storage.Inventory.LogStored()
 	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses, &n.heard})

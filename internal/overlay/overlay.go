@@ -154,9 +154,6 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 	} else if m.Standing == gossip.Member && m.Kind == gossip.ShuffleReply {
 		o.reservoir.Answered(m.From.Contact)
 	}
-	if m.Standing == gossip.Member {
-		o.seeds.met(m.From.Contact)
-	}
 	if m.Standing == gossip.Member && m.Answers() && o.port.Standing == gossip.Member {
 		o.seeds.heard(m.ReplyTo)
 	}

@@ -40,9 +40,6 @@ type seeds struct {
 	namer  netip.AddrPort // the address that gave them
 	// untried is the join addresses whose rings it has yet to meet, but for those that are left to others (sampling/doors.go).
 	untried []netip.AddrPort
-
-	labs  []peer.Contact // the lab machines among the remembered, until each is heard
-	moved bool           // one of them was at another address
 }
 
 func newSeeds(config *Config) seeds {
@@ -51,9 +48,7 @@ func newSeeds(config *Config) seeds {
 	s.setJoin(config.Join)
 	for _, info := range config.Remembered {
 		if info.ID != config.ID && gossip.Dialable(info.Addr) && len(s.remembered) < maxRemembered {
-			if s.remembered = append(s.remembered, info.Addr); info.Stable {
-				s.labs = append(s.labs, info.Contact)
-			}
+			s.remembered = append(s.remembered, info.Addr)
 		}
 	}
 	if len(s.remembered) == 0 {
@@ -99,16 +94,6 @@ func (s *seeds) takeAssignment(m *gossip.Message) {
 		s.untried = slices.DeleteFunc(s.untried, func(addr netip.AddrPort) bool { return !slices.Contains(own, addr) })
 	}
 }
-
-// met takes a member's own word on where it is.
-func (s *seeds) met(member peer.Contact) {
-	if i := slices.IndexFunc(s.labs, func(lab peer.Contact) bool { return lab.ID == member.ID }); i >= 0 {
-		s.moved, s.labs = s.moved || s.labs[i] != member, slices.Delete(s.labs, i, i+1)
-	}
-}
-
-// Moved reports whether a lab machine that the node remembers from an earlier run has turned up at another address.
-func (o *Overlay) Moved() bool { return o.seeds.moved }
 
 // SetJoin replaces Config.Join.
 func (o *Overlay) SetJoin(join []netip.AddrPort) { o.seeds.setJoin(join) }

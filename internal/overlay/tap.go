@@ -20,8 +20,6 @@ const (
 	// tapRounds is how long a node takes to tap at all its doors, with or without room, since it may be the only one
 	// that knows the right one. The promised 40 rounds allow for three tries and a merge.
 	tapRounds = 10
-	// hastyRounds is for labs that have all gone. When they come back, they wait only so long for their witnesses (storage/witness).
-	hastyRounds = 2
 	// fewLabs cannot keep a key by themselves.
 	fewLabs = 2
 	// tapsCounted is the bytes a second of others' taps that count as upkeep. Any stranger can send more.
@@ -48,12 +46,11 @@ func (o *Overlay) tapDoors(now peer.Time) {
 	room := o.port.Affords(now, upkeep.Holders)
 	labsGone := len(o.taps.labs) <= fewLabs && len(labsAmong(silent)) > len(o.taps.labs)
 	for _, p := range silent {
-		pace := uint64(tapRounds)
-		if room && labsGone && p.Stable {
-			pace = hastyRounds
-		} else if o.Guest() { // it joins no rings, and only looks for the labs
+		if o.Guest() && !(room && labsGone && p.Stable) { // it joins no rings, and only looks for the labs
 			continue
-		} else if len(o.table.Ring.Members()) <= fewSamples {
+		}
+		pace := uint64(tapRounds)
+		if len(o.table.Ring.Members()) <= fewSamples {
 			pace = min(pace, uint64(len(silent)))
 		}
 		if (gossip.Mix(uint64(p.ID^o.port.Self.ID))+o.round)%pace != 0 {
@@ -67,8 +64,7 @@ func (o *Overlay) tapDoors(now peer.Time) {
 	}
 }
 
-// tapRemembered is for a node that has restarted and finds nobody. It may be the only witness of labs that are about to come back,
-// and would reach them too late if it only tried its seeds in turn.
+// tapRemembered is for a node that has restarted and finds nobody. Its seeds are tried only in turn, and most may be dead.
 func (o *Overlay) tapRemembered(now peer.Time) {
 	if !o.port.Affords(now, upkeep.Holders) {
 		return

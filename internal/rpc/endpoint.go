@@ -35,8 +35,7 @@ type Config struct {
 // Endpoint makes the calls of one layer of a node, and takes those of others.
 type Endpoint struct {
 	Config
-	// Witness is empty until its owner sets it.
-	Witness
+	Processes
 	// Paced is set while calls of the class Reconfiguration take room under the ceiling.
 	Paced bool
 

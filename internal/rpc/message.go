@@ -32,17 +32,14 @@ func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kin
 }
 
 func newCall[M any, P Readable[M]](e *Endpoint, to peer.Info, kind Kind, request Message, done func(peer.Time, M, Reply)) *outgoing {
-	showed := e.Witness.of(to.ID)
-	if kind != Greet {
-		showed = showed.usual()
-	}
-	w := append(opening(kind), e.Witness.begin(showed, showed.late())...)
+	w := opening(kind)
+	e.writeProcess(&w)
 	request.Write(&w)
 	return &outgoing{to: to, kind: kind, request: w, done: func(now peer.Time, reply Reply) {
 		var m M
 		if reply.OK {
 			r := wire.NewReader(reply.Body)
-			e.Witness.take(now, reply.From, r, false, showed)
+			e.readProcess(now, reply.From, r)
 			if P(&m).Read(r); !r.OK() {
 				m, reply.OK = *new(M), false
 			}
@@ -61,7 +58,8 @@ func opening(kind Kind) wire.Writer {
 
 // Tell sends a request once, and expects no reply.
 func (e *Endpoint) Tell(now peer.Time, to peer.Contact, kind Kind, request Message) {
-	w := append(opening(kind), 0, 0) // no stamps, for the peer could not send the last one back
+	w := opening(kind)
+	e.writeProcess(&w)
 	request.Write(&w)
 	e.number++
 	e.count(now, kind, e.send(now, to, frameRequest, kind, e.number, w))
@@ -73,7 +71,7 @@ func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, 
 		var m M
 		r := wire.NewReader(body)
 		r.Raw(len(opening(kind)))
-		former, superseded := e.Witness.take(now, from, r, true, nil)
+		e.readProcess(now, from, r)
 		if P(&m).Read(r); !r.OK() {
 			return
 		}
@@ -82,7 +80,8 @@ func Handle[M any, P Readable[M]](e *Endpoint, kind Kind, serve func(peer.Time, 
 				*progress = p
 				return
 			}
-			w := e.Witness.begin(former.usual(), superseded)
+			var w wire.Writer
+			e.writeProcess(&w)
 			reply.Write(&w)
 			respond(now, w)
 		})

@@ -16,8 +16,8 @@ type terms struct {
 
 const (
 	termsSize, costUnit = 2, 64
-	// envelope is what the layers below add to a frame, and stamps what this one adds to a body.
-	envelope, stamps = 62, 50
+	// envelope is what the layers below add to a frame, and processSize what this one adds to a body.
+	envelope, processSize = 62, 5
 	// A request over announceAbove is first announced, so that one which is turned away has cost little.
 	announceAbove = 400
 	// deepestDebt is what the ceiling leaves of a minute's promised bytes.
@@ -69,7 +69,7 @@ func Maintain[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact,
 		return false
 	}
 	c := newCall[M, P](e, peer.Info{Contact: to}, kind, request, done)
-	t := terms{priority, min(onTheWire(len(c.request))+onTheWire(stamps+replyBytes), upkeep.MaxExchange)}
+	t := terms{priority, min(onTheWire(len(c.request))+onTheWire(processSize+replyBytes), upkeep.MaxExchange)}
 	if to.ID != e.Self.ID && !e.Ceiling.Fits(now, priority, t.cost) && !e.draw(now, &e.reserve, t) {
 		return false
 	}

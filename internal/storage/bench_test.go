@@ -137,8 +137,6 @@ func (h *host) Guest() bool                         { return false }
 func (h *host) SetRole(_ peer.Time, role peer.Role) { h.role = role }
 func (h *host) KeepersVersion() uint64              { return uint64(len(h.Keepers().List)) }
 func (h *host) Population() float64                 { return float64(len(h.hosts)) }
-func (h *host) Moved() bool                         { return false }
-func (h *host) RandomMember() (peer.Info, bool)     { return h.hosts[1].Self(), true }
 func (h *host) Doubt(peer.Time, ring.ID)            {}
 
 func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Offer{Size: 1}, true }

@@ -3,7 +3,7 @@
 // state and imports only those on the lines below it (internal/rules holds them to this table):
 //
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
-//	intake       witness              takes a copy; lets an old disk meet those who saw its later life
+//	intake                            takes a copy
 //	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
 //	inventory    keyindex             this node's copies; its records and histories
 //	role         directory  wal       its place among the keepers; finding others; its log
@@ -38,7 +38,6 @@ import (
 	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
-	"driftwood/internal/storage/witness"
 )
 
 // Config joins a Node to its surroundings.
@@ -65,8 +64,6 @@ type Node struct {
 	Blobs *blobs.Service
 	// Role is told by the host what kind of machine this is.
 	Role *role.Role
-	// Witness has stamps for the host to load before Start, and to save as it runs.
-	Witness *rpc.Witness
 	// Index is for the host to read. Inventory is also told of the copies that are stored, lost and banned.
 	Index     *keyindex.Index
 	Inventory *inventory.Inventory
@@ -80,7 +77,6 @@ type Node struct {
 	partners  *partners.Table
 	intake    *intake.Intake
 	repair    *repair.Repairer
-	witness   *witness.Service
 	leeway    int // gathered since reconfig last had a beat
 }
 
@@ -110,11 +106,14 @@ func New(c Config) *Node {
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
 		Settling: n.reconfig.Settling,
 	})
-	n.witness = witness.New(e, n.Index, dir)
-	n.Witness = &e.Calls.Witness
-	n.Witness.Wall = e.Wall
-	e.Calls.Stamp = n.Index.Stamp
-	e.Calls.Shown = n.Index.Shown
+	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
+	process := max(1, c.Rand.Uint32())
+	e.Calls.Process = func() uint32 {
+		if n.Index.Empty() && n.Inventory.Len() == 0 {
+			return 0
+		}
+		return process
+	}
 	e.Calls.Restarted = func(now peer.Time, id ring.ID) {
 		n.partners.Restarted(id)
 		n.reconfig.Restarted(now, id)
@@ -127,9 +126,10 @@ func (n *Node) Restore(record []byte) { n.log.Restore(record) }
 
 // Boot is what the host knows at the start.
 type Boot struct {
-	Founder bool // the authority has named it the network's first node, and its disk is blank
-	Late    bool // that was so long ago that the folder may be a copy of one that has founded already
-	Damaged bool // the journal was damaged, so Restore may have missed synced records
+	Founder bool   // the authority has named it the network's first node, and its disk is blank
+	Late    bool   // that was so long ago that the folder may be a copy of one that has founded already
+	Damaged bool   // the journal was damaged, so Restore may have missed synced records
+	Note    []byte // what the last process left in the env.RunNote, if the machine has not rebooted since
 }
 
 // Start ends the loading and begins the upkeep.
@@ -138,7 +138,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 	n.reconfig.StartedAt = now
 	n.Inventory.Open()
 	n.partners.Open(now)
-	n.Index.Open(now, boot.Founder)
+	n.Index.Open(boot.Note, boot.Founder)
 	if boot.Founder {
 		n.Role.Volunteer(now)
 	}
@@ -153,7 +153,6 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 func (n *Node) beat(now peer.Time) {
 	if n.Role.Review(now, n.log.Healthy()) {
 		n.directory.Follow(now)
-		n.witness.Follow(now)
 		n.reconfig.Follow(now)
 		n.partners.Follow()
 		n.repair.Follow(now)
@@ -168,7 +167,7 @@ func (n *Node) beat(now peer.Time) {
 		return
 	}
 	n.reconfig.HeedStanding(now)
-	if n.witness.Beat(now); !n.env.Self.MayStore {
+	if !n.env.Self.MayStore {
 		return
 	}
 	n.relay.Flush(now)

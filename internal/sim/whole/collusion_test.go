@@ -90,7 +90,7 @@ func TestAKeeperCanListOnlyTheKeysNearItsPlace(t *testing.T) {
 	tap := &wiretap{Layer: rogue.Process.Storage}
 	rogue.Process.attach(mux.Storage, tap)
 	learnt := func(from *Machine) (keys int) {
-		everything := wire.Writer{byte(rpc.List), 0, 0, 0, 0, 0, 1, 0, 0} // a frame of one part, without stamps
+		everything := wire.Writer{byte(rpc.List), 0, 0, 0, 0, 0, 1, 0} // a frame of one part, from no process
 		everything.Raw(make([]byte, 32))
 		everything.U64(1<<64 - 1)
 		everything.Raw([]byte{0, 0}) // keys alone, and it has none

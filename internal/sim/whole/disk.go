@@ -22,7 +22,6 @@ type disk struct {
 	store      map[blob.Key][]byte
 	used       int64
 	remembered []peer.Info
-	stamps     []byte
 	orders     []*order
 	signed     []member.Order // in place of those, on a machine with a Host
 

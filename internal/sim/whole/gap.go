@@ -121,9 +121,9 @@ func (w *World) restartsWereAQuorum(p partition.ID, vouched []uint32) bool {
 		l, restarted, unvouched := w.listOf(t.Config), map[ring.ID]bool{}, false
 		for _, member := range t.Members {
 			for _, run := range w.runsOf(member) {
-				heir := run.startedAt <= t.until && !slices.Contains(run.Storage.Index.Incarnations(), member.Incarnation)
+				heir := run.startedAt <= t.until && !slices.Contains([]uint32{run.Storage.Index.Member.Incarnation}, member.Incarnation)
 				if restarted[member.ID] = restarted[member.ID] || heir; heir || w.named(t, member.ID) {
-					unvouched = unvouched || slices.ContainsFunc(run.Storage.Index.Incarnations(), func(i uint32) bool { return !slices.Contains(vouched, i) })
+					unvouched = unvouched || slices.ContainsFunc([]uint32{run.Storage.Index.Member.Incarnation}, func(i uint32) bool { return !slices.Contains(vouched, i) })
 				}
 			}
 		}
@@ -195,7 +195,9 @@ func (w *World) runsOf(member quorum.Member) (runs []*Process) {
 	for _, m := range w.Select(func(m *Machine) bool { return m.ID == member.ID }) {
 		runs = append(runs, m.runs...)
 	}
-	i := slices.IndexFunc(runs, func(p *Process) bool { return slices.Contains(p.Storage.Index.Incarnations(), member.Incarnation) })
+	i := slices.IndexFunc(runs, func(p *Process) bool {
+		return slices.Contains([]uint32{p.Storage.Index.Member.Incarnation}, member.Incarnation)
+	})
 	if i < 0 {
 		return nil
 	}

@@ -114,6 +114,6 @@ func (l list) isQuorum(some list) bool {
 // lists reports whether a run is itself one of the keepers, and not only the heir to one.
 func (l list) lists(p *Process) bool {
 	return slices.ContainsFunc(l.members, func(m quorum.Member) bool {
-		return m.ID == p.m.ID && slices.Contains(p.Storage.Index.Incarnations(), m.Incarnation)
+		return m.ID == p.m.ID && slices.Contains([]uint32{p.Storage.Index.Member.Incarnation}, m.Incarnation)
 	})
 }

@@ -87,8 +87,7 @@ func (m *Machine) Start() {
 			p.Storage.Inventory.Stored(key)
 		}
 		p.Storage.Role.Stable = m.AlwaysOn
-		p.Storage.Witness.Load(m.disk.stamps)
-		p.Storage.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged})
+		p.Storage.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged, Note: m.note})
 		if p.disk = p.Storage.Index.Member.Disk; founder {
 			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
 		}
@@ -98,18 +97,14 @@ func (m *Machine) Start() {
 		}
 	})
 	p.remember(firstSave)
-	p.saveStamps()
 }
 
-func (p *Process) saveStamps() {
-	p.later(rpc.SaveStampsEvery, func(peer.Time) {
-		if p.saveStamps(); p.m.DiskFails {
-			return
-		}
-		if stamps := p.Storage.Witness.Unsaved(); stamps != nil {
-			p.m.disk.stamps = stamps
-		}
-	})
+// runNote is a machine's env.RunNote.
+type runNote struct{ m *Machine }
+
+func (n runNote) Write(note []byte) error {
+	n.m.note = note
+	return nil
 }
 
 func (p *Process) build(now peer.Time) {
@@ -140,7 +135,7 @@ func (p *Process) build(now peer.Time) {
 		w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
 	}
 	p.Storage = storage.New(storage.Config{
-		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf, Briefed: p.briefed},
+		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, RunNote: runNote{m}, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf, Briefed: p.briefed},
 		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter,
 		Offence: accuse, Excess: accuse,
 	})

@@ -79,7 +79,7 @@ func (p *Process) noteStart() {
 	m, w := p.m, p.m.w
 	s := &start{by: p, at: w.now}
 	lived := func(s *start) bool {
-		return s.by != nil && s.by.Storage.Index.Inheriting() && s.by.ranFor(s.at) >= greeting
+		return s.by != nil && s.by.ranFor(s.at) >= greeting
 	}
 	for _, r := range w.rollbacks {
 		if r.oldDiskIn == m && !slices.ContainsFunc(r.starts, lived) {

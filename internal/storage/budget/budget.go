@@ -15,8 +15,6 @@ const (
 	AntiEntropy Account = iota
 	// Locations is the same for records that differ only in where they say their blobs are.
 	Locations
-	// Restarts is the bytes spent on passing on the news that keepers have restarted.
-	Restarts
 
 	accounts
 )
@@ -29,7 +27,6 @@ const LookupBytes = 1000
 var limits = [accounts]peer.Allowance{
 	AntiEntropy: {Rate: 600, Burst: 48_000},
 	Locations:   {Rate: 150, Burst: 16_000},
-	Restarts:    {Rate: 100, Burst: 12_000},
 }
 
 // Budget is one node's.

@@ -30,8 +30,6 @@ const (
 	Lookups
 	// Referrals is the times that a member is told who else has read a blob.
 	Referrals
-	// Alarms is the times that a keeper is called on the rumour that it has restarted. Any member can start one.
-	Alarms
 	// Claims is the labels that are listed for a publisher, to see whether they are free.
 	Claims
 	// Complaints and Remarks are the times that a member is named in the log.
@@ -57,7 +55,6 @@ var quotaRules = [quotas]struct {
 	Rehashes:      {peer.Allowance{Rate: 64 << 20, Burst: 256 << 20}, ""},
 	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
-	Alarms:        {peer.Allowance{Rate: 1.0 / 60, Burst: 3}, ""},
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 	Remarks:       {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},

@@ -20,6 +20,7 @@ type Env struct {
 	Overlay Overlay
 	Bodies  Bodies
 	Notary  Notary
+	RunNote RunNote // nil on a machine with no run folder
 	Rand    *rand.Rand
 	// Wall is the calendar clock, which may be wrong. No answer depends on it alone.
 	Wall func(peer.Time) time.Time
@@ -54,12 +55,10 @@ type Overlay interface {
 	Self() peer.Info
 	Ready() bool
 	Guest() bool
-	Moved() bool
 	SetRole(now peer.Time, role peer.Role)
 	Keepers() peer.Keepers
 	KeepersVersion() uint64
 	Population() float64
-	RandomMember() (peer.Info, bool)
 	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
 	Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found))
 	Doubt(now peer.Time, id ring.ID)
@@ -108,6 +107,12 @@ type Journal interface {
 	// Sync calls done later, once all that was appended or rewritten before is on disk.
 	// Once anything has failed to be written, it fails until a Rewrite succeeds.
 	Sync(done func(peer.Time, error))
+}
+
+// RunNote holds a few bytes that outlive the process, but not the machine's boot, and that no copy of the disk has.
+type RunNote interface {
+	// Write replaces them, or else erases them, without waiting for a disk. It fails only if the old ones may still be there.
+	Write(note []byte) error
 }
 
 // Offer is a source's "I have it".

@@ -47,13 +47,12 @@ type Index struct {
 	// Banned, if set, reports whether a key has been taken down.
 	Banned func(blob.Key) bool
 
-	env        *env.Env
-	log        *wal.Log
-	records    keyset.Table[Location]
-	proofs     map[blob.Key]string // of the records that are notes
-	states     partition.Map[State]
-	brought    brought
-	inheriting bool
+	env     *env.Env
+	log     *wal.Log
+	records keyset.Table[Location]
+	proofs  map[blob.Key]string // of the records that are notes
+	states  partition.Map[State]
+	brought brought
 }
 
 // New returns an empty index, which the log then restores.
@@ -67,6 +66,11 @@ func New(e *env.Env, log *wal.Log) *Index {
 
 // Len counts the records.
 func (x *Index) Len() int { return x.records.Len() }
+
+// Empty reports whether there is neither a record nor a history.
+func (x *Index) Empty() bool {
+	return x.Len() == 0 && x.states.Len() == 1 && x.states.At(0).History.Empty()
+}
 
 // Get returns a key's record, if there is one.
 func (x *Index) Get(key blob.Key) (Record, bool) {
@@ -232,18 +236,6 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 		}
 	}
 	return whole
-}
-
-// Inheriting reports whether the node speaks for its former runs yet.
-func (x *Index) Inheriting() bool { return x.inheriting }
-
-// Inherit lets the node vote and hand off for its former runs, from now on.
-func (x *Index) Inherit() {
-	x.inheriting = true
-	if x.heard = true; len(x.former) > 0 && x.log.Preface == nil { // else the preface will say so
-		x.log.Append(x.entry())
-	}
-	x.Amend(partition.Everything, func(h quorum.History) quorum.History { return h })
 }
 
 // Forget drops the records and the history of a span together, wherever the quorum rule allows it.

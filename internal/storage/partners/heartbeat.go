@@ -262,7 +262,7 @@ func (w watcher) missed(now peer.Time, p *partner) {
 	if p.beatAt != 0 || !p.inView { // else it has come into view during the call
 		p.beatAt = now + gap
 	}
-	// What others have said of its copies, and it has not confirmed, may be from before it lost them. No stamp would show that.
+	// What others have said of its copies, and it has not confirmed, may be from before it lost them.
 	p.restarted = p.restarted || p.heardAt.IsZero() || p.hearsay && p.news.Len() > 0
 	p.silent, p.sought, p.disagreed, p.heldFrom, p.owedFrom, p.books = true, false, false, 0, 0, books{}
 	if p.Stable && p.state != placement.Out {

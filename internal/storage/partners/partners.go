@@ -124,7 +124,7 @@ func (t *Table) meet(id ring.ID) *partner {
 
 // Believe takes a member's word that another node holds a blob. If that is news, and the holder is to be asked, it soon is.
 // Otherwise heartbeats will show if the word was wrong. It is for word that comes once, with a new copy or a new record.
-// run is the holder's run of which the member speaks, or zero.
+// run is the holder's process of which the member speaks, or zero.
 func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Contact, run uint32, ask bool) {
 	if !t.introduce(now, by, key, holder) {
 		return
@@ -132,17 +132,17 @@ func (t *Table) Believe(now peer.Time, by ring.ID, key blob.Key, holder peer.Con
 	if t.Note(key, holder.ID, true); ask {
 		t.Tell(key, holder.ID)
 	}
-	// Word of the run that this node knows is as good as its own: a stamp will show any later start.
-	if known, _ := t.Calls.LastRun(holder.ID); run == 0 || run != known {
+	// Word of the process that this node knows is as good as its own: the next message will show any later start.
+	if run == 0 || run != t.Calls.LastProcess(holder.ID) {
 		p := t.find(holder.ID)
 		p.hearsay, p.restarted = p.hearsay || ask, p.restarted || p.silent
 	}
 }
 
-// Run is the partner's run of which this node's notes are true, or zero if they may be from before a rollback.
+// Run is the partner's process of which this node's notes are true, or zero if they may be from before a rollback.
 func (t *Table) Run(id ring.ID) (run uint32) {
 	if p := t.find(id); p != nil && !p.restarted && !(p.hearsay && p.news.Len() > 0) {
-		run, _ = t.Calls.LastRun(id)
+		run = t.Calls.LastProcess(id)
 	}
 	return run
 }
@@ -321,8 +321,7 @@ func (p *partner) entry(now peer.Time) wire.Writer {
 func (t *Table) Restore(kind wal.Kind, r *wire.Reader) {
 	if kind == wal.Partner {
 		info, off := peer.ReadInfo(r), placement.Hours(r.U32())
-		tail := wire.NewReader(r.Rest()) // format 2 has none, which reads as zeros
-		waited, heardAt := time.Duration(tail.Uvarint())*time.Second, time.Unix(int64(tail.Uvarint()), 0)
+		waited, heardAt := time.Duration(r.Uvarint())*time.Second, time.Unix(int64(r.Uvarint()), 0)
 		if info.Stable && !info.Addr.IsValid() { // it was down already when this node was told of it: see Await
 			waited = max(waited, leastGap)
 		}

@@ -12,7 +12,6 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
-	greeting "driftwood/internal/storage/witness"
 )
 
 // A keeper in a crash loop stays first in its list, and never finishes a change. So the second keeper, its deputy,
@@ -91,8 +90,8 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 		return changed
 	}
 	d.probeAt = now + budget.Call
-	for _, k := range slices.Backward(r.justAhead()) { // a reply shows a restart by its stamp
-		rpc.Call(r.Calls, now, k.Contact, rpc.Greet, greeting.Hello, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+	for _, k := range slices.Backward(r.justAhead()) { // a reply shows a new process
+		rpc.Call(r.Calls, now, k.Contact, rpc.Greet, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
 			if !reply.OK {
 				d.unfit[k.ID] = now
 			}

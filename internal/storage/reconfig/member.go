@@ -8,6 +8,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -69,7 +70,7 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 }
 
 func (m *member) work(now peer.Time) {
-	if m.readyAt == 0 && m.Index.Restarted() {
+	if m.readyAt == 0 && m.Index.Start != keyindex.FirstStart {
 		m.thrift.notUntil = now + budget.Refresh
 	}
 	m.readyAt, m.forgetAt = cmp.Or(m.readyAt, now), cmp.Or(m.forgetAt, now+forgetAfter)

@@ -254,7 +254,7 @@ func (r *Reconfigurer) Revoke(id ring.ID) {
 
 // RollCalled takes the runs that were there when the write-off of that date was signed.
 func (r *Reconfigurer) RollCalled(now peer.Time, runs []uint32, issued time.Time) {
-	if !slices.ContainsFunc(r.Index.Incarnations(), func(own uint32) bool { return slices.Contains(runs, own) }) {
+	if !slices.Contains(runs, r.Index.Member.Incarnation) {
 		return
 	}
 	r.writeOffs.call(now, issued)

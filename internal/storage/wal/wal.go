@@ -3,6 +3,7 @@
 package wal
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -16,25 +17,20 @@ import (
 // Kind is a record's first byte.
 type Kind = uint8
 
+// A record whose encoding changes gets a new kind. Only package migrate knows the numbers that are left out.
 const (
-	position Kind = iota + 1 // how many records came before the last rewrite
-	// Identity, Records, History and Forgotten belong to package keyindex.
-	Identity
-	Records
-	History
-	Forgotten
-	// Holders belongs to package inventory, and Partner to package partners.
-	Holders
-	Partner
-	// Brought belongs to package keyindex.
-	Brought
-	// Scrubbed belongs to package repair.
-	Scrubbed
-	// CrowdedOut belongs to package keyindex.
-	CrowdedOut
-
-	kinds
+	position  Kind = 1  // how many records came before the last rewrite
+	Records   Kind = 3  // of package keyindex
+	Holders   Kind = 6  // of package inventory
+	Brought   Kind = 8  // of package keyindex
+	Scrubbed  Kind = 9  // of package repair
+	Identity  Kind = 11 // of package keyindex
+	History   Kind = 12 // of package keyindex
+	Forgotten Kind = 13 // of package keyindex
+	Partner   Kind = 14 // of package partners
 )
+
+var kinds = []Kind{position, Records, Holders, Brought, Scrubbed, Identity, History, Forgotten, Partner}
 
 const (
 	// slack is how far the log may outgrow twice its last rewrite before it is rewritten again.
@@ -74,8 +70,10 @@ type Log struct {
 	keepers []Keeper
 	// Damaged says that Restore may have missed synced records.
 	Damaged bool
-	// Preface, if set, is a record that goes ahead of the next one. So a run that learns nothing writes nothing.
+	// Preface, if set, is a record that goes ahead of the next one. So a process that learns nothing writes nothing.
 	Preface func() wire.Writer
+	// AfterSync, if set, is the first to be told how many records are on disk. Its error fails the sync.
+	AfterSync func(synced uint64) error
 
 	appended, synced uint64 // records, since the disk was new
 	bytes, rewritten int
@@ -104,7 +102,7 @@ func (l *Log) Restore(record []byte) {
 	for _, k := range l.keepers {
 		k.Restore(kind, r)
 	}
-	l.Damaged = l.Damaged || !r.OK() || kind == 0 || kind >= kinds
+	l.Damaged = l.Damaged || !r.OK() || !slices.Contains(kinds, kind)
 }
 
 // Append adds a record, which the caller does not use again.
@@ -121,8 +119,8 @@ func (l *Log) Append(record wire.Writer) {
 	}
 }
 
-// Appended counts the records since the disk was new. Synced counts those that this run knows to be on it,
-// so a later run that starts with fewer has an older disk.
+// Appended counts the records since the disk was new. Synced counts those that this process knows to be on it,
+// so a later one that starts with fewer has an older disk.
 func (l *Log) Appended() uint64 { return l.appended }
 
 // Synced is explained at Appended.
@@ -140,6 +138,9 @@ func (l *Log) Durably(now peer.Time, then func(now peer.Time, synced bool)) {
 	l.journal.Sync(func(now peer.Time, err error) {
 		l.waiting--
 		l.stalled = 0
+		if err == nil && upTo > l.synced && l.AfterSync != nil {
+			err = l.AfterSync(upTo)
+		}
 		if l.failing = err != nil; !l.failing {
 			l.synced = max(l.synced, upTo)
 		} else if l.retryAt == 0 {

@@ -33,7 +33,7 @@ const (
 	// A tunnel in use looks every echoEvery whether UDP has come back. It is pinged only if nothing has come through it for suspectAfter
 	// since something was sent, for no ceiling counts pings, and is dialled anew if that takes over pingTime.
 	echoEvery, pingTime = 5 * time.Second, 5 * time.Second
-	// An address that took no call may be a lab that is about to start, and will wait only seconds for its witnesses.
+	// An address that took no call may be a lab that is about to start, and the only way in for a node without UDP.
 	// So the next datagram calls it again, but no sooner than redialAfter.
 	dialTime, redialAfter = 3 * time.Second, time.Second
 

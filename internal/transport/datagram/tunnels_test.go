@@ -241,7 +241,7 @@ func TestANeighboursUDPDelaysNoTrialOfTCP(t *testing.T) {
 	})
 }
 
-// It may be a lab that is about to start, and will wait only seconds for its witnesses.
+// It may be a lab that is about to start.
 func TestAnAddressThatTookNoCallIsSoonTriedAgain(t *testing.T) {
 	t.Parallel()
 	guest, _ := withTunnels(t)
@@ -266,7 +266,7 @@ func TestAnAddressThatTookNoCallIsSoonTriedAgain(t *testing.T) {
 	}
 }
 
-// A witness that has restarted taps at all its labs at once. The calls to those that have moved hang, and the live one comes last.
+// A node that has restarted taps at all its labs at once. The calls to those that have moved hang, and the live one comes last.
 func TestTheLastOfManySilentAddressesIsTriedByTCPAtOnce(t *testing.T) {
 	ts := &tunnels{dialled: map[netip.AddrPort]*tunnel{}, tried: map[netip.AddrPort]time.Time{}}
 	for i := range byte(24) {
