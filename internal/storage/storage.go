@@ -64,6 +64,8 @@ type Node struct {
 	Blobs *blobs.Service
 	// Role is told by the host what kind of machine this is.
 	Role *role.Role
+	// Waits is for simulations to change.
+	Waits *reconfig.Waits
 	// Index is for the host to read. Inventory is also told of the copies that are stored, lost and banned.
 	Index     *keyindex.Index
 	Inventory *inventory.Inventory
@@ -94,6 +96,7 @@ func New(c Config) *Node {
 	n.Index.Banned = n.Inventory.Banned
 	n.puller, n.relay = antientropy.NewPuller(e, n.Index), antientropy.NewRelay(e, n.Index, n.Role, dir)
 	n.reconfig = reconfig.New(reconfig.Parts{Env: e, Log: n.log, Index: n.Index, Puller: n.puller, Role: n.Role, Directory: dir, Waits: c.Waits})
+	n.Waits = &n.reconfig.Waits
 	n.partners = partners.New(partners.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir, OutAfter: cmp.Or(c.OutAfter, placement.OutAfter),
 	})

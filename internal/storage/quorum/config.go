@@ -15,7 +15,8 @@
 // a clone, so it is only the member's heir. An heir counts for nothing until the operator has vouched for it (orders.go).
 // It may hand off, but a configuration that needs its word for that leaves a gap (gap.go).
 //
-// It all rests on one duty of the caller: merge a node's history only after taking over its keys.
+// It all rests on two duties of the caller. Merge a node's history only after taking over its keys.
+// And draw a new Disk before taking a history that shows a fork of this one: see History.RunsOf.
 package quorum
 
 import (
@@ -36,14 +37,13 @@ type Member struct {
 	Reboots     uint32 // since the Disk was drawn
 }
 
-// Is reports whether both are the same run. One that is written off draws a new Disk, and so is
+// Is reports whether both are the same run. One that is written off or cloned draws a new Disk, and so is
 // nobody's heir, but it has forgotten nothing that it did itself.
 func (m Member) Is(other Member) bool { return m.ID == other.ID && m.Incarnation == other.Incarnation }
 
-// HeirOf reports whether m is a later run of the same node, on what it takes to be the same disk.
-// An earlier one is not, or a run that is vouched for would count for a clone that has been made of it since.
+// HeirOf reports whether m is another run of the same node, on what it takes to be the same disk.
 func (m Member) HeirOf(other Member) bool {
-	return m.ID == other.ID && m.Disk == other.Disk && m.Incarnation != other.Incarnation && m.Reboots > other.Reboots
+	return m.ID == other.ID && m.Disk == other.Disk && m.Incarnation != other.Incarnation
 }
 
 // ActsFor reports whether m is the other, or its heir.

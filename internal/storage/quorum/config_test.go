@@ -56,7 +56,7 @@ func (c Config) leftBy(spoke []speaker) Config {
 		case itself:
 			c.HandedOff |= 1 << i
 		case itsHeir:
-			c.Inherited |= 1 << i
+			c.Inherited, c.Heirs = c.Inherited|1<<i, append(c.Heirs, 1)
 		}
 	}
 	return c
@@ -72,17 +72,8 @@ func (c Config) votes(spoke []speaker, h History) (votes []Vote) {
 	return votes
 }
 
-// believed is the members whose word holds if one campus has run old copies of its disks.
-func (c Config) believed(spoke []speaker, restored peer.Campus) (s Set) {
-	for i, m := range c.Members {
-		if spoke[i] == itself || spoke[i] == itsHeir && m.Campus != restored {
-			s |= 1 << i
-		}
-	}
-	return s
-}
-
 // The whole rule stands on this, so it is checked apart, for configurations larger than a search can reach.
+// They must meet in a member itself, for any heir may have an old disk.
 func TestWhoeverRetiresMeetsWhoeverOpened(t *testing.T) {
 	t.Parallel()
 	proposal, pairs := Config{ConfigID: ConfigID{Epoch: 2}, Members: []Member{{ID: 99}}}, 0
@@ -90,26 +81,20 @@ func TestWhoeverRetiresMeetsWhoeverOpened(t *testing.T) {
 		ways := speakers(n)
 		for _, campuses := range layouts(n, n) {
 			c := configOn(campuses)
-			naive := naiveMargin(c)
-			var opening, retiring [][]speaker
+			var opening, retiring []Set
 			for _, spoke := range ways {
-				if t := tally(c.votes(spoke, Found(c).With(proposal))); t.MayOpen(proposal.ConfigID, nil) {
-					opening = append(opening, spoke)
+				left := c.leftBy(spoke)
+				if t := tally(c.votes(spoke, Found(c).With(proposal))); t.MayOpen(proposal.ConfigID) || t.Recorded() {
+					opening = append(opening, left.HandedOff)
 				}
-				if c.leftBy(spoke).retired() {
-					retiring = append(retiring, spoke)
+				if left.retired() {
+					retiring = append(retiring, left.HandedOff)
 				}
 			}
-			for _, restored := range slices.Compact(slices.Clone(campuses)) {
-				there := c.where(func(m Member) bool { return m.Campus == restored })
-				for _, opened := range opening {
-					backers, sure := c.all()&^c.leftBy(opened).pending(), c.believed(opened, restored)
-					for _, left := range retiring {
-						looksLikeARestart := naive == 0 && backers&^there == 0 && (!slices.Contains(left, nobody) || there == c.all())
-						if pairs++; sure&c.believed(left, restored) == 0 && !looksLikeARestart {
-							t.Fatalf("campuses %v with %d restored: %v opened, and %v retired", campuses, restored, opened, left)
-						}
-					}
+			for _, opened := range opening {
+				pairs += len(retiring)
+				if i := slices.IndexFunc(retiring, func(left Set) bool { return opened&left == 0 }); i >= 0 {
+					t.Fatalf("campuses %v: %b opened, and %b retired", campuses, opened, retiring[i])
 				}
 			}
 		}
@@ -148,26 +133,8 @@ func naivelyAQuorum(c Config, margin int, s Set) bool {
 	return s.len() >= size && s.len()-largest >= margin
 }
 
-// naivelyRetired tries each campus as the one that was rolled back.
 func naivelyRetired(c Config, spoke []speaker) bool {
-	if !slices.Contains(spoke, nobody) {
-		return true
-	}
-	margin := naiveMargin(c)
-	for _, restored := range c.Members {
-		elsewhere, heardElsewhere := 0, 0
-		for i, m := range c.Members {
-			if m.Campus != restored.Campus {
-				if elsewhere++; spoke[i] != nobody {
-					heardElsewhere++
-				}
-			}
-		}
-		if naivelyAQuorum(c, margin, c.all()&^c.believed(spoke, restored.Campus)) || elsewhere > 0 && heardElsewhere == 0 {
-			return false
-		}
-	}
-	return true
+	return naivelyAQuorum(c, naiveMargin(c), c.all()) && !naivelyAQuorum(c, naiveMargin(c), c.all()&^c.leftBy(spoke).HandedOff)
 }
 
 func TestRetiredAndCoveredAgreeWithANaiveTwin(t *testing.T) {
@@ -211,7 +178,7 @@ func TestRetiredAndCoveredAgreeWithANaiveTwin(t *testing.T) {
 			}
 		}
 		covered := members >= MinMembers && naivelyRetired(old, left) && naivelyRetired(current, voted)
-		if read.Covered() != covered {
+		if (read.Covered() && read.Gap() == NoGap) != covered {
 			t.Fatalf("campuses %v, heard from %v, votes of %v: covered is %t", campuses, left, voted, !covered)
 		}
 		outcomes[[2]bool{retired, covered}]++

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"driftwood/internal/peer"
@@ -29,7 +30,7 @@ func TestAHistoryIsReadAsItWasWritten(t *testing.T) {
 	for _, h := range histories() {
 		h = h.Merge(History{}) // a copy
 		for i := range h.Active {
-			h.Active[i].AsOf, h.Active[i].Marginless = int64(i)<<40, i%2 == 1
+			h.Active[i].AsOf, h.Active[i].Fixed.Size = int64(i)<<40, uint8(i%2)
 		}
 		var w wire.Writer
 		written, known := new(Known), new(Known)
@@ -76,29 +77,19 @@ func TestNeighbouringHistoriesSpellEachMemberOnce(t *testing.T) {
 	}
 }
 
-// In data format 2 a cut-off campus recorded keys by itself, so a read that leaves it out proves nothing.
-func TestAConfigurationFromFormat2IsReadWithoutAMargin(t *testing.T) {
-	w := wire.Writer{1, 1, 1, 0, 0, 0, 0, 1, 0, 0, 0, 24} // floor, count, id, open, hand-offs, date, members
-	for i := range 24 {
-		w.U8(0)
-		w.U64(uint64(i))
-		w.U16(uint16(i / 8))
-		w.U64(0)
-	}
-	r := wire.NewReader(append(w, 0))
-	old := Read(r, new(Known))
-	if !r.OK() {
-		t.Fatal("it is not read")
-	}
-	renewed := old.Current()
-	renewed.Marginless = false
-	for h, covered := range map[*History]bool{&old: false, new(Found(renewed)): true} {
+// With no margin a cut-off campus records keys by itself, so a read that leaves it out proves nothing.
+func TestAFixedThresholdHoldsForReads(t *testing.T) {
+	c := configOn(slices.Repeat([]peer.Campus{0, 1, 2}, 8))
+	for fixed, covered := range map[Threshold]bool{{Size: 7}: false, {}: true} {
+		c.Fixed = fixed
 		var read Tally
-		for _, m := range h.Current().Members[8:] {
-			read.Add(Vote{Member: m, History: *h})
+		for _, m := range c.Members {
+			if m.Campus != 0 {
+				read.Add(Vote{Member: m, History: Found(c)})
+			}
 		}
 		if read.Covered() != covered {
-			t.Errorf("with a margin of %d, two campuses of three cover it: %t", h.Current().Margin(), !covered)
+			t.Errorf("with a margin of %d, two campuses of three cover it: %t", c.Margin(), !covered)
 		}
 	}
 }
@@ -120,11 +111,13 @@ func FuzzRead(f *testing.F) {
 		var votes Tally
 		for _, m := range h.Pending() {
 			v := Vote{Member: m, History: h}
-			v.History = v.HandOff()
+			v.History = v.HandOff(Orders{Standing: len(message)%2 == 0}).Folded(1)
 			votes.Add(v)
 		}
 		votes.Recorded()
 		votes.Covered()
+		votes.Gap()
+		h.Reboots()
 		if !h.Valid() || !votes.History.Valid() || !h.Merge(h).Equal(h) {
 			t.Fatalf("took %s", describe(h))
 		}

@@ -2,14 +2,12 @@ package quorum
 
 import "slices"
 
-// excuse is why a 404 for an acknowledged key is among the README's known issues. The model has only two live sides:
-// old disks on two campuses and vouches are not in it.
+// excuse is the operator's untrue word on which a 404 for an acknowledged key rests. The model has no untrue vouch.
 type excuse string
 
 const (
 	inexcusable excuse = ""
 	sideByOrder excuse = "two live sides: a write-off let one go on without a quorum"
-	sideByClone excuse = "two live sides: clones of running keepers let one go on without a quorum"
 )
 
 // backing is the voters of one configuration on whose word a key was acknowledged or a proposal opened.
@@ -21,18 +19,21 @@ type backing struct {
 }
 
 // noteBackings finds the configurations that would each have been enough, by themselves.
-func (w *world) noteBackings(write int, t *Tally, proposal Config, gone WriteOffs) {
+func (w *world) noteBackings(write int, t *Tally, proposal Config) {
 	for _, c := range t.History.Active {
-		b, alone := backing{write: write, in: c}, Tally{History: History{Active: []Config{c}}, votes: t.votes}
-		enough, _ := alone.Recorded()
+		b, alone := backing{write: write, in: c}, Tally{History: History{Active: []Config{c}}, votes: t.votes, Orders: t.Orders}
+		enough := alone.Recorded()
 		if write >= maxKeys {
 			alone.History.Active = append(alone.History.Active, proposal)
-			if enough = alone.MayOpen(proposal.ConfigID, nil); !enough && alone.MayOpen(proposal.ConfigID, gone) {
-				enough, b.byOrder = true, slices.DeleteFunc(c.Pending(), func(m Member) bool { return gone[m.ID] == 0 })
+			unaided := alone
+			unaided.Orders.Gone = nil
+			enough = unaided.MayOpen(proposal.ConfigID)
+			if !enough && alone.MayOpen(proposal.ConfigID) {
+				enough, b.byOrder = true, c.list(c.pending()&t.Orders.Gone.Among(c))
 			}
 		}
 		for _, v := range t.votes {
-			if members, heirs := v.places(c); members|heirs != 0 && v.serves(c) {
+			if member, _ := v.place(c, t.Orders); member != 0 && v.serves(c) {
 				b.takers = append(b.takers, v.Member)
 			}
 		}
@@ -66,25 +67,14 @@ func (w *world) excuseOf(b backing, read []Vote) excuse {
 	}
 	hasASide := func(m Member) bool { // it lives on, or has handed off to a rival that may
 		return slices.ContainsFunc(w.runs, func(r run) bool {
-			return r.actsFor(m) && (!r.stopped || r.left.has(writeOf(b.in.ConfigID)) && !r.took.has(b.write))
+			return r.ActsFor(m) && (!r.stopped || r.left.has(writeOf(b.in.ConfigID)) && !r.took.has(b.write))
 		})
 	}
-	isClone := func(taker Member) bool { // of a member that runs on, and never heard of the write
-		return slices.ContainsFunc(w.runs, func(r run) bool {
-			return slices.ContainsFunc(b.in.Members, func(m Member) bool { return r.actsFor(m) && taker.HeirOf(m) }) &&
-				!r.took.has(b.write) && (r.left.has(writeOf(b.in.ConfigID)) || slices.Contains(b.in.Members, r.Member))
-		})
-	}
-	rest := b.in.where(func(m Member) bool {
-		return slices.ContainsFunc(b.takers, func(taker Member) bool { return taker.actsFor(m) && !isClone(taker) })
-	})
 	switch {
 	case slices.ContainsFunc(read, knowsOfWrite):
 		return inexcusable
 	case slices.ContainsFunc(b.byOrder, hasASide):
 		return sideByOrder
-	case rest.len() < b.in.Quorum() && naiveMargin(b.in) == 0 && slices.ContainsFunc(b.takers, isClone):
-		return sideByClone
 	}
 	return inexcusable
 }

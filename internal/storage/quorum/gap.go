@@ -60,14 +60,19 @@ type Reboot struct {
 	ID          ring.ID
 	Incarnation uint32
 	AsOf        int64 // a later write-off of the machine says that the run may have started on a restored disk
+	StandsFor   uint8 // for a stand-in, the size of its quorum
 }
 
 // Reboots lists the runs that have left a gap in the history, or may yet.
 func (h History) Reboots() (runs []Reboot) {
 	for _, c := range h.Active {
+		var standsFor uint8
+		if c.StandIn {
+			standsFor = c.Fixed.Size
+		}
 		for i, m := range c.Members {
 			if c.Inherited.has(i) && !c.GivenUp.has(i) {
-				runs = append(runs, Reboot{m.ID, c.heir(i), c.AsOf})
+				runs = append(runs, Reboot{m.ID, c.heir(i), c.AsOf, standsFor})
 			}
 		}
 	}
@@ -79,8 +84,10 @@ const maxSettled = 4
 
 // Folded keeps a history small though nobody vouches. Once it has too many settled configurations, one stand-in takes
 // their place, under a name that the caller draws at random. A vouch that has this name came after all their reboots.
-func (h History) Folded(name uint32) History {
-	if len(h.Active)-h.Unsettled() <= maxSettled {
+func (h History) Folded(name uint32) History { return h.foldedBeyond(maxSettled, name) }
+
+func (h History) foldedBeyond(most int, name uint32) History {
+	if len(h.Active)-h.Unsettled() <= most {
 		return h
 	}
 	settled := slices.DeleteFunc(slices.Clone(h.Active), func(c Config) bool { return !c.Settled() })
@@ -98,7 +105,7 @@ func (h History) Folded(name uint32) History {
 func standIn(epoch, name uint32, size int, asOf int64) Config {
 	c := Config{ConfigID: ConfigID{Epoch: epoch, Line: name}, AsOf: asOf, Fixed: Threshold{Size: uint8(size)}, StandIn: true, Open: true}
 	for id := range ring.ID(size) {
-		c.Members, c.Heirs = append(c.Members, Member{ID: id}), append(c.Heirs, name)
+		c.Members, c.Heirs = append(c.Members, Member{ID: ^id}), append(c.Heirs, name)
 	}
 	c.Inherited = c.all()
 	return c

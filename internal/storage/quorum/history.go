@@ -244,3 +244,14 @@ func (h History) Awaits(m Member) bool {
 func (h History) Includes(m Member) bool {
 	return slices.ContainsFunc(h.Active, func(c Config) bool { return !c.Settled() && c.Includes(m) })
 }
+
+// RunsOf lists the incarnations of the members that m would be heir to. If it does not descend from one of them, its disk has forked.
+// It must then be nobody's heir: a vouch from before the fork would let it count for a clone, whose keys it lacks.
+func (h History) RunsOf(m Member) (runs []uint32) {
+	for _, c := range h.Active {
+		if i := slices.IndexFunc(c.Members, m.HeirOf); i >= 0 {
+			runs = append(runs, c.Members[i].Incarnation)
+		}
+	}
+	return runs
+}

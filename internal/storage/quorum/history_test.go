@@ -60,7 +60,7 @@ func TestOnlyItsOwnLineOpensAProposalThatContinuesOne(t *testing.T) {
 		for _, m := range threeMembers {
 			tally.Add(Vote{Member: m, History: Found(old).With(proposal)})
 		}
-		if tally.MayOpen(proposal.ConfigID, nil) != want {
+		if tally.MayOpen(proposal.ConfigID) != want {
 			t.Errorf("a proposal of line %d may open: %t", line, !want)
 		}
 	}

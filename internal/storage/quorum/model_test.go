@@ -5,11 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"hash/maphash"
-	"maps"
 	"math/bits"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -33,8 +31,10 @@ type bounds struct {
 }
 
 type allowance struct {
-	proposals, restarts, clones, emptied, writeOffs, forgets uint8
-	earlyReads                                               uint8 // votes of the read that other steps may follow
+	proposals, restarts, reboots, clones, emptied, forgets uint8
+	vouches, writeOffs                                     uint8
+	restoredOff                                            uint8 // write-offs of restored machines, which run on
+	earlyReads                                             uint8 // votes of the read that other steps may follow
 }
 
 // proposing starts with a proposal of some runs, by the first of them.
@@ -56,6 +56,14 @@ func cloning(runs ...int) func(*world) {
 	}
 }
 
+func rebooting(runs ...int) func(*world) {
+	return func(w *world) {
+		for _, i := range runs {
+			w.reboot(i)
+		}
+	}
+}
+
 func inTurn(steps ...func(*world)) func(*world) {
 	return func(w *world) {
 		for _, step := range steps {
@@ -64,38 +72,31 @@ func inTurn(steps ...func(*world)) func(*world) {
 	}
 }
 
-// inFormat3 is the same network as the last release ran it. Reads must bear what it wrote.
-func (b bounds) inFormat3() bounds {
-	start := b.start
-	b.start = func(w *world) {
-		if w.useFormat3(); start != nil {
-			start(w)
-		}
-	}
-	return b
-}
-
 var networks = map[string]bounds{
-	"founder":    {"XYYY", 1, nil, allowance{proposals: 1, clones: 1}},
-	"move":       {"YYYY", 3, nil, allowance{proposals: 1, earlyReads: 2}},
-	"move of 5":  {"YYYYY", 4, proposing(4, 3, 2), allowance{earlyReads: 1}},
-	"move out":   {"YYYYY", 3, proposing(4, 3, 2), allowance{}},
-	"two forget": {"YYYYY", 3, inTurn(proposing(4, 3, 2), func(w *world) { w.canvass(4, 0); w.canvass(4, 1); w.open(4) }), allowance{forgets: 2}},
-	"forget":     {"YYYY", 3, proposing(3, 2, 1), allowance{forgets: 1}},
-	"restart":    {"YYYY", 3, proposing(3, 2, 1), allowance{restarts: 1}},
-	"clone":      {"XYY", 3, nil, allowance{proposals: 1, clones: 1}},
-	"clone of 4": {"XYYY", 4, proposing(3, 2, 1), allowance{clones: 1}},
-	"two clones": {"XXYY", 4, inTurn(cloning(0, 1), proposing(4, 5, 2)), allowance{}},
-	"campus":     {"XXXY", 4, inTurn(cloning(0, 1, 2), proposing(4, 5, 3)), allowance{}},
-	"spread":     {"XXAB", 4, cloning(0, 1), allowance{proposals: 1}},
-	"spread off": {"XXABC", 4, inTurn(cloning(0, 1), proposing(5, 6, 4)), allowance{writeOffs: 1}},
-	"standby":    {"XXYZ", 3, inTurn((*world).useStandbys, cloning(0, 1), proposing(0, 1, 3)), allowance{}},
-	"standby X":  {"YYZX", 3, inTurn((*world).useStandbys, cloning(3), proposing(0, 1, 3)), allowance{}},
-	"emptied":    {"YYY", 3, nil, allowance{proposals: 1, emptied: 1}},
-	"two empty":  {"ABCD", 4, nil, allowance{emptied: 2}},
-	"rivals":     {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 3)), allowance{}},
-	"write-off":  {"YYYYY", 3, proposing(3, 4, 2), allowance{writeOffs: 1}},
-	"late rival": {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 0)), allowance{forgets: 1, proposals: 1}},
+	"founder":                {"XYYY", 1, nil, allowance{proposals: 1, clones: 1}},
+	"move":                   {"YYYY", 3, nil, allowance{proposals: 1, earlyReads: 2}},
+	"move of 5":              {"YYYYY", 4, proposing(4, 3, 2), allowance{earlyReads: 1}},
+	"move out":               {"YYYYY", 3, proposing(4, 3, 2), allowance{}},
+	"two forget":             {"YYYYY", 3, inTurn(proposing(4, 3, 2), func(w *world) { w.canvass(4, 0); w.canvass(4, 1); w.open(4) }), allowance{forgets: 2}},
+	"forget":                 {"YYYY", 3, proposing(3, 2, 1), allowance{forgets: 1}},
+	"restart":                {"YYYY", 3, proposing(3, 2, 1), allowance{restarts: 1, proposals: 1}},
+	"reboot":                 {"YYYY", 3, proposing(3, 2, 1), allowance{reboots: 2, vouches: 1}},
+	"power cut":              {"XYY", 3, rebooting(0, 1, 2), allowance{proposals: 1, vouches: 1, clones: 1}},
+	"all restored":           {"ABC", 3, cloning(0, 1, 2), allowance{proposals: 1, restoredOff: 3, vouches: 1}},
+	"two restored":           {"YYYY", 4, inTurn(cloning(0, 1), proposing(2, 3, 4)), allowance{restoredOff: 2, vouches: 1}},
+	"restored, then vouched": {"YYY", 3, cloning(0, 1), allowance{restoredOff: 2, vouches: 1, reboots: 1}},
+	"vouched, then cloned":   {"YYYY", 4, inTurn(rebooting(0), func(w *world) { w.vouch(0) }, cloning(0), proposing(1, 2, 4), func(w *world) { w.elect(1, 2) }), allowance{}},
+	"clone":                  {"XYY", 3, nil, allowance{proposals: 1, clones: 1}},
+	"clone of 4":             {"XYYY", 4, proposing(3, 2, 1), allowance{clones: 1}},
+	"two clones":             {"XXYY", 4, inTurn(cloning(0, 1), proposing(4, 5, 2)), allowance{}},
+	"campus":                 {"XXXY", 4, inTurn(cloning(0, 1, 2), proposing(4, 5, 3)), allowance{}},
+	"spread":                 {"XXAB", 4, cloning(0, 1), allowance{proposals: 1}},
+	"spread off":             {"XXABC", 4, inTurn(cloning(0, 1), proposing(5, 6, 4)), allowance{writeOffs: 1}},
+	"emptied":                {"YYY", 3, nil, allowance{proposals: 1, emptied: 1}},
+	"two empty":              {"ABCD", 4, nil, allowance{emptied: 2, vouches: 1}},
+	"rivals":                 {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 3)), allowance{}},
+	"write-off":              {"YYYYY", 3, proposing(3, 4, 2), allowance{writeOffs: 1}},
+	"late rival":             {"YYYY", 3, inTurn(proposing(0, 1, 3), proposing(2, 1, 0)), allowance{forgets: 1, proposals: 1}},
 }
 
 // state is a world and how the search came to it.
@@ -126,12 +127,14 @@ func (s state) successors(visit func(state)) {
 		}
 	}
 	spend := func(left *uint8) bool { *left--; return true }
+	if s.left.vouches > 0 {
+		try("vouch", 0, 0, func(n *state) bool { return n.vouch(n.everybody()...) && spend(&n.left.vouches) })
+	}
 	for i, r := range s.runs {
 		if r.stopped {
 			continue
 		}
-		ballots := tally(r.ballots)
-		canvassing := r.leads() && !ballots.MayOpen(r.proposal.ConfigID, s.gone)
+		canvassing := r.leads() && s.passes(r.ballots, func(t *Tally) bool { return t.MayOpen(r.proposal.ConfigID) }) == nil
 		for j, other := range s.runs {
 			if other.stopped {
 				continue
@@ -146,19 +149,21 @@ func (s state) successors(visit func(state)) {
 		if r.leads() && !canvassing {
 			try("open", i, 0, func(n *state) bool { return n.open(i) })
 		}
-		if !r.Inherit().Equal(r.History) {
-			try("inherit", i, 0, func(n *state) bool { n.inherit(i); return true })
+		for view, o := range s.views() {
+			if o.Gone != nil || o.Vouched != nil {
+				try("obey", i, view, func(n *state) bool { n.obey(i, o); return !n.runs[i].History.Equal(r.History) })
+			}
 		}
-		if s.gone != nil {
-			try("apply write-offs", i, 0, func(n *state) bool { n.applyWriteOffs(i); return true })
+		if s.orders.Gone != nil {
+			try("resign", i, 0, func(n *state) bool { return n.resign(i) })
 		}
-		// More votes than it needs only make a put safer, unless a rollback would be excused without them.
+		// More votes than it needs only make a put safer.
 		if s.keys == 0 && !hasVoted(s.put, r) {
 			try("store and acknowledge", i, 0, func(n *state) bool { n.store(i); return n.acknowledge() })
 			if r.History.Includes(r.Member) && len(s.put) < 2 {
 				try("store", i, 0, func(n *state) bool {
 					n.store(i)
-					return !n.copy().acknowledge() || len(s.put) == 0 && s.campuses[r.ID] == restoring
+					return !n.copy().acknowledge()
 				})
 			}
 		}
@@ -172,7 +177,13 @@ func (s state) successors(visit func(state)) {
 				}
 			}
 		}
-		if s.left.restarts > 0 {
+		if s.left.reboots > 0 {
+			try("reboot", i, 0, func(n *state) bool { n.reboot(i); return spend(&n.left.reboots) })
+		}
+		if s.left.restoredOff > 0 && s.restored>>r.ID&1 != 0 {
+			try("write off as restored", i, 0, func(n *state) bool { n.name(r.ID); return spend(&n.left.restoredOff) })
+		}
+		if s.left.restarts > 0 && r.leads() {
 			try("restart", i, 0, func(n *state) bool { n.restart(i); return spend(&n.left.restarts) })
 		}
 		if s.left.clones > 0 && s.campuses[r.ID] == restoring {
@@ -212,12 +223,21 @@ func (s state) candidates() func(func(int, []Member) bool) {
 	}
 }
 
+// denials finishes a read in every way, by any orders that a node may have.
+func (w *world) denials(read []Vote, visit func([]Vote)) {
+	for _, o := range w.views() {
+		t := tally(read)
+		t.Orders = o
+		denials(t, w.runs, visit)
+	}
+}
+
 // denials visits each way in which some of the runs that lack the key can finish the read with a 404.
 func denials(t Tally, runs []run, visit func([]Vote)) {
 	for i, r := range runs {
 		if more := t; !r.stopped && !r.keys.has(0) {
 			more.votes = slices.Clip(more.votes)
-			if more.Add(r.Vote); more.Covered() && !more.Gaps().Any() {
+			if more.Add(r.Vote); more.Covered() && more.Gap() == NoGap {
 				visit(more.votes)
 			} else {
 				denials(more, runs[i+1:], visit)
@@ -251,19 +271,20 @@ var seed = maphash.MakeSeed()
 // does not matter, and takes the least result of all the ways to rename.
 func (s state) fingerprint(renamings [][]uint64) uint64 {
 	least := ^uint64(0)
-	rollbacks := strings.ContainsRune(s.campuses, restoring)
-	excusable := rollbacks || s.gone != nil || s.left.writeOffs > 0 // else nobody asks who backed what
+	excusable := s.orders.Gone != nil || s.left.writeOffs+s.left.restoredOff > 0 // else nobody asks who backed what
 	for _, names := range renamings {
-		member := func(m Member) uint64 { return mix(names[m.ID], uint64(m.Disk)<<32|uint64(m.Incarnation)) }
+		member := func(m Member) uint64 {
+			return mix(names[m.ID], uint64(m.Disk)<<32|uint64(uint16(m.Incarnation)))
+		}
 		id := func(id ConfigID) uint64 { return uint64(id.Epoch)<<32 | uint64(id.Nonce) }
 		config := func(c Config) (sum uint64) {
 			for i, m := range c.Members {
-				sum += mix(member(m), uint64(c.HandedOff>>i&1|c.Inherited>>i&1<<1))
+				sum += mix(member(m), uint64(c.HandedOff>>i&1|c.GivenUp>>i&1<<1), uint64(uint16(c.heir(i))))
 			}
 			if c.Open {
 				sum++
 			}
-			return mix(sum, id(c.ConfigID))
+			return mix(sum, id(c.ConfigID), uint64(c.AsOf))
 		}
 		vote := func(v Vote) (sum uint64) {
 			for _, c := range v.History.Active {
@@ -271,6 +292,9 @@ func (s state) fingerprint(renamings [][]uint64) uint64 {
 			}
 			for _, retired := range v.History.Retired {
 				sum += mix(id(retired))
+			}
+			if v.History.WrittenOff {
+				sum++
 			}
 			return mix(sum, member(v.Member), uint64(v.MinEpoch)<<32|uint64(v.History.Floor))
 		}
@@ -283,16 +307,17 @@ func (s state) fingerprint(renamings [][]uint64) uint64 {
 		var runs, backings uint64
 		for _, r := range s.runs {
 			sum := mix(vote(r.Vote), r.keys[0], config(r.proposal), votes(r.ballots))
-			if rollbacks {
-				sum = mix(sum, r.left[maxKeys/64])
-			}
-			if s.campuses[r.ID] == restoring {
-				sum = mix(sum, r.took[0], r.took[maxKeys/64])
+			sum = mix(sum, uint64(s.orders.Gone[r.ID]), s.restored>>r.ID&1)
+			if excusable {
+				sum = mix(sum, r.left[maxKeys/64], r.took[maxKeys/64])
 			}
 			if r.stopped {
 				sum = mix(sum)
 			}
 			runs += sum
+		}
+		for run := range s.orders.Vouched {
+			runs += mix(names[run>>16], uint64(uint16(run)))
 		}
 		for _, b := range s.backings {
 			var takers uint64
@@ -369,7 +394,7 @@ func (s state) check(f *findings, mustRecover bool) error {
 		}
 	}
 	if s.keys > 0 {
-		denials(tally(s.read), s.runs, func(read []Vote) { f.excused[s.excuseFor(0, read)]++ })
+		s.denials(s.read, func(read []Vote) { f.excused[s.excuseFor(0, read)]++ })
 	}
 	if f.excused[inexcusable] > 0 {
 		return errWrong404
@@ -385,11 +410,7 @@ const statesPerNetwork = 25_000
 
 func TestEveryStateOfSmallNetworks(t *testing.T) {
 	t.Parallel()
-	all := maps.Clone(networks)
 	for name, b := range networks {
-		all[name+" in format 3"] = b.inFormat3()
-	}
-	for name, b := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, err := b.search("", effort(statesPerNetwork))
@@ -400,21 +421,18 @@ func TestEveryStateOfSmallNetworks(t *testing.T) {
 	}
 }
 
-// Each is tried under both rules. Two of three hide a mistake that costs one vote, so those take a larger network.
 func TestTheSearchNoticesMistakes(t *testing.T) {
 	t.Parallel()
-	for m, network := range map[mistake]struct{ now, inFormat3 string }{
-		mergeWithoutKeys: {"move out", "move"}, openAtOnce: {"move out", "move"}, heirsAsMembers: {"two clones", "two clones"},
-		noCampuses: {"two clones", "two clones"}, emptiedAsHeir: {"two empty", "two empty"}, forgetUntold: {"two forget", "forget"},
+	for m, network := range map[mistake]string{
+		mergeWithoutKeys: "move out", openAtOnce: "move out", rebootAsRestart: "two clones", heirsAsMembers: "two clones",
+		heirToItsClone: "vouched, then cloned", vouchForWrittenOff: "restored, then vouched", emptiedAsHeir: "two empty", forgetUntold: "two forget",
 	} {
-		for name, b := range map[string]bounds{string(m): networks[network.now], string(m) + " in format 3": networks[network.inFormat3].inFormat3()} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				f, err := b.search(m, 100_000)
-				if t.Logf("%d states, %d steps", f.states, f.depth+1); err == nil || errors.Is(err, errWrong404) != m.unsafe() {
-					t.Fatalf("got %v", err)
-				}
-			})
-		}
+		t.Run(string(m), func(t *testing.T) {
+			t.Parallel()
+			f, err := networks[network].search(m, 100_000)
+			if t.Logf("%d states, %d steps", f.states, f.depth+1); err == nil || errors.Is(err, errWrong404) != m.unsafe() {
+				t.Fatalf("got %v", err)
+			}
+		})
 	}
 }

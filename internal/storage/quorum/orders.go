@@ -20,27 +20,37 @@ func (o Orders) vouchesFor(run uint32, c Config, place int) bool {
 }
 
 // MayVouchFor reports whether a run is not vouched for yet, and its machine has not been written off since.
+// A node may get the vouch before that write-off.
 func (o Orders) MayVouchFor(run Reboot) bool {
-	return !o.Vouched[run.Incarnation] && o.Gone[run.ID] <= run.AsOf
+	writtenOff := o.Gone[run.ID] > run.AsOf
+	if run.StandsFor > 0 {
+		writtenOff = o.Gone.since(run.AsOf) >= int(run.StandsFor)
+	}
+	return !writtenOff && !o.Vouched[run.Incarnation]
 }
 
 // WriteOffs is the operator's word on machines that are gone or were restored: the date of the latest order that names each.
 type WriteOffs map[ring.ID]int64
 
 // Among returns the members of a configuration that are written off. Any machine may be one of a stand-in's.
-func (w WriteOffs) Among(c Config) (named Set) {
-	if len(w) == 0 {
+func (w WriteOffs) Among(c Config) Set {
+	switch {
+	case len(w) == 0:
 		return 0
+	case c.StandIn:
+		return 1<<min(w.since(c.AsOf), len(c.Members)) - 1
 	}
-	if !c.StandIn {
-		return c.where(func(m Member) bool { return w[m.ID] > c.AsOf })
-	}
+	return c.where(func(m Member) bool { return w[m.ID] > c.AsOf })
+}
+
+// since counts the machines that were written off after a date.
+func (w WriteOffs) since(asOf int64) (count int) {
 	for _, date := range w {
-		if date > c.AsOf {
-			named = named<<1 | 1
+		if date > asOf {
+			count++
 		}
 	}
-	return named & c.all()
+	return count
 }
 
 // WereQuorum reports whether the members that are written off could have recorded a key by themselves.

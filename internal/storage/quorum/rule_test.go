@@ -18,8 +18,8 @@ func everyLayout(visit func(Config, []Set)) {
 	}
 }
 
-func (c Config) retiredBy(members, heirs Set) bool {
-	c.HandedOff, c.Inherited = members, heirs
+func (c Config) retiredBy(members Set) bool {
+	c.HandedOff = members
 	return c.retired()
 }
 
@@ -36,7 +36,7 @@ func TestACampusRecordsByItselfOnlyWhereTheKeepersAreNotSpread(t *testing.T) {
 			t.Fatalf("campuses %b have a margin of %d", campuses, c.Margin())
 		}
 		for _, campus := range campuses {
-			alone, without := c.rule().records(campus, 0), c.rule().records(c.all()&^campus, 0)
+			alone, without := c.rule().quorum(campus), c.rule().quorum(c.all()&^campus)
 			if spread && (alone || !without) || !spread && alone != (campus.len() >= c.Quorum()) {
 				t.Fatalf("of campuses %b, %b records: %t, and the rest do: %t", campuses, campus, alone, without)
 			}
@@ -57,11 +57,8 @@ func TestAFullMarginBearsAnyCampusAndTwoDeadMachines(t *testing.T) {
 			for i, first := range campuses {
 				for _, second := range campuses[i:] {
 					live := c.all() &^ lowest(first) &^ lowest(second&^lowest(first))
-					// The campus is lost, or restarts, or all do.
-					for _, left := range [][2]Set{{live &^ campus, 0}, {live &^ campus, live & campus}, {0, live}} {
-						if members, heirs := left[0], left[1]; !r.records(members|heirs, heirs) || !c.retiredBy(members, heirs) {
-							t.Fatalf("of campuses %b, members %b and heirs %b cannot go on", campuses, members, heirs)
-						}
+					if left := live &^ campus; !r.quorum(left) || !c.retiredBy(left) {
+						t.Fatalf("of campuses %b, members %b cannot go on", campuses, left)
 					}
 				}
 			}
@@ -86,7 +83,7 @@ func cuts(campuses []Set, side Set, most int, visit func(side Set)) {
 	}
 }
 
-// The worst case is a cut with old copies of one campus's disks running on each side, wherever their originals are not.
+// The worst case is a cut with clones running on each side, wherever their originals are not.
 // TestWhoeverRetiresMeetsWhoeverOpened tries every other case too, but reaches only a margin of 1.
 func TestNoCutOfASpreadConfigurationRecordsOnOneSideAndDeniesOnTheOther(t *testing.T) {
 	t.Parallel()
@@ -97,10 +94,11 @@ func TestNoCutOfASpreadConfigurationRecordsOnOneSideAndDeniesOnTheOther(t *testi
 			return
 		}
 		cuts(campuses, 0, peer.WindowSize, func(side Set) {
-			for _, cloned := range campuses {
-				if tried[r.margin]++; r.records(side|cloned, cloned&^side) && c.retiredBy(c.all()&^side, cloned&side) {
-					t.Fatalf("of campuses %b, with %b cloned, %b record and the rest deny", campuses, cloned, side)
-				}
+			tried[r.margin]++
+			far := c
+			far.HandedOff, far.Inherited = c.all()&^side, side
+			if r.quorum(side) && (far.retired() || far.gap(Orders{}) == NoGap) {
+				t.Fatalf("of campuses %b, %b record and the rest deny", campuses, side)
 			}
 		})
 	})

@@ -33,7 +33,7 @@ func (w *world) talk(runs ...int) {
 	for range 2 {
 		for _, i := range runs {
 			w.merge(i, runs[0])
-			w.applyWriteOffs(i)
+			w.obey(i, w.orders)
 			w.merge(runs[0], i)
 		}
 	}
@@ -42,19 +42,20 @@ func (w *world) talk(runs ...int) {
 func (w *world) mustNotDeny(t *testing.T) {
 	t.Helper()
 	if w.keys > 0 {
-		denials(Tally{}, w.runs, func(read []Vote) { t.Fatalf("%v, with the excuse %q", errWrong404, w.excuseFor(0, read)) })
+		w.denials(nil, func(read []Vote) { t.Fatalf("%v, with the excuse %q", errWrong404, w.excuseFor(0, read)) })
 	}
 }
 
-func TestClonesOfMostMembersMoveOnWithoutTheOriginals(t *testing.T) {
+func TestClonesOfMostMembersOpenAndRecordNothing(t *testing.T) {
 	w := newWorld("XXXYYY", 4, "")
 	cloning(0, 1, 2)(w)
 	proposing(3, 4, 5, 6)(w)
-	if !w.elect(3, 6, 7, 8) {
-		t.Fatal("a campus that restarts must be able to go on")
+	for _, i := range []int{3, 6, 7, 8} {
+		w.store(i)
 	}
-	w.mustPut(t, 3, 6)
-	w.mustNotDeny(t)
+	if w.acknowledge() || w.elect(3, 6, 7, 8) {
+		t.Fatal("they went on without the originals")
+	}
 }
 
 func TestACampusRetiresAConfigurationAndIsRolledBack(t *testing.T) {
@@ -240,16 +241,13 @@ func TestAWriteOffCannotTellARollbackFromAPowerCut(t *testing.T) {
 	proposing(4, 5, 6)(w)
 	w.elect(4, 5, 6)
 	w.talk(4, 5, 6)
-	w.inherit(5)
-	w.inherit(6)
-	w.talk(4, 5, 6)
 	w.mustNotDeny(t)
 }
 
 func (w *world) mustDenyWith(t *testing.T, want excuse) {
 	t.Helper()
 	found := map[excuse]bool{}
-	denials(Tally{}, w.runs, func(read []Vote) { found[w.excuseFor(0, read)] = true })
+	w.denials(nil, func(read []Vote) { found[w.excuseFor(0, read)] = true })
 	if len(found) != 1 || !found[want] {
 		t.Errorf("the denials have the excuses %v", found)
 	}

@@ -45,7 +45,11 @@ func (v Vote) place(c Config, o Orders) (member, heir Set) {
 	switch {
 	case i < 0 || c.Epoch < v.MinEpoch || c.StandIn:
 		return 0, 0
-	case v.Is(c.Members[i]) || o.vouchesFor(v.Incarnation, c, i):
+	case v.Is(c.Members[i]):
+		return 1 << i, 0
+	case !v.History.Knows(c.ConfigID): // the member may be its clone
+		return 0, 0
+	case o.vouchesFor(v.Incarnation, c, i):
 		return 1 << i, 0
 	}
 	return 0, 1 << i

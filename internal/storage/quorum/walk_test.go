@@ -26,9 +26,10 @@ type walk struct {
 type troubles struct{ rollbacks, emptying, writeOffs, rashWriteOffs, forgetting bool }
 
 type walkTotals struct {
-	acknowledged, notFound, opened, retiredEpochs int
-	margins                                       [MaxMargin + 1]int // of the configurations that took a write
-	excused                                       map[excuse]int
+	acknowledged, opened, retiredEpochs int
+	reads                               [GapAfterWriteOff + 1]int // that were covered
+	margins                             [MaxMargin + 1]int        // of the configurations that took a write
+	excused                             map[excuse]int
 }
 
 func newWalk(seed uint64, size int, m mistake, totals *walkTotals) *walk {
@@ -45,6 +46,9 @@ func newWalk(seed uint64, size int, m mistake, totals *walkTotals) *walk {
 	w.world = newWorld(string(campuses), []int{1, size, size}[w.IntN(3)], m)
 	w.writeOffs, w.emptying, w.forgetting = w.IntN(3) == 0, w.IntN(4) == 0, w.IntN(2) == 0
 	w.rollbacks, w.rashWriteOffs = !w.writeOffs || w.IntN(2) == 0, w.writeOffs && w.IntN(2) == 0
+	if m == "" && w.IntN(4) == 0 { // no disk is ever restored, and half of those networks say so
+		w.rollbacks, w.orders.Standing = false, w.IntN(2) == 0
+	}
 	w.backups = [][]run{slices.Clone(w.runs)}
 	w.cut()
 	return w
@@ -84,7 +88,7 @@ func (w *walk) step() error {
 	if len(group) == 0 {
 		return nil
 	}
-	switch first := group[0]; w.IntN(12) {
+	switch first := group[0]; w.IntN(13) {
 	case 0:
 		if h := w.runs[first].History; len(group) >= MinMembers && !h.Empty() && len(h.Active) < 6 && w.proposals < maxProposals-1 {
 			w.propose(first, w.members(group), w.Uint32N(4))
@@ -100,7 +104,7 @@ func (w *walk) step() error {
 		w.putSome(group)
 	case 7, 8, 9:
 		return w.readSome(group)
-	case 10:
+	case 10, 12:
 		w.trouble(group)
 	case 11:
 		for _, i := range group {
@@ -139,16 +143,18 @@ func (w *walk) lead(leader int, group []int) {
 }
 
 func (w *walk) gossip(group []int) {
-	inherits := w.IntN(3) > 0
+	views := append(w.views(), Orders{})
 	for range 1 + w.IntN(2) {
 		for _, i := range group {
-			if w.merge(i, group[0]); inherits {
-				w.inherit(i)
-			}
+			w.merge(i, group[0])
+			w.runs[i].History = w.runs[i].HandOff(views[w.IntN(len(views))])
 			w.merge(group[0], i)
 		}
 	}
-	w.applyWriteOffs(group[0])
+	w.obey(group[0], w.orders)
+	if w.IntN(3) == 0 {
+		w.fold(group[0])
+	}
 }
 
 func (w *walk) putSome(group []int) {
@@ -172,7 +178,8 @@ func (w *walk) readSome(group []int) error {
 	if w.read == nil || w.IntN(2) == 0 {
 		w.read, w.readable = nil, w.world.acknowledged
 	}
-	t := tally(w.read)
+	t, views := tally(w.read), w.views()
+	t.Orders = views[w.IntN(len(views))]
 	for _, i := range group {
 		r := &w.runs[i]
 		w.read = plus(w.read, r.Vote)
@@ -182,9 +189,10 @@ func (w *walk) readSome(group []int) error {
 		if t.Add(r.Vote); !t.Covered() {
 			continue
 		}
-		w.notFound++
+		gap := t.Gap()
+		w.reads[gap]++
 		for key := range w.keys {
-			if w.readable.has(key) && !t.Gaps().Any() {
+			if w.readable.has(key) && gap == NoGap {
 				w.excused[w.excuseFor(key, w.read)]++
 			}
 		}
@@ -197,15 +205,20 @@ func (w *walk) readSome(group []int) error {
 }
 
 func (w *walk) trouble(group []int) {
-	switch w.IntN(7) {
+	switch w.IntN(11) {
 	case 0:
 		w.cut()
 	case 1:
 		w.backups = append(w.backups, slices.Clone(w.runs))
 	case 2:
 		for _, i := range group[:1+w.IntN(len(group))] {
-			w.restart(i)
+			w.reboot(i)
 		}
+		w.restart(group[len(group)-1])
+	case 7, 8, 9:
+		w.vouch(group...)
+	case 10:
+		w.writeOffRestored()
 	case 3, 4:
 		if w.rollbacks && len(w.runs) < 5*len(w.campuses) {
 			w.restore()
@@ -221,7 +234,7 @@ func (w *walk) trouble(group []int) {
 		}
 		for _, i := range missing {
 			switch {
-			case !w.writeOffs || len(w.gone) == len(w.campuses)-MinMembers:
+			case !w.writeOffs || len(w.orders.Gone) >= len(w.campuses)-MinMembers:
 			case w.rashWriteOffs:
 				w.name(w.runs[i].ID)
 			default:
@@ -231,11 +244,24 @@ func (w *walk) trouble(group []int) {
 	}
 }
 
-// restore starts all or some of the campus from a backup, in place of the originals or beside them.
+// writeOffRestored names the machines that were restored. Most of their runs hear of it.
+func (w *walk) writeOffRestored() {
+	for i, r := range w.runs {
+		if w.restored>>r.ID&1 != 0 {
+			w.name(r.ID)
+		}
+		if w.IntN(4) > 0 {
+			w.resign(i)
+		}
+	}
+}
+
+// restore starts all or some of one campus, or of the whole network, from a backup, in place of the originals or beside them.
 func (w *walk) restore() {
 	backup, share, cloning := w.backups[w.IntN(len(w.backups))], min(1, 2*w.Float64()), w.IntN(2) == 0
+	everywhere := w.IntN(2) == 0
 	for i, disk := range backup {
-		if w.campuses[disk.ID] == restoring && !disk.stopped && (w.rashWriteOffs || w.gone[disk.ID] == 0) && w.Float64() < share {
+		if (everywhere || w.campuses[disk.ID] == restoring) && !disk.stopped && (w.rashWriteOffs || w.orders.Gone[disk.ID] == 0) && w.Float64() < share {
 			w.clone(disk)
 			w.runs[i].stopped = w.runs[i].stopped || !cloning
 		}
@@ -246,7 +272,7 @@ func (w *walk) run(steps int) error {
 	for step := range steps {
 		err := w.step()
 		// Write-offs can take all who know the floor, as emptied disks can, and then those who forgot are no help.
-		if err == nil && step%50 == 49 && !w.emptying && !(w.writeOffs && w.forgetting) && !w.mistake.unsafe() {
+		if err == nil && step%50 == 49 && !w.emptying && !(w.forgetting && (w.orders.Gone != nil || w.restored != 0)) && !w.mistake.unsafe() {
 			err = w.recovers()
 		}
 		if err != nil {
@@ -282,33 +308,24 @@ func TestRandomWalks(t *testing.T) {
 			if t.Logf("%+v", *totals); err != nil {
 				t.Fatal(err)
 			}
-			if totals.acknowledged == 0 || totals.notFound == 0 || totals.opened == 0 || c.margin > 0 && totals.margins[c.margin] == 0 {
+			if totals.acknowledged == 0 || totals.reads[NoGap] == 0 || totals.opened == 0 || c.margin > 0 && totals.margins[c.margin] == 0 {
 				t.Fatal("the walks went nowhere")
 			}
 		})
 	}
 }
 
-// One of three members could write to a configuration of data format 3, and that one may be rolled back.
-func TestRandomWalksInFormat3(t *testing.T) {
+// A configuration from an old data format may have any threshold.
+func TestRandomWalksFromAFixedThreshold(t *testing.T) {
 	t.Parallel()
 	totals := &walkTotals{excused: map[excuse]int{}}
 	for seed := range uint64(effort(2000)) {
-		w := newWalk(seed, MinMembers, "", totals)
-		w.useFormat3()
-		w.backups = [][]run{slices.Clone(w.runs)}
-		if err := w.run(100); err != nil {
-			t.Fatalf("seed %d, %v", seed, err)
+		w := newWalk(seed, MinMembers+int(seed%4), "", totals)
+		first := w.runs[0].History.Current()
+		first.Fixed.Size = uint8(1 + w.IntN(first.Quorum()))
+		for i := range w.runs {
+			w.runs[i].History = Found(first)
 		}
-	}
-}
-
-func TestRandomWalksWithStandbys(t *testing.T) {
-	t.Parallel()
-	totals := &walkTotals{excused: map[excuse]int{}}
-	for seed := range uint64(effort(2000)) {
-		w := newWalk(seed, 3+int(seed%4), "", totals)
-		w.useStandbys()
 		w.backups = [][]run{slices.Clone(w.runs)}
 		if err := w.run(100); err != nil {
 			t.Fatalf("seed %d, %v", seed, err)
@@ -318,7 +335,7 @@ func TestRandomWalksWithStandbys(t *testing.T) {
 
 func TestTheWalksNoticeMistakes(t *testing.T) {
 	t.Parallel()
-	for _, m := range []mistake{mergeWithoutKeys, openAtOnce, heirsAsMembers, noCampuses, emptiedAsHeir, noMinEpoch} {
+	for _, m := range []mistake{mergeWithoutKeys, openAtOnce, heirsAsMembers, rebootAsRestart, vouchForWrittenOff, emptiedAsHeir, noMinEpoch} {
 		t.Run(string(m), func(t *testing.T) {
 			t.Parallel()
 			_, err := walks(20_000, 4, 100, m)

@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"driftwood/internal/peer"
@@ -13,11 +12,13 @@ import (
 // crash is among its histories: a node that has crashed is one that takes no more steps.
 type world struct {
 	mistake  mistake
-	format3  bool   // writers take one of three members, as they did under data format 3
-	standbys bool   // most configurations have some
 	campuses string // a letter for each node
 	runs     []run
-	gone     WriteOffs
+
+	orders   Orders
+	date     int64  // of the last write-off
+	restored uint64 // a bit for each node that was restored or cloned, and not written off since
+	folds    uint32
 
 	keys, proposals int
 	put, read       []Vote // the votes so far
@@ -25,31 +26,35 @@ type world struct {
 	backings        []backing
 }
 
-// restoring is the one campus whose disks are rolled back and cloned.
+// restoring is the campus whose disks a search may roll back and clone. Walks and stories take any.
 const restoring = 'X'
 
 // mistake is a way to misuse the rule, to show that the checks would notice.
 type mistake string
 
 const (
-	mergeWithoutKeys mistake = "merge a history without its keys"
-	openAtOnce       mistake = "open at once"
-	heirsAsMembers   mistake = "count heirs as members"
-	noCampuses       mistake = "drop the campus discount"
-	noMargin         mistake = "write without the margin"
-	emptiedAsHeir    mistake = "let an emptied disk inherit"
-	noMinEpoch       mistake = "forget without a minimum epoch"
-	forgetUntold     mistake = "forget before the current members know"
+	mergeWithoutKeys   mistake = "merge a history without its keys"
+	openAtOnce         mistake = "open at once"
+	rebootAsRestart    mistake = "take a reboot for a restart"
+	heirsAsMembers     mistake = "count heirs that nobody has vouched for"
+	heirToItsClone     mistake = "let a run be heir to its clone"
+	vouchForWrittenOff mistake = "vouch for a machine that was written off since"
+	noMargin           mistake = "write without the margin"
+	emptiedAsHeir      mistake = "let an emptied disk inherit"
+	noMinEpoch         mistake = "forget without a minimum epoch"
+	forgetUntold       mistake = "forget before the current members know"
 )
 
 // unsafe reports whether the mistake should show as a wrong 404, and not only as doubt that never ends.
 func (m mistake) unsafe() bool { return m != "" && m != forgetUntold }
 
-// run is one line of a disk's life. A restart continues it, and a rollback or a clone starts another.
+// run is one line of a disk's life. A restart or a reboot continues it, and a rollback or a clone starts another.
 type run struct {
 	Vote
 	keys    writes
 	stopped bool
+	former  []uint32 // the runs that it descends from
+	obeyed  int64    // the date of the last write-off of itself
 	// For the judge alone: the writes that it voted on itself, and the configurations that it handed off.
 	took, left writes
 
@@ -74,12 +79,9 @@ func writeOf(id ConfigID) int { return maxKeys + int(uint8(id.Nonce)) }
 
 // newWorld has a first configuration of the first few nodes, which every node knows.
 func newWorld(campuses string, members int, m mistake) *world {
-	w := &world{campuses: campuses, mistake: m}
+	w := &world{campuses: campuses, mistake: m, orders: Orders{Standing: m == heirsAsMembers}}
 	first := Config{ConfigID: ConfigID{Epoch: 1}}
 	for i, campus := range campuses {
-		if m == noCampuses {
-			campus = rune(i)
-		}
 		w.runs = append(w.runs, run{Vote: Vote{Member: Member{ID: ring.ID(i), Campus: peer.Campus(campus)}}})
 		if i < members {
 			first.Members = append(first.Members, w.runs[i].Member)
@@ -89,16 +91,6 @@ func newWorld(campuses string, members int, m mistake) *world {
 		w.runs[i].History = Found(first)
 	}
 	return w
-}
-
-// useFormat3 is for a new world. All its configurations are legacy ones.
-func (w *world) useFormat3() {
-	w.format3 = true
-	first := w.runs[0].History.Current()
-	first.Legacy = true
-	for i := range w.runs {
-		w.runs[i].History = Found(first)
-	}
 }
 
 func (w *world) copy() *world {
@@ -117,23 +109,46 @@ func tally(votes []Vote) (t Tally) {
 	return t
 }
 
-func (w *world) writersTally(votes []Vote) *Tally {
+func (w *world) writersTally(votes []Vote, o Orders) *Tally {
 	t := tally(votes)
-	for i := range t.History.Active {
-		t.History.Active[i].Marginless = w.mistake == noMargin
+	t.Orders = o
+	if w.mistake == noMargin {
+		t.History.Active = slices.Clone(t.History.Active)
+		for i, c := range t.History.Active {
+			t.History.Active[i].Fixed.Size = uint8(c.Quorum())
+		}
 	}
 	return &t
 }
 
-func (r *run) learn(h History) {
-	r.History = r.History.Merge(h)
-	r.noteLeaving(func(m Member) bool { return m == r.Member })
-	r.History = r.HandOff()
+// passes returns a tally of the votes that passes a test by some node's orders, or nil.
+func (w *world) passes(votes []Vote, test func(*Tally) bool) *Tally {
+	for _, o := range w.views() {
+		if t := w.writersTally(votes, o); test(t) {
+			return t
+		}
+	}
+	return nil
 }
 
-func (r *run) noteLeaving(speaksFor func(Member) bool) {
+// disown makes a run nobody's heir.
+func (r *run) disown() {
+	r.Disk, r.former = uint32(mix(uint64(r.Disk), uint64(uint16(r.Incarnation)))), nil
+}
+
+func (w *world) learn(r *run, h History) {
+	r.History = r.History.Merge(h)
+	isStranger := func(run uint32) bool { return !slices.Contains(r.former, run) }
+	if w.mistake != heirToItsClone && slices.ContainsFunc(r.History.RunsOf(r.Member), isStranger) {
+		r.disown()
+	}
+	r.noteLeaving()
+	r.History = r.HandOff(Orders{})
+}
+
+func (r *run) noteLeaving() {
 	for _, c := range r.History.Active {
-		if c.Compare(r.History.Current().ConfigID) < 0 && slices.ContainsFunc(c.Members, speaksFor) {
+		if c.Compare(r.History.Current().ConfigID) < 0 && slices.ContainsFunc(c.Members, r.ActsFor) {
 			r.left.add(writeOf(c.ConfigID))
 		}
 	}
@@ -143,13 +158,7 @@ func (w *world) merge(into, from int) {
 	if w.mistake != mergeWithoutKeys {
 		w.runs[into].keys.addAll(w.runs[from].keys)
 	}
-	w.runs[into].learn(w.runs[from].History)
-}
-
-func (w *world) inherit(i int) {
-	r := &w.runs[i]
-	r.noteLeaving(r.HeirOf)
-	r.History = r.Inherit()
+	w.learn(&w.runs[into], w.runs[from].History)
 }
 
 // propose makes run i a leader. Among proposals of one epoch, the higher rank is the newer.
@@ -160,34 +169,8 @@ func (w *world) propose(i int, members []Member, rank uint32) {
 	if rank%2 == 0 { // a leader may start a line whenever it likes
 		id.Line = id.Nonce
 	}
-	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce, Legacy: w.format3}, nil
-	if rank == 3 && !w.format3 { // only the walks go so high
-		r.proposal.Away = []Member{{ID: 99, Campus: 1}}
-	}
-	if w.standbys && rank != 0 {
-		r.proposal.Standbys = w.others(r.proposal)
-	}
-	r.learn(History{Active: []Config{r.proposal}})
-}
-
-// others is some nodes that have no seat in a configuration.
-func (w *world) others(c Config) (others []Member) {
-	for _, r := range slices.Backward(w.runs) {
-		if len(others) < 4 && !repeats(slices.Concat(c.Members, others, []Member{r.Member})) {
-			others = append(others, r.Member)
-		}
-	}
-	return others
-}
-
-// useStandbys is for a new world. The nodes that are not in its first configuration become standbys.
-func (w *world) useStandbys() {
-	w.standbys = true
-	first := w.runs[0].History.Current()
-	first.Standbys = w.others(first)
-	for i := range w.runs {
-		w.runs[i].History = Found(first)
-	}
+	r.proposal, r.ballots = Config{ConfigID: id, Members: members, Open: w.mistake == openAtOnce}, nil
+	w.learn(r, History{Active: []Config{r.proposal}})
 }
 
 func (r *run) leads() bool { return r.proposal.Members != nil }
@@ -205,13 +188,13 @@ func (w *world) canvass(leader, voter int) {
 
 func (w *world) open(leader int) bool {
 	l := &w.runs[leader]
-	t := w.writersTally(l.ballots)
-	if !t.MayOpen(l.proposal.ConfigID, w.goneFor(leader)) {
+	t := w.passes(l.ballots, func(t *Tally) bool { return t.MayOpen(l.proposal.ConfigID) })
+	if t == nil {
 		return false
 	}
-	w.noteBackings(writeOf(l.proposal.ConfigID), t, l.proposal, w.goneFor(leader))
+	w.noteBackings(writeOf(l.proposal.ConfigID), t, l.proposal)
 	l.proposal.Open = true
-	l.learn(History{Active: []Config{l.proposal}})
+	w.learn(l, History{Active: []Config{l.proposal}})
 	l.proposal, l.ballots = Config{}, nil
 	return true
 }
@@ -225,20 +208,20 @@ func (w *world) store(i int) {
 
 // acknowledge ends the put on the weakest terms that a caller may use.
 func (w *world) acknowledge() bool {
-	t := w.writersTally(w.put)
-	if recorded, _ := t.Recorded(); !recorded {
-		t = t.Seconded()
-	}
-	if recorded, _ := t.Recorded(); !recorded {
+	t := w.passes(w.put, func(t *Tally) bool { return t.Recorded() || t.Seconded().Recorded() })
+	if t == nil {
 		return false
 	}
-	w.noteBackings(w.keys, t, Config{}, nil)
+	if !t.Recorded() {
+		t = t.Seconded()
+	}
+	w.noteBackings(w.keys, t, Config{})
 	w.acknowledged.add(w.keys)
 	w.keys, w.put = w.keys+1, nil
 	return true
 }
 
-// forget drops the partition if the rule allows it and a current member that will not be rolled back has it.
+// forget drops the partition if the rule allows it and a current member has it.
 func (w *world) forget(i int) bool {
 	r := &w.runs[i]
 	minEpoch, may := r.Forget()
@@ -246,7 +229,7 @@ func (w *world) forget(i int) bool {
 		return false
 	}
 	told := func(o run) bool {
-		return w.campuses[o.ID] != restoring && slices.Contains(r.History.Current().Members, o.Member) &&
+		return slices.Contains(r.History.Current().Members, o.Member) &&
 			o.History.Merge(r.History).Equal(o.History)
 	}
 	if w.mistake != forgetUntold && !slices.ContainsFunc(w.runs, told) {
@@ -259,21 +242,31 @@ func (w *world) forget(i int) bool {
 	return true
 }
 
-// started is a disk as a new process finds it.
+// started is a disk as a machine that boots finds it.
 func (w *world) started(disk run) run {
 	disk.stopped, disk.proposal, disk.ballots = false, Config{}, nil
+	if w.mistake == rebootAsRestart {
+		return disk
+	}
+	disk.former = plus(disk.former, disk.Incarnation)
 	for _, r := range w.runs {
-		if r.ID == disk.ID && w.mistake != heirsAsMembers {
-			disk.Incarnation = max(disk.Incarnation, r.Incarnation+1)
+		if r.ID == disk.ID {
+			disk.Incarnation = max(disk.Incarnation, uint32(r.ID)<<16|r.Incarnation+1)
 		}
 	}
 	return disk
 }
 
-func (w *world) restart(i int) { w.runs[i] = w.started(w.runs[i]) }
+// restart loses only what a process has in memory.
+func (w *world) restart(i int) { w.runs[i].proposal, w.runs[i].ballots = Config{}, nil }
+
+func (w *world) reboot(i int) { w.runs[i] = w.started(w.runs[i]) }
 
 // clone starts a copy of a disk, as it is or once was. If the original takes no more steps, this is a rollback.
-func (w *world) clone(disk run) { w.runs = plus(w.runs, w.started(disk)) }
+func (w *world) clone(disk run) {
+	disk = w.started(disk)
+	w.runs, w.restored = plus(w.runs, disk), w.restored|1<<disk.ID
+}
 
 func (w *world) empty(i int) {
 	fresh := w.started(run{Vote: Vote{Member: w.runs[i].Member}})
@@ -282,45 +275,26 @@ func (w *world) empty(i int) {
 		w.runs[i] = fresh
 		return
 	}
-	fresh.Disk = fresh.Incarnation
+	fresh.disown()
 	w.runs[i].stopped = true
 	w.runs = plus(w.runs, fresh)
 }
 
-// writeOff stops a machine for good, and names it.
-func (w *world) writeOff(id ring.ID) {
-	for i, r := range w.runs {
-		w.runs[i].stopped = r.stopped || r.ID == id
-	}
-	w.name(id)
-}
-
-// name writes a machine off, whether or not it is gone.
-func (w *world) name(id ring.ID) {
-	gone := WriteOffs{id: 1}
-	maps.Copy(gone, w.gone)
-	w.gone = gone
-}
-
-// goneFor is the orders that a run has. One that they name was cut off, and has none.
-func (w *world) goneFor(i int) WriteOffs {
-	if w.gone[w.runs[i].ID] > 0 {
-		return nil
-	}
-	return w.gone
-}
-
-func (w *world) applyWriteOffs(i int) { w.runs[i].History = w.runs[i].History.WriteOff(w.goneFor(i)) }
-
-// recovers lets one run of each node talk to all the others, and fails unless a put and a 404 then work.
-// The run is the newest, which makes every clone a rollback.
+// recovers lets one run of each node talk to all the others, and fails unless a put then works, and a 404 too if nobody was written off.
+// The run is the newest, which makes every clone a rollback. The operator writes those off, and vouches for the rest.
 func (w *world) recovers() error {
 	w = w.copy()
+	for id := range ring.ID(len(w.campuses)) {
+		if w.restored>>id&1 != 0 {
+			w.name(id)
+		}
+	}
 	var live []int
 	var members []Member
 	for i, r := range slices.Backward(w.runs) {
-		if !r.stopped && w.gone[r.ID] == 0 && !slices.ContainsFunc(members, func(m Member) bool { return m.ID == r.ID }) {
-			live, members = append(live, i), append(members, r.Member)
+		if !r.stopped && !slices.ContainsFunc(members, func(m Member) bool { return m.ID == r.ID }) {
+			w.resign(i)
+			live, members = append(live, i), append(members, w.runs[i].Member)
 		}
 	}
 	leader := live[0]
@@ -328,12 +302,14 @@ func (w *world) recovers() error {
 		for range 3 {
 			for _, i := range live {
 				w.merge(i, leader)
-				w.inherit(i)
+				w.runs[i].History = w.runs[i].HandOff(w.orders)
 				w.merge(leader, i)
 			}
-			w.applyWriteOffs(leader)
+			w.obey(leader, w.orders)
 		}
 	}
+	talk()
+	w.vouch(live...)
 	talk()
 	w.propose(leader, members[:min(len(members), peer.WindowSize)], 0)
 	for _, i := range live {
@@ -343,11 +319,11 @@ func (w *world) recovers() error {
 		return fmt.Errorf("nothing can be opened after %s", describe(w.runs[leader].History))
 	}
 	talk()
-	var t Tally
+	t := Tally{Orders: w.orders}
 	for _, i := range live {
 		t.Add(w.runs[i].Vote)
 	}
-	if recorded, spread := t.Recorded(); !recorded || !spread || !t.Covered() {
+	if !t.Recorded() || !t.Covered() || t.Gap() == GapAfterReboots || t.Gap() != NoGap && w.orders.Gone == nil {
 		return fmt.Errorf("a put or a 404 stays impossible in %s", describe(t.History))
 	}
 	return nil
@@ -356,9 +332,9 @@ func (w *world) recovers() error {
 func describe(h History) string {
 	s := fmt.Sprintf("floor %d, retired %v", h.Floor, h.Retired)
 	for _, c := range h.Active {
-		s += fmt.Sprintf("\n  %v open %t, handed off %b, inherited %b:", c.ConfigID, c.Open, c.HandedOff, c.Inherited)
+		s += fmt.Sprintf("\n  %v open %t, handed off %b, inherited %b, given up %b:", c.ConfigID, c.Open, c.HandedOff, c.Inherited, c.GivenUp)
 		for _, m := range c.Members {
-			s += fmt.Sprintf(" %c%d.%d", m.Campus, uint64(m.ID), m.Incarnation)
+			s += fmt.Sprintf(" %c%d.%d", m.Campus, uint64(m.ID), uint16(m.Incarnation))
 		}
 	}
 	return s

@@ -40,6 +40,7 @@ func (m Roll) Write(w *wire.Writer) {
 		w.U64(uint64(run.ID))
 		w.U32(run.Incarnation)
 		w.Uvarint(uint64(run.AsOf))
+		w.U8(run.StandsFor)
 	}
 }
 
@@ -49,7 +50,7 @@ func (m *Roll) Read(r *wire.Reader) {
 		m.Running = append(m.Running, r.U32())
 	}
 	for range r.Count(maxRoll) {
-		m.Reboots = append(m.Reboots, quorum.Reboot{ID: ring.ID(r.U64()), Incarnation: r.U32(), AsOf: int64(r.Uvarint())})
+		m.Reboots = append(m.Reboots, quorum.Reboot{ID: ring.ID(r.U64()), Incarnation: r.U32(), AsOf: int64(r.Uvarint()), StandsFor: r.U8()})
 	}
 }
 
