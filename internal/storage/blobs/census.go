@@ -47,7 +47,7 @@ const rebooted = "machines that keep this key have rebooted, and have no vote; "
 
 // refusal says why a key could not be recorded.
 func (c *census) refusal() string {
-	if !c.tally.Recorded() && c.tally.AfterVouch().Recorded() {
+	if c.tally.PutsAwaitVouch() {
 		return rebooted
 	}
 	return c.doubt()

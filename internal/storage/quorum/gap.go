@@ -43,16 +43,25 @@ func (t *Tally) Gap() (worst Gap) {
 	return worst
 }
 
-// AfterVouch is the tally as it would be if the operator vouched for every reboot.
-func (t *Tally) AfterVouch() *Tally {
+// afterVouch is the tally as it would be if the operator vouched for every reboot.
+func (t *Tally) afterVouch() *Tally {
 	after := *t
 	after.Orders.Standing = true
 	return &after
 }
 
+// PutsAwaitVouch reports whether the voters can record nothing, and a vouch would let them, or let them open a successor.
+func (t *Tally) PutsAwaitVouch() bool {
+	if t.Recorded() || !t.HasUnvouched() {
+		return false
+	}
+	next := Config{ConfigID: ConfigID{Epoch: t.History.Newest().Epoch + 1}, Members: []Member{{}}}
+	return t.afterVouch().Recorded() || t.afterVouch().Told(next).MayOpen(next.ConfigID)
+}
+
 // HasUnvouched reports whether some heir has voted or handed off, and would count if it were vouched for.
 func (t *Tally) HasUnvouched() bool {
-	return slices.ContainsFunc(t.History.Active, func(c Config) bool { return t.heard(c).HandedOff != t.AfterVouch().heard(c).HandedOff })
+	return slices.ContainsFunc(t.History.Active, func(c Config) bool { return t.heard(c).HandedOff != t.afterVouch().heard(c).HandedOff })
 }
 
 // Reboot is a run that a vouch could name.

@@ -137,6 +137,18 @@ func (t *Tally) Seconded() *Tally {
 	return others
 }
 
+// Told is the tally as it would be once every voter had synced a proposal.
+func (t *Tally) Told(proposal Config) *Tally {
+	told := &Tally{Orders: t.Orders}
+	for _, v := range t.votes {
+		if !v.History.Empty() { // or its floor would be the proposal's epoch, and overrule all that could open it
+			v.History = v.History.With(proposal)
+		}
+		told.Add(v)
+	}
+	return told
+}
+
 // MayOpen reports whether an older configuration has recorded a proposal. Whoever then reads or retires the
 // older one is bound to hear of it. Machines that are written off agree with all the rest, never with some.
 func (t *Tally) MayOpen(proposal ConfigID) bool {

@@ -21,18 +21,17 @@ type piece struct {
 
 func (p piece) history() quorum.History { return p.votes[0].History }
 
-// tally counts the votes, as they are or as they would be once every voter had synced a proposal.
-func (p piece) tally(proposals ...quorum.Config) *quorum.Tally {
+func (p piece) tally() *quorum.Tally {
 	t := &quorum.Tally{Orders: p.orders}
 	for _, v := range p.votes {
-		for _, c := range proposals {
-			if !v.History.Empty() { // or its floor would be the proposal's epoch, and overrule all that could open it
-				v.History = v.History.With(c)
-			}
-		}
 		t.Add(v)
 	}
 	return t
+}
+
+// wouldOpen reports whether a proposal could be opened once every voter had synced it.
+func (p piece) wouldOpen(proposal quorum.Config) bool {
+	return p.tally().Told(proposal).MayOpen(proposal.ConfigID)
 }
 
 // refuses reports whether the voters could take no put.
@@ -41,7 +40,7 @@ func (p piece) refuses() bool { return !p.tally().Recorded() }
 // awaitsVouch reports whether puts or 404s wait for the operator to vouch for reboots.
 func (p piece) awaitsVouch() bool {
 	t := p.tally()
-	return t.Gap() == quorum.GapAfterReboots || !t.Recorded() && t.AfterVouch().Recorded()
+	return t.Gap() == quorum.GapAfterReboots || t.PutsAwaitVouch()
 }
 
 // A step is what the votes allow a leader to do next. When it does so is for timing.go.
@@ -65,7 +64,7 @@ func (p piece) plan(next quorum.Config, abandoned bool) step {
 		return stepPropose
 	case p.tally().MayOpen(newest.ConfigID):
 		return stepOpen
-	case p.tally(newest).MayOpen(newest.ConfigID): // it is on its way
+	case p.wouldOpen(newest): // it is on its way
 		return stepWait
 	}
 	if p.mayTake(next) {
@@ -76,7 +75,7 @@ func (p piece) plan(next quorum.Config, abandoned bool) step {
 
 // mayTake reports whether a proposal would be of use. One that cannot open only adds to the doubt.
 func (p piece) mayTake(next quorum.Config) bool {
-	return len(next.Members) >= quorum.MinMembers && p.hasRoom() && p.tally(next).MayOpen(next.ConfigID)
+	return len(next.Members) >= quorum.MinMembers && p.hasRoom() && p.wouldOpen(next)
 }
 
 // hasRoom reports whether the history may grow. It always may if the current configuration would then be retired.
@@ -107,7 +106,7 @@ func inLine(next quorum.Config, pieces []piece) quorum.Config {
 	continued := next
 	continued.Line = pieces[0].history().Current().Line
 	for _, p := range pieces {
-		if line, heldUp := p.history().Line(); heldUp || line != continued.Line || !p.tally(continued).MayOpen(continued.ConfigID) {
+		if line, heldUp := p.history().Line(); heldUp || line != continued.Line || !p.wouldOpen(continued) {
 			return next
 		}
 	}
