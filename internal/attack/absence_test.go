@@ -95,7 +95,7 @@ func TestOneKeeperCannotCauseA404WithTheVotesOfFarKeepers(t *testing.T) {
 				for _, dupe := range dupes {
 					attacker.call(dupe, rpc.Report, histories(partition.Span{First: p, Last: p}, 0, h))
 				}
-				w := make(wire.Writer, 2*4+1)
+				w := make(wire.Writer, 2*4)
 				keyindex.State{History: h}.Write(&w, new(quorum.Known))
 				keyindex.Records{}.Write(&w)
 				fetch.Answer{}.Write(&w)

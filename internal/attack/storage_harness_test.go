@@ -98,7 +98,7 @@ type ballot struct {
 
 func (c *caller) poll(node *localnet.Node, kind rpc.Kind, request rpc.Message) (b ballot) {
 	r := c.insist(node, kind, request)
-	b.Member = quorum.Member{ID: contactOf(node).ID, Campus: peer.CampusOf(node.Campus), Disk: r.U32(), Incarnation: r.U32(), Reboots: uint32(r.Uvarint())}
+	b.Member = quorum.Member{ID: contactOf(node).ID, Campus: peer.CampusOf(node.Campus), Disk: r.U32(), Incarnation: r.U32()}
 	b.History = keyindex.ReadState(r, new(quorum.Known)).History
 	b.records.Read(r)
 	return b
@@ -118,7 +118,7 @@ func (c *caller) member() quorum.Member {
 
 // vote has the caller answer every poll of a kind alike, and counts them.
 func (c *caller) vote(kind rpc.Kind, h quorum.History, records keyindex.Records, leads ...peer.Contact) *atomic.Int64 {
-	w, votes := make(wire.Writer, 2*4+1), new(atomic.Int64) // disk, incarnation and reboots
+	w, votes := make(wire.Writer, 2*4), new(atomic.Int64) // disk and incarnation
 	keyindex.State{History: h}.Write(&w, new(quorum.Known))
 	records.Write(&w)
 	fetch.Answer{}.Write(&w)
@@ -143,7 +143,7 @@ func (c *caller) announce(nodes []*localnet.Node) {
 // histories is a report. It says that these are the histories of a span, cut evenly, and that so many records go with them.
 func histories(span partition.Span, records uint32, runs ...quorum.History) rpc.Raw {
 	var w wire.Writer
-	w.Raw(make([]byte, 3*4+1)) // disk, incarnation, reboots and serial
+	w.Raw(make([]byte, 3*4)) // disk, incarnation and serial
 	w.Flags(false, true, false)
 	keyset.Digest{Count: records}.Write(&w)
 	keyset.Digest{}.Write(&w) // with their locations

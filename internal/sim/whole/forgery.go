@@ -69,7 +69,7 @@ func (w *World) Ghosts(epoch uint32) quorum.History {
 
 // vote denies the key, under a history of its own making.
 func (s *saboteur) vote(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) {
-	w := make(wire.Writer, 2*4+1) // disk and incarnation
+	w := make(wire.Writer, 2*4) // disk and incarnation
 	keyindex.State{History: s.m.w.Ghosts(forgedEpoch)}.Write(&w, new(quorum.Known))
 	keyindex.Records{}.Write(&w)
 	fetch.Answer{}.Write(&w)
@@ -135,7 +135,6 @@ func (s *saboteur) report(span partition.Span, h quorum.History) rpc.Raw {
 	var w wire.Writer
 	w.U32(s.Storage.Index.Member.Disk)
 	w.U32(s.Storage.Index.Member.Incarnation)
-	w.Uvarint(uint64(s.Storage.Index.Member.Reboots))
 	w.U32(s.Storage.Index.Serial)
 	w.Flags(false, true, false) // a keeper, and not as a leader
 	keyset.Digest{}.Write(&w)

@@ -62,19 +62,18 @@ func New(parts Parts) *Service {
 
 // ballot is a keeper's reply to a poll.
 type ballot struct {
-	disk, incarnation, reboots uint32
-	state                      keyindex.State
-	records                    keyindex.Records // those asked about that it has
-	answer                     fetch.Answer
-	leads                      rpc.Contacts // the preference list as it knows it, in case the asker was misled
-	lost                       rpc.Contacts // lab machines that would be on it, had they not fallen silent
-	rider                      string       // a witness's signature of a note's key, or the keeper's clock beside a listing
+	disk, incarnation uint32
+	state             keyindex.State
+	records           keyindex.Records // those asked about that it has
+	answer            fetch.Answer
+	leads             rpc.Contacts // the preference list as it knows it, in case the asker was misled
+	lost              rpc.Contacts // lab machines that would be on it, had they not fallen silent
+	rider             string       // a witness's signature of a note's key, or the keeper's clock beside a listing
 }
 
 func (m ballot) Write(w *wire.Writer) {
 	w.U32(m.disk)
 	w.U32(m.incarnation)
-	w.Uvarint(uint64(m.reboots))
 	m.state.Write(w, new(quorum.Known))
 	m.records.Write(w)
 	m.answer.Write(w)
@@ -84,8 +83,7 @@ func (m ballot) Write(w *wire.Writer) {
 }
 
 func (m *ballot) Read(r *wire.Reader) {
-	m.disk, m.incarnation, m.reboots = r.U32(), r.U32(), uint32(r.Uvarint())
-	m.state = keyindex.ReadState(r, new(quorum.Known))
+	m.disk, m.incarnation, m.state = r.U32(), r.U32(), keyindex.ReadState(r, new(quorum.Known))
 	m.records.Read(r)
 	m.answer.Read(r)
 	m.leads.Read(r)
@@ -96,7 +94,7 @@ func (m *ballot) Read(r *wire.Reader) {
 }
 
 func (m ballot) vote(from peer.Identity) quorum.Vote {
-	member := quorum.Member{ID: from.ID, Campus: from.Campus, Disk: m.disk, Incarnation: m.incarnation, Reboots: m.reboots}
+	member := quorum.Member{ID: from.ID, Campus: from.Campus, Disk: m.disk, Incarnation: m.incarnation}
 	return quorum.Vote{Member: member, History: m.state.History, MinEpoch: m.state.MinEpoch}
 }
 
@@ -106,8 +104,7 @@ func (s *Service) cast(now peer.Time, key blob.Key, b ballot, respond rpc.Respon
 	b.lost = s.Directory.Lost(now, partition.Of(key), b.leads)
 	s.Log.Durably(now, func(now peer.Time, synced bool) {
 		if synced { // else its disk is failing: it may still offer a body, but has no vote
-			b.disk, b.incarnation, b.reboots = v.Disk, v.Incarnation, v.Reboots
-			b.state = keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
+			b.disk, b.incarnation, b.state = v.Disk, v.Incarnation, keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
 		}
 		respond(now, b)
 	})

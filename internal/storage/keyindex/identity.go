@@ -1,6 +1,8 @@
 package keyindex
 
 import (
+	"slices"
+
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/partition"
@@ -23,6 +25,9 @@ const (
 
 func (s Start) String() string { return [...]string{"first", "reboot", "restart"}[s] }
 
+// maxLineage is how many reboots a node may take to hear that it was a member. After more it takes that member for a clone.
+const maxLineage = 64
+
 // identity is who this node is to the quorum rule.
 type identity struct {
 	Member quorum.Member
@@ -31,28 +36,36 @@ type identity struct {
 	// Resets counts the times that this process has become another member.
 	Resets int
 
-	obeyed  int64 // the date of the last write-off of this machine that it has obeyed
+	obeyed  int64    // the date of the last write-off of this machine that it has obeyed
+	lineage []uint32 // the latest incarnations that have had this Disk, ending with this run's
 	writers writers
 }
 
-// IdentityEntry is the log's entry for a disk that has obeyed its write-offs up to a date.
+// IdentityEntry is the log's entry for a disk that has obeyed its write-offs up to a date, and whose last run is unknown.
 func IdentityEntry(disk uint32, obeyed int64) wire.Writer {
-	return (&identity{Member: quorum.Member{Disk: disk}, obeyed: obeyed}).entry()
+	return (&identity{Member: quorum.Member{Disk: disk}, obeyed: obeyed, lineage: []uint32{0}}).entry()
 }
 
 func (i *identity) entry() wire.Writer {
 	w := wire.Writer{wal.Identity}
 	w.U32(i.Member.Disk)
-	w.U32(i.Member.Reboots)
 	w.U64(uint64(i.obeyed))
 	w.U64(i.writers.last)
 	w.U64(i.writers.before)
+	w.Uvarint(uint64(len(i.lineage)))
+	for _, run := range i.lineage {
+		w.U32(run)
+	}
 	return w
 }
 
 func (i *identity) read(r *wire.Reader) {
-	i.Member.Disk, i.Member.Reboots, i.obeyed = r.U32(), r.U32(), int64(r.U64())
+	i.Member.Disk, i.obeyed = r.U32(), int64(r.U64())
 	i.writers = writers{last: r.U64(), before: r.U64()}
+	i.lineage = nil
+	for range r.Count(maxLineage) {
+		i.lineage = append(i.lineage, r.U32())
+	}
 }
 
 // Open ends the restoring. It goes on with the run of the note that the last process left, or else begins a new one.
@@ -81,7 +94,7 @@ func (x *Index) beginRun() {
 		x.Start = Reboot
 	}
 	if x.Start == Reboot && !x.log.Damaged {
-		x.Member.Reboots++
+		x.lineage = append(x.lineage[max(0, len(x.lineage)+1-maxLineage):], x.Member.Incarnation)
 		x.log.Append(x.entry())
 		return
 	}
@@ -99,10 +112,26 @@ func (x *Index) Resign(date int64) {
 	}
 }
 
+// HasRebooted reports whether there are earlier runs that this one may be heir to.
+func (i *identity) HasRebooted() bool { return len(i.lineage) > 1 }
+
+// disownForks disinherits the node if a history that it is about to take has a run of its disk from which it does not descend.
+// See quorum.History.RunsOf. It descends from all that its own histories have.
+func (x *Index) disownForks(h quorum.History) {
+	for _, run := range h.RunsOf(x.Member) {
+		has := func(own partition.Run[State]) bool { return slices.Contains(own.Value.History.RunsOf(x.Member), run) }
+		if !slices.Contains(x.lineage, run) && !slices.ContainsFunc(x.In(partition.Everything), has) {
+			x.disinherit()
+			x.log.Append(x.entry())
+			return
+		}
+	}
+}
+
 // disinherit makes the node heir to nobody, as an emptied disk would. It keeps its records and its
 // history, which are no worse for being old, and may be the only ones left.
 func (x *Index) disinherit() {
-	x.Member.Disk, x.Member.Reboots = x.env.Rand.Uint32()|1, 0
+	x.Member.Disk, x.lineage = x.env.Rand.Uint32()|1, []uint32{x.Member.Incarnation}
 	x.Revision++
 	x.Resets++
 }

@@ -227,6 +227,7 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 			whole = false
 			continue
 		}
+		x.disownForks(s.History)
 		s.History = x.vote(s).HandOff(x.Orders)
 		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")
 		if !s.Equal(run.Value) {

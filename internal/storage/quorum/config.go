@@ -34,7 +34,6 @@ type Member struct {
 	Campus      peer.Campus
 	Disk        uint32 // drawn with the data folder, so an emptied node is nobody's heir
 	Incarnation uint32 // drawn at each reboot
-	Reboots     uint32 // since the Disk was drawn
 }
 
 // Is reports whether both are the same run. One that is written off or cloned draws a new Disk, and so is

@@ -39,7 +39,7 @@ func (k *Known) find(id ConfigID) (found Config, has bool) {
 }
 
 // Write appends the history. Each configuration is given as a change of the one before: a byte for a member
-// that stays, and 20 for a new one. Neighbouring histories share most members, so one that an earlier history
+// that stays, and 19 for a new one. Neighbouring histories share most members, so one that an earlier history
 // of the message has spelt out takes a byte too.
 func (h History) Write(w *wire.Writer, known *Known) {
 	w.Uvarint(uint64(h.Floor))
@@ -112,7 +112,6 @@ func (m Member) write(w *wire.Writer) {
 	w.U16(uint16(m.Campus))
 	w.U32(m.Disk)
 	w.U32(m.Incarnation)
-	w.Uvarint(uint64(m.Reboots))
 }
 
 // readFixed takes no threshold that all the members together would miss.
@@ -199,7 +198,7 @@ func (c *Config) readMembers(r *wire.Reader, known *Known, before, earlier []Mem
 			spelt = append(spelt, known.recall(f))
 			c.Members = append(c.Members, spelt[len(spelt)-1])
 		case place == 0:
-			spelt = append(spelt, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32(), readNumber(r)})
+			spelt = append(spelt, Member{ring.ID(r.U64()), peer.Campus(r.U16()), r.U32(), r.U32()})
 			c.Members = append(c.Members, spelt[len(spelt)-1])
 		case place > peer.WindowSize && place-peer.WindowSize <= len(earlier):
 			c.Members = append(c.Members, earlier[place-peer.WindowSize-1])

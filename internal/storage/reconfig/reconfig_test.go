@@ -36,7 +36,6 @@ func TestWhatIsNewsToAFollower(t *testing.T) {
 	old, proposal, next := config(1, true, all[:24]), config(2, false, all[1:]), config(2, true, all[1:])
 	first, heir := quorum.Found(old), all[1]
 	heir.Incarnation++
-	heir.Reboots++
 	for name, c := range map[string]struct {
 		mine, theirs quorum.History
 		them         quorum.Member

@@ -50,7 +50,6 @@ const (
 func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
-	w.Uvarint(uint64(m.member.Reboots))
 	w.U32(m.serial)
 	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining, m.sameDigests, m.sameRuns, m.brief, m.puzzled)
 	if m.puzzled {
@@ -79,7 +78,7 @@ func (m report) Write(w *wire.Writer) {
 // readReport fills in the members that were left out, as far as they are known. For a reply it takes the request too.
 func readReport(body rpc.Raw, from peer.Identity, known *quorum.Known, request *report) (m report, ok bool) {
 	r := wire.NewReader(body)
-	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32(), Reboots: uint32(r.Uvarint())}
+	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial = r.U32()
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining, &m.sameDigests, &m.sameRuns, &m.brief, &m.puzzled)
 	if m.puzzled || (m.sameDigests || m.sameRuns) && request == nil {

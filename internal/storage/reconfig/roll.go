@@ -68,7 +68,7 @@ func (m Roll) With(other Roll) Roll {
 func (r *Reconfigurer) Roll() Roll {
 	self, orders := r.Index.Member, r.Index.Orders
 	m := Roll{Running: []uint32{self.Incarnation}, Lacking: r.anyKept(quorum.History.Empty)}
-	if self.Reboots > 0 {
+	if r.Index.HasRebooted() {
 		m.Reboots = []quorum.Reboot{{ID: self.ID, Incarnation: self.Incarnation, AsOf: orders.Gone[self.ID]}}
 	}
 	for _, run := range r.Index.In(partition.Everything) {
