@@ -14,10 +14,8 @@ import (
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/reconfig"
 )
-
-// NeededOrder is the one excuse that only a calm needs.
-const NeededOrder whole.Excuse = "calms in which the quorum rule waited for lost disks, until the operator's order"
 
 const (
 	// A leader asks a silent member again after a minute at most.
@@ -33,14 +31,13 @@ const (
 // calm ends every fault, and demands that the fleet recovers.
 func (s *storm) calm() {
 	s.Tell("CALM")
+	s.SetWaits(reconfig.DefaultWaits()) // the deadlines are for these
 	s.endFaults()
+	s.addRoom()
+	s.readLost()
 	s.restoreService()
 	s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
-	for _, b := range s.sample(s.acked) {
-		if b.Sound == 0 {
-			s.read(b) // it is lost, but must not be called absent
-		}
-	}
+	s.readLost()
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
 	s.demand(SameRecords, s.Await(mendTime, s.checkRecords))
 	if s.Chance(0.2) {
@@ -48,6 +45,23 @@ func (s *storm) calm() {
 	}
 	s.drill()
 	s.finishVouch()
+}
+
+// addRoom adds machines until three have room for any blob.
+func (s *storm) addRoom() {
+	for len(s.Select(func(m *whole.Machine) bool { return member(m) && m.StoreSize == 0 })) < placement.SafeCopies {
+		s.Guests, s.Tight = 0, 0
+		s.newcomer()
+	}
+}
+
+// readLost asks for the blobs that are lost, which must still not be called absent.
+func (s *storm) readLost() {
+	for _, b := range s.sample(s.acked) {
+		if b.Sound == 0 {
+			s.read(b)
+		}
+	}
 }
 
 func (s *storm) endFaults() {
@@ -58,18 +72,13 @@ func (s *storm) endFaults() {
 	s.demand(OneRing, s.Await(whole.RingTime, s.CheckRing))
 }
 
-// finishVouch has the operator do as a vouch behind a cut has asked, and demands that the gap then ends.
-// It comes last, since a vouch after a restore would excuse false 404s.
+// finishVouch demands that the operator can end whatever call for a vouch is left, as after a blow that was not judged.
 func (s *storm) finishVouch() {
-	if s.Broken != nil || !s.LastVouchWasCutShort() {
-		return
+	if s.Broken == nil && s.AsksForAVouch() {
+		s.endFaults() // the drill's cut, behind which puts must be refused and a vouch would be cut short
+		s.addRoom()
+		s.restoreService()
 	}
-	s.counts["calm: a vouch that was given behind a cut was given again"]++
-	if len(s.undo) > 0 { // the drill's cut, behind which puts must be refused and this vouch would be cut short too
-		s.endFaults()
-	}
-	s.Pick(member).Process.Vouch()
-	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 }
 
 func (s *storm) sample(blobs []*whole.Blob) []*whole.Blob {
@@ -104,55 +113,6 @@ func (s *storm) demand(promise whole.Promise, complaint error) {
 	}
 }
 
-// restoreService waits for puts and 404s. Only where disks are gone for good may it take an operator.
-func (s *storm) restoreService() {
-	for len(s.Select(func(m *whole.Machine) bool { return member(m) && m.StoreSize == 0 })) < placement.SafeCopies {
-		s.Guests, s.Tight = 0, 0
-		s.newcomer()
-	}
-	if !s.SomeDiskWasRestored() {
-		s.Pick(member).Process.Vouch()
-	}
-	began, complaint := s.Now(), s.awaitService()
-	if complaint != nil && s.DoubtIsFinal() {
-		s.Excused[NeededOrder]++
-		if s.HistoryIsLost() { // then no node can tell who is missing, and the operator names those that are to start afresh too
-			s.Pick(member).Process.WriteOff(slices.Concat(s.Missing(), s.LostDisks(), s.keeperIDs()))
-		} else {
-			s.writeOffMissing()
-		}
-		began, complaint = s.Now(), s.awaitService()
-	}
-	if complaint != nil {
-		s.TellDoubt()
-	}
-	s.demand(PutsWork, complaint)
-	s.counts[fmt.Sprintf("calm: puts and 404s were back within %2.0f s", (s.Now()-began).Truncate(15*time.Second).Seconds()+15)]++
-}
-
-// writeOffMissing does as `authority write-off` does, which looks again after five seconds. Less is allowed here:
-// the second order may name only disks that were found to be old meanwhile, so it cannot hide an incomplete first one.
-func (s *storm) writeOffMissing() {
-	named, disks := s.Missing(), map[ring.ID]uint32{}
-	for _, m := range s.Members() {
-		disks[m.ID] = m.Process.Storage.Index.Member.Disk
-	}
-	s.OrderWriteOff()
-	s.After(5*time.Second, func() {
-		var late []ring.ID
-		missing := s.Missing()
-		for _, m := range s.Members() {
-			if disks[m.ID] != m.Process.Storage.Index.Member.Disk && slices.Contains(missing, m.ID) && !slices.Contains(named, m.ID) {
-				late = append(late, m.ID)
-			}
-		}
-		if len(late) > 0 {
-			s.counts["calm: a disk was proved old just after the order, and named too"]++
-			s.Pick(member).Process.WriteOff(late)
-		}
-	})
-}
-
 // awaitService is not content with a first success if some list waits for disks that are lost. The probes can
 // miss its partitions, and its leader may not have noticed yet. So it looks again when the time is up.
 func (s *storm) awaitService() error {
@@ -164,17 +124,29 @@ func (s *storm) awaitService() error {
 	return s.checkService()
 }
 
-func (s *storm) keeperIDs() (ids []ring.ID) {
-	for _, m := range s.Keepers() {
-		ids = append(ids, m.ID)
+// checkService demands puts and 404s everywhere, but in a gap that may last.
+func (s *storm) checkService() error {
+	if s.AllVouchedFor() {
+		return s.checkUnaidedService()
 	}
-	return ids
+	return s.checkServiceAt((*whole.Machine).Running, env.InGap)
 }
 
-// checkService asks the leaders first, which costs nothing, and then does not take their word for it.
-func (s *storm) checkService() error { return s.checkServiceAt((*whole.Machine).Running) }
+func (s *storm) checkUnaidedService() error { return s.checkUnaidedServiceAt((*whole.Machine).Running) }
 
-func (s *storm) checkServiceAt(client func(*whole.Machine) bool) (complaint error) {
+// checkUnaidedServiceAt is checkServiceAt where no reboot may have left a gap.
+func (s *storm) checkUnaidedServiceAt(client func(*whole.Machine) bool) error {
+	complaint := s.checkServiceAt(client, func(err error) bool { return errors.Is(err, env.ErrGapAfterWriteOff) })
+	for _, m := range s.Members() {
+		if waiting := m.Process.Storage.Stats().Reconfig.AwaitingVouch; waiting > 0 && client(m) {
+			return fmt.Errorf("%v leads %d partitions that wait for a vouch", m, waiting)
+		}
+	}
+	return complaint
+}
+
+// checkServiceAt asks the leaders first, which costs nothing, and then does not take their word for it.
+func (s *storm) checkServiceAt(client func(*whole.Machine) bool, allowedGap func(error) bool) (complaint error) {
 	for _, m := range s.Members() {
 		if stats := m.Process.Storage.Stats(); client(m) && stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 {
 			return fmt.Errorf("%v leads %d partitions in doubt, and %d that refuse puts", m, stats.Reconfig.InDoubt, stats.Reconfig.RefusingPuts)
@@ -183,7 +155,8 @@ func (s *storm) checkServiceAt(client func(*whole.Machine) bool) (complaint erro
 	waiting := 2 * probes
 	expect := func(want error, b *whole.Blob) func(whole.Answer) {
 		return func(a whole.Answer) {
-			if waiting--; !errors.Is(a.Err, want) && !s.GapMayLast(a.Err) {
+			waiting--
+			if !errors.Is(a.Err, want) && (want == nil || !allowedGap(a.Err)) {
 				complaint = fmt.Errorf("%v: %w", b, a.Err)
 			}
 		}

@@ -61,19 +61,9 @@ func (s *storm) restoreAfter(after time.Duration, machines []*whole.Machine) {
 	})
 }
 
-// restoreKeepers leaves it to laptops and guests to tell that the disks are old. One more guest talks to the keepers meanwhile.
+// restoreKeepers leaves nobody who could tell that the disks are old.
 func (s *storm) restoreKeepers() {
-	after := s.Between(15*time.Second, 40*time.Second)
-	if len(s.Select((*whole.Machine).Running)) < maxFleet {
-		guest := s.Add(whole.Spec{Campus: s.Rand.IntN(s.Campuses), Guest: true}, s.Machines[:landmarks:landmarks]...)
-		guest.Start()
-		s.lasting(after, s.Poisson(1, func() {
-			if guest.Serving() {
-				guest.Get(s.NewBlob(smallBlob), func(whole.Answer) {})
-			}
-		}))
-	}
-	s.restoreAfter(after, s.Keepers())
+	s.restoreAfter(s.Between(15*time.Second, 40*time.Second), s.Keepers())
 }
 
 // cloneCampus runs copies of a campus's machines beside them for a while. The originals may be cut off meanwhile.
@@ -98,7 +88,7 @@ func (s *storm) patchNight() {
 	for _, m := range s.Select(func(m *whole.Machine) bool { return m.Running() && (m.AlwaysOn || all) }) {
 		s.After(time.Duration(s.Rand.IntN(waves))*gap, func() {
 			if s.raging {
-				m.Kill()
+				m.ShutDown()
 				s.lasting(s.Between(gap/2, 2*gap), m.Start)
 			}
 		})

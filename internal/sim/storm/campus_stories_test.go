@@ -48,7 +48,10 @@ func split(machines []*whole.Machine, campuses int) (first, rest []*whole.Machin
 	return first, rest
 }
 
-var kill, wipe, start, destroy = (*whole.Machine).Kill, (*whole.Machine).Wipe, (*whole.Machine).Start, (*whole.Machine).Destroy
+var (
+	kill, shutDown, start = (*whole.Machine).Kill, (*whole.Machine).ShutDown, (*whole.Machine).Start
+	wipe, destroy         = (*whole.Machine).Wipe, (*whole.Machine).Destroy
+)
 
 func pause(m *whole.Machine)  { m.Process.Pause() }
 func resume(m *whole.Machine) { m.Process.Resume() }
@@ -188,7 +191,7 @@ func TestAnEmptiedFounderAmongLaptopsDeniesNothing(t *testing.T) {
 		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})
 		s.Run(20 * time.Second)
 		blobs := s.mustPut(laptops, 50)
-		each(labs, kill)
+		each(labs, shutDown)
 		s.neverDenied(blobs, 30*time.Second)
 		each(labs[:1], wipe, start)
 		s.neverDenied(blobs, 40*time.Second)
@@ -217,7 +220,7 @@ func TestPatchNightDeniesNothing(t *testing.T) {
 					restore = wipe
 				}
 				blobs := s.mustPut(s.Machines, 50)
-				each(s.Machines, kill)
+				each(s.Machines, shutDown)
 				each(first, restore, start)
 				s.neverDenied(blobs, 30*time.Second)
 				each(rest, start)
@@ -248,7 +251,7 @@ func TestOneOldDiskDeniesNothing(t *testing.T) {
 	})
 }
 
-func TestARollbackOfEveryLabThatOnlyLaptopsWitnessedDeniesNothing(t *testing.T) {
+func TestARollbackOfEveryLabAmongLaptopsDeniesNothing(t *testing.T) {
 	university(t, 18, 3, func(t *testing.T, s *storm) {
 		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})
 		s.Run(20 * time.Second)
@@ -326,7 +329,7 @@ func TestLabsStillGetTheCopiesAfterALongNight(t *testing.T) {
 		var uptime placement.Uptime // as a node counts it
 		uptime.Hint(true)
 		uptime.Pass(s.Calendar().Add(night), night, false)
-		each(labs, kill, func(m *whole.Machine) { m.AlwaysOn = uptime.Stable }, start)
+		each(labs, shutDown, func(m *whole.Machine) { m.AlwaysOn = uptime.Stable }, start)
 		laptops := s.enrol(30, whole.Spec{})
 		s.Run(30 * time.Second)
 		blobs := s.mustPut(s.Machines, 100)
@@ -343,7 +346,7 @@ func TestACampusThatIsAwayForTenMinutesMovesUnderOnePercent(t *testing.T) {
 		s.Run(10 * time.Second)
 		_, away := split(s.Machines, 4)
 		held := 0
-		each(away, func(m *whole.Machine) { held += m.Process.Storage.Inventory.Len() }, kill)
+		each(away, func(m *whole.Machine) { held += m.Process.Storage.Inventory.Len() }, shutDown)
 		before := s.moved()
 		s.Run(10 * time.Minute)
 		each(away, start)
@@ -410,7 +413,7 @@ func TestAUsualNightMovesNothingAndLeavesThreeCopiesAwake(t *testing.T) {
 				s.Run(5 * time.Second)
 				blobs := s.mustPut(s.Machines, 100)
 				s.Run(10 * time.Second)
-				each(nightly, kill)
+				each(nightly, shutDown)
 				if s.Run(3 * time.Minute); slices.ContainsFunc(blobs, func(b *whole.Blob) bool { return b.Sound > 4 }) == usual {
 					t.Errorf("%d copies were made", s.moved())
 				}

@@ -61,9 +61,9 @@ func (s *storm) shortOfFour() (blobs int) {
 	return blobs
 }
 
-func (s *storm) restartInTurn() {
+func (s *storm) rebootEveryFiveSeconds() {
 	each(s.Members(), func(m *whole.Machine) {
-		m.Kill()
+		m.ShutDown()
 		m.Start()
 		s.Run(5 * time.Second)
 	})
@@ -79,7 +79,7 @@ func TestTheWaitForADeadHolderOutlastsRestarts(t *testing.T) {
 		if short := s.shortOfFour(); round == 0 && short == 0 || round == 2 && short > 0 {
 			t.Errorf("in round %d, %d blobs lack a fourth copy", round, short)
 		}
-		s.restartInTurn()
+		s.rebootEveryFiveSeconds()
 	}
 }
 
@@ -90,7 +90,7 @@ func TestAWriteOffReachesHoldersThatWereOffWhenItWasGiven(t *testing.T) {
 	dead.Destroy()
 	operator.Process.WriteOff([]ring.ID{dead.ID})
 	s.Run(time.Second)
-	each(s.Members(), kill, start)
+	each(s.Members(), shutDown, start)
 	if s.Run(2 * repairTime); s.shortOfFour() > 0 {
 		t.Errorf("%d blobs still wait for a machine that was written off", s.shortOfFour())
 	}
@@ -102,8 +102,8 @@ func TestAMachineThatReturnsFromAWriteOffIsWaitedForAgain(t *testing.T) {
 	m := s.Machines[3]
 	s.Machines[0].Process.WriteOff([]ring.ID{m.ID})
 	s.Run(time.Minute)
-	m.Kill()
-	s.restartInTurn()
+	m.ShutDown()
+	s.rebootEveryFiveSeconds()
 	if s.Run(time.Minute); s.moved() > 0 {
 		t.Errorf("an old order had %d copies made", s.moved())
 	}
@@ -132,7 +132,7 @@ func TestGetsGoOnWhileEveryDiskIsFull(t *testing.T) {
 				each(full, func(m *whole.Machine) { m.DiskFails = true })
 				s.enrol(3, whole.Spec{Guest: true})
 				s.putThrough(full, 200) // these are refused, and have every journal fail
-				each(full[:1], kill, start)
+				each(full[:1], shutDown, start)
 				each(full[1:2], destroy)
 				s.Run(time.Minute)
 				s.demand(GetsWork, s.checkGets()())
@@ -213,7 +213,7 @@ func TestLecturesOnSlowLinksAreSentOnce(t *testing.T) {
 func TestANewHolderWaitsForThoseThatAreDownToo(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {
 		blobs := s.stocked(200)
-		each(s.Machines[1:3], kill)
+		each(s.Machines[1:3], shutDown)
 		s.Run(20 * time.Second)
 		s.enrol(8, whole.Spec{AlwaysOn: true})
 		if s.Run(2 * time.Minute); s.moved() > int64(len(blobs)*11/10) {
@@ -246,7 +246,7 @@ func TestARestartOfEveryLabMovesUnderOnePercent(t *testing.T) {
 			if s.Run(time.Minute); s.moved() >= 2000/100 {
 				t.Errorf("%s, %d copies were made", when, s.moved())
 			}
-			each(s.Machines, kill, start)
+			each(s.Machines, shutDown, start)
 		}
 	})
 }
@@ -260,7 +260,7 @@ func TestEntriesThatAreOnlyMissingHideNoLostCopy(t *testing.T) {
 		each(others, func(m *whole.Machine) { images[m] = m.Backup() })
 		blobs := s.mustPut(s.Machines, 20)
 		s.Run(20 * time.Second)
-		each(others, kill, func(m *whole.Machine) {
+		each(others, shutDown, func(m *whole.Machine) {
 			m.RollBack(images[m])
 			for _, b := range old[:catalogue/3] {
 				left.Process.Storage.Inventory.Note(b.Key, m.ID, false)
@@ -322,7 +322,7 @@ func TestAHolderThatKeepsRestartingWaitsForNoDeadStranger(t *testing.T) {
 		each(holders[1:], destroy)
 		holders[0].Join = s.Members()
 		for range 2 {
-			each(holders[:1], kill, start)
+			each(holders[:1], shutDown, start)
 			s.Run(25 * time.Second)
 		}
 		s.demand(FullCopies, safe(blobs)())
@@ -496,7 +496,7 @@ func TestHoldersThatWereOnlyHeardOfAreCheckedWhenTheyFirstAnswer(t *testing.T) {
 func TestALateStarterIsReadyThoughNobodyHasRoom(t *testing.T) {
 	university(t, 12, 3, func(t *testing.T, s *storm) {
 		late := s.Machines[11]
-		late.Kill()
+		late.ShutDown()
 		for _, m := range s.Machines[:11] {
 			m.Process.Do(func(now peer.Time) { m.Process.Ceiling.Charge(now, 1<<30) })
 		}

@@ -35,7 +35,7 @@ func TestADrainEndsDespiteAProposalThatNobodyBelieves(t *testing.T) {
 func TestADrainWaitsWhileAnOldListIsInDoubt(t *testing.T) {
 	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
 		away := slices.Clone(s.Machines[7:])
-		each(away, kill)
+		each(away, shutDown)
 		s.Run(30 * time.Second)
 		newcomer := s.enrol(1, whole.Spec{AlwaysOn: true})[0]
 		s.Run(30 * time.Second)
@@ -89,7 +89,7 @@ func TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves(t *tes
 // A sick disk is the usual reason to drain, and a machine may be carried to an office first.
 func TestADrainEndsOnAGuestAndWithAJournalThatFails(t *testing.T) {
 	for name, befall := range map[string]func(*whole.Machine){
-		"guest":   func(m *whole.Machine) { m.Kill(); m.Guest = true; m.Move(); m.Start() },
+		"guest":   func(m *whole.Machine) { m.ShutDown(); m.Guest = true; m.Move(); m.Start() },
 		"journal": func(m *whole.Machine) { m.DiskFails = true },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -168,11 +168,11 @@ func TestAMachineThatAllHaveForgottenCanStillDrain(t *testing.T) {
 	s := story(t, shape{Size: 12, Campuses: 3, AlwaysOn: 1})
 	forgotten, rest := s.Machines[11], slices.Clone(s.Machines[:11])
 	blobs := s.mustPut(s.Machines, 20)
-	forgotten.Kill()
+	forgotten.ShutDown()
 	s.Run(3 * time.Minute)
 	blobs = append(blobs, s.mustPut(rest, 100)...)
 	for _, m := range rest {
-		m.Kill()
+		m.ShutDown()
 		m.Start()
 		s.Run(30 * time.Second)
 	}
@@ -241,5 +241,21 @@ func proposeAt(m *whole.Machine, p partition.ID, proposal quorum.Config) {
 func TestADrainThatLeavesThreeKeepersEndsAfterDisksHaveFailed(t *testing.T) {
 	if outcome := Run(11000014, nil); outcome.Broken != nil {
 		t.Error(outcome.Broken)
+	}
+}
+
+func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {
+	s := storyOf(t, 1, 0, shape{Campuses: 3})
+	sick := s.enrol(6, whole.Spec{AlwaysOn: true})[4]
+	s.Run(15 * time.Second)
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	s.mustPut(s.Machines, 20)
+	s.Run(10 * time.Second)
+	sick.DiskFails = true
+	sick.Process.Drain()
+	if s.Run(2 * time.Minute); sick.Process.Storage.Inventory.Len() > 0 {
+		t.Error("it has not handed its copies over")
+	} else if !sick.Process.Drained() {
+		t.Error("the drain does not end")
 	}
 }

@@ -2,6 +2,7 @@ package storm
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,34 +10,46 @@ import (
 	"driftwood/internal/storage/placement"
 )
 
-// A blow is what a margin of 3 must bear with no operator, and with two dead machines besides.
+// A blow is what keepers must bear with no word of the operator's but those that the blow itself gives.
 type blow struct {
 	name   string
 	strike func(s *storm, campus []*whole.Machine)
+	margin int  // the least that every list must have
 	away   bool // the campus takes no part afterwards
 }
 
+// fullMargin bears two dead machines on top of any blow.
+const fullMargin = 3
+
 var blows = []blow{
-	{"a campus restarts", (*storm).reboot, false},
-	{"everybody restarts", func(s *storm, _ []*whole.Machine) { s.reboot(s.Machines) }, false},
-	{"a campus is reimaged", (*storm).reimage, false},
-	{"a campus is lost", func(_ *storm, campus []*whole.Machine) { each(campus, (*whole.Machine).CutPower) }, true},
-	{"a campus is cut off", (*storm).cutOffAndPut, true},
+	{name: "every process restarts", strike: (*storm).restartAll},
+	{name: "machines reboot one at a time", strike: (*storm).rebootSomeInTurn},
+	{name: "everybody reboots, and is vouched for", strike: (*storm).rebootAllAndVouch},
+	{name: "a campus reboots", strike: (*storm).reboot, margin: 1},
+	{name: "a campus is reimaged", strike: (*storm).reimage, margin: fullMargin},
+	{name: "a campus is lost", strike: (*storm).lose, margin: fullMargin, away: true},
+	{name: "a campus is cut off", strike: (*storm).cutOffAndPut, margin: fullMargin, away: true},
 }
 
-// drill ends a storm whose keepers have the margin for it with one blow. Puts and 404s must come back by themselves.
+// drill ends a storm with one blow that its keepers have the margin for. Puts and 404s must come back by themselves.
 func (s *storm) drill() {
-	if s.Broken != nil || s.Lists().Margin() < 3 {
-		return
-	}
-	// Until the keepers that the storm restarted are members again, a blow would be a second event.
+	// Until the keepers that the storm rebooted are members again, a blow would be a second event.
 	_ = s.Await(serviceTime, func() error {
 		if !s.Settled() {
 			return errors.New("not yet")
 		}
 		return nil
 	})
-	s.bear(oneOf(s, blows...), s.Lists())
+	s.finishVouch()
+	if s.Broken != nil {
+		return
+	}
+	lists := s.Lists()
+	borne := slices.DeleteFunc(slices.Clone(blows), func(b blow) bool { return b.margin > lists.Margin() })
+	if lists.Margin() == fullMargin && s.Chance(0.5) { // few fleets have it, so they try what only they can bear
+		borne = slices.DeleteFunc(borne, func(b blow) bool { return b.margin == 0 })
+	}
+	s.bear(oneOf(s, borne...), lists)
 }
 
 func (s *storm) bear(b blow, lists whole.Lists) {
@@ -45,19 +58,24 @@ func (s *storm) bear(b blow, lists whole.Lists) {
 	outside := func(m *whole.Machine) bool { return m.Running() && !(b.away && slices.Contains(campus, m)) }
 	s.Tell("DRILL %s", b.name)
 	for range besides {
-		if m := oneOf(s, keepers...); !s.isLandmark(m) {
+		m := oneOf(s, keepers...)
+		if lists.Margin() == fullMargin && !s.isLandmark(m) {
 			m.Destroy()
 		}
 	}
+	borne := s.MustBear(lists, outside)
 	b.strike(s, campus)
+	if b.margin > 0 { // the others take no votes for long, however many machines they strike
+		borne = s.MustBear(lists, outside)
+	}
 	roomy := s.Select(func(m *whole.Machine) bool { return outside(m) && !m.Guest && m.StoreSize == 0 })
-	if !s.MustBear(lists, outside) || len(roomy) < placement.SafeCopies { // or the blow comes on top of the storm's
+	if !borne || len(roomy) < placement.SafeCopies { // the blow comes on top of the storm's
 		return
 	}
 	s.counts["drill: "+b.name]++
-	complaint := s.Await(serviceTime, func() error { return s.checkServiceAt(outside) })
+	complaint := s.Await(serviceTime, func() error { return s.checkUnaidedServiceAt(outside) })
 	if complaint != nil {
-		if !s.MustBear(append(lists, s.RetiredUntold(struck, outside)...), outside) {
+		if b.margin > 0 && !s.MustBear(append(lists, s.RetiredUntold(struck, outside)...), outside) {
 			s.counts["drill: not judged, for it destroyed hand-offs that were under a second old"]++
 			return
 		}
@@ -65,6 +83,45 @@ func (s *storm) bear(b blow, lists whole.Lists) {
 	}
 	s.demand(NoOperator, complaint)
 }
+
+func (s *storm) restartAll([]*whole.Machine) {
+	each(s.Machines, (*whole.Machine).Kill, (*whole.Machine).Start)
+}
+
+func (s *storm) rebootAllAndVouch([]*whole.Machine) {
+	s.reboot(s.Machines)
+	s.Run(s.Between(time.Second, 30*time.Second))
+	s.Pick(member).Process.Vouch()
+}
+
+// rebootSomeInTurn is patch night by the manual, for more neighbours than any quorum has.
+func (s *storm) rebootSomeInTurn([]*whole.Machine) {
+	const most = 8
+	keepers := s.Keepers()
+	s.rebootInTurn(keepers[:min(most, len(keepers))])
+}
+
+// rebootInTurn reboots each machine once the last has its votes back.
+func (s *storm) rebootInTurn(machines []*whole.Machine) {
+	for _, m := range machines {
+		m.ShutDown()
+		s.Run(s.Between(0, 15*time.Second))
+		m.Start()
+		s.awaitVotes(m, serviceTime)
+	}
+}
+
+// awaitVotes waits as `/readyz?voting` lets an operator wait.
+func (s *storm) awaitVotes(m *whole.Machine, limit time.Duration) {
+	s.demand(NoOperator, s.Await(limit, func() error {
+		if !m.Serving() || !m.Process.Storage.Voting() {
+			return fmt.Errorf("%v has no votes", m)
+		}
+		return nil
+	}))
+}
+
+func (s *storm) lose(machines []*whole.Machine) { each(machines, (*whole.Machine).CutPower) }
 
 func each(machines []*whole.Machine, do ...func(*whole.Machine)) {
 	for _, step := range do {

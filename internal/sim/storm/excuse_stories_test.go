@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
 		each(unaware, pause)
 		blobs := s.mustPut(knowing, 20)
 		each(knowing, kill, wipe)
-		each(unaware, kill, start)
+		each(unaware, shutDown, start)
 		each(knowing, start)
 		s.Run(10 * time.Second)
 		s.keepAsking(s.Machines, blobs, time.Minute)
@@ -62,7 +63,21 @@ func TestAWriteOffOfABystanderStartsNoHistoryAfresh(t *testing.T) {
 			s.read(b)
 		}
 		s.Run(10 * time.Second)
-		s.Machines[0].Process.WriteOff(s.keeperIDs())
+		s.Machines[0].Process.WriteOff(idsOf(s.Keepers()))
 		s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+	})
+}
+
+func TestTheJudgeAloneGuardsARollback(t *testing.T) {
+	university(t, 18, 3, func(t *testing.T, s *storm) {
+		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})
+		s.Run(20 * time.Second)
+		rollBack := snapshot(labs)
+		blobs := s.mustPut(laptops, 50)
+		s.Run(15 * time.Second)
+		each(labs, kill, rollBack, start)
+		stop := s.Poisson(10, func() { s.read(oneOf(s, blobs...)) })
+		s.Run(90 * time.Second)
+		stop()
 	})
 }

@@ -18,7 +18,7 @@ var faults = []fault{
 	{"growth", (*storm).grow},
 	{"shrinking", (*storm).shrink},
 	{"churn", (*storm).churn},
-	{"restarts", (*storm).restart},
+	{"restarts and reboots", (*storm).restart},
 	{"pauses", (*storm).pause},
 	{"drain", (*storm).drain},
 	{"twin processes", (*storm).twin},
@@ -51,6 +51,11 @@ var faults = []fault{
 	{"patch night", (*storm).patchNight},
 	{"every keeper rolled back", (*storm).restoreKeepers},
 	{"vouch", (*storm).vouchRashly},
+	{"standing vouch, withdrawn", (*storm).vouchForAWhile},
+	{"every process killed", (*storm).killEverybody},
+	{"crashes between a sync and its note", (*storm).crashAfterSyncs},
+	{"data folders put back", (*storm).putFoldersBack},
+	{"restore, write-off, power cut and vouch", (*storm).restoreByTheManual},
 }
 
 // maxFleet bounds what growth adds to the cost of a seed.
@@ -71,9 +76,9 @@ func (s *storm) aWhile() time.Duration {
 
 func (s *storm) isLandmark(m *whole.Machine) bool { return slices.Contains(s.Machines[:landmarks], m) }
 
-// takeDown stops a machine for a while. It may come back at another address.
+// takeDown stops a process or its machine for a while. It may come back at another address.
 func (s *storm) takeDown(m *whole.Machine) {
-	oneOf(s, m.Kill, m.CutPower)()
+	oneOf(s, m.Kill, m.ShutDown, m.CutPower)()
 	if !s.isLandmark(m) && s.Chance(0.3) {
 		m.Move()
 	}
@@ -139,7 +144,7 @@ func (s *storm) drain() {
 			if m.Process != nil && m.Process.Drained() && !s.isLandmark(m) && s.Chance(0.5) {
 				m.Destroy()
 			}
-			m.Kill()
+			oneOf(s, m.Kill, m.ShutDown)()
 			m.Start()
 		})
 	}
@@ -168,9 +173,13 @@ func (s *storm) onAck(strike func(holders []*whole.Machine)) {
 }
 
 func (s *storm) cutPower(machines []*whole.Machine) {
+	s.stopForAWhile(machines, (*whole.Machine).CutPower)
+}
+
+func (s *storm) stopForAWhile(machines []*whole.Machine, stop func(*whole.Machine)) {
 	longest := s.aWhile()
 	for _, m := range machines {
-		m.CutPower()
+		stop(m)
 		s.lasting(s.Between(0, longest), m.Start)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
@@ -41,16 +40,9 @@ func (s *storm) mustNotBeDenied(blobs []*whole.Blob, at []*whole.Machine) {
 	}
 }
 
-func (s *storm) restartAtOnce(machines []*whole.Machine) {
+func (s *storm) rebootAtOnce(machines []*whole.Machine) {
 	s.reboot(machines)
 	s.Run(40 * time.Second)
-}
-
-func idsOf(machines []*whole.Machine) (ids []ring.ID) {
-	for _, m := range machines {
-		ids = append(ids, m.ID)
-	}
-	return ids
 }
 
 func TestAWriteOffLeavesAGapOnlyWhereAKeyMayBeHidden(t *testing.T) {
@@ -107,7 +99,7 @@ func TestAReplayedWriteOffStartsNothingAfresh(t *testing.T) {
 				s.onCampus(1)[0].Process.WriteOff(idsOf(first))
 				s.Run(20 * time.Second)
 				blobs := s.mustPut(labs, 20)
-				each(s.Machines, kill)
+				each(s.Machines, shutDown)
 				each(first, func(m *whole.Machine) { m.Join = first }, wipe, start)
 				s.Run(laptopOpens)
 				laptop.Start()
@@ -132,7 +124,7 @@ func TestAVouchCoversTheRestartsBeforeItAndNoneAfter(t *testing.T) {
 				s.vouch() // too early
 				rollBack := snapshot(labs)
 				for range 2 {
-					s.restartAtOnce(labs)
+					s.rebootAtOnce(labs)
 					s.mustAnswerAbsent(env.ErrGapAfterReboots)
 					s.vouch()
 					s.mustAnswerAbsent(env.ErrNotFound)
@@ -156,7 +148,7 @@ func TestAPowerCutAndAWriteOffLeaveAGapThatAVouchEndsInEitherOrder(t *testing.T)
 			campuses(t, layout, func(t *testing.T, s *storm) {
 				dead := s.Machines[len(s.Machines)-1]
 				dead.Destroy()
-				s.restartAtOnce(s.Machines)
+				s.rebootAtOnce(s.Machines)
 				s.vouch()
 				if err := s.answerOf(s.Machines[0].Get, s.NewBlob(1)); errors.Is(err, env.ErrNotFound) {
 					t.Error("a vouch has ended the wait for a dead machine")
@@ -174,7 +166,7 @@ func TestMachinesThatRestartOneAtATimeLeaveNoGap(t *testing.T) {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
 				for _, m := range s.Machines {
-					m.Kill()
+					m.ShutDown()
 					s.Run(s.Between(0, 15*time.Second))
 					m.Start()
 					s.demand(PutsWork, s.Await(time.Minute, func() error {
@@ -193,26 +185,26 @@ func TestMachinesThatRestartOneAtATimeLeaveNoGap(t *testing.T) {
 
 // The second campus goes down while the first is away, so for some seconds the keepers in reach are not spread.
 func TestSpreadKeepersThatRestartOnEachOthersHeelsLeaveNoGap(t *testing.T) {
-	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
-		each(s.onCampus(2), kill)
+	eitherWay(t, []int{4, 4, 4}, func(t *testing.T, s *storm, o outage) {
+		each(s.onCampus(2), o.stop)
 		s.Run(9 * time.Second)
-		s.reboot(s.onCampus(1))
+		each(s.onCampus(1), o.stop, start)
 		each(s.onCampus(2), start)
 		s.Run(40 * time.Second)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
 // restartWhileACampusIsAway restarts the largest of three campuses, once the smallest has been down for a while.
 func restartWhileACampusIsAway(t *testing.T, away time.Duration) {
-	campuses(t, []int{2, 1, 1}, func(t *testing.T, s *storm) {
-		each(s.onCampus(2), kill)
+	eitherWay(t, []int{2, 1, 1}, func(t *testing.T, s *storm, o outage) {
+		each(s.onCampus(2), o.stop)
 		s.Run(away)
-		s.reboot(s.onCampus(0))
+		each(s.onCampus(0), o.stop, start)
 		s.Run(2 * time.Second)
 		each(s.onCampus(2), start)
 		s.Run(40 * time.Second)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
@@ -234,7 +226,7 @@ func TestAnOldImageOfTheFounderDeniesNothing(t *testing.T) {
 	s.Run(30 * time.Second)
 	s.mustAnswerAbsent(env.ErrNotFound)
 	blobs, first := s.mustPut(s.Machines, 20), s.onCampus(0)
-	each(s.Machines, kill)
+	each(s.Machines, shutDown)
 	each(first[1:], wipe)
 	rollBack(founder)
 	each(first, start)
@@ -262,7 +254,7 @@ func TestAForgedGapOutlastsNeitherItsForgerNorAVouch(t *testing.T) {
 func TestAWriteOffWaitsForTheWordOfThoseThatAnswer(t *testing.T) {
 	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
 		away := s.Machines[2:]
-		each(away, kill)
+		each(away, shutDown)
 		s.enrol(4, whole.Spec{AlwaysOn: true})
 		s.Run(time.Minute)
 		each(away, start)
@@ -288,7 +280,7 @@ func TestALeaderThatStartsAfterTheWriteOffStartsAfreshToo(t *testing.T) {
 func TestARollCallReachesEveryKeeperAndWhomTheyWaitFor(t *testing.T) {
 	campuses(t, []int{60}, func(t *testing.T, s *storm) {
 		drafted, emptied := s.Machines[5:9], s.Machines[9]
-		each(s.Machines, kill)
+		each(s.Machines, shutDown)
 		emptied.Wipe()
 		each(drafted, func(m *whole.Machine) { m.AlwaysOn = false })
 		each(s.Machines[:len(s.Machines)-1], start) // one is dead, so some lists cannot be retired
@@ -352,77 +344,11 @@ func TestOneOfThreeKeepersThatWentOnAloneAndIsRestoredDeniesNothing(t *testing.T
 		s.Run(40 * time.Second)
 		b := s.NewBlob(1 << 10)
 		acknowledged := s.answerOf(lone.Put, b) == nil
-		each(slices.Concat(s.Machines[3:], three[:1]), kill)
+		each(slices.Concat(s.Machines[3:], three[:1]), shutDown)
 		each(three[:1], rollBack, start)
 		each(three[1:], func(m *whole.Machine) { m.Process.Resume() })
 		if s.Run(40 * time.Second); acknowledged {
 			s.mustNotBeDenied([]*whole.Blob{b}, three)
 		}
-	})
-}
-
-// upgradeAfter gives a fleet the histories of data format 3, and the orders that the old program has obeyed without a mark.
-func (s *storm) upgradeAfter(writtenOff int) {
-	for _, m := range s.Machines {
-		m.Process.Do(func(now peer.Time) {
-			for _, run := range m.Process.Storage.Index.In(partition.Everything) {
-				for i := range run.Value.History.Active {
-					run.Value.History.Active[i].Legacy = true
-				}
-			}
-			for i := range writtenOff {
-
-				m.Process.Storage.WriteOff(now, ring.ID(1+i), time.Unix(1, 0))
-			}
-		})
-	}
-	s.Run(10 * time.Second)
-}
-
-func TestAWriteOffFromBeforeTheUpgradeLeavesItsGap(t *testing.T) {
-	for named, want := range map[int]bool{0: false, 1: true, 3: true} {
-		t.Run(fmt.Sprint(named, " named"), func(t *testing.T) {
-			campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
-				s.upgradeAfter(named)
-				s.mustKnowGap(want)
-			})
-		})
-	}
-}
-
-// Two of four keepers were written off, and the network has since grown to six.
-func TestAWriteOffFromBeforeTheUpgradeLeavesItsGapInANetworkThatHasGrown(t *testing.T) {
-	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
-		s.upgradeAfter(2)
-		s.mustKnowGap(true)
-	})
-}
-
-// A keeper has been off since before the upgrade, and hears of the order while it still has its old lists.
-func TestAWriteOffFromAfterTheUpgradeLeavesNoGapInOldLists(t *testing.T) {
-	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
-		s.upgradeAfter(0)
-		s.Machines[0].Process.WriteOff([]ring.ID{1, 2, 3})
-		s.Run(10 * time.Second)
-		s.mustKnowGap(false)
-	})
-}
-
-func (s *storm) mustKnowGap(want bool) {
-	for _, m := range s.Machines {
-		for _, run := range m.Process.Storage.Index.In(partition.Everything) {
-			if has := run.Value.History.WrittenOff; has != want {
-				s.Break(whole.NoFalse404, "the history of %v has a gap: %v", m, has)
-			}
-		}
-	}
-}
-
-// These three were four, and lost one. They look just like three that lost their one recorder, and were given another.
-func TestAHarmlessWriteOffFromBeforeTheUpgradeLeavesNoGap(t *testing.T) {
-	known.Issue(t, "has a gap: true")
-	campuses(t, []int{1, 1, 1}, func(t *testing.T, s *storm) {
-		s.upgradeAfter(1)
-		s.mustKnowGap(false)
 	})
 }

@@ -105,21 +105,6 @@ func TestACutOffCampusRefusesPutsWhileTheOthersGoOn(t *testing.T) {
 	})
 }
 
-// The witnesses are laptops that keep nothing, and have been switched off and on since.
-func TestAWitnessRemembersAcrossARestart(t *testing.T) {
-	university(t, 18, 3, func(t *testing.T, s *storm) {
-		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})
-		s.Run(20 * time.Second)
-		rollBack := snapshot(labs)
-		blobs := s.mustPut(laptops, 50)
-		s.Run(10 * time.Second)
-		each(s.Machines, (*whole.Machine).CutPower)
-		each(labs, rollBack)
-		each(s.Machines, start)
-		s.neverDenied(blobs, 90*time.Second)
-	})
-}
-
 // The one machine that has a record of the key stands among the keepers of its other name, as after the ring has grown.
 func TestARecorderAnswersUnderEitherName(t *testing.T) {
 	for _, aliased := range []bool{false, true} {
@@ -169,21 +154,6 @@ func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
 	}
 }
 
-// The witnesses are such as the contract asks for, and nothing but the storms' own judge looks at the answers.
-func TestTheJudgeAloneGuardsAWitnessedRollback(t *testing.T) {
-	university(t, 18, 3, func(t *testing.T, s *storm) {
-		labs, laptops := slices.Clone(s.Machines), s.enrol(20, whole.Spec{})
-		s.Run(20 * time.Second)
-		rollBack := snapshot(labs)
-		blobs := s.mustPut(laptops, 50)
-		s.Run(15 * time.Second)
-		each(labs, kill, rollBack, start)
-		stop := s.Poisson(10, func() { s.read(oneOf(s, blobs...)) })
-		s.Run(90 * time.Second)
-		stop()
-	})
-}
-
 // Each leader's room under the ceiling ends with the round in which it proposes. A list of heirs cannot bear the loss of a campus.
 func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
@@ -204,7 +174,7 @@ func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 // A list without the campus would have no margin, and the next power cut could then need the operator.
 func TestACampusThatOnlyRestartsCostsNoListItsMargin(t *testing.T) {
 	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
-		each(s.onCampus(1), kill)
+		each(s.onCampus(1), shutDown)
 		s.After(9*time.Second, func() { each(s.onCampus(1), start) })
 		for began := s.Now(); s.Now()-began < 30*time.Second; s.Run(time.Second) {
 			if s.Lists().Margin() == 0 {

@@ -6,8 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
+	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/quorum"
 	"driftwood/internal/wire"
 )
@@ -57,7 +61,7 @@ func TestATermOfPowerCutsStopsNoPut(t *testing.T) {
 func TestALongDoubtEndsWhenItsMachinesReturn(t *testing.T) {
 	university(t, 12, 3, func(t *testing.T, s *storm) {
 		away := slices.Clone(s.Machines[6:])
-		each(away, kill)
+		each(away, shutDown)
 		s.Run(time.Minute)
 		before := s.largestHistory()
 		for range 40 {
@@ -89,7 +93,7 @@ func TestAnUpgradeByTheManualLeavesNoDoubt(t *testing.T) {
 						m.Destroy()
 						continue
 					}
-					m.Kill()
+					m.ShutDown()
 					m.Join = s.Members()[:3]
 					m.Start()
 					for began := s.Now(); !m.Process.Storage.Voting(); s.Run(50 * time.Millisecond) {
@@ -109,7 +113,7 @@ func TestAnUpgradeByTheManualLeavesNoDoubt(t *testing.T) {
 func TestAMachineThatIsNotNeededDoesNotHoldUpAnUpgrade(t *testing.T) {
 	university(t, 40, 4, func(t *testing.T, s *storm) {
 		m := s.Machines[10]
-		m.Kill()
+		m.ShutDown()
 		s.Run(time.Minute)
 		m.Start()
 		for began := s.Now(); !m.Process.Storage.Voting(); s.Run(time.Second) {
@@ -124,7 +128,7 @@ func TestAMachineWithANewDiskHoldsUpAnUpgradeUntilItsOldSeatsAreFilled(t *testin
 	university(t, 40, 4, func(t *testing.T, s *storm) {
 		m := s.Machines[10]
 		old := m.Process.Storage.Index.Member
-		m.Kill()
+		m.ShutDown()
 		m.Wipe()
 		m.Join = s.Members()[:3]
 		m.Start()
@@ -152,7 +156,7 @@ func TestALeaderInACrashLoopIsPassedOver(t *testing.T) {
 				others := s.Select(func(m *whole.Machine) bool { return m != looper })[3:]
 				for _, m := range others[:7] {
 					for began := s.Now(); s.Now()-began < 25*time.Second; s.Run(up) {
-						looper.Kill()
+						looper.ShutDown()
 						s.Run(100 * time.Millisecond)
 						looper.Start()
 					}
@@ -176,7 +180,7 @@ func TestAShortListTakesInOneMoreLabMachineAtOnce(t *testing.T) {
 // Each newcomer takes over partitions from leaders that had begun different lines.
 func TestNewLeadersAddNoLinesToALongDoubt(t *testing.T) {
 	university(t, 12, 3, func(t *testing.T, s *storm) {
-		each(s.Machines[6:], kill)
+		each(s.Machines[6:], shutDown)
 		s.Run(time.Minute)
 		for range 60 {
 			s.replace(s.Pick((*whole.Machine).Running))
@@ -195,7 +199,7 @@ func TestNewLeadersAddNoLinesToALongDoubt(t *testing.T) {
 // cutPowerAndLoseOne has a campus go dark for three seconds. One of its machines is replaced by a new one.
 func (s *storm) cutPowerAndLoseOne(campus int) {
 	dark := s.Select(func(m *whole.Machine) bool { return m.Campus == campus && m.Running() })
-	each(dark, kill)
+	each(dark, shutDown)
 	s.Run(3 * time.Second)
 	gone := s.Rand.IntN(len(dark))
 	s.replace(dark[gone])
@@ -203,4 +207,37 @@ func (s *storm) cutPowerAndLoseOne(campus int) {
 		m.Join = s.Members()[:3]
 		m.Start()
 	}
+}
+
+// Storm 12003136. A leader that is close to the limit on upkeep retires the old list, and then puts its next review off.
+func TestALeaderThatSavesUpkeepReportsNoDoubtThatHasEnded(t *testing.T) {
+	known.Issue(t, "has reported a doubt for 15 s")
+	university(t, 30, 3, func(t *testing.T, s *storm) {
+		s.isolate(s.Machines[21:], time.Hour)
+		s.Run(time.Minute)
+		s.Poisson(2, func() {
+			for _, m := range s.Machines {
+				m.Process.Do(func(now peer.Time) { m.Process.Ceiling.Count(now, 20_000) })
+			}
+		})
+		s.Run(10 * time.Second)
+		s.end(s.undo[0])
+		stale := map[*whole.Machine]int{}
+		for range 90 {
+			s.Run(time.Second)
+			for _, m := range s.Machines {
+				node := m.Process.Storage
+				waits := slices.ContainsFunc(node.Role.Ranges(), func(own placement.Range) bool {
+					return own.Keepers[0].ID == m.ID && slices.ContainsFunc(node.Index.In(own.Span), func(r partition.Run[keyindex.State]) bool {
+						return len(r.Value.History.Active) > 1
+					})
+				})
+				if !waits && node.Stats().Reconfig.InDoubt > 0 {
+					if stale[m]++; stale[m] > 15 {
+						t.Fatalf("%v has reported a doubt for 15 s after it retired the old lists", m)
+					}
+				}
+			}
+		}
+	})
 }

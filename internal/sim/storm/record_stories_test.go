@@ -78,7 +78,7 @@ func askForAKeyInItsFallback(t *testing.T, seed uint64) {
 		t.Fatal(err)
 	}
 	for _, m := range s.Select(func(m *whole.Machine) bool { return knows(m, b) || m.Process.Storage.Inventory.Has(b.Key) }) {
-		m.Kill()
+		m.ShutDown()
 	}
 	heal()
 	s.Run(time.Minute)

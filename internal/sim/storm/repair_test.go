@@ -159,7 +159,7 @@ func mostlyFull(t *testing.T) *storm {
 func TestAHolderThatComesBackEmptyIsSoonRefilled(t *testing.T) {
 	s := mostlyFull(t)
 	m := s.Machines[3]
-	m.Kill()
+	m.ShutDown()
 	m.Wipe()
 	m.Start() // before anybody has missed it
 	s.Run(5 * time.Second)
@@ -209,7 +209,7 @@ func TestARecordLeadsAGetToCopiesBeyondThePreferenceList(t *testing.T) {
 		m.StoreSize = 1
 	}
 	for _, m := range b.Holders() {
-		m.Kill()
+		m.ShutDown()
 		m.Wipe()
 		m.Start()
 		s.Run(5 * time.Second)

@@ -13,6 +13,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/placement"
 	"driftwood/internal/upkeep"
 )
 
@@ -89,7 +90,7 @@ func TestAGetAsksTwoKeepersAndTheRestOnlyIfThoseFail(t *testing.T) {
 			t.Errorf("a get took %d datagrams of offers: %v", s.Profile[whole.Asks].Datagrams-before, err)
 		}
 	}
-	each(b.Holders()[1:], kill)
+	each(b.Holders()[1:], shutDown)
 	for _, reader := range readers[10:20] {
 		reader.Get(b, func(a whole.Answer) {
 			if a.Err != nil {
@@ -119,7 +120,7 @@ func TestLabsThatRestartOneAfterAnotherReplaceNoCopies(t *testing.T) {
 	university(t, 70, 7, func(t *testing.T, s *storm) {
 		s.Stock(2000, stockedBlob)
 		s.Run(time.Minute)
-		each(s.Machines, kill, func(m *whole.Machine) { s.After(s.Between(0, 8*time.Second), m.Start) })
+		each(s.Machines, shutDown, func(m *whole.Machine) { s.After(s.Between(0, 8*time.Second), m.Start) })
 		s.After(6*time.Second, func() {
 			each(s.Select((*whole.Machine).Running), func(m *whole.Machine) {
 				p := m.Process
@@ -137,7 +138,7 @@ func TestLabsThatStartWithNoRoomForGossipReplaceNoCopies(t *testing.T) {
 	university(t, 30, 5, func(t *testing.T, s *storm) {
 		s.Stock(500, stockedBlob)
 		s.Run(20 * time.Second)
-		each(s.Machines, kill, func(m *whole.Machine) {
+		each(s.Machines, shutDown, func(m *whole.Machine) {
 			m.Start()
 			s.After(300*time.Millisecond, func() {
 				p := m.Process
@@ -158,7 +159,7 @@ func TestAGetFindsALikelyHolderThatTheRecordDoesNotName(t *testing.T) {
 	s.Run(10 * time.Second)
 	holders, readers := b.Holders(), s.Select(func(m *whole.Machine) bool { return !m.Has(b) })
 	dead := readers[0]
-	dead.Kill()
+	dead.ShutDown()
 	each(s.Select((*whole.Machine).Running), func(m *whole.Machine) {
 		m.Process.Do(func(now peer.Time) {
 			if slices.Contains(holders[1:], m) {
@@ -265,4 +266,30 @@ func TestASmallerPutWaitsForNoLargeOnes(t *testing.T) {
 	if s.Run(15 * time.Second); waiting > 0 {
 		t.Errorf("%d have no answer", waiting)
 	}
+}
+
+// A blob stays where it was put as the network grows, so its holders need not rank first any more.
+func TestAGetFindsTheLastKeeperThoughItRanksLow(t *testing.T) {
+	university(t, 6, 3, func(t *testing.T, s *storm) {
+		blobs := s.mustPut(s.Machines, 10)
+		s.enrol(peer.WindowSize-6, whole.Spec{AlwaysOn: true})
+		reader := s.enrol(1, whole.Spec{Reader: true})[0]
+		s.Run(30 * time.Second)
+		for _, b := range blobs {
+			likely := placement.Rank(b.Key, reader.Process.Overlay.Keepers().List, nil, 3*placement.Copies)
+			i := slices.IndexFunc(b.Holders(), func(m *whole.Machine) bool { return !placement.Includes(likely, m.ID) })
+			if i < 0 {
+				continue
+			}
+			last := b.Holders()[i]
+			each(s.Select(func(m *whole.Machine) bool { return m != last && m != reader }), shutDown)
+			answer := whole.Answer{Wait: time.Hour}
+			reader.Get(b, func(a whole.Answer) { answer = a })
+			if s.Run(10 * time.Second); answer.Err != nil || answer.Wait > 2*time.Second {
+				t.Errorf("the get ended after %v with %v", answer.Wait, answer.Err)
+			}
+			return
+		}
+		t.Fatal("every holder ranks high")
+	})
 }

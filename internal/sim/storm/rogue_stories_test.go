@@ -1,12 +1,14 @@
 package storm
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
@@ -18,24 +20,36 @@ func overrule(rogue *whole.Machine, pick func(quorum.History) quorum.Config) {
 	})
 }
 
-// Both sides of a cut take puts, so neither may say 404. One keeper then claims that the far side has handed off.
-func TestARogueKeeperBehindACutDeniesNothing(t *testing.T) {
-	known.Issue(t, "does not exist")
+// mustOutlastRogue demands what holds although a keeper lies, which can mislead its own side of a cut. The other side
+// denies nothing, and once the cut has healed and the rogue is expelled, everybody serves what was put there.
+func (s *storm) mustOutlastRogue(t *testing.T, rogue *whole.Machine, far []*whole.Machine, blobs []*whole.Blob) {
+	s.denyNothing(t, far, blobs)
+	s.Run(2 * time.Minute)
+	s.end(s.undo[0])
+	s.Expel(rogue)
+	s.denyNothing(t, far, blobs)
+	s.Run(whole.RingTime / 2)
+	for _, m := range s.Members() {
+		for _, b := range blobs {
+			s.demand(GetsWork, s.answerOf(m.Get, b))
+		}
+	}
+}
+
+// Both sides of a cut take puts. One keeper then claims that the far side has handed off.
+func TestARogueKeeperBehindACutMisleadsOnlyItsSideUntilItHeals(t *testing.T) {
 	university(t, 13, 3, func(t *testing.T, s *storm) {
 		near, far := s.Machines[:6], s.Machines[6:]
 		s.isolate(near, time.Hour)
 		s.Run(time.Minute)
 		blobs := s.mustPut(far, 20)
 		overrule(near[5], quorum.History.Current)
-		s.denyNothing(t, near[:5], blobs)
-		s.Run(2 * time.Minute)
-		s.denyNothing(t, near[:5], blobs)
+		s.mustOutlastRogue(t, near[5], far, blobs)
 	})
 }
 
 // It claims so as the cut begins, while the others still take the far side to be there.
-func TestARogueKeeperThatSeesACutFirstDeniesNothing(t *testing.T) {
-	known.Issue(t, "does not exist")
+func TestARogueKeeperThatSeesACutFirstMisleadsOnlyItsSideUntilItHeals(t *testing.T) {
 	university(t, 13, 3, func(t *testing.T, s *storm) {
 		near, far := s.Machines[:6], s.Machines[6:]
 		forged := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}}
@@ -48,6 +62,59 @@ func TestARogueKeeperThatSeesACutFirstDeniesNothing(t *testing.T) {
 			}
 		}
 		s.Run(time.Minute)
-		s.denyNothing(t, near[:5], s.mustPut(far, 20))
+		s.mustOutlastRogue(t, near[5], far, s.mustPut(far, 20))
 	})
+}
+
+// expectDenials asks honest nodes for absent keys.
+func (s *storm) expectDenials(t *testing.T) {
+	t.Helper()
+	const asked = 100
+	doubts := 0
+	for range asked {
+		if !errors.Is(s.answerOf(s.Pick((*whole.Machine).Serving).Get, s.NewBlob(0)), env.ErrNotFound) {
+			doubts++
+		}
+	}
+	if s.Broken == nil && doubts > 0 {
+		t.Errorf("%d of %d absent keys get no 404", doubts, asked)
+	}
+}
+
+func TestOneKeeperCannotStopThe404s(t *testing.T) {
+	known.Issue(t, `absent keys get no 404`)
+	s := story(t, shape{Size: 35, Campuses: 5, AlwaysOn: 1})
+	s.Run(20 * time.Second)
+	s.Machines[34].Conduct = whole.Sabotages
+	s.Run(40 * time.Second)
+	s.expectDenials(t)
+}
+
+// Its ballots are all that it has forged, and they go with it.
+func TestThe404sAreBackOnceAKeeperThatStoppedThemIsRevoked(t *testing.T) {
+	s := story(t, shape{Size: 35, Campuses: 5, AlwaysOn: 1})
+	s.Run(20 * time.Second)
+	s.Machines[34].Conduct = whole.Sabotages
+	s.Run(40 * time.Second)
+	s.Expel(s.Machines[34])
+	s.Run(20 * time.Second)
+	s.expectDenials(t)
+}
+
+// The others have just restarted, and have met too few keepers to tell ghosts from members that are cut off.
+func TestAForgeryThatNobodyCouldJudgeEndsWithItsForger(t *testing.T) {
+	known.Issue(t, `absent keys get no 404`)
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	s.reboot(s.Machines[:5])
+	for range 20 {
+		s.Run(200 * time.Millisecond)
+		for _, victim := range s.Machines[:5] {
+			for _, own := range victim.Process.Storage.Role.Ranges() {
+				s.Machines[5].Process.ForgeReport(victim, own.Span, s.Ghosts(1000))
+			}
+		}
+	}
+	s.Expel(s.Machines[5])
+	s.Run(2 * time.Minute)
+	s.expectDenials(t)
 }

@@ -29,10 +29,17 @@ const (
 	impatient = time.Second
 )
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
+}
+
 func story(t *testing.T, fleet shape) *storm { return storyOf(t, 1, impatient, fleet) }
 
 // storyOf starts a fleet that waits so long for a silent lab machine. Zero is the usual hour.
 func storyOf(t *testing.T, seed uint64, outAfter time.Duration, fleet shape) *storm {
+	skipIfShort(t)
 	t.Parallel()
 	s := &storm{World: whole.New(seed), shape: fleet, counts: map[string]int{}}
 	s.OutAfter = outAfter
@@ -153,7 +160,7 @@ func shedTogether(t *testing.T, seed uint64) {
 func TestAFounderWhoseMemoryIsStaleJoinsThoseWhoKnock(t *testing.T) {
 	s := story(t, shape{Size: 3, Campuses: 3})
 	for _, m := range s.Machines {
-		m.Kill()
+		m.ShutDown()
 	}
 	founder, others := s.Machines[0], s.Machines[1:]
 	for i, m := range others {

@@ -1,7 +1,8 @@
 // Package storm tries to make a simulated fleet give a wrong answer or lose a blob.
 //
 // A seed picks a fleet and a mix of faults. While the storm lasts, clients put and get on every side
-// and only safety is judged. Then all is healed, and the fleet must become whole again by itself.
+// and only safety is judged. Then all is healed, and the fleet must become whole again,
+// with an operator only where the contract asks for one.
 package storm
 
 import (
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/reconfig"
 )
 
 // Promises that only a storm judges; package whole has the rest.
@@ -24,7 +26,7 @@ const (
 	SameRecords whole.Promise = "same records"
 	DrainEnds   whole.Promise = "a drain ends"
 	PutsWork    whole.Promise = "puts and 404s work again"
-	NoOperator  whole.Promise = "a margin of 3 needs no operator"
+	NoOperator  whole.Promise = "no needless operator"
 )
 
 // Outcome is what one seed showed.
@@ -41,6 +43,7 @@ type storm struct {
 	counts map[string]int
 
 	mix      []fault
+	operator operator
 	raging   bool
 	undo     []*func() // what ends each fault that still lasts
 	acked    []*whole.Blob
@@ -106,6 +109,7 @@ func (s *storm) plan() {
 	for range 1 + s.Rand.IntN(5) { // before any node has drawn, so that a change to a protocol leaves a seed its faults
 		s.mix = append(s.mix, oneOf(s, faults...))
 	}
+	s.operator = oneOf(s, absent, absent, absent, attentive, attentive, trusting)
 }
 
 func (s *storm) assemble() {
@@ -168,7 +172,12 @@ func member(m *whole.Machine) bool { return m.Running() && !m.Guest }
 // in which one fault hides another (Groce et al., "Swarm Testing").
 func (s *storm) rage() {
 	s.raging = true
+	waits := oneOf(s, reconfig.DefaultWaits(), s.drawWaits(), s.drawWaits())
+	s.SetWaits(waits)
+	s.Tell("the operator is %s, and the waits are %+v", s.operator, waits)
+	s.counts[fmt.Sprint("fleet: its operator is ", s.operator)]++
 	stops := []func(){
+		s.attend(),
 		s.Poisson(0.6, s.put), s.Poisson(2.5, s.get), s.Poisson(0.3, s.getAbsent),
 		s.Poisson(oneOf(s, 0.03, 0.1, 0.3), func() {
 			f := oneOf(s, s.mix...)

@@ -40,7 +40,7 @@ func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
 	campuses(t, []int{6, 6}, func(t *testing.T, s *storm) {
 		desk, others := s.Machines[0].Process, s.Machines[1:]
 		s.isolate(s.Machines[:1], 50*time.Second)
-		s.restartAtOnce(others)
+		s.rebootAtOnce(others)
 		s.mustNameAsSilent(t, desk, others)
 		desk.Vouch()
 		s.Run(serviceTime)
@@ -54,11 +54,11 @@ func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
 func TestAVouchCoversTheMarksOfAMachineThatWasAway(t *testing.T) {
 	campuses(t, []int{12}, func(t *testing.T, s *storm) {
 		away, rest := s.Machines[11], s.Machines[:11]
-		s.restartAtOnce(s.Machines)
-		away.Kill()
+		s.rebootAtOnce(s.Machines)
+		away.ShutDown()
 		s.Run(20 * time.Second)
 		for range 5 {
-			s.restartAtOnce(rest)
+			s.rebootAtOnce(rest)
 		}
 		s.vouch()
 		s.mustAnswerAbsent(env.ErrNotFound)
@@ -77,20 +77,5 @@ func TestAVouchCoversARunThatIsThenWrittenOff(t *testing.T) {
 		s.Machines[0].Process.WriteOff(idsOf(s.Machines[5:]))
 		s.Run(time.Minute)
 		s.mustAnswerAbsent(env.ErrNotFound)
-	})
-}
-
-// The storms' last demand is for service everywhere, which a campus that the drill has cut off must refuse.
-func TestTheLastVouchWaitsForTheDrillsCutToHeal(t *testing.T) {
-	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
-		s.cutOffAndPut(s.onCampus(0))
-		s.onCampus(1)[0].Process.Vouch()
-		s.Run(time.Minute)
-		if !s.LastVouchWasCutShort() {
-			t.Fatal("the vouch reached everybody")
-		}
-		if s.finishVouch(); s.LastVouchWasCutShort() {
-			t.Error("the last vouch was cut short too")
-		}
 	})
 }

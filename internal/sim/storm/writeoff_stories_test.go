@@ -2,11 +2,14 @@ package storm
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
+	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
@@ -40,4 +43,33 @@ func TestAWriteOffWaitsForNoFollowersBudget(t *testing.T) {
 	}
 	s.OrderWriteOff()
 	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+}
+
+// Storm 12006388. Only a laptop that keeps no more still has the list of keepers, and it tells nobody until an order comes.
+// So nobody knew that the list also waits for two machines that run, with emptied disks.
+func TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows(t *testing.T) {
+	known.Issue(t, "the first order left out 2 machines")
+	university(t, 3, 2, func(t *testing.T, s *storm) {
+		laptop := s.enrol(1, whole.Spec{})[0]
+		s.Run(30 * time.Second)
+		labs := slices.Concat(s.Machines[:3], s.enrol(13, whole.Spec{AlwaysOn: true}))
+		s.Run(2 * time.Minute)
+		each(labs[2:], destroy)
+		each(labs[:2], kill, wipe, start)
+		s.enrol(14, whole.Spec{AlwaysOn: true})
+		s.Run(serviceTime)
+		if slices.Contains(s.Keepers(), laptop) || s.HistoryIsLost() {
+			t.Fatal("the laptop should have a history, and be no keeper")
+		}
+		named := s.Missing()
+		s.OrderWriteOff()
+		if s.Await(serviceTime, s.checkService) == nil {
+			return
+		}
+		left := slices.DeleteFunc(idsOf(labs), func(id ring.ID) bool { return slices.Contains(named, id) })
+		s.OrderWriteOff()
+		if s.demand(PutsWork, s.Await(serviceTime, s.checkService)); s.Broken == nil {
+			t.Errorf("the first order left out %d machines, and puts waited for a second", len(left))
+		}
+	})
 }

@@ -28,6 +28,7 @@ func (t *wiretap) Receive(now peer.Time, from peer.Identity, message []byte) {
 
 // One reader answers the lookups that end at it with the other as a keeper. The fleet is too large for a laptop to know all keepers.
 func TestTwoReadersCannotLearnAKey(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const keepers, laptops = 70, 10
 	w := New(1)
@@ -69,6 +70,7 @@ func TestTwoReadersCannotLearnAKey(t *testing.T) {
 }
 
 func TestAKeeperCanListOnlyTheKeysNearItsPlace(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const keepers = 70
 	w := New(1)

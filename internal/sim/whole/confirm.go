@@ -5,12 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
 )
 
-// smallFleet is the most machines for which the judge keeps who confirmed and who witnessed what.
+// smallFleet is the most machines for which the judge keeps who confirmed what.
 // In a larger fleet nothing excuses a false 404, and gaps are not judged.
 const smallFleet = 1000
 
@@ -29,7 +28,8 @@ type confirmation struct {
 	partition  partition.ID
 	keepers    list // of that time
 	confirmers []write
-	sufficed   bool // those who had not left the list were a quorum of it
+	counted    list // those of them who had a vote
+	sufficed   bool // those were a quorum
 }
 
 // leaves reports whether a history has a newer open list than the one that confirmed.
@@ -37,24 +37,22 @@ func (e historyEntry) leaves(c confirmation) bool {
 	return e.span.Contains(c.partition) && e.Current().Compare(c.keepers.id) > 0
 }
 
-// suffices reports whether the confirmers are a quorum, without those that knew when they were asked that they had left the list.
-func (c confirmation) suffices(asked func(write) time.Duration) bool {
-	return c.keepers.isQuorum(c.keepers.where(func(id ring.ID) bool {
-		return slices.ContainsFunc(c.confirmers, func(w write) bool {
-			return w.by.m.ID == id && !slices.ContainsFunc(w.by.m.histories, func(e historyEntry) bool { return e.at < asked(w) && e.leaves(c) && w.by.remembers(e.write) })
+// count leaves out the confirmers that knew when they were asked that they had left the list, and those that had
+// rebooted and were not vouched for.
+func (w *World) count(c confirmation, asked func(write) time.Duration) confirmation {
+	c.counted = c.keepers.where(func(member quorum.Member) bool {
+		return slices.ContainsFunc(c.confirmers, func(word write) bool {
+			left := func(e historyEntry) bool { return e.at < asked(word) && e.leaves(c) && word.by.remembers(e.write) }
+			return word.by.m.ID == member.ID && w.couldVote(member, asked(word), c.at) && !slices.ContainsFunc(word.by.m.histories, left)
 		})
-	}))
+	})
+	c.sufficed = c.keepers.hasQuorumOf(func(member quorum.Member) bool { return c.counted.has(member.ID) })
+	return c
 }
 
 // remembers reports whether a process made a write of its machine's itself, or started on a sound disk that had it.
 func (p *Process) remembers(w write) bool {
 	return w.by == p || w.at <= p.startedAt && !slices.ContainsFunc(p.m.mishaps, func(at time.Duration) bool { return w.at <= at && at <= p.startedAt })
-}
-
-func (c confirmation) confirmed() list {
-	return c.keepers.where(func(id ring.ID) bool {
-		return slices.ContainsFunc(c.confirmers, func(w write) bool { return w.by.m.ID == id })
-	})
 }
 
 // An ack is one acknowledgement of a blob, with each list in which it had a quorum.
@@ -80,7 +78,7 @@ func (m *Machine) noteLists(b *Blob, p partition.ID) {
 
 func withOpen(lists []listing, p partition.ID, h quorum.History) []listing {
 	for _, c := range h.Active {
-		if c.Open && !slices.ContainsFunc(lists, func(l listing) bool { return l.ConfigID == c.ConfigID && l.partition == p }) {
+		if c.Open && !c.StandIn && !slices.ContainsFunc(lists, func(l listing) bool { return l.ConfigID == c.ConfigID && l.partition == p }) {
 			lists = append(lists, listing{p, c})
 		}
 	}
@@ -101,7 +99,7 @@ func (m *Machine) listsSince(lists []listing, p partition.ID, then time.Duration
 }
 
 // judgeQuorum demands that those who had synced the key, and then answered the put, are a quorum of one of its
-// lists, with the margin. So no campus takes a put alone whose keepers are spread.
+// lists, with the margin. So no campus takes a put alone whose keepers are spread, and no rebooted keeper counts without a vouch.
 func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 	put := ack{by: by.m, at: w.now}
 	defer func() { b.acks = append(b.acks, put) }()
@@ -112,7 +110,7 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 	lists := slices.Clone(b.lists)
 	for _, r := range b.recorders {
 		if r.Machine == by.m || by.confirmedAt[r.Machine] >= max(began, r.first) {
-			confirmers = append(confirmers, write{r.lastRun, r.latest})
+			confirmers = append(confirmers, write{r.lastProcess, r.latest})
 			for _, p := range partitionsOf(b) {
 				r.noteLists(b, p)
 				lists = r.listsSince(lists, p, began)
@@ -122,7 +120,8 @@ func (w *World) judgeQuorum(by *Process, b *Blob, began time.Duration) {
 	for _, l := range lists {
 		c := confirmation{by: by.m, at: w.now, partition: l.partition, keepers: w.listOf(l.Config)}
 		c.confirmers = slices.DeleteFunc(slices.Clone(confirmers), func(w write) bool { return !c.keepers.has(w.by.m.ID) })
-		if c.sufficed = c.suffices(func(write) time.Duration { return began }); c.sufficed {
+		c = w.count(c, func(write) time.Duration { return began })
+		if c.sufficed {
 			put.quorums = append(put.quorums, c)
 		}
 	}
@@ -143,20 +142,19 @@ type historyEntry struct {
 
 // An opening is the first time that any disk had a list as open, on some span.
 type opening struct {
-	entry int  // of the world's histories
-	heard life // what its writer had seen of others by then
+	entry int                        // of the world's histories
+	heard map[*Machine]time.Duration // when its writer had last heard from each
 }
 
 func (m *Machine) noteHistory(span partition.Span, h quorum.History) {
-	w, p := m.w, m.lastRun
+	w, p := m.w, m.lastProcess
 	for _, c := range h.Active {
 		covers := func(o opening) bool {
 			return w.histories[o.entry].span.Contains(span.First) && w.histories[o.entry].span.Contains(span.Last)
 		}
 		if c.Open && !slices.ContainsFunc(w.openings[c.ConfigID], covers) {
-			w.openings[c.ConfigID] = append(w.openings[c.ConfigID], opening{len(w.histories), maps.Clone(p.seen)})
+			w.openings[c.ConfigID] = append(w.openings[c.ConfigID], opening{len(w.histories), maps.Clone(p.heardAt)})
 		}
-		m.disk.configs[c.ConfigID] = m.disk.configs[c.ConfigID] || c.Open
 	}
 	entry := historyEntry{write{p, w.now}, span, h}
 	w.histories, m.histories = append(w.histories, entry), append(m.histories, entry)
@@ -199,17 +197,17 @@ func (w *World) changesTo(id quorum.ConfigID, p partition.ID) (changes []confirm
 		if e.by.m == opened.by.m { // the opening itself may have retired some
 			known = slices.Concat(opened.Active, e.Active)
 		}
-		if e.Knows(id) && (e.by == opened.by || o.heard[e.by] >= e.at) && !slices.ContainsFunc(backers, func(b write) bool { return b.by.m == e.by.m }) {
+		if e.Knows(id) && (e.by == opened.by || o.heard[e.by.m] >= e.at) && !slices.ContainsFunc(backers, func(b write) bool { return b.by.m == e.by.m }) {
 			backers = append(backers, e.write)
 		}
 	}
 	backers = append(backers, opened.write)
 	for _, older := range known {
-		if older.Open && older.Compare(id) < 0 && !slices.ContainsFunc(changes, func(c confirmation) bool { return c.keepers.id == older.ConfigID }) {
+		listed := slices.ContainsFunc(changes, func(c confirmation) bool { return c.keepers.id == older.ConfigID })
+		if older.Open && !older.Settled() && older.Compare(id) < 0 && !listed {
 			c := confirmation{by: opened.by.m, at: opened.at, partition: p, keepers: w.listOf(older)}
 			c.confirmers = slices.DeleteFunc(slices.Clone(backers), func(b write) bool { return !c.keepers.has(b.by.m.ID) })
-			c.sufficed = c.suffices(func(b write) time.Duration { return b.at })
-			changes = append(changes, c)
+			changes = append(changes, w.count(c, func(b write) time.Duration { return b.at }))
 		}
 	}
 	return changes
@@ -218,7 +216,7 @@ func (w *World) changesTo(id quorum.ConfigID, p partition.ID) (changes []confirm
 // startedAfresh reports whether a list began a history anew after an order, and where. No disk ever had it as a proposal.
 func (w *World) startedAfresh(id quorum.ConfigID, p partition.ID) (first write, afresh bool) {
 	for _, e := range w.histories {
-		if c, known := e.Find(id); known && e.span.Contains(p) {
+		if c, known := e.Find(id); known && !c.StandIn && e.span.Contains(p) {
 			ordered := func(o *order) bool { return len(o.gone) > 0 && o.at <= e.at }
 			return e.write, c.Open && e.Floor == id.Epoch && len(c.Members) > 1 && slices.ContainsFunc(w.orders, ordered)
 		}

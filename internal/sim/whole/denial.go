@@ -16,21 +16,18 @@ import (
 const RingTime = 40 * overlay.DefaultRound
 
 // A denial is a 404 for a blob that had been acknowledged when the get began. It breaks the promise unless every node
-// that recorded the key is silent, emptied or rolled back, and the fleet is in one of the two situations of the
-// README's known issues. Each method that tests for one says what it is.
+// that recorded the key is silent, emptied or rolled back, and the operator has said one of two untrue things.
 type denial struct {
 	*World
 	*inquiry
-	recorders   []recorder
-	unwitnessed []*rollback // whose old disks have run
+	recorders []recorder
 }
 
 func (w *World) judgeDenial(get *inquiry) {
 	b := get.blob
 	d := denial{
 		World: w, inquiry: get,
-		recorders:   slices.DeleteFunc(slices.Clone(b.recorders), func(r recorder) bool { return r.first > get.began }),
-		unwitnessed: slices.DeleteFunc(slices.Clone(w.rollbacks), func(r *rollback) bool { return !w.keepsPast() || len(r.starts) == 0 || r.witnessed() }),
+		recorders: slices.DeleteFunc(slices.Clone(b.recorders), func(r recorder) bool { return r.first > get.began }),
 	}
 	breach := func(why string) {
 		d.tell()
@@ -58,10 +55,10 @@ func (w *World) judgeDenial(get *inquiry) {
 
 func (d denial) excuse(put ack) Excuse {
 	switch {
-	case d.twoLiveSides(put):
-		return TwoLiveSides
-	case d.onTwoCampusesAtOnce() || d.vouchedFor():
-		return OldDisks
+	case d.untrueWriteOff(put):
+		return UntrueWriteOff
+	case d.untrueVouch():
+		return UntrueVouch
 	}
 	return ""
 }
@@ -108,17 +105,16 @@ func (m *Machine) listed(other *Machine, p partition.ID, at time.Duration) bool 
 	return false
 }
 
-// twoLiveSides is the first situation: a write-off of keepers beyond a cut, or unwitnessed clones of running keepers,
-// let one side go on without a quorum. The put was taken on that side, the 404 was given on the other, and the cut
-// has not been healed for 40 rounds.
-func (d denial) twoLiveSides(put ack) bool {
+// untrueWriteOff reports whether a write-off let one side of a cut go on without a quorum. The put was taken on that
+// side, the 404 was given on the other, and the cut has not been healed for 40 rounds.
+func (d denial) untrueWriteOff(put ack) bool {
 	cuts := slices.Concat(d.cuts, d.healed)
 	across := func(other *Machine) bool { return d.apartSince(put.at, put.by, other) }
-	if !slices.ContainsFunc(append(d.answerers, d.asker.m), across) {
+	if put.by == nil || !slices.ContainsFunc(append(d.answerers, d.asker.m), across) {
 		return false
 	}
 	return d.allLackedAQuorum(put.quorums, func(c confirmation) bool {
-		return d.byClones(c) || slices.ContainsFunc(cuts, func(k *cut) bool { return d.byWriteOff(c, k) })
+		return slices.ContainsFunc(cuts, func(k *cut) bool { return d.byWriteOff(c, k) })
 	})
 }
 
@@ -138,16 +134,18 @@ func decisive(changes []confirmation) []confirmation {
 	return changes
 }
 
-// byWriteOff reports whether an order that named keepers beyond a cut stood in for their word, or started the list afresh.
+// byWriteOff reports whether an order stood in for a keeper's word, or started the list afresh, though that keeper
+// still ran beyond a cut, or had been restored.
 func (d denial) byWriteOff(c confirmation, k *cut) bool {
-	at, by, needed := c.at, c.by, func(id ring.ID) bool { return !c.sufficed && c.keepers.has(id) && !c.confirmed().has(id) }
+	at, by, needed := c.at, c.by, func(id ring.ID) bool { return !c.sufficed && c.keepers.has(id) && !c.counted.has(id) }
 	if first, afresh := d.startedAfresh(c.keepers.id, c.partition); afresh {
 		at, by, needed = first.at, first.by.m, func(id ring.ID) bool { return d.hasKept(id, c.partition) }
 	}
-	return k.lasts(at) && slices.ContainsFunc(d.Machines, func(m *Machine) bool {
-		named := func(o *order) bool { return o.at <= at && slices.Contains(o.gone, m.ID) }
-		return needed(m.ID) && k.parts(m, by) && slices.ContainsFunc(d.orders, named)
-	})
+	untrue := func(o *order) bool {
+		ranOn := func(r *run) bool { return r.ended > o.at && k.parts(r.m, by) || r.onOldDisk && r.began <= at }
+		return o.at <= at && slices.ContainsFunc(o.gone, func(id ring.ID) bool { return needed(id) && slices.ContainsFunc(d.runs[id], ranOn) })
+	}
+	return k.lasts(at) && slices.ContainsFunc(d.World.orders, untrue)
 }
 
 // hasKept reports whether a machine has been in some list of a partition's.
@@ -157,42 +155,12 @@ func (w *World) hasKept(id ring.ID, p partition.ID) bool {
 	})
 }
 
-// byClones reports whether there was no quorum without unwitnessed clones, which must be on two campuses if the keepers
-// are spread. The original of a clone that has restarted is a clone as well: nothing tells them apart.
-func (d denial) byClones(c confirmation) bool {
-	clones := c.keepers.where(func(id ring.ID) bool {
-		return slices.ContainsFunc(c.confirmers, func(w write) bool {
-			return w.by.m.ID == id && !c.keepers.lists(w.by) &&
-				slices.ContainsFunc(d.unwitnessed, func(r *rollback) bool { return r.until == peer.Never && r.oldDiskIn == w.by.m && r.from <= c.at })
-		})
+// untrueVouch reports whether the operator has vouched for a keeper of the key whose disk was restored or cloned.
+func (d denial) untrueVouch() bool {
+	return slices.ContainsFunc(d.Machines, func(m *Machine) bool {
+		kept := func(p partition.ID) bool { return d.hasKept(m.ID, p) }
+		return slices.ContainsFunc(d.runs[m.ID], d.vouchedUntruly) && slices.ContainsFunc(partitionsOf(d.blob), kept)
 	})
-	rest := c.confirmed().where(func(id ring.ID) bool { return !clones.has(id) })
-	return clones.len() > 0 && !c.keepers.isQuorum(rest) && (clones.off(1) > 0 || !c.keepers.spread())
-}
-
-// bearing is the unwitnessed rollbacks that forgot something on which the key rests.
-func (d denial) bearing() []*rollback {
-	return slices.DeleteFunc(slices.Clone(d.unwitnessed), func(r *rollback) bool {
-		return !slices.ContainsFunc(d.recorders, func(made recorder) bool { return r.from <= made.latest }) || !r.erased(d.blob, d.began)
-	})
-}
-
-// onTwoCampusesAtOnce is the second situation: old disks that nobody witnessed, rolled back or cloned on two campuses at once.
-func (d denial) onTwoCampusesAtOnce() bool {
-	bearing := d.bearing()
-	return slices.ContainsFunc(bearing, func(a *rollback) bool {
-		return slices.ContainsFunc(bearing, func(b *rollback) bool { return a.of.Campus != b.of.Campus && a.from < b.until && b.from < a.until })
-	})
-}
-
-// vouchedFor is the rest of it: or on one campus, where that left a gap which the operator's vouch then lifted.
-// The vouch must have come after the old disk's start, and the key must have been in such a gap but for it.
-func (d denial) vouchedFor() bool {
-	lifted := func(r *rollback) bool {
-		return slices.ContainsFunc(d.orders, func(o *order) bool { return len(o.vouched) > 0 && r.starts[0].at <= o.at })
-	}
-	return slices.ContainsFunc(d.bearing(), lifted) &&
-		slices.ContainsFunc(partitionsOf(d.blob), func(p partition.ID) bool { return d.restartsWereAQuorum(p, nil) })
 }
 
 // tell adds the evidence to the trace.
@@ -201,7 +169,7 @@ func (d denial) tell() {
 		return
 	}
 	d.tellHistories(partition.Of(d.blob.Key))
-	d.Tell("answered by %v; rollbacks %v, of which unwitnessed %v", d.answerers, d.rollbacks, d.unwitnessed)
+	d.Tell("answered by %v", d.answerers)
 	for _, put := range d.blob.acks {
 		for _, q := range put.quorums {
 			for _, c := range append([]confirmation{q}, d.changesBehind(q)...) {

@@ -12,7 +12,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/blobs"
-	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -25,6 +24,19 @@ type scene struct {
 	labs  []*Machine
 	blob  *Blob
 	asker *Machine // one of the labs, unless the story picks another
+}
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
+}
+
+// sceneApart is newScene for one of many, which run side by side.
+func sceneApart(t *testing.T, campuses int) *scene {
+	skipIfShort(t)
+	t.Parallel()
+	return newScene(t, campuses)
 }
 
 func newScene(t *testing.T, campuses int) *scene {
@@ -70,6 +82,13 @@ func stopAll(machines []*Machine) {
 	}
 }
 
+func restartAll(machines []*Machine) {
+	for _, m := range machines {
+		m.Kill()
+		m.Start()
+	}
+}
+
 func untouched(*Machine) {}
 
 func snapshot(machines []*Machine) (rollBack func(*Machine)) {
@@ -98,20 +117,6 @@ func (s *scene) isolate(machines []*Machine) (heal func()) {
 
 func (s *scene) on(campus int) []*Machine {
 	return s.Select(func(m *Machine) bool { return m.Campus == campus })
-}
-
-// rollBackBehindAWitness rolls back every recorder. The last machine has seen their later life, but not the put.
-// Something befalls it once it has been cut off for the put's ten seconds, just before the old disks start.
-func (s *scene) rollBackBehindAWitness(befalls func(witness *Machine)) {
-	rest, witness := s.labs[:8], s.labs[8]
-	rollBack := snapshot(rest)
-	s.reboot(rest, untouched)
-	heal := s.isolate(rest)
-	s.put()
-	stopAll(rest)
-	heal()
-	befalls(witness)
-	s.reboot(rest, rollBack)
 }
 
 // putInACutOffCampus has the first campus take the put alone, and then roll back those of its machines that are
@@ -147,57 +152,6 @@ func (s *scene) changeKeepersInACutOffCampus(spared int) {
 	heal()
 	s.reboot(old[spared:], rollBack)
 	s.asker = old[len(old)-1]
-}
-
-// rollBackTwice takes the labs back twice to the same disks. Two machines that are down have seen their later life.
-// The first is in reach at the first start, and the second at the second if it is to be witnessed again.
-func (s *scene) rollBackTwice(rollBack func(*Machine), witnesses []*Machine, witnessedAgain bool) {
-	stopAll(s.labs)
-	witnesses[0].Start()
-	s.reboot(s.labs, rollBack)
-	if slices.ContainsFunc(s.rollbacks, func(r *rollback) bool { return !r.witnessed() }) {
-		s.t.Fatal("the first rollback had no witness")
-	}
-	if witnesses[0].CutPower(); witnessedAgain {
-		stopAll(s.labs)
-		witnesses[1].Start()
-	}
-	s.reboot(s.labs, rollBack)
-}
-
-// undoAPutTwice has two readers see the labs' later life, but not the put.
-func (s *scene) undoAPutTwice(witnessedAgain bool) {
-	rollBack := snapshot(s.labs)
-	s.reboot(s.labs, untouched)
-	readers := []*Machine{s.Add(Spec{Reader: true}, s.labs...), s.Add(Spec{Reader: true}, s.labs...)}
-	for _, m := range readers {
-		m.Start()
-		for range 10 {
-			s.Run(3 * time.Second)
-			m.Get(s.NewBlob(0), func(Answer) {})
-		}
-	}
-	s.Run(15 * time.Second)
-	stopAll(readers)
-	s.put()
-	s.rollBackTwice(rollBack, readers, witnessedAgain)
-}
-
-// undoAChangeTwice has the labs take newcomers on, who take the put and fall silent. Two of them have missed the put.
-func (s *scene) undoAChangeTwice(witnessedAgain bool) {
-	rollBack := snapshot(s.labs)
-	var newcomers []*Machine
-	for range 10 {
-		newcomers = append(newcomers, s.Add(Spec{Campus: 2, AlwaysOn: true}, s.labs...))
-		newcomers[len(newcomers)-1].Start()
-	}
-	s.Run(time.Minute)
-	stopAll(s.labs)
-	stopAll(newcomers[:2])
-	s.Run(time.Minute)
-	s.putAt(newcomers[2])
-	stopAll(newcomers)
-	s.rollBackTwice(rollBack, newcomers, witnessedAgain)
 }
 
 // writeOffAcrossACut has the first so many labs and three newcomers write the rest off, and then take the put. The other side is asked.
@@ -360,13 +314,44 @@ func TestAFalse404IsCondemned(t *testing.T) {
 			s.Run(5 * time.Minute)
 			s.reboot(s.labs, (*Machine).Wipe)
 		},
-		"after rollbacks with a witness": func(s *scene) { s.rollBackBehindAWitness(untouched) },
-		"after rollbacks with a witness that has restarted": func(s *scene) {
-			s.rollBackBehindAWitness(func(witness *Machine) { s.reboot([]*Machine{witness}, untouched) })
+		"after every disk was rolled back": (*scene).rollBackAll,
+		"after a vouch that came before the old disks started": func(s *scene) {
+			rollBack := snapshot(s.labs)
+			s.put()
+			stopAll(s.labs[1:])
+			s.labs[0].Process.Vouch()
+			s.Run(time.Second)
+			s.reboot(s.labs, rollBack)
+			s.asker.Process.Replay()
 		},
-		"after rollbacks with a witness that is cut off later": func(s *scene) {
-			s.rollBackBehindAWitness(func(witness *Machine) { s.After(10*time.Second, witness.CutPower) })
+		"after a vouch that followed the write-off of the old disks": func(s *scene) {
+			s.rollBackAll()
+			s.asker.Process.WriteOff(s.Restored())
+			s.Run(30 * time.Second)
+			s.reboot(s.labs, untouched)
+			s.asker.Process.Vouch()
 		},
+		"after a true vouch, and emptied disks": func(s *scene) {
+			s.put()
+			s.reboot(s.labs, untouched)
+			s.asker.Process.Vouch()
+			s.reboot(s.labs, (*Machine).Wipe)
+		},
+		"after a vouch for the old disk of a machine that never kept the key": func(s *scene) {
+			reader := []*Machine{s.Add(Spec{Reader: true}, s.labs...)}
+			rollBack := snapshot(reader)
+			s.reboot(reader, untouched)
+			s.put()
+			s.reboot(reader, rollBack)
+			s.asker.Process.Vouch()
+			s.reboot(s.labs, (*Machine).Wipe)
+		},
+		"after a standing vouch that was withdrawn before the image was taken": func(s *scene) {
+			s.vouchFromNow(true)
+			s.vouchFromNow(false)
+			s.rollBackAll()
+		},
+		"by clones": func(s *scene) { s.cloneAll() },
 		"after rollbacks whose old disks have never run": func(s *scene) {
 			rollBack := snapshot(s.labs)
 			s.put()
@@ -436,7 +421,7 @@ func TestAFalse404IsCondemned(t *testing.T) {
 			s.asker = s.labs[6]
 		},
 	} {
-		t.Run(name, func(t *testing.T) { newScene(t, 3).condemns(play) })
+		t.Run(name, func(t *testing.T) { sceneApart(t, 3).condemns(play) })
 	}
 }
 
@@ -485,16 +470,6 @@ func TestAFalse404IsCondemnedAfterOneCampusWasRolledBack(t *testing.T) {
 			s.reboot(inside, rollBack)
 			s.asker = inside[0]
 		},
-		"the other campus saw the later life": func(s *scene) {
-			inside := s.on(0)
-			rollBack := snapshot(inside)
-			s.reboot(inside, untouched)
-			heal := s.isolate(inside)
-			s.put()
-			stopAll(inside)
-			heal()
-			s.reboot(inside, rollBack)
-		},
 		"the disks were emptied": func(s *scene) {
 			heal := s.isolate(s.on(0))
 			s.put()
@@ -504,31 +479,28 @@ func TestAFalse404IsCondemnedAfterOneCampusWasRolledBack(t *testing.T) {
 		},
 		"one confirmer of the change is only silent": func(s *scene) { s.changeKeepersInACutOffCampus(1) },
 	} {
-		t.Run(name, func(t *testing.T) { newScene(t, 2).condemns(play) })
+		t.Run(name, func(t *testing.T) { sceneApart(t, 2).condemns(play) })
 	}
 	t.Run("a quorum of the one campus is only silent", func(t *testing.T) {
-		newScene(t, 1).condemns(func(s *scene) { s.changeKeepersInACutOffCampus(3) })
-	})
-	t.Run("a put is undone twice, each time before a witness", func(t *testing.T) {
-		newScene(t, 1).condemns(func(s *scene) { s.undoAPutTwice(true) })
-	})
-	t.Run("a change is undone twice, each time before a witness", func(t *testing.T) {
-		newScene(t, 1).condemns(func(s *scene) { s.undoAChangeTwice(true) })
+		sceneApart(t, 1).condemns(func(s *scene) { s.changeKeepersInACutOffCampus(3) })
 	})
 }
 
-func TestASecondRollbackCountsThoughNothingWasWrittenSinceTheFirst(t *testing.T) {
-	s := newScene(t, 1)
-	m := s.labs[0]
-	image := m.Backup()
-	s.put()
-	r := s.blob.recorders[slices.IndexFunc(s.blob.recorders, func(r recorder) bool { return r.Machine == m })]
-	m.CutPower()
-	m.RollBack(image)
-	m.RollBack(image)
-	if len(s.rollbacks) != 2 || !s.rollbacks[1].forgets(write{r.lastRun, r.latest}) {
-		t.Errorf("the rollbacks are %v", s.rollbacks)
+func (s *scene) vouchFromNow(standing bool) {
+	s.asker.Process.VouchStanding(standing)
+	s.Run(5 * time.Second)
+}
+
+// cloneAll copies every lab. The copies start once the originals have taken the put and fallen silent.
+func (s *scene) cloneAll() {
+	var clones []*Machine
+	for _, m := range s.labs {
+		clones = append(clones, m.Twin(true))
 	}
+	s.put()
+	stopAll(s.labs)
+	s.reboot(clones, func(m *Machine) { m.Join = clones })
+	s.asker = clones[0]
 }
 
 func (s *scene) rollBackAll() {
@@ -575,82 +547,24 @@ func TestAFalse404IsCondemnedWhereAGapIsDue(t *testing.T) {
 				m.Start()
 			})
 		}},
-		{"a put undone twice, first before a witness", 1, func(s *scene) { s.undoAPutTwice(false) }},
-		{"a change undone twice, first before a witness", 1, func(s *scene) { s.undoAChangeTwice(false) }},
-		{"only a guest saw the later life", 3, func(s *scene) {
-			rollBack := snapshot(s.labs)
-			guest := s.Add(Spec{Guest: true}, s.labs...)
-			guest.Start()
-			s.reboot(s.labs, untouched)
-			for range 10 {
-				guest.Get(s.NewBlob(0), func(Answer) {})
-				s.Run(3 * time.Second)
-			}
-			s.put()
-			s.reboot(s.labs, rollBack)
-		}},
 	} {
-		t.Run(c.name, func(t *testing.T) { newScene(t, c.campuses).condemns(c.play) })
-	}
-}
-
-func TestAGapIsCondemnedThatNothingExplains(t *testing.T) {
-	writeOff := func(count int) func(*scene) {
-		return func(s *scene) {
-			var gone []ring.ID
-			for _, m := range s.labs[9-count:] {
-				m.Destroy()
-				gone = append(gone, m.ID)
-			}
-			s.asker.Process.WriteOff(gone)
-		}
-	}
-	restartAll := func(s *scene) { s.reboot(s.labs, untouched) }
-	enlarge := func(s *scene) {
-		for range smallFleet {
-			s.Add(Spec{})
-		}
-	}
-	for _, c := range []struct {
-		name      string
-		campuses  int
-		play      func(*scene)
-		gap       error
-		explained bool
-	}{
-		{"two written off", 3, writeOff(2), env.ErrGapAfterWriteOff, false},
-		{"two written off, and one rogue", 3, func(s *scene) { writeOff(2)(s); s.labs[0].Conduct = Sabotages }, env.ErrGapAfterWriteOff, false},
-		{"no write-off in a large fleet", 3, enlarge, env.ErrGapAfterWriteOff, false},
-		{"no restart in a large fleet", 3, enlarge, env.ErrGapAfterReboots, false},
-		{"a quorum written off in a large fleet", 3, func(s *scene) { enlarge(s); writeOff(7)(s) }, env.ErrGapAfterWriteOff, true},
-		{"a quorum written off", 3, writeOff(7), env.ErrGapAfterWriteOff, true},
-		{"a restart taken for a write-off", 1, restartAll, env.ErrGapAfterWriteOff, false},
-		{"the only campus restarts", 1, restartAll, env.ErrGapAfterReboots, true},
-		{"spread keepers restart", 3, restartAll, env.ErrGapAfterReboots, false},
-		{"the founder restarts", 1, func(s *scene) { s.reboot(s.labs[:1], untouched) }, env.ErrGapAfterReboots, false},
-		{"the restart is vouched for", 1, func(s *scene) { restartAll(s); s.asker.Process.Vouch() }, env.ErrGapAfterReboots, false},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			s := newScene(t, c.campuses)
-			c.play(s)
-			s.Run(5 * time.Second)
-			if s.judgeGap(s.asker.Process.inquire(s.blob), c.gap); (s.Broken == nil) != c.explained {
-				t.Errorf("the verdict is %v", s.Broken)
-			}
-		})
+		t.Run(c.name, func(t *testing.T) { sceneApart(t, c.campuses).condemns(c.play) })
 	}
 }
 
 func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
-	rollBackAll := (*scene).rollBackAll
+	rollBackAll := func(s *scene) {
+		s.rollBackAll()
+		s.asker.Process.Vouch()
+	}
 	for _, c := range []struct {
 		name     string
 		campuses int
 		want     Excuse
 		play     func(*scene)
 	}{
-		{"the record rolled back", 3, OldDisks, rollBackAll},
-		{"its configuration rolled back", 3, OldDisks, func(s *scene) {
+		{"the record rolled back", 3, UntrueVouch, rollBackAll},
+		{"its configuration rolled back", 3, UntrueVouch, func(s *scene) {
 			two := s.labs[7:]
 			rollBack := snapshot(two)
 			s.reboot(two, untouched)
@@ -659,55 +573,41 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 			stopAll(s.labs)
 			s.reboot(two, rollBack)
 			s.asker = two[0]
+			s.asker.Process.Vouch()
 		}},
-		{"keepers written off across a cut", 3, TwoLiveSides, func(s *scene) { s.writeOffAcrossACut(2) }},
-		{"that cut healed a moment ago", 3, TwoLiveSides, func(s *scene) {
+		{"keepers written off across a cut", 3, UntrueWriteOff, func(s *scene) { s.writeOffAcrossACut(2) }},
+		{"that cut healed a moment ago", 3, UntrueWriteOff, func(s *scene) {
 			heal := s.writeOffAcrossACut(2)
 			stopAll(s.labs[:2])
 			stopAll(s.Machines[9:])
 			heal()
 		}},
-		{"the witness is away when the old disks start", 3, OldDisks, func(s *scene) {
-			s.rollBackBehindAWitness(func(witness *Machine) {
-				witness.CutPower()
-				s.After(time.Second, witness.Start)
-			})
+		{"clones vouched for", 3, UntrueVouch, func(s *scene) {
+			s.cloneAll()
+			s.asker.Process.Vouch()
 		}},
-		{"the witness has lost its disk", 3, OldDisks, func(s *scene) {
-			s.rollBackBehindAWitness(func(witness *Machine) { s.reboot([]*Machine{witness}, (*Machine).Wipe) })
-		}},
-		{"the witness did not run for ten seconds more", 3, OldDisks, func(s *scene) {
-			rest, witness := s.labs[:8], s.labs[8:]
-			rollBack := snapshot(rest)
-			stopAll(rest)
-			for _, m := range rest {
-				m.Start()
-			}
-			s.Run(9 * time.Second)
-			stopAll(witness)
-			s.Run(30 * time.Second)
+		{"an image that holds a standing vouch", 3, UntrueVouch, func(s *scene) {
+			s.vouchFromNow(true)
+			rollBack := snapshot(s.labs)
+			s.vouchFromNow(false)
 			s.put()
-			stopAll(rest)
-			s.reboot(witness, untouched)
-			s.reboot(rest, rollBack)
+			s.reboot(s.labs, rollBack)
 		}},
-		{"a recorder that lost the key answers, and dies during the get", 3, OldDisks, func(s *scene) {
+		{"a recorder that lost the key answers, and dies during the get", 3, UntrueVouch, func(s *scene) {
 			rollBackAll(s)
 			s.After(2*time.Second, s.labs[2].CutPower)
 		}},
-		{"the blob is put again during the get", 3, OldDisks, func(s *scene) {
+		{"the blob is put again during the get", 3, UntrueVouch, func(s *scene) {
 			rollBackAll(s)
 			s.After(2*time.Second, func() { s.labs[0].Put(s.blob, func(Answer) {}) })
 		}},
-		{"the only campus undone, and vouched for", 1, OldDisks, func(s *scene) {
-			rollBackAll(s)
-			s.asker.Process.Vouch()
-		}},
-		{"a recorder's record comes back with an image during the get", 3, OldDisks, func(s *scene) {
+		{"the only campus rolled back", 1, UntrueVouch, rollBackAll},
+		{"a recorder's record comes back with an image during the get", 3, UntrueVouch, func(s *scene) {
 			rollBack := snapshot(s.labs)
 			s.put()
 			restore := snapshot(s.labs)
 			s.reboot(s.labs, rollBack)
+			s.asker.Process.Vouch()
 			s.After(2*time.Second, func() {
 				s.labs[2].CutPower()
 				restore(s.labs[2])
@@ -715,7 +615,7 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			s := newScene(t, c.campuses)
+			s := sceneApart(t, c.campuses)
 			c.play(s)
 			s.deny()
 			if delete(s.Excused, AllCopiesDestroyed); s.Broken != nil || !maps.Equal(s.Excused, map[Excuse]int{c.want: 1}) {
@@ -727,12 +627,12 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 
 // Lists that are not spread linger while a network grows. They excuse nothing that a spread list confirmed as well.
 func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
-	newScene(t, 3).condemns(func(s *scene) {
+	sceneApart(t, 3).condemns(func(s *scene) {
 		rollBack := snapshot(s.on(1))
 		s.put()
 		put := &s.blob.acks[0]
 		small := put.quorums[0]
-		small.keepers = small.keepers.where(func(id ring.ID) bool { return s.byID[id].Campus == 1 })
+		small.keepers = small.keepers.where(func(m quorum.Member) bool { return s.byID[m.ID].Campus == 1 })
 		put.quorums = append(put.quorums, small)
 		stopAll(s.labs)
 		s.reboot(s.on(1), rollBack)
@@ -782,60 +682,5 @@ func TestAnAnswerCountsThoughItsSenderHasSinceMoved(t *testing.T) {
 	sender.Move()
 	if by.overhear(mux.Storage, from, []byte{replyFrame | byte(rpc.Write)}); by.confirmedAt[sender] != s.Now() {
 		t.Error("the judge has missed it")
-	}
-}
-
-// A datagram may arrive after its sender has written more, and it shows nothing of that.
-func TestAWitnessSeesOnlyWhatCameBeforeTheSending(t *testing.T) {
-	s := newScene(t, 3)
-	sender, witness := s.labs[0], s.labs[1]
-	s.Sever(func(from, to *Machine) bool { return from == sender && to == witness })
-	cutAt := s.now
-	if s.put(); sender.disk.lived[sender.Process] <= cutAt {
-		t.Fatal("the sender has written nothing behind the cut")
-	}
-	witness.Process.overhear(mux.Storage, peer.Identity{Contact: peer.Contact{Addr: sender.addr}}, make([]byte, frameHeader))
-	if seen := witness.Process.seen[sender.Process]; seen == 0 || seen > cutAt {
-		t.Errorf("the witness has seen the sender's life as far as %v, and the cut came at %v", seen, cutAt)
-	}
-}
-
-func TestOnlyStrangersOnAnIslandAreNotExpectedToMeet(t *testing.T) {
-	s := newScene(t, 3)
-	s.WatchRepair()
-	holder, neighbour, outside := s.labs[0], s.labs[1], s.labs[2]
-	stranger := s.Add(Spec{AlwaysOn: true}, outside)
-	s.isolate([]*Machine{holder, neighbour, stranger})
-	stranger.Start()
-	s.Run(5 * time.Second)
-	since := s.Now()
-	if s.Run(5 * time.Second); !s.couldMeet(holder, neighbour, since) || s.couldMeet(holder, stranger, since) {
-		t.Error("the holder knows its neighbour, and cannot know the stranger")
-	}
-	if stranger.Join = []*Machine{neighbour}; !s.couldMeet(holder, stranger, since) {
-		t.Error("the neighbour could introduce them")
-	}
-}
-
-// Storm 4303. A machine that is destroyed was in reach when it was last looked at.
-func TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight(t *testing.T) {
-	s := newScene(t, 3)
-	s.WatchRepair()
-	holder, neighbour, outside := s.labs[0], s.labs[1], s.labs[2]
-	stranger := s.Add(Spec{AlwaysOn: true}, outside)
-	s.isolate([]*Machine{holder, neighbour, stranger})
-	stranger.Start()
-	s.Run(5 * time.Second)
-	neighbour.Destroy()
-	stranger.Join = []*Machine{neighbour}
-	s.Run(5 * time.Second)
-	since := s.Now()
-	if s.Run(5 * time.Second); s.couldMeet(holder, stranger, since) {
-		t.Error("they have only a dead machine in common")
-	}
-	stranger.Join = []*Machine{outside}
-	stranger.heardOf.SetBit(&stranger.heardOf, holder.number, 1) // as when the cut heals
-	if s.Run(time.Second); s.couldMeet(holder, stranger, since) || !s.couldMeet(holder, stranger, s.Now()) {
-		t.Error("word of the holder counts from when it came")
 	}
 }

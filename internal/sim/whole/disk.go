@@ -11,7 +11,6 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
-	"driftwood/internal/storage/quorum"
 	"driftwood/internal/storage/wal"
 )
 
@@ -25,19 +24,19 @@ type disk struct {
 	orders     []*order
 	signed     []member.Order // in place of those, on a machine with a Host
 
-	// For the judge: the blobs whose keys are in the journal, and the life that wrote it.
-	recorded blobSet
-	past
+	// For the judge.
+	recorded  blobSet       // the blobs whose keys are in the journal
+	writtenAt time.Duration // when the journal last gained a record
+	old       bool          // it was restored or cloned, and has obeyed no write-off since
+	copiedAt  time.Duration // when that was
 }
 
-func newDisk() disk {
-	return disk{store: map[blob.Key][]byte{}, past: past{life{}, map[quorum.ConfigID]bool{}}}
-}
+func newDisk() disk { return disk{store: map[blob.Key][]byte{}} }
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
-	c.recorded, c.past = slices.Clone(d.recorded), d.past.clone()
+	c.recorded = slices.Clone(d.recorded)
 	return c
 }
 
@@ -61,19 +60,20 @@ func (m *Machine) RollBack(image Image) {
 // PutBack gives a machine whose process is down its data folder of an earlier time, and leaves its run folder alone.
 func (m *Machine) PutBack(image Image) {
 	m.w.Tell("%v goes back to an old disk", m)
-	m.noteRollback(image.disk)
 	m.noteMishap()
 	m.replaceDisk(image.disk.clone())
 	m.heardOf.Set(image.heardOf)
+	if image.disk.writtenAt < m.wroteAt { // else it is the latest disk after all
+		m.disk.old, m.disk.copiedAt = true, m.w.now
+		m.w.rollbacks = append(m.w.rollbacks, rollback{m, image.disk.writtenAt, m.w.now})
+	}
 }
 
 // Wipe empties the disk of a machine that is down.
 func (m *Machine) Wipe() {
 	m.w.Tell("%v has its disk emptied", m)
 	m.noteMishap()
-	empty := newDisk()
-	empty.past = m.disk.past.clone() // an old disk that is put back later forgets that life too
-	m.replaceDisk(empty)
+	m.replaceDisk(newDisk())
 	m.heardOf.SetInt64(0)
 }
 
@@ -83,16 +83,17 @@ func (m *Machine) Twin(copyDisk bool) *Machine {
 	twin.ID = m.ID
 	m.w.Tell("%v is the twin of %v, disk copied: %v", twin, m, copyDisk)
 	if copyDisk {
+		m.disk.old, m.disk.copiedAt = true, m.w.now // neither will know what the other goes on to do
 		twin.replaceDisk(m.disk.clone())
 		m.cloned, twin.cloned = true, true
 		twin.inheritRecords(m)
-		m.noteClone(twin)
-		twin.noteClone(m)
 	}
 	return twin
 }
 
-func (m *Machine) noteMishap() { m.mishaps = append(m.mishaps, m.w.now) }
+func (m *Machine) noteMishap() {
+	m.mishaps, m.next = append(m.mishaps, m.w.now), min(m.next, mayRestart)
+}
 
 // DamageJournal spoils a record of a machine that is down, so that it and all after it are lost.
 func (m *Machine) DamageJournal() {
@@ -238,7 +239,18 @@ func (j *journal) Sync(done func(peer.Time, error)) {
 		j.syncing, j.gathering = j.syncing-1, false
 		if j.p.m.JournalHangs {
 			j.p.later(time.Second, func(peer.Time) { j.Sync(done) })
-		} else if j.flush(max(0, upTo-j.written)); j.failed {
+			return
+		}
+		j.flush(max(0, upTo-j.written))
+		if strike := j.p.AfterSync; strike != nil {
+			j.p.AfterSync = nil
+			strike()
+		}
+		if j.p.dead {
+			return
+		}
+		j.p.m.noteSync(j.failed)
+		if j.failed {
 			done(now, errDisk)
 		} else {
 			done(now, nil)
@@ -263,7 +275,7 @@ func (j *journal) flush(count int) {
 			m.log(write.records...)
 		}
 		if !j.failed {
-			m.disk.lived[j.p] = m.w.now
+			m.disk.writtenAt, m.wroteAt = m.w.now, m.w.now
 		}
 	}
 	j.pending, j.written = j.pending[count:], j.written+count

@@ -20,8 +20,8 @@ func (w *World) LostDisks() (ids []ring.ID) {
 	return slices.Compact(ids)
 }
 
-// DoubtIsFinal reports whether some leaders are in doubt, and none of more partitions than the quorum rule
-// itself cannot free and the contract lets wait. Every machine that is left must be running.
+// DoubtIsFinal reports whether some leaders are in doubt or refuse puts, and none for more partitions than the
+// contract lets wait for the operator. Every machine that is left must be running.
 func (w *World) DoubtIsFinal() bool {
 	stuck, doubters := w.stuck(), 0
 	for _, m := range w.Members() {
@@ -45,7 +45,7 @@ func (w *World) DoubtIsFinal() bool {
 	return doubters > 0
 }
 
-// SomeListIsStuck reports whether the quorum rule waits for an order anywhere, whether or not the leaders know it.
+// SomeListIsStuck reports whether a list must wait for the operator anywhere, whether or not the leaders know it.
 func (w *World) SomeListIsStuck() bool {
 	stuck := w.stuck()
 	return stuck.Len() > 1 || bool(stuck.At(0))
@@ -62,11 +62,44 @@ type flag bool
 func (f flag) Equal(other flag) bool { return f == other }
 
 func (w *World) stuck() (stuck partition.Map[flag]) {
-	running, lost := w.Select((*Machine).Running), w.LostDisks()
+	running, fateOf := w.Select((*Machine).Running), w.fates((*Machine).Running)
 	for _, span := range pieces(running) {
-		stuck.Set(span, flag(w.needsOrder(votes(running, span.First), lost)))
+		stuck.Set(span, flag(w.needsOperator(merged(votes(running, span.First)), fateOf)))
 	}
 	return stuck
+}
+
+// A fate is what has become of a member of a list.
+type fate int
+
+const (
+	voting   fate = iota // it runs, or an heir that is vouched for does, or it has drained
+	rebooted             // an heir runs that is not vouched for
+	lost
+)
+
+// fates tells the fate of any member. Machines that are not present count as lost. So does the heir on a disk that was
+// restored or cloned, since it may know nothing of that member.
+func (w *World) fates(present func(*Machine) bool) func(quorum.Member) fate {
+	vouched, lostDisks := w.AllVouchedFor(), w.LostDisks()
+	return func(member quorum.Member) fate {
+		m := w.byID[member.ID]
+		if m != nil && m.Destroyed && !slices.Contains(lostDisks, m.ID) {
+			return voting
+		}
+		if m == nil || !present(m) {
+			return lost
+		}
+		switch self := m.Process.Storage.Index.Member; {
+		case self.Incarnation == member.Incarnation:
+			return voting
+		case self.Disk != member.Disk || m.disk.old:
+			return lost
+		case vouched:
+			return voting
+		}
+		return rebooted
+	}
 }
 
 // pieces cuts the ring wherever one of the machines' histories changes.
@@ -94,57 +127,34 @@ func merged(votes []quorum.Vote) (h quorum.History) {
 	return h
 }
 
-// needsOrder plays a perfect leader, who tells everybody everything. It reports whether even that one
-// could not open a new configuration and retire the rest, for want of members whose disks are lost or written off.
-// Only the lists that are left can excuse that, by having borne more than the contract promises.
-func (w *World) needsOrder(votes []quorum.Vote, lost []ring.ID) bool {
-	h := merged(votes)
+// needsOperator reports whether the keepers that vote are no quorum of the current list, or some list has lost a
+// member whose word it cannot do without.
+func (w *World) needsOperator(h quorum.History, fateOf func(quorum.Member) fate) bool {
 	if h.Empty() {
-		return len(lost) > 0
+		return len(w.LostDisks()) > 0
 	}
-	next := quorum.Config{ConfigID: quorum.ConfigID{Epoch: h.Newest().Epoch + 1}, Members: []quorum.Member{{}}}
-	var tally quorum.Tally
-	for _, v := range votes {
-		v.History = h.With(next)
-		tally.Add(v)
+	if !w.listOf(h.Current()).hasQuorumOf(func(m quorum.Member) bool { return fateOf(m) == voting }) {
+		return true
 	}
-	next.Open = tally.MayOpen(next.ConfigID)
-	h = h.With(next)
-	for _, v := range votes {
-		v.History = h
-		h = v.HandOff(quorum.Orders{})
-	}
-	waits := len(h.Active) > 1 && slices.ContainsFunc(h.Pending(), func(m quorum.Member) bool {
-		return slices.Contains(lost, m.ID) || w.writtenOff(m.ID)
+	return slices.ContainsFunc(h.Active, func(c quorum.Config) bool {
+		awaited := unheard(c)
+		mayHide := w.listOf(c).hasQuorumOf(func(m quorum.Member) bool { return fateOf(m) != voting && slices.Contains(awaited, m) })
+		return mayHide && slices.ContainsFunc(c.Pending(), func(m quorum.Member) bool { return fateOf(m) == lost })
 	})
-	left := slices.DeleteFunc(w.listsOf(h), func(l list) bool { return l.id == next.ConfigID })
-	return waits && !w.MustBear(left, (*Machine).Running)
 }
 
-// MustBear reports whether the contract promises puts and 404s everywhere with no operator, after what has
-// befallen the keepers of these lists. Those that are not present count as lost.
+// MustBear reports whether the contract promises puts and 404s everywhere with no further word of the operator's, after
+// what has befallen the keepers of these lists: in each, those who vote are a quorum, and the rest are none.
 func (w *World) MustBear(lists Lists, present func(*Machine) bool) bool {
-	return len(lists) > 0 && !slices.ContainsFunc(lists, func(l list) bool { return !w.bears(l, present) })
-}
-
-// bears is the contract's promise. Where the margin is 3, no operator is needed after the restart or the loss of
-// any one campus, or the restart of all, with two dead machines besides.
-func (w *World) bears(l list, present func(*Machine) bool) bool {
-	dead, disturbed := map[ring.ID]bool{}, map[ring.ID]bool{}
-	for _, member := range l.members {
-		var now quorum.Member
-		m := w.byID[member.ID]
-		if m != nil && present(m) {
-			now = m.Process.Storage.Index.Member
-		}
-		dead[member.ID] = now.Disk != member.Disk || m.cloned || w.writtenOff(member.ID)
-		disturbed[member.ID] = dead[member.ID] || now.Incarnation != member.Incarnation
+	fateOf := w.fates(present)
+	votes := func(m quorum.Member) bool { return fateOf(m) == voting }
+	fails := func(l list) bool {
+		return !l.hasQuorumOf(votes) || l.hasQuorumOf(func(m quorum.Member) bool { return !votes(m) })
 	}
-	return l.margin() == fullMargin &&
-		(l.where(func(id ring.ID) bool { return dead[id] }).len() <= besides || l.where(func(id ring.ID) bool { return disturbed[id] }).off(1) <= besides)
+	return len(lists) > 0 && !slices.ContainsFunc(lists, fails)
 }
 
-// Settled reports whether every keeper of every list is running, and has not restarted since it was listed.
+// Settled reports whether every keeper of every list is running, and has not rebooted since it was listed.
 func (w *World) Settled() bool {
 	return !slices.ContainsFunc(w.Lists(), func(l list) bool {
 		return slices.ContainsFunc(l.members, func(member quorum.Member) bool {
@@ -194,7 +204,9 @@ func (w *World) RetiredUntold(blow time.Duration, present func(*Machine) bool) (
 // listsOf includes the proposals. Each may have been opened beyond a cut, and so is waited for like any other list.
 func (w *World) listsOf(h quorum.History) (lists Lists) {
 	for _, c := range h.Active {
-		lists = append(lists, w.listOf(c))
+		if !c.Settled() {
+			lists = append(lists, w.listOf(c))
+		}
 	}
 	return lists
 }
@@ -211,7 +223,7 @@ func (lists Lists) Margin() int {
 // TellDoubt adds to the trace what everybody knows of the partitions of the first leader that is in doubt.
 func (w *World) TellDoubt() {
 	for _, m := range w.Members() {
-		if stats := m.Process.Storage.Stats().Reconfig; stats.InDoubt+stats.RefusingPuts > 0 {
+		if stats := m.Process.Storage.Stats().Reconfig; stats.InDoubt+stats.RefusingPuts+stats.AwaitingVouch > 0 {
 			w.tellLed(m, func(partition.ID) bool { return true })
 			return
 		}
@@ -228,7 +240,7 @@ func (w *World) tellLed(m *Machine, worth func(partition.ID) bool) {
 	}
 }
 
-// tellHistories marks a member that has handed off with *, and one whose heir has with +.
+// tellHistories marks a member that has handed off with *, one whose heir has with +, and one that is given up with -.
 func (w *World) tellHistories(p partition.ID) {
 	if w.Trace == nil {
 		return
@@ -239,11 +251,11 @@ func (w *World) tellHistories(p partition.ID) {
 	var texts []string
 	voters := map[string][]string{}
 	for _, v := range votes(w.Select((*Machine).Running), p) {
-		text := fmt.Sprintf("floor %d, retired %v", v.History.Floor, v.History.Retired)
+		text := fmt.Sprintf("floor %d, retired %v, written off %v", v.History.Floor, v.History.Retired, v.History.WrittenOff)
 		for _, c := range v.History.Active {
 			text += fmt.Sprintf("\n\t\t%v open %v:", c.ConfigID, c.Open)
 			for i, m := range c.Members {
-				text += " " + name(m) + "*"[:c.HandedOff>>i&1] + "+"[:c.Inherited>>i&1]
+				text += " " + name(m) + "*"[:c.HandedOff>>i&1] + "+"[:c.Inherited>>i&1] + "-"[:c.GivenUp>>i&1]
 			}
 		}
 		if voters[text] == nil {

@@ -35,9 +35,9 @@ func (p *Process) watchDrain(began time.Duration) {
 // drainWasUndone reports whether a machine was drained and taken away, and disks have since been rolled back to
 // before that. They may have been the only ones with its hand-offs, and it is then missed like any dead machine.
 func (m *Machine) drainWasUndone() bool {
-	return m.Destroyed && m.lastRun != nil && m.lastRun.drained && slices.ContainsFunc(m.w.rollbacks, func(r *rollback) bool {
-		erased := func(e historyEntry) bool { return r.from < e.at && e.at <= m.lastRun.drainedAt }
-		return r.until != peer.Never && m.lastRun.drainedAt <= r.until && slices.ContainsFunc(r.of.histories, erased)
+	return m.Destroyed && m.lastProcess != nil && m.lastProcess.drained && slices.ContainsFunc(m.w.rollbacks, func(r rollback) bool {
+		erased := func(e historyEntry) bool { return r.from < e.at && e.at <= m.lastProcess.drainedAt }
+		return m.lastProcess.drainedAt <= r.until && slices.ContainsFunc(r.of.histories, erased)
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 
 // hosted is a settled fleet of two campuses on one host, and a blob that it has.
 func hosted(t *testing.T) (*World, *Host, *Blob) {
+	skipIfShort(t)
+	t.Parallel()
 	w, host := New(1), new(Host)
 	w.Uplinks = make([]Uplinks, 2)
 	for i := range 20 {

@@ -19,14 +19,11 @@ type inquiry struct {
 	began     time.Duration
 	calls     []uint32
 	answerers []*Machine
-	vouched   []uint32 // by the orders that the asker had when it began
+	orders    []*order // that the asker had when it began
 }
 
 func (p *Process) inquire(b *Blob) *inquiry {
-	get := &inquiry{asker: p, blob: b, began: p.m.w.now}
-	for _, o := range p.m.disk.orders {
-		get.vouched = append(get.vouched, o.vouched...)
-	}
+	get := &inquiry{asker: p, blob: b, began: p.m.w.now, orders: slices.Clip(p.m.disk.orders)}
 	p.inquiries = append(p.inquiries, get)
 	return get
 }
@@ -49,20 +46,17 @@ func (p *Process) noteQuestion(frame []byte) {
 	}
 }
 
-// overhear notes who has seen how much of whose life, and who has answered what.
+// overhear notes whom the node has heard from, and who has answered what.
 func (p *Process) overhear(layer mux.LayerID, from peer.Identity, message []byte) {
 	w := p.m.w
 	sender := w.byAddr[from.Addr]
-	if layer != mux.Storage || sender == nil || sender.lastRun == nil {
+	if layer != mux.Storage || sender == nil || sender.lastProcess == nil {
 		return
 	}
 	if p.noteAnswer(sender, message); !w.keepsPast() {
 		return
 	}
-	sender.heardAt = w.now
-	if shown := (write{sender.lastRun, sender.lastRun.shown[p.m]}); shown.at > p.seen[shown.by] {
-		p.seen[shown.by], p.m.sightings[sender.ID] = shown.at, append(p.m.sightings[sender.ID], sighting{shown, p, w.now})
-	}
+	p.heardAt[sender] = w.now
 	if message[0] == replyFrame|byte(rpc.Write) {
 		p.confirmedAt[sender] = w.now
 	}
@@ -92,9 +86,6 @@ func callNumber(frame []byte) uint32 { return binary.BigEndian.Uint32(frame[1:])
 // keyIn returns the bytes of a question from its key on.
 func keyIn(frame []byte) []byte {
 	r := wire.NewReader(frame[frameHeader:])
-	r.Bytes()               // the sender's stamp
-	for range r.U8() % 16 { // and those that it holds of the receiver
-		r.Bytes()
-	}
+	r.Uvarint() // the sender's process
 	return frame[len(frame)-len(r.Rest()):]
 }

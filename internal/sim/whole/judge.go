@@ -17,6 +17,7 @@ const (
 	NoNeedlessGap Promise = "no needless gap"
 	ThreeCopies   Promise = "three synced copies"
 	PutHasQuorum  Promise = "a put has a quorum"
+	SameRun       Promise = "only a restart keeps its votes"
 	SafeDeletion  Promise = "safe deletion"
 	NothingLost   Promise = "nothing lost"
 	FreeDrain     Promise = "a drained machine is not missed"
@@ -27,8 +28,8 @@ const (
 type Excuse string
 
 const (
-	TwoLiveSides       Excuse = "false 404s between two live sides of a cut, after a write-off or clones"
-	OldDisks           Excuse = "false 404s from old disks that nobody witnessed, on two campuses or vouched for"
+	UntrueWriteOff     Excuse = "false 404s across a cut, after a write-off of keepers that ran beyond it, or whose successors did"
+	UntrueVouch        Excuse = "false 404s after a vouch for a keeper whose disk was restored or cloned"
 	AllCopiesDestroyed Excuse = "blobs of which three copies or more were destroyed before repair could run"
 )
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/ring"
 	"driftwood/internal/storage/quorum"
 )
 
@@ -22,6 +21,7 @@ func listOfSizes(sizes ...int) list {
 }
 
 func TestSpreadAndMarginAreTheContracts(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		sizes  []int
 		margin int
@@ -39,6 +39,7 @@ func TestSpreadAndMarginAreTheContracts(t *testing.T) {
 
 // The judge is told of an acknowledgement that only the putter's own campus had answered.
 func TestAPutThatOneCampusTookAloneIsCondemnedWhereTheKeepersAreSpread(t *testing.T) {
+	t.Parallel()
 	for campuses, condemned := range map[int]bool{2: false, 3: true} {
 		s := newScene(t, campuses)
 		s.put()
@@ -54,14 +55,20 @@ func TestAPutThatOneCampusTookAloneIsCondemnedWhereTheKeepersAreSpread(t *testin
 }
 
 func TestAMarginOfThreeMustBearACampusAndTwoMachines(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		befalls func(*scene)
 		borne   bool
 	}{
-		"a campus and two":           {func(s *scene) { stopAll(append(s.on(0), s.on(1)[:2]...)) }, true},
-		"a campus and three":         {func(s *scene) { stopAll(append(s.on(0), s.on(1)[:3]...)) }, false},
-		"all restart, and two die":   {func(s *scene) { stopAll(s.labs[:2]); s.reboot(s.labs[2:], untouched) }, true},
-		"all restart, and three die": {func(s *scene) { stopAll(s.labs[:3]); s.reboot(s.labs[3:], untouched) }, false},
+		"a campus and two":         {func(s *scene) { stopAll(append(s.on(0), s.on(1)[:2]...)) }, true},
+		"a campus and three":       {func(s *scene) { stopAll(append(s.on(0), s.on(1)[:3]...)) }, false},
+		"all restart, and two die": {func(s *scene) { stopAll(s.labs[:2]); restartAll(s.labs[2:]) }, true},
+		"all reboot":               {func(s *scene) { s.reboot(s.labs, untouched) }, false},
+		"all reboot and are vouched for, and two die": {func(s *scene) {
+			stopAll(s.labs[:2])
+			s.reboot(s.labs[2:], untouched)
+			s.labs[2].Process.Vouch()
+		}, true},
 	} {
 		s := &scene{World: New(1), t: t}
 		s.labs = s.enrol(18, 3)
@@ -75,6 +82,7 @@ func TestAMarginOfThreeMustBearACampusAndTwoMachines(t *testing.T) {
 
 // The one machine that is left has been paused, and so knows nothing of the retirement.
 func TestARetirementCountsAsToldAfterASecond(t *testing.T) {
+	t.Parallel()
 	s := &scene{World: New(1), t: t}
 	s.labs = s.enrol(18, 3)
 	s.Run(time.Minute)
@@ -93,26 +101,25 @@ func TestARetirementCountsAsToldAfterASecond(t *testing.T) {
 	}
 }
 
-// Half of a list's votes are withheld, as if the quorum rule could not retire a list that must bear their loss.
+// Two of 18 keepers are dead, which the current list must bear. They are a quorum only of a proposal of three.
 func TestASmallProposalExcusesAnOrderOnlyIfItIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	s := &scene{World: New(1), t: t}
 	s.labs = s.enrol(18, 3)
 	s.Run(time.Minute)
 	all := votes(s.labs, 0)
-	for first, excused := range map[int]bool{0: false, 9: true} {
-		proposal := quorum.Config{ConfigID: quorum.ConfigID{Epoch: merged(all).Newest().Epoch + 1}}
-		for _, v := range all[first:][:3] {
-			proposal.Members = append(proposal.Members, v.Member)
-		}
-		heard := slices.Clone(all[:9])
-		heard[0].History = heard[0].History.With(proposal)
-		if s.needsOrder(heard, []ring.ID{s.labs[9].ID}) != excused {
+	s.labs[9].Destroy()
+	s.labs[10].Destroy()
+	for first, excused := range map[int]bool{0: false, 7: false, 8: true} {
+		proposal := quorum.Config{ConfigID: quorum.ConfigID{Epoch: merged(all).Newest().Epoch + 1}, Members: quorum.Voters(all[first:][:3])}
+		if s.needsOperator(merged(all).With(proposal), s.fates((*Machine).Running)) != excused {
 			t.Errorf("with a proposal from keeper %d on, an order must be excused: %v", first, excused)
 		}
 	}
 }
 
 func TestADrainedMachineIsLostOnlyIfARollbackForgetsTheDrain(t *testing.T) {
+	t.Parallel()
 	for _, imageFirst := range []bool{false, true} {
 		s := newScene(t, 1)
 		going, other := s.labs[8], s.labs[3]
@@ -131,6 +138,7 @@ func TestADrainedMachineIsLostOnlyIfARollbackForgetsTheDrain(t *testing.T) {
 }
 
 func TestALossIsExcusedOnlyByThreeDestroyedCopies(t *testing.T) {
+	t.Parallel()
 	for destroyed, excused := range map[int]bool{2: false, 3: true} {
 		s := newScene(t, 3)
 		s.put()

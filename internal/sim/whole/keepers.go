@@ -14,24 +14,18 @@ type list struct {
 	id      quorum.ConfigID
 	members []quorum.Member
 	campus  map[ring.ID]int
-	// held says that it would be spread with the keepers that it names as away, and so a quorum must be on two campuses.
-	held bool
-	// standbys are the campuses of those among them that may be the second one, though they count for nothing else.
-	standbys map[ring.ID]int
 }
 
 func (w *World) listOf(c quorum.Config) list {
-	return list{id: c.ConfigID, members: c.Members, campus: w.campusesOf(c.Members)}
-}
-
-func (w *World) campusesOf(members []quorum.Member) map[ring.ID]int {
-	campuses := map[ring.ID]int{}
-	for _, member := range members {
-		if campuses[member.ID] = -1; w.byID[member.ID] != nil { // or a rogue made it up
-			campuses[member.ID] = w.byID[member.ID].Campus
+	const madeUp = -1 // the campus of a member that a rogue has invented
+	l := list{id: c.ConfigID, members: c.Members, campus: map[ring.ID]int{}}
+	for _, member := range c.Members {
+		l.campus[member.ID] = madeUp
+		if m := w.byID[member.ID]; m != nil {
+			l.campus[member.ID] = m.Campus
 		}
 	}
-	return campuses
+	return l
 }
 
 func (l list) has(id ring.ID) bool {
@@ -40,21 +34,14 @@ func (l list) has(id ring.ID) bool {
 }
 
 // where returns the keepers that pass a test.
-func (l list) where(test func(ring.ID) bool) list {
-	l.campus, l.standbys = maps.Clone(l.campus), nil
-	maps.DeleteFunc(l.campus, func(id ring.ID, _ int) bool { return !test(id) })
-	return l
-}
-
-// couldGoOn reports whether the keepers that pass a test are a quorum, if need be with a standby for its second campus.
-func (l list) couldGoOn(test func(id ring.ID, campus int) bool) bool {
-	some := l.where(func(id ring.ID) bool { return test(id, l.campus[id]) })
-	for id, campus := range l.standbys {
-		if test(id, campus) && some.where(func(id ring.ID) bool { return l.campus[id] != campus }).len() > 0 {
-			l.held = false
+func (l list) where(test func(quorum.Member) bool) list {
+	some := list{id: l.id, campus: map[ring.ID]int{}}
+	for _, member := range l.members {
+		if test(member) {
+			some.members, some.campus[member.ID] = append(some.members, member), l.campus[member.ID]
 		}
 	}
-	return l.isQuorum(some)
+	return some
 }
 
 func (l list) len() int { return len(l.campus) }
@@ -101,19 +88,12 @@ func (l list) margin() int {
 // besides is how many dead machines a full margin must bear beside a campus.
 const besides = 2
 
-// isQuorum reports whether some of the list's keepers are enough to take a put. With a full margin, those who are
+// hasQuorumOf reports whether the keepers that pass a test are enough to take a put. With a full margin, those who are
 // left without the largest campus and two machines must be enough, even where they are fewer than a third.
-func (l list) isQuorum(some list) bool {
-	least := l.quorum()
+func (l list) hasQuorumOf(test func(quorum.Member) bool) bool {
+	some, least := l.where(test), l.quorum()
 	if l.margin() == fullMargin {
 		least = min(least, l.off(1)-besides)
 	}
-	return some.len() >= least && some.off(1) >= l.margin() && (!l.held || some.off(1) > 0)
-}
-
-// lists reports whether a run is itself one of the keepers, and not only the heir to one.
-func (l list) lists(p *Process) bool {
-	return slices.ContainsFunc(l.members, func(m quorum.Member) bool {
-		return m.ID == p.m.ID && slices.Contains([]uint32{p.Storage.Index.Member.Incarnation}, m.Incarnation)
-	})
+	return some.len() >= least && some.off(1) >= l.margin()
 }

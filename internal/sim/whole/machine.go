@@ -49,13 +49,14 @@ type Machine struct {
 	meter            *meter
 
 	// What the judges know of its past.
-	lastRun             *Process
-	runs                []*Process
+	lastProcess         *Process
+	run                 *run // its latest
+	next                continuity
+	wroteAt             time.Duration   // when a journal of its last gained a record
+	reliedOn            time.Duration   // the last such time that its run was told of
 	mishaps             []time.Duration // when its disk was destroyed, emptied, damaged or rolled back
 	cloned              bool
-	sightings           map[ring.ID][]sighting     // by whom they show
 	histories           []historyEntry             // that it has synced
-	heardAt             time.Duration              // when a storage message of its last arrived
 	lostAt              map[*Machine]time.Duration // when a datagram to each was last dropped
 	paths               []path                     // by the other machine's number
 	heardOf             big.Int                    // a bit for each machine from which a chain of datagrams has led to it
@@ -71,7 +72,7 @@ func (w *World) Add(spec Spec, join ...*Machine) *Machine {
 
 // AddWithID is Add at a chosen place on the ring.
 func (w *World) AddWithID(id ring.ID, spec Spec, join ...*Machine) *Machine {
-	m := &Machine{Spec: spec, ID: id, Join: join, w: w, number: len(w.Machines), disk: newDisk(), lostAt: map[*Machine]time.Duration{}, sightings: map[ring.ID][]sighting{}}
+	m := &Machine{Spec: spec, ID: id, Join: join, w: w, number: len(w.Machines), disk: newDisk(), lostAt: map[*Machine]time.Duration{}}
 	if m.uplink.rate = laptopRate; spec.AlwaysOn {
 		m.uplink.rate = labRate
 	}
@@ -128,13 +129,13 @@ func (m *Machine) CutPower() {
 }
 
 // forgetRun empties the run folder.
-func (m *Machine) forgetRun() { m.note = nil }
+func (m *Machine) forgetRun() { m.note, m.next = nil, mustReboot }
 
 func (m *Machine) stop(how string, unsyncedKept float64) {
 	if m.Process != nil {
 		m.w.Tell("%v %s", m, how)
 		m.Process.journal.crash(unsyncedKept)
-		m.Process.breaks = append(m.Process.breaks, m.w.now)
+		m.run.ended = m.w.now
 		m.Process.dead, m.Process, m.stoppedAt = true, nil, m.w.now
 	}
 }

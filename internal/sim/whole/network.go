@@ -113,8 +113,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 		from.lostAt[to] = w.now
 		return
 	}
-	if p := from.Process; p != nil && w.keepsPast() {
-		p.shown[to] = from.disk.lived[p]
+	if w.keepsPast() {
 		to.heardOf.Or(&to.heardOf, &from.heardOf)
 	}
 	source, datagram := from.addr, bytes.Clone(datagram)

@@ -18,10 +18,11 @@ type order struct {
 	standing        bool
 	withdrawn       []int64 // standing vouches
 
-	cutShort bool // a vouch that some running machine was out of reach of
-
-	givenTo *Machine
-	at      time.Duration
+	// For the judge.
+	at       time.Duration
+	reached  []*run   // by a vouch's roll call
+	cutShort bool     // some running machine was out of its reach
+	after    []*order // those that the node had which took it
 }
 
 // Calendar is what a right calendar clock reads.
@@ -66,37 +67,6 @@ func (w *World) Expel(m *Machine) {
 // Revoke expels a member that lives on. The story must keep it from those who know of that, as their links would.
 func (p *Process) Revoke(m *Machine) { p.give(&order{revoked: []ring.ID{m.ID}}) }
 
-// Vouch hands a node the operator's word that the machines which have restarted did so on their own latest disks.
-func (p *Process) Vouch() {
-	p.m.w.Tell("the operator vouches at %v", p.m)
-	p.give(&order{
-		vouched:  p.Storage.Vouchable(p.callRoll()),
-		cutShort: slices.ContainsFunc(p.m.w.Machines, func(m *Machine) bool { return m.Process != nil && !p.reaches(m) }),
-	})
-}
-
-// VouchStanding hands a node a standing vouch, or the withdrawal of all that were ever given.
-func (p *Process) VouchStanding(on bool) {
-	p.m.w.Tell("the operator's standing vouch is %t from now, at %v", on, p.m)
-	o := &order{standing: on}
-	for _, earlier := range p.m.w.orders {
-		if earlier.standing && !on {
-			o.withdrawn = append(o.withdrawn, earlier.issued.UnixMilli())
-		}
-	}
-	p.give(o)
-}
-
-// LastVouchWasCutShort reports whether the operator was told to vouch again, since some machines were out of reach.
-func (w *World) LastVouchWasCutShort() (was bool) {
-	for _, o := range w.orders {
-		if len(o.vouched) > 0 {
-			was = o.cutShort
-		}
-	}
-	return was
-}
-
 func (p *Process) reaches(m *Machine) bool {
 	return m.Running() && !m.w.severed(m, p.m) && !m.w.severed(p.m, m)
 }
@@ -111,7 +81,7 @@ func (p *Process) callRoll() (roll reconfig.Roll) {
 
 func (p *Process) give(o *order) {
 	w := p.m.w
-	o.issued, o.givenTo, o.at = w.Calendar(), p.m, w.now
+	o.issued, o.at, o.after = w.Calendar(), w.now, slices.Clip(p.m.orders())
 	if w.orders = append(w.orders, o); p.m.Host != nil {
 		p.submit(o)
 		return
@@ -126,6 +96,9 @@ func (p *Process) give(o *order) {
 func (w *World) spreadOrders() {
 	const gap = 250 * time.Millisecond
 	for _, m := range w.Machines {
+		if m.Process != nil && w.stoodUntil <= w.now && stands(m.disk.orders) {
+			w.stoodUntil = w.now + gap
+		}
 		if m.Running() && len(m.disk.orders) < len(w.orders) {
 			if other := w.Pick((*Machine).Running); !w.severed(m, other) && !w.severed(other, m) {
 				m.Process.take(other.disk.orders)
@@ -147,11 +120,15 @@ func (p *Process) take(orders []*order) {
 func (p *Process) obey(now peer.Time, o *order) {
 	for _, id := range o.gone {
 		p.Storage.WriteOff(now, id, o.issued)
+		if id == p.m.ID && o.issued.After(fake.Wall(p.m.disk.copiedAt)) {
+			p.m.disk.old = false
+		}
 	}
 	for _, id := range o.revoked {
 		p.Storage.Revoke(now, id, o.issued)
 	}
 	if o.standing {
+		p.m.w.stoodUntil = max(p.m.w.stoodUntil, p.m.w.now)
 		p.Storage.VouchAlways(o.issued.UnixMilli())
 	}
 	for _, name := range o.withdrawn {
@@ -162,11 +139,17 @@ func (p *Process) obey(now peer.Time, o *order) {
 	}
 }
 
-// SomeDiskWasRestored reports whether a disk has been rolled back or cloned, so that an honest operator cannot vouch.
-func (w *World) SomeDiskWasRestored() bool { return len(w.rollbacks) > 0 }
+// orders are those that a machine has. One with a Host is taken to have them all.
+func (m *Machine) orders() []*order {
+	if m.Host != nil {
+		return m.w.orders
+	}
+	return m.disk.orders
+}
 
-func (w *World) writtenOff(id ring.ID) bool {
-	return slices.ContainsFunc(w.orders, func(o *order) bool { return slices.Contains(o.gone, id) })
+// writesOff reports whether one of some orders, given in a stretch of time, names a node.
+func writesOff(orders []*order, id ring.ID, from, until time.Duration) bool {
+	return slices.ContainsFunc(orders, func(o *order) bool { return from <= o.at && o.at <= until && slices.Contains(o.gone, id) })
 }
 
 // Replay hands a node every order that was ever given, as a laptop that has long been in a drawer might.

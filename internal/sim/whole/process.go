@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"driftwood/internal/link"
@@ -20,11 +19,13 @@ import (
 	"driftwood/internal/upkeep"
 )
 
-// A Process is one run of a node, wired as package node wires it.
+// A Process is a running node, wired as package node wires it.
 type Process struct {
 	Ceiling *upkeep.Ceiling
 	Overlay *overlay.Overlay
 	Storage *storage.Node
+	// AfterSync, if set, is called once: when the next sync has reached the disk, and before the node hears of it.
+	AfterSync func()
 
 	m       *Machine
 	peers   *rpc.Peers
@@ -44,10 +45,7 @@ type Process struct {
 	backlog             []func(peer.Time)
 
 	startedAt   time.Duration
-	disk        uint32          // as it found it
-	breaks      []time.Duration // when it paused and resumed, by turns, and when it ended
-	seen        life
-	shown       map[*Machine]time.Duration // how much it had lived when it last got a datagram off to each
+	heardAt     map[*Machine]time.Duration // when a storage message of each last came
 	confirmedAt map[*Machine]time.Duration // when each last replied to a write of its
 	inquiries   []*inquiry                 // under way
 	drained     bool
@@ -67,14 +65,9 @@ func (m *Machine) Start() {
 		return
 	}
 	w := m.w
-	p := &Process{m: m, startedAt: w.now, seen: life{}, shown: map[*Machine]time.Duration{}, confirmedAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
+	p := &Process{m: m, startedAt: w.now, heardAt: map[*Machine]time.Duration{}, confirmedAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
 	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
-	w.restarted = w.restarted || m.lastRun != nil
-	m.Process, m.lastRun = p, p
-	if w.keepsPast() {
-		m.runs = append(m.runs, p)
-	}
-	p.noteStart()
+	m.Process, m.lastProcess = p, p
 	founder := !w.founded
 	w.founded = true
 	w.Tell("%v starts: %+v, founder %v", m, m.Spec, founder)
@@ -88,7 +81,8 @@ func (m *Machine) Start() {
 		}
 		p.Storage.Role.Stable = m.AlwaysOn
 		p.Storage.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged, Note: m.note})
-		if p.disk = p.Storage.Index.Member.Disk; founder {
+		p.judgeStart()
+		if founder {
 			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
 		}
 		p.startShell(now, founder)
@@ -136,7 +130,7 @@ func (p *Process) build(now peer.Time) {
 	}
 	p.Storage = storage.New(storage.Config{
 		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, RunNote: runNote{m}, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf, Briefed: p.briefed},
-		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter,
+		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter, Waits: w.waits,
 		Offence: accuse, Excess: accuse,
 	})
 	p.attach(mux.Overlay, p.Overlay)
@@ -167,18 +161,6 @@ func (p *Process) Do(call func(now peer.Time)) {
 
 // wokeAt is since when the process has run without a break.
 func (p *Process) wokeAt() time.Duration { return max(p.startedAt, p.resumedAt) }
-
-// ranFor is how long the process has run since a moment, leaving out its pauses.
-func (p *Process) ranFor(since time.Duration) (ran time.Duration) {
-	edges := slices.Concat([]time.Duration{p.startedAt}, p.breaks)
-	if !p.dead {
-		edges = append(edges, p.m.w.now)
-	}
-	for i := 1; i < len(edges); i += 2 {
-		ran += max(0, edges[i]-max(edges[i-1], since))
-	}
-	return ran
-}
 
 func (p *Process) clock() peer.Time { return p.m.w.now + p.epoch }
 
@@ -229,7 +211,7 @@ func (p *Process) tick() {
 func (p *Process) Pause() {
 	if !p.paused {
 		p.m.w.Tell("%v pauses", p.m)
-		p.paused, p.pausedAt, p.breaks = true, p.m.w.now, append(p.breaks, p.m.w.now)
+		p.paused, p.pausedAt = true, p.m.w.now
 	}
 }
 
@@ -240,7 +222,7 @@ func (p *Process) Resume() {
 	}
 	w, backlog := p.m.w, p.backlog
 	w.Tell("%v resumes", p.m)
-	p.paused, p.resumedAt, p.backlog, p.breaks = false, w.now, nil, append(p.breaks, w.now)
+	p.paused, p.resumedAt, p.backlog = false, w.now, nil
 	if w.Chance(0.5) {
 		p.Do(p.mux.Tick)
 	}

@@ -45,6 +45,7 @@ func (p *Process) startShell(now peer.Time, founder bool) {
 			case member.RollCall:
 				p.obey(now, &order{called: o.Runs(), issued: o.Time()})
 			case member.StandingVouch:
+				m.w.stoodUntil = peer.Never // the judge does not follow the orders' own gossip
 				p.Storage.VouchAlways(o.Issued)
 			case member.Withdrawal:
 				p.Storage.WithdrawVouch(o.Withdrawn())

@@ -16,6 +16,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/quorum"
+	"driftwood/internal/storage/reconfig"
 )
 
 // World is a fleet, its network and its clock.
@@ -40,25 +41,27 @@ type World struct {
 	// Accusations are what nodes would log of members that misbehave.
 	Accusations []string
 
-	now       peer.Time
-	cause     label    // of what is being done now
-	sender    *Machine // of the datagram that is being read
-	way       [2]*Uplink
-	agenda    agenda
-	byAddr    map[netip.AddrPort]*Machine
-	byID      map[ring.ID]*Machine // the first, of twins
-	byKey     map[blob.Key]*Blob
-	byAlias   map[blob.Key]*Blob
-	addresses uint32
-	cuts      []*cut // in force
-	healed    []*cut
-	founded   bool
-	restarted bool // some machine has
-	orders    []*order
-	rollbacks []*rollback
-	histories []historyEntry
-	openings  map[quorum.ConfigID][]opening
-	foulAt    time.Duration // when the weather last was
+	now        peer.Time
+	waits      reconfig.Waits
+	cause      label    // of what is being done now
+	sender     *Machine // of the datagram that is being read
+	way        [2]*Uplink
+	agenda     agenda
+	byAddr     map[netip.AddrPort]*Machine
+	byID       map[ring.ID]*Machine // the first, of twins
+	byKey      map[blob.Key]*Blob
+	byAlias    map[blob.Key]*Blob
+	addresses  uint32
+	cuts       []*cut // in force
+	healed     []*cut
+	founded    bool
+	runs       map[ring.ID][]*run // oldest first
+	orders     []*order
+	stoodUntil time.Duration // when some node last held a standing vouch
+	rollbacks  []rollback
+	histories  []historyEntry
+	openings   map[quorum.ConfigID][]opening
+	foulAt     time.Duration // when the weather last was
 
 	metered      bool
 	kinds        []label
@@ -72,9 +75,20 @@ func New(seed uint64) *World {
 		Verdict:  Verdict{Excused: map[Excuse]int{}},
 		byAddr:   map[netip.AddrPort]*Machine{},
 		byID:     map[ring.ID]*Machine{},
+		runs:     map[ring.ID][]*run{},
 		openings: map[quorum.ConfigID][]opening{},
 		byKey:    map[blob.Key]*Blob{},
 		byAlias:  map[blob.Key]*Blob{},
+	}
+}
+
+// SetWaits gives every node, running or yet to start, other waits than the program's.
+func (w *World) SetWaits(waits reconfig.Waits) {
+	w.waits = waits
+	for _, m := range w.Machines {
+		if m.Process != nil {
+			*m.Process.Storage.Waits = waits
+		}
 	}
 }
 

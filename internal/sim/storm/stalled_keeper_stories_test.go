@@ -38,7 +38,7 @@ func TestANewcomerThatIsCatchingUpHoldsUpNoChangeOfKeepers(t *testing.T) {
 					m.Destroy()
 				}
 				s.Run(30 * time.Second)
-				newcomer.Kill()
+				newcomer.ShutDown()
 				newcomer.Start() // and now it catches up
 				s.demand(PutsWork, s.Await(serviceTime, s.checkService))
 			})
@@ -63,7 +63,7 @@ func TestTwoNeighboursInACrashLoopArePassedOver(t *testing.T) {
 				others := s.Select(func(m *whole.Machine) bool { return !slices.Contains(loopers, m) })[3:]
 				for _, m := range others[:7] {
 					for began := s.Now(); s.Now()-began < 25*time.Second; s.Run(up) {
-						each(loopers, kill)
+						each(loopers, shutDown)
 						s.Run(100 * time.Millisecond)
 						each(loopers, start)
 					}
@@ -123,7 +123,7 @@ func TestAKeeperHasItsVotesBackWithinAMinuteAmongLaptops(t *testing.T) {
 	s := story(t, shape{Size: 20, Campuses: 3})
 	s.Run(30 * time.Second)
 	for _, m := range s.Machines[5:8] {
-		m.Kill()
+		m.ShutDown()
 		m.Start()
 		s.demand(PutsWork, s.Await(time.Minute, func() error {
 			if !m.Serving() || !m.Process.Storage.Voting() {

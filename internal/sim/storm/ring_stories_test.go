@@ -16,7 +16,7 @@ func TestTwoMachinesThatKeepCallingEachOtherAtOnceMeet(t *testing.T) {
 			s := storyOf(t, seed, 0, shape{Size: 4, Campuses: 1, AlwaysOn: 1})
 			two := s.Machines[:landmarks]
 			two[0].Join = two[1:]
-			each(two, kill)
+			each(two, shutDown)
 			each(s.Machines[landmarks:], destroy)
 			s.Run(10 * time.Second)
 			each(two, start)

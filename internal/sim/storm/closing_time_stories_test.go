@@ -73,19 +73,3 @@ func TestANightThatFindsNoRoomCountsAsARiskAndIsQuiet(t *testing.T) {
 		t.Errorf("%d blobs count as at risk, and the busiest spends %d B/s", atRisk, rate)
 	}
 }
-
-func TestADrainEndsOnAVolumeThatTakesNoWrite(t *testing.T) {
-	s := storyOf(t, 1, 0, shape{Campuses: 3})
-	sick := s.enrol(6, whole.Spec{AlwaysOn: true})[4]
-	s.Run(15 * time.Second)
-	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
-	s.mustPut(s.Machines, 20)
-	s.Run(10 * time.Second)
-	sick.DiskFails = true
-	sick.Process.Drain()
-	if s.Run(2 * time.Minute); sick.Process.Storage.Inventory.Len() > 0 {
-		t.Error("it has not handed its copies over")
-	} else if !sick.Process.Drained() {
-		t.Error("the drain does not end")
-	}
-}

@@ -7,23 +7,20 @@ import (
 	"time"
 
 	"driftwood/internal/known"
-	"driftwood/internal/peer"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/partition"
-	"driftwood/internal/storage/quorum"
 )
 
 // Nobody is away for long, but some campus is nearly always restarting, and the leaders are in doubt.
 func TestSpreadKeepersGetNoGapFromBurstsOfRestarts(t *testing.T) {
-	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{4, 4, 4}, func(t *testing.T, s *storm, o outage) {
 		for range 3 {
 			for range 8 {
 				some := slices.Clone(s.Machines)
 				s.Rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
 				hit := oneOf(s, s.onCampus(s.Rand.IntN(3)), some[:1+s.Rand.IntN(8)], some)
 				if s.Chance(0.7) {
-					each(hit, (*whole.Machine).Kill)
+					each(hit, o.stop)
 					s.Run(s.Between(0, 3*time.Second))
 					each(hit, func(m *whole.Machine) { m.Start(); s.Run(s.Between(0, 300*time.Millisecond)) })
 				} else {
@@ -34,15 +31,17 @@ func TestSpreadKeepersGetNoGapFromBurstsOfRestarts(t *testing.T) {
 				s.Run(s.Between(0, 5*time.Second))
 			}
 			s.Run(serviceTime)
-			s.mustAnswerAbsent(env.ErrNotFound)
+			s.mustHave404sAfter(o)
 		}
 	})
 }
 
 // closeInTurn has campuses go down, each a while after the last.
-func (s *storm) closeInTurn(order ...int) {
+func (s *storm) closeInTurn(order ...int) { s.stopInTurn(shutDown, order...) }
+
+func (s *storm) stopInTurn(stop func(*whole.Machine), order ...int) {
 	for _, campus := range order {
-		each(s.onCampus(campus), kill)
+		each(s.onCampus(campus), stop)
 		s.Run(2 * time.Minute)
 	}
 }
@@ -50,19 +49,19 @@ func (s *storm) closeInTurn(order ...int) {
 func TestLabsThatCloseCampusByCampusOpenWithNoGap(t *testing.T) {
 	for _, layout := range [][]int{{3, 2, 2}, {4, 4, 4}, {3, 3, 3, 3, 3}, {13, 13, 13}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
-			campuses(t, layout, func(t *testing.T, s *storm) {
+			eitherWay(t, layout, func(t *testing.T, s *storm, o outage) {
 				for campus := len(layout) - 1; campus > 1; campus-- {
-					s.closeInTurn(campus)
+					s.stopInTurn(o.stop, campus)
 					s.mustAnswerAbsent(env.ErrNotFound)
 				}
-				s.restartAtOnce(s.onCampus(1)) // its leaders must not forget who is away
-				s.closeInTurn(1, 0)
+				s.bounce(o, s.onCampus(1))
+				s.stopInTurn(o.stop, 1, 0)
 				for campus := range layout {
 					each(s.onCampus(campus), start)
 					s.Run(40 * time.Second)
 				}
 				s.Run(40 * time.Second)
-				s.mustAnswerAbsent(env.ErrNotFound)
+				s.mustHave404sAfter(o)
 			})
 		})
 	}
@@ -74,7 +73,7 @@ func TestAWriteOffEndsTheWaitForCampusesThatAreAway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
 				s.closeInTurn(2)
-				s.restartAtOnce(s.Members())
+				s.rebootAtOnce(s.Members())
 				s.mustBeMissed(true, s.onCampus(2)[0], s.Members())
 				if inTime {
 					s.OrderWriteOff()
@@ -104,12 +103,12 @@ func TestACampusThatHasDrainedIsNotWaitedFor(t *testing.T) {
 func TestAFullMarginOutlastsAStaggeredPowerOffAndTwoDeaths(t *testing.T) {
 	for _, span := range []time.Duration{20 * time.Second, 28 * time.Second} {
 		t.Run(span.String(), func(t *testing.T) {
-			campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+			eitherWay(t, []int{8, 8, 8}, func(t *testing.T, s *storm, o outage) {
 				order := slices.Concat(s.onCampus(0), s.onCampus(1), s.onCampus(2))
-				each(order, func(m *whole.Machine) { m.Kill(); s.Run(span / 24) })
+				each(order, func(m *whole.Machine) { o.stop(m); s.Run(span / 24) })
 				each(order[:22], start)
 				s.Run(serviceTime)
-				s.mustAnswerAbsent(env.ErrNotFound)
+				s.mustHave404sAfter(o)
 			})
 		})
 	}
@@ -117,48 +116,24 @@ func TestAFullMarginOutlastsAStaggeredPowerOffAndTwoDeaths(t *testing.T) {
 
 // Each room is noticed before the next is switched off, and all that are left then answer.
 func TestAFullMarginOutlastsAPowerOffRoomByRoomAndTwoDeaths(t *testing.T) {
-	campuses(t, []int{4, 4, 4, 4, 4}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{4, 4, 4, 4, 4}, func(t *testing.T, s *storm, o outage) {
 		var order []*whole.Machine
 		for i := range 20 {
 			order = append(order, s.onCampus(i % 5)[i/5])
 		}
 		for room := range slices.Chunk(order[:12], 4) {
-			each(room, kill)
+			each(room, o.stop)
 			s.Run(7 * time.Second)
 		}
-		each(order[12:], kill)
+		each(order[12:], o.stop)
 		s.Run(5 * time.Second)
 		each(order[:18], start)
 		s.Run(serviceTime)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
-// The keepers are given the list that they used to make, which names nobody as away.
-func TestTheJudgeFailsAGapAmongSpreadKeepersThatAllReturned(t *testing.T) {
-	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
-		each(s.onCampus(2), kill)
-		s.Run(time.Second)
-		short := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}}
-		each(s.Members(), func(m *whole.Machine) { short.Members = append(short.Members, m.Process.Storage.Index.Member) })
-		each(s.Members(), func(m *whole.Machine) {
-			m.Process.Do(func(peer.Time) { m.Process.Storage.Index.Amend(partition.Everything, quorum.Found(short).Merge) })
-		})
-		s.Run(5 * time.Second)
-		s.reboot(s.onCampus(0))
-		each(s.onCampus(2), start)
-		s.Run(40 * time.Second)
-		_ = s.answerOf(s.Machines[0].Get, s.NewBlob(1))
-		if s.Broken == nil || s.Broken.Promise != whole.NoNeedlessGap {
-			t.Errorf("the verdict is %v", s.Broken)
-		}
-		s.Broken = nil
-	})
-}
-
-// The list of the last two campuses cannot be left without both.
 func TestPutsAreTakenWhenTheCampusThatClosedFirstOpensFirst(t *testing.T) {
-	known.Issue(t, "puts were acknowledged")
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
 		s.closeInTurn(2, 1)
 		each(s.onCampus(2), start)
@@ -174,7 +149,7 @@ func (s *storm) sendLaptopsHome() (laptops []*whole.Machine) {
 	}
 	each(laptops, start)
 	s.Run(time.Minute)
-	each(laptops, func(m *whole.Machine) { m.Kill(); s.Run(45 * time.Second) })
+	each(laptops, func(m *whole.Machine) { m.ShutDown(); s.Run(45 * time.Second) })
 	return laptops
 }
 
@@ -186,31 +161,30 @@ func TestNoPutOfTheLabsHangsOnALaptop(t *testing.T) {
 }
 
 func TestKeepersThatOnlyLaptopsMadeSpreadGetNoGap(t *testing.T) {
-	known.Issue(t, "lies in a gap")
-	campuses(t, []int{4}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{4}, func(t *testing.T, s *storm, o outage) {
 		laptops := s.sendLaptopsHome()
-		s.reboot(s.onCampus(0))
+		each(s.onCampus(0), o.stop, start)
 		each(laptops, start)
 		s.Run(serviceTime)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
 func TestOneLaptopGivesThreeCampusesOfLabsNoGap(t *testing.T) {
-	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
 		labs := [][]*whole.Machine{s.onCampus(0), s.onCampus(1), s.onCampus(2)}
 		s.Add(whole.Spec{Campus: 1}, s.Machines[:3]...).Start()
 		s.Run(time.Minute)
 		for _, campus := range []int{2, 1} {
-			each(labs[campus], kill)
+			each(labs[campus], o.stop)
 			s.Run(2 * time.Minute)
 		}
-		s.reboot(labs[0])
+		each(labs[0], o.stop, start)
 		s.Run(40 * time.Second)
 		each(labs[1], start)
 		each(labs[2], start)
 		s.Run(2 * serviceTime)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
@@ -223,28 +197,28 @@ func (s *storm) closeLabsBesideLaptops(campuses ...int) (closed, laptops []*whol
 	each(laptops, start)
 	s.Run(time.Minute)
 	for _, labs := range [][]*whole.Machine{first, second} {
-		each(labs, kill)
+		each(labs, shutDown)
 		s.Run(time.Minute)
 	}
 	s.mustAnswerAbsent(env.ErrNotFound)
 	return slices.Concat(first, second), laptops
 }
 
-// mustOpenWithNoGap restarts the first campus, switches the others on, and demands the 404s.
-func (s *storm) mustOpenWithNoGap(off []*whole.Machine) {
-	s.restartAtOnce(s.onCampus(0))
+// mustOpenWithNoGap bounces the first campus, switches the others on, and demands the 404s.
+func (s *storm) mustOpenWithNoGap(o outage, off []*whole.Machine) {
+	s.bounce(o, s.onCampus(0))
 	each(off, start)
 	s.Run(serviceTime)
-	s.mustAnswerAbsent(env.ErrNotFound)
+	s.mustHave404sAfter(o)
 }
 
 func TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap(t *testing.T) {
 	for _, at := range [][]int{{2}, {1, 1, 1}, {2, 2, 1, 1}} {
 		t.Run(fmt.Sprint("on campuses ", at), func(t *testing.T) {
-			campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+			eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
 				closed, laptops := s.closeLabsBesideLaptops(at...)
-				each(laptops, func(m *whole.Machine) { m.Kill(); s.Run(45 * time.Second) })
-				s.mustOpenWithNoGap(slices.Concat(closed, laptops))
+				each(laptops, func(m *whole.Machine) { o.stop(m); s.Run(45 * time.Second) })
+				s.mustOpenWithNoGap(o, slices.Concat(closed, laptops))
 			})
 		})
 	}
@@ -264,8 +238,8 @@ func TestLabsThatOpenAgainWaitForNoLaptop(t *testing.T) {
 	})
 }
 
-// The labs that stand by take puts with the first campus, and close again. The laptop has seen none of it.
-func TestACampusThatWentOnWithStandbysAndIsRestoredDeniesNothing(t *testing.T) {
+// The labs that had closed take puts with the first campus, and close again. The laptop has seen none of it.
+func TestACampusThatWentOnWithReturningLabsAndIsRestoredDeniesNothing(t *testing.T) {
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
 		first := s.onCampus(0)
 		closed, laptops := s.closeLabsBesideLaptops(1)
@@ -274,7 +248,7 @@ func TestACampusThatWentOnWithStandbysAndIsRestoredDeniesNothing(t *testing.T) {
 		each(closed, start)
 		s.Run(40 * time.Second)
 		blobs := s.mustPut(first, 10)
-		each(slices.Concat(first, closed), kill)
+		each(slices.Concat(first, closed), shutDown)
 		each(first, rollBack, start)
 		laptops[0].Process.Resume()
 		s.Run(time.Minute)
@@ -295,13 +269,13 @@ func TestACampusThatIsRevokedIsNotWaitedFor(t *testing.T) {
 
 // Some lists then refuse puts while others could still follow the wave down.
 func TestAFullMarginOutlastsAPowerOffInAnyOrder(t *testing.T) {
-	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{8, 8, 8}, func(t *testing.T, s *storm, o outage) {
 		order := slices.Concat(s.onCampus(0), s.onCampus(1), s.onCampus(2))
 		s.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-		each(order, func(m *whole.Machine) { m.Kill(); s.Run(28 * time.Second / 24) })
+		each(order, func(m *whole.Machine) { o.stop(m); s.Run(28 * time.Second / 24) })
 		each(order[:22], start)
 		s.Run(serviceTime)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
@@ -312,32 +286,11 @@ func TestLabsThatDieAFewAtATimeKeepTheir404s(t *testing.T) {
 			doomed = append(doomed, s.onCampus(3 + i%6)[i/6])
 		}
 		for wave := range slices.Chunk(doomed, 3) {
-			each(wave, kill)
+			each(wave, shutDown)
 			s.Run(14 * time.Second)
 		}
 		s.Run(30 * time.Second)
 		s.mustAnswerAbsent(env.ErrNotFound)
-	})
-}
-
-// The keepers are given the list that they used to make, which forgets the labs since its second campus is a laptop.
-func TestTheJudgeFailsAGapThatOneLaptopBrings(t *testing.T) {
-	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
-		closed, _ := s.closeLabsBesideLaptops(1)
-		short := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}}
-		each(s.Members(), func(m *whole.Machine) { short.Members = append(short.Members, m.Process.Storage.Index.Member) })
-		each(s.Members(), func(m *whole.Machine) {
-			m.Process.Do(func(peer.Time) { m.Process.Storage.Index.Amend(partition.Everything, quorum.Found(short).Merge) })
-		})
-		s.Run(5 * time.Second)
-		s.restartAtOnce(s.onCampus(0))
-		each(closed, start)
-		s.Run(40 * time.Second)
-		_ = s.answerOf(s.Machines[0].Get, s.NewBlob(1))
-		if s.Broken == nil || s.Broken.Promise != whole.NoNeedlessGap {
-			t.Errorf("the verdict is %v", s.Broken)
-		}
-		s.Broken = nil
 	})
 }
 
@@ -346,7 +299,7 @@ func TestAClosedCampusThatIsDrainedAtOnceIsNotWaitedFor(t *testing.T) {
 	campuses(t, []int{3, 3, 2}, func(t *testing.T, s *storm) {
 		closed := s.onCampus(2)
 		s.closeInTurn(2)
-		s.restartAtOnce(s.onCampus(0))
+		s.rebootAtOnce(s.onCampus(0))
 		for _, m := range closed {
 			m.Start()
 			s.drainAll([]*whole.Machine{m})
@@ -362,64 +315,63 @@ func TestAWriteOffNamesEmptiedKeepersForWhichOnlyPutsWait(t *testing.T) {
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
 		s.closeInTurn(2)
 		s.reimage(s.onCampus(1)[:2])
-		s.restartAtOnce(s.onCampus(1)[2:])
+		s.rebootAtOnce(s.onCampus(1)[2:])
 		s.OrderWriteOff()
 		s.Run(30 * time.Second)
 		s.mustPut(s.Members(), 10)
 	})
 }
 
-// It still votes, and so could open a list without itself.
-func TestALaptopThatResignsLeavesNoCampusAlone(t *testing.T) {
+func TestALaptopThatResignsAtNightLeavesNoGap(t *testing.T) {
 	for _, campus := range []int{1, 2} {
 		t.Run(fmt.Sprint("on campus ", campus), func(t *testing.T) {
-			campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+			eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
 				closed, laptops := s.closeLabsBesideLaptops(campus)
 				laptops[0].Process.Drain()
 				s.Run(time.Minute)
-				laptops[0].Kill()
-				s.mustOpenWithNoGap(slices.Concat(closed, laptops))
+				o.stop(laptops[0])
+				s.mustOpenWithNoGap(o, slices.Concat(closed, laptops))
 			})
 		})
 	}
 }
 
 func TestALaptopThatComesOnAtNightForgetsNoLabs(t *testing.T) {
-	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
 		closed := slices.Concat(s.onCampus(1), s.onCampus(2))
 		sleeper := s.Add(whole.Spec{Campus: 1}, s.Machines[:3]...)
 		sleeper.Start()
 		s.Run(time.Minute)
 		sleeper.Process.Pause()
-		each(closed, kill)
+		each(closed, o.stop)
 		s.Run(time.Minute)
 		s.Add(whole.Spec{}, s.onCampus(0)...).Start()
 		s.Run(30 * time.Second)
 		sleeper.Process.Resume()
 		s.Run(time.Minute)
-		s.mustOpenWithNoGap(closed)
+		s.mustOpenWithNoGap(o, closed)
 	})
 }
 
-// No leader has then seen a lab machine. The last campus must not go on alone, or its restart leaves a gap.
+// No leader has then seen a lab machine.
 func TestLaptopsThatRestartWhileAllLabsAreClosedForgetNoLabs(t *testing.T) {
-	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{2, 2, 2}, func(t *testing.T, s *storm, o outage) {
 		labs := slices.Clone(s.Machines)
 		for i := range 7 {
 			s.Add(whole.Spec{Campus: i % 3}, labs[:3]...).Start()
 		}
 		s.Run(time.Minute)
-		each(labs, kill)
-		s.reboot(s.Machines[6:])
+		each(labs, o.stop)
+		each(s.Machines[6:], o.stop, start)
 		s.Run(time.Minute)
 		for _, campus := range []int{2, 1} {
-			each(s.onCampus(campus)[2:], kill)
+			each(s.onCampus(campus)[2:], o.stop)
 			s.Run(time.Minute)
 		}
-		s.restartAtOnce(s.onCampus(0)[2:])
+		s.bounce(o, s.onCampus(0)[2:])
 		each(slices.Concat(s.onCampus(0)[:2], s.onCampus(1), s.onCampus(2)), start)
 		s.Run(serviceTime)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
@@ -428,7 +380,7 @@ func TestLabsThatDieThreeEveryNineSecondsKeepTheir404s(t *testing.T) {
 	known.Issue(t, `an absent key gets "cannot tell`)
 	campuses(t, slices.Repeat([]int{3}, 9), func(t *testing.T, s *storm) {
 		for i := range 18 {
-			if s.onCampus(3 + i%6)[i/6].Kill(); i%3 == 2 {
+			if s.onCampus(3 + i%6)[i/6].ShutDown(); i%3 == 2 {
 				s.Run(9 * time.Second)
 			}
 		}
@@ -453,13 +405,13 @@ func laptopsGoHome(t *testing.T, labs bool) {
 			}
 			s.Run(time.Minute)
 			s.demand(PutsWork, s.Await(serviceTime, s.checkService))
-			each(s.onCampus(2), kill)
+			each(s.onCampus(2), shutDown)
 			s.Run(8 * time.Second)
 			for range 7 {
 				s.Add(whole.Spec{}, s.onCampus(0)[:3]...).Start()
 			}
 			s.Run(time.Minute)
-			each(s.onCampus(1), func(m *whole.Machine) { m.Kill(); s.Run(20 * time.Second) })
+			each(s.onCampus(1), func(m *whole.Machine) { m.ShutDown(); s.Run(20 * time.Second) })
 			s.Run(serviceTime)
 			s.mustPut(s.onCampus(0), 50)
 		})

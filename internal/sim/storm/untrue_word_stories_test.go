@@ -1,0 +1,125 @@
+package storm
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+)
+
+// An untrue word of the operator's can get an acknowledged blob a 404. These stories show what holds all the same.
+
+// mustExcuseOnly demands that the story has come to the limit, and that the judge counts it under its own name.
+func (s *storm) mustExcuseOnly(t *testing.T, limit whole.Excuse) {
+	for _, excuse := range []whole.Excuse{whole.UntrueWriteOff, whole.UntrueVouch} {
+		if (s.Excused[excuse] > 0) != (excuse == limit) {
+			t.Errorf("there were %d %s", s.Excused[excuse], excuse)
+		}
+	}
+}
+
+// mustServeOnceHealed demands that only the far side of the story's cut denies some blobs, and only until it heals.
+func (s *storm) mustServeOnceHealed(t *testing.T, blobs []*whole.Blob, near, far []*whole.Machine) {
+	s.denyNothing(t, near, blobs)
+	s.keepAsking(far, blobs, 20*time.Second)
+	s.mustExcuseOnly(t, whole.UntrueWriteOff)
+	s.end(s.undo[0])
+	s.Run(whole.RingTime)
+	for _, b := range blobs {
+		s.demand(GetsWork, s.answerOf(oneOf(s, far...).Get, b))
+	}
+	s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+}
+
+// To the far side two machines have died. To the near side seven have, and it must take puts again.
+func TestAWriteOffOfKeepersBeyondACutLosesNothingAndMisleadsOnlyUntilItHeals(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		near, far := slices.Clone(s.Machines[:2]), slices.Clone(s.Machines[2:])
+		earlier := s.mustPut(far, 10)
+		s.isolate(far, time.Hour)
+		near = append(near, s.enrol(3, whole.Spec{AlwaysOn: true})...)
+		s.Run(time.Minute)
+		near[0].Process.WriteOff(idsOf(far))
+		s.Run(30 * time.Second)
+		s.denyNothing(t, s.Machines, slices.Concat(earlier, s.mustPut(far, 10)))
+		s.mustServeOnceHealed(t, s.mustPut(near, 10), near, far)
+	})
+}
+
+func TestAWriteOffOfRestoredKeepersWhoseSuccessorsAreCutOffMisleadsOnlyUntilItHeals(t *testing.T) {
+	campuses(t, []int{3}, func(t *testing.T, s *storm) {
+		first := s.restoreFirstKeepersBehindACut(make([]int, 12))
+		first[0].Process.WriteOff(idsOf(first))
+		s.Run(30 * time.Second)
+		s.mustServeOnceHealed(t, s.mustPut(first, 10), first, s.Machines[len(first):])
+	})
+}
+
+// The far side has long been without the near one, whose machines are in reach from the instant of the heal.
+func TestNothingIsDeniedOnceTheCutBetweenTwoLiveSidesHasHealed(t *testing.T) {
+	for _, labs := range []int{12, 45} {
+		t.Run(fmt.Sprint(labs, " labs"), func(t *testing.T) {
+			university(t, labs, 3, func(t *testing.T, s *storm) {
+				near, far := split(s.Machines, 1)
+				s.isolate(far, time.Hour)
+				s.Run(time.Minute)
+				near[0].Process.WriteOff(idsOf(far))
+				s.Run(time.Minute)
+				blobs := s.mustPut(near, 20)
+				s.end(s.undo[0])
+				for _, b := range blobs {
+					oneOf(s, far...).Get(b, func(a whole.Answer) {
+						if errors.Is(a.Err, env.ErrNotFound) {
+							t.Errorf("%v was denied", b)
+						}
+					})
+				}
+				s.denyNothing(t, far, blobs)
+			})
+		})
+	}
+}
+
+func TestAVouchForRestoredDisksDeniesOnlyWhatTheyForgot(t *testing.T) {
+	for name, standing := range map[string]bool{"once": false, "standing": true} {
+		t.Run(name, func(t *testing.T) {
+			university(t, 9, 3, func(t *testing.T, s *storm) {
+				kept := s.mustPut(s.Machines, 10)
+				rollBack := snapshot(s.Machines)
+				forgotten := s.mustPut(s.Machines, 10)
+				each(s.Machines, kill, rollBack, start)
+				s.denyNothing(t, s.Machines, forgotten)
+				if standing {
+					s.Machines[0].Process.VouchStanding(true)
+				} else {
+					s.Machines[0].Process.Vouch()
+				}
+				s.keepAsking(s.Machines, forgotten, 20*time.Second)
+				s.mustExcuseOnly(t, whole.UntrueVouch)
+				for _, b := range forgotten {
+					s.demand(PutsWork, s.answerOf(s.Machines[0].Put, b))
+				}
+				s.denyNothing(t, s.Machines, slices.Concat(kept, forgotten))
+				s.demand(GetsWork, s.checkGets()())
+			})
+		})
+	}
+}
+
+// Its record is all that is left of the blobs.
+func TestAVouchForRestoredDisksDeniesNothingThatOneKeeperInReachRemembers(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		restored := s.Machines[1:]
+		rollBack := snapshot(restored)
+		blobs := s.mustPut(s.Machines, 20)
+		s.Run(10 * time.Second)
+		each(restored, kill, rollBack, start)
+		s.Run(20 * time.Second)
+		s.vouch()
+		s.denyNothing(t, s.Machines, blobs)
+	})
+}
