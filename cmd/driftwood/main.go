@@ -33,6 +33,7 @@ type commands struct {
 	Doctor    doctorCommand    `cmd:"" group:"network" help:"Check this machine and its node, and say what to do."`
 	Service   serviceCommand   `cmd:"" group:"network" help:"Have the system run the node."`
 	Drain     drainCommand     `cmd:"" group:"network" help:"Hand a node's copies over, to retire its machine."`
+	Import    importCommand    `cmd:"" group:"network" help:"Put the blobs in data folders of v0.2.0 into this network."`
 	Authority authorityCommand `cmd:"" group:"network" help:"Found a network, and admit its members."`
 
 	Completion completionCommand `cmd:"" help:"Print the script that makes Tab work in your shell."`

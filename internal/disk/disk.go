@@ -23,9 +23,12 @@ import (
 
 const (
 	// Format is the version of the layout that this program reads and writes.
-	Format = 4
-	// oldestFormat is the oldest that it takes over. The journal says itself which of its records are that old.
+	Format = 5
+	// oldestFormat is the oldest that it takes over. Package migrate reads what is that old.
 	oldestFormat = 2
+
+	// OrdersFile has the authority's orders.
+	OrdersFile = "orders"
 
 	formatFile   = "format"
 	formatPrefix = "driftwood data format "
@@ -83,7 +86,7 @@ func readFormat(fsys vfs.FS) ([]byte, error) {
 	case version > Format:
 		return nil, fmt.Errorf("%w, in format %d, and this one reads none after format %d", ErrNewerFormat, version, Format)
 	case version < oldestFormat && version != 0:
-		return nil, fmt.Errorf("%w, in format %d, and this one reads none before format %d", ErrOlderFormat, version, oldestFormat)
+		return nil, fmt.Errorf("%w, in format %d, on which no node can run: put its blobs into a new network with `driftwood import`", ErrOlderFormat, version)
 	}
 	return text, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/member"
@@ -23,21 +24,18 @@ import (
 )
 
 const (
-	ordersFile = "orders"
+	ordersFile = disk.OrdersFile
 
 	// A get waits this long at most for the node to catch up with the orders. That usually takes one
 	// round trip, and with no network the node gives up sooner than this.
 	catchUpPatience = 4 * time.Second
 	catchUpPoll     = 10 * time.Millisecond
-	// justSigned tells an order that is being given from an old one that is being restored, by clocks that differ a little.
-	justSigned = 10 * time.Minute
 )
 
 var (
 	errCatchingUp  = errors.New("this node is still fetching the authority's orders: retry in a moment")
 	errMayNotDrain = api.Errorf(client.ErrForbidden, "no node takes copies from one whose credential may not store: start it with one that may, and drain it then")
 	errNoRoll      = errors.New("no keeper answers this node: wait, or ask another")
-	errOldProgram  = api.Errorf(client.ErrForbidden, "this write-off is by a program from before data format 4, and would end 404s for ever: upgrade the authority's program, and give it again")
 	errNotAnOrder  = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
 )
 
@@ -137,9 +135,6 @@ func (n *Node) awaitOrders(ctx context.Context, knows func(peer.Time) bool) erro
 // Submit implements api.Operated.
 func (n *Node) Submit(signed []byte) error {
 	order, taken := n.config.Credential.Network.ParseOrder(signed)
-	if taken && order.Kind == member.LegacyWriteOff && time.Since(order.Time()).Abs() < justSigned {
-		return errOldProgram
-	}
 	var why trouble
 	var isShunned bool
 	if taken {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/disk/journal"
+	"driftwood/internal/disk/migrate"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/peer"
 )
@@ -36,8 +37,12 @@ func newSyncer(loop *loop, log *slog.Logger) *syncer {
 }
 
 func (s *syncer) open(fsys vfs.FS, restore func(record []byte)) (blank, damaged bool, err error) {
+	replay, err := migrate.Open(fsys, restore)
+	if err != nil {
+		return false, false, err
+	}
 	var lost int64
-	if s.Journal, lost, err = journal.Open(fsys, journalFile, restore); err != nil {
+	if s.Journal, lost, err = journal.Open(fsys, journalFile, replay); err != nil {
 		return false, false, err
 	}
 	if lost > 0 {

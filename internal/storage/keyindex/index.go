@@ -231,7 +231,7 @@ func (x *Index) Amend(span partition.Span, change func(quorum.History) quorum.Hi
 		s.History = x.vote(s).HandOff(x.Orders)
 		env.Assert(s.History.Floor >= run.Value.History.Floor, "what is retired stays retired")
 		if !s.Equal(run.Value) {
-			x.log.Append(stateEntry(wal.History, run.Span, s))
+			x.log.Append(StateEntry(wal.History, run.Span, s))
 			x.states.Set(run.Span, s)
 			x.Revision++
 		}
@@ -249,7 +249,7 @@ func (x *Index) Forget(span partition.Span, others ...quorum.History) {
 		}
 		minEpoch, may := x.vote(latest).Forget()
 		if may && (!run.Value.History.Empty() || x.Count(run.Arc()) > 0) {
-			x.log.Append(stateEntry(wal.Forgotten, run.Span, State{MinEpoch: minEpoch}))
+			x.log.Append(StateEntry(wal.Forgotten, run.Span, State{MinEpoch: minEpoch}))
 			x.remove(run.Span)
 			x.states.Set(run.Span, State{MinEpoch: minEpoch})
 			x.Revision++
@@ -265,7 +265,8 @@ func RecordsEntry(records Records) wire.Writer {
 	return w
 }
 
-func stateEntry(kind wal.Kind, span partition.Span, s State) wire.Writer {
+// StateEntry is the log's entry for the state of some partitions.
+func StateEntry(kind wal.Kind, span partition.Span, s State) wire.Writer {
 	w := wire.Writer{kind}
 	span.Write(&w)
 	s.Write(&w, new(quorum.Known))
@@ -322,6 +323,6 @@ func (x *Index) Snapshot(emit func(wire.Writer)) {
 	emit(x.identity.entry())
 	x.brought.snapshot(emit)
 	for _, run := range x.states.In(partition.Everything) {
-		emit(stateEntry(wal.History, run.Span, run.Value))
+		emit(StateEntry(wal.History, run.Span, run.Value))
 	}
 }
