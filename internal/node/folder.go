@@ -39,6 +39,9 @@ func openFolder(config Config) (_ *folder, err error) {
 		}
 	}
 	f := &folder{fs: vfs.Watch(config.Disk)}
+	if err := disk.CheckFormat(f.fs); err != nil { // first, since a folder of format 1 is always another network's too
+		return nil, err
+	}
 	if err := CheckNetwork(f.fs, config.Credential.Network); err != nil {
 		return nil, err
 	}
