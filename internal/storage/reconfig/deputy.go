@@ -17,10 +17,13 @@ import (
 // A keeper in a crash loop stays first in its list, and never finishes a change. So the second keeper, its deputy,
 // leads as well when the first has kept restarting, or has left dead members in place: it may crash before it says a word.
 // It does so too while the first tells of a configuration that nobody believes, which only another leader can outbid.
+// A member that has rebooted cannot wait so long, for a few more would leave a gap. So the deputy then greets the leader, and soon
+// stands in if that is silent or has restarted.
 // A later keeper is a deputy too, while it has found all those ahead of it to be unfit.
 type deputy struct {
 	restartedAt peer.Time // when the leader was last seen to restart
 	troubledAt  peer.Time // since when either sign has shown, or zero
+	stalledAt   peer.Time // since when a rebooted member has waited for unfit leaders, or zero
 	until       peer.Time // it stands in until then, or zero
 	restedAt    peer.Time // dead members may be beyond any leader's help, so they count again only from then
 
@@ -37,8 +40,14 @@ const (
 )
 
 // review reports whether the deputy has begun or ceased to stand in.
-func (d *deputy) review(now peer.Time, hasDead bool) (changed bool) {
+func (d *deputy) review(now peer.Time, hasDead, stalled bool) (changed bool) {
 	was := d.until != 0
+	d.stalledAt = cmp.Or(d.stalledAt, now)
+	if !stalled {
+		d.stalledAt = 0
+	} else if now-d.stalledAt >= budget.Call {
+		d.until = now + standIn
+	}
 	looping := d.restartedAt != 0 && now-d.restartedAt < budget.Settle
 	if d.troubledAt = cmp.Or(d.troubledAt, now); !looping && d.disbelieved == 0 && (!hasDead || now < d.restedAt) {
 		d.troubledAt = 0
@@ -51,6 +60,8 @@ func (d *deputy) review(now peer.Time, hasDead bool) (changed bool) {
 	maps.DeleteFunc(d.unfit, func(_ ring.ID, at peer.Time) bool { return now-at >= standIn })
 	return was != (d.until != 0)
 }
+
+func (d *deputy) isFit(k peer.Info) bool { return d.unfit[k.ID] == 0 }
 
 // ahead lists the keepers before this node in a list, if it is near enough to the first to be believed as a leader.
 func (x *exchanger) ahead(own placement.Range) []peer.Info {
@@ -75,8 +86,7 @@ func (r *Reconfigurer) leads(own placement.Range) bool {
 		return true
 	}
 	able := withSoundDisks(r.ahead(own))
-	fit := func(k peer.Info) bool { return r.deputy.unfit[k.ID] == 0 }
-	return r.deputy.until != 0 && len(able) > 0 && (len(able) == 1 || !slices.ContainsFunc(able, fit))
+	return r.deputy.until != 0 && len(able) > 0 && (len(able) == 1 || !slices.ContainsFunc(able, r.deputy.isFit))
 }
 
 // watchLeaders reports whether this node should lead other lists than it does.
@@ -85,8 +95,15 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	if d.disbelieved != 0 && !r.isDeputyOf(d.disbelieved) {
 		d.disbelieved = 0
 	}
-	changed = d.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected))
-	if d.troubledAt == 0 && d.until == 0 || now < d.probeAt {
+	heirWaits, stalled := false, false
+	for _, own := range r.Role.Ranges() {
+		if able := withSoundDisks(r.ahead(own)); len(able) > 0 && r.hasRebooted(own) {
+			heirWaits, stalled = true, stalled || !slices.ContainsFunc(able, d.isFit)
+		}
+	}
+	changed = d.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected), stalled && !r.Peers.Congested(now))
+	watching := heirWaits || d.troubledAt != 0 || d.until != 0
+	if !watching || now < d.probeAt {
 		return changed
 	}
 	d.probeAt = now + budget.Call
@@ -147,6 +164,11 @@ func (r *Reconfigurer) neglected(own placement.Range) bool {
 	}
 	dead := r.countGone(r.Index.Vote(own.Last).History.Newest().Members)
 	return dead > deadMembers || dead == deadMembers && r.Role.Stable
+}
+
+// hasRebooted reports whether this node has met an heir to some member of a range's current configuration.
+func (x *exchanger) hasRebooted(own placement.Range) bool {
+	return slices.ContainsFunc(x.Index.Vote(own.Last).History.Current().Members, func(m quorum.Member) bool { return x.met[m.ID].HeirOf(m) })
 }
 
 // hasLeftView reports whether this node's view would show a node if it were a keeper, and does not.
