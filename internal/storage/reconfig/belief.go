@@ -34,15 +34,17 @@ const (
 	maxMet = 512
 )
 
-// meet notes a keeper's own word on who it is.
-func (x *exchanger) meet(m quorum.Member) {
+// meet notes a keeper's own word on who it is, and reports whether that has changed.
+func (x *exchanger) meet(m quorum.Member) (changed bool) {
 	if len(x.met) >= maxMet {
 		maps.DeleteFunc(x.met, func(id ring.ID, _ quorum.Member) bool {
 			_, inView := x.Directory.InView(id)
 			return !inView
 		})
 	}
+	before, known := x.met[m.ID]
 	x.met[m.ID] = m
+	return known && before != m
 }
 
 // present lists the keepers of a partition as this node has met them, all but one. Those that give its leader

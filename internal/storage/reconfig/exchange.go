@@ -43,6 +43,8 @@ type exchanger struct {
 	inquiries []*rumour                 // under way
 	// merged is told of each report that came unasked, once it is merged.
 	merged func(now peer.Time, from peer.Contact, theirs *report)
+	// renewed is told when a report on any partition shows that its sender has become another member.
+	renewed func(peer.Time, quorum.Member)
 	// refused is told of each rumour that nobody confirmed.
 	refused func(r *rumour)
 	// silent reports whether this node leads a partition, and has no report from one of its followers.
@@ -94,7 +96,10 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, reques
 	x.meet(x.Index.Member) // a report may name this run by its fingerprint
 	m, ok := readReport(body, from, &quorum.Known{Histories: historiesOf(x.Index.In(partition.Everything)), Others: maps.Values(x.met)}, request)
 	if ok = ok && x.Believable(now, m.epoch()); ok {
-		x.meet(m.member)
+		changed := x.meet(m.member)
+		if changed {
+			x.renewed(now, m.member)
+		}
 		x.writeOffs.noteDrain(now, from.ID, m.draining)
 	}
 	return &m, ok

@@ -56,6 +56,7 @@ func New(parts Parts) *Reconfigurer {
 	r.standing = map[int64]bool{}
 	r.outbox = map[peer.Contact]*letter{}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
+	r.renewed = r.askAgain
 	r.deputy.unfit = map[ring.ID]peer.Time{}
 	r.Puller.MayList = r.mayList
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
@@ -139,6 +140,18 @@ func (r *Reconfigurer) heardUnasked(now peer.Time, from peer.Contact, theirs *re
 	for _, l := range r.leaders {
 		if l.span.Overlaps(theirs.span) {
 			l.heardUnasked(now, from, theirs)
+		}
+	}
+}
+
+// askAgain drops what a keeper's former run has reported. An heir tells only the first keeper of each list, and a quick reboot
+// does not show in the view. So a deputy would go on proposing the former run for a minute.
+func (r *Reconfigurer) askAgain(now peer.Time, m quorum.Member) {
+	for _, l := range r.leaders {
+		f := find(l.followers, m.ID)
+		if f != nil && !f.calling && leaderOf(l.list).ID != r.Self.ID {
+			*f = follower{Contact: f.Contact, listed: f.listed, notUntil: max(now, f.heardAt+budget.Call)} // clones may take turns
+			l.reviewAt = 0
 		}
 	}
 }
