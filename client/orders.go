@@ -26,11 +26,10 @@ func (c *Client) SubmitOrder(ctx context.Context, signed []byte) error {
 	return err
 }
 
-// Roll is the runs of some keepers, for an order to name. Each start of a node is a run, and has a number of its own.
+// Roll is the runs of some keepers, for an order to name. A run lasts from one reboot to the next, and has a number of its own.
 type Roll struct {
 	Running   []uint32 `json:"running"`
-	Unvouched []uint32 `json:"unvouched"` // those that have left a gap after a restart, or may yet
-	Restored  []uint32 `json:"restored"`  // those that a witness has shown to be on an old disk
+	Unvouched []uint32 `json:"unvouched"` // the reboots that a vouch would name
 	Present   []string `json:"present"`   // the ids of those that answered, with the disks by which the others know them
 	Replaced  []string `json:"replaced"`  // the ids of those that answered with another disk, or a failing one
 	Silent    []string `json:"silent"`    // the ids of the keepers, and of those whom they wait for, that did not answer

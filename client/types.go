@@ -36,7 +36,7 @@ type Status struct {
 	Peer
 	Guest    bool   `json:"guest,omitempty"` // others cannot dial it, so it owns and keeps nothing
 	Ready    bool   `json:"ready"`
-	Voting   bool   `json:"voting"`             // it has its votes back after a restart, or needs none
+	Voting   bool   `json:"voting"`             // it has its votes back after a reboot, or needs none
 	Resting  string `json:"resting,omitempty"`  // why it spares the machine, such as "on battery"
 	Draining bool   `json:"draining,omitempty"` // it is handing its copies over
 	Drained  bool   `json:"drained,omitempty"`  // switching it off now costs nothing
@@ -53,6 +53,10 @@ type Status struct {
 	Missing []string `json:"missing,omitempty"`
 	// LastWriteOff is the latest date on a write-off that it has.
 	LastWriteOff time.Time `json:"last_write_off,omitzero"`
+	// Start is how its process began: "first", "restart", which keeps its votes, or "reboot".
+	Start string `json:"start"`
+	// StandingVouches has the dates, in Unix milliseconds, of those that are in force.
+	StandingVouches []int64 `json:"standing_vouches,omitempty"`
 
 	// Margin is zero unless the keepers around it are spread over three campuses or more. At three, the most, they
 	// need no operator after losing any one campus and two machines besides.

@@ -20,7 +20,7 @@ type authorityCommand struct {
 	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
 	Takedown takedownCommand       `cmd:"" help:"Erase a blob or a file from every node."`
 	WriteOff writeOffCommand       `cmd:"" help:"Declare that some machines will not come back."`
-	Vouch    vouchCommand          `cmd:"" help:"Declare that the machines which have restarted did so on their own latest disks."`
+	Vouch    vouchCommand          `cmd:"" help:"Declare that the machines which have rebooted did so on their own latest disks."`
 }
 
 func (authorityCommand) Help() string {

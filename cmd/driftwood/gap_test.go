@@ -31,8 +31,14 @@ func (m members) awaitAbsent(want error) {
 	})
 }
 
-// rebootAll stops every node, and starts each again after doing something to it.
+// rebootAll is restartAll for the whole machines.
 func (m members) rebootAll(meanwhile func(*localnet.Node) error) (ids []string) {
+	m.Helper()
+	return m.restartAll(func(n *localnet.Node) error { return errors.Join(m.PowerOff(n), meanwhile(n)) })
+}
+
+// restartAll kills every node, and starts each again after doing something to it.
+func (m members) restartAll(meanwhile func(*localnet.Node) error) (ids []string) {
 	m.Helper()
 	nodes := m.Nodes()
 	for _, node := range nodes {
@@ -51,26 +57,6 @@ func (m members) rebootAll(meanwhile func(*localnet.Node) error) (ids []string) 
 		m.Fatal(err)
 	}
 	return ids
-}
-
-func TestAVouchEndsTheGapOfAPowerCut(t *testing.T) {
-	t.Parallel()
-	m := members{localtest.Start(t, 0), t}
-	for i := range 3 { // on one campus, since no campus of one machine is a quorum
-		if _, err := m.Add(localtest.Context(t), localnet.Spec{Name: fmt.Sprint("lab-", i), Campus: "north"}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	m.Grow(0) // waits for the ring
-	m.Put(m.Nodes()[0], []byte("before"))
-	m.awaitAbsent(client.ErrNotFound)
-	m.rebootAll(func(*localnet.Node) error { return nil })
-	m.awaitAbsent(client.ErrGapAfterReboots)
-	api := m.Nodes()[0].API
-	m.expect(exitRetryLater, "authority vouch", "get", absentKey, "--api", api, "--retry", "1h")
-	m.expect(exitUsage, "no-disk-was-restored", "authority", "vouch", m.AuthorityDir(), "--api", api)
-	m.expect(0, "vouches", "authority", "vouch", m.AuthorityDir(), "--no-disk-was-restored", "--api", api)
-	m.awaitAbsent(client.ErrNotFound)
 }
 
 // An earlier write-off was signed by a clock that was decades ahead, and only the authority's folder still has it.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +87,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	})
 
 	status := running.Status()
-	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr())
+	config.Log.Info("listening", "id", status.ID, "campus", status.Campus, "addr", status.Addr, "api", listener.Addr(), "start", status.Start)
 	if c.JSON {
 		if err := printJSON(client.Listening{ID: status.ID, Addr: status.Addr, API: listener.Addr().String()}); err != nil {
 			return err
@@ -98,7 +99,7 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 	credential, err := keyfile.Load(c.Credential)
 	config := node.Config{
-		Credential: credential, DataDir: c.Data, AlwaysOn: c.AlwaysOn,
+		Credential: credential, DataDir: c.Data, RunDir: cmp.Or(c.RunDir, folders.Run()), AlwaysOn: c.AlwaysOn,
 		Listen: netip.AddrPort(c.Listen), Advertise: netip.AddrPort(c.Advertise),
 		StoreSize: int64(c.StoreSize), CacheSize: int64(c.CacheSize), MustRest: c.manners(), Private: c.Private,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),

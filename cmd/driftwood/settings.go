@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,7 @@ import (
 type nodeSettings struct {
 	Credential string     `default:"${default_credential}" type:"path" placeholder:"FILE" help:"What makes this node a member (default ${default})."`
 	Data       string     `default:"${default_data}" type:"path" placeholder:"DIR" help:"The folder for its copies and what it remembers (default ${default})."`
+	RunDir     string     `type:"path" placeholder:"DIR" help:"A folder that a reboot empties. With it a restarted node keeps its votes (default ${default_run_dir})."`
 	Listen     addrPort   `default:"0.0.0.0:7471" placeholder:"IP:PORT" help:"The port for other nodes (default ${default})."`
 	API        addrPort   `default:"${default_api}" placeholder:"IP:PORT" help:"The HTTP port for clients (default ${default}). Other machines need the token in DIR/api-token."`
 	Join       []addrPort `placeholder:"IP:PORT" help:"Members to start from; some may be dead. Without any, given or remembered, it waits to be found."`
@@ -52,7 +54,7 @@ type nodeSettings struct {
 
 func folderVars() kong.Vars {
 	f := folders.Default()
-	return kong.Vars{"default_credential": f.Credential(), "default_data": f.Data, "default_config": f.Config()}
+	return kong.Vars{"default_credential": f.Credential(), "default_data": f.Data, "default_config": f.Config(), "default_run_dir": cmp.Or(folders.Run(), "none")}
 }
 
 // BeforeResolve has kong take the settings that no flag gave from the environment, or else from the file.

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,24 +14,30 @@ import (
 
 type vouchCommand struct {
 	authorityDir
-	// NoDiskWasRestored lets the command sign, which brings 404s back; that gain was not measured. It must be given each time, since after a restore that would deny
+	// NoDiskWasRestored lets the command sign, which brings puts and 404s back. It must be given each time, since after a restore that would deny
 	// acknowledged blobs (journal/bugs/w11-one-campus-restored.md). Give it after a plain power cut.
-	NoDiskWasRestored bool `required:"" help:"Confirm that no machine has been started from an image, a snapshot or a backup of its disk."`
+	NoDiskWasRestored bool `required:"" xor:"word" help:"Confirm that no machine has been started from an image, a snapshot or a backup of its disk, but for those that have been written off since."`
+	// Standing spares the operator every later vouch. It is off because a restore could then turn acknowledged blobs into 404s.
+	// Turn it on where all keepers close at night, and no disk is ever restored (journal/decisions/restarts.md).
+	Standing bool `xor:"span" help:"Vouch for all later reboots too. Only for a network whose disks are never restored or cloned."`
+	// Withdraw is the undoing of Standing, and gains nothing else. Give it before a restore.
+	Withdraw bool `required:"" xor:"word,span" help:"End every standing vouch, and vouch for nothing."`
 	apiFlags
 }
 
 func (vouchCommand) Help() string {
-	return `Machines cannot tell a power cut from a restore of old disks. Where one campus's restarted machines could
-have recorded a key by themselves, that leaves a gap: a key that nobody knows gets 503 in place of 404,
-and course names are not "confirmed". This ends that gap. It covers the restarts so far, and no later one.
-It names the keepers that do not answer: if those are only cut off, vouch again once they are in reach.
+	return `A machine cannot tell a reboot from the restore of an old disk, so after either it has no vote until the others have taken it in again.
+If too many reboot at once, absent keys get 503 in place of 404, course names are not "confirmed", and puts may be refused.
+This gives their votes back to those that have rebooted so far. It names the keepers that do not answer: vouch again once they are back.
 It does not end the gap that a write-off leaves.
 
-If a disk was restored, do not vouch: blobs that were put since its image would wrongly be "not found".
+If a disk was restored, write that machine off first. Otherwise blobs that were put since its image would wrongly be "not found".
 
-Example:
+Examples:
 
-	driftwood authority vouch ./authority --no-disk-was-restored`
+	driftwood authority vouch ./authority --no-disk-was-restored
+	driftwood authority vouch ./authority --no-disk-was-restored --standing
+	driftwood authority vouch ./authority --withdraw`
 }
 
 func (c vouchCommand) Run(ctx context.Context) error {
@@ -41,56 +45,77 @@ func (c vouchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	node := c.client()
-	// Just after a power cut some machines do not answer yet, so it calls again until that brings nobody new.
-	const mostCalls = 6
-	var runs []uint32
-	var roll client.Roll
-	restored := func(run uint32) bool { return slices.Contains(roll.Restored, run) }
-	for range mostCalls {
-		if roll, err = callRoll(ctx, node); err != nil {
-			return err
-		}
-		more := slices.DeleteFunc(union(roll.Running, roll.Unvouched), func(run uint32) bool { return restored(run) || slices.Contains(runs, run) })
-		if len(more) == 0 {
-			break
-		}
-		runs = append(runs, more...)
-		if err := cmp.Or(signAll(ctx, issuer, node, member.NamingRuns(member.Vouch, more), time.Now()), pause(ctx, lookAgainAfter)); err != nil {
-			return err
-		}
+	if c.Withdraw {
+		return c.withdraw(ctx, issuer, status)
 	}
-	if slices.ContainsFunc(roll.Unvouched, restored) {
-		fmt.Fprintln(os.Stderr, "A witness has shown that some machine did start from an old disk. It is not vouched for, and a gap that rests on it stays.")
+	runs, silent, err := vouchForReboots(ctx, issuer, c.client())
+	if err != nil {
+		return err
 	}
-	silent := slices.DeleteFunc(append([]string{}, roll.Silent...), func(id string) bool {
-		return slices.Contains(roll.Present, id) || slices.Contains(roll.Replaced, id)
-	})
-	slices.Sort(silent)
-	if silent = slices.Compact(silent); len(silent) > 0 {
-		fmt.Fprintf(os.Stderr, "These keepers did not answer, so their restarts may not be covered, nor those of any others beyond the same cut. Vouch again once they are in reach: %s\n", strings.Join(silent, " "))
+	covered := "the reboots so far of the machines in reach"
+	if c.Standing {
+		covered = "every reboot until it is withdrawn"
+		err = signAll(ctx, issuer, c.client(), []member.Order{{Kind: member.StandingVouch}}, time.Now())
+	} else if len(silent) > 0 {
+		fmt.Fprintf(os.Stderr, "These keepers did not answer, so their reboots may not be covered, nor those of any others beyond the same cut. Vouch again once they are in reach: %s\n", strings.Join(silent, " "))
+	}
+	if err != nil {
+		return err
 	}
 	if c.JSON {
-		return printJSON(map[string]any{"vouched": len(runs), "silent": silent, "node": status.ID})
+		return printJSON(map[string]any{"vouched": len(runs), "silent": silent, "standing": c.Standing, "node": status.ID})
 	}
-	_, err = fmt.Printf("Node %s has the order that vouches for the restarts so far of the machines in reach, and is passing it on.\n", status.ID)
+	_, err = fmt.Printf("Node %s has the order that vouches for %s, and is passing it on.\n", status.ID, covered)
 	return err
 }
 
-// callRoll goes round the ring, and returns the runs of the keepers that answered, even if it fails on the way.
-func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err error) {
-	const patience = 30 * time.Second // for views to lose the dead
-	for from := uint16(0); ; {
-		page, err := client.Retry(ctx, patience, func() (client.Roll, error) { return node.CallRoll(ctx, from) })
-		roll.Running, roll.Lacking = union(roll.Running, page.Running), roll.Lacking || page.Lacking
-		roll.Present, roll.Replaced = append(roll.Present, page.Present...), append(roll.Replaced, page.Replaced...)
-		roll.Silent = append(roll.Silent, page.Silent...)
-		roll.Unvouched, roll.Restored = append(roll.Unvouched, page.Unvouched...), append(roll.Restored, page.Restored...)
-		if err != nil || page.Next <= from {
-			return roll, err
+// vouchForReboots returns the runs that it has named, and the keepers that did not answer.
+// Just after a power cut some do not answer yet, so it calls the roll again until that brings nobody new.
+func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *client.Client) (runs []uint32, silent []string, _ error) {
+	const mostCalls = 6
+	var met []uint32
+	for range mostCalls {
+		roll, err := callRoll(ctx, node)
+		if err != nil {
+			return nil, nil, err
 		}
-		from = page.Next
+		silent = roll.Silent
+		more := without(roll.Unvouched, runs)
+		if len(more) == 0 && len(without(roll.Running, met)) == 0 {
+			break
+		}
+		runs, met = union(runs, more), union(met, roll.Running)
+		if err := signAll(ctx, issuer, node, member.NamingRuns(member.Vouch, more), time.Now()); err != nil {
+			return nil, nil, err
+		}
+		if err := pause(ctx, lookAgainAfter); err != nil {
+			return nil, nil, err
+		}
 	}
+	return runs, silent, nil
+}
+
+// withdraw goes by the node's orders as well as the authority's, since either may have been restored.
+func (c vouchCommand) withdraw(ctx context.Context, issuer *authority.Authority, status client.Status) error {
+	signed, err := issuer.StandingVouches()
+	if err != nil {
+		return err
+	}
+	var orders []member.Order
+	for _, name := range union(signed, status.StandingVouches) {
+		orders = append(orders, member.WithdrawalOf(name))
+	}
+	err = signAll(ctx, issuer, c.client(), orders, time.Now())
+	switch {
+	case err != nil:
+	case c.JSON:
+		err = printJSON(map[string]any{"withdrawn": len(orders), "node": status.ID})
+	case len(orders) == 0:
+		_, err = fmt.Printf("Neither the authority nor node %s knows of a standing vouch.\n", status.ID)
+	default:
+		_, err = fmt.Printf("Node %s has the order that withdraws the standing vouch, and is passing it on. An image that was taken while it stood still holds it.\n", status.ID)
+	}
+	return err
 }
 
 // signAll signs some orders with one date, and hands them to a node.
@@ -105,10 +130,6 @@ func signAll(ctx context.Context, issuer *authority.Authority, node *client.Clie
 		}
 	}
 	return nil
-}
-
-func union(a, b []uint32) []uint32 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 func pause(ctx context.Context, d time.Duration) error {

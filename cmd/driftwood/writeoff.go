@@ -21,7 +21,7 @@ type writeOffCommand struct {
 	Campus string   `type:"filled" placeholder:"NAME" help:"Name all the members of this campus that may store."`
 	// TheyAreGone lets the command sign, which brings puts back; there is no gain to measure. It must be given each time, since a write-off can end
 	// 404s for ever (journal/bugs/w1-write-off-404.md). Give it only if puts, a drain or an upgrade wait for machines that will not return.
-	TheyAreGone bool `required:"" help:"Confirm that they are gone for good, and not merely off or cut off. This can end 404s for ever: see --help."`
+	TheyAreGone bool `help:"Confirm that they are gone for good or were restored, and are not merely off or cut off. This can end 404s for ever. Without it, the command only lists who is out of reach."`
 	apiFlags
 }
 
@@ -36,6 +36,10 @@ publishing go on. Five keepers that lose two, and spread keepers that lose one c
 If the machines are only cut off and go on running, their side may call blobs "not found" that are put
 on this side, until the cut heals.
 
+Machines that were restored from a backup or an image must be written off too, by id, once they run
+and before the next vouch. They go on as newcomers, with their copies. First run the command without
+--they-are-gone: it lists the campuses and keepers that are out of reach. None of those may be running.
+
 With no names it takes those that the node reports as missing, now and again five seconds later,
 but for any that still answer with their own disks.
 Among thousands of machines a node misses only those around its own place on the ring. Name the rest,
@@ -45,15 +49,19 @@ Examples:
 
 	driftwood status     # lists the missing
 	driftwood authority write-off ./authority --they-are-gone
-	driftwood authority write-off ./authority --they-are-gone --campus north`
+	driftwood authority write-off ./authority --they-are-gone --campus north
+	driftwood authority write-off ./authority --they-are-gone 5c1e09a4b2d37f60     # it was restored`
 }
 
-// lookAgainAfter is how long an order takes to spread. Its traffic can prove one more disk to be an old copy.
+// lookAgainAfter is how long an order takes to spread. The changes that follow can show one more machine to be missing.
 const lookAgainAfter = 5 * time.Second
 
 const unrestored = "nothing was written off, since the network's earlier orders could not be given again: %w"
 
 func (c writeOffCommand) Run(ctx context.Context) error {
+	if !c.TheyAreGone {
+		return c.preview(ctx)
+	}
 	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
 	if err != nil {
 		return err
@@ -80,6 +88,21 @@ func (c writeOffCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.report(node, gone)
+}
+
+// preview signs nothing.
+func (c writeOffCommand) preview(ctx context.Context) error {
+	var roll client.Roll
+	issuer, _, err := openFor(ctx, c.Dir, c.apiFlags)
+	if err == nil {
+		roll, err = callRoll(ctx, c.client())
+	}
+	if err == nil {
+		listOutOfReach(os.Stderr, issuer, roll)
+	} else {
+		fmt.Fprintln(os.Stderr, "Cannot tell who is out of reach:", err)
+	}
+	return usageError{errors.New("nothing was written off: if no machine that is out of reach still runs, add --they-are-gone")}
 }
 
 func (c writeOffCommand) takesMissing() bool { return len(c.IDs) == 0 && c.Campus == "" }
@@ -110,6 +133,9 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 		return status.ID, nil, nil
 	}
 	roll, rollErr := callRoll(ctx, node)
+	if already == nil {
+		listOutOfReach(os.Stderr, issuer, roll)
+	}
 	if c.takesMissing() { // a machine that is no keeper just now is missed too
 		gone = slices.DeleteFunc(gone, func(id ring.ID) bool {
 			return slices.Contains(roll.Present, id.String()) && !slices.Contains(roll.Replaced, id.String())
@@ -159,7 +185,7 @@ func (c writeOffCommand) machines(issuer *authority.Authority, status client.Sta
 	// A node whose disk was emptied or restored stands for a machine that is gone.
 	well := status.Voting && !slices.Contains(status.Missing, status.ID)
 	if well && slices.ContainsFunc(ids, func(id ring.ID) bool { return id.String() == status.ID }) {
-		return nil, usageError{errors.New("the node at --api is among those to be written off, and it is not gone: name only machines that are")}
+		return nil, usageError{errors.New("the node at --api is among those to be written off, and it is not gone: name only machines that are, or if it was restored hand the order to another node")}
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), nil

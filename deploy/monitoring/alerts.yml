@@ -19,6 +19,15 @@ groups:
         annotations:
           summary: Over 1% of the ring cannot take a put.
           action: Look for a campus that is cut off or down. See docs/operations.md.
+      - alert: DriftwoodNeedsAVouch
+        expr: sum(driftwood_partitions_awaiting_vouch) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: So many keepers have rebooted at once that absent keys get 503, and puts may too. Time does not end that.
+          action: >-
+            If a disk was restored, write that machine off first. Then run
+            `driftwood authority vouch DIR --no-disk-was-restored --api IP:PORT`. See docs/guide/recovery.md.
       - alert: DriftwoodCannotSayNotFound
         expr: sum(driftwood_partitions_in_doubt) / sum(driftwood_partitions) > 0.01
         for: 1h

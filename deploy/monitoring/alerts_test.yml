@@ -24,6 +24,7 @@ tests:
       - {series: driftwood_partitions, values: 100x120}
       - {series: driftwood_partitions_refusing_puts, values: 2x120}
       - {series: driftwood_partitions_in_doubt, values: 2x120}
+      - {series: driftwood_partitions_awaiting_vouch, values: 2x120}
       - {series: driftwood_blobs_at_risk, values: 50x120}
       - {series: driftwood_repaired_copies_total, values: 7x120}
       - {series: 'driftwood_maintenance_bytes_total{part="ring"}', values: 0+180000x120}
@@ -39,4 +40,4 @@ tests:
       - {series: driftwood_bad_copies_total, values: 0+1x120}
       - {series: driftwood_credential_expiry_timestamp_seconds, values: 86400x120}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 12}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 13}]}

@@ -100,7 +100,7 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 	if err != nil {
 		return fmt.Errorf("%s is not as `driftwood dev` left it, so name an empty --dir: %w", p.Dir, err)
 	}
-	restarted := len(specs) > 0
+	resumed := len(specs) > 0
 	for len(specs) < p.Nodes {
 		specs = append(specs, p.newSpec(specs))
 	}
@@ -124,8 +124,11 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 		return err
 	}
 	p.done("Gossip alone sorted them into one ring in %s.", since(start))
-	if restarted { // it keeps the disks itself, and restores none
-		if err := p.network.Vouch(ctx, p.anchor); err != nil {
+	rebooted := slices.ContainsFunc(p.network.Survey(ctx), func(r localnet.Report) bool {
+		return r.Status.Start != "restart" && len(r.Status.StandingVouches) == 0
+	})
+	if resumed && rebooted { // it keeps the disks itself, and restores none
+		if err := p.network.Vouch(ctx, p.anchor, "--standing"); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ const (
 // concerns maps a node's troubles to the checks that they overrule.
 var concerns = map[string]string{
 	"refused": "credential", "cloned": "credential", "rights": "credential", "clock": "clock", "disk": "disk", "full": "disk",
-	"unreachable": "reachability", "alone": "ring", "unfounded": "ring", "doubt": "quorum",
+	"unreachable": "reachability", "alone": "ring", "unfounded": "ring", "doubt": "quorum", "vouch": "reboots",
 }
 
 // Examine runs every check.
@@ -77,6 +77,9 @@ func Examine(ctx context.Context, p Patient, now time.Time) []Finding {
 			finding("quorum", Unknown, "only a running node can tell"))
 	}
 	findings = append(findings, checkNode(status), checkReach(status), checkRing(ctx, p.Node, status), checkQuorum(ctx, p.Node, status))
+	if len(status.StandingVouches) > 0 {
+		findings = append(findings, finding("reboots", Notice, "a standing vouch covers every reboot, so no disk may be restored or cloned: `driftwood authority vouch DIR --withdraw` ends it"))
+	}
 	if c, err := keyfile.Load(p.Credential); err == nil && status.ID != "" && status.ID != c.ID.String() {
 		findings[0] = finding("credential", Bad, "it is that of %v, but the node that runs is %s: restart the node, or name its credential with --credential", c.ID, status.ID)
 	}
@@ -206,14 +209,14 @@ func checkQuorum(ctx context.Context, node *client.Client, status client.Status)
 	case errors.Is(err, client.ErrGapAfterWriteOff):
 		return finding(check, Notice, "a write-off has left a gap, which nothing ends: %s", price)
 	case errors.Is(err, client.ErrGapAfterReboots):
-		return finding(check, Bad, "a restart that looks like a restore of old disks has left a gap: %s; if no disk was restored, the operator ends it with "+
+		return finding(check, Bad, "reboots, which look like a restore of old disks, have left a gap: %s; if no disk was restored, the operator ends it with "+
 			"`driftwood authority vouch DIR --no-disk-was-restored --api IP:PORT`, and if one was, that would turn blobs into 404s", price)
 	case !errors.Is(err, client.ErrNotFound):
 		return finding(check, Bad, "a key that was never put gets no 404: %v (write off only if puts, a drain or an upgrade wait, for it can leave a gap for ever, where %s)", err, price)
 	}
 	switch status.Margin {
 	case 0:
-		return finding(check, Notice, "the keepers are not spread, so this network lacks a guarantee: after a power cut absent keys get 503 until the operator vouches "+
+		return finding(check, Notice, "the keepers are not spread, so this network lacks a guarantee: after one campus's power cut puts and 404s may wait until the operator vouches "+
 			"that no disk was restored, and one dead machine can stop puts until a write-off: add lab machines until no campus of three or more has most of them")
 	case fullMargin:
 		return finding(check, Good, "the keepers are spread, and need no operator after losing any one campus and two machines besides")

@@ -163,12 +163,18 @@ func (n *Network) Crashed() []*Node {
 	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *Node) bool { return !node.HasExited() })
 }
 
-// Kill ends a node without warning, and keeps its folder.
+// Kill ends a node's process without warning, and keeps its folders. Its next start is a restart.
 func (n *Network) Kill(node *Node) {
 	n.mu.Lock()
 	n.nodes = slices.DeleteFunc(n.nodes, func(other *Node) bool { return other == node })
 	n.mu.Unlock()
 	node.kill()
+}
+
+// PowerOff is Kill for the whole machine. Its next start is a reboot.
+func (n *Network) PowerOff(node *Node) error {
+	n.Kill(node)
+	return os.RemoveAll(node.RunDir())
 }
 
 // Destroy kills a node for good, disk and all, and notes its id for WriteOffDestroyed.
@@ -200,9 +206,9 @@ func (n *Network) WriteOffDestroyed(ctx context.Context, at *Node) error {
 	return os.RemoveAll(dir)
 }
 
-// Vouch does what an operator must after a small network has restarted as a whole.
-func (n *Network) Vouch(ctx context.Context, at *Node) error {
-	return n.authority(ctx, "vouch", n.AuthorityDir(), "--no-disk-was-restored", "--api", at.API)
+// Vouch does what an operator must after many machines have rebooted at once.
+func (n *Network) Vouch(ctx context.Context, at *Node, flags ...string) error {
+	return n.authority(ctx, append([]string{"vouch", n.AuthorityDir(), "--no-disk-was-restored", "--api", at.API}, flags...)...)
 }
 
 // Close kills every node.

@@ -17,7 +17,7 @@ import (
 // anyPort lets the system choose, since a port that was free a moment ago may not be now.
 const anyPort = "127.0.0.1:0"
 
-// Node is one run of a node's process.
+// Node is one process of a node.
 type Node struct {
 	Spec
 	Dir      string
@@ -34,6 +34,9 @@ func (n *Node) CredentialFile() string { return filepath.Join(n.Dir, "credential
 // DataDir is the node's --data.
 func (n *Node) DataDir() string { return filepath.Join(n.Dir, "data") }
 
+// RunDir is the node's --run-dir.
+func (n *Node) RunDir() string { return filepath.Join(n.Dir, "run") }
+
 // LogFile collects the node's standard error.
 func (n *Node) LogFile() string { return filepath.Join(n.Dir, "log") }
 
@@ -49,7 +52,7 @@ func (n *Node) HasExited() bool {
 
 func (n *Node) args(join []string) []string {
 	args := []string{"node", "--json", "--exit-with-stdin", "--credential", n.CredentialFile(), "--data", n.DataDir(),
-		"--listen", anyPort, "--api", cmp.Or(n.API, anyPort)}
+		"--run-dir", n.RunDir(), "--listen", anyPort, "--api", cmp.Or(n.API, anyPort)}
 	if len(join) > 0 {
 		args = append(args, "--join", strings.Join(join, ","))
 	}

@@ -98,6 +98,7 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	p.metric("partitions", "Partitions of the ring that this node leads.").value(int64(s.Reconfig.Partitions))
 	p.metric("partitions_refusing_puts", "Those of its partitions that cannot record a put.").value(int64(s.Reconfig.RefusingPuts))
 	p.metric("partitions_in_doubt", "Those of its partitions that cannot say not-found.").value(int64(s.Reconfig.InDoubt))
+	p.metric("partitions_awaiting_vouch", "Those of its partitions whose puts or 404s wait, after reboots, for `driftwood authority vouch DIR --no-disk-was-restored`.").value(int64(s.Reconfig.AwaitingVouch))
 	p.metric("repaired_copies_total", "Copies fetched by repair.").value(s.RepairedCopies)
 	p.metric("repaired_bytes_total", "Bytes fetched by repair.").value(s.RepairedBytes)
 	p.metric("repair_message_bytes_total", "IP bytes of key records, and of the messages that arrange repairs.").value(s.RepairBytes)

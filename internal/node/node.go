@@ -41,6 +41,8 @@ type Config struct {
 	Credential member.Credential
 	// DataDir is made if need be.
 	DataDir string
+	// RunDir is a folder that a reboot empties, and is made if need be. Without one, every start counts as a reboot.
+	RunDir string
 	// Listen may have port 0, and an unspecified address. Advertise is optional.
 	Listen, Advertise netip.AddrPort
 	// Join names members to start from. With none, and none remembered, the node waits to be found.
@@ -70,6 +72,7 @@ type Node struct {
 	config    Config
 	log       *slog.Logger
 	folder    *folder
+	run       runFolder
 	sockets   *sockets
 	shelf     *shelf.Shelf
 	journal   *syncer
@@ -134,12 +137,13 @@ func Start(config Config) (*Node, error) {
 		n.log.Info("nodes that have no UDP cannot reach this one", "error", err)
 	}
 
+	n.run = openRunFolder(config)
 	remembered := recall(n.folder.fs, config.AlwaysOn, time.Now())
 	addresses, _ := host.Addresses() // else the housekeeper finds them
 	n.loop.enter(func(now peer.Time) { err = n.startLayers(now, remembered, addresses) })
 	if err != nil {
 		err = fmt.Errorf("cannot start from the data folder %s: %w", config.DataDir, err)
-		return nil, errors.Join(err, n.sockets.close(), n.folder.close())
+		return nil, errors.Join(err, n.sockets.close(), n.run.close(), n.folder.close())
 	}
 	n.stopping, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
@@ -173,7 +177,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	n.journal = newSyncer(n.loop, n.log)
 	n.storage = storage.New(storage.Config{
 		Env: env.Env{
-			Self: self, Overlay: n.overlay, Bodies: n.shelf, Notary: notary.Notary{Self: credential},
+			Self: self, Overlay: n.overlay, Bodies: n.shelf, Notary: notary.Notary{Self: credential}, RunNote: n.run.note(),
 			Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers, Wall: n.link.Wall,
 			InformedOf: func(now peer.Time, key blob.Key) bool { return n.orders.InformedOf(now, key) },
 			Briefed:    func(now peer.Time) bool { return n.orders != nil && n.orders.Briefed(now) },
@@ -205,7 +209,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
 	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
-	n.storage.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged})
+	n.storage.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Note: n.run.left})
 	n.storage.Inventory.LogStored()
 	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses, &n.heard})
 	n.mux.Attach(mux.Lookups, overhearing{n.overlay.Router(), n.campuses, &n.heard})
@@ -273,7 +277,7 @@ func (n *Node) Close() error { return n.close() }
 func (n *Node) shutDown() error {
 	n.loop.halt()
 	n.stop(errStopping)
-	err := n.sockets.close()
+	err := errors.Join(n.sockets.close(), n.run.close())
 	done := make(chan struct{})
 	var closing error
 	go func() {

@@ -33,12 +33,14 @@ func (n *Node) Status() (status client.Status) {
 			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.storage.Voting(), Resting: n.resting, Draining: n.storage.Role.Draining,
 			Drained: n.storage.Drained() && n.folder.store.Empty(),
 			Round:   ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
-			Successors:   n.describeAll(ring.Successors),
-			Predecessors: n.describeAll(ring.Predecessors),
-			Fingers:      n.describeAll(ring.Fingers),
-			Population:   int(math.Round(ring.Population)),
-			Margin:       n.storage.Margin(),
-			Repaired:     client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
+			Successors:      n.describeAll(ring.Successors),
+			Predecessors:    n.describeAll(ring.Predecessors),
+			Fingers:         n.describeAll(ring.Fingers),
+			Population:      int(math.Round(ring.Population)),
+			Margin:          n.storage.Margin(),
+			Start:           n.storage.Index.Start.String(),
+			StandingVouches: n.storage.StandingVouches(),
+			Repaired:        client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
 		}
 		for _, id := range n.storage.Missing() {
 			status.Missing = append(status.Missing, id.String())
@@ -123,6 +125,12 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	}
 	if stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.storage.Missing()) > 0 && now-n.started > joinPatience {
 		add("doubt", "so many machines are missing that absent keys get 503, and puts may too: bring them back, or %s", env.WriteOffAdvice)
+	}
+	if stats.Reconfig.AwaitingVouch > 0 {
+		add("vouch", "so many keepers have rebooted at once that absent keys get 503, and puts may too: %s", env.VouchAdvice)
+	}
+	if err := n.run.failure(); err != nil && n.overlay.Self().Keeper {
+		add("run-folder", "this node cannot use its run folder, so its next start will count as a reboot: put that right, or choose another with --run-dir (%v)", err)
 	}
 	if n.folder.fs.Hangs() {
 		add("disk", "the disk hangs, so this node takes no copies: check the volume of the data folder")

@@ -100,7 +100,7 @@ func (o osFS) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := lockFile(file); err != nil {
+	if err := LockFile(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

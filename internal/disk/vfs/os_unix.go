@@ -23,7 +23,8 @@ func freeBytes(dir string) (int64, error) {
 	return int64(stat.Bavail) * int64(stat.Bsize), err
 }
 
-func lockFile(file *os.File) error {
+// LockFile claims a file until it is closed or the process ends, or returns ErrLocked.
+func LockFile(file *os.File) error {
 	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return ErrLocked

@@ -32,7 +32,8 @@ func freeBytes(dir string) (int64, error) {
 	return int64(free), err
 }
 
-func lockFile(file *os.File) error {
+// LockFile claims a file until it is closed or the process ends, or returns ErrLocked.
+func LockFile(file *os.File) error {
 	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
 	err := windows.LockFileEx(windows.Handle(file.Fd()), flags, 0, 1, 0, new(windows.Overlapped))
 	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {

@@ -203,7 +203,7 @@ func (s *Server) ready(w http.ResponseWriter, r *http.Request) error {
 		return Errorf(client.ErrRetryLater, "this node has not found its place on the ring yet: wait, or check its --join addresses")
 	}
 	if r.URL.Query().Has("voting") && !s.node.Status().Voting {
-		return Errorf(client.ErrRetryLater, "this node does not have its votes back yet: wait before you restart the next, and if this lasts for minutes run `driftwood doctor`")
+		return Errorf(client.ErrRetryLater, "this node does not have its votes back yet: wait before you reboot the next; if many have rebooted at once they need `driftwood authority vouch`, and `driftwood doctor` tells")
 	}
 	return WriteJSON(w, http.StatusOK, map[string]bool{"ready": true})
 }

@@ -142,11 +142,13 @@ func (d *driver) crash(r *rand.Rand, n *fleet.Node, e scenario.Event) error {
 		return err
 	}
 	d.fleet.Bury(n)
-	switch e.Disk {
-	case scenario.Empty:
+	switch {
+	case e.Disk == scenario.Empty:
 		err = d.fleet.Wipe(n)
-	case scenario.Old:
+	case e.Disk == scenario.Old:
 		err = d.fleet.RollBack(n)
+	case e.Reboot:
+		err = d.fleet.PowerOff(n)
 	}
 	if err != nil {
 		return err

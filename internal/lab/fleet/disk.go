@@ -13,10 +13,13 @@ import (
 	"driftwood/internal/lab/record"
 )
 
+// PowerOff makes a buried node's next start a reboot.
+func (f *Fleet) PowerOff(n *Node) error { return os.RemoveAll(f.path(n, "run")) }
+
 // Wipe empties a buried node's disk.
 func (f *Fleet) Wipe(n *Node) error {
 	f.note(record.Wiped, n)
-	return os.RemoveAll(f.path(n, "data"))
+	return errors.Join(f.PowerOff(n), os.RemoveAll(f.path(n, "data")))
 }
 
 // Snapshot copies a frozen node's disk, for RollBack.

@@ -110,6 +110,7 @@ type Event struct {
 	For        Seconds `json:"for_s"`
 	Disk       Disk    `json:"disk"`
 	NewAddress bool    `json:"new_address"`
+	Reboot     bool    `json:"reboot"` // the whole machine goes down, as it does for any other Disk than Kept
 }
 
 // Expect holds a phase's limits; zero is not judged. Wrong answers need no

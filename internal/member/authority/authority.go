@@ -103,7 +103,14 @@ func (a *Authority) registerCampus(name string) error {
 }
 
 // MayStoreOn lists the members of a campus that were ever given the right to store.
-func (a *Authority) MayStoreOn(campus string) (ids []ring.ID, err error) {
+func (a *Authority) MayStoreOn(campus string) ([]ring.ID, error) {
+	byCampus, err := a.MayStore()
+	return byCampus[campus], err
+}
+
+// MayStore is MayStoreOn for every campus.
+func (a *Authority) MayStore() (map[string][]ring.ID, error) {
+	byCampus := map[string][]ring.ID{}
 	text, err := os.ReadFile(filepath.Join(a.dir, logFile))
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the list of members: %w", err)
@@ -112,12 +119,15 @@ func (a *Authority) MayStoreOn(campus string) (ids []ring.ID, err error) {
 		var date, node string
 		var terms member.Terms
 		_, lineErr := fmt.Sscanf(line, logFormat, &date, &node, &terms.Campus, &terms.MayPublish, &terms.MayStore)
-		if id, err := ring.ParseID(node); lineErr == nil && err == nil && terms.Campus == campus && terms.MayStore {
-			ids = append(ids, id)
+		if id, err := ring.ParseID(node); lineErr == nil && err == nil && terms.MayStore {
+			byCampus[terms.Campus] = append(byCampus[terms.Campus], id)
 		}
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids), nil // each renewal has a line
+	for campus, ids := range byCampus {
+		slices.Sort(ids)
+		byCampus[campus] = slices.Compact(ids) // each renewal has a line
+	}
+	return byCampus, nil
 }
 
 func (a *Authority) log(c member.Certificate, how string) error {

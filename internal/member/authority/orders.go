@@ -137,7 +137,7 @@ func (a *Authority) Standing() ([]member.Order, error) {
 
 func (a *Authority) orderPath(order member.Order) string {
 	name := strings.ReplaceAll(order.String(), " ", "-")
-	if kind := order.Kind; kind == member.WriteOff || kind == member.LegacyWriteOff || kind == member.Vouch || kind == member.RollCall { // these are given again and again
+	if kind := order.Kind; kind == member.WriteOff || kind == member.LegacyWriteOff || kind == member.Vouch || kind == member.RollCall || kind == member.StandingVouch { // these are given again and again
 		verb, _, _ := strings.Cut(order.String(), " ")
 		name = fmt.Sprintf("%s-%s-%v", verb, order.Time().Format("20060102T150405.000Z"), order.Node())
 	}

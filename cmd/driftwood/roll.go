@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/member/authority"
+)
+
+// callRoll goes round the ring, and returns the runs of the keepers that answered, even if it fails on the way.
+func callRoll(ctx context.Context, node *client.Client) (roll client.Roll, err error) {
+	const patience = 30 * time.Second // for views to lose the dead
+	for from := uint16(0); ; {
+		page, err := client.Retry(ctx, patience, func() (client.Roll, error) { return node.CallRoll(ctx, from) })
+		roll.Running, roll.Unvouched = union(roll.Running, page.Running), union(roll.Unvouched, page.Unvouched)
+		roll.Present, roll.Replaced = append(roll.Present, page.Present...), append(roll.Replaced, page.Replaced...)
+		roll.Silent, roll.Lacking = append(roll.Silent, page.Silent...), roll.Lacking || page.Lacking
+		if err != nil || page.Next <= from {
+			roll.Silent = without(roll.Silent, roll.Present, roll.Replaced) // a keeper may answer on another page
+			return roll, err
+		}
+		from = page.Next
+	}
+}
+
+// listOutOfReach says who did not answer a roll call: keepers, and each campus's machines that may store.
+// The authority's own list counts too, since restored machines know nothing of those that joined after their backup.
+func listOutOfReach(out io.Writer, issuer *authority.Authority, roll client.Roll) {
+	const mostNamed = 24
+	storers, err := issuer.MayStore()
+	if err != nil {
+		fmt.Fprintln(out, "Cannot tell which campuses are out of reach:", err)
+	}
+	var lines []string
+	for _, campus := range slices.Sorted(maps.Keys(storers)) {
+		var ids []string
+		for _, id := range storers[campus] {
+			ids = append(ids, id.String())
+		}
+		switch unheard := without(ids, roll.Present, roll.Replaced); {
+		case len(unheard) == len(ids):
+			lines = append(lines, fmt.Sprintf("campus %s: none of its %d machines that may store answered as a keeper", campus, len(ids)))
+		case len(unheard) > 0:
+			lines = append(lines, fmt.Sprintf("campus %s: %d of its %d machines that may store did not answer as keepers, among them %s",
+				campus, len(unheard), len(ids), strings.Join(unheard[:min(len(unheard), mostNamed)], " ")))
+		}
+	}
+	if len(roll.Silent) > 0 {
+		lines = append(lines, "keepers: "+strings.Join(roll.Silent, " "))
+	}
+	if len(lines) > 0 {
+		fmt.Fprintf(out, "Out of reach:\n  %s\n", strings.Join(lines, "\n  "))
+	}
+}
+
+// union is sorted, and has each once.
+func union[T uint32 | int64 | string](lists ...[]T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+// without is sorted too, and never nil.
+func without[T uint32 | string](list []T, others ...[]T) []T {
+	out := union(others...)
+	return slices.DeleteFunc(append([]T{}, union(list)...), func(item T) bool {
+		_, found := slices.BinarySearch(out, item)
+		return found
+	})
+}

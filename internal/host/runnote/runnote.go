@@ -1,0 +1,99 @@
+// Package runnote keeps the few bytes by which a node's next process can tell a restart from a reboot: see env.RunNote.
+//
+// They lie in the run folder, in a file that is named for the node and locked while its process lives. Their checksum
+// also covers the machine's boot and the file's own identity, so a note that has outlived a reboot, or a copy, reads as none.
+package runnote
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/host"
+	"driftwood/internal/wire"
+)
+
+// maxFile is one page. A note is written in place, so only the first can find the folder full.
+const maxFile = 4096
+
+// File is one node's note.
+type File struct {
+	file  *os.File
+	place []byte // the boot, and the file's identity
+	// Failure is that of the latest Write, even if the old note could be erased.
+	Failure error
+}
+
+// Open claims a node's note, and makes the folder if need be. It also returns what the last process left, or nil.
+func Open(dir, node string) (*File, []byte, error) {
+	file, err := claim(dir, node+".note")
+	if err != nil {
+		return nil, nil, err
+	}
+	boot, bootErr := host.Boot()
+	identity, err := identify(file)
+	if err != nil || bootErr != nil {
+		return nil, nil, errors.Join(bootErr, err, file.Truncate(0), file.Close())
+	}
+	f := &File{file: file, place: []byte(boot + identity)}
+	return f, f.read(), nil
+}
+
+func claim(dir, name string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	for _, name := range []string{".", name} {
+		if info, err := folder.Lstat(name); err == nil && isAnothers(info) {
+			return nil, fmt.Errorf("%s, or the note in it, belongs to another account", dir)
+		}
+	}
+	file, err := folder.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		_ = folder.Remove(name) // if it can: this process will outdate it
+		return nil, err
+	}
+	if err := vfs.LockFile(file); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
+	}
+	return file, nil
+}
+
+func (f *File) read() []byte {
+	text, err := io.ReadAll(io.LimitReader(f.file, maxFile))
+	note := wire.NewReader(text).Bytes()
+	if err != nil || !bytes.HasPrefix(text, f.seal(note)) {
+		return nil
+	}
+	return note
+}
+
+func (f *File) seal(note []byte) wire.Writer {
+	sum := sha256.Sum256(slices.Concat(f.place, note))
+	var w wire.Writer
+	w.Bytes(note)
+	w.Raw(sum[:])
+	return w
+}
+
+// Write implements env.RunNote.
+func (f *File) Write(note []byte) error {
+	_, f.Failure = f.file.WriteAt(f.seal(note), 0)
+	if f.Failure != nil {
+		return f.file.Truncate(0)
+	}
+	return nil
+}
+
+// Close leaves the note for the next process.
+func (f *File) Close() error { return f.file.Close() }
