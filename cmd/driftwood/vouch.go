@@ -48,24 +48,20 @@ func (c vouchCommand) Run(ctx context.Context) error {
 	if c.Withdraw {
 		return c.withdraw(ctx, issuer, status)
 	}
+	if c.Standing {
+		return c.stand(ctx, issuer, status)
+	}
 	runs, silent, err := vouchForReboots(ctx, issuer, c.client())
 	if err != nil {
 		return err
 	}
-	covered := "the reboots so far of the machines in reach"
-	if c.Standing {
-		covered = "every reboot until it is withdrawn"
-		err = signAll(ctx, issuer, c.client(), []member.Order{{Kind: member.StandingVouch}}, time.Now())
-	} else if len(silent) > 0 {
+	if len(silent) > 0 {
 		fmt.Fprintf(os.Stderr, "These keepers did not answer, so their reboots may not be covered, nor those of any others beyond the same cut. Vouch again once they are in reach: %s\n", strings.Join(silent, " "))
 	}
-	if err != nil {
-		return err
-	}
 	if c.JSON {
-		return printJSON(map[string]any{"vouched": len(runs), "silent": silent, "standing": c.Standing, "node": status.ID})
+		return printJSON(map[string]any{"vouched": len(runs), "silent": silent, "node": status.ID})
 	}
-	_, err = fmt.Printf("Node %s has the order that vouches for %s, and is passing it on.\n", status.ID, covered)
+	_, err = fmt.Printf("Node %s has the order that vouches for the reboots so far of the machines in reach, and is passing it on.\n", status.ID)
 	return err
 }
 
@@ -93,6 +89,17 @@ func vouchForReboots(ctx context.Context, issuer *authority.Authority, node *cli
 		}
 	}
 	return runs, silent, nil
+}
+
+func (c vouchCommand) stand(ctx context.Context, issuer *authority.Authority, status client.Status) error {
+	if err := signAll(ctx, issuer, c.client(), []member.Order{{Kind: member.StandingVouch}}, time.Now()); err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(map[string]any{"standing": true, "node": status.ID})
+	}
+	_, err := fmt.Printf("Node %s has the order that vouches for every reboot until it is withdrawn, and is passing it on.\n", status.ID)
+	return err
 }
 
 // withdraw goes by the node's orders as well as the authority's, since either may have been restored.

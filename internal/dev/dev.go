@@ -100,7 +100,6 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 	if err != nil {
 		return fmt.Errorf("%s is not as `driftwood dev` left it, so name an empty --dir: %w", p.Dir, err)
 	}
-	resumed := len(specs) > 0
 	for len(specs) < p.Nodes {
 		specs = append(specs, p.newSpec(specs))
 	}
@@ -124,10 +123,11 @@ func (p *playground) found(ctx context.Context, controlURL string) error {
 		return err
 	}
 	p.done("Gossip alone sorted them into one ring in %s.", since(start))
-	rebooted := slices.ContainsFunc(p.network.Survey(ctx), func(r localnet.Report) bool {
-		return r.Status.Start != "restart" && len(r.Status.StandingVouches) == 0
-	})
-	if resumed && rebooted { // it keeps the disks itself, and restores none
+	status, err := p.anchor.Client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if len(status.StandingVouches) == 0 { // it keeps the disks itself, and restores none
 		if err := p.network.Vouch(ctx, p.anchor, "--standing"); err != nil {
 			return err
 		}
