@@ -203,6 +203,7 @@ func TestAnEmptiedFounderAmongLaptopsDeniesNothing(t *testing.T) {
 
 // One campus is up first, reimaged or on last week's disks. It may have most of the machines.
 func TestPatchNightDeniesNothing(t *testing.T) {
+	t.Parallel()
 	for name, night := range map[string]struct {
 		more     int // on the first campus, beside two of six
 		reimaged bool
@@ -294,6 +295,7 @@ func TestACampusThatHasDrainedIsNotMissed(t *testing.T) {
 }
 
 func TestADrainEndsAmongFullStores(t *testing.T) {
+	t.Parallel()
 	for name, fill := range map[string]float64{"that have no weight": 0.91, "that have no room": 1} {
 		t.Run(name, func(t *testing.T) {
 			university(t, 12, 3, func(t *testing.T, s *storm) {
@@ -402,6 +404,7 @@ func TestAQuietFleetGoesQuiet(t *testing.T) {
 
 // Two campuses of four are off. A blob with a copy on each would have two in reach.
 func TestAUsualNightMovesNothingAndLeavesThreeCopiesAwake(t *testing.T) {
+	t.Parallel()
 	for name, usual := range map[string]bool{"as every night": true, "with no such habit": false} {
 		t.Run(name, func(t *testing.T) {
 			university(t, 12, 4, func(t *testing.T, s *storm) {

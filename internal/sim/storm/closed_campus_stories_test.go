@@ -47,6 +47,7 @@ func (s *storm) stopInTurn(stop func(*whole.Machine), order ...int) {
 }
 
 func TestLabsThatCloseCampusByCampusOpenWithNoGap(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{3, 2, 2}, {4, 4, 4}, {3, 3, 3, 3, 3}, {13, 13, 13}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			eitherWay(t, layout, func(t *testing.T, s *storm, o outage) {
@@ -67,28 +68,21 @@ func TestLabsThatCloseCampusByCampusOpenWithNoGap(t *testing.T) {
 	}
 }
 
-// The last campus takes puts once the operator has given up either of the others in time, or both.
-func TestAWriteOffEndsTheWaitForCampusesThatAreAway(t *testing.T) {
-	for name, inTime := range map[string]bool{"after the first": true, "after the second": false} {
-		t.Run(name, func(t *testing.T) {
-			campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
-				s.closeInTurn(2)
-				s.rebootAtOnce(s.Members())
-				s.mustBeMissed(true, s.onCampus(2)[0], s.Members())
-				if inTime {
-					s.OrderWriteOff()
-					s.Run(20 * time.Second)
-					s.closeInTurn(1)
-					s.mustPut(s.Members(), 10)
-					return
-				}
-				s.closeInTurn(1)
-				s.OrderWriteOff()
-				s.Run(20 * time.Second)
-				s.mustAnswerAbsent(env.ErrNotFound)
-			})
-		})
-	}
+// The first to close was one of three campuses, and the second half of those left.
+func TestTheLastCampusTakesPutsAndOnlyAWriteOffOfTheSecondLeavesAGap(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		s.closeInTurn(2)
+		s.Machines[0].Process.WriteOff(idsOf(s.onCampus(2)))
+		s.Run(20 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+		s.closeInTurn(1)
+		s.mustPut(s.Members(), 10)
+		each(s.Members(), kill, start)
+		s.mustBeMissed(true, s.onCampus(1)[0], s.Members())
+		s.OrderWriteOff()
+		s.Run(20 * time.Second)
+		s.mustAnswerAbsent(env.ErrGapAfterWriteOff)
+	})
 }
 
 func TestACampusThatHasDrainedIsNotWaitedFor(t *testing.T) {
@@ -101,6 +95,7 @@ func TestACampusThatHasDrainedIsNotWaitedFor(t *testing.T) {
 
 // A script shuts the labs down one after another, campus by campus. The last two do not come back.
 func TestAFullMarginOutlastsAStaggeredPowerOffAndTwoDeaths(t *testing.T) {
+	t.Parallel()
 	for _, span := range []time.Duration{20 * time.Second, 28 * time.Second} {
 		t.Run(span.String(), func(t *testing.T) {
 			eitherWay(t, []int{8, 8, 8}, func(t *testing.T, s *storm, o outage) {
@@ -200,7 +195,11 @@ func (s *storm) closeLabsBesideLaptops(campuses ...int) (closed, laptops []*whol
 		each(labs, shutDown)
 		s.Run(time.Minute)
 	}
-	s.mustAnswerAbsent(env.ErrNotFound)
+	if slices.Contains(campuses, 2) { // then the keepers were still spread when the second campus closed
+		s.mustAnswerAbsent(env.ErrNotFound)
+	} else {
+		s.mustPut(s.Members(), 10)
+	}
 	return slices.Concat(first, second), laptops
 }
 
@@ -213,6 +212,7 @@ func (s *storm) mustOpenWithNoGap(o outage, off []*whole.Machine) {
 }
 
 func TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap(t *testing.T) {
+	t.Parallel()
 	for _, at := range [][]int{{2}, {1, 1, 1}, {2, 2, 1, 1}} {
 		t.Run(fmt.Sprint("on campuses ", at), func(t *testing.T) {
 			eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
@@ -310,8 +310,7 @@ func TestAClosedCampusThatIsDrainedAtOnceIsNotWaitedFor(t *testing.T) {
 	})
 }
 
-// One campus is no quorum of such a list, so nothing is in doubt. But its heir cannot open the next list alone.
-func TestAWriteOffNamesEmptiedKeepersForWhichOnlyPutsWait(t *testing.T) {
+func TestPutsGoOnWhileOneCampusIsClosedAndAnotherIsPartlyReimaged(t *testing.T) {
 	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
 		s.closeInTurn(2)
 		s.reimage(s.onCampus(1)[:2])
@@ -323,6 +322,7 @@ func TestAWriteOffNamesEmptiedKeepersForWhichOnlyPutsWait(t *testing.T) {
 }
 
 func TestALaptopThatResignsAtNightLeavesNoGap(t *testing.T) {
+	t.Parallel()
 	for _, campus := range []int{1, 2} {
 		t.Run(fmt.Sprint("on campus ", campus), func(t *testing.T) {
 			eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {

@@ -31,6 +31,7 @@ func TestLabsThatDieBeforeClosingTimeAreNotTakenForAsleep(t *testing.T) {
 
 // Nothing tells such a loss from the campus's closing.
 func TestTheLossOfACampusAtClosingTimeIsRepaired(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ dead, closing int }{
 		"three of its four":              {3, 3},
 		"all of it":                      {4, 3},
@@ -123,6 +124,7 @@ func TestSurvivorsThatNameDeadHoldersAreNotAccused(t *testing.T) {
 }
 
 func TestGetsGoOnWhileEveryDiskIsFull(t *testing.T) {
+	t.Parallel()
 	for name, labs := range map[string]int{"8 labs": 8, "70 labs": 70} {
 		t.Run(name, func(t *testing.T) {
 			university(t, labs, 3, func(t *testing.T, s *storm) {

@@ -88,6 +88,7 @@ func TestADrainEndsInASmallFleetDespiteAnothersProposalThatNobodyBelieves(t *tes
 
 // A sick disk is the usual reason to drain, and a machine may be carried to an office first.
 func TestADrainEndsOnAGuestAndWithAJournalThatFails(t *testing.T) {
+	t.Parallel()
 	for name, befall := range map[string]func(*whole.Machine){
 		"guest":   func(m *whole.Machine) { m.ShutDown(); m.Guest = true; m.Move(); m.Start() },
 		"journal": func(m *whole.Machine) { m.DiskFails = true },
@@ -147,6 +148,7 @@ func TestKeepersListNoDrainedMachineAsMissing(t *testing.T) {
 
 // Among thirty labs, some keepers have old histories that still name it.
 func TestALaptopListsNoDrainedMachineAsMissing(t *testing.T) {
+	t.Parallel()
 	for _, labs := range []int{8, 30} {
 		t.Run(fmt.Sprint(labs), func(t *testing.T) {
 			university(t, labs, 3, func(t *testing.T, s *storm) {

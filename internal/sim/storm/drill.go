@@ -98,27 +98,31 @@ func (s *storm) rebootAllAndVouch([]*whole.Machine) {
 func (s *storm) rebootSomeInTurn([]*whole.Machine) {
 	const most = 8
 	keepers := s.Keepers()
-	s.rebootInTurn(keepers[:min(most, len(keepers))])
+	s.rebootInTurn(keepers[:min(most, len(keepers))], serviceTime)
 }
 
 // rebootInTurn reboots each machine once the last has its votes back.
-func (s *storm) rebootInTurn(machines []*whole.Machine) {
+func (s *storm) rebootInTurn(machines []*whole.Machine, limit time.Duration) {
 	for _, m := range machines {
 		m.ShutDown()
 		s.Run(s.Between(0, 15*time.Second))
 		m.Start()
-		s.awaitVotes(m, serviceTime)
+		s.awaitVotes(m, limit)
 	}
 }
 
 // awaitVotes waits as `/readyz?voting` lets an operator wait.
 func (s *storm) awaitVotes(m *whole.Machine, limit time.Duration) {
-	s.demand(NoOperator, s.Await(limit, func() error {
+	complaint := s.Await(limit, func() error {
 		if !m.Serving() || !m.Process.Storage.Voting() {
 			return fmt.Errorf("%v has no votes", m)
 		}
 		return nil
-	}))
+	})
+	if complaint != nil {
+		m.TellFormerSeats()
+	}
+	s.demand(NoOperator, complaint)
 }
 
 func (s *storm) lose(machines []*whole.Machine) { each(machines, (*whole.Machine).CutPower) }

@@ -30,6 +30,7 @@ func (s *storm) forge(forger *whole.Machine, h quorum.History) {
 }
 
 func TestAForgedHistoryDoesNoHarm(t *testing.T) {
+	t.Parallel()
 	for name, forged := range map[string]func(*storm) quorum.History{
 		"a floor and no configuration": func(*storm) quorum.History { return quorum.History{Floor: math.MaxInt32} },
 		"the last epoch":               func(s *storm) quorum.History { return s.Ghosts(math.MaxUint32) },
@@ -105,6 +106,7 @@ func TestAProposalThatNobodyConfirmsIsOutbid(t *testing.T) {
 
 // The forger is one of three keepers, and the only one on its campus. It is then revoked, and replaced.
 func TestAForgedHistoryEndsWithItsForger(t *testing.T) {
+	t.Parallel()
 	forgeAndReplace := func(s *storm) {
 		forged := s.Ghosts(uint32(s.Calendar().Unix()))
 		forged.Active[0].Members[0] = quorum.Member{}
@@ -146,6 +148,7 @@ func TestARogueLeadersDoubtEndsWithIt(t *testing.T) {
 
 // Lists of real keepers must be taken on a leader's word. These cannot be retired without it, or bring a gap if they are.
 func TestNoListThatARogueLeaderMakesOutlastsIt(t *testing.T) {
+	t.Parallel()
 	type members = []quorum.Member
 	ghosts := members{{ID: 1, Campus: 1}, {ID: 2, Campus: 2}}
 	for name, forge := range map[string]func(self quorum.Member, others, reimaged members) quorum.Config{
@@ -204,6 +207,7 @@ func TestARogueLeadersListOfDeadKeepersLeavesNoGap(t *testing.T) {
 
 // An honest leader's newcomers may die before anybody else has met them. Its proposal is then not believed.
 func TestALeaderThatNobodyBelievesIsOutbidByItsDeputy(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{2, 2, 2}, {5}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {

@@ -46,6 +46,7 @@ func (s *storm) rebootAtOnce(machines []*whole.Machine) {
 }
 
 func TestAWriteOffLeavesAGapOnlyWhereAKeyMayBeHidden(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		layout []int
 		lost   int
@@ -88,6 +89,7 @@ func TestAHistoryThatStartsAfreshDeniesNothing(t *testing.T) {
 
 // The order is only minutes old, or reaches nodes that have long been running. Neither makes it speak of this loss.
 func TestAReplayedWriteOffStartsNothingAfresh(t *testing.T) {
+	t.Parallel()
 	for _, laptopOpens := range []time.Duration{0, 2 * time.Minute} {
 		t.Run(laptopOpens.String(), func(t *testing.T) {
 			campuses(t, []int{5, 5, 5}, func(t *testing.T, s *storm) {
@@ -116,7 +118,8 @@ func TestAReplayedWriteOffStartsNothingAfresh(t *testing.T) {
 	}
 }
 
-func TestAVouchCoversTheRestartsBeforeItAndNoneAfter(t *testing.T) {
+func TestAVouchCoversTheRebootsBeforeItAndNoneAfter(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{3}, {6}, {5, 5}, {30}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
@@ -125,57 +128,56 @@ func TestAVouchCoversTheRestartsBeforeItAndNoneAfter(t *testing.T) {
 				rollBack := snapshot(labs)
 				for range 2 {
 					s.rebootAtOnce(labs)
-					s.mustAnswerAbsent(env.ErrGapAfterReboots)
+					s.mustAskForAVouch()
 					s.vouch()
 					s.mustAnswerAbsent(env.ErrNotFound)
 				}
 				blobs := s.mustPut(labs, 20)
-				// The same lists are retired once more, and a node that is no witness passes on the vouches for them.
+				// The old lists are back, and some node passes on the vouches that retired them.
 				each(labs, kill, rollBack, start)
 				s.Run(40 * time.Second)
 				labs[0].Process.Replay()
 				s.Run(5 * time.Second)
-				s.mustAnswerAbsent(env.ErrGapAfterReboots)
+				s.mustAskForAVouch()
 				s.mustNotBeDenied(blobs, labs)
 			})
 		})
 	}
 }
 
+// Heirs that are vouched for count as members, so one dead machine needs no write-off, and its write-off hides nothing.
 func TestAPowerCutAndAWriteOffLeaveAGapThatAVouchEndsInEitherOrder(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{12}, {2, 2, 2}} {
-		t.Run(fmt.Sprint(layout), func(t *testing.T) {
-			campuses(t, layout, func(t *testing.T, s *storm) {
-				dead := s.Machines[len(s.Machines)-1]
-				dead.Destroy()
-				s.rebootAtOnce(s.Machines)
-				s.vouch()
-				if err := s.answerOf(s.Machines[0].Get, s.NewBlob(1)); errors.Is(err, env.ErrNotFound) {
-					t.Error("a vouch has ended the wait for a dead machine")
-				}
-				s.Machines[0].Process.WriteOff([]ring.ID{dead.ID})
-				s.Run(30 * time.Second)
-				s.mustAnswerAbsent(env.ErrNotFound)
+		for _, vouchFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(layout, ", vouch first: ", vouchFirst), func(t *testing.T) {
+				campuses(t, layout, func(t *testing.T, s *storm) {
+					dead := s.Machines[len(s.Machines)-1]
+					dead.Destroy()
+					s.rebootAtOnce(s.Machines)
+					if vouchFirst {
+						s.vouch()
+						s.mustAnswerAbsent(env.ErrNotFound)
+					}
+					s.Machines[0].Process.WriteOff([]ring.ID{dead.ID})
+					s.Run(30 * time.Second)
+					if !vouchFirst {
+						s.mustAskForAVouch()
+						s.vouch()
+					}
+					s.mustAnswerAbsent(env.ErrNotFound)
+				})
 			})
-		})
+		}
 	}
 }
 
-func TestMachinesThatRestartOneAtATimeLeaveNoGap(t *testing.T) {
+func TestMachinesThatRebootOneAtATimeLeaveNoGap(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{3}, {4}, {5}, {1, 1, 1}, {12}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
-				for _, m := range s.Machines {
-					m.ShutDown()
-					s.Run(s.Between(0, 15*time.Second))
-					m.Start()
-					s.demand(PutsWork, s.Await(time.Minute, func() error {
-						if !m.Serving() || !m.Process.Storage.Voting() {
-							return fmt.Errorf("%v has no votes", m)
-						}
-						return nil
-					}))
-				}
+				s.rebootInTurn(s.Machines, time.Minute)
 				s.Run(10 * time.Second)
 				s.mustAnswerAbsent(env.ErrNotFound)
 			})
@@ -236,7 +238,8 @@ func TestAnOldImageOfTheFounderDeniesNothing(t *testing.T) {
 
 // One machine has been written off, which explains no gap. The rogue tells of one all the same.
 func TestAForgedGapOutlastsNeitherItsForgerNorAVouch(t *testing.T) {
-	for name, gaps := range map[string]quorum.History{"write-off": {WrittenOff: true}, "restart": {}} {
+	t.Parallel()
+	for name, gaps := range map[string]quorum.History{"write-off": {WrittenOff: true}, "reboots": {}} {
 		t.Run(name, func(t *testing.T) {
 			campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
 				dead, rogue := s.Machines[10], s.Machines[11]
@@ -332,7 +335,7 @@ func (s *storm) forgeGap(rogue *whole.Machine, gaps quorum.History) {
 	s.vouch()
 }
 
-// To the other two this looks like a plain restart, which must leave no gap.
+// To the other two this looks like a plain reboot, which must leave no gap.
 func TestOneOfThreeKeepersThatWentOnAloneAndIsRestoredDeniesNothing(t *testing.T) {
 	campuses(t, []int{3}, func(t *testing.T, s *storm) {
 		three, lone := slices.Clone(s.Machines), s.Machines[0]

@@ -59,16 +59,18 @@ func (s *storm) mustServe() {
 }
 
 func TestOneCampusAndTwoDeadMachinesNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	for layout, sizes := range map[string][]int{"three campuses": {8, 8, 8}, "eight campuses": {12, 7, 7, 7, 7, 7, 7, 6}, "one large campus": {16, 3, 3, 2}} {
 		for event, e := range map[string]struct {
 			dead   [2]int // their campuses
 			strike func(s *storm)
 		}{
-			"a power cut that kills two": {[2]int{0, 0}, func(s *storm) { s.powerCut(s.onCampus(0)) }},
-			"a power cut":                {[2]int{1, 2}, func(s *storm) { s.powerCut(s.onCampus(0)) }},
-			"a power cut everywhere":     {[2]int{1, 2}, func(s *storm) { s.powerCut(s.Machines) }},
-			"a campus is lost":           {[2]int{1, 1}, func(s *storm) { each(s.onCampus(0), destroy) }},
-			"a campus is reimaged":       {[2]int{1, 2}, func(s *storm) { each(s.onCampus(0), kill, wipe, start) }},
+			"a power cut that kills two":            {[2]int{0, 0}, func(s *storm) { s.powerCut(s.onCampus(0)) }},
+			"a power cut":                           {[2]int{1, 2}, func(s *storm) { s.powerCut(s.onCampus(0)) }},
+			"every process restarts":                {[2]int{1, 2}, func(s *storm) { each(s.Machines, kill); s.Run(30 * time.Second); each(s.Machines, start) }},
+			"a power cut everywhere, and its vouch": {[2]int{1, 2}, func(s *storm) { s.powerCut(s.Machines); s.Machines[0].Process.Vouch() }},
+			"a campus is lost":                      {[2]int{1, 1}, func(s *storm) { each(s.onCampus(0), destroy) }},
+			"a campus is reimaged":                  {[2]int{1, 2}, func(s *storm) { each(s.onCampus(0), kill, wipe, start) }},
 		} {
 			t.Run(layout+", "+event, func(t *testing.T) {
 				campuses(t, sizes, func(t *testing.T, s *storm) {
@@ -107,6 +109,7 @@ func TestACutOffCampusRefusesPutsWhileTheOthersGoOn(t *testing.T) {
 
 // The one machine that has a record of the key stands among the keepers of its other name, as after the ring has grown.
 func TestARecorderAnswersUnderEitherName(t *testing.T) {
+	t.Parallel()
 	for _, aliased := range []bool{false, true} {
 		t.Run(fmt.Sprint("aliased ", aliased), func(t *testing.T) {
 			s := story(t, shape{Size: 70, Campuses: 5, AlwaysOn: 1})
@@ -128,6 +131,7 @@ func TestARecorderAnswersUnderEitherName(t *testing.T) {
 }
 
 func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
+	t.Parallel()
 	for _, sizes := range [][]int{{12}, {16, 4}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			campuses(t, sizes, func(t *testing.T, s *storm) {
@@ -138,17 +142,22 @@ func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
 				s.powerCut(slices.DeleteFunc(s.onCampus(0), func(m *whole.Machine) bool { return m == laptop }))
 				s.Run(10 * time.Second)
 				s.neverDenied(blobs, 30*time.Second)
-				for _, err := range []error{s.answerOf(s.Machines[0].Put, s.NewBlob(1)), s.answerOf(laptop.Get, s.NewBlob(1))} {
-					if !strings.Contains(fmt.Sprint(err), "driftwood authority write-off") {
-						t.Errorf("the answer is: %v", err)
-					}
+				if err := s.answerOf(laptop.Get, s.NewBlob(1)); !errors.Is(err, env.ErrGapAfterReboots) {
+					t.Errorf("the laptop's answer is: %v", err)
 				}
 				laptop.Destroy()
-				s.OrderWriteOff()
-				s.Run(30 * time.Second)
-				s.mustAnswerAbsent(env.ErrGapAfterReboots)
+				s.mustAskForAVouch()
 				s.vouch()
 				s.mustServe()
+
+				s.Run(30 * time.Second)
+				each(s.Machines[3:], destroy)
+				s.Run(40 * time.Second)
+				for _, err := range []error{s.answerOf(s.Machines[0].Put, s.NewBlob(1)), s.answerOf(s.Machines[0].Get, s.NewBlob(1))} {
+					if !strings.Contains(fmt.Sprint(err), "driftwood authority write-off") {
+						t.Errorf("with most keepers dead, the answer is: %v", err)
+					}
+				}
 			})
 		})
 	}

@@ -54,6 +54,7 @@ func TestLabsOfTwoCampusesAndLaptopsOfAThirdGetNoGapFromANight(t *testing.T) {
 
 // The laptops drain, so in the end the first campus goes on alone. How soon it does must not matter.
 func TestACampusThatIsRestoredFromTheBackupOfANightTakesNoPutsThatOthersDeny(t *testing.T) {
+	t.Parallel()
 	for name, n := range map[string]night{
 		"visitors outweigh the labs":   {labs: []int{8, 3, 0}, laptops: []int{0, 0, 3}, visitors: 12},
 		"more visit than can be named": {labs: []int{4, 4, 0}, laptops: []int{0, 3, 3}, visitors: 27, thirdVanishes: true},
@@ -67,6 +68,7 @@ func TestACampusThatIsRestoredFromTheBackupOfANightTakesNoPutsThatOthersDeny(t *
 }
 
 func TestACampusThatUnpluggedLaptopsHadLeftIsRestoredAndTakesNoPuts(t *testing.T) {
+	t.Parallel()
 	for name, n := range map[string]night{
 		"labs on one campus":   {labs: []int{4, 0, 0}, laptops: []int{0, 3, 3}},
 		"labs on two campuses": {labs: []int{4, 1, 0}, laptops: []int{0, 3, 3}, thirdResigns: true},

@@ -60,6 +60,7 @@ func (s *storm) mustAskForAVouch() {
 var layouts = [][]int{{3}, {12}, {5, 5}, {3, 3, 3}, {10, 10, 10}}
 
 func TestTheRestartOfEveryProcessNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, layout := range layouts {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
@@ -75,6 +76,7 @@ func TestTheRestartOfEveryProcessNeedsNoOperator(t *testing.T) {
 
 // A restart gains no vote before the vouch, and loses none after it.
 func TestTheRebootOfEveryMachineKeepsGetsGoingAndNeedsOneVouch(t *testing.T) {
+	t.Parallel()
 	for _, layout := range layouts {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
@@ -106,6 +108,7 @@ func TestRepairWaitsForNoVouch(t *testing.T) {
 }
 
 func TestTheRebootOfAQuorumBesideAnotherStopsOnlyThe404s(t *testing.T) {
+	t.Parallel()
 	for rebooting, layout := range map[int][]int{2: {4}, 3: {10}, 7: {8, 8, 8}} {
 		t.Run(fmt.Sprint(rebooting, " of ", layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
@@ -121,6 +124,7 @@ func TestTheRebootOfAQuorumBesideAnotherStopsOnlyThe404s(t *testing.T) {
 }
 
 func TestSpreadKeepersRebootCampusByCampusWithNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{2, 1, 1}, {3, 3, 3}, {10, 10, 10}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
@@ -135,6 +139,7 @@ func TestSpreadKeepersRebootCampusByCampusWithNoOperator(t *testing.T) {
 }
 
 func TestRebootsTenSecondsApartNeedNoOperatorBesideTwoCrashLoops(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{16}, {4, 4, 4, 4}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
@@ -154,6 +159,7 @@ func TestRebootsTenSecondsApartNeedNoOperatorBesideTwoCrashLoops(t *testing.T) {
 }
 
 func TestUnderAStandingVouchRebootsNeedNoOperatorUntilItIsWithdrawn(t *testing.T) {
+	t.Parallel()
 	for name, host := range map[string]*whole.Host{"with modelled orders": nil, "with the orders' own gossip": new(whole.Host)} {
 		t.Run(name, func(t *testing.T) {
 			s := storyOf(t, 0, 0, shape{Campuses: 1})
@@ -206,6 +212,7 @@ func TestAFounderThatRebootsAloneTakesPutsAfterAVouch(t *testing.T) {
 
 // Nobody vouches for a term, in which a quorum reboots again and again. Each write-off is of too few to hide a key.
 func TestManyRebootsAndHarmlessWriteOffsLeaveAGapThatOneVouchEnds(t *testing.T) {
+	t.Parallel()
 	for name, writtenOff := range map[string]func(s *storm) []*whole.Machine{
 		"two keepers":                    func(s *storm) []*whole.Machine { return s.Machines[7:9] },
 		"three machines that never kept": func(s *storm) []*whole.Machine { return s.enrol(3, whole.Spec{Reader: true}) },

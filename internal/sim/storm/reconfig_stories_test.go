@@ -34,14 +34,20 @@ func (s *storm) replace(m *whole.Machine) {
 }
 
 // Again and again a campus goes dark and loses a machine, and nobody writes anything off. With two campuses
-// each cut leaves a doubt.
+// each cut leaves a doubt. The cuts do not wait for each other, so the operator vouches whenever asked to.
 func TestATermOfPowerCutsStopsNoPut(t *testing.T) {
+	t.Parallel()
 	for _, campuses := range []int{2, 3} {
 		t.Run(fmt.Sprint(campuses, " campuses"), func(t *testing.T) {
 			university(t, 24, campuses, func(t *testing.T, s *storm) {
 				for cut := 0; cut < 45 && s.Broken == nil; cut++ {
 					s.cutPowerAndLoseOne(cut % campuses)
-					if s.Run(9 * time.Second); cut%5 == 4 {
+					s.Run(6 * time.Second)
+					if s.AsksForAVouch() {
+						s.Pick(member).Process.Vouch()
+					}
+					s.Run(3 * time.Second)
+					if cut%5 == 4 {
 						s.mustPut(s.Select((*whole.Machine).Serving), 8)
 					}
 				}
@@ -85,6 +91,7 @@ func TestALongDoubtEndsWhenItsMachinesReturn(t *testing.T) {
 
 // One machine, half way through, does not come back.
 func TestAnUpgradeByTheManualLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
 	for _, fleet := range [][2]int{{5, 1}, {12, 1}, {12, 2}, {40, 3}} {
 		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
 			university(t, fleet[0], fleet[1], func(t *testing.T, s *storm) {
@@ -147,6 +154,7 @@ func TestAMachineWithANewDiskHoldsUpAnUpgradeUntilItsOldSeatsAreFilled(t *testin
 
 // While the loop lasts, more machines are replaced than one configuration could bear.
 func TestALeaderInACrashLoopIsPassedOver(t *testing.T) {
+	t.Parallel()
 	for _, up := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(fmt.Sprint("up for ", up), func(t *testing.T) {
 			university(t, 16, 4, func(t *testing.T, s *storm) {

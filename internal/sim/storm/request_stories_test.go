@@ -235,6 +235,7 @@ func TestFortySmallPutsShareASlowUplink(t *testing.T) { putForty(t, 200_000) }
 
 // Publishing a new edition puts every old part again.
 func TestPutsOfWhatTheKeepersHaveSayNothingOfTheUplink(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int64{2 << 20, 200_000} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			s, publisher := slowPublisher(t, 250_000)

@@ -55,6 +55,7 @@ func (s *storm) mustBearRestore(t *testing.T, labs []*whole.Machine, forgotten [
 
 // Every disk and message is as after a power cut.
 func TestOldDisksThatNobodyCanTellFromNewOnesDenyNothing(t *testing.T) {
+	t.Parallel()
 	for _, layout := range [][]int{{3}, {6}, {5, 5}, {3, 3, 3}, {8, 8, 8}} {
 		t.Run(fmt.Sprint(layout), func(t *testing.T) {
 			campuses(t, layout, func(t *testing.T, s *storm) {
@@ -80,6 +81,7 @@ func (s *storm) enrolOn(host *whole.Host, count int, spec whole.Spec) []*whole.M
 
 // The nodes run the orders' own gossip. The image is from before the labs met any laptop.
 func TestOldDisksDenyNothingToLaptops(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		off      time.Duration
 		labsMove bool
@@ -188,6 +190,7 @@ func TestACrashLoopHidesNoRestore(t *testing.T) {
 // The operator restores too old an image, and then a newer one, which has the longer log. While the first runs,
 // the clocks make its life seem the earlier one. Each disk had once been restored before the newer image was taken.
 func TestTwoImagesInTurnTakeNoPutWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	for _, clockError := range []time.Duration{0, -time.Hour, 2 * time.Hour} {
 		t.Run(clockError.String(), func(t *testing.T) {
 			university(t, 6, 3, func(t *testing.T, s *storm) {
@@ -252,6 +255,7 @@ func TestAFewOldDisksAmongManyDenyNothing(t *testing.T) {
 
 // To the restored machines this is a power cut of a network that has no others. To the rest, three are lost.
 func TestKeepersRestoredToWhenTheyWereAloneTakeNoPuts(t *testing.T) {
+	t.Parallel()
 	for name, joining := range map[string][]int{"two more campuses": {1, 2, 1, 2, 1, 2}, "twelve on the same campus": make([]int, 12)} {
 		t.Run(name, func(t *testing.T) {
 			campuses(t, []int{3}, func(t *testing.T, s *storm) {
@@ -278,6 +282,7 @@ func (s *storm) restoreFirstKeepersBehindACut(joining []int) (first []*whole.Mac
 
 // Behind the cut nobody has heard of the order, and all the members of the old list are back, as after a power cut.
 func TestAKeeperThatWasGivenUpAndARestoredCampusTakeNoPuts(t *testing.T) {
+	t.Parallel()
 	for name, giveUp := range map[string]func(*whole.Process, *whole.Machine){
 		"revoked":     (*whole.Process).Revoke,
 		"written off": func(p *whole.Process, m *whole.Machine) { p.WriteOff([]ring.ID{m.ID}) },
@@ -321,6 +326,7 @@ func TestClonesOfFourKeepersOfSixTakeNoPuts(t *testing.T) {
 
 // The machines stay on, so only the notes in their run folders can tell.
 func TestDataFoldersThatArePutBackUnderRunningMachinesDenyNothing(t *testing.T) {
+	t.Parallel()
 	for name, restartsBetween := range map[string]int{"from the same process": 0, "from the process before": 1, "from an earlier one": 3} {
 		t.Run(name, func(t *testing.T) {
 			campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
@@ -340,6 +346,7 @@ func TestDataFoldersThatArePutBackUnderRunningMachinesDenyNothing(t *testing.T) 
 // Storm 19000750, in which a vouch was asked for and none could be given. Six of nine reboot, and have handed their
 // list off when the operator learns that some of them were restored.
 func TestAWriteOffOfRestoredKeepersLeavesNoGapThatAsksInVainForAVouch(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		restored int
 		then     func(s *storm, restored, rebooted []*whole.Machine)

@@ -14,6 +14,7 @@ import (
 // A new lab machine is slow to take over the records, and meanwhile reports that it has no history.
 // Five others die, one every half minute. Each should be replaced in time, so that no doubt is left.
 func TestANewcomerThatIsCatchingUpHoldsUpNoChangeOfKeepers(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]bool{"quick": false, "slow": true} {
 		t.Run(name, func(t *testing.T) {
 			university(t, 12, 3, func(t *testing.T, s *storm) {
@@ -48,6 +49,7 @@ func TestANewcomerThatIsCatchingUpHoldsUpNoChangeOfKeepers(t *testing.T) {
 
 // The first two keepers of a range are both in a crash loop, while seven others are replaced one at a time.
 func TestTwoNeighboursInACrashLoopArePassedOver(t *testing.T) {
+	t.Parallel()
 	for _, up := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(fmt.Sprint("up for ", up), func(t *testing.T) {
 			university(t, 16, 4, func(t *testing.T, s *storm) {
@@ -88,6 +90,7 @@ func lopsided(t *testing.T, campuses ...int) *storm {
 
 // The disks that fill are on the small campuses. Without them, the list would hang on the one machine that then dies.
 func TestOneDeathAmongFullDisksLeavesNoDoubtWhereverTheyAre(t *testing.T) {
+	t.Parallel()
 	for _, campuses := range [][]int{{0, 0, 1, 0, 1, 0, 0, 0}, {0, 0, 1, 0, 2, 0, 0, 0}, {0, 0, 1, 2, 1, 1, 0, 0}} {
 		t.Run(fmt.Sprint(campuses), func(t *testing.T) {
 			s := lopsided(t, campuses...)

@@ -132,6 +132,7 @@ func TestAnOrderIsObeyedByLeadersThatHaveSpentTheirBudget(t *testing.T) {
 
 // Five nodes have every blob, and all run out of room at once. Each has four others, and only one copy may go.
 func TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) { // whether two holders' sweeps meet is by lot
 		t.Run("", func(t *testing.T) { shedTogether(t, 1+seed) })
 	}
@@ -279,6 +280,7 @@ func TestAGetEndsWhenItsLastTransferFails(t *testing.T) {
 }
 
 func TestTwoCrashesDoNotBringBackATinyConfiguration(t *testing.T) {
+	t.Parallel()
 	for victim := 1; victim < 6; victim++ {
 		t.Run(fmt.Sprint(victim), func(t *testing.T) {
 			s := story(t, shape{Size: 3, Campuses: 3})

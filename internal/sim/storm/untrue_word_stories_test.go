@@ -61,6 +61,7 @@ func TestAWriteOffOfRestoredKeepersWhoseSuccessorsAreCutOffMisleadsOnlyUntilItHe
 
 // The far side has long been without the near one, whose machines are in reach from the instant of the heal.
 func TestNothingIsDeniedOnceTheCutBetweenTwoLiveSidesHasHealed(t *testing.T) {
+	t.Parallel()
 	for _, labs := range []int{12, 45} {
 		t.Run(fmt.Sprint(labs, " labs"), func(t *testing.T) {
 			university(t, labs, 3, func(t *testing.T, s *storm) {
@@ -85,6 +86,7 @@ func TestNothingIsDeniedOnceTheCutBetweenTwoLiveSidesHasHealed(t *testing.T) {
 }
 
 func TestAVouchForRestoredDisksDeniesOnlyWhatTheyForgot(t *testing.T) {
+	t.Parallel()
 	for name, standing := range map[string]bool{"once": false, "standing": true} {
 		t.Run(name, func(t *testing.T) {
 			university(t, 9, 3, func(t *testing.T, s *storm) {

@@ -232,6 +232,7 @@ func (s *scene) leaveARecorder(behind int) (knows *Machine) {
 func (s *scene) cutOffLately(m *Machine) { s.isolate([]*Machine{m, s.asker})() }
 
 func TestAFalse404IsCondemned(t *testing.T) {
+	t.Parallel()
 	for name, play := range map[string]func(*scene){
 		"with no fault": (*scene).put,
 		"when an asker that has just started was answered by recorders": func(s *scene) {
@@ -433,6 +434,7 @@ func (s *scene) condemns(play func(*scene)) {
 }
 
 func TestAFalse404IsCondemnedAfterOneCampusWasRolledBack(t *testing.T) {
+	t.Parallel()
 	for name, play := range map[string]func(*scene){
 		"one confirmer of the put is only silent": func(s *scene) { s.putInACutOffCampus(1, func() {}) },
 		"another keeper has not answered since": func(s *scene) {
@@ -511,6 +513,7 @@ func (s *scene) rollBackAll() {
 
 // Each of these once had an excuse, or was counted apart. Now there is a gap, or a quorum that must be heard.
 func TestAFalse404IsCondemnedWhereAGapIsDue(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name     string
 		campuses int
@@ -553,6 +556,7 @@ func TestAFalse404IsCondemnedWhereAGapIsDue(t *testing.T) {
 }
 
 func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
+	t.Parallel()
 	rollBackAll := func(s *scene) {
 		s.rollBackAll()
 		s.asker.Process.Vouch()
@@ -627,6 +631,7 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 
 // Lists that are not spread linger while a network grows. They excuse nothing that a spread list confirmed as well.
 func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
+	t.Parallel()
 	sceneApart(t, 3).condemns(func(s *scene) {
 		rollBack := snapshot(s.on(1))
 		s.put()
@@ -640,6 +645,7 @@ func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
 }
 
 func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {
+	t.Parallel()
 	for _, restarted := range []bool{false, true} {
 		s := &scene{World: New(1), t: t}
 		s.labs, s.blob = s.enrol(3, 1), s.NewBlob(1000)
@@ -662,6 +668,7 @@ func TestAListThatItsKeepersHaveLeftIsNoQuorum(t *testing.T) {
 
 // Keepers that have the key already write nothing to confirm it, and their list may be newer than their record.
 func TestARepeatedPutIsJudgedByTheListsOfItsOwnTime(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 3)
 	s.put()
 	began := s.Now()
@@ -675,6 +682,7 @@ func TestARepeatedPutIsJudgedByTheListsOfItsOwnTime(t *testing.T) {
 }
 
 func TestAnAnswerCountsThoughItsSenderHasSinceMoved(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 3)
 	by, sender := s.labs[0].Process, s.labs[1]
 	from := peer.Identity{Contact: peer.Contact{Addr: sender.addr}}

@@ -230,6 +230,16 @@ func (w *World) TellDoubt() {
 	}
 }
 
+// TellFormerSeats adds to the trace what everybody knows of the partitions in which a running machine finds an earlier run of its own.
+func (m *Machine) TellFormerSeats() {
+	index := m.Process.Storage.Index
+	for _, run := range index.In(partition.Everything) {
+		if slices.ContainsFunc(run.Value.History.Active, func(c quorum.Config) bool { return slices.ContainsFunc(c.Members, index.Member.HeirOf) }) {
+			m.w.tellHistories(run.First)
+		}
+	}
+}
+
 func (w *World) tellLed(m *Machine, worth func(partition.ID) bool) {
 	for _, own := range m.Process.Storage.Role.Ranges() {
 		for _, run := range m.Process.Storage.Index.In(own.Span) {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAGapIsCondemnedThatNothingExplains(t *testing.T) {
+	t.Parallel()
 	writeOff := func(count int) func(*scene) {
 		return func(s *scene) {
 			var gone []ring.ID

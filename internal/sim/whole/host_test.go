@@ -70,6 +70,7 @@ func TestAHostDoesNoMoreThanItCanAndItsNodesShedTheRest(t *testing.T) {
 }
 
 func TestAnUplinkQueuesAndDropsOnlyWhatLeavesItsCampus(t *testing.T) {
+	t.Parallel()
 	w := New(1)
 	w.Uplinks = []Uplinks{{Out: Uplink{Rate: 100_000}}, {}}
 	here, near, far := w.Add(Spec{}), w.Add(Spec{}), w.Add(Spec{Campus: 1})

@@ -7,6 +7,7 @@ import (
 
 // The judge reads the key out of each question, behind the stamps.
 func TestTheJudgeSeesWhoAnswersAGet(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 3)
 	get := s.asker.Process.inquire(s.blob)
 	s.asker.Get(s.blob, func(Answer) {})

@@ -6,6 +6,7 @@ import (
 )
 
 func TestOnlyStrangersOnAnIslandAreNotExpectedToMeet(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 3)
 	s.WatchRepair()
 	holder, neighbour, outside := s.labs[0], s.labs[1], s.labs[2]
@@ -24,6 +25,7 @@ func TestOnlyStrangersOnAnIslandAreNotExpectedToMeet(t *testing.T) {
 
 // Storm 4303. A machine that is destroyed was in reach when it was last looked at.
 func TestStrangersAreIntroducedNeitherByTheDeadNorInHindsight(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, 3)
 	s.WatchRepair()
 	holder, neighbour, outside := s.labs[0], s.labs[1], s.labs[2]

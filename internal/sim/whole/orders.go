@@ -92,20 +92,19 @@ func (p *Process) give(o *order) {
 	p.take(w.orders[len(w.orders)-1:])
 }
 
+const spreadEvery = 250 * time.Millisecond
+
 // spreadOrders has each node that lacks an order ask one other, again and again.
 func (w *World) spreadOrders() {
-	const gap = 250 * time.Millisecond
 	for _, m := range w.Machines {
-		if m.Process != nil && w.stoodUntil <= w.now && stands(m.disk.orders) {
-			w.stoodUntil = w.now + gap
-		}
+		m.noteStandingVouch()
 		if m.Running() && len(m.disk.orders) < len(w.orders) {
 			if other := w.Pick((*Machine).Running); !w.severed(m, other) && !w.severed(other, m) {
 				m.Process.take(other.disk.orders)
 			}
 		}
 	}
-	w.After(gap, w.spreadOrders)
+	w.After(spreadEvery, w.spreadOrders)
 }
 
 func (p *Process) take(orders []*order) {
@@ -128,7 +127,7 @@ func (p *Process) obey(now peer.Time, o *order) {
 		p.Storage.Revoke(now, id, o.issued)
 	}
 	if o.standing {
-		p.m.w.stoodUntil = max(p.m.w.stoodUntil, p.m.w.now)
+		p.m.noteStandingVouch()
 		p.Storage.VouchAlways(o.issued.UnixMilli())
 	}
 	for _, name := range o.withdrawn {

@@ -4,6 +4,7 @@ import "testing"
 
 // The node is misled as a faulty note would mislead it, behind the judge's back.
 func TestAStartThatIsTakenForTheOtherKindIsCondemned(t *testing.T) {
+	t.Parallel()
 	for name, mislead := range map[string]func(*Machine){
 		"a restart loses its votes": func(m *Machine) {
 			m.Kill()
@@ -26,6 +27,7 @@ func TestAStartThatIsTakenForTheOtherKindIsCondemned(t *testing.T) {
 
 // The judge is told of an acknowledgement that all the keepers had answered, after they had all rebooted.
 func TestAPutOnTheWordOfRebootedKeepersIsCondemnedUnlessTheyAreVouchedFor(t *testing.T) {
+	t.Parallel()
 	for _, vouched := range []bool{false, true} {
 		s := newScene(t, 3)
 		s.put()

@@ -43,6 +43,13 @@ func stands(orders []*order) bool {
 	})
 }
 
+// noteStandingVouch is called as a node obeys one, and then each time that orders spread.
+func (m *Machine) noteStandingVouch() {
+	if m.Process != nil && stands(m.disk.orders) {
+		m.w.stoodUntil = m.w.now + spreadEvery
+	}
+}
+
 // covers reports whether an order is a vouch that speaks of a run, in reach or not.
 func (o *order) covers(r *run) bool {
 	return len(o.reached) > 0 && r.began <= o.at && !writesOff(o.after, r.ID, r.began, o.at)
