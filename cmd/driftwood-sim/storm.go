@@ -12,15 +12,19 @@ import (
 )
 
 type stormCommand struct {
-	Seed    uint64 `default:"1" help:"The first seed. A seed picks the fleet and its faults."`
-	Seeds   int    `default:"1" help:"How many seeds to play. One alone tells its whole story."`
-	Threads int    `help:"Seeds to play at a time, by default one for each core."`
-	Profile string `type:"path" placeholder:"FILE" help:"Write a CPU profile."`
+	Seed      uint64 `default:"1" help:"The first seed. A seed picks the fleet and its faults."`
+	Seeds     int    `default:"1" help:"How many seeds to play. One alone tells its whole story."`
+	Threads   int    `help:"Seeds to play at a time, by default one for each core."`
+	MaxEvents uint64 `help:"Give a single seed up after so many simulated events."`
+	Profile   string `type:"path" placeholder:"FILE" help:"Write a CPU profile."`
 }
 
 func (c *stormCommand) Validate() error {
 	if c.Seeds < 1 || c.Threads < 0 {
 		return errors.New("give at least 1 for --seeds and --threads")
+	}
+	if c.Seeds > 1 && c.MaxEvents > 0 {
+		return errors.New("--max-events is for a single seed: leave it out, or --seeds")
 	}
 	return nil
 }
@@ -29,7 +33,7 @@ func (c *stormCommand) Run() error { return profiled(c.Profile, c.play) }
 
 func (c *stormCommand) play() error {
 	if c.Seeds == 1 {
-		if broken := storm.Run(c.Seed, os.Stdout).Broken; broken != nil {
+		if broken := storm.Run(c.Seed, c.MaxEvents, os.Stdout).Broken; broken != nil {
 			return broken
 		}
 		return nil

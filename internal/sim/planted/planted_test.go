@@ -3,7 +3,6 @@
 package planted
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"driftwood/internal/sim/storm"
 	"driftwood/internal/sim/whole"
@@ -23,114 +21,143 @@ const root = "../../.."
 
 type bug struct{ file, right, wrong string }
 
-// needs is the fault without which a bug hardly shows. Only the seeds that have it are played.
-var needs = map[string]string{"heed no witness": "every keeper rolled back"}
+// A stormPlant is a bug that random storms must catch.
+type stormPlant struct {
+	bugs   []bug
+	breaks whole.Promise
+	needs  string // if set, the fault without which it hardly shows. Only the seeds that have it are played
+}
+
+var stormPlants = map[string]stormPlant{
+	"acknowledge at two copies": {
+		[]bug{{"storage/placement/rank.go", "SafeCopies = 3", "SafeCopies = 2"}}, whole.ThreeCopies, ""},
+	"skip the sync": {
+		[]bug{{"storage/wal/wal.go", "if l.synced == upTo || l.waiting >= maxWaiting {", "if l.synced = upTo; true {"}}, whole.ThreeCopies, ""},
+	"404 in doubt": {
+		[]bug{{"storage/quorum/vote.go", "return !c.retired() && !c.Settled()", "return false"}}, whole.NoFalse404, ""},
+	"a put needs no margin": {
+		[]bug{{"storage/quorum/rule.go", "(s &^ campus).len() < r.margin", "false"}}, whole.PutHasQuorum, ""},
+	"wait for lab machines with one copy left": {
+		[]bug{{"storage/placement/need.go", "if c.State >= Leaving {", "if c.State >= Down {"}}, whole.NothingLost, ""},
+	"drained with copies left": {
+		[]bug{{"storage/storage.go", "n.Role.Draining && n.Inventory.Len() == 0 && ", "n.Role.Draining && "}}, whole.FreeDrain, "drain"},
+	"drained with a vote left": {
+		[]bug{{"storage/storage.go", " && !n.Role.KeptLately() && n.reconfig.Released()", ""}}, whole.FreeDrain, "drain"},
+	"count an heir without a vouch": {
+		[]bug{{"storage/quorum/vote.go", "case o.vouchesFor(v.Incarnation, c, i):", "case true:"}}, whole.PutHasQuorum, "power cut of everybody"},
+	"leave no gap after reboots": {
+		[]bug{{"storage/quorum/gap.go", "\treturn GapAfterReboots\n", "\treturn NoGap\n"}}, whole.NoFalse404, "every keeper rolled back"},
+	"leave a gap after any reboot": {
+		[]bug{{"storage/quorum/gap.go", " || !c.rule().quorum(named|c.Inherited):", ":"}}, whole.NoNeedlessGap, "restarts and reboots"},
+	"take every restart for a reboot": {
+		[]bug{{"storage/keyindex/run.go", "return sameLog && ", "return false && sameLog && "}}, whole.SameRun, "every process killed"},
+	"forget the process before": {
+		[]bug{{"storage/keyindex/run.go", " || n.writer == x.writers.before", ""}}, whole.SameRun, "crashes between a sync and its note"},
+	"take a shorter log for a restart": {
+		[]bug{{"storage/keyindex/run.go", " && x.log.Appended() >= n.synced", ""}}, whole.SameRun, "data folders put back"},
+	"heed no standing vouch": {
+		[]bug{{"storage/quorum/orders.go", "(o.Standing || o.Vouched[run])", "o.Vouched[run]"}}, storm.PutsWork, "power cut of everybody"},
+	"skip the hash": {
+		[]bug{{"blob/blob.go", "if sum == key {", "if true {"}}, whole.RightBytes, "foul weather"},
+	"never merge rings": {
+		[]bug{{"overlay/round.go", "o.knock(now)", ""}}, storm.OneRing, "cut"},
+	"take a history without its records": {
+		[]bug{
+			{"storage/antientropy/pull.go", "from.Keys.Count == 0 || p.isAhead(next) {\n\t\tp.pullLocations(now, from)", "true {"},
+			{"storage/keyindex/index.go", "env.Assert(x.MayInclude(span, theirKeys), ", "env.Assert(true, "}, // which would stop the node first
+		}, storm.SameRecords, ""},
+}
 
 func TestStormsCatchPlantedBugs(t *testing.T) {
-	for name, c := range map[string]struct {
-		bug
-		breaks whole.Promise
-	}{
-		"acknowledge at two copies": {
-			bug{"storage/placement/rank.go", "SafeCopies = 3", "SafeCopies = 2"}, whole.ThreeCopies},
-		"skip the sync": {
-			bug{"storage/wal/wal.go", "if l.synced == upTo || l.waiting >= maxWaiting {", "if l.synced = upTo; true {"}, whole.ThreeCopies},
-		"404 in doubt": {
-			bug{"storage/quorum/vote.go", "return !c.heard(t.count(c, func(Vote) bool { return true })).retired()", "return false"}, whole.NoFalse404},
-		"a put needs no margin": {
-			bug{"storage/quorum/rule.go", "(s &^ campus).len() < r.margin", "false"}, whole.PutHasQuorum},
-		"wait for lab machines with one copy left": {
-			bug{"storage/placement/need.go", "if c.State >= Leaving {", "if c.State >= Down {"}, whole.NothingLost},
-		"drained with copies left": {
-			bug{"storage/storage.go", "n.Role.Draining && n.Inventory.Len() == 0 && ", "n.Role.Draining && "}, whole.FreeDrain},
-		"drained with a vote left": {
-			bug{"storage/storage.go", " && !n.Role.KeptLately() && n.reconfig.Released()", ""}, whole.FreeDrain},
-		"heed no witness": {
-			bug{"storage/keyindex/identity.go", "if later &&", "if later && false &&"}, whole.NoFalse404},
-		"leave no gap after a restart": {
-			bug{"storage/quorum/gap.go", "if heirs == 0 ||", "if heirs >= 0 ||"}, whole.NoFalse404},
-		"leave a gap after every restart": {
-			bug{"storage/quorum/gap.go", " || !c.mayHide() {", " {"}, whole.NoNeedlessGap},
-		"skip the hash": {
-			bug{"blob/blob.go", "if sum == key {", "if true {"}, whole.RightBytes},
-		"never merge rings": {
-			bug{"overlay/round.go", "o.knock(now)", ""}, storm.OneRing},
-		"take a history without its records": {
-			bug{"storage/antientropy/pull.go", "from.Keys.Count == 0 || p.isAhead(next) {\n\t\tp.pullLocations(now, from)", "true {"}, storm.SameRecords},
-	} {
+	t.Parallel()
+	for name, p := range stormPlants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bugs := []bug{c.bug}
-			if c.breaks == storm.SameRecords { // the node's own assertion would stop it first
-				bugs = append(bugs, bug{"storage/keyindex/index.go", "env.Assert(x.MayInclude(span, theirKeys), ", "env.Assert(true, "})
-			}
 			simulator := filepath.Join(t.TempDir(), "sim.exe")
-			if out, err := goCommand("build", "-overlay", plant(t, bugs...), "-o", simulator, "./cmd/driftwood-sim"); err != nil {
+			if out, err := goCommand("build", "-overlay", plant(t, p.bugs...), "-o", simulator, "./cmd/driftwood-sim"); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			const seeds, patience = 1000, 15 * time.Second // a seed with a large catalogue can take minutes, and is passed over
-			batch, fault := 8, needs[name]
-			if fault != "" {
-				batch = 1
-			}
-			verdict := `seed \d+:`
-			if batch == 1 { // one seed alone tells its story, and ends with the program's error
-				verdict = `sim\.exe: error:`
-			}
-			caught := regexp.MustCompile(fmt.Sprintf(`(?m)^%s "%s" broken at .*`, verdict, c.breaks))
-			for first := 1; first <= seeds; first += batch {
-				if fault != "" && !storm.Has(uint64(first), fault) {
+			const seeds, maxEvents = 1000, 300_000 // about two core-seconds. Larger storms are passed over
+			caught := regexp.MustCompile(fmt.Sprintf(`(?m)^sim\.exe: error: "%s" broken at .*`, p.breaks))
+			for seed := uint64(1); seed <= seeds; seed++ {
+				if p.needs != "" && !storm.Has(seed, p.needs) {
 					continue
 				}
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
-				out, _ := exec.CommandContext(ctx, simulator, "storm", fmt.Sprint("--seed=", first), fmt.Sprint("--seeds=", batch)).CombinedOutput()
-				cancel()
+				out, _ := exec.CommandContext(t.Context(), simulator, "storm", fmt.Sprint("--seed=", seed), fmt.Sprint("--max-events=", maxEvents)).CombinedOutput()
 				if line := caught.Find(out); line != nil {
-					t.Logf("from seed %d: %s", first, line)
+					t.Logf("seed %d: %s", seed, line)
 					return
 				}
 			}
-			t.Errorf("none of %d seeds broke %q", seeds, c.breaks)
+			t.Errorf("none of %d seeds broke %q", seeds, p.breaks)
 		})
 	}
 }
 
+// A scriptedPlant is a bug that one test of some package must catch, with certain words.
+type scriptedPlant struct {
+	bug
+	in, test, says string
+}
+
+const crashes = "TestAcknowledgedCopiesSurviveAFaultAtEveryOperation"
+
 // Storms model the store, so its syncs are for its own crash test to guard. And they catch the others here
 // only once in many hundred seeds, so stories set those up.
+var scriptedPlants = map[string]scriptedPlant{
+	"skip the sync of a file": {
+		bug{"disk/vfs/vfs.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"}, "disk/store", crashes, ""},
+	"skip the sync of a folder": {
+		bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
+	"404 without asking the fallback": {
+		bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
+		"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
+	"an emptied disk is an heir": {
+		bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},
+		"sim/storm", "TestEmptiedDisksDenyNothingWithThoseThatMissedThePut", string(whole.NoFalse404)},
+	"one write-off retires a whole configuration": {
+		bug{"storage/quorum/orders.go", "others := c.pending() &^ named\n", "others := c.pending() &^ named\nif named != 0 { return c.merge(Config{HandedOff: c.all()}) }\n"},
+		"sim/storm", "TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut", string(whole.NoFalse404)},
+	"a vouch covers machines that were written off": {
+		bug{"storage/quorum/orders.go", "func (w WriteOffs) Among(c Config) Set {\n", "func (w WriteOffs) Among(c Config) Set {\nclear(w)\n"},
+		"sim/storm", "TestTheJudgeAloneGuardsARestoreByTheManual", string(whole.NoFalse404)},
+	"delete the last surplus copies together": {
+		bug{"storage/repair/shed.go", " && !r.Inventory.Leaving(key) && ", " && "},
+		"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
+}
+
 func TestScriptedTestsCatchPlantedBugs(t *testing.T) {
-	const crashes = "TestAcknowledgedCopiesSurviveAFaultAtEveryOperation"
-	for name, c := range map[string]struct {
-		bug
-		in, test, says string
-	}{
-		"skip the sync of a file": {
-			bug{"disk/vfs/vfs.go", "errors.Join(file.Sync(), file.Close())", "file.Close()"}, "disk/store", crashes, ""},
-		"skip the sync of a folder": {
-			bug{"disk/vfs/vfs.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\n\treturn nil"}, "disk/store", crashes, ""},
-		"404 without asking the fallback": {
-			bug{"storage/blobs/absence.go", "partition.Fallback(s.question.Key)", "[]blob.Key{s.question.Key, partition.Fallback(s.question.Key)}[0]"},
-			"sim/storm", "TestAKeyThatOnlyItsFallbackKnowsIsNotDenied", string(whole.NoFalse404)},
-		"no witnesses": {
-			bug{"storage/keyindex/identity.go", "if later &&", "if later && false &&"},
-			"sim/storm", "TestTheJudgeAloneGuardsAWitnessedRollback", "does not exist, which was recorded by"},
-		"an emptied disk is an heir": {
-			bug{"storage/quorum/config.go", "m.ID == other.ID && m.Disk == other.Disk && ", "m.ID == other.ID && "},
-			"sim/storm", "TestEmptiedDisksDenyNothingWithThoseThatMissedThePut", string(whole.NoFalse404)},
-		"one write-off retires a whole configuration": {
-			bug{"storage/quorum/history.go", "others == 0 || others&c.members() == 0 && !c.mayHide() {\n\t\t\tgaps = gaps.Merge(c.gapWithout(named))\n\t\t\tc.HandedOff |= named", "named&^others != 0 {\n\t\t\tc.HandedOff = c.all()"},
-			"sim/storm", "TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut", string(whole.NoFalse404)},
-		"delete the last surplus copies together": {
-			bug{"storage/repair/shed.go", " && !r.Inventory.Leaving(key) && ", " && "},
-			"sim/storm", "TestTwoSurplusCopiesAreNotDeletedOnEachOthersWord", string(whole.SafeDeletion)},
-	} {
+	t.Parallel()
+	for name, p := range scriptedPlants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			out, _ := goCommand("test", "-overlay", plant(t, c.bug), "-vet=off", "-count=1", "-run", c.test, "./internal/"+c.in)
-			if !strings.Contains(string(out), "--- FAIL: "+c.test) || !strings.Contains(string(out), c.says) {
+			out, _ := goCommand("test", "-overlay", plant(t, p.bug), "-vet=off", "-count=1", "-run", p.test, "./internal/"+p.in)
+			if !strings.Contains(string(out), "--- FAIL: "+p.test) || !strings.Contains(string(out), p.says) {
 				t.Errorf("it was not caught:\n%s", out)
 			}
 		})
 	}
+}
+
+// This builds nothing, so whoever changes such a line hears of it at once.
+func TestEveryBugCanStillBePlanted(t *testing.T) {
+	for _, p := range stormPlants {
+		for _, b := range p.bugs {
+			b.spoil(t)
+		}
+	}
+	for _, p := range scriptedPlants {
+		p.spoil(t)
+	}
+}
+
+// spoil returns the source file with the bug in it.
+func (b bug) spoil(t *testing.T) []byte {
+	source, err := os.ReadFile(filepath.Join(root, "internal", b.file))
+	if count := strings.Count(string(source), b.right); count != 1 {
+		t.Errorf("%s has %q %d times: plant the bug anew (%v)", b.file, b.right, count, err)
+	}
+	return []byte(strings.Replace(string(source), b.right, b.wrong, 1))
 }
 
 // plant returns the name of a file for the go command's -overlay.
@@ -141,14 +168,13 @@ func plant(t *testing.T, bugs ...bug) string {
 	replace := map[string]string{}
 	for _, b := range bugs {
 		original, pathErr := filepath.Abs(filepath.Join(root, "internal", b.file))
-		source, readErr := os.ReadFile(original)
-		if count := strings.Count(string(source), b.right); count != 1 {
-			t.Fatalf("%s has %q %d times: plant the bug anew (%v)", b.file, b.right, count, readErr)
-		}
 		replace[original] = filepath.Join(t.TempDir(), "spoilt.go")
-		if err := errors.Join(pathErr, os.WriteFile(replace[original], []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600)); err != nil {
+		if err := errors.Join(pathErr, os.WriteFile(replace[original], b.spoil(t), 0o600)); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if t.Failed() {
+		t.FailNow()
 	}
 	overlay := filepath.Join(t.TempDir(), "overlay.json")
 	text, jsonErr := json.Marshal(map[string]any{"Replace": replace})

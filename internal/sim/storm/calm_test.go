@@ -10,10 +10,10 @@ import (
 
 // Tests of what a calm itself demands.
 
-// One partition's list has just lost a member that it cannot do without. Its leader has yet to notice.
+// One partition's list has just lost two members of three. Its leader has yet to notice.
 func TestACalmIsNotOverWhileSomeListIsStuck(t *testing.T) {
 	s := story(t, shape{Size: 8, Campuses: 3, AlwaysOn: 1})
-	small := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}, Fixed: quorum.Threshold{Size: 1}} // one is a quorum
+	small := quorum.Config{ConfigID: quorum.ConfigID{Epoch: 100, Nonce: 1, Line: 1}}
 	for _, m := range s.Machines[5:] {
 		small.Members = append(small.Members, m.Process.Storage.Index.Member)
 	}
@@ -21,7 +21,7 @@ func TestACalmIsNotOverWhileSomeListIsStuck(t *testing.T) {
 	for _, m := range s.Machines {
 		m.Process.Storage.Index.Amend(partition.Span{First: led, Last: led}, func(quorum.History) quorum.History { return quorum.Found(small) })
 	}
-	s.Machines[7].Destroy()
+	each(s.Machines[6:], destroy)
 	if s.awaitService() == nil {
 		t.Error("puts and 404s were said to work again")
 	}

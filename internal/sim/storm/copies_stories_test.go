@@ -389,7 +389,11 @@ func TestAHolderWithRoomOnlyForHeartbeatsStillNoticesARollback(t *testing.T) {
 
 // Storm 15776. No view tells a holder of the deaths of partners that are far from it.
 func TestFarPartnersAreMissedWhileGossipFillsTheCeiling(t *testing.T) {
-	s := story(t, shape{Size: 4, Campuses: 1, AlwaysOn: 1})
+	s := story(t, shape{Campuses: 1, AlwaysOn: 1})
+	for i, id := range []ring.ID{1 << 56, 7 << 60, 8 << 60, 9 << 60} { // the first is across the ring from the others
+		s.AddWithID(id, whole.Spec{AlwaysOn: true}, s.Machines[:min(i, landmarks):min(i, landmarks)]...).Start()
+	}
+	s.Run(15 * time.Second)
 	b := s.stocked(1)[0]
 	s.addMachines(156)
 	s.Run(time.Minute)

@@ -239,10 +239,23 @@ func proposeAt(m *whole.Machine, p partition.ID, proposal quorum.Config) {
 	})
 }
 
-// The storm in which a drain that left three keepers first failed to end.
+// The faults of that storm. Disks that fail now and then leave proposals of which only some keepers have heard.
 func TestADrainThatLeavesThreeKeepersEndsAfterDisksHaveFailed(t *testing.T) {
-	if outcome := Run(11000014, nil); outcome.Broken != nil {
-		t.Error(outcome.Broken)
+	t.Parallel()
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := storyOf(t, seed, impatient, shape{Size: 4, Campuses: 1})
+			s.Loss = 0.01
+			for range 10 {
+				s.failDisks()
+				s.putSome(5)
+				s.Run(s.Between(0, 20*time.Second))
+			}
+			s.endFaults()
+			s.demand(PutsWork, s.Await(serviceTime, s.checkService))
+			s.demand(FullCopies, s.Await(mendTime, s.checkCopies))
+			s.retireOne()
+		})
 	}
 }
 

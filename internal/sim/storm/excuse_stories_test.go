@@ -40,6 +40,8 @@ func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
 		each(knowing, start)
 		s.Run(10 * time.Second)
 		s.keepAsking(s.Machines, blobs, time.Minute)
+		s.vouch() // which is true of an emptied disk
+		s.keepAsking(s.Machines, blobs, time.Minute)
 	})
 }
 
@@ -79,5 +81,23 @@ func TestTheJudgeAloneGuardsARollback(t *testing.T) {
 		stop := s.Poisson(10, func() { s.read(oneOf(s, blobs...)) })
 		s.Run(90 * time.Second)
 		stop()
+	})
+}
+
+// The restored machines have handed their list off by the time that they are written off.
+func TestTheJudgeAloneGuardsARestoreByTheManual(t *testing.T) {
+	campuses(t, []int{6}, func(t *testing.T, s *storm) {
+		unaware, restored := s.Machines[:3], s.Machines[3:]
+		rollBack := snapshot(restored)
+		each(unaware, kill)
+		blobs := s.mustPut(restored, 20)
+		each(restored, kill, rollBack)
+		each(s.Machines, start)
+		s.keepAsking(s.Machines, blobs, time.Minute)
+		unaware[0].Process.WriteOff(idsOf(restored))
+		s.Run(30 * time.Second)
+		s.rebootAtOnce(s.Machines)
+		s.vouch()
+		s.keepAsking(s.Machines, blobs, time.Minute)
 	})
 }

@@ -99,18 +99,24 @@ func TestCopiesGoPastFullStores(t *testing.T) {
 }
 
 func TestServiceReturnsSoonAfterEverybodyRestarts(t *testing.T) {
-	s := story(t, shape{Size: 100, Campuses: 8, AlwaysOn: 0.3})
-	s.Loss, s.AlwaysOn = 0.01, 0
-	for range 60 {
-		s.newcomer()
+	t.Parallel()
+	for name, o := range map[string]outage{"restarts": {kill, false}, "reboots": {(*whole.Machine).CutPower, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := story(t, shape{Size: 100, Campuses: 8, AlwaysOn: 0.3})
+			s.Loss, s.AlwaysOn = 0.01, 0
+			s.addMachines(60)
+			s.Run(4 * time.Second)
+			for _, m := range s.Machines { // the first are for a while the leaders of everything
+				o.stop(m)
+				s.After(s.Between(0, 5*time.Second), m.Start)
+			}
+			s.Run(5 * time.Second)
+			if o.needsVouch {
+				s.Machines[0].Process.Vouch()
+			}
+			s.demand(PutsWork, s.Await(10*time.Second, s.checkUnaidedService))
+		})
 	}
-	s.Run(4 * time.Second)
-	for _, m := range s.Machines { // the first are for a while the leaders of everything
-		m.CutPower()
-		s.After(s.Between(0, 5*time.Second), m.Start)
-	}
-	s.Run(5 * time.Second)
-	s.demand(PutsWork, s.Await(10*time.Second, s.checkService))
 }
 
 func TestAnOrderIsObeyedByLeadersThatHaveSpentTheirBudget(t *testing.T) {

@@ -67,10 +67,10 @@ const (
 	shortWait = 40 * time.Second
 )
 
-// Run plays one seed. It tells the story to trace, which may be nil.
-func Run(seed uint64, trace io.Writer) (outcome Outcome) {
+// Run plays one seed. It gives up after maxEvents, unless that is zero, and tells the story to trace, which may be nil.
+func Run(seed, maxEvents uint64, trace io.Writer) (outcome Outcome) {
 	s := &storm{World: whole.New(seed), counts: map[string]int{}}
-	s.Trace = trace
+	s.MaxEvents, s.Trace = maxEvents, trace
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.Break(NoPanic, "%v\n%s", cause, debug.Stack())

@@ -9,6 +9,8 @@ import (
 // The race detector makes a seed ten times dearer and has nothing to find in one, so `make test` plays
 // its hundreds of seeds apart from these.
 func TestAFewSeedsKeepEveryPromise(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
 	summary := Sweep(1, 8, runtime.GOMAXPROCS(0), t.Output())
 	for _, failure := range summary.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Broken)
@@ -21,9 +23,11 @@ func TestAFewSeedsKeepEveryPromise(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	const events = 200_000
 	var first, again bytes.Buffer
-	Run(4, &first)
-	Run(4, &again)
+	Run(4, events, &first)
+	Run(4, events, &again)
 	if first.Len() == 0 || !bytes.Equal(first.Bytes(), again.Bytes()) {
 		t.Errorf("the stories differ: %d bytes, and then %d", first.Len(), again.Len())
 	}

@@ -32,7 +32,7 @@ func Sweep(first uint64, count, parallel int, news io.Writer) Summary {
 	for range parallel {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= uint64(count); n = taken.Add(1) {
-				outcome := Run(first+n-1, nil)
+				outcome := Run(first+n-1, 0, nil)
 				adding.Lock()
 				if sum.add(outcome); outcome.Broken != nil {
 					fmt.Fprintf(news, "seed %d: %v\n", outcome.Seed, outcome.Broken)

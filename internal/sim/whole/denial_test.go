@@ -631,7 +631,6 @@ func TestAnExcused404IsCountedUnderItsName(t *testing.T) {
 
 // Lists that are not spread linger while a network grows. They excuse nothing that a spread list confirmed as well.
 func TestAListThatWasUndoneExcusesNothingThatAnotherConfirmed(t *testing.T) {
-	t.Parallel()
 	sceneApart(t, 3).condemns(func(s *scene) {
 		rollBack := snapshot(s.on(1))
 		s.put()

@@ -22,6 +22,8 @@ const (
 	NothingLost   Promise = "nothing lost"
 	FreeDrain     Promise = "a drained machine is not missed"
 	AnswerInTime  Promise = "one answer, in time"
+	// FewEvents is no promise of the product's: see World.MaxEvents.
+	FewEvents Promise = "few events"
 )
 
 // An Excuse is a case in which docs/promises.md says that a promise cannot be kept.

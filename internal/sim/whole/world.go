@@ -31,6 +31,8 @@ type World struct {
 	OutAfter time.Duration
 	// Punctual makes a late answer a breach. It is for fleets in which no link is overloaded or hostile.
 	Punctual bool
+	// MaxEvents, unless it is zero, stops the world once so many things have been planned.
+	MaxEvents uint64
 	// Trace, if set, is told the story.
 	Trace io.Writer
 	// Uplinks are by campus. One that is not listed has no queue.
@@ -105,6 +107,9 @@ func (w *World) Run(d time.Duration) {
 		next := w.agenda.pop()
 		w.now = next.at
 		next.do()
+		if w.MaxEvents > 0 && w.agenda.count > w.MaxEvents {
+			w.Break(FewEvents, "the run was given up after %d events", w.MaxEvents)
+		}
 	}
 	if w.Broken == nil {
 		w.now = end
