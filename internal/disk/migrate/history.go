@@ -34,6 +34,9 @@ func readHistory(r *wire.Reader, unmarkedWriteOff bool) quorum.History {
 	var before []quorum.Member
 	for range r.Count(maxActive) {
 		old := readConfig(r, before)
+		if old.standbys > 0 {
+			h.Active = append(h.Active, old.shadow())
+		}
 		h.Active, before = append(h.Active, old.translate()), old.Members
 		// The lists that such a write-off retired are forgotten. Any may have been of three machines, where one was a quorum.
 		h.WrittenOff = h.WrittenOff || unmarkedWriteOff && old.format < 4
@@ -119,6 +122,14 @@ func (old oldConfig) translate() quorum.Config {
 	return c
 }
 
+// shadow stands for the standbys, with one of whom a single campus could open a successor. It is never open, so it records
+// nothing, but reads must meet its quorums, which have no margin.
+func (old oldConfig) shadow() quorum.Config {
+	c := old.translate()
+	c.Nonce, c.Open, c.Fixed.Margin = c.Nonce-1, false, 0
+	return c
+}
+
 // threshold is the least that could write to the configuration, which is what every read of it must meet.
 func (c oldConfig) threshold() quorum.Threshold {
 	n := len(c.Members)
@@ -140,14 +151,11 @@ func (c oldConfig) threshold() quorum.Threshold {
 	if spread := n > 3 && len(campuses) > 2 && n-campuses[0] >= size; spread && c.format > 2 {
 		margin = min(3, size/2, (n-campuses[0]-campuses[1]+1)/2)
 	}
-	if c.away > 0 && len(campuses) > 1 {
+	if c.away+c.standbys > 0 && len(campuses) > 1 {
 		margin = max(margin, 1)
 	}
 	if margin == 3 {
 		size = min(size, n-campuses[0]-2)
-	}
-	if c.standbys > 0 {
-		margin = 0
 	}
 	return quorum.Threshold{Size: uint8(size), Margin: uint8(margin)}
 }

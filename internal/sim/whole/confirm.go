@@ -78,7 +78,7 @@ func (m *Machine) noteLists(b *Blob, p partition.ID) {
 
 func withOpen(lists []listing, p partition.ID, h quorum.History) []listing {
 	for _, c := range h.Active {
-		if c.Open && !c.StandIn && !slices.ContainsFunc(lists, func(l listing) bool { return l.ConfigID == c.ConfigID && l.partition == p }) {
+		if c.Open && !c.Nameless && !slices.ContainsFunc(lists, func(l listing) bool { return l.ConfigID == c.ConfigID && l.partition == p }) {
 			lists = append(lists, listing{p, c})
 		}
 	}
@@ -216,7 +216,7 @@ func (w *World) changesTo(id quorum.ConfigID, p partition.ID) (changes []confirm
 // startedAfresh reports whether a list began a history anew after an order, and where. No disk ever had it as a proposal.
 func (w *World) startedAfresh(id quorum.ConfigID, p partition.ID) (first write, afresh bool) {
 	for _, e := range w.histories {
-		if c, known := e.Find(id); known && !c.StandIn && e.span.Contains(p) {
+		if c, known := e.Find(id); known && !c.Nameless && e.span.Contains(p) {
 			ordered := func(o *order) bool { return len(o.gone) > 0 && o.at <= e.at }
 			return e.write, c.Open && e.Floor == id.Epoch && len(c.Members) > 1 && slices.ContainsFunc(w.orders, ordered)
 		}

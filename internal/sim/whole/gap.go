@@ -80,7 +80,7 @@ func (w *World) termsOf(p partition.ID) map[quorum.ConfigID]term {
 // unheard lists the members that have not handed a list off, themselves or by an heir that is vouched for.
 func unheard(c quorum.Config) (members []quorum.Member) {
 	for i, member := range c.Members {
-		if c.HandedOff>>i&1 == 0 && !c.StandIn {
+		if c.HandedOff>>i&1 == 0 && !c.Nameless {
 			members = append(members, member)
 		}
 	}

@@ -68,8 +68,8 @@ type Config struct {
 	AsOf int64
 	// Fixed, unless it is zero, is the quorum. Else that follows from the members.
 	Fixed Threshold
-	// StandIn says that its members are placeholders: see History.Folded.
-	StandIn bool
+	// Nameless says that its members are placeholders: see History.Folded.
+	Nameless bool
 
 	Open      bool // else it is only proposed
 	HandedOff Set  // by the members themselves, or by heirs that are vouched for

@@ -51,7 +51,7 @@ func (h History) Write(w *wire.Writer, known *Known) {
 		brief := known.Brief && !omitted && c.where(func(m Member) bool { return placeOf(m, before, earlier) == 0 }).len() >= briefFrom
 		c.ConfigID.write(w)
 		isFixed, hasOthers := c.Fixed != Threshold{} && !omitted, c.Inherited|c.GivenUp != 0
-		w.Flags(c.Open, omitted, brief, hasOthers, isFixed, c.StandIn)
+		w.Flags(c.Open, omitted, brief, hasOthers, isFixed, c.Nameless)
 		w.Uvarint(uint64(c.HandedOff))
 		if hasOthers {
 			w.Uvarint(uint64(c.GivenUp))
@@ -155,7 +155,7 @@ func Read(r *wire.Reader, known *Known) History {
 	for range r.Count(MaxActive) {
 		c := Config{ConfigID: readID(r)}
 		var omitted, brief, hasOthers, isFixed bool
-		r.Flags(&c.Open, &omitted, &brief, &hasOthers, &isFixed, &c.StandIn)
+		r.Flags(&c.Open, &omitted, &brief, &hasOthers, &isFixed, &c.Nameless)
 		c.HandedOff = Set(readNumber(r))
 		if hasOthers {
 			others := Config{GivenUp: Set(readNumber(r)), Inherited: Set(readNumber(r))}

@@ -1,8 +1,10 @@
 package quorum
 
 import (
+	"math"
 	"slices"
 
+	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
 
@@ -69,15 +71,15 @@ type Reboot struct {
 	ID          ring.ID
 	Incarnation uint32
 	AsOf        int64 // a later write-off of the machine says that the run may have started on a restored disk
-	StandsFor   uint8 // for a stand-in, the size of its quorum
+	StandsFor   uint8 // in a Nameless configuration, the size of its quorum
 }
 
 // Reboots lists the runs that have left a gap in the history, or may yet.
 func (h History) Reboots() (runs []Reboot) {
 	for _, c := range h.Active {
 		var standsFor uint8
-		if c.StandIn {
-			standsFor = c.Fixed.Size
+		if c.Nameless {
+			standsFor = uint8(c.Quorum())
 		}
 		for i, m := range c.Members {
 			if c.Inherited.has(i) && !c.GivenUp.has(i) {
@@ -100,34 +102,56 @@ func (h History) foldedBeyond(most int, name uint32) History {
 		return h
 	}
 	settled := slices.DeleteFunc(slices.Clone(h.Active), func(c Config) bool { return !c.Settled() })
-	var retired []ConfigID
-	size, asOf := settled[0].rule().size, settled[0].AsOf
+	h = h.With(standIn(settled, name))
+	h.Active, h.Retired = slices.Clone(h.Active), slices.Clone(h.Retired)
 	for _, c := range settled {
-		size, asOf, retired = min(size, c.rule().size), min(asOf, c.AsOf), append(retired, c.ConfigID)
+		h.Retired = append(h.Retired, c.ConfigID)
 	}
-	h = h.With(standIn(settled[len(settled)-1].Epoch, name, size, asOf))
-	h.Active, h.Retired = slices.Clone(h.Active), slices.Concat(h.Retired, retired)
 	return h.tidy()
 }
 
-// standIn is a settled configuration of so many unknown machines, which are its only quorum. It is the oldest of its epoch.
-func standIn(epoch, name uint32, size int, asOf int64) Config {
-	c := Config{ConfigID: ConfigID{Epoch: epoch, Line: name}, AsOf: asOf, Fixed: Threshold{Size: uint8(size)}, StandIn: true, Open: true}
-	for id := range ring.ID(size) {
-		c.Members, c.Heirs = append(c.Members, Member{ID: ^id}), append(c.Heirs, name)
+// standIn has the machines that some settled configurations rest on, and the least of their quorums.
+// If those are too many to list, it is Nameless.
+func standIn(settled []Config, name uint32) Config {
+	s := Config{AsOf: math.MaxInt64, Fixed: Threshold{peer.WindowSize, MaxMargin}}
+	for _, c := range settled {
+		r := c.rule()
+		s.Fixed = Threshold{min(s.Fixed.Size, uint8(r.size)), min(s.Fixed.Margin, uint8(r.margin))}
+		s.Epoch, s.AsOf, s.Nameless = c.Epoch, min(s.AsOf, c.AsOf), s.Nameless || c.Nameless
+		for _, m := range c.list(c.Inherited | c.GivenUp) {
+			if s.where(func(had Member) bool { return had.ID == m.ID }) == 0 && len(s.Members) <= peer.WindowSize {
+				s.Members = append(s.Members, m)
+			}
+		}
 	}
-	c.Inherited = c.all()
+	if s.Nameless || len(s.Members) > peer.WindowSize {
+		s.Nameless, s.Fixed.Margin, s.Members = true, 0, nil
+		for id := range ring.ID(s.Fixed.Size) {
+			s.Members = append(s.Members, Member{ID: ^id})
+		}
+	}
+	return s.asGap(name)
+}
+
+// asGap makes a settled configuration, the oldest of its epoch, for whose members no run can speak. Their heirs are numbered from name.
+func (c Config) asGap(name uint32) Config {
+	const noDisk = 2 // those of nodes are odd
+	c.Line, c.Open, c.Inherited = name, true, c.all()
+	for i := range c.Members {
+		c.Members[i].Disk, c.Members[i].Incarnation = noDisk, ^name
+		c.Heirs = append(c.Heirs, name+uint32(i))
+	}
 	return c
 }
 
 // WithStandIn adds a gap after the reboots of unknown machines. A vouch for the name ends it, unless any write-off after asOf comes first.
 func (h History) WithStandIn(name uint32, asOf int64) History {
-	return h.With(standIn(h.Floor, name, 1, asOf))
+	c := Config{ConfigID: ConfigID{Epoch: h.Floor}, Members: []Member{{}}, AsOf: asOf, Nameless: true}
+	return h.With(c.asGap(name))
 }
 
 // WithReboot adds the gap that a run would leave as the heir to a configuration's only member.
 func (h History) WithReboot(m Member) History {
-	c := standIn(h.Floor, m.Incarnation, 1, 0)
-	c.StandIn, c.Members[0].ID = false, m.ID
-	return h.With(c)
+	c := Config{ConfigID: ConfigID{Epoch: h.Floor}, Members: []Member{m}}
+	return h.With(c.asGap(m.Incarnation))
 }

@@ -69,7 +69,7 @@ func TestAHistoryStaysSmallAndKeepsItsGapThoughNobodyVouches(t *testing.T) {
 	h := oneCampus(6)
 	var past []History
 	for night := range uint32(97) { // the last night folds all into one
-		h = afterReboots(h, 3).Folded(1_000_000 + night)
+		h = afterReboots(h, 3).Folded(1_000_000 + 32*night)
 		past = append(past, h)
 		var w wire.Writer
 		h.Write(&w, new(Known))
@@ -82,10 +82,21 @@ func TestAHistoryStaysSmallAndKeepsItsGapThoughNobodyVouches(t *testing.T) {
 			t.Fatalf("an old history brought something back: %s", describe(stale.Merge(h)))
 		}
 	}
-	if len(h.Active) != 2 || gapAfter(h, WriteOffs{1: 1, 2: 1}, true) != NoGap {
+	if len(h.Active) != 2 || gapAfter(h, WriteOffs{1: 1, 2: 1, 7: 1, 8: 1}, true) != NoGap {
 		t.Errorf("one vouch does not end the gap of %s", describe(h))
 	}
 	if gapAfter(h, WriteOffs{1: 1, 2: 1, 3: 1}, true) != GapAfterWriteOff {
 		t.Error("a vouch ends it after the write-off of a quorum")
+	}
+}
+
+func TestAStandInForTooManyMachinesTakesAnyWriteOffsForTheirs(t *testing.T) {
+	h := oneCampus(6)
+	for id := range ring.ID(30) {
+		h = h.WithReboot(Member{ID: 100 + id, Incarnation: uint32(100 + id)})
+	}
+	h = h.Folded(1000)
+	if len(h.Active) != 2 || gapAfter(h, nil, true) != NoGap || gapAfter(h, WriteOffs{129: 1}, true) != GapAfterWriteOff {
+		t.Error(describe(h))
 	}
 }

@@ -127,7 +127,7 @@ func (h History) Merge(other History) History {
 
 // spellAs fills in what a message may leave out.
 func (c *Config) spellAs(other Config) {
-	c.Members, c.AsOf, c.Fixed, c.StandIn = other.Members, other.AsOf, other.Fixed, other.StandIn
+	c.Members, c.AsOf, c.Fixed, c.Nameless = other.Members, other.AsOf, other.Fixed, other.Nameless
 }
 
 // floorOf is the epoch below which every configuration of a line is retired.

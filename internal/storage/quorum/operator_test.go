@@ -66,7 +66,7 @@ func (w *world) vouch(runs ...int) bool {
 const firstStandIn = 1 << 30
 
 func (w *world) fold(i int) {
-	w.folds++
+	w.folds += 32
 	w.runs[i].History = w.runs[i].History.foldedBeyond(0, firstStandIn+w.folds)
 }
 

@@ -32,12 +32,12 @@ func (o Orders) MayVouchFor(run Reboot) bool {
 // WriteOffs is the operator's word on machines that are gone or were restored: the date of the latest order that names each.
 type WriteOffs map[ring.ID]int64
 
-// Among returns the members of a configuration that are written off. Any machine may be one of a stand-in's.
+// Among returns the members of a configuration that are written off. Any machine may be in one that is Nameless.
 func (w WriteOffs) Among(c Config) Set {
 	switch {
 	case len(w) == 0:
 		return 0
-	case c.StandIn:
+	case c.Nameless:
 		return 1<<min(w.since(c.AsOf), len(c.Members)) - 1
 	}
 	return c.where(func(m Member) bool { return w[m.ID] > c.AsOf })

@@ -43,7 +43,7 @@ func (v Vote) leave(c Config, o Orders) Config {
 func (v Vote) place(c Config, o Orders) (member, heir Set) {
 	i := slices.IndexFunc(c.Members, v.ActsFor)
 	switch {
-	case i < 0 || c.Epoch < v.MinEpoch || c.StandIn:
+	case i < 0 || c.Epoch < v.MinEpoch:
 		return 0, 0
 	case v.Is(c.Members[i]):
 		return 1 << i, 0

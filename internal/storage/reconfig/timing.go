@@ -84,6 +84,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 			return true // it has resigned, and may be waiting to be switched off
 		} else if !slices.Contains(next.Members, m) && (f == nil || f.report == nil || f.report.member != m) {
 			dead++
+			restarted = restarted || f != nil && f.report != nil // it waits for this change, even if it has been pushed out
 		}
 	}
 	for _, m := range next.Members {
