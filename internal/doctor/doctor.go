@@ -153,12 +153,14 @@ func checkDisk(dir, credential string) Finding {
 
 // checkFolder refuses what a node would at its start.
 func checkFolder(folder vfs.FS, credential string) error {
-	if c, err := keyfile.Load(credential); err == nil { // or else its own check says so
-		if err := node.CheckNetwork(folder, c.Network); err != nil {
-			return err
-		}
+	if err := disk.CheckFormat(folder); err != nil {
+		return err
 	}
-	return disk.CheckFormat(folder)
+	c, err := keyfile.Load(credential)
+	if err != nil { // which its own check reports
+		return nil
+	}
+	return node.CheckNetwork(folder, c.Network)
 }
 
 func checkNode(status client.Status) Finding {
