@@ -143,7 +143,7 @@ func (c *caller) announce(nodes []*localnet.Node) {
 // histories is a report. It says that these are the histories of a span, cut evenly, and that so many records go with them.
 func histories(span partition.Span, records uint32, runs ...quorum.History) rpc.Raw {
 	var w wire.Writer
-	w.Raw(make([]byte, 3*4)) // disk, incarnation and serial
+	w.Raw(make([]byte, 3*4+1)) // disk, incarnation, serial and the write-off obeyed
 	w.Flags(false, true, false)
 	keyset.Digest{Count: records}.Write(&w)
 	keyset.Digest{}.Write(&w) // with their locations

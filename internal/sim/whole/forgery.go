@@ -136,6 +136,7 @@ func (s *saboteur) report(span partition.Span, h quorum.History) rpc.Raw {
 	w.U32(s.Storage.Index.Member.Disk)
 	w.U32(s.Storage.Index.Member.Incarnation)
 	w.U32(s.Storage.Index.Serial)
+	w.Uvarint(uint64(s.Storage.Index.Obeyed()))
 	w.Flags(false, true, false) // a keeper, and not as a leader
 	keyset.Digest{}.Write(&w)
 	keyset.Digest{}.Write(&w)

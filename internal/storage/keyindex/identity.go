@@ -112,6 +112,9 @@ func (x *Index) Resign(date int64) {
 	}
 }
 
+// Obeyed is the date of the last write-off of this machine that it has obeyed, or zero.
+func (i *identity) Obeyed() int64 { return i.obeyed }
+
 // HasRebooted reports whether there are earlier runs that this one may be heir to.
 func (i *identity) HasRebooted() bool { return len(i.lineage) > 1 }
 

@@ -149,13 +149,22 @@ func (l *leader) enter(span partition.Span, c quorum.Config) {
 	l.Index.Amend(span, func(h quorum.History) quorum.History { return h.With(c) })
 }
 
+// isAboutToResign reports whether a follower is written off, and did not know it when it reported. It then draws a new Disk.
+// As a member with the old one it would have no heir, and the order would not apply to it either.
+func (l *leader) isAboutToResign(f *follower) bool {
+	return f.report != nil && f.report.obeyed < l.writeOffs.gone[f.ID]
+}
+
 // nextConfig is what a proposal would be now: the keepers of the list that have caught up.
 func (l *leader) nextConfig(pieces []piece) quorum.Config {
 	next := quorum.Config{Members: []quorum.Member{l.Index.Member}, AsOf: l.writeOffs.asOf()}
 	for _, f := range l.followers {
 		room := f.listed || len(next.Members) < smallestConfig
 		isCurrent := func(p piece) bool { return p.history().Current().Includes(f.report.member) }
-		if f.report != nil && f.report.keeper && room && (!f.report.catchingUp || slices.ContainsFunc(pieces, isCurrent)) {
+		if f.report == nil || !f.report.keeper || l.isAboutToResign(f) {
+			continue
+		}
+		if room && (!f.report.catchingUp || slices.ContainsFunc(pieces, isCurrent)) {
 			next.Members = append(next.Members, f.report.member)
 		}
 	}

@@ -76,7 +76,7 @@ func (x *exchanger) knownTo(id ring.ID, span partition.Span) []quorum.History {
 // compose reads this node's state on a span.
 func (x *exchanger) compose(span partition.Span, known []quorum.History) report {
 	m := report{member: x.Index.Member, serial: x.Index.Serial, keeper: x.Role.Current().Keeper, draining: x.Role.Draining, known: known}
-	m.runs = x.Index.In(span)
+	m.obeyed, m.runs = x.Index.Obeyed(), x.Index.In(span)
 	m.runs = m.runs[:min(len(m.runs), maxRuns)]
 	for len(m.runs) > 1 && rpc.Size(m) > rpc.MaxBody/2 {
 		m.runs = m.runs[:len(m.runs)/2]

@@ -180,7 +180,7 @@ func (l *leader) holdRound(now peer.Time) {
 	}
 	for _, f := range l.followers {
 		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
-		case f.calling, f.spared && l.canvassing, !wanted && now-f.heardAt < budget.Refresh && f.agrees(mine, l.hasLeftView):
+		case f.calling, f.spared && l.canvassing, !wanted && now-f.heardAt < budget.Refresh && l.agreesWith(f, mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.silent && l.Calls.Paced && !l.affords(now, 2*peer.WindowSize): // it reports by itself if it returns
@@ -201,14 +201,17 @@ func (l *leader) looksStuck(h quorum.History) bool {
 	return c.Margin() == 0 || len(c.Members)-l.countGone(c.Members) < c.Quorum()
 }
 
-// agrees reports whether a leader with these histories has nothing pressing to tell the follower, or to hear from it.
-func (f *follower) agrees(histories []partition.Run[keyindex.State], dead func(ring.ID) bool) bool {
-	if f.report == nil || f.report.catchingUp || f.listed && !f.report.keeper { // the view or the report is out of date
+// agreesWith reports whether the leader, with these histories, has nothing pressing to tell the follower, or to hear from it.
+func (l *leader) agreesWith(f *follower, histories []partition.Run[keyindex.State]) bool {
+	if f.report == nil || f.report.catchingUp {
+		return false
+	}
+	if f.listed && !f.report.keeper || l.isAboutToResign(f) { // the view or the report is out of date
 		return false
 	}
 	for _, theirs := range f.report.runs {
 		for _, mine := range histories {
-			if mine.Overlaps(theirs.Span) && f.lacks(mine.Value.History, theirs.Value.History, dead) {
+			if mine.Overlaps(theirs.Span) && f.lacks(mine.Value.History, theirs.Value.History, l.hasLeftView) {
 				return false
 			}
 		}
@@ -306,7 +309,7 @@ func (l *leader) heard(now peer.Time, f *follower, theirs *report) {
 	for _, run := range mine {
 		floor = max(floor, run.Value.History.Floor)
 	}
-	if f.agrees(mine, l.hasLeftView) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
+	if l.agreesWith(f, mine) || !f.silent && floor > f.floor { // a long backlog of configurations is retired step by step
 		f.tries, f.floor = 0, floor
 	}
 	isFounder := func(h quorum.History) bool {

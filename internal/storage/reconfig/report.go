@@ -18,6 +18,7 @@ import (
 type report struct {
 	member        quorum.Member // its id and campus are not sent: the link proves them
 	serial        uint32
+	obeyed        int64 // see keyindex.Index.Obeyed
 	asLeader      bool
 	keeper        bool
 	draining      bool
@@ -51,6 +52,7 @@ func (m report) Write(w *wire.Writer) {
 	w.U32(m.member.Disk)
 	w.U32(m.member.Incarnation)
 	w.U32(m.serial)
+	w.Uvarint(uint64(m.obeyed))
 	w.Flags(m.asLeader, m.keeper, m.catchingUp, m.draining, m.sameDigests, m.sameRuns, m.brief, m.puzzled)
 	if m.puzzled {
 		return
@@ -79,7 +81,7 @@ func (m report) Write(w *wire.Writer) {
 func readReport(body rpc.Raw, from peer.Identity, known *quorum.Known, request *report) (m report, ok bool) {
 	r := wire.NewReader(body)
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
-	m.serial = r.U32()
+	m.serial, m.obeyed = r.U32(), int64(r.Uvarint())
 	r.Flags(&m.asLeader, &m.keeper, &m.catchingUp, &m.draining, &m.sameDigests, &m.sameRuns, &m.brief, &m.puzzled)
 	if m.puzzled || (m.sameDigests || m.sameRuns) && request == nil {
 		return m, false
