@@ -59,11 +59,12 @@ func TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks(t *testing.T) 
 			g, config := newFleet(t), first
 			g.issuer, g.founded, config.Disk = f.issuer, true, disk
 			g.start(config)
-			g.grow(5).put(g.nodes[1], randomBlob(10))
-			if strings.Contains(sort, journalFile) { // it has restarted, as it would from an old image
+			g.grow(5)
+			if strings.Contains(sort, journalFile) { // it has rebooted, as it would from an old image
 				g.awaitAbsent(client.ErrGapAfterReboots)
 				g.vouch(g.sign)
 			}
+			g.put(g.nodes[1], randomBlob(10))
 			g.expectGet(g.nodes[2], randomBlob(10), client.ErrNotFound)
 			if hasFounding(disk) {
 				t.Error("the record is not spent")
