@@ -332,6 +332,7 @@ func TestLabsStillGetTheCopiesAfterALongNight(t *testing.T) {
 		uptime.Hint(true)
 		uptime.Pass(s.Calendar().Add(night), night, false)
 		each(labs, shutDown, func(m *whole.Machine) { m.AlwaysOn = uptime.Stable }, start)
+		labs[0].Process.Vouch()
 		laptops := s.enrol(30, whole.Spec{})
 		s.Run(30 * time.Second)
 		blobs := s.mustPut(s.Machines, 100)

@@ -184,7 +184,7 @@ func TestOneLaptopGivesThreeCampusesOfLabsNoGap(t *testing.T) {
 }
 
 // closeLabsBesideLaptops has the labs of two campuses close in turn, while a laptop stays on at each of some campuses.
-func (s *storm) closeLabsBesideLaptops(campuses ...int) (closed, laptops []*whole.Machine) {
+func (s *storm) closeLabsBesideLaptops(o outage, campuses ...int) (closed, laptops []*whole.Machine) {
 	first, second := s.onCampus(2), s.onCampus(1)
 	for _, campus := range campuses {
 		laptops = append(laptops, s.Add(whole.Spec{Campus: campus}, s.Machines[:3]...))
@@ -192,7 +192,7 @@ func (s *storm) closeLabsBesideLaptops(campuses ...int) (closed, laptops []*whol
 	each(laptops, start)
 	s.Run(time.Minute)
 	for _, labs := range [][]*whole.Machine{first, second} {
-		each(labs, shutDown)
+		each(labs, o.stop)
 		s.Run(time.Minute)
 	}
 	if slices.Contains(campuses, 2) { // then the keepers were still spread when the second campus closed
@@ -216,7 +216,7 @@ func TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap(t *testing.T) {
 	for _, at := range [][]int{{2}, {1, 1, 1}, {2, 2, 1, 1}} {
 		t.Run(fmt.Sprint("on campuses ", at), func(t *testing.T) {
 			eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
-				closed, laptops := s.closeLabsBesideLaptops(at...)
+				closed, laptops := s.closeLabsBesideLaptops(o, at...)
 				each(laptops, func(m *whole.Machine) { o.stop(m); s.Run(45 * time.Second) })
 				s.mustOpenWithNoGap(o, slices.Concat(closed, laptops))
 			})
@@ -225,8 +225,8 @@ func TestLaptopsThatGoHomeAfterTheLabsLeaveNoGap(t *testing.T) {
 }
 
 func TestLabsThatOpenAgainWaitForNoLaptop(t *testing.T) {
-	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
-		closed, laptops := s.closeLabsBesideLaptops(1)
+	eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
+		closed, laptops := s.closeLabsBesideLaptops(o, 1)
 		laptops[0].Destroy()
 		s.Run(time.Minute)
 		each(closed, start)
@@ -234,15 +234,15 @@ func TestLabsThatOpenAgainWaitForNoLaptop(t *testing.T) {
 		s.mustPut(s.Members(), 10)
 		s.OrderWriteOff()
 		s.Run(20 * time.Second)
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.mustHave404sAfter(o)
 	})
 }
 
 // The labs that had closed take puts with the first campus, and close again. The laptop has seen none of it.
 func TestACampusThatWentOnWithReturningLabsAndIsRestoredDeniesNothing(t *testing.T) {
-	campuses(t, []int{3, 3, 3}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
 		first := s.onCampus(0)
-		closed, laptops := s.closeLabsBesideLaptops(1)
+		closed, laptops := s.closeLabsBesideLaptops(o, 1)
 		rollBack := snapshot(first)
 		each(laptops, pause)
 		each(closed, start)
@@ -326,7 +326,7 @@ func TestALaptopThatResignsAtNightLeavesNoGap(t *testing.T) {
 	for _, campus := range []int{1, 2} {
 		t.Run(fmt.Sprint("on campus ", campus), func(t *testing.T) {
 			eitherWay(t, []int{3, 3, 3}, func(t *testing.T, s *storm, o outage) {
-				closed, laptops := s.closeLabsBesideLaptops(campus)
+				closed, laptops := s.closeLabsBesideLaptops(o, campus)
 				laptops[0].Process.Drain()
 				s.Run(time.Minute)
 				o.stop(laptops[0])

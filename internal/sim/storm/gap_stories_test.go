@@ -253,19 +253,24 @@ func TestAForgedGapOutlastsNeitherItsForgerNorAVouch(t *testing.T) {
 	}
 }
 
-// The order was given in haste. It names machines that are back, and have yet to speak for their former runs.
+// The order was given in haste, and names a quorum that is back. Their word spares the gap, unless they have rebooted:
+// then the order says that they were restored.
 func TestAWriteOffWaitsForTheWordOfThoseThatAnswer(t *testing.T) {
-	campuses(t, []int{2, 2, 2}, func(t *testing.T, s *storm) {
+	eitherWay(t, []int{2, 2, 2}, func(t *testing.T, s *storm, o outage) {
 		away := s.Machines[2:]
-		each(away, shutDown)
+		each(away, o.stop)
 		s.enrol(4, whole.Spec{AlwaysOn: true})
 		s.Run(time.Minute)
 		each(away, start)
 		s.Run(5 * time.Second)
 		s.Machines[0].Process.WriteOff(idsOf(away))
 		s.Run(40 * time.Second)
-		s.vouch()
-		s.mustAnswerAbsent(env.ErrNotFound)
+		s.vouchAfter(o)
+		if o.needsVouch {
+			s.mustAnswerAbsent(env.ErrGapAfterWriteOff)
+		} else {
+			s.mustAnswerAbsent(env.ErrNotFound)
+		}
 	})
 }
 

@@ -163,10 +163,11 @@ func TestWithoutAMarginEachRefusalGivesTheCommandThatEndsIt(t *testing.T) {
 	}
 }
 
-// Each leader's room under the ceiling ends with the round in which it proposes. A list of heirs cannot bear the loss of a campus.
+// Each leader's room under the ceiling ends with the round in which it proposes.
 func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
 		s.reboot(s.Machines)
+		s.Machines[0].Process.Vouch()
 		for began := s.Now(); s.Now()-began < 30*time.Second; s.Run(50 * time.Millisecond) {
 			for _, m := range s.Members() {
 				node := m.Process.Storage
@@ -175,25 +176,29 @@ func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 				}
 			}
 		}
+		if !s.Settled() {
+			t.Error("some list still has former runs")
+		}
 		s.reimage(s.onCampus(2))
 		s.demand(NoOperator, s.Await(serviceTime, s.checkService))
 	})
 }
 
-// A list without the campus would have no margin, and the next power cut could then need the operator.
-func TestACampusThatOnlyRestartsCostsNoListItsMargin(t *testing.T) {
+// A list without the campus has no margin, and the next power cut would then need the operator.
+func TestACampusThatOnlyRebootsSoonGivesEveryListItsMarginBack(t *testing.T) {
 	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
 		each(s.onCampus(1), shutDown)
 		s.After(9*time.Second, func() { each(s.onCampus(1), start) })
-		for began := s.Now(); s.Now()-began < 30*time.Second; s.Run(time.Second) {
-			if s.Lists().Margin() == 0 {
-				t.Fatalf("after %v some list has no margin", s.Now()-began)
-			}
+		s.Run(30 * time.Second)
+		if margin := s.Lists().Margin(); margin != fullMargin {
+			t.Fatalf("some list has a margin of %d", margin)
 		}
+		s.powerCut(s.onCampus(2))
+		s.demand(NoOperator, s.Await(serviceTime, s.checkUnaidedService))
 	})
 }
 
-// A large fleet's changes wait for room under the ceiling, of which a restart leaves none.
+// A large fleet's changes wait for room under the ceiling, of which a reboot leaves none.
 func TestALargeFleetReplacesItsHeirsAtOnce(t *testing.T) {
 	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
 		labs := slices.Clone(s.Machines)
@@ -203,7 +208,11 @@ func TestALargeFleetReplacesItsHeirsAtOnce(t *testing.T) {
 		}
 		s.Run(3 * time.Minute)
 		s.reboot(labs)
+		labs[0].Process.Vouch()
 		s.Run(30 * time.Second)
+		if !s.Settled() {
+			t.Error("some list still has former runs")
+		}
 		s.reimage(s.onCampus(2))
 		s.demand(NoOperator, s.Await(serviceTime, s.checkService))
 	})

@@ -140,7 +140,7 @@ func TestOldDisksDenyNothingAfterRunsOnEmptyOnes(t *testing.T) {
 	})
 }
 
-// One laptop stays in reach, and talks to the labs on each of their thirteen disks. The second is then restored.
+// One laptop stays in reach, and talks to the labs on each of their fifteen disks. The second has the shortest log, and is restored.
 func TestOldDisksDenyNothingThoughManyOthersCameBetween(t *testing.T) {
 	university(t, 6, 3, func(t *testing.T, s *storm) {
 		labs, laptop := slices.Clone(s.Machines), s.enrol(1, whole.Spec{Guest: true})
@@ -152,11 +152,11 @@ func TestOldDisksDenyNothingThoughManyOthersCameBetween(t *testing.T) {
 		}
 		rollBack := snapshot(labs)
 		blobs := s.mustPut(laptop, 20)
-		for range 11 {
+		for range 13 {
 			s.Run(15 * time.Second)
 			each(labs, kill, wipe, start)
 			s.Run(15 * time.Second)
-			s.putThrough(laptop, 10)
+			s.putThrough(labs, 300)
 			s.answerOf(laptop[0].Get, s.NewBlob(1))
 		}
 		each(labs, kill, rollBack, start)
@@ -167,17 +167,21 @@ func TestOldDisksDenyNothingThoughManyOthersCameBetween(t *testing.T) {
 // A crash after a restore must not pass for a vouch. The laptop that saw the forgotten puts is back once the loop ends.
 func TestACrashLoopHidesNoRestore(t *testing.T) {
 	eitherWay(t, []int{2, 2, 2}, func(t *testing.T, s *storm, o outage) {
-		labs, laptop := slices.Clone(s.Machines), s.enrol(1, whole.Spec{Guest: true})
+		labs := slices.Clone(s.Machines)
 		rollBack := snapshot(labs)
 		s.bounce(o, labs)
 		s.vouchAfter(o)
+		laptop := s.enrol(1, whole.Spec{Guest: true})
+		s.Run(5 * time.Second)
 		blobs := s.mustPut(laptop, 10)
 		s.Run(15 * time.Second)
 		each(laptop, shutDown)
 		each(labs, kill, rollBack)
 		for range 70 {
 			each(labs, start)
-			s.Run(s.Between(2*time.Second, 4*time.Second))
+			s.Run(2 * time.Second)
+			s.put() // so that each process writes
+			s.Run(2 * time.Second)
 			each(labs, o.stop)
 		}
 		each(laptop, start)

@@ -35,7 +35,7 @@ func TestAVouchBehindACutNamesFarKeepersToo(t *testing.T) {
 	s.mustNameAsSilent(t, desk.Process, others)
 }
 
-// Storm 2000666. To those beyond the cut, such a vouch looks like one from before their restart, so it must not cover them.
+// Storm 2000666. To those beyond the cut, such a vouch looks like one from before their reboot, so it must not cover them.
 func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
 	campuses(t, []int{6, 6}, func(t *testing.T, s *storm) {
 		desk, others := s.Machines[0].Process, s.Machines[1:]
@@ -44,14 +44,13 @@ func TestAVouchBehindACutNamesWhomItMissesAndASecondEndsTheGap(t *testing.T) {
 		s.mustNameAsSilent(t, desk, others)
 		desk.Vouch()
 		s.Run(serviceTime)
-		s.mustAnswerAbsent(env.ErrGapAfterReboots)
+		s.mustAskForAVouch()
 		s.vouch()
 		s.mustAnswerAbsent(env.ErrNotFound)
 	})
 }
 
-// It has marks that the others have had to drop from their histories by the time of the vouch.
-func TestAVouchCoversTheMarksOfAMachineThatWasAway(t *testing.T) {
+func TestAMachineThatMissedTheVouchBringsNoGapBack(t *testing.T) {
 	campuses(t, []int{12}, func(t *testing.T, s *storm) {
 		away, rest := s.Machines[11], s.Machines[:11]
 		s.rebootAtOnce(s.Machines)
@@ -68,7 +67,7 @@ func TestAVouchCoversTheMarksOfAMachineThatWasAway(t *testing.T) {
 	})
 }
 
-// Storm 3000950. The order names a machine that is running, which then draws a new incarnation.
+// Storm 3000950. The order names a machine that is running, which is then nobody's heir.
 func TestAVouchCoversARunThatIsThenWrittenOff(t *testing.T) {
 	campuses(t, []int{6}, func(t *testing.T, s *storm) {
 		s.reboot(s.Machines)
