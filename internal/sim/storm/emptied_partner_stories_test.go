@@ -12,6 +12,7 @@ import (
 
 // Storm 12004670. Each flap of the cut has most partners asked anew, and the emptied ones, whose ids are highest, must not wait behind them.
 func TestEmptiedPartnersAreNoticedThoughACutFlapsAndCeilingsAreFull(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const labs, cutOff, flap = 32, 22, 6 * time.Second
 	for seed := range uint64(8) {

@@ -90,7 +90,7 @@ func askForAKeyInItsFallback(t *testing.T, seed uint64) {
 func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(30) {
-		s := &storm{World: whole.New(seed), shape: shape{Campuses: 3}, counts: map[string]int{}}
+		s := &storm{World: whole.New(seed + *shift), shape: shape{Campuses: 3}, counts: map[string]int{}}
 		for range 7 {
 			s.newcomer()
 		}
@@ -115,7 +115,7 @@ func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
 func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		s := &storm{World: whole.New(seed), shape: shape{Campuses: 3}, counts: map[string]int{}}
+		s := &storm{World: whole.New(seed + *shift), shape: shape{Campuses: 3}, counts: map[string]int{}}
 		s.newcomer()
 		s.Run(time.Second)
 		founder := s.Machines[0]

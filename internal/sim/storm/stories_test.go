@@ -17,6 +17,7 @@ var (
 	// tell shows why a story fails; there is no gain to measure. It is off because it prints a great deal. No journal entry covers it.
 	tell  = flag.Bool("tell", false, "print all that happens in a story")
 	seeds = flag.Int("seeds", 1, "on how many seeds to play each story of a university")
+	shift = flag.Uint64("shift", 0, "add this to every story's seed, to show whether it passes by luck")
 )
 
 // Any change to a protocol gives every seed another story. So each bug that a seed found is kept here as a
@@ -41,7 +42,7 @@ func story(t *testing.T, fleet shape) *storm { return storyOf(t, 1, impatient, f
 func storyOf(t *testing.T, seed uint64, outAfter time.Duration, fleet shape) *storm {
 	skipIfShort(t)
 	t.Parallel()
-	s := &storm{World: whole.New(seed), shape: fleet, counts: map[string]int{}}
+	s := &storm{World: whole.New(seed + *shift), shape: fleet, counts: map[string]int{}}
 	s.OutAfter = outAfter
 	if *tell {
 		s.Trace = t.Output()
