@@ -146,7 +146,7 @@ func (x *exchanger) isDeputyOf(id ring.ID) bool {
 	})
 }
 
-// Restarted is told when a node's messages show a new run.
+// Restarted is told when a node's messages show a new process.
 func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
 	r.thrift.notUntil = max(r.thrift.notUntil, now+budget.Refresh/2)
 	if placement.Includes(r.justAhead(), id) {

@@ -195,7 +195,7 @@ func (l *leader) holdRound(now peer.Time) {
 	}
 }
 
-// looksStuck reports whether puts may be refused, for a leader that has yet to ask. Without a margin, restarts can do that.
+// looksStuck reports whether puts may be refused, for a leader that has yet to ask. Without a margin, reboots can do that.
 func (l *leader) looksStuck(h quorum.History) bool {
 	c := h.Current()
 	return c.Margin() == 0 || len(c.Members)-l.countGone(c.Members) < c.Quorum()

@@ -36,7 +36,7 @@ func (s stir) stillAt(w Waits) peer.Time { return min(s.movedAt+w.Still, s.stirr
 type thrift struct {
 	from, last peer.Time
 	leads      int       // lists
-	notUntil   peer.Time // a keeper has restarted, and waits for its votes, or an order has come
+	notUntil   peer.Time // a keeper has rebooted, and waits for its votes, or an order has come
 }
 
 // waitsForSlack reports whether work on a history should wait, since a change might take some minute over the limit.
@@ -54,11 +54,11 @@ func (t *thrift) waitsForSlack(x *exchanger, now peer.Time, h quorum.History) bo
 		until = t.from + x.Waits.Doubt
 	}
 	sturdy := c.Open && len(c.Members) >= smallestConfig && (h.Unsettled() > 1 || c.Margin() == quorum.MaxMargin)
-	goneOrRestarted := func(m quorum.Member) bool {
+	goneOrRebooted := func(m quorum.Member) bool {
 		met, has := x.met[m.ID]
 		return has && met != m || m.ID == x.Self.ID && m != x.Index.Member || x.hasLeftView(m.ID)
 	}
-	return sturdy && now >= t.notUntil && now < until && !slices.ContainsFunc(c.Members, goneOrRestarted)
+	return sturdy && now >= t.notUntil && now < until && !slices.ContainsFunc(c.Members, goneOrRebooted)
 }
 
 // pacer is a leader's reckoning of what it can put off.
@@ -75,7 +75,7 @@ func (l pacer) putsOff(now peer.Time) bool {
 	})
 }
 
-// seemsToTakePuts is for a large configuration, and a leader that has yet to ask. Without a margin, restarts can stop puts.
+// seemsToTakePuts is for a large configuration, and a leader that has yet to ask. Without a margin, reboots can stop puts.
 func (l pacer) seemsToTakePuts(now peer.Time, c quorum.Config) bool {
 	_, enough := c.Backers(slices.DeleteFunc(slices.Clone(c.Members), func(m quorum.Member) bool { return l.hasLeftView(m.ID) }))
 	return enough && c.Open && len(c.Members) >= largeConfig && (c.Margin() > 0 || now >= l.thrift.notUntil)

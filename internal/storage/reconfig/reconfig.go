@@ -200,9 +200,9 @@ func (r *Reconfigurer) Settling(now peer.Time) bool {
 	return len(r.Role.Ranges()) == 0 || slices.ContainsFunc(r.Role.Ranges(), func(own placement.Range) bool { return r.anyHistory(own.Span, frail) })
 }
 
-// Voting reports whether a restart has left no trace: the configurations of its former runs are retired, and this run
+// Voting reports whether the node has its votes after a reboot: the configurations of its former runs wait for nobody, and this run
 // is a member wherever the node keeps, unless a large configuration is complete without it.
-// The next machine can then restart, or fail, at no more than its own cost.
+// The next machine can then reboot, or fail, at no more than its own cost.
 func (r *Reconfigurer) Voting() bool {
 	self := r.Index.Member
 	for _, run := range r.Index.In(partition.Everything) {

@@ -145,7 +145,7 @@ const (
 	rollTime = 7 * time.Second
 )
 
-// A rollCall asks the keepers of a list, and then whoever they wait for: a restarted member may be no keeper yet.
+// A rollCall asks the keepers of a list, and then whoever they wait for: a rebooted member may be no keeper yet.
 type rollCall struct {
 	*Reconfigurer
 	page    RollPage

@@ -56,7 +56,7 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		l.outgrownAt = 0
 		return false
 	}
-	// A change for each restart of a member in a crash loop would leave no budget for those that matter.
+	// A change for each reboot of a member in a crash loop would leave no budget for those that matter.
 	if l.restless != 0 && l.restlessFor >= 2 && now-l.openedAt < 2*budget.Settle && l.doubting+l.refusing == 0 && soleChange(pieces, next) == l.restless {
 		return false
 	}
@@ -77,20 +77,20 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	if !c.Open || l.writeOffs.gone.Among(c) != 0 { // no vouch could cover those
 		return true
 	}
-	dead, added, restarted := 0, 0, false
+	dead, added, rebooted := 0, 0, false
 	for _, m := range c.Members {
 		f := find(l.followers, m.ID)
 		if f != nil && f.report != nil && !f.report.keeper && !f.listed {
 			return true // it has resigned, and may be waiting to be switched off
 		} else if !slices.Contains(next.Members, m) && (f == nil || f.report == nil || f.report.member != m) {
 			dead++
-			restarted = restarted || f != nil && f.report != nil // it waits for this change, even if it has been pushed out
+			rebooted = rebooted || f != nil && f.report != nil // it waits for this change, even if it has been pushed out
 		}
 	}
 	for _, m := range next.Members {
 		if !slices.Contains(c.Members, m) {
 			added++
-			restarted = restarted || hasID(c.Members, m.ID)
+			rebooted = rebooted || hasID(c.Members, m.ID)
 		}
 	}
 	switch since := now - l.openedAt; {
@@ -100,7 +100,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return false // the changes that wait become one
 	case c.Epoch <= l.refusedEpoch && since >= l.Waits.Quiet: // no sooner, for a liar can bring that about
 		return true
-	case !l.Role.Stable && len(c.Members) == peer.WindowSize && dead < deadMembers && !restarted && l.outgrownAt == 0 && l.doubting+l.refusing == 0 &&
+	case !l.Role.Stable && len(c.Members) == peer.WindowSize && dead < deadMembers && !rebooted && l.outgrownAt == 0 && l.doubting+l.refusing == 0 &&
 		!l.affords(now, roundsPerChange*len(l.followers)):
 		return false // nothing waits for this change, so it can wait for room
 	case len(c.Members) < largeConfig || since > l.Waits.Drift:
@@ -110,7 +110,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	case since < l.Waits.Quiet:
 		return dead > deadMembers || added > 2*deadMembers+1
 	}
-	return dead >= deadMembers || added > deadMembers || restarted || len(next.Members) > len(c.Members) // an upgrade waits for those votes
+	return dead >= deadMembers || added > deadMembers || rebooted || len(next.Members) > len(c.Members) // an upgrade waits for those votes
 }
 
 // missesSome reports whether a proposal leaves out members that have neither resigned nor been pushed out.
