@@ -97,7 +97,7 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	}
 	heirWaits, stalled := false, false
 	for _, own := range r.Role.Ranges() {
-		if able := withSoundDisks(r.ahead(own)); len(able) > 0 && r.hasRebooted(own) {
+		if able := withSoundDisks(r.ahead(own)); len(able) > 0 && r.hasRebooted(r.Index.Vote(own.Last).History) {
 			heirWaits, stalled = true, stalled || !slices.ContainsFunc(able, d.isFit)
 		}
 	}
@@ -166,9 +166,9 @@ func (r *Reconfigurer) neglected(own placement.Range) bool {
 	return dead > deadMembers || dead == deadMembers && r.Role.Stable
 }
 
-// hasRebooted reports whether this node has met an heir to some member of a range's current configuration.
-func (x *exchanger) hasRebooted(own placement.Range) bool {
-	return slices.ContainsFunc(x.Index.Vote(own.Last).History.Current().Members, func(m quorum.Member) bool { return x.met[m.ID].HeirOf(m) })
+// hasRebooted reports whether this node has met an heir to some member of the current configuration.
+func (x *exchanger) hasRebooted(h quorum.History) bool {
+	return slices.ContainsFunc(h.Current().Members, func(m quorum.Member) bool { return x.met[m.ID].HeirOf(m) })
 }
 
 // hasLeftView reports whether this node's view would show a node if it were a keeper, and does not.

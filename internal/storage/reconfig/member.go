@@ -182,8 +182,8 @@ func (m *member) next(now peer.Time) (first partition.ID, due bool) {
 func (m *member) reportTime(p partition.ID) peer.Time {
 	h, last, self := m.Index.Vote(p).History, m.spoken.At(p), m.Index.Member
 	switch listed := m.Role.Ranges().At(p) != nil; {
-	case m.awaited(h) && last.gap == 0 && listed: // the leader may have restarted too, and then it calls
-		return m.calledBy(h, m.readyAt)
+	case m.awaited(h) && last.gap == 0 && listed: // a quick reboot does not show in the leader's view
+		return m.readyAt + budget.Answer
 	case m.awaited(h) && last.gap == 0: // its view may not yet show that it is listed
 		return m.readyAt + budget.Settle
 	case m.awaited(h) && !last.called:

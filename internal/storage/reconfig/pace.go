@@ -69,7 +69,7 @@ func (l *leader) pace() pacer { return pacer{l} }
 // putsOff reports whether the leader should ask nobody yet. While its list moves no change would be made, what it heard
 // would have to be asked again, and followers whose views lag would need witnesses for it.
 func (l pacer) putsOff(now peer.Time) bool {
-	return l.refusing == 0 && now >= l.busyUntil && !l.anyHistory(l.span, func(h quorum.History) bool {
+	return !l.isUrgent() && now >= l.busyUntil && !l.anyHistory(l.span, func(h quorum.History) bool {
 		c := h.Newest()
 		return !(now < l.stillAt(l.Waits) && l.seemsToTakePuts(now, c)) && !(l.listsEnough(c) && l.thrift.waitsForSlack(&l.exchanger, now, h))
 	})

@@ -22,6 +22,8 @@ type Waits struct {
 	// Within Quiet of its last change, a large list of laptops waits for one more death, or twice as many newcomers.
 	// One death reaches 24 leaders at once, and each such wave costs a keeper a tenth of a minute's maintenance.
 	Quiet time.Duration
+	// Campus is how long a list keeps a campus that has fallen silent, if that is part of its margin. It may only be distant: see distant.go.
+	Campus time.Duration
 	// After Drift any difference is enough.
 	Drift time.Duration
 	// Thrift bounds the wait for slack under the limit on upkeep. If 404s wait too, Doubt does:
@@ -33,7 +35,7 @@ type Waits struct {
 func DefaultWaits() Waits {
 	return Waits{
 		Still: 3 * time.Second, Stir: 6 * time.Second, Growth: 30 * time.Second, Quiet: 45 * time.Second, Drift: 5 * time.Minute,
-		Thrift: time.Minute, Doubt: 30 * time.Second,
+		Campus: 25 * time.Second, Thrift: time.Minute, Doubt: 30 * time.Second,
 	}
 }
 
@@ -61,6 +63,9 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		return false
 	}
 	l.outgrownAt = cmp.Or(l.outgrownAt, now)
+	if l.dropsCampus(pieces[0].history().Newest(), next) {
+		return l.isUrgent() || l.doubting > 0 || now-l.outgrownAt >= l.Waits.Campus
+	}
 	if l.refusing == 0 && !slices.ContainsFunc(pieces, func(p piece) bool { return !l.pace().onlyTakesIn(p.history().Newest(), next) }) {
 		allReady := len(next.Members) >= len(l.list) || now-l.outgrownAt >= l.Waits.Stir
 		return now-l.outgrownAt >= l.Waits.Growth || now-l.movedAt >= l.Waits.Still && allReady
@@ -69,7 +74,12 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 		c := p.history().Newest()
 		return len(c.Members) < largeConfig && !onlyGrows(c, next) && (len(c.Members) < smallestConfig || c.Margin() == 0 || !l.missesSome(c, next))
 	})
-	return small || l.refusing > 0 || now >= l.stillAt(l.Waits)
+	return small || l.isUrgent() || now >= l.stillAt(l.Waits)
+}
+
+// isUrgent reports whether puts are refused, or a lab machine has rebooted. A few more reboots would then cost a vouch.
+func (l *leader) isUrgent() bool {
+	return l.refusing > 0 || l.Role.Stable && l.anyHistory(l.span, l.hasRebooted)
 }
 
 // outgrown reports whether a configuration should make way for the next.
@@ -111,6 +121,14 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 		return dead > deadMembers || added > 2*deadMembers+1
 	}
 	return dead >= deadMembers || added > deadMembers || rebooted || len(next.Members) > len(c.Members) // an upgrade waits for those votes
+}
+
+// dropsCampus reports whether a proposal has less margin for leaving out a whole campus, which is silent.
+func (l *leader) dropsCampus(c, next quorum.Config) bool {
+	isLeftOut := func(m quorum.Member) bool {
+		return !slices.ContainsFunc(next.Members, func(kept quorum.Member) bool { return kept.Campus == m.Campus })
+	}
+	return next.Margin() < c.Margin() && slices.ContainsFunc(c.Members, isLeftOut) && l.missesSome(c, next)
 }
 
 // missesSome reports whether a proposal leaves out members that have neither resigned nor been pushed out.
