@@ -1,0 +1,30 @@
+# Lists lagged behind reboots, and that cost a vouch
+
+All figures are simulated, on three to five seeds. A reboot keeps a machine off for 3 s, which the times below include.
+
+## Beside two crash loops
+
+Sixteen labs on four campuses. Two are killed again and again, and the others reboot 10 s apart. The gap was always in the partitions that a looping machine led.
+
+The first guess was that its deputy never stood in. That was only a part. A trace showed the deputy leading, and yet no change for 30 s at a time.
+An heir reports to the first keeper of a list, who was in the loop. A reboot of 3 s does not show in the view. So the deputy kept the former run's report until it next asked, after a minute.
+
+| Loops that are up for 0.3 or 1.5 s | Without votes at once | Seconds without, mean | Runs with a gap |
+|---|---|---|---|
+| Before | 6 to 7 | 25 to 33 | 10 of 10 |
+| The deputy greets the leader while an heir waits, and stands in after 2 s, not 15 | 6 to 7 | 22 to 36 | 10 of 10 |
+| A deputy asks again when any report shows a new run | 3 to 5 | 14 to 20 | 1 of 6 |
+| Both | 2 to 3 | 12 to 16 | 0 of 6 |
+
+## With no loops
+
+Thirty labs that rebooted in pairs, 4 s apart, still left a gap. The heir waited up to 8 s for its leaders to call, who did not know of the reboot. The leaders then waited for their lists to be still.
+
+| | Without votes at once | Seconds without, mean | Runs with a gap |
+|---|---|---|---|
+| Before | 10 to 12 | 14 to 15 | 3 of 3 |
+| Leaders do not wait while a lab is an heir | 9 to 10 | 13 to 15 | 2 of 2 |
+| And the heir reports after 0.4 s | 6 to 8 | 9 to 10 | 0 of 3 |
+
+The second change was not measured alone. With both, one reboot among 16 takes 6 to 7 s where it took 12, and a campus of ten 5 to 6 s where it took 10.
+The price is one more report to each leader after a reboot.
