@@ -22,6 +22,7 @@ type Node struct {
 	Spec
 	Dir      string
 	ID, Addr string
+	API      string // where this run listens. Spec.API stays as it was asked for, so the next run needs no port that has been let go
 	Client   *client.Client
 	Process  *os.Process
 
@@ -49,7 +50,7 @@ func (n *Node) HasExited() bool {
 
 func (n *Node) args(join []string) []string {
 	args := []string{"node", "--json", "--exit-with-stdin", "--credential", n.CredentialFile(), "--data", n.DataDir(),
-		"--listen", anyPort, "--api", cmp.Or(n.API, anyPort)}
+		"--listen", anyPort, "--api", cmp.Or(n.Spec.API, anyPort)}
 	if len(join) > 0 {
 		args = append(args, "--join", strings.Join(join, ","))
 	}
