@@ -25,9 +25,13 @@ func TestFalseReportsDoNotSlowAHolderForOthers(t *testing.T) {
 		if ctx.Err() != nil {
 			t.Fatal("the liar was not believed even about itself, so the attack has missed")
 		}
-		lie := report{arrived: 16 * ticket.pulls, lost: 100 * ticket.pulls, queue: 3 * time.Second}
-		liar.do(func() { liar.write(holder.Addr, ticket.pull(8000, lie)) })
-		time.Sleep(10 * time.Millisecond) // reports that come together would show a fast link
+		// A holder ignores a report of more than it has sent, so each claims one datagram, which its slowest pace outruns.
+		// It judges by two samples of 16 with no pause in them, so nothing else comes between these.
+		for range 50 {
+			lie := report{arrived: ticket.pulls, lost: 100 * ticket.pulls, queue: 3 * time.Second}
+			liar.do(func() { liar.write(holder.Addr, ticket.pull(8000, lie)) })
+			time.Sleep(10 * time.Millisecond) // reports that come together would show a fast link
+		}
 	}
 
 	after := honest.ticket(holder, key).rate // of which the liar may still be having its half
