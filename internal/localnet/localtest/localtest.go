@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +34,12 @@ type Program string
 
 var raceOptions = os.Getenv("GORACE")
 
+// built is where tests of this process have had the program. Linking takes seconds, so those that run together share one file.
+var built struct {
+	sync.Mutex
+	paths []string
+}
+
 // Build compiles the program. It skips the test under -short.
 func Build(t testing.TB) Program {
 	t.Helper()
@@ -40,6 +47,16 @@ func Build(t testing.TB) Program {
 		t.Skip("starts real processes")
 	}
 	path := filepath.Join(t.TempDir(), "driftwood.exe") // Windows needs the suffix, and no other system minds
+	built.Lock()
+	defer built.Unlock()
+	others := built.paths
+	built.paths = append(built.paths, path)
+	for _, other := range others {
+		err := os.Link(other, path) // which fails if that test has ended
+		if err == nil {
+			return Program(path)
+		}
+	}
 	args := []string{"build", "-buildvcs=false", "-o", path}
 	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")
