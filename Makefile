@@ -1,39 +1,46 @@
 # Needs only Go and make. `make test` installs whatever else it needs.
 
 # The commands that the tests run, each with the Debian package that has it. The race detector needs gcc.
-NEEDS := gcc:build-essential rclone:rclone git:git git-lfs:git-lfs ffmpeg:ffmpeg chromium:chromium
+NEEDS := gcc:build-essential rclone:rclone git:git git-lfs:git-lfs ffmpeg:ffmpeg chromium:chromium \
+	mkfs.exfat:exfatprogs mount.exfat-fuse:exfat-fuse
 
 TOOL := go tool -modfile=tools/go.mod
 FUZZTIME ?= 10s
+STORMS ?= 3000
 
-.PHONY: build test quick lint cross fuzz dist needs
+.PHONY: build test test-real test-simulated quick soak lint cross fuzz dist needs
 
 build: ## the program, as ./driftwood
 	CGO_ENABLED=0 go build -trimpath -o driftwood ./cmd/driftwood
 
-# The simulation of whole nodes has one thread, so the race detector would only make it ten times slower.
-ONE_THREAD := /internal/sim/(whole|storm|trial|planted|capacity)$$
+# These start no goroutine, as internal/rules checks, or simulate on one thread. The race detector would only make them ten times slower.
+PURE := ^driftwood/internal/(admission|blob|link|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity))(/|$$)
 
-# These repeat on hundreds of seeds what other tests of the overlay do under the race detector.
-SWEEPS := InTimeOnEverySeed
-
-# These run on a simulated clock, and use every processor for minutes. Beside them, tests on the real clock would starve.
-SIMULATED := /internal/(overlay|orders|storage|sim|transport/pull)(/|$$)
+# These repeat on hundreds of seeds what other tests do on one, or build a program for each bug that they plant.
+SWEEPS := InTimeOnEverySeed|TestStormsCatchPlantedBugs
 
 # By default the race detector unmaps its shadow of every large buffer, and faults it in again.
 # Where page faults are slow, as in a virtual machine, that stalls every test in the process.
 export GORACE := clear_shadow_mmap_threshold=134217728
 
+test: needs ## every check but the sweeps
+	@$(MAKE) --no-print-directory --keep-going -j4 test-real test-simulated lint cross
+
 # Go's test cache cannot see the sources of a program that a test builds, hence -count=1.
-test: needs lint cross ## every check, with the race detector and real processes
-	CGO_ENABLED=1 go test -race -count=1 -timeout=20m $$(go list ./... | grep -Ev '$(SIMULATED)')
-	CGO_ENABLED=1 go test -race -count=1 -timeout=40m -skip '$(SWEEPS)' $$(go list ./... | grep -E '$(SIMULATED)' | grep -Ev '$(ONE_THREAD)')
-	go test -count=1 -timeout=40m $$(go list ./... | grep -E '$(ONE_THREAD)')
-	go test -count=1 -timeout=40m -run '$(SWEEPS)' ./internal/overlay
-	go run ./cmd/driftwood-sim storm --seeds 300
+test-real:
+	CGO_ENABLED=1 go test -race -count=1 -timeout=30m $(TESTFLAGS) $$(go list ./... | grep -Ev '$(PURE)')
+
+# A simulated clock waits for the processor, so these take only what the tests on the real clock leave.
+test-simulated:
+	nice -n 19 go test -count=1 -timeout=80m -skip '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
+	nice -n 19 go run ./cmd/driftwood-sim storm --seeds 300
 
 quick: ## the tests that take seconds
-	go test -short ./...
+	go test -short $(TESTFLAGS) ./...
+
+soak: ## the sweeps, and STORMS storms: for a change of protocol
+	go test -count=1 -timeout=8h -run '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
+	go run ./cmd/driftwood-sim storm --seeds $(STORMS)
 
 lint: ## gofmt, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
