@@ -5,6 +5,7 @@ import (
 	"html/template"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,7 +14,7 @@ import (
 
 // indexPage is for wget, and for whoever shortens an address. The node's own page is the way to browse.
 var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
-	"escape": url.PathEscape,
+	"escape": escapeName,
 	"size":   func(size int64) string { return humanize.Bytes(uint64(size)) },
 }).Parse(`<!doctype html>
 <html lang="en"><meta name="viewport" content="width=device-width"><meta name="color-scheme" content="light dark">
@@ -21,9 +22,12 @@ var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
 <style>body{font:1rem/1.6 system-ui;max-width:48rem;margin:2rem auto;padding:0 1rem;overflow-wrap:anywhere}table{width:100%}td+td{text-align:right;white-space:nowrap}</style>
 <h1>{{.Title}}</h1>
 <table>
-{{range .Entries}}<tr><td><a href="./{{escape .Name}}{{if .IsFolder}}/{{end}}">{{.Name}}{{if .IsFolder}}/{{end}}</a><td>{{size .Size}}
+{{range .Entries}}<tr><td><a href="{{escape .Name}}{{if .IsFolder}}/{{end}}">{{.Name}}{{if .IsFolder}}/{{end}}</a><td>{{size .Size}}
 {{end}}</table>
 `))
+
+// escapeName makes a relative link that needs neither "./" before a colon nor HTML's escapes. Tools such as fsspec understand neither.
+func escapeName(name string) string { return strings.ReplaceAll(url.QueryEscape(name), "+", "%20") }
 
 // serveFolder answers with a folder's own index.html, or else with a list of its entries.
 func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {

@@ -40,13 +40,10 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		return held.sent.Load() || part != "" && !strings.HasPrefix(part, "bytes=0-")
 	}), file.Entry)
 	defer reader.Close()
-	contentType := TypeByName(file.Name)
-	if contentType == "" {
-		var err error
-		if contentType, err = sniff(reader); err != nil {
-			api.WriteError(w, err)
-			return
-		}
+	contentType, err := typeOf(r, file.Entry, reader)
+	if err != nil {
+		api.WriteError(w, err)
+		return
 	}
 	header := w.Header()
 	header.Set("Content-Type", contentType)

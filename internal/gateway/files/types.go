@@ -7,9 +7,11 @@ import (
 	"path"
 	"regexp"
 	"strings"
+
+	"driftwood/internal/course/manifest"
 )
 
-const plainText = "text/plain; charset=utf-8"
+const plainText = "text/plain"
 
 // lectureTypes are those that Go's own table lacks on a machine with no mime.types, or gets wrong for
 // a browser that should show the file rather than save it.
@@ -18,17 +20,47 @@ var lectureTypes = map[string]string{
 	".mov": "video/quicktime", ".ogv": "video/ogg",
 	".mp3": "audio/mpeg", ".m4a": "audio/mp4", ".ogg": "audio/ogg", ".opus": "audio/ogg",
 	".flac": "audio/flac", ".wav": "audio/wav",
-	".vtt": "text/vtt; charset=utf-8", ".csv": "text/csv; charset=utf-8", ".ipynb": "application/json",
+	".vtt": "text/vtt", ".csv": "text/csv", ".ipynb": "application/json",
 	".txt": plainText, ".md": plainText, ".srt": plainText, ".tex": plainText, ".py": plainText,
 }
 
-// TypeByName returns the content type that a file's name suggests, if any.
+// TypeByName returns the content type that a file's name suggests, if any. A name says nothing of the charset.
 func TypeByName(name string) string {
 	extension := strings.ToLower(path.Ext(name))
 	if contentType, ok := lectureTypes[extension]; ok {
 		return contentType
 	}
-	return mime.TypeByExtension(extension)
+	return withoutParameters(mime.TypeByExtension(extension))
+}
+
+func withoutParameters(contentType string) string {
+	bare, _, _ := strings.Cut(contentType, ";")
+	return bare
+}
+
+// typeOf returns the content type with which to answer r, and leaves content at its start.
+// Text is given a charset only in an answer that carries the start of the file, so that no part is fetched for that alone.
+func typeOf(r *http.Request, file manifest.Entry, content io.ReadSeeker) (contentType string, err error) {
+	contentType = TypeByName(file.Name)
+	if contentType == "" {
+		contentType, err = sniff(content)
+	}
+	if err != nil || !strings.HasPrefix(contentType, "text/") || !wantsStart(r, file) {
+		return contentType, err
+	}
+	if charset := charsetOf(contentType, content); charset != "" {
+		contentType += "; charset=" + charset
+	}
+	_, err = content.Seek(0, io.SeekStart)
+	return contentType, err
+}
+
+func wantsStart(r *http.Request, file manifest.Entry) bool {
+	if r.Method != http.MethodGet || r.Header.Get("If-None-Match") == `"`+file.Key.String()+`"` {
+		return false
+	}
+	part := r.Header.Get("Range")
+	return part == "" || strings.HasPrefix(part, "bytes=0-")
 }
 
 // sniff tells a content type from the start of a file, and seeks back there.
@@ -38,7 +70,7 @@ func sniff(file io.ReadSeeker) (string, error) {
 	if err == nil {
 		_, err = file.Seek(0, io.SeekStart)
 	}
-	return http.DetectContentType(head), err
+	return withoutParameters(http.DetectContentType(head)), err
 }
 
 // isPassive reports whether a browser shows this type without running it as a page. These types need

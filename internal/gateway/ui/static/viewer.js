@@ -41,9 +41,20 @@ function textPreview(url, file, onerror) {
   const target = html('pre', { tabindex: 0 });
   const isCut = file.size > previewBytes;
   fetch(url, { headers: isCut ? { Range: `bytes=0-${previewBytes - 1}` } : {} })
-    .then(response => (response.ok ? response.text() : Promise.reject()))
+    .then(response => (response.ok ? response.arrayBuffer() : Promise.reject()))
+    .then(buffer => decode(new Uint8Array(buffer), isCut))
     .then(text => (target.textContent = isCut ? `${text}\n\n… (download it for the rest)` : text), () => onerror({ target }));
   return target;
+}
+
+// Reads text as browsers do a page that declares nothing: by its byte order mark, else as UTF-8 if it is that, else as Western.
+function decode(data, isCut) {
+  const marked = { '255,254': 'utf-16le', '254,255': 'utf-16be' }[data.subarray(0, 2).join()];
+  try {
+    return new TextDecoder(marked ?? 'utf-8', { fatal: !marked }).decode(data, { stream: isCut });
+  } catch {
+    return new TextDecoder('windows-1252').decode(data);
+  }
 }
 
 const placeholder = content => html('div', { class: 'placeholder' }, icon('file'), content);
