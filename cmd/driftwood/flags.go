@@ -2,11 +2,18 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
+	"reflect"
+	"regexp"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"driftwood/client"
@@ -15,8 +22,8 @@ import (
 
 // apiFlags are embedded by every command that talks to a node.
 type apiFlags struct {
-	API   string `default:"${default_api}" env:"DRIFTWOOD_API" placeholder:"IP:PORT" help:"The node to ask (default ${default_api})."`
-	Token string `env:"DRIFTWOOD_TOKEN" placeholder:"TOKEN" help:"The node's token, if it is on another machine or is another user's."`
+	API   string `default:"${default_api}" env:"DRIFTWOOD_API" type:"pasted" placeholder:"IP:PORT" help:"The node to ask (default ${default_api})."`
+	Token string `env:"DRIFTWOOD_TOKEN" type:"pasted" placeholder:"TOKEN" help:"The node's token, if it is on another machine or is another user's."`
 	// JSON gives scripts a form that they can parse; there is no gain to measure. It is off because people read the plain one.
 	// Turn it on in scripts. No journal entry covers it.
 	JSON bool `help:"Print JSON, for scripts."`
@@ -27,6 +34,20 @@ func (f apiFlags) client() *client.Client {
 	c.Token = f.Token
 	guardAgainstImpostors(c)
 	return c
+}
+
+// mapPasted reads a value of type "pasted", which may come with the line end or byte order mark of the file that it was kept in.
+func mapPasted(line *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := line.Scan.PopValueInto("string", &text); err != nil {
+		return err
+	}
+	text = strings.TrimSpace(strings.TrimPrefix(text, "\uFEFF"))
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return errors.New("it is not one line of UTF-8: copy it again, or save its file as UTF-8")
+	}
+	target.SetString(text)
+	return nil
 }
 
 // retryFlag is embedded by the commands that may be told to retry later.
@@ -46,15 +67,34 @@ func (k *keyArg) UnmarshalText(text []byte) error {
 // byteSize is a number of bytes with an optional unit, such as 64MiB.
 type byteSize int64
 
-func (s *byteSize) UnmarshalText(text []byte) error {
-	n, err := humanize.ParseBytes(string(text))
-	if err != nil || n > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size: want bytes with an optional unit, such as 500000, 64MiB or 20GB", text)
+// fractionOfBytes matches such as 500.000, whose point can only have been meant to group digits.
+var fractionOfBytes = regexp.MustCompile(`\.\d*\s*[bB]?$`)
+
+func (s *byteSize) UnmarshalText(raw []byte) error {
+	text := strings.TrimSpace(string(raw))
+	n, err := humanize.ParseBytes(text)
+	switch {
+	case strings.Contains(text, ","):
+		return fmt.Errorf("%q has a comma, which may mark decimals or thousands: write it like 1.5GB or 1500MB", text)
+	case err != nil || n > math.MaxInt64 || fractionOfBytes.MatchString(text):
+		return fmt.Errorf("%q is not a size: want whole bytes, or a number with a unit, such as 500000, 64MiB or 1.5GB", text)
 	}
 	*s = byteSize(n)
 	return nil
 }
 
 func (s byteSize) String() string { return humanize.IBytes(uint64(s)) }
+
+// byteRate is a byteSize a second. Links are sold in bits, so it refuses a unit that may mean those.
+type byteRate byteSize
+
+var unitOfBits = regexp.MustCompile(`[KMGT]i?b|(?i:bit|bps)`)
+
+func (r *byteRate) UnmarshalText(text []byte) error {
+	if unitOfBits.Match(text) {
+		return fmt.Errorf("%q looks like bits: give bytes a second, such as 1MB for 8 Mbit/s", text)
+	}
+	return (*byteSize)(r).UnmarshalText(text)
+}
 
 func printJSON(value any) error { return json.NewEncoder(os.Stdout).Encode(value) }

@@ -53,6 +53,7 @@ func newParser() *kong.Kong {
 		folderVars(),
 		kong.NamedMapper("path", kong.MapperFunc(mapPath)),
 		kong.NamedMapper("filled", kong.MapperFunc(mapFilled)),
+		kong.NamedMapper("pasted", kong.MapperFunc(mapPasted)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true, NoExpandSubcommands: true, WrapUpperBound: 100}),
 		kong.ExplicitGroups([]kong.Group{
 			{Key: "courses", Title: "Files and courses:"},

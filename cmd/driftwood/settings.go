@@ -1,17 +1,9 @@
 package main
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"net/netip"
-	"os"
-	"reflect"
-	"slices"
-	"strings"
 
-	"github.com/BurntSushi/toml"
 	"github.com/alecthomas/kong"
 
 	"driftwood/internal/host/folders"
@@ -35,8 +27,8 @@ type nodeSettings struct {
 	// The limits leave room on a slow or shared link. That gain was not measured. They are off because transfers already yield to other traffic
 	// (journal/decisions/transport.md), and a limit slows gets and repair. Set UploadLimit on an uplink under 40 Mbit/s, which a greedy reader can
 	// crowd (journal/decisions/hogs.md), and either one where a link has a quota.
-	UploadLimit   byteSize   `placeholder:"BYTES" help:"The most to send of blobs in a second (default no limit)."`
-	DownloadLimit byteSize   `placeholder:"BYTES" help:"The most to receive of blobs in a second (default no limit)."`
+	UploadLimit   byteRate   `placeholder:"BYTES" help:"The most to send of blobs in a second (default no limit)."`
+	DownloadLimit byteRate   `placeholder:"BYTES" help:"The most to receive of blobs in a second (default no limit)."`
 	LogLevel      slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (default ${default})."`
 	// OnBattery and OnMetered keep a node from resting, so the network keeps its copies and its cache in use. That gain was not measured.
 	// They are off because they spend the user's battery or allowance on others (journal/decisions/node-shell.md, "Resting").
@@ -53,80 +45,6 @@ type nodeSettings struct {
 func folderVars() kong.Vars {
 	f := folders.Default()
 	return kong.Vars{"default_credential": f.Credential(), "default_data": f.Data, "default_config": f.Config()}
-}
-
-// BeforeResolve has kong take the settings that no flag gave from the environment, or else from the file.
-func (nodeSettings) BeforeResolve(line *kong.Context) error {
-	path, file, err := readConfig(line)
-	if err != nil {
-		return err
-	}
-	for name := range file {
-		if !slices.ContainsFunc(line.Flags(), func(flag *kong.Flag) bool { return flag.Name == name && isSetting(flag) }) {
-			return fmt.Errorf("%s has %q, which is no flag of a node", path, name)
-		}
-	}
-	line.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-		if !isSetting(flag) {
-			return nil, nil
-		}
-		if value := os.Getenv(variableFor(flag.Name)); value != "" {
-			return value, nil
-		}
-		return asFlagValue(file[flag.Name]), nil
-	}))
-	return nil
-}
-
-// readConfig leaves the default file alone if a data folder is named: that is another node than the
-// machine's own, perhaps of a test network, and must not join the real one by accident.
-func readConfig(line *kong.Context) (path string, settings map[string]any, err error) {
-	given := func(name string) string {
-		for _, element := range line.Path {
-			if element.Flag != nil && element.Flag.Name == name {
-				return line.FlagValue(element.Flag).(string)
-			}
-		}
-		return os.Getenv(variableFor(name))
-	}
-	named := given("config")
-	if path = named; path == "" {
-		if given("data") != "" {
-			return "", nil, nil
-		}
-		path = folders.Default().Config()
-	}
-	if _, err := toml.DecodeFile(path, &settings); err != nil && (named != "" || !errors.Is(err, fs.ErrNotExist)) {
-		return path, nil, fmt.Errorf("cannot read %s: %w", path, err)
-	}
-	return path, settings, nil
-}
-
-func isSetting(flag *kong.Flag) bool {
-	_, ok := reflect.TypeFor[nodeSettings]().FieldByNameFunc(func(field string) bool {
-		return strings.EqualFold(field, strings.ReplaceAll(flag.Name, "-", ""))
-	})
-	return ok
-}
-
-func variableFor(flag string) string {
-	return "DRIFTWOOD_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
-}
-
-// asFlagValue spells a value of the file as the command line would, so that one parser judges both.
-func asFlagValue(value any) any {
-	list, isList := value.([]any)
-	if !isList && value != nil {
-		list = []any{value}
-	}
-	var texts []string
-	for _, item := range list {
-		texts = append(texts, fmt.Sprint(item))
-	}
-	if texts == nil {
-		return nil
-	}
-	return strings.Join(texts, ",")
 }
 
 // manners is node.Config.MustRest. A lab machine needs none, nor a network that never leaves this machine.

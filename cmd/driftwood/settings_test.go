@@ -6,7 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/host/folders"
+	"driftwood/internal/member/enrol"
+	"driftwood/internal/member/keyfile"
 )
 
 func parseNode(t *testing.T, config string, args ...string) (nodeSettings, error) {
@@ -49,5 +55,85 @@ func TestMistakesInTheFileAreNamed(t *testing.T) {
 	}
 	if _, err := parseNode(t, "", "--config", filepath.Join(t.TempDir(), "absent")); err == nil {
 		t.Error("a missing --config was passed over")
+	}
+}
+
+func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
+	for config, want := range map[string]string{
+		`cache-size = "1,5GB"`: "comma", `cache-size = "1,500"`: "comma", `cache-size = "500.000"`: "whole", `cache-size = 500.000`: "whole",
+		`cache-size = [1, 5]`: "cache-size", `upload-limit = "10Mb"`: "bits", `download-limit = "10 mbit"`: "bits",
+		`data = "D:\node"`: "single quotes", `data = "$HOME/data"`: "not expanded", `data = '%AppData%\data'`: "not expanded",
+		`data = "~ann/data"`: "not expanded", `data = "/data "`: "space", `data = ["a", "b"]`: "one path", `[data]`: "one path", `config = "other"`: "no setting",
+	} {
+		if _, err := parseNode(t, config); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", config, err)
+		}
+	}
+	if s, err := parseNode(t, "cache-size = ' 1.5 gb'\nupload-limit = '2MB'\njoin = []"); err != nil || s.CacheSize != 1.5e9 || s.UploadLimit != 2e6 {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+func TestAPathInTheFileDoesNotFollowTheCurrentFolder(t *testing.T) {
+	t.Chdir(t.TempDir())
+	s, err := parseNode(t, `data = "disk"`)
+	if want := filepath.Join(folders.Default().Settings, "disk"); err != nil || s.Data != want {
+		t.Errorf("the data is in %s, and not %s: %v", s.Data, want, err)
+	}
+	os.Mkdir("disk", 0o700)
+	if s, err := parseNode(t, `data = "disk"`); err == nil {
+		t.Errorf("it would start on the empty %s, though the current folder has what may have been meant", s.Data)
+	}
+}
+
+func TestFilesAreReadAsWindowsSavesThem(t *testing.T) {
+	dir := t.TempDir()
+	authority, path := filepath.Join(dir, "authority"), filepath.Join(dir, "credential")
+	for _, args := range [][]string{{"authority", "init", authority}, {"authority", "issue", authority, "--campus", "north", "--out", path}} {
+		if err := run(t.Context(), args); err != nil {
+			t.Fatal(err)
+		}
+	}
+	credential, _ := os.ReadFile(path)
+	for _, charset := range []encoding.Encoding{unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		saved := func(text string) []byte {
+			data, _ := charset.NewEncoder().Bytes([]byte(strings.ReplaceAll(text, "\n", "\r\n")))
+			return data
+		}
+		if s, err := parseNode(t, string(saved("data = 'größe'\n"))); err != nil || filepath.Base(s.Data) != "größe" {
+			t.Errorf("the config in %v: %q, %v", charset, s.Data, err)
+		}
+		os.WriteFile(path, saved(string(credential)), 0o600)
+		if _, err := keyfile.Load(path); err != nil {
+			t.Errorf("the credential in %v: %v", charset, err)
+		}
+		os.WriteFile(filepath.Join(dir, api.TokenFile), saved("SECRET\n"), 0o600)
+		if token, err := api.LoadToken(dir); token != "SECRET" {
+			t.Errorf("the token in %v: %q, %v", charset, token, err)
+		}
+	}
+}
+
+func TestVariablesMayHaveWindowsLineEnds(t *testing.T) {
+	data := t.TempDir()
+	t.Setenv("DRIFTWOOD_DATA", data+"\r")
+	t.Setenv("DRIFTWOOD_TOKEN", "\uFEFFSECRET\r")
+	if s, err := parseNode(t, ""); s.Data != data {
+		t.Errorf("the data is in %q, %v", s.Data, err)
+	}
+	line, err := newParser().Parse([]string{"put", "-"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if token := line.Selected().Target.Interface().(putCommand).Token; token != "SECRET" {
+		t.Errorf("the token is %q", token)
+	}
+}
+
+func TestAnInvitationSurvivesMail(t *testing.T) {
+	sent := enrol.Token{Server: "127.0.0.1:7472"}
+	text := sent.String()
+	if got, err := enrol.ParseToken("\uFEFF" + text[:40] + "\r\n " + text[40:]); got != sent {
+		t.Errorf("got %v, %v", got, err)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"driftwood/internal/host/textfile"
 )
 
 // TokenFile is the name of the file, in a node's data folder, that has the API's token.
@@ -16,7 +18,7 @@ const TokenFile = "api-token"
 // LoadToken returns the token that is kept in dir, and makes one if there is none.
 func LoadToken(dir string) (string, error) {
 	path := filepath.Join(dir, TokenFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", fmt.Errorf("cannot read the API's token: %w", err)
 	}

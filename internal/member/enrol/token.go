@@ -48,7 +48,7 @@ func (t Token) String() string {
 
 // ParseToken reads what String wrote.
 func ParseToken(text string) (t Token, err error) {
-	text = strings.TrimSpace(text)
+	text = strings.Join(strings.Fields(strings.TrimPrefix(text, "\uFEFF")), "") // mail wraps long lines, and Notepad starts with that mark
 	raw, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, tokenPrefix))
 	r := wire.NewReader(raw)
 	r.Fill(t.Network[:])

@@ -9,13 +9,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"driftwood/internal/host/textfile"
 	"driftwood/internal/member"
 )
 
 // Load reads a credential. Its errors are fit to show as they are.
 func Load(path string) (member.Credential, error) {
 	const remedy = "get one with `driftwood join TOKEN`, or with `driftwood authority issue DIR --campus NAME --out FILE`"
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return member.Credential{}, fmt.Errorf("there is no credential at %s: %s", path, remedy)
 	}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/alecthomas/kong"
+
+	"driftwood/internal/host/folders"
+	"driftwood/internal/host/textfile"
+)
+
+// BeforeResolve has kong take the settings that no flag gave from the environment, or else from the file.
+func (nodeSettings) BeforeResolve(line *kong.Context) error {
+	path, file, err := readConfig(line)
+	if err != nil {
+		return err
+	}
+	configured := map[string]any{}
+	for name, value := range file {
+		at := slices.IndexFunc(line.Flags(), func(flag *kong.Flag) bool { return flag.Name == name && isSetting(flag) })
+		if at < 0 || name == "config" {
+			return fmt.Errorf("%s has %q, which is no setting of a node", path, name)
+		}
+		configured[name], err = asFlagValue(line.Flags()[at], value, filepath.Dir(path))
+		if err != nil {
+			return fmt.Errorf("%s: %s: %w", path, name, err)
+		}
+	}
+	line.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if !isSetting(flag) {
+			return nil, nil
+		}
+		if value := fromEnvironment(flag.Name); value != "" {
+			return value, nil
+		}
+		return configured[flag.Name], nil
+	}))
+	return nil
+}
+
+// readConfig leaves the default file alone if a data folder is named: that is another node than the
+// machine's own, perhaps of a test network, and must not join the real one by accident.
+func readConfig(line *kong.Context) (path string, settings map[string]any, err error) {
+	given := func(name string) string {
+		for _, element := range line.Path {
+			if element.Flag != nil && element.Flag.Name == name {
+				return line.FlagValue(element.Flag).(string)
+			}
+		}
+		return fromEnvironment(name)
+	}
+	named := given("config")
+	if path = named; path == "" {
+		if given("data") != "" {
+			return "", nil, nil
+		}
+		path = folders.Default().Config()
+	}
+	text, err := textfile.Read(path)
+	if err == nil {
+		err = toml.Unmarshal(text, &settings)
+	}
+	if err != nil && (named != "" || !errors.Is(err, fs.ErrNotExist)) {
+		return path, nil, fmt.Errorf("cannot read %s: %w", path, err)
+	}
+	return path, settings, nil
+}
+
+func isSetting(flag *kong.Flag) bool {
+	_, ok := reflect.TypeFor[nodeSettings]().FieldByNameFunc(func(field string) bool {
+		return strings.EqualFold(field, strings.ReplaceAll(flag.Name, "-", ""))
+	})
+	return ok
+}
+
+// fromEnvironment drops the line end that a file of variables leaves on each, if it was saved on Windows.
+func fromEnvironment(flag string) string {
+	return strings.TrimSpace(os.Getenv("DRIFTWOOD_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))))
+}
+
+// asFlagValue spells a value of the file in folder as the command line would, so that one parser judges both.
+func asFlagValue(flag *kong.Flag, value any, folder string) (string, error) {
+	if flag.Tag.Type == "path" {
+		path, isText := value.(string)
+		if !isText {
+			return "", errors.New("want one path, in quotes")
+		}
+		return configuredPath(path, folder)
+	}
+	list, isList := value.([]any)
+	if !isList || !flag.IsSlice() {
+		list = []any{value}
+	}
+	var texts []string
+	for _, item := range list {
+		switch item.(type) {
+		case string, int64, bool:
+			texts = append(texts, fmt.Sprint(item))
+		default: // such as 500.000, which TOML has already turned into 500
+			return "", errors.New("want text in quotes, a whole number, true or false")
+		}
+	}
+	return strings.Join(texts, ","), nil
+}
