@@ -100,7 +100,7 @@ func TestWhateverMayRunIsSandboxed(t *testing.T) {
 		}
 	}
 	index := g.Do("GET", "/files/"+g.Store.AddFolder("", g.Store.AddSmallFile("javascript:<script>", "")).Key.String(), "")
-	if strings.Contains(index.Text, "<script>") || !strings.Contains(index.Text, `href="./javascript:%3Cscript%3E"`) {
+	if strings.Contains(index.Text, "<script>") || !strings.Contains(index.Text, `href="javascript%3A%3Cscript%3E"`) {
 		t.Errorf("a listing trusts a name: %s", index.Text)
 	}
 }
