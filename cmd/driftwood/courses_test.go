@@ -44,7 +44,7 @@ func newFaculty(t *testing.T, labs int) *faculty {
 func (f *faculty) publish(tree coursetest.Tree) client.Edition {
 	f.Helper()
 	var done publication
-	if err := json.Unmarshal([]byte(f.expect(0, "", "publish", tree.Write(f.T), "--name", "algebra", "--json", "--api", f.lecturer.API)), &done); err != nil {
+	if err := json.Unmarshal([]byte(f.expect(0, "", "publish", tree.Write(f.T), "--hidden", "--name", "algebra", "--json", "--api", f.lecturer.API)), &done); err != nil {
 		f.Fatal(err)
 	}
 	return *done.Edition

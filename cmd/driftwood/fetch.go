@@ -16,11 +16,18 @@ import (
 type fetchCommand struct {
 	Source string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A key, a file's sha256sum or a course's name, and perhaps a path inside."`
 	Output string `short:"o" placeholder:"DEST" help:"Where to put it (default: here, under its own name)."`
+	// KeepRemoved lets one folder gather several editions or keys; there is no gain to measure. It is off because a renamed file is then there twice,
+	// and a glob counts it twice. Turn it on to lay one tree over another (journal/decisions/fetch-keeps-receipts.md).
+	KeepRemoved bool `help:"Do not remove what an earlier fetch wrote and this edition lacks."`
 	courseFlags
 }
 
 func (fetchCommand) Help() string {
-	return `A file gets its name only once it is whole and verified. After an interruption, run the same command again: it keeps what has arrived. Files in DEST that differ are replaced, and others are left alone. One that you made or changed is kept beside its place, as NAME.~1~. It names each hidden or executable file that it writes, and each file that it leaves out because it was taken down.
+	return `A file gets its name only once it is whole and verified. After an interruption, run the same command again: it keeps what has arrived.
+
+A new edition replaces the files that differ, and removes those that an earlier fetch wrote and it no longer has. What you made or changed is never lost: it stays, or if its name is needed is kept as NAME.~1~.
+
+It names each hidden or executable file that it writes, and each that it removes or leaves out. If the disk cannot hold some names, it fetches the rest and exits with 1.
 
 Examples:
 
@@ -47,7 +54,11 @@ func (c fetchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	bar := &fetchProgress{progressBar: newProgressBar("fetch"), notices: map[fetch.Notice][]string{}}
-	result, err := fetch.Key(ctx, from.library, from.key, from.path, c.Output, bar)
+	options := fetch.Options{Receipts: fetch.UserReceipts(), KeepRemoved: c.KeepRemoved}
+	if from.edition != nil {
+		options.Course = from.edition.Name + "@" + from.edition.Publisher
+	}
+	result, err := fetch.Key(ctx, from.library, from.key, from.path, c.Output, bar, options)
 	bar.End()
 	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("%w: run the same command to go on from here", context.Cause(ctx))
@@ -55,6 +66,14 @@ func (c fetchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return from.doubt(err)
 	}
+	err = c.report(from, result, bar)
+	if err == nil && result.Missing > 0 {
+		return fmt.Errorf("the copy is whole but for %d of its names: fetch to another disk, or each of those by itself with `driftwood fetch %s/PATH -o NEW-NAME`", result.Missing, path.Clean(c.Source))
+	}
+	return err
+}
+
+func (c fetchCommand) report(from source, result fetch.Result, bar *fetchProgress) error {
 	if c.JSON {
 		report := map[string]any{"key": result.Root.Key.String(), "path": result.Path, "size": result.Root.Size, "received": result.Received}
 		if from.edition != nil {
@@ -67,7 +86,7 @@ func (c fetchCommand) Run(ctx context.Context) error {
 	}
 	if bar.Visible() {
 		summary := fmt.Sprintf("Fetched %s into %s", humanize.Bytes(uint64(result.Root.Size)), result.Path)
-		if reused := result.Root.Size - result.Received; reused > 0 && bar.notices[fetch.TakenDown] == nil {
+		if reused := result.Root.Size - result.Received; reused > 0 && result.Missing == 0 && bar.notices[fetch.TakenDown] == nil {
 			summary += fmt.Sprintf("; %s of it was there already", humanize.Bytes(uint64(reused)))
 		}
 		fmt.Fprintln(os.Stderr, summary+".")
@@ -91,6 +110,18 @@ func (p *fetchProgress) Notify(notice fetch.Notice, path string) {
 		p.Printf("driftwood: what was in the place of something fetched is kept as %q\n", path)
 	case fetch.TakenDown:
 		p.Printf("driftwood: left out %q: it was taken down\n", path)
+	case fetch.UnfitName:
+		p.Printf("driftwood: left out %q: this disk cannot hold that name\n", path)
+	case fetch.NameClash:
+		p.Printf("driftwood: left out %q: this disk takes it for another name in its folder, as it ignores case or the like\n", path)
+	case fetch.Removed:
+		p.Printf("driftwood: removed %q, which this edition lacks\n", path)
+	case fetch.Changed:
+		p.Printf("driftwood: this edition lacks %q, but it has been changed here, so it is not removed\n", path)
+	case fetch.Mixed:
+		p.Printf("driftwood: %q also has files from an earlier fetch, which stay: only a course's name shows for sure that two trees are editions of one\n", path)
+	case fetch.Unrecorded:
+		p.Printf("driftwood: cannot write in %s, so the next edition may leave old files in %q\n", fetch.UserReceipts(), path)
 	default:
 		p.Printf("driftwood: writing %q, which is %s\n", path, notice)
 	}

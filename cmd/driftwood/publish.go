@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -9,7 +10,6 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
-	"driftwood/internal/course"
 	"driftwood/internal/course/names"
 	"driftwood/internal/course/publish"
 )
@@ -17,19 +17,37 @@ import (
 type publishCommand struct {
 	Path string `arg:"" type:"path" help:"The file or folder to publish, or - for standard input."`
 	Name string `type:"filled" placeholder:"COURSE" help:"Make it the newest edition of this course."`
+	// Hidden publishes a folder whole; there is no gain to measure. It is off because .env and .git hold secrets, and nothing can be unpublished.
+	// Turn it on after a look at --dry-run (journal/decisions/publish-leaves-out.md).
+	Hidden bool `help:"Publish hidden files and folders too, such as .env and .git."`
+	// DryRun shows what would go; there is no gain to measure. It is off because the command is there to publish. Turn it on before a folder's first edition (the same entry).
+	DryRun bool `help:"Only list the files that would be published. It needs no node."`
+	// AllowEmpty lets a course be emptied; there is no gain to measure. It is off because an empty folder is mostly a disk that is not mounted, and
+	// readers' copies would be emptied too. Turn it on to close a course (the same entry).
+	AllowEmpty bool `help:"Let an edition with nothing in it replace the course."`
 	courseFlags
 }
 
 func (publishCommand) Help() string {
 	return `The key is the last line of standard output, and is printed only once every part is on three nodes. Publishing again has every copy checked, and so mends a damaged course. Only what the holders lack goes further than the node. A file can also be fetched by its own sha256sum.
 
+Nothing can be unpublished, so links and hidden files are left out, as is whatever a .driftwoodignore lists, in the syntax of .gitignore. A line such as !.htaccess there lets one hidden file in. If anything else changes meanwhile, the command fails.
+
 A course's name belongs to the node that first published under it, so publish each edition through that node.
 
 Examples:
 
 	driftwood publish lecture-01.mp4
+	driftwood publish ~/teaching/algebra --dry-run
 	driftwood publish ~/teaching/algebra --name algebra-2027
 	tar c dataset | driftwood publish -`
+}
+
+func (c publishCommand) Validate() error {
+	if c.DryRun && c.Path == "-" {
+		return errors.New("--dry-run lists a file or a folder, and not standard input")
+	}
+	return nil
 }
 
 type publication struct {
@@ -37,9 +55,18 @@ type publication struct {
 	Size    int64           `json:"size"`
 	Sent    int64           `json:"sent"`
 	Edition *client.Edition `json:"edition,omitempty"`
+	remarks
 }
 
 func (c publishCommand) Run(ctx context.Context) error {
+	what, err := c.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	what.remarks.print()
+	if c.DryRun {
+		return c.list(what.plan, what.remarks)
+	}
 	node := c.client()
 	status, err := node.Status(ctx)
 	if err != nil {
@@ -50,14 +77,17 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	result, err := c.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...))
+	if err := c.refuseEmpty(ctx, node, what); err != nil {
+		return err
+	}
+	result, err := what.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...))
 	if err != nil {
 		return err
 	}
 	if err := history.Record(c.Path, result.Root.Key); err != nil {
 		fmt.Fprintln(os.Stderr, "driftwood: the next edition may be sent in full:", err)
 	}
-	done := publication{Key: result.Root.Key.String(), Size: result.Root.Size, Sent: result.Sent}
+	done := publication{Key: result.Root.Key.String(), Size: result.Root.Size, Sent: result.Sent, remarks: what.remarks}
 	if c.Name != "" {
 		edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.SetCourse(ctx, c.Name, done.Key) })
 		if err != nil {
@@ -91,25 +121,16 @@ func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, sel
 	return []blob.Key{key}, err
 }
 
-func (c publishCommand) send(ctx context.Context, store course.Store, earlier []blob.Key) (publish.Result, error) {
-	bar := newProgressBar("publish")
-	defer bar.End()
-	options := publish.Options{
-		Earlier:  earlier,
-		Progress: bar.Advance,
-		Skipped:  func(path, why string) { bar.Printf("driftwood: left out %q: %s\n", path, why) },
-		Hidden:   func(path string) { bar.Printf("driftwood: publishing %q, which is hidden\n", path) },
+// refuseEmpty keeps an edition with nothing in it from replacing a course unasked.
+func (c publishCommand) refuseEmpty(ctx context.Context, node *client.Client, what material) error {
+	if c.Name == "" || c.AllowEmpty || !what.isEmpty() {
+		return nil
 	}
-	if c.Path == "-" {
-		bar.Begin(0)
-		return publish.Stream(ctx, store, "", os.Stdin, options)
+	_, err := node.Course(ctx, c.Name)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
 	}
-	size, err := publish.Measure(c.Path)
-	if err != nil {
-		return publish.Result{}, err
-	}
-	bar.Begin(size)
-	return publish.Path(ctx, store, c.Path, options)
+	return fmt.Errorf("%q has nothing to publish: if the course %s is to be emptied, add --allow-empty", c.Path, c.Name)
 }
 
 func (p publication) print() error {

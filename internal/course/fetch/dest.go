@@ -88,6 +88,8 @@ func (j *job) existing(path string) (fs.FileInfo, error) {
 	switch info, err := j.root.Lstat(path); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
+	case isNameError(err):
+		return nil, errUnfitName
 	case err == nil && !info.Mode().IsRegular():
 		return nil, fmt.Errorf("%q is in the way, and is not a plain file: fetch to another place", filepath.Join(j.root.Name(), path))
 	default:
@@ -112,7 +114,8 @@ func (d *download) takePlace() error {
 	if err := d.keepUsersFile(d.path, d.entry.Sum); err != nil {
 		return err
 	}
-	return d.root.Rename(d.partial, d.path)
+	d.ledger.note(written{d.path, d.entry.Sum})
+	return d.blameName(d.root.Rename(d.partial, d.path), d.partial)
 }
 
 // mark is the fraction of a second in the date of a fetched file. It follows from the bytes, so a later fetch can tell with no
@@ -122,11 +125,19 @@ func mark(sum blob.Key) time.Duration {
 	return time.Duration(1+binary.BigEndian.Uint64(sum[:])%uint64(time.Second/step-1)) * step
 }
 
+func hasMark(file fs.FileInfo, sum blob.Key) bool {
+	return time.Duration(file.ModTime().Nanosecond()) == mark(sum)
+}
+
 // folder makes a folder, in the place of a file if need be. Through a link, two paths of a tree could be one file.
 func (j *job) folder(path string) error {
 	j.naming.Lock()
 	defer j.naming.Unlock()
-	if info, err := j.root.Lstat(path); err == nil && !info.IsDir() {
+	info, err := j.root.Lstat(path)
+	if made := (written{path: path}); err != nil || !info.IsDir() || j.ledger.has(made) {
+		j.ledger.note(made)
+	}
+	if err == nil && !info.IsDir() {
 		if err := j.keepUsersFile(path, blob.Key{}); err != nil {
 			return err
 		}
@@ -134,7 +145,7 @@ func (j *job) folder(path string) error {
 			return err
 		}
 	}
-	return j.root.MkdirAll(path, 0o777)
+	return j.blameName(j.root.MkdirAll(path, 0o777), filepath.Dir(path))
 }
 
 // isFolderInTree reports whether a file of a tree is to take the place of a folder, as in a new edition.
@@ -146,6 +157,9 @@ func (j *job) isFolderInTree(path string) bool {
 // keepUsersFile moves aside what is at path, unless nothing would be lost with it. sum is that of the bytes to come.
 func (j *job) keepUsersFile(path string, sum blob.Key) error {
 	isFolder := j.isFolderInTree(path)
+	if isFolder && j.prunes && j.dissolve(path) {
+		return nil
+	}
 	if !isFolder {
 		if info, err := j.existing(path); info == nil || info.Size() == 0 || j.isAsFetched(path, info, sum) {
 			return err
@@ -197,20 +211,23 @@ func (j *job) allowRunning(path string, entry manifest.Entry) (changed bool) {
 	return err == nil && info.Mode()&0o100 == 0 && j.root.Chmod(path, info.Mode()|info.Mode()&0o444>>2) == nil // some disks have no modes
 }
 
-func (j *job) isAsFetched(path string, before fs.FileInfo, toCome blob.Key) bool {
+// isAsFetched reports whether nothing would be lost with a file: it has the bytes to come, or those that a fetch gave it.
+func (j *job) isAsFetched(path string, info fs.FileInfo, toCome blob.Key) bool {
+	sum, ok := j.sumOf(path, info)
+	return ok && (sum == toCome || hasMark(info, sum) || j.ledger.has(written{path, sum}))
+}
+
+// sumOf hashes a file. It is not ok if that fails, or the file is no longer as it was before.
+func (j *job) sumOf(path string, before fs.FileInfo) (sum blob.Key, ok bool) {
 	f, err := j.root.Open(path)
 	if err != nil {
-		return false
+		return sum, false
 	}
 	defer f.Close()
 	hash := sha256.New()
 	if _, err := io.Copy(hash, f); err != nil {
-		return false
+		return sum, false
 	}
 	after, err := j.root.Lstat(path)
-	if err != nil || !os.SameFile(before, after) || !after.ModTime().Equal(before.ModTime()) {
-		return false
-	}
-	sum := blob.Key(hash.Sum(nil))
-	return sum == toCome || time.Duration(after.ModTime().Nanosecond()) == mark(sum)
+	return blob.Key(hash.Sum(nil)), err == nil && os.SameFile(before, after) && after.ModTime().Equal(before.ModTime())
 }

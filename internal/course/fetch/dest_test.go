@@ -116,7 +116,7 @@ func TestTheRestOfATreeIsFetchedAfterAFoldersTakedown(t *testing.T) {
 	root := store.AddFolder("", leaks, store.AddSmallFile("z", "last"))
 	store.TakeDown(leaks.Key)
 	var got notices
-	if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, "", dest, &got); err != nil || !slices.Equal(got.said, []string{"taken_down leaks"}) {
+	if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, "", dest, &got, fetch.Options{}); err != nil || !slices.Equal(got.said, []string{"taken_down leaks"}) {
 		t.Errorf("said %q, %v", got.said, err)
 	}
 	coursetest.Tree{"z": []byte("last")}.Check(t, dest)

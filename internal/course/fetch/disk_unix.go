@@ -37,3 +37,7 @@ func syncFolder(root *os.Root, path string) error {
 	}
 	return nil
 }
+
+func isNameError(err error) bool {
+	return errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EILSEQ) || errors.Is(err, unix.ENAMETOOLONG)
+}

@@ -23,3 +23,7 @@ func syncFolder(*os.Root, string) error { return nil }
 // These are left to the folder's access list.
 func isAnothers(_, _ os.FileInfo) bool { return false }
 func hasOtherNames(os.FileInfo) bool   { return false }
+
+func isNameError(err error) bool {
+	return errors.Is(err, windows.ERROR_INVALID_NAME) || errors.Is(err, windows.ERROR_FILENAME_EXCED_RANGE)
+}

@@ -1,13 +1,12 @@
 // Package fetch copies a published file or folder to disk.
 //
 // A file gets its name only when it is whole, verified and synced; until then it is a hidden file beside its
-// place. A fetch keeps no other state. Run again, it hashes what it finds on disk and gets the rest, so
-// there is no record of progress that a crash could leave ahead of the bytes.
+// place. Run again, a fetch hashes what it finds on disk and gets the rest, so there is no record of
+// progress that a crash could leave ahead of the bytes. Its Receipts say only which files are a fetch's to remove.
 package fetch
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,6 +37,12 @@ const (
 	Executable Notice = "executable" // it is about to be written, and can be run
 	TakenDown  Notice = "taken_down" // it is left out
 	Kept       Notice = "kept"       // it is the user's own file, moved here from a name that the fetch needed
+	Removed    Notice = "removed"    // an earlier fetch wrote it, and this edition lacks it
+	Changed    Notice = "changed"    // it would have been removed, had the user not changed it
+	UnfitName  Notice = "unfit_name" // it is left out, since this disk cannot hold its name
+	NameClash  Notice = "name_clash" // it is left out, since this disk takes its name for another of the tree's
+	Mixed      Notice = "mixed"      // this copy also holds a tree that may or may not be another edition, which stays
+	Unrecorded Notice = "unrecorded" // this copy's receipt could not be written
 )
 
 // programTypes are those that Windows runs whatever a file's mode, and the launchers of other desktops.
@@ -48,12 +53,22 @@ type Result struct {
 	Root     manifest.Entry
 	Path     string // where it is now
 	Received int64  // the bytes of content that had to be got
+	Missing  int    // how many files and folders were left out for their names
+}
+
+// Options say how a tree is brought up to date. With the zero value nothing is removed.
+type Options struct {
+	Receipts Receipts
+	// Course is the full name that the key was found by, if any.
+	Course string
+	// KeepRemoved leaves what this edition lacks to a later fetch.
+	KeepRemoved bool
 }
 
 // Key copies what is at path under key, which may also be a file's sha256sum. It goes to dest; but a
 // file goes inside dest if that is a folder. A file that differs is replaced, but is kept under
 // another name unless it is just as a fetch left it.
-func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress) (Result, error) {
+func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest string, progress Progress, options Options) (Result, error) {
 	entry, err := library.Open(ctx, key)
 	if err == nil {
 		entry, err = library.Descend(ctx, entry, path)
@@ -61,22 +76,6 @@ func Key(ctx context.Context, library *course.Library, key blob.Key, path, dest 
 	if err != nil {
 		return Result{}, err
 	}
-	return copyEntry(ctx, library, entry, dest, progress)
-}
-
-// job is one fetch. One goroutine walks the manifests while the window gets and writes.
-type job struct {
-	ctx      context.Context
-	library  *course.Library
-	root     *os.Root // confines every write, whatever links lie in wait on the disk
-	window   *course.Window
-	progress Progress
-	isTree   bool // and not one file
-	received atomic.Int64
-	naming   sync.Mutex // a tree may have a file with the very name that the user's is moved to
-}
-
-func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entry, dest string, progress Progress) (Result, error) {
 	folder, name := place(entry, dest)
 	if err := os.MkdirAll(folder, 0o777); err != nil {
 		return Result{}, err
@@ -87,32 +86,47 @@ func copyEntry(ctx context.Context, library *course.Library, entry manifest.Entr
 	}
 	defer root.Close()
 
-	j := &job{library: library, root: root, progress: progress, isTree: entry.IsFolder()}
-	j.window, j.ctx = course.NewWindow(ctx)
+	j := newJob(ctx, library, root, progress)
 	progress.Begin(entry.Size)
-	folders := []string{"."}
-	gone := func(path string) { j.notify(TakenDown, path) }
-	err = library.WalkAround(j.ctx, entry, gone, func(path string, entry manifest.Entry) error {
-		local, err := filepath.Localize(path)
-		if err != nil {
-			return fmt.Errorf("this system cannot have a file named %q", path)
-		}
-		if local = filepath.Join(name, local); entry.IsFolder() {
-			j.announce(local, entry)
-			folders = append(folders, local)
-			return j.folder(local)
-		}
-		return j.file(local, entry)
-	})
-	if err := j.window.Close(err); err != nil {
+	if entry.IsFolder() {
+		err = j.tree(entry, sourceOf(options.Course, key, path), options)
+	} else {
+		err = j.oneFile(name, entry)
+	}
+	if err != nil {
 		return Result{}, err
 	}
-	for _, folder := range slices.Compact(folders) {
-		if err := syncFolder(root, folder); err != nil {
-			return Result{}, err
-		}
+	return Result{Root: entry, Path: filepath.Join(folder, name), Received: j.received.Load(), Missing: int(j.missing.Load())}, nil
+}
+
+// job is one fetch. One goroutine walks the manifests while the window gets and writes.
+type job struct {
+	ctx      context.Context
+	library  *course.Library
+	root     *os.Root // confines every write, whatever links lie in wait on the disk
+	window   *course.Window
+	progress Progress
+	isTree   bool // and not one file
+	prunes   bool
+	ledger   *ledger
+	names    *nameIndex
+	leftOut  sync.Map     // the paths that are not fetched
+	missing  atomic.Int64 // how many of them for their names
+	received atomic.Int64
+	naming   sync.Mutex // a tree may have a file with the very name that the user's is moved to
+}
+
+func newJob(ctx context.Context, library *course.Library, root *os.Root, progress Progress) *job {
+	j := &job{library: library, root: root, progress: progress, ledger: &ledger{}, names: newNameIndex(root.FS())}
+	j.window, j.ctx = course.NewWindow(ctx)
+	return j
+}
+
+func (j *job) oneFile(name string, entry manifest.Entry) error {
+	if err := j.window.Close(j.file(name, entry)); err != nil {
+		return err
 	}
-	return Result{Root: entry, Path: filepath.Join(folder, name), Received: j.received.Load()}, nil
+	return syncFolder(j.root, ".")
 }
 
 // announce comes before an entry is written. What is inside a hidden folder is covered by the folder's notice.

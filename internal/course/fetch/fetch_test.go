@@ -32,7 +32,7 @@ func (r *remaining) Notify(fetch.Notice, string) {}
 func fetchKey(t *testing.T, store course.Store, key blob.Key, path, dest string) (fetch.Result, error) {
 	t.Helper()
 	var left remaining
-	result, err := fetch.Key(t.Context(), course.NewLibrary(store), key, path, dest, &left)
+	result, err := fetch.Key(t.Context(), course.NewLibrary(store), key, path, dest, &left, fetch.Options{})
 	if err == nil && left.Load() != 0 {
 		t.Errorf("progress ended %d bytes short", left.Load())
 	}
@@ -186,7 +186,7 @@ func TestHiddenAndExecutableFilesAreAnnounced(t *testing.T) {
 		"notes.txt": nil,
 	} {
 		var got notices
-		if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, path, t.TempDir(), &got); err != nil || !slices.Equal(got.said, want) {
+		if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, path, t.TempDir(), &got, fetch.Options{}); err != nil || !slices.Equal(got.said, want) {
 			t.Errorf("%q: said %q, %v", path, got.said, err)
 		}
 	}
@@ -202,7 +202,7 @@ func TestTheRestOfATreeIsFetchedAfterATakedown(t *testing.T) {
 
 		var got notices
 		dest := t.TempDir()
-		if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, "", dest, &got); err != nil || !slices.Equal(got.said, []string{"taken_down film"}) {
+		if _, err := fetch.Key(t.Context(), course.NewLibrary(store), root.Key, "", dest, &got, fetch.Options{}); err != nil || !slices.Equal(got.said, []string{"taken_down film"}) {
 			t.Errorf("by %s: said %q, %v", by, got.said, err)
 		}
 		coursetest.Tree{"a": []byte("first"), "z": []byte("last")}.Check(t, dest)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"sync/atomic"
 
@@ -28,7 +29,10 @@ type download struct {
 
 // file starts the transfers of a file, and returns without waiting for them.
 func (j *job) file(path string, entry manifest.Entry) error {
-	if j.isInPlace(path, entry) {
+	if info, err := j.root.Lstat(path); err == nil && j.isInPlace(path, info, entry) {
+		if found := (written{path, entry.Sum}); hasMark(info, entry.Sum) || j.ledger.has(found) { // or else it is the user's own
+			j.ledger.note(found)
+		}
 		if j.allowRunning(path, entry) {
 			j.notify(Executable, path)
 		}
@@ -47,9 +51,8 @@ func (j *job) file(path string, entry manifest.Entry) error {
 	return d.release(d.startParts())
 }
 
-func (j *job) isInPlace(path string, entry manifest.Entry) bool {
-	info, err := j.root.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() != entry.Size || j.isPlanted(path, info) {
+func (j *job) isInPlace(path string, info fs.FileInfo, entry manifest.Entry) bool {
+	if !info.Mode().IsRegular() || info.Size() != entry.Size || j.isPlanted(path, info) {
 		return false
 	}
 	f, err := j.root.Open(path)
@@ -82,7 +85,12 @@ func (d *download) part(span course.Span) error {
 	if err != nil {
 		return err
 	}
-	if _, err := d.file.WriteAt(body, span.Offset); err != nil {
+	if span.Offset < d.resumable { // zeros too must replace what an earlier fetch left
+		_, err = d.file.WriteAt(body, span.Offset)
+	} else {
+		err = writeSparse(d.file, body, span.Offset)
+	}
+	if err != nil {
 		return err
 	}
 	d.received.Add(span.Size)
@@ -108,6 +116,7 @@ func (d *download) release(err error) error {
 	default:
 		if err = d.finish(); err != nil {
 			d.abandon()
+			err = d.skipIfUnfit(d.path, err)
 		} else {
 			err = d.file.Close()
 		}
@@ -135,11 +144,11 @@ func (d *download) finish() error {
 	if err == nil && (d.entry.IsCut() || d.entry.Size == 0) {
 		err = course.CheckSum(io.NewSectionReader(d.file, 0, d.entry.Size), d.entry.Sum)
 	}
-	if errors.Is(err, course.ErrWrongSum) {
+	if err == nil {
+		err = d.takePlace()
+	}
+	if errors.Is(err, course.ErrWrongSum) || errors.Is(err, errUnfitName) {
 		return errors.Join(err, d.file.Truncate(0)) // nothing in it is worth keeping
 	}
-	if err != nil {
-		return err
-	}
-	return d.takePlace()
+	return err
 }

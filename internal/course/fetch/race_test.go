@@ -21,7 +21,7 @@ func TestFetchesAtOnceLoseNoFileOfTheUsers(t *testing.T) {
 		var fetches sync.WaitGroup
 		for _, partial := range []string{"a", "b", "c", "d"} {
 			fetches.Go(func() {
-				j := &job{root: root, progress: silent{}}
+				j := newJob(t.Context(), nil, root, silent{})
 				if root.WriteFile(partial, []byte("questions"), 0o666) == nil && j.keepUsersFile("sheet", blob.KeyOf([]byte("questions"))) == nil {
 					root.Rename(partial, "sheet")
 				}

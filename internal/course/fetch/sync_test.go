@@ -30,7 +30,7 @@ func TestAFileIsSyncedBeforeItGetsItsNameAndItsFolderAfter(t *testing.T) {
 	if runtime.GOOS == "windows" {
 		want = want[:1]
 	}
-	if _, err := Key(t.Context(), course.NewLibrary(store), store.Add([]byte("exam")), "", dest, silent{}); err != nil || !slices.Equal(named, want) {
+	if _, err := Key(t.Context(), course.NewLibrary(store), store.Add([]byte("exam")), "", dest, silent{}, Options{}); err != nil || !slices.Equal(named, want) {
 		t.Errorf("at each sync it had its name: %v, %v", named, err)
 	}
 }

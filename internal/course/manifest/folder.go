@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"driftwood/internal/blob"
 )
 
@@ -61,13 +63,15 @@ func (f Folder) Totals() (size, count int64) {
 	return size, count
 }
 
-// Find returns the entry of that name.
+// Find returns the entry of that name, or else one whose accents are only encoded otherwise, as a Mac's may be.
 func (f Folder) Find(name string) (Entry, bool) {
-	i, found := slices.BinarySearchFunc(f, name, func(e Entry, name string) int { return strings.Compare(e.Name, name) })
-	if !found {
-		return Entry{}, false
+	for _, spelling := range []string{name, norm.NFC.String(name), norm.NFD.String(name)} {
+		i, found := slices.BinarySearchFunc(f, spelling, func(e Entry, name string) int { return strings.Compare(e.Name, name) })
+		if found {
+			return f[i], true
+		}
 	}
-	return f[i], true
+	return Entry{}, false
 }
 
 // Encode returns the blob for a folder.

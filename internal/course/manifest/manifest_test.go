@@ -100,3 +100,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestANameIsFoundHoweverItsAccentsAreEncoded(t *testing.T) {
+	composed, decomposed := Entry{Name: "café"}, Entry{Name: "cafe\u0301"}
+	if got, _ := (Folder{decomposed}).Find(composed.Name); got != decomposed {
+		t.Errorf("a Mac's name, as it is typed, is %+v", got)
+	}
+	for _, want := range []Entry{composed, decomposed} {
+		if got, _ := (Folder{decomposed, composed}).Find(want.Name); got != want {
+			t.Errorf("%+q is %+q", want.Name, got.Name)
+		}
+	}
+}

@@ -35,10 +35,6 @@ type Options struct {
 	// Progress is told of bytes of content as they are acknowledged, or reused from before.
 	// It is called from many goroutines.
 	Progress func(bytes int64, reused bool)
-	// Skipped is told of each thing that is left out, such as a link or a device.
-	Skipped func(path, why string)
-	// Hidden is told of each file or folder whose name starts with a dot, before it is read.
-	Hidden func(path string)
 }
 
 // Result is a finished publication.
@@ -100,12 +96,6 @@ func Stream(ctx context.Context, store course.Store, name string, r io.Reader, o
 func run(ctx context.Context, store course.Store, options Options, build func(*publication) (manifest.Entry, error)) (Result, error) {
 	if options.Progress == nil {
 		options.Progress = func(int64, bool) {}
-	}
-	if options.Skipped == nil {
-		options.Skipped = func(string, string) {}
-	}
-	if options.Hidden == nil {
-		options.Hidden = func(string) {}
 	}
 	p := &publication{store: store, options: options, known: map[blob.Key]standing{}}
 	p.window, p.ctx = course.NewWindow(ctx)

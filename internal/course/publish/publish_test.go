@@ -166,11 +166,10 @@ func TestLinksAreLeftOut(t *testing.T) {
 	if err := os.Symlink(secret, filepath.Join(path, "link")); err != nil {
 		t.Skip("no links here:", err)
 	}
-	skipped := 0
-	result, err := Path(t.Context(), coursetest.NewStore(), path, Options{Skipped: func(string, string) { skipped++ }})
-	size, _ := Measure(path)
-	if err != nil || result.Root.Count != 1 || skipped != 1 || size != result.Root.Size {
-		t.Errorf("%+v, %v; %d skipped, %d bytes measured", result, err, skipped, size)
+	plan := mustPlan(t, path, HiddenToo)
+	result, err := plan.Publish(t.Context(), coursetest.NewStore(), Options{})
+	if err != nil || result.Root.Count != 1 || len(plan.LeftOut) != 1 || plan.Size != result.Root.Size {
+		t.Errorf("%+v, %v; %d skipped, %d bytes measured", result, err, len(plan.LeftOut), plan.Size)
 	}
 }
 

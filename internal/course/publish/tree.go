@@ -1,169 +1,129 @@
 package publish
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"hash/maphash"
+	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
-	"syscall"
 
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 )
 
-var errChanged = errors.New("it changed while it was being published: publish again once nothing writes to it")
-
-// Path publishes a file or a folder. Links inside a folder are left out, so that nothing from outside
-// it is published by accident: a publication cannot be taken back.
+// Path publishes a file, or what is visible of a folder.
 func Path(ctx context.Context, store course.Store, path string, options Options) (Result, error) {
-	info, err := os.Stat(path)
+	plan, err := NewPlan(ctx, path, VisibleOnly)
 	if err != nil {
 		return Result{}, err
 	}
-	return run(ctx, store, options, func(p *publication) (manifest.Entry, error) {
-		if !info.IsDir() {
-			f, err := os.Open(path)
-			if err != nil {
-				return manifest.Entry{}, err
-			}
-			defer f.Close()
-			return p.diskFile(f, true)
+	return plan.Publish(ctx, store, options)
+}
+
+// Publish carries the plan out. It succeeds only with a tree that was on the disk, all of it at one moment.
+func (p *Plan) Publish(ctx context.Context, store course.Store, options Options) (Result, error) {
+	return run(ctx, store, options, func(to *publication) (manifest.Entry, error) {
+		t := &treeReader{publication: to, plan: p, seed: maphash.MakeSeed(), buffer: make([]byte, rereadSize)}
+		if p.root.isFolder {
+			return t.rootFolder()
 		}
-		dir, err := os.OpenRoot(path)
-		if err != nil {
-			return manifest.Entry{}, err
-		}
-		defer dir.Close()
-		root, _, err := p.diskFolder(dir, path, 1)
-		return root, err
+		root, err := t.rootFile()
+		return root, at(p.root.path, err)
 	})
 }
 
-// Measure returns the bytes of content that Path would report to Options.Progress. It fails on a name
-// that Path would refuse, which is better known before the first hour of sending than after it.
-func Measure(path string) (size int64, err error) {
-	root, err := filepath.EvalSymlinks(path)
+// treeReader adds the items of a plan to a publication.
+type treeReader struct {
+	*publication
+	plan   *Plan
+	read   []version // of the files that await their second reading, in the plan's order
+	seed   maphash.Seed
+	buffer []byte
+}
+
+func (t *treeReader) rootFile() (manifest.Entry, error) {
+	f, err := os.Open(t.plan.root.path)
 	if err != nil {
-		return 0, err
+		return manifest.Entry{}, err
 	}
-	err = filepath.WalkDir(root, func(path string, item fs.DirEntry, err error) error {
-		if err != nil || leftOut(item) != "" {
-			return err
-		}
-		if err := manifest.CheckName(item.Name()); err != nil && path != root {
-			return fmt.Errorf("%q: %w", path, err)
-		}
-		info, err := item.Info()
-		if err == nil && !item.IsDir() {
-			size += info.Size()
-		}
-		return err
-	})
-	return size, err
-}
-
-// leftOut says why an item is not published, if it is not.
-func leftOut(item fs.DirEntry) string {
-	switch {
-	case item.IsDir():
-		return ""
-	case !item.Type().IsRegular():
-		return "a link, or something else that is neither file nor folder"
-	case strings.HasPrefix(item.Name(), manifest.ReservedPrefix):
-		return "an unfinished download"
-	}
-	return ""
-}
-
-func (p *publication) diskFile(f *os.File, isRoot bool) (manifest.Entry, error) {
+	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	entry, err := p.file(f, isRoot)
-	if err == nil && info.Mode().IsRegular() {
-		if now, statErr := f.Stat(); statErr != nil || entry.Size != info.Size() || now.Size() != info.Size() || !now.ModTime().Equal(info.ModTime()) {
-			err = fmt.Errorf("%q: %w", f.Name(), cmp.Or(statErr, errChanged))
-		}
+	if !info.Mode().IsRegular() { // a pipe can be read only once
+		return t.file(f, true)
 	}
-	if !isRoot && info.Mode()&0o100 != 0 {
-		entry.Kind = manifest.KindProgram
+	entry, err := t.readFile(f, info, true)
+	if err != nil {
+		return entry, err
 	}
-	return entry, err
+	return entry, t.recheckBytes(f)
 }
 
-// diskFolder adds a folder, and returns with it the most manifest bytes that a walk of it holds at once.
-func (p *publication) diskFolder(dir *os.Root, path string, depth int) (entry manifest.Entry, held int, err error) {
-	if depth > manifest.MaxDepth {
-		return entry, 0, fmt.Errorf("%q: folders may nest %d deep at most", path, manifest.MaxDepth)
-	}
-	items, err := fs.ReadDir(dir.FS(), ".") // sorted by name, as a manifest is
+func (t *treeReader) rootFolder() (manifest.Entry, error) {
+	dir, err := os.OpenRoot(t.plan.root.path)
 	if err != nil {
-		return entry, 0, fmt.Errorf("%q: %w", path, err)
+		return manifest.Entry{}, err
 	}
+	defer dir.Close()
+	entry, _, err := t.readFolder(dir, t.plan.root)
+	if err != nil {
+		return entry, err
+	}
+	return entry, t.recheck(dir)
+}
+
+// readFolder adds a folder, and returns with it the most manifest bytes that a walk of it holds at once.
+func (t *treeReader) readFolder(dir *os.Root, planned item) (entry manifest.Entry, held int, err error) {
 	var folder manifest.Folder
-	for _, item := range items {
-		itemPath := filepath.Join(path, item.Name())
-		if why := leftOut(item); why != "" {
-			p.options.Skipped(itemPath, why)
-			continue
-		}
-		child, heldBelow, err := p.diskItem(dir, itemPath, item, depth)
+	for _, it := range planned.items {
+		child, heldBelow, err := t.readItem(dir, it)
 		if err != nil {
 			return entry, 0, err
 		}
-		child.Name = item.Name()
+		child.Name = it.name()
 		folder, held = append(folder, child), max(held, heldBelow)
 	}
-	if entry, held, err = p.folder(folder, held); err != nil {
-		err = fmt.Errorf("%q: %w", path, err)
-	}
-	return entry, held, err
+	entry, held, err = t.folder(folder, held)
+	return entry, held, at(planned.path, err)
 }
 
-// diskItem adds an item of dir. Others may write there, so it need no longer be what was listed.
-func (p *publication) diskItem(dir *os.Root, path string, item fs.DirEntry, depth int) (entry manifest.Entry, held int, err error) {
-	if err := manifest.CheckName(item.Name()); err != nil {
-		return entry, 0, fmt.Errorf("%q: %w", path, err)
-	}
-	if strings.HasPrefix(item.Name(), ".") {
-		p.options.Hidden(path)
-	}
-	// An os.Root follows no link that leads out of it. This refuses the others.
-	check := func(opened fs.FileInfo, err error) error {
+func (t *treeReader) readItem(dir *os.Root, it item) (entry manifest.Entry, held int, err error) {
+	if it.isFolder {
+		inner, err := openFolder(dir, it.name())
 		if err != nil {
-			return err
+			return entry, 0, at(it.path, err)
 		}
-		if named, err := dir.Lstat(item.Name()); err != nil || !os.SameFile(named, opened) || opened.IsDir() != item.IsDir() || !opened.IsDir() && !opened.Mode().IsRegular() {
-			return errChanged
-		}
-		return nil
+		defer inner.Close()
+		return t.readFolder(inner, it)
 	}
-	if item.IsDir() {
-		inner, err := dir.OpenRoot(item.Name() + "/.") // which, unlike its bare name, does not wait if it has become a pipe
-		if err == nil {
-			defer inner.Close()
-			err = check(inner.Stat("."))
-		}
-		if err != nil {
-			return entry, 0, fmt.Errorf("%q: %w", path, err)
-		}
-		return p.diskFolder(inner, path, depth+1)
-	}
-	f, err := dir.OpenFile(item.Name(), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err == nil {
-		defer f.Close()
-		err = check(f.Stat())
-	}
+	f, info, err := openFile(dir, it.name())
 	if err != nil {
-		return entry, 0, fmt.Errorf("%q: %w", path, err)
+		return entry, 0, at(it.path, err)
 	}
-	entry, err = p.diskFile(f, false)
-	return entry, 0, err
+	defer f.Close()
+	entry, err = t.readFile(f, info, false)
+	if info.Mode()&0o100 != 0 {
+		entry.Kind = manifest.KindProgram
+	}
+	return entry, 0, at(it.path, err)
+}
+
+// readFile adds a file, and notes its version. A change that shows in the size or the date fails it at once.
+func (t *treeReader) readFile(f *os.File, opened fs.FileInfo, isRoot bool) (manifest.Entry, error) {
+	digest := t.newDigest()
+	entry, err := t.file(io.TeeReader(f, digest), isRoot)
+	if err != nil {
+		return entry, err
+	}
+	read := versionOf(opened, digest)
+	t.read = append(t.read, read)
+	if entry.Size != read.size {
+		return entry, errChanged
+	}
+	return entry, read.check(f, digest)
 }
 
 // folder adds a folder's manifest, unless readers would refuse it.

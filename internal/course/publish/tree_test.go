@@ -14,38 +14,34 @@ import (
 	"driftwood/internal/course/coursetest"
 )
 
-// A link that is left out comes first in each folder, so its notice falls between the listing and the reading of the rest.
+// Three equal files come first, so the reading stops to report a reused blob while their folder is open and the rest of it unread.
 func TestALinkThatIsSwappedInIsNotFollowed(t *testing.T) {
 	secret := []byte("private")
 	outside := coursetest.Tree{"key": secret}.Write(t)
 	for swapped, target := range map[string]string{"in/file": filepath.Join(outside, "key"), "in/folder": outside, "in": outside} {
-		path := coursetest.Tree{"in/file": {1}, "in/folder": nil, "in/key": {2}, "z": {3}}.Write(t)
-		if err := os.Symlink("nowhere", filepath.Join(path, "in", "a")); err != nil {
-			t.Skip("no links here:", err)
-		}
+		path := coursetest.Tree{"in/a": {0}, "in/b": {0}, "in/c": {0}, "in/file": {1}, "in/folder": nil, "in/key": {2}, "z": {3}}.Write(t)
+		os.WriteFile(filepath.Join(path, "in", "folder", "key"), []byte{4}, 0o666)
 		store, swapped := coursetest.NewStore(), filepath.Join(path, swapped)
 		swap := sync.OnceFunc(func() {
 			if err := errors.Join(os.Rename(swapped, filepath.Join(t.TempDir(), "away")), os.Symlink(target, swapped)); err != nil {
-				t.Fatal(err)
+				t.Skip("no links here:", err)
 			}
 		})
 		if target == outside && filepath.Base(swapped) == "in" {
 			os.Remove(filepath.Join(path, "in", "file")) // so that all of its names are outside too
-			os.Remove(filepath.Join(path, "in", "folder"))
+			os.RemoveAll(filepath.Join(path, "in", "folder"))
 		}
-		Path(t.Context(), store, path, Options{Skipped: func(string, string) { swap() }})
+		_, err := Path(t.Context(), store, path, Options{Progress: func(_ int64, reused bool) {
+			if reused {
+				swap()
+			}
+		}})
+		if err == nil {
+			t.Errorf("with %s swapped, it succeeded", swapped)
+		}
 		if slices.Contains(store.Keys(), blob.KeyOf(secret)) {
 			t.Errorf("with %s swapped, a file from outside was published", swapped)
 		}
-	}
-}
-
-func TestHiddenFilesAreAnnounced(t *testing.T) {
-	var said []string
-	path := coursetest.Tree{".env": {1}, ".git/config": {2}, "notes": {3}}.Write(t)
-	_, err := Path(t.Context(), coursetest.NewStore(), path, Options{Hidden: func(path string) { said = append(said, filepath.Base(path)) }})
-	if err != nil || !slices.Equal(said, []string{".env", ".git"}) {
-		t.Errorf("said %q, %v", said, err)
 	}
 }
 
@@ -66,5 +62,48 @@ func TestAFileThatChangesWhileItIsReadIsNotPublished(t *testing.T) {
 		if result, err := Path(t.Context(), store, folder, Options{}); err == nil || !strings.Contains(err.Error(), "changed") {
 			t.Errorf("%s: published %d bytes, %v", how, result.Root.Size, err)
 		}
+	}
+}
+
+// checkFailsAfter makes a change at the first put of a publication.
+func checkFailsAfter(t *testing.T, change func() error, path string) {
+	t.Helper()
+	store, once := coursetest.NewStore(), sync.OnceValue(change)
+	store.Before(func(coursetest.Call) error { return once() })
+	if result, err := Path(t.Context(), store, path, Options{}); !errors.Is(err, errChanged) {
+		t.Errorf("published %d bytes, %v", result.Root.Size, err)
+	}
+}
+
+func TestAFolderThatNeverExistedIsNotPublished(t *testing.T) {
+	rewrite := func(path string) func() error {
+		return func() error {
+			info, _ := os.Stat(path)
+			f, _ := os.OpenFile(path, os.O_WRONLY, 0)
+			_, err := f.WriteString("new")
+			return errors.Join(err, f.Close(), os.Chtimes(path, time.Time{}, info.ModTime()))
+		}
+	}
+	tree := coursetest.Tree{"a/read": []byte("old"), "film": coursetest.Random(1, 32<<20), "z/unread": {1}}
+	for how, change := range map[string]func() error{
+		"the date of the open file is put back":  rewrite("film"),
+		"the date of an earlier one is put back": rewrite("a/read"),
+		"a file moves to a folder that was read": func() error { return os.Rename("z/unread", "a/unread") },
+		"a file moves from one":                  func() error { return os.Rename("a/read", "z/read") },
+		"a file appears in one":                  func() error { return os.WriteFile("a/so-new", nil, 0o666) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			t.Chdir(tree.Write(t))
+			checkFailsAfter(t, change, ".")
+		})
+	}
+}
+
+func TestWhatIsLeftOutMayChange(t *testing.T) {
+	path := coursetest.Tree{"notes": {1}}.Write(t)
+	plan := mustPlan(t, path, VisibleOnly)
+	os.WriteFile(filepath.Join(path, ".notes.swp"), nil, 0o666)
+	if _, err := plan.Publish(t.Context(), coursetest.NewStore(), Options{}); err != nil {
+		t.Error(err)
 	}
 }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
+)
+
+func TestALecturerLooksBeforePublishingAndAReaderKeepsUp(t *testing.T) {
+	f := newFaculty(t, 3)
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	source := coursetest.Tree{"a.csv": {1}, "answers": {2}, ".env": {3}, ".driftwoodignore": []byte("answers")}.Write(t)
+	dest, empty := t.TempDir(), coursetest.Tree{"unmounted": nil, ".DS_Store": {4}}.Write(t)
+	publish := func(code int, says string, args ...string) {
+		t.Helper()
+		f.expect(code, says, append([]string{"publish", "--name", "algebra", "--api", f.lecturer.API}, args...)...)
+	}
+	fetch := func(says string, want coursetest.Tree) {
+		t.Helper()
+		f.expect(0, says, "fetch", "algebra", "-o", dest, "--api", f.labs[0].API)
+		want.Check(t, dest)
+	}
+	if listed := f.expect(0, "Nothing was sent", "publish", source, "--dry-run", "--api", f.lecturer.API); listed != filepath.Join(source, "a.csv") {
+		t.Errorf("the dry run lists %q", listed)
+	}
+	f.expect(exitNotFound, "", "get", blob.KeyOf([]byte{1}).String(), "--api", f.lecturer.API)
+	publish(0, `.env": it is hidden`, source)
+	fetch("", coursetest.Tree{"a.csv": {1}})
+
+	os.Rename(filepath.Join(source, "a.csv"), filepath.Join(source, "b.csv"))
+	publish(0, "", source)
+	publish(exitFailed, "--allow-empty", empty)
+	if piped := f.Program.Run(t, "", "publish", "-", "--name", "algebra", "--api", f.lecturer.API); !strings.Contains(piped.Stderr, "--allow-empty") {
+		t.Errorf("with empty input: %+v", piped)
+	}
+	fetch("removed", coursetest.Tree{"b.csv": {1}})
+
+	publish(0, "", empty, "--allow-empty")
+	fetch("removed", coursetest.Tree{})
+}

@@ -1,0 +1,157 @@
+package fetch_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/fetch"
+	"driftwood/internal/course/publish"
+)
+
+// reader keeps a copy up to date.
+type reader struct {
+	*testing.T
+	store   *coursetest.Store
+	dest    string
+	options fetch.Options
+}
+
+func newReader(t *testing.T) *reader {
+	return &reader{t, coursetest.NewStore(), t.TempDir(), fetch.Options{Receipts: fetch.Receipts(t.TempDir()), Course: "data@1"}}
+}
+
+// treeOf reads a tree that is written as "PATH=CONTENT ...".
+func treeOf(text string) coursetest.Tree {
+	tree := coursetest.Tree{}
+	for file := range strings.FieldsSeq(text) {
+		path, content, _ := strings.Cut(file, "=")
+		tree[path] = []byte(content)
+	}
+	return tree
+}
+
+func (r *reader) try(tree string) (said string, _ error) {
+	published, err := publish.Path(r.Context(), r.store, treeOf(tree).Write(r.T), publish.Options{})
+	if err != nil {
+		r.Fatal(err)
+	}
+	var got notices
+	_, err = fetch.Key(r.Context(), course.NewLibrary(r.store), published.Root.Key, "", r.dest, &got, r.options)
+	return strings.Join(got.said, ", "), err
+}
+
+func (r *reader) fetch(tree, says string) {
+	r.Helper()
+	if said, err := r.try(tree); err != nil || said != says {
+		r.Errorf("fetching %s said %q, %v", tree, said, err)
+	}
+}
+
+func (r *reader) has(tree string) {
+	r.Helper()
+	treeOf(tree).Check(r.T, r.dest)
+}
+
+func (r *reader) write(path, content string) {
+	os.WriteFile(filepath.Join(r.dest, path), []byte(content), 0o666)
+}
+
+func TestAnEditionRemovesOnlyWhatAFetchWroteAndNobodyChanged(t *testing.T) {
+	r := newReader(t)
+	r.write("had", "0")
+	r.fetch("had=0 y/a=1 old/deep/b=2 sheet=3 shared/c=4 liked=5", "")
+	r.write("sheet", "answers")
+	r.write("shared/notes", "mine")
+	os.Rename(filepath.Join(r.dest, "liked"), filepath.Join(r.dest, "saved"))
+	r.fetch("y/renamed=1", "changed sheet, removed a, removed b, removed c")
+	r.has("had=0 y/renamed=1 sheet=answers shared/notes=mine saved=5")
+	if _, err := os.Stat(filepath.Join(r.dest, "old")); err == nil {
+		t.Error("an emptied folder stays")
+	}
+}
+
+func TestCoursesMayShareAFolder(t *testing.T) {
+	r := newReader(t)
+	other := *r
+	other.options.Course = "data@2"
+	r.fetch("a=1 licence=0", "")
+	other.fetch("b=2 licence=0", "")
+	r.fetch("c=3", "removed a")
+	r.has("b=2 c=3 licence=0")
+}
+
+func TestAKeyReplacesOnlyATreeThatItResembles(t *testing.T) {
+	r := newReader(t)
+	r.options.Course = ""
+	r.fetch("a=1 b=2 licence=0", "")
+	r.fetch("c=1 b=3 licence=0", "removed a")
+	r.fetch("x=4 y=5 licence=0", "mixed "+filepath.Base(r.dest))
+	r.has("c=1 b=3 x=4 y=5 licence=0")
+}
+
+func TestAFailedFetchRemovesNothingAndIsClearedUpLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t)
+		r.fetch("a=1", "")
+		r.store.Before(func(call coursetest.Call) error {
+			if call.Method != "Get" || call.Key != blob.KeyOf([]byte("lost")) {
+				return nil
+			}
+			time.Sleep(time.Second) // the other file arrives
+			return client.ErrRetryLater
+		})
+		if _, err := r.try("b=2 c=lost"); err == nil {
+			t.Fatal("it succeeded")
+		}
+		r.has("a=1 b=2")
+		r.fetch("d=4", "removed a, removed b")
+		r.has("d=4")
+	})
+}
+
+func TestACopyThatWasMovedIsStillPruned(t *testing.T) {
+	r := newReader(t)
+	r.fetch("a=1 b=2", "")
+	moved := filepath.Join(t.TempDir(), "moved")
+	os.Rename(r.dest, moved)
+	r.dest = moved
+	r.fetch("b=2", "removed a")
+	r.has("b=2")
+}
+
+func TestRemovedFilesCanBeKept(t *testing.T) {
+	r := newReader(t)
+	r.fetch("a=1", "")
+	r.options.KeepRemoved = true
+	r.fetch("b=2", "")
+	r.has("a=1 b=2")
+}
+
+func TestAFolderThatBecomesAFileLeavesNoOldFiles(t *testing.T) {
+	r := newReader(t)
+	r.fetch("data/in/a=1", "")
+	r.fetch("data=2", "removed a")
+	r.has("data=2")
+	r.fetch("data/b=3", "")
+	r.has("data/b=3")
+}
+
+func TestNothingIsRemovedThroughALink(t *testing.T) {
+	r := newReader(t)
+	r.fetch("week/a=1", "")
+	os.Rename(filepath.Join(r.dest, "week"), filepath.Join(r.dest, "saved"))
+	if err := os.Symlink("saved", filepath.Join(r.dest, "week")); err != nil {
+		t.Skip("no links here:", err)
+	}
+	r.fetch("b=2", "")
+	os.Remove(filepath.Join(r.dest, "week"))
+	r.has("saved/a=1 b=2")
+}

@@ -1,0 +1,100 @@
+package fetch
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"driftwood/internal/course/manifest"
+)
+
+// tree fetches a folder into the job's root.
+func (j *job) tree(top manifest.Entry, from source, options Options) error {
+	j.isTree, j.prunes = true, !options.KeepRemoved
+	if options.Receipts != "" {
+		opened, err := options.Receipts.open(j.root, from)
+		if err != nil {
+			j.notify(Unrecorded, ".")
+		} else {
+			j.ledger = opened
+			defer opened.close()
+		}
+	}
+	var folders []string
+	gone := func(path string) { j.leaveOut(TakenDown, filepath.FromSlash(path)) }
+	err := j.library.WalkAround(j.ctx, top, gone, func(path string, entry manifest.Entry) error {
+		path = filepath.FromSlash(path)
+		if entry.IsFolder() {
+			folders = append(folders, path)
+		}
+		return j.visit(path, entry)
+	})
+	err = j.window.Close(err)
+	if err == nil && j.prunes {
+		err = j.prune()
+	}
+	if err != nil {
+		return err
+	}
+	for _, folder := range slices.DeleteFunc(folders, j.isLeftOut) {
+		if err := syncFolder(j.root, folder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visit makes a folder or starts on a file, unless the disk has no place for its name.
+func (j *job) visit(path string, entry manifest.Entry) (err error) {
+	if j.isLeftOut(path) {
+		return nil
+	}
+	if _, err := filepath.Localize(filepath.ToSlash(path)); err != nil {
+		j.leaveOut(UnfitName, path)
+		return nil
+	}
+	if twins := j.names.add(path); len(twins) > 0 {
+		if err := j.window.Wait(); err != nil { // only once they are there can the disk show whether it tells them apart
+			return err
+		}
+		if _, clashes := j.names.sameAs(path, twins); clashes {
+			j.leaveOut(NameClash, path)
+			return nil
+		}
+	}
+	if entry.IsFolder() {
+		j.announce(path, entry)
+		err = j.folder(path)
+	} else {
+		err = j.file(path, entry)
+	}
+	return j.skipIfUnfit(path, err)
+}
+
+// skipIfUnfit lets the rest of a tree go on after errUnfitName. It returns any other error.
+func (j *job) skipIfUnfit(path string, err error) error {
+	if j.isTree && errors.Is(err, errUnfitName) {
+		j.leaveOut(UnfitName, path)
+		return nil
+	}
+	return err
+}
+
+func (j *job) leaveOut(why Notice, path string) {
+	j.leftOut.Store(path, why)
+	if why != TakenDown {
+		j.missing.Add(1)
+	}
+	j.notify(why, path)
+}
+
+// isLeftOut reports whether path is left out, or lies in a folder that is.
+func (j *job) isLeftOut(path string) bool {
+	for end := len(path); end > 0; end = strings.LastIndexByte(path[:end], filepath.Separator) {
+		if _, found := j.leftOut.Load(path[:end]); found {
+			return true
+		}
+	}
+	return false
+}
