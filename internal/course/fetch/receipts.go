@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"maps"
@@ -84,7 +85,7 @@ type receipt map[written]bool
 // readReceipt takes a file that cannot be read for an empty one, and skips torn lines.
 func readReceipt(path string) receipt {
 	text, _ := os.ReadFile(path)
-	r := receipt{}
+	r := make(receipt, bytes.Count(text, []byte("\n")))
 	for line := range strings.SplitSeq(string(text), "\n") {
 		hex, path, _ := strings.Cut(line, " ")
 		if sum, err := blob.ParseKey(hex); err == nil && filepath.IsLocal(path) {
