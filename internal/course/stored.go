@@ -15,16 +15,20 @@ import (
 // safeCopies is how many a put is acknowledged with.
 const safeCopies = 3
 
-// CheckStored returns nil if the network has a file with this sha256sum, without reading a large one. So of a file
-// that was cut it may have only a publisher's word, and is then not sure. size says no more than where to look first.
+var errFewCopies = fmt.Errorf("%w: under three copies of it are in reach: wait for repair or push it again, and meanwhile read it with `driftwood fetch SHA256`",
+	client.ErrRetryLater)
+
+// CheckStored returns nil if the network has a file with this sha256sum, and has it as safely as an acknowledged one.
+// Fewer copies may be all that a refused upload has left. It reads no large file, so of one that was cut it may have only a
+// publisher's word. It is then not sure, and the caller should go on to OpenBytes and CheckSafe. size says only where to look first.
 func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (sure bool, _ error) {
 	if err := CheckKey(ctx, l.store, sum); err != nil {
 		return false, err
 	}
-	if _, ok := l.remembered(ctx, sum); ok {
+	if file, ok := l.remembered(ctx, sum); ok && l.CheckSafe(ctx, file.Entry) == nil {
 		return true, nil
 	}
-	first, second, isLarge := l.checkBlob, l.checkHinted, size > manifest.MaxPartSize
+	first, second, isLarge := l.checkCopies, l.checkHinted, size > manifest.MaxPartSize
 	if isLarge {
 		first, second = second, first
 	}
@@ -38,38 +42,36 @@ func (l *Library) CheckStored(ctx context.Context, sum blob.Key, size int64) (su
 	return false, verdict
 }
 
-// CheckSafe returns nil if what leads to a file has as many copies as an acknowledged put.
-// That is its one blob, if there is any, or else every hint, since any of them may be the true one.
-func (l *Library) CheckSafe(ctx context.Context, sum blob.Key) error {
-	isShort := func(key blob.Key) bool {
-		copies, _ := l.store.Copies(ctx, key)
-		return copies < safeCopies
-	}
-	copies, err := l.store.Copies(ctx, sum)
-	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrGap) {
+// CheckSafe returns nil if what leads to a file has as many copies as an acknowledged put. That is its one blob,
+// or else its manifest and a hint that names it, which is posted only once all the parts are acknowledged.
+func (l *Library) CheckSafe(ctx context.Context, file manifest.Entry) error {
+	if err := l.checkCopies(ctx, file.Key); err != nil || !file.IsCut() {
 		return err
 	}
-	safe := copies >= safeCopies
-	if copies == 0 {
-		hints := ListAuthors(ctx, l.store, hintLabel(sum))
-		if !hints.Final() {
-			return fmt.Errorf("%w: the upload of %s was refused, and its copies cannot be counted now", client.ErrRetryLater, sum)
-		}
-		safe = len(hints.Keys) > 0 && !slices.ContainsFunc(hints.Keys, isShort)
-	}
-	if !safe {
-		return fmt.Errorf("%w: the upload of %s was refused, and it has too few copies: push it again", client.ErrRetryLater, sum)
-	}
-	return nil
+	return l.findSafeHint(ctx, file.Sum, func(named manifest.Entry) bool { return named.Key == file.Key })
 }
 
-// checkBlob asks the keepers, which moves no bytes. If they cannot tell, the blob may yet be in this node's cache.
-func (l *Library) checkBlob(ctx context.Context, key blob.Key) error {
-	if copies, err := l.store.Copies(ctx, key); copies > 0 || errors.Is(err, client.ErrNotFound) {
-		return err
+// checkCopies asks the keepers, which moves no bytes.
+func (l *Library) checkCopies(ctx context.Context, key blob.Key) error {
+	copies, err := l.store.Copies(ctx, key)
+	if err == nil && copies < safeCopies {
+		return errFewCopies
 	}
-	_, err := l.plainFile(ctx, key)
 	return err
+}
+
+// findSafeHint returns nil if some hint of a sum has enough copies, and names a file that is wanted.
+func (l *Library) findSafeHint(ctx context.Context, sum blob.Key, isWanted func(manifest.Entry) bool) error {
+	for _, hint := range ListAuthors(ctx, l.store, hintLabel(sum)).Keys {
+		if l.checkCopies(ctx, hint) != nil {
+			continue
+		}
+		named, _ := l.readHints(ctx, sum, []blob.Key{hint})
+		if slices.ContainsFunc(named, isWanted) {
+			return nil
+		}
+	}
+	return errFewCopies
 }
 
 func (l *Library) checkHinted(ctx context.Context, sum blob.Key) error {
@@ -77,5 +79,8 @@ func (l *Library) checkHinted(ctx context.Context, sum blob.Key) error {
 		_, err := l.outerParts(ctx, file)
 		return provenFile{}, err
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return l.findSafeHint(ctx, sum, func(manifest.Entry) bool { return true })
 }

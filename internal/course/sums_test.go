@@ -290,27 +290,29 @@ func TestAProofEndsWithATakedown(t *testing.T) {
 	})
 }
 
-// The file's one blob may have a single copy, and anybody can post a hint.
 func TestAFileIsNotCalledSafeWhileItsCopiesCannotBeCounted(t *testing.T) {
 	truth := []byte("the real lecture")
-	for doubt, cause := range map[string]func(*coursetest.Store){
-		"its blob": func(s *coursetest.Store) {
-			s.Before(func(call coursetest.Call) error {
-				if call.Method == "Copies" && call.Key == blob.KeyOf(truth) {
+	for _, doubt := range []string{"its blob", "its manifest", "its hints", "the list of its hints"} {
+		inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
+			addHinted(t, store, truth, truth[:8], truth[8:])
+			if doubt == "its blob" {
+				store.Add(truth)
+			}
+			file, err := library.OpenBytes(t.Context(), blob.KeyOf(truth))
+			if err := errors.Join(err, library.CheckSafe(t.Context(), file)); err != nil {
+				t.Fatal(err)
+			}
+			store.Before(func(call coursetest.Call) error {
+				fails := call.Method == "Copies" && call.Key.IsNote() == (doubt == "its hints")
+				if doubt == "the list of its hints" {
+					fails = call.Method == "Notes"
+				}
+				if fails {
 					return client.ErrRetryLater
 				}
 				return nil
 			})
-		},
-		"its hints": func(s *coursetest.Store) { s.Outage() },
-	} {
-		inBubble(t, func(t *testing.T, store *coursetest.Store, library *course.Library) {
-			addHinted(t, store, truth, truth[:8], truth[8:])
-			if err := library.CheckSafe(t.Context(), blob.KeyOf(truth)); err != nil {
-				t.Fatal(err)
-			}
-			cause(store)
-			if err := library.CheckSafe(t.Context(), blob.KeyOf(truth)); !errors.Is(err, client.ErrRetryLater) {
+			if err := library.CheckSafe(t.Context(), file); !errors.Is(err, client.ErrRetryLater) {
 				t.Errorf("with %s in doubt: %v", doubt, err)
 			}
 		})

@@ -146,7 +146,8 @@ func (s *Store) Get(ctx context.Context, key blob.Key, limit int64) (body []byte
 func (s *Store) Copies(ctx context.Context, key blob.Key) (copies int, err error) {
 	err = s.do(ctx, Call{Method: "Copies", Key: key}, func() error {
 		copies = s.copies[key]
-		return nil
+		_, err := s.find(key)
+		return err
 	})
 	return copies, err
 }

@@ -32,8 +32,7 @@ const roomPerEntry = 1 << 10
 type Courses struct {
 	Store   course.Store
 	Library *course.Library
-	Dir     string // where a gateway may keep a folder of its own
-	Private bool   // published pages run no scripts, with which they could time what the cache has
+	Private bool // published pages run no scripts, with which they could time what the cache has
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted
@@ -44,7 +43,7 @@ type Courses struct {
 func NewCourses(config names.Config) *Courses {
 	store := course.Patient(config.Store, patience)
 	return &Courses{
-		Store: store, Library: course.NewLibrary(store), Dir: config.Dir, registry: names.New(config),
+		Store: store, Library: course.NewLibrary(store), registry: names.New(config),
 		uploads: semaphore.NewWeighted(uploadRoom), window: course.NewSharedWindow(),
 	}
 }

@@ -45,21 +45,16 @@ var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being loo
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{
-		courses: courses, doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks),
-		unsettled: openUnsettled(courses.Dir), acknowledged: memo.New[blob.Key, bool](maxObjects, 30*24*time.Hour),
-	}
+	g := gateway{courses: courses, doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks)}
 	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(g.batch))) // a download begins with it too
 	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
 	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
 }
 
 type gateway struct {
-	courses      *files.Courses
-	doubts       *memo.Table[blob.Key, int] // how many batches an object has held up
-	unsettled    *unsettled
-	acknowledged *memo.Table[blob.Key, bool] // a second upload of one takes nothing from it
-	checks       *semaphore.Weighted
+	courses *files.Courses
+	doubts  *memo.Table[blob.Key, int] // how many batches an object has held up
+	checks  *semaphore.Weighted
 }
 
 type batchMessage struct {
@@ -92,7 +87,7 @@ type refusal struct {
 }
 
 // batch asks for every object of an upload: "the server has it" would let a push succeed on the strength of an unacknowledged copy.
-// It offers for download only what is stored, because `git lfs prune --verify-remote` deletes what is offered.
+// It offers for download only what has three copies: `git lfs prune --verify-remote` asks just as a pull does, and deletes what is offered.
 func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	if err := api.TakeRoomForBody(r, maxBatch); err != nil {
 		return err
@@ -151,9 +146,6 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 			checks.Go(func() error {
 				defer g.checks.Release(1)
 				sure, err := g.courses.Library.CheckStored(ctx, oid, o.Size)
-				if err == nil && g.unsettled.has(oid) {
-					err = g.courses.Library.CheckSafe(ctx, oid)
-				}
 				if objects[i].isHearsay = err == nil && !sure; err == nil {
 					g.doubts.Forget(oid)
 				} else {
@@ -177,7 +169,7 @@ func (g gateway) refuseAbsent(ctx context.Context, objects []object) error {
 	return nil
 }
 
-// refuseFalse takes back the offer of each object whose hints do not lead to its bytes.
+// refuseFalse takes back the offer of each object whose hints do not lead safely to its bytes.
 func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 	var proofs errgroup.Group
 	proofs.SetLimit(maxProofs)
@@ -196,9 +188,14 @@ func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 }
 
 // prove tries again by itself, since it is too late to have git-lfs do so.
-func (g gateway) prove(ctx context.Context, oid blob.Key, isHopeless *atomic.Bool) (err error) {
+func (g gateway) prove(ctx context.Context, oid blob.Key, isHopeless *atomic.Bool) error {
 	for tries := 0; ctx.Err() == nil; time.Sleep(heartbeat) {
-		if _, err = g.courses.Library.OpenBytes(ctx, oid); !errors.Is(err, course.ErrProofsBusy) {
+		file, err := g.courses.Library.OpenBytes(ctx, oid)
+		if err == nil {
+			_, err = client.Retry(ctx, heartbeat, func() (any, error) { return nil, g.courses.Library.CheckSafe(ctx, file) })
+			return err
+		}
+		if !errors.Is(err, course.ErrProofsBusy) {
 			tries++
 		}
 		if !errors.Is(err, client.ErrRetryLater) {
@@ -245,17 +242,7 @@ func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer done()
-	wasUnsettled := g.unsettled.has(oid)
-	if _, ok := g.acknowledged.Get(oid); !ok {
-		g.unsettled.add(oid)
-	}
 	_, err = publish.Object(ctx, g.courses.Store, oid, files.Upload(w, r))
-	if err == nil {
-		g.acknowledged.Put(oid, true, 1)
-	}
-	if err == nil || !wasUnsettled && errors.Is(err, course.ErrWrongSum) {
-		g.unsettled.remove(oid)
-	}
 	if errors.Is(err, course.ErrWrongSum) {
 		return api.Errorf(client.ErrWrongHash, "the bytes sent are not the object %s", oid)
 	}
