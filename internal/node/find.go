@@ -12,7 +12,7 @@ import (
 	"driftwood/internal/storage/partition"
 )
 
-var errNoRoute = errors.New("the lookup got no answer in time: retry in a moment")
+var errNoRoute = errors.New("the key's owner did not answer in time: retry in a moment")
 
 // Lookup implements api.Node.
 func (n *Node) Lookup(ctx context.Context, key blob.Key) (client.Route, error) {

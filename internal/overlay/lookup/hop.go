@@ -91,7 +91,8 @@ func (r *Router) forward(now peer.Time, h *hop) {
 	}
 	c.Changed = func(now peer.Time) {
 		if isOwner := h.next.ID == r.Self().ID; isOwner || len(c.Waiting()) == 0 || h.age >= Patience || h.own != nil && h.own.over {
-			if end(); isOwner {
+			end()
+			if isOwner && r.mayAnswerAsOwner(h) {
 				r.answer(now, h, r.Self())
 			}
 		}
@@ -114,6 +115,15 @@ func (r *Router) next(now peer.Time, h *hop) peer.Info {
 			return next.To
 		}
 	}
+}
+
+// mayAnswerAsOwner is false while this node only stands in for a silent member that it has not dropped, which may just have paused.
+// The origin then tries again, and in the end fails. One that is after keepers or an address does not care who answers.
+func (r *Router) mayAnswerAsOwner(h *hop) bool {
+	if h.window || h.search || len(h.dead) == 0 {
+		return true
+	}
+	return r.Routes.Route(h.target, nil, nil).To.ID == r.Self().ID
 }
 
 // answer tells the origin whose the target is.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/overlay/chord"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -22,6 +21,9 @@ type rig struct {
 	now      peer.Time
 	owners   bool // the next hops are presumed owners, not steps on the way
 	queries  []sentQuery
+	answers  int     // that it has sent
+	last     ring.ID // if set, the router itself comes after this peer
+	dropped  []ring.ID
 	received uint32
 	results  []peer.Found
 }
@@ -50,8 +52,11 @@ func (r *rig) Relay(ring.ID, []ring.ID) (peer.Info, bool) { return peer.Info{}, 
 
 func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) chord.Hop {
 	id := ring.ID(1)
-	for slices.Contains(dead, id) || !r.owners && slices.Contains(avoid, id) {
+	for slices.Contains(slices.Concat(dead, r.dropped), id) || !r.owners && slices.Contains(avoid, id) {
 		id++
+	}
+	if r.last != 0 && id > r.last {
+		id = r.Self().ID
 	}
 	return chord.Hop{To: info(id), Owner: r.owners}
 }
@@ -64,6 +69,9 @@ func (r *rig) Send(now peer.Time, to peer.Contact, frame []byte) int {
 		sent := sentQuery{to: to.ID, at: now, number: binary.BigEndian.Uint32(frame[1:])}
 		sent.query.Read(wire.NewReader(frame[frameHead:]))
 		r.queries = append(r.queries, sent)
+	}
+	if rpc.Kind(frame[0]) == rpc.Answer {
+		r.answers++
 	}
 	return 0
 }
@@ -159,16 +167,32 @@ func TestAPresumedOwnerIsPassedOverOnlyAfterFourTries(t *testing.T) {
 }
 
 func TestAnOwnerThatPausesForHalfASecondIsNotPassedOver(t *testing.T) {
-	known.Issue(t, "the next node is told that it is the owner")
 	r := newRig()
-	r.owners = true
+	r.owners, r.last = true, 1
 	for range 20 {
 		r.Peers.NoteRoundTrip(r.now, peer.Identity{}, 20*time.Millisecond)
 	}
-	r.start()
+	id := r.start()
 	r.run(500 * time.Millisecond)
-	if slices.ContainsFunc(r.queries, func(q sentQuery) bool { return len(q.dead) > 0 }) {
-		t.Error("the next node is told that it is the owner")
+	r.receive(1, rpc.Answer, answer{id, peer.Found{OK: true, Owner: info(1)}}.Write)
+	if len(r.results) != 1 || r.results[0].Owner.ID != 1 {
+		t.Errorf("results: %+v", r.results)
+	}
+}
+
+func TestTheNextNodeClaimsAKeyOnlyOnceItHasDroppedTheOwner(t *testing.T) {
+	for _, c := range []struct {
+		window  bool
+		dropped []ring.ID
+		answers int
+	}{{false, nil, 0}, {false, []ring.ID{1}, 1}, {true, nil, 1}} {
+		r := newRig()
+		r.owners, r.last, r.dropped = true, 1, c.dropped
+		r.Window = func(ring.ID) []peer.Info { return nil }
+		r.receive(50, rpc.Query, query{question: question{window: c.window, dead: []ring.ID{1}}, id: 9, origin: info(50).Contact}.Write)
+		if r.answers != c.answers {
+			t.Errorf("%+v: it sent %d answers", c, r.answers)
+		}
 	}
 }
 
