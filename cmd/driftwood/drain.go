@@ -23,7 +23,7 @@ To change your mind, restart the node.
 
 Examples:
 
-	driftwood drain && sudo systemctl disable --now driftwood`
+	driftwood drain && sudo systemctl disable --now driftwood driftwood.socket`
 }
 
 func (c drainCommand) Run(ctx context.Context) error {

@@ -5,45 +5,72 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
-	"runtime"
 
 	"driftwood/client"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/host/caller"
+	"driftwood/internal/host/folders"
 )
 
-// ownNodeOnly sends no change to another login's port. A node there would refuse it, and an impostor could acknowledge it.
-type ownNodeOnly struct{ reads, changes http.RoundTripper }
+var errForeignPort = fmt.Errorf("%w: that port is another user's, so you may only read through it: run a node of your own, or give the file %s of its data folder with --token",
+	client.ErrForbidden, api.TokenFile)
 
-// guardAgainstImpostors leaves root and the holder of a token alone, since they may use anybody's node.
+var errUnprovenPort = fmt.Errorf("%w: that port is another user's, and what listens there does not have this token: check --token, and that the node runs",
+	client.ErrForbidden)
+
+// guardAgainstImpostors keeps changes and the token from another login that has taken the API's port, and could acknowledge anything.
 func guardAgainstImpostors(c *client.Client) {
-	if reads, ok := c.HTTP.Transport.(*http.Transport); ok && runtime.GOOS == "linux" && os.Geteuid() != 0 && c.Token == "" {
-		changes := reads.Clone()
-		changes.DialContext = dialOwnNode
-		c.HTTP.Transport = ownNodeOnly{reads, changes}
+	plain, ok := c.HTTP.Transport.(*http.Transport)
+	if !ok {
+		return
 	}
-}
-
-func (t ownNodeOnly) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method == http.MethodGet || r.Method == http.MethodHead {
-		return t.reads.RoundTrip(r)
-	}
-	return t.changes.RoundTrip(r)
-}
-
-// dialOwnNode asks after the listener, since a connection has no owner until it is accepted. One that cannot be found is not trusted.
-func dialOwnNode(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	at := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
-	if own, _ := caller.IsOwnUser(at, netip.AddrPortFrom(at.Addr(), 0)); own || !at.Addr().IsLoopback() {
+	guarded := plain.Clone()
+	guarded.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkListener(conn, c.Token); err != nil {
+			conn.Close()
+			return nil, err
+		}
 		return conn, nil
 	}
-	conn.Close()
-	return nil, fmt.Errorf("%w: that port is not your user's, so you may only read through it: run a node of your own, or give the file %s of its data folder with --token",
-		client.ErrForbidden, api.TokenFile)
+	c.HTTP.Transport = guardedTransport{plain, guarded}
+}
+
+type guardedTransport struct{ plain, guarded *http.Transport }
+
+func (t guardedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
+	proxy, _ := http.ProxyFromEnvironment(r)
+	switch {
+	case isRead && r.Header.Get("Authorization") == "": // anybody's node will do
+	case r.URL.Scheme == "https", proxy != nil: // the certificate, or the user's choice of a proxy, says whom to trust
+	default:
+		return t.guarded.RoundTrip(r)
+	}
+	return t.plain.RoundTrip(r)
+}
+
+// checkListener trusts a port of this machine if it is the caller's, root's, or that of the account that owns the default
+// data folder, which for root is the service's. Anybody else must prove that it has the token.
+// It asks after the listener, since a connection has no owner until it is accepted.
+func checkListener(conn net.Conn, token string) error {
+	here, there := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	if !there.IP.IsLoopback() && !there.IP.Equal(here.IP) {
+		return nil
+	}
+	uid, found := caller.Listener(there.AddrPort())
+	isTrusted := uid == 0 || uid == os.Geteuid() || folders.BelongsTo(folders.Default().Data, uid)
+	switch {
+	case found && isTrusted:
+		return nil
+	case token == "":
+		return errForeignPort
+	case !api.ProvesToken(conn, token):
+		return errUnprovenPort
+	}
+	return nil
 }

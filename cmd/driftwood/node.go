@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/netip"
 	"net/url"
 	"os"
@@ -62,9 +61,9 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	if c.Data == folders.Default().Data && folders.IsAnothers(c.Data) {
 		return fmt.Errorf("%s belongs to another account, which could not read what root writes there: run `systemctl start driftwood`, or choose another folder with --data", c.Data)
 	}
-	listener, err := net.Listen("tcp", netip.AddrPort(c.API).String())
+	listener, err := openAPIPorts(netip.AddrPort(c.API), config.Log)
 	if err != nil {
-		return fmt.Errorf("cannot serve clients: %w (stop what has that port, or choose another with --api)", err)
+		return err
 	}
 	defer listener.Close()
 	host.KeepHeapTight()
@@ -130,7 +129,7 @@ func (c nodeCommand) gateways(running *node.Node, self member.Credential, token 
 }
 
 // serve answers clients until there is a reason to stop. Only being refused by the network is an error.
-func (c nodeCommand) serve(ctx context.Context, running *node.Node, server *api.Server, listener net.Listener) error {
+func (c nodeCommand) serve(ctx context.Context, running *node.Node, server *api.Server, ports apiPorts) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if c.ExitWithStdin {
@@ -139,11 +138,8 @@ func (c nodeCommand) serve(ctx context.Context, running *node.Node, server *api.
 			stop()
 		}()
 	}
-	if twin := server.ListenAsLocalhost(listener.Addr()); twin != nil {
-		go func() { _ = server.Serve(ctx, twin) }() // it ends with the other
-	}
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(ctx, listener) }()
+	go func() { served <- ports.serve(ctx, server) }()
 	select {
 	case err := <-served:
 		return err

@@ -3,10 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/user"
 	"runtime"
 
+	"github.com/alecthomas/kong"
+
+	"driftwood/client"
+	"driftwood/internal/gateway/api"
 	"driftwood/internal/host/folders"
 	"driftwood/internal/host/service"
 	"driftwood/internal/member/keyfile"
@@ -30,7 +35,7 @@ Examples:
 type serviceInstallCommand struct {
 	// Print shows the service's file (journal/decisions/node-shell.md); there is no gain to measure. Turn it on to review that, or to install it by other means.
 	// It is off because the command is there to install it.
-	Print bool `help:"Only print the file that would be installed."`
+	Print bool `help:"Only print the files that would be installed."`
 }
 
 func (c serviceInstallCommand) Run(ctx context.Context) error {
@@ -39,7 +44,10 @@ func (c serviceInstallCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Print {
-		fmt.Print(plan.Content)
+		fmt.Print(plan.Files[0].Content)
+		for _, unit := range plan.Files[1:] {
+			fmt.Printf("\n# %s\n%s", unit.Path, unit.Content)
+		}
 		return nil
 	}
 	if _, err := keyfile.Load(folders.Default().Credential()); err != nil {
@@ -48,7 +56,7 @@ func (c serviceInstallCommand) Run(ctx context.Context) error {
 	if err := plan.Install(ctx); err != nil {
 		return err
 	}
-	fmt.Printf("Installed %s and started the node. `driftwood doctor` tells how it is doing.\n", plan.File)
+	fmt.Printf("Installed %s and started the node. `driftwood doctor` tells how it is doing.\n", plan.Files[0].Path)
 	return nil
 }
 
@@ -74,5 +82,25 @@ func servicePlan() (service.Plan, error) {
 	if err != nil {
 		return service.Plan{}, err
 	}
-	return service.For(service.Target{System: runtime.GOOS, Program: program, User: me.Username, UID: me.Uid, Home: me.HomeDir, Folders: folders.Default()})
+	addrs, err := serviceAPI()
+	if err != nil {
+		return service.Plan{}, err
+	}
+	return service.For(service.Target{System: runtime.GOOS, Program: program, User: me.Username, UID: me.Uid, Home: me.HomeDir, Folders: folders.Default(), API: addrs})
+}
+
+// serviceAPI is where the service's node will serve its clients. That node has the config file, and none of this shell's variables.
+func serviceAPI() ([]netip.AddrPort, error) {
+	for _, variable := range []string{"DRIFTWOOD_API", "DRIFTWOOD_CONFIG", "DRIFTWOOD_DATA"} {
+		os.Unsetenv(variable)
+	}
+	var settings nodeSettings
+	if _, err := kong.Must(&settings, folderVars(), kong.Vars{"default_api": client.DefaultAddr}).Parse(nil); err != nil {
+		return nil, err
+	}
+	addr := netip.AddrPort(settings.API)
+	if twin, ok := api.LocalhostTwin(addr); ok {
+		return []netip.AddrPort{addr, twin}, nil
+	}
+	return []netip.AddrPort{addr}, nil
 }

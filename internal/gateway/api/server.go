@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -115,6 +116,7 @@ func (s *Server) MountPages(path string, gateway http.Handler) {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	s.answerChallenge(w, r)
 	if r.ContentLength != 0 {
 		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
@@ -148,17 +150,23 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mux.ServeHTTP(w, r)
 }
 
-// ListenAsLocalhost takes the API's port at the other address of "localhost", or another login could put its own pages there.
+// LocalhostTwin returns the same port at the other address of "localhost", if addr is at one of the two.
+func LocalhostTwin(addr netip.AddrPort) (netip.AddrPort, bool) {
+	v4, v6 := netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()
+	other, ok := map[netip.Addr]netip.Addr{v4: v6, v6: v4}[addr.Addr().Unmap()]
+	return netip.AddrPortFrom(other, addr.Port()), ok
+}
+
+// ListenAsLocalhost takes the twin of the API's address, or another login could put its own pages there.
 // Call it before Serve. It returns nil if there is nothing more to serve.
 func (s *Server) ListenAsLocalhost(api net.Addr) net.Listener {
-	host, port, _ := net.SplitHostPort(api.String())
-	other, ok := map[string]string{"127.0.0.1": "::1", "::1": "127.0.0.1"}[host]
+	other, ok := LocalhostTwin(api.(*net.TCPAddr).AddrPort())
 	if !ok {
 		return nil
 	}
-	twin, err := net.Listen("tcp", net.JoinHostPort(other, port))
+	twin, err := net.Listen("tcp", other.String())
 	if err != nil {
-		free, err := net.Listen("tcp", net.JoinHostPort(other, "0"))
+		free, err := net.Listen("tcp", netip.AddrPortFrom(other.Addr(), 0).String())
 		if s.sharesLocalhost = err == nil; err == nil { // or else this machine has no such address
 			free.Close()
 		}

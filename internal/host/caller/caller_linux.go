@@ -34,6 +34,18 @@ type (
 )
 
 func isOwnUser(client, server netip.AddrPort) (bool, error) {
+	uid, found, err := owner(client, server)
+	return found && (uid == 0 || uid == os.Geteuid()), err
+}
+
+// Listener returns the user whose socket listens at an address of this machine. One that is bound to a device is not found.
+func Listener(at netip.AddrPort) (uid int, found bool) {
+	at = unmap(at)
+	uid, found, _ = owner(at, netip.AddrPortFrom(at.Addr(), 0))
+	return uid, found
+}
+
+func owner(client, server netip.AddrPort) (uid int, found bool, _ error) {
 	const anything = ^uint32(0)
 	q := question{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: anything}
 	q.Header = unix.NlMsghdr{Len: uint32(binary.Size(q)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
@@ -50,7 +62,7 @@ func isOwnUser(client, server netip.AddrPort) (bool, error) {
 	// Where no connection matches, the kernel may answer with a listener on the client's port. And it
 	// says that root owns a socket that was closed, which has no inode. One that is only dialling has sent no request.
 	isOpen := a.ID.PeerPort == q.ID.PeerPort && a.Inode != 0 && a.State != unix.BPF_TCP_SYN_SENT
-	return err == nil && isOpen && (a.UID == 0 || int(a.UID) == os.Geteuid()), err
+	return int(a.UID), err == nil && isOpen, err
 }
 
 func ask(q question) (a answer, err error) {

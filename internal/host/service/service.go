@@ -8,7 +8,10 @@ package service
 import (
 	"context"
 	"embed"
+	"errors"
 	"fmt"
+	"io/fs"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,6 +26,7 @@ var files embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"unit": strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace,
+	"path": strings.NewReplacer("%", "%%").Replace,
 }).ParseFS(files, "templates/*"))
 
 // Target is the machine and the user to install for.
@@ -33,72 +37,95 @@ type Target struct {
 	UID     string // "0" for root
 	Home    string
 	Folders folders.Folders
+	API     []netip.AddrPort // the addresses that systemd is to hold
 }
 
-// Plan is one file, and the commands that put it in force and take it out.
+// A File is a unit, or its like on another system.
+type File struct {
+	Path, Content string
+	template      string
+}
+
+// Plan is the service's files, and the commands that put them in force and take them out.
 type Plan struct {
-	File, Content string
-	Prepare       []string // may fail, for having been done before
-	Start, Stop   [][]string
+	Files       []File
+	Prepare     []string // may fail, for having been done before
+	Start, Stop [][]string
 }
 
 // For returns the plan for a target.
 func For(t Target) (Plan, error) {
 	var plan Plan
-	var form string
 	switch {
 	case t.System == "linux" && t.UID == "0":
-		form, plan = "system.service", systemd("/etc/systemd/system", "--system")
+		plan = systemd("/etc/systemd/system", "system")
 		plan.Prepare = []string{"useradd", "--system", "--user-group", "--home-dir", t.Folders.Data, "--shell", "/usr/sbin/nologin", folders.ServiceUser}
 	case t.System == "linux":
-		form, plan = "user.service", systemd(filepath.Join(t.Home, ".config", "systemd", "user"), "--user")
+		plan = systemd(filepath.Join(t.Home, ".config", "systemd", "user"), "user")
 	case t.System == "darwin" && t.UID != "0":
-		form, plan.File = "agent.plist", filepath.Join(t.Home, "Library", "LaunchAgents", "driftwood.node.plist")
-		plan.Start = [][]string{{"launchctl", "bootstrap", "gui/" + t.UID, plan.File}}
-		plan.Stop = [][]string{{"launchctl", "bootout", "gui/" + t.UID, plan.File}}
+		agent := filepath.Join(t.Home, "Library", "LaunchAgents", "driftwood.node.plist")
+		plan.Files = []File{{Path: agent, template: "agent.plist"}}
+		plan.Start = [][]string{{"launchctl", "bootstrap", "gui/" + t.UID, agent}}
+		plan.Stop = [][]string{{"launchctl", "bootout", "gui/" + t.UID, agent}}
 		plan.Prepare = plan.Stop[0]
 	case t.System == "windows":
-		form, plan.File = "task.xml", filepath.Join(t.Folders.Settings, "task.xml")
-		plan.Start = [][]string{{"schtasks", "/create", "/f", "/tn", "Driftwood", "/xml", plan.File}, {"schtasks", "/run", "/tn", "Driftwood"}}
+		task := filepath.Join(t.Folders.Settings, "task.xml")
+		plan.Files = []File{{Path: task, template: "task.xml"}}
+		plan.Start = [][]string{{"schtasks", "/create", "/f", "/tn", "Driftwood", "/xml", task}, {"schtasks", "/run", "/tn", "Driftwood"}}
 		plan.Stop = [][]string{{"schtasks", "/end", "/tn", "Driftwood"}, {"schtasks", "/delete", "/f", "/tn", "Driftwood"}}
 	default:
 		return plan, fmt.Errorf("there is no service for %s on %s: have the system run `driftwood node`", t.User, t.System)
 	}
-	var content strings.Builder
-	err := templates.ExecuteTemplate(&content, form, t)
-	plan.Content = content.String()
-	return plan, err
+	for i, file := range plan.Files {
+		var content strings.Builder
+		if err := templates.ExecuteTemplate(&content, file.template, t); err != nil {
+			return plan, err
+		}
+		plan.Files[i].Content = content.String()
+	}
+	return plan, nil
 }
 
+// systemd restarts the socket and the service in one step, so that a changed address is taken up.
 func systemd(dir, scope string) Plan {
-	systemctl := func(args ...string) []string { return append([]string{"systemctl", scope}, args...) }
+	systemctl := func(args ...string) []string { return append([]string{"systemctl", "--" + scope}, args...) }
 	return Plan{
-		File:  filepath.Join(dir, "driftwood.service"),
-		Start: [][]string{systemctl("daemon-reload"), systemctl("enable", "driftwood"), systemctl("restart", "driftwood")},
-		Stop:  [][]string{systemctl("disable", "--now", "driftwood")},
+		Files: []File{
+			{Path: filepath.Join(dir, "driftwood.service"), template: scope + ".service"},
+			{Path: filepath.Join(dir, "driftwood.socket"), template: "api.socket"},
+		},
+		Start: [][]string{systemctl("daemon-reload"), systemctl("enable", "driftwood"), systemctl("restart", "driftwood.socket", "driftwood")},
+		Stop:  [][]string{systemctl("disable", "driftwood"), systemctl("stop", "driftwood.*")},
 	}
 }
 
-// Install writes the file and starts the node. Doing it again does no harm.
+// Install writes the files and starts the node. Doing it again does no harm.
 func (p Plan) Install(ctx context.Context) error {
 	if p.Prepare != nil {
 		_ = run(ctx, p.Prepare)
 	}
-	if err := os.MkdirAll(filepath.Dir(p.File), 0o755); err != nil {
-		return err
-	}
-	if err := os.WriteFile(p.File, []byte(p.Content), 0o644); err != nil {
-		return err
+	for _, file := range p.Files {
+		if err := os.MkdirAll(filepath.Dir(file.Path), 0o755); err != nil {
+			return err
+		}
+		if err := os.WriteFile(file.Path, []byte(file.Content), 0o644); err != nil {
+			return err
+		}
 	}
 	return run(ctx, p.Start...)
 }
 
-// Uninstall stops the node and removes the file. It leaves the credential and the data.
+// Uninstall stops the node and removes the files. It leaves the credential and the data.
 func (p Plan) Uninstall(ctx context.Context) error {
 	if err := run(ctx, p.Stop...); err != nil {
 		return err
 	}
-	return os.Remove(p.File)
+	for _, file := range p.Files {
+		if err := os.Remove(file.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func run(ctx context.Context, commands ...[]string) error {

@@ -2,16 +2,21 @@ package service
 
 import (
 	"encoding/xml"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/host/folders"
 )
 
 func planFor(t *testing.T, system, uid, program string) Plan {
 	t.Helper()
-	plan, err := For(Target{System: system, UID: uid, User: "ada", Home: t.TempDir(), Program: program})
+	plan, err := For(Target{System: system, UID: uid, User: "ada", Home: t.TempDir(), Program: program,
+		Folders: folders.Folders{Settings: "/100% odd"}, API: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7470"), netip.MustParseAddrPort("[::1]:7470")}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,8 +31,10 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	program, unit := filepath.Join(dir, "100% drift wood"), filepath.Join(dir, "driftwood.service")
 	os.WriteFile(program, nil, 0o755)
 	for _, uid := range []string{"0", "1000"} {
-		os.WriteFile(unit, []byte(planFor(t, "linux", uid, program).Content), 0o644)
-		if output, err := exec.Command("systemd-analyze", "verify", unit).CombinedOutput(); err != nil || strings.Contains(string(output), "driftwood") {
+		for _, file := range planFor(t, "linux", uid, program).Files {
+			os.WriteFile(filepath.Join(dir, filepath.Base(file.Path)), []byte(file.Content), 0o644)
+		}
+		if output, err := exec.Command("systemd-analyze", "verify", unit, filepath.Join(dir, "driftwood.socket")).CombinedOutput(); err != nil || strings.Contains(string(output), "driftwood") {
 			t.Errorf("for uid %s: %v: %s", uid, err, output)
 		}
 	}
@@ -40,7 +47,7 @@ func TestAnOddPathSurvivesXML(t *testing.T) {
 			Arguments []string `xml:"dict>array>string"`
 			Command   []string `xml:"Actions>Exec>Command"`
 		}
-		err := xml.Unmarshal([]byte(planFor(t, system, "501", program).Content), &parsed)
+		err := xml.Unmarshal([]byte(planFor(t, system, "501", program).Files[0].Content), &parsed)
 		if found := append(parsed.Arguments, parsed.Command...); err != nil || len(found) == 0 || found[0] != program {
 			t.Errorf("%s runs %q: %v", system, found, err)
 		}
@@ -59,11 +66,20 @@ func TestInstallAndUninstallDriveTheManager(t *testing.T) {
 	if err := plan.Uninstall(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	const want = "--user daemon-reload\n--user enable driftwood\n--user restart driftwood\n--user disable --now driftwood\n"
+	const want = "--user daemon-reload\n--user enable driftwood\n--user restart driftwood.socket driftwood\n--user disable driftwood\n--user stop driftwood.*\n"
 	if got, _ := os.ReadFile(calls); string(got) != want {
 		t.Errorf("systemctl was asked to:\n%s", got)
 	}
-	if _, err := os.Stat(plan.File); err == nil {
-		t.Error("the unit is still there")
+	if left, _ := os.ReadDir(filepath.Dir(plan.Files[0].Path)); len(left) > 0 {
+		t.Errorf("%v are still there", left)
+	}
+}
+
+func TestTheDebianPackageHasTheSameSocket(t *testing.T) {
+	plan, err := For(Target{System: "linux", UID: "0", Folders: folders.Folders{Settings: "/etc/driftwood"},
+		API: []netip.AddrPort{netip.MustParseAddrPort(client.DefaultAddr), netip.MustParseAddrPort("[::1]:7470")}})
+	packaged, _ := os.ReadFile("../../../deploy/debian/driftwood.socket")
+	if err != nil || string(packaged) != plan.Files[1].Content {
+		t.Errorf("%v: it should be\n%s", err, plan.Files[1].Content)
 	}
 }
