@@ -12,7 +12,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/gateway/api"
-	"driftwood/internal/known"
 	"driftwood/internal/localnet/localtest"
 )
 
@@ -79,7 +78,6 @@ func TestAPageCannotProbeWhatAPrivateNodeHasRead(t *testing.T) {
 }
 
 func TestAPageCannotProbeWhatItsNodeHasRead(t *testing.T) {
-	known.Issue(t, "it can")
 	if pageCanProbe(t) {
 		t.Error("it can")
 	}

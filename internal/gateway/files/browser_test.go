@@ -29,6 +29,11 @@ func TestChromiumConfinesAPublishedPage(t *testing.T) {
 	}
 	g := filestest.Start(t, func(server *api.Server, _ *files.Courses) {
 		server.MountPages("/private", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the page reached %s", r.URL) }))
+		server.Call("GET /allow/{key}", func(w http.ResponseWriter, r *http.Request) error {
+			http.SetCookie(w, &http.Cookie{Name: "driftwood-scripts", Value: "site=" + r.PathValue("key"), Path: "/"})
+			http.Redirect(w, r, "/files/"+r.PathValue("key")+"/", http.StatusFound)
+			return nil
+		})
 	})
 	site := g.Store.AddFolder("",
 		g.Store.AddSmallFile("index.html", `<!doctype html><body><script src="page.js"></script>`),
@@ -38,7 +43,7 @@ func TestChromiumConfinesAPublishedPage(t *testing.T) {
 	defer cancel()
 	page, err := exec.CommandContext(ctx, "chromium", "--headless", "--no-sandbox", "--user-data-dir="+t.TempDir(),
 		"--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--virtual-time-budget=10000", "--dump-dom", g.Client.URL("/files/"+site.Key.String()+"/")).Output()
+		"--virtual-time-budget=10000", "--dump-dom", g.Client.URL("/allow/"+site.Key.String())).Output()
 	if err != nil || !strings.Contains(string(page), "ran with the origin null") {
 		t.Errorf("%v: %s", err, page)
 	}

@@ -32,7 +32,7 @@ const roomPerEntry = 1 << 10
 type Courses struct {
 	Store   course.Store
 	Library *course.Library
-	Private bool // published pages run no scripts, with which they could time what the cache has
+	Private bool // published pages run no scripts, whatever a reader allows
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted

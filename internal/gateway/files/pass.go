@@ -1,10 +1,12 @@
 package files
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"html/template"
 	"net/http"
 	"net/url"
@@ -18,6 +20,7 @@ import (
 // A published page runs in a sandbox, so to the browser it is another site too, even when it asks for its
 // own pictures. What tells it apart is a pass in its address, /files/REF~PASS/..., which relative links
 // inherit. A pass is good for one ref, until the node restarts, so a page that leaks it gives away only itself.
+// Each ref has a second pass, under which its scripts run. A browser is led to that only with its reader's consent.
 type passes struct {
 	secret string
 	serve  http.HandlerFunc
@@ -25,20 +28,25 @@ type passes struct {
 
 func withPasses(serve http.HandlerFunc) http.Handler { return passes{rand.Text(), serve} }
 
-func (p passes) passFor(ref string) string {
+func (p passes) passFor(ref string, withScripts bool) string {
 	mac := hmac.New(sha256.New, []byte(p.secret))
-	mac.Write([]byte(ref))
+	fmt.Fprintf(mac, "%t %s", withScripts, ref)
 	return hex.EncodeToString(mac.Sum(nil)[:8])
 }
 
 func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ref, shown, _ := strings.Cut(r.PathValue("ref"), "~")
 	r.SetPathValue("ref", ref)
-	pass := p.passFor(ref)
+	// A page's frames go by the pass that they inherit, since browsers send no cookie for them.
+	withScripts := hmac.Equal([]byte(shown), []byte(p.passFor(ref, true)))
+	if api.IsLink(r) {
+		withScripts = hasConsent(r, ref)
+	}
+	pass := p.passFor(ref, withScripts)
 	switch {
 	case hmac.Equal([]byte(shown), []byte(pass)):
 		w.Header().Set("Access-Control-Allow-Origin", "null") // for its modules and fonts
-		p.serve(w, r)
+		p.serve(w, r.WithContext(context.WithValue(r.Context(), scriptsKey{}, withScripts)))
 	case api.IsLink(r) && api.IsFromAnotherSite(r):
 		forward(w, addressWith(r, ref, pass))
 	case api.IsLink(r) && !r.URL.Query().Has("download") && !isPassive(TypeByName(r.PathValue("path"))):

@@ -56,7 +56,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		header.Set("Cache-Control", "private, no-cache")
 	}
 	if !isPassive(contentType) {
-		header.Set("Content-Security-Policy", sandbox(r, !c.Private))
+		c.confine(header, r)
 	}
 	if r.URL.Query().Has("download") {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(file.Name, file.Sum.String())}))

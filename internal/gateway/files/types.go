@@ -88,8 +88,8 @@ func isPassive(contentType string) bool {
 // plainHost matches the hosts that a policy can name. An IPv6 address is not among them.
 var plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
 
-// sandbox returns the policy for published content, which shares its address with the API. It may run
-// scripts, but as a stranger with no origin, whom the API refuses; and it may load only other published files.
+// sandbox returns the policy for published content, which shares its address with the API. If it may run
+// scripts, then as a stranger with no origin, whom the API refuses; and it may load only other published files.
 func sandbox(r *http.Request, withScripts bool) string {
 	scripts := ""
 	if withScripts {

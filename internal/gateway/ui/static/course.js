@@ -59,7 +59,7 @@ function render(view, heading, { path, folder, file, edition }) {
   ];
   show(view, html('div', { class: 'course stack' },
     html('header', { class: 'stack' }, html('h1', {}, heading), html('p', { class: 'soft' }, facts.filter(Boolean).join(' · '))),
-    html('div', { class: 'panes' }, folder && listing(path, folder, file), file && viewer(source, file))));
+    html('div', { class: 'panes' }, folder && listing(path, folder, file), file && viewer(path[0], source, file))));
   (view.querySelector('.listing [aria-current]') ?? view).focus({ preventScroll: true });
   view.querySelector('.listing ul')?.scrollTo(0, scrollFor(view.querySelector('.listing [aria-current]')));
 }

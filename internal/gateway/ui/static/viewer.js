@@ -4,6 +4,7 @@
 import { join } from './api.js';
 import { html, icon } from './dom.js';
 import { bytes, shorten } from './format.js';
+import { scriptsConsent } from './scripts.js';
 
 const previewBytes = 100_000;
 
@@ -14,11 +15,13 @@ export function kindOf(entry) {
   return ['video', 'audio', 'image', 'text'].find(kind => type.startsWith(`${kind}/`)) ?? 'file';
 }
 
-export function viewer(path, file) {
+// viewer takes the course as the reader named it, and the file's path from the key of its edition.
+export function viewer(course, path, file) {
   const url = `/files/${join(path)}`;
   const opensByItself = /^(text\/html|application\/pdf)/.test(file.content_type);
   return html('section', { class: 'card stack viewer' },
     opensByItself ? placeholder(html('a', { class: 'button', href: url, target: '_blank' }, 'Open in a new tab')) : preview(url, file),
+    /^(text\/html|application\/xhtml|image\/svg)/.test(file.content_type) && scriptsConsent(course, path[0]),
     html('div', { class: 'row wrap' },
       html('h2', { class: 'grow' }, file.name || shorten(path[0])),
       html('a', { class: 'button', href: `#/network/${file.key}` }, 'Where is it?'),

@@ -1,0 +1,39 @@
+package files_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/files/filestest"
+)
+
+func TestScriptsRunOnlyWithConsentForThatCourse(t *testing.T) {
+	for _, isPrivate := range []bool{false, true} {
+		g := filestest.Start(t, func(_ *api.Server, courses *files.Courses) { courses.Private = isPrivate })
+		quiz, other := g.Store.Add([]byte("<script>quiz</script>")).String(), g.Store.Add([]byte("<script>other</script>")).String()
+		open := func(path, consent string) (string, bool) {
+			got := g.Do("GET", path, "", "Sec-Fetch-Dest", "document", "Cookie", "driftwood-scripts="+consent)
+			if got.StatusCode != http.StatusOK {
+				t.Fatalf("%s: %d", path, got.StatusCode)
+			}
+			return got.Request.URL.Path, strings.Contains(got.Header.Get("Content-Security-Policy"), "allow-scripts")
+		}
+		allowed, runs := open("/files/"+quiz, "quiz="+quiz)
+		if runs == isPrivate {
+			t.Errorf("with consent, at a node whose --private is %t, scripts run: %t", isPrivate, runs)
+		}
+		for name, c := range map[string]struct{ path, consent string }{
+			"unasked":                     {"/files/" + quiz, ""},
+			"once consent is withdrawn":   {allowed, ""},
+			"in another course":           {"/files/" + other, "quiz=" + quiz},
+			"under another course's pass": {strings.Replace(allowed, quiz, other, 1), "quiz=" + quiz},
+		} {
+			if _, runs := open(c.path, c.consent); runs {
+				t.Error("scripts run", name)
+			}
+		}
+	}
+}
