@@ -17,6 +17,7 @@ type authorityCommand struct {
 	Issue    authorityIssueCommand `cmd:"" help:"Write the one file that makes one node a member."`
 	Invite   inviteCommand         `cmd:"" help:"Make a token with which people can join."`
 	Serve    serveCommand          `cmd:"" help:"Redeem tokens and renew credentials."`
+	Reopen   reopenCommand         `cmd:"" help:"Let open tokens work again after the authority's machine has rebooted."`
 	Revoke   revokeCommand         `cmd:"" help:"Expel a member."`
 	Takedown takedownCommand       `cmd:"" help:"Erase a blob or a file from every node."`
 	WriteOff writeOffCommand       `cmd:"" help:"Declare that some machines will not come back."`

@@ -60,6 +60,38 @@ func (c inviteCommand) Run() error {
 	return err
 }
 
+type reopenCommand struct {
+	authorityDir
+	// NotRestored lets the command act; there is no gain to measure. It must be given each time, since after a restore that would bring back
+	// spent and withdrawn tokens (journal/decisions/sealed-invitations.md). Give it after a plain reboot, a move of the folder or an upgrade.
+	NotRestored bool `required:"" help:"Confirm that the folder has not come from a backup or an image since the open invitations were made."`
+}
+
+func (reopenCommand) Help() string {
+	return `The authority cannot tell a reboot from a restore, so either puts the open tokens on hold. Renewals and new tokens go on.
+After a restore do not reopen: spent and withdrawn tokens would work again. Delete DIR/invitations, and invite anew.
+
+Example:
+
+	driftwood authority reopen ./authority --not-restored`
+}
+
+func (c reopenCommand) Run() error {
+	issuer, err := authority.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	reopened, err := issuer.Reopen(time.Now())
+	if err != nil {
+		return err
+	}
+	for _, dir := range reopened {
+		fmt.Println(dir)
+	}
+	_, err = fmt.Fprintf(os.Stderr, "%d invitation(s) were on hold, and work again.\n", len(reopened))
+	return err
+}
+
 type serveCommand struct {
 	authorityDir
 	Listen string     `default:":7472" placeholder:"IP:PORT" help:"The TCP port for joining and renewing (default ${default})."`
@@ -90,6 +122,9 @@ func (c serveCommand) Run(ctx context.Context) error {
 	}
 	if c.API != "" {
 		server.Draw = enrol.DrawThrough(apiFlags{API: c.API, Token: c.Token}.client())
+	}
+	if held, _ := issuer.OnHold(time.Now()); len(held) > 0 {
+		server.Log.Warn("open tokens are on hold: after a reboot run `driftwood authority reopen DIR --not-restored`, and after a restore delete DIR/invitations", "count", len(held))
 	}
 	server.Log.Info("listening", "network", issuer.Network().String(), "addr", listener.Addr())
 	return server.Serve(ctx, listener)

@@ -4,11 +4,12 @@
 //	campuses/XXXX    the name that each abbreviation stands for
 //	members.log      a line for each certificate, for the operator to search
 //	invitations/X/   the terms of an invitation, and a file for each time that it was used
+//	seals/X          what shows that the invitation's folder is no older copy
 //	members/ID       the invitation that a member came by
 //	orders/          every order that was signed, the founding among them
 //
-// Any number of processes may use one folder at once. They need no lock, since a file is either
-// created whole by exactly one of them, or appended to a line at a time.
+// Any number of processes may use one folder at once, but only one to redeem invitations. They need no lock,
+// since a file is either created whole by exactly one of them, or appended to a line at a time.
 package authority
 
 import (
@@ -21,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"driftwood/internal/member"
@@ -41,6 +43,8 @@ const (
 type Authority struct {
 	dir    string
 	issuer member.Issuer
+
+	spending sync.Mutex // from the check of an invitation's seal to its next
 }
 
 // Init makes a network's key in dir. It never replaces one.

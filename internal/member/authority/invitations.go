@@ -10,8 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sort"
-	"strconv"
 	"time"
 
 	"driftwood/internal/member"
@@ -61,7 +59,11 @@ func (a *Authority) Invite(invitation Invitation) (secret Secret, err error) {
 		return Secret{}, err
 	}
 	rand.Read(secret[:])
-	return secret, writeJSON(filepath.Join(a.InvitationDir(secret), "terms"), invitation)
+	dir := a.InvitationDir(secret)
+	if err := writeJSON(filepath.Join(dir, "terms"), invitation); err != nil {
+		return Secret{}, err
+	}
+	return secret, a.seal(dir)
 }
 
 // Redeem spends one use of an invitation, to make a member of whoever has proved to hold key.
@@ -79,7 +81,7 @@ func (a *Authority) Redeem(secret Secret, key member.PublicKey, now time.Time) (
 	if err != nil {
 		return Grant{}, err
 	}
-	if err := spend(dir, invitation.Uses, id); err != nil {
+	if err := a.spend(dir, invitation.Uses, id); err != nil {
 		return Grant{}, err
 	}
 	if err := writeJSON(a.memberPath(id), invitation); err != nil {
@@ -121,22 +123,6 @@ func (a *Authority) grant(id ring.ID, key member.PublicKey, invitation Invitatio
 	terms := member.Terms{Campus: invitation.Campus, MayPublish: invitation.MayPublish, MayStore: invitation.MayStore, Expires: member.ExpiryAt(end)}
 	receipt, err := a.receipt(id, invitation)
 	return Grant{a.issuer.Certify(id, key, terms), member.ExpiryAt(now.Add(invitation.Lease / 3)), receipt}, err
-}
-
-// spend claims the first free use. Uses are numbered without gaps, so a binary search finds it.
-// It searches anew after each race that it loses, since every try costs a sync.
-func spend(dir string, uses int, id ring.ID) error {
-	path := func(use int) string { return filepath.Join(dir, "use-"+strconv.Itoa(use+1)) }
-	isFree := func(use int) bool {
-		_, err := os.Stat(path(use))
-		return err != nil
-	}
-	for use := sort.Search(uses, isFree); use < uses; use = max(use+1, sort.Search(uses, isFree)) {
-		if err := keyfile.Create(path(use), []byte(id.String()+"\n")); !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return refuse("this token is spent (it was for %d machine(s))", uses)
 }
 
 // InvitationDir is the folder to delete to withdraw an invitation. Those who joined by it stay.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/member/keyfile"
@@ -36,7 +35,6 @@ func TestAnAuthorityFromAnOldBackupRenewsOnTheSameTerms(t *testing.T) {
 }
 
 func TestAnAuthorityFromAnOldBackupHonoursNoSpentToken(t *testing.T) {
-	known.Issue(t, "a second machine has joined")
 	o := openOffice(t)
 	token, backup := o.invite(1), filepath.Join(t.TempDir(), "backup")
 	dir := o.Authority.InvitationDir(token.Secret)

@@ -88,6 +88,11 @@ func write(path string, content []byte, publish func(from, to string) error) err
 	if err := publish(temp.Name(), path); err != nil {
 		return err
 	}
+	return SyncFolder(folder)
+}
+
+// SyncFolder makes the names of the new files in a folder outlast a crash.
+func SyncFolder(folder string) error {
 	if dir, err := os.Open(folder); err == nil {
 		_ = dir.Sync() // Windows cannot sync a folder.
 		return dir.Close()

@@ -1,0 +1,31 @@
+package seal
+
+import (
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/windows"
+	"golang.org/x/sys/windows/registry"
+)
+
+func currentBoot() (string, error) {
+	key, err := registry.OpenKey(registry.LOCAL_MACHINE, `SYSTEM\CurrentControlSet\Control\Session Manager\Memory Management\PrefetchParameters`, registry.QUERY_VALUE)
+	if err != nil {
+		return "", err
+	}
+	defer key.Close()
+	count, _, err := key.GetIntegerValue("BootId")
+	return fmt.Sprint(count), err
+}
+
+func lastChange(dir string) (string, error) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer folder.Close()
+	var info struct{ created, _, _, changed, _ int64 } // FILE_BASIC_INFO
+	err = windows.GetFileInformationByHandleEx(windows.Handle(folder.Fd()), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
+	return fmt.Sprint(info.created, info.changed), err
+}
