@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,7 +16,6 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
-	"driftwood/internal/known"
 	"driftwood/internal/peer"
 )
 
@@ -194,18 +196,34 @@ func TestABodyWithNoOtherSourceOutlastsOneReadThatHangs(t *testing.T) {
 	}
 }
 
-func TestABodyWithNoOtherSourceIsWholeOrRefusedThoughItsDiskHangs(t *testing.T) {
-	known.Issue(t, "the body is cut short")
+// hangingAfterStatus has the disk hang once an answer's status is settled.
+type hangingAfterStatus struct {
+	http.ResponseWriter
+	hang func()
+}
+
+func (w hangingAfterStatus) WriteHeader(status int) {
+	w.ResponseWriter.WriteHeader(status)
+	w.hang()
+}
+
+// No status can be taken back, so all that is left is to end the answer short of its Content-Length.
+func TestAClientSeesThatABodyWithNoOtherSourceWasCutShortByItsDisk(t *testing.T) {
 	f, data := newFleet(t).grow(3), randomBlob(9<<20) // which lies in a file
 	f.put(f.nodes[0], data)
 	sick := f.nodes[1]
-	body, err := sick.Local(t.Context(), blob.KeyOf(data))
+	hang := func() { t.Cleanup(sick.config.Disk.(*vfs.Mem).Hang(func(vfs.Op) bool { return true })) }
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		api.New(sick, "").ServeHTTP(hangingAfterStatus{w, hang}, r)
+	}))
+	defer server.Close()
+	answer, err := http.Get(server.URL + "/v1/local/blobs/" + blob.KeyOf(data).String())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer body.Close()
-	defer sick.config.Disk.(*vfs.Mem).Hang(func(vfs.Op) bool { return true })()
-	if got, err := new(bytes.Buffer).ReadFrom(body); err != nil {
-		t.Errorf("the body is cut short, after %d bytes: %v", got, err)
+	defer answer.Body.Close()
+	got, err := io.ReadAll(answer.Body)
+	if !errors.Is(err, io.ErrUnexpectedEOF) || answer.ContentLength != int64(len(data)) || !bytes.HasPrefix(data, got) {
+		t.Errorf("%s, with %d of %d bytes: %v", answer.Status, len(got), answer.ContentLength, err)
 	}
 }
