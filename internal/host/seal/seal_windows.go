@@ -6,18 +6,7 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/windows"
-	"golang.org/x/sys/windows/registry"
 )
-
-func currentBoot() (string, error) {
-	key, err := registry.OpenKey(registry.LOCAL_MACHINE, `SYSTEM\CurrentControlSet\Control\Session Manager\Memory Management\PrefetchParameters`, registry.QUERY_VALUE)
-	if err != nil {
-		return "", err
-	}
-	defer key.Close()
-	count, _, err := key.GetIntegerValue("BootId")
-	return fmt.Sprint(count), err
-}
 
 func lastChange(dir string) (string, error) {
 	folder, err := os.Open(dir)

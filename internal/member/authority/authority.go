@@ -44,7 +44,8 @@ type Authority struct {
 	dir    string
 	issuer member.Issuer
 
-	spending sync.Mutex // from the check of an invitation's seal to its next
+	spending sync.Mutex     // from the check of an invitation's seal to its next
+	spent    map[string]int // the uses that this process has seen of each invitation
 }
 
 // Init makes a network's key in dir. It never replaces one.
@@ -58,7 +59,7 @@ func Init(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a network's key in %s: %w", dir, err)
 	}
-	return &Authority{dir: dir, issuer: issuer}, nil
+	return &Authority{dir: dir, spent: map[string]int{}, issuer: issuer}, nil
 }
 
 // Open takes up the network that Init made in dir.
@@ -75,7 +76,7 @@ func Open(dir string) (*Authority, error) {
 	if block == nil || block.Type != keyType || len(block.Bytes) != ed25519.SeedSize {
 		return nil, fmt.Errorf("%s is damaged, or from a newer Driftwood: restore it from a backup, or upgrade", path)
 	}
-	return &Authority{dir: dir, issuer: member.Issuer(ed25519.NewKeyFromSeed(block.Bytes))}, nil
+	return &Authority{dir: dir, spent: map[string]int{}, issuer: member.Issuer(ed25519.NewKeyFromSeed(block.Bytes))}, nil
 }
 
 // Network is what members know the authority by.

@@ -70,6 +70,12 @@ func (a *Authority) claimUse(dir string, uses int) (*os.File, error) {
 	if next == uses {
 		return nil, refuse("this token is spent (it was for %d machine(s))", uses)
 	}
+	if next < a.spent[dir] { // the file system was rolled back under this process, seal and all
+		if err := os.RemoveAll(a.sealPath(dir)); err != nil {
+			return nil, err
+		}
+		delete(a.spent, dir)
+	}
 	if !a.isSealed(dir) {
 		return nil, errOnHold
 	}
@@ -77,6 +83,7 @@ func (a *Authority) claimUse(dir string, uses int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.spent[dir] = next + 1
 	if err := a.seal(dir); err != nil {
 		return nil, errors.Join(err, use.Close())
 	}

@@ -63,3 +63,16 @@ func TestATokenOutlastsARestartAndAfterARebootWaitsForTheOperator(t *testing.T) 
 	}
 	expectError(t, redeem(a.dir, secret), "spent")
 }
+
+func TestARunningServerNoticesThatItsFileSystemWasRolledBack(t *testing.T) {
+	a := found(t)
+	secret, key := invite(t, a, 1), member.PublicKeyOf(member.NewKey())
+	dir := a.InvitationDir(secret)
+	_, err := a.Redeem(secret, key, time.Now())
+	if err := errors.Join(err, os.Remove(usePath(dir, 0)), a.seal(dir)); err != nil {
+		t.Fatal(err)
+	}
+	_, err = a.Redeem(secret, key, time.Now())
+	expectError(t, err, "on hold")
+	expectError(t, redeem(a.dir, secret), "on hold")
+}

@@ -1,5 +1,0 @@
-package seal
-
-import "golang.org/x/sys/unix"
-
-func currentBoot() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
