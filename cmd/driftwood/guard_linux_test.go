@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -130,6 +131,20 @@ func TestAnotherSiteCanLinkToACourseButNotEmbedOrTimeIt(t *testing.T) {
 	m.publishFiles("physics", map[string]string{"a.svg": picture})
 	m.publishFiles("algebra", map[string]string{"a.svg": picture, "index.html": fmt.Sprintf(embedder,
 		`["a.svg", "/files/physics/a.svg", location.pathname.replace("algebra", "physics") + "a.svg"]`)})
+	var consent struct{ Stamp string }
+	answer, err := http.Get(node + "/v1/consent/algebra")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(json.NewDecoder(answer.Body).Decode(&consent), answer.Body.Close()); err != nil {
+		t.Fatal(err)
+	}
+	// Each visit is by a reader who has allowed the course's scripts.
+	start := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.SetCookie(w, &http.Cookie{Name: "driftwood-scripts", Value: consent.Stamp, SameSite: http.SameSiteLaxMode})
+		http.Redirect(w, r, r.URL.RawQuery, http.StatusFound)
+	}))
+	defer start.Close()
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, map[string]string{
 			"/embed": fmt.Sprintf(embedder, fmt.Sprintf(`["%s/files/algebra/a.svg", "%[1]s/dav/algebra/a.svg", "%[1]s/files/algebra~0/a.svg"]`, node)),
@@ -145,7 +160,7 @@ func TestAnotherSiteCanLinkToACourseButNotEmbedOrTimeIt(t *testing.T) {
 		elsewhere + "/embed":     "loaded: refused refused refused",
 		site.URL + "/embed":      "loaded: refused refused refused", // another port of the same host
 	} {
-		if page := browse(t, address); !bytes.Contains(page, []byte(want)) {
+		if page := browse(t, start.URL+"/?"+address); !bytes.Contains(page, []byte(want)) {
 			t.Errorf("%s lacks %q: %s", address, want, page)
 		}
 	}

@@ -13,6 +13,9 @@ Hiding the timing would mean giving up the cache, so the scripts must wait for c
 **Choice.** The node's page writes the cookie. A navigation is led to the pass that fits it, and frames inherit that by their relative links. A published page has no origin, so it can
 neither set the cookie nor frame the node's page, and one course's pass opens no other. An origin for each course can later take the place of the second pass.
 
+The first cookie had the courses' plain names. Then a test gave its consent from another port of the same host, which showed the flaw: cookies ignore ports, so a course that is fetched and opened through
+any local web server could allow itself. The cookie now holds stamps, which only the node's own page can ask for. They also tell other ports no names.
+
 Pages that are opened in a window are now checked again at each visit, or a withdrawal would not hold. That also mends the bookmark whose pass had ended.
 
 We feared that a page with no scripts could leak its pass in a `Referer`, and let another site do the timing. Chromium sends none from a page with no origin, and the test holds it to that.

@@ -20,8 +20,12 @@ import (
 const challengeHeader, proofHeader = "Driftwood-Challenge", "Driftwood-Proof"
 
 func proof(token, challenge string, called net.Addr) string {
+	return sign(token, fmt.Sprintf("%s %s", called, challenge))
+}
+
+func sign(token, text string) string {
 	mac := hmac.New(sha256.New, []byte(token))
-	fmt.Fprintf(mac, "%s %s", called, challenge)
+	mac.Write([]byte(text))
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
@@ -46,3 +50,6 @@ func ProvesToken(conn net.Conn, token string) bool {
 	}
 	return hmac.Equal([]byte(answer.Header.Get(proofHeader)), []byte(proof(token, challenge, conn.RemoteAddr())))
 }
+
+// Stamp returns a short mark of a text, which only this node can make, and which outlasts its restarts.
+func (s *Server) Stamp(text string) string { return sign(s.token, "stamp "+text)[:16] }

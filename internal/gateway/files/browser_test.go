@@ -30,7 +30,7 @@ func TestChromiumConfinesAPublishedPage(t *testing.T) {
 	g := filestest.Start(t, func(server *api.Server, _ *files.Courses) {
 		server.MountPages("/private", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the page reached %s", r.URL) }))
 		server.Call("GET /allow/{key}", func(w http.ResponseWriter, r *http.Request) error {
-			http.SetCookie(w, &http.Cookie{Name: "driftwood-scripts", Value: "site=" + r.PathValue("key"), Path: "/"})
+			http.SetCookie(w, &http.Cookie{Name: "driftwood-scripts", Value: server.Stamp(r.PathValue("key")), Path: "/"})
 			http.Redirect(w, r, "/files/"+r.PathValue("key")+"/", http.StatusFound)
 			return nil
 		})

@@ -21,7 +21,8 @@ const maxRequest = 1 << 10
 
 // Register adds /files/, /v1/files and /v1/courses/ to server.
 func Register(server *api.Server, courses *Courses) {
-	pages := withPasses(courses.serve)
+	server.Call("GET /v1/consent/{ref}", consents{server}.serveStamp)
+	pages := withPasses(consents{server}, courses.serve)
 	server.MountPages("/files/{ref}", pages)
 	server.MountPages("/files/{ref}/{path...}", pages)
 	server.Call("GET /v1/files/{ref}", courses.describe)

@@ -22,11 +22,14 @@ import (
 // inherit. A pass is good for one ref, until the node restarts, so a page that leaks it gives away only itself.
 // Each ref has a second pass, under which its scripts run. A browser is led to that only with its reader's consent.
 type passes struct {
-	secret string
-	serve  http.HandlerFunc
+	secret   string
+	consents consents
+	serve    http.HandlerFunc
 }
 
-func withPasses(serve http.HandlerFunc) http.Handler { return passes{rand.Text(), serve} }
+func withPasses(c consents, serve http.HandlerFunc) http.Handler {
+	return passes{rand.Text(), c, serve}
+}
 
 func (p passes) passFor(ref string, withScripts bool) string {
 	mac := hmac.New(sha256.New, []byte(p.secret))
@@ -40,7 +43,7 @@ func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// A page's frames go by the pass that they inherit, since browsers send no cookie for them.
 	withScripts := hmac.Equal([]byte(shown), []byte(p.passFor(ref, true)))
 	if api.IsLink(r) {
-		withScripts = hasConsent(r, ref)
+		withScripts = p.consents.allow(r, ref)
 	}
 	pass := p.passFor(ref, withScripts)
 	switch {

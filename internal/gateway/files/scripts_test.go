@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -21,15 +22,23 @@ func TestScriptsRunOnlyWithConsentForThatCourse(t *testing.T) {
 			}
 			return got.Request.URL.Path, strings.Contains(got.Header.Get("Content-Security-Policy"), "allow-scripts")
 		}
-		allowed, runs := open("/files/"+quiz, "quiz="+quiz)
+		var consent struct{ Stamp string }
+		if err := json.Unmarshal([]byte(g.Do("GET", "/v1/consent/"+quiz, "").Text), &consent); err != nil {
+			t.Fatal(err)
+		}
+		if got := g.Do("GET", "/v1/consent/"+quiz, "", "Origin", "null"); got.StatusCode != http.StatusForbidden {
+			t.Errorf("a published page that asks for its stamp gets %d", got.StatusCode)
+		}
+		allowed, runs := open("/files/"+quiz, consent.Stamp)
 		if runs == isPrivate {
 			t.Errorf("with consent, at a node whose --private is %t, scripts run: %t", isPrivate, runs)
 		}
 		for name, c := range map[string]struct{ path, consent string }{
+			"by a cookie with no stamp":   {"/files/" + quiz, quiz},
 			"unasked":                     {"/files/" + quiz, ""},
 			"once consent is withdrawn":   {allowed, ""},
-			"in another course":           {"/files/" + other, "quiz=" + quiz},
-			"under another course's pass": {strings.Replace(allowed, quiz, other, 1), "quiz=" + quiz},
+			"in another course":           {"/files/" + other, consent.Stamp},
+			"under another course's pass": {strings.Replace(allowed, quiz, other, 1), consent.Stamp},
 		} {
 			if _, runs := open(c.path, c.consent); runs {
 				t.Error("scripts run", name)

@@ -36,7 +36,7 @@ func TestAReaderAllowsACoursesScriptsAndTakesThatBack(t *testing.T) {
 	// toggle clicks the box in the node's own page, and returns where that page's button leads.
 	toggle := func() any {
 		visit(node.Client.URL("/#/course/quiz/index.html"))
-		page.await("$('.consent input').click(); true")
+		page.await("$('.consent input:enabled').click(); true")
 		url, _ := page.eval("$('a[target=_blank]').href")
 		return url
 	}
