@@ -10,3 +10,4 @@
 
 To label nothing would have been simpler, but would leave the commonest text, UTF-8 that declares nothing, to each client's guess.
 A `HEAD` and a later range get no label: it would cost a part each, and a tool that lists 20,000 CSV files by `HEAD` would download them all.
+The first bare links escaped `=` too. A trial with fsspec itself showed that `year=*/*.csv` then found nothing.

@@ -43,7 +43,7 @@ func TestTextIsLabelledOnlyWithTheCharsetThatItHas(t *testing.T) {
 }
 
 func TestAListingsLinksAreBareNames(t *testing.T) {
-	for name, link := range map[string]string{"a.csv": "a.csv", "c++: q&a": "c%2B%2B%3A%20q%26a"} {
+	for name, link := range map[string]string{"year=2027.csv": "year=2027.csv", "c++: q&a": "c%2B%2B%3A%20q%26a"} {
 		if page := getFromFolderOf(name, "rows", "").Body.String(); !strings.Contains(page, `href="`+link+`"`) {
 			t.Errorf("no link %s in %s", link, page)
 		}

@@ -27,7 +27,9 @@ var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
 `))
 
 // escapeName makes a relative link that needs neither "./" before a colon nor HTML's escapes. Tools such as fsspec understand neither.
-func escapeName(name string) string { return strings.ReplaceAll(url.QueryEscape(name), "+", "%20") }
+func escapeName(name string) string { return alsoEscaped.Replace(url.PathEscape(name)) }
+
+var alsoEscaped = strings.NewReplacer(":", "%3A", "&", "%26", "+", "%2B")
 
 // serveFolder answers with a folder's own index.html, or else with a list of its entries.
 func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Found) {
