@@ -16,3 +16,6 @@ Nodes and command shared one core of a busy machine. The files lay on ext4 and i
 | 512 MiB | fetch again | 0.376, 0.361, 0.382 | 0.389, 0.404, 0.383 | 0.371, 0.357, 0.377 | 0.374, 0.4, 0.374 |
 
 `--dry-run` on the 20,000 files took 0.116 s.
+
+The receipts made a fetch of 20,000 files that were all in place about 0.25 s slower. A profile showed a seventh of its time going to a buffer of 32 KB for each file that it hashed, as in cf50dd8.
+With a buffer of the file's size, `BenchmarkFetchingAgainWhatIsInPlace` went from 0.77, 0.82, 0.64 s to 0.59, 0.51, 0.48 s. The table is from before that.

@@ -60,7 +60,7 @@ func (j *job) isInPlace(path string, info fs.FileInfo, entry manifest.Entry) boo
 		return false
 	}
 	defer f.Close()
-	return course.CheckSum(f, entry.Sum) == nil
+	return course.CheckSum(io.LimitReader(f, entry.Size+1), entry.Sum) == nil // the limit spares a small file a large buffer
 }
 
 func (d *download) startParts() error {

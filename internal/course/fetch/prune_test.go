@@ -155,3 +155,17 @@ func TestNothingIsRemovedThroughALink(t *testing.T) {
 	os.Remove(filepath.Join(r.dest, "week"))
 	r.has("saved/a=1 b=2")
 }
+
+func TestWhatTwoFetchesAtOnceWroteIsClearedUpLater(t *testing.T) {
+	r := newReader(t)
+	r.write("notes", "mine")
+	r.store.Before(func(call coursetest.Call) error {
+		if call.Method == "Get" && call.Key == blob.KeyOf([]byte("slow")) {
+			r.fetch("b=2", "")
+		}
+		return nil
+	})
+	r.fetch("a=slow", "")
+	r.fetch("c=3", "removed a, removed b")
+	r.has("c=3 notes=mine")
+}

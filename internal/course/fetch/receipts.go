@@ -206,7 +206,14 @@ func (l *ledger) settle(replaced []source) error {
 		return nil
 	}
 	l.close()
-	if own := l.pathOf(l.own); len(l.current) == 0 || !maps.Equal(readReceipt(own), l.current) {
+	own := l.pathOf(l.own)
+	saved := readReceipt(own)
+	for w := range saved {
+		if !l.earlier[l.own][w] { // another fetch may have written it meanwhile
+			l.current[w] = true
+		}
+	}
+	if len(l.current) == 0 || !maps.Equal(saved, l.current) {
 		if err := l.current.save(own); err != nil {
 			return err
 		}
