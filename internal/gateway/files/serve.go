@@ -40,13 +40,10 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		return held.sent.Load() || part != "" && !strings.HasPrefix(part, "bytes=0-")
 	}), file.Entry)
 	defer reader.Close()
-	contentType := TypeByName(file.Name)
-	if contentType == "" {
-		var err error
-		if contentType, err = sniff(reader); err != nil {
-			api.WriteError(w, err)
-			return
-		}
+	contentType, err := typeOf(r, file.Entry, reader)
+	if err != nil {
+		api.WriteError(w, err)
+		return
 	}
 	header := w.Header()
 	header.Set("Content-Type", contentType)
@@ -59,7 +56,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		header.Set("Cache-Control", "private, no-cache")
 	}
 	if !isPassive(contentType) {
-		header.Set("Content-Security-Policy", sandbox(r, !c.Private))
+		c.confine(header, r)
 	}
 	if r.URL.Query().Has("download") {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(file.Name, file.Sum.String())}))

@@ -4,11 +4,12 @@
 //	campuses/XXXX    the name that each abbreviation stands for
 //	members.log      a line for each certificate, for the operator to search
 //	invitations/X/   the terms of an invitation, and a file for each time that it was used
+//	seals/X          what shows that the invitation's folder is no older copy
 //	members/ID       the invitation that a member came by
 //	orders/          every order that was signed, the founding among them
 //
-// Any number of processes may use one folder at once. They need no lock, since a file is either
-// created whole by exactly one of them, or appended to a line at a time.
+// Any number of processes may use one folder at once, but only one to redeem invitations. They need no lock,
+// since a file is either created whole by exactly one of them, or appended to a line at a time.
 package authority
 
 import (
@@ -21,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"driftwood/internal/member"
@@ -41,6 +43,9 @@ const (
 type Authority struct {
 	dir    string
 	issuer member.Issuer
+
+	spending sync.Mutex     // from the check of an invitation's seal to its next
+	spent    map[string]int // the uses that this process has seen of each invitation
 }
 
 // Init makes a network's key in dir. It never replaces one.
@@ -54,7 +59,7 @@ func Init(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a network's key in %s: %w", dir, err)
 	}
-	return &Authority{dir: dir, issuer: issuer}, nil
+	return &Authority{dir: dir, spent: map[string]int{}, issuer: issuer}, nil
 }
 
 // Open takes up the network that Init made in dir.
@@ -71,7 +76,7 @@ func Open(dir string) (*Authority, error) {
 	if block == nil || block.Type != keyType || len(block.Bytes) != ed25519.SeedSize {
 		return nil, fmt.Errorf("%s is damaged, or from a newer Driftwood: restore it from a backup, or upgrade", path)
 	}
-	return &Authority{dir: dir, issuer: member.Issuer(ed25519.NewKeyFromSeed(block.Bytes))}, nil
+	return &Authority{dir: dir, spent: map[string]int{}, issuer: member.Issuer(ed25519.NewKeyFromSeed(block.Bytes))}, nil
 }
 
 // Network is what members know the authority by.

@@ -9,13 +9,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"driftwood/internal/host/textfile"
 	"driftwood/internal/member"
 )
 
 // Load reads a credential. Its errors are fit to show as they are.
 func Load(path string) (member.Credential, error) {
 	const remedy = "get one with `driftwood join TOKEN`, or with `driftwood authority issue DIR --campus NAME --out FILE`"
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return member.Credential{}, fmt.Errorf("there is no credential at %s: %s", path, remedy)
 	}
@@ -87,6 +88,11 @@ func write(path string, content []byte, publish func(from, to string) error) err
 	if err := publish(temp.Name(), path); err != nil {
 		return err
 	}
+	return SyncFolder(folder)
+}
+
+// SyncFolder makes the names of the new files in a folder outlast a crash.
+func SyncFolder(folder string) error {
 	if dir, err := os.Open(folder); err == nil {
 		_ = dir.Sync() // Windows cannot sync a folder.
 		return dir.Close()

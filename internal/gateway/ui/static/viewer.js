@@ -4,6 +4,7 @@
 import { join } from './api.js';
 import { html, icon } from './dom.js';
 import { bytes, shorten } from './format.js';
+import { scriptsConsent } from './scripts.js';
 
 const previewBytes = 100_000;
 
@@ -14,11 +15,13 @@ export function kindOf(entry) {
   return ['video', 'audio', 'image', 'text'].find(kind => type.startsWith(`${kind}/`)) ?? 'file';
 }
 
-export function viewer(path, file) {
+// viewer takes the course as the reader named it, and the file's path from the key of its edition.
+export function viewer(course, path, file) {
   const url = `/files/${join(path)}`;
   const opensByItself = /^(text\/html|application\/pdf)/.test(file.content_type);
   return html('section', { class: 'card stack viewer' },
     opensByItself ? placeholder(html('a', { class: 'button', href: url, target: '_blank' }, 'Open in a new tab')) : preview(url, file),
+    /^(text\/html|application\/xhtml|image\/svg)/.test(file.content_type) && scriptsConsent(course, path[0]),
     html('div', { class: 'row wrap' },
       html('h2', { class: 'grow' }, file.name || shorten(path[0])),
       html('a', { class: 'button', href: `#/network/${file.key}` }, 'Where is it?'),
@@ -41,9 +44,20 @@ function textPreview(url, file, onerror) {
   const target = html('pre', { tabindex: 0 });
   const isCut = file.size > previewBytes;
   fetch(url, { headers: isCut ? { Range: `bytes=0-${previewBytes - 1}` } : {} })
-    .then(response => (response.ok ? response.text() : Promise.reject()))
+    .then(response => (response.ok ? response.arrayBuffer() : Promise.reject()))
+    .then(buffer => decode(new Uint8Array(buffer), isCut))
     .then(text => (target.textContent = isCut ? `${text}\n\n… (download it for the rest)` : text), () => onerror({ target }));
   return target;
+}
+
+// Reads text as browsers do a page that declares nothing: by its byte order mark, else as UTF-8 if it is that, else as Western.
+function decode(data, isCut) {
+  const marked = { '255,254': 'utf-16le', '254,255': 'utf-16be' }[data.subarray(0, 2).join()];
+  try {
+    return new TextDecoder(marked ?? 'utf-8', { fatal: !marked }).decode(data, { stream: isCut });
+  } catch {
+    return new TextDecoder('windows-1252').decode(data);
+  }
 }
 
 const placeholder = content => html('div', { class: 'placeholder' }, icon('file'), content);
