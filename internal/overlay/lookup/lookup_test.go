@@ -57,7 +57,7 @@ func (r *rig) Route(_ ring.ID, avoid, dead []ring.ID) chord.Hop {
 }
 
 // frameHead is the bytes of a frame before its message, and replyBit is in the first of them (docs/protocol.md).
-const frameHead, replyBit = 9, 1 << 6
+const frameHead, replyBit = 8, 1 << 6
 
 func (r *rig) Send(now peer.Time, to peer.Contact, frame []byte) int {
 	if rpc.Kind(frame[0]) == rpc.Query {
@@ -76,7 +76,7 @@ func (r *rig) start() uint64 {
 func (r *rig) deliver(from ring.ID, kind rpc.Kind, number uint32, body func(*wire.Writer)) {
 	w := wire.Writer{byte(kind)}
 	w.U32(number)
-	w.Raw([]byte{0, 1, 0, 0})
+	w.Raw([]byte{0, 1, 0})
 	body(&w)
 	r.Receive(r.now, peer.Identity{Contact: info(from).Contact}, w)
 }
