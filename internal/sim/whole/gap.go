@@ -25,6 +25,7 @@ func (w *World) judgeGap(get *inquiry, err error) {
 	}
 	if !slices.ContainsFunc(partitionsOf(get.blob), arose) {
 		for _, p := range partitionsOf(get.blob) {
+			w.tellFirstGap(p)
 			w.tellHistories(p)
 		}
 		w.Break(NoNeedlessGap, "%v said of %v, though nothing that befell its keepers explains it: %v", get.asker.m, get.blob, err)
