@@ -184,19 +184,6 @@ func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 	})
 }
 
-// A list without the campus has no margin, and the next power cut would then need the operator.
-func TestACampusThatOnlyRebootsSoonGivesEveryListItsMarginBack(t *testing.T) {
-	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
-		each(s.onCampus(1), shutDown)
-		s.After(9*time.Second, func() { each(s.onCampus(1), start) })
-		s.Run(30 * time.Second)
-		if margin := s.Lists().Margin(); margin != fullMargin {
-			t.Fatalf("some list has a margin of %d", margin)
-		}
-		s.powerCut(s.onCampus(2))
-		s.demand(NoOperator, s.Await(serviceTime, s.checkUnaidedService))
-	})
-}
 
 // A large fleet's changes wait for room under the ceiling, of which a reboot leaves none.
 func TestALargeFleetReplacesItsHeirsAtOnce(t *testing.T) {
@@ -217,3 +204,17 @@ func TestALargeFleetReplacesItsHeirsAtOnce(t *testing.T) {
 		s.demand(NoOperator, s.Await(serviceTime, s.checkService))
 	})
 }
+
+// A list without the campus would have no margin, and the next power cut could then need the operator.
+func TestACampusThatOnlyRebootsCostsNoListItsMargin(t *testing.T) {
+	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
+		each(s.onCampus(1), shutDown)
+		s.After(9*time.Second, func() { each(s.onCampus(1), start) })
+		for began := s.Now(); s.Now()-began < 30*time.Second; s.Run(time.Second) {
+			if s.Lists().Margin() == 0 {
+				t.Fatalf("after %v some list has no margin", s.Now()-began)
+			}
+		}
+	})
+}
+

@@ -110,8 +110,16 @@ func TestTheFounderMayDieAtTheFirstAcknowledgement(t *testing.T) {
 	}
 }
 
+func TestTheDeathOfTheOnlyKeeperOffACampusLeavesNoDoubt(t *testing.T) {
+	campuses(t, []int{1, 6}, func(t *testing.T, s *storm) {
+		s.Machines[0].Destroy()
+		s.Run(30 * time.Second)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
 // The put is already trying again when the keepers that it needs arrive. They are lab machines, since laptops would be drafted
-// just as its time is up, and on all campuses, since no list is retired without the only keeper off a campus.
+// just as its time is up.
 func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
