@@ -24,7 +24,12 @@ Thirty labs that rebooted in pairs, 4 s apart, still left a gap. The heir waited
 |---|---|---|---|
 | Before | 10 to 12 | 14 to 15 | 3 of 3 |
 | Leaders do not wait while a lab is an heir | 9 to 10 | 13 to 15 | 2 of 2 |
-| And the heir reports after 0.4 s | 6 to 8 | 9 to 10 | 0 of 3 |
+| The heir reports after 0.4 s | 6 to 8 | 11 to 12 | 2 of 3 |
+| Both, but after 2 s | 6 to 7 | 9 to 10 | 1 of 3 |
+| Both | 6 to 8 | 9 to 10 | 0 of 3 |
 
-The second change was not measured alone. With both, one reboot among 16 takes 6 to 7 s where it took 12, and a campus of ten 5 to 6 s where it took 10.
-The price is one more report to each leader after a reboot.
+With both, one reboot among 16 takes 6 to 7 s where it took 12, and a campus of ten 5 to 6 s where it took 10.
+
+The early report costs upkeep: in the trial `shocks`, keepers that restart with full stores took 6,189 B/s where they took 5,913.
+The leaders' haste costs more. Among 15 labs whose campuses lose power in turn, the busiest took 4,386 to 5,726 B/s with it, and 4,031 to 4,879 without (16 seeds).
+It gained nothing there, so only lists of 16 or more have it.

@@ -44,3 +44,7 @@ The excuse for clones is gone; the one that is left is a write-off that lets one
 
 At 20 times the usual strength, the search visited up to 500,000 states in each of 24 networks. At 40 times, 196,160 walks of 3 to 24 members ran. Neither found a wrong 404, nor a doubt that the orders do not end.
 The search finds each planted mistake within 2,600 states: a reboot taken for a restart, heirs that count unvouched, an heir to its clone, and a vouch for a machine that was written off.
+
+## Side effects
+
+Two known issues of upkeep no longer show on their 16 seeds: power cuts of 15 labs in turn, and a cut that one keeper bridges (3.1 to 4.6 KB/s, from 6 to 11). Why the second went was not traced.

@@ -102,7 +102,6 @@ func TestUpkeepSettlesBehindACutBetweenTwoCampuses(t *testing.T) {
 // A leader keeps a member that is out of its sight only if two followers see it.
 func TestUpkeepSettlesBehindACutThatOneKeeperBridges(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `an idle node still takes \d+ B/s`)
 	search(t, func(f *fleet) error {
 		f.labs(10, 10, 1)
 		f.Sever(betweenTwoCampuses)
@@ -139,7 +138,6 @@ func TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP(t *testing.T) {
 
 func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a node takes \d+ B/s`)
 	search(t, func(f *fleet) error {
 		f.labs(5, 5, 5)
 		p := f.begin("power cuts")

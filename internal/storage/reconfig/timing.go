@@ -77,9 +77,10 @@ func (l *leader) due(now peer.Time, pieces []piece, next quorum.Config) bool {
 	return small || l.isUrgent() || now >= l.stillAt(l.Waits)
 }
 
-// isUrgent reports whether puts are refused, or a lab machine has rebooted. A few more reboots would then cost a vouch.
+// isUrgent reports whether puts are refused, or a lab machine of a large list has rebooted. While such a list waited to be still,
+// more reboots could cost a vouch. A small one does not wait for that.
 func (l *leader) isUrgent() bool {
-	return l.refusing > 0 || l.Role.Stable && l.anyHistory(l.span, l.hasRebooted)
+	return l.refusing > 0 || l.Role.Stable && len(l.list) >= largeConfig && l.anyHistory(l.span, l.hasRebooted)
 }
 
 // outgrown reports whether a configuration should make way for the next.
