@@ -37,6 +37,7 @@ const (
 	Confirm               // is your copy of my put still on your disk?
 	Borrow                // as Ask, with a pass, of a member that need be no keeper
 	Reports               // two of Report
+	Outlook               // can this key's partition record it?
 
 	kinds
 )
@@ -106,6 +107,7 @@ var rules = [kinds]rule{
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Confirm: {mayAsk: publisher, mayAnswer: keeper, work: brief},
+	Outlook: {mayAsk: publisher, mayAnswer: keeper},
 	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},
 
 	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},

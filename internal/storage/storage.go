@@ -100,13 +100,13 @@ func New(c Config) *Node {
 		Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir, OutAfter: cmp.Or(c.OutAfter, placement.OutAfter),
 	})
 	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir, Private: c.Private})
-	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role})
+	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role, MayRecord: n.reconfig.MayRecord})
 	n.repair = repair.New(repair.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
 	})
 	n.Blobs = blobs.New(blobs.Parts{
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
-		Settling: n.reconfig.Settling,
+		Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
 	})
 	n.witness = witness.New(e, n.Index, dir)
 	n.Witness = &e.Calls.Witness

@@ -69,12 +69,13 @@ func (s *strained) price(name string, call func(*tally) func()) (datagrams float
 	spell := func() (cost whole.Cost) {
 		before, queries, clientQueries := s.Profile, s.Queries, s.ClientQueries
 		s.Run(asking + lastAnswer)
-		for _, cause := range []whole.Cause{whole.Calls, whole.Lookups, whole.Asks, whole.QuorumReads} {
+		for _, cause := range []whole.Cause{whole.Calls, whole.Lookups, whole.Asks, whole.QuorumReads, whole.Puts} {
 			share := 1.0
 			if cause == whole.Lookups && s.Queries > queries {
 				share = float64(s.ClientQueries-clientQueries) / float64(s.Queries-queries)
 			}
 			cost.Datagrams += int64(share * float64(s.Profile[cause].Datagrams-before[cause].Datagrams))
+			cost.Bytes += int64(share * float64(s.Profile[cause].Bytes-before[cause].Bytes))
 			cost.Work += time.Duration(share * float64(s.Profile[cause].Work-before[cause].Work))
 		}
 		return cost
@@ -87,8 +88,9 @@ func (s *strained) price(name string, call func(*tally) func()) (datagrams float
 		slices.Sort(t.waits)
 		datagrams = float64(with.Datagrams-min(before.Datagrams, after.Datagrams)) / float64(calls)
 		work = (with.Work - min(before.Work, after.Work)) / time.Duration(calls)
-		s.say(" %s: %.1f datagrams, %.1f ms of processor time, and a median wait of %.2f s (%d calls; %d datagrams with them, %d before, %d after)",
-			name, datagrams, 1000*work.Seconds(), t.waits[calls/2].Seconds(), calls, with.Datagrams, before.Datagrams, after.Datagrams)
+		bytes := (with.Bytes - min(before.Bytes, after.Bytes)) / int64(calls)
+		s.say(" %s: %.1f datagrams, %d bytes besides bodies, %.1f ms of processor time, and a median wait of %.2f s (%d calls; %d datagrams with them, %d before, %d after)",
+			name, datagrams, bytes, 1000*work.Seconds(), t.waits[calls/2].Seconds(), calls, with.Datagrams, before.Datagrams, after.Datagrams)
 	}
 	return datagrams, work, calls
 }

@@ -64,6 +64,7 @@ var shortfalls = map[string][]shortfall{
 	"full-stores":     {upkeepOver(assembled.and(bounds{"the keepers restart with full stores": 8000}))},
 	"three-addresses": {upkeepOver(stocked)},
 	"floods":          {upkeepOver(stocked)},
+	"refusals":        {upkeepOver(stocked)},
 	"prices":          {upkeepOver(stocked.and(bounds{"a split": 6800}))},
 	"lab-restart":     {upkeepOver(stocked.and(bounds{"labs restart": 6500, "later": 6500}))},
 	"shocks": {upkeepOver(stocked.and(bounds{

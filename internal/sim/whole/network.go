@@ -98,6 +98,7 @@ func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {
 	from.noteWire(size)
 	from.charge(datagramCost)
 	w.Profile[cause.Cause].Datagrams++
+	w.Profile[cause.Cause].Bytes += size
 	if from.Guest {
 		from.pinholes[addr] = w.now
 	}

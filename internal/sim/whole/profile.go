@@ -42,7 +42,7 @@ func (c Cause) String() string {
 // Cost is what one cause has taken so far. Only machines with a Host do work.
 type Cost struct {
 	Work, Handshakes time.Duration // the second is the part that went on public keys
-	Datagrams        int64
+	Datagrams, Bytes int64
 }
 
 func causeOf(layer mux.LayerID, message []byte) Cause {
@@ -64,7 +64,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Asks
 	case rpc.Read, rpc.Notes, rpc.Locate:
 		return QuorumReads
-	case rpc.Write, rpc.Store:
+	case rpc.Write, rpc.Store, rpc.Outlook:
 		return Puts
 	case rpc.Relay, rpc.Publish, rpc.Split, rpc.List:
 		return Records

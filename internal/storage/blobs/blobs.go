@@ -36,6 +36,8 @@ type Parts struct {
 	Directory *directory.Directory
 	// Settling reports whether a young network is still relieving its first few keepers.
 	Settling func(peer.Time) bool
+	// Outlook is this node's word on whether a partition can record a key.
+	Outlook func(peer.Time, partition.ID) env.Outlook
 }
 
 // Service makes one node's requests, and votes in those of others.
@@ -47,6 +49,7 @@ type Service struct {
 	large  int // those of them that have begun a large body
 	uplink uplink
 	window window
+	wary   wariness
 }
 
 // New begins to serve.
@@ -57,6 +60,7 @@ func New(parts Parts) *Service {
 	rpc.Handle(s.Calls, rpc.Notes, s.serveNotes)
 	rpc.Handle(s.Calls, rpc.Attest, s.serveAttest)
 	rpc.Handle(s.Calls, rpc.Write, s.serveWrite)
+	rpc.Handle(s.Calls, rpc.Outlook, s.serveOutlook)
 	return s
 }
 

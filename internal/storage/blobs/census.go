@@ -49,7 +49,7 @@ func (c *census) doubt() string {
 	case c.tally.Len() < quorum.MinMembers:
 		return "fewer than three of the machines that keep this key can be reached"
 	case c.tally.History.Empty():
-		return "no machine in reach knows who keeps this key (was the network founded? `driftwood status` tells)"
+		return env.NoHistory.String()
 	}
-	return "too many of the machines that keep this key are out of reach or still catching up; try again, and " + env.WriteOffAdvice
+	return env.NoQuorum.String()
 }

@@ -45,6 +45,7 @@ const (
 //
 // In that order, a put that is refused leaves no record that no get can satisfy.
 // After steps 1 and 3 it makes sure that its holders are still there (confirm.go).
+// One that could not be recorded seldom gets as far as moving its body (refusal.go).
 type put struct {
 	*Service
 	key   blob.Key
@@ -63,6 +64,10 @@ type put struct {
 	slow    bool // its body was still on its way after some seconds
 	turn    turn
 	held    bool // as the window last said
+
+	doubters []peer.Info // keepers that will store it only if it insists
+	insists  bool
+	obstacle env.Obstacle // as the leaders last said
 
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
@@ -85,19 +90,27 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 		return
 	}
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
+	p.due = now + lastCall + p.timeAt(crawlRate)
+	if now < s.wary.until {
+		p.inquire(now, p.joinLine)
+	} else {
+		p.joinLine(now)
+	}
+}
+
+func (p *put) joinLine(now peer.Time) {
 	if p.isSmall() {
-		p.due = now + lastCall + p.timeAt(crawlRate)
-		s.window.waiting = append(s.window.waiting, p)
-		s.window.advance(now)
+		p.window.waiting = append(p.window.waiting, p)
+		p.window.advance(now)
 		return
 	}
-	if size <= chainAbove {
+	if p.size <= chainAbove {
 		p.start(now)
 		return
 	}
-	s.uplink.waiting = append(s.uplink.waiting, p)
-	if s.uplink.advance(now); p.stores == nil {
-		s.Alarms.SetUnless(now+budget.Answer, p.isOver, s.uplink.advance)
+	p.uplink.waiting = append(p.uplink.waiting, p)
+	if p.uplink.advance(now); p.stores == nil {
+		p.Alarms.SetUnless(now+budget.Answer, p.isOver, p.uplink.advance)
 	}
 }
 
@@ -193,7 +206,7 @@ func (p *put) deadline() peer.Time {
 }
 
 func (p *put) findKeepers(now peer.Time) {
-	p.candidates, p.refusals = nil, [intake.Receipts]int{}
+	p.candidates, p.doubters, p.refusals = nil, nil, [intake.Receipts]int{}
 	stores, looking := p.newStores(), 1
 	stores.Changed = func(now peer.Time) {
 		switch {
@@ -203,6 +216,9 @@ func (p *put) findKeepers(now peer.Time) {
 		case p.overflowed():
 			stores.Close()
 			p.window.narrow(now, p)
+		case len(p.doubters) >= placement.SafeCopies, len(p.doubters) > 0 && len(stores.Waiting()) == 0:
+			stores.Close()
+			p.inquire(now, p.findKeepers)
 		case len(stores.Waiting())+looking == 0:
 			stores.Close()
 			p.uplink.leave(now, p)
@@ -237,9 +253,18 @@ func (p *put) newStores() *rpc.Canvass[intake.Receipt, *intake.Receipt] {
 			if receipt == intake.Busy {
 				p.stores.Overloaded()
 			}
-			if receipt != intake.Stored {
+			switch {
+			case receipt == intake.Doubtful && p.insists: // it was asked before that, unless it only pretends
 				p.refusals[receipt]++
-			} else if !placement.Includes(p.holders, keeper.ID) {
+				if p.refusals[receipt] <= maxStoring {
+					p.stores.Again(keeper.Contact)
+				}
+			case receipt == intake.Doubtful:
+				p.doubters = append(p.doubters, keeper)
+			case receipt != intake.Stored:
+				p.refusals[receipt]++
+			case !placement.Includes(p.holders, keeper.ID):
+				p.overruleDoubters()
 				p.holders, p.heardAt[keeper.ID] = append(p.holders, keeper), now
 				if keeper.ID == p.Self.ID && p.size > chainAbove { // that does not make up for a wait in line
 					p.moved = min(now, p.moved+now-p.began)
@@ -285,6 +310,7 @@ func (p *put) arrived(now peer.Time, at ring.ID) {
 
 func (p *put) width() int {
 	other := func(k peer.Info) bool { return k.ID != p.Self.ID }
+	missing := placement.SafeCopies - len(p.holders) - len(p.doubters)
 	switch {
 	case len(p.candidates) < placement.SafeCopies: // it would only leave copies of a blob that was refused
 		return 0
@@ -293,16 +319,16 @@ func (p *put) width() int {
 	case p.size > chainAbove && !slices.ContainsFunc(p.holders, other) && slices.ContainsFunc(p.stores.Expected(), other):
 		return 0
 	case p.held:
-		return placement.SafeCopies - len(p.holders) - len(p.stores.Waiting()) + len(p.stores.Expected())
+		return missing - len(p.stores.Waiting()) + len(p.stores.Expected())
 	}
-	return placement.SafeCopies - len(p.holders)
+	return missing
 }
 
 // ranked puts the nearest first among the keepers that will all be asked in the end. Those that are overdue still take
 // up their campus's turn, since its machines may all keep their data on one volume that hangs.
 func (p *put) ranked(peer.Time) []peer.Info {
 	unasked := slices.DeleteFunc(slices.Clone(p.candidates), func(k peer.Info) bool { return p.stores.Asked(k.Contact) })
-	ranked := placement.Rank(p.key, unasked, slices.Concat(p.holders, p.stores.Waiting()), peer.WindowSize)
+	ranked := placement.Rank(p.key, unasked, slices.Concat(p.holders, p.doubters, p.stores.Waiting()), peer.WindowSize)
 	distance := func(k peer.Info) int {
 		return slices.Index([]bool{k.ID == p.Self.ID, k.Campus == p.Self.Campus, true}, true)
 	}
@@ -312,7 +338,7 @@ func (p *put) ranked(peer.Time) []peer.Info {
 }
 
 func (p *put) storeRequest(peer.Contact) rpc.Message {
-	request := intake.Request{Key: p.key, Size: p.size, Reason: placement.Put, Pass: p.Fetcher.PassFor(p.key)}
+	request := intake.Request{Key: p.key, Size: p.size, Reason: placement.Put, IfRecordable: !p.insists, Pass: p.Fetcher.PassFor(p.key)}
 	for _, h := range p.holders {
 		if h.ID != p.Self.ID {
 			request.Holders = append(request.Holders, fetch.Referral{Contact: h.Contact})
@@ -426,6 +452,11 @@ func (p *put) again(now peer.Time, step func(peer.Time)) {
 }
 
 func (p *put) fail(now peer.Time) {
+	if p.obstacle != env.NoObstacle {
+		p.wary.until = now + waryFor
+		p.finish(now, fmt.Errorf("the blob cannot be recorded: %v", p.obstacle))
+		return
+	}
 	switch p.uplink.failed(p); {
 	case p.stores == nil:
 		p.finish(now, errors.New("this node's earlier puts have not left it yet"))

@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
@@ -31,6 +32,8 @@ type Parts struct {
 	Partners  *partners.Table
 	Fetcher   *fetch.Fetcher
 	Role      *role.Role
+	// MayRecord guesses whether a partition can record a key.
+	MayRecord func(partition.ID) bool
 }
 
 // Intake is one node's.
@@ -130,6 +133,8 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 		respond(now, NoRight)
 	case refusal != Stored:
 		respond(now, refusal)
+	case r.IfRecordable && !n.MayRecord(partition.Of(r.Key)):
+		respond(now, Doubtful)
 	case !n.puts.admits(from.ID) && !n.displace(now, from.ID):
 		respond(now, Busy)
 	default:

@@ -15,7 +15,9 @@ type Request struct {
 	Reason placement.Reason
 	// Hurry has a repair that cannot wait go ahead of clients, where processors lag.
 	Hurry bool
-	Pass  fetch.Pass // the sender's, if it has no durable copy
+	// IfRecordable has a keeper leave the body of a put where it is, if it doubts that the key can be recorded.
+	IfRecordable bool
+	Pass         fetch.Pass // the sender's, if it has no durable copy
 	// Ticket, if there is one, admits the keeper to the sender's copy without asking.
 	Ticket []byte
 	// Holders are the others that have a copy. Those that cannot be reached have no address.
@@ -24,7 +26,7 @@ type Request struct {
 	Runs []uint32
 }
 
-const hurryBit = 1 << 7
+const hurryBit, ifRecordableBit = 1 << 7, 1 << 6
 
 func (m Request) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
@@ -32,6 +34,9 @@ func (m Request) Write(w *wire.Writer) {
 	reason := uint8(m.Reason)
 	if m.Hurry {
 		reason |= hurryBit
+	}
+	if m.IfRecordable {
+		reason |= ifRecordableBit
 	}
 	w.U8(reason)
 	w.Uvarint(uint64(m.Pass))
@@ -53,7 +58,8 @@ func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
 	m.Size = fetch.ReadSize(r)
 	reason := r.U8()
-	m.Reason, m.Hurry = placement.Reason(reason&^hurryBit), reason&hurryBit != 0
+	m.Reason = placement.Reason(reason &^ (hurryBit | ifRecordableBit))
+	m.Hurry, m.IfRecordable = reason&hurryBit != 0, reason&ifRecordableBit != 0
 	m.Pass, m.Ticket = fetch.Pass(r.Uvarint()), r.Bytes()
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()
@@ -128,15 +134,16 @@ const (
 	NoRight
 	Banned
 	NoBody
+	Doubtful
 
 	// Receipts counts the kinds.
 	Receipts
 )
 
 func (m Receipt) Write(w *wire.Writer) { w.U8(uint8(m)) }
-func (m *Receipt) Read(r *wire.Reader) { *m = min(Receipt(r.U8()), NoBody) }
+func (m *Receipt) Read(r *wire.Reader) { *m = min(Receipt(r.U8()), Doubtful) }
 
 func (m Receipt) String() string {
 	return [Receipts]string{"silent", "stored", "full or failing", "busy", "not storing", "refusing this publisher",
-		"refusing a blob that was taken down", "unable to fetch it"}[m]
+		"refusing a blob that was taken down", "unable to fetch it", "doubting that it can be recorded"}[m]
 }

@@ -1,0 +1,68 @@
+package storm
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/partition"
+)
+
+// cutOffACampus returns a machine whose campus has too few votes for any put.
+func (s *storm) cutOffACampus() (m *whole.Machine, heal func()) {
+	m = s.Machines[0]
+	heal = s.Sever(func(from, to *whole.Machine) bool { return (from.Campus == m.Campus) != (to.Campus == m.Campus) })
+	s.Run(90 * time.Second)
+	return m, heal
+}
+
+func TestAPutThatCannotBeRecordedMovesNoBody(t *testing.T) {
+	s := story(t, shape{Size: 24, Campuses: 3, AlwaysOn: 1})
+	m, heal := s.cutOffACampus()
+	for i, asked := range s.Select(func(other *whole.Machine) bool { return other.Campus == m.Campus }) {
+		for range 2 { // a node's first refusal, and a later one
+			b := s.NewBlob([]int64{100, 100_000, 5_000_000}[i%3])
+			if err := s.answerOf(asked.Put, b); err == nil || !strings.Contains(err.Error(), "write-off") || b.Sound > 0 {
+				t.Errorf("a put of %d bytes left %d copies, and ended with: %v", b.Size, b.Sound, err)
+			}
+		}
+	}
+	heal()
+	s.demand(PutsWork, s.Await(80*time.Second, func() error { return s.answerOf(m.Put, s.NewBlob(100)) }))
+}
+
+func TestAClientThatRetriesAtOnceCostsTheFleetNextToNothing(t *testing.T) {
+	const tries = 1000
+	s := story(t, shape{Size: 24, Campuses: 3, AlwaysOn: 1})
+	m, _ := s.cutOffACampus()
+	b, before, refusals := s.NewBlob(100), s.Profile[whole.Puts].Datagrams, 0
+	var try func()
+	try = func() {
+		m.Put(b, func(a whole.Answer) {
+			if a.Err != nil && refusals < tries {
+				refusals++
+				s.After(time.Millisecond, try)
+			}
+		})
+	}
+	try()
+	s.Run(30 * time.Second)
+	if sent := s.Profile[whole.Puts].Datagrams - before; refusals == 0 || sent > int64(refusals) {
+		t.Errorf("%d refusals took %d datagrams", refusals, sent)
+	}
+}
+
+func TestKeepersThatDoubtStillStoreWhatTheFallbackCanRecord(t *testing.T) {
+	s := story(t, shape{Size: 90, Campuses: 6, AlwaysOn: 1})
+	s.Run(time.Minute)
+	b := s.NewBlob(1_000_000)
+	for _, m := range s.listOf(b)[2:] {
+		m.Destroy()
+	}
+	s.Run(time.Minute)
+	if votes := s.listOf(b)[0].Process.Storage.Stats().Reconfig; votes.RefusingPuts == 0 {
+		t.Fatalf("partition %v still has its quorum", partition.Of(b.Key))
+	}
+	s.demand(PutsWork, s.answerOf(s.Pick((*whole.Machine).Serving).Put, b))
+}

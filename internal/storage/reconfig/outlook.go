@@ -1,0 +1,57 @@
+package reconfig
+
+import (
+	"slices"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// MayRecord guesses whether a partition can record a key, and asks nobody: every member that is in this node's view
+// is taken to answer, as the run in which it was last met.
+func (r *Reconfigurer) MayRecord(p partition.ID) bool { return !r.presumed(p).refuses() }
+
+func (r *Reconfigurer) presumed(p partition.ID) piece {
+	mine := r.Index.Vote(p)
+	votes := []quorum.Vote{mine}
+	for _, m := range mine.History.Current().Members {
+		if met, has := r.met[m.ID]; has {
+			m = met
+		}
+		if _, inView := r.Directory.InView(m.ID); inView && m.ID != r.Self.ID {
+			votes = append(votes, quorum.Vote{Member: m, History: mine.History})
+		}
+	}
+	return piece{span: partition.Span{First: p, Last: p}, votes: votes}
+}
+
+// Outlook is MayRecord, corrected by what the partition's leader has heard from the members. Any other node's word is only passing.
+func (r *Reconfigurer) Outlook(now peer.Time, p partition.ID) env.Outlook {
+	guess := r.presumed(p).obstacle()
+	if guess == env.NoObstacle {
+		return env.Outlook{}
+	}
+	i := slices.IndexFunc(r.leaders, func(l *leader) bool { return l.span.Contains(p) })
+	if i < 0 {
+		return env.Outlook{Obstacle: guess, Passing: true}
+	}
+	l := r.leaders[i]
+	pieces := l.pieces()
+	heard := pieces[slices.IndexFunc(pieces, func(heard piece) bool { return heard.span.Contains(p) })]
+	unheard := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.report == nil && !f.silent })
+	changing := now-max(l.movedAt, l.openedAt) < budget.Settle
+	return env.Outlook{Obstacle: heard.obstacle(), Passing: unheard || changing}
+}
+
+func (p piece) obstacle() env.Obstacle {
+	switch {
+	case !p.refuses():
+		return env.NoObstacle
+	case p.history().Empty():
+		return env.NoHistory
+	}
+	return env.NoQuorum
+}
