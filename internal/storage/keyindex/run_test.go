@@ -12,12 +12,6 @@ import (
 	"driftwood/internal/storage/wal"
 )
 
-type noDisk struct{}
-
-func (noDisk) Append([]byte)               {}
-func (noDisk) Rewrite([][]byte)            {}
-func (noDisk) Sync(func(peer.Time, error)) {}
-
 // A machine is a journal and a run folder, and the index of its latest process.
 type machine struct {
 	*Index
@@ -93,6 +87,17 @@ func TestOnlyALogWithAllThatWasSyncedGoesOnAsTheSameRun(t *testing.T) {
 		"a damaged log":         {func(m *machine) { m.disk = append(m.disk, []byte{0}) }, Reboot},
 		"an emptied disk":       {func(m *machine) { m.disk = nil }, FirstStart},
 		"a disk put back":       {func(m *machine) { image := m.disk; m.record(); m.disk = image }, Reboot},
+		"a longer log that went on from the same copy": {func(m *machine) {
+			image := m.disk
+			m.start()
+			m.dieBetweenSyncAndNote()
+			m.dieBetweenSyncAndNote()
+			longer := m.disk
+			m.disk = image
+			m.start()
+			m.record()
+			m.disk = longer
+		}, Reboot},
 		"a process that had no run folder": {func(m *machine) {
 			left := m.note
 			m.note = nil
