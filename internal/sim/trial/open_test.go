@@ -20,6 +20,9 @@ import (
 // search plays a situation on one seed after another, and fails at the first complaint.
 func search(t *testing.T, play func(*fleet) error) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
 	const seeds = 16
 	for seed := uint64(1); seed <= seeds; seed++ {
 		var complaint error
@@ -58,9 +61,6 @@ func (f *fleet) oneRingInTime() error {
 
 // This is the trial busy-uplinks, with the calm's load kept up after the heal. About one seed in sixteen is late, so on some deals none is.
 func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
-	if testing.Short() { // as known.Issue does
-		t.Skip("known issue, not tried")
-	}
 	t.Parallel()
 	const mostLate = 4
 	var late []error
@@ -102,7 +102,6 @@ func TestUpkeepSettlesBehindACutBetweenTwoCampuses(t *testing.T) {
 // A leader keeps a member that is out of its sight only if two followers see it.
 func TestUpkeepSettlesBehindACutThatOneKeeperBridges(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `an idle node still takes \d+ B/s`)
 	search(t, func(f *fleet) error {
 		f.labs(10, 10, 1)
 		f.Sever(betweenTwoCampuses)
@@ -139,7 +138,6 @@ func TestUpkeepStaysUnderItsLimitAsSeventyGuestsComeByTCP(t *testing.T) {
 
 func TestUpkeepStaysUnderItsLimitThroughPowerCuts(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, `a node takes \d+ B/s`)
 	search(t, func(f *fleet) error {
 		f.labs(5, 5, 5)
 		p := f.begin("power cuts")
@@ -229,9 +227,6 @@ func TestAFleetDoesFourFifthsOfItsBestInASuddenFlood(t *testing.T) {
 
 // One seed has about a hundred such gets, so a single miss breaks the promise there. The bound is on all seeds' together.
 func TestGetsStayInTimeAsMostLabsClose(t *testing.T) {
-	if testing.Short() { // as known.Issue does
-		t.Skip("known issue, not tried")
-	}
 	t.Parallel()
 	const mostMissed = 3 // percent
 	var missed []string

@@ -74,7 +74,12 @@ func (f *fleet) overload(bottlenecks func(*strained) []bottleneck, limited bool)
 }
 
 // labRestart is patch night at its worst.
-func (f *fleet) labRestart() {
+func (f *fleet) labRestart() { f.serveThrough((*strained).restartLabs) }
+
+func (f *fleet) labReboot() { f.serveThrough((*strained).rebootLabs) }
+
+// serveThrough measures puts and 404s after something has stopped every lab.
+func (f *fleet) serveThrough(outage func(*strained)) {
 	const putsBack, absenceBack, span = 30 * time.Second, 5 * time.Minute, 30 * time.Second
 	probes := max(4, putsPerNode*float64(f.Nodes)) // a second
 	s := f.strain()
@@ -83,7 +88,7 @@ func (f *fleet) labRestart() {
 	for i := range puts {
 		f.After(time.Duration(i)*span, func() { f.repeat(span, probes, f.put(&puts[i]), f.getAbsent(&absent[i])) })
 	}
-	s.restartLabs()
+	outage(s)
 	s.phase("later", absenceBack+span-phaseTime)
 	stopLoad()
 	s.judgeGets()
@@ -107,7 +112,7 @@ func (f *fleet) shocks() {
 	s.crowd(s.anyThree)
 	s.loseAFifth()
 	s.split()
-	s.restartLabs()
+	s.rebootLabs()
 	s.phase("later", phaseTime)
 }
 
@@ -145,7 +150,7 @@ func (s *strained) crowd(join func() []*whole.Machine) {
 func (s *strained) loseAFifth() {
 	lost := s.Select(func(m *whole.Machine) bool { return m.Campus == 0 })
 	for _, m := range lost {
-		m.Kill()
+		m.ShutDown()
 	}
 	s.siteLost = true
 	s.After(0, s.awaitRing)
@@ -175,10 +180,18 @@ func (s *strained) split() {
 	s.phase("healed", phaseTime)
 }
 
-func (s *strained) restartLabs() {
+func (s *strained) restartLabs() { s.bounceLabs((*whole.Machine).Kill) }
+
+// rebootLabs has the operator vouch once they are all up.
+func (s *strained) rebootLabs() {
+	s.After(5*time.Second, func() { s.Pick((*whole.Machine).Running).Process.Vouch() })
+	s.bounceLabs((*whole.Machine).ShutDown)
+}
+
+func (s *strained) bounceLabs(stop func(*whole.Machine)) {
 	labs := s.Select(func(m *whole.Machine) bool { return m.AlwaysOn })
 	for _, m := range labs {
-		m.Kill()
+		stop(m)
 	}
 	s.startAll(labs)
 	s.phase("labs restart", phaseTime)

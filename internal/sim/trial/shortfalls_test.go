@@ -67,6 +67,7 @@ var shortfalls = map[string][]shortfall{
 	"refusals":        {upkeepOver(stocked)},
 	"prices":          {upkeepOver(stocked.and(bounds{"a split": 6800}))},
 	"lab-restart":     {upkeepOver(stocked.and(bounds{"labs restart": 6500, "later": 6500}))},
+	"lab-reboot":      {upkeepOver(stocked.and(bounds{"labs restart": 6500, "later": 6500}))},
 	"shocks": {upkeepOver(stocked.and(bounds{
 		"a fifth lost": 5400, "it returns": 5600, "a split": 5600, "healed": 7200, "labs restart": 6500, "later": 6500,
 	}))},

@@ -47,8 +47,9 @@ var All = []Trial{
 	{"ample-hosts", "the same with no limit, which shows what the failures themselves ask for", (*fleet).ampleHosts},
 	{"prices", "the datagrams and the work of a get, of a 404, and of a get whose holders are cut off", (*fleet).prices},
 	{"refusals", "the same for a get, a put, and a put that no quorum is left to record", (*fleet).refusals},
-	{"lab-restart", "under load, every lab machine restarts at once: puts are back in 30 s, and 404s in five minutes", (*fleet).labRestart},
-	{"shocks", "with no clients, so that all on the wire counts: a crowd, a lost fifth, a split, a restart of every lab", (*fleet).shocks},
+	{"lab-restart", "under load, every lab's process restarts at once: puts are back in 30 s, and 404s in five minutes", (*fleet).labRestart},
+	{"lab-reboot", "the same when the machines reboot, and the operator vouches once", (*fleet).labReboot},
+	{"shocks", "with no clients, so that all on the wire counts: a crowd, a lost fifth, a split, a reboot of every lab", (*fleet).shocks},
 	{"three-addresses", "a crowd that has all been given the same three addresses", (*fleet).threeAddresses},
 	{"young", "a network of laptops only grows from its founder, and churns", (*fleet).young},
 }

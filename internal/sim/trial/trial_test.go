@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -8,33 +9,56 @@ import (
 	"driftwood/internal/known"
 )
 
-// These are small. journal/decisions/storm.md has the figures at full size.
-func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
+// missedOn plays a trial in a small fleet, and returns the verdicts that it misses.
+func missedOn(t *testing.T, trial Trial, seed uint64) []verdict {
 	if testing.Short() {
 		t.Skip("it simulates minutes")
 	}
+	var out strings.Builder
+	verdicts, err := trial.run(Config{Nodes: 70, AlwaysOn: 0.5, Blobs: 50, Crowd: 0.133, Seed: seed}, &out)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("%v\n%s", err, &out)
+		}
+	})
+	return slices.DeleteFunc(verdicts, func(v verdict) bool { return v.met })
+}
+
+// One seed's figure is a matter of luck, so here a shortfall fails only far beyond its bound. The next test judges the bounds.
+func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
+	t.Parallel()
+	const luck = 1.25
 	for _, trial := range All {
 		t.Run(trial.Name, func(t *testing.T) {
 			t.Parallel()
-			var out strings.Builder
-			verdicts, err := trial.run(Config{Nodes: 70, AlwaysOn: 0.5, Blobs: 50, Crowd: 0.133, Seed: 1}, &out)
-			failed := slices.DeleteFunc(verdicts, func(v verdict) bool { return v.met })
+			for _, v := range missedOn(t, trial, 1) {
+				expects := func(s shortfall) bool { return s.covers(v) && v.value <= luck*s.bounds[v.phase] }
+				if !slices.ContainsFunc(shortfalls[trial.Name], expects) {
+					t.Error(v.line)
+				}
+			}
+		})
+	}
+}
+
+func (s shortfall) covers(v verdict) bool { return v.of == s.of && s.bounds[v.phase] > 0 }
+
+func TestTheMedianOfEveryShortfallIsWithinItsBound(t *testing.T) {
+	t.Parallel()
+	for _, trial := range All {
+		t.Run(trial.Name, func(t *testing.T) {
+			t.Parallel()
+			missed := slices.Concat(missedOn(t, trial, 1), missedOn(t, trial, 2), missedOn(t, trial, 3))
+			slices.SortFunc(missed, func(a, b verdict) int { return cmp.Compare(b.value, a.value) })
 			for _, s := range shortfalls[trial.Name] {
-				var misses []known.Miss
-				failed = slices.DeleteFunc(failed, func(v verdict) bool {
-					bound, expected := s.bounds[v.phase]
-					if expected = expected && v.of == s.of; expected {
-						misses = append(misses, known.Miss{What: v.line, Figure: v.value, Bound: bound})
+				var medians []known.Miss
+				for phase, bound := range s.bounds {
+					worstFirst := slices.DeleteFunc(slices.Clone(missed), func(v verdict) bool { return !s.covers(v) || v.phase != phase })
+					if len(worstFirst) > 1 { // else the median seed has met the verdict
+						medians = append(medians, known.Miss{What: worstFirst[1].line, Figure: worstFirst[1].value, Bound: bound})
 					}
-					return expected
-				})
-				t.Run(string(s.of), func(t *testing.T) { known.Bounded(t, s.kind(), s.when == onEverySeed, misses) })
-			}
-			for _, v := range failed {
-				t.Error(v.line)
-			}
-			if t.Failed() {
-				t.Logf("%v\n%s", err, &out)
+				}
+				t.Run(string(s.of), func(t *testing.T) { known.Bounded(t, s.kind(), s.when == onEverySeed, medians) })
 			}
 		})
 	}
