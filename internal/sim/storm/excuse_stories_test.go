@@ -30,19 +30,26 @@ func TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut(t *testing.T) {
 	})
 }
 
+// A vouch is true of an emptied disk, and must not make it an heir.
 func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
-	university(t, 9, 3, func(t *testing.T, s *storm) {
-		unaware, knowing := s.Machines[:3], s.Machines[3:]
-		each(unaware, pause)
-		blobs := s.mustPut(knowing, 20)
-		each(knowing, kill, wipe)
-		each(unaware, shutDown, start)
-		each(knowing, start)
-		s.Run(10 * time.Second)
-		s.keepAsking(s.Machines, blobs, time.Minute)
-		s.vouch() // which is true of an emptied disk
-		s.keepAsking(s.Machines, blobs, time.Minute)
-	})
+	t.Parallel()
+	for _, vouched := range []bool{false, true} {
+		t.Run(fmt.Sprint("vouched for: ", vouched), func(t *testing.T) {
+			university(t, 9, 3, func(t *testing.T, s *storm) {
+				unaware, knowing := s.Machines[:3], s.Machines[3:]
+				each(unaware, pause)
+				blobs := s.mustPut(knowing, 20)
+				each(knowing, kill, wipe)
+				each(unaware, shutDown, start)
+				each(knowing, start)
+				s.Run(10 * time.Second)
+				if vouched {
+					s.vouch()
+				}
+				s.keepAsking(s.Machines, blobs, time.Minute)
+			})
+		})
+	}
 }
 
 // Storm 7065. The machines that are written off joined after the loss, and never had a record. One dies, and five live on.
