@@ -20,6 +20,9 @@ import (
 // search plays a situation on one seed after another, and fails at the first complaint.
 func search(t *testing.T, play func(*fleet) error) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
 	const seeds = 16
 	for seed := uint64(1); seed <= seeds; seed++ {
 		var complaint error
@@ -58,9 +61,6 @@ func (f *fleet) oneRingInTime() error {
 
 // This is the trial busy-uplinks, with the calm's load kept up after the heal. About one seed in sixteen is late, so on some deals none is.
 func TestOneRingWithinFortyRoundsOfAHealBehindBusyUplinks(t *testing.T) {
-	if testing.Short() { // as known.Issue does
-		t.Skip("known issue, not tried")
-	}
 	t.Parallel()
 	const mostLate = 4
 	var late []error
@@ -227,9 +227,6 @@ func TestAFleetDoesFourFifthsOfItsBestInASuddenFlood(t *testing.T) {
 
 // One seed has about a hundred such gets, so a single miss breaks the promise there. The bound is on all seeds' together.
 func TestGetsStayInTimeAsMostLabsClose(t *testing.T) {
-	if testing.Short() { // as known.Issue does
-		t.Skip("known issue, not tried")
-	}
 	t.Parallel()
 	const mostMissed = 3 // percent
 	var missed []string
