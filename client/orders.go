@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -23,6 +24,28 @@ func (c *Client) Orders(ctx context.Context) ([]Order, error) {
 // SubmitOrder hands the node a signed order, which it passes on to all others.
 func (c *Client) SubmitOrder(ctx context.Context, signed []byte) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/orders", bytes.NewReader(signed))
+	return err
+}
+
+// OrderNames are the names under which a network's authority keeps some of its orders.
+type OrderNames struct {
+	Network string   `json:"network"`
+	Names   []string `json:"names"`
+}
+
+// LackingOrders returns those of the names whose orders the node does not have. It fails if the node would not take them from this caller.
+func (c *Client) LackingOrders(ctx context.Context, orders OrderNames) ([]string, error) {
+	body, err := json.Marshal(orders)
+	if err != nil {
+		return nil, err
+	}
+	lacking, err := call[OrderNames](ctx, c, http.MethodPost, "/v1/orders/lacking", bytes.NewReader(body))
+	return lacking.Names, err
+}
+
+// AwaitList returns nil once three nodes have the whole of a takedown's list, or ErrRetryLater after some seconds.
+func (c *Client) AwaitList(ctx context.Context, key string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/orders/spread/"+url.PathEscape(key), nil)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 
 	"driftwood/client"
 	"driftwood/internal/gateway/api"
@@ -37,8 +38,12 @@ func guardAgainstImpostors(c *client.Client) {
 		}
 		return conn, nil
 	}
-	c.HTTP.Transport = guardedTransport{plain, guarded}
+	shared, _ := guardedByToken.LoadOrStore(c.Token, guarded)
+	c.HTTP.Transport = guardedTransport{plain, shared.(*http.Transport)}
 }
+
+// guardedByToken lets a command's clients share their connections.
+var guardedByToken sync.Map
 
 type guardedTransport struct{ plain, guarded *http.Transport }
 

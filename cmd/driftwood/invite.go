@@ -96,7 +96,7 @@ type serveCommand struct {
 	authorityDir
 	Listen string     `default:":7472" placeholder:"IP:PORT" help:"The TCP port for joining and renewing (default ${default})."`
 	Join   []addrPort `required:"" placeholder:"IP:PORT" help:"The members that every credential names. Name always-on machines on several campuses."`
-	API    string     `placeholder:"IP:PORT" help:"A node that finds each newcomer a few random members to try first, so that a crowd spreads out."`
+	API    string     `placeholder:"IP:PORT" help:"A node that finds each newcomer a few random members to try first, and that is given any revocation or takedown that it has lost."`
 	Token  string     `env:"DRIFTWOOD_TOKEN" placeholder:"TOKEN" help:"That node's token, if it is on another machine."`
 }
 
@@ -121,11 +121,26 @@ func (c serveCommand) Run(ctx context.Context) error {
 		server.Join = append(server.Join, netip.AddrPort(addr))
 	}
 	if c.API != "" {
-		server.Draw = enrol.DrawThrough(apiFlags{API: c.API, Token: c.Token}.client())
+		flags := apiFlags{API: c.API, Token: c.Token}
+		server.Draw = enrol.DrawThrough(flags.client())
+		go keepInContact(ctx, issuer, flags, server.Log)
 	}
 	if held, _ := issuer.OnHold(time.Now()); len(held) > 0 {
 		server.Log.Warn("open tokens are on hold: after a reboot run `driftwood authority reopen DIR --not-restored`, and after a restore delete DIR/invitations", "count", len(held))
 	}
 	server.Log.Info("listening", "network", issuer.Network().String(), "addr", listener.Addr())
 	return server.Serve(ctx, listener)
+}
+
+// contactPeriod is how long a network whose every disk was restored can be without its takedowns.
+const contactPeriod = 10 * time.Second
+
+func keepInContact(ctx context.Context, issuer *authority.Authority, flags apiFlags, log *slog.Logger) {
+	for failing := false; ctx.Err() == nil; _ = pause(ctx, contactPeriod) {
+		_, err := contact(ctx, issuer, flags)
+		if err != nil && !failing && ctx.Err() == nil {
+			log.Warn("cannot give the node at --api the orders that it may lack", "err", err)
+		}
+		failing = err != nil
+	}
 }

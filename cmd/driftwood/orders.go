@@ -4,15 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"driftwood/client"
-	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
 	"driftwood/internal/ring"
+)
+
+const (
+	// callsAtOnce is for commands that have thousands of orders to give, or of files to look at.
+	callsAtOnce = 8
+	// spreadPatience lets the longest list leave a node at 1 Mbit/s.
+	spreadPatience = 2 * time.Minute
 )
 
 type revokeCommand struct {
@@ -30,7 +39,18 @@ func (c revokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return usageError{err}
 	}
-	return giveOrder(ctx, c.Dir, c.apiFlags, member.Revocation(id))
+	issuer, status, err := openFor(ctx, c.Dir, c.apiFlags)
+	if err != nil {
+		return err
+	}
+	if status.ID == id.String() {
+		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", c.API)}
+	}
+	order := member.Revocation(id)
+	if err := giveFinal(ctx, issuer, c.client(), member.Writ{Order: order}); err != nil {
+		return err
+	}
+	return c.reportOrder(status, order)
 }
 
 // openFor opens the authority, to hand its orders to a node.
@@ -39,8 +59,21 @@ func openFor(ctx context.Context, dir string, flags apiFlags) (*authority.Author
 	if err != nil {
 		return nil, client.Status{}, err
 	}
-	status, err := checkHeard(ctx, issuer, flags)
+	status, err := contact(ctx, issuer, flags)
 	return issuer, status, err
+}
+
+// contact begins all dealings of the authority with a node. It gives the node each final order that it lacks,
+// for the network may have lost some with its disks, or one may never have arrived.
+func contact(ctx context.Context, issuer *authority.Authority, flags apiFlags) (client.Status, error) {
+	status, err := checkHeard(ctx, issuer, flags)
+	if err != nil {
+		return status, err
+	}
+	if err := giveLacking(ctx, issuer, flags.client()); err != nil {
+		return status, fmt.Errorf("cannot see to it that the node has the earlier orders: %w", err)
+	}
+	return status, nil
 }
 
 // checkHeard refuses a node that the authority has revoked, which may not know that itself.
@@ -57,72 +90,66 @@ func checkHeard(ctx context.Context, issuer *authority.Authority, flags apiFlags
 	return status, err
 }
 
-func giveOrder(ctx context.Context, dir string, flags apiFlags, order member.Order) error {
-	issuer, status, err := openFor(ctx, dir, flags)
+func giveLacking(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
+	final, err := issuer.Final()
+	if err != nil || len(final) == 0 {
+		return err
+	}
+	lacking, err := node.LackingOrders(ctx, client.OrderNames{Network: issuer.Network().String(), Names: final})
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "This node lacks some of the network's earlier orders. Giving it those %d again.\n", len(lacking))
+	var giving errgroup.Group
+	giving.SetLimit(callsAtOnce)
+	for _, name := range lacking {
+		if _, isFinal := slices.BinarySearch(final, name); isFinal {
+			giving.Go(func() error { return giveKept(ctx, issuer, node, name) })
+		}
+	}
+	return giving.Wait()
+}
+
+func giveKept(ctx context.Context, issuer *authority.Authority, node *client.Client, name string) error {
+	writ, err := issuer.Kept(name)
 	if err != nil {
 		return err
 	}
-	if order.Kind == member.Revoke && status.ID == order.Node().String() {
-		return usageError{fmt.Errorf("%s is the very node to be revoked: hand the order to another with --api", flags.API)}
+	return node.SubmitOrder(ctx, writ.Marshal())
+}
+
+// giveFounding tells a network whose keepers have lost their history that it was founded, if it was.
+func giveFounding(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
+	err := giveKept(ctx, issuer, node, member.Order{Kind: member.Found}.Name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	if err := give(ctx, issuer, flags.client(), order); err != nil {
-		return err
-	}
-	if flags.JSON {
-		return printJSON(map[string]string{"order": order.String(), "node": status.ID})
-	}
-	_, err = fmt.Printf("Node %s has the order %q, and is passing it on.\n", status.ID, order)
 	return err
 }
 
-// give signs a revocation or a takedown, and hands it to a node.
-func give(ctx context.Context, issuer *authority.Authority, node *client.Client, order member.Order) error {
-	return issuer.Give(order, time.Now(), func(order member.Order) (bool, error) {
-		err := node.SubmitOrder(ctx, order.Marshal())
-		return errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrUnauthorized), err
-	})
-}
-
-// restoreOrders gives those of the authority's orders again that the network has lost with its disks, or with their restore.
-// Only if some keepers lack their history is the founding among them, or a revocation that may never have arrived.
-func restoreOrders(ctx context.Context, issuer *authority.Authority, node *client.Client, founding bool) error {
-	standing, err := issuer.Standing()
-	standing = slices.DeleteFunc(standing, func(o member.Order) bool { return o.Kind == member.Found && !founding })
-	if err != nil || len(standing) == 0 {
+// giveFinal signs a revocation or a takedown, and hands it to a node. Nothing undoes the signature, so it first asks whether the node will take it.
+func giveFinal(ctx context.Context, issuer *authority.Authority, node *client.Client, writ member.Writ) error {
+	if _, err := node.LackingOrders(ctx, client.OrderNames{Network: issuer.Network().String()}); err != nil {
 		return err
 	}
-	known, err := node.Orders(ctx)
-	if err != nil && !errors.Is(err, client.ErrRetryLater) { // with no list it is given them all, which does no harm
+	writ, err := issuer.Sign(writ, time.Now())
+	if err != nil {
 		return err
 	}
-	has := map[string]bool{}
-	for _, order := range known {
-		has[order.Text] = true
+	err = node.SubmitOrder(ctx, writ.Marshal())
+	if err == nil && writ.Kind == member.TakedownList {
+		_, err = client.Retry(ctx, spreadPatience, func() (any, error) { return nil, node.AwaitList(ctx, writ.Key().String()) })
 	}
-	var lost []member.Order
-	for _, order := range standing {
-		known := has[order.String()]
-		if order.IsTakedown() {
-			known = !slices.ContainsFunc(order.Keys(), func(key blob.Key) bool { return !has[member.TakedownOf(key).String()] })
-		}
-		switch {
-		case known:
-			if err := issuer.NoteGiven(order); err != nil {
-				return err
-			}
-		case issuer.WasGiven(order), founding && !order.IsTakedown():
-			lost = append(lost, order)
-		case !founding: // or else it has been said
-			fmt.Fprintf(os.Stderr, "This node may lack the order %q, which was signed but may have been refused. If you still mean it, give it again.\n", order)
-		}
-	}
-	if len(lost) > 0 {
-		fmt.Fprintf(os.Stderr, "This node may lack some of the network's earlier orders. Giving it those %d again.\n", len(lost))
-	}
-	for _, order := range lost {
-		if err := node.SubmitOrder(ctx, order.Marshal()); err != nil {
-			return err
-		}
+	if err != nil {
+		return fmt.Errorf("the order is signed and final, but may not have spread: repeat the command, at another node if need be, or the authority's next command will give it: %w", err)
 	}
 	return nil
+}
+
+func (f apiFlags) reportOrder(at client.Status, order member.Order) error {
+	if f.JSON {
+		return printJSON(map[string]string{"order": order.String(), "node": at.ID})
+	}
+	_, err := fmt.Printf("Node %s has the order %q, and is passing it on.\n", at.ID, order)
+	return err
 }

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
@@ -14,13 +15,12 @@ import (
 	"driftwood/internal/course/takedown"
 	"driftwood/internal/member"
 	"driftwood/internal/member/authority"
-	"driftwood/internal/orders"
 	"driftwood/internal/ring"
 )
 
 type takedownCommand struct {
 	authorityDir
-	Source string `arg:"" placeholder:"KEY-OR-NAME[/PATH]" help:"A blob's key, or a file's key, sha256sum or path in a course."`
+	Sources []string `arg:"" name:"source" sep:"none" placeholder:"KEY-OR-NAME[/PATH]" help:"Blobs' keys, or files' keys, sha256sums or paths in a course."`
 	// EraseParts takes a file's bytes off the disks, where they could still be read by their keys. That gain was not measured. It is off because it
 	// destroys every other file that shares a part (journal/bugs/l1-takedown-erases-others.md). Turn it on only if the bytes themselves must go.
 	EraseParts bool `xor:"parts" help:"Also erase the blobs that a large file is made of. Any file of any course that shares one is lost for good, and a hostile publisher can list other people's blobs as its parts."`
@@ -31,7 +31,7 @@ type takedownCommand struct {
 }
 
 func (takedownCommand) Help() string {
-	return `Every node erases it, answers 410 for it, and refuses to store it again. This cannot be undone. A large file is read once, to check its sum. Its parts stay on the disks unless you give --erase-parts. Then give it by its path, which leaves the parts that other files of the course have too.
+	return `Every node erases it, answers 410 for it, and refuses to store it again. This cannot be undone. All that one command names goes by one order, so name many files at once. A large file is read once, to check its sum. Its parts stay on the disks unless you give --erase-parts. Then give it by its path, which leaves the parts that other files of the course have too.
 
 Examples:
 
@@ -39,49 +39,72 @@ Examples:
 	driftwood authority takedown authority $SHA256SUM`
 }
 
-// How many parts' takedowns leave a node at once, and then at the pace of upkeep, with some to spare.
-const partsInSeconds, partsInAMinute = 200, 600
-
 func (c takedownCommand) Run(ctx context.Context) error {
 	issuer, err := authority.Open(c.Dir)
 	if err != nil {
 		return err
 	}
-	plan, err := c.plan(ctx, issuer)
+	plans, err := c.planAll(ctx, issuer)
 	if err != nil {
 		return err
 	}
-	if _, err := checkHeard(ctx, issuer, c.apiFlags); err != nil {
+	status, err := contact(ctx, issuer, c.apiFlags)
+	if err != nil {
 		return err
 	}
-	node := c.client()
-	if err := checkRoomForOrders(ctx, node, len(plan.Parts)); err != nil {
+	node, keys := c.client(), takedown.Keys(plans)
+	if err := checkRoomForOrders(ctx, node, keys); err != nil {
 		return err
 	}
-	if len(plan.Parts) > 0 {
-		fmt.Fprintf(os.Stderr, "Erasing %d parts for good, and with them any other file that has one. Leaving %d that are known to be shared.\n", len(plan.Parts), plan.Spared)
+	c.explain(plans)
+	writ := member.ErasureOf(keys)
+	if err := giveFinal(ctx, issuer, node, writ); err != nil {
+		return err
 	}
-	for _, order := range slices.Concat(member.TakedownsOf(plan.Sum), member.TakedownsOf(plan.Parts)) {
-		if err := give(ctx, issuer, node, order); err != nil {
-			return err
+	if len(plans) == 1 { // the file's key says more than a list's
+		return c.reportOrder(status, member.TakedownOf(plans[0].Key))
+	}
+	return c.reportOrder(status, writ.Order)
+}
+
+// explain tells the operator what goes besides the files, and what stays.
+func (c takedownCommand) explain(plans []takedown.Plan) {
+	parts, spared, anyCut := 0, 0, false
+	for _, plan := range plans {
+		parts, spared, anyCut = parts+len(plan.Parts), spared+plan.Spared, anyCut || plan.IsCut
+		if plan.NoSum != nil {
+			fmt.Fprintln(os.Stderr, "driftwood: the same bytes can still be published in another form, until you take down their sha256sum too:", plan.NoSum)
 		}
 	}
-	if len(plan.Parts) > partsInSeconds {
-		fmt.Fprintf(os.Stderr, "Keep this node running for %d minutes, until the others have all the orders. If it stops, repeat the command at another.\n", 2+len(plan.Parts)/partsInAMinute)
+	if parts > 0 {
+		fmt.Fprintf(os.Stderr, "Erasing %d parts for good, and with them any other file that has one. Leaving %d that are known to be shared.\n", parts, spared)
 	}
-	if plan.IsCut && !c.EraseParts {
+	if anyCut && !c.EraseParts {
 		fmt.Fprintln(os.Stderr, "Its parts stay, since other files may have them too. Whoever knows a part's key can still read that.")
 	}
-	if plan.NoSum != nil {
-		fmt.Fprintln(os.Stderr, "driftwood: the same bytes can still be published in another form, until you take down their sha256sum too:", plan.NoSum)
+}
+
+// planAll fails if any source does, so that a command does all or nothing.
+func (c takedownCommand) planAll(ctx context.Context, issuer *authority.Authority) ([]takedown.Plan, error) {
+	plans := make([]takedown.Plan, len(c.Sources))
+	planning, ctx := errgroup.WithContext(ctx)
+	planning.SetLimit(callsAtOnce)
+	for i, named := range c.Sources {
+		planning.Go(func() (err error) {
+			plans[i], err = c.plan(ctx, issuer, named)
+			if err != nil && len(c.Sources) > 1 {
+				return fmt.Errorf("%s: %w", named, err)
+			}
+			return err
+		})
 	}
-	return giveOrder(ctx, c.Dir, c.apiFlags, member.TakedownOf(plan.Key))
+	return plans, planning.Wait()
 }
 
 // plan goes by an earlier one for the same file if parts are to go, so that the command can be repeated.
-func (c takedownCommand) plan(ctx context.Context, issuer *authority.Authority) (plan takedown.Plan, err error) {
+func (c takedownCommand) plan(ctx context.Context, issuer *authority.Authority, named string) (plan takedown.Plan, err error) {
 	flags := courseFlags{c.apiFlags, c.Retry}
-	from, err := flags.open(ctx, c.Source)
+	from, err := flags.open(ctx, named)
 	if err != nil {
 		return takedown.Plan{}, err
 	}
@@ -97,7 +120,7 @@ func (c takedownCommand) plan(ctx context.Context, issuer *authority.Authority) 
 		}
 	}
 	store := flags.store(c.client())
-	if plan, err = c.planAfresh(ctx, store, from); errors.Is(err, client.ErrGone) && earlier.Key != (blob.Key{}) {
+	if plan, err = c.planAfresh(ctx, store, named, from); errors.Is(err, client.ErrGone) && earlier.Key != (blob.Key{}) {
 		return earlier, nil // it had no parts
 	} else if err != nil {
 		return plan, err
@@ -126,7 +149,7 @@ func checkUnchanged(ctx context.Context, store course.Store, network member.Netw
 }
 
 // planAfresh falls back on a bare key alone: it can be taken down though nobody has it, or can reach it.
-func (c takedownCommand) planAfresh(ctx context.Context, store course.Store, from source) (takedown.Plan, error) {
+func (c takedownCommand) planAfresh(ctx context.Context, store course.Store, named string, from source) (takedown.Plan, error) {
 	isBareKey := from.edition == nil && from.path == ""
 	planFor := takedown.Alone
 	if c.EraseParts {
@@ -135,7 +158,7 @@ func (c takedownCommand) planAfresh(ctx context.Context, store course.Store, fro
 	plan, err := planFor(ctx, store, from.key, from.path)
 	switch {
 	case plan.IsFolder && !isBareKey:
-		return plan, usageError{fmt.Errorf("%s is a folder: name each file in it that must go", c.Source)}
+		return plan, usageError{fmt.Errorf("%s is a folder: name each file in it that must go", named)}
 	case plan.IsFolder:
 		fmt.Fprintln(os.Stderr, "driftwood: that is a folder's key, so the files in it stay readable by theirs")
 	case plan.Unread && !isBareKey: // its publisher may never let it be read, so its key needs no reading
@@ -151,14 +174,24 @@ func (c takedownCommand) planAfresh(ctx context.Context, store course.Store, fro
 	return plan, err
 }
 
-// checkRoomForOrders keeps half of every node's book of orders free of parts, for revocations above all.
-func checkRoomForOrders(ctx context.Context, node *client.Client, parts int) error {
-	if parts == 0 {
+// checkRoomForOrders bounds what every node must store and every newcomer fetch. A single file's key and sum always have room.
+func checkRoomForOrders(ctx context.Context, node *client.Client, keys []blob.Key) error {
+	if len(keys) <= 2 {
 		return nil
 	}
 	given, err := node.Orders(ctx)
-	if err == nil && len(given)+parts > orders.MaxOrders/2 {
-		err = fmt.Errorf("the nodes have no room for an order for each of the file's %d parts: leave out --erase-parts", parts)
+	if err != nil {
+		return err
 	}
-	return err
+	all := map[string]bool{}
+	for _, order := range given {
+		all[order.Text] = true
+	}
+	for _, key := range keys {
+		all[member.TakedownOf(key).String()] = true
+	}
+	if len(all) > member.MaxListed {
+		return fmt.Errorf("nothing was taken down, since the nodes have no room for %d more keys: name fewer files, or leave out --erase-parts", len(keys))
+	}
+	return nil
 }

@@ -32,12 +32,12 @@ func TestARepeatedErasureGivesAllItsOrdersOrFails(t *testing.T) {
 	}
 	signed := filepath.Join(f.AuthorityDir(), "orders")
 	takedown(0, "Erasing", "erased", "--erase-parts")
-	first, _ := filepath.Glob(filepath.Join(signed, "takedown-*"))
+	first, _ := filepath.Glob(filepath.Join(signed, "takedown*"))
 	for _, order := range first { // as if it had not come so far
 		os.Remove(order)
 	}
 	takedown(0, "Erasing", "erased", "--erase-parts")
-	if again, _ := filepath.Glob(filepath.Join(signed, "takedown-*")); len(again) != len(first) {
+	if again, _ := filepath.Glob(filepath.Join(signed, "takedown*")); len(again) != len(first) {
 		t.Errorf("%d orders, and then %d", len(first), len(again))
 	}
 	takedown(0, "Its parts stay", "hidden")

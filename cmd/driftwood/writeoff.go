@@ -61,9 +61,6 @@ func (c writeOffCommand) Run(ctx context.Context) error {
 	if err := c.awaitView(ctx); err != nil {
 		return err
 	}
-	if err := restoreOrders(ctx, issuer, c.client(), false); err != nil {
-		return fmt.Errorf(unrestored, err)
-	}
 	node, gone, err := c.order(ctx, issuer, nil)
 	if err != nil {
 		return err
@@ -119,7 +116,7 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 		}
 	}
 	if roll.Lacking {
-		if err := restoreOrders(ctx, issuer, node, true); err != nil {
+		if err := giveFounding(ctx, issuer, node); err != nil {
 			return "", nil, fmt.Errorf(unrestored, err)
 		}
 	}

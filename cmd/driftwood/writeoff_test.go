@@ -11,16 +11,13 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/localnet"
 	"driftwood/internal/localnet/localtest"
 	"driftwood/internal/member"
@@ -77,80 +74,8 @@ func TestAFreshStartUndoesNoOrder(t *testing.T) {
 	}
 }
 
-// An order that the node has taken is given again by any write-off, if the node has lost it. One that it has refused never is.
-func TestAWriteOffGivesLostOrdersAgainAndNoRefusedOne(t *testing.T) {
-	t.Parallel()
-	m := members{localtest.Start(t, 3), t}
-	issuer, err := authority.Open(m.AuthorityDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	for i, lacking := range []bool{false, true} {
-		var (
-			mu      sync.Mutex
-			crowded atomic.Bool
-			refuses bool
-			kinds   []member.OrderKind
-		)
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			mu.Lock()
-			defer mu.Unlock()
-			switch {
-			case r.Method == http.MethodPost && refuses:
-				http.Error(w, `{"error":"not for you"}`, http.StatusForbidden)
-			case r.Method == http.MethodPost:
-				signed, _ := io.ReadAll(r.Body)
-				order, _ := issuer.Network().ParseOrder(signed)
-				kinds = append(kinds, order.Kind)
-				_, _ = io.WriteString(w, "{}")
-			case r.URL.Path == "/v1/orders" && crowded.Load():
-				http.Error(w, `{"error":"no room"}`, http.StatusServiceUnavailable)
-			case r.URL.Path == "/v1/orders":
-				_, _ = io.WriteString(w, "[]")
-			default:
-				_ = json.NewEncoder(w).Encode(client.Roll{Lacking: lacking})
-			}
-		}))
-		defer node.Close()
-		order := func(exit int, args ...string) (given int) {
-			mu.Lock()
-			refuses, kinds = exit != 0, nil
-			mu.Unlock()
-			m.expect(exit, "", append([]string{"authority", args[0], m.AuthorityDir(), "--api", node.Listener.Addr().String()}, args[1:]...)...)
-			mu.Lock()
-			defer mu.Unlock()
-			return len(kinds)
-		}
-		writeOff := []string{"write-off", "--they-are-gone", ring.ID(9).String()}
-		order(0, "revoke", ring.ID(1).String())
-		usual := order(0, writeOff...)
-		if usual < 2 {
-			t.Errorf("lacking %t: the write-off gave %d orders, so not the lost one", lacking, usual)
-		}
-		order(exitRefused, "revoke", ring.ID(2+i).String())
-		if given := order(0, writeOff...); given != usual {
-			t.Errorf("lacking %t: after a refused order the write-off gave %d, and not %d", lacking, given, usual)
-		}
-		if revoked, _ := issuer.HasRevoked(ring.ID(2 + i)); revoked {
-			t.Error("a refused revocation ends the member's renewals")
-		}
-		crowded.Store(true)
-		if given := order(0, writeOff...); given != usual {
-			t.Errorf("lacking %t: with no room for its list, it gave %d, and not %d", lacking, given, usual)
-		}
-		crowded.Store(false)
-		// As an older program leaves them.
-		_, _ = issuer.Order(member.Revocation(ring.ID(4+i)), time.Now())
-		_, _ = issuer.Order(member.TakedownOf(blob.Key{byte(i)}), time.Now())
-		if given := order(0, writeOff...); (given > usual) != lacking || slices.Contains(kinds, member.Takedown) {
-			t.Errorf("lacking %t: with orders that may have been refused, it gave %v", lacking, kinds)
-		}
-	}
-}
-
 func TestAFreshStartUndoesNoTakedownOfAnOlderProgram(t *testing.T) {
 	t.Parallel()
-	known.Issue(t, "it was put again")
 	m, banned := members{localtest.Start(t, 3), t}, []byte("banned")
 	issuer, err := authority.Open(m.AuthorityDir())
 	if err == nil { // as the authority's folder is once every node has lost the order

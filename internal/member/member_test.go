@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/wire"
 )
 
@@ -88,6 +89,17 @@ func FuzzVerify(f *testing.F) {
 	f.Add(record, author.Sign("course", record))
 	f.Fuzz(func(t *testing.T, text, proof []byte) {
 		if got, err := author.Network.Verify("course", text, proof); err == nil && (got != author.Certificate || !bytes.Equal(text, record)) {
+			t.Error("took a forgery")
+		}
+	})
+}
+
+func FuzzParseWrit(f *testing.F) {
+	issuer, writ := NewIssuer(), ErasureOf(make([]blob.Key, 30))
+	writ.Order = issuer.Order(writ.Order, time.Unix(1, 0))
+	f.Add(writ.Marshal())
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if got, ok := issuer.Network().ParseWrit(text); ok && !reflect.DeepEqual(got, writ) {
 			t.Error("took a forgery")
 		}
 	})

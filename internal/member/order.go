@@ -34,6 +34,9 @@ const (
 	WriteOff
 )
 
+// TakedownList erases the blobs on a list, which it names by the key of its first sheet.
+const TakedownList OrderKind = 10
+
 const (
 	// maxWrittenOff is how many ids fit in one message, under one signature.
 	maxWrittenOff = 100
@@ -58,19 +61,9 @@ func Revocation(id ring.ID) Order {
 	return Order{Kind: Revoke, subject: string(w)}
 }
 
-// TakedownOf is the order, not yet signed, to erase a blob.
-func TakedownOf(key blob.Key) Order { return Order{Kind: Takedown, subject: string(key[:])} }
-
-// TakedownsOf are the orders, not yet signed, to erase many blobs. One signature serves for as many keys as fit a message.
-func TakedownsOf(keys []blob.Key) (orders []Order) {
-	for some := range slices.Chunk(keys, maxSubject/len(blob.Key{})) {
-		var w wire.Writer
-		for _, key := range some {
-			w.Raw(key[:])
-		}
-		orders = append(orders, Order{Kind: Takedown, subject: string(w)})
-	}
-	return orders
+// TakedownOf is the order, not yet signed, to erase a few blobs. ErasureOf takes any number.
+func TakedownOf(keys ...blob.Key) Order {
+	return Order{Kind: Takedown, subject: string(joinKeys(keys))}
 }
 
 // WriteOffsOf are the orders, not yet signed, that give these machines up for lost.
@@ -122,14 +115,9 @@ func (o Order) Node() ring.ID { return ring.ID(wire.NewReader([]byte(o.subject))
 func (o Order) IsTakedown() bool { return o.Kind == Takedown }
 
 // Keys are what a Takedown erases.
-func (o Order) Keys() (keys []blob.Key) {
-	for rest := o.subject; len(rest) >= len(blob.Key{}); rest = rest[len(blob.Key{}):] {
-		keys = append(keys, blob.Key([]byte(rest)))
-	}
-	return keys
-}
+func (o Order) Keys() []blob.Key { return splitKeys([]byte(o.subject)) }
 
-// Key is the first of those.
+// Key is the first of those, or the one by which a TakedownList names its list.
 func (o Order) Key() (key blob.Key) {
 	copy(key[:], o.subject)
 	return key
@@ -143,6 +131,8 @@ func (o Order) String() string {
 	switch o.Kind {
 	case Revoke:
 		return "revoke " + o.Node().String()
+	case TakedownList:
+		return "takedown list " + o.Key().String()
 	case Takedown:
 		return "takedown " + strings.Trim(fmt.Sprint(o.Keys()), "[]")
 	case WriteOff, LegacyWriteOff:

@@ -35,6 +35,7 @@ const (
 
 var (
 	errCatchingUp  = errors.New("this node is still fetching the authority's orders: retry in a moment")
+	errFewHaveList = errors.New("under three nodes have the whole list so far")
 	errMayNotDrain = api.Errorf(client.ErrForbidden, "no node takes copies from one whose credential may not store: start it with one that may, and drain it then")
 	errNoRoll      = errors.New("no keeper answers this node: wait, or ask another")
 	errOldProgram  = api.Errorf(client.ErrForbidden, "this write-off is by a program from before data format 4, and would end 404s for ever: upgrade the authority's program, and give it again")
@@ -47,21 +48,29 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.orders = orders.New(now, orders.Config{
 		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(), Ceiling: n.ceiling,
-		Partner: n.overlay.RandomMember, Founder: founder, Keep: n.orderFile.keep, Obey: n.obey,
+		Partner: n.overlay.RandomMember, Founder: founder, Obey: n.obey,
+		Keep:      func(order member.Order) { n.orderFile.keep(order.Marshal()) },
+		KeepSheet: func(sheet member.Sheet) { n.orderFile.keep(sheet) },
 	})
 	var kept []member.Order
+	var sheets [][]byte
 	file, damaged, err := journal.Open(n.folder.fs, ordersFile, func(record []byte) {
 		if order, ok := network.ParseOrder(record); ok {
 			kept = append(kept, order)
+		} else {
+			sheets = append(sheets, slices.Clone(record))
 		}
 	})
 	if err == nil && damaged > 0 { // Other nodes have the rest.
-		file.Rewrite(marshalled(kept))
+		file.Rewrite(append(marshalled(kept), sheets...))
 	}
 	// They came newest first, and each would have to be put in front of all the others.
 	slices.SortFunc(kept, func(a, b member.Order) int { return cmp.Compare(a.Issued, b.Issued) })
 	for _, order := range kept {
 		n.orders.Restore(now, order)
+	}
+	for _, sheet := range sheets {
+		n.orders.RestoreSheet(now, sheet)
 	}
 	n.orderFile.Journal = file
 	return err
@@ -116,26 +125,38 @@ func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
 }
 
 func (n *Node) awaitOrders(ctx context.Context, knows func(peer.Time) bool) error {
-	for waited := time.Duration(0); waited < catchUpPatience; waited += catchUpPoll {
-		mayServe := false
-		n.loop.enter(func(now peer.Time) { mayServe = knows(now) || n.orders.Offline(now) })
-		if mayServe {
+	mayServe, polls := false, 0
+	err := n.pollUntil(ctx, func(now peer.Time) bool {
+		mayServe, polls = knows(now) || n.orders.Offline(now), polls+1
+		return mayServe || polls > int(catchUpPatience/catchUpPoll)
+	})
+	if err == nil && !mayServe {
+		return errCatchingUp
+	}
+	return err
+}
+
+// pollUntil calls isMet inside the loop until it is true.
+func (n *Node) pollUntil(ctx context.Context, isMet func(peer.Time) bool) error {
+	for {
+		met := false
+		n.loop.enter(func(now peer.Time) { met = isMet(now) })
+		if met {
 			return nil
 		}
 		select {
 		case <-time.After(catchUpPoll):
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		case <-n.stopping.Done():
 			return errStopping
 		}
 	}
-	return errCatchingUp
 }
 
 // Submit implements api.Operated.
 func (n *Node) Submit(signed []byte) error {
-	order, taken := n.config.Credential.Network.ParseOrder(signed)
+	order, taken := n.config.Credential.Network.ParseWrit(signed)
 	if taken && order.Kind == member.LegacyWriteOff && time.Since(order.Time()).Abs() < justSigned {
 		return errOldProgram
 	}
@@ -144,14 +165,14 @@ func (n *Node) Submit(signed []byte) error {
 	if taken {
 		n.loop.enter(func(now peer.Time) {
 			why, isShunned = n.shunned(now)
-			taken = n.orders.Submit(now, order)
+			taken = n.orders.SubmitWrit(now, order)
 		})
 	}
 	if !taken {
 		return errNotAnOrder
 	}
 	if isShunned {
-		return api.Errorf(client.ErrRetryLater, "the order cannot spread from here, so hand it to another node (%s)", why.advice)
+		return cannotSpread(why)
 	}
 	return explain(n.folder.fs.Do(n.orderFile.Sync))
 }
@@ -168,15 +189,69 @@ func (n *Node) Orders() []client.Order {
 	n.loop.enter(func(peer.Time) { known = n.orders.Orders() })
 	list := make([]client.Order, 0, len(known))
 	for _, order := range known {
-		if !order.IsTakedown() {
+		var keys []blob.Key
+		switch order.Kind {
+		case member.Takedown:
+			keys = order.Keys()
+		case member.TakedownList:
+			keys, _ = n.listed(order)
+		default:
 			list = append(list, client.Order{Issued: order.Time(), Text: order.String()})
-			continue
 		}
-		for _, key := range order.Keys() {
+		for _, key := range keys {
 			list = append(list, client.Order{Issued: order.Time(), Text: member.TakedownOf(key).String()})
 		}
 	}
 	return list
+}
+
+// listed returns the keys that have come of an order's list, and whether none is missing.
+func (n *Node) listed(order member.Order) (keys []blob.Key, whole bool) {
+	if order.Kind != member.TakedownList {
+		return nil, true
+	}
+	n.loop.enter(func(peer.Time) { keys, whole = n.orders.List(order.Key()) })
+	return keys, whole
+}
+
+func cannotSpread(why trouble) error {
+	return api.Errorf(client.ErrRetryLater, "the order cannot spread from here, so hand it to another node (%s)", why.advice)
+}
+
+// Lacking implements api.Operated.
+func (n *Node) Lacking(asked client.OrderNames) (client.OrderNames, error) {
+	if asked.Network != n.config.Credential.Network.String() {
+		return client.OrderNames{}, errNotAnOrder
+	}
+	var known []member.Order
+	var why trouble
+	var isShunned bool
+	n.loop.enter(func(now peer.Time) {
+		why, isShunned = n.shunned(now)
+		known = n.orders.Orders()
+	})
+	if isShunned {
+		return client.OrderNames{}, cannotSpread(why)
+	}
+	if len(asked.Names) == 0 {
+		return asked, nil
+	}
+	has := make(map[string]bool, len(known))
+	for _, order := range known {
+		_, has[order.Name()] = n.listed(order)
+	}
+	asked.Names = slices.DeleteFunc(asked.Names, func(name string) bool { return has[name] })
+	return asked, nil
+}
+
+// AwaitList implements api.Operated.
+func (n *Node) AwaitList(ctx context.Context, list blob.Key) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errFewHaveList)
+	defer cancel()
+	return n.pollUntil(ctx, func(now peer.Time) bool {
+		_, whole := n.orders.List(list)
+		return whole && n.orders.Holders(now, list) >= 2
+	})
 }
 
 // CallRoll implements api.Operated.
@@ -222,8 +297,8 @@ type orderFile struct {
 	wake chan struct{}
 }
 
-func (f *orderFile) keep(order member.Order) {
-	f.Append(order.Marshal())
+func (f *orderFile) keep(record []byte) {
+	f.Append(record)
 	f.flush()
 }
 

@@ -66,7 +66,7 @@ func TestEveryKeyOfALargeTakedownIsGoneAlsoAfterARestart(t *testing.T) {
 		keys = append(keys, blob.KeyOf(part))
 	}
 	before := len(f.nodes[0].Orders())
-	f.order(member.TakedownsOf(keys)[0])
+	f.order(member.TakedownOf(keys...))
 	f.eventually(func() error {
 		for _, n := range f.nodes {
 			if blobs, listed := n.Status().Store.Blobs, len(n.Orders()); blobs > 0 || listed != before+len(keys) {

@@ -133,6 +133,22 @@ func (g *Gossip) Receive(now peer.Time, from peer.Identity, message []byte) {
 		if p := readPage(r); r.OK() && (g.receivePage(now, from, p) || g.receiveVerdict(now, from, p)) {
 			return
 		}
+	case kindSheet:
+		if g.receiveSheet(now, from, r.Rest()) {
+			return
+		}
+	case kindWant:
+		if key := readKey(r); r.OK() && g.answerWant(now, from, key) {
+			return
+		}
+	case kindIsWhole:
+		if key := readKey(r); r.OK() {
+			g.answerIsWhole(now, from.Contact, key)
+		}
+	case kindWhole:
+		if key := readKey(r); r.OK() {
+			g.receiveWhole(now, from.ID, key)
+		}
 	}
 	g.charge(now, from.Cost, true)
 }
@@ -223,6 +239,9 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	news := 0
 	for _, order := range learnt {
 		news += len(order.Marshal())
+		if order.Kind == member.TakedownList {
+			g.askForMoreSheets(now, from.Contact, g.lists.all[order.Key()])
+		}
 	}
 	if g.chargeAsk(now, asked, from.Cost); !genuine {
 		// The ask stays open, and unanswerable, so that a forger is not soon asked again: each forgery costs a signature check.

@@ -3,6 +3,7 @@ package orders
 import (
 	"bytes"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -13,6 +14,11 @@ const (
 	kindAsk   = 1
 	kindPage  = 2
 	kindQuery = 3
+	// These four are about lists. Each is a key, but for the sheet itself.
+	kindWant    = 4
+	kindSheet   = 5
+	kindIsWhole = 6
+	kindWhole   = 7
 
 	pageHeader = 1 + 4 + 1 + 1 + 1 + 3 + 1
 	// pageRoom holds the largest order, or ten revocations.
@@ -164,4 +170,11 @@ func readPage(r *wire.Reader) (p page) {
 		p.lead = lead{Contact: peer.Contact{ID: ring.ID(r.U64()), Addr: r.Addr()}, has: int(min(r.Uvarint(), maxHas))}
 	}
 	return p
+}
+
+func encodeKey(kind byte, key blob.Key) []byte { return append([]byte{kind}, key[:]...) }
+
+func readKey(r *wire.Reader) (key blob.Key) {
+	r.Fill(key[:])
+	return key
 }

@@ -68,7 +68,9 @@ type Config struct {
 
 	// Keep is given each new order, to hand to Restore after a restart. If it is lost it is learnt again.
 	Keep func(member.Order)
-	// Obey is called once in each run for each order, however old.
+	// KeepSheet is the same for the sheets of lists, and RestoreSheet.
+	KeepSheet func(member.Sheet)
+	// Obey is called once in each run for each order, however old. The keys of a list come as takedowns of their own.
 	Obey func(now peer.Time, order member.Order)
 }
 
@@ -76,6 +78,7 @@ type Config struct {
 type Gossip struct {
 	config Config
 	book   book
+	lists  lists
 	asks   []pendingAsk
 
 	missing  span           // of the download, or zero
@@ -109,7 +112,7 @@ type Gossip struct {
 
 // New returns a Gossip that knows no orders.
 func New(now peer.Time, config Config) *Gossip {
-	g := &Gossip{config: config, nextPulse: now, awakeSince: now, alone: config.Founder}
+	g := &Gossip{config: config, lists: newLists(), nextPulse: now, awakeSince: now, alone: config.Founder}
 	g.haste = peer.Allowance{Rate: 100, Burst: 4000}                      // a rumour at once, and a quarter of what the ceiling leaves over
 	g.trickle = peer.Allowance{Rate: 250, Burst: 2000}                    // an order every few seconds, so that they never stop
 	g.hashing = peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders} // a few hundredths of a core
@@ -120,7 +123,7 @@ func New(now peer.Time, config Config) *Gossip {
 // Restore takes back a genuine order from an earlier run.
 func (g *Gossip) Restore(now peer.Time, order member.Order) {
 	if g.book.add(order) {
-		g.config.Obey(now, order)
+		g.obey(now, order)
 	}
 }
 
@@ -134,7 +137,7 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 		return false
 	}
 	g.config.Keep(order)
-	g.config.Obey(now, order)
+	g.obey(now, order)
 	if !order.IsTakedown() { // there may be more
 		g.briefAt = now + settleTime
 	}
@@ -142,6 +145,14 @@ func (g *Gossip) learn(now peer.Time, order member.Order, tell bool) bool {
 		g.rumours, g.nextAsk = rumourLength, min(g.nextAsk, max(now, g.askedAt+eagerPeriod))
 	}
 	return true
+}
+
+func (g *Gossip) obey(now peer.Time, order member.Order) {
+	if order.Kind == member.TakedownList {
+		g.beginList(now, order.Key())
+	} else {
+		g.config.Obey(now, order)
+	}
 }
 
 // Orders returns all that the node has, oldest first.
@@ -170,7 +181,7 @@ func (g *Gossip) OfKind(kind member.OrderKind) iter.Seq[member.Order] {
 func (g *Gossip) Len() int { return len(g.book.orders) }
 
 // Subjects is Len, but counts a takedown once for each of its keys.
-func (g *Gossip) Subjects() int { return g.Len() + g.book.extra }
+func (g *Gossip) Subjects() int { return g.Len() + g.book.extra + g.lists.keys - len(g.lists.all) }
 
 // Informed reports whether the node has caught up since it last started, slept or was cut off.
 func (g *Gossip) Informed(now peer.Time) bool {
@@ -217,6 +228,9 @@ func (g *Gossip) notice(now peer.Time) {
 	case (g.informed || g.briefed) && now-g.heardAt > staleAfter:
 		g.fallBehind(now)
 	case !g.informed:
+		if !g.briefed {
+			g.lists.holdFrom(now)
+		}
 		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom)
 		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || settled && !g.expects(middle)
 		g.behindAt = now
@@ -255,7 +269,7 @@ func (g *Gossip) fallBehind(now peer.Time) {
 }
 
 // Deadline implements peer.Layer.
-func (g *Gossip) Deadline() peer.Time { return min(g.nextPulse, g.nextAsk) }
+func (g *Gossip) Deadline() peer.Time { return min(g.nextPulse, g.nextAsk, g.lists.deadline()) }
 
 // Tick implements peer.Layer.
 func (g *Gossip) Tick(now peer.Time) {
@@ -263,6 +277,7 @@ func (g *Gossip) Tick(now peer.Time) {
 	g.nextPulse = now + pulse
 	g.expire(now)
 	g.forgetInquiries(now)
+	g.seekSheets(now)
 	if g.resume(now); now < g.nextAsk {
 		return
 	}

@@ -47,6 +47,7 @@ type node struct {
 	id             ring.ID
 	asleep, cutOff bool
 	kept, obeyed   []member.Order
+	sheets         []member.Sheet
 	bytes          int // sent and received, with the headers of IPv4 and of a session
 }
 
@@ -76,11 +77,15 @@ func (n *node) start(founder bool) {
 			id := (int(n.id) + 1 + f.dice.IntN(max(others, 1))) % len(f.nodes)
 			return peer.Info{Contact: peer.Contact{ID: ring.ID(id)}}, others > 0
 		},
-		Keep: func(o member.Order) { n.kept = append(n.kept, o) },
-		Obey: func(_ peer.Time, o member.Order) { n.obeyed = append(n.obeyed, o) },
+		Keep:      func(o member.Order) { n.kept = append(n.kept, o) },
+		KeepSheet: func(s member.Sheet) { n.sheets = append(n.sheets, s) },
+		Obey:      func(_ peer.Time, o member.Order) { n.obeyed = append(n.obeyed, o) },
 	})
 	for _, o := range n.kept {
 		n.Restore(f.now, o)
+	}
+	for _, s := range n.sheets {
+		n.RestoreSheet(f.now, s)
 	}
 }
 
@@ -374,6 +379,8 @@ func TestACampusIsWrittenOffEverywhereInSecondsAndAgainAfterARestart(t *testing.
 func FuzzReceive(f *testing.F) {
 	known := takedowns(0, 12)
 	f.Add(ask{ladder: ladder{{span{middle, top}, 2, digest{1}}, {span: span{bottom, middle}}}}.encode())
+	f.Add(encodeKey(kindWant, blob.Key{1}))
+	f.Add([]byte{kindSheet, 0, 1})
 	f.Add(query{tag: tag{3}}.encode())
 	f.Add(page{more: true, rung: 1, orders: known[:2]}.encode())
 	f.Fuzz(func(t *testing.T, message []byte) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/known"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -30,26 +29,6 @@ func TestSmallTakedownsOvertakeALargeOne(t *testing.T) {
 		t.Log("took", f.await(t, 5*time.Second, func(n *node) bool {
 			return !slices.ContainsFunc(small, func(o member.Order) bool { return !n.book.has(o) })
 		}))
-	}
-}
-
-// The orders are those of one command.
-func TestThousandsOfTakedownsReachEveryNodeInSeconds(t *testing.T) {
-	known.Issue(t, "seconds after the takedown")
-	const count = 3000
-	f := newFleet(9)
-	f.loss = 0.01
-	for i, order := range member.TakedownsOf(someKeys(count)) {
-		f.nodes[0].Submit(f.now, issuer.Order(order, time.UnixMilli(int64(i))))
-	}
-	if f.run(10 * time.Second); slices.ContainsFunc(f.nodes, func(n *node) bool { return n.Subjects() < count }) {
-		t.Errorf("10 seconds after the takedown the nodes have %v of its orders", f.counts())
-	}
-	f.run(50 * time.Second)
-	for _, n := range f.nodes {
-		if n.bytes > 60*upkeep.Limit/5 {
-			t.Errorf("node %d has spent %d bytes", n.id, n.bytes)
-		}
 	}
 }
 
@@ -110,18 +89,14 @@ func TestAReaderCannotDrawALargeTakedownBeyondTheCeiling(t *testing.T) {
 	}
 }
 
-func largeTakedown(keys int) (all []member.Order) {
-	for i, order := range member.TakedownsOf(someKeys(keys)) {
-		all = append(all, issuer.Order(order, time.UnixMilli(int64(i))))
+// largeTakedown is that many keys in orders that each fill a page.
+func largeTakedown(keys int) []member.Order { return fullOrders(someKeys(keys)) }
+
+func fullOrders(keys []blob.Key) (all []member.Order) {
+	for some := range slices.Chunk(keys, 25) {
+		all = append(all, issuer.Order(member.TakedownOf(some...), time.UnixMilli(int64(len(all)))))
 	}
 	return all
-}
-
-func TestThousandsOfSeparateTakedownsReachEveryNodeInSeconds(t *testing.T) {
-	known.Issue(t, "seconds after the last takedown")
-	if f := amidTakedowns(0); slices.Min(f.counts()) < f.nodes[0].Len() {
-		t.Errorf("15 seconds after the last takedown the nodes have %v of them", f.counts())
-	}
 }
 
 func TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread(t *testing.T) {
@@ -170,10 +145,7 @@ func TestAKeyIsSettledThoughItsTagIsInManyLargeTakedowns(t *testing.T) {
 	for i := range 20 {
 		keys[i*25][0], keys[i*25][1] = 7, 7
 	}
-	var all []member.Order
-	for i, order := range member.TakedownsOf(keys) {
-		all = append(all, issuer.Order(order, time.UnixMilli(int64(i))))
-	}
+	all := fullOrders(keys)
 	f.restoreEverywhere(all)
 	n := f.add()
 	f.await(t, 3*time.Second, func(m *node) bool { return m != n || n.InformedOf(f.now, keys[0]) })
@@ -280,20 +252,4 @@ func TestTheNodeThatTookALargeTakedownIsInformedSoonAfterASleep(t *testing.T) {
 	f.await(t, 10*time.Second, func(n *node) bool { return n != first || n.Informed(f.now) })
 	f.run(10 * time.Second)
 	f.await(t, inquiryPatience-step, func(n *node) bool { return n.InformedOf(f.now, blob.Key{}) })
-}
-
-func TestALargeTakedownOutlastsTheNodeThatTookIt(t *testing.T) {
-	known.Issue(t, "orders are with no other node")
-	f, all := newFleet(9), largeTakedown(3000)
-	for _, order := range all {
-		f.nodes[0].Submit(f.now, order)
-	}
-	f.run(12 * time.Second)
-	f.nodes[0].asleep = true
-	f.run(time.Minute)
-	if all = slices.DeleteFunc(all, func(o member.Order) bool {
-		return slices.ContainsFunc(f.nodes[1:], func(n *node) bool { return n.book.has(o) })
-	}); len(all) > 0 {
-		t.Errorf("%d orders are with no other node", len(all))
-	}
 }

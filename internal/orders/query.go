@@ -64,7 +64,11 @@ func (g *Gossip) Briefed(now peer.Time) bool { return g.Informed(now) || g.brief
 // InformedOf reports whether the node would have a key's takedown, if there were one. If not, it tries to find out,
 // so the caller should soon call again.
 func (g *Gossip) InformedOf(now peer.Time, key blob.Key) bool {
-	if informed := g.Informed(now); informed || !g.briefed {
+	informed := g.Informed(now)
+	if g.lists.holdUp(now) {
+		return false
+	}
+	if informed || !g.briefed {
 		return informed
 	}
 	q := g.inquiries[tagOf(key)]

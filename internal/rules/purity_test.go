@@ -34,7 +34,7 @@ var partlyHarmless = map[string]*regexp.Regexp{
 	"sync":           oneOf(`Pool`), // spare buffers decide nothing
 	"time":           oneOf(`Duration|Time|Unix\w*|\w+second|Second|Minute|Hour`),
 	// The rest of member makes keys and ids, from the system's randomness.
-	module + "internal/member": oneOf(`Certificate|Credential|Expiry|Max\w+|Network|Order|OrderKind|PublicKey\w*|Read\w+|Signature|Terms`),
+	module + "internal/member": oneOf(`Certificate|Credential|Expiry|Max\w+|Network|Order|OrderKind|PublicKey\w*|Read\w+|Sheet\w*|Signature|Takedown\w+|Terms|Writ`),
 }
 
 func oneOf(names string) *regexp.Regexp { return regexp.MustCompile("^(" + names + ")$") }

@@ -14,7 +14,7 @@ import (
 	"driftwood/internal/course/names"
 )
 
-// Plan is the keys of one file. Take them down in the order of the fields: the sum stops readers at once.
+// Plan is the keys of one file.
 type Plan struct {
 	Sum   []blob.Key // of a file that was cut, if its bytes were seen to have it
 	Parts []blob.Key
@@ -25,6 +25,23 @@ type Plan struct {
 	Spared   int   // parts that other files of the tree have too
 	NoSum    error `json:"-"` // why the sum of a file that was cut is left
 	Unread   bool  // it is left because the file could not be read just now
+}
+
+// Keys returns each key of some plans once. Those that stop readers come before the parts, and so reach the nodes first.
+func Keys(plans []Plan) []blob.Key {
+	var files, parts []blob.Key
+	for _, p := range plans {
+		files = append(append(files, p.Sum...), p.Key)
+		parts = append(parts, p.Parts...)
+	}
+	var keys []blob.Key
+	seen := map[blob.Key]bool{}
+	for _, key := range append(files, parts...) {
+		if !seen[key] {
+			keys, seen[key] = append(keys, key), true
+		}
+	}
+	return keys
 }
 
 // Alone plans the takedown of what is at path under root, which may also be a file's sha256sum. It erases no other blob.

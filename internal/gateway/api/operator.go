@@ -3,19 +3,25 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
 
 	"driftwood/client"
+	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/room"
 )
 
 // Operated is what the calls of a network's operator need of a node.
 type Operated interface {
-	// Submit checks a signed order, obeys it, and returns once it is on this node's disk.
+	// Submit checks a signed order and the list that may follow it, obeys it, and returns once it is on this node's disk.
 	Submit(signed []byte) error
+	// Lacking keeps the names of the orders that the node does not have, with their whole lists. It fails where Submit would refuse that network's orders.
+	Lacking(client.OrderNames) (client.OrderNames, error)
+	// AwaitList returns nil once three nodes have the whole of a takedown's list.
+	AwaitList(ctx context.Context, list blob.Key) error
 	// Orders lists those that the node has, oldest first.
 	Orders() []client.Order
 	// CountOrders is how long that list would be.
@@ -54,8 +60,26 @@ func RegisterOperator(s *Server, node Operated) {
 		}
 		return WriteJSON(w, http.StatusOK, page)
 	})
+	s.Call("POST /v1/orders/lacking", func(w http.ResponseWriter, r *http.Request) error {
+		const maxNames = 16 << 20 // bytes, for more orders than a node holds
+		var asked client.OrderNames
+		if err := json.NewDecoder(newUpload(w, r, maxNames, errOrderTooLarge)).Decode(&asked); err != nil {
+			return Errorf(client.ErrInvalid, "these are no names of orders: %w", err)
+		}
+		lacking, err := node.Lacking(asked)
+		if err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, lacking)
+	})
+	s.Call("POST /v1/orders/spread/{key}", withKey(func(w http.ResponseWriter, r *http.Request, list blob.Key) error {
+		if err := node.AwaitList(r.Context(), list); err != nil {
+			return err
+		}
+		return WriteJSON(w, http.StatusOK, struct{}{})
+	}))
 	s.Call("POST /v1/orders", func(w http.ResponseWriter, r *http.Request) error {
-		signed, err := io.ReadAll(newUpload(w, r, int64(member.MaxOrder), errOrderTooLarge))
+		signed, err := io.ReadAll(newUpload(w, r, int64(member.MaxWrit), errOrderTooLarge))
 		if err == nil {
 			err = node.Submit(signed)
 		}

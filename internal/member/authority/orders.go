@@ -11,61 +11,40 @@ import (
 	"strings"
 	"time"
 
-	"driftwood/internal/blob"
 	"driftwood/internal/member"
 	"driftwood/internal/member/keyfile"
 	"driftwood/internal/ring"
 )
 
-// Order signs an order and keeps it. Given the same one again it returns what it signed before, so a
-// command can be repeated until some node has taken it.
+// Order is Sign for an order that names no list.
 func (a *Authority) Order(order member.Order, now time.Time) (member.Order, error) {
-	order = a.issuer.Order(order, now)
-	path := a.orderPath(order)
-	text, err := createOrRead(path, order.Marshal())
+	writ, err := a.Sign(member.Writ{Order: order}, now)
+	return writ.Order, err
+}
+
+// Sign signs an order and keeps it, for good. Given the same one again it returns what it signed before, so a
+// command can be repeated.
+func (a *Authority) Sign(writ member.Writ, now time.Time) (member.Writ, error) {
+	writ.Order = a.issuer.Order(writ.Order, now)
+	path := a.orderPath(writ.Order)
+	if _, err := createOrRead(path, writ.Marshal()); err != nil {
+		return member.Writ{}, fmt.Errorf("cannot record the order: %w", err)
+	}
+	return a.Kept(filepath.Base(path))
+}
+
+// Kept returns the order that it has signed under a name.
+func (a *Authority) Kept(name string) (member.Writ, error) {
+	path := filepath.Join(a.dir, "orders", name)
+	text, err := os.ReadFile(path)
 	if err != nil {
-		return member.Order{}, fmt.Errorf("cannot record the order: %w", err)
+		return member.Writ{}, err
 	}
-	order, ok := a.Network().ParseOrder(text)
+	writ, ok := a.Network().ParseWrit(text)
 	if !ok {
-		return member.Order{}, fmt.Errorf("%s is damaged: remove it and try again", path)
+		return member.Writ{}, fmt.Errorf("%s is damaged: remove it, and give that order again", path)
 	}
-	return order, nil
-}
-
-// Give signs a revocation or a takedown, and has deliver hand it to a node. If that is surely refused, a new order is forgotten.
-func (a *Authority) Give(order member.Order, now time.Time, deliver func(member.Order) (refused bool, _ error)) error {
-	_, err := os.Stat(a.orderPath(order))
-	isNew := errors.Is(err, fs.ErrNotExist)
-	if order, err = a.Order(order, now); err != nil {
-		return err
-	}
-	switch refused, err := deliver(order); {
-	case err == nil:
-		return a.NoteGiven(order)
-	case refused && isNew:
-		return errors.Join(err, os.Remove(a.orderPath(order)))
-	default:
-		return err
-	}
-}
-
-// NoteGiven records that a node has had an order. One that was only signed may never have arrived, and been thought better of.
-func (a *Authority) NoteGiven(order member.Order) error {
-	if _, err := createOrRead(a.givenPath(order), nil); err != nil {
-		return fmt.Errorf("the order stands, but that cannot be recorded: %w", err)
-	}
-	return nil
-}
-
-// WasGiven reports whether NoteGiven has recorded an order.
-func (a *Authority) WasGiven(order member.Order) bool {
-	_, err := os.Stat(a.givenPath(order))
-	return err == nil
-}
-
-func (a *Authority) givenPath(order member.Order) string {
-	return filepath.Join(a.dir, "given", filepath.Base(a.orderPath(order)))
+	return writ, nil
 }
 
 // HasRevoked reports whether it has signed the order that expels a member.
@@ -109,40 +88,27 @@ func (a *Authority) LastWriteOff() (last time.Time) {
 	return last
 }
 
-// Standing returns the orders that it has signed about members and blobs, and last the one that founded the network.
-func (a *Authority) Standing() ([]member.Order, error) {
-	dir := filepath.Join(a.dir, "orders")
-	entries, err := os.ReadDir(dir)
+// Final returns the names of its revocations, takedowns and withdrawals, sorted. Those mean the same whenever they are given, so every node
+// must have them. A vouch or a write-off is the operator's word about one moment, and is never given again.
+func (a *Authority) Final() (names []string, _ error) {
+	entries, err := os.ReadDir(filepath.Join(a.dir, "orders"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var standing, founding []member.Order
 	for _, entry := range entries {
-		text, err := os.ReadFile(filepath.Join(dir, entry.Name()))
-		if err != nil {
-			return nil, err
-		}
-		switch order, ok := a.Network().ParseOrder(text); {
-		case ok && order.Kind == member.Found:
-			founding = append(founding, order)
-		case strings.HasPrefix(entry.Name(), "revoke"), strings.HasPrefix(entry.Name(), "takedown"):
-			if !ok {
-				return nil, fmt.Errorf("%s is damaged: remove it, and give that order again", filepath.Join(dir, entry.Name()))
-			}
-			standing = append(standing, order)
+		switch verb, _, _ := strings.Cut(entry.Name(), "-"); verb {
+		case "revoke", "takedown", "takedowns", "withdrawal":
+			names = append(names, entry.Name())
 		}
 	}
-	return append(standing, founding...), nil
+	return names, nil
 }
 
 func (a *Authority) orderPath(order member.Order) string {
-	name := strings.ReplaceAll(order.String(), " ", "-")
+	name := order.Name()
 	if kind := order.Kind; kind == member.WriteOff || kind == member.LegacyWriteOff || kind == member.Vouch || kind == member.RollCall { // these are given again and again
 		verb, _, _ := strings.Cut(order.String(), " ")
 		name = fmt.Sprintf("%s-%s-%v", verb, order.Time().Format("20060102T150405.000Z"), order.Node())
-	}
-	if order.IsTakedown() && len(order.Keys()) > 1 { // too many for a name
-		name = fmt.Sprintf("takedowns-%v", blob.KeyOf([]byte(name)))
 	}
 	return filepath.Join(a.dir, "orders", name)
 }
