@@ -150,10 +150,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mux.ServeHTTP(w, r)
 }
 
-// LocalhostTwin returns the same port at the other address of "localhost", if addr is at one of the two.
+// LocalhostTwin returns the same port at the other address of "localhost", if addr covers only one of the two.
 func LocalhostTwin(addr netip.AddrPort) (netip.AddrPort, bool) {
 	v4, v6 := netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()
-	other, ok := map[netip.Addr]netip.Addr{v4: v6, v6: v4}[addr.Addr().Unmap()]
+	other, ok := map[netip.Addr]netip.Addr{v4: v6, netip.IPv4Unspecified(): v6, v6: v4}[addr.Addr().Unmap()]
 	return netip.AddrPortFrom(other, addr.Port()), ok
 }
 
