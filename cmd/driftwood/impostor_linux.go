@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,7 +15,7 @@ import (
 	"driftwood/internal/host/folders"
 )
 
-var errForeignPort = fmt.Errorf("%w: that port is another user's, so you may only read through it: run a node of your own, or give the file %s of its data folder with --token",
+var errForeignPort = fmt.Errorf("%w: that port is another user's, so you may only read through it: run a node of your own, or give the text of the file %s in its data folder with --token",
 	client.ErrForbidden, api.TokenFile)
 
 var errUnprovenPort = fmt.Errorf("%w: that port is another user's, and what listens there does not have this token: check --token, and that the node runs",
@@ -50,13 +51,17 @@ type guardedTransport struct{ plain, guarded *http.Transport }
 func (t guardedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
 	proxy, _ := http.ProxyFromEnvironment(r)
-	switch {
-	case isRead && r.Header.Get("Authorization") == "": // anybody's node will do
-	case r.URL.Scheme == "https", proxy != nil: // the certificate, or the user's choice of a proxy, says whom to trust
-	default:
-		return t.guarded.RoundTrip(r)
+	isVouchedFor := r.URL.Scheme == "https" || proxy != nil // by a certificate, or by the user's choice
+	if isVouchedFor || isRead && r.Header.Get("Authorization") == "" {
+		return t.plain.RoundTrip(r)
 	}
-	return t.plain.RoundTrip(r)
+	answer, err := t.guarded.RoundTrip(r)
+	if isRead && errors.Is(err, errUnprovenPort) { // a read on this machine needs no token
+		r = r.Clone(r.Context())
+		r.Header.Del("Authorization")
+		return t.plain.RoundTrip(r)
+	}
+	return answer, err
 }
 
 // checkListener trusts a port of this machine if it is the caller's, root's, or that of the account that owns the default
@@ -74,7 +79,12 @@ func checkListener(conn net.Conn, token string) error {
 		return nil
 	case token == "":
 		return errForeignPort
-	case !api.ProvesToken(conn, token):
+	}
+	isProved, err := api.ProvesToken(conn, token)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: the node does not answer: %v", client.ErrRetryLater, err)
+	case !isProved:
 		return errUnprovenPort
 	}
 	return nil

@@ -158,6 +158,7 @@ func TestAnotherUsersNodeTakesPutsIfItIsTheServicesOrHasTheToken(t *testing.T) {
 			t.Errorf("with %s the put exits with %d", variable, exit)
 		}
 	}
+	succeed(t, s.program, "", "status", "--api", addr, "--token", "another node's")
 }
 
 func TestThePortThatTheServiceManagerHoldsIsNeverFree(t *testing.T) {

@@ -37,18 +37,18 @@ func (s *Server) answerChallenge(w http.ResponseWriter, r *http.Request) {
 }
 
 // ProvesToken reports whether the server at a new connection has token, without showing it that. The connection can then be used.
-func ProvesToken(conn net.Conn, token string) bool {
+func ProvesToken(conn net.Conn, token string) (bool, error) {
 	request := &http.Request{Method: http.MethodHead, URL: &url.URL{Host: conn.RemoteAddr().String(), Path: "/readyz"}, Header: http.Header{}}
 	challenge := rand.Text()
 	request.Header.Set(challengeHeader, challenge)
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(headerTimeout)), request.Write(conn)); err != nil {
-		return false
+		return false, err
 	}
 	answer, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHeader)), request)
 	if err := errors.Join(err, conn.SetDeadline(time.Time{})); err != nil {
-		return false
+		return false, err
 	}
-	return hmac.Equal([]byte(answer.Header.Get(proofHeader)), []byte(proof(token, challenge, conn.RemoteAddr())))
+	return hmac.Equal([]byte(answer.Header.Get(proofHeader)), []byte(proof(token, challenge, conn.RemoteAddr()))), nil
 }
 
 // Stamp returns a short mark of a text, which only this node can make, and which outlasts its restarts.

@@ -21,8 +21,19 @@ func TestANodeProvesOnlyItsOwnTokenAtItsOwnAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	got := []bool{ProvesToken(conn, "guess"), ProvesToken(elsewhere{conn}, "secret"), ProvesToken(conn, "secret")}
+	proves := func(conn net.Conn, token string) bool {
+		isProved, err := ProvesToken(conn, token)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return isProved
+	}
+	got := []bool{proves(conn, "guess"), proves(elsewhere{conn}, "secret"), proves(conn, "secret")}
 	if !slices.Equal(got, []bool{false, false, true}) {
 		t.Errorf("another token, another address and the right ones are proved: %v", got)
+	}
+	server.CloseClientConnections()
+	if _, err := ProvesToken(conn, "secret"); err == nil {
+		t.Error("silence is taken for an answer")
 	}
 }

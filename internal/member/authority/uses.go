@@ -18,7 +18,7 @@ import (
 // A backup has neither the later uses of an invitation nor its withdrawal. So an invitation is honoured only while its folder bears
 // the seal that this program last gave it. A restore breaks that seal. So does a reboot, which nothing can tell from the restore of an image.
 
-var errOnHold = Refusal("this token is on hold, since the authority's machine has rebooted or was restored: " +
+var errOnHold = Refusal("this token is on hold, since the authority's machine has rebooted, or its folder was restored or altered: " +
 	"ask the network's operator to run `driftwood authority reopen`, or for a new invitation")
 
 func (a *Authority) sealPath(dir string) string {
