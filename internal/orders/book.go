@@ -179,6 +179,19 @@ func (b *book) page(l ladder, most int) (orders []member.Order, more bool) {
 	return orders, false
 }
 
+// gapsBelow is the empty spans between the next takedowns down from a place, which must be an order's.
+func (b *book) gapsBelow(high place) (l ladder) {
+	below := b.in(span{bottom, high})
+	for i := len(below) - 1; i >= -1 && len(l) < maxRungs && high != bottom; i-- {
+		low := bottom
+		if i >= 0 {
+			low = placeOf(below[i])
+		}
+		l, high = append(l, rung{span: span{low, high}}), low
+	}
+	return l
+}
+
 // split describes a span by even parts. Those of a few orders are the empty spans between them.
 func (b *book) split(s span) (l ladder) {
 	orders := b.in(s)

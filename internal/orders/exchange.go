@@ -34,6 +34,7 @@ type pendingAsk struct {
 	follows  bool // as in ask
 	promised bool // the partner has shown, or said, that it has more
 	download bool // it is for the span that the node is fetching page by page
+	probe    bool // it is for the holes below one that was just filled
 	induced  bool // the partner began this exchange
 	repeat   bool
 }
@@ -63,6 +64,9 @@ func (g *Gossip) charge(now peer.Time, bytes int, induced bool) {
 		g.config.Ceiling.Charge(now, bytes)
 	}
 }
+
+// isLarge reports whether an order takes down many keys, and so may fill a page by itself.
+func isLarge(o member.Order) bool { return o.IsTakedown() && len(o.Keys()) > 1 }
 
 // chargeAsk counts the bytes of an ask of this node's, or of its answer.
 func (g *Gossip) chargeAsk(now peer.Time, a pendingAsk, bytes int) {
@@ -178,6 +182,13 @@ func (g *Gossip) answer(now peer.Time, asker peer.Contact, a ask) {
 			most = 1
 		}
 		p.orders, p.more = g.book.page(a.ladder[p.rung:], most)
+		if most == 1 && slices.ContainsFunc(p.orders, isLarge) {
+			if g.trickle.Allows(now) {
+				g.trickle.Spend(now, len(p.orders[0].Marshal()))
+			} else {
+				p.orders, p.more = nil, true
+			}
+		}
 	}
 	g.charge(now, g.config.Sender.Send(now, asker, p.encode()), true)
 	if lacks && !a.follows {
@@ -207,6 +218,9 @@ func (g *Gossip) take(now peer.Time, orders []member.Order, tell bool) (news []m
 		}
 		if !g.learn(now, order, tell) {
 			return news, false
+		}
+		if isLarge(order) { // A node that is handed such orders by the operator has no more to wait for.
+			g.slowUntil = now + slowLife
 		}
 		news = append(news, order)
 	}
@@ -246,6 +260,9 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 	}
 	next := pendingAsk{to: asked.to, follows: true, promised: true, induced: asked.induced}
 	switch {
+	case p.rung >= len(asked.ladder) && asked.probe && !g.downloading() && g.mayHurry(now):
+		next.promised = false
+		g.ask(now, next)
 	case p.rung >= len(asked.ladder):
 	case asked.ladder[p.rung].count > 0:
 		s := asked.ladder[p.rung].span
@@ -258,10 +275,18 @@ func (g *Gossip) receivePage(now peer.Time, from peer.Identity, p page) bool {
 		next.download, next.promised = asked.download, now-g.learntAt < promiseLife
 		next.ladder = g.book.split(s)
 		g.ask(now, next)
+	case p.more && len(p.orders) == 0: // the partner has no room for a large takedown
+		if s := asked.ladder[p.rung].span; s.ofTakedowns() && g.believes(now) {
+			g.download(now, next, s, 0)
+		}
 	case news > 0 && p.more && g.overtakes(asked) && g.mayHurry(now):
 		g.ask(now, next)
 	case news > 0 && p.more:
 		g.download(now, next, span{asked.ladder[p.rung].low, placeOf(p.orders[0])}, news)
+	case slices.ContainsFunc(learnt, isLarge) && !g.downloading() && asked.ladder[p.rung].low != bottom && g.hasRoom(now, asked.ladder[p.rung].span):
+		// Queries leave a large takedown full of holes. To look just below the last is far cheaper than a search for each.
+		next.probe, next.ladder = true, g.book.gapsBelow(asked.ladder[p.rung].low)
+		g.ask(now, next)
 	case (news > 0 || !asked.follows) && (!g.downloading() && !g.canWait() || (!g.downloading() || news > 0 && g.overtakes(asked)) && g.mayHurry(now)):
 		next.promised = news > 0
 		g.ask(now, next)

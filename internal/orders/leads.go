@@ -18,6 +18,8 @@ const (
 	maxLeads = witnesses
 	// leadGap is how seldom a node asks a lead for orders, since all that are behind may have the same.
 	leadGap = resumeAfter
+	// slowLeadGap is the same in a large takedown. All wait for room then, and their asks would overrun the lead.
+	slowLeadGap = 20 * time.Second
 	// lagPatience is how long an informed node serves while it fetches. A few hundred keys have mostly come by then.
 	lagPatience = 3 * time.Second
 	// leadTries is how often a key's leads are asked before it does without their word. That takes a second and a half.
@@ -99,7 +101,7 @@ func (l *leads) giveUp(now peer.Time, silent []lead) {
 func (g *Gossip) hasLeads(now peer.Time) bool {
 	mine := g.book.takedowns()
 	g.leads.drop(func(l lead) bool {
-		return l.has <= mine || now-l.heardAt > staleAfter || !g.believes(now)
+		return l.has <= mine || now-l.heardAt > staleAfter && now >= g.slowUntil || !g.believes(now)
 	})
 	return len(g.leads.all()) > 0
 }
@@ -115,8 +117,12 @@ func (g *Gossip) leadFor(id ring.ID) lead {
 
 // partner draws whom to ask for orders. That is a lead only if the others have had nothing for a while.
 func (g *Gossip) partner(now peer.Time) (peer.Contact, bool) {
-	if all := g.leads.all(); len(all) > 0 && now >= g.leads.askAt && now-g.learntAt > leadGap {
-		g.leads.askAt = now + leadGap
+	gap := leadGap
+	if now < g.slowUntil {
+		gap = slowLeadGap
+	}
+	if all := g.leads.all(); len(all) > 0 && now >= g.leads.askAt && now-g.learntAt > gap {
+		g.leads.askAt = now + gap
 		return all[g.config.Rand.IntN(len(all))].Contact, true
 	}
 	partner, ok := g.config.Partner()

@@ -45,6 +45,8 @@ const (
 
 	// promiseLife is how long a node stays behind on partners' mere word that they have more.
 	promiseLife = 10 * time.Second
+	// slowLife is the same after an order of a large takedown, since the next may wait long for room.
+	slowLife = 2 * time.Minute
 	// resumeAfter is the pause of a download for which either side has no room.
 	resumeAfter = 2 * time.Second
 
@@ -82,6 +84,7 @@ type Gossip struct {
 	missing  span           // of the download, or zero
 	resumeAt peer.Time      // when to go on with it, unless a page comes
 	haste    peer.Allowance // bytes of asks that the ceiling has no room for
+	trickle  peer.Allowance // bytes of large takedowns that it sends though either side has no room
 	hashing  peer.Allowance // orders that are hashed for others
 
 	inquiries   map[tag]*inquiry
@@ -99,6 +102,7 @@ type Gossip struct {
 	briefers   tally     // the informed partners that had nothing more but takedowns, while it was behind
 	briefAt    peer.Time // when to make do without them
 	learntAt   peer.Time // when it last got a new order, or fell behind
+	slowUntil  peer.Time // a large takedown may be on its way until then, though no order comes
 	heardAt    peer.Time // when it last had a sign that it is not cut off
 	behindAt   peer.Time // when it was last not informed
 	awakeSince peer.Time
@@ -110,6 +114,7 @@ type Gossip struct {
 func New(now peer.Time, config Config) *Gossip {
 	g := &Gossip{config: config, lists: newLists(), nextPulse: now, awakeSince: now, alone: config.Founder}
 	g.haste = peer.Allowance{Rate: 100, Burst: 4000}                      // a rumour at once, and a quarter of what the ceiling leaves over
+	g.trickle = peer.Allowance{Rate: 250, Burst: 2000}                    // an order every few seconds, so that they never stop
 	g.hashing = peer.Allowance{Rate: 8 * MaxOrders, Burst: 8 * MaxOrders} // a few hundredths of a core
 	g.fallBehind(now)
 	return g
@@ -229,13 +234,16 @@ func (g *Gossip) notice(now peer.Time) {
 		settled := g.briefers.enough(now) || now >= g.briefAt && g.expects(bottom)
 		g.briefed = g.briefed || len(g.briefers.ids) == witnesses || settled && !g.expects(middle)
 		g.behindAt = now
-		settled = now >= g.settleAt && !g.expects(bottom)
+		// Amid a large takedown all partners may be behind alike, and the rest still to come.
+		settled = now >= g.settleAt && !g.expects(bottom) && (len(g.witnessed) > 0 || now >= g.slowUntil)
 		g.informed = !g.hasLeads(now) && !g.downloading() && (len(g.witnessed) == witnesses || settled)
 	}
 }
 
 // believes reports whether a partner's mere word that it has more takedowns still holds the node up.
-func (g *Gossip) believes(now peer.Time) bool { return now-g.learntAt <= promiseLife }
+func (g *Gossip) believes(now peer.Time) bool {
+	return now-g.learntAt <= promiseLife || now < g.slowUntil
+}
 
 // lacks reports whether the node knows that there are orders which it has yet to fetch.
 func (g *Gossip) lacks() bool { return g.downloading() || len(g.leads.all()) > 0 }
