@@ -38,7 +38,7 @@ A list that nobody in reach has holds it up for 3 s.
 
 ## What could not be deleted
 
-We expected the list to replace all that paces orders which fill a page: the trickle, the probe for holes, and the two minutes of patience. The commit "orders: try without the pacing of full orders" takes those 60 lines out.
+We expected the list to replace all that paces orders which fill a page: the trickle, the probe for holes, and the two minutes of patience. 3c192b8 takes those 60 lines out.
 But books keep the full orders that they have, and a command of up to 25 keys still makes one. Without the pacing (simulated), a node spent 5,556 B/s, a reader drew 35,440 B/s,
 and holes were not filled in 100 s. Without the patience alone, a node would have served a key that was down. So it stays.
 
