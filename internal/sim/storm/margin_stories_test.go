@@ -184,7 +184,6 @@ func TestAChangeIsFinishedWhateverItCosts(t *testing.T) {
 	})
 }
 
-
 // A large fleet's changes wait for room under the ceiling, of which a reboot leaves none.
 func TestALargeFleetReplacesItsHeirsAtOnce(t *testing.T) {
 	campuses(t, []int{8, 8, 8}, func(t *testing.T, s *storm) {
@@ -217,4 +216,3 @@ func TestACampusThatOnlyRebootsCostsNoListItsMargin(t *testing.T) {
 		}
 	})
 }
-
