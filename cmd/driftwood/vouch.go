@@ -18,7 +18,7 @@ type vouchCommand struct {
 	// acknowledged blobs (journal/bugs/w11-one-campus-restored.md). Give it after a plain power cut.
 	NoDiskWasRestored bool `required:"" xor:"word" help:"Confirm that no machine has been started from an image, a snapshot or a backup of its disk, but for those that have been written off since."`
 	// Standing spares the operator every later vouch. It is off because a restore could then turn acknowledged blobs into 404s.
-	// Turn it on where all keepers close at night, and no disk is ever restored (journal/decisions/restarts.md).
+	// Turn it on where all keepers close at night, and no disk is ever restored (journal/decisions/the-run-note.md).
 	Standing bool `xor:"span" help:"Vouch for all later reboots too. Only for a network whose disks are never restored or cloned."`
 	// Withdraw is the undoing of Standing, and gains nothing else. Give it before a restore.
 	Withdraw bool `required:"" xor:"word,span" help:"End every standing vouch, and vouch for nothing."`
