@@ -69,7 +69,8 @@ const replyBit = 1 << 6
 func unframe(kind rpc.Kind, m []byte) (number uint32, body *wire.Reader, is bool) {
 	r := wire.NewReader(m)
 	head, number := r.U8(), r.U32()
-	r.Raw(4)
+	r.Raw(2)    // which part, of how many
+	r.Uvarint() // its process
 	return number, r, r.OK() && rpc.Kind(head) == kind
 }
 

@@ -13,7 +13,7 @@ type runFolder struct {
 }
 
 func openRunFolder(config Config) (r runFolder) {
-	if config.RunDir != "" && config.Credential.MayStore { // no other node ever votes
+	if config.RunDir != "" {
 		r.file, r.left, r.refusal = runnote.Open(config.RunDir, config.Credential.ID.String())
 	}
 	return r
