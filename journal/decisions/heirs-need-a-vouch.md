@@ -35,7 +35,7 @@ Keeping only the latest gap was rejected: one that is already vouched for could 
 Keepers that are away, standbys, the marks of lab machines, the resting laptop, the need for two campuses to retire a list or to end a put, and the flags of old formats. A configuration from an old format has its quorum as two numbers.
 
 The 25 s before a list gave up its margin went too, and that was a wrong guess. They had also given leaders the time to learn that a silent campus was only distant: without them that story failed on 7 seeds of 8.
-The wait is back for the loss of a whole campus alone. No answer rests on it.
+The wait is back for the loss of a whole campus alone. No answer rests on it. At first it also held while other machines went, and labs that closed 15 s apart then added up to a gap (4 seeds of 4).
 
 ## The model check
 

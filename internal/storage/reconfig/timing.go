@@ -124,12 +124,13 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	return dead >= deadMembers || added > deadMembers || rebooted || len(next.Members) > len(c.Members) // an upgrade waits for those votes
 }
 
-// dropsCampus reports whether a proposal has less margin for leaving out a whole campus, which is silent.
+// dropsCampus reports whether a proposal has less margin, and leaves out only whole campuses, which are silent.
+// If others go too, a wait would let the losses add up to a quorum.
 func (l *leader) dropsCampus(c, next quorum.Config) bool {
-	isLeftOut := func(m quorum.Member) bool {
-		return !slices.ContainsFunc(next.Members, func(kept quorum.Member) bool { return kept.Campus == m.Campus })
+	goesAlone := func(m quorum.Member) bool {
+		return !hasID(next.Members, m.ID) && slices.ContainsFunc(next.Members, func(kept quorum.Member) bool { return kept.Campus == m.Campus })
 	}
-	return next.Margin() < c.Margin() && slices.ContainsFunc(c.Members, isLeftOut) && l.missesSome(c, next)
+	return next.Margin() < c.Margin() && l.missesSome(c, next) && !slices.ContainsFunc(c.Members, goesAlone)
 }
 
 // missesSome reports whether a proposal leaves out members that have neither resigned nor been pushed out.
