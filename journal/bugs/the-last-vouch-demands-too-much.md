@@ -1,4 +1,4 @@
-# A storm's last vouch demands 404s that only an order can bring (open)
+# A storm's last vouch demanded 404s that only an order can bring
 
 **How it shows.** Storm 12004887, in a sweep of fresh seeds at 9c462fe, broke "puts and 404s work again": a leader had 5,099 partitions in doubt. It refused no puts.
 
@@ -8,6 +8,6 @@ The drill knows that, and did not judge the blow. But an earlier vouch had been 
 
 In a replay `DoubtIsFinal` held, the doubt lasted another 75 s, and 404s were back 3.4 s after one write-off of those reported as missing.
 
-**Why it stays.** `finishVouch` should allow one write-off where `DoubtIsFinal` holds, as `restoreService` does. That lets the judge excuse more, so it needs an independent check, and has had none.
+**Fix.** The last vouch goes through the same steps as the calm's first, which allow one write-off where the contract lets a list wait for it.
 
-**Test.** `TestTheLastVouchDemandsNo404sOfListsThatNeedAnOrder`, expected to fail. It destroys keepers in place of cloning them.
+**Test.** `TestTheLastVouchDemandsNo404sOfListsThatNeedAnOrder`. It destroys keepers in place of cloning them.
