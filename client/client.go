@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -85,7 +86,12 @@ func (c *Client) PostNote(ctx context.Context, label string, serial uint32, text
 // Notes lists a page of a label's notes: by author from the id from on, which may be empty, and each
 // author's highest serial first.
 func (c *Client) Notes(ctx context.Context, label, from string) (Notes, error) {
-	return call[Notes](ctx, c, http.MethodGet, "/v1/notes/"+url.PathEscape(label)+"?from="+url.QueryEscape(from), nil)
+	return c.NotesBelow(ctx, label, from, math.MaxUint32)
+}
+
+// NotesBelow is Notes, but leaves out the notes of the author from that have a higher serial.
+func (c *Client) NotesBelow(ctx context.Context, label, from string, serial uint32) (Notes, error) {
+	return call[Notes](ctx, c, http.MethodGet, fmt.Sprintf("/v1/notes/%s?from=%s&serial=%d", url.PathEscape(label), url.QueryEscape(from), serial), nil)
 }
 
 // ReadNote returns the text of the note with this key.

@@ -33,6 +33,10 @@ var (
 	ErrGone = errors.New("taken down")
 	// ErrConflict means that a course's name is another publisher's, or that two publishers claim it.
 	ErrConflict = errors.New("the name is taken")
+	// ErrPrecondition means that a condition of the request, such as If-Match, does not hold.
+	ErrPrecondition = errors.New("the condition does not hold")
+	// ErrNeedsCondition means that a request by a course's name must say which edition's file it means.
+	ErrNeedsCondition = errors.New("say which edition")
 	// ErrMalformed means that a manifest breaks its format. Asking again will not help.
 	ErrMalformed = errors.New("malformed manifest")
 	// ErrUnreachable means that no node answered at the API's address.
@@ -93,6 +97,8 @@ var statuses = []struct {
 	{ErrUnauthorized, http.StatusUnauthorized},
 	{ErrGone, http.StatusGone},
 	{ErrConflict, http.StatusConflict},
+	{ErrPrecondition, http.StatusPreconditionFailed},
+	{ErrNeedsCondition, http.StatusPreconditionRequired},
 	{ErrMalformed, http.StatusUnprocessableEntity},
 }
 

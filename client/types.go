@@ -53,6 +53,8 @@ type Status struct {
 	Missing []string `json:"missing,omitempty"`
 	// LastWriteOff is the latest date on a write-off that it has.
 	LastWriteOff time.Time `json:"last_write_off,omitzero"`
+	// WriteOffs is how many it knows to have been given.
+	WriteOffs int `json:"write_offs,omitzero"`
 
 	// Margin is zero unless the keepers around it are spread over three campuses or more. At three, the most, they
 	// need no operator after losing any one campus and two machines besides.

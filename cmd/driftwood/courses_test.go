@@ -43,8 +43,13 @@ func newFaculty(t *testing.T, labs int) *faculty {
 
 func (f *faculty) publish(tree coursetest.Tree) client.Edition {
 	f.Helper()
+	return f.publishAs("algebra", tree)
+}
+
+func (f *faculty) publishAs(name string, tree coursetest.Tree) client.Edition {
+	f.Helper()
 	var done publication
-	if err := json.Unmarshal([]byte(f.expect(0, "", "publish", tree.Write(f.T), "--hidden", "--name", "algebra", "--json", "--api", f.lecturer.API)), &done); err != nil {
+	if err := json.Unmarshal([]byte(f.expect(0, "", "publish", tree.Write(f.T), "--hidden", "--name", name, "--json", "--api", f.lecturer.API)), &done); err != nil {
 		f.Fatal(err)
 	}
 	return *done.Edition
@@ -168,7 +173,8 @@ func TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines(t *test
 		t.Fatal(err)
 	}
 	f.lecturer = f.restart(f.lecturer)
-	corrected := f.publish(coursetest.Tree{"exam": []byte("corrected")})
+	// Neither its disk nor any keeper knows that the title is its own.
+	corrected := f.publishAs("algebra@"+f.lecturer.ID, coursetest.Tree{"exam": []byte("corrected")})
 	if corrected.Number <= old.Number {
 		t.Errorf("edition %d came after edition %d", corrected.Number, old.Number)
 	}

@@ -138,7 +138,7 @@ func (p publication) print() error {
 	if e := p.Edition; e != nil {
 		fmt.Fprintf(os.Stderr, "It is edition %d of %s, whose full name is %s@%s.\n", e.Number, e.Name, e.Name, e.Publisher)
 		if !e.Confirmed {
-			fmt.Fprintln(os.Stderr, "Some machines are out of reach, so its number was taken from the clock, to be above any that they know.")
+			fmt.Fprintln(os.Stderr, "The name lies in a gap, so readers get this edition marked as unconfirmed.")
 		}
 	}
 	_, err := fmt.Println(p.Key)

@@ -122,7 +122,8 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 	}
 	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
 	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
-	if err := signAll(ctx, issuer, node, member.WriteOffsOf(gone), date); err != nil {
+	ordinal := 1 + max(status.WriteOffs, issuer.CountWriteOffs())
+	if err := signAll(ctx, issuer, node, member.Numbered(member.WriteOffsOf(gone), ordinal), date); err != nil {
 		return "", nil, err
 	}
 	if !roll.Lacking && time.Until(date) < time.Second { // nothing is to start afresh, and the date shows that the order is new

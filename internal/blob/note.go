@@ -57,6 +57,13 @@ func (l Label) FirstKey(author ring.ID) (key Key) {
 	return key
 }
 
+// KeyAt is the least key that a note with this author and serial can have under the label.
+func (l Label) KeyAt(author ring.ID, serial uint32) Key {
+	key := l.FirstKey(author)
+	binary.BigEndian.PutUint32(key[serialAt:], ^serial)
+	return key
+}
+
 // Label is the label that a note with this key is filed under.
 func (k Key) Label() Label { return Label(k[:]) }
 
@@ -107,8 +114,7 @@ func NotesPage(from Key, keys []Key) []Key {
 
 // NewNote returns the body that files text under label.
 func NewNote(label Label, author ring.ID, serial uint32, text []byte) []byte {
-	key := label.FirstKey(author)
-	binary.BigEndian.PutUint32(key[serialAt:], ^serial)
+	key := label.KeyAt(author, serial)
 	return slices.Concat([]byte(noteMagic), key[:sumAt], text)
 }
 

@@ -1,10 +1,12 @@
 package course
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
-	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
 )
@@ -18,12 +20,21 @@ type Listing struct {
 	Complete bool // a quorum proves that no acknowledged note is missing among them
 
 	// Only a node's own Store tells these.
-	Gap  error     // why it is not complete, if a quorum has answered and the label lies in a gap
-	Time time.Time // by most of the keepers' clocks, or zero if too few answered
+	Gap       error  // why it is not complete, if a quorum has answered and the label lies in a gap
+	Doubt     string // who is missing, if no quorum has answered
+	WriteOffs int    // how many the authority has given, all that can have left the gap among them
 }
 
 // Final reports whether a quorum has answered, so that there is nobody else to wait for.
 func (l Listing) Final() bool { return l.Complete || l.Gap != nil }
+
+// Err says why the listing is not complete, or is nil.
+func (l Listing) Err() error {
+	if l.Final() {
+		return l.Gap
+	}
+	return fmt.Errorf("%w: %s", client.ErrRetryLater, cmp.Or(l.Doubt, "too few machines answer"))
+}
 
 // By returns one author's keys.
 func (l Listing) By(author ring.ID) []blob.Key {
@@ -44,9 +55,9 @@ func ListAuthors(ctx context.Context, store Store, label string) Listing {
 			break
 		}
 		if all.Final() && !page.Complete { // the least sure page speaks for all
-			all.Complete, all.Gap = false, page.Gap
+			all.Complete, all.Gap, all.Doubt = false, page.Gap, page.Doubt
 		}
-		all.Keys, all.Time = append(all.Keys, page.Keys...), page.Time
+		all.Keys = append(all.Keys, page.Keys...)
 		if len(page.Keys) < blob.NotesPerPage {
 			return all
 		}

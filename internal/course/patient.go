@@ -75,6 +75,10 @@ func (p patient) Notes(ctx context.Context, label string, from ring.ID) (Listing
 	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (Listing, error) { return p.store.Notes(ctx, label, from) })
 }
 
+func (p patient) NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (Listing, error) {
+	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (Listing, error) { return p.store.NotesBelow(ctx, label, from, serial) })
+}
+
 func (p patient) ReadNote(ctx context.Context, key blob.Key) ([]byte, error) {
 	return client.Retry(ctx, due.Patience(ctx, p.patience), func() ([]byte, error) { return p.store.ReadNote(ctx, key) })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 
 	"driftwood/client"
@@ -62,7 +63,11 @@ func (r remote) PostNote(ctx context.Context, label string, serial uint32, text 
 }
 
 func (r remote) Notes(ctx context.Context, label string, from ring.ID) (Listing, error) {
-	page, err := r.node.Notes(ctx, label, from.String())
+	return r.NotesBelow(ctx, label, from, math.MaxUint32)
+}
+
+func (r remote) NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (Listing, error) {
+	page, err := r.node.NotesBelow(ctx, label, from.String(), serial)
 	if err != nil {
 		return Listing{}, forgiving(err)
 	}

@@ -28,6 +28,8 @@ type Store interface {
 	PostNote(ctx context.Context, label string, serial uint32, text []byte) error
 	// Notes lists up to blob.NotesPerPage of a label's notes, from one author on.
 	Notes(ctx context.Context, label string, from ring.ID) (Listing, error)
+	// NotesBelow is Notes, but leaves out that author's notes with a higher serial.
+	NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (Listing, error)
 	// ReadNote returns a note's text. Any publisher may post any text, so it proves nothing by being there.
 	ReadNote(ctx context.Context, key blob.Key) ([]byte, error)
 }

@@ -68,7 +68,7 @@ func TakedownOf(keys ...blob.Key) Order {
 
 // WriteOffsOf are the orders, not yet signed, that give these machines up for lost.
 func WriteOffsOf(ids []ring.ID) (orders []Order) {
-	for some := range slices.Chunk(ids, maxWrittenOff) {
+	for some := range slices.Chunk(ids, maxWrittenOff-1) { // with room to be Numbered
 		var w wire.Writer
 		for _, id := range some {
 			w.U64(uint64(id))

@@ -74,6 +74,7 @@ type Node struct {
 	shelf     *shelf.Shelf
 	journal   *syncer
 	orderFile *orderFile
+	writeOffs member.WriteOffCount
 	loop      *loop
 
 	stopping context.Context

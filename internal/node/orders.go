@@ -104,6 +104,8 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 		n.storage.MarkLegacyGaps()
 		fallthrough
 	case member.WriteOff:
+		n.writeOffs.Add(order)
+		n.storage.Blobs.WriteOffs = n.writeOffs.Total()
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())
 		}

@@ -48,6 +48,7 @@ func (n *Node) Status() (status client.Status) {
 		}
 	})
 	status.LastWriteOff = n.LastWriteOff()
+	n.loop.enter(func(peer.Time) { status.WriteOffs = n.storage.Blobs.WriteOffs })
 	copies, bytes := n.folder.store.Usage()
 	status.Store = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.config.StoreSize}
 	copies, bytes = n.folder.cache.Usage()

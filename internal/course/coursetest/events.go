@@ -1,11 +1,11 @@
 package coursetest
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
 )
@@ -37,16 +37,13 @@ func (n *network) Outage(keys ...blob.Key) {
 }
 
 // WriteOff gives up the machines that are away, so that the others make a quorum.
-func (n *network) WriteOff() { n.change(func() { n.noQuorum, n.writeOff = false, time.Now() }) }
+func (n *network) WriteOff() { n.change(func() { n.noQuorum, n.writeOffs = false, n.writeOffs+1 }) }
 
 // LeaveGap is a WriteOff after which no listing is complete again.
 func (n *network) LeaveGap() {
 	n.WriteOff()
-	n.change(func() { n.gap = errors.New("a write-off has left a gap") })
+	n.change(func() { n.gap = client.ErrGapAfterWriteOff })
 }
-
-// SetClocks puts the clocks of the keepers in reach ahead.
-func (n *network) SetClocks(ahead time.Duration) { n.change(func() { n.skew = ahead }) }
 
 // Return brings back the machines that are away, even if they were written off.
 func (n *network) Return() {
@@ -72,12 +69,6 @@ func (n *network) Revoke(id ring.ID) { n.change(func() { n.revoked[id] = time.No
 // RevokedAt implements names.Node.
 func (n *network) RevokedAt(id ring.ID) (at time.Time) {
 	n.change(func() { at = n.revoked[id] })
-	return at
-}
-
-// LastWriteOff implements names.Node.
-func (n *network) LastWriteOff() (at time.Time) {
-	n.change(func() { at = n.writeOff })
 	return at
 }
 

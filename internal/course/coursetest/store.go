@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,12 +37,11 @@ type network struct {
 	away     map[blob.Key]int    // the copies of those that are recorded only on absent machines
 	noQuorum bool
 	gap      error
-	skew     time.Duration // of the keepers' clocks
 	served   int64
 
-	banned   map[blob.Key]bool
-	revoked  map[ring.ID]time.Time
-	writeOff time.Time
+	banned    map[blob.Key]bool
+	revoked   map[ring.ID]time.Time
+	writeOffs int
 }
 
 // NewStore returns an empty Store.
@@ -176,9 +176,14 @@ func (s *Store) page(from blob.Key) []blob.Key {
 }
 
 // Notes implements course.Store.
-func (s *Store) Notes(ctx context.Context, label string, from ring.ID) (listing course.Listing, err error) {
+func (s *Store) Notes(ctx context.Context, label string, from ring.ID) (course.Listing, error) {
+	return s.NotesBelow(ctx, label, from, math.MaxUint32)
+}
+
+// NotesBelow implements course.Store.
+func (s *Store) NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (listing course.Listing, err error) {
 	err = s.do(ctx, Call{Method: "Notes", Label: label}, func() error {
-		listing = course.Listing{Keys: s.page(blob.LabelFor(label).FirstKey(from)), Time: time.Now().Add(s.skew)}
+		listing = course.Listing{Keys: s.page(blob.LabelFor(label).KeyAt(from, serial)), WriteOffs: s.writeOffs}
 		if !s.noQuorum {
 			listing.Complete, listing.Gap = s.gap == nil, s.gap
 		}

@@ -2,6 +2,7 @@ package names
 
 import (
 	"errors"
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -12,7 +13,6 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
-	"driftwood/internal/known"
 )
 
 // refuse has an edition refused, and returns what makes its record turn up after all.
@@ -27,7 +27,8 @@ func (w world) refuse(g *Registry, key byte) (turnUp func()) {
 	if _, err := g.Publish(w.Context(), algebra.by(g.Self.ID), blob.Key{key}); err == nil {
 		w.Fatal("it was not refused")
 	}
-	r, _ := g.recall(w.Context(), signedSlot("algebra"))
+	number := g.list(w.Context(), numbersLabel("algebra"), g.Self.ID).Keys[0].Serial()
+	r := sign(g.Self, Edition{algebra, number, blob.Key{key}, time.Now().Add(time.Hour)})
 	return func() { g.Store.PostNote(w.Context(), editionsLabel("algebra"), r.Number, r.note) }
 }
 
@@ -115,19 +116,6 @@ func TestNoTitleIsClaimedBehindACut(t *testing.T) {
 	})
 }
 
-func TestAClockFarAheadMisordersNoEditions(t *testing.T) {
-	inWorld(t, func(w world) {
-		alice := w.member(true)
-		name := w.publish(alice, algebra, 1).Name
-		alice.Node = wrongClock{w.Store, 20 * 365 * 24 * time.Hour}
-		w.Outage()
-		w.Outage(w.notesOf(func() { w.publish(alice, name, 2) })...)
-		w.publish(w.machine(alice.Self), name, 3)
-		w.Return()
-		w.expect(algebra, 3)
-	})
-}
-
 func TestNamingCallsAreAnsweredInTenSecondsHoweverManyWait(t *testing.T) {
 	inWorld(t, func(w world) {
 		alice, began := w.member(true), time.Now()
@@ -150,20 +138,26 @@ func TestNamingCallsAreAnsweredInTenSecondsHoweverManyWait(t *testing.T) {
 
 func TestNamesArePublishedInAGapAndAnUnknownOneSaysWhy(t *testing.T) {
 	inWorld(t, func(w world) {
+		alice, geometry := w.member(true), Name{Title: "geometry"}
+		w.publish(alice, algebra, 9)
 		w.LeaveGap()
-		if _, err := w.member(false).Resolve(w.Context(), algebra); err == nil || errors.Is(err, client.ErrNotFound) || !strings.Contains(err.Error(), "gap") {
+		if _, err := w.member(false).Resolve(w.Context(), geometry); err == nil || errors.Is(err, client.ErrNotFound) || !strings.Contains(err.Error(), "gap") {
 			w.Errorf("an unknown name: %v", err)
 		}
-		alice := w.member(true)
+		full := geometry.by(alice.Self.ID)
+		if _, err := alice.Publish(w.Context(), geometry, blob.Key{1}); !errors.Is(err, client.ErrGap) || !strings.Contains(err.Error(), full.String()) {
+			w.Errorf("a new title: %v", err)
+		}
 		for key := range byte(3) {
-			w.publish(alice, algebra, key)
-			w.expectAt(w.member(false), algebra, key, false)
+			for _, name := range []Name{algebra, full} {
+				w.publish(alice, name, key)
+				w.expectAt(w.member(false), name, key, false)
+			}
 		}
 	})
 }
 
 func TestATitleWhoseClaimLiesInAGapIsNotTakenByAnother(t *testing.T) {
-	known.Issue(t, `the title leads to another's course`)
 	inWorld(t, func(w world) {
 		w.publish(w.member(true), algebra, 1)
 		w.Outage(w.Keys()...)
@@ -176,18 +170,24 @@ func TestATitleWhoseClaimLiesInAGapIsNotTakenByAnother(t *testing.T) {
 }
 
 func TestANameOpensOnADiskThatTakesNoWrites(t *testing.T) {
-	known.Issue(t, `cannot keep track of editions`)
 	inWorld(t, func(w world) {
-		w.publish(w.member(true), algebra, 1)
-		student := w.member(false)
+		alice, student := w.member(true), w.member(false)
+		w.publish(alice, algebra, 1)
+		second := w.notesOf(func() { w.publish(alice, algebra, 2) })
 		if err := os.Mkdir(student.Dir+"/next", 0o700); err != nil { // where each edition is first written
 			w.Fatal(err)
 		}
-		w.expectAt(student, algebra, 1, true)
+		w.expectAt(student, algebra, 2, true)
+		w.Outage(second...)
+		w.expectAt(student, algebra, 2, false)
+
+		os.Remove(student.Dir + "/next")
+		w.expectAt(student, algebra, 2, false)
+		w.expectAt(New(student.Config), algebra, 2, false) // restarted
 	})
 }
 
-// afterARefusedClaim has a claim hide behind a cut until another publisher's course has been acknowledged.
+// afterARefusedClaim has a claim that won no bidding hide behind a cut until another publisher's course has been acknowledged.
 func (w world) afterARefusedClaim() (refused *Registry) {
 	refused = w.member(true)
 	w.Outage(w.notesOf(func() { refused.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 0, nil) })...)
@@ -202,15 +202,6 @@ func TestARefusedClaimThatTurnsUpBlocksNoCourse(t *testing.T) {
 		if _, err := w.afterARefusedClaim().Publish(w.Context(), algebra, blob.Key{66}); !errors.Is(err, client.ErrConflict) {
 			w.Error("when it tries again:", err)
 		}
-		w.expect(algebra, 1)
-	})
-}
-
-func TestARefusedClaimBlocksNoCourseOnceItsAuthorUsesItsFullName(t *testing.T) {
-	known.Issue(t, `twice over`)
-	inWorld(t, func(w world) {
-		refused := w.afterARefusedClaim()
-		w.publish(refused, algebra.by(refused.Self.ID), 66)
 		w.expect(algebra, 1)
 	})
 }
@@ -250,16 +241,17 @@ func TestARefusedClaimIsNoConflictInDoubt(t *testing.T) {
 	})
 }
 
-func TestTheIntentsOfOneWhoCannotClaimBlockNoTitle(t *testing.T) {
+func TestTheBidsOfOneWhoCannotClaimBlockNoTitle(t *testing.T) {
 	for _, revoked := range []bool{true, false} {
 		inWorld(t, func(w world) {
 			squatter := w.member(true)
 			if revoked {
-				squatter.Store.PostNote(w.Context(), intentsLabel(algebra.Title), numberAt(time.Now().Add(time.Minute)), nil)
+				squatter.Store.PostNote(w.Context(), bidsLabel(algebra.Title), math.MaxUint32, nil)
 				w.Revoke(squatter.Self.ID)
 			} else {
 				w.TakeDown(w.notesOf(func() { squatter.Store.PostNote(w.Context(), claimsLabel(algebra.Title), 0, nil) })...)
 				squatter.Publish(w.Context(), algebra, blob.Key{66})
+				squatter.Store.PostNote(w.Context(), bidsLabel(algebra.Title), math.MaxUint32, nil)
 			}
 			w.publish(w.member(true), algebra, 1)
 		})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,26 +24,46 @@ const readersAtOnce = 16
 type memory struct {
 	dir   string
 	turns *semaphore.Weighted // a reader takes one, and a writer all
+	// unsaved is what the disk has refused. It holds until the node stops.
+	unsaved  map[string][]byte
+	isBehind *atomic.Bool // whether there is any, so that each use tries the disk again
 }
 
-func newMemory(dir string) memory { return memory{dir, semaphore.NewWeighted(readersAtOnce)} }
+func newMemory(dir string) memory {
+	return memory{dir, semaphore.NewWeighted(readersAtOnce), map[string][]byte{}, new(atomic.Bool)}
+}
 
 // get returns what a slot holds, which may be nothing.
 func (m memory) get(ctx context.Context, slot string) ([]byte, error) {
 	return m.use(ctx, 1, func() ([]byte, error) { return m.read(slot) })
 }
 
-// replace stores note if it supersedes what the slot holds, and returns what the slot then holds, synced.
+// replace stores note if it supersedes what the slot holds, and returns what the slot then holds.
+// That is synced, unless the disk takes no writes.
 func (m memory) replace(ctx context.Context, slot string, note []byte, supersedes func(old []byte) bool) ([]byte, error) {
-	if old, err := m.get(ctx, slot); err != nil || !supersedes(old) {
-		return old, err
+	held, err := m.get(ctx, slot)
+	if err != nil || !supersedes(held) && !m.isBehind.Load() {
+		return held, err
 	}
 	return m.use(ctx, readersAtOnce, func() ([]byte, error) {
-		if old, err := m.read(slot); err != nil || !supersedes(old) {
-			return old, err
+		held, err := m.read(slot)
+		if err == nil && supersedes(held) {
+			held, m.unsaved[slot] = note, note
 		}
-		return note, m.write(slot, note)
+		m.save()
+		return held, err
 	})
+}
+
+// save writes what is unsaved, until the disk refuses.
+func (m memory) save() {
+	for slot, note := range m.unsaved {
+		if m.write(slot, note) != nil {
+			break
+		}
+		delete(m.unsaved, slot)
+	}
+	m.isBehind.Store(len(m.unsaved) > 0)
 }
 
 // use waits for the disk no longer than ctx allows.
@@ -76,6 +97,9 @@ func (m memory) path(slot string) string {
 }
 
 func (m memory) read(slot string) ([]byte, error) {
+	if note, ok := m.unsaved[slot]; ok {
+		return note, nil
+	}
 	note, err := os.ReadFile(m.path(slot))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -130,7 +131,7 @@ func TestARoguePublisherNeitherBlocksNorTakesAName(t *testing.T) {
 		alice := w.member(true)
 		hers := w.publish(alice, algebra, 1).Name
 		for _, rogue := range []ring.ID{alice.Self.ID - 1, alice.Self.ID + 1} { // listed before her, and after
-			for _, label := range []string{editionsLabel("algebra"), claimsLabel("algebra"), intentsLabel("algebra")} {
+			for _, label := range []string{editionsLabel("algebra"), claimsLabel("algebra"), bidsLabel("algebra")} {
 				for i := range uint32(300) {
 					w.As(rogue).PostNote(w.Context(), label, math.MaxUint32-i, []byte("junk"))
 				}
@@ -249,41 +250,55 @@ func TestARecentLookupIsNeverOlderThanWhatWasServedSince(t *testing.T) {
 func TestAnEditionPublishedWhileEarlierOnesAreAwayOutranksThem(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	for name, c := range map[string]struct {
-		writeOff, otherMachine bool
-		before, after          time.Duration // how far ahead the publisher's clock is
+		gapBefore, writeOff, otherMachine, oldDisk bool
+		before, after                              time.Duration // how far ahead the publisher's clock is
 	}{
 		"an outage":                             {},
 		"a write-off":                           {writeOff: true},
-		"an outage, and another machine":        {otherMachine: true},
 		"a write-off, and another machine":      {writeOff: true, otherMachine: true},
 		"a clock that was fast":                 {before: 20 * year},
 		"another machine, whose clock is reset": {writeOff: true, otherMachine: true, after: -40 * year},
+		"another machine, after a fast clock":   {writeOff: true, otherMachine: true, before: 200 * year},
+		"an old disk, after a fast clock":       {writeOff: true, oldDisk: true, before: 20 * year},
+		"a second write-off":                    {gapBefore: true, writeOff: true, otherMachine: true, before: 20 * year},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w world) {
 				alice := w.member(true)
 				alice.Node = wrongClock{w.Store, c.before}
 				w.publish(alice, algebra, 1)
+				restored := w.machine(alice.Self)
+				if err := os.CopyFS(restored.Dir, os.DirFS(alice.Dir)); err != nil {
+					w.Fatal(err)
+				}
+				if c.gapBefore {
+					w.LeaveGap()
+				}
 				w.Outage() // so that the numbers have jumped before
 				w.publish(alice, algebra, 2)
 				w.Return()
 				last := w.publish(alice, algebra, 3)
 
-				time.Sleep(time.Minute)
-				if w.Outage(w.Keys()...); c.writeOff {
-					w.WriteOff()
-				}
-				if c.otherMachine {
-					alice = w.machine(alice.Self)
+				w.Outage(w.Keys()...)
+				asked := algebra
+				if c.otherMachine { // it cannot tell that the title is its own
+					alice, asked = w.machine(alice.Self), last.Name
+				} else if c.oldDisk {
+					alice = restored
 				}
 				alice.Node = wrongClock{w.Store, c.after}
-				asked := algebra
-				if c.otherMachine && !c.writeOff { // it cannot tell that the title is its own
-					asked = last.Name
+				if c.otherMachine || c.oldDisk {
+					if _, err := alice.Publish(w.Context(), asked, blob.Key{66}); !errors.Is(err, client.ErrRetryLater) || len(w.Keys()) > 0 {
+						w.Fatalf("without a quorum: %v, and %d notes were posted", err, len(w.Keys()))
+					}
+				}
+				if c.writeOff {
+					w.LeaveGap()
 				}
 				corrected := w.publish(alice, asked, 4)
+				w.expectAt(w.member(false), asked, 4, false)
 				w.Return()
-				w.expect(algebra, 4)
+				w.expectAt(w.member(false), algebra, 4, !c.writeOff)
 				if next := w.publish(alice, algebra, 5); corrected.Number <= last.Number || next.Number != corrected.Number+1 {
 					w.Errorf("the numbers went %d, %d, %d", last.Number, corrected.Number, next.Number)
 				}
@@ -297,9 +312,10 @@ func TestPublishingTheEditionInSightAgainOutranksOneThatIsAway(t *testing.T) {
 		alice := w.member(true)
 		w.publish(alice, algebra, 1)
 		w.Outage(w.notesOf(func() { w.publish(alice, algebra, 2) })...)
+		w.LeaveGap()
 		w.publish(w.machine(alice.Self), algebra, 1)
 		w.Return()
-		w.expect(algebra, 1)
+		w.expectAt(w.member(false), algebra, 1, false)
 	})
 }
 
@@ -373,17 +389,19 @@ func TestHonestRacersNeverBothClaim(t *testing.T) {
 				return nil
 			})
 			var racers sync.WaitGroup
-			for range 3 {
-				racer := w.member(true)
+			members := []*Registry{w.member(true), w.member(true), w.member(true)}
+			for _, racer := range members {
 				racers.Go(func() { racer.Publish(w.Context(), algebra, blob.Key{1}) })
 			}
 			racers.Wait()
+			time.Sleep(time.Minute) // for the calls that outlast their callers
+			synctest.Wait()
 			if claims > 1 {
 				w.Fatalf("seed %d: %d claims", seed, claims)
 			}
-			if claims == 0 { // all gave way, which must not block the title for good
-				time.Sleep(intentLifetime)
-				w.publish(w.member(true), algebra, 1)
+			w.Before(nil)
+			for _, racer := range members { // on so slow a network the leader may need a second call
+				racer.Publish(w.Context(), algebra, blob.Key{1})
 			}
 			w.expect(algebra, 1)
 		})

@@ -18,13 +18,13 @@ import (
 )
 
 const (
-	// intentLifetime is how long an intent keeps others off a title. It outlasts the calls of a claim,
-	// and frees a title whose claimant crashed.
-	intentLifetime = 2 * time.Minute
-	// quorumPatience rides out a passing lack of quorum, which would make the edition's number jump.
-	quorumPatience = 3 * time.Second
-	// maxJump is the year 2097. It leaves numbers to count on with, whatever a clock or a keeper says.
-	maxJump = 0xF000_0000
+	// quorumPatience rides out a passing lack of quorum.
+	quorumPatience = 2 * time.Second
+	// Each write-off opens a range of edition numbers, for the courses that lie in a gap. Below the first are the
+	// Unix seconds until 2065.
+	firstRange, rangeSize = 3_000_000_000, 100_000
+	// A title that is forgotten only waits for a quorum.
+	signedTitles, signedLifetime = 1 << 12, 365 * 24 * time.Hour
 )
 
 var errPublishLate = fmt.Errorf("%w: the edition could not be stored in time, though it may yet be seen: publish it again", client.ErrRetryLater)
@@ -32,6 +32,14 @@ var errPublishLate = fmt.Errorf("%w: the edition could not be stored in time, th
 // Publish makes key the newest edition of this member's course. A bare name also claims the title.
 // The claim and the edition are put even if they are there already, so that each has three copies now.
 func (g *Registry) Publish(ctx context.Context, asked Name, key blob.Key) (Resolved, error) {
+	return g.PublishIf(ctx, asked, key, nil)
+}
+
+// A Condition says whether the newest edition may be superseded. Its Number is 0 if there is none.
+type Condition func(newest Edition) bool
+
+// PublishIf is Publish, but changes nothing unless the condition holds. A nil one always does.
+func (g *Registry) PublishIf(ctx context.Context, asked Name, key blob.Key, holds Condition) (Resolved, error) {
 	if !g.Self.MayPublish {
 		return Resolved{}, fmt.Errorf("%w: this node's credential has no right to publish", client.ErrForbidden)
 	}
@@ -49,7 +57,7 @@ func (g *Registry) Publish(ctx context.Context, asked Name, key blob.Key) (Resol
 	go func() { // a put cannot be called off, and the next edition waits for it
 		defer turn.Release(1)
 		var err error
-		edition, err = g.publish(ctx, asked, key)
+		edition, err = g.publish(ctx, asked, key, holds)
 		done <- err
 	}()
 	select {
@@ -60,33 +68,25 @@ func (g *Registry) Publish(ctx context.Context, asked Name, key blob.Key) (Resol
 	}
 }
 
-// survey is what the network says of a course before an edition is signed.
-type survey struct{ claims, editions, numbers course.Listing }
-
 // publish has the edition's number stored before the edition. One that is refused may still turn up,
 // and whoever signs the next, on any machine, then knows to count higher.
-func (g *Registry) publish(ctx context.Context, asked Name, key blob.Key) (Resolved, error) {
+func (g *Registry) publish(ctx context.Context, asked Name, key blob.Key, holds Condition) (Resolved, error) {
 	name := asked.by(g.Self.ID)
-	var s survey
-	var lists sync.WaitGroup
-	own := func(label string) course.Listing {
-		return patiently(ctx, func(ctx context.Context) course.Listing { return g.list(ctx, label, name.Publisher) })
+	s, err := g.survey(ctx, asked)
+	if err == nil && holds != nil {
+		err = s.check(name, holds)
 	}
-	lists.Go(func() { s.editions = own(editionsLabel(name.Title)) })
-	lists.Go(func() { s.numbers = own(numbersLabel(name.Title)) })
-	if !asked.Qualified {
-		s.claims = g.listAuthors(ctx, claimsLabel(name.Title))
+	if err == nil && !asked.Qualified {
+		err = g.ownTitle(ctx, name.Title, s.claims)
 	}
-	lists.Wait()
-	if !asked.Qualified {
-		if err := g.prepareClaim(ctx, name.Title, s.claims); err != nil {
-			return Resolved{}, err
-		}
-	}
-	r, err := g.nextRecord(ctx, name, key, s)
 	if err != nil {
 		return Resolved{}, err
 	}
+	r, err := g.nextRecord(name, key, s)
+	if err != nil {
+		return Resolved{}, err
+	}
+	g.signed.Put(name.Title, r.Number, 1)
 	var posts errgroup.Group
 	posts.Go(func() error { return g.post(ctx, numbersLabel(name.Title), r.Number, nil) })
 	if !asked.Qualified {
@@ -99,10 +99,94 @@ func (g *Registry) publish(ctx context.Context, asked Name, key blob.Key) (Resol
 		return Resolved{}, err
 	}
 	_, err = g.serve(ctx, asked, r)
-	return Resolved{r.Edition, s.complete()}, err
+	return Resolved{r.Edition, s.editions.Complete && s.numbers.Complete}, err
 }
 
-func (s survey) complete() bool { return s.editions.Complete && s.numbers.Complete }
+// survey is what is known of a course before an edition is signed.
+type survey struct {
+	claims, editions, numbers course.Listing
+	newest                    record
+	signed                    uint32 // the last number that this process has signed, or 0
+	allRead                   bool   // no listed record that might be newer is out of reach
+}
+
+// survey fails unless a quorum has listed the course's numbers, or this process has signed the last. A disk's word would
+// not do for that, since it may be an old copy.
+func (g *Registry) survey(ctx context.Context, asked Name) (s survey, _ error) {
+	name := asked.by(g.Self.ID)
+	soon, cancel := context.WithTimeout(ctx, readLimit) // it may do without a quorum
+	defer cancel()
+	own := func(label string) course.Listing {
+		return patiently(soon, func() course.Listing { return g.list(soon, label, name.Publisher) })
+	}
+	var lists sync.WaitGroup
+	lists.Go(func() { s.editions = own(editionsLabel(name.Title)) })
+	lists.Go(func() { s.numbers = own(numbersLabel(name.Title)) })
+	if !asked.Qualified {
+		s.claims = g.listAuthors(soon, claimsLabel(name.Title))
+	}
+	lists.Wait()
+	s.signed, _ = g.signed.Get(name.Title)
+	for _, listing := range []course.Listing{s.editions, s.numbers} {
+		if !listing.Final() && s.signed == 0 {
+			return s, fmt.Errorf("the next edition of %s cannot be numbered while earlier ones may be out of reach: %w", name, listing.Err())
+		}
+	}
+	served, err := g.recall(ctx, servedSlot(name))
+	online, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	s.newest, s.allRead = g.newest(online, name, s.editions, served)
+	return s, err
+}
+
+func (s survey) check(name Name, holds Condition) error {
+	switch {
+	case !s.allRead:
+		return fmt.Errorf("%w: the newest edition of %s is out of reach, so the condition cannot be checked", client.ErrRetryLater, name)
+	case holds(s.newest.Edition):
+		return nil
+	case s.newest.exists():
+		return fmt.Errorf("%w: the newest edition of %s is %s", client.ErrPrecondition, name, s.newest.ID())
+	}
+	return fmt.Errorf("%w: %s has no edition", client.ErrPrecondition, name)
+}
+
+// highestNumber is at least that of every edition that can ever turn up, whichever machine signed it.
+func (s survey) highestNumber(publisher ring.ID, now time.Time) int64 {
+	highest := int64(max(s.newest.Number, s.signed))
+	for _, listing := range []course.Listing{s.editions, s.numbers} {
+		for _, key := range listing.By(publisher) { // those that are lost too
+			highest = max(highest, int64(key.Serial()))
+		}
+		switch {
+		case listing.Gap != nil && listing.WriteOffs > 0:
+			// What a write-off hides was numbered before it, and so in an earlier range.
+			highest = max(highest, firstRange+rangeSize*int64(listing.WriteOffs-1))
+		case !listing.Complete:
+			// The last resort against what nobody in reach can know of: a clone's editions, or those that restored keepers have lost.
+			highest = max(highest, min(now.Unix(), firstRange-rangeSize))
+		}
+	}
+	return highest
+}
+
+// nextRecord returns a record of key that outranks every other of the course. That may be the newest itself.
+func (g *Registry) nextRecord(name Name, key blob.Key, s survey) (record, error) {
+	now := g.Node.NetworkTime()
+	highest := s.highestNumber(name.Publisher, now)
+	isNewest := s.allRead && s.newest.exists() && int64(s.newest.Number) == highest
+	switch {
+	case isNewest && s.newest.Key == key:
+		return s.newest, nil
+	case s.newest.saysMore:
+		return record{}, fmt.Errorf("%w: a later version of Driftwood signed the newest edition of %s: upgrade this node", client.ErrForbidden, name)
+	case highest >= math.MaxUint32:
+		return record{}, fmt.Errorf("%w: %s has run out of edition numbers: choose another name", client.ErrConflict, name)
+	}
+	// Dates order nothing here. But clients that sync go by them, to the second.
+	date := slices.MaxFunc([]time.Time{now, s.newest.Time.Add(time.Second)}, time.Time.Compare)
+	return sign(g.Self, Edition{name, uint32(highest + 1), key, date}), nil
+}
 
 func (g *Registry) post(ctx context.Context, label string, serial uint32, text []byte) error {
 	if ctx.Err() != nil {
@@ -114,124 +198,18 @@ func (g *Registry) post(ctx context.Context, label string, serial uint32, text [
 	return nil
 }
 
-// patiently lists until a quorum has answered, or quorumPatience has passed.
-func patiently(ctx context.Context, list func(context.Context) course.Listing) (listing course.Listing) {
-	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
-	defer cancel()
-	_, _ = client.Retry(ctx, quorumPatience-time.Second, func() (struct{}, error) {
-		again := list(ctx)
-		if again.Final() {
-			listing = again
-			return struct{}{}, nil
+// patiently lists until a quorum has answered, or quorumPatience has passed. It then returns the try that told the most.
+func patiently(ctx context.Context, list func() course.Listing) (best course.Listing) {
+	_, _ = client.Retry(ctx, quorumPatience, func() (struct{}, error) {
+		again := list()
+		if again.Final() || len(again.Keys) >= len(best.Keys) {
+			best = again
 		}
-		if listing.Keys = append(listing.Keys, again.Keys...); !again.Time.IsZero() {
-			listing.Time = again.Time
-		}
-		return struct{}{}, client.ErrRetryLater
+		return struct{}{}, again.Err()
 	})
-	if !listing.Final() {
-		slices.SortFunc(listing.Keys, blob.Key.Compare)
-		listing.Keys = slices.Compact(listing.Keys)
-	}
-	return listing
+	return best
 }
 
 func (g *Registry) listAuthors(ctx context.Context, label string) course.Listing {
-	return patiently(ctx, func(ctx context.Context) course.Listing { return course.ListAuthors(ctx, g.Store, label) })
-}
-
-// nextRecord returns a record of key whose number is above that of every other edition of the course.
-//
-// Editions may be out of sight: for now if a listing is incomplete, or until machines return that
-// were written off. The number then jumps to the time in Unix seconds, by the keepers' clocks. No earlier
-// edition can have counted that far, whichever machine signed it.
-func (g *Registry) nextRecord(ctx context.Context, name Name, key blob.Key, s survey) (record, error) {
-	served, err := g.recall(ctx, servedSlot(name))
-	if err != nil {
-		return record{}, err
-	}
-	signed, err := g.recall(ctx, signedSlot(name.Title))
-	if err != nil {
-		return record{}, err
-	}
-	highest := max(served.Number, signed.Number)
-	for _, listed := range slices.Concat(s.editions.By(name.Publisher), s.numbers.By(name.Publisher)) { // those that are lost too
-		if listed.Serial() <= maxJump {
-			highest = max(highest, listed.Serial())
-		}
-	}
-
-	now, writeOff := g.timeOf(s.editions), numberAt(g.Node.LastWriteOff())
-	switch jump := !s.complete() || highest < writeOff; {
-	case highest == math.MaxUint32:
-		return record{}, fmt.Errorf("%w: %s has run out of edition numbers: choose another name", client.ErrConflict, name)
-	case jump && s.editions.Time.IsZero():
-		return record{}, fmt.Errorf("%w: too few machines answer to number the next edition of %s", client.ErrRetryLater, name)
-	case jump:
-		highest = max(highest, writeOff, numberAt(now))
-	default:
-		online, cancel := context.WithTimeout(ctx, readLimit)
-		defer cancel()
-		if newest, sure := g.newest(online, name, s.editions, served); sure && newest.exists() && newest.Number == highest && newest.Key == key {
-			return newest, nil
-		}
-	}
-	r := sign(g.Self, Edition{name, highest + 1, key, now})
-	_, err = g.advance(ctx, signedSlot(name.Title), r)
-	return r, err
-}
-
-func (g *Registry) timeOf(listing course.Listing) time.Time {
-	if listing.Time.IsZero() {
-		return g.Node.NetworkTime()
-	}
-	return listing.Time
-}
-
-func numberAt(t time.Time) uint32 { return uint32(min(max(t.Unix(), 0), maxJump)) }
-
-// prepareClaim fails unless a title is this member's, or a quorum says that it is free.
-func (g *Registry) prepareClaim(ctx context.Context, title string, claims course.Listing) error {
-	claimants := g.claimants(ctx, claims)
-	remembered, err := g.rememberedOwner(ctx, title, claims)
-	if len(claimants) == 0 {
-		claimants = remembered
-	} else if err == nil && slices.Contains(claimants, g.Self.ID) {
-		claimants, err = g.settle(ctx, title, g.preferInGoodStanding(claimants), remembered)
-	}
-	switch rival := slices.IndexFunc(claimants, func(id ring.ID) bool { return id != g.Self.ID }); {
-	case err != nil:
-		return err
-	case rival >= 0:
-		return fmt.Errorf("%w by %s@%s: choose another, or publish as %[2]s@%[4]s", client.ErrConflict, title, claimants[rival], g.Self.ID)
-	case len(claimants) > 0:
-		return nil
-	case !claims.Final():
-		return g.unsureIfFree(title)
-	}
-	return g.announce(ctx, title, claims)
-}
-
-func (g *Registry) unsureIfFree(title string) error {
-	return fmt.Errorf("%w: too few machines answer to say whether %s is taken: try later, or publish as %[2]s@%s", client.ErrRetryLater, title, g.Self.ID)
-}
-
-// announce posts an intent, which is an empty note whose serial is its time, and fails if it has a rival that can claim.
-// Keepers refuse a second claim, but two at once could each reach some of them first. Of two intents, at least one gives way.
-func (g *Registry) announce(ctx context.Context, title string, claims course.Listing) error {
-	now := g.timeOf(claims)
-	if err := g.post(ctx, intentsLabel(title), numberAt(now), nil); err != nil {
-		return err
-	}
-	intents := g.listAuthors(ctx, intentsLabel(title))
-	for _, key := range intents.Keys {
-		if age := now.Sub(time.Unix(int64(key.Serial()), 0)); key.Author() != g.Self.ID && age.Abs() < intentLifetime &&
-			!g.isRevoked(key.Author()) && !g.hasLostClaim(ctx, title, claims, key.Author()) {
-			return fmt.Errorf("%w: %s is claiming it just now: choose another, or try again in %v", client.ErrConflict, key.Author(), intentLifetime)
-		}
-	}
-	if !intents.Final() {
-		return g.unsureIfFree(title)
-	}
-	return nil
+	return patiently(ctx, func() course.Listing { return course.ListAuthors(ctx, g.Store, label) })
 }

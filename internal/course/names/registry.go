@@ -1,7 +1,7 @@
-// Package names points a course's name at its newest edition, with signed notes and no consensus.
+// Package names points a course's name at its newest edition, with signed notes.
 //
 // "title@publisher" leads to the highest-numbered edition that this member has signed. A bare "title"
-// belongs to the first member to claim it. A node remembers what it has served, and never goes back
+// belongs to the one member that won the bidding for it. A node remembers what it has served, and never goes back
 // on that. docs/courses.md has the argument.
 package names
 
@@ -23,8 +23,6 @@ import (
 type Node interface {
 	// RevokedAt is when the authority expelled a member, or the zero time.
 	RevokedAt(member ring.ID) time.Time
-	// LastWriteOff is when the authority last gave machines up for lost, or the zero time.
-	LastWriteOff() time.Time
 	// NetworkTime is the time by most other members' clocks.
 	NetworkTime() time.Time
 }
@@ -40,15 +38,22 @@ type Config struct {
 // Registry resolves names, and signs editions as one member. It is safe for concurrent use.
 type Registry struct {
 	Config
-	memory  memory
-	lookups singleflight.Group
-	recent  *memo.Table[Name, Name]  // what lookups that were not confirmed have lately led to
-	signing [256]*semaphore.Weighted // by title, so that two editions from this node get different numbers
+	memory    memory
+	lookups   singleflight.Group
+	recent    *memo.Table[Name, Name]     // what lookups that were not confirmed have lately led to
+	signed    *memo.Table[string, uint32] // by title, the last number that this process has signed, even in vain
+	histories *memo.Table[string, []Edition]
+	signing   [256]*semaphore.Weighted // by title, so that two editions from this node get different numbers
 }
 
 // New returns a Registry that remembers what any earlier one in config.Dir has served.
 func New(config Config) *Registry {
-	g := &Registry{Config: config, memory: newMemory(config.Dir), recent: memo.New[Name, Name](recentNames, recentLifetime)}
+	g := &Registry{
+		Config: config, memory: newMemory(config.Dir),
+		recent:    memo.New[Name, Name](recentNames, recentLifetime),
+		signed:    memo.New[string, uint32](signedTitles, signedLifetime),
+		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
+	}
 	for i := range g.signing {
 		g.signing[i] = semaphore.NewWeighted(1)
 	}
@@ -56,9 +61,8 @@ func New(config Config) *Registry {
 }
 
 // The slots of the memory. Each holds a record.
-func servedSlot(name Name) string    { return "served " + name.String() } // the newest served
-func ownerSlot(title string) string  { return "owner " + title }          // any by the title's owner
-func signedSlot(title string) string { return "signed " + title }         // the last signed, even in vain
+func servedSlot(name Name) string   { return "served " + name.String() } // the newest served
+func ownerSlot(title string) string { return "owner " + title }          // any by the title's owner
 
 // recall returns a slot's record, unless its note has been taken down since.
 func (g *Registry) recall(ctx context.Context, slot string) (record, error) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"driftwood/client"
@@ -58,8 +56,8 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 	if err != nil {
 		return Resolved{}, err
 	}
-	newest, sure := g.newest(online, name, listing, served)
-	confirmed := sure && ownerIsSure
+	newest, allRead := g.newest(online, name, listing, served)
+	confirmed := ownerIsSure && listing.Complete && allRead
 	if !newest.exists() {
 		if len(listing.By(name.Publisher)) > 0 { // it is known, and may come into reach
 			listing.Gap = nil
@@ -72,7 +70,7 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 	if !confirmed && !listing.Final() {
 		g.recent.Put(asked, name, 1)
 	}
-	return Resolved{newest.Edition, confirmed}, nil
+	return Resolved{newest.Edition, confirmed && !newest.saysMore}, nil
 }
 
 // Recent is Resolve for bursts of calls, which share their lookups. Only one that began after a call can confirm it.
@@ -124,113 +122,25 @@ func (g *Registry) list(ctx context.Context, label string, from ring.ID) course.
 	return listing
 }
 
-// newest returns the newest of known and the listed editions that can be read. It is sure if the
-// listing is complete, and every record in it that might be newer was read.
-func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing, known record) (newest record, sure bool) {
-	newest, sure = known, listing.Complete
+// newest returns the newest of known and the listed editions that can be read, and whether every listed record that
+// might be newer was read.
+func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing, known record) (newest record, allRead bool) {
+	newest, allRead = known, true
 	for _, key := range listing.By(name.Publisher) { // highest number first
 		if key.Serial() < newest.Number {
-			return newest, sure
+			return newest, allRead
 		}
 		if key == newest.noteKey() {
 			continue
 		}
 		patience, cancel := context.WithTimeout(ctx, readLimit)
-		note, err := g.Store.ReadNote(patience, key)
+		r, err := readRecord(patience, g.Store, g.Self.Network, name, key)
 		cancel()
 		if err != nil && !errors.Is(err, client.ErrGone) {
-			sure = false
-		} else if r := parseRecord(g.Self.Network, note); r.Name == name && r.noteKey() == key && r.newerThan(newest) {
+			allRead = false
+		} else if r.newerThan(newest) {
 			newest = r
 		}
 	}
-	return newest, sure && !listing.EndsAmid(name.Publisher)
-}
-
-// owner returns the one member that claims a title.
-func (g *Registry) owner(ctx, online context.Context, title string) (owner ring.ID, sure bool, err error) {
-	claims := course.ListAuthors(online, g.Store, claimsLabel(title))
-	remembered, err := g.rememberedOwner(ctx, title, claims)
-	if err != nil {
-		return 0, false, err
-	}
-	claimants := slices.Compact(slices.Sorted(slices.Values(append(g.claimants(ctx, claims), remembered...))))
-	switch claimants, err = g.settle(online, title, claimants, remembered); {
-	case err != nil:
-		return 0, false, err
-	case len(claimants) == 0:
-		return 0, false, absent(Name{Title: title}, claims.Complete, claims.Gap)
-	case len(claimants) == 1:
-		return claimants[0], claims.Complete, nil
-	}
-	var full []string
-	for _, id := range claimants {
-		full = append(full, Name{Title: title}.by(id).String())
-	}
-	return 0, false, fmt.Errorf("%w twice over: ask your lecturer which is meant, %s", client.ErrConflict, strings.Join(full, " or "))
-}
-
-// settle narrows rivals down to those that have an edition, which can be none: a claim that was refused may still turn up.
-// Of those it keeps to the one whose course this node has served, so that a later claim takes nothing from those who use the first.
-func (g *Registry) settle(ctx context.Context, title string, claimants, remembered []ring.ID) ([]ring.ID, error) {
-	isKeptTo := func(ids []ring.ID) bool { return len(remembered) > 0 && slices.Contains(ids, remembered[0]) }
-	if len(claimants) < 2 {
-		return claimants, nil
-	} else if isKeptTo(g.preferInGoodStanding(claimants)) {
-		return remembered, nil
-	}
-	seen := map[ring.ID]bool{}
-	left := g.preferInGoodStanding(slices.DeleteFunc(slices.Clone(claimants), func(id ring.ID) bool {
-		editions := g.list(ctx, editionsLabel(title), id)
-		seen[id] = len(editions.By(id)) > 0
-		return editions.Complete && !seen[id]
-	}))
-	switch {
-	case isKeptTo(left):
-		return remembered, nil
-	case slices.ContainsFunc(left, func(id ring.ID) bool { return !seen[id] }):
-		return nil, fmt.Errorf("%w: %s has been claimed twice, and too few machines answer to say whose it is: use its full name", client.ErrRetryLater, title)
-	}
-	return left, nil
-}
-
-// preferInGoodStanding leaves out the revoked, unless all are.
-func (g *Registry) preferInGoodStanding(ids []ring.ID) []ring.ID {
-	if inGoodStanding := slices.DeleteFunc(slices.Clone(ids), g.isRevoked); len(inGoodStanding) > 0 {
-		return inGoodStanding
-	}
-	return ids
-}
-
-func (g *Registry) isRevoked(id ring.ID) bool { return !g.Node.RevokedAt(id).IsZero() }
-
-// rememberedOwner returns whose course this node has served under a bare title, if anybody's.
-func (g *Registry) rememberedOwner(ctx context.Context, title string, claims course.Listing) ([]ring.ID, error) {
-	note, err := g.memory.get(ctx, ownerSlot(title))
-	r := parseRecord(g.Self.Network, note)
-	if !r.exists() {
-		return nil, err
-	}
-	if g.hasLostClaim(ctx, title, claims, r.Name.Publisher) { // which a listing may not show next time
-		_, _ = g.memory.replace(ctx, ownerSlot(title), nil, func(old []byte) bool { return slices.Equal(old, note) })
-		return nil, nil
-	}
-	return []ring.ID{r.Name.Publisher}, nil
-}
-
-// hasLostClaim reports whether an author's claim is down: its first that is listed, or else the usual one.
-func (g *Registry) hasLostClaim(ctx context.Context, title string, claims course.Listing, author ring.ID) bool {
-	usual := blob.NoteKey(blob.NewNote(blob.LabelFor(claimsLabel(title)), author, 0, nil))
-	return g.isTakenDown(ctx, append(claims.By(author), usual)[0])
-}
-
-// claimants returns the authors of the notes under a title's label of claims. Their keys say all, so
-// a claim holds even if every copy of its note is lost. An author's first key is its claim, as it is to keepers.
-func (g *Registry) claimants(ctx context.Context, claims course.Listing) (authors []ring.ID) {
-	for i, key := range claims.Keys {
-		if (i == 0 || claims.Keys[i-1].Author() != key.Author()) && !g.isTakenDown(ctx, key) {
-			authors = append(authors, key.Author())
-		}
-	}
-	return authors
+	return newest, allRead && !listing.EndsAmid(name.Publisher)
 }

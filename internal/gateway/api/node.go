@@ -68,8 +68,9 @@ type Lister interface {
 
 // Page is one page of the keys of a label's notes.
 type Page struct {
-	Keys     []blob.Key
-	Complete bool
-	Gap      error     // why it is not complete, if no more answers could make it so
-	Time     time.Time // by most of the keepers' clocks, or zero if too few answered
+	Keys      []blob.Key
+	Complete  bool
+	Gap       error  // why it is not complete, if no more answers could make it so
+	Doubt     string // who is missing, if no quorum has answered
+	WriteOffs int    // how many the authority has given, all that can have left the gap among them
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -13,16 +14,38 @@ import (
 
 var errNoteTooLarge = Errorf(client.ErrTooLarge, "a note is %d bytes at most: put a blob, and note its key", blob.MaxNoteText)
 
-func (s *Server) postNote(w http.ResponseWriter, r *http.Request) error {
-	serial, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("serial"), "0"), 10, 32)
+var errMayBeClaimed = Errorf(client.ErrRetryLater, "nobody can say whether that label is taken: too few machines answer, or it lies in a gap")
+
+func serialOf(r *http.Request, unlessGiven uint32) (uint32, error) {
+	text := r.URL.Query().Get("serial")
+	if text == "" {
+		return unlessGiven, nil
+	}
+	serial, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {
-		return Errorf(client.ErrInvalid, "a note's serial is a number below 2^32")
+		return 0, Errorf(client.ErrInvalid, "a note's serial is a number below 2^32")
+	}
+	return uint32(serial), nil
+}
+
+func (s *Server) postNote(w http.ResponseWriter, r *http.Request) error {
+	serial, err := serialOf(r, 0)
+	if err != nil {
+		return err
 	}
 	text, err := io.ReadAll(newUpload(w, r, int64(blob.MaxNoteText), errNoteTooLarge))
 	if err != nil {
 		return err
 	}
-	receipt, err := s.node.PostNote(r.Context(), blob.LabelFor(r.PathValue("label")), uint32(serial), text)
+	label := blob.LabelFor(r.PathValue("label"))
+	// Keepers take a claim in a gap, so that a title's owner can put back one that was lost. No other is to be made there.
+	if first := label.FirstKey(0); first.IsClaim() {
+		_, complete, err := s.node.Notes(r.Context(), first)
+		if !complete {
+			return cmp.Or(err, errMayBeClaimed)
+		}
+	}
+	receipt, err := s.node.PostNote(r.Context(), label, serial, text)
 	if err != nil {
 		return err
 	}
@@ -34,7 +57,11 @@ func (s *Server) listNotes(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return Errorf(client.ErrInvalid, "%w", err)
 	}
-	keys, complete, err := s.node.Notes(r.Context(), blob.LabelFor(r.PathValue("label")).FirstKey(from))
+	serial, err := serialOf(r, math.MaxUint32)
+	if err != nil {
+		return err
+	}
+	keys, complete, err := s.node.Notes(r.Context(), blob.LabelFor(r.PathValue("label")).KeyAt(from, serial))
 	if err != nil {
 		return err
 	}

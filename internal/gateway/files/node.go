@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 
 	"driftwood/client"
@@ -71,7 +72,11 @@ func (s inProcess) PostNote(ctx context.Context, label string, serial uint32, te
 }
 
 func (s inProcess) Notes(ctx context.Context, label string, from ring.ID) (course.Listing, error) {
-	page, err := s.lister.List(ctx, blob.LabelFor(label).FirstKey(from))
+	return s.NotesBelow(ctx, label, from, math.MaxUint32)
+}
+
+func (s inProcess) NotesBelow(ctx context.Context, label string, from ring.ID, serial uint32) (course.Listing, error) {
+	page, err := s.lister.List(ctx, blob.LabelFor(label).KeyAt(from, serial))
 	return course.Listing(page), withKind(err)
 }
 

@@ -74,6 +74,24 @@ func (a *Authority) Found(now time.Time, deliver func(member.Order) error) error
 
 // LastWriteOff is the latest date on a write-off that it has kept, or the zero time.
 func (a *Authority) LastWriteOff() (last time.Time) {
+	for _, order := range a.writeOffs() {
+		if order.Time().After(last) {
+			last = order.Time()
+		}
+	}
+	return last
+}
+
+// CountWriteOffs is how many it has given.
+func (a *Authority) CountWriteOffs() int {
+	var count member.WriteOffCount
+	for _, order := range a.writeOffs() {
+		count.Add(order)
+	}
+	return count.Total()
+}
+
+func (a *Authority) writeOffs() (orders []member.Order) {
 	dir := filepath.Join(a.dir, "orders")
 	entries, _ := os.ReadDir(dir) // there may be none
 	for _, entry := range entries {
@@ -81,11 +99,11 @@ func (a *Authority) LastWriteOff() (last time.Time) {
 			continue
 		}
 		text, _ := os.ReadFile(filepath.Join(dir, entry.Name())) // one that cannot be read is as one that was lost
-		if order, ok := a.Network().ParseOrder(text); ok && order.Time().After(last) {
-			last = order.Time()
+		if order, ok := a.Network().ParseOrder(text); ok {
+			orders = append(orders, order)
 		}
 	}
-	return last
+	return orders
 }
 
 // Final returns the names of its revocations, takedowns and withdrawals, sorted. Those mean the same whenever they are given, so every node

@@ -50,6 +50,9 @@ type Service struct {
 	uplink uplink
 	window window
 	wary   wariness
+
+	// WriteOffs is how many this node knows to have been given. Its host keeps that up to date.
+	WriteOffs int
 }
 
 // New begins to serve.
@@ -161,7 +164,7 @@ func (m *listing) Read(r *wire.Reader) { r.Fill(m.first[:]); r.Flags(&m.proved) 
 
 func (s *Service) serveNotes(now peer.Time, _ peer.Identity, m listing, respond rpc.Respond) {
 	first := m.first
-	b := ballot{leads: s.leads(first), rider: s.clockRider(now)}
+	b := ballot{leads: s.leads(first), rider: s.writeOffsRider()}
 	for record := range s.Index.From(first, first.Position()) {
 		if record.Key.Label() != first.Label() || len(b.records) == blob.NotesPerPage {
 			break

@@ -1,7 +1,6 @@
 package blobs
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/storage/quorum"
 	"driftwood/internal/wire"
 )
 
@@ -21,8 +19,10 @@ type Page struct {
 	Complete bool // a quorum proves that no acknowledged note is missing
 	// Gap says why the page is not complete, if a quorum has answered and no more could make it so.
 	Gap error
-	// Time is the median of the keepers' clocks, or zero if fewer than three answered.
-	Time time.Time
+	// Doubt says who is missing, if the page is neither complete nor in a gap.
+	Doubt string
+	// WriteOffs is how many the authority has given. Beside a Gap, no keeper that answered knows of more.
+	WriteOffs int
 }
 
 // Notes is List, with all the time that a call may take, for the keys alone.
@@ -39,7 +39,7 @@ func (s *Service) List(now peer.Time, from blob.Key, patience time.Duration, don
 // list believes a key on two keepers' word. If only one names it, all are asked again, for the proofs.
 func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer.Time, Page, error)) {
 	var keys []blob.Key
-	from, lone, clocks := l.first, map[blob.Key]ring.ID{}, clocks{}
+	from, lone, writeOffs := l.first, map[blob.Key]ring.ID{}, 0
 	p := s.newPoll(from, rpc.Notes, l)
 	end := func(now peer.Time) {
 		switch p.calls.Close(); {
@@ -48,16 +48,11 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 		case !l.proved && slices.ContainsFunc(keys, func(key blob.Key) bool { return lone[key] != 0 }):
 			s.list(now, listing{from, true}, max(until, now+budget.Answer), done)
 		default:
-			page := Page{Keys: keys, Time: clocks.median(now)}
-			if p.conclusive() {
-				page.Gap = gapError(p.gaps())
-				page.Complete = page.Gap == nil
-			}
-			done(now, page, nil)
+			done(now, s.pageOf(p, keys, writeOffs), nil)
 		}
 	}
 	p.heard = func(now peer.Time, b ballot, reply rpc.Reply) {
-		clocks.add(now, reply.From.ID, b.rider)
+		writeOffs = max(writeOffs, int(wire.NewReader([]byte(b.rider)).U32()))
 		for _, record := range b.records[:min(len(b.records), blob.NotesPerPage)] {
 			switch teller, named := lone[record.Key]; {
 			case named && teller != reply.From.ID:
@@ -77,33 +72,25 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 	p.start(now, nil)
 }
 
-// clocks is what some keepers' clocks showed, in Unix milliseconds, when this node's peer.Time was zero.
-type clocks []reading
-
-type reading struct {
-	keeper ring.ID
-	atZero int64
+// pageOf says what a poll has proved of the keys that it brought. writeOffs is the most that any voter has heard of.
+func (s *Service) pageOf(p *poll, keys []blob.Key, writeOffs int) Page {
+	page := Page{Keys: keys, WriteOffs: s.WriteOffs}
+	switch gap := gapError(p.gaps()); {
+	case !p.conclusive():
+		page.Doubt = p.doubt()
+	case gap == nil:
+		page.Complete = true
+	case writeOffs > page.WriteOffs:
+		page.Doubt = "this node has yet to hear of a write-off that has left a gap"
+	default:
+		page.Gap = gap
+	}
+	return page
 }
 
-// clockRider is this node's clock, for a ballot to carry.
-func (s *Service) clockRider(now peer.Time) string {
+// writeOffsRider is how many write-offs this node has heard of, for a ballot to carry.
+func (s *Service) writeOffsRider() string {
 	var w wire.Writer
-	w.U64(uint64(s.Wall(now).UnixMilli()))
+	w.U32(uint32(s.WriteOffs))
 	return string(w)
-}
-
-func (c *clocks) add(now peer.Time, keeper ring.ID, rider string) {
-	r := wire.NewReader([]byte(rider))
-	if shown := int64(r.U64()); r.OK() && !slices.ContainsFunc(*c, func(old reading) bool { return old.keeper == keeper }) {
-		*c = append(*c, reading{keeper, shown - now.Milliseconds()})
-	}
-}
-
-// median takes three clocks at least, so that no one wrong clock decides it.
-func (c clocks) median(now peer.Time) time.Time {
-	if len(c) < quorum.MinMembers {
-		return time.Time{}
-	}
-	slices.SortFunc(c, func(a, b reading) int { return cmp.Compare(a.atZero, b.atZero) })
-	return time.UnixMilli(c[len(c)/2].atZero).Add(now)
 }
