@@ -1,7 +1,7 @@
 # Needs only Go and make. `make test` installs whatever else it needs.
 
 # The commands that the tests run, each with the Debian package that has it. The race detector needs gcc.
-NEEDS := gcc:build-essential rclone:rclone git:git git-lfs:git-lfs ffmpeg:ffmpeg chromium:chromium \
+NEEDS := gcc:build-essential rclone:rclone curl:curl wget:wget git:git git-lfs:git-lfs ffmpeg:ffmpeg chromium:chromium \
 	mkfs.exfat:exfatprogs mount.exfat-fuse:exfat-fuse
 
 TOOL := go tool -modfile=tools/go.mod

@@ -70,7 +70,17 @@ func ServeContent(w http.ResponseWriter, r *http.Request, body io.ReadSeeker) {
 			r.Header.Set("Range", emptySuffix.ReplaceAllString(ranges, fmt.Sprintf("${1}%d-", size)))
 		}
 	}
-	http.ServeContent(&jsonErrors{ResponseWriter: w, advice: "check the Range and If- headers against its size and key"}, r, "", time.Time{}, body)
+	// A client's date may be that of its own clock, so only the very date that was given out says that nothing has changed.
+	lastModified := w.Header().Get("Last-Modified")
+	if since := r.Header.Get("If-Modified-Since"); since != "" && since != lastModified {
+		r = r.Clone(r.Context())
+		r.Header.Del("If-Modified-Since")
+	}
+	var modified time.Time
+	if lastModified != "" {
+		modified, _ = http.ParseTime(lastModified)
+	}
+	http.ServeContent(&jsonErrors{ResponseWriter: w, advice: "check the Range and If- headers against its size and key"}, r, "", modified, body)
 }
 
 func (s *Server) putBlob(w http.ResponseWriter, r *http.Request, key blob.Key) error {

@@ -82,8 +82,8 @@ func isOriginOf(origin, host string) bool {
 
 // hasToken also takes the token as a password, which is all that browsers, WebDAV and Git can send.
 func (s *Server) hasToken(r *http.Request) bool {
-	shown, isBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	if !isBearer {
+	scheme, shown, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
 		_, shown, _ = r.BasicAuth()
 	}
 	return s.token != "" && subtle.ConstantTimeCompare([]byte(shown), []byte(s.token)) == 1

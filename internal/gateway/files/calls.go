@@ -5,19 +5,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 
 	"driftwood/client"
-	"driftwood/internal/blob"
 	"driftwood/internal/course/manifest"
-	"driftwood/internal/course/names"
 	"driftwood/internal/course/publish"
 	"driftwood/internal/gateway/api"
 )
-
-// maxRequest is ample for a JSON object with one key in it.
-const maxRequest = 1 << 10
 
 // Register adds /files/, /v1/files and /v1/courses/ to server.
 func Register(server *api.Server, courses *Courses) {
@@ -39,12 +33,6 @@ func Describe(entry manifest.Entry) client.Item {
 		item.Type, item.SHA256, item.ContentType = "file", entry.Sum.String(), TypeByName(entry.Name)
 	}
 	return item
-}
-
-func describeEdition(e names.Resolved) *client.Edition {
-	return &client.Edition{
-		Name: e.Name.Title, Publisher: e.Name.Publisher.String(), Number: e.Number, Key: e.Key.String(), Time: e.Time.UTC(), Confirmed: e.Confirmed,
-	}
 }
 
 func (c *Courses) describe(w http.ResponseWriter, r *http.Request) error {
@@ -119,48 +107,4 @@ func (c *Courses) publish(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return c.writeItem(w, r, http.StatusCreated, Found{Entry: result.Root})
-}
-
-// getCourse always asks the network, so it shows an edition as soon as its publication has succeeded.
-func (c *Courses) getCourse(w http.ResponseWriter, r *http.Request) error {
-	name, err := names.Parse(r.PathValue("name"))
-	if err != nil {
-		return err
-	}
-	edition, err := c.registry.Resolve(r.Context(), name)
-	if err != nil {
-		return err
-	}
-	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
-}
-
-func (c *Courses) putCourse(w http.ResponseWriter, r *http.Request) error {
-	name, err := names.Parse(r.PathValue("name"))
-	if err != nil {
-		return err
-	}
-	key, err := readKey(r.Body)
-	if err != nil {
-		return api.Errorf(client.ErrInvalid, `want {"key": "..."}: %w`, err)
-	}
-	// An edition cannot be withdrawn, so a mistyped key is caught first. A sha256sum becomes a manifest's key.
-	root, err := c.Library.Open(r.Context(), key)
-	if err != nil {
-		return err
-	}
-	edition, err := c.registry.Publish(r.Context(), name, root.Key)
-	if err != nil {
-		return err
-	}
-	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
-}
-
-func readKey(body io.Reader) (blob.Key, error) {
-	var request struct {
-		Key string `json:"key"`
-	}
-	if err := json.NewDecoder(io.LimitReader(body, maxRequest)).Decode(&request); err != nil {
-		return blob.Key{}, err
-	}
-	return blob.ParseKey(request.Key)
 }

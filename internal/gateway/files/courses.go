@@ -52,6 +52,19 @@ func NewCourses(config names.Config) *Courses {
 type Found struct {
 	manifest.Entry
 	Edition *names.Resolved
+
+	asked names.Name
+	path  string
+	held  bool // its address names the edition too
+}
+
+// FollowsName reports whether its address may lead elsewhere in another edition.
+func (f Found) FollowsName() bool { return f.Edition != nil && !f.held }
+
+// Child returns an entry of a folder, as if it had been found in the same way.
+func (f Found) Child(entry manifest.Entry) Found {
+	f.Entry, f.path = entry, f.path+"/"+entry.Name
+	return f
 }
 
 // MarkConfirmed says in an answer's header whether the edition is known to be the newest.
@@ -62,36 +75,51 @@ func (f Found) MarkConfirmed(w http.ResponseWriter) {
 }
 
 // Find returns what is at path under ref, which is a key, a file's sha256sum, or a course's name.
-func (c *Courses) Find(ctx context.Context, ref, path string) (found Found, err error) {
-	key, err := blob.ParseKey(ref)
-	if err != nil {
-		edition, err := c.recentEdition(ctx, ref)
-		if err != nil {
-			return Found{}, err
-		}
-		key, found.Edition = edition.Key, &edition
+// If the name was found and the path was not, the result has the Edition beside the error.
+func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
+	if key, err := blob.ParseKey(ref); err == nil {
+		entry, err := c.entryAt(ctx, key, path)
+		return Found{Entry: entry}, err
 	}
-	root, err := c.Library.Open(ctx, key)
+	name, err := names.Parse(ref)
 	if err != nil {
 		return Found{}, err
 	}
-	found.Entry, err = c.Library.Descend(ctx, root, path)
-	if errors.Is(err, client.ErrNotFound) && found.Edition != nil && !found.Edition.Confirmed {
-		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, found.Edition.Number, path)
+	edition, err := client.Retry(ctx, due.Patience(ctx, patience), func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
+	if err != nil {
+		return Found{}, err
 	}
-	return found, err
+	entry, err := c.entryAt(ctx, edition.Key, path)
+	if errors.Is(err, client.ErrNotFound) && !edition.Confirmed {
+		err = fmt.Errorf("%w: edition %d has no %q, but a newer one may be out of reach", client.ErrRetryLater, edition.Number, path)
+	}
+	return Found{Entry: entry, Edition: &edition, asked: name, path: path}, err
+}
+
+// InEdition returns what is at path in one edition of the course that Find has led to. An earlier one is never confirmed.
+func (c *Courses) InEdition(ctx context.Context, newest Found, id, path string) (Found, error) {
+	edition := *newest.Edition
+	if edition.ID() != id {
+		earlier, err := c.registry.Edition(ctx, edition.Name, id)
+		if err != nil {
+			return Found{}, err
+		}
+		edition = names.Resolved{Edition: earlier}
+	}
+	entry, err := c.entryAt(ctx, edition.Key, path)
+	return Found{Entry: entry, Edition: &edition, held: true}, err
+}
+
+func (c *Courses) entryAt(ctx context.Context, key blob.Key, path string) (manifest.Entry, error) {
+	root, err := c.Library.Open(ctx, key)
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	return c.Library.Descend(ctx, root, path)
 }
 
 // List returns the entries of a folder, with room to write an answer about them.
 func (c *Courses) List(ctx context.Context, folder Found) (manifest.Folder, error) {
 	entries, _, err := room.Keep(ctx, roomPerEntry, func() (manifest.Folder, error) { return c.Library.List(ctx, folder.Entry) })
 	return entries, err
-}
-
-func (c *Courses) recentEdition(ctx context.Context, text string) (names.Resolved, error) {
-	name, err := names.Parse(text)
-	if err != nil {
-		return names.Resolved{}, err
-	}
-	return client.Retry(ctx, due.Patience(ctx, patience), func() (names.Resolved, error) { return c.registry.Recent(ctx, name) })
 }

@@ -39,7 +39,7 @@ func (c *Courses) serveFolder(w http.ResponseWriter, r *http.Request, folder Fou
 		return
 	}
 	if index, found := entries.Find("index.html"); found && !index.IsFolder() {
-		c.ServeFile(w, r, Found{index, folder.Edition})
+		c.serveByAddress(w, r, folder.Child(index))
 		return
 	}
 	folder.MarkConfirmed(w)

@@ -3,24 +3,35 @@ package files
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"mime"
 	"net/http"
+	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
+	"unicode"
 
+	"golang.org/x/text/runes"
+	"golang.org/x/text/unicode/norm"
+
+	"driftwood/internal/course/names"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 )
 
 func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
 	found, err := c.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	if id := r.URL.Query().Get("edition"); found.Edition != nil && names.IsID(id) {
+		found, err = c.InEdition(r.Context(), found, id, r.PathValue("path"))
+	}
 	switch {
 	case err != nil:
 		api.WriteError(w, err)
 	case !found.IsFolder():
-		c.ServeFile(w, r, found)
+		c.serveByAddress(w, r, found)
 	case !strings.HasSuffix(r.URL.Path, "/"): // relative links need the slash
-		http.Redirect(w, r, r.URL.EscapedPath()+"/", http.StatusFound)
+		http.Redirect(w, r, (&url.URL{Path: r.URL.Path + "/", RawQuery: r.URL.RawQuery}).String(), http.StatusFound)
 	default:
 		c.serveFolder(w, r, found)
 	}
@@ -54,12 +65,13 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	header.Set("Cache-Control", "private, max-age=31536000, immutable")
 	if file.Edition != nil {
 		header.Set("Cache-Control", "private, no-cache")
+		header.Set("Last-Modified", file.Edition.Time.UTC().Format(http.TimeFormat))
 	}
 	if !isPassive(contentType) {
 		c.confine(header, r)
 	}
 	if r.URL.Query().Has("download") {
-		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(file.Name, file.Sum.String())}))
+		header.Set("Content-Disposition", attachment(cmp.Or(file.Name, file.Sum.String())))
 	}
 	// A server may ignore Range. Many ranges of one byte would each cost a whole part.
 	if strings.Contains(r.Header.Get("Range"), ",") {
@@ -69,6 +81,20 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	checked := &checkedReader{Reader: reader, file: file.Entry}
 	api.ServeContent(held, r, checked)
 	held.finish(cmp.Or(checked.err, reader.Err()))
+}
+
+// notPlain is what some client or other misreads in a quoted file name.
+var notPlain = regexp.MustCompile(`[^ -~]|["%\\]`)
+
+// attachment gives a name that is not ASCII in plain letters too, for clients such as curl (RFC 6266, appendix D).
+func attachment(name string) string {
+	exact := mime.FormatMediaType("attachment", map[string]string{"filename": name})
+	encoded, isEncoded := strings.CutPrefix(exact, "attachment; filename*=")
+	if !isEncoded {
+		return exact
+	}
+	unaccented := runes.Remove(runes.In(unicode.Mn)).String(norm.NFD.String(name))
+	return fmt.Sprintf(`attachment; filename="%s"; filename*=%s`, notPlain.ReplaceAllString(unaccented, "_"), encoded)
 }
 
 // heldStatus keeps the status back until there is a byte to send, so that a first part that cannot be
@@ -93,7 +119,7 @@ func (w *heldStatus) finish(err error) {
 	}
 	due.Met(w.call)
 	if err != nil {
-		for _, name := range []string{"Content-Length", "Content-Range", "Content-Disposition", "ETag"} {
+		for _, name := range []string{"Content-Length", "Content-Range", "Content-Disposition", "ETag", "Last-Modified"} {
 			w.Header().Del(name)
 		}
 		api.WriteError(w.ResponseWriter, err)

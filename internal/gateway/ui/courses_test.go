@@ -5,12 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"driftwood/client"
+	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/localnet/localtest"
 )
 
@@ -140,4 +142,27 @@ func TestPublisherNamesACourseInAGap(t *testing.T) {
 	page.awaitText("Published 16 B")
 	page.do(chromedp.SendKeys(chromedp.CSS(".upload input"), "syllabus"+kb.Enter))
 	page.awaitText("Edition 1")
+}
+
+func TestALectureByNameSeeksThoughItWasReplacedBeforeAndWhileItPlays(t *testing.T) {
+	t.Parallel()
+	lecture, err := os.ReadFile(filepath.Join(makeCourse(t), "lectures", "01 tides.mp4"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := filestest.Start(t)
+	edition := func(lecture string) {
+		film := g.Store.AddFile([]byte(lecture), slices.Collect(slices.Chunk([]byte(lecture), 1<<20))...)
+		film.Name = "l.mp4"
+		g.Publish("c", g.Store.AddSmallFile("index.html", `<video src="l.mp4">`), film)
+	}
+	for _, address := range []string{"/files/c/l.mp4", "/files/c/"} {
+		edition("an earlier take")
+		edition(string(lecture))
+		page := openPage(t, g.Client.URL(address))
+		page.await("$('video').play().then(() => $('video').currentTime > 0.5)")
+		edition("a later take")
+		page.await("$('video').currentTime = 50; true")
+		page.await("$('video').played.length == 2 && $('video').currentTime > 50.5")
+	}
 }

@@ -1,79 +1,117 @@
 package webdav_test
 
 import (
-	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
-	"path/filepath"
+	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/gateway/webdav"
-	"driftwood/internal/known"
 )
 
-// syncTwoEditions has rclone follow a file whose bytes change, and whose size does not.
-func syncTwoEditions(t *testing.T, flags ...string) {
-	g, dest := filestest.Start(t, webdav.Register), t.TempDir()
-	for _, text := range []string{"exam at 10", "exam at 11"} {
-		url := g.Client.URL("/dav/" + g.Store.AddFolder("", g.Store.AddSmallFile("news", text)).Key.String())
-		if output, err := exec.Command("rclone", append([]string{"sync", "--webdav-url", url, ":webdav:", dest}, flags...)...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
-		if got, _ := os.ReadFile(filepath.Join(dest, "news")); string(got) != text {
-			t.Fatalf("rclone kept %q", got)
-		}
-	}
-}
+const asOwnCloud = "--webdav-vendor=owncloud"
 
-func TestRcloneAsTheManualRunsItSeesAChangeOfTheSameSize(t *testing.T) {
-	syncTwoEditions(t, "--webdav-vendor", "owncloud")
-}
+var keyInName = regexp.MustCompile(`-[0-9a-f]{12}/`)
 
-func TestRcloneWithNoVendorSeesAChangeOfTheSameSize(t *testing.T) {
-	known.Issue(t, "rclone kept")
-	syncTwoEditions(t)
-}
-
-// copyAcrossEditions has a download break off halfway, just as a new edition comes out.
-func copyAcrossEditions(t *testing.T, flags ...string) {
-	g, dest := filestest.Start(t, webdav.Register), t.TempDir()
-	publish := func(text string) {
-		g.Do("PUT", "/v1/courses/c", fmt.Sprintf(`{"key":"%s"}`, g.Store.AddFolder("", g.Store.AddSmallFile("news", text)).Key))
-	}
-	publish("Monday at 10")
-	node, _ := url.Parse(g.Client.URL(""))
-	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(node); r.Out.Host = node.Host }}
-	var broken atomic.Bool
-	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodGet || broken.Swap(true) {
-			proxy.ServeHTTP(w, r)
-			return
-		}
-		publish("Friday at 11")
-		w.Header().Set("Content-Length", "12")
-		_, _ = io.WriteString(w, "Monday")
-	}))
-	defer link.Close()
-	if output, err := exec.Command("rclone", append([]string{"copy", "--webdav-vendor", "owncloud", "--webdav-url", link.URL + "/dav/c/", ":webdav:", dest}, flags...)...).CombinedOutput(); err != nil {
+// rclone runs a command from an address to a folder, and returns the paths and texts of all that is then in the folder.
+func rclone(t *testing.T, command, from, dest string, flags ...string) string {
+	t.Helper()
+	if output, err := exec.Command("rclone", append([]string{command, "--webdav-url", from, ":webdav:", dest}, flags...)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	if got, _ := os.ReadFile(filepath.Join(dest, "news")); string(got) != "Friday at 11" {
-		t.Fatalf("rclone made %q", got)
+	var files []string
+	fs.WalkDir(os.DirFS(dest), ".", func(path string, _ fs.DirEntry, _ error) error {
+		if text, err := fs.ReadFile(os.DirFS(dest), path); err == nil {
+			files = append(files, keyInName.ReplaceAllString(path, "/")+": "+string(text))
+		}
+		return nil
+	})
+	return strings.Join(files, ", ")
+}
+
+func TestRcloneSeesAChangeOfTheSameSize(t *testing.T) {
+	for _, c := range []struct{ flag, from, want string }{
+		{"-q", "/dav/c/", "edition-2/week/news: exam at 11"},
+		{"-q", "/dav/c/week/", "edition-2/news: exam at 11"},
+		{asOwnCloud, "/dav/c/", "week/news: exam at 11"},
+	} {
+		g, dest, got := filestest.Start(t, webdav.Register), t.TempDir(), ""
+		for _, text := range []string{"exam at 10", "exam at 11"} {
+			g.Publish("c", g.Store.AddFolder("week", g.Store.AddSmallFile("news", text)))
+			got = rclone(t, "sync", g.Client.URL(c.from), dest, c.flag)
+		}
+		if got != c.want {
+			t.Errorf("%+v: rclone has %q", c, got)
+		}
 	}
 }
 
-func TestRcloneAsTheManualRunsItJoinsNoTwoEditions(t *testing.T) {
-	copyAcrossEditions(t, "--low-level-retries", "1", "--multi-thread-streams", "0")
+func TestRcloneThatHeedsDatesTellsTwoKeysApart(t *testing.T) {
+	g, dest := filestest.Start(t, webdav.Register), t.TempDir()
+	for _, text := range []string{"exam at 10", "exam at 11"} {
+		from := g.Client.URL("/dav/" + g.Store.AddFolder("", g.Store.AddSmallFile("news", text)).Key.String())
+		if got := rclone(t, "sync", from, dest, asOwnCloud); got != "news: "+text {
+			t.Fatalf("rclone has %q", got)
+		}
+	}
 }
 
+func TestRcloneIsRefusedOneFileThatItCouldTakeForAnother(t *testing.T) {
+	g, dest := filestest.Start(t, webdav.Register), t.TempDir()
+	for i, text := range []string{"exam at 9", "exam at 10", "exam at 11"} {
+		g.Publish("c", g.Store.AddSmallFile("news", text))
+		output, err := exec.Command("rclone", "copy", "--webdav-url", g.Client.URL("/dav/c/"), ":webdav:news", dest).CombinedOutput()
+		got, _ := os.ReadFile(dest + "/news")
+		if i < 2 && string(got) != text || i == 2 && (err == nil || !strings.Contains(string(output), "copy its folder")) {
+			t.Errorf("rclone has %q of %q: %v\n%s", got, text, err, output)
+		}
+	}
+}
+
+// The download breaks off halfway, just as a new edition comes out.
 func TestRcloneThatResumesJoinsNoTwoEditions(t *testing.T) {
-	known.Issue(t, `rclone made "Monday at 11"`)
-	copyAcrossEditions(t)
+	for flags, want := range map[string]string{
+		"-q":       "edition-1/news: Monday at 10",
+		asOwnCloud: "news: Friday at 11",
+		asOwnCloud + " --low-level-retries=1 --multi-thread-streams=0": "news: Friday at 11",
+	} {
+		g := filestest.Start(t, webdav.Register)
+		g.Publish("c", g.Store.AddSmallFile("news", "Monday at 10"))
+		node, _ := url.Parse(g.Client.URL(""))
+		proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(node); r.Out.Host = node.Host }}
+		var broken atomic.Bool
+		link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet || broken.Swap(true) {
+				proxy.ServeHTTP(w, r)
+				return
+			}
+			g.Publish("c", g.Store.AddSmallFile("news", "Friday at 11"))
+			w.Header().Set("Content-Length", "12")
+			_, _ = io.WriteString(w, "Monday")
+		}))
+		defer link.Close()
+		if got := rclone(t, "copy", link.URL+"/dav/c/", t.TempDir(), strings.Fields(flags)...); got != want {
+			t.Errorf("with %s, rclone made %q", flags, got)
+		}
+	}
+}
+
+func TestACopyThatRcloneMadeCanBePublishedInItsOwnCourse(t *testing.T) {
+	g := filestest.Start(t, webdav.Register)
+	folder := "edition-1-" + g.Publish("c", g.Store.AddSmallFile("news", "first")).Key[:12]
+	g.Publish("c", g.Store.AddFolder(folder, g.Store.AddSmallFile("news", "later")))
+	for flag, want := range map[string]string{"-q": "edition-2/edition-1/news: later", asOwnCloud: "edition-1/news: later"} {
+		if got := rclone(t, "copy", g.Client.URL("/dav/c/"), t.TempDir(), flag); got != want {
+			t.Errorf("with %s, rclone has %q", flag, got)
+		}
+	}
 }

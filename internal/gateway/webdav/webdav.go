@@ -3,11 +3,11 @@
 package webdav
 
 import (
+	"io"
 	"net/http"
 
-	"golang.org/x/net/webdav"
-
 	"driftwood/client"
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 )
@@ -21,6 +21,9 @@ const (
 // Register adds /dav/ to server.
 func Register(server *api.Server, courses *files.Courses) {
 	g := gateway{courses}
+	server.Mount("OPTIONS /{$}", g) // Windows asks the parents of an address before it mounts it
+	server.Mount("/dav", g)
+	server.Mount("/dav/{$}", g)
 	server.Mount("/dav/{ref}", g)
 	server.Mount("/dav/{ref}/{path...}", g)
 }
@@ -47,47 +50,73 @@ func (g gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g gateway) get(w http.ResponseWriter, r *http.Request) error {
-	found, err := g.courses.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	found, err := g.find(r)
 	if err != nil {
 		return err
 	}
 	if found.IsFolder() {
 		http.Redirect(w, r, "/files"+r.URL.EscapedPath()[len("/dav"):], http.StatusFound)
 	} else {
-		g.courses.ServeFile(w, r, found)
+		g.courses.ServeUnjoined(w, r, found)
 	}
 	return nil
 }
 
-// propfind asks the network for all that the answer needs before it begins. The webdav package passes
-// over entries that fail, and a client that syncs would take those for deleted.
+// propfind asks the network for all that the answer needs before it begins. A client that syncs would take
+// entries that are left out for deleted.
 func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
-	depth := r.Header.Get("Depth")
-	if depth != "0" && depth != "1" {
-		return api.Errorf(client.ErrForbidden, "list one folder at a time: send Depth 0 or 1")
-	}
 	if err := api.TakeRoomForBody(r, maxRequest); err != nil {
 		return err
 	}
-	found, err := g.courses.Find(r.Context(), r.PathValue("ref"), r.PathValue("path"))
+	q, err := readQuery(http.MaxBytesReader(w, r.Body, maxRequest))
+	if err != nil {
+		return err
+	}
+	depth := r.Header.Get("Depth")
+	if r.PathValue("ref") == "" {
+		return describeTop(w, q, depth)
+	}
+	found, err := g.find(r)
 	if err == nil {
 		err = g.courses.Library.CheckTakedown(r.Context(), found.Entry)
 	}
 	if err != nil {
 		return err
 	}
+
+	var entries manifest.Folder
+	missesChanges := found.FollowsName() && goesBySizeAlone(r, q)
+	switch {
+	case !found.IsFolder() && missesChanges:
+		err = g.checkSizeTells(r.Context(), found)
+	case !found.IsFolder(), depth == "0":
+	case depth != "1":
+		refuseDepth(w)
+		return nil
+	case missesChanges:
+		entries = editionFolder(found)
+	default:
+		entries, err = g.courses.List(r.Context(), found)
+	}
+	if err != nil {
+		return err
+	}
 	found.MarkConfirmed(w)
-	view := snapshot{path: r.URL.Path, entry: found.Entry}
-	if found.Edition != nil {
-		view.modified = found.Edition.Time
-	}
-	if depth == "1" {
-		if view.entries, err = g.courses.List(r.Context(), found); err != nil {
-			return err
-		}
-	}
-	r.Body = http.MaxBytesReader(w, r.Body, maxRequest)
-	handler := webdav.Handler{FileSystem: view, LockSystem: webdav.NewMemLS()}
-	handler.ServeHTTP(w, r)
+	q.answer(w, r.URL.Path, found, entries)
 	return nil
+}
+
+// describeTop does not list /dav/ as empty, since a client that syncs it would erase its own copies.
+func describeTop(w http.ResponseWriter, q query, depth string) error {
+	if depth != "0" {
+		return api.Errorf(client.ErrForbidden, "the courses cannot be listed here: use /dav/NAME/")
+	}
+	q.answer(w, "/dav", files.Found{Entry: manifest.Entry{Kind: manifest.KindFolder}}, nil)
+	return nil
+}
+
+// refuseDepth tells a client to list one folder at a time, in the words of RFC 4918.
+func refuseDepth(w http.ResponseWriter) {
+	beginXML(w, http.StatusForbidden)
+	_, _ = io.WriteString(w, `<D:error xmlns:D="DAV:"><D:propfind-finite-depth/></D:error>`+"\n") // a client that has left needs no answer
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"driftwood/internal/gateway/files/filestest"
 	"driftwood/internal/gateway/webdav"
 )
@@ -64,6 +66,44 @@ func TestRefusals(t *testing.T) {
 	} {
 		if got := g.Do(c.method, root+c.path, "", "Depth", c.depth); got.StatusCode != c.want {
 			t.Errorf("%+v: %d", c, got.StatusCode)
+		}
+	}
+}
+
+func TestPropfindAsRFC4918HasIt(t *testing.T) {
+	g := filestest.Start(t, webdav.Register)
+	g.Publish("c", g.Store.AddSmallFile("a.txt", "notes"))
+	const named = `<propfind xmlns="DAV:"><prop><getcontentlength/><colour xmlns="urn:a&amp;b"/></prop></propfind>`
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(`<?xml version="1.0" encoding="UTF-16"?>` + named)
+	for _, c := range []struct {
+		path, depth, body string
+		status            int
+		has               string
+	}{
+		{"/dav/c/a.txt", "", "", 207, "<D:getetag>"},
+		{"/dav/c/a.txt", "0", wide, 207, "<D:prop><D:getcontentlength>5</D:getcontentlength></D:prop>"},
+		{"/dav/c/a.txt", "0", named, 207, `<colour xmlns="urn:a&amp;b"/></D:prop><D:status>HTTP/1.1 404`},
+		{"/dav/c/a.txt", "0", `<propfind xmlns="DAV:"><propname/></propfind>`, 207, "<D:getetag></D:getetag>"},
+		{"/dav/c/a.txt", "0", "<propfind", 400, "error"},
+		{"/dav/c/", "", "", 403, "propfind-finite-depth"},
+		{"/dav/", "0", "", 207, "<D:collection/>"},
+		{"/dav/", "1", "", 403, "error"},
+	} {
+		got := g.Do("PROPFIND", c.path, c.body, "Depth", c.depth)
+		if got.StatusCode != c.status || !strings.Contains(got.Text, c.has) || strings.Contains(got.Text, "lockentry") {
+			t.Errorf("%+v: %d %s", c, got.StatusCode, got.Text)
+		}
+	}
+}
+
+// A mount reads as far as the size that it last saw.
+func TestTheStartOfAFileThatHasGrownIsNotTakenForTheWhole(t *testing.T) {
+	g := filestest.Start(t, webdav.Register)
+	g.Publish("c", g.Store.AddSmallFile("news", "at 9"))
+	g.Publish("c", g.Store.AddSmallFile("news", "at 10"))
+	for part, want := range map[string]int{"bytes=0-3": 428, "bytes=0-4": 206, "bytes=0-": 206} {
+		if got := g.Do("GET", "/dav/c/news", "", "Range", part); got.StatusCode != want {
+			t.Errorf("%s: %d %s", part, got.StatusCode, got.Text)
 		}
 	}
 }

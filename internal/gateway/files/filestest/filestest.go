@@ -10,6 +10,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -62,4 +63,14 @@ func (g Gateway) Do(method, path, body string, headers ...string) Answer {
 		g.t.Fatal(err)
 	}
 	return Answer{response, string(text)}
+}
+
+// Publish makes a folder of these entries the newest edition of a course.
+func (g Gateway) Publish(name string, entries ...manifest.Entry) client.Edition {
+	g.t.Helper()
+	edition, err := g.Client.SetCourse(g.t.Context(), name, g.Store.AddFolder("", entries...).Key.String())
+	if err != nil {
+		g.t.Error(err) // it may be called from a server's goroutine
+	}
+	return edition
 }
