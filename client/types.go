@@ -53,6 +53,8 @@ type Status struct {
 	Missing []string `json:"missing,omitempty"`
 	// LastWriteOff is the latest date on a write-off that it has.
 	LastWriteOff time.Time `json:"last_write_off,omitzero"`
+	// WriteOffs is how many it knows to have been given.
+	WriteOffs int `json:"write_offs,omitzero"`
 	// Start is how its process began: "first", "restart", which keeps its votes, or "reboot".
 	Start string `json:"start"`
 	// StandingVouches has the dates, in Unix milliseconds, of those that are in force.

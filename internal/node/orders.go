@@ -99,6 +99,8 @@ func (n *Node) obey(now peer.Time, order member.Order) {
 			n.storage.Inventory.Ban(key) // its record stays, so keepers agree whether or not they have the order yet
 		}
 	case member.WriteOff, member.LegacyWriteOff:
+		n.writeOffs.Add(order)
+		n.storage.Blobs.WriteOffs = n.writeOffs.Total()
 		for _, id := range order.Nodes() {
 			n.storage.WriteOff(now, id, order.Time())
 		}
