@@ -33,3 +33,9 @@ With both, one reboot among 16 takes 6 to 7 s where it took 12, and a campus of 
 The early report costs upkeep: in the trial `shocks`, keepers that restart with full stores took 6,189 B/s where they took 5,913.
 The leaders' haste costs more. Among 15 labs whose campuses lose power in turn, the busiest took 4,386 to 5,726 B/s with it, and 4,031 to 4,879 without (16 seeds).
 It gained nothing there, so only lists of 16 or more have it.
+
+## The quick deputy on full links
+
+At first one lost greeting was enough for the deputy to stand in. In the trial `busy-uplinks` the busiest node then took a median of 25.1 KB/s as a campus returned (7 seeds), where cf50dd8 took 19.9.
+The guess was the leaders' haste, but without that it took 25.6, and without the early report 24.6. Without the quick deputy it took 19.4.
+Now the leader must have restarted twice within 20 s. That takes 19.6 KB/s. Beside two crash loops, with all the changes, one or two labs are without votes at once, for 6 to 9 s each.

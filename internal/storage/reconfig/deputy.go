@@ -18,19 +18,20 @@ import (
 // leads as well when the first has kept restarting, or has left dead members in place: it may crash before it says a word.
 // It does so too while the first tells of a configuration that nobody believes, which only another leader can outbid.
 // A member that has rebooted cannot wait so long, for a few more would leave a gap. So the deputy then greets the leader, and soon
-// stands in if that is silent or has restarted.
+// stands in if that keeps restarting. Silence is not enough: on full links, more leaders only make it worse.
 // A later keeper is a deputy too, while it has found all those ahead of it to be unfit.
 type deputy struct {
 	restartedAt peer.Time // when the leader was last seen to restart
 	troubledAt  peer.Time // since when either sign has shown, or zero
-	stalledAt   peer.Time // since when a rebooted member has waited for unfit leaders, or zero
+	stalledAt   peer.Time // since when a rebooted member has waited for leaders in crash loops, or zero
 	until       peer.Time // it stands in until then, or zero
 	restedAt    peer.Time // dead members may be beyond any leader's help, so they count again only from then
 
 	disbelieved ring.ID // the leader, if its last report was refused
 
-	unfit   map[ring.ID]peer.Time // when each of the keepers just ahead last restarted, or left a greeting unanswered
-	probeAt peer.Time
+	unfit    map[ring.ID]peer.Time    // when each of the keepers just ahead last restarted, or left a greeting unanswered
+	restarts map[ring.ID][2]peer.Time // the last two of each, the later first
+	probeAt  peer.Time
 }
 
 const (
@@ -58,10 +59,13 @@ func (d *deputy) review(now peer.Time, hasDead, stalled bool) (changed bool) {
 		d.until = 0
 	}
 	maps.DeleteFunc(d.unfit, func(_ ring.ID, at peer.Time) bool { return now-at >= standIn })
+	maps.DeleteFunc(d.restarts, func(_ ring.ID, at [2]peer.Time) bool { return now-at[0] >= standIn })
 	return was != (d.until != 0)
 }
 
 func (d *deputy) isFit(k peer.Info) bool { return d.unfit[k.ID] == 0 }
+
+func (d *deputy) staysUp(k peer.Info) bool { return d.restarts[k.ID][1] == 0 }
 
 // ahead lists the keepers before this node in a list, if it is near enough to the first to be believed as a leader.
 func (x *exchanger) ahead(own placement.Range) []peer.Info {
@@ -98,10 +102,10 @@ func (r *Reconfigurer) watchLeaders(now peer.Time) (changed bool) {
 	heirWaits, stalled := false, false
 	for _, own := range r.Role.Ranges() {
 		if able := withSoundDisks(r.ahead(own)); len(able) > 0 && r.hasRebooted(r.Index.Vote(own.Last).History) {
-			heirWaits, stalled = true, stalled || !slices.ContainsFunc(able, d.isFit)
+			heirWaits, stalled = true, stalled || !slices.ContainsFunc(able, d.staysUp)
 		}
 	}
-	changed = d.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected), stalled && !r.Peers.Congested(now))
+	changed = d.review(now, slices.ContainsFunc(r.Role.Ranges(), r.neglected), stalled)
 	watching := heirWaits || d.troubledAt != 0 || d.until != 0
 	if !watching || now < d.probeAt {
 		return changed
@@ -151,6 +155,7 @@ func (r *Reconfigurer) Restarted(now peer.Time, id ring.ID) {
 	r.thrift.notUntil = max(r.thrift.notUntil, now+budget.Refresh/2)
 	if placement.Includes(r.justAhead(), id) {
 		r.deputy.unfit[id] = now
+		r.deputy.restarts[id] = [2]peer.Time{now, r.deputy.restarts[id][0]}
 	}
 	if r.isDeputyOf(id) {
 		r.deputy.restartedAt = now

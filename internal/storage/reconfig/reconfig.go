@@ -57,7 +57,7 @@ func New(parts Parts) *Reconfigurer {
 	r.outbox = map[peer.Contact]*letter{}
 	r.merged, r.refused, r.silent, r.member.exchanger = r.heardUnasked, r.outbid, r.findsSilent, &r.exchanger
 	r.renewed = r.askAgain
-	r.deputy.unfit = map[ring.ID]peer.Time{}
+	r.deputy = deputy{unfit: map[ring.ID]peer.Time{}, restarts: map[ring.ID][2]peer.Time{}}
 	r.Puller.MayList = r.mayList
 	rpc.Handle(r.Calls, rpc.Report, r.serve)
 	rpc.Handle(r.Calls, rpc.Reports, r.servePair)
