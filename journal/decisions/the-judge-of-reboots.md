@@ -11,7 +11,7 @@ A judge that simply vouched before each demand would not notice a fleet that ask
 ## What was chosen
 
 **The judge keeps its own account of runs.** It knows which starts must be restarts and which must be reboots, from what the story did to the two folders, and condemns a node that thinks otherwise.
-That verdict failed 30 of the first 73 storms on code without the run note. A put's quorum is counted without the heirs that nobody vouched for.
+That verdict failed 93 of 200 storms on code without the run note. A put's quorum is counted without the heirs that nobody vouched for.
 So a broken rule shows at the first put or start, and not only when a false 404 happens to follow.
 
 **The operator does only what a node asks for.** The old calm vouched first wherever no disk had been restored. The new one waits 75 s with no operator, checks by its own arithmetic that the contract
@@ -23,7 +23,7 @@ lets those partitions wait, and then gives at most one vouch and one write-off. 
 | Random waits | Stretch the calm's deadlines by the longest wait; or draw for the storm and go back to the program's for the calm | The second, which keeps every deadline. |
 | An untrue vouch | Also demand that the rollback erased something on which the key rests, as before; or go by the contract | The contract. Restored keepers that are vouched for can take a put on an old list later, and have then erased nothing of that key. |
 | A write-off of dead keepers whose successors run beyond a cut | Excuse it, as before; or not | The contract does not name it, so it is condemned. No rule could avoid it, and no storm has come to it. |
-| Last blows | Only for a margin of 3, one fleet in nine; or for all | All. Restarts, reboots in turn and a vouched power cut found three of the bugs below. They take about a seventh of a storm's time. |
+| Last blows | Only for a margin of 3, one fleet in nine; or for all | All. Restarts, reboots in turn and a vouched power cut found two of the bugs below. They take about a seventh of a storm's time. |
 | Planted bugs | 15 s of real time for eight seeds; or 300,000 events a seed | Events. Each of the 17 is caught by seed 74. |
 
 ## What it found

@@ -64,7 +64,7 @@ Each demanded 404s with no operator after a quorum had started anew. Each is now
 
 | Test | Now |
 |---|---|
-| The scenes with a witness, `AWitnessSeesOnlyWhatCameBeforeTheSending`, `ASecondRollbackCounts…` | Deleted. Every rollback with no vouch is condemned, and six new scenes come near to an untrue vouch without having one |
+| The scenes with a witness, `AWitnessSeesOnlyWhatCameBeforeTheSending`, `ASecondRollbackCounts…` | Deleted. Every rollback with no vouch is condemned, and five new scenes come near to an untrue vouch without having one |
 | Scenes excused as old disks | Excused only with a vouch |
 | `AGapIsCondemnedThatNothingExplains`, `AMarginOfThreeMustBear…` | The reboot of all spread keepers explains a gap, and is borne after a vouch. Restarts explain none. Three dead beside a restart are no longer a case that need not be borne |
 | `ASmallProposalExcusesAnOrder…` | With dead machines in place of withheld votes |
