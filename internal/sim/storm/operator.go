@@ -58,6 +58,7 @@ func (s *storm) restoreService() {
 			vouched = true
 			s.JudgeCallForAVouch()
 			s.Excused[s.whatWaitsForAVouch()]++
+			s.counts[fmt.Sprint("calm: a vouch was needed, after an operator who was ", s.operator)]++
 			s.vouchTruly(s.Pick(member))
 		case excusable && !wroteOff && complaint != nil:
 			wroteOff = true
