@@ -99,6 +99,12 @@ func fullOrders(keys []blob.Key) (all []member.Order) {
 	return all
 }
 
+// They go at the pace of upkeep, so this takes minutes.
+func TestThousandsOfSeparateTakedownsReachEveryNodeInTheEnd(t *testing.T) {
+	t.Parallel()
+	amidTakedowns(0).awaitCount(t, len(backlog()))
+}
+
 func TestNoNodeServesAKeyWhileThousandsOfSeparateTakedownsSpread(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(2) {
