@@ -120,6 +120,8 @@ func (p *fetchProgress) Notify(notice fetch.Notice, path string) {
 		p.Printf("driftwood: this edition lacks %q, but it has been changed here, so it is not removed\n", path)
 	case fetch.Mixed:
 		p.Printf("driftwood: %q also has files from an earlier fetch, which stay: only a course's name shows for sure that two trees are editions of one\n", path)
+	case fetch.Stray:
+		p.Printf("driftwood: this edition lacks %q, and no record shows whether an earlier one brought it: remove it unless it is yours\n", path)
 	case fetch.Unrecorded:
 		p.Printf("driftwood: cannot write in %s, so the next edition may leave old files in %q\n", fetch.UserReceipts(), path)
 	default:

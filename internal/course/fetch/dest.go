@@ -214,7 +214,19 @@ func (j *job) allowRunning(path string, entry manifest.Entry) (changed bool) {
 // isAsFetched reports whether nothing would be lost with a file: it has the bytes to come, or those that a fetch gave it.
 func (j *job) isAsFetched(path string, info fs.FileInfo, toCome blob.Key) bool {
 	sum, ok := j.sumOf(path, info)
-	return ok && (sum == toCome || hasMark(info, sum) || j.ledger.has(written{path, sum}))
+	return ok && (sum == toCome || j.wasFetched(written{path, sum}, info))
+}
+
+// wasFetched goes by a file's receipt, or else by its mark.
+func (j *job) wasFetched(file written, info fs.FileInfo) bool {
+	if j.ledger.has(file) {
+		return true
+	}
+	if !hasMark(info, file.sum) {
+		return false
+	}
+	j.lacksReceipt.Store(true)
+	return true
 }
 
 // sumOf hashes a file. It is not ok if that fails, or the file is no longer as it was before.

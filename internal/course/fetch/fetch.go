@@ -42,6 +42,7 @@ const (
 	UnfitName  Notice = "unfit_name" // it is left out, since this disk cannot hold its name
 	NameClash  Notice = "name_clash" // it is left out, since this disk takes its name for another of the tree's
 	Mixed      Notice = "mixed"      // this copy also holds a tree that may or may not be another edition, which stays
+	Stray      Notice = "stray"      // this edition lacks it, and with the copy's receipt missing it may as well be the user's
 	Unrecorded Notice = "unrecorded" // this copy's receipt could not be written
 )
 
@@ -114,6 +115,8 @@ type job struct {
 	missing  atomic.Int64 // how many of them for their names
 	received atomic.Int64
 	naming   sync.Mutex // a tree may have a file with the very name that the user's is moved to
+
+	lacksReceipt atomic.Bool // some file was known for a fetch's only by its mark
 }
 
 func newJob(ctx context.Context, library *course.Library, root *os.Root, progress Progress) *job {

@@ -30,7 +30,7 @@ type download struct {
 // file starts the transfers of a file, and returns without waiting for them.
 func (j *job) file(path string, entry manifest.Entry) error {
 	if info, err := j.root.Lstat(path); err == nil && j.isInPlace(path, info, entry) {
-		if found := (written{path, entry.Sum}); hasMark(info, entry.Sum) || j.ledger.has(found) { // or else it is the user's own
+		if found := (written{path, entry.Sum}); j.wasFetched(found, info) { // or else it is the user's own
 			j.ledger.note(found)
 		}
 		if j.allowRunning(path, entry) {

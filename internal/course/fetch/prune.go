@@ -55,38 +55,52 @@ func (j *job) replaces(earlier source, wrote receipt) bool {
 		return true
 	case earlier.part() != own.part(), earlier.isCourse() && own.isCourse():
 		return false
-	case wrote.resembles(j.ledger.current):
+	case j.livesOn(wrote):
 		return true
 	}
 	j.notify(Mixed, ".")
 	return false
 }
 
-// resembles reports whether two trees have some file's bytes in common, and half the smaller one's files by path or by bytes.
-// So neither a shared licence nor a README in each makes them one work.
-func (r receipt) resembles(other receipt) bool {
-	smaller, larger := r.files(), other.files()
-	if len(smaller) > len(larger) {
-		smaller, larger = larger, smaller
-	}
+// livesOn reports whether this tree carries on an earlier one: it has some file's very bytes, and half of it by path or by bytes,
+// both in number and in size. So a few corrections replace no course, and neither a licence nor a README makes two datasets one.
+func (j *job) livesOn(earlier receipt) bool {
+	const block = 4096 // the least that a file weighs, so that the lengths of tiny ones decide nothing
 	paths, sums := map[string]bool{}, map[blob.Key]bool{}
-	for _, w := range larger {
+	for w := range j.ledger.current {
 		paths[w.path], sums[w.sum] = true, true
 	}
 	delete(sums, blob.KeyOf(nil))
-	var sameBytes, samePath int
-	for _, w := range smaller {
-		if sums[w.sum] {
-			sameBytes++
-		} else if paths[w.path] {
-			samePath++
+	var sharesBytes bool
+	var files, size int64 // what lives on, less what does not
+	for w := range earlier {
+		info, err := j.root.Lstat(w.path)
+		if err != nil || w.isFolder() {
+			continue
+		}
+		sharesBytes = sharesBytes || sums[w.sum]
+		weight := max(info.Size(), block)
+		if sums[w.sum] || paths[w.path] {
+			files, size = files+1, size+weight
+		} else {
+			files, size = files-1, size-weight
 		}
 	}
-	return sameBytes > 0 && 2*(sameBytes+samePath) >= len(smaller)
+	return sharesBytes && files >= 0 && size >= 0
 }
 
-func (r receipt) files() []written {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(r)), written.isFolder)
+// nameStrays tells what an edition's folders hold besides its own.
+func (j *job) nameStrays(folders []string) {
+	for _, folder := range folders {
+		entries, _ := fs.ReadDir(j.root.FS(), filepath.ToSlash(folder)) // its sync will fail too
+		for _, entry := range entries {
+			path := filepath.Join(folder, entry.Name())
+			_, inEdition := j.names.find(path)
+			if !inEdition {
+				j.notify(Stray, path)
+			}
+		}
+	}
 }
 
 // remove removes what is at path if it is one of these versions. A folder goes only if it is empty.

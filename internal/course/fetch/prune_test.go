@@ -51,7 +51,7 @@ func (r *reader) try(tree string) (said string, _ error) {
 func (r *reader) fetch(tree, says string) {
 	r.Helper()
 	if said, err := r.try(tree); err != nil || said != says {
-		r.Errorf("fetching %s said %q, %v", tree, said, err)
+		r.Errorf("fetching %.80s said %q, %v", tree, said, err)
 	}
 }
 
@@ -168,4 +168,31 @@ func TestWhatTwoFetchesAtOnceWroteIsClearedUpLater(t *testing.T) {
 	r.fetch("a=slow", "")
 	r.fetch("c=3", "removed a, removed b")
 	r.has("c=3 notes=mine")
+}
+
+func TestAFewFilesThatAreLaidOverACourseRemoveNoneOfIt(t *testing.T) {
+	r := newReader(t)
+	r.fetch("licence=0 w1/a=1 w1/b=2 w2/c=3", "")
+	r.options.Course = ""
+	r.fetch("licence=0 errata=4", "mixed "+filepath.Base(r.dest))
+	r.has("licence=0 w1/a=1 w1/b=2 w2/c=3 errata=4")
+}
+
+func TestDatasetsThatShareOnlyTheirPaperworkBothStay(t *testing.T) {
+	r := newReader(t)
+	r.options.Course = ""
+	train, test := " train="+strings.Repeat("1", 100_000), " test="+strings.Repeat("2", 100_000)
+	r.fetch("licence=0 readme=a"+train, "")
+	r.fetch("licence=0 readme=b"+test, "mixed "+filepath.Base(r.dest))
+	r.has("licence=0 readme=b" + train + test)
+}
+
+func TestWhatStaysForWantOfAReceiptIsNamed(t *testing.T) {
+	for _, edition := range []string{"b=1 readme=0", "b=1 readme=new"} {
+		r := newReader(t)
+		r.fetch("a=1 old/c=2 readme=0", "")
+		r.options.Receipts = fetch.Receipts(t.TempDir()) // another login's, or a cache that was cleaned
+		r.fetch(edition, "stray a, stray old")
+		r.has(edition + " a=1 old/c=2")
+	}
 }

@@ -37,7 +37,11 @@ func (j *job) tree(top manifest.Entry, from source, options Options) error {
 	if err != nil {
 		return err
 	}
-	for _, folder := range slices.DeleteFunc(folders, j.isLeftOut) {
+	folders = slices.DeleteFunc(folders, j.isLeftOut)
+	if j.prunes && j.lacksReceipt.Load() {
+		j.nameStrays(folders)
+	}
+	for _, folder := range folders {
 		if err := syncFolder(j.root, folder); err != nil {
 			return err
 		}
