@@ -34,7 +34,7 @@ func (c doctorCommand) Run(ctx context.Context) error {
 	if api.Addr().IsUnspecified() {
 		api = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), api.Port())
 	}
-	node := apiFlags{API: api.String(), Token: os.Getenv("DRIFTWOOD_TOKEN")}.client()
+	node := apiFlags{API: api.String(), Token: fromEnvironment("token")}.client()
 	findings := doctor.Examine(ctx, doctor.Patient{Credential: c.Credential, DataDir: c.Data, Node: node}, time.Now())
 	if err := c.print(findings); err != nil {
 		return err

@@ -64,6 +64,7 @@ func newParser() *kong.Kong {
 }
 
 func main() {
+	findHome()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second Ctrl-C kills at once
 	if err := run(ctx, os.Args[1:]); err != nil {

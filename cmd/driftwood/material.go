@@ -12,19 +12,19 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/publish"
 )
 
 // material is what publish was given: a plan for a path, or else standard input.
 type material struct {
 	plan    *publish.Plan
-	stream  *bufio.Reader
 	remarks remarks
 }
 
 func (c publishCommand) prepare(ctx context.Context) (material, error) {
 	if c.Path == "-" {
-		return material{stream: bufio.NewReader(os.Stdin)}, nil
+		return material{}, nil
 	}
 	plan, err := publish.NewPlan(ctx, c.Path, publish.Selection(c.Hidden))
 	if err != nil {
@@ -33,12 +33,12 @@ func (c publishCommand) prepare(ctx context.Context) (material, error) {
 	return material{plan: plan, remarks: remarks{plan.LeftOut, plan.Unportable}}, nil
 }
 
-func (m material) isEmpty() bool {
-	if m.plan != nil {
-		return m.plan.IsEmpty()
+// cameToNothing reports whether it was a folder with no file beneath it, or a file with no bytes. A pipe shows that only once it is read.
+func (m material) cameToNothing(root manifest.Entry) bool {
+	if root.IsFolder() {
+		return m.plan.Files == 0
 	}
-	first, _ := m.stream.Peek(1)
-	return len(first) == 0
+	return root.Size == 0
 }
 
 func (m material) send(ctx context.Context, store course.Store, earlier []blob.Key) (publish.Result, error) {
@@ -47,7 +47,7 @@ func (m material) send(ctx context.Context, store course.Store, earlier []blob.K
 	options := publish.Options{Earlier: earlier, Progress: bar.Advance}
 	if m.plan == nil {
 		bar.Begin(0)
-		return publish.Stream(ctx, store, "", m.stream, options)
+		return publish.Stream(ctx, store, "", os.Stdin, options)
 	}
 	bar.Begin(m.plan.Size)
 	return m.plan.Publish(ctx, store, options)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -92,4 +93,15 @@ func withoutDotDot(path string) (string, error) {
 	}
 	head, err := filepath.EvalSymlinks(head)
 	return head + tail, err
+}
+
+// findHome sets $HOME where a service or a job has none. The default folders would otherwise follow the current one, and fetch would keep no receipts.
+func findHome() {
+	if os.Getenv("HOME") != "" || runtime.GOOS == "windows" {
+		return
+	}
+	me, err := user.Current()
+	if err == nil {
+		os.Setenv("HOME", me.HomeDir)
+	}
 }

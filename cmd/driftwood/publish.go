@@ -77,12 +77,12 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.refuseEmpty(ctx, node, what); err != nil {
-		return err
-	}
 	result, err := what.send(ctx, c.store(node), append(earlier, history.Earlier(c.Path)...))
 	if err != nil {
 		return err
+	}
+	if what.cameToNothing(result.Root) && !c.mayBeEmpty(ctx, node) {
+		return fmt.Errorf("%q has nothing to publish: if the course %s is to be emptied, add --allow-empty", c.Path, c.Name)
 	}
 	if err := history.Record(c.Path, result.Root.Key); err != nil {
 		fmt.Fprintln(os.Stderr, "driftwood: the next edition may be sent in full:", err)
@@ -121,16 +121,13 @@ func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, sel
 	return []blob.Key{key}, err
 }
 
-// refuseEmpty keeps an edition with nothing in it from replacing a course unasked.
-func (c publishCommand) refuseEmpty(ctx context.Context, node *client.Client, what material) error {
-	if c.Name == "" || c.AllowEmpty || !what.isEmpty() {
-		return nil
+// mayBeEmpty keeps an edition with nothing in it from replacing a course unasked.
+func (c publishCommand) mayBeEmpty(ctx context.Context, node *client.Client) bool {
+	if c.Name == "" || c.AllowEmpty {
+		return true
 	}
 	_, err := node.Course(ctx, c.Name)
-	if errors.Is(err, client.ErrNotFound) {
-		return nil
-	}
-	return fmt.Errorf("%q has nothing to publish: if the course %s is to be emptied, add --allow-empty", c.Path, c.Name)
+	return errors.Is(err, client.ErrNotFound)
 }
 
 func (p publication) print() error {

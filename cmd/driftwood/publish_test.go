@@ -4,12 +4,17 @@ package main
 
 import (
 	"os"
+	"os/exec"
+	"os/user"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/localnet/localtest"
 )
 
 func TestALecturerLooksBeforePublishingAndAReaderKeepsUp(t *testing.T) {
@@ -36,6 +41,7 @@ func TestALecturerLooksBeforePublishingAndAReaderKeepsUp(t *testing.T) {
 	os.Rename(filepath.Join(source, "a.csv"), filepath.Join(source, "b.csv"))
 	publish(0, "", source)
 	publish(exitFailed, "--allow-empty", empty)
+	publish(exitFailed, "--allow-empty", os.DevNull) // which, like the pipe of a command that has failed, has no size to go by
 	if piped := f.Program.Run(t, "", "publish", "-", "--name", "algebra", "--api", f.lecturer.API); !strings.Contains(piped.Stderr, "--allow-empty") {
 		t.Errorf("with empty input: %+v", piped)
 	}
@@ -43,4 +49,25 @@ func TestALecturerLooksBeforePublishingAndAReaderKeepsUp(t *testing.T) {
 
 	publish(0, "", empty, "--allow-empty")
 	fetch("removed", coursetest.Tree{})
+}
+
+func TestWithoutHOMETheDefaultFoldersDoNotFollowTheCurrentOne(t *testing.T) {
+	t.Parallel()
+	program := string(localtest.Build(t))
+	help := exec.Command(program, "node", "--help")
+	help.Env, help.Dir = []string{}, "/"
+	account, err := user.Current()
+	if os.Geteuid() == 0 { // whose folders lie in no home
+		const nobody = 65534
+		account, err = user.LookupId(strconv.Itoa(nobody))
+		help.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody}}
+		os.Chmod(filepath.Dir(filepath.Dir(program)), 0o755)
+	}
+	if err != nil {
+		t.Skip(err)
+	}
+	said, err := help.Output()
+	if err != nil || !strings.Contains(string(said), account.HomeDir+"/") {
+		t.Errorf("%v: no default is in %s: %s", err, account.HomeDir, said)
+	}
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,6 +29,7 @@ const (
 // rule is a line of an ignore file.
 type rule struct {
 	folder      string // where the file lies: a path from the root that ends in a slash, or is empty
+	toRoot      string // or, if it lies above the root, the path from there to the root, with a slash at its end
 	glob        string // for a path from there
 	foldersOnly bool
 	letsIn      bool // the line starts with "!"
@@ -39,21 +42,58 @@ type rules []rule
 func (rs rules) decide(path string, isFolder bool) (decisive rule, found bool) {
 	path = norm.NFC.String(path) // a Mac spells accents in names otherwise than in text
 	for _, r := range slices.Backward(rs) {
-		if (isFolder || !r.foldersOnly) && doublestar.MatchUnvalidated(r.glob, strings.TrimPrefix(path, r.folder)) {
+		if (isFolder || !r.foldersOnly) && doublestar.MatchUnvalidated(r.glob, r.toRoot+strings.TrimPrefix(path, r.folder)) {
 			return r, true
 		}
 	}
 	return rule{}, false
 }
 
-// asksForHidden tells "!.htaccess" from "!*/", which is not written with .git in mind.
+// asksForHidden tells "!.htaccess" from "!*/", which is not written with .git in mind. A file above the root may be a stranger's, so it cannot ask.
 func (r rule) asksForHidden() bool {
+	if !r.letsIn || r.toRoot != "" {
+		return false
+	}
 	name := path.Base(r.glob)
-	return r.letsIn && (strings.HasPrefix(name, ".") || !strings.ContainsAny(name, "*?["))
+	return strings.HasPrefix(name, ".") || !strings.ContainsAny(name, "*?[")
 }
 
-// readRules reads the ignore file of dir, whose path from the root is folder.
+// rulesAbove reads the ignore files of the folders that hold root, so that one week of a course leaves out what the whole would.
+func rulesAbove(root string) (above rules, _ error) {
+	dir, err := filepath.Abs(root)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for toRoot := ""; dir != filepath.Dir(dir); {
+		dir, toRoot = filepath.Dir(dir), norm.NFC.String(filepath.Base(dir))+"/"+toRoot
+		outer, err := os.OpenRoot(dir)
+		if err != nil { // a folder that the user may only pass through is no part of their course
+			break
+		}
+		found, err := readRules(outer, "")
+		outer.Close()
+		if err != nil {
+			return nil, at(filepath.Join(dir, IgnoreFile), err)
+		}
+		for i := range found {
+			found[i].toRoot = toRoot
+		}
+		above = append(found, above...)
+	}
+	return above, nil
+}
+
+// misnamedIgnoreFile matches what editors make of IgnoreFile's name, and a slip in its case.
+var misnamedIgnoreFile = regexp.MustCompile(`(?i)^\.?driftwoodignore(\.txt|\.rtf)?$`)
+
+// readRules reads the ignore file of dir, if it has one. folder is its path from the root.
 func readRules(dir *os.Root, folder string) (rules, error) {
+	if _, err := dir.Lstat(IgnoreFile); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	f, _, err := openFile(dir, IgnoreFile)
 	if errors.Is(err, errChanged) {
 		return nil, errors.New("it must be a plain file, and no link")

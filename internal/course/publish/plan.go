@@ -26,9 +26,8 @@ type Plan struct {
 	// Unportable is what will be published under a name that some readers' disks cannot hold.
 	Unportable []Remark
 
-	root        item
-	selection   Selection
-	isBlankFile bool
+	root      item
+	selection Selection
 }
 
 // Remark is something to tell the publisher about a path on its disk.
@@ -55,9 +54,6 @@ type item struct {
 
 func (i item) name() string { return filepath.Base(i.path) }
 
-// IsEmpty reports whether the plan is for a folder with no file beneath it, or for one file with no bytes.
-func (p *Plan) IsEmpty() bool { return p.Files == 0 || p.isBlankFile }
-
 // Paths yields the files that would be published.
 func (p *Plan) Paths() iter.Seq[string] {
 	return func(yield func(string) bool) { p.root.eachFile(yield) }
@@ -82,7 +78,6 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 	plan := &Plan{root: item{path: path, isFolder: info.IsDir()}, selection: selection}
 	if !info.IsDir() {
 		plan.Files, plan.Size = 1, info.Size()
-		plan.isBlankFile = info.Mode().IsRegular() && info.Size() == 0
 		return plan, nil
 	}
 	dir, err := os.OpenRoot(path)
@@ -90,8 +85,12 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 		return nil, err
 	}
 	defer dir.Close()
+	above, err := rulesAbove(path)
+	if err != nil {
+		return nil, err
+	}
 	p := planner{Plan: plan, ctx: ctx}
-	plan.root.items, err = p.list(dir, place{path: path})
+	plan.root.items, err = p.list(dir, place{path: path, rules: above})
 	if err != nil {
 		return nil, err
 	}
@@ -123,16 +122,17 @@ func (p *planner) list(dir *os.Root, here place) (items []item, _ error) {
 	if err := cmp.Or(context.Cause(p.ctx), err); err != nil {
 		return nil, at(here.path, err)
 	}
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == IgnoreFile }) {
-		own, err := readRules(dir, here.fromRoot)
-		if err != nil {
-			return nil, at(filepath.Join(here.path, IgnoreFile), err)
-		}
-		here.rules = slices.Concat(here.rules, own)
+	own, err := readRules(dir, here.fromRoot)
+	if err != nil {
+		return nil, at(filepath.Join(here.path, IgnoreFile), err)
 	}
+	here.rules = slices.Concat(here.rules, own)
 	folded := make(map[string]string, len(entries))
 	for _, entry := range entries {
 		it := item{path: filepath.Join(here.path, entry.Name()), isFolder: entry.IsDir()}
+		if own == nil && entry.Name() != IgnoreFile && misnamedIgnoreFile.MatchString(entry.Name()) {
+			return nil, fmt.Errorf("%q leaves nothing out: rename it to %s", it.path, IgnoreFile)
+		}
 		info, err := entry.Info()
 		if err != nil {
 			return nil, at(it.path, changedIfGone(err))

@@ -123,3 +123,22 @@ func TestNamesThatWillNotTravelAreToldOfTogether(t *testing.T) {
 		t.Errorf("names that no manifest may have: %v", err)
 	}
 }
+
+func TestAPartOfACourseLeavesOutWhatTheWholeWould(t *testing.T) {
+	tree := treeOf("term/w1/.env term/w1/answers.pdf term/w1/exam term/w1/notes term/w1/run.log term/w1/shown.log")
+	tree[IgnoreFile] = []byte("answers*\n/term/w1/exam\n/notes\n*.log\n!.env")
+	tree["term/"+IgnoreFile] = []byte("!shown.log")
+	t.Chdir(filepath.Join(tree.Write(t), "term", "w1"))
+	if got := planned(t, VisibleOnly); got != "notes shown.log" {
+		t.Errorf("it publishes %s", got)
+	}
+}
+
+func TestAnIgnoreFileThatAnEditorHasMisnamedStopsThePublication(t *testing.T) {
+	for _, name := range []string{IgnoreFile + ".txt", IgnoreFile + ".rtf", "driftwoodignore"} {
+		_, err := NewPlan(t.Context(), treeOf("answers "+name).Write(t), VisibleOnly)
+		if err == nil || !strings.Contains(err.Error(), "rename it") {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
