@@ -186,6 +186,8 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.readyAt + budget.Answer
 	case m.awaited(h) && last.gap == 0: // its view may not yet show that it is listed
 		return m.readyAt + budget.Settle
+	case m.awaited(h) && !listed && len(h.Current().Members) < quorum.MinMembers: // the founder: the leader that it told may have been overtaken
+		return last.at + 2*budget.Call
 	case m.awaited(h) && !last.called:
 		return last.at + min(last.gap, budget.Settle)
 	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh
