@@ -73,6 +73,9 @@ func printImport(report format1.Report) {
 	for _, edition := range report.Courses {
 		fmt.Printf("%s  edition %d of %s\n", edition.Key, edition.Number, edition.Name)
 	}
+	for _, key := range report.Takedowns {
+		fmt.Printf("%s  was taken down: take it down in this network too\n", key)
+	}
 	for _, key := range report.Unreadable {
 		fmt.Printf("%s  unreadable\n", key)
 	}

@@ -1,7 +1,7 @@
 // Package migrate is all that Driftwood knows of its old data formats, so that no protocol has to.
 //
 //	format  last written by  what becomes of it
-//	1       a816f19          it belongs to a network that cannot go on, so its blobs are put anew (format1.go)
+//	1       a816f19          it belongs to a network that cannot go on, so its blobs are put anew (package format1)
 //	2       be7d431          as 3, but its quorums had no margin
 //	3       7103b56          as 4, but one keeper of three was a quorum, and a write-off left no gap
 //	4       cf50dd8          its journal is translated as it is read

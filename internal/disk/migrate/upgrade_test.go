@@ -158,6 +158,9 @@ func TestFoldersOfFormat1AreImportedWithEveryBlob(t *testing.T) {
 	if err := json.Unmarshal([]byte(output), &report); err != nil || len(report.Courses) != 1 || !strings.HasPrefix(report.Courses[0].Name, "tides@") {
 		t.Fatalf("the report is %s: %v", output, err)
 	}
+	if len(report.Takedowns) != 1 || report.Takedowns[0] != takenDown {
+		t.Errorf("the operator is told to take down %q", report.Takedowns)
+	}
 	for i := range 4 {
 		await(t, reader, keyOf(i), nil)
 	}

@@ -20,6 +20,8 @@ type Report struct {
 	Bytes int64 `json:"bytes"`
 	// TakenDown counts the copies that were left out on the order of either network's authority.
 	TakenDown int `json:"taken_down"`
+	// Takedowns are the keys that the old authority had taken down. Its orders do not bind the new network.
+	Takedowns []string `json:"takedowns"`
 	// Unreadable are the keys of which none of the folders has a sound copy.
 	Unreadable []string `json:"unreadable"`
 	// Courses has the newest edition of each. Their names belonged to credentials of the old network, so they are not carried over.
@@ -45,8 +47,11 @@ func Import(ctx context.Context, store course.Store, folders []*Folder, progress
 	for _, f := range folders {
 		for _, key := range f.takenDown { // of which a node that was off may still have a copy
 			delete(holders, key)
+			i.report.Takedowns = append(i.report.Takedowns, key.String())
 		}
 	}
+	slices.Sort(i.report.Takedowns)
+	i.report.Takedowns = slices.Compact(i.report.Takedowns)
 	i.report.TakenDown = found - len(holders)
 
 	var total int64
