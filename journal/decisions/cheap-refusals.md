@@ -34,3 +34,6 @@ What each part gains by itself:
 Since a leader corrects a doubt and nobody corrects a hope, the guess now counts only those in view.
 
 **The price.** A put no longer waits out the last seconds of an outage, unless a leader says that its list is changing.
+
+**A bug of this change.** A put that asked the leaders first began its seven seconds anew when it went on to store, so it could take over ten. Storms 96 and 3152 showed it, about one in a thousand.
+That time now counts. The test is `TestTheTimeThatAPutTakesToAskTheLeadersCountsTowardItsLimit`.

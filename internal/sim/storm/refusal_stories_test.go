@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,29 @@ func TestAClientThatRetriesAtOnceCostsTheFleetNextToNothing(t *testing.T) {
 	s.Run(30 * time.Second)
 	if sent := s.Profile[whole.Puts].Datagrams - before; refusals == 0 || sent > int64(refusals) {
 		t.Errorf("%d refusals took %d datagrams", refusals, sent)
+	}
+}
+
+// Its leader keeps it hoping for seconds and then falls silent, so it stores its body, and waits for syncs that never end.
+func TestTheTimeThatAPutTakesToAskTheLeadersCountsTowardItsLimit(t *testing.T) {
+	s := story(t, shape{Size: 24, Campuses: 3, AlwaysOn: 1})
+	m, _ := s.cutOffACampus()
+	if s.answerOf(m.Put, s.NewBlob(100)) == nil {
+		t.Fatal("the campus has a quorum")
+	}
+	s.Add(whole.Spec{Campus: m.Campus, AlwaysOn: true}, m).Start() // so the leaders say that the obstacle may pass
+	s.Run(3 * time.Second)
+	b := s.NewBlob(100)
+	here := slices.DeleteFunc(s.keepersFrom(b.Key), func(k *whole.Machine) bool { return k.Campus != m.Campus })
+	for _, k := range here {
+		k.JournalHangs = true
+	}
+	m.Put(b, func(whole.Answer) {})
+	s.Run(2 * time.Second)
+	s.Sever(func(from, to *whole.Machine) bool { return from == m && to == here[0] })
+	s.Run(20 * time.Second)
+	if s.Late > 0 {
+		t.Errorf("the put was not answered in time, and left %d copies", b.Sound)
 	}
 }
 

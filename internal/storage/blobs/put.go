@@ -67,7 +67,8 @@ type put struct {
 
 	doubters []peer.Info // keepers that will store it only if it insists
 	insists  bool
-	obstacle env.Obstacle // as the leaders last said
+	inquired time.Duration // before it joined the line
+	obstacle env.Obstacle  // as the leaders last said
 
 	candidates []peer.Info // the preference list first
 	stores     *rpc.Canvass[intake.Receipt, *intake.Receipt]
@@ -92,7 +93,10 @@ func (s *Service) Put(now peer.Time, key blob.Key, size int64, note bool, done f
 	s.Alarms.SetUnless(now+budget.Call, p.isOver, p.watch)
 	p.due = now + lastCall + p.timeAt(crawlRate)
 	if now < s.wary.until {
-		p.inquire(now, p.joinLine)
+		p.inquire(now, func(now peer.Time) {
+			p.inquired = now - p.began
+			p.joinLine(now)
+		})
 	} else {
 		p.joinLine(now)
 	}
@@ -117,7 +121,7 @@ func (p *put) joinLine(now peer.Time) {
 // start ends the wait for the uplink.
 func (p *put) start(now peer.Time) {
 	p.followLine(now)
-	p.began, p.until = now, now+timeLimit+p.timeAt(crawlRate)
+	p.began, p.until = now, now+timeLimit+p.timeAt(crawlRate)-p.inquired
 	p.findKeepers(now)
 }
 
