@@ -37,6 +37,9 @@ With no vendor it compares sizes alone, and asks the first address again after a
 | A folder for the edition, for every client | Breaks the manual's command and every file manager's paths, which were safe. |
 | **A folder for the edition, for rclone with no vendor** | Chosen. It is known by its `User-Agent`, and by not asking for ownCloud's checksums. |
 
+That folder made `rclone cat FILE`, `ls` and `md5sum` print nothing, with exit 0: they ask after the file, and then look for it in its folder. To refuse every single file would have ended `copyto` as well,
+so the listing that follows on the same connection has the file too. A proxy that opens a connection for each request defeats that.
+
 With the vendor it goes by dates to the second, so each edition is now dated a second or more after the last. That also serves `wget -N` and rclone's HTTP backend: both were tried.
 A mount with no flags was tried on real nodes: a file that was open across a new edition read its old bytes after a seek.
 

@@ -115,3 +115,18 @@ func TestACopyThatRcloneMadeCanBePublishedInItsOwnCourse(t *testing.T) {
 		}
 	}
 }
+
+func TestRclonePrintsOneFileByItsPlainPath(t *testing.T) {
+	g := filestest.Start(t, webdav.Register)
+	news := g.Store.AddSmallFile("news", "exam at 10")
+	g.Publish("c", news, g.Store.AddFolder("week 1", news))
+	for _, path := range []string{"news", "week 1/news"} {
+		got, err := exec.Command("rclone", "cat", "--webdav-url", g.Client.URL("/dav/c/"), ":webdav:"+path).Output()
+		if err != nil || string(got) != "exam at 10" {
+			t.Errorf("of %s it prints %q, %v", path, got, err)
+		}
+	}
+	if got := rclone(t, "copy", g.Client.URL("/dav/c/week%201/"), t.TempDir()); got != "edition-1/news: exam at 10" {
+		t.Errorf("a copy afterwards has %q", got)
+	}
+}

@@ -20,7 +20,7 @@ const (
 
 // Register adds /dav/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{courses}
+	g := gateway{courses, newLastFiles()}
 	server.Mount("OPTIONS /{$}", g) // Windows asks the parents of an address before it mounts it
 	server.Mount("/dav", g)
 	server.Mount("/dav/{$}", g)
@@ -28,7 +28,10 @@ func Register(server *api.Server, courses *files.Courses) {
 	server.Mount("/dav/{ref}/{path...}", g)
 }
 
-type gateway struct{ courses *files.Courses }
+type gateway struct {
+	courses   *files.Courses
+	lastFiles lastFiles
+}
 
 func (g gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var err error
@@ -89,12 +92,15 @@ func (g gateway) propfind(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case !found.IsFolder() && missesChanges:
 		err = g.checkSizeTells(r.Context(), found)
+		if err == nil {
+			g.lastFiles.note(r, found.Entry)
+		}
 	case !found.IsFolder(), depth == "0":
 	case depth != "1":
 		refuseDepth(w)
 		return nil
 	case missesChanges:
-		entries = editionFolder(found)
+		entries = append(editionFolder(found), g.lastFiles.take(r)...)
 	default:
 		entries, err = g.courses.List(r.Context(), found)
 	}
