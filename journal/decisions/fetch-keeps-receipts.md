@@ -15,7 +15,9 @@ A line is appended before its file gets its name, so an interrupted fetch is cle
 cost only bytes that were published. Removing comes last, so that a failed fetch leaves the old edition readable. [The timings](../runs/publish-and-fetch-before-and-after.md) show the cost.
 
 **Keys.** `fetch KEY2 -o data` after `KEY1` may be a pinned dataset's next version, or a second dataset. Never to remove leaves the doubled rows, and always to remove empties a shared folder. One shared path, the first rule, takes two works
-with a README each for one. So the trees must share some bytes, and half the smaller one's files. It is a guess, and `fetch` says what it did either way.
+with a README each for one. The second asked for some shared bytes, and half the smaller tree's files. [An independent check](../runs/everyday-fixes-checked.md) then lost a whole course to a folder of two files,
+and a training set to its test set. So half of the *earlier* tree must live on, in number and in size. A dataset whose one large file is both renamed and changed now keeps the old one, since it looks just like that test set.
+It is still a guess, and `fetch` says what it did either way.
 
 **Names.** No table says what a disk refuses, so the disk is asked. exfat-fuse answers a `:` with "no such file", which is why the cause was hidden. Such a file is downloaded before that shows, each time.
 Two names are one if both open but not both are listed. Only names that fold alike are asked about, so other trees pay no call for it.
