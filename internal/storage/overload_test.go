@@ -130,7 +130,7 @@ func (s stuck) Size(key blob.Key) int64 {
 }
 
 func (s stuck) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
-	if s.begun[key] = true; key == stuckKey && purpose == env.ForRepair {
+	if s.begun[key] = true; key == stuckKey && purpose.IsRepair() {
 		return s.host
 	}
 	return s.host.Fetch(key, size, purpose, first, done)

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxFetches bounds goroutines and descriptors. The spool bounds the bytes.
+	// maxFetches bounds clients' goroutines and descriptors. The spool bounds their bytes, and package intake the repairs.
 	maxFetches = 512
 	// maxSources is more than a window and its hints can offer for one body.
 	maxSources = 32
@@ -27,7 +27,7 @@ const (
 	maxCaching = 8
 
 	// However the transport judges its sources, no fetch that somebody waits for takes longer than these allow.
-	// A repair yields to those, and ends only if the transport finds that it has stalled.
+	// A repair may have a small share of the link, and ends only if the transport finds that it has stalled.
 	fetchGrace  = 30 * time.Second
 	slowestRate = 16 << 10 // bytes a second
 )
@@ -55,7 +55,7 @@ type fetch struct {
 // Fetch implements env.Bodies. A body for a client is in hand while done runs.
 func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, sources: make(chan bulk.Source, maxSources)}
-	if purpose == env.ForRepair {
+	if purpose.IsRepair() {
 		f.ctx, f.cancel = context.WithCancel(s.ctx)
 	} else {
 		f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
@@ -206,12 +206,13 @@ func (f *fetch) pull(w io.Writer) error {
 		return errNoLocalCopy
 	}
 	defer f.fetches.Add(-1)
-	if f.fetches.Add(1) > maxFetches {
+	fetches := f.fetches.Add(1)
+	if fetches > maxFetches && !f.purpose.IsRepair() {
 		return f.blame(spool.ErrBusy)
 	}
 
 	f.sink.Writer = w
-	request := bulk.Request{Key: f.key, Size: f.size, Sources: f.sources, Background: f.purpose == env.ForRepair}
+	request := bulk.Request{Key: f.key, Size: f.size, Sources: f.sources, Class: f.purpose.Class()}
 	report, err := f.Transport.Fetch(f.ctx, request, &f.sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {

@@ -19,7 +19,7 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 	if !ok || reluctant && !s.keeps(key) {
 		return env.Offer{}, false
 	}
-	return env.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader.Contact), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}, true
+	return env.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}, true
 }
 
 func (s *Shelf) publishing(key blob.Key) bool {

@@ -27,7 +27,7 @@ import (
 
 // Transport moves bodies between nodes.
 type Transport interface {
-	Grant(key blob.Key, size int64, reader peer.Contact) []byte
+	Grant(key blob.Key, size int64, reader peer.Identity) []byte
 	Busy() bool
 	Fetch(ctx context.Context, request bulk.Request, w io.Writer) (bulk.Report, error)
 }

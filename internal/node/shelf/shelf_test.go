@@ -63,7 +63,7 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 
 func (b *bench) Busy() bool { return false }
 
-func (b *bench) Grant(blob.Key, int64, peer.Contact) []byte { return nil }
+func (b *bench) Grant(blob.Key, int64, peer.Identity) []byte { return nil }
 
 func (b *bench) Fetch(ctx context.Context, _ bulk.Request, w io.Writer) (bulk.Report, error) {
 	if b.sends == nil {
@@ -147,7 +147,7 @@ func TestFailuresAreBlamedOnTheRightSideAndLeaveNothing(t *testing.T) {
 		want    error
 	}{
 		{func(b *bench) { b.sends = []byte("another body!") }, env.ForClient, env.ErrWrongBytes},
-		{func(b *bench) { b.sends = []byte("another body!") }, env.ForRepair, env.ErrWrongBytes},
+		{func(b *bench) { b.sends = []byte("another body!") }, env.ForSpareCopy, env.ErrWrongBytes},
 		{func(b *bench) { b.sends = []byte("a body that is too long") }, env.ForPut, env.ErrWrongBytes},
 		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpWrite)) }, env.ForPut, env.ErrNoRoom},
 		{func(b *bench) { b.disk.Inject(vfs.FailEvery(vfs.OpSync)) }, env.ForPut, env.ErrNoRoom},
@@ -282,7 +282,7 @@ func TestASweptStoreIsNoticed(t *testing.T) {
 func TestAStoreThatRefusesACopySaysSoUntilItIsMended(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.disk.Inject(vfs.FailEvery(vfs.OpWrite))
-		b.fetch(env.ForRepair)
+		b.fetch(env.ForSpareCopy)
 		b.letIn()
 		if b.MeasureSpace(); b.Writable() {
 			t.Error("it is writable while it fails")
@@ -297,7 +297,7 @@ func TestAStoreThatRefusesACopySaysSoUntilItIsMended(t *testing.T) {
 func TestARepairIsGivenUpOnlyWhenItsTransferStalls(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.sends = nil // and the transport finds no fault
-		_, outcome := b.fetch(env.ForRepair)
+		_, outcome := b.fetch(env.ForSpareCopy)
 		time.Sleep(time.Hour)
 		if b.letIn(); *outcome != errUnfinished {
 			t.Errorf("it ended with %v", *outcome)

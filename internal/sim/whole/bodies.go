@@ -121,7 +121,7 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 		}
 		done(now, result)
 	})
-	t.cause = label{Cause: Bodies, repairs: purpose == env.ForRepair}
+	t.cause = label{Cause: Bodies, repairs: purpose.IsRepair()}
 	switch own := s.read(key); {
 	case purpose != env.ForClient && !s.accepts(b):
 		t.end(nil, env.ErrNoRoom)
@@ -142,7 +142,7 @@ func (s *bodies) accepts(b *Blob) bool {
 // commit syncs a body. A crash before then leaves nothing of it.
 func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env.Fetched, done func(peer.Time, env.Fetched)) {
 	m := s.p.m
-	m.chargeFor(label{Cause: Syncs, repairs: purpose == env.ForRepair}, syncCost)
+	m.chargeFor(label{Cause: Syncs, repairs: purpose.IsRepair()}, syncCost)
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
 		if s.accepts(b) {
 			m.w.Tell("%v stores %v", m, b)
@@ -150,7 +150,7 @@ func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env
 			for _, id := range result.Senders {
 				senders = append(senders, m.w.byID[id])
 			}
-			if purpose == env.ForRepair && !slices.Contains(senders, m) { // or nothing crossed the wire
+			if purpose.IsRepair() && !slices.Contains(senders, m) { // or nothing crossed the wire
 				m.noteRepair(b, senders)
 			}
 			m.write(b, content)

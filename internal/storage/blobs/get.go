@@ -48,8 +48,8 @@ var (
 //
 //  1. It finds the key's keepers, and asks two of the four that are likeliest to hold the blob.
 //  2. Any that does not hold it names those who do, and they are asked. So are the other two, if nobody does.
-//  3. If those are silent, it fails: the blob exists, and nobody else would know where.
-//  4. If they deny having it, or nobody has its record, all the keepers are asked. That finds it, or may prove it absent.
+//  3. If those are silent, every keeper is asked for it, since one may have a copy or a record that is newer.
+//  4. If they deny having it, or nobody has its record, all the keepers are polled. That finds it, or may prove it absent.
 //
 // If the keepers themselves cannot be found or are silent, other nodes are asked who they are. Step 4 is then
 // extra work, and is done only if it can be afforded.
@@ -63,6 +63,7 @@ type get struct {
 	search  *search // the latest quorum read
 	reads   int
 	lookups int  // under way
+	combed  bool // it has taken step 3
 	doubted bool // the route to the keepers
 	guessed bool // them, from a list that may be old or short
 
@@ -127,6 +128,8 @@ func (g *get) widen(now peer.Time) {
 	case g.search != nil || g.Over():
 	case g.Denied():
 		g.read(now)
+	case g.Recorded() && !g.combed && !g.Peers.Congested(now): // or else they are likely to be only late
+		g.comb(now)
 	case !g.Recorded() && !g.doubted && !g.Peers.Congested(now):
 		g.doubted = true
 		opinions := g.Directory.SecondOpinions(now, partition.Of(g.key), func(now peer.Time, keepers []peer.Info) {
@@ -145,6 +148,10 @@ func (g *get) giveUp(now peer.Time) {
 		g.expire(now)
 		return
 	}
+	if g.search == nil && g.Recorded() && !g.Denied() && !g.combed {
+		g.comb(now)
+		return
+	}
 	switch g.widen(now); {
 	case g.Over() || g.search != nil && g.search.verdict == nil: // a read is going on
 	case g.Recorded() && !g.Denied() && !g.Missing():
@@ -160,6 +167,18 @@ func (g *get) giveUp(now peer.Time) {
 	default:
 		g.Finish(now, errNoKeeper)
 	}
+}
+
+// comb asks all the keepers that are not known to be silent. That costs about what a proof does, and is shed with those.
+func (g *get) comb(now peer.Time) {
+	g.combed = true
+	admitted := g.Door.Admit(now, admission.Proof)
+	for _, k := range g.keepers {
+		if admitted && !g.Peers.Silent(now, k.ID) {
+			g.Ask(now, fetch.Referral{Contact: k.Contact})
+		}
+	}
+	g.Advance(now)
 }
 
 func (g *get) read(now peer.Time) {

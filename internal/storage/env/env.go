@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/traffic"
 	"driftwood/internal/upkeep"
 )
 
@@ -134,10 +135,23 @@ type Source struct {
 type Purpose uint8
 
 const (
-	ForClient Purpose = iota // to the clients that wait in Get, and to the cache
-	ForPut                   // to the store, while a publisher waits
-	ForRepair                // to the store, below all clients' traffic
+	ForClient    Purpose = iota // to the clients that wait in Get, and to the cache
+	ForPut                      // to the store, while a publisher waits
+	ForSpareCopy                // to the store, as repair of each class of traffic
+	ForThirdCopy
+	ForLastCopy
 )
+
+// Class is the traffic that such a fetch belongs to.
+func (p Purpose) Class() traffic.Class {
+	return [...]traffic.Class{
+		ForClient: traffic.Client, ForPut: traffic.Client,
+		ForSpareCopy: traffic.SpareCopy, ForThirdCopy: traffic.ThirdCopy, ForLastCopy: traffic.LastCopy,
+	}[p]
+}
+
+// IsRepair reports whether no client waits for the fetch.
+func (p Purpose) IsRepair() bool { return p.Class() != traffic.Client }
 
 // Transfer is a Fetch under way.
 type Transfer interface {

@@ -22,6 +22,7 @@ import (
 	"driftwood/internal/storage/partners"
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
+	"driftwood/internal/traffic"
 )
 
 // Parts is what the intake works with.
@@ -41,24 +42,26 @@ type Intake struct {
 	Parts
 	// RepairedCopies and RepairedBytes count what has arrived other than for puts.
 	RepairedCopies, RepairedBytes int64
-	// CriticalAt is when a holder last brought a blob that had no other live copy, or zero.
-	CriticalAt peer.Time
 
-	arriving      map[blob.Key][]*arrival
-	putBy         map[blob.Key]ring.ID // of the copies whose put has yet to end
-	puts, repairs load
-	pressing      load // the repairs that cannot wait
-	line          []*batch
-	ended         int64 // the progress of the arrivals that are over
+	arriving map[blob.Key][]*arrival
+	putBy    map[blob.Key]ring.ID  // of the copies whose put has yet to end
+	loads    [traffic.Classes]load // what is under way
+	line     []*batch
+	ended    int64 // the progress of the arrivals that are over
 }
 
 // An arrival is one copy on its way from one sender. Senders share none, or one could drip a false body in the way of all.
 type arrival struct {
 	sender  ring.ID
-	repair  bool
+	purpose env.Purpose
 	ousted  bool         // its place has gone to another sender
 	fetch   *fetch.Fetch // nil until there is one, and while a copy that was here already is hashed
 	waiters []func(peer.Time, Receipt)
+}
+
+// willDoFor reports whether a later arrival of the same blob loses nothing by waiting for this one. A lesser repair may crawl.
+func (a *arrival) willDoFor(later *arrival) bool {
+	return a.purpose == env.ForPut || later.purpose.IsRepair() && a.purpose.Class() >= later.purpose.Class()
 }
 
 func (a *arrival) progress() int64 {
@@ -97,11 +100,8 @@ func (l *load) admits(sender ring.ID) bool {
 }
 
 const (
-	// These bound the disk work that others can have this node do at once. Repairs that can wait get half,
-	// so that they never hold up those that cannot, and a node that lags does far fewer.
-	maxOfAKind, maxRepairBytes = 64, 32 << 20 // puts, and repairs
-	// hurried keeps a processor at work while each copy waits for its turns there.
-	hurried = 16
+	// These bound the disk work of each class that others can have this node do at once. Spare copies get half.
+	maxOfAKind, maxRepairBytes = 64, 32 << 20
 	// No one sender may take all the places.
 	maxPerSender = 48
 	// maxLine is the batches that a hundred honest holders may have waiting, and maxLineEach the most that one could.
@@ -120,7 +120,9 @@ var (
 // New begins to serve.
 func New(parts Parts) *Intake {
 	n := &Intake{Parts: parts, arriving: map[blob.Key][]*arrival{}, putBy: map[blob.Key]ring.ID{}}
-	n.puts.senders, n.repairs.senders, n.pressing.senders = map[ring.ID]int{}, map[ring.ID]int{}, map[ring.ID]int{}
+	for class := range n.loads {
+		n.loads[class].senders = map[ring.ID]int{}
+	}
 	rpc.Handle(n.Calls, rpc.Store, n.servePut)
 	rpc.Handle(n.Calls, rpc.Confirm, n.serveConfirm)
 	rpc.Handle(n.Calls, rpc.Copy, n.serveRepairs)
@@ -135,10 +137,10 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 		respond(now, refusal)
 	case r.IfRecordable && !n.MayRecord(partition.Of(r.Key)):
 		respond(now, Doubtful)
-	case !n.puts.admits(from.ID) && !n.displace(now, from.ID):
+	case !n.loads[traffic.Client].admits(from.ID) && !n.displace(now, from.ID):
 		respond(now, Busy)
 	default:
-		a := n.take(now, from, r, &n.puts, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
+		a := n.take(now, from, r, func(now peer.Time, receipt Receipt) { respond(now, receipt) })
 		respond(now, rpc.Progress(a.progress))
 	}
 }
@@ -146,14 +148,14 @@ func (n *Intake) servePut(now peer.Time, from peer.Identity, r Request, respond 
 // displace makes room for a sender that has next to none. It stops the put that has brought least, of the sender that has most.
 func (n *Intake) displace(now peer.Time, sender ring.ID) bool {
 	const few = 4
-	places := n.puts.senders
-	if places[sender] >= few || n.puts.count >= 3*maxOfAKind { // a put counts until its transfer has stopped
+	places := n.loads[traffic.Client].senders
+	if places[sender] >= few || n.loads[traffic.Client].count >= 3*maxOfAKind { // a put counts until its transfer has stopped
 		return false
 	}
 	var victim *arrival
 	for _, key := range slices.SortedFunc(maps.Keys(n.arriving), blob.Key.Compare) {
 		for _, a := range n.arriving[key] {
-			if !a.repair && !a.ousted && a.fetch != nil && places[a.sender] > places[sender]+1 &&
+			if a.purpose == env.ForPut && !a.ousted && a.fetch != nil && places[a.sender] > places[sender]+1 &&
 				(victim == nil || cmp.Or(places[victim.sender]-places[a.sender], cmp.Compare(a.progress(), victim.progress())) < 0) {
 				victim = a
 			}
@@ -178,9 +180,6 @@ func (n *Intake) serveConfirm(_ peer.Time, _ peer.Identity, key rpc.Key, respond
 }
 
 func (n *Intake) serveRepairs(now peer.Time, from peer.Identity, requests Requests, respond rpc.Respond) {
-	if requests[0].Reason == placement.Critical {
-		n.CriticalAt = now
-	}
 	behind, own := 0, 0
 	for _, b := range n.line {
 		if b.Requests[0].Reason >= requests[0].Reason {
@@ -230,9 +229,7 @@ func (n *Intake) advance(now peer.Time) {
 				b.ended(now, i, refusal)
 				continue
 			}
-			n.press(b.from.ID, r, 1)
-			n.take(now, b.from, r, &n.repairs, func(now peer.Time, receipt Receipt) {
-				n.press(b.from.ID, r, -1)
+			n.take(now, b.from, r, func(now peer.Time, receipt Receipt) {
 				b.ended(now, i, receipt)
 				n.Alarms.Set(now, n.advance)
 			})
@@ -241,26 +238,22 @@ func (n *Intake) advance(now peer.Time) {
 	})
 }
 
-func (n *Intake) press(sender ring.ID, r Request, change int) {
-	if r.Reason >= placement.Urgent {
-		n.pressing.add(sender, r.Size, change)
-	}
-}
-
-// hasPlace has a repair that cannot wait count only its like, for one large body may use up all the bytes and the leeway.
+// hasPlace counts the copies of a repair's own class and of those that go first. So it never waits for a lesser one to end.
 func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
-	l, ahead, share := &n.repairs, &n.pressing, 1
-	places := n.Peers.Leeway(now, maxOfAKind)
-	if r.Reason < placement.Urgent {
-		ahead, share = l, 2
-	} else if r.Hurry && n.Peers.Lagging(now) {
-		places = max(places, hurried)
+	class := r.Purpose().Class()
+	var count, own, senders int
+	var bytes int64
+	for _, l := range n.loads[class:] {
+		count, bytes, own, senders = count+l.count, bytes+l.bytes, own+l.senders[sender], max(senders, len(l.senders))
 	}
-	hogged := len(l.senders) == 1 && l.senders[sender] == 0 // by one that may be sending slowly on purpose
-	if l.count >= maxOfAKind/share && !hogged || l.senders[sender] >= maxPerSender {
-		return false
+	if senders == 1 && own == 0 { // the one that has all the places may be sending slowly on purpose
+		return true
 	}
-	return hogged || ahead.bytes < maxRepairBytes/int64(share) && ahead.count < places
+	places, room := maxOfAKind, int64(maxRepairBytes)
+	if !class.AtRisk() {
+		places, room = min(places/2, n.Peers.Leeway(now, places)), room/2
+	}
+	return count < places && bytes < room && own < maxPerSender
 }
 
 // refusal is Stored if there is none.
@@ -277,14 +270,15 @@ func (n *Intake) refusal(r Request) Receipt {
 }
 
 // take sees to it that there is a sound copy, and calls done later.
-func (n *Intake) take(now peer.Time, from peer.Identity, r Request, l *load, done func(peer.Time, Receipt)) *arrival {
-	others, a := n.arriving[r.Key], &arrival{sender: from.ID, repair: r.Reason != placement.Put}
-	if i := slices.IndexFunc(others, func(o *arrival) bool { return o.sender == from.ID && (a.repair || !o.repair) }); i >= 0 { // a repair may crawl
+func (n *Intake) take(now peer.Time, from peer.Identity, r Request, done func(peer.Time, Receipt)) *arrival {
+	others, a := n.arriving[r.Key], &arrival{sender: from.ID, purpose: r.Purpose()}
+	if i := slices.IndexFunc(others, func(o *arrival) bool { return o.sender == from.ID && o.willDoFor(a) }); i >= 0 {
 		a = others[i]
 	} else {
 		n.arriving[r.Key] = append(others, a)
 		n.begin(now, from, r, a, others)
 	}
+	l := &n.loads[r.Purpose().Class()]
 	l.add(from.ID, r.Size, 1)
 	a.waiters = append(a.waiters, func(now peer.Time, receipt Receipt) {
 		l.add(from.ID, r.Size, -1)
@@ -302,11 +296,11 @@ func (n *Intake) begin(now peer.Time, from peer.Identity, r Request, a *arrival,
 			n.store(now, from, r, a)
 		}
 	}
-	i, wait := slices.IndexFunc(earlier, func(o *arrival) bool { return o.repair }), headStart
+	i, wait := slices.IndexFunc(earlier, func(o *arrival) bool { return o.purpose.IsRepair() && o.willDoFor(a) }), headStart
 	if i < 0 {
 		i, wait = len(earlier)-1, putsHeadStart
 	}
-	if a.repair && i >= 0 {
+	if a.purpose.IsRepair() && i >= 0 {
 		earlier[i].waiters = append(earlier[i].waiters, func(now peer.Time, _ Receipt) { n.Alarms.Set(now, store) })
 		n.Alarms.SetUnless(now+wait, func() bool { return begun }, store)
 	} else {
@@ -363,11 +357,7 @@ func (n *Intake) confirm(now peer.Time, from peer.Identity, r Request, a *arriva
 
 // pull uses the sender's ticket, if it has sent one. Otherwise, or if that fails, it asks every holder.
 func (n *Intake) pull(now peer.Time, from peer.Identity, r Request, a *arrival) {
-	purpose := env.ForRepair
-	if r.Reason == placement.Put {
-		purpose = env.ForPut
-	}
-	f := n.Fetcher.New(r.Key, purpose)
+	f := n.Fetcher.New(r.Key, r.Purpose())
 	a.fetch = f
 	f.Dry = func(now peer.Time) {
 		f.Dry = func(now peer.Time) { f.Finish(now, errNoSource) }

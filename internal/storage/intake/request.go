@@ -2,6 +2,7 @@ package intake
 
 import (
 	"driftwood/internal/blob"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/storage/placement"
@@ -13,8 +14,6 @@ type Request struct {
 	Key    blob.Key
 	Size   int64
 	Reason placement.Reason
-	// Hurry has a repair that cannot wait go ahead of clients, where processors lag.
-	Hurry bool
 	// IfRecordable has a keeper leave the body of a put where it is, if it doubts that the key can be recorded.
 	IfRecordable bool
 	Pass         fetch.Pass // the sender's, if it has no durable copy
@@ -26,15 +25,25 @@ type Request struct {
 	Runs []uint32
 }
 
-const hurryBit, ifRecordableBit = 1 << 7, 1 << 6
+// Purpose is what the body is fetched for.
+func (m Request) Purpose() env.Purpose {
+	switch m.Reason {
+	case placement.Put:
+		return env.ForPut
+	case placement.Critical:
+		return env.ForLastCopy
+	case placement.Urgent:
+		return env.ForThirdCopy
+	}
+	return env.ForSpareCopy
+}
+
+const ifRecordableBit = 1 << 6
 
 func (m Request) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
 	w.Uvarint(uint64(m.Size))
 	reason := uint8(m.Reason)
-	if m.Hurry {
-		reason |= hurryBit
-	}
 	if m.IfRecordable {
 		reason |= ifRecordableBit
 	}
@@ -58,8 +67,7 @@ func (m *Request) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
 	m.Size = fetch.ReadSize(r)
 	reason := r.U8()
-	m.Reason = placement.Reason(reason &^ (hurryBit | ifRecordableBit))
-	m.Hurry, m.IfRecordable = reason&hurryBit != 0, reason&ifRecordableBit != 0
+	m.Reason, m.IfRecordable = placement.Reason(reason&^ifRecordableBit), reason&ifRecordableBit != 0
 	m.Pass, m.Ticket = fetch.Pass(r.Uvarint()), r.Bytes()
 	if m.Holders.Read(r); m.Reason == placement.None || m.Reason > placement.Put {
 		r.Fail()

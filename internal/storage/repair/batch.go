@@ -1,20 +1,18 @@
 package repair
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/fetch"
 	"driftwood/internal/storage/intake"
-	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/traffic"
 	"driftwood/internal/upkeep"
 )
 
@@ -39,8 +37,6 @@ const (
 	choices = 4
 	// fewRequests cost little more than one.
 	fewRequests = 4
-	// A holder that has been silent for under briefAbsence is probably rebooting, and is no reason for a new record.
-	briefAbsence = 10 * time.Minute
 	// A call is late after a minute and its bytes' time at lateRate, whatever progress the keeper tells of.
 	lateRate = 256 << 10
 )
@@ -66,7 +62,7 @@ func (b *batch) decide(now peer.Time) {
 		case a.need.Reason == placement.None:
 			b.relocate(key)
 			b.release(now, key)
-		case !b.mayBegin(now, a.priority):
+		case !b.keepsPace(now, a.priority.class()):
 			b.putBack(key, a.priority)
 		case !b.located || !b.span.Contains(partition.Of(key)):
 			b.locate(now, partition.Of(key))
@@ -81,7 +77,12 @@ func (b *batch) decide(now peer.Time) {
 
 func (b *batch) flush(now peer.Time) {
 	for _, c := range b.copies {
-		b.send(now, c.to, c.items)
+		claims := make([]*claim, len(c.items))
+		for i, request := range c.items {
+			claims[i] = b.working[request.Key]
+			claims[i].sent = true
+		}
+		b.send(now, c.to, c.items, claims)
 	}
 	for _, c := range b.vouches {
 		b.askToVouch(now, c.to, c.items)
@@ -131,9 +132,10 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 
 // copy chooses the keeper for one more copy. If there is none, a drain makes do with three, and any other step has failed for now.
 func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placement.Copy) {
-	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason, Hurry: b.hurries(now, a.priority)}
+	r := intake.Request{Key: key, Size: b.Bodies.Size(key), Reason: a.need.Reason}
+	class := b.working[key].class
 	unfit := func(k peer.Info) bool {
-		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) || b.stores[k.ID].awaits(key) ||
+		return b.Peers.Silent(now, k.ID) || !b.stores.mayTake(now, k, r) || b.stores[k.ID].awaits(key, class) ||
 			slices.ContainsFunc(a.copies, func(c placement.Copy) bool { return c.ID == k.ID })
 	}
 	var targets []peer.Info
@@ -151,9 +153,14 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		}
 		return
 	}
+	// A keeper that is getting the blob in a slower lane would fetch it twice.
+	fetching := func(k peer.Info) bool { return b.stores[k.ID].awaits(key, traffic.SpareCopy) }
+	if others := slices.DeleteFunc(slices.Clone(targets), fetching); len(others) > 0 {
+		targets = others
+	}
 	to := b.stores.choose(now, targets, r.Reason)
 	if b.sendsTicket(now, r) {
-		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact})
+		offer, _ := b.Bodies.Offer(key, peer.Identity{Contact: to.Contact, MayStore: true})
 		r.Ticket = offer.Ticket
 	}
 	for _, c := range a.copies[1:] {
@@ -165,13 +172,8 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 	if b.stores.promise(to, r); b.stores[to.ID].load == loadOf(r.Size) {
 		b.stores[to.ID].awaitedFrom = now
 	}
-	if b.pace.begin(now, trip{key, to.ID}, r.Size); r.Reason >= placement.Urgent {
-		b.pressing++
-	}
-	if r.Reason == placement.Critical {
-		b.criticals, b.criticalAt = b.criticals+1, now
-	}
-	b.stores[to.ID].pace.begin(now, trip{key: key}, r.Size)
+	b.lanes[class].pace.begin(now, trip{key, to.ID, class}, r.Size)
+	b.stores[to.ID].pace.begin(now, trip{key: key, class: class}, r.Size)
 	b.copies.add(to, r, intake.MaxRequests)
 }
 
@@ -182,7 +184,7 @@ func (r *Repairer) sendsTicket(now peer.Time, m intake.Request) bool {
 }
 
 // send tries a keeper that has not answered lately with one blob first, for a long request to a dead one is dear.
-func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
+func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests, claims []*claim) {
 	first, sentAt := requests, now
 	if s := r.stores[to.ID]; len(requests) > fewRequests && (!s.known || now-s.heardAt > budget.Call) {
 		first = requests[:1]
@@ -194,10 +196,9 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 	}
 	r.Alarms.SetUnless(lateAt, func() bool { return ended }, func(now peer.Time) {
 		late = true
-		for _, request := range requests {
-			r.taken += loadOf(request.Size)
+		for i, request := range requests {
 			r.late[request.Key]++
-			r.release(now, request.Key)
+			r.detach(request.Key, claims[i])
 		}
 		r.sweepAt = now
 	})
@@ -205,7 +206,7 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 		rest := requests[len(first):]
 		if ended = true; m.Stored.Has(0) && len(rest) > 0 && !late {
 			requests = first
-			defer r.send(now, to, rest)
+			defer r.send(now, to, rest, claims[len(first):])
 		}
 		if r.Calls.InVain(now, m.Waste(reply.Cost, first)); !reply.OK {
 			r.Overlay.Doubt(now, to.ID)
@@ -215,79 +216,25 @@ func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests) {
 		}
 		r.stores[to.ID].took = now - sentAt
 		for i, request := range requests {
-			stored := m.Stored.Has(i) && i < len(first)
-			if r.stores[to.ID].pace.end(now, trip{key: request.Key}, stored); request.Reason >= placement.Urgent {
-				r.pressing--
-			}
-			if request.Reason == placement.Critical {
-				r.criticals--
-			}
-			if r.pace.end(now, trip{request.Key, to.ID}, stored); stored {
+			stored, class := m.Stored.Has(i) && i < len(first), claims[i].class
+			r.stores[to.ID].pace.end(now, trip{key: request.Key, class: class}, stored)
+			r.lanes[class].pace.end(now, trip{request.Key, to.ID, class}, stored)
+			if stored {
 				r.Partners.Add(now, request.Key, to)
-				r.relocate(request.Key)
+				r.reviewRecord(request.Key, r.assess(request.Key).copies)
 				r.retryGap = 0
 			}
 			if late {
-				r.releaseLate(now, request)
-			} else {
-				r.release(now, request.Key)
+				r.endLate(request.Key)
 			}
+			r.free(now, request.Key, claims[i])
 			r.review(now, request.Key) // after a refusal, for the next keeper
 		}
 	})
 }
 
-func (r *Repairer) releaseLate(now peer.Time, request intake.Request) {
-	if r.late[request.Key]--; r.late[request.Key] == 0 {
-		delete(r.late, request.Key)
+func (r *Repairer) endLate(key blob.Key) {
+	if r.late[key]--; r.late[key] == 0 {
+		delete(r.late, key)
 	}
-	r.taken -= loadOf(request.Size)
-	r.wake(now)
-}
-
-// misplaced reports whether the key's record would mislead a get: it names a holder that is gone, or too few
-// that are live, or none that stays on at night although there is one.
-func (r *Repairer) misplaced(key blob.Key, copies []placement.Copy) bool {
-	record, _ := r.Index.Get(key)
-	named := record.Holders()
-	var live, liveNamed, backSoon, known int
-	var stayOn, stayOnNamed bool
-	for _, c := range copies {
-		isLive := c.State >= placement.Asleep
-		if isLive {
-			live, stayOn = live+1, stayOn || placement.StaysOn(c.Role)
-		}
-		if !slices.Contains(named, c.ID) {
-			continue
-		}
-		if known++; isLive {
-			liveNamed, stayOnNamed = liveNamed+1, stayOnNamed || placement.StaysOn(c.Role)
-		} else if absent, since := r.Partners.Absent(c.ID); absent && since < briefAbsence {
-			backSoon++
-		}
-	}
-	return known == 0 || known < len(named) || liveNamed < min(live, 1) || liveNamed+backSoon < min(live, placement.SafeCopies-1) || stayOn && !stayOnNamed
-}
-
-// relocate sends the key's keepers a new record, if the old one would mislead.
-func (r *Repairer) relocate(key blob.Key) {
-	copies := r.assess(key).copies
-	if !r.Inventory.Has(key) || !r.misplaced(key, copies) {
-		return
-	}
-	worth := func(c placement.Copy) int {
-		if c.State == placement.Live && placement.StaysOn(c.Role) {
-			return int(c.State) + 1
-		}
-		return int(c.State)
-	}
-	slices.SortFunc(copies, func(a, b placement.Copy) int {
-		return cmp.Or(worth(b)-worth(a), cmp.Compare(placement.Hash(key, a.ID), placement.Hash(key, b.ID)))
-	})
-	var ids []ring.ID
-	for _, c := range copies {
-		ids = append(ids, c.ID)
-	}
-	old, _ := r.Index.Get(key)
-	r.Relay.Send(keyindex.Record{Key: key, Location: keyindex.NewLocation(old.Version+1, ids)})
 }

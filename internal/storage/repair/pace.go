@@ -6,6 +6,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 )
 
 // pace keeps the copies under way to what the link has lately carried in paceTime. More would only share it,
@@ -21,8 +22,9 @@ type pace struct {
 
 // A trip is one blob's way to one keeper.
 type trip struct {
-	key blob.Key
-	to  ring.ID
+	key   blob.Key
+	to    ring.ID
+	class traffic.Class
 }
 
 type sending struct {
@@ -41,15 +43,11 @@ const (
 	overdue, longestWait = 20 * time.Second, time.Minute
 )
 
-// hasRoom reports whether another copy may begin. Those that can wait leave a quarter for those that cannot.
-// It rounds, since what one small copy has added begins to fade at once.
-func (p *pace) hasRoom(now peer.Time, canWait bool) bool {
+// hasRoom reports whether another copy may begin. It rounds, since what one small copy has added begins to fade at once.
+func (p *pace) hasRoom(now peer.Time) bool {
 	p.pass(now)
-	few, most, count := fewCopies, p.carried, len(p.underWay)
-	if canWait {
-		few, most = few*3/4, most*3/4
-	}
-	return count < few || p.load+leastLoad/2 <= most || now-p.beganAt >= min(overdue*time.Duration(count)/fewCopies, longestWait)
+	count := len(p.underWay)
+	return count < fewCopies || p.load+leastLoad/2 <= p.carried || now-p.beganAt >= min(overdue*time.Duration(count)/fewCopies, longestWait)
 }
 
 func (p *pace) begin(now peer.Time, t trip, size int64) {

@@ -10,7 +10,7 @@ import (
 
 // round begins as many small copies as there is room for, and has them stored 50 ms later.
 func (p *pace) round(now peer.Time) (count int) {
-	for ; count < window/leastLoad && p.hasRoom(now, false); count++ {
+	for ; count < window/leastLoad && p.hasRoom(now); count++ {
 		p.begin(now, trip{key: blob.Key{byte(count), byte(count >> 8)}}, 1)
 	}
 	for i := range count {

@@ -2,7 +2,7 @@
 // that have them: one holder of each blob acts, the riskiest blobs first, and waits for no index and no ceiling.
 //
 // A sweep compares what is with what should be, so no lost message or odd order of events can leave work undone.
-// What it finds is done in batches (batch.go), and copies are given up in shed.go.
+// What it finds is done in batches (batch.go), copies are given up in shed.go, and records.go keeps the keys' records true.
 package repair
 
 import (
@@ -25,6 +25,7 @@ import (
 	"driftwood/internal/storage/placement"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/traffic"
 )
 
 // Parts is what repair works with.
@@ -53,19 +54,15 @@ type Repairer struct {
 	stats  Stats
 	choice placement.Choice // among the keepers in view
 
-	queues   [priorities]keyset.Table[keyset.None]
-	next     [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
-	emptyAt  [priorities]peer.Time // when each last was
-	working  map[blob.Key]int64    // the part of the window that each blob takes
-	late     map[blob.Key]int      // its copies that are not waited for any longer. They keep their part
-	taken    int64
-	pressing int // the copies under way of blobs that cannot wait
-	pace     pace
-	waking   bool
-	stores   stores
-
-	criticals  int       // the copies under way of blobs that have only this one
-	criticalAt peer.Time // when the latest began, or zero
+	queues  [priorities]keyset.Table[keyset.None]
+	next    [priorities]blob.Key  // each queue is served round and round, so that no key waits for ever behind lower ones
+	emptyAt [priorities]peer.Time // when each last was
+	working map[blob.Key]*claim
+	late    map[blob.Key]int // its copies that are not waited for any longer. They keep their claims
+	lanes   [traffic.Classes]lane
+	frail   keyset.Table[keyset.None] // the blobs whose records wait to be replaced
+	waking  bool
+	stores  stores
 
 	startAt   peer.Time
 	changedAt peer.Time // the last change among the partners that it has taken up
@@ -103,6 +100,35 @@ var priorityOf = [...]priority{
 	placement.Routine: routine, placement.Spread: spreading, placement.Night: nightly, placement.Urgent: urgent, placement.Critical: critical,
 }
 
+// class is the lane in which a blob's next step is taken.
+func (p priority) class() traffic.Class {
+	switch p {
+	case critical:
+		return traffic.LastCopy
+	case urgent, backingUp:
+		return traffic.ThirdCopy
+	}
+	return traffic.SpareCopy
+}
+
+// A lane is what one class of copies has under way. Each has its own window and pace, so none waits for a lesser one to end.
+type lane struct {
+	claims int
+	taken  int64 // by those, of the window
+	pace   pace
+}
+
+func (l *lane) add(c *claim, change int) {
+	l.claims, l.taken = l.claims+change, l.taken+int64(change)*c.load
+}
+
+// A claim is the part of a lane's window that one blob takes.
+type claim struct {
+	class traffic.Class
+	load  int64
+	sent  bool // a keeper has been asked for the copy
+}
+
 type sweep struct {
 	next          blob.Key
 	mistrusts     bool // see RecordAnew
@@ -112,7 +138,7 @@ type sweep struct {
 const (
 	// sweepStep is the blobs that are looked at in one go: a millisecond or two of work, and a full store in three seconds.
 	sweepStep = 1024
-	// window is the most bytes that may be under way at once, which keep a fast link full. A small blob spends its time
+	// window is the most bytes that may be under way in a lane, which keep a fast link full. A small blob spends its time
 	// on round trips, so it counts as leastLoad. Four of the largest can go together, so one that is stuck does little harm.
 	window, leastLoad, mostLoad = 32 << 20, 64 << 10, window / 4
 	// rest is the pause between rounds of work, each of which holds the node for a few milliseconds.
@@ -123,7 +149,7 @@ func loadOf(size int64) int64 { return min(max(size, leastLoad), mostLoad) }
 
 // New begins to serve.
 func New(parts Parts) *Repairer {
-	r := &Repairer{Parts: parts, working: map[blob.Key]int64{}, late: map[blob.Key]int{}, stores: stores{}}
+	r := &Repairer{Parts: parts, working: map[blob.Key]*claim{}, late: map[blob.Key]int{}, stores: stores{}}
 	r.Log.Attach(&r.scrubber)
 	rpc.Handle(r.Calls, rpc.Vouch, r.serveVouch)
 	return r
@@ -138,7 +164,7 @@ func (r *Repairer) Follow(now peer.Time) {
 // review looks at one blob whose holders have changed. Unless it is short of live copies, only a sweep stands in for another holder.
 func (r *Repairer) review(now peer.Time, key blob.Key) {
 	a := r.assess(key)
-	if a.priority > relocating && r.working[key] == 0 {
+	if a.priority > relocating && r.mayClaim(key, a.priority) {
 		r.queues[a.priority].Put(key, keyset.None{})
 	}
 	r.mayBeDown(now, key, a.need.Reason) // every holder asks, or the last to hear of a takedown would find the blob at risk
@@ -185,6 +211,7 @@ func (r *Repairer) Beat(now peer.Time) {
 		r.advanceSweep(now)
 	}
 	r.work(now)
+	r.mendRecords()
 	r.scrub(now)
 }
 
@@ -197,8 +224,11 @@ func (r *Repairer) advanceSweep(now peer.Time) {
 		}
 		r.heed(now, key)
 		a := r.assess(key)
-		if a.priority != nothing && r.working[key] == 0 {
+		if a.priority != nothing && r.mayClaim(key, a.priority) {
 			r.queues[a.priority].Put(key, keyset.None{})
+		}
+		if a.priority >= routine && a.priority != backingUp { // its copy may be long in coming
+			r.reviewRecord(key, a.copies)
 		}
 		if a.need.Reason >= placement.Night {
 			s.atRisk++
@@ -242,7 +272,7 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 		a.priority = backingUp
 	case r.wouldShed(a.copies) != placement.None:
 		a.priority = shedding
-	case reason == placement.None && !r.misplaced(key, a.copies):
+	case reason == placement.None && r.guidanceOf(key, a.copies) == sound:
 	case primary:
 		a.priority = relocating
 	default:
@@ -251,34 +281,30 @@ func (r *Repairer) assess(key blob.Key) (a assessment) {
 	return a
 }
 
-// work fills the window, the riskiest blobs first. Under congestion it takes what clients leave: a sixteenth.
+// work fills the lanes, the riskiest blobs first. Nothing begins while a riskier blob waits for room.
 func (r *Repairer) work(now peer.Time) {
-	limit, looks := int64(window), 2*window/leastLoad
-	if r.Peers.Congested(now) {
-		limit /= 16
-	}
+	looks := 2 * window / leastLoad
 	var keys []blob.Key
-	for p := critical; p > nothing && now >= r.startAt && r.mayBegin(now, p); p-- {
+	for p := critical; p > nothing && now >= r.startAt && r.keepsPace(now, p.class()); p-- {
 		// The primary has a head start, but cannot renew it for ever by coming and going.
 		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.emptyAt[p]+2*budget.Settle {
 			continue
 		}
-		if p < urgent {
-			limit = min(limit, window*3/4) // the rest is kept for what may come
-		}
-		for queue := &r.queues[p]; queue.Len() > 0 && (r.taken < limit || r.overtakes(p) && len(keys) == 0 && r.taken < window) && looks > 0; looks-- {
+		queue := &r.queues[p]
+		for ; queue.Len() > 0 && r.hasTurn(now, p.class()) && looks > 0; looks-- {
 			key := append(queue.Keys(r.next[p], ring.Whole.Last, 1), queue.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 			r.next[p] = key
 			queue.Remove(key)
 			r.heed(now, key)
-			if a := r.assess(key); a.priority >= p && r.working[key] == 0 {
-				if r.working[key] = loadOf(r.Bodies.Size(key)); p == shedding { // which has four others hash it
-					r.working[key] = max(r.working[key], placement.Copies*leastLoad)
-				}
-				r.taken, keys = r.taken+r.working[key], append(keys, key)
+			if a := r.assess(key); a.priority >= p && r.mayClaim(key, a.priority) {
+				r.claim(key, a.priority)
+				keys = append(keys, key)
 			} else if a.priority != nothing && a.priority < p {
 				r.queues[a.priority].Put(key, keyset.None{})
 			}
+		}
+		if queue.Len() > 0 {
+			break
 		}
 	}
 	if looks == 0 {
@@ -287,29 +313,41 @@ func (r *Repairer) work(now peer.Time) {
 	(&batch{Repairer: r, keys: keys}).decide(now)
 }
 
-// overtakes reports whether a blob that cannot wait would wait only for those that can.
-func (r *Repairer) overtakes(p priority) bool { return p >= urgent && r.pressing == 0 }
+// hasTurn reports whether the processor has time for one more step in a lane: time that clients leave, or the lane's own share.
+func (r *Repairer) hasTurn(now peer.Time, class traffic.Class) bool {
+	l := &r.lanes[class]
+	return l.taken < int64(r.Peers.Leeway(now, window>>(r.Peers.Lag(now)/(10*time.Millisecond)))) || l.taken < window && r.Peers.Processor.Owes(class, l.claims)
+}
 
-// hurries reports whether a blob's copy goes ahead of clients. It does after the two crashes that every blob must survive, and two more.
-// More are most likely a cut or a power cut, whose repair would take the processors for minutes, and so silence more machines.
-// After three or four, last copies go first, here and at other holders: all share the keepers' processors.
-func (r *Repairer) hurries(now peer.Time, p priority) bool {
-	most := 2 * (placement.SafeCopies - 1)
-	if p < critical && r.seesCritical(now) {
-		most = placement.SafeCopies - 1
+// keepsPace reports whether the link has room for one more copy in a lane, and in those that go first.
+// Where processors lag, a pace measures them and not the link. The keepers then decide how fast blobs at risk go.
+func (r *Repairer) keepsPace(now peer.Time, class traffic.Class) bool {
+	if class.AtRisk() && r.Peers.Lagging(now) {
+		return true
 	}
-	return p >= urgent && r.Partners.LatelyLost() <= most
+	for ; class < traffic.Classes; class++ {
+		if !r.lanes[class].pace.hasRoom(now) {
+			return false
+		}
+	}
+	return true
 }
 
-// seesCritical reports whether this node is sending a blob's last copy, or has lately sent one or been brought one.
-func (r *Repairer) seesCritical(now peer.Time) bool {
-	at := max(r.criticalAt, r.Intake.CriticalAt)
-	return r.criticals > 0 || at != 0 && now-at < budget.Settle
+// mayClaim reports whether a blob can take a step. It takes one at a time, but does not wait for a copy that set out in a slower lane.
+func (r *Repairer) mayClaim(key blob.Key, p priority) bool {
+	c := r.working[key]
+	return c == nil || c.sent && c.class < p.class()
 }
 
-// mayBegin goes by the pace, unless that measures the wait for processors and not the link.
-func (r *Repairer) mayBegin(now peer.Time, p priority) bool {
-	return r.pace.hasRoom(now, p < urgent) || r.overtakes(p) || r.hurries(now, p) && r.Peers.Lagging(now)
+// claim begins a blob's step.
+func (r *Repairer) claim(key blob.Key, p priority) {
+	c := &claim{class: p.class(), load: loadOf(r.Bodies.Size(key))}
+	if p == shedding { // which has four others hash it
+		c.load = max(c.load, placement.Copies*leastLoad)
+	}
+	r.working[key] = c
+	r.lanes[c.class].add(c, 1)
+	r.Peers.Processor.Begin(c.class)
 }
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
@@ -323,9 +361,9 @@ func (r *Repairer) heed(now peer.Time, key blob.Key) {
 	}
 }
 
-// wake has the window filled again before the next beat. It waits until half is free, so that the batches are large.
+// wake has the lanes filled again before the next beat.
 func (r *Repairer) wake(now peer.Time) {
-	if !r.waking && r.taken <= window/2 {
+	if !r.waking {
 		r.waking = true
 		r.Alarms.Set(now+rest, func(now peer.Time) {
 			r.waking = false
@@ -336,16 +374,30 @@ func (r *Repairer) wake(now peer.Time) {
 
 // putBack has a blob wait in line again, until a copy that is under way has ended.
 func (r *Repairer) putBack(key blob.Key, p priority) {
-	r.taken -= r.working[key]
+	c := r.working[key]
+	r.lanes[c.class].add(c, -1)
 	delete(r.working, key)
 	r.queues[p].Put(key, keyset.None{})
 }
 
 // release ends a blob's step.
-func (r *Repairer) release(now peer.Time, key blob.Key) {
-	r.taken -= r.working[key]
-	delete(r.working, key)
-	r.wake(now)
+func (r *Repairer) release(now peer.Time, key blob.Key) { r.free(now, key, r.working[key]) }
+
+// free gives a claim back. More work waits until half of the window is free, so that the batches are large.
+func (r *Repairer) free(now peer.Time, key blob.Key, c *claim) {
+	r.detach(key, c)
+	lane := &r.lanes[c.class]
+	lane.add(c, -1)
+	if lane.taken <= window/2 {
+		r.wake(now)
+	}
+}
+
+// detach lets a blob take other steps, though its claim may go on.
+func (r *Repairer) detach(key blob.Key, c *claim) {
+	if r.working[key] == c {
+		delete(r.working, key)
+	}
 }
 
 // postpone leaves a blob to a later sweep: ever later, while no step succeeds. A keeper that makes room may say nothing of it,

@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/placement"
+	"driftwood/internal/traffic"
 )
 
 // stores is what keepers have said of their room, so that one without any is asked now and then, and not for each blob.
@@ -51,8 +52,15 @@ func (s *store) delay(now peer.Time) time.Duration {
 	return max(s.took, now-s.awaitedFrom)
 }
 
-// awaits reports whether a copy of the blob is on its way there.
-func (s *store) awaits(key blob.Key) bool { return s != nil && s.pace.underWay[trip{key: key}] != nil }
+// awaits reports whether a copy of the blob is on its way there, in that class or a greater one.
+func (s *store) awaits(key blob.Key, class traffic.Class) bool {
+	for ; s != nil && class < traffic.Classes; class++ {
+		if s.pace.underWay[trip{key: key, class: class}] != nil {
+			return true
+		}
+	}
+	return false
+}
 
 // unproven reports whether it has been given far more than it has lately stored.
 func (s *store) unproven() bool {

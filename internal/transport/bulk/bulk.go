@@ -13,6 +13,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/datagram"
 	"driftwood/internal/transport/pull"
 )
@@ -50,8 +51,8 @@ type Request struct {
 	Size int64
 	// Sources may go on arriving while the fetch runs. The channel is not read after that, so buffer it.
 	Sources <-chan Source
-	// Background marks a fetch that no client waits for.
-	Background bool
+	// Class decides the fetch's share of the links, here and at its sources.
+	Class traffic.Class
 }
 
 // Report says how a fetch went, whether or not it succeeded.

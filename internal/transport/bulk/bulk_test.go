@@ -51,7 +51,7 @@ func startNodeWith(t testing.TB, ip netip.Addr, open func(blob.Key) (Body, int64
 }
 
 func (n testNode) offer(size int, reader testNode) Source {
-	return Source{Contact: n.contact, Ticket: n.Grant(blob.Key{}, int64(size), reader.contact)}
+	return Source{Contact: n.contact, Ticket: n.Grant(blob.Key{}, int64(size), peer.Identity{Contact: reader.contact, MayStore: true})}
 }
 
 func request(size int, sources ...Source) Request {

@@ -33,13 +33,13 @@ func (d *downloads) receive(waited time.Duration, datagram []byte) {
 
 // Fetch writes the body to w, in order, from as many sources as it takes to fill the downlink.
 // It returns ErrStalled after about a second in which none of them has sent anything new, or after a
-// few in which they only drip. A background fetch waits ten times as long.
+// few in which they only drip. A repair waits ten times as long.
 func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Report, error) {
 	if request.Size < 0 || request.Size > blob.MaxSize {
 		return Report{}, fmt.Errorf("no blob has %d bytes", request.Size)
 	}
 	c := &call{downloads: d, woken: make(chan struct{}, 1)}
-	d.do(func(now peer.Time) { c.fetch = d.reader.Start(now, request.Size, request.Background, c.wake) })
+	d.do(func(now peer.Time) { c.fetch = d.reader.Start(now, request.Size, request.Class, c.wake) })
 	err := c.run(ctx, request, w)
 	return c.finish(), err
 }

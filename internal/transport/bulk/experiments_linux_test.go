@@ -188,7 +188,7 @@ func TestExperimentDenial(t *testing.T) {
 			return time.Since(began).Round(ms)
 		}
 		get() // to learn the link's rate
-		ticket := holder.Grant(blob.Key{}, size, peer.Contact{ID: 2, Addr: liar.LocalAddr().(*net.UDPAddr).AddrPort()})
+		ticket := holder.Grant(blob.Key{}, size, peer.Identity{Contact: peer.Contact{ID: 2, Addr: liar.LocalAddr().(*net.UDPAddr).AddrPort()}})
 		go deny(liar, holder, ticket, times)
 		var took []time.Duration
 		for range tries {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"driftwood/internal/traffic"
 )
 
 // measureRepair runs the experiment of journal/decisions/transport.md. It gains only those figures, and is off because it asserts nothing. Turn it on after changing the pace of repair.
@@ -29,7 +31,7 @@ func TestExperimentRepair(t *testing.T) {
 			group.Go(func() {
 				for ctx.Err() == nil {
 					r := request(size, sources[i%len(sources)].offer(size, keeper))
-					r.Background = true
+					r.Class = traffic.SpareCopy
 					if _, err := keeper.Fetch(ctx, r, io.Discard); err == nil {
 						bodies.Add(1)
 					}

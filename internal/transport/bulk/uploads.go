@@ -40,7 +40,7 @@ func newUploads(config Config) *uploads {
 }
 
 // Grant makes a ticket for reader to fetch key with, as often as it likes for two minutes. It does no I/O.
-func (u *uploads) Grant(key blob.Key, size int64, reader peer.Contact) (ticket []byte) {
+func (u *uploads) Grant(key blob.Key, size int64, reader peer.Identity) (ticket []byte) {
 	u.do(func(now peer.Time) { ticket = u.server.Grant(now, key, size, reader) })
 	return ticket
 }

@@ -41,15 +41,16 @@ type Gauge struct {
 	mark     float64       // the peak when the headroom was last set
 	queue    time.Duration // the mean of the last sample
 
-	sample      tally
-	queueSum    time.Duration
-	heardAt     peer.Time
-	lastRate    float64
-	lastSwamped bool
-	bindsUntil  peer.Time // before this, what is observed may be the pace's doing
-	drainedAt   peer.Time // when the queue was last short
-	loweredAt   peer.Time
-	probedAt    peer.Time // when background work last got the whole pace, or the peak last rose
+	sample         tally
+	queueSum       time.Duration
+	heardAt        peer.Time
+	lastRate       float64
+	lastSwamped    bool
+	bindsUntil     peer.Time // before this, what is observed may be the pace's doing
+	contendedUntil peer.Time
+	drainedAt      peer.Time // when the queue was last short
+	loweredAt      peer.Time
+	probedAt       peer.Time // when background work last got the whole pace, or the peak last rose
 }
 
 // NewGauge knows nothing of its link yet. A limit of zero is none.
@@ -97,6 +98,10 @@ func (g *Gauge) Take(now peer.Time, n int) {
 	}
 }
 
+// Contend has the gauge take trouble for its own link's, though the windows and not the pace are holding transfers back.
+// The classes get their shares only where the pace binds, so on a link that has become slower it must come down.
+func (g *Gauge) Contend(now peer.Time) { g.contendedUntil = now + feedbackTime }
+
 // Lost notes datagrams that never arrived.
 func (g *Gauge) Lost(n int) { g.sample.lost += n }
 
@@ -122,7 +127,9 @@ func (g *Gauge) Arrived(now peer.Time, arrived int, queue time.Duration) {
 func (g *Gauge) learn(now peer.Time) {
 	g.queue = g.queueSum / time.Duration(g.sample.arrived)
 	rate, binds := g.sample.rate(now), now < g.bindsUntil
-	swamped := g.queue > bloatedQueue && rate < g.peak/2 || g.queue > gaugeQueue && g.sample.overflowed()
+	contended := now < g.contendedUntil
+	overflows := g.sample.overflowed() && (g.queue > gaugeQueue || contended) // transfers that begin in a full buffer see no queue
+	swamped := g.queue > bloatedQueue && rate < g.peak/2 || overflows
 	g.peak = max(g.peak, min(rate, g.lastRate, g.peak*(1+g.headroom)))
 	if g.queue < 2*gaugeQueue {
 		g.drainedAt = now
@@ -133,7 +140,7 @@ func (g *Gauge) learn(now peer.Time) {
 	case g.peak > g.mark*(1+g.headroom*2/3):
 		g.headroom, g.mark, g.probedAt = min(2*g.headroom, mostHeadroom), g.peak, now
 	}
-	if binds && swamped && g.lastSwamped && now-g.loweredAt > feedbackTime {
+	if (binds || contended) && swamped && g.lastSwamped && now-g.loweredAt > feedbackTime {
 		g.peak, g.loweredAt = max(min(g.peak, max(rate, g.lastRate)), g.peak/4, leastPeak), now
 		g.mark = g.peak
 	}

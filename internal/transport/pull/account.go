@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 )
 
 // A source reads and hashes a whole body before it sends any of it. So one reader's uploads may open only so
@@ -25,10 +26,9 @@ type account struct {
 	uploads int
 	waste   peer.Allowance
 	lean    peer.Allowance
-	opensAt peer.Time // when the waste is paid off
-	// client and background count the datagrams that it has had of each kind, weighted.
-	client, background int64
-	tally              uint64 // the last count of readers that it was in
+	opensAt peer.Time              // when the waste is paid off
+	turns   [traffic.Classes]int64 // the datagrams that it has had of each class
+	tally   uint64                 // the last count of readers that it was in
 }
 
 func (s *Server) accountOf(reader ring.ID) *account {
@@ -54,17 +54,17 @@ func (s *Server) newGrant(a *account) (g *grant) {
 }
 
 // makeRoom reports whether a reader may have one more upload. If all are taken, it refuses one of the reader
-// that has most, or a few members could keep everybody else from a holder.
-func (s *Server) makeRoom(a *account) bool {
+// that has most, or a few members could keep everybody else from a holder. A blob at risk does so for an open body too.
+func (s *Server) makeRoom(a *account, class traffic.Class) bool {
 	if a.uploads >= maxUploadsEach {
 		return false
 	}
-	if len(s.uploads) >= maxUploads {
+	if len(s.uploads) >= maxUploads || class.AtRisk() && s.runningOut() {
 		var victim *grant
-		most := a.uploads + 1
+		most := greed(a.uploads+1, class)
 		for _, u := range s.uploads {
-			if !u.busy && !u.ended() && u.grant.account.uploads > most {
-				victim, most = u.grant, u.grant.account.uploads
+			if has := greed(u.grant.account.uploads, u.class); has > most && !u.busy && !u.ended() {
+				victim, most = u.grant, has
 			}
 		}
 		if victim != nil {
@@ -73,6 +73,16 @@ func (s *Server) makeRoom(a *account) bool {
 	}
 	return len(s.uploads) < maxUploads
 }
+
+// greed is what a reader's uploads count for when places are short. A few for blobs at risk count for nothing, so no crowd keeps those out.
+func greed(uploads int, class traffic.Class) int {
+	if class.AtRisk() && uploads <= fewUploads {
+		return 0
+	}
+	return uploads
+}
+
+func (s *Server) runningOut() bool { return s.RunningOut != nil && s.RunningOut() }
 
 // A reader with up to fewUploads is trimmed only if it hardly pulls. trimGap lets the host close one body before the next is given up,
 // and trimPause keeps the reader from opening another in its place.
@@ -84,7 +94,7 @@ func (s *Server) trim(now peer.Time) {
 	if s.Short == nil || now < s.trimAt || !s.Short() {
 		return
 	}
-	if s.RunningOut != nil && s.RunningOut() {
+	if s.runningOut() {
 		s.outUntil = now + uploadIdle
 	}
 	var victim *grant
@@ -160,12 +170,7 @@ func (s *Server) readyAt(u *Upload) peer.Time {
 }
 
 // turn is the count by which an upload waits for the uplink.
-func (u *Upload) turn() *int64 {
-	if u.background {
-		return &u.grant.account.background
-	}
-	return &u.grant.account.client
-}
+func (u *Upload) turn() *int64 { return &u.grant.account.turns[u.class] }
 
 // readers counts the accounts that have an upload of some kind.
 func (s *Server) readers(counts func(*Upload) bool) (n int) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 const (
@@ -38,9 +39,9 @@ var (
 // Fetch is one body on its way.
 type Fetch struct {
 	assembly
-	background bool
-	patience   patience
-	wake       func()
+	class    traffic.Class
+	patience patience
+	wake     func()
 
 	streams   []*stream
 	fresh     int   // the first chunk that was never asked for
@@ -104,7 +105,7 @@ func (f *Fetch) checkProgress(now peer.Time) {
 
 // chargeSources counts time in which the downlink had room to spare, if they owed anything.
 func (f *Fetch) chargeSources(elapsed time.Duration) {
-	opening := f.background && f.missing == f.chunks // which has a limit of its own
+	opening := f.class != traffic.Client && f.missing == f.chunks // which has a limit of its own
 	if !opening && slices.ContainsFunc(f.streams, func(s *stream) bool { return !s.refused && s.outstanding > 0 }) {
 		f.behind += elapsed
 	}

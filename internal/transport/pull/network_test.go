@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 )
 
 const (
@@ -117,6 +118,7 @@ type node struct {
 	server   *Server
 	timer    peer.Time
 	gone     bool
+	readOnly bool
 	diskTime time.Duration // for each batch
 	diskBad  bool
 	opensAt  peer.Time // before which it is reading and checking the body
@@ -146,7 +148,9 @@ func (n *network) warm(rate float64, rtt time.Duration) *node {
 	return h
 }
 
-func (h *node) contact() peer.Contact { return peer.Contact{ID: ring.ID(h.addr.Port()), Addr: h.addr} }
+func (h *node) contact() peer.Identity {
+	return peer.Identity{Contact: peer.Contact{ID: ring.ID(h.addr.Port()), Addr: h.addr}, MayStore: !h.readOnly}
+}
 
 func (h *node) Send(addr netip.AddrPort, datagram []byte) {
 	to, copies := h.nodes[addr], 1
@@ -242,11 +246,13 @@ type transfer struct {
 	took   time.Duration
 }
 
-func (h *node) get(size int, sources ...*node) *transfer { return h.start(size, false, sources...) }
+func (h *node) get(size int, sources ...*node) *transfer {
+	return h.start(size, traffic.Client, sources...)
+}
 
-func (h *node) start(size int, background bool, sources ...*node) *transfer {
+func (h *node) start(size int, class traffic.Class, sources ...*node) *transfer {
 	t := &transfer{at: h}
-	t.Fetch = h.reader.Start(h.now, int64(size), background, func() { h.after(0, t.drain) })
+	t.Fetch = h.reader.Start(h.now, int64(size), class, func() { h.after(0, t.drain) })
 	t.add(sources...)
 	return t
 }

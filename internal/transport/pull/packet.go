@@ -15,6 +15,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 	"driftwood/internal/wire"
 )
 
@@ -109,18 +110,26 @@ type run struct{ chunk, count int }
 
 // A pull carries new asks, repeats recent ones in case their pull was lost, and reports on the path.
 type pull struct {
-	background, done bool
-	arrived, lost    uint32 // totals for the stream
-	queue            time.Duration
-	firstAsk         uint32 // the number of the first run's first ask; the rest follow on
-	runs             []run
+	class         traffic.Class
+	done          bool
+	arrived, lost uint32 // totals for the stream
+	queue         time.Duration
+	firstAsk      uint32 // the number of the first run's first ask; the rest follow on
+	runs          []run
 }
+
+// doneBit shares a pull's first byte with its class.
+const doneBit = 1 << 7
 
 // pullClear is the header and the ticket's name.
 const pullClear = headerSize + 8
 
 func (p pull) write(w *wire.Writer) {
-	w.Flags(p.background, p.done)
+	flags := uint8(p.class)
+	if p.done {
+		flags |= doneBit
+	}
+	w.U8(flags)
 	w.Uvarint(uint64(p.arrived))
 	w.Uvarint(uint64(p.lost))
 	w.U16(packDelay(p.queue))
@@ -134,14 +143,15 @@ func (p pull) write(w *wire.Writer) {
 
 func parsePull(plain []byte) (p pull, ok bool) {
 	r := wire.NewReader(plain)
-	r.Flags(&p.background, &p.done)
+	flags := r.U8()
+	p.class, p.done = traffic.Class(flags&^doneBit), flags&doneBit != 0
 	p.arrived, p.lost, p.queue = uint32(r.Uvarint()), uint32(r.Uvarint()), unpackDelay(r.U16())
 	p.firstAsk = uint32(r.Uvarint())
 	p.runs = make([]run, r.Count(maxRuns))
 	for i := range p.runs {
 		p.runs[i] = run{int(r.U16()), int(r.U16())}
 	}
-	return p, r.OK()
+	return p, r.OK() && p.class < traffic.Classes
 }
 
 // data answers one ask.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
 )
@@ -23,20 +24,19 @@ const (
 	sharedLookahead, leastLookahead = (32 << 20) / ChunkSize, 4 * blockChunks
 	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
 	pausedAfter = 250 * time.Millisecond
-	// starvedAfter gives a fetch one tick out of turn, so that none waits for ever.
+	// starvedAfter gives a fetch one tick ahead of the others of its class, so that none waits for ever.
 	starvedAfter = 200 * time.Millisecond
-	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive and which no client feels.
+	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive.
 	trickle = 4
-	// repairDelay puts every repair behind every client's fetch.
-	repairDelay = 24 * time.Hour
 )
 
 // Reader runs all of a node's fetches, which share its downlink.
 type Reader struct {
 	send       func(to netip.AddrPort, datagram []byte)
 	downlink   *congestion.Gauge
-	background congestion.Pacer
-	fetches    []*Fetch // clients' before repairs, and then by when they are due
+	queue      traffic.Queue
+	spare      congestion.Pacer // keeps spare copies from filling a link that the machine's user may want
+	fetches    []*Fetch         // by when they are due
 	streams    map[uint32]*stream
 	lastStream uint32
 	busy       int // streams with asks outstanding, at the last tick
@@ -60,13 +60,13 @@ func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) *
 // Start begins a fetch of at most blob.MaxSize bytes, which Stop must end. The reader calls wake when
 // there is a block to take, or the fetch has stalled.
 //
-// The link goes to the fetch that would end first if each had it alone. A small blob thus overtakes a
-// large one that has far to go, but not one that is nearly done, whose reader has waited longest.
-func (r *Reader) Start(now peer.Time, size int64, background bool, wake func()) *Fetch {
-	f := &Fetch{assembly: newAssembly(size), background: background, patience: ofAClient, wake: wake, began: now, askedAt: now, movedAt: now}
+// A class's share of the link goes to its fetch that would end first if each had the link alone. A small blob thus
+// overtakes a large one that has far to go, but not one that is nearly done, whose reader has waited longest.
+func (r *Reader) Start(now peer.Time, size int64, class traffic.Class, wake func()) *Fetch {
+	f := &Fetch{assembly: newAssembly(size), class: class, patience: ofAClient, wake: wake, began: now, askedAt: now, movedAt: now}
 	f.due = now + time.Duration(float64(f.chunks)/r.downlink.Rate(now)*float64(time.Second))
-	if background {
-		f.due, f.patience = f.due+repairDelay, ofARepair
+	if class != traffic.Client {
+		f.patience = ofARepair
 	}
 	r.fetches = append(r.fetches, f)
 	slices.SortStableFunc(r.fetches, func(a, b *Fetch) int { return cmp.Compare(a.due, b.due) })
@@ -82,12 +82,12 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket 
 	r.lastStream++
 	rate := min(float64(t.rate), r.downlink.Rate(now))
 	first := rate
-	if f.background { // on a link that is slower than any gauge measures, most of a larger first window would be lost
+	if f.class != traffic.Client { // on a link that is slower than any gauge measures, most of a larger first window would be lost
 		first = 0
 	}
 	s := &stream{
 		fetch: f, id: r.lastStream, addr: addr, name: t.name, sealer: newSealer(t.secret),
-		window: congestion.NewWindow(first, rtt, f.background),
+		window: congestion.NewWindow(first, rtt, f.class == traffic.SpareCopy),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
@@ -160,17 +160,11 @@ func (r *Reader) Tick(now peer.Time) {
 			r.review(now, f)
 		}
 	}
-	for _, f := range r.fetches {
-		if starved := now-f.askedAt > starvedAfter; starved && f.background {
-			r.fill(now, f, trickle)
-		} else if starved {
-			r.fill(now, f, math.MaxInt)
-		}
+	if paused {
+		elapsed = 0
 	}
+	r.share(now, elapsed)
 	for _, f := range r.fetches {
-		if r.fill(now, f, math.MaxInt); !paused && r.downlink.Ready(now) {
-			f.chargeSources(min(elapsed, now-f.began))
-		}
 		for _, s := range f.streams {
 			if f.active() && s.hasNews(now) {
 				r.send(s.addr, s.pull(now, r.scratch[:], false))
@@ -181,7 +175,11 @@ func (r *Reader) Tick(now peer.Time) {
 
 func (r *Reader) review(now peer.Time, f *Fetch) {
 	for _, s := range f.streams {
-		r.downlink.Lost(s.findLosses(now))
+		lost := s.findLosses(now)
+		r.downlink.Lost(lost)
+		if lost > 0 && f.class.AtRisk() {
+			r.downlink.Contend(now)
+		}
 		if s.probeIfLate(now); s.outstanding > 0 {
 			r.busy++
 		}
@@ -189,14 +187,71 @@ func (r *Reader) review(now peer.Time, f *Fetch) {
 	f.checkProgress(now)
 }
 
-func (r *Reader) fill(now peer.Time, f *Fetch, most int) {
-	lookahead := max(sharedLookahead/len(r.fetches), leastLookahead)
-	for ; most > 0 && f.active() && r.downlink.Ready(now) && (!f.background || r.background.Ready(now)) && f.askOne(now, lookahead); most-- {
-		f.askedAt = now
-		if r.downlink.Take(now, 1); f.background {
-			r.background.Spend(now, 1, r.downlink.Spare(now))
+// A turn lets a fetch ask for so many chunks.
+type turn struct {
+	*Fetch
+	left  int
+	extra bool // it was starved, and has its usual turn as well
+}
+
+// lineUp orders each class's fetches for one tick, the starved ones first.
+func (r *Reader) lineUp(now peer.Time) (lines [traffic.Classes][]turn) {
+	for _, f := range r.fetches {
+		if starved := now-f.askedAt > starvedAfter; starved && f.class == traffic.Client {
+			lines[f.class] = append(lines[f.class], turn{f, math.MaxInt, true})
+		} else if starved {
+			lines[f.class] = append(lines[f.class], turn{f, trickle, true})
 		}
 	}
+	for _, f := range r.fetches {
+		lines[f.class] = append(lines[f.class], turn{f, math.MaxInt, false})
+	}
+	return lines
+}
+
+// share deals out what the downlink has room for, a chunk at a time, to the class whose turn it is.
+// A fetch that leaves room unused has its sources charged with the time since the last tick.
+func (r *Reader) share(now peer.Time, elapsed time.Duration) {
+	lines := r.lineUp(now)
+	lookahead := max(sharedLookahead/max(len(r.fetches), 1), leastLookahead)
+	for r.downlink.Ready(now) {
+		var waiting traffic.Set
+		for class, line := range lines {
+			waiting[class] = len(line) > 0
+		}
+		class, found := r.queue.Next(waiting)
+		if !found {
+			return
+		}
+		t := &lines[class][0]
+		asked := t.left > 0 && r.ask(now, t.Fetch, lookahead)
+		if asked {
+			t.left--
+			continue
+		}
+		if !t.extra {
+			t.chargeSources(min(elapsed, now-t.began))
+		}
+		lines[class] = lines[class][1:]
+	}
+}
+
+// ask has a fetch ask for one more chunk, and reports whether it could.
+func (r *Reader) ask(now peer.Time, f *Fetch, lookahead int) bool {
+	spare := f.class == traffic.SpareCopy
+	if !f.active() || spare && !r.spare.Ready(now) {
+		return false
+	}
+	asked := f.askOne(now, lookahead)
+	if asked {
+		f.askedAt = now
+		r.downlink.Take(now, 1)
+		r.queue.Charge(f.class, 1)
+	}
+	if asked && spare {
+		r.spare.Spend(now, 1, r.downlink.Spare(now))
+	}
+	return asked
 }
 
 // Deadline is when Tick must next be called. Tick should also follow AddSource at once.

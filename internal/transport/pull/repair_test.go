@@ -3,6 +3,8 @@ package pull
 import (
 	"testing"
 	"time"
+
+	"driftwood/internal/traffic"
 )
 
 // repairsAtOnce is how many bodies a keeper fetches side by side.
@@ -14,7 +16,7 @@ func (h *node) repair(size int, sources ...*node) *int {
 	var next func()
 	next = func() {
 		t := &transfer{at: h}
-		t.Fetch = h.reader.Start(h.now, int64(size), true, func() {
+		t.Fetch = h.reader.Start(h.now, int64(size), traffic.SpareCopy, func() {
 			h.after(0, func() {
 				if t.over {
 					return

@@ -9,6 +9,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
 )
@@ -41,9 +42,10 @@ func TestBodiesSurviveAHostileNetwork(t *testing.T) {
 			return 1
 		}
 		sizes := []int{1, ChunkSize, ChunkSize + 1, blockChunks * ChunkSize, 1 + n.random.IntN(twoMB/2)}
+		classes := map[int]traffic.Class{int(seed % 8): traffic.SpareCopy}
 		var transfers []*transfer
 		for i, size := range sizes {
-			transfers = append(transfers, reader.start(size, i == int(seed%8), []*node{a, b}[:1+seed%2]...))
+			transfers = append(transfers, reader.start(size, classes[i], []*node{a, b}[:1+seed%2]...))
 		}
 		for _, tr := range transfers {
 			if !tr.wait().whole() {
@@ -160,7 +162,7 @@ func TestTheServersTablesAreBounded(t *testing.T) {
 		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{runs: []run{{0, 9000}, {0, 9000}}})))
 	}
 	for i := range 2 * maxGrants {
-		source.server.Grant(0, blob.Key{}, 1, peer.Contact{ID: ring.ID(i), Addr: reader.addr})
+		source.server.Grant(0, blob.Key{}, 1, peer.Identity{Contact: peer.Contact{ID: ring.ID(i), Addr: reader.addr}})
 	}
 	s := source.server
 	if len(s.grants) > maxGrants || len(s.accounts) > maxGrants || len(s.uploads) != maxUploads || s.uploads[0].chunksWaiting > 2*congestion.MaxWindow {
@@ -177,7 +179,7 @@ func TestEndingUploadsAtOnceDoesNotLiftTheirLimit(t *testing.T) {
 	reader, source := n.add(laptop, 0), n.add(laptop, 0)
 	source.diskTime = time.Minute
 	for range 2 * maxUploadsEach {
-		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, 1, peer.Contact{Addr: reader.addr}))
+		ticket, _ := parseTicket(source.server.Grant(n.now, blob.Key{}, 1, peer.Identity{Contact: peer.Contact{Addr: reader.addr}}))
 		source.receive(sealedPull(ticket, 1, encode(pull{runs: []run{{0, 1}}})))
 		source.receive(sealedPull(ticket, 2, encode(pull{done: true})))
 		n.runFor(10 * ms)
@@ -228,7 +230,7 @@ func FuzzReader(f *testing.F) {
 	f.Add(uint8(kindData), uint32(1), data{chunk: 1, bytes: content[:ChunkSize]}.append(nil))
 	f.Fuzz(func(t *testing.T, kind uint8, number uint32, plain []byte) {
 		r, granted := NewReader(func(netip.AddrPort, []byte) {}, 0), ticket{rate: 1000}
-		fetch := r.Start(0, 2*ChunkSize+1, false, func() {})
+		fetch := r.Start(0, 2*ChunkSize+1, traffic.Client, func() {})
 		r.AddSource(0, fetch, netip.AddrPort{}, granted.bytes(), ms)
 		r.AddSource(0, fetch, netip.AddrPort{}, plain, ms)
 		r.Tick(0)
@@ -288,7 +290,7 @@ func TestOneMemberCannotTakeAllOfASourcesUploads(t *testing.T) {
 	greedy, reader, source := n.add(laptop, 0), n.add(laptop, 0), n.add(laptop, 0)
 	for range maxUploads {
 		atAnyPort := peer.Contact{ID: greedy.contact().ID, Addr: n.add(laptop, 0).addr}
-		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, 1, atAnyPort))
+		ticket, _ := parseTicket(source.server.Grant(0, blob.Key{}, 1, peer.Identity{Contact: atAnyPort}))
 		source.server.Receive(0, 0, sealedPull(ticket, 1, encode(pull{})))
 	}
 	if !reader.get(1000, source).wait().whole() {

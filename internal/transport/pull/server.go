@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
 )
@@ -35,8 +36,6 @@ const (
 	batchTime = time.Millisecond
 	// busyRate is 20 Mbit/s, at which an ordinary blob takes half of its two seconds.
 	busyRate = 2000
-	// backgroundCost makes all repairs together get one turn for so many of a client's.
-	backgroundCost = 16
 )
 
 // Host does a Server's I/O. It must not call the server from within these methods.
@@ -56,6 +55,7 @@ type grant struct {
 	key     blob.Key
 	size    int64
 	reader  peer.Contact
+	keeper  bool // it has the right to store, without which it makes no copies
 	account *account
 	expires peer.Time
 
@@ -67,8 +67,8 @@ type grant struct {
 	unseenQueue         time.Duration // stood on the uplink before the stream began
 }
 
-// Server answers pulls. It shares the uplink evenly among readers, and keeps their asks waiting
-// here, in order not to overflow a queue that gossip and lookups must pass as well.
+// Server answers pulls. It shares the uplink among the classes of traffic, and each class's part evenly among its readers.
+// It keeps their asks waiting here, in order not to overflow a queue that gossip and lookups must pass as well.
 type Server struct {
 	// Short, if set, reports that the host can open few more bodies, and RunningOut that it is down to the last. They must not block.
 	Short, RunningOut func() bool
@@ -86,7 +86,8 @@ type Server struct {
 	grants   map[uint64]*grant
 	byAge    []*grant
 	uploads  []*Upload
-	turn     int64 // of the upload that was served last
+	queue    traffic.Queue
+	turns    [traffic.Classes]int64 // of the upload that was served last in each class
 	sent     int64
 	batches  int64
 	scratch  [peer.MaxDatagram]byte
@@ -107,7 +108,7 @@ func newGauge(limit int64) *congestion.Gauge {
 
 // Grant makes a ticket. The body will go to reader's address and to no other, and only once the ticket has
 // been used. The link lets only somebody at that address read the ticket, so nobody can aim a body at a victim.
-func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Contact) []byte {
+func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Identity) []byte {
 	s.forgetOldGrants(now)
 	var random [24]byte
 	if _, err := io.ReadFull(s.random, random[:]); err != nil {
@@ -115,7 +116,7 @@ func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Cont
 	}
 	a := s.accountOf(reader.ID)
 	g := s.newGrant(a)
-	*g = grant{key: key, size: size, reader: reader, account: a, expires: now + ticketLife}
+	*g = grant{key: key, size: size, reader: reader.Contact, keeper: reader.MayStore, account: a, expires: now + ticketLife}
 	s.uplink.Meet(reader.ID)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
 	g.rate = uint32(max(s.uplink.Rate(now)/float64(1+s.clients(now)), 1))
@@ -139,7 +140,9 @@ func (s *Server) forgetOldGrants(now peer.Time) {
 
 // clients counts the readers that a new one would have to share the uplink with.
 func (s *Server) clients(now peer.Time) int {
-	return s.readers(func(u *Upload) bool { return !u.background && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery) })
+	return s.readers(func(u *Upload) bool {
+		return u.class != traffic.SpareCopy && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
+	})
 }
 
 // Busy reports that a crowd has left so little of the uplink that a reader had better look elsewhere.
@@ -171,17 +174,17 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	case p.done:
 		g.closed = true
 		s.end(g.upload)
-	case g.closed || g.upload == nil && !s.makeRoom(g.account):
+	case g.closed || g.upload == nil && !s.makeRoom(g.account, p.class):
 		s.refuse(g)
 	default:
 		if g.upload == nil {
-			g.upload = newUpload(g)
+			g.upload = newUpload(g, p.class)
 			g.unseenQueue = s.uplink.Standing(now, g.reader.ID)
 			g.account.uploads++
 			s.uploads = append(s.uploads, g.upload)
 		}
 		g.upload.enqueue(now-waited, p)
-		*g.upload.turn() = max(*g.upload.turn(), s.turn) // idleness earns no credit
+		*g.upload.turn() = max(*g.upload.turn(), s.turns[g.upload.class]) // idleness earns no credit
 		s.Tick(now)
 	}
 }
@@ -199,6 +202,9 @@ func (s *Server) authenticate(now peer.Time, datagram []byte) (g *grant, h heade
 	if ok {
 		p, ok = parsePull(plain)
 	}
+	if !g.keeper {
+		p.class = traffic.Client
+	}
 	return g, h, p, ok
 }
 
@@ -214,9 +220,12 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	if p.arrived <= g.arrived || p.lost < g.lost || p.arrived > g.sent || uint64(p.lost) > g.nextAsk {
 		return
 	}
+	if p.class.AtRisk() && p.lost > g.lost {
+		s.uplink.Contend(now)
+	}
 	s.uplink.Report(now, g.reader.ID, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
 	g.arrived, g.lost = p.arrived, p.lost
-	if !p.background && s.uplink.Overrun() { // a repair is meant to be crowded out
+	if p.class != traffic.SpareCopy && s.uplink.Overrun() { // a spare copy is meant to be crowded out
 		s.hog.complain(now, g.reader.ID, s.uplink)
 	}
 }
@@ -283,7 +292,7 @@ func (s *Server) forgetIfOver(u *Upload) {
 	}
 }
 
-// Tick deals out batches, each to the reader that has had least, for as long as the pace allows.
+// Tick deals out batches for as long as the pace allows.
 func (s *Server) Tick(now peer.Time) {
 	s.now = now
 	for _, u := range slices.Backward(s.uploads) {
@@ -300,25 +309,31 @@ func (s *Server) Tick(now peer.Time) {
 		u.sent += int64(batch.Size)
 		u.grant.sent += uint32(batch.count)
 		s.batches++
-		s.turn, u.servedAt, u.busy = *u.turn(), s.batches, true
-		cost := batch.count
-		if u.background {
-			cost *= backgroundCost * s.readers(func(u *Upload) bool { return u.background && (u.busy || len(u.waiting) > 0) })
-		}
-		*u.turn() += int64(cost)
+		s.turns[u.class], u.servedAt, u.busy = *u.turn(), s.batches, true
+		*u.turn() += int64(batch.count)
+		s.queue.Charge(u.class, batch.count)
 		s.host.Transmit(u, batch)
 	}
 }
 
-// next picks the reader whose turn it is, and its upload that has waited longest.
-func (s *Server) next(now peer.Time) (next *Upload) {
+// next picks the class whose turn it is, its reader that has had least, and that reader's upload that has waited longest.
+func (s *Server) next(now peer.Time) *Upload {
+	var heads [traffic.Classes]*Upload
+	var waiting traffic.Set
 	for _, u := range s.uploads {
-		if !u.busy && len(u.waiting) > 0 && s.readyAt(u) <= now &&
-			(next == nil || cmp.Or(cmp.Compare(*u.turn(), *next.turn()), cmp.Compare(u.servedAt, next.servedAt)) < 0) {
-			next = u
+		ready := !u.busy && len(u.waiting) > 0 && s.readyAt(u) <= now
+		if ready && (!waiting[u.class] || u.goesBefore(heads[u.class])) {
+			heads[u.class], waiting[u.class] = u, true
 		}
 	}
-	return next
+	if class, found := s.queue.Next(waiting); found {
+		return heads[class]
+	}
+	return nil
+}
+
+func (u *Upload) goesBefore(other *Upload) bool {
+	return cmp.Or(cmp.Compare(*u.turn(), *other.turn()), cmp.Compare(u.servedAt, other.servedAt)) < 0
 }
 
 // Deadline is when Tick must next be called.

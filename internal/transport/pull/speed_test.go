@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"driftwood/internal/traffic"
 )
 
 // All times here are simulated, and the same on every run.
@@ -181,7 +183,7 @@ func TestRepairYieldsAtBothEnds(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(1)
 	a, b, c := n.warm(laptop, 10*ms), n.warm(laptop, 10*ms), n.warm(laptop, 10*ms)
-	repair := a.start(10*twoMB, true, b)
+	repair := a.start(10*twoMB, traffic.SpareCopy, b)
 	n.runFor(300 * ms)
 	early := repair.got
 	n.runFor(200 * ms)

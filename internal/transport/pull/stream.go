@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 	"driftwood/internal/wire"
 )
@@ -125,7 +126,7 @@ func (s *stream) findLosses(now peer.Time) (lost int) {
 		}
 		s.outstanding--
 		s.lost++
-		if s.window.Lost(); s.fetch.background && s.window.Overflows() && a.at > s.slowedAt {
+		if s.window.Lost(); s.fetch.class != traffic.Client && s.window.Overflows() && a.at > s.slowedAt {
 			s.pause, s.slowedAt = min(max(s.pause*3/2, s.window.RTT()/4), 2*s.window.RTT()), now
 		}
 		lost++
@@ -165,7 +166,7 @@ func (s *stream) hasNews(now peer.Time) bool {
 
 // pull makes the next pull, in scratch.
 func (s *stream) pull(now peer.Time, scratch []byte, done bool) []byte {
-	p := pull{background: s.fetch.background, done: done, arrived: s.arrived, lost: s.lost, runs: s.runs}
+	p := pull{class: s.fetch.class, done: done, arrived: s.arrived, lost: s.lost, runs: s.runs}
 	p.queue = s.queueSum / time.Duration(max(s.arrived-s.reported, 1))
 	p.firstAsk = s.firstAsk + uint32(len(s.asks))
 	for _, r := range s.runs {

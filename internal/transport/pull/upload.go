@@ -7,6 +7,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
 )
 
@@ -25,7 +26,8 @@ type Upload struct {
 	grant            *grant
 	waiting          []Batch
 	chunksWaiting    int
-	background, busy bool
+	class            traffic.Class
+	busy             bool
 	sent             int64 // bytes; the host opens the body for the first
 	servedAt         int64 // the number of its last batch, among all of the server's
 	heardAt, askedAt peer.Time
@@ -43,9 +45,9 @@ type Batch struct {
 	askedAt  peer.Time
 }
 
-func newUpload(g *grant) *Upload {
+func newUpload(g *grant, class traffic.Class) *Upload {
 	s := newSealer(g.secret)
-	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g}
+	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g, class: class}
 }
 
 func (u *Upload) ended() bool { return u.grant.upload != u }
@@ -53,7 +55,7 @@ func (u *Upload) ended() bool { return u.grant.upload != u }
 // enqueue takes the asks that it has not seen before. One that makes no sense or finds no room is
 // passed over, and to the reader it is lost.
 func (u *Upload) enqueue(now peer.Time, p pull) {
-	u.heardAt, u.background = now, p.background
+	u.heardAt = now
 	end := uint64(p.firstAsk)
 	for _, r := range p.runs {
 		end += uint64(r.count)
