@@ -118,7 +118,7 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 // singleflight waits for a search for the key, and reports whether that was under way already.
 func (n *Node) singleflight(ctx context.Context, key blob.Key, deadline time.Time) (body *shelf.Handle, how api.Fetched, shared bool, err error) {
 	var s *search
-	n.loop.enter(func(now peer.Time) {
+	n.loop.enterForClient(func(now peer.Time) {
 		if s, shared = n.searches[key]; shared {
 			s.waiters++
 		} else if len(n.searches) < maxSearches && n.storage.Blobs.Door.Admit(now, classOf(ctx)) {
@@ -180,7 +180,7 @@ func (n *Node) awaitSearch(ctx context.Context, key blob.Key, s *search, deadlin
 
 func (n *Node) leave(s *search) {
 	var last *shelf.Handle
-	n.loop.enter(func(peer.Time) {
+	n.loop.enterForClient(func(peer.Time) {
 		if s.waiters--; s.waiters == 0 {
 			last = s.body
 		}

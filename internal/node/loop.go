@@ -19,8 +19,9 @@ var errStopping = errors.New("this node is stopping: ask another")
 // It is a lock and a timer, not a goroutine, so a call costs no hand-over and an idle node no wake-ups
 // but its layers' own.
 type loop struct {
-	mu     sync.Mutex
-	layers interface {
+	mu        sync.Mutex
+	turnstile sync.Mutex // see enterForClient
+	layers    interface {
 		Tick(now peer.Time)
 		Deadline() peer.Time
 	}
@@ -45,6 +46,14 @@ func (l *loop) enter(call func(now peer.Time)) {
 	if deadline := l.layers.Deadline(); deadline != l.due || l.due <= now {
 		l.wakeAt(now, deadline)
 	}
+}
+
+// enterForClient is enter, but one client at a time waits for the lock.
+// Else each datagram and each tick would wait behind a whole crowd, and other nodes would take this one for dead.
+func (l *loop) enterForClient(call func(now peer.Time)) {
+	l.turnstile.Lock()
+	defer l.turnstile.Unlock()
+	l.enter(call)
 }
 
 func (l *loop) wakeAt(now, deadline peer.Time) {
@@ -77,7 +86,7 @@ func await[T any](ctx context.Context, n *Node, start func(now peer.Time, answer
 	var result T
 	var err error
 	answered := make(chan struct{})
-	n.loop.enter(func(now peer.Time) {
+	n.loop.enterForClient(func(now peer.Time) {
 		start(now, func(r T, e error) {
 			result, err = r, e
 			close(answered)

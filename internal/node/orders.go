@@ -141,7 +141,7 @@ func (n *Node) awaitOrders(ctx context.Context, knows func(peer.Time) bool) erro
 func (n *Node) pollUntil(ctx context.Context, isMet func(peer.Time) bool) error {
 	for {
 		met := false
-		n.loop.enter(func(now peer.Time) { met = isMet(now) })
+		n.loop.enterForClient(func(now peer.Time) { met = isMet(now) })
 		if met {
 			return nil
 		}

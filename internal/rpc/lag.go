@@ -7,6 +7,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 )
 
 // lag is how long messages wait for a processor: in this machine, and in the keepers that it calls, by their own word.
@@ -36,6 +37,11 @@ const (
 	congestedLag = 100 * time.Millisecond
 	// lagStep has background work all but stopped at the lag from which an overloaded node refuses gets.
 	lagStep = 10 * time.Millisecond
+	// thirdCopyStep has third copies down to their share when half of the gets are refused.
+	thirdCopyStep = 50 * time.Millisecond
+	// Beyond swampedStep no client is served, and more copies at once would only have live machines taken for dead.
+	// leastAtRisk still go together, since a machine that keeps being frozen has few turns.
+	swampedStep, leastAtRisk = staleRequest, 4
 	// staleRequest is how long a new request may have waited. By then its caller has asked again, or asked another.
 	staleRequest = 500 * time.Millisecond
 )
@@ -53,15 +59,26 @@ func (p *Peers) Lagging(now peer.Time) bool { return p.Lag(now) > congestedLag }
 // and would let calls in for many seconds before their median moved.
 func (p *Peers) LagOrSurge(now peer.Time) time.Duration { return max(p.Lag(now), p.lag.surge(now)) }
 
-// Leeway is how much of a window of background work leaves the processor to clients: all of it while nothing waits,
-// half as much for each step of lag, and a sixteenth at most under congestion. It is never nothing.
-// It shrinks at once and grows as the lag fades, or each lull would let in a burst.
-func (p *Peers) Leeway(now peer.Time, window int) int {
-	steps := max(0, p.lag.peakGoneAt-now) / fade / lagStep
-	if p.Congested(now) {
-		steps = max(steps, 4)
+// Leeway is how much of a window of work a class may have under way, so that it takes its share of the processor. It is never nothing.
+//
+// Clients have no window: package admission turns them away, which holds the lag under 250 ms. Background work has all but
+// stopped before that begins. Third copies give way to an eighth and no further, and last copies not at all.
+func (p *Peers) Leeway(now peer.Time, class traffic.Class, window int) int {
+	lag := p.LagOrSurge(now)
+	halvings := lag / swampedStep
+	switch class {
+	case traffic.ThirdCopy:
+		halvings += min(lag/thirdCopyStep, 3)
+	case traffic.Background: // It shrinks at once and grows as the lag fades, or each lull would let in a burst.
+		halvings = max(0, p.lag.peakGoneAt-now) / fade / lagStep
+		if p.Congested(now) {
+			halvings = max(halvings, 4)
+		}
 	}
-	return max(1, window>>steps)
+	if class.AtRisk() {
+		return max(leastAtRisk, window>>halvings)
+	}
+	return max(1, window>>halvings)
 }
 
 // NoteLag takes how long the message that is about to be delivered has waited in this machine.

@@ -38,6 +38,7 @@ import (
 	"driftwood/internal/storage/repair"
 	"driftwood/internal/storage/role"
 	"driftwood/internal/storage/wal"
+	"driftwood/internal/traffic"
 )
 
 // Config joins a Node to its surroundings.
@@ -178,7 +179,7 @@ func (n *Node) beat(now peer.Time) {
 	n.repair.Beat(now)
 	const slowest = 32 // under lag, changes of keepers go on at one beat in so many
 	// A guest keeps nothing. One that drains must still learn that its lists are retired.
-	if n.leeway += n.env.Peers.Leeway(now, slowest); n.leeway >= slowest && (!n.env.Overlay.Guest() || n.Role.Draining) {
+	if n.leeway += n.env.Peers.Leeway(now, traffic.Background, slowest); n.leeway >= slowest && (!n.env.Overlay.Guest() || n.Role.Draining) {
 		n.leeway = 0
 		n.puller.Advance(now)
 		n.reconfig.Beat(now)

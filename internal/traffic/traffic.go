@@ -1,15 +1,16 @@
 // Package traffic names the classes of work that compete for a node's uplink, its downlink and its processor,
-// and shares each of those out by one rule. It does no I/O. docs/design/overload.md has the model.
+// and has the queue by which they share a link. On the processor, rpc.Peers.Leeway gives each its window.
+// It does no I/O. docs/design/overload.md has the model.
 package traffic
 
 // Class is what some work is for. Of two copies, that of the greater class goes first.
 type Class uint8
 
 const (
-	Client    Class = iota // a get or a put
-	SpareCopy              // a copy that can wait: a fourth one, or a move
-	ThirdCopy              // a copy of a blob that two crashes could destroy
-	LastCopy               // a copy of a blob that one crash could destroy
+	Client     Class = iota // a get or a put
+	Background              // work that can wait, such as a spare copy: a fourth one, or a move
+	ThirdCopy               // a copy of a blob that two crashes could destroy
+	LastCopy                // a copy of a blob that one crash could destroy
 
 	// Classes counts them.
 	Classes
@@ -17,7 +18,7 @@ const (
 
 // weights are the classes' shares of whatever they all want. Third copies split it evenly with clients. Last copies leave
 // clients a fifth, since a cut makes a great many last copies, and gets must go on meanwhile.
-var weights = [Classes]int64{Client: 16, SpareCopy: 1, ThirdCopy: 16, LastCopy: 64}
+var weights = [Classes]int64{Client: 16, Background: 1, ThirdCopy: 16, LastCopy: 64}
 
 // round is the virtual time in which each class has as many units as its weight. Every weight divides it.
 const round = 64

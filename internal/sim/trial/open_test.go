@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -294,22 +293,5 @@ func TestAPutInAnOverloadLeavesFourCopiesAtMost(t *testing.T) {
 		s := f.strain()
 		defer s.calm((*strained).processors, true)()
 		return s.surplus(phaseTime/2, getsPerNode*float64(s.Nodes))
-	})
-}
-
-func TestRepairKeepsUpInAnOverload(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, `has had \d copies of blob \w+ in reach for`)
-	search(t, func(f *fleet) error {
-		s := f.strain()
-		s.stored = s.Stock(4000, s.blobSize)
-		defer s.calm((*strained).processors, true)()
-		s.repeat(2*phaseTime, 8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })
-		s.Run(15 * time.Second)
-		for _, m := range slices.Clone(s.stored[0].Holders()[:2]) {
-			m.Destroy()
-		}
-		s.Run(whole.RepairTime + 10*time.Second) // which the world judges
-		return nil
 	})
 }

@@ -1,6 +1,6 @@
 // Package budget holds storage's own rate limits. The protocols only ask it whether they may, and tell it what things cost.
 //
-// Repair is not limited here. It goes as fast as the risk asks, and yields to clients on the link and on the processor.
+// Repair is not limited here. Its share of the link and of the processor goes by the risk: see package traffic.
 package budget
 
 import (

@@ -146,7 +146,7 @@ const (
 func (p Purpose) Class() traffic.Class {
 	return [...]traffic.Class{
 		ForClient: traffic.Client, ForPut: traffic.Client,
-		ForSpareCopy: traffic.SpareCopy, ForThirdCopy: traffic.ThirdCopy, ForLastCopy: traffic.LastCopy,
+		ForSpareCopy: traffic.Background, ForThirdCopy: traffic.ThirdCopy, ForLastCopy: traffic.LastCopy,
 	}[p]
 }
 

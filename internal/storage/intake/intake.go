@@ -102,6 +102,8 @@ func (l *load) admits(sender ring.ID) bool {
 const (
 	// These bound the disk work of each class that others can have this node do at once. Spare copies get half.
 	maxOfAKind, maxRepairBytes = 64, 32 << 20
+	// A copy takes the places of so many of the next class, which therefore begins few until the riskier ones are done.
+	precedence = 4
 	// No one sender may take all the places.
 	maxPerSender = 48
 	// maxLine is the batches that a hundred honest holders may have waiting, and maxLineEach the most that one could.
@@ -243,17 +245,18 @@ func (n *Intake) hasPlace(now peer.Time, sender ring.ID, r Request) bool {
 	class := r.Purpose().Class()
 	var count, own, senders int
 	var bytes int64
-	for _, l := range n.loads[class:] {
-		count, bytes, own, senders = count+l.count, bytes+l.bytes, own+l.senders[sender], max(senders, len(l.senders))
+	for _, l := range slices.Backward(n.loads[class:]) {
+		count, bytes = precedence*count+l.count, bytes+l.bytes
+		own, senders = own+l.senders[sender], max(senders, len(l.senders))
 	}
 	if senders == 1 && own == 0 { // the one that has all the places may be sending slowly on purpose
 		return true
 	}
-	places, room := maxOfAKind, int64(maxRepairBytes)
-	if !class.AtRisk() {
-		places, room = min(places/2, n.Peers.Leeway(now, places)), room/2
+	places, room, wanted := maxOfAKind/2, int64(maxRepairBytes/2), maxOfAKind
+	if class.AtRisk() { // their holders give way first, which keeps the batches whole
+		places, room, wanted = maxOfAKind, maxRepairBytes, 4*maxOfAKind
 	}
-	return count < places && bytes < room && own < maxPerSender
+	return count < min(places, n.Peers.Leeway(now, class, wanted)) && bytes < room && own < maxPerSender
 }
 
 // refusal is Stored if there is none.

@@ -154,7 +154,7 @@ func (b *batch) copy(now peer.Time, key blob.Key, a assessment, counted []placem
 		return
 	}
 	// A keeper that is getting the blob in a slower lane would fetch it twice.
-	fetching := func(k peer.Info) bool { return b.stores[k.ID].awaits(key, traffic.SpareCopy) }
+	fetching := func(k peer.Info) bool { return b.stores[k.ID].awaits(key, traffic.Background) }
 	if others := slices.DeleteFunc(slices.Clone(targets), fetching); len(others) > 0 {
 		targets = others
 	}
@@ -184,9 +184,12 @@ func (r *Repairer) sendsTicket(now peer.Time, m intake.Request) bool {
 }
 
 // send tries a keeper that has not answered lately with one blob first, for a long request to a dead one is dear.
+// Last copies are worth that price.
 func (r *Repairer) send(now peer.Time, to peer.Info, requests intake.Requests, claims []*claim) {
 	first, sentAt := requests, now
-	if s := r.stores[to.ID]; len(requests) > fewRequests && (!s.known || now-s.heardAt > budget.Call) {
+	s := r.stores[to.ID]
+	doubtful := !s.known || now-s.heardAt > budget.Call
+	if doubtful && len(requests) > fewRequests && claims[0].class != traffic.LastCopy {
 		first = requests[:1]
 	}
 	// The keeper or its source may drip for ever. The blobs of a late call get in line again, and it goes on beside them.

@@ -108,18 +108,13 @@ func (p priority) class() traffic.Class {
 	case urgent, backingUp:
 		return traffic.ThirdCopy
 	}
-	return traffic.SpareCopy
+	return traffic.Background
 }
 
 // A lane is what one class of copies has under way. Each has its own window and pace, so none waits for a lesser one to end.
 type lane struct {
-	claims int
-	taken  int64 // by those, of the window
-	pace   pace
-}
-
-func (l *lane) add(c *claim, change int) {
-	l.claims, l.taken = l.claims+change, l.taken+int64(change)*c.load
+	taken int64 // of the window
+	pace  pace
 }
 
 // A claim is the part of a lane's window that one blob takes.
@@ -290,8 +285,9 @@ func (r *Repairer) work(now peer.Time) {
 		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.emptyAt[p]+2*budget.Settle {
 			continue
 		}
-		queue := &r.queues[p]
-		for ; queue.Len() > 0 && r.hasTurn(now, p.class()) && looks > 0; looks-- {
+		queue, lane := &r.queues[p], &r.lanes[p.class()]
+		limit := leastLoad * int64(r.Peers.Leeway(now, p.class(), window/leastLoad))
+		for ; queue.Len() > 0 && lane.taken < limit && looks > 0; looks-- {
 			key := append(queue.Keys(r.next[p], ring.Whole.Last, 1), queue.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 			r.next[p] = key
 			queue.Remove(key)
@@ -311,12 +307,6 @@ func (r *Repairer) work(now peer.Time) {
 		r.wake(now)
 	}
 	(&batch{Repairer: r, keys: keys}).decide(now)
-}
-
-// hasTurn reports whether the processor has time for one more step in a lane: time that clients leave, or the lane's own share.
-func (r *Repairer) hasTurn(now peer.Time, class traffic.Class) bool {
-	l := &r.lanes[class]
-	return l.taken < int64(r.Peers.Leeway(now, window>>(r.Peers.Lag(now)/(10*time.Millisecond)))) || l.taken < window && r.Peers.Processor.Owes(class, l.claims)
 }
 
 // keepsPace reports whether the link has room for one more copy in a lane, and in those that go first.
@@ -346,8 +336,7 @@ func (r *Repairer) claim(key blob.Key, p priority) {
 		c.load = max(c.load, placement.Copies*leastLoad)
 	}
 	r.working[key] = c
-	r.lanes[c.class].add(c, 1)
-	r.Peers.Processor.Begin(c.class)
+	r.lanes[c.class].taken += c.load
 }
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
@@ -375,7 +364,7 @@ func (r *Repairer) wake(now peer.Time) {
 // putBack has a blob wait in line again, until a copy that is under way has ended.
 func (r *Repairer) putBack(key blob.Key, p priority) {
 	c := r.working[key]
-	r.lanes[c.class].add(c, -1)
+	r.lanes[c.class].taken -= c.load
 	delete(r.working, key)
 	r.queues[p].Put(key, keyset.None{})
 }
@@ -387,7 +376,7 @@ func (r *Repairer) release(now peer.Time, key blob.Key) { r.free(now, key, r.wor
 func (r *Repairer) free(now peer.Time, key blob.Key, c *claim) {
 	r.detach(key, c)
 	lane := &r.lanes[c.class]
-	lane.add(c, -1)
+	lane.taken -= c.load
 	if lane.taken <= window/2 {
 		r.wake(now)
 	}

@@ -31,7 +31,7 @@ func TestExperimentRepair(t *testing.T) {
 			group.Go(func() {
 				for ctx.Err() == nil {
 					r := request(size, sources[i%len(sources)].offer(size, keeper))
-					r.Class = traffic.SpareCopy
+					r.Class = traffic.Background
 					if _, err := keeper.Fetch(ctx, r, io.Discard); err == nil {
 						bodies.Add(1)
 					}

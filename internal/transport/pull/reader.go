@@ -87,7 +87,7 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket 
 	}
 	s := &stream{
 		fetch: f, id: r.lastStream, addr: addr, name: t.name, sealer: newSealer(t.secret),
-		window: congestion.NewWindow(first, rtt, f.class == traffic.SpareCopy),
+		window: congestion.NewWindow(first, rtt, f.class == traffic.Background),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
@@ -154,7 +154,7 @@ func (r *Reader) Tick(now peer.Time) {
 	r.tickedAt, r.arrivals, r.busy = now, 0, 0
 	for _, f := range r.fetches {
 		if paused {
-			f.movedAt = now
+			f.movedAt = min(now, f.movedAt+elapsed)
 		}
 		if f.active() {
 			r.review(now, f)
@@ -238,7 +238,7 @@ func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 
 // ask has a fetch ask for one more chunk, and reports whether it could.
 func (r *Reader) ask(now peer.Time, f *Fetch, lookahead int) bool {
-	spare := f.class == traffic.SpareCopy
+	spare := f.class == traffic.Background
 	if !f.active() || spare && !r.spare.Ready(now) {
 		return false
 	}

@@ -16,7 +16,7 @@ func (h *node) repair(size int, sources ...*node) *int {
 	var next func()
 	next = func() {
 		t := &transfer{at: h}
-		t.Fetch = h.reader.Start(h.now, int64(size), traffic.SpareCopy, func() {
+		t.Fetch = h.reader.Start(h.now, int64(size), traffic.Background, func() {
 			h.after(0, func() {
 				if t.over {
 					return

@@ -42,7 +42,7 @@ func TestBodiesSurviveAHostileNetwork(t *testing.T) {
 			return 1
 		}
 		sizes := []int{1, ChunkSize, ChunkSize + 1, blockChunks * ChunkSize, 1 + n.random.IntN(twoMB/2)}
-		classes := map[int]traffic.Class{int(seed % 8): traffic.SpareCopy}
+		classes := map[int]traffic.Class{int(seed % 8): traffic.Background}
 		var transfers []*transfer
 		for i, size := range sizes {
 			transfers = append(transfers, reader.start(size, classes[i], []*node{a, b}[:1+seed%2]...))

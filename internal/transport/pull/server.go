@@ -58,6 +58,7 @@ type grant struct {
 	keeper  bool // it has the right to store, without which it makes no copies
 	account *account
 	expires peer.Time
+	reused  bool // it has the place in byAge of an older one
 
 	stream, lastPull    uint32
 	nextAsk             uint64
@@ -115,8 +116,9 @@ func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 		panic(err) // neither crypto/rand nor a seeded generator fails
 	}
 	a := s.accountOf(reader.ID)
+	reused := len(a.grants) == maxGrantsEach
 	g := s.newGrant(a)
-	*g = grant{key: key, size: size, reader: reader.Contact, keeper: reader.MayStore, account: a, expires: now + ticketLife}
+	*g = grant{key: key, size: size, reader: reader.Contact, keeper: reader.MayStore, account: a, expires: now + ticketLife, reused: reused}
 	s.uplink.Meet(reader.ID)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
 	g.rate = uint32(max(s.uplink.Rate(now)/float64(1+s.clients(now)), 1))
@@ -130,8 +132,9 @@ func (s *Server) forgetOldGrants(now peer.Time) {
 		if len(s.byAge) < maxGrants && now < g.expires {
 			return
 		}
-		if s.byAge = s.byAge[1:]; g.upload != nil {
-			s.byAge = append(s.byAge, g)
+		s.byAge = s.byAge[1:]
+		if g.upload != nil || g.reused && now < g.expires {
+			s.byAge, g.reused = append(s.byAge, g), false
 		} else {
 			s.forgetGrant(g)
 		}
@@ -141,7 +144,7 @@ func (s *Server) forgetOldGrants(now peer.Time) {
 // clients counts the readers that a new one would have to share the uplink with.
 func (s *Server) clients(now peer.Time) int {
 	return s.readers(func(u *Upload) bool {
-		return u.class != traffic.SpareCopy && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
+		return u.class != traffic.Background && (len(u.waiting) > 0 || now-u.askedAt < 2*reportEvery)
 	})
 }
 
@@ -225,7 +228,7 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 	}
 	s.uplink.Report(now, g.reader.ID, int(p.arrived-g.arrived), int(p.lost-g.lost), p.queue+g.unseenQueue)
 	g.arrived, g.lost = p.arrived, p.lost
-	if p.class != traffic.SpareCopy && s.uplink.Overrun() { // a spare copy is meant to be crowded out
+	if p.class != traffic.Background && s.uplink.Overrun() { // a spare copy is meant to be crowded out
 		s.hog.complain(now, g.reader.ID, s.uplink)
 	}
 }

@@ -20,7 +20,7 @@ func shareSlowLink(t *testing.T, c slowLink) {
 	source.server, source.up.depth = NewServer(source, rand.NewChaCha8([32]byte{}), c.limit), 300*ms
 	var repairs []*transfer
 	for range c.readers {
-		repairs = append(repairs, n.add(lab, 10*ms).start(c.size, traffic.SpareCopy, source))
+		repairs = append(repairs, n.add(lab, 10*ms).start(c.size, traffic.Background, source))
 	}
 	for i, r := range repairs {
 		if !r.wait().whole() {
@@ -68,7 +68,7 @@ func TestARepairGivesUpOnASourceThatFallsSilentOrDrips(t *testing.T) {
 		n := newNetwork(1)
 		source := n.add(lab, 10*ms)
 		harm(source)
-		r := n.add(lab, 10*ms).start(twoMB, traffic.SpareCopy, source)
+		r := n.add(lab, 10*ms).start(twoMB, traffic.Background, source)
 		if n.runFor(2 * time.Minute); !r.Stalled() {
 			t.Errorf("a %s source is still waited for", name)
 		}
@@ -81,7 +81,7 @@ func TestARepairWaitsForASlowDiskToOpenTheLargestBody(t *testing.T) {
 	n := newNetwork(1)
 	source := n.add(lab, 10*ms)
 	source.opensAt = 64 * time.Second
-	r := n.add(lab, 10*ms).start(blob.MaxSize, traffic.SpareCopy, source)
+	r := n.add(lab, 10*ms).start(blob.MaxSize, traffic.Background, source)
 	if n.runUntil(func() bool { return r.Stalled() || r.FirstByte() > 0 }); r.Stalled() {
 		t.Errorf("it is given up after %v", n.now)
 	}

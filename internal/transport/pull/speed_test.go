@@ -183,7 +183,7 @@ func TestRepairYieldsAtBothEnds(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(1)
 	a, b, c := n.warm(laptop, 10*ms), n.warm(laptop, 10*ms), n.warm(laptop, 10*ms)
-	repair := a.start(10*twoMB, traffic.SpareCopy, b)
+	repair := a.start(10*twoMB, traffic.Background, b)
 	n.runFor(300 * ms)
 	early := repair.got
 	n.runFor(200 * ms)

@@ -1,0 +1,135 @@
+package trial
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+)
+
+// An ordeal sums up some overloads in which machines were lost.
+type ordeal struct {
+	// In the second half of the first minute, when the deaths are known.
+	work, repair float64
+	due, inTime  int
+	// The blobs with two copies whose holders both had last copies too, and those of them that were mended
+	// while both still had over half of their last copies to send.
+	rivals, overtook int
+}
+
+// The hosts get nine times the gets that they were sized for, and spend over half of their time on idling and on refusals.
+// All the rest would not make the copies within a minute. So this judges the order of the work and the shares.
+func TestRepairKeepsUpInAnOverload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates minutes")
+	}
+	t.Parallel()
+	for dead, leastShare := range map[int]float64{2: 0.15, 5: 0.25} {
+		t.Run(fmt.Sprint(dead, " dead"), func(t *testing.T) {
+			t.Parallel()
+			var o ordeal
+			for seed := uint64(1); seed <= 8; seed++ {
+				if err := o.play(seed, dead); err != nil {
+					t.Errorf("seed %d: %v", seed, err)
+				}
+			}
+			t.Logf("%+v", o)
+			if o.repair < leastShare*o.work {
+				t.Errorf("repair has %.0f%% of the processors", 100*o.repair/o.work)
+			}
+			if 10*o.inTime < o.due {
+				t.Errorf("%s of the gets are in time, which is fewer gets than in the calm", percentOf(o.inTime, o.due))
+			}
+			if 10*o.overtook > o.rivals || dead > 2 && o.rivals == 0 {
+				t.Errorf("%d of %d third copies went ahead of last ones", o.overtook, o.rivals)
+			}
+		})
+	}
+}
+
+// play goes on until the riskiest blobs are mended: all after two deaths, and the last copies after more.
+func (o *ordeal) play(seed uint64, dead int) error {
+	f := &fleet{World: whole.New(seed), Config: Config{Nodes: 25, AlwaysOn: 0.5, Blobs: 50}, out: io.Discard}
+	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
+	f.begin("cold start")
+	s := f.strain()
+	s.stored = s.Stock(4000, s.blobSize)
+	defer s.calm((*strained).processors, true)()
+	defer s.Poisson(8*getsPerNode*float64(s.Nodes), func() { s.get(s.Pick((*whole.Machine).Running)) })()
+	s.Run(15 * time.Second)
+	for _, m := range s.stored[0].Holders()[:2] {
+		m.Destroy()
+	}
+	for range dead - 2 {
+		s.Pick(func(m *whole.Machine) bool { return m.AlwaysOn && m.Running() }).Destroy()
+	}
+	o.watchOrder(s)
+	s.Run(whole.RepairTime / 2)
+	o.weigh(s, whole.RepairTime/2)
+	err := s.Await(10*whole.RepairTime, func() error {
+		one, two := len(s.withCopies(1)), len(s.withCopies(2))
+		if one > 0 || dead == 2 && two > 0 {
+			return fmt.Errorf("%d blobs still have one copy, and %d have two", one, two)
+		}
+		return nil
+	})
+	if s.Broken != nil {
+		return s.Broken
+	}
+	return err
+}
+
+func (s *strained) withCopies(copies int) []*whole.Blob {
+	return slices.DeleteFunc(slices.Clone(s.stored), func(b *whole.Blob) bool { return b.Sound != copies })
+}
+
+func (s *strained) lastCopies() map[*whole.Machine]int {
+	counts := map[*whole.Machine]int{}
+	for _, b := range s.withCopies(1) {
+		counts[b.Holders()[0]]++
+	}
+	return counts
+}
+
+func (o *ordeal) watchOrder(s *strained) {
+	atFirst, rivals := s.lastCopies(), map[*whole.Blob][]*whole.Machine{}
+	for _, b := range s.withCopies(2) {
+		if holders := b.Holders(); atFirst[holders[0]] > 0 && atFirst[holders[1]] > 0 {
+			rivals[b] = holders
+		}
+	}
+	o.rivals += len(rivals)
+	var look func()
+	look = func() {
+		left := s.lastCopies()
+		nearlyDone := func(m *whole.Machine) bool { return 2*left[m] <= atFirst[m] }
+		for b, holders := range rivals {
+			if b.Sound == 2 {
+				continue
+			}
+			delete(rivals, b)
+			if !slices.ContainsFunc(holders, nearlyDone) {
+				o.overtook++
+			}
+		}
+		s.After(time.Second, look)
+	}
+	look()
+}
+
+// weigh runs the fleet for a while, and notes what its processors went on.
+func (o *ordeal) weigh(s *strained, d time.Duration) {
+	add := func(sign float64) {
+		for _, b := range s.processors() {
+			work, repair := b.done()
+			o.work, o.repair = o.work+sign*work, o.repair+sign*repair
+		}
+	}
+	add(-1)
+	s.phase("repair", d)
+	add(1)
+	o.due, o.inTime = o.due+s.current.due, o.inTime+s.current.inTime
+}
