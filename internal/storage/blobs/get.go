@@ -128,7 +128,7 @@ func (g *get) widen(now peer.Time) {
 	case g.search != nil || g.Over():
 	case g.Denied():
 		g.read(now)
-	case g.Recorded() && !g.combed && !g.Peers.Congested(now): // or else they are likely to be only late
+	case g.mayComb() && !g.Peers.Congested(now): // or else they are likely to be only late
 		g.comb(now)
 	case !g.Recorded() && !g.doubted && !g.Peers.Congested(now):
 		g.doubted = true
@@ -148,7 +148,7 @@ func (g *get) giveUp(now peer.Time) {
 		g.expire(now)
 		return
 	}
-	if g.search == nil && g.Recorded() && !g.Denied() && !g.combed {
+	if g.mayComb() {
 		g.comb(now)
 		return
 	}
@@ -168,6 +168,9 @@ func (g *get) giveUp(now peer.Time) {
 		g.Finish(now, errNoKeeper)
 	}
 }
+
+// mayComb reports whether step 3 is next, if those who were asked stay silent.
+func (g *get) mayComb() bool { return g.Recorded() && !g.Denied() && !g.combed && g.search == nil }
 
 // comb asks all the keepers that are not known to be silent. That costs about what a proof does, and is shed with those.
 func (g *get) comb(now peer.Time) {

@@ -47,7 +47,7 @@ type Gauge struct {
 	lastRate       float64
 	lastSwamped    bool
 	bindsUntil     peer.Time // before this, what is observed may be the pace's doing
-	contendedUntil peer.Time
+	contendedUntil peer.Time // see Contend
 	drainedAt      peer.Time // when the queue was last short
 	loweredAt      peer.Time
 	probedAt       peer.Time // when background work last got the whole pace, or the peak last rose

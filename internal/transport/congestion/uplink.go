@@ -71,7 +71,7 @@ func (w *witness) current(now peer.Time) bool { return w.reader != 0 && now-w.at
 // Report notes what a reader says has become of its datagrams since its last report. At least one has arrived.
 func (u *Uplink) Report(now peer.Time, reader ring.ID, arrived, lost int, queue time.Duration) {
 	w, other := u.note(now, reader, arrived, lost, queue), &u.latest[1]
-	if other.current(now) && now >= u.contendedUntil { // or a keeper bears it out
+	if other.current(now) && now >= u.contendedUntil { // else a blob at risk bears the report out
 		if queue = min(queue, other.queue); w.lost*other.arrived > other.lost*w.arrived {
 			lost = int(float64(lost)*other.lost*w.arrived/(w.lost*other.arrived) + 0.5)
 		}
