@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 // Class is a kind of call. They are listed in the order in which they are turned away.
@@ -47,8 +48,9 @@ var ramps = [Stream]ramp{
 
 // Door is a node's admission control. Its owner sets the exported fields.
 type Door struct {
-	Lag  func(now peer.Time) time.Duration // rpc.Peers.Lag
-	Rand *rand.Rand
+	Lag       func(now peer.Time) time.Duration // rpc.Peers.Lag
+	Rand      *rand.Rand
+	Processor *traffic.Processor // is told of every call
 
 	// A class's overload lasts for as long as some of its own calls have to be refused.
 	overloadEnds [Stream]peer.Time
@@ -61,6 +63,7 @@ func (d *Door) Overloaded(now peer.Time) bool {
 
 // Admit reports whether a call may begin.
 func (d *Door) Admit(now peer.Time, class Class) bool {
+	d.Processor.Serve(now, traffic.Call)
 	lag := d.Lag(now)
 	for each, ramp := range ramps {
 		if lag > ramp.onset {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/peer"
+	"driftwood/internal/traffic"
 )
 
 func TestProofsAndPutsAreRefusedFirstAndGetsOnlyOnceTheyAreAboutToBeLate(t *testing.T) {
@@ -13,7 +14,7 @@ func TestProofsAndPutsAreRefusedFirstAndGetsOnlyOnceTheyAreAboutToBeLate(t *test
 	gets, puts := ramps[Get], ramps[Put]
 	var now peer.Time
 	var lag time.Duration
-	d := Door{Lag: func(peer.Time) time.Duration { return lag }, Rand: rand.New(rand.NewPCG(1, 1))}
+	d := Door{Processor: new(traffic.Processor), Lag: func(peer.Time) time.Duration { return lag }, Rand: rand.New(rand.NewPCG(1, 1))}
 	for _, step := range []struct {
 		what       string
 		after, lag time.Duration
@@ -46,7 +47,7 @@ func TestProofsAndPutsAreRefusedFirstAndGetsOnlyOnceTheyAreAboutToBeLate(t *test
 // Refused puts once led to gets of absent keys, whose proofs kept the lag up, and so the puts refused.
 func TestRefusingProofsDoesNotKeepPutsRefused(t *testing.T) {
 	lag := 2 * late
-	d := Door{Lag: func(peer.Time) time.Duration { return lag }, Rand: rand.New(rand.NewPCG(1, 1))}
+	d := Door{Processor: new(traffic.Processor), Lag: func(peer.Time) time.Duration { return lag }, Rand: rand.New(rand.NewPCG(1, 1))}
 	for now := time.Second; now < 2*overloadMemory; now, lag = now+time.Second, ramps[Proof].all {
 		if d.Admit(now, Proof) {
 			t.Fatalf("a proof was let in at %v", now)

@@ -59,7 +59,7 @@ func (p *Peers) Lagging(now peer.Time) bool { return p.Lag(now) > congestedLag }
 // and would let calls in for many seconds before their median moved.
 func (p *Peers) LagOrSurge(now peer.Time) time.Duration { return max(p.Lag(now), p.lag.surge(now)) }
 
-// Leeway is how much of a window of work a class may have under way, so that it takes its share of the processor. It is never nothing.
+// Leeway is how much of a window of work a class may have under way, given the lag. It is never nothing.
 //
 // Clients have no window: package admission turns them away, which holds the lag under 250 ms. Background work has all but
 // stopped before that begins. Third copies give way to an eighth and no further, and last copies not at all.
@@ -79,6 +79,17 @@ func (p *Peers) Leeway(now peer.Time, class traffic.Class, window int) int {
 		return max(leastAtRisk, window>>halvings)
 	}
 	return max(1, window>>halvings)
+}
+
+// Share is Leeway for the node that starts the work. The lag does not tell whose doing it is, and a long repair could by itself
+// have all clients turned away. So once blobs at risk have had as much as clients, they take only the time that is left over.
+func (p *Peers) Share(now peer.Time, class traffic.Class, window int) int {
+	leeway := p.Leeway(now, class, window)
+	if !class.AtRisk() || p.Processor.OwesCopy(now) {
+		return leeway
+	}
+	leftOver := p.Leeway(now, traffic.Background, window>>(p.Lag(now)/lagStep))
+	return min(leeway, max(leftOver, leastAtRisk))
 }
 
 // NoteLag takes how long the message that is about to be delivered has waited in this machine.

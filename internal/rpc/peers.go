@@ -9,12 +9,16 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 	"driftwood/internal/upkeep"
 )
 
 // Peers is all that a node's calls have taught it about others: who is silent, how far away each campus is, whether
 // there is an overload, and how much extra work it can afford. A node has one. The zero Peers is ready.
 type Peers struct {
+	// Processor is told of this node's work, and decides its Share.
+	Processor traffic.Processor
+
 	trouble  map[ring.ID]trouble
 	campuses []roundTrip
 	gauge    gauge

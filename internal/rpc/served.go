@@ -5,6 +5,7 @@ import (
 
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
+	"driftwood/internal/traffic"
 	"driftwood/internal/upkeep"
 	"driftwood/internal/wire"
 )
@@ -136,6 +137,9 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	s, r := &e.served, wire.NewReader(f.bytes)
 	isUpkeep := rules[f.kind].class == Maintenance
 	begins := f.typ == frameRequest && (f.index == 0 || !isUpkeep) || f.typ == frameWaiting && isUpkeep && r.U8() == noteAnnounce
+	if rule := rules[f.kind]; begins && rule.class == Client && !rule.prompt {
+		e.Peers.Processor.Serve(now, traffic.Request)
+	}
 	stale := from.ID != e.Self.ID && e.Peers.lag.isStale(now) && !rules[f.kind].vital
 	if !begins || stale || s.load[from.ID] >= s.share(poolOf(from)) {
 		cost := from.Cost

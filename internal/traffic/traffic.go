@@ -1,5 +1,5 @@
 // Package traffic names the classes of work that compete for a node's uplink, its downlink and its processor,
-// and has the queue by which they share a link. On the processor, rpc.Peers.Leeway gives each its window.
+// and keeps count of their shares: a Queue for each link, and a Processor for rpc.Peers.Share.
 // It does no I/O. docs/design/overload.md has the model.
 package traffic
 

@@ -285,9 +285,8 @@ func (r *Repairer) work(now peer.Time) {
 		if p == standingIn && now < min(r.changedAt+2*budget.Settle, r.emptyAt[p]+budget.Refresh) || p == backingUp && now < r.emptyAt[p]+2*budget.Settle {
 			continue
 		}
-		queue, lane := &r.queues[p], &r.lanes[p.class()]
-		limit := leastLoad * int64(r.Peers.Leeway(now, p.class(), window/leastLoad))
-		for ; queue.Len() > 0 && lane.taken < limit && looks > 0; looks-- {
+		queue := &r.queues[p]
+		for ; queue.Len() > 0 && r.hasTurn(now, p.class()) && looks > 0; looks-- {
 			key := append(queue.Keys(r.next[p], ring.Whole.Last, 1), queue.Keys(blob.Key{}, ring.Whole.Last, 1)...)[0]
 			r.next[p] = key
 			queue.Remove(key)
@@ -307,6 +306,11 @@ func (r *Repairer) work(now peer.Time) {
 		r.wake(now)
 	}
 	(&batch{Repairer: r, keys: keys}).decide(now)
+}
+
+// hasTurn reports whether the processor has time for one more step in a lane.
+func (r *Repairer) hasTurn(now peer.Time, class traffic.Class) bool {
+	return r.lanes[class].taken < leastLoad*int64(r.Peers.Share(now, class, window/leastLoad))
 }
 
 // keepsPace reports whether the link has room for one more copy in a lane, and in those that go first.
@@ -337,6 +341,7 @@ func (r *Repairer) claim(key blob.Key, p priority) {
 	}
 	r.working[key] = c
 	r.lanes[c.class].taken += c.load
+	r.Peers.Processor.Copy()
 }
 
 // heed takes the word of the key's record for holders that this node has not heard of. They may have made copies
