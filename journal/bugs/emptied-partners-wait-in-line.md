@@ -22,3 +22,10 @@ To check a restarted partner's copies outside the ceiling would cost upkeep, and
 
 **Test.** `TestEmptiedPartnersAreNoticedThoughACutFlapsAndCeilingsAreFull`. Among 32 labs a cut flaps, ten ceilings are kept full, and two of those ten disks are emptied. Without the fix a blob has two copies a minute later, and a holder still counts an emptied one.
 With it all eight seeds pass (simulated). The story shows the stale count, but was not traced to the same steps as the storm.
+
+## A partner that keeps saying "later" (partly open)
+
+A change to repair dealt the story's seeds anew, and one of the eight failed. On 48 seeds, three failed before that change and three after it. In all three of the latter, the holder knew of the restart, and the emptied partner refused every heartbeat that reached it.
+After the second refusal, up to 64 shared blobs are now checked without its digest, in one call that waits for no ceiling. That is 2 KB at most, for each partner and restart.
+
+One seed of the 48 (16) still fails, and has not been traced. The whole cure is that the watch on copies never waits for the ceiling, which belongs with one account for all upkeep.

@@ -166,6 +166,8 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 			// It is asked again at its turn, but only once: a refusal costs as much as an answer, and keeps both ceilings full.
 			if w.heard(now, p, reply.From, p.Role, p.off); !p.refused {
 				p.beatAt = min(p.beatAt, now)
+			} else {
+				p.checkWithoutDigest(now, w.Inventory.Shared(p.ID))
 			}
 		case !w.letsOff(now, p, hearing):
 			w.missed(now, p)

@@ -45,6 +45,8 @@ const (
 const (
 	// fewKeys cost as much as one more comparison.
 	fewKeys = 16
+	// oneCall is as many blobs as are checked at once after a restart, which waits for no ceiling.
+	oneCall = 4 * fewKeys
 	// newsGap gathers the news of a repair into full datagrams.
 	newsGap = time.Second
 	// digestsSize is the reply to a comparison, and callSize about the other IP bytes of any call.
@@ -68,10 +70,18 @@ func differAllOver(a, b keyset.Digest) bool {
 }
 
 func (p *partner) beginComparing(now peer.Time, mine, theirs keyset.Digest) {
-	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= 4*fewKeys // one call, which waits for no ceiling
+	wholesale := mostlyMissing(mine, theirs) || p.restarted && mine.Count <= oneCall
 	p.books = books{news: p.news, waiting: p.waiting, arcs: []ring.Arc{ring.Whole}, wholesale: wholesale, thorough: p.restarted, compareAt: now + leastGap}
 	if mine.Count > sumAtOnce {
 		p.arcs = keyset.Arc(ring.Whole).Split()
+	}
+}
+
+// checkWithoutDigest is for a partner that keeps having no room for a heartbeat. If it has restarted, its disk may be empty,
+// and third copies must not wait for its ceiling. So a few shared blobs are checked without its digest.
+func (p *partner) checkWithoutDigest(now peer.Time, mine keyset.Digest) {
+	if p.restarted && !p.thorough && mine.Count <= oneCall {
+		p.beginComparing(now, mine, keyset.Digest{})
 	}
 }
 
