@@ -5,8 +5,8 @@ With 18 labs on one core under 1,200 gets at once, five deaths and then two more
 The processor had exemptions that ended when a holder had lost over four partners, which is when they matter most.
 
 **The choice.** Four named classes (`internal/traffic`): last copy, third copy, client and background. A link is shared by their weights, 64 : 16 : 16 : 1.
-On the processor each has its own range of lag over which it gives way. [The design](../../docs/design/overload.md) has the rule.
-It replaces `Request.Hurry`, `hurries`, `overtakes`, `seesCritical`, the count of lost partners, the quarters of the window and of the pace that were kept in reserve, and the transport's flag.
+On the processor each has its own range of lag over which it gives way, and blobs at risk split the time evenly with clients. [The design](../../docs/design/overload.md) has the rule.
+It replaces `Request.Hurry`, `hurries`, `overtakes`, `seesCritical`, the limit of four lost partners, the quarters of the window and of the pace that were kept in reserve, and the transport's flag.
 
 ## Links
 
@@ -33,7 +33,7 @@ With a lane for each class at the holder, such a blob gets another copy at once,
 
 ## Processors
 
-Four designs were built. Three gauges, of which the simulated hosts are extreme: a small copy costs one of them a tenth of a second.
+These designs were built. Three gauges, of which the simulated hosts are extreme: a small copy costs one of them a tenth of a second.
 
 - *Flood* (measured): the check's script. The time until 15,500 blobs with two copies have three.
 - *Five dead* (simulated): 25 nodes, 1,000 blobs, nine times the calm's gets, eight seeds. Of 832 last copies, those left after 60 s and 90 s.
@@ -48,11 +48,16 @@ Four designs were built. Three gauges, of which the simulated hosts are extreme:
 | Credits at the holder (commit CREDITS) | 2,159 left at 34 s, and 520 fifth copies | 101, 24 | 22%, 39% |
 | Windows halve with each 250 ms of lag, and last copies' with each 500 | 39 left at 33 s | 41, 0 | 20%, 13% |
 | The same with 100 ms and 400 | | 7, 0 | 20%, 35% |
-| **Third copies give way to an eighth, and no further (kept)** | 1,071 left at 33 s | 24, 0 | 20%, 15% |
-| And the three fixes below | **none left at 23 s** | | |
+| Third copies give way to an eighth, and no further | 1,071 left at 33 s | 24, 0 | 20%, 15% |
+| And the three fixes below (commit WINDOWS) | none left at 23 s | | |
+| **And credits as a second limit (kept)** | **373 left at 34 s** | **20, 0** | **24%, 50%** |
 
 We expected credits to win, since they are a true share. But they add work in proportion to a load that is already too much. The lag passed two seconds, live machines were taken for dead, and their blobs joined the line.
 A window that shrinks with the lag cannot do that. Halving alone has the opposite fault, that clients' lag takes the share: with steps of 125 ms and 6,000 clients, 3,736 blobs were left at 73 s, and with the floor of an eighth 13.
+
+We then took windows alone for the answer, until `TestGetsStayInTimeBesideARepairThatWouldFillTheHost` failed. Its host is half idle, and loses 8 labs of 20. Repair made the lag all by itself, and 14% of the gets were in time.
+So each design has the half that the other lacks. The window says how much the machines can bear, and the credits whose turn it is. With both as limits that test has its 99% again, and the flood takes ten seconds longer.
+The least number of copies under way was tried at 1, 2 and 4. The simulated split then had 43, 38 and 24% of its gets in time. We kept 4, since it is all that repair has where something other than clients causes the lag.
 
 Three faults showed only at that fivefold flood:
 
@@ -73,13 +78,17 @@ Measured once each: 18 labs on one core, 35,000 blobs, 800 gets a second, and on
 | | Gets in time in the cut | In the 40 s after | Last copies on the small side after 20, 40 and 60 s | Copies a blob has afterwards |
 |---|---|---|---|---|
 | Before | 98.5% | 97.9% | 20,460; 11,453; 4,759 | 5.0 |
-| Now | 87.5% | 92.0% | 14,419; 0; 0 | 5.7 |
+| Windows alone | 87.5% | 92.0% | 14,419; 0; 0 | 5.7 |
+| **Windows and credits** | 97.4% | 93.6% | 18,903; 4,527; 0 | 5.4 |
 
-The simulated split is far worse, at 20% and 15%, since even the least windows overload those hosts. Smaller windows buy some of that back (see the table), but give the share away under a real flood. We chose the side on which nothing is lost.
+The simulated split is far worse, since even the least windows overload those hosts. It also leaves more last copies after a minute, 2,380 where 1,613 were: holders that have none go on to their third copies, on the same processors.
+The order holds at each holder and each keeper, and not across a fleet.
+
+In the check's flood, 43,444 gets were in time in the first 30 s, or 72% of those sent, where 32,449 or 55% had been. With 6,000 clients all third copies were there at 61 s.
 
 ## How other traffic joins
 
-- **Upkeep's one account.** Add a class and its weight in `traffic`. Put it before `Background`, since holder and keeper take the classes from there on for copies, in rising order.
+- **Upkeep's one account.** Add a class and its weight in `traffic`. Put it between `Client` and `Background`, since holder and keeper take the classes from there on for copies, in rising order.
   A `traffic.Queue` counts any unit, and knows nothing of bodies: mark the class as waiting in `Server.next`, and charge its datagrams to the same queue and to the uplink's gauge.
   Its hard limit in bytes is a pacer beside the queue, as `Reader.spare` is for background copies. On the processor it is one more case of `Peers.Leeway`. Heartbeats must not give way there, for every third copy waits for one.
 - **Shared windows.** The queue decides only where this node's pace binds. At a bottleneck further off, each stream's own window decides, and a copy is one flow among many.
