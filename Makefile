@@ -16,8 +16,8 @@ build: ## the program, as ./driftwood
 # These start no goroutine, as internal/rules checks, or simulate on one thread. The race detector would only make them ten times slower.
 PURE := ^driftwood/internal/(admission|blob|link|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity))(/|$$)
 
-# These repeat on hundreds of seeds what other tests do on one, or build a program for each bug that they plant.
-SWEEPS := InTimeOnEverySeed|TestStormsCatchPlantedBugs
+# These repeat on many seeds what other tests do on one, or build a program for each bug that they plant.
+SWEEPS := InTimeOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
 
 # By default the race detector unmaps its shadow of every large buffer, and faults it in again.
 # Where page faults are slow, as in a virtual machine, that stalls every test in the process.

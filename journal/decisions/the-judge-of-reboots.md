@@ -22,7 +22,7 @@ lets those partitions wait, and then gives at most one vouch and one write-off. 
 | When a list may wait for the operator | Play a perfect leader with the product's quorum code, as before; or count from the contract | The count. The old way excused whatever the product's rule could not do, such as outlive the only keeper off a campus. |
 | Random waits | Stretch the calm's deadlines by the longest wait; or draw for the storm and go back to the program's for the calm | The second, which keeps every deadline. |
 | An untrue vouch | Also demand that the rollback erased something on which the key rests, as before; or go by the contract | The contract. Restored keepers that are vouched for can take a put on an old list later, and have then erased nothing of that key. |
-| A write-off of dead keepers whose successors run beyond a cut | Excuse it, as before; or not | The contract does not name it, so it is condemned. No rule could avoid it, and no storm has come to it. |
+| A write-off of dead keepers whose successors run beyond a cut | Excuse it, as before; or not | The contract does not name it, so it is condemned. [No rule could avoid it](../bugs/a-true-write-off-behind-a-cut.md), and no storm has come to it. |
 | Last blows | Only for a margin of 3, one fleet in nine; or for all | All. Restarts, reboots in turn and a vouched power cut found two of the bugs below. They take about a seventh of a storm's time. |
 | Planted bugs | 15 s of real time for eight seeds; or 300,000 events a seed | Events. Each of the 17 is caught by seed 74. |
 

@@ -125,3 +125,32 @@ func TestAVouchForRestoredDisksDeniesNothingThatOneKeeperInReachRemembers(t *tes
 		s.denyNothing(t, s.Machines, blobs)
 	})
 }
+
+// This write-off is true, and yet the far side would deny the near side's puts. The judge knows no excuse for that,
+// so the far side is asked for those only once the cut has healed.
+func TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffLosesNothing(t *testing.T) {
+	campuses(t, []int{3}, func(t *testing.T, s *storm) {
+		dead, stale := slices.Clone(s.Machines[:2]), s.Machines[2]
+		stale.Kill()
+		far := s.enrol(6, whole.Spec{AlwaysOn: true})
+		s.Run(time.Minute)
+		each(dead, destroy)
+		s.Run(time.Minute)
+		blobs := s.mustPut(far, 10)
+		s.isolate(far, time.Hour)
+		stale.Start()
+		near := append(s.enrol(2, whole.Spec{AlwaysOn: true}), stale)
+		s.Run(time.Minute)
+		stale.Process.WriteOff(idsOf(dead))
+		s.Run(30 * time.Second)
+		blobs = append(blobs, s.mustPut(near, 10)...)
+		s.denyNothing(t, near, blobs)
+		s.end(s.undo[0])
+		s.Run(whole.RingTime)
+		for _, m := range s.Members() {
+			for _, b := range blobs {
+				s.demand(GetsWork, s.answerOf(m.Get, b))
+			}
+		}
+	})
+}
