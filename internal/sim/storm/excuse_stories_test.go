@@ -31,7 +31,7 @@ func TestAWriteOffOfADeadKeeperDeniesNothingAcrossACut(t *testing.T) {
 	})
 }
 
-// A vouch is true of an emptied disk, and must not make it an heir.
+// A standing vouch is true of an emptied disk, and must not make it an heir.
 func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
 	t.Parallel()
 	for _, vouched := range []bool{false, true} {
@@ -45,7 +45,8 @@ func TestEmptiedDisksDenyNothingWithThoseThatMissedThePut(t *testing.T) {
 				each(knowing, start)
 				s.Run(10 * time.Second)
 				if vouched {
-					s.vouch()
+					unaware[0].Process.VouchStanding(true)
+					s.Run(5 * time.Second)
 				}
 				s.keepAsking(s.Machines, blobs, time.Minute)
 			})
