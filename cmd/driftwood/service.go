@@ -25,6 +25,7 @@ type serviceCommand struct {
 func (serviceCommand) Help() string {
 	return `The node takes its settings from config.toml, which "driftwood node --help" shows the place of. It belongs
 to the user who installs it, or with sudo on Linux to the machine. Windows needs an administrator's prompt.
+A user's node runs only while that user is logged in. On Linux, "loginctl enable-linger" keeps it running.
 
 Examples:
 
@@ -41,6 +42,9 @@ type serviceInstallCommand struct {
 func (c serviceInstallCommand) Run(ctx context.Context) error {
 	plan, err := servicePlan()
 	if err != nil {
+		return err
+	}
+	if err := plan.CheckProgram(); err != nil {
 		return err
 	}
 	if c.Print {

@@ -133,6 +133,9 @@ func Start(config Config) (*Node, error) {
 	if n.sockets, err = listen(config.Listen, transfers); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot listen for other nodes: %w (stop what has that port, or choose another with --listen)", err), n.folder.close())
 	}
+	if config.Advertise.IsValid() { // or else others call the address that its datagrams come from
+		n.sockets.main.AnswerFromCalledAddress()
+	}
 	n.shelf.Transport = n.sockets.bulk
 	if err := n.sockets.main.AddTunnels(); err != nil {
 		n.log.Info("nodes that have no UDP cannot reach this one", "error", err)

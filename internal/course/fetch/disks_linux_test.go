@@ -2,31 +2,18 @@ package fetch_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
 	"driftwood/internal/course/coursetest"
+	"driftwood/internal/host/sticktest"
 )
-
-// mountStick returns a folder on exFAT, which ignores case, refuses some names and keeps no marks.
-func mountStick(t *testing.T) string {
-	image, folder := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	const script = `truncate -s 16M "$1" && mkfs.exfat "$1" && loop=$(losetup -f --show "$1") || exit
-		trap 'losetup -d $loop' EXIT
-		mount.exfat-fuse $loop "$2"`
-	if out, err := exec.Command("sh", "-c", script, "sh", image, folder).CombinedOutput(); err != nil {
-		t.Skipf("it takes root, exfatprogs and exfat-fuse: %s", out)
-	}
-	t.Cleanup(func() { exec.Command("umount", "--lazy", folder).Run() })
-	return folder
-}
 
 func TestNamesThatADiskCannotHoldStopNothingElse(t *testing.T) {
 	r := newReader(t)
-	r.dest = mountStick(t)
+	r.dest = sticktest.Mount(t)
 	for range 2 {
 		r.fetch("Makefile=1 makefile=2 W/a=3 w/a=4 a:b=5 why?/in/a=6 z=7", "name_clash makefile, name_clash w, unfit_name a:b, unfit_name why?")
 		r.has("Makefile=1 W/a=3 z=7")
@@ -35,7 +22,7 @@ func TestNamesThatADiskCannotHoldStopNothingElse(t *testing.T) {
 
 func TestAChangeOfCaseDoesNotRemoveTheFile(t *testing.T) {
 	r := newReader(t)
-	r.dest = mountStick(t)
+	r.dest = sticktest.Mount(t)
 	r.fetch("Notes=1 Week/a=2 Week/b=3 sheet=4", "")
 	r.fetch("notes=1 week/a=2 sheet=5", "removed b")
 	r.has("Notes=1 Week/a=2 sheet=5")

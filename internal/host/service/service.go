@@ -51,6 +51,8 @@ type Plan struct {
 	Files       []File
 	Prepare     []string // may fail, for having been done before
 	Start, Stop [][]string
+
+	sharedProgram string // the program, if another account than the installer's is to run it
 }
 
 // For returns the plan for a target.
@@ -59,6 +61,7 @@ func For(t Target) (Plan, error) {
 	switch {
 	case t.System == "linux" && t.UID == "0":
 		plan = systemd("/etc/systemd/system", "system")
+		plan.sharedProgram = t.Program
 		plan.Prepare = []string{"useradd", "--system", "--user-group", "--home-dir", t.Folders.Data, "--shell", "/usr/sbin/nologin", folders.ServiceUser}
 	case t.System == "linux":
 		plan = systemd(filepath.Join(t.Home, ".config", "systemd", "user"), "user")

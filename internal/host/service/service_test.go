@@ -83,3 +83,16 @@ func TestTheDebianPackageHasTheSameSocket(t *testing.T) {
 		t.Errorf("%v: it should be\n%s", err, plan.Files[1].Content)
 	}
 }
+
+func TestTheMachinesServiceNeedsAProgramThatItsAccountCanRun(t *testing.T) {
+	private := filepath.Join(t.TempDir(), "driftwood")
+	os.WriteFile(private, nil, 0o700)
+	for _, c := range []struct {
+		uid, program string
+		runs         bool
+	}{{"0", private, false}, {"1000", private, true}, {"0", "/bin/sh", true}} {
+		if err := planFor(t, "linux", c.uid, c.program).CheckProgram(); (err == nil) != c.runs {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

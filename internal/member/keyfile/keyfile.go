@@ -69,7 +69,21 @@ func Vacate(path string, network member.Network) error {
 func Replace(path string, content []byte) error { return write(path, content, os.Rename) }
 
 // Create writes a file, or fails with fs.ErrExist. Of several processes that race, one wins.
-func Create(path string, content []byte) error { return write(path, content, os.Link) }
+func Create(path string, content []byte) error { return write(path, content, claim) }
+
+// claim gives a file a name that must be free. FAT and exFAT have no links, so there an empty file holds
+// the name for a moment. If a crash leaves that behind, Vacate removes it.
+func claim(from, to string) error {
+	err := os.Link(from, to)
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	holder, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(holder.Close(), os.Rename(from, to))
+}
 
 func write(path string, content []byte, publish func(from, to string) error) error {
 	folder := filepath.Dir(path)

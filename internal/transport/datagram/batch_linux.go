@@ -32,6 +32,7 @@ type system struct {
 	family  uint16
 	buffer  [maxBatch]byte
 	control [128]byte
+	called  *calledAddresses // nil without AnswerFromCalledAddress
 }
 
 // newSystem has the kernel join one sender's datagrams, and stamp their arrival. An old one may refuse.
@@ -62,6 +63,9 @@ func (s *system) sendOffloaded(to netip.AddrPort, datagrams []byte) bool {
 }
 
 func (s *system) write(to netip.AddrPort, bytes, control []byte) error {
+	if s.called != nil {
+		control = s.called.withSource(to, control)
+	}
 	m := newMessage(bytes, control)
 	if !m.addr.set(s.family, to) {
 		return unix.EAFNOSUPPORT
@@ -116,6 +120,10 @@ func (s *system) read() (batch, error) {
 			// The stamp is by the wall clock, which may have been set since.
 			stamp := time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
 			b.waited = min(max(time.Since(stamp), 0), time.Second)
+		case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
+			s.called.note(b.from, netip.AddrFrom4([4]byte(data[4:])))
+		case header.Level == unix.SOL_IPV6 && header.Type == unix.IPV6_PKTINFO && len(data) >= unix.SizeofInet6Pktinfo:
+			s.called.note(b.from, netip.AddrFrom16([16]byte(data)))
 		}
 		control = rest
 	}

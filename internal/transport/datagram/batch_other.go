@@ -49,6 +49,8 @@ func (s *system) send(to netip.AddrPort, datagram []byte) {
 
 func (s *system) sendOffloaded(netip.AddrPort, []byte) bool { return false }
 
+func (s *system) answerFromCalledAddress() {}
+
 func (s *system) read() (batch, error) {
 	n, from, err := s.conn.ReadFromUDPAddrPort(s.buffer[:])
 	return batch{bytes: s.buffer[:max(n, 0)], size: n, from: from}, err

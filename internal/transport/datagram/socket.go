@@ -57,6 +57,14 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	return &Socket{conn: conn, system: system}, nil
 }
 
+// AnswerFromCalledAddress has a socket that is bound to all of a machine's addresses send to each peer from the one
+// that the peer last called, since its firewall lets in no other. Only Linux does so. Call it before the socket is used.
+func (s *Socket) AnswerFromCalledAddress() {
+	if s.Addr().Addr().IsUnspecified() {
+		s.system.answerFromCalledAddress()
+	}
+}
+
 // Addr is the address that was bound.
 func (s *Socket) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 
