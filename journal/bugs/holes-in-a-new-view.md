@@ -11,3 +11,6 @@ A view that has stopped growing is believed at once, since [a longer wait once l
 **Test.** `TestLabsThatStartWithNoRoomForGossipReplaceNoCopies`.
 
 **Cost.** In that state the repair of a true death begins up to 20 s later.
+
+**What is left.** The first test still fails on 1 seed of 48 (simulated; `-shift 38`), with 31 needless copies. One node holds 28 of those blobs. The copies were made 20 to 24 s after the reboot,
+and at 32 s that node's view still lacked 27 live keepers. So it is probably the same cause, in a view that paused for six seconds as it grew.
