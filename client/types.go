@@ -33,6 +33,9 @@ type Placement struct {
 
 // Status is what a node knows of itself and its surroundings.
 type Status struct {
+	// PublicURL is where people who have no node can open courses, if the node has been told.
+	PublicURL string `json:"public_url,omitempty"`
+
 	Peer
 	Guest    bool   `json:"guest,omitempty"` // others cannot dial it, so it owns and keeps nothing
 	Ready    bool   `json:"ready"`

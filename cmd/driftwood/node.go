@@ -67,6 +67,11 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer listener.Close()
+	site, err := c.openPublicPort()
+	if err != nil {
+		return err
+	}
+	defer site.close()
 	host.KeepHeapTight()
 	running, err := node.Start(config)
 	if err != nil {
@@ -77,7 +82,10 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	server := c.gateways(running, config.Credential, token)
+	server, courses := c.gateways(running, config.Credential, token)
+	server.PublicURL = site.url()
+	stopSite := site.start(ctx, courses, config.Log)
+	defer stopSite()
 	go enrol.KeepRenewed(ctx, c.Credential, config.Credential, config.Log, func(renewed member.Certificate) {
 		running.Renew(renewed)
 		if saved, err := keyfile.Load(c.Credential); err == nil && saved.ID == renewed.ID && len(c.Join) == 0 && len(saved.Join) > 0 {
@@ -114,7 +122,7 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 }
 
 // gateways puts together all that the node serves over HTTP.
-func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) *api.Server {
+func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) (*api.Server, *files.Courses) {
 	server := api.New(running, token)
 	api.RegisterOperator(server, running)
 	courses := files.NewCourses(names.Config{Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions")})
@@ -126,7 +134,7 @@ func (c nodeCommand) gateways(running *node.Node, self member.Credential, token 
 	if c.DevControl != nil {
 		dev.Register(server, c.DevControl)
 	}
-	return server
+	return server, courses
 }
 
 // serve answers clients until there is a reason to stop. Only being refused by the network is an error.

@@ -55,6 +55,7 @@ type publication struct {
 	Size    int64           `json:"size"`
 	Sent    int64           `json:"sent"`
 	Edition *client.Edition `json:"edition,omitempty"`
+	Link    string          `json:"link,omitempty"` // for people who have no node
 	remarks
 }
 
@@ -95,6 +96,7 @@ func (c publishCommand) Run(ctx context.Context) error {
 		}
 		done.Edition = &edition
 	}
+	done.Link = done.linkAt(status.PublicURL)
 	if c.JSON {
 		return printJSON(done)
 	}
@@ -130,6 +132,17 @@ func (c publishCommand) mayBeEmpty(ctx context.Context, node *client.Client) boo
 	return errors.Is(err, client.ErrNotFound)
 }
 
+// linkAt gives a course by its full name, which opens also where its title cannot be settled.
+func (p publication) linkAt(site string) string {
+	switch {
+	case site == "":
+		return ""
+	case p.Edition == nil:
+		return site + "/#/course/" + p.Key
+	}
+	return site + "/#/course/" + p.Edition.Name + "@" + p.Edition.Publisher
+}
+
 func (p publication) print() error {
 	fmt.Fprintf(os.Stderr, "Published %s, of which %s was new or short of copies.\n", humanize.Bytes(uint64(p.Size)), humanize.Bytes(uint64(p.Sent)))
 	if e := p.Edition; e != nil {
@@ -137,6 +150,9 @@ func (p publication) print() error {
 		if !e.Confirmed {
 			fmt.Fprintln(os.Stderr, "The name lies in a gap, so readers get this edition marked as unconfirmed.")
 		}
+	}
+	if p.Link != "" {
+		fmt.Fprintln(os.Stderr, "It opens on any device at", p.Link)
 	}
 	_, err := fmt.Println(p.Key)
 	return err

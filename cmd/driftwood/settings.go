@@ -42,6 +42,7 @@ type nodeSettings struct {
 	// Neither effect was measured. Turn it on where what one reads is sensitive. No journal entry covers it; docs/security.md does.
 	Private bool   `help:"Pass nothing that is read here on to other readers, never be named to them, and run no script of a published page."`
 	Config  string `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
+	publicSettings
 }
 
 func folderVars() kong.Vars {

@@ -24,6 +24,9 @@ var errNeedsToken = Errorf(client.ErrUnauthorized, "from another machine, or thr
 // admit decides who may use the API at all. Being on loopback is not enough, because every web page
 // that the user opens can make their browser send requests from there.
 func (s *Server) admit(r *http.Request, forPages bool) error {
+	if s.isPublic() {
+		return nil
+	}
 	if origin := r.Header.Get("Origin"); origin != "" && !isOriginOf(origin, r.Host) && !(forPages && origin == "null") {
 		return Errorf(client.ErrForbidden, "a page from %.100q may not use this node: open the node's own page instead", origin)
 	}
@@ -97,8 +100,8 @@ func namesLoopback(host string) bool {
 	return strings.EqualFold(name, "localhost")
 }
 
-// isRead reports whether a request's method changes nothing. PROPFIND is WebDAV's listing.
-func isRead(r *http.Request) bool {
+// IsRead reports whether a request's method changes nothing. PROPFIND is WebDAV's listing.
+func IsRead(r *http.Request) bool {
 	return slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions, "PROPFIND"}, r.Method)
 }
 
@@ -120,6 +123,8 @@ func (c *connection) wasReset() bool {
 func (s *Server) admitChange(r *http.Request) error {
 	conn, _ := r.Context().Value(connectionKey{}).(*connection)
 	switch {
+	case s.isPublic():
+		return ErrReadOnly
 	case s.hasToken(r):
 		return nil
 	case isForwarded(r): // the socket is the proxy's

@@ -34,6 +34,9 @@ var errManyLines = Errorf(client.ErrInvalid, "a request may have %d header lines
 
 // Server answers HTTP requests from a Node.
 type Server struct {
+	// PublicURL is where people who have no node can open courses, if that is known. Set it before Serve.
+	PublicURL string
+
 	node  *timedNode
 	token string
 	mux   *http.ServeMux
@@ -41,7 +44,8 @@ type Server struct {
 	room  room.Room
 	crowd crowd
 
-	sharesLocalhost bool // another program answers to that name too
+	front           http.Handler // of a public server: what stands in for the guard
+	sharesLocalhost bool         // another program answers to that name too
 }
 
 // New returns the API of node. Clients that are not on loopback must show token; with none, they are refused.
@@ -74,7 +78,7 @@ type Func func(http.ResponseWriter, *http.Request) error
 // unless its method only reads, no other user of the machine can either.
 func (s *Server) Call(pattern string, answer Func) {
 	s.Query(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		if !isRead(r) {
+		if !IsRead(r) {
 			if err := s.admitChange(r); err != nil {
 				return err
 			}
@@ -116,11 +120,10 @@ func (s *Server) MountPages(path string, gateway http.Handler) {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	s.answerChallenge(w, r)
-	if r.ContentLength != 0 {
-		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	if !s.isPublic() {
+		s.answerChallenge(w, r)
 	}
+	LimitBodyTime(w, r)
 	if len(r.Header)+len(r.Trailer) > maxHeaderLines {
 		r.Header, r.Trailer = nil, nil // or net/http would keep them while it waits for the body
 		w.Header().Set("Connection", "close")
@@ -150,6 +153,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mux.ServeHTTP(w, r)
 }
 
+// LimitBodyTime keeps a body that does not come from holding its connection.
+func LimitBodyTime(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		// Before it answers, net/http reads what is left of a short body, which may never come. An upload moves this deadline on.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+}
+
 // LocalhostTwin returns the same port at the other address of "localhost", if addr covers only one of the two.
 func LocalhostTwin(addr netip.AddrPort) (netip.AddrPort, bool) {
 	v4, v6 := netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()
@@ -177,6 +188,9 @@ func (s *Server) ListenAsLocalhost(api net.Addr) net.Listener {
 // Serve answers on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeader}
+	if s.isPublic() {
+		server.Handler = s.front
+	}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		ctx = context.WithValue(ctx, seatKey{}, conn.(*impatientConn).seat)
 		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn})
@@ -199,7 +213,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) status(w http.ResponseWriter, _ *http.Request) error {
 	status := s.node.Status()
-	status.Ready = s.node.Ready()
+	status.Ready, status.PublicURL = s.node.Ready(), s.PublicURL
 	if status.Successors == nil {
 		status.Successors = []client.Peer{}
 	}

@@ -20,8 +20,13 @@ var files embed.FS
 const policy = "default-src 'self'; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Register adds the page to server, at "/".
-func Register(server *api.Server) {
-	server.Call("GET /{$}", func(w http.ResponseWriter, _ *http.Request) error { return serve(w, "index.html") })
+func Register(server *api.Server) { register(server, "index.html") }
+
+// RegisterPublic adds the page for visitors, which only opens courses.
+func RegisterPublic(server *api.Server) { register(server, "public.html") }
+
+func register(server *api.Server, start string) {
+	server.Call("GET /{$}", func(w http.ResponseWriter, _ *http.Request) error { return serve(w, start) })
 	server.Call("GET /ui/{name}", func(w http.ResponseWriter, r *http.Request) error { return serve(w, r.PathValue("name")) })
 }
 

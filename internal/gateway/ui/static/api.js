@@ -1,9 +1,12 @@
 // Calls to the node that served this page.
 
+// isPublic says that the page is a visitor's, who can only read courses.
+export const isPublic = 'public' in document.documentElement.dataset;
+
 // Refusal has the node's own words, and an HTTP status, which is 0 if the node did not answer.
 export class Refusal extends Error {
   constructor(status, message, gap) {
-    super(message ?? 'This node does not answer. Is it still running?');
+    super(message ?? (isPublic ? 'This site does not answer. Are you online?' : 'This node does not answer. Is it still running?'));
     this.status = status;
     this.gap = gap; // set if nobody knows of what was asked for, and absence cannot be proved
   }

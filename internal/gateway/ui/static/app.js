@@ -1,6 +1,6 @@
 // Chooses the view from the address: #/ or #/course/NAME/PATH or #/network/KEY.
 
-import { call, poll } from './api.js';
+import { call, isPublic, poll } from './api.js';
 import { showCourse } from './course.js';
 import { icon, show } from './dom.js';
 import { plural } from './format.js';
@@ -25,7 +25,7 @@ function route() {
   for (const link of document.querySelectorAll('[data-view]')) {
     link.ariaCurrent = (link.dataset.view === 'network') === (name === 'network') ? 'page' : null;
   }
-  if (name === 'network') showNetwork(view, path[0], visit.signal);
+  if (name === 'network' && !isPublic) showNetwork(view, path[0], visit.signal);
   else if (name === 'course' && path.length > 0) showCourse(view, path, visit.signal);
   else showHome(view, visit.signal);
 }
@@ -49,6 +49,6 @@ async function showHealth() {
 }
 
 offerThemes();
-poll(3000, null, showHealth);
+if (!isPublic) poll(3000, null, showHealth);
 addEventListener('hashchange', route);
 route();

@@ -1,6 +1,6 @@
 // A course: its folders on one side, and the chosen file on the other.
 
-import { call, join, pause } from './api.js';
+import { call, isPublic, join, pause } from './api.js';
 import { html, icon, show } from './dom.js';
 import { bytes, isKey, plural, shorten } from './format.js';
 import { rememberCourse } from './recent.js';
@@ -58,10 +58,18 @@ function render(view, heading, { path, folder, file, edition }) {
     bytes((folder ?? file).size),
   ];
   show(view, html('div', { class: 'course stack' },
-    html('header', { class: 'stack' }, html('h1', {}, heading), html('p', { class: 'soft' }, facts.filter(Boolean).join(' · '))),
+    html('header', { class: 'stack' }, html('h1', {}, heading), html('p', { class: 'soft' }, facts.filter(Boolean).join(' · '), !isPublic && publicLink())),
     html('div', { class: 'panes' }, folder && listing(path, folder, file), file && viewer(path[0], source, file))));
   (view.querySelector('.listing [aria-current]') ?? view).focus({ preventScroll: true });
   view.querySelector('.listing ul')?.scrollTo(0, scrollFor(view.querySelector('.listing [aria-current]')));
+}
+
+// publicLink leads to this same view at the site for people who have no node, if there is one.
+function publicLink() {
+  const place = html('span', {});
+  const offer = site => site && show(place, ' · ', html('a', { href: `${site}/${location.hash}` }, 'Link for any device'));
+  call('/v1/status').then(status => offer(status.public_url), () => {}); // the header tells of a silent node
+  return place;
 }
 
 // scrollFor puts a row in the middle of its list, and leaves the page where it is.

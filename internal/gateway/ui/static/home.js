@@ -1,5 +1,6 @@
 // The start page: open a course, or publish a file.
 
+import { isPublic } from './api.js';
 import { courseLink } from './course.js';
 import { form, html, icon, show } from './dom.js';
 import { publisher } from './publish.js';
@@ -19,6 +20,6 @@ export function showHome(view, signal) {
       html('p', { class: 'lede' }, 'Lectures, notes and data come from the machines around you, and every byte is checked on the way.'),
       open),
     recent.length > 0 && html('section', { class: 'stack' }, html('h2', {}, 'Opened lately'), html('div', { class: 'recent' }, recent)),
-    publisher(signal)));
+    !isPublic && publisher(signal)));
   open.elements[0].focus();
 }

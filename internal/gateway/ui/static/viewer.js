@@ -1,7 +1,7 @@
 // Shows one file. Only media and plain text are shown in this page: anything that could run opens by
 // itself, where the gateway sandboxes it.
 
-import { join } from './api.js';
+import { isPublic, join } from './api.js';
 import { html, icon } from './dom.js';
 import { bytes, shorten } from './format.js';
 import { scriptsConsent } from './scripts.js';
@@ -24,7 +24,7 @@ export function viewer(course, path, file) {
     /^(text\/html|application\/xhtml|image\/svg)/.test(file.content_type) && scriptsConsent(course, path[0]),
     html('div', { class: 'row wrap' },
       html('h2', { class: 'grow' }, file.name || shorten(path[0])),
-      html('a', { class: 'button', href: `#/network/${file.key}` }, 'Where is it?'),
+      !isPublic && html('a', { class: 'button', href: `#/network/${file.key}` }, 'Where is it?'),
       html('a', { class: 'button primary', href: `${url}?download`, download: file.name }, icon('download'), `Download ${bytes(file.size)}`)),
     html('p', { class: 'soft' }, 'SHA-256 ', html('code', {}, file.sha256)));
 }

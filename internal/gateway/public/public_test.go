@@ -1,0 +1,130 @@
+package public
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/course/coursetest"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/files/filestest"
+)
+
+// start publishes the course "tides", and returns the node's own port and its public one.
+func start(t *testing.T, config Config) (own, site filestest.Gateway) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	own = filestest.Start(t, func(_ *api.Server, courses *files.Courses) { go New(courses, config).Serve(t.Context(), listener) })
+	own.Publish("tides", own.Store.AddSmallFile("a.txt", "first"))
+	site = own
+	site.Client = client.New("http://" + listener.Addr().String())
+	return own, site
+}
+
+func TestAVisitorReadsCoursesAndNothingElse(t *testing.T) {
+	_, site := start(t, Config{})
+	served := []string{"/", "/ui/app.js", "/files/tides/a.txt", "/dav/tides/a.txt", "/v1/files/tides", "/v1/courses/tides"}
+	key := site.Store.Add([]byte("x")).String()
+	hidden := []string{"/v1/status", "/v1/waits", "/metrics", "/readyz", "/v1/roll", "/v1/drain", "/v1/orders", "/v1/files", "/v1/notes/x",
+		"/v1/blobs/" + key, "/v1/local/blobs/" + key, "/v1/where/" + key, "/v1/lookup/" + key, "/lfs/objects/" + key}
+	stored := len(site.Store.Keys())
+	for i, path := range append(served, hidden...) {
+		got := site.Do("GET", path, "", "X-Forwarded-For", "192.0.2.1", "Driftwood-Challenge", "x")
+		if (got.StatusCode == 200) != (i < len(served)) || got.Header.Get("Driftwood-Proof") != "" {
+			t.Errorf("GET %s: %s %v", path, got.Status, got.Header)
+		}
+		for _, method := range strings.Fields("PUT POST DELETE PATCH MKCOL MOVE COPY LOCK PROPPATCH") {
+			if got := site.Do(method, path, `{"key":"`+key+`"}`); got.StatusCode != 403 {
+				t.Errorf("%s %s: %s", method, path, got.Status)
+			}
+		}
+	}
+	if len(site.Store.Keys()) != stored {
+		t.Error("a visitor has stored something")
+	}
+}
+
+func TestADoubtSaysNothingOfTheNode(t *testing.T) {
+	own, site := start(t, Config{})
+	path := "/files/" + strings.Repeat("0", 64)
+	site.Store.Before(func(coursetest.Call) error { return errors.New("cannot read /home/ada") })
+	if got := own.Do("GET", path, ""); !strings.Contains(got.Text, "ada") {
+		t.Errorf("the node's user is told %s", got.Text)
+	}
+	if got := site.Do("GET", path, ""); got.StatusCode != 503 || strings.Contains(got.Text, "ada") {
+		t.Errorf("a visitor is told %s %s", got.Status, got.Text)
+	}
+}
+
+func TestNoRangeJoinsTwoEditions(t *testing.T) {
+	own, site := start(t, Config{})
+	own.Publish("tides", own.Store.AddSmallFile("a.txt", "other"))
+	for _, gateway := range []string{"/files", "/dav"} {
+		if got := site.Do("GET", gateway+"/tides/a.txt", "", "Range", "bytes=2-"); got.StatusCode != 428 {
+			t.Errorf("%s: %s", gateway, got.Status)
+		}
+	}
+}
+
+func TestAGreedyVisitorIsRefusedAndOthersAreServed(t *testing.T) {
+	own, site := start(t, Config{Rate: 1})
+	own.Publish("big", own.Store.AddSmallFile("a.bin", strings.Repeat("x", byteBurst)))
+	if got := site.Do("GET", "/files/big/a.bin", "", "X-Forwarded-For", "192.0.2.1"); len(got.Text) != byteBurst {
+		t.Fatal(got.Status)
+	}
+	// Its bytes are now spent, so all that it is let ask for stays open.
+	statuses := make(chan int, maxOpen+1)
+	for i := range maxOpen + 1 {
+		request, _ := http.NewRequestWithContext(t.Context(), "GET", site.Client.URL("/ui/course.js"), nil)
+		request.Header.Set("X-Forwarded-For", fmt.Sprintf("198.51.100.%d, 192.0.2.1", i%256))
+		go func() {
+			if response, err := http.DefaultClient.Do(request); err == nil {
+				io.Copy(io.Discard, response.Body)
+				response.Body.Close()
+				statuses <- response.StatusCode
+			}
+		}()
+	}
+	if first := <-statuses; first != 429 {
+		t.Errorf("the greedy one got %d", first)
+	}
+	if got := site.Do("GET", "/files/tides/a.txt", "", "X-Forwarded-For", "192.0.2.2"); got.Text != "first" {
+		t.Errorf("another got %s", got.Status)
+	}
+}
+
+func TestAVisitorCannotChooseItsAddress(t *testing.T) {
+	all := newVisitors(Config{Proxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}})
+	for _, c := range []struct{ socket, forwarded, want string }{
+		{"192.0.2.1:9", "192.0.2.7", "192.0.2.1"},
+		{"127.0.0.1:9", "", "127.0.0.1"},
+		{"[::1]:9", "192.0.2.7, 192.0.2.1:55", "192.0.2.1"},
+		{"10.0.0.1:9", "192.0.2.7, 192.0.2.1, 10.0.0.2", "192.0.2.1"},
+		{"10.0.0.1:9", "192.0.2.7, unknown", "10.0.0.1"},
+		{"[2001:db8::5]:9", "", "2001:db8::"},
+	} {
+		got := all.addressOf(&http.Request{RemoteAddr: c.socket, Header: http.Header{"X-Forwarded-For": {c.forwarded}}})
+		if got.String() != c.want {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}
+
+func TestASiteIsReadAsPeopleTypeIt(t *testing.T) {
+	for text, want := range map[string]Site{" https://Learn.example.edu:443/": "https://learn.example.edu", "http://a:8080": "http://a:8080",
+		"learn.example.edu": "", "https://a/moodle": "", "*": "", "https://a; script-src *": ""} {
+		var got Site
+		if err := got.UnmarshalText([]byte(text)); got != want || (err == nil) != (want != "") {
+			t.Errorf("%q: %q, %v", text, got, err)
+		}
+	}
+}

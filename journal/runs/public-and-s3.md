@@ -1,0 +1,1 @@
+# The public port and S3, measured
