@@ -2,7 +2,7 @@
 
 # The commands that the tests run, each with the Debian package that has it. The race detector needs gcc.
 NEEDS := gcc:build-essential rclone:rclone curl:curl wget:wget git:git git-lfs:git-lfs ffmpeg:ffmpeg chromium:chromium \
-	dpkg-deb:dpkg mkfs.exfat:exfatprogs mount.exfat-fuse:exfat-fuse
+	dpkg-deb:dpkg mkfs.exfat:exfatprogs mount.exfat-fuse:exfat-fuse /usr/lib/python3/dist-packages/boto3:python3-boto3
 
 TOOL := go tool -modfile=tools/go.mod
 FUZZTIME ?= 10s

@@ -18,6 +18,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/lfs"
+	"driftwood/internal/gateway/s3"
 	"driftwood/internal/gateway/ui"
 	"driftwood/internal/gateway/webdav"
 	"driftwood/internal/host"
@@ -129,6 +130,7 @@ func (c nodeCommand) gateways(running *node.Node, self member.Credential, token 
 	courses.Private = c.Private
 	files.Register(server, courses)
 	webdav.Register(server, courses)
+	s3.Register(server, courses)
 	lfs.Register(server, courses)
 	ui.Register(server)
 	if c.DevControl != nil {

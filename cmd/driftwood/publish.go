@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,9 @@ func (c publishCommand) Run(ctx context.Context) error {
 		}
 		done.Edition = &edition
 	}
-	done.Link = done.linkAt(status.PublicURL)
+	if status.PublicURL != "" {
+		done.Link = status.PublicURL + "/#/course/" + cmp.Or(c.Name, done.Key)
+	}
 	if c.JSON {
 		return printJSON(done)
 	}
@@ -130,17 +133,6 @@ func (c publishCommand) mayBeEmpty(ctx context.Context, node *client.Client) boo
 	}
 	_, err := node.Course(ctx, c.Name)
 	return errors.Is(err, client.ErrNotFound)
-}
-
-// linkAt gives a course by its full name, which opens also where its title cannot be settled.
-func (p publication) linkAt(site string) string {
-	switch {
-	case site == "":
-		return ""
-	case p.Edition == nil:
-		return site + "/#/course/" + p.Key
-	}
-	return site + "/#/course/" + p.Edition.Name + "@" + p.Edition.Publisher
 }
 
 func (p publication) print() error {

@@ -119,8 +119,8 @@ func (c *connection) wasReset() bool {
 	return err != nil
 }
 
-// admitChange decides who may act as this node. Of the logins that share a lab machine, only the node's own may.
-func (s *Server) admitChange(r *http.Request) error {
+// AdmitChange decides who may act as this node. Of the logins that share a lab machine, only the node's own may.
+func (s *Server) AdmitChange(r *http.Request) error {
 	conn, _ := r.Context().Value(connectionKey{}).(*connection)
 	switch {
 	case s.isPublic():
@@ -149,7 +149,7 @@ func (s *Server) admitChange(r *http.Request) error {
 func (s *Server) withUser(ctx context.Context, r *http.Request) context.Context {
 	hasToken, forwarded, bare := s.hasToken(r), isForwarded(r), r.WithContext(ctx)
 	bare.Header = nil // its handler may be changing that
-	return login.With(ctx, sync.OnceValue(func() bool { return hasToken || !forwarded && s.admitChange(bare) == nil }))
+	return login.With(ctx, sync.OnceValue(func() bool { return hasToken || !forwarded && s.AdmitChange(bare) == nil }))
 }
 
 func isFromOwnUser(r *http.Request) (bool, error) {

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"driftwood/client"
 )
 
 // retryAfterSeconds is about one gossip round: the soonest that a node's view can have improved.
 const retryAfterSeconds = "1"
+
+// TokenPrompt is the WWW-Authenticate of a 401.
+const TokenPrompt = `Basic realm="Driftwood: any name, and the node's token as the password"`
 
 // Errorf returns an error of one of package client's kinds, whose text is the message alone.
 func Errorf(kind error, format string, args ...any) error {
@@ -29,6 +33,27 @@ func WriteError(w http.ResponseWriter, err error) {
 	refuse(w, client.Error{Status: client.StatusOf(err), Message: err.Error(), Gap: client.GapOf(err)})
 }
 
+// A wording is how the clients of one gateway read a refusal.
+type wording struct {
+	prefix string
+	write  func(http.ResponseWriter, error)
+}
+
+// WordRefusals has the server's own refusals, such as the guard's, written in another form for the paths with a prefix.
+func (s *Server) WordRefusals(prefix string, write func(http.ResponseWriter, error)) {
+	s.wordings = append(s.wordings, wording{prefix, write})
+}
+
+func (s *Server) turnAway(w http.ResponseWriter, r *http.Request, err error) {
+	for _, wording := range s.wordings {
+		if strings.HasPrefix(r.URL.Path, wording.prefix) {
+			wording.write(w, err)
+			return
+		}
+	}
+	WriteError(w, err)
+}
+
 func writeRefusal(w http.ResponseWriter, status int, message string) {
 	refuse(w, client.Error{Status: status, Message: message})
 }
@@ -38,7 +63,7 @@ func refuse(w http.ResponseWriter, refusal client.Error) {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", retryAfterSeconds)
 	case http.StatusUnauthorized:
-		w.Header().Set("WWW-Authenticate", `Basic realm="Driftwood: any name, and the node's token as the password"`)
+		w.Header().Set("WWW-Authenticate", TokenPrompt)
 	}
 	_ = WriteJSON(w, refusal.Status, refusal) // a string always encodes
 }

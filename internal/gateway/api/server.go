@@ -37,12 +37,13 @@ type Server struct {
 	// PublicURL is where people who have no node can open courses, if that is known. Set it before Serve.
 	PublicURL string
 
-	node  *timedNode
-	token string
-	mux   *http.ServeMux
-	pages map[string]bool // patterns
-	room  room.Room
-	crowd crowd
+	node     *timedNode
+	token    string
+	mux      *http.ServeMux
+	pages    map[string]bool // patterns
+	wordings []wording
+	room     room.Room
+	crowd    crowd
 
 	front           http.Handler // of a public server: what stands in for the guard
 	sharesLocalhost bool         // another program answers to that name too
@@ -79,7 +80,7 @@ type Func func(http.ResponseWriter, *http.Request) error
 func (s *Server) Call(pattern string, answer Func) {
 	s.Query(pattern, func(w http.ResponseWriter, r *http.Request) error {
 		if !IsRead(r) {
-			if err := s.admitChange(r); err != nil {
+			if err := s.AdmitChange(r); err != nil {
 				return err
 			}
 		}
@@ -95,7 +96,7 @@ func (s *Server) Query(pattern string, answer Func) {
 			err = answer(w, r)
 		}
 		if err != nil {
-			WriteError(w, err)
+			s.turnAway(w, r, err)
 		}
 	})
 }
@@ -127,7 +128,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if len(r.Header)+len(r.Trailer) > maxHeaderLines {
 		r.Header, r.Trailer = nil, nil // or net/http would keep them while it waits for the body
 		w.Header().Set("Connection", "close")
-		WriteError(w, errManyLines)
+		s.turnAway(w, r, errManyLines)
 		return
 	}
 	ctx, leave := s.room.Enter(due.Start(r.Context()))
@@ -137,12 +138,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Body = body
 	_, pattern := s.mux.Handler(r)
 	if err := s.admit(r, s.pages[pattern]); err != nil {
-		WriteError(w, err)
+		s.turnAway(w, r, err)
 		return
 	}
 	if seat, _ := ctx.Value(seatKey{}).(*seat); seat != nil {
-		if !seat.begin(maxRequests) && (s.admitChange(r) != nil || !seat.begin(maxRequests+ownRequests)) {
-			WriteError(w, errCrowded)
+		if !seat.begin(maxRequests) && (s.AdmitChange(r) != nil || !seat.begin(maxRequests+ownRequests)) {
+			s.turnAway(w, r, errCrowded)
 			return
 		}
 		defer seat.end()

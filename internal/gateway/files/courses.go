@@ -30,9 +30,10 @@ const roomPerEntry = 1 << 10
 
 // Courses finds published things by key or name, and path.
 type Courses struct {
-	Store   course.Store
-	Library *course.Library
-	Private bool // published pages run no scripts, whatever a reader allows
+	Store      course.Store
+	Library    *course.Library
+	Private    bool // published pages run no scripts, whatever a reader allows
+	MayPublish bool // by the node's credential
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted
@@ -43,7 +44,7 @@ type Courses struct {
 func NewCourses(config names.Config) *Courses {
 	store := course.Patient(config.Store, patience)
 	return &Courses{
-		Store: store, Library: course.NewLibrary(store), registry: names.New(config),
+		Store: store, Library: course.NewLibrary(store), MayPublish: config.Self.MayPublish, registry: names.New(config),
 		uploads: semaphore.NewWeighted(uploadRoom), window: course.NewSharedWindow(),
 	}
 }
@@ -65,6 +66,18 @@ func (f Found) FollowsName() bool { return f.Edition != nil && !f.held }
 func (f Found) Child(entry manifest.Entry) Found {
 	f.Entry, f.path = entry, f.path+"/"+entry.Name
 	return f
+}
+
+// timeless is the earliest date of what is asked for by key, since manifests hold none. Some clients take 1970
+// for "unknown", and FAT cannot go back so far.
+var timeless = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Date must change with the bytes, for a client that syncs goes by date and size. With no edition, the key picks a second out of 17 years.
+func (f Found) Date() time.Time {
+	if f.Edition == nil {
+		return timeless.Add(time.Duration(f.Key.Position()>>35) * time.Second)
+	}
+	return f.Edition.Time
 }
 
 // MarkConfirmed says in an answer's header whether the edition is known to be the newest.

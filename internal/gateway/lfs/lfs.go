@@ -45,13 +45,15 @@ var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being loo
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{courses: courses, doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks)}
-	server.Query("POST /lfs/objects/batch", api.AsFunc(answer(g.batch))) // a download begins with it too
-	server.Mount("PUT /lfs/objects/{oid}", answer(g.upload))
-	server.Mount("GET /lfs/objects/{oid}", answer(g.download))
+	g := gateway{server: server, courses: courses, doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks)}
+	server.WordRefusals("/lfs/", writeRefusal)
+	server.Query("POST /lfs/objects/batch", g.batch) // a download begins with it too
+	server.Call("PUT /lfs/objects/{oid}", g.upload)
+	server.Call("GET /lfs/objects/{oid}", g.download)
 }
 
 type gateway struct {
+	server  *api.Server
 	courses *files.Courses
 	doubts  *memo.Table[blob.Key, int] // how many batches an object has held up
 	checks  *semaphore.Weighted
@@ -105,11 +107,18 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	if len(request.Objects) > maxObjects {
 		return api.Errorf(client.ErrTooLarge, "ask about %d objects at most", maxObjects)
 	}
+	if request.Operation == "upload" {
+		if err := g.admitUpload(r); err != nil {
+			return err
+		}
+	}
 	objects := make([]object, len(request.Objects))
 	for i, asked := range request.Objects {
 		objects[i] = object{OID: asked.OID, Size: asked.Size}
 		if _, err := blob.ParseKey(asked.OID); err != nil {
 			objects[i].Error = &refusal{http.StatusUnprocessableEntity, err.Error()}
+		} else if asked.Size < 0 {
+			objects[i].Error = &refusal{http.StatusUnprocessableEntity, "an object's size cannot be negative"}
 		} else {
 			objects[i].Actions = map[string]action{request.Operation: actionFor(r, asked.OID)}
 		}
@@ -125,6 +134,14 @@ func (g gateway) batch(w http.ResponseWriter, r *http.Request) error {
 	withHeartbeat(w, func() { g.refuseFalse(r.Context(), objects) })
 	_ = json.NewEncoder(w).Encode(batchMessage{HashAlgo: "sha256", Objects: objects}) // it fails only if the client has left
 	return nil
+}
+
+// admitUpload refuses at once what each upload would be refused for, since git-lfs retries those.
+func (g gateway) admitUpload(r *http.Request) error {
+	if !g.courses.MayPublish {
+		return api.Errorf(client.ErrForbidden, "this node's credential may only read: push through a node that may publish")
+	}
+	return g.server.AdmitChange(r)
 }
 
 // refuseAbsent takes back the offer of each object that cannot be shown to be stored. git-lfs does not ask again
@@ -267,22 +284,19 @@ func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-// answer words refusals as git-lfs reads them.
-func answer(call api.Func) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := call(w, r)
-		if err == nil {
-			return
-		}
-		status := client.StatusOf(err)
-		if status == http.StatusServiceUnavailable {
-			status = http.StatusTooManyRequests // the status for which git-lfs heeds Retry-After
-			w.Header().Set("Retry-After", "2")
-		}
-		w.Header().Set("Content-Type", mediaType)
-		w.WriteHeader(status)
-		_ = json.NewEncoder(w).Encode(refusal{Message: err.Error()}) // it fails only if the client has left
-	})
+// writeRefusal words an error as git-lfs reads it, and as the API's other clients do.
+func writeRefusal(w http.ResponseWriter, err error) {
+	status := client.StatusOf(err)
+	switch status {
+	case http.StatusServiceUnavailable:
+		status = http.StatusTooManyRequests // the status for which git-lfs heeds Retry-After
+		w.Header().Set("Retry-After", "2")
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", api.TokenPrompt)
+	}
+	w.Header().Set("Content-Type", mediaType)
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]string{"message": err.Error(), "error": err.Error()}) // it fails only if the client has left
 }
 
 // actionFor hands the client's token back with the link, since git-lfs would not send it there.

@@ -9,6 +9,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/s3"
 	"driftwood/internal/gateway/ui"
 	"driftwood/internal/gateway/webdav"
 )
@@ -27,6 +28,7 @@ func New(courses *files.Courses, config Config) *api.Server {
 	})
 	files.Register(server, courses)
 	webdav.Register(server, courses)
+	s3.Register(server, courses)
 	ui.RegisterPublic(server)
 	return server
 }

@@ -32,7 +32,7 @@ func start(t *testing.T, config Config) (own, site filestest.Gateway) {
 
 func TestAVisitorReadsCoursesAndNothingElse(t *testing.T) {
 	_, site := start(t, Config{})
-	served := []string{"/", "/ui/app.js", "/files/tides/a.txt", "/dav/tides/a.txt", "/v1/files/tides", "/v1/courses/tides"}
+	served := []string{"/", "/ui/app.js", "/files/tides/a.txt", "/dav/tides/a.txt", "/s3/tides/a.txt", "/v1/files/tides", "/v1/courses/tides"}
 	key := site.Store.Add([]byte("x")).String()
 	hidden := []string{"/v1/status", "/v1/waits", "/metrics", "/readyz", "/v1/roll", "/v1/drain", "/v1/orders", "/v1/files", "/v1/notes/x",
 		"/v1/blobs/" + key, "/v1/local/blobs/" + key, "/v1/where/" + key, "/v1/lookup/" + key, "/lfs/objects/" + key}
@@ -68,7 +68,7 @@ func TestADoubtSaysNothingOfTheNode(t *testing.T) {
 func TestNoRangeJoinsTwoEditions(t *testing.T) {
 	own, site := start(t, Config{})
 	own.Publish("tides", own.Store.AddSmallFile("a.txt", "other"))
-	for _, gateway := range []string{"/files", "/dav"} {
+	for _, gateway := range []string{"/files", "/dav", "/s3"} {
 		if got := site.Do("GET", gateway+"/tides/a.txt", "", "Range", "bytes=2-"); got.StatusCode != 428 {
 			t.Errorf("%s: %s", gateway, got.Status)
 		}

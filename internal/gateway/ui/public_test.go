@@ -36,9 +36,7 @@ func TestVisitorsOpenACourseWithNoNode(t *testing.T) {
 	t.Run("on a phone", func(t *testing.T) {
 		p := openPage(t, "http://"+server.API+"/#/course/tides")
 		p.click("Link for any device")
-		p.await("location.origin == %q", site)
-		p.await("location.href = %q; true", link)
-		p.awaitText("tides@")
+		p.await("location.href == %q", link)
 		p.awaitText("Start with the first lecture")
 		p.click("lectures")
 		p.click("01 tides")

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -45,20 +44,8 @@ func readQuery(body io.Reader) (q query, _ error) {
 // A property has a name in the namespace "DAV:", and XML for its value.
 type property struct{ name, value string }
 
-// timeless is the earliest date of what is asked for by key, since manifests hold none. Some clients take 1970
-// for "unknown", and FAT cannot go back so far.
-var timeless = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// dateOf must change with the bytes, for a client that syncs goes by date and size. With no edition, the key picks a second out of 17 years.
-func dateOf(item files.Found) time.Time {
-	if item.Edition == nil {
-		return timeless.Add(time.Duration(item.Key.Position()>>35) * time.Second)
-	}
-	return item.Edition.Time
-}
-
 func propertiesOf(item files.Found) []property {
-	common := []property{{"displayname", escape(item.Name)}, {"getlastmodified", dateOf(item).UTC().Format(http.TimeFormat)}}
+	common := []property{{"displayname", escape(item.Name)}, {"getlastmodified", item.Date().UTC().Format(http.TimeFormat)}}
 	if item.IsFolder() {
 		return append(common, property{"resourcetype", "<D:collection/>"})
 	}

@@ -1,0 +1,96 @@
+// Package s3 serves courses as read-only S3 buckets, in path style, for data tools. It checks no signature:
+// who may read is decided by the port, as for every other gateway.
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"strings"
+
+	"driftwood/client"
+	"driftwood/internal/course"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+)
+
+// Register adds /s3/ to server.
+func Register(server *api.Server, courses *files.Courses) {
+	server.WordRefusals("/s3/", func(w http.ResponseWriter, err error) { api.WriteError(&xmlErrors{ResponseWriter: w}, err) })
+	for _, pattern := range []string{"/s3", "/s3/{$}", "/s3/{bucket}", "/s3/{bucket}/{key...}"} {
+		server.Query(pattern, api.AsFunc(gateway{courses}))
+	}
+}
+
+type gateway struct{ courses *files.Courses }
+
+// otherCalls are the words of a query that make a GET another call than a listing or a download.
+var otherCalls = strings.Fields(`accelerate acl analytics attributes cors encryption intelligent-tiering inventory legal-hold lifecycle logging
+	metrics notification object-lock ownershipControls partNumber policy policyStatus publicAccessBlock replication requestPayment retention
+	tagging torrent uploadId uploads versionId versioning versions website`)
+
+func (g gateway) ServeHTTP(plain http.ResponseWriter, r *http.Request) {
+	w := &xmlErrors{ResponseWriter: plain, missing: "NoSuchBucket"}
+	var err error
+	switch {
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		err = api.Errorf(client.ErrForbidden, "a course is read-only: publish a new edition instead")
+	case r.PathValue("bucket") == "": // an empty list would have a client that syncs erase its copies
+		err = api.Errorf(client.ErrForbidden, "the courses cannot be listed: give a course's name or key as the bucket")
+	case slices.ContainsFunc(otherCalls, r.URL.Query().Has):
+		writeXML(plain, http.StatusNotImplemented, refusal{Code: "NotImplemented", Message: "objects can only be listed, described and read"})
+	default:
+		err = g.read(w, r)
+	}
+	if err != nil {
+		api.WriteError(w, err)
+	}
+}
+
+func (g gateway) read(w *xmlErrors, r *http.Request) error {
+	bucket, err := g.courses.Find(r.Context(), r.PathValue("bucket"), "")
+	if err != nil {
+		return err
+	}
+	if !bucket.IsFolder() {
+		return api.Errorf(client.ErrInvalid, "that is one file, and a bucket is a folder: read it at /files/")
+	}
+	switch key := r.PathValue("key"); {
+	case key != "":
+		w.missing = "NoSuchKey"
+		return g.get(w, r, key)
+	case r.URL.Query().Has("location"):
+		writeXML(w, http.StatusOK, location{})
+	case r.Method == http.MethodGet:
+		return g.list(w, r, bucket)
+	}
+	return nil
+}
+
+type location struct {
+	XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
+}
+
+// get serves the objects that a listing has: the files, and each empty folder as an empty object whose key ends in a slash.
+func (g gateway) get(w http.ResponseWriter, r *http.Request, key string) error {
+	found, err := g.courses.Find(r.Context(), r.PathValue("bucket"), key)
+	if err != nil {
+		return err
+	}
+	if found.IsFolder() != strings.HasSuffix(key, "/") || found.Count > 0 {
+		if found.Edition != nil && !found.Edition.Confirmed {
+			return api.Errorf(client.ErrRetryLater, "this edition has no such object, but a newer one may be out of reach")
+		}
+		return course.ErrNoSuchPath
+	}
+	w.Header().Set("Last-Modified", found.Date().UTC().Format(http.TimeFormat))
+	if found.IsFolder() {
+		w.Header().Set("ETag", tagOf(found))
+		w.Header().Set("Content-Length", "0")
+		return nil
+	}
+	g.courses.ServeUnjoined(w, r, found)
+	return nil
+}
+
+func tagOf(object files.Found) string { return `"` + object.Key.String() + `"` }
