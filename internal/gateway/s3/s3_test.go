@@ -9,8 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"driftwood/internal/course"
 	"driftwood/internal/course/coursetest"
 	"driftwood/internal/course/manifest"
+	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/files/filestest"
 )
 
@@ -135,5 +137,23 @@ func TestRefusalsHaveS3sCodes(t *testing.T) {
 		if got := g.Do(method, "/s3/"+path, ""); got.StatusCode < 400 || !strings.Contains(got.Text, "<Code>"+code+"<") {
 			t.Errorf("%s: %s %s", call, got.Status, got.Text)
 		}
+	}
+}
+
+func BenchmarkTheLastTenKeys(b *testing.B) {
+	for _, count := range []int{10, 100_000} {
+		store, entries := coursetest.NewStore(), make([]manifest.Entry, count)
+		for i := range entries {
+			entries[i] = store.AddSmallFile(fmt.Sprintf("%06d", i), "")
+		}
+		g, bucket := gateway{&files.Courses{Library: course.NewLibrary(store)}}, files.Found{Entry: store.AddFolder("", entries...)}
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				p := &page{MaxKeys: maxKeys, last: fmt.Sprintf("%06d", count-11)}
+				if err := g.fill(b.Context(), p, bucket); err != nil || p.KeyCount != 10 {
+					b.Fatal(err, p.KeyCount)
+				}
+			}
+		})
 	}
 }

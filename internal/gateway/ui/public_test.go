@@ -1,8 +1,11 @@
 package ui_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"image/color"
+	"image/png"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -24,6 +27,8 @@ func TestVisitorsOpenACourseWithNoNode(t *testing.T) {
 	t.Cleanup(platform.Close)
 	t.Cleanup(stranger.Close)
 	network, dir := localtest.Start(t, 3), makeCourse(t)
+	write(t, filepath.Join(dir, "quiz", "index.html"), `<!doctype html><link rel=stylesheet href=quiz.css><body>`)
+	write(t, filepath.Join(dir, "quiz", "quiz.css"), "body { background: #00ff00 }")
 	server := network.Grow(1, "--public", "127.0.0.1:0", "--public-embed", platform.URL)[0]
 	result := network.Program.Run(t, "", "publish", dir, "--name", "tides", "--api", server.API)
 	link := regexp.MustCompile(`http://\S+`).FindString(result.Stderr)
@@ -57,10 +62,28 @@ func TestVisitorsOpenACourseWithNoNode(t *testing.T) {
 		p.await(plays, lecture, true)
 		p.await("fetch(%q, {headers: {'If-None-Match': 'x'}}).then(answer => answer.ok)", site+"/files/tides/README.txt")
 	})
+	t.Run("a page in a frame has its own files", func(t *testing.T) {
+		p := openPage(t, platform.URL)
+		p.await("document.body.innerHTML = '<iframe src=%q></iframe>'; true", site+"/files/tides/quiz/")
+		localtest.Eventually(t, func() error { return p.checkGreenAt(50, 50) })
+	})
 	t.Run("200 at once", func(t *testing.T) {
 		whole, _ := os.ReadFile(filepath.Join(dir, "lectures", "01 tides.mp4"))
 		playAtOnce(t, 200, lecture, whole)
 	})
+}
+
+// checkGreenAt sees into a frame that no script may.
+func (p page) checkGreenAt(x, y int) error {
+	shot, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+	if err != nil {
+		return err
+	}
+	picture, err := png.Decode(bytes.NewReader(shot))
+	if err == nil && color.RGBAModel.Convert(picture.At(x, y)) != (color.RGBA{G: 255, A: 255}) {
+		return fmt.Errorf("the frame is %v", picture.At(x, y))
+	}
+	return err
 }
 
 // playAtOnce has each visitor read a megabyte of a lecture from a place of its own. None reads until all have begun.
