@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"driftwood/internal/disk/vfs"
@@ -20,6 +21,8 @@ import (
 
 // maxFile is one page. A note is written in place, so only the first can find the folder full.
 const maxFile = 4096
+
+const suffix = ".note"
 
 // File is one node's note.
 type File struct {
@@ -31,7 +34,7 @@ type File struct {
 
 // Open claims a node's note, and makes the folder if need be. It also returns what the last process left, or nil.
 func Open(dir, node string) (*File, []byte, error) {
-	file, err := claim(dir, node+".note")
+	file, err := claim(dir, node+suffix)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -60,7 +63,6 @@ func claim(dir, name string) (*os.File, error) {
 	}
 	file, err := folder.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		_ = folder.Remove(name) // if it can: this process will outdate it
 		return nil, err
 	}
 	if err := vfs.LockFile(file); err != nil {
@@ -97,3 +99,25 @@ func (f *File) Write(note []byte) error {
 
 // Close leaves the note for the next process.
 func (f *File) Close() error { return f.file.Close() }
+
+// Unclaimed stands in for a note that Open has refused, and that no other process holds. What this process syncs outdates
+// the note that an earlier one left, and that would then pass a backup of the data folder off as the latest.
+type Unclaimed struct {
+	Dir, Node string
+	Erased    bool
+}
+
+// Write implements env.RunNote, by erasing. Another account's file is in nobody's way, since Open never reads it.
+func (u *Unclaimed) Write([]byte) error {
+	if u.Erased {
+		return nil
+	}
+	path := filepath.Join(u.Dir, u.Node+suffix)
+	refusal := os.Remove(path)
+	left, err := os.Lstat(path)
+	if err == nil && !isAnothers(left) {
+		return refusal
+	}
+	u.Erased = true
+	return nil
+}
