@@ -243,8 +243,8 @@ func TestAWriteOffNamesTheMissingOrACampus(t *testing.T) {
 	}
 	slices.Sort(labs)
 	writeOff(0, strings.Join(labs, "\n")+"\nNode", "--campus", "the \"old\" town")
-	for some := range slices.Chunk(labs, 50) {
-		awaitOrder(strings.Join(some, " "))
+	for _, id := range labs {
+		awaitOrder(id)
 	}
 	orders, _ := desk.Client.Orders(t.Context())
 	if last := orders[len(orders)-3:]; !last[0].Issued.Equal(last[2].Issued) {

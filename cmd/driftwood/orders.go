@@ -127,9 +127,15 @@ func giveFounding(ctx context.Context, issuer *authority.Authority, node *client
 	return err
 }
 
-// giveFinal signs a revocation or a takedown, and hands it to a node. Nothing undoes the signature, so it first asks whether the node will take it.
+// checkTakesOrders comes before a signature that nothing undoes.
+func checkTakesOrders(ctx context.Context, issuer *authority.Authority, node *client.Client) error {
+	_, err := node.LackingOrders(ctx, client.OrderNames{Network: issuer.Network().String()})
+	return err
+}
+
+// giveFinal signs a revocation or a takedown, and hands it to a node.
 func giveFinal(ctx context.Context, issuer *authority.Authority, node *client.Client, writ member.Writ) error {
-	if _, err := node.LackingOrders(ctx, client.OrderNames{Network: issuer.Network().String()}); err != nil {
+	if err := checkTakesOrders(ctx, issuer, node); err != nil {
 		return err
 	}
 	writ, err := issuer.Sign(writ, time.Now())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
@@ -128,24 +129,49 @@ func TestAStandingVouchCoversRebootsUntilItIsWithdrawn(t *testing.T) {
 	m.awaitCallForAVouch(absentKey)
 }
 
-// Only the data folders go back, under machines that stay up.
-func TestARestoreIsNeverTakenForARestart(t *testing.T) {
-	m := oneCampus(t)
+// restoreAll puts only the data folders back, under machines that stay up. That loses one blob.
+func (m members) restoreAll() (later string, ids []string) {
 	m.restartAll(func(n *localnet.Node) error { return os.CopyFS(n.DataDir()+".image", os.DirFS(n.DataDir())) })
-	later := m.Put(m.Nodes()[0], []byte("put after the backup")).Key
-	ids := m.restartAll(func(n *localnet.Node) error {
+	later = m.Put(m.Nodes()[0], []byte("put after the backup")).Key
+	return later, m.restartAll(func(n *localnet.Node) error {
 		return errors.Join(os.RemoveAll(n.DataDir()), os.Rename(n.DataDir()+".image", n.DataDir()))
 	})
+}
+
+func (m members) expectLostInAGap(later string) {
+	m.Helper()
+	m.Put(m.Nodes()[0], []byte("put after the vouch"))
+	m.awaitAbsent(client.ErrGapAfterWriteOff)
+	if _, err := m.Nodes()[0].Client.Get(m.Context(), later); !errors.Is(err, client.ErrRetryLater) {
+		m.Errorf("the blob that the restore has lost gets %v", err)
+	}
+}
+
+func TestARestoreIsNeverTakenForARestart(t *testing.T) {
+	m := oneCampus(t)
+	later, ids := m.restoreAll()
 	m.awaitCallForAVouch(later)
 
 	m.expect(0, "these 3", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", m.Nodes()[0].API}, ids...)...)
 	m.Put(m.Nodes()[0], []byte("put after the write-off"))
 	m.rebootAll(untouched)
 	m.vouch(0, "vouches", "--no-disk-was-restored") // for that power cut alone
-	m.Put(m.Nodes()[0], []byte("put after the vouch"))
-	m.awaitAbsent(client.ErrGapAfterWriteOff)
-	if _, err := m.Nodes()[0].Client.Get(t.Context(), later); !errors.Is(err, client.ErrRetryLater) {
-		t.Errorf("the blob that the restore has lost gets %v", err)
+	m.expectLostInAGap(later)
+}
+
+// The node that took the write-off has died before it passed it on.
+func TestAVouchDoesNotOvertakeAWriteOff(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"once": nil, "standing": {"--standing"}} {
+		t.Run(name, func(t *testing.T) {
+			m := oneCampus(t)
+			later, ids := m.restoreAll()
+			doomed := httptest.NewServer(&clerk{})
+			m.expect(0, "these 3", append([]string{"authority", "write-off", m.AuthorityDir(), "--they-are-gone", "--api", doomed.URL}, ids...)...)
+			doomed.Close()
+			m.vouch(0, "vouches", append(flags, "--no-disk-was-restored")...)
+			m.expectLostInAGap(later)
+		})
 	}
 }
 

@@ -146,6 +146,9 @@ func (c writeOffCommand) order(ctx context.Context, issuer *authority.Authority,
 			return "", nil, fmt.Errorf(unrestored, err)
 		}
 	}
+	if err := checkTakesOrders(ctx, issuer, node); err != nil {
+		return "", nil, err
+	}
 	// One date for all. An order does nothing unless it is dated after every earlier write-off, and any clock may be wrong.
 	date := slices.MaxFunc([]time.Time{time.Now(), status.LastWriteOff.Add(time.Millisecond), issuer.LastWriteOff().Add(time.Millisecond)}, time.Time.Compare)
 	ordinal := 1 + max(status.WriteOffs, issuer.CountWriteOffs())

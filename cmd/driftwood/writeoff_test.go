@@ -35,7 +35,7 @@ func TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
-		if r.Method == http.MethodPost {
+		if r.Method == http.MethodPost && r.URL.Path == "/v1/orders" {
 			orders++
 			_, _ = io.WriteString(w, "{}")
 			return

@@ -19,6 +19,12 @@ func Numbered(writeOff []Order, ordinal int) []Order {
 	return numbered
 }
 
+// Ordinal is the one that Numbered gave a write-off, or 0.
+func (o Order) Ordinal() int {
+	afterIDs := o.subject[8*len(o.Nodes()):]
+	return int(wire.NewReader([]byte(afterIDs)).U32())
+}
+
 // WriteOffCount counts write-offs, whose orders may come in any sequence. Each later one raises the count,
 // which is what edition numbers go by in a gap.
 type WriteOffCount struct {
@@ -30,8 +36,7 @@ func (c *WriteOffCount) Add(o Order) {
 	if c.ordinals == nil {
 		c.ordinals = map[int64]int{}
 	}
-	afterIDs := o.subject[8*len(o.Nodes()):]
-	c.ordinals[o.Issued] = int(wire.NewReader([]byte(afterIDs)).U32())
+	c.ordinals[o.Issued] = o.Ordinal()
 }
 
 // Total is how many write-offs there have been at least.

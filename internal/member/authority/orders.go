@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -91,6 +92,11 @@ func (a *Authority) CountWriteOffs() int {
 	return count.Total()
 }
 
+// NumberedWriteOffs are those that a vouch must not overtake. One with no ordinal never spoke of a restore, and may have been refused.
+func (a *Authority) NumberedWriteOffs() []member.Order {
+	return slices.DeleteFunc(a.writeOffs(), func(order member.Order) bool { return order.Ordinal() == 0 })
+}
+
 func (a *Authority) writeOffs() (orders []member.Order) {
 	dir := filepath.Join(a.dir, "orders")
 	entries, _ := os.ReadDir(dir) // there may be none
@@ -107,7 +113,7 @@ func (a *Authority) writeOffs() (orders []member.Order) {
 }
 
 // Final returns the names of its revocations, takedowns and withdrawals, sorted. Those mean the same whenever they are given, so every node
-// must have them. A vouch or a write-off is the operator's word about one moment, and is never given again.
+// must have them. A vouch or a write-off is the operator's word about one moment, and is not among them.
 func (a *Authority) Final() (names []string, _ error) {
 	entries, err := os.ReadDir(filepath.Join(a.dir, "orders"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -22,7 +22,7 @@ type order struct {
 	at       time.Duration
 	reached  []*run   // by a vouch's roll call
 	cutShort bool     // some running machine was out of its reach
-	after    []*order // those that the node had which took it
+	after    []*order // those that the operator had given before
 }
 
 // Calendar is what a right calendar clock reads.
@@ -81,15 +81,20 @@ func (p *Process) callRoll() (roll reconfig.Roll) {
 
 func (p *Process) give(o *order) {
 	w := p.m.w
-	o.issued, o.at, o.after = w.Calendar(), w.now, slices.Clip(p.m.orders())
-	if w.orders = append(w.orders, o); p.m.Host != nil {
-		p.submit(o)
-		return
-	}
-	if len(w.orders) == 1 {
+	o.issued, o.at, o.after = w.Calendar(), w.now, slices.Clip(w.orders)
+	w.orders = append(w.orders, o)
+	if len(w.orders) == 1 && p.m.Host == nil {
 		w.spreadOrders()
 	}
-	p.take(w.orders[len(w.orders)-1:])
+	p.hand(o)
+}
+
+func (p *Process) hand(o *order) {
+	if p.m.Host != nil {
+		p.submit(o)
+	} else {
+		p.take([]*order{o})
+	}
 }
 
 const spreadEvery = 250 * time.Millisecond

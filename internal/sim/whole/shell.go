@@ -79,7 +79,7 @@ func (p *Process) submit(given *order) {
 		standing = append(standing, member.WithdrawalOf(name))
 	}
 	for _, o := range slices.Concat(standing, member.WriteOffsOf(given.gone), member.NamingRuns(member.RollCall, given.called), member.NamingRuns(member.Vouch, given.vouched)) {
-		signed := authority.Order(o, p.m.w.Calendar())
+		signed := authority.Order(o, given.issued)
 		p.Do(func(now peer.Time) { p.orders.Submit(now, signed) })
 	}
 }

@@ -12,6 +12,7 @@ import (
 func (p *Process) Vouch() {
 	w := p.m.w
 	w.Tell("the operator vouches at %v", p.m)
+	p.giveWriteOffs()
 	o := &order{vouched: p.Storage.Vouchable(p.callRoll())}
 	for _, m := range w.Machines {
 		if p.reaches(m) {
@@ -23,9 +24,21 @@ func (p *Process) Vouch() {
 	p.give(o)
 }
 
+// giveWriteOffs does as the command does before any vouch.
+func (p *Process) giveWriteOffs() {
+	for _, o := range p.m.w.orders {
+		if len(o.gone) > 0 {
+			p.hand(o)
+		}
+	}
+}
+
 // VouchStanding hands a node a standing vouch, or the withdrawal of all that were ever given.
 func (p *Process) VouchStanding(on bool) {
 	p.m.w.Tell("the operator's standing vouch is %t from now, at %v", on, p.m)
+	if on {
+		p.giveWriteOffs()
+	}
 	o := &order{standing: on}
 	for _, earlier := range p.m.w.orders {
 		if earlier.standing && !on {
