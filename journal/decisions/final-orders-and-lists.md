@@ -11,7 +11,7 @@ The authority kept `given/` because an order might have been signed, refused and
 So all that is signed is meant, and `given/` is gone. Each contact begins with one call that sends the names of the orders, and returns those that the node lacks. It reads no order's file
 unless that is lacking: 3,000 separate commands, six at a time, took 61 s in all on two shared cores (measured).
 
-Vouches, write-offs and roll calls are never given again, since each is true of one moment. A restored network is without its takedowns until the authority's next contact, which is
+Vouches, write-offs and roll calls are never given again, since each is true of one moment. (That was [wrong for write-offs](../bugs/a-vouch-overtook-a-write-off.md).) A restored network is without its takedowns until the authority's next contact, which is
 at most ten seconds with `serve --api`, and otherwise the order that it needs anyway before it takes puts.
 
 ## Where the list lives

@@ -57,6 +57,8 @@ It is the process's number and not the run's, since the note says nothing of the
 The hasty taps at lost labs, every 2 rounds in place of 10, served only to beat the witnesses' timer, and are gone. Two things that were built for the witnesses stay, as they also
 bring a node back sooner for its own user: the taps at remembered labs when no seed answers, and the second TCP call after one second. That gain was not measured.
 
+A note that a process can neither open nor erase [was first overlooked](../bugs/a-note-that-could-not-be-erased.md).
+
 ## The operator
 
 - **A standing vouch** is a flag of `vouch`, and is off by default, since it gives up the promise for restores. It calls no roll, so it takes no time.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/known"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
 )
@@ -126,24 +127,36 @@ func TestAVouchForRestoredDisksDeniesNothingThatOneKeeperInReachRemembers(t *tes
 	})
 }
 
-// This write-off is true, and yet the far side would deny the near side's puts. The judge knows no excuse for that,
-// so the far side is asked for those only once the cut has healed.
+// writeOffTheDeadBehindACut gives a true write-off to a keeper that never heard of their successors. Both sides take puts.
+func (s *storm) writeOffTheDeadBehindACut() (near, far []*whole.Machine, blobs []*whole.Blob) {
+	dead, stale := slices.Clone(s.Machines[:2]), s.Machines[2]
+	stale.Kill()
+	far = s.enrol(6, whole.Spec{AlwaysOn: true})
+	s.Run(time.Minute)
+	each(dead, destroy)
+	s.Run(time.Minute)
+	blobs = s.mustPut(far, 10)
+	s.isolate(far, time.Hour)
+	stale.Start()
+	near = append(s.enrol(2, whole.Spec{AlwaysOn: true}), stale)
+	s.Run(time.Minute)
+	stale.Process.WriteOff(idsOf(dead))
+	s.Run(30 * time.Second)
+	blobs = append(blobs, s.mustPut(near, 10)...)
+	return near, far, blobs
+}
+
+func TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffDeniesNothing(t *testing.T) {
+	known.Issue(t, "does not exist")
+	campuses(t, []int{3}, func(t *testing.T, s *storm) {
+		_, far, blobs := s.writeOffTheDeadBehindACut()
+		s.denyNothing(t, far, blobs)
+	})
+}
+
 func TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffLosesNothing(t *testing.T) {
 	campuses(t, []int{3}, func(t *testing.T, s *storm) {
-		dead, stale := slices.Clone(s.Machines[:2]), s.Machines[2]
-		stale.Kill()
-		far := s.enrol(6, whole.Spec{AlwaysOn: true})
-		s.Run(time.Minute)
-		each(dead, destroy)
-		s.Run(time.Minute)
-		blobs := s.mustPut(far, 10)
-		s.isolate(far, time.Hour)
-		stale.Start()
-		near := append(s.enrol(2, whole.Spec{AlwaysOn: true}), stale)
-		s.Run(time.Minute)
-		stale.Process.WriteOff(idsOf(dead))
-		s.Run(30 * time.Second)
-		blobs = append(blobs, s.mustPut(near, 10)...)
+		near, _, blobs := s.writeOffTheDeadBehindACut()
 		s.denyNothing(t, near, blobs)
 		s.end(s.undo[0])
 		s.Run(whole.RingTime)
