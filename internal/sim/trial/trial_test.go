@@ -24,15 +24,13 @@ func missedOn(t *testing.T, trial Trial, seed uint64) []verdict {
 	return slices.DeleteFunc(verdicts, func(v verdict) bool { return v.met })
 }
 
-// One seed's figure is a matter of luck, so here a shortfall fails only far beyond its bound. The next test judges the bounds.
 func TestEveryTrialKeepsItsPromisesInASmallFleet(t *testing.T) {
 	t.Parallel()
-	const luck = 1.25
 	for _, trial := range All {
 		t.Run(trial.Name, func(t *testing.T) {
 			t.Parallel()
 			for _, v := range missedOn(t, trial, 1) {
-				expects := func(s shortfall) bool { return s.covers(v) && v.value <= luck*s.bounds[v.phase] }
+				expects := func(s shortfall) bool { return s.covers(v) && v.value <= s.bounds[v.phase] }
 				if !slices.ContainsFunc(shortfalls[trial.Name], expects) {
 					t.Error(v.line)
 				}
