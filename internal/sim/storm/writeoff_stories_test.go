@@ -13,6 +13,8 @@ import (
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
 )
 
 // A keeper with keys that its leaders lack must search theirs, finds nothing, and says "catching up" until it has done.
@@ -71,5 +73,20 @@ func TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows(t *testing
 		if s.demand(PutsWork, s.Await(serviceTime, s.checkService)); s.Broken == nil {
 			t.Errorf("the first order left out %d machines, and puts waited for a second", len(left))
 		}
+	})
+}
+
+// Storm 5300. One keeper gave up a list that the others went on to retire by its members' own word. They take its gap for a forgery.
+func TestAKeeperThatAloneHasAWriteOffsGapGetsItsVotesBack(t *testing.T) {
+	known.Issue(t, "has no votes")
+	campuses(t, []int{4}, func(t *testing.T, s *storm) {
+		s.Machines[0].Process.WriteOff(idsOf(s.Machines))
+		s.Run(time.Minute)
+		lone := s.Machines[3]
+		lone.Process.Do(func(peer.Time) {
+			lone.Process.Storage.Index.Amend(partition.Everything, quorum.History{WrittenOff: true}.Merge)
+		})
+		s.Run(10 * time.Second)
+		s.rebootInTurn([]*whole.Machine{lone}, 10*time.Minute)
 	})
 }
