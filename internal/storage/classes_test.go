@@ -7,7 +7,9 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/intake"
 	"driftwood/internal/storage/placement"
 )
 
@@ -91,3 +93,36 @@ func TestABlobThatComesToBeAtRiskDoesNotWaitForItsSpareCopy(t *testing.T) {
 }
 
 func TestThirdCopiesDoNotGoOneByOneAfterFiveCrashes(t *testing.T) { loseAllButThree(t, benchOf(8, 8)) }
+
+// flowing is a link that brings a body 256 KiB each second, until some time.
+type flowing struct {
+	fullLink
+	until peer.Time
+}
+
+func (l flowing) Received() int64 { return int64(min(l.now, l.until)/time.Second) << 18 }
+
+func (l flowing) Fetch(_ blob.Key, _ int64, purpose env.Purpose, _ env.Source, _ func(peer.Time, env.Fetched)) env.Transfer {
+	*l.begun = append(*l.begun, purpose)
+	return l
+}
+
+func TestAKeeperFetchesNoLectureTwiceWhileItFlows(t *testing.T) {
+	const flowsUntil = 3 * time.Minute
+	b := newBench()
+	b.run(10 * time.Second)
+	keeper, begun := b.hosts[0], new([]env.Purpose)
+	keeper.env.Bodies = flowing{fullLink{keeper, begun}, flowsUntil}
+	for _, holder := range b.hosts[1:3] {
+		r := intake.Request{Key: blob.KeyOf(nil), Size: blob.MaxSize, Reason: placement.Urgent, Ticket: []byte{1}}
+		holder.env.Calls.Tell(b.now, keeper.self.Contact, rpc.Copy, intake.Requests{r})
+	}
+	b.run(flowsUntil - b.now)
+	if len(*begun) != 1 {
+		t.Errorf("%d transfers began while the first was flowing", len(*begun))
+	}
+	b.run(time.Minute)
+	if len(*begun) != 2 {
+		t.Errorf("%d transfers have begun a minute after the first has stalled", len(*begun))
+	}
+}

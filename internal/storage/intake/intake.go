@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
@@ -110,7 +111,9 @@ const (
 	maxLine, maxLineEach = 4096, 512
 	// headStart is how long a repair waits for another holder's of the same blob, which nearly always makes it needless.
 	headStart = budget.Refresh / 2
-	// putsHeadStart is the same for a put's, which any publisher can make crawl.
+	// leastFlow earns another head start. It is about 64 KB/s.
+	leastFlow = 2 << 20
+	// putsHeadStart is headStart for a put's, which any publisher can make crawl.
 	putsHeadStart = budget.Call
 )
 
@@ -305,10 +308,23 @@ func (n *Intake) begin(now peer.Time, from peer.Identity, r Request, a *arrival,
 	}
 	if a.purpose.IsRepair() && i >= 0 {
 		earlier[i].waiters = append(earlier[i].waiters, func(now peer.Time, _ Receipt) { n.Alarms.Set(now, store) })
-		n.Alarms.SetUnless(now+wait, func() bool { return begun }, store)
+		n.outwait(now, earlier[i], r.Size, wait, store)
 	} else {
 		store(now)
 	}
+}
+
+// outwait calls then once an arrival has had its head start, and has stopped flowing. A large body may need minutes on a slow link.
+// A false one gains no more time than a true one of that size would take.
+func (n *Intake) outwait(now peer.Time, earlier *arrival, size int64, wait time.Duration, then func(peer.Time)) {
+	had := earlier.progress()
+	n.Alarms.Set(now+wait, func(now peer.Time) {
+		if has := earlier.progress(); has-had >= leastFlow && has < size && earlier.purpose.IsRepair() {
+			n.outwait(now, earlier, size, wait, then)
+		} else {
+			then(now)
+		}
+	})
 }
 
 func (n *Intake) finish(now peer.Time, key blob.Key, a *arrival, receipt Receipt) {
