@@ -11,7 +11,7 @@ import (
 	"driftwood/internal/member/authority"
 )
 
-// Scripts rely on these exit codes, which docs/commands.md lists.
+// Scripts rely on these exit codes, which docs/reference/commands.md lists.
 const (
 	exitFailed      = 1
 	exitUsage       = 2

@@ -22,7 +22,7 @@ func TestTheOperationsGuideWorksAsWritten(t *testing.T) {
 	if err := os.Symlink(string(localtest.Build(t)), filepath.Join(bin, "driftwood")); err != nil {
 		t.Fatal(err)
 	}
-	guide, err := os.ReadFile("../../docs/operations.md")
+	guide, err := os.ReadFile("../../docs/guide/operators.md")
 	if err != nil {
 		t.Fatal(err)
 	}

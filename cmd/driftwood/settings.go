@@ -39,7 +39,7 @@ type nodeSettings struct {
 	OnMetered bool `help:"Store and serve for others on a metered link too."`
 	// Private keeps other readers from learning what is read here. It is off because readers that pass a popular blob on spare its holders,
 	// and some courses need their scripts.
-	// Neither effect was measured. Turn it on where what one reads is sensitive. No journal entry covers it; docs/security.md does.
+	// Neither effect was measured. Turn it on where what one reads is sensitive. No journal entry covers it; docs/design/security.md does.
 	Private bool   `help:"Pass nothing that is read here on to other readers, never be named to them, and run no script of a published page."`
 	Config  string `type:"path" placeholder:"FILE" help:"Defaults for these flags, in TOML (without --data: ${default_config})."`
 	publicSettings

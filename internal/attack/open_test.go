@@ -14,7 +14,7 @@ import (
 	"driftwood/internal/member/keyfile"
 )
 
-// Each test here shows a hole that is still open. docs/security.md lists them as out of scope.
+// Each test here shows a hole that is still open. docs/design/security.md lists them as out of scope.
 
 // The keeper needs no changed program: a file in its store is enough.
 func TestAKeeperCannotHaveABlobStoredThatNoPublisherPut(t *testing.T) {

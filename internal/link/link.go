@@ -4,7 +4,7 @@
 // A signed hello and a welcome agree on a key, and tie it to one address. A public message, such as
 // gossip, rides in the hello and costs no extra round trip; any other waits for the welcome, and is
 // encrypted. Messages may be lost or reordered. A stranger's, a replayed or a malformed datagram is not
-// delivered and draws no reply larger than itself. docs/protocol.md has the exact limits of that.
+// delivered and draws no reply larger than itself. docs/reference/protocol.md has the exact limits of that.
 package link
 
 import (

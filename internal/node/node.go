@@ -191,7 +191,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
 		},
 		Excess: func(id ring.ID, what string) {
-			n.log.Warn("a member brings very much, perhaps through no fault of its own: see Rogues in docs/security.md", "member", id.String(), "what", what)
+			n.log.Warn("a member brings very much, perhaps through no fault of its own: see Rogues in docs/design/security.md", "member", id.String(), "what", what)
 		},
 	})
 

@@ -17,11 +17,14 @@
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
+- [A keeper fetched a lecture twice](a-lecture-was-fetched-twice.md)
 - [A life that was lost before the upgrade was missed at a second start](a-life-lost-before-the-upgrade.md)
 - [A list in much doubt was replaced too late, and then refused puts](a-list-in-doubt-was-replaced-too-late.md)
 - [A write-off leaves out emptied keepers whose list only a laptop knows (open)](a-list-that-only-a-laptop-knows.md)
+- [`/v1/lookup` named the next node while the owner stalled](a-lookup-named-the-next-node.md)
 - [A lookup passes over an owner that pauses (open)](a-lookup-passes-over-a-paused-owner.md)
 - [A night left one campus alone, and its backup gave false 404s](a-night-left-one-campus-alone.md)
+- [A note that could not be erased passed a backup off as a restart](a-note-that-could-not-be-erased.md)
 - [A published page learnt what the reader's node had read](a-page-timed-the-cache.md)
 - [Root's `fetch` resumed a file that another login had planted](a-planted-partial-file.md)
 - [A remembered proof outlived a takedown](a-proof-outlived-a-takedown.md)
@@ -49,8 +52,10 @@
 - [A publisher could aim a takedown at another's lecture](a-swapped-edition-aimed-a-takedown.md)
 - [A takedown left a file that had been set aside](a-takedown-left-a-file-aside.md)
 - [A copy that was taken down was replaced](a-takedown-was-repaired.md)
+- [A true write-off behind a cut can give a false 404 (open)](a-true-write-off-behind-a-cut.md)
 - [A write-off of a running machine undid its vouch](a-vouch-and-then-a-write-off.md)
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
+- [A vouch overtook the write-off of restored machines](a-vouch-overtook-a-write-off.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
@@ -108,6 +113,7 @@
 - [Heirs handed off, and their leader did not ask](heirs-that-nobody-asked.md)
 - [Holes in a new view were taken for deaths](holes-in-a-new-view.md)
 - [Places that brought nothing did not yield](idle-places-did-not-yield.md)
+- [Four faults of installing](installing.md)
 - [L1: a takedown erased blobs that nobody had named](l1-takedown-erases-others.md)
 - [L10: the scrub missed a quarter of the copies](l10-scrub-after-restarts.md)
 - [L11: `fetch` ruined a finished file, and replaced `/dev/null`](l11-fetch-destroys-files.md)
@@ -132,6 +138,7 @@
 - [`git lfs push` timed out on a slow uplink](lfs-push-on-a-slow-uplink.md)
 - [One listing, or many LFS batches, took a node past 300 MB](listings-and-batches-filled-memory.md)
 - [Requests that waited for room filled the memory](listings-that-waited-for-room.md)
+- [Lists lagged behind reboots, and that cost a vouch](lists-lagged-behind-reboots.md)
 - [Many puts at once over a slow uplink were all refused](many-puts-on-a-slow-uplink.md)
 - [`fetch` of many small files never ended on a slow link](many-small-files-on-a-slow-link.md)
 - [Spread keepers that all returned were left in a gap](margin-given-up-too-soon.md)
@@ -144,10 +151,12 @@
 - [A published page could not load its own modules or fonts](pages-and-their-modules.md)
 - [An empty argument, or `..` after a link, named another file](paths-that-named-another-file.md)
 - [Behind a proxy, `Host: localhost` needed no token](proxy-clients-need-no-token.md)
+- [`git lfs prune` trusted an upload that another node had refused](prune-trusted-another-nodes-refused-upload.md)
 - [A put was acknowledged with a holder that had long been dead](put-counts-dead-holders.md)
 - [A range of no bytes got 206, and some refusals were not JSON](ranges-of-no-bytes.md)
 - [rclone joined two editions of a file](rclone-joins-two-editions.md)
 - [Three readers kept all of a holder's bodies open](readers-kept-every-body-open.md)
+- [Records named only the dead](records-named-only-the-dead.md)
 - [A redirect turned a write into a read, which passed for success](redirect-passes-for-a-write.md)
 - [A renewal overwrote a newer credential](renewal-overwrites-a-credential.md)
 - [A running node never used the `--join` list of a renewal](renewed-join-list.md)
@@ -162,6 +171,7 @@
 - [S7: many readers together deafened a keeper](s7-many-readers.md)
 - [S7: members learnt keys that nobody gave them](s7-members-learn-keys.md)
 - [S7: what one rogue keeper forged outlasted its revocation (fixed in part)](s7-one-rogue-keeper.md)
+- [Settings and text were misread in silence](settings-and-text-misread.md)
 - [A flood of gets made each get dearer](slow-bodies-under-congestion.md)
 - [A slow disk never sent its largest copies](slow-disks-and-large-copies.md)
 - [A small upload was refused after 19 seconds](small-uploads-refused-late.md)
@@ -175,13 +185,15 @@
 - [Takedowns that the gateways missed](takedowns-that-gateways-missed.md)
 - [Tests of large bodies starved each other under the race detector](tests-starved-under-the-race-detector.md)
 - [Where a witness's proof runs out (open)](the-bounds-of-a-witness.md)
+- [A founder's death left a doubt on some seeds](the-founder-alone-off-a-campus.md)
 - [Under loss the ring dropped the living, and kept the dead too long](the-gauge-of-loss.md)
 - [A storm demanded puts behind its own last cut](the-last-vouch-behind-the-drills-cut.md)
-- [A storm's last vouch demands 404s that only an order can bring (open)](the-last-vouch-demands-too-much.md)
+- [A storm's last vouch demanded 404s that only an order can bring](the-last-vouch-demands-too-much.md)
 - [Two fetches into one folder destroyed a file of the user's](two-fetches-lose-a-file.md)
 - [Two publishers took all of a keeper's places for puts](two-publishers-took-every-place.md)
 - [The two situations in which a 404 can still be false](two-situations.md)
-- [Two storms ended without their 404s (open)](two-storms-without-404s.md)
+- [Two storms ended without their 404s](two-storms-without-404s.md)
+- [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
 - [Two ways round a reader's share](two-ways-round-a-readers-share.md)
 - [A restarted laptop could wait over a minute for its votes](votes-after-a-stale-report.md)
 - [A restart among laptops cost five minutes of votes](votes-among-laptops.md)
@@ -204,4 +216,5 @@
 - [W9: `fetch` and `ls` said *not found* while in doubt](w9-commands-deny-a-path.md)
 - [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
+- [Why the founder stopped](why-the-founder-stopped.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)

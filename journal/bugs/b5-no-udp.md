@@ -4,7 +4,7 @@
 
 **Cause.** The way in by TCP had never been built.
 
-**Fix.** The socket carries the same datagrams through TCP tunnels ([protocol](../../docs/protocol.md#without-udp)). No layer above it knows: to them the node is behind a NAT, and the test of reachability makes it a guest.
+**Fix.** The socket carries the same datagrams through TCP tunnels ([protocol](../../docs/reference/protocol.md#without-udp)). No layer above it knows: to them the node is behind a NAT, and the test of reachability makes it a guest.
 
 The danger was a node that takes to TCP because its peers are paused or dead, and then stays a guest. So silence only starts a trial. The node gives UDP up once a peer has returned nine pings by TCP and no echo by UDP,
 and any datagram by UDP brings it back.

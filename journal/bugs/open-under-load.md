@@ -16,5 +16,5 @@ in the README's known issues. A change of protocol deals every seed anew, so the
 | B4 | Puts in an overload | 4 to 19% do | 8 of 8 |
 | T4 | 120 nodes start, and get 15 s to settle | A few copies of the keepers' list are wrong. Not traced | 3 of 100 |
 
-B5 has been [built since](b5-no-udp.md). S7's holes are in [security.md](../../docs/security.md#out-of-scope).
+B5 has been [built since](b5-no-udp.md). S7's holes are in [security.md](../../docs/design/security.md#out-of-scope).
 T4's [two stories](t4-stories-bound-to-their-seeds.md) and [the late lists](t4-tests-on-other-seeds.md) have been traced since. Storm 3295 has not.

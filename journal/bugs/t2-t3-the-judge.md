@@ -23,7 +23,7 @@ Trials count late answers, and judge neglected repair up to 300 machines. Only o
 - No gap was judged beside a rogue, or above 1,000 machines. The first is now judged in full, and the second needs at least a write-off or a restart.
 - A planted bug counted as caught on any mention of the promise. It takes the simulator's verdict again.
 
-**Still open.** Above 1,000 machines a gap is not traced to the key's own lists. The two kinds of needless gap that [storms miss](../../docs/storms.md#what-is-excused) are left to stories.
+**Still open.** Above 1,000 machines a gap is not traced to the key's own lists. The two kinds of needless gap that [storms miss](../../docs/testing.md#what-is-excused) are left to stories.
 
 **Tests.** `denial_test.go` hands the judge each 404 that once had an excuse, and gaps that nothing explains. `internal/sim/planted` has three more bugs
 for storms to catch: no witness is heeded, no restart leaves a gap, and every restart does. 4448 has no test of its own.

@@ -66,7 +66,7 @@ We tried each saving on top of the last. 2,000 nodes, one seed; the mean of the 
 | Repairs of the keepers' view wait for the budget | 2,523 | 2,743 | 3,867 | No: views were right after 27 rounds, not 6 |
 
 **The aim of 3,000 B/s is missed in a shock, by choice.** Puts and not-found need a keeper's view, and gets need the copies. The last two rows buy bytes with exactly the seconds in which students wait.
-So a keeper repairs at full speed and saves afterwards. [The benchmarks](../../docs/benchmarks.md) have the figures at 60,000 nodes.
+So a keeper repairs at full speed and saves afterwards. [The benchmarks](../runs/benchmarks.md) have the figures at 60,000 nodes.
 
 ## What went wrong
 

@@ -1,6 +1,6 @@
 # Courses out of blobs
 
-[docs/courses.md](../../docs/courses.md) says what was built. This is why. Every figure is from real processes on one 32-core
+[docs/courses.md](../../docs/guide/lecturers.md) says what was built. This is why. Every figure is from real processes on one 32-core
 machine that other work kept overloaded, so times are upper bounds, and single runs.
 
 ## 10,000 small files: pack them, or not?

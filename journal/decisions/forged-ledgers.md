@@ -35,4 +35,4 @@ from just those strangers. All figures are simulated; the fleets of the trials h
 One storm in 300 may be chance, but each exception that wins liveness back is also a moment at which a patient forger gets in.
 The strict rule is in the commit
 "replica: keep a forged ledger to its sender's arcs, and let a write-off undo it", and was removed by "replica: heed every member's
-report again, since strangers bring honest news too". So a forgery can be undone, but is not contained: see [security.md](../../docs/security.md).
+report again, since strangers bring honest news too". So a forgery can be undone, but is not contained: see [security.md](../../docs/design/security.md).

@@ -54,7 +54,7 @@ The last row is a miss, and is the newcomer, which has 96 MB of names to learn. 
 At 5 KB/s it would need over five hours; what holds it back is the pace of 1,200 B/s from each neighbour, which keeps them inside theirs.
 
 Since then names are paced by one allowance a node ([upkeep.md](upkeep.md)), and the newcomer stays inside the budget and takes 13 to 16 hours.
-[The benchmarks](../../docs/benchmarks.md#full-stores) have that run.
+[The benchmarks](../runs/benchmarks.md#full-stores) have that run.
 
 Memory was the surprise. The keys fit easily, but Go lets a heap double before it collects. Half of the 24 ran each way:
 

@@ -98,7 +98,7 @@ after the split had 99.985% of gets in time.
 This door has since been replaced: see [shedding.md](shedding.md).
 
 Strain has two faults. It cannot tell a cut from an overload, so it must not refuse anybody. And it sets in only when most calls take half a second, whereas a get
-polls after 150 ms: between the two, every get costs ten. So a node now has two more signs, and [rations](../../docs/requests.md) what multiplies work.
+polls after 150 ms: between the two, every get costs ten. So a node now has two more signs, and [rations](../../docs/design/upkeep.md) what multiplies work.
 
 - **Congestion** is the share of the replies that do come which are slow. A cut leaves those quick, so neither of its sides is turned away.
   At first slow meant over 200 ms. With round trips of 180 to 320 ms every node was then congested for ever, and 30% of 404s became 503s. Now it also means twice the usual.

@@ -59,4 +59,4 @@ where it had used both of its two, and all 20 puts succeeded.
 
 Two smaller things were found and left, since each only costs time. A false list of keepers, or a false answer to a search for a holder, has the asker pass those machines over
 for two seconds, and for up to a minute if it is repeated. A reader's gossip can keep a node's own from going faster than one round.
-All that is left is in [security.md](../../docs/security.md#out-of-scope).
+All that is left is in [security.md](../../docs/design/security.md#out-of-scope).

@@ -4,7 +4,7 @@
 upkeep to 55,932 B/s. A get whose holders were cut off cost about 1,000 datagrams. Lookups, gets, puts, polls and repair each chose their own peers
 and time-outs, so nothing bounded their sum. Upkeep had a bucket for each kind of work, with bursts of up to 1 MB, and four callers could overdraw them.
 
-Figures are simulated, at 400 to 600 nodes, unless they say otherwise. [docs/requests.md](../../docs/requests.md) describes the result.
+Figures are simulated, at 400 to 600 nodes, unless they say otherwise. [docs/requests.md](../../docs/design/upkeep.md) describes the result.
 
 ## The request layer
 

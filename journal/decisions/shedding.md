@@ -73,7 +73,7 @@ Real processes, with the onset still at 150 ms unless it says otherwise. No answ
 | The same, shortened, with the onset at 250 ms | 2.0 | 64% |
 | Shortened, the nodes on one core and the lab on another | 3.1 | 100%, but other work spoilt its earlier steps |
 
-On machines that run nothing else it does 81 to 100% of its best at twice the load, and `flood` fails ([figures](../../docs/benchmarks.md#after-a-failure)).
+On machines that run nothing else it does 81 to 100% of its best at twice the load, and `flood` fails ([figures](../runs/benchmarks.md#after-a-failure)).
 `flood` passed with 53 nodes on a core, and with 60 at 2.5 times the gets. Before the cap on a node's own samples was lifted it failed with 60 at 4 times and with 110 at 1.5 times, and those were not run again.
 
 | Gets in reach, in time (`busy-hosts --nodes 500`, simulated) | Calm | A crowd | A fifth lost | It returns | A split | Healed |

@@ -1,7 +1,7 @@
 # Storms: simulating the whole node
 
 The storage protocol was written in one go, and its rule for *not found* had only been tested bare. We wanted its first
-test to be a hostile one, with a checker that knows the truth. [docs/storms.md](../../docs/storms.md) says what was built.
+test to be a hostile one, with a checker that knows the truth. [docs/storms.md](../../docs/testing.md) says what was built.
 Every figure here is simulated. The trials were run before the last two rows of fixes below, or between them.
 
 ## Choices
@@ -205,7 +205,7 @@ starts on a multiple of 10 s. "Counted" is the two layers' own meters; the wire 
 
 So the mean is under half of the budget and nearly flat in the size, but **the busiest node goes over in a rare minute**, by up
 to 15%. Where laptops keep, the wire also carries the censuses and offers that arrange repairs, which we do not count as
-maintenance. Counted so, the busiest minute is nearly 8,000. Stores here are small; full ones are in [the benchmarks](../../docs/benchmarks.md#full-stores).
+maintenance. Counted so, the busiest minute is nearly 8,000. Stores here are small; full ones are in [the benchmarks](../runs/benchmarks.md#full-stores).
 
 Two changes got it this far. Clerks no longer tell a roster's own seats that it is settled. And a large roster is renewed
 within 45 s of the last only for twice the usual cause: without that, 14 minutes were over in place of 3, and storage's mean was 698 B/s, not 597.

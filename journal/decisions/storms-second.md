@@ -1,7 +1,7 @@
 # Storms for the second design
 
 The first storms excused a false 404 in one seed of 25, by asking the nodes what had happened, and could not see loss with 40 blobs a seed.
-The judge is now written from the contract, and from what the world saw each disk sync. [The manual](../../docs/storms.md) has its rules. All figures are simulated.
+The judge is now written from the contract, and from what the world saw each disk sync. [The manual](../../docs/testing.md) has its rules. All figures are simulated.
 
 ## Sweeps
 

@@ -9,7 +9,7 @@ an acknowledged put's quorum, and excused any lost blob. Two planted bugs passed
 
 ## What it judges now
 
-[The manual](../../docs/storms.md) has the rules. Three choices are worth their reasons.
+[The manual](../../docs/testing.md) has the rules. Three choices are worth their reasons.
 
 **Who confirmed what is read from the disks and the wire.** Excuse 3 speaks of the confirmers of a put, and of every change of keepers behind it. We could have asked the
 nodes for their tallies, which is less code, but a wrong tally would then excuse its own 404. So the world keeps each history that any disk syncs. A confirmer is a keeper that had synced

@@ -49,7 +49,7 @@ On the first run our checker took the 404s of `/v1/local` for rotten copies as f
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
 | The aimed run's checker | Yes. Its old disks could take all four holders of a new blob, which is N1. We traced the seven such blobs in four records, one of them a trial at 5d4b6d7 that the old checker fails. | The faults and load are the same. It excuses a loss only if every named holder was rolled back across the put and no disk had a copy just afterwards; a 404 never. A second reader found two holes, now closed, and eight doctored records fail. This round needed no excuse. |
-| The storms' look for small views (2298640) | Yes. [The rule](../../docs/storms.md#what-is-excused) is that a keeper *saw* under five, and the judge did not look after the last second. Seed 7869 tells the same story either way, and the order ends its doubt in a second. | As strict as the rule. In 1,000 new seeds the added look saw something new in three, none with the one or two lost disks at which it matters. |
+| The storms' look for small views (2298640) | Yes. [The rule](../../docs/testing.md#what-is-excused) is that a keeper *saw* under five, and the judge did not look after the last second. Seed 7869 tells the same story either way, and the order ends its doubt in a second. | As strict as the rule. In 1,000 new seeds the added look saw something new in three, none with the one or two lost disks at which it matters. |
 | The storms' excuse for clones (da73141, 04c60b8) | It demanded what N4 gives up, by its author's trace and another reader's; we did not trace it again. | **No, it is wider,** and for the second time after seed 8609 gave a false 404. It does not ask whether the double vote decided anything. But it is narrow: in those seeds it marked two names, of 39,697 puts. |
 
 ## Earlier rounds
@@ -97,7 +97,7 @@ But for the excuse above it knows none for a loss, so we traced each by hand. Ou
 
 | Promise | Guarded by |
 |---|---|
-| Only members are heard; only publishers put; orders take hold; the API refuses strangers and foreign pages | The tests named in [security.md](../../docs/security.md), and `TestGuard` |
+| Only members are heard; only publishers put; orders take hold; the API refuses strangers and foreign pages | The tests named in [security.md](../../docs/design/security.md), and `TestGuard` |
 | A guest gets and puts, but owns nothing and is nobody's successor | `overlay/guests_test.go`, storms; no lab scenario |
 | A listing of notes is complete or fails; a name is not stolen or rolled back | `course/names`, `TestNotesAreListedByLabelAndAreNoBlobs`; decay, above |
 | Courses round-trip, resume, and send little after an edit | `course/acceptance` |

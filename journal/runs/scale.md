@@ -1,7 +1,7 @@
 # On real machines
 
 A few hundred nodes flatter everything, so we ran 1,000, 6,000 and 60,000 real processes on VMs in five sites.
-[docs/benchmarks.md](../../docs/benchmarks.md) has the tables. The aim, 30,000 gets a second on 60,000 nodes under churn, was **missed** twice: [the last run](#60000-again) came nearer.
+[docs/benchmarks.md](benchmarks.md) has the tables. The aim, 30,000 gets a second on 60,000 nodes under churn, was **missed** twice: [the last run](#60000-again) came nearer.
 
 ## What held
 

@@ -1,4 +1,4 @@
-// Package api is a node's HTTP front door: the calls of docs/api.md, the guard that keeps foreign web
+// Package api is a node's HTTP front door: the calls of docs/reference/api.md, the guard that keeps foreign web
 // pages, strangers and other logins out, and a place to mount further gateways behind that guard.
 package api
 

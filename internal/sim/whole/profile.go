@@ -46,7 +46,7 @@ type Cost struct {
 }
 
 func causeOf(layer mux.LayerID, message []byte) Cause {
-	const frameBits = 3 << 6 // docs/protocol.md
+	const frameBits = 3 << 6 // docs/reference/protocol.md
 	switch layer {
 	case mux.Orders:
 		return Orders
@@ -127,7 +127,7 @@ func (l labelling) Send(now peer.Time, to peer.Contact, message []byte) int {
 	return cost
 }
 
-// noteQuery finds a query's origin by the layout in docs/protocol.md.
+// noteQuery finds a query's origin by the layout in docs/reference/protocol.md.
 func (w *World) noteQuery(message []byte) {
 	const targetAndFlags, idAttemptAndHops = 9, 10
 	r := wire.NewReader(message[min(len(message), queryTarget+targetAndFlags):])

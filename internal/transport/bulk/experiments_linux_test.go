@@ -21,7 +21,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-// These print measurements and assert nothing. docs/benchmarks.md has their results.
+// These print measurements and assert nothing. journal/runs/benchmarks.md has their results.
 
 const ms = time.Millisecond
 

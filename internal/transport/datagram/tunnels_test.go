@@ -225,7 +225,7 @@ func TestANeighboursUDPKeepsNobodyFromTCP(t *testing.T) {
 	}
 }
 
-// The test above allows for a slow host. This one holds the node to the three seconds of docs/protocol.md.
+// The test above allows for a slow host. This one holds the node to the three seconds of docs/reference/protocol.md.
 func TestANeighboursUDPDelaysNoTrialOfTCP(t *testing.T) {
 	member, neighbour := netip.MustParseAddrPort("127.92.0.5:1"), netip.MustParseAddrPort("127.92.0.6:1")
 	synctest.Test(t, func(t *testing.T) {

@@ -8,43 +8,43 @@ compare it with **v0.1.0** (8081ce5), the first commit that did the main job.
 
 They are single runs, unless it says otherwise.
 
-**What the fixes since 7103b56 cost a read.** In turn on one idle machine, three times each, first reads' p99 in `afternoon` was 696 ms at 7103b56 and 698 at d15aa79c. The median was 125 at both, and a put's 460 and 436 ([figures](../journal/runs/what-the-fixes-cost-a-read.md)).
+**What the fixes since 7103b56 cost a read.** In turn on one idle machine, three times each, first reads' p99 in `afternoon` was 696 ms at 7103b56 and 698 at d15aa79c. The median was 125 at both, and a put's 460 and 436 ([figures](what-the-fixes-cost-a-read.md)).
 
 **The check of the promises** plays 43 scenarios on real processes, and judges every request and answer against 79 promises, of which its record covers 68. In no run were bytes wrong, or a blob lost unless faults took three of its copies.
-From a62d44f on, the only false 404s were those of [two live sides](../journal/bugs/two-situations.md). Most broken promises are of time, upkeep and surplus copies.
+From a62d44f on, the only false 404s were those of [two live sides](../bugs/two-situations.md). Most broken promises are of time, upkeep and surplus copies.
 
 | Commit | Held | Broken | |
 |---|---|---|---|
 | 7103b56 | 59 | 9 | |
-| [Eight commits](../journal/runs/check-seed-101.md), 84fb8c5 to e90d9f7 | 59 | 9 | The first had false 404s. |
-| [bac5b18](../journal/runs/check-seed-102.md) | 50 | 18 | The machine was overloaded. Four false 404s just after a heal. |
-| [a62d44f](../journal/runs/check-seed-201.md) | 61 | 7 | |
-| [d325805](../journal/runs/check-seed-202.md) | 41 | 22 | The processors were starved, and nine scenarios did not finish. |
-| [146db3c](../journal/runs/check-seed-203.md) | 58 | 10 | The first scenarios were starved. |
-| [5c20fcf](../journal/runs/check-seed-204.md) | 43 | 25 | The host withheld over half of the processors all through, and two scenarios did not finish. |
-| [3ff78fa6](../journal/runs/check-seed-205.md) | 64 | 4 | Five copies, gets on busy hosts, and two of upkeep. |
-| [9c462fe](../journal/runs/check-seed-206.md) | 63 | 5 | The same four, and the gets that are served in a flood. Up to here, the check's cuts let TCP pass. |
-| [26fb777](../journal/runs/check-seed-207.md) | 52 | 16 | The machine was overloaded. |
-| [7398cb9](../journal/runs/check-seed-209.md) | 58 | 10 | Short of processors, `lab-restart` collapsed. |
+| [Eight commits](check-seed-101.md), 84fb8c5 to e90d9f7 | 59 | 9 | The first had false 404s. |
+| [bac5b18](check-seed-102.md) | 50 | 18 | The machine was overloaded. Four false 404s just after a heal. |
+| [a62d44f](check-seed-201.md) | 61 | 7 | |
+| [d325805](check-seed-202.md) | 41 | 22 | The processors were starved, and nine scenarios did not finish. |
+| [146db3c](check-seed-203.md) | 58 | 10 | The first scenarios were starved. |
+| [5c20fcf](check-seed-204.md) | 43 | 25 | The host withheld over half of the processors all through, and two scenarios did not finish. |
+| [3ff78fa6](check-seed-205.md) | 64 | 4 | Five copies, gets on busy hosts, and two of upkeep. |
+| [9c462fe](check-seed-206.md) | 63 | 5 | The same four, and the gets that are served in a flood. Up to here, the check's cuts let TCP pass. |
+| [26fb777](check-seed-207.md) | 52 | 16 | The machine was overloaded. |
+| [7398cb9](check-seed-209.md) | 58 | 10 | Short of processors, `lab-restart` collapsed. |
 
 **The consortium's cases** all hold, in their 94 forms, on one seed at 203194df and on another at 3ff78fa6. At 203194df the acceptance workloads `faults` and `ring` pass, with 99.12% of gets in time and 3,741 B/s at most.
 
 **1,000 real processes** on one machine, at 7103b56, kept the promises of the lab's `consortium` but for upkeep, in six phases. That reached 15,754 B/s as a campus returned, and 19,535 at a `--join` address in the boot.
 
-**Later storms** (simulated). Sweeps of fresh seeds found [a retired list that came back](../journal/bugs/a-retired-list-came-back.md), [heirs that nobody asked](../journal/bugs/heirs-that-nobody-asked.md),
-[a vouch that was undone](../journal/bugs/a-vouch-and-then-a-write-off.md) and [a rollback that was not witnessed](../journal/bugs/a-rollback-to-a-longer-log.md). Those are mended.
-Of 200 fresh seeds at fd24197a and 203194df, one had [a drain that did not end](../journal/bugs/h8-drain-never-ends.md), which is mended too.
+**Later storms** (simulated). Sweeps of fresh seeds found [a retired list that came back](../bugs/a-retired-list-came-back.md), [heirs that nobody asked](../bugs/heirs-that-nobody-asked.md),
+[a vouch that was undone](../bugs/a-vouch-and-then-a-write-off.md) and [a rollback that was not witnessed](../bugs/a-rollback-to-a-longer-log.md). Those are mended.
+Of 200 fresh seeds at fd24197a and 203194df, one had [a drain that did not end](../bugs/h8-drain-never-ends.md), which is mended too.
 
 | Fresh seeds | Commit | Failed | False 404s excused: old disks; two live sides | Blobs of which faults destroyed three copies | Calms that needed an order |
 |---|---|---|---|---|---|
 | 9,675, from 12,000,001 | 9c462fe | 4 | 1,250 in 95 seeds; 87 in 8 | 356,676 in 2,081 seeds | 3,799 |
 | 2,425, from 18,000,001 | 2cec6d6 | 0 | 503 in 24 seeds; 3 in 1 | 99,155 in 540 seeds | 918 |
 
-[A blob that was left with one copy](../journal/bugs/emptied-partners-wait-in-line.md) led to a fix in 7398cb9. The other three are open: [a write-off that missed two keepers](../journal/bugs/a-list-that-only-a-laptop-knows.md),
-[a doubt that was reported too long](../journal/bugs/a-doubt-that-is-reported-too-long.md), and [a fault of the judge](../journal/bugs/the-last-vouch-demands-too-much.md).
-Of 1,600 at 7398cb9, [two ended without their 404s](../journal/bugs/two-storms-without-404s.md).
+[A blob that was left with one copy](../bugs/emptied-partners-wait-in-line.md) led to a fix in 7398cb9. The other three are open: [a write-off that missed two keepers](../bugs/a-list-that-only-a-laptop-knows.md),
+[a doubt that was reported too long](../bugs/a-doubt-that-is-reported-too-long.md), and [a fault of the judge](../bugs/the-last-vouch-demands-too-much.md).
+Of 1,600 at 7398cb9, [two ended without their 404s](../bugs/two-storms-without-404s.md).
 
-**Storms with gaps** (simulated, bac5b18). Of seeds 2,000,001 to 2,000,800, which had never been run, one broke a promise: in [2000666](../journal/bugs/a-vouch-as-a-cut-heals.md) a vouch left its gap. Seeds 1 to 300 pass.
+**Storms with gaps** (simulated, bac5b18). Of seeds 2,000,001 to 2,000,800, which had never been run, one broke a promise: in [2000666](../bugs/a-vouch-as-a-cut-heals.md) a vouch left its gap. Seeds 1 to 300 pass.
 Those 800 excused 193 false 404s from old disks that nobody witnessed, in 9 seeds, and none from two live sides. Faults destroyed three copies or more of 16,800 blobs, in 187 seeds, and 335 calms needed the operator's order.
 
 **Storms** (simulated, 0383bae). **All of seeds 1 to 20,000 pass.** The faults that earlier sweeps of those same seeds had found were mended first, so fresh seeds will still find a few: the sweep before had nine failures, five of them the nodes' and four the judge's.
@@ -54,16 +54,16 @@ Those 800 excused 193 false 404s from old disks that nobody witnessed, in 9 seed
 | False 404s, by excuse 1: a write-off | 17,068 | 1,273 |
 | By excuse 2: old disks on two campuses | 1,334 | 117 |
 | By excuse 3: the one campus that confirmed is rolled back | 8,711 | 369 |
-| **False 404s that the contract does not excuse,** and [no rule can avoid](storms.md#what-is-excused) | 30 | 8 |
+| **False 404s that the contract does not excuse,** and [no rule can avoid](../../docs/testing.md#what-is-excused) | 30 | 8 |
 | Blobs of which faults destroyed three copies or more | 620,371 | 3,599 |
 | Calms that needed the operator's order | | 7,615 |
 
 The work on overload and upkeep came after that commit, and plays every seed anew. It has had no full sweep. Of some 9,000 seeds at several of its commits, six failed. Four were traced: two left blobs short of copies and one gave a false 404 after every disk was emptied, and those are mended. The fourth was the judge's.
 Two failed at baed1c4. In 4448 a blob stayed short of copies on an island. 4387 is a false 404 with four of one campus's six keepers cloned: by reading that is excuse 3, but the judge does not agree. Seeds 1 to 300 pass at 841ec95.
-Both were [faults of the judge](../journal/bugs/t2-t3-the-judge.md). These figures are from before gaps, and the numbered excuses are gone: only [two situations](storms.md#what-is-excused) are left.
+Both were [faults of the judge](../bugs/t2-t3-the-judge.md). These figures are from before gaps, and the numbered excuses are gone: only [two situations](../../docs/testing.md#what-is-excused) are left.
 
 **The consortium's cases,** at 74799ca on eight-core VMs: 46 of 50 runs held. `campus-power-cut` on one or two campuses waits for the write-off, as it may. **`a-term-of-power-cuts` lost a blob on two seeds of three.**
-[The cause](../journal/decisions/amplifiers.md#repair) was mended in 998b947. There the nine cases of loss and outage hold on the same three seeds, and at 841ec95 so do twelve runs of the others.
+[The cause](../decisions/amplifiers.md#repair) was mended in 998b947. There the nine cases of loss and outage hold on the same three seeds, and at 841ec95 so do twelve runs of the others.
 
 **Acceptance,** at 74799ca on eight-core VMs, which overloaded the test's harness in some phases. `faults` passes with every get in time, `no-labs` with 99.59%, and `patch-night` with 97.8% as the labs started.
 `shocks` passes, with 4,405 B/s on the busiest node. `ring` and `term-start` were not run.
@@ -79,7 +79,7 @@ Both were [faults of the judge](../journal/bugs/t2-t3-the-judge.md). These figur
 | bbfabd2 | 66,925 | 109,624 | 21,012 | 8,212 | 7,128 | 22,783 | 42,648 | 28,552 |
 | 74799ca | 19,357 | 36,805 | 7,805 | 7,467 | 7,196 | 8,766 | 12,466 | 13,110 |
 
-No more than 1,000 real processes have been run since [what multiplied the work](../journal/decisions/amplifiers.md) in the next section was removed.
+No more than 1,000 real processes have been run since [what multiplied the work](../decisions/amplifiers.md) in the next section was removed.
 
 **An independent check** played twelve scenarios on real processes at 841ec95, with 25,668 acknowledged puts. No bytes were wrong and no 404 was false. Ten held every verdict. One took 11,781 B/s in a cold start.
 In the other, whose margin was 2, absent keys were still in doubt after 92 s, and machines did not get their votes back. At 998b947 a further scenario froze nodes for 93% of the time: 24% of gets succeeded, and 46 blobs stayed at one copy for over 20 s.
@@ -108,7 +108,7 @@ These are earlier, and of the first form of the request layer, the ceiling and t
 Fifteen answers came later than the contract allows, and the ring did not stay right after the restart. Of all gets in the split, in reach or not, 93.3% were in time.
 At be7d431, on other VMs, that was 88.9%, with 5.7 times the datagrams and 55,932 B/s. So a split is little cheaper than it was.
 
-**Overload.** `twice` with 600 processes on four eight-core VMs. The gets' ramp has [changed since](../journal/decisions/shedding.md), to 50 to 250 ms, which has only been simulated.
+**Overload.** `twice` with 600 processes on four eight-core VMs. The gets' ramp has [changed since](../decisions/shedding.md), to 50 to 250 ms, which has only been simulated.
 
 | Ramp, ms | Offered, times the best | Served, of the best | Late answers |
 |---|---|---|---|
@@ -118,12 +118,12 @@ At be7d431, on other VMs, that was 88.9%, with 5.7 times the datagrams and 55,93
 
 Every one had all its gets in time once the ten seconds of grace were over. **`flood` fails,** with 1,600 processes on the same VMs. In three runs the processors stayed full to the end, with 68 to 74% of gets in time
 and under 8% of puts taken. At be7d431 it fails too, but ends with 96% and 91%, so this is a step back. Most of the bytes were of clients' calls, and not of upkeep or repair: probably the quorum reads for blobs that had been refused.
-[The causes](../journal/decisions/amplifiers.md) have been removed since, and `flood` passes with 400 processes on four cores. It has not been run again at 1,600.
+[The causes](../decisions/amplifiers.md) have been removed since, and `flood` passes with 400 processes on four cores. It has not been run again at 1,600.
 
 **The overlay at 60,000 nodes** (simulated, c6c247b, one to three seeds of each scenario). There is one ring within 9 rounds, or 15 for the twice-wound one. Under churn 99.98% of lookups
 are right, in 4.65 hops and with a p99 of 248 ms, a node takes 1,300 B/s, and a newcomer is ready within 2 s. A keeper's worst minute passes the limit in a cold start (5,229 to 5,435 B/s), a twice-wound ring
 (5,290 to 5,564) and one of two one-way cuts (5,022). After a split into 40, the keepers' views took over 40 rounds. 600,000 were not run.
-[Since then](../journal/decisions/meetings.md), on one seed each, there is one ring after 4 rounds and the keepers' views are right after 6 to 11. But the limit is still missed: a cold start takes **5,509 B/s**, and a one-way cut **6,723**.
+[Since then](../decisions/meetings.md), on one seed each, there is one ring after 4 rounds and the keepers' views are right after 6 to 11. But the limit is still missed: a cold start takes **5,509 B/s**, and a one-way cut **6,723**.
 At 3,000 nodes the keepers' views are right 3.5 rounds after a split into 40.
 When 6,000 start at once from each other's addresses (`first-start`), the first few take 6,764 B/s.
 
@@ -155,12 +155,12 @@ of the difference is not known. When two keepers died, honest members were logge
 | Events | |
 |---|---|
 | 4 | Held every promise. |
-| 1 | **False 404s:** a cut-off campus took puts, and was rolled back ([N4](promises.md#what-cannot-be-promised)). |
+| 1 | **False 404s:** a cut-off campus took puts, and was rolled back ([N4](../../docs/promises.md#what-cannot-be-promised)). |
 | 3 | Puts were refused until a write-off: twice in a network of one campus after a power cut, and once after every lab was restored. |
 | 1 | One write-off did not end the doubt, after campuses were restored in turn. |
 | 15 | Maintenance passed 5,000 B/s, up to 36,494. The last event is among these. |
 
-**Storms** (simulated): 30 of 19,978 seeds broke a promise, 13 of them with a false 404. [The journal](../journal/decisions/storms-second.md#the-last-sweep) lists them, and what was excused.
+**Storms** (simulated): 30 of 19,978 seeds broke a promise, 13 of them with a false 404. [The journal](../decisions/storms-second.md#the-last-sweep) lists them, and what was excused.
 
 ## The main job
 
@@ -188,7 +188,7 @@ v0.1.0's own first `afternoon`: 99.43% of gets in 2 s, first reads 239 / 1,812, 
 and 694, 696 and 683 at ce61e6a. In `no-labs` it was 753, 747 and, on an overloaded router, 953; against 741, 761 and 754. Nodes use a third less processor time, and a put's median is 30 ms longer, which we did not trace.
 
 **At f5fa135 all eight of the test's workloads pass**, once each. All gets' p99 was 651 ms in `afternoon`, 658 in `lossy`, 666 in `behind-nat` and 726 in `no-labs`. For `term-start` the laptops' folders were in memory, for want of disk.
-One commit earlier `ring` had [failed on upkeep](../journal/runs/scale.md#60000-again), `no-labs` had a p99 of 1,669 ms behind an overloaded router, and `term-start` was invalid on a starved machine.
+One commit earlier `ring` had [failed on upkeep](scale.md#60000-again), `no-labs` had a p99 of 1,669 ms behind an overloaded router, and `term-start` was invalid on a starved machine.
 
 **At 259f26b all eight pass again at full size,** `faults` with three seeds, several at a time on one 32-core machine. First reads took 122 / 696 in `afternoon`, 131 / 701 in `lossy`, 128 / 719 in `behind-nat`
 and 184 / 788 in `no-labs`; those four had their folders in memory. On disks, and in turn with f5fa135, the commits just before it gave:
@@ -227,13 +227,13 @@ That is the fourth copies of the 150 or so blobs that were put meanwhile, so the
 
 **What survives at size.** At 120 nodes every node knows all 24 keepers, and skips the lookup. That gain fades: a get takes 0.7 hops here, 2.5 at 6,000 nodes
 and 5.1 at 60,000, counting those served from the cache as none. The rest does not depend on size. No connection is kept to any holder, a first contact
-cost no extra round trip in v0.2.0 ([now one](../journal/decisions/secret-keys.md)), and what a node remembers is the rate of its own link.
+cost no extra round trip in v0.2.0 ([now one](../decisions/secret-keys.md)), and what a node remembers is the rate of its own link.
 
 ## On many machines
 
-[`driftwood-lab`](lab.md) on VMs in five sites, 10 to 60 ms apart, with 0.1% loss, 1,500-byte packets and no cap on a node's link. 10% of the nodes are always on, and 4%
+[`driftwood-lab`](../../docs/reference/lab.md) on VMs in five sites, 10 to 60 ms apart, with 0.1% loss, 1,500-byte packets and no cap on a node's link. 10% of the nodes are always on, and 4%
 leave each minute for five minutes. Traffic between VMs crosses tunnels that use their cores, and their processors differ. Waits are rounded up, by 9% at most.
-**No run gave wrong bytes or a false 404.** [The journal](../journal/runs/scale.md) tells what gave way.
+**No run gave wrong bytes or a false 404.** [The journal](scale.md) tells what gave way.
 
 | Nodes, VMs | Code | Gets a second | In 2 s | p50 / p99 / p99.9 ms | Lookup hops | Upkeep B/s: mean, busiest | CPU | Read back at the end |
 |---|---|---|---|---|---|---|---|---|
@@ -262,7 +262,7 @@ left a third of the ring unable to take puts. Their retries overloaded the VMs, 
 
 The busiest nodes in the crowd at 60,000 are the three that it joined through. From the site's loss on, the VMs that still ran were overloaded, and the one core that
 carries a VM's traffic was near its limit. 133 of 68,004 successors were wrong when the split began, and 83 when it ended. 11,653 of the run's 25 million answers took over 11 s. The fleet came back by itself after the heal.
-An earlier run at 6,000 (eab5184) had collapsed for good at the split: [overload.md](../journal/decisions/overload.md).
+An earlier run at 6,000 (eab5184) had collapsed for good at the split: [overload.md](../decisions/overload.md).
 
 **2,000 processes on one machine** (`driftwood-lab run churn`) **failed** twice for want of processor time, with no wrong answer or loss. On eight cores 10.7% of gets were in time, and it passed
 at a fifth of the load. On 32 cores, of which the host withheld about two fifths, 79.4% were (55fa771).
@@ -277,15 +277,15 @@ at a fifth of the load. On 32 cores, of which the host withheld about two fifths
 
 **Power cuts** (`driftwood-lab run machines`: at f5fa135, 48 keepers on 12 one-core VMs, 24 puts and 96 gets a second). Half lose power, then the other half, then all; a third are paused;
 the network is split; and as it heals two machines are destroyed, and later written off. All 10,009 blobs acknowledged before the read-back began were read, among them 44 whose three holders
-all lost power within 2 s of the acknowledgement. An earlier run also lost nothing, but left half of the absent keys at 503, which was [a bug](../journal/bugs/bugs.md).
+all lost power within 2 s of the acknowledgement. An earlier run also lost nothing, but left half of the absent keys at 503, which was [a bug](../bugs/bugs.md).
 
 ![Waits through power cuts, a pause, a split and lost machines](waits-machines.svg)
 
 ## Whole nodes under faults
 
 **Simulated**, storm seeds 1 to 10,000, with some 390,000 acknowledged puts and 2.7 million gets. At 2298640 none broke a promise. Every change to the node deals the seeds anew, and the sweeps at f5fa135, 259f26b, 9a40d28 and da73141
-each had one to three failures, which were [traced](../journal/decisions/storm.md#three-seeds-that-we-had-explained-and-not-traced) and [fixed](../journal/decisions/full-stores.md), or in two cases [laid to the judge](../journal/runs/final-check.md#tests-that-were-changed). So more seeds would probably find more.
-The storms also meet [what cannot be promised](promises.md#what-cannot-be-promised): in 1,116 seeds every copy of a blob was
+each had one to three failures, which were [traced](../decisions/storm.md#three-seeds-that-we-had-explained-and-not-traced) and [fixed](../decisions/full-stores.md), or in two cases [laid to the judge](final-check.md#tests-that-were-changed). So more seeds would probably find more.
+The storms also meet [what cannot be promised](../../docs/promises.md#what-cannot-be-promised): in 1,116 seeds every copy of a blob was
 destroyed before repair could run, and a 404 was false after a write-off in 328, after old or copied disks in 24, and after a second founding in 50.
 
 With a tenth of 1,000 members hostile, in three seeds at 55fa771, there was no wrong answer and every get succeeded, 99.58% or more within 2 s. 96 to 98% of puts were taken, and 44 to 69% of absent keys got 404. One seed at 259f26b gave 99.81%, 97% and 75%.
@@ -293,7 +293,7 @@ With a tenth of 1,000 members hostile, in three seeds at 55fa771, there was no w
 ## The busiest node's maintenance
 
 **Simulated**, with whole nodes, at 3196321: the worst minute of any of 1,200 nodes in B/s, overlay and storage together. A tenth are always on, with 7,200 names each.
-The runs above that are of an earlier commit lack these changes. [The journal](../journal/decisions/upkeep.md) has the steps.
+The runs above that are of an earlier commit lack these changes. [The journal](../decisions/upkeep.md) has the steps.
 
 | Three runs each | 4% churn | 13% join in a minute | A fifth is lost | A split | Its heal |
 |---|---|---|---|---|---|
@@ -308,7 +308,7 @@ Under churn alone (`trial upkeep`), the worst of 50,000 node-minutes took 2,540;
 
 **Half a million blobs** and 1.6 million key records, on 12 real processes with their disks in memory (5838980). After two keepers die, every blob has three
 copies in 13 s. A replacement has all the records in 3 s. No get is missed while the keepers quadruple, but that minute's maintenance is **7,851 B/s**.
-[The journal](../journal/decisions/large-catalogue.md) has a harsher fleet, and the worse runs.
+[The journal](../decisions/large-catalogue.md) has a harsher fleet, and the worse runs.
 
     TMPDIR=/dev/shm go test -run - -bench LargeCatalogue -benchtime 1x -timeout 30m -v ./internal/node
 
@@ -349,12 +349,12 @@ but **if only the bodies are exempt, a node that is repairing is far over the bu
 A keeper's storage deals only with its 24 windows, whatever the fleet's size. But storage and overlay have **not been run together at 600,000 nodes**, nor with full stores above 400.
 
 **Days at 60,000 nodes** (simulated, with the shipped placement): nothing of 400 TB was lost through nights, a crowd, or a campus lost for an hour or for good.
-Repair moved 34 TB a day, and 126 with the campus destroyed; v0.2.0 moved 155 and 212. [capacity.md](capacity.md) has the tables.
+Repair moved 34 TB a day, and 126 with the campus destroyed; v0.2.0 moved 155 and 212. [capacity.md](../../docs/guide/capacity.md) has the tables.
 
 ## One transfer, beside the kernel's TCP
 
 Two network namespaces are joined by a 100 Mbit/s link in user space, with a drop-tail buffer. The machine had 32 cores and was
-busy with other work (load 50 to 350). Each table is one run; earlier runs are in [the journal](../journal/decisions/transport.md).
+busy with other work (load 50 to 350). Each table is one run; earlier runs are in [the journal](../decisions/transport.md).
 
     go test -c ./internal/transport/bulk      # then, as root:
     ./bulk.test -cable -test.run Latency -test.parallel 20
@@ -398,7 +398,7 @@ The figure rests on Linux's UDP segmentation offload. Other systems make a call 
 
 ## The overlay
 
-**The tables and plots below are of the overlay before it was kept by gossip alone.** [The journal](../journal/decisions/gossip-alone.md) compares the two at 3,000 nodes, and says what the present one misses.
+**The tables and plots below are of the overlay before it was kept by gossip alone.** [The journal](../decisions/gossip-alone.md) compares the two at 3,000 nodes, and says what the present one misses.
 
 All but the last table is **simulated**: the node's own link and overlay with real bytes, on 40 campuses with round trips of 10 to 60 ms, 1% loss, stalls of up to 0.5 s,
 and 10% keepers. A round is 2 s. Bytes are IP bytes a second, sent plus received, without lookups and without storage. The model has no queues and no CPU limit.
@@ -438,10 +438,10 @@ Below, the busiest minute is the worst of all that start on a multiple of 5 s, f
 | Cold start | 1.25 | **13,486; 5,322** | 2; 8.5 | **18,092; 7,309** |
 
 Under churn at 60,000, the worst of those seeds had 99.992% of lookups right, 4.38 hops, a p99 of 153 ms and 1,541 B/s.
-**Three of those runs failed,** on a hole in some keeper's view. 3efb508 [fixes the cause that we found](../journal/decisions/keeper-view.md) at 600 nodes. With it the same seeds pass: each of the three takes 5.75 rounds.
+**Three of those runs failed,** on a hole in some keeper's view. 3efb508 [fixes the cause that we found](../decisions/keeper-view.md) at 600 nodes. With it the same seeds pass: each of the three takes 5.75 rounds.
 
 The crowd's row leaves out the three `--join` members. At 60,000 nodes they carried up to **49,058 B/s** each, down from 140,000. That is one handshake for each newcomer,
-and so [enrolment gives each a sample of its own](../journal/decisions/bursts.md#a-sample-for-each-newcomer). In `enrolled-crowd` the three carry 2,830, and the busiest node 4,132. It had 5,714 when the crowd came 50 s after a cold start, and not 110.
+and so [enrolment gives each a sample of its own](../decisions/bursts.md#a-sample-for-each-newcomer). In `enrolled-crowd` the three carry 2,830, and the busiest node 4,132. It had 5,714 when the crowd came 50 s after a cold start, and not 110.
 
     go run ./cmd/driftwood-sim --nodes 600000 --warm-up 3m --duration 30s      # 63 GB live: set GOMEMLIMIT=79GiB
 
@@ -456,7 +456,7 @@ and so [enrolment gives each a sample of its own](../journal/decisions/bursts.md
 | The same at 600,000, at 66976be | 99.997% | 5.42 | 73, 242, 534 | **2,154** |
 
 **Ten times the nodes cost 8.7% more traffic once the fleet has settled, but 21% more a minute and a half after a cold start.** The last row was the first run, and missed the aim of 10%: a larger ring
-takes longer to find its fingers. Between the two runs we paced that search *and* lengthened the warm-up, and the warm-up is most of the difference ([journal](../journal/decisions/simulator.md)).
+takes longer to find its fingers. Between the two runs we paced that search *and* lengthened the warm-up, and the warm-up is most of the difference ([journal](../decisions/simulator.md)).
 The second run was stopped for lack of time once churn had been measured, and its figures were read from the process. So the plot's 4.25 rounds at 600,000 are the first run's,
 and its rounds at 60,000 are the worst of both tables. No other scenario was run at 600,000.
 
