@@ -7,4 +7,6 @@ That is older than [the classes of traffic](../decisions/classes-of-traffic.md),
 
 **Fix.** The head start is renewed for as long as the first transfer brings 2 MiB in it, and has not passed the blob's size. A false body thus holds a copy up for no longer than a slow true one would, and the holder still turns to another keeper once its call is late.
 
+Four runs then took 330 to 360 s, and sent no more than was stored. Two to four blobs still got a fourth copy early, since the holders chose different keepers. One run of cf50dd8 took 330 s.
+
 **Test.** `TestAKeeperFetchesNoLectureTwiceWhileItFlows`, which failed before.
