@@ -44,7 +44,7 @@ const TakedownList OrderKind = 10
 const (
 	// maxWrittenOff is how many ids fit in one message, under one signature.
 	maxWrittenOff = 100
-	maxSubject    = 8 * maxWrittenOff
+	maxSubject    = 8*maxWrittenOff + 4 // with room to be Numbered
 	// MaxOrder is the most that Order.Write appends.
 	MaxOrder = 1 + 8 + 2 + maxSubject + len(Signature{})
 )
@@ -72,7 +72,7 @@ func TakedownOf(keys ...blob.Key) Order {
 
 // WriteOffsOf are the orders, not yet signed, that give these machines up for lost.
 func WriteOffsOf(ids []ring.ID) (orders []Order) {
-	for some := range slices.Chunk(ids, maxWrittenOff-1) { // with room to be Numbered
+	for some := range slices.Chunk(ids, maxWrittenOff) {
 		var w wire.Writer
 		for _, id := range some {
 			w.U64(uint64(id))
