@@ -12,6 +12,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/member"
+	"driftwood/internal/storage/env"
 )
 
 func hasFounding(fsys vfs.FS) bool {
@@ -61,7 +62,7 @@ func TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks(t *testing.T) 
 			g.start(config)
 			g.grow(5)
 			if strings.Contains(sort, journalFile) { // it has rebooted, as it would from an old image
-				g.awaitAbsent(client.ErrGapAfterReboots)
+				g.awaitCallForAVouch()
 				g.vouch(g.sign)
 			}
 			g.put(g.nodes[1], randomBlob(10))
@@ -69,6 +70,24 @@ func TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks(t *testing.T) 
 			if hasFounding(disk) {
 				t.Error("the record is not spent")
 			}
+		})
+	}
+}
+
+// awaitCallForAVouch is awaitAbsent for keepers that have no quorum until the vouch. So no listing may pass for a quorum's.
+func (f *fleet) awaitCallForAVouch() {
+	f.Helper()
+	for _, n := range f.nodes {
+		f.eventually(func() error {
+			err := explain(getOnce(n, blob.KeyOf(randomBlob(8))))
+			page, _ := n.List(f.Context(), blob.LabelFor("unknown").FirstKey(0))
+			if errors.Is(err, client.ErrNotFound) || page.Complete || page.Gap != nil {
+				f.Fatalf("with no quorum, an absent key gets %v, and a listing is %+v", err, page)
+			}
+			if !errors.Is(err, client.ErrGapAfterReboots) || page.Doubt != env.ErrGapAfterReboots.Error() {
+				return fmt.Errorf("an absent key gets %v, and a listing is %+v", err, page)
+			}
+			return nil
 		})
 	}
 }

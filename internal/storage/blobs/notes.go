@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/quorum"
 	"driftwood/internal/wire"
 )
 
@@ -19,7 +20,7 @@ type Page struct {
 	Complete bool // a quorum proves that no acknowledged note is missing
 	// Gap says why the page is not complete, if a quorum has answered and no more could make it so.
 	Gap error
-	// Doubt says who is missing, if the page is neither complete nor in a gap.
+	// Doubt says what the page waits for, if it is not complete and has no Gap.
 	Doubt string
 	// WriteOffs is how many the authority has given. Beside a Gap, no keeper that answered knows of more.
 	WriteOffs int
@@ -76,6 +77,8 @@ func (s *Service) list(now peer.Time, l listing, until peer.Time, done func(peer
 func (s *Service) pageOf(p *poll, keys []blob.Key, writeOffs int) Page {
 	page := Page{Keys: keys, WriteOffs: s.WriteOffs}
 	switch gap := gapError(p.tally.Gap()); {
+	case !p.conclusive() && p.tally.Gap() == quorum.GapAfterReboots: // it takes a vouch, whoever else answers
+		page.Doubt = gap.Error()
 	case !p.conclusive():
 		page.Doubt = p.doubt()
 	case gap == nil:
