@@ -13,8 +13,9 @@ STORMS ?= 3000
 build: ## the program, as ./driftwood
 	CGO_ENABLED=0 go build -trimpath -o driftwood ./cmd/driftwood
 
-# These start no goroutine, as internal/rules checks, or simulate on one thread. The race detector would only make them ten times slower.
-PURE := ^driftwood/internal/(admission|blob|link|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity))(/|$$)
+# These start no goroutine, as internal/rules checks, or only drive a simulator. The race detector would make them ten times slower.
+# It sees the threads of the ring's simulator in one scenario.
+PURE := ^driftwood/internal/(admission|blob|link|mux|orders|overlay|peer|ring|rpc|storage|upkeep|wire|transport/(congestion|pull)|sim/(whole|storm|trial|planted|capacity|scenario))(/|$$)
 
 # These repeat on many seeds what other tests do on one, or build a program for each bug that they plant.
 SWEEPS := InTimeOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianOfEveryShortfall|CatchPlantedBugs
@@ -34,6 +35,7 @@ test-real:
 test-simulated:
 	nice -n 19 go test -count=1 -timeout=80m -skip '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
 	nice -n 19 go run ./cmd/driftwood-sim storm --seeds 300
+	CGO_ENABLED=1 nice -n 19 go test -race -count=1 -run TestASeedReplaysItsRun $(TESTFLAGS) ./internal/sim/scenario
 
 quick: ## the tests that take seconds
 	go test -short $(TESTFLAGS) ./...
