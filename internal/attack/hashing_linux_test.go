@@ -70,7 +70,7 @@ func TestAReaderCannotHaveAHolderHashWithoutEnd(t *testing.T) {
 		})
 		time.Sleep(20 * time.Millisecond)
 	}
-	// The allowance that docs/design/security.md gives, and the uploads that may be under way when it runs out.
+	// The allowance that journal/decisions/defences.md gives, and the uploads that may be under way when it runs out.
 	read, allowed := bytesRead(t, victim)-before, 256<<20+int(time.Since(began).Seconds()*(64<<20))+128*size
 	if t.Logf("the holder read %d MB", read>>20); read > allowed || read < blobs*size {
 		t.Errorf("it was to read between %d and %d", blobs*size>>20, allowed>>20)
