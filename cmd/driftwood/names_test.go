@@ -51,9 +51,13 @@ func TestInAGapNoTitleIsClaimedAndEditionNumbersStillRise(t *testing.T) {
 
 	m.awaitAbsent(client.ErrGapAfterWriteOff)
 	for _, node := range m.Nodes() {
-		_, err := client.Retry(t.Context(), localtest.Patience, func() (client.Edition, error) { return node.Client.SetCourse(t.Context(), "algebra", last.Key) })
+		edition, err := client.Retry(t.Context(), localtest.Patience, func() (client.Edition, error) { return node.Client.SetCourse(t.Context(), "algebra", last.Key) })
+		if err != nil || !edition.FullNameOnly {
+			t.Errorf("a claim by %s: %+v, %v", node.Name, edition, err)
+		}
+		opened, err := client.Retry(t.Context(), localtest.Patience, func() (client.Edition, error) { return node.Client.Course(t.Context(), "algebra") })
 		if !errors.Is(err, client.ErrGap) {
-			t.Errorf("a claim by %s: %v", node.Name, err)
+			t.Errorf("at %s the title opens %+v, %v", node.Name, opened, err)
 		}
 		if node.Client.PostNote(t.Context(), "claim/course/algebra", 0, nil) == nil {
 			t.Errorf("%s has posted a claim", node.Name)

@@ -96,6 +96,9 @@ func (c publishCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("it is stored as %s, but not named: %w", done.Key, err)
 		}
 		done.Edition = &edition
+		if edition.FullNameOnly {
+			c.Name += "@" + edition.Publisher
+		}
 	}
 	if status.PublicURL != "" {
 		done.Link = status.PublicURL + "/#/course/" + cmp.Or(c.Name, done.Key)
@@ -139,6 +142,9 @@ func (p publication) print() error {
 	fmt.Fprintf(os.Stderr, "Published %s, of which %s was new or short of copies.\n", humanize.Bytes(uint64(p.Size)), humanize.Bytes(uint64(p.Sent)))
 	if e := p.Edition; e != nil {
 		fmt.Fprintf(os.Stderr, "It is edition %d of %s, whose full name is %s@%s.\n", e.Number, e.Name, e.Name, e.Publisher)
+		if e.FullNameOnly {
+			fmt.Fprintf(os.Stderr, "Give readers that full name. %s alone does not open it, since in a gap nobody can say whether the title is taken.\n", e.Name)
+		}
 		if !e.Confirmed {
 			fmt.Fprintln(os.Stderr, "The name lies in a gap, so readers get this edition marked as unconfirmed.")
 		}

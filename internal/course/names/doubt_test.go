@@ -145,8 +145,14 @@ func TestNamesArePublishedInAGapAndAnUnknownOneSaysWhy(t *testing.T) {
 			w.Errorf("an unknown name: %v", err)
 		}
 		full := geometry.by(alice.Self.ID)
-		if _, err := alice.Publish(w.Context(), geometry, blob.Key{1}); !errors.Is(err, client.ErrGap) || !strings.Contains(err.Error(), full.String()) {
-			w.Errorf("a new title: %v", err)
+		if edition, err := alice.Publish(w.Context(), geometry, blob.Key{1}); err != nil || !edition.FullNameOnly {
+			w.Errorf("a new title: %+v, %v", edition, err)
+		}
+		w.expectAt(w.member(false), full, 1, false)
+		for _, reader := range []*Registry{alice, w.member(false)} {
+			if edition, err := reader.Resolve(w.Context(), geometry); !errors.Is(err, client.ErrGap) {
+				w.Errorf("a title that nobody could claim opens %+v, %v", edition, err)
+			}
 		}
 		for key := range byte(3) {
 			for _, name := range []Name{algebra, full} {

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -29,7 +30,8 @@ const (
 
 var errPublishLate = fmt.Errorf("%w: the edition could not be stored in time, though it may yet be seen: publish it again", client.ErrRetryLater)
 
-// Publish makes key the newest edition of this member's course. A bare name also claims the title.
+// Publish makes key the newest edition of this member's course. A bare name also claims the title,
+// unless a gap may hide another's claim: the edition then has its full name only.
 // The claim and the edition are put even if they are there already, so that each has three copies now.
 func (g *Registry) Publish(ctx context.Context, asked Name, key blob.Key) (Resolved, error) {
 	return g.PublishIf(ctx, asked, key, nil)
@@ -76,8 +78,13 @@ func (g *Registry) publish(ctx context.Context, asked Name, key blob.Key, holds 
 	if err == nil && holds != nil {
 		err = s.check(name, holds)
 	}
+	fullNameOnly := false
 	if err == nil && !asked.Qualified {
 		err = g.ownTitle(ctx, name.Title, s.claims)
+		fullNameOnly = errors.Is(err, client.ErrGap)
+	}
+	if fullNameOnly {
+		asked, err = name, nil
 	}
 	if err != nil {
 		return Resolved{}, err
@@ -99,7 +106,7 @@ func (g *Registry) publish(ctx context.Context, asked Name, key blob.Key, holds 
 		return Resolved{}, err
 	}
 	_, err = g.serve(ctx, asked, r)
-	return Resolved{r.Edition, s.editions.Complete && s.numbers.Complete}, err
+	return Resolved{r.Edition, s.editions.Complete && s.numbers.Complete, fullNameOnly}, err
 }
 
 // survey is what is known of a course before an edition is signed.

@@ -27,6 +27,8 @@ const (
 type Resolved struct {
 	Edition
 	Confirmed bool // no newer edition had been acknowledged when the lookup began
+	// FullNameOnly says that Publish could not claim the title.
+	FullNameOnly bool
 }
 
 // Resolve looks a name up.
@@ -70,7 +72,7 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 	if !confirmed && !listing.Final() {
 		g.recent.Put(asked, name, 1)
 	}
-	return Resolved{newest.Edition, confirmed && !newest.saysMore}, nil
+	return Resolved{Edition: newest.Edition, Confirmed: confirmed && !newest.saysMore}, nil
 }
 
 // Recent is Resolve for bursts of calls, which share their lookups. Only one that began after a call can confirm it.

@@ -19,6 +19,7 @@ const maxRequest = 1 << 10
 func describeEdition(e names.Resolved) *client.Edition {
 	return &client.Edition{
 		Name: e.Name.Title, Publisher: e.Name.Publisher.String(), Number: e.Number, Key: e.Key.String(), Time: e.Time.UTC(), Confirmed: e.Confirmed,
+		FullNameOnly: e.FullNameOnly,
 	}
 }
 

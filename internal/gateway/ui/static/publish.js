@@ -58,8 +58,8 @@ function namer(key) {
     try {
       const current = await call(path).catch(refusal => (refusal.status === 404 || refusal.gap ? null : Promise.reject(refusal)));
       if (current && !confirm(`${name} is a course already. Replace its contents with this one file?`)) return;
-      await call(path, { method: 'PUT', body: JSON.stringify({ key }) });
-      location.hash = courseLink([name]);
+      const edition = await call(path, { method: 'PUT', body: JSON.stringify({ key }) });
+      location.hash = courseLink([edition.full_name_only ? `${name}@${edition.publisher}` : name]);
     } catch (refusal) {
       problem.textContent = refusal.message;
     }
