@@ -24,6 +24,9 @@ SWEEPS := InTimeOnEverySeed|CheckedOnAnySeed|OneRingWithinFortyRounds|TheMedianO
 # Where page faults are slow, as in a virtual machine, that stalls every test in the process.
 export GORACE := clear_shadow_mmap_threshold=134217728
 
+# The simulations trade memory for speed, and would take over 24 GB on 32 cores.
+test-simulated soak: export GOMEMLIMIT := 12GiB
+
 test: needs ## every check but the sweeps
 	@$(MAKE) --no-print-directory --keep-going -j4 test-real test-simulated lint cross
 

@@ -114,6 +114,7 @@ func (f *faculty) destroyHolders(keys ...string) {
 }
 
 func TestPublishingAgainMendsACourseThatLostAFileOrItsRecord(t *testing.T) {
+	t.Parallel()
 	tree := coursetest.Tree{"a": []byte("week 1"), "b": []byte("week 2"), "c": []byte("week 3")}
 	for _, lost := range []string{"file", "record"} {
 		t.Run(lost, func(t *testing.T) {
@@ -134,6 +135,7 @@ func TestPublishingAgainMendsACourseThatLostAFileOrItsRecord(t *testing.T) {
 }
 
 func TestACourseIsReadAndCorrectedWhileMostMachinesAreOff(t *testing.T) {
+	t.Parallel()
 	f := newFaculty(t, 9)
 	first := f.publish(coursetest.Tree{"exam": []byte("wrong")})
 	f.awaitEdition(first)
@@ -157,6 +159,7 @@ func TestACourseIsReadAndCorrectedWhileMostMachinesAreOff(t *testing.T) {
 }
 
 func TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines(t *testing.T) {
+	t.Parallel()
 	f := newFaculty(t, 6)
 	var old client.Edition
 	for i := range byte(3) {
@@ -190,6 +193,7 @@ func TestACorrectionFromAnEmptyDiskOutlivesTheReturnOfWrittenOffMachines(t *test
 }
 
 func TestAFloodOfNotesDoesNotBlockAName(t *testing.T) {
+	t.Parallel()
 	f := newFaculty(t, 5)
 	f.publish(coursetest.Tree{"a": []byte("week 1")})
 	// Notes are listed by author, so one rogue comes before the lecturer or else after.
@@ -212,6 +216,7 @@ func TestAFloodOfNotesDoesNotBlockAName(t *testing.T) {
 }
 
 func TestATakedownByAnyNameLeavesNothingOfAFileAndAllOfTheRest(t *testing.T) {
+	t.Parallel()
 	f := newFaculty(t, 5)
 	rest := coursetest.Tree{"notes": []byte("week 1"), ".hidden": []byte("x")}
 	tree, ways := coursetest.Tree{"notes": rest["notes"], ".hidden": rest[".hidden"]}, []string{"sum", "key", "path"}

@@ -41,6 +41,7 @@ func nodeWith(t *testing.T, body []byte, confirmed bool, others ...[]byte) strin
 }
 
 func TestAPathThatAnUnconfirmedEditionLacksIsInDoubt(t *testing.T) {
+	t.Parallel()
 	network := localtest.Start(t, 1)
 	for confirmed, want := range map[bool]int{true: exitNotFound, false: exitRetryLater} {
 		api := nodeWith(t, manifest.Folder{}.Encode(), confirmed)
@@ -53,6 +54,7 @@ func TestAPathThatAnUnconfirmedEditionLacksIsInDoubt(t *testing.T) {
 }
 
 func TestAGetThatCannotWriteLeavesTheOldFile(t *testing.T) {
+	t.Parallel()
 	program, body := localtest.Start(t, 0).Program, coursetest.Random(1, 1<<20)
 	tree := coursetest.Tree{"notes": []byte("mine")}
 	folder := tree.Write(t)
@@ -71,6 +73,7 @@ func TestAGetThatCannotWriteLeavesTheOldFile(t *testing.T) {
 }
 
 func TestNoTakedownIsSignedInDoubt(t *testing.T) {
+	t.Parallel()
 	network := localtest.Start(t, 1)
 	exam := []byte("last year's exam")
 	file := manifest.Entry{Name: "exam", Kind: manifest.KindFile, Key: blob.KeyOf(exam), Sum: blob.KeyOf(exam), Size: int64(len(exam))}

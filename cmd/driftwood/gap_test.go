@@ -92,6 +92,7 @@ func TestTheManualsWriteOffWorksAfterEveryDiskWasEmptied(t *testing.T) {
 
 // The node misses three: one is silent, one is only no keeper just now, and one has been emptied.
 func TestAWriteOffNamesNobodyWhoAnswers(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, 0), t}
 	silent, well, emptied := ring.ID(1).String(), ring.ID(2).String(), ring.ID(3).String()
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

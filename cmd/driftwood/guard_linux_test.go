@@ -43,6 +43,7 @@ func runAs(t *testing.T, uid uint32, program string, args ...string) string {
 }
 
 func TestAnotherLoginMayOnlyRead(t *testing.T) {
+	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("only root can be a second user")
 	}
@@ -125,6 +126,7 @@ Promise.all(%s.map(src => new Promise(done => Object.assign(new Image, {src, onl
 	.then(all => document.body.append("loaded: " + all.join(" ")))</script>`
 
 func TestAnotherSiteCanLinkToACourseButNotEmbedOrTimeIt(t *testing.T) {
+	t.Parallel()
 	const picture = `<svg xmlns="http://www.w3.org/2000/svg" width="1" height="1"/>`
 	m := members{localtest.Start(t, 3), t}
 	node := "http://" + m.Nodes()[0].API

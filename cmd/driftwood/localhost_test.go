@@ -16,6 +16,7 @@ import (
 )
 
 func TestNoOtherProgramsPageIsTakenForLocalhosts(t *testing.T) {
+	t.Parallel()
 	probe, err := net.Listen("tcp", "[::1]:0")
 	if err != nil {
 		t.Skip(err)
@@ -72,12 +73,14 @@ func pageCanProbe(t *testing.T, flags ...string) bool {
 }
 
 func TestAPageCannotProbeWhatAPrivateNodeHasRead(t *testing.T) {
+	t.Parallel()
 	if pageCanProbe(t, "--private") {
 		t.Error("it can")
 	}
 }
 
 func TestAPageCannotProbeWhatItsNodeHasRead(t *testing.T) {
+	t.Parallel()
 	if pageCanProbe(t) {
 		t.Error("it can")
 	}

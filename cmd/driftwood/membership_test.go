@@ -161,6 +161,7 @@ func TestANewcomerJoinsThroughItsSampleOrElseTheFixedList(t *testing.T) {
 }
 
 func TestAnotherNetworksCredentialsAndOrdersAreRefused(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, 1), t}
 	ours, dir := m.Nodes()[0], t.TempDir()
 	credential := filepath.Join(dir, "credential")
@@ -172,6 +173,7 @@ func TestAnotherNetworksCredentialsAndOrdersAreRefused(t *testing.T) {
 }
 
 func TestANetworkIsFoundedOnceAndOnlyInAnUnusedFolder(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, 1), t}
 	other, fresh := t.TempDir(), filepath.Join(t.TempDir(), "not", "yet")
 	m.expect(exitFailed, "has been founded", "authority", "found", m.AuthorityDir(), "--data", fresh)
@@ -185,6 +187,7 @@ func TestANetworkIsFoundedOnceAndOnlyInAnUnusedFolder(t *testing.T) {
 }
 
 func TestAWriteOffNamesTheMissingOrACampus(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, 7), t}
 	desk, gone := m.Nodes()[0], m.Nodes()[1:3]
 	writeOff := func(code int, says string, args ...string) string {
@@ -253,6 +256,7 @@ func TestAWriteOffNamesTheMissingOrACampus(t *testing.T) {
 }
 
 func TestOrdersTakeHoldUnderChurn(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, *ordersNodes), t}
 	banned, innocent := bytes.Repeat([]byte("banned"), 10_000), []byte("innocent")
 	bannedKey, receipt := m.Put(m.Nodes()[0], banned).Key, m.Put(m.Nodes()[0], innocent)

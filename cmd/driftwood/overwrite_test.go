@@ -13,6 +13,7 @@ import (
 )
 
 func TestIssueOverwritesNothing(t *testing.T) {
+	t.Parallel()
 	m, other := members{localtest.Start(t, 1), t}, t.TempDir()
 	credential, notes := filepath.Join(other, "lab.credential"), filepath.Join(other, "notes")
 	m.expect(0, "", "authority", "init", other)

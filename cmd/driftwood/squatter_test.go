@@ -12,6 +12,7 @@ import (
 )
 
 func TestATitleIsFreeOnceItsSquattersClaimIsTakenDown(t *testing.T) {
+	t.Parallel()
 	const label = blob.ExclusivePrefix + "course/algebra"
 	f := newFaculty(t, 5)
 	squatter := f.labs[0]
@@ -25,6 +26,7 @@ func TestATitleIsFreeOnceItsSquattersClaimIsTakenDown(t *testing.T) {
 }
 
 func TestATitleIsFreeThoughItsSquatterHasClaimedItPastTheEndOfAListing(t *testing.T) {
+	t.Parallel()
 	const label = blob.ExclusivePrefix + "course/algebra"
 	f := newFaculty(t, 5)
 	squatter := f.labs[0]

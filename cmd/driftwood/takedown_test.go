@@ -12,6 +12,7 @@ import (
 )
 
 func TestAPathThatHasNamedAnotherFileIsNotTakenDownByName(t *testing.T) {
+	t.Parallel()
 	f := newFaculty(t, 3)
 	seen := f.publish(coursetest.Tree{"exam": []byte("what the operator saw"), "notes": []byte("the same")})
 	f.publish(coursetest.Tree{"exam": []byte("a part of another's lecture"), "notes": []byte("the same")})
@@ -24,6 +25,7 @@ func TestAPathThatHasNamedAnotherFileIsNotTakenDownByName(t *testing.T) {
 }
 
 func TestARepeatedErasureGivesAllItsOrdersOrFails(t *testing.T) {
+	t.Parallel()
 	f := newFaculty(t, 3)
 	tree := coursetest.Tree{"erased": coursetest.Random(1, 5<<20), "hidden": coursetest.Random(2, 5<<20)}
 	f.publish(tree)

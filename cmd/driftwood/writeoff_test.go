@@ -26,6 +26,7 @@ import (
 )
 
 func TestAWriteOffAlsoNamesWhomItsFirstOrderShowsToBeMissing(t *testing.T) {
+	t.Parallel()
 	m := members{localtest.Start(t, 3), t}
 	var (
 		mu     sync.Mutex
