@@ -39,6 +39,8 @@ var (
 	ErrNeedsCondition = errors.New("say which edition")
 	// ErrMalformed means that a manifest breaks its format. Asking again will not help.
 	ErrMalformed = errors.New("malformed manifest")
+	// ErrNoRoom means that the node's disk cannot take a course that it is to follow.
+	ErrNoRoom = errors.New("this machine's disk takes no more")
 	// ErrUnreachable means that no node answered at the API's address.
 	ErrUnreachable = errors.New("no node answers")
 )
@@ -100,6 +102,7 @@ var statuses = []struct {
 	{ErrPrecondition, http.StatusPreconditionFailed},
 	{ErrNeedsCondition, http.StatusPreconditionRequired},
 	{ErrMalformed, http.StatusUnprocessableEntity},
+	{ErrNoRoom, http.StatusInsufficientStorage},
 }
 
 // StatusOf is the HTTP status that reports err. An error of no known kind is a doubt, and so a 503.

@@ -23,6 +23,10 @@ type commands struct {
 	Fetch   fetchCommand   `cmd:"" group:"courses" help:"Copy a file, a folder or a course to disk, verified."`
 	Ls      lsCommand      `cmd:"" group:"courses" help:"List a published folder or a course."`
 
+	Follow    followCommand    `cmd:"" group:"courses" help:"Keep a course whole on this machine, to open with no network."`
+	Following followingCommand `cmd:"" group:"courses" help:"List the courses that are followed."`
+	Unfollow  unfollowCommand  `cmd:"" group:"courses" help:"Stop following a course, and free its room."`
+
 	Put       putCommand       `cmd:"" group:"blobs" help:"Store a file of up to 64 MiB, and print its key."`
 	Get       getCommand       `cmd:"" group:"blobs" help:"Fetch a blob by its key, verified."`
 	Where     whereCommand     `cmd:"" group:"blobs" help:"Show which nodes hold a blob."`

@@ -13,10 +13,13 @@ import (
 	"path/filepath"
 
 	"driftwood/client"
+	"driftwood/internal/course/follow"
 	"driftwood/internal/course/names"
 	"driftwood/internal/dev"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/follows"
 	"driftwood/internal/gateway/lfs"
 	"driftwood/internal/gateway/s3"
 	"driftwood/internal/gateway/ui"
@@ -83,7 +86,12 @@ func (c nodeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	server, courses := c.gateways(running, config.Credential, token)
+	following, stopFollowing := context.WithCancel(ctx)
+	defer stopFollowing()
+	server, courses, err := c.gateways(following, running, config.Credential, token)
+	if err != nil {
+		return err
+	}
 	server.PublicURL = site.url()
 	stopSite := site.start(ctx, courses, config.Log)
 	defer stopSite()
@@ -122,13 +130,22 @@ func (c nodeCommand) config(log io.Writer) (node.Config, error) {
 	return config, err
 }
 
-// gateways puts together all that the node serves over HTTP.
-func (c nodeCommand) gateways(running *node.Node, self member.Credential, token string) (*api.Server, *files.Courses) {
-	server := api.New(running, token)
+// gateways puts together all that the node serves over HTTP, and follows courses until ctx ends.
+func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self member.Credential, token string) (*api.Server, *files.Courses, error) {
+	data, err := vfs.OS(c.Data)
+	if err != nil {
+		return nil, nil, err
+	}
+	follower := follow.New()
+	reader := follows.Before(running, follower)
+	server := api.New(reader, token)
 	api.RegisterOperator(server, running)
-	courses := files.NewCourses(names.Config{Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions")})
+	courses := files.NewCourses(names.Config{
+		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions"), Follower: follower,
+	})
 	courses.Private = c.Private
 	files.Register(server, courses)
+	follows.Register(server, follower)
 	webdav.Register(server, courses)
 	s3.Register(server, courses)
 	lfs.Register(server, courses)
@@ -136,7 +153,7 @@ func (c nodeCommand) gateways(running *node.Node, self member.Credential, token 
 	if c.DevControl != nil {
 		dev.Register(server, c.DevControl)
 	}
-	return server, courses
+	return server, courses, follows.Start(ctx, follower, data, files.InProcess(reader, running), courses.Names())
 }
 
 // serve answers clients until there is a reason to stop. Only being refused by the network is an error.

@@ -6,6 +6,7 @@
 //	store/   durable copies (package store)
 //	cache/   disposable copies (package cache)
 //	spool/   large bodies in transit (package spool)
+//	followed/ the courses that are kept whole (package pinned)
 //	journal  what storage must not forget (package journal)
 package disk
 

@@ -28,6 +28,10 @@ var ErrNoSuchEdition = fmt.Errorf("%w among the editions of this course", client
 
 // History returns every edition that asked can have led to, given the one that it leads to now. See Editions.
 func (g *Registry) History(ctx context.Context, asked Name, newest Edition) ([]Edition, error) {
+	kept := g.Follower.Kept(newest.Name).Histories[asked.String()]
+	if slices.ContainsFunc(kept, func(e Edition) bool { return e.ID() == newest.ID() }) {
+		return kept, nil
+	}
 	slot := asked.String() + " " + newest.Name.String() + " " + newest.ID()
 	if editions, ok := g.histories.Get(slot); ok {
 		return editions, nil
@@ -45,6 +49,9 @@ func (g *Registry) Edition(ctx context.Context, name Name, id string) (Edition, 
 	number, ok := numberOf(id)
 	if !ok {
 		return Edition{}, errNone
+	}
+	if kept := g.kept(ctx, name); kept.ID() == id {
+		return kept.Edition, nil
 	}
 	listing, err := g.Store.NotesBelow(ctx, editionsLabel(name.Title), name.Publisher, number)
 	if err != nil {

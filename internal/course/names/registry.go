@@ -33,6 +33,8 @@ type Config struct {
 	Node  Node
 	Self  member.Credential
 	Dir   string // a folder of its own, made if need be
+
+	Follower Follower // or nil
 }
 
 // Registry resolves names, and signs editions as one member. It is safe for concurrent use.
@@ -53,6 +55,9 @@ func New(config Config) *Registry {
 		recent:    memo.New[Name, Name](recentNames, recentLifetime),
 		signed:    memo.New[string, uint32](signedTitles, signedLifetime),
 		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
+	}
+	if g.Follower == nil {
+		g.Follower = noFollower{}
 	}
 	for i := range g.signing {
 		g.signing[i] = semaphore.NewWeighted(1)

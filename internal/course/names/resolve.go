@@ -33,11 +33,49 @@ type Resolved struct {
 
 // Resolve looks a name up.
 func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
-	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx)+diskLimit)
-	defer cancel()
-	online, cancel := context.WithTimeout(ctx, due.Step(ctx))
-	defer cancel()
+	return g.resolve(ctx, asked, due.Limit)
+}
 
+func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Duration) (Resolved, error) {
+	ctx, online, cancel := lookupLimits(ctx, patience)
+	defer cancel()
+	found, err := g.look(ctx, online, asked)
+	if err != nil {
+		return Resolved{}, err
+	}
+	g.Follower.Heard(found.newest.Edition)
+	answer := found.newest
+	if !found.confirmed && found.kept.exists() { // a newer record is in reach, perhaps, but its files need not be
+		answer = found.kept
+	}
+	if answer, err = g.serve(ctx, asked, answer); err != nil {
+		return Resolved{}, err
+	}
+	if !found.confirmed && !found.final {
+		g.recent.Put(asked, answer.Name, 1)
+	}
+	return Resolved{Edition: answer.Edition, Confirmed: found.confirmed && !answer.saysMore}, nil
+}
+
+// lookupLimits returns the context of a whole lookup, and that of its calls to other nodes.
+func lookupLimits(ctx context.Context, patience time.Duration) (whole, online context.Context, cancel func()) {
+	whole, cancelWhole := context.WithTimeout(ctx, due.Step(ctx)+diskLimit)
+	online, cancelOnline := context.WithTimeout(whole, min(due.Step(ctx), patience))
+	return whole, online, func() {
+		cancelOnline()
+		cancelWhole()
+	}
+}
+
+// A sighting is what a lookup has found, before anything is served.
+type sighting struct {
+	newest    record
+	kept      record // the edition that is whole on this machine, unless a newer one has been served
+	confirmed bool
+	final     bool // no more answers could add to the listing
+}
+
+func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, error) {
 	// The editions are listed while the owner is looked for. They are usually all the owner's.
 	listed := make(chan course.Listing, 1)
 	go func() { listed <- g.list(online, editionsLabel(asked.Title), asked.Publisher) }()
@@ -45,7 +83,7 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 	if !asked.Qualified {
 		owner, sure, err := g.owner(ctx, online, asked.Title)
 		if err != nil {
-			return Resolved{}, err
+			return sighting{}, err
 		}
 		name, ownerIsSure = asked.by(owner), sure
 	}
@@ -56,7 +94,13 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 
 	served, err := g.recall(ctx, servedSlot(name))
 	if err != nil {
-		return Resolved{}, err
+		return sighting{}, err
+	}
+	kept := g.kept(ctx, name)
+	if kept.newerThan(served) {
+		served = kept
+	} else if served.newerThan(kept) {
+		kept = record{}
 	}
 	newest, allRead := g.newest(online, name, listing, served)
 	confirmed := ownerIsSure && listing.Complete && allRead
@@ -64,15 +108,9 @@ func (g *Registry) Resolve(ctx context.Context, asked Name) (Resolved, error) {
 		if len(listing.By(name.Publisher)) > 0 { // it is known, and may come into reach
 			listing.Gap = nil
 		}
-		return Resolved{}, absent(name, confirmed, listing.Gap)
+		return sighting{}, absent(name, confirmed, listing.Gap)
 	}
-	if newest, err = g.serve(ctx, asked, newest); err != nil {
-		return Resolved{}, err
-	}
-	if !confirmed && !listing.Final() {
-		g.recent.Put(asked, name, 1)
-	}
-	return Resolved{Edition: newest.Edition, Confirmed: confirmed && !newest.saysMore}, nil
+	return sighting{newest, kept, confirmed, listing.Final()}, nil
 }
 
 // Recent is Resolve for bursts of calls, which share their lookups. Only one that began after a call can confirm it.
@@ -89,7 +127,8 @@ func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
 		own := false
 		result, err, _ := g.lookups.Do(asked.String(), func() (any, error) {
 			own = true
-			return g.Resolve(context.WithoutCancel(ctx), asked)
+			ctx := context.WithoutCancel(ctx)
+			return g.resolve(ctx, asked, g.patienceFor(ctx, asked))
 		})
 		if found := result.(Resolved); own || waited || !found.Confirmed && !errors.Is(err, client.ErrNotFound) {
 			return found, err
@@ -109,13 +148,20 @@ func absent(name Name, sure bool, gap error) error {
 
 // serve remembers that asked has led to r. It returns a newer record if another call got there first.
 func (g *Registry) serve(ctx context.Context, asked Name, r record) (record, error) {
-	if !asked.Qualified {
-		isOthers := func(old []byte) bool { return parseRecord(g.Self.Network, old).Name != r.Name }
-		if _, err := g.memory.replace(ctx, ownerSlot(asked.Title), r.note, isOthers); err != nil {
-			return record{}, err
-		}
+	if err := g.rememberOwner(ctx, asked, r); err != nil {
+		return record{}, err
 	}
 	return g.advance(ctx, servedSlot(r.Name), r)
+}
+
+// rememberOwner remembers whose course a bare title has led to.
+func (g *Registry) rememberOwner(ctx context.Context, asked Name, r record) error {
+	if asked.Qualified {
+		return nil
+	}
+	isOthers := func(old []byte) bool { return parseRecord(g.Self.Network, old).Name != r.Name }
+	_, err := g.memory.replace(ctx, ownerSlot(asked.Title), r.note, isOthers)
+	return err
 }
 
 // list takes a listing that failed for one that shows nothing and proves nothing.

@@ -71,14 +71,22 @@ func Open(fsys vfs.FS, memory int64, limits disk.Limits) (*Spool, error) {
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
-	s := &Spool{fs: vfs.Watch(fsys), limits: limits}
-	s.memory.limit, s.disk.limit, s.files.limit, s.lent.limit = memory, limits.Size, maxFiles, maxLent
-	s.shared.limit, s.sharedDisk.limit = maxShared, limits.Size-limits.Size/4
+	s := newSpool(fsys, memory, limits)
 	return s, fsys.List(dir, func(name string) {
 		if disk.IsSerial(name) {
 			_ = fsys.Remove(path.Join(dir, name))
 		}
 	})
+}
+
+// ForLoading returns a Spool that makes no files of its own, and so leaves those of another alone.
+func ForLoading(fsys vfs.FS, memory int64) *Spool { return newSpool(fsys, memory, disk.Limits{}) }
+
+func newSpool(fsys vfs.FS, memory int64, limits disk.Limits) *Spool {
+	s := &Spool{fs: vfs.Watch(fsys), limits: limits}
+	s.memory.limit, s.disk.limit, s.files.limit, s.lent.limit = memory, limits.Size, maxFiles, maxLent
+	s.shared.limit, s.sharedDisk.limit = maxShared, limits.Size-limits.Size/4
+	return s
 }
 
 // Disk watches over the folder that the spool is in.

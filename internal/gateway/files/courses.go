@@ -49,6 +49,9 @@ func NewCourses(config names.Config) *Courses {
 	}
 }
 
+// Names returns the registry that resolves its names.
+func (c *Courses) Names() *names.Registry { return c.registry }
+
 // Found is a file or folder, and the edition that led to it if it was asked for by name.
 type Found struct {
 	manifest.Entry

@@ -65,7 +65,8 @@ func TestStudentPlaysALecture(t *testing.T) {
 	page.look("course")
 	page.do(chromedp.KeyEvent(kb.ArrowUp + kb.Enter))
 	page.awaitText("01 tides.mp4")
-	page.do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.Tab + kb.Tab + kb.Enter))
+	page.awaitText("Follow")
+	page.do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.Tab + kb.Tab + kb.Tab + kb.Enter))
 
 	page.await("$('video').play().then(() => $('video').currentTime > 0.5)")
 	page.await("$('video').currentTime = 50; true")

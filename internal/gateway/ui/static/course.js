@@ -2,6 +2,7 @@
 
 import { call, isPublic, join, pause } from './api.js';
 import { html, icon, show } from './dom.js';
+import { followBar, wholeEditionLink } from './follow.js';
 import { bytes, isKey, plural, shorten } from './format.js';
 import { rememberCourse } from './recent.js';
 import { kindOf, viewer } from './viewer.js';
@@ -21,12 +22,13 @@ export async function showCourse(view, path, signal) {
     const found = await load(path, signal);
     const heading = isKey(path[0]) && path.length === 1 && found.folder?.entries.length === 1 ? found.folder.entries[0].name : title;
     if (path.length === 1) rememberCourse(path[0], heading);
-    render(view, heading, found);
+    render(view, heading, found, signal);
   } catch (refusal) {
     if (signal.aborted) return;
     const willPass = refusal.status === 503 || refusal.status === 0;
     const headings = { 404: 'Nothing is published there', 410: 'This has been taken down' };
     show(view, notice(willPass ? 'Not just now; trying again' : headings[refusal.status] ?? 'This cannot be opened', refusal.message));
+    if (willPass && !isPublic) view.querySelector('.notice .button').before(wholeEditionLink(path[0]));
     if (willPass) pause(retryMs).then(() => signal.aborted || showCourse(view, path, signal));
   } finally {
     clearTimeout(slow);
@@ -48,7 +50,7 @@ async function load(path, signal) {
   return { path: parent, folder: await describe(parent), file: target, edition: target.edition };
 }
 
-function render(view, heading, { path, folder, file, edition }) {
+function render(view, heading, { path, folder, file, edition }, signal) {
   // A file is read by its edition's key, so that a new edition cannot change a lecture while it plays.
   const source = [edition?.key ?? path[0], ...path.slice(1), ...(folder && file ? [file.name] : [])];
   const facts = [
@@ -58,7 +60,8 @@ function render(view, heading, { path, folder, file, edition }) {
     bytes((folder ?? file).size),
   ];
   show(view, html('div', { class: 'course stack' },
-    html('header', { class: 'stack' }, html('h1', {}, heading), html('p', { class: 'soft' }, facts.filter(Boolean).join(' · '), !isPublic && publicLink())),
+    html('header', { class: 'stack' }, html('h1', {}, edition?.name ?? heading), html('p', { class: 'soft' }, facts.filter(Boolean).join(' · '), !isPublic && publicLink()),
+      !isPublic && followBar(source[0], edition, signal)),
     html('div', { class: 'panes' }, folder && listing(path, folder, file), file && viewer(path[0], source, file))));
   (view.querySelector('.listing [aria-current]') ?? view).focus({ preventScroll: true });
   view.querySelector('.listing ul')?.scrollTo(0, scrollFor(view.querySelector('.listing [aria-current]')));

@@ -3,6 +3,7 @@
 import { isPublic } from './api.js';
 import { courseLink } from './course.js';
 import { form, html, icon, show } from './dom.js';
+import { followedCourses } from './follow.js';
 import { publisher } from './publish.js';
 import { recentCourses } from './recent.js';
 
@@ -19,6 +20,7 @@ export function showHome(view, signal) {
       html('h1', {}, 'Open a course'),
       html('p', { class: 'lede' }, 'Lectures, notes and data come from the machines around you, and every byte is checked on the way.'),
       open),
+    !isPublic && followedCourses(signal),
     recent.length > 0 && html('section', { class: 'stack' }, html('h2', {}, 'Opened lately'), html('div', { class: 'recent' }, recent)),
     !isPublic && publisher(signal)));
   open.elements[0].focus();

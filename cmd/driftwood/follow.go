@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood/client"
+)
+
+// followPoll keeps a progress bar moving. The node answers from memory.
+const followPoll = 100 * time.Millisecond
+
+// followedRef is the argument that names a whole course.
+type followedRef struct {
+	Ref string `arg:"" type:"pasted" placeholder:"KEY-OR-NAME" help:"A course's name, or a key."`
+}
+
+func (f followedRef) ref() (string, error) {
+	ref := strings.TrimRight(f.Ref, "/")
+	if strings.Trim(ref, ".") == "" || strings.Contains(ref, "/") {
+		return "", usageError{fmt.Errorf("%.90q: give a course's name or a key, with no path: `driftwood ls --json` has the key of each folder", f.Ref)}
+	}
+	return ref, nil
+}
+
+type followCommand struct {
+	followedRef
+	courseFlags
+}
+
+func (followCommand) Help() string {
+	return `It returns once the course is whole on this machine. The node then fetches each new edition by itself,
+and goes on if this command is interrupted. Run it again before a journey: it fetches the newest
+edition, and checks every byte.
+
+Examples:
+
+	driftwood follow algebra-2027
+	driftwood following
+	driftwood unfollow algebra-2027`
+}
+
+func (c followCommand) Run(ctx context.Context) error {
+	ref, err := c.ref()
+	if err != nil {
+		return err
+	}
+	node := c.client()
+	course, err := client.Retry(ctx, c.Retry, func() (client.Follow, error) { return node.Follow(ctx, ref) })
+	if err == nil {
+		course, err = c.awaitWhole(ctx, node, course)
+	}
+	if err != nil {
+		return err
+	}
+	return printFollow(course, c.JSON)
+}
+
+func (c followCommand) awaitWhole(ctx context.Context, node *client.Client, course client.Follow) (_ client.Follow, err error) {
+	bar := newProgressBar("Fetching")
+	defer bar.End()
+	var shown client.Follow
+	for advanced := time.Now(); course.State != client.FollowWhole; {
+		if course.Size != shown.Size || course.Have < shown.Have {
+			bar.Begin(course.Size)
+			bar.Advance(course.Have, true)
+		} else if course.Have > shown.Have {
+			bar.Advance(course.Have-shown.Have, false)
+			advanced = time.Now()
+		}
+		shown = course
+		mayPass := errors.Is(course.Err(), client.ErrRetryLater) && time.Since(advanced) < c.Retry
+		if course.Err() != nil && !mayPass {
+			return course, fmt.Errorf("%w (the node goes on trying until `driftwood unfollow %s`)", course.Err(), course.Ref)
+		}
+		time.Sleep(followPoll)
+		if course, err = node.Following(ctx, course.Ref); err != nil {
+			return course, err
+		}
+	}
+	return course, nil
+}
+
+type followingCommand struct{ apiFlags }
+
+func (followingCommand) Help() string {
+	return `With --json, each course is an object on a line of its own.
+
+Examples:
+
+	driftwood following`
+}
+
+func (c followingCommand) Run(ctx context.Context) error {
+	courses, err := c.client().Follows(ctx)
+	if err == nil && len(courses) == 0 && !c.JSON {
+		fmt.Fprintln(os.Stderr, "This node follows no course. `driftwood follow NAME` keeps one on this machine.")
+	}
+	for _, course := range courses {
+		err = errors.Join(err, printFollow(course, c.JSON))
+	}
+	return err
+}
+
+type unfollowCommand struct {
+	followedRef
+	apiFlags
+}
+
+func (unfollowCommand) Help() string {
+	return `The course stays on the network. This needs no other machine.
+
+Examples:
+
+	driftwood unfollow algebra-2027`
+}
+
+func (c unfollowCommand) Run(ctx context.Context) error {
+	ref, err := c.ref()
+	if err != nil {
+		return err
+	}
+	course, err := c.client().Unfollow(ctx, ref)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(course)
+	}
+	_, err = fmt.Printf("Stopped following %s, which frees %s.\n", course.Ref, humanize.Bytes(uint64(course.Disk)))
+	return err
+}
+
+func printFollow(course client.Follow, asJSON bool) error {
+	if asJSON {
+		return printJSON(course)
+	}
+	facts := []string{string(course.State)}
+	if course.State != client.FollowWhole && course.Size > 0 {
+		facts[0] += " at " + describeProgress(course.Have, course.Size, 0)
+	}
+	switch whole := course.Whole; {
+	case whole == nil || whole.Number == 0:
+	case course.Coming == nil:
+		facts = append(facts, fmt.Sprint("edition ", whole.Number))
+	default:
+		facts = append(facts, fmt.Sprintf("edition %d; edition %d is whole as %s", course.Coming.Number, whole.Number, whole.Key))
+	}
+	facts = append(facts, humanize.Bytes(uint64(course.Disk))+" on disk")
+	if course.TakenDown > 0 {
+		facts = append(facts, fmt.Sprint(course.TakenDown, " taken down and left out"))
+	}
+	if course.Problem != "" {
+		facts = append(facts, explain(course.Err()))
+	}
+	_, err := fmt.Printf("%s  %s\n", course.Ref, strings.Join(facts, ", "))
+	return err
+}

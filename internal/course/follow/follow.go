@@ -1,0 +1,220 @@
+// Package follow keeps chosen courses whole on this machine, so that they open with no network.
+//
+// Each course has a shelf of its own, and one goroutine that changes it. An edition's blobs leave the shelf only
+// once the next edition is whole and saved. docs/guide/follow.md says what is promised.
+package follow
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/names"
+)
+
+// maxCourses is a whole degree's worth, and bounds what one machine asks of the keepers of names.
+const maxCourses = 256
+
+// Config joins a Follower to its node.
+type Config struct {
+	Store    course.Store // whose gets try Follower.Open first
+	Names    *names.Registry
+	NewShelf func(name string) (Shelf, error)
+}
+
+// Follower is safe for concurrent use once it has been started.
+type Follower struct {
+	config  Config
+	ctx     context.Context
+	window  course.SharedWindow // all courses together take no more of the link than one fetch
+	turn    *semaphore.Weighted // to add or remove a course
+	running sync.WaitGroup
+
+	mu      sync.RWMutex
+	courses map[string]*followed // by their shelves' names
+}
+
+// New returns a Follower that can be given to a names.Registry before it is started.
+func New() *Follower {
+	return &Follower{window: course.NewSharedWindow(), turn: semaphore.NewWeighted(1), courses: map[string]*followed{}}
+}
+
+// Start takes up the shelves of an earlier run, and keeps all courses whole until ctx ends.
+func (f *Follower) Start(ctx context.Context, config Config, shelves []Shelf) {
+	f.ctx, f.config = f.window.Share(ctx), config
+	for _, shelf := range shelves {
+		f.add(shelf, load(shelf))
+	}
+}
+
+// Wait returns once all work has stopped, after the end of Start's context.
+func (f *Follower) Wait() { f.running.Wait() }
+
+func (f *Follower) add(shelf Shelf, state saved) *followed {
+	c := &followed{Config: f.config, shelf: shelf, saved: state, state: client.FollowFetching, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	if state.Whole.exists() && state.Whole.is(state.Wanted) {
+		c.state = client.FollowWhole
+	}
+	ctx, stop := context.WithCancel(f.ctx)
+	c.stop = stop
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.courses[shelf.Name()] = c
+	f.running.Go(func() { c.watch(ctx) })
+	return c
+}
+
+// Follow begins to keep a course whole. If it does so already, it checks every byte again.
+func (f *Follower) Follow(ctx context.Context, ref string) (client.Follow, error) {
+	name, wanted, err := f.config.find(ctx, ref)
+	if err != nil {
+		return client.Follow{}, err
+	}
+	if err := f.turn.Acquire(ctx, 1); err != nil {
+		return client.Follow{}, err
+	}
+	defer f.turn.Release(1)
+	if c := f.named(name); c != nil {
+		c.askAgain(wanted)
+		return c.describe(), nil
+	}
+	if len(f.all()) >= maxCourses {
+		return client.Follow{}, fmt.Errorf("%w: a node follows %d courses at most: stop following one", client.ErrTooLarge, maxCourses)
+	}
+	state := newSaved(wanted)
+	shelf, err := f.config.NewShelf(name)
+	if err != nil {
+		return client.Follow{}, diskError(err)
+	}
+	if err := state.saveTo(shelf); err != nil {
+		shelf.Erase()
+		return client.Follow{}, err
+	}
+	return f.add(shelf, state).describe(), nil
+}
+
+// Unfollow stops following a course, and returns it as it was. Its room is freed soon after.
+func (f *Follower) Unfollow(ctx context.Context, ref string) (client.Follow, error) {
+	if err := f.turn.Acquire(ctx, 1); err != nil {
+		return client.Follow{}, err
+	}
+	defer f.turn.Release(1)
+	c, err := f.meant(ref)
+	if err != nil {
+		return client.Follow{}, err
+	}
+	last := c.describe()
+	c.stop()
+	<-c.stopped
+	if err := c.shelf.Abandon(); err != nil {
+		f.add(c.shelf, c.snapshot())
+		return client.Follow{}, fmt.Errorf("this node cannot write to its disk, so it still follows %s: %w", last.Ref, err)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.courses, last.Ref)
+	f.running.Go(c.shelf.Erase)
+	return last, nil
+}
+
+// Describe tells how one course is doing. Like List, it asks no other node.
+func (f *Follower) Describe(ref string) (client.Follow, error) {
+	c, err := f.meant(ref)
+	if err != nil {
+		return client.Follow{}, err
+	}
+	return c.describe(), nil
+}
+
+// List describes every course, in the order of their names.
+func (f *Follower) List() []client.Follow {
+	list := []client.Follow{}
+	for _, c := range f.all() {
+		list = append(list, c.describe())
+	}
+	slices.SortFunc(list, func(a, b client.Follow) int { return strings.Compare(a.Ref, b.Ref) })
+	return list
+}
+
+// Open returns a checked blob of a followed course. With no such copy it returns nil, and the network must be asked.
+func (f *Follower) Open(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error) {
+	for _, c := range f.all() {
+		if !c.shelf.Has(key) {
+			continue
+		}
+		if err := course.CheckKey(ctx, f.config.Store, key); err != nil {
+			return nil, err
+		}
+		if body, err := c.shelf.Open(ctx, key); err == nil {
+			return body, nil
+		}
+		if !c.shelf.Has(key) {
+			c.request(recount)
+		}
+	}
+	return nil, nil
+}
+
+// Kept implements names.Follower.
+func (f *Follower) Kept(name names.Name) names.Kept {
+	if c := f.named(name.String()); c != nil {
+		return c.snapshot().Whole.Kept
+	}
+	return names.Kept{}
+}
+
+// Heard implements names.Follower.
+func (f *Follower) Heard(e names.Edition) {
+	if c := f.named(e.Name.String()); c != nil && e.Number > c.snapshot().Wanted.Number {
+		c.request(recount)
+	}
+}
+
+func (f *Follower) named(name string) *followed {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.courses[name]
+}
+
+func (f *Follower) all() []*followed {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return slices.Collect(maps.Values(f.courses))
+}
+
+// meant finds a followed course by its key, its full name or its title.
+func (f *Follower) meant(ref string) (*followed, error) {
+	matches := slices.DeleteFunc(f.all(), func(c *followed) bool {
+		return c.shelf.Name() != ref && !strings.HasPrefix(c.shelf.Name(), ref+"@")
+	})
+	switch len(matches) {
+	case 0:
+		return nil, fmt.Errorf("%w: this node does not follow %.90q: `driftwood following` lists what it does", client.ErrNotFound, ref)
+	case 1:
+		return matches[0], nil
+	}
+	return nil, fmt.Errorf("%w: several followed courses are called %s: give a full name from `driftwood following`", client.ErrInvalid, ref)
+}
+
+// find asks the network what ref stands for now, and under which name it is followed.
+func (c Config) find(ctx context.Context, ref string) (string, edition, error) {
+	if key, err := blob.ParseKey(ref); err == nil {
+		root, err := course.NewLibrary(c.Store).Open(ctx, key)
+		return key.String(), edition{Key: root.Key}, err
+	}
+	name, err := names.Parse(ref)
+	if err != nil {
+		return "", edition{}, err
+	}
+	found, record, err := c.Names.Peek(ctx, name)
+	return found.Name.String(), edition{Key: found.Key, Number: found.Number, Kept: names.Kept{Record: record}, confirmed: found.Confirmed}, err
+}

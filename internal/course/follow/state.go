@@ -1,0 +1,138 @@
+package follow
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/names"
+)
+
+// edition is a tree to keep. Where a key is followed it has nothing else, and the zero edition stands for none.
+type edition struct {
+	Key    blob.Key
+	Number uint32
+	names.Kept
+	confirmed bool // by the lookup that found it
+}
+
+func (e edition) exists() bool          { return e.Key != blob.Key{} }
+func (e edition) is(other edition) bool { return e.Key == other.Key && e.Number == other.Number }
+
+func (e edition) describe() *client.FollowedEdition {
+	if !e.exists() {
+		return nil
+	}
+	return &client.FollowedEdition{Key: e.Key.String(), Number: e.Number}
+}
+
+// saved is what a restart remembers of a course.
+type saved struct {
+	Whole, Wanted edition   // the same, but for during an update
+	Asked         time.Time // when the user last asked to follow it
+	Replaced      time.Time // when Whole took an older edition's place
+	Scrubbed      time.Time // when every byte was last checked
+}
+
+func newSaved(wanted edition) saved {
+	return saved{Wanted: wanted, Asked: time.Now(), Scrubbed: time.Now()}
+}
+
+// load takes a damaged state for an empty one. The shelf's name and its blobs are enough to go on from.
+func load(shelf Shelf) (s saved) {
+	if text, err := shelf.State(); err != nil || json.Unmarshal(text, &s) != nil {
+		return saved{}
+	}
+	return s
+}
+
+func (s saved) saveTo(shelf Shelf) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return diskError(shelf.Save(text))
+}
+
+// A chore is how closely a round looks at the shelf. Each includes those before it.
+type chore int
+
+const (
+	glance  chore = iota // for takedowns
+	recount              // for missing blobs
+	scrub                // for rot
+)
+
+// followed is one course.
+type followed struct {
+	Config
+	shelf   Shelf
+	wake    chan struct{}
+	stop    context.CancelFunc
+	stopped chan struct{}
+
+	mu         sync.Mutex
+	saved      saved
+	requested  chore // of the next round
+	state      client.FollowState
+	problem    error // while it is stalled
+	size, have int64
+	takenDown  int
+}
+
+func (c *followed) change(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+}
+
+func (c *followed) snapshot() (s saved) {
+	c.change(func() { s = c.saved })
+	return s
+}
+
+// request has a round begin at once. The course does not count as whole until that has ended.
+func (c *followed) request(work chore) {
+	c.change(func() { c.requested, c.state = max(c.requested, work), client.FollowFetching })
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *followed) askAgain(found edition) {
+	c.want(found)
+	c.change(func() { c.saved.Asked = time.Now() })
+	c.request(scrub)
+}
+
+// want aims at an edition. Only a quorum can lead back to an older one, as after the takedown of a record.
+func (c *followed) want(found edition) {
+	c.change(func() {
+		if found.confirmed || found.Number >= c.saved.Wanted.Number {
+			c.saved.Wanted = found
+		}
+		if c.state == client.FollowWhole && !c.saved.Wanted.is(c.saved.Whole) {
+			c.state = client.FollowFetching
+		}
+	})
+}
+
+func (c *followed) describe() client.Follow {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := client.Follow{
+		Ref: c.shelf.Name(), State: c.state, Whole: c.saved.Whole.describe(),
+		Size: c.size, Have: c.have, Disk: c.shelf.Used(), TakenDown: c.takenDown,
+	}
+	if !c.saved.Wanted.is(c.saved.Whole) {
+		f.Coming = c.saved.Wanted.describe()
+	}
+	if c.state == client.FollowStalled {
+		f.Problem, f.ProblemStatus = c.problem.Error(), client.StatusOf(c.problem)
+	}
+	return f
+}

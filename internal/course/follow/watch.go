@@ -1,0 +1,130 @@
+package follow
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"driftwood/client"
+)
+
+const (
+	// A round costs one listing of the name. Whoever has just followed a course is watching it, so rounds begin
+	// close together, and then thin out. A new edition does not bring them closer: all its followers would ask at once.
+	shortestPause, longestPause = 5 * time.Second, 10 * time.Minute
+	// Files seldom vanish or rot, and a reader finds out anyway. These rounds are so that it is not on the train.
+	recountEvery, scrubEvery = time.Hour, 7 * 24 * time.Hour
+)
+
+// pauseAfter is the time between rounds, when the user's request or the first of some failures lies so far back.
+func pauseAfter(age time.Duration) time.Duration {
+	pause := min(max(age/4, shortestPause), longestPause)
+	return pause*3/4 + rand.N(pause/2)
+}
+
+// watch runs the rounds of a course.
+func (c *followed) watch(ctx context.Context) {
+	defer close(c.stopped)
+	var recounted, failingSince time.Time
+	for ctx.Err() == nil {
+		work := c.nextChore(recounted)
+		if work >= recount {
+			recounted = time.Now()
+		}
+		err := c.round(ctx, work)
+		c.finish(err)
+		if err == nil {
+			failingSince = time.Time{}
+		} else if failingSince.IsZero() {
+			failingSince = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+		case <-c.wake:
+		case <-time.After(pauseAfter(min(time.Since(c.snapshot().Asked).Abs(), time.Since(failingSince)))):
+		}
+	}
+}
+
+func (c *followed) nextChore(recounted time.Time) chore {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	work := c.requested
+	c.requested = glance
+	switch {
+	case time.Since(c.saved.Scrubbed).Abs() > scrubEvery:
+		return scrub
+	case c.problem != nil, time.Since(recounted) > recountEvery:
+		return max(work, recount)
+	}
+	return work
+}
+
+func (c *followed) finish(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.problem = err
+	switch {
+	case c.requested != glance: // only the next round can answer that request
+	case err != nil:
+		c.state = client.FollowStalled
+	default:
+		c.state = client.FollowWhole
+	}
+}
+
+// round looks for a new edition and for holes in the shelf, and fetches what is lacking.
+func (c *followed) round(ctx context.Context, work chore) error {
+	if err := c.lookUp(ctx); err != nil && !c.snapshot().Wanted.exists() { // with no network, what is whole stays so
+		return err
+	}
+	dropped, err := c.inspect(ctx, work)
+	if err != nil {
+		return err
+	}
+	state := c.snapshot()
+	if work == glance && !dropped && state.Wanted.is(state.Whole) {
+		return nil
+	}
+	return c.update(ctx, state.Whole, state.Wanted)
+}
+
+func (c *followed) lookUp(ctx context.Context) error {
+	if wanted := c.snapshot().Wanted; wanted.exists() && wanted.Record == nil { // a key never leads elsewhere
+		return nil
+	}
+	_, found, err := c.find(ctx, c.shelf.Name())
+	if err == nil {
+		c.want(found)
+	}
+	return err
+}
+
+// inspect drops the blobs that were taken down, and reports whether there were any. A scrub also drops those that have rotted.
+func (c *followed) inspect(ctx context.Context, work chore) (dropped bool, _ error) {
+	if work >= recount {
+		if err := c.shelf.Recount(); err != nil {
+			return false, err
+		}
+	}
+	for _, key := range c.shelf.Keys() {
+		gone, err := c.Store.TakenDown(ctx, key)
+		switch {
+		case ctx.Err() != nil:
+			err = ctx.Err()
+		case gone:
+			dropped, err = true, c.shelf.Delete(key)
+		case work == scrub:
+			if body, err := c.shelf.Open(ctx, key); err == nil {
+				body.Close()
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	if work == scrub {
+		c.change(func() { c.saved.Scrubbed = time.Now() })
+	}
+	return dropped, nil
+}

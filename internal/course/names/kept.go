@@ -1,0 +1,65 @@
+package names
+
+import (
+	"context"
+	"time"
+
+	"driftwood/internal/due"
+)
+
+// keptPatience is how long a reader waits for the network when the course is whole on this machine.
+const keptPatience = 1500 * time.Millisecond
+
+// Kept is an edition that is whole on this machine, with what it takes to open it by name with no network.
+type Kept struct {
+	Record    []byte               // as Peek returned it
+	Histories map[string][]Edition // what History returned, by the name that was asked for
+}
+
+// A Follower keeps some courses whole on this machine. Its methods take full names, and must not wait.
+type Follower interface {
+	// Kept returns a course's whole edition, or the zero Kept.
+	Kept(Name) Kept
+	// Heard tells of the newest edition that a reader's lookup has found.
+	Heard(Edition)
+}
+
+type noFollower struct{}
+
+func (noFollower) Kept(Name) Kept { return Kept{} }
+func (noFollower) Heard(Edition)  {}
+
+// Peek is Resolve for a Follower, and also returns the signed record. The edition does not count as served,
+// so the name may go on leading to an older one while this one is fetched.
+func (g *Registry) Peek(ctx context.Context, asked Name) (Resolved, []byte, error) {
+	ctx, online, cancel := lookupLimits(ctx, due.Limit)
+	defer cancel()
+	found, err := g.look(ctx, online, asked)
+	if err == nil {
+		err = g.rememberOwner(ctx, asked, found.newest)
+	}
+	return Resolved{Edition: found.newest.Edition, Confirmed: found.confirmed}, found.newest.note, err
+}
+
+// kept returns the record of a course's whole edition, unless it has been taken down.
+func (g *Registry) kept(ctx context.Context, name Name) record {
+	r := parseRecord(g.Self.Network, g.Follower.Kept(name).Record)
+	if r.Name != name || g.isTakenDown(ctx, r.noteKey()) {
+		return record{}
+	}
+	return r
+}
+
+// patienceFor is how long a reader of files should wait to have a name confirmed.
+func (g *Registry) patienceFor(ctx context.Context, name Name) time.Duration {
+	if !name.Qualified {
+		ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+		defer cancel()
+		note, _ := g.memory.get(ctx, ownerSlot(name.Title)) // the lookup will report a bad disk
+		name = parseRecord(g.Self.Network, note).Name
+	}
+	if g.Follower.Kept(name).Record == nil {
+		return due.Limit
+	}
+	return keptPatience
+}

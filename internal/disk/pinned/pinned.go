@@ -1,0 +1,63 @@
+// Package pinned keeps sets of blobs that nothing evicts: a directory for each set, with a file of bare bytes for each
+// blob, and a small state that its user defines. A set exists for as long as its state file does.
+package pinned
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"strings"
+
+	"driftwood/internal/disk"
+	"driftwood/internal/disk/spool"
+	"driftwood/internal/disk/vfs"
+)
+
+const (
+	top = "followed"
+
+	// floor is the free disk that is left to the machine's owner, as by durable copies.
+	floor = 512 << 20
+	// readMemory holds the bodies that are being read. Beyond it they are read from their files.
+	readMemory = 32 << 20
+	// A set's directory is a random tag, a dash and its name. So a new set need not wait while an old one is erased.
+	tagLength = 8
+)
+
+// Folder holds sets. It is safe for concurrent use.
+type Folder struct {
+	fs     vfs.FS // gives up on a disk that hangs
+	bulk   vfs.FS // waits: a queue of writes is no hang, and must not turn readers away
+	spool  *spool.Spool
+	limits disk.Limits
+}
+
+// Open returns the sets in a data folder, and erases what is left of others.
+func Open(fsys vfs.FS) (f *Folder, sets []*Set, err error) {
+	f = &Folder{fs: vfs.Watch(fsys), bulk: fsys, limits: disk.Limits{Floor: floor}}
+	f.spool = spool.ForLoading(f.fs, readMemory)
+	var dirs []string
+	err = fsys.List(top, func(dir string) { dirs = append(dirs, dir) })
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	for _, dir := range dirs {
+		if strings.Index(dir, "-") != tagLength {
+			continue
+		}
+		set := f.set(dir)
+		if _, err := set.State(); errors.Is(err, fs.ErrNotExist) {
+			go set.Erase()
+			continue
+		}
+		_ = set.Recount() // it then seems empty, until its user recounts it and learns why
+		sets = append(sets, set)
+	}
+	return f, sets, nil
+}
+
+// Create makes an empty set, which outlasts a restart once it has been saved. Its name must be fit for a file.
+func (f *Folder) Create(name string) (*Set, error) {
+	set := f.set(rand.Text()[:tagLength] + "-" + name)
+	return set, set.makeDir()
+}

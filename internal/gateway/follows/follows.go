@@ -1,0 +1,67 @@
+// Package follows joins package follow to a node: to its disk, to its gets, and to the calls under /v1/follows.
+package follows
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/course"
+	"driftwood/internal/course/follow"
+	"driftwood/internal/course/names"
+	"driftwood/internal/disk/pinned"
+	"driftwood/internal/disk/vfs"
+	"driftwood/internal/gateway/api"
+)
+
+// Start has follower keep its courses in fsys, until ctx ends.
+func Start(ctx context.Context, follower *follow.Follower, fsys vfs.FS, store course.Store, registry *names.Registry) error {
+	folder, sets, err := pinned.Open(fsys)
+	if err != nil {
+		return fmt.Errorf("cannot open the followed courses: %w", err)
+	}
+	var shelves []follow.Shelf
+	for _, set := range sets {
+		shelves = append(shelves, set)
+	}
+	newShelf := func(name string) (follow.Shelf, error) { return folder.Create(name) }
+	follower.Start(ctx, follow.Config{Store: store, Names: registry, NewShelf: newShelf}, shelves)
+	return nil
+}
+
+// Before returns a node whose gets try the followed courses first. So every gateway and command works with no network.
+func Before(node api.Node, follower *follow.Follower) api.Node { return followingNode{node, follower} }
+
+type followingNode struct {
+	api.Node
+	follower *follow.Follower
+}
+
+func (n followingNode) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
+	body, err := n.follower.Open(ctx, key)
+	if body == nil && err == nil {
+		return n.Node.Get(ctx, key)
+	}
+	return api.Fetched{Body: body}, err
+}
+
+// Register adds /v1/follows to server. What somebody follows is private, so even reading it is for the node's own user.
+func Register(server *api.Server, follower *follow.Follower) {
+	call := func(pattern string, status int, answer func(ctx context.Context, ref string) (any, error)) {
+		server.Query(pattern, func(w http.ResponseWriter, r *http.Request) error {
+			if err := server.AdmitChange(r); err != nil {
+				return err
+			}
+			result, err := answer(r.Context(), r.PathValue("ref"))
+			if err != nil {
+				return err
+			}
+			return api.WriteJSON(w, status, result)
+		})
+	}
+	call("GET /v1/follows", http.StatusOK, func(context.Context, string) (any, error) { return follower.List(), nil })
+	call("GET /v1/follows/{ref}", http.StatusOK, func(_ context.Context, ref string) (any, error) { return follower.Describe(ref) })
+	call("PUT /v1/follows/{ref}", http.StatusAccepted, func(ctx context.Context, ref string) (any, error) { return follower.Follow(ctx, ref) })
+	call("DELETE /v1/follows/{ref}", http.StatusOK, func(ctx context.Context, ref string) (any, error) { return follower.Unfollow(ctx, ref) })
+}

@@ -1,0 +1,88 @@
+// Following: the courses that this node keeps whole on its machine. Only its own user is shown any of this.
+
+import { call, join, poll } from './api.js';
+import { html, icon, refresh } from './dom.js';
+import { bytes, plural, shorten } from './format.js';
+
+const pollMs = 1000;
+let known; // the last list, so that a new view does not jump when the next one comes
+const link = ref => `#/course/${join([ref])}`;
+const titleOf = course => course.ref.split('@')[0];
+
+// watch calls draw with the followed courses, until signal aborts or the node says that they are not this user's to see.
+function watch(signal, draw) {
+  const refused = new AbortController();
+  const update = () => call('/v1/follows').then(courses => draw((known = courses)), refusal => [401, 403].includes(refusal.status) && refused.abort());
+  if (known) draw(known);
+  poll(pollMs, AbortSignal.any([signal, refused.signal]), update);
+  return update;
+}
+
+function summary(course) {
+  const what = course.coming?.number ? `edition ${course.coming.number}` : 'this course';
+  const progress = course.size > 0 ? `: ${bytes(course.have)} of ${bytes(course.size)}` : '';
+  if (course.state === 'fetching') return `Fetching ${what}${progress}`;
+  if (course.state === 'whole') {
+    const but = course.taken_down ? `, but for ${plural(course.taken_down, 'item')} taken down` : '';
+    return `Whole on this machine${but} · ${bytes(course.disk).replace(' ', '\u00a0')}`;
+  }
+  const reasons = {
+    404: `Some of ${what} was never published${progress}`,
+    410: 'This has been taken down',
+    503: `Waiting for the network to fetch ${what}${progress}`,
+    507: `The disk has no room for ${what}${progress}`,
+  };
+  return reasons[course.problem_status] ?? `This cannot be kept: ${course.problem}`;
+}
+
+const meter = course => course.state !== 'whole' && course.size > 0 && html('progress', { max: course.size, value: course.have, 'aria-label': 'Fetched so far' });
+
+// oldEdition leads to the edition that is whole, for the name may lead to one that is not here yet.
+const oldEdition = course => course?.whole && course.coming &&
+  html('a', { href: link(course.whole.key) }, `Open edition ${course.whole.number}, which is whole on this machine`);
+
+// followBar lets the reader follow a course, and shows how that goes. With no edition, it goes by key.
+export function followBar(key, edition, signal) {
+  const ref = edition ? `${edition.name}@${edition.publisher}` : key;
+  const [text, more] = [html('span', { class: 'soft grow' }), html('div', { class: 'stack' })];
+  const button = html('button', { onclick: toggle });
+  const bar = html('div', { class: 'follow stack', hidden: true }, html('div', { class: 'row' }, button, text), more);
+  let course, refusal;
+  const update = watch(signal, courses => {
+    course = courses.find(c => c.ref === ref) ?? courses.find(c => c.whole?.key === ref);
+    bar.hidden = false;
+    refresh(button, course ? 'Stop following' : [icon('download'), 'Follow']);
+    refresh(text, refusal ?? (course ? summary(course) : 'Keep it on this machine, to open with no network.'));
+    refresh(more, course && [meter(course), course.whole?.key !== key && oldEdition(course)]);
+  });
+  async function toggle() {
+    refusal = await call(`/v1/follows/${join([course?.ref ?? ref])}`, { method: course ? 'DELETE' : 'PUT' }).then(() => null, error => error.message);
+    await update();
+  }
+  return bar;
+}
+
+// wholeEditionLink is for a course that will not open: it offers the edition that is kept, if there is one.
+export function wholeEditionLink(ref) {
+  const place = html('p', {});
+  call('/v1/follows').then(courses => refresh(place, oldEdition(courses.find(c => [c.ref, titleOf(c)].includes(ref)))), () => {});
+  return place;
+}
+
+// followedCourses is the start page's list.
+export function followedCourses(signal) {
+  const list = html('div', { class: 'recent followed' });
+  const section = html('section', { class: 'stack', hidden: true }, html('h2', {}, 'Followed'), list);
+  watch(signal, courses => {
+    section.hidden = courses.length === 0;
+    // The links stay while their text changes, so that the keyboard keeps its place.
+    while (list.children.length > courses.length) list.lastChild.remove();
+    courses.forEach((course, i) => {
+      const card = list.children[i] ?? list.appendChild(html('a', { class: 'card stack' }));
+      card.href = link(course.ref);
+      refresh(card, html('span', { class: 'row' }, icon('folder'), html('span', { class: 'name' }, shorten(titleOf(course)))),
+        html('span', { class: 'soft' }, summary(course)), meter(course));
+    });
+  });
+  return section;
+}
