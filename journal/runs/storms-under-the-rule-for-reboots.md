@@ -17,6 +17,4 @@ A quarter of the last 2,800 calms needed a vouch (689). In the last 1,200, 3 of 
 Storms reboot machines far more often than a campus does, so this is no forecast.
 
 - **Storm 3152.** A put that had first asked the leaders began its time anew, and was answered late. Mended in af889c1.
-- **Storm 5300 (open).** All four keepers were written off while they ran. One alone ended with a write-off's gap in two ranges, where the others had retired the list without one.
-  They believe a gap only if their orders explain it in a list that they still have, so they refused its reports, still after 30 minutes. To believe it would let a forged gap last after any large write-off.
-  It may be safe to take such a report without its gap wherever it retires nothing new; that was not tried. `TestAKeeperThatAloneHasAWriteOffsGapGetsItsVotesBack` shows it.
+- **Storm 5300.** One keeper alone ended with a write-off's gap, and the others refused its reports. [Mended](../bugs/a-gap-that-one-keeper-alone-has.md).

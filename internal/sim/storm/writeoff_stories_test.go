@@ -2,6 +2,7 @@ package storm
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/quorum"
@@ -78,15 +80,39 @@ func TestOneWriteOffNamesTheEmptiedKeepersOfAListThatOnlyALaptopKnows(t *testing
 
 // Storm 5300. One keeper gave up a list that the others went on to retire by its members' own word. They take its gap for a forgery.
 func TestAKeeperThatAloneHasAWriteOffsGapGetsItsVotesBack(t *testing.T) {
-	known.Issue(t, "has no votes")
-	campuses(t, []int{4}, func(t *testing.T, s *storm) {
-		s.Machines[0].Process.WriteOff(idsOf(s.Machines))
-		s.Run(time.Minute)
-		lone := s.Machines[3]
-		lone.Process.Do(func(peer.Time) {
-			lone.Process.Storage.Index.Amend(partition.Everything, quorum.History{WrittenOff: true}.Merge)
+	t.Parallel()
+	for _, layout := range [][]int{{3}, {4}, {4, 4, 4}, {9, 9, 9}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			campuses(t, layout, func(t *testing.T, s *storm) {
+				s.Machines[0].Process.WriteOff(idsOf(s.Machines))
+				s.Run(time.Minute)
+				lone := s.Machines[len(s.Machines)-1]
+				giveGap(lone)
+				s.Run(10 * time.Second)
+				// It leads some partitions, so the others' votes wait for changes that it must bring about.
+				s.rebootInTurn([]*whole.Machine{lone, s.Machines[0], s.Machines[1], lone}, serviceTime)
+				s.mustPut(s.Machines, 20)
+			})
 		})
-		s.Run(10 * time.Second)
-		s.rebootInTurn([]*whole.Machine{lone}, 10*time.Minute)
+	}
+}
+
+// The others take the rogue's proposals and hand-offs through several changes of keepers, and never its gap.
+func TestAForgedGapDoesNotSpreadWithItsForgersVotes(t *testing.T) {
+	campuses(t, []int{4, 4, 4}, func(t *testing.T, s *storm) {
+		s.Machines[0].Process.WriteOff(idsOf(s.Machines[:1]))
+		s.Run(time.Minute)
+		rogue := s.Machines[11]
+		giveGap(rogue)
+		s.rebootInTurn([]*whole.Machine{rogue, s.Machines[0], s.Machines[1], rogue}, serviceTime)
+		s.Expel(rogue)
+		s.Run(time.Minute)
+		s.mustAnswerAbsent(env.ErrNotFound)
+	})
+}
+
+func giveGap(m *whole.Machine) {
+	m.Process.Do(func(peer.Time) {
+		m.Process.Storage.Index.Amend(partition.Everything, quorum.History{WrittenOff: true}.Merge)
 	})
 }

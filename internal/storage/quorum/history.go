@@ -145,6 +145,15 @@ func (h History) floorOf(line uint32) (floor uint32) {
 	return max(floor, h.Floor)
 }
 
+// HasRetiredAllOf reports whether every configuration that is retired in another history is retired in this one.
+func (h History) HasRetiredAllOf(other History) bool {
+	isNews := func(id ConfigID) bool {
+		floor := h.floorOf(id.Line)
+		return other.floorOf(id.Line) > floor || id.Epoch >= floor && !slices.Contains(h.Retired, id)
+	}
+	return !h.Empty() && other.Floor <= h.Floor && !slices.ContainsFunc(other.Retired, isNews)
+}
+
 // tidy retires what can be retired and raises the floors. The history must not share its lists.
 func (h History) tidy() History {
 	h.Active = slices.DeleteFunc(h.Active, func(c Config) bool {
@@ -232,6 +241,17 @@ func (h History) SoundAmong(nodes []Member) bool {
 	return !h.Empty() && !slices.ContainsFunc(h.Active, func(c Config) bool {
 		others := c.all() &^ c.where(func(m Member) bool { return slices.Contains(nodes, m) })
 		return !c.RetirableBy(nodes) && (c.Members == nil || c.rule().quorum(others))
+	})
+}
+
+// HeirsNeedMoreThan reports whether some configuration that an heir has handed off would still wait for a machine
+// once all of these nodes had.
+func (h History) HeirsNeedMoreThan(nodes []Member) bool {
+	return slices.ContainsFunc(h.Active, func(c Config) bool {
+		for _, m := range nodes {
+			c.HandedOff |= c.where(m.Is)
+		}
+		return c.Inherited != 0 && !c.Settled() && !c.retired()
 	})
 }
 

@@ -65,3 +65,23 @@ func TestOnlyItsOwnLineOpensAProposalThatContinuesOne(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALaterHistoryHasRetiredAllOfAnother(t *testing.T) {
+	first := Found(Config{ConfigID: ConfigID{Epoch: 1, Nonce: 1}, Members: threeMembers})
+	if (History{}).HasRetiredAllOf(first) {
+		t.Error("an empty history has retired something")
+	}
+	for name, start := range map[string]History{"by the floor": first, "above a doubt": renewed(first, false)} {
+		past := []History{start}
+		for range 3 * heldUpAfter {
+			past = append(past, renewed(past[len(past)-1], true))
+		}
+		for i, h := range past {
+			for j, other := range past {
+				if got := h.HasRetiredAllOf(other); got != (i >= j) {
+					t.Errorf("%s: %d retirements include %d: %t", name, i, j, got)
+				}
+			}
+		}
+	}
+}

@@ -19,7 +19,7 @@ import (
 //     the sender, or meet every quorum of it. A sound one takes no configuration that they could not retire,
 //     unless two keepers of the list have that too.
 //  3. A gap that lasts for ever needs orders that explain it in a configuration that this node has, or the same two keepers.
-//     Any other gap ends with a vouch.
+//     Without either, the rest of the report may still be taken (lonegap.go). Any other gap ends with a vouch.
 //
 // Honest news passes the second rule, since a quorum of members knows whatever follows a configuration.
 // A node whose history is not sound may need a stranger's. It takes any that two keepers of the list have too,
@@ -146,7 +146,7 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 			r.configs = append(r.configs, c)
 		}
 	}
-	r.gap = merged.WrittenOff && !had.WrittenOff && !x.writeOffs.explains(had) && !(r.needy && x.writeOffs.mayExplain(had, x.Overlay.Keepers()))
+	r.gap = merged.WrittenOff && !had.WrittenOff && !x.believesGap(had, r)
 	for _, m := range r.present {
 		if k, _ := x.Directory.InView(m.ID); m.ID != x.Self.ID {
 			r.witnesses = append(r.witnesses, witness{k.Contact, slices.ContainsFunc(r.configs, func(c quorum.Config) bool { return c.Includes(m) })})
@@ -161,6 +161,12 @@ func (x *exchanger) weigh(had quorum.History, told run, teller quorum.Member) *r
 		}
 	}
 	return r
+}
+
+// believesGap reports whether a write-off's gap needs no witness. A node that cannot do without the teller asks less of the orders.
+func (x *exchanger) believesGap(had quorum.History, r *rumour) bool {
+	needsTeller := r.needy || had.HeirsNeedMoreThan(r.present)
+	return x.writeOffs.explains(had) || needsTeller && x.writeOffs.mayExplain(had, x.Overlay.Keepers())
 }
 
 // outlasts reports whether a leader's configuration could be retired once that leader is revoked.
@@ -216,8 +222,11 @@ func (x *exchanger) inquire(now peer.Time, r *rumour, done func(now peer.Time, c
 			ask(now, unasked[1:])
 		})
 	}
-	ask(now, r.witnesses[:min(len(r.witnesses), witnesses)])
+	ask(now, r.asked())
 }
+
+// asked is the witnesses that an inquiry may call.
+func (r *rumour) asked() []witness { return r.witnesses[:min(len(r.witnesses), witnesses)] }
 
 // joinInquiry reports whether witnesses are being asked about the same configurations, and then has next called when that ends.
 // After a heal every follower tells of the same at once.

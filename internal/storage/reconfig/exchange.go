@@ -171,6 +171,11 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 	serial := x.Index.Serial
 	waited := false
 	var proceed func(peer.Time, bool)
+	proceedWithoutGaps := func(now peer.Time) {
+		var fewer bool
+		theirs, fewer = x.withoutNeedlessGaps(theirs)
+		proceed(now, fewer)
+	}
 	proceed = func(now peer.Time, ok bool) {
 		switch r := x.rumourIn(theirs); {
 		case !ok || serial != x.Index.Serial: // it has forgotten some of them meanwhile
@@ -180,11 +185,15 @@ func (x *exchanger) merge(now peer.Time, from peer.Contact, theirs *report, urge
 		case !waited && x.joinInquiry(r, func(now peer.Time) { proceed(now, true) }):
 			waited = true
 		case !x.Budget.Grant(now, from.ID, budget.Rumours, 1):
-			done(now, false)
+			proceedWithoutGaps(now)
 		default:
 			x.inquire(now, r, func(now peer.Time, confirmed bool) {
 				if !confirmed {
 					x.refused(r)
+				}
+				if !confirmed && r.gap {
+					x.catchUp(now, r.run, r.asked(), proceedWithoutGaps)
+					return
 				}
 				proceed(now, confirmed && serial == x.Index.Serial && x.adopt(now, theirs, r.run))
 			})
