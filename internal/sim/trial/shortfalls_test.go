@@ -56,7 +56,6 @@ var shortfalls = map[string][]shortfall{
 	"hostile":         {upkeepOver(assembled)},
 	"upkeep":          {upkeepOver(assembled)},
 	"crowd":           {upkeepOver(assembled)},
-	"full-index":      {upkeepOver(assembled)},
 	"boot":            {upkeepOver(bounds{"cold start": 6900})},
 	"rush":            {upkeepOver(bounds{"cold start": 7400})},
 	"young":           {upkeepOver(bounds{"cold start": 7600})},

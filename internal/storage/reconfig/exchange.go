@@ -146,8 +146,7 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 			done(now, nil)
 			return
 		}
-		// Comparing records in mid-pull would only find what it lacks, unless it has far more.
-		if theirs.catchingUp && !x.hasNews(theirs) && !x.Puller.IsFarBehind(theirs.source(to)) {
+		if theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
 			x.noteUntold(theirs.runs...)
 			done(now, theirs)
 			return
