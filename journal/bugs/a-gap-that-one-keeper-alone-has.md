@@ -20,3 +20,5 @@ Twelve keepers were written off, one forged a gap, and another rebooted: the gap
 Without a write-off of a quorum's worth, or without the reboot, it does not.
 
 Tests: `TestAKeeperThatAloneHasAWriteOffsGapGetsItsVotesBack`, `TestAForgedGapDoesNotSpreadWithItsForgersVotes`. Both fail without the fix.
+
+With the fix (90b9c98), none of 450 fresh storms failed: seeds 14,000 to 14,249 and 15,000 to 15,199. So few cannot show that a rate of one in thousands has fallen.
