@@ -222,7 +222,7 @@ func (r *Reconfigurer) Voting() bool {
 			}
 		}
 	}
-	return r.Role.Idle() || len(r.Role.Ranges()) > 0
+	return r.Role.Spare() || len(r.Role.Ranges()) > 0
 }
 
 // Released reports whether no configuration that is still active has this node, and the leaders know it,

@@ -69,6 +69,9 @@ func (r *Role) Drafted() bool { return r.draft.needed }
 // Idle reports whether the node is no keeper, and is not about to become one.
 func (r *Role) Idle() bool { return r.draft.judged && !r.current.Keeper && r.draft.scarceFrom == 0 }
 
+// Spare is Idle, but stays true while a node that has seen enough stable machines waits for some of them to return, which takes minutes.
+func (r *Role) Spare() bool { return r.Idle() || !r.current.Keeper && r.draft.hadPlenty }
+
 // Reviewed reports whether the ranges are those of the present view.
 func (r *Role) Reviewed() bool { return r.version == r.env.Overlay.KeepersVersion() }
 
