@@ -253,6 +253,19 @@ func TestARestartOfEveryLabMovesUnderOnePercent(t *testing.T) {
 	})
 }
 
+// Catching up with the orders uses up the ceilings before the views have filled. So the first heartbeats are refused,
+// by partners of whose role nothing is known yet.
+func TestLabsThatRefuseTheirFirstHeartbeatAreNotTakenForLaptops(t *testing.T) {
+	s := storyOf(t, 0, 0, shape{Campuses: 7})
+	s.enrolOn(new(whole.Host), 70, whole.Spec{AlwaysOn: true})
+	s.Run(30 * time.Second)
+	s.Stock(2000, stockedBlob)
+	s.Run(30 * time.Second)
+	if s.moved() >= 2000/100 {
+		t.Errorf("%d copies were made", s.moved())
+	}
+}
+
 // The one holder that is left has forgotten who shares a third of its blobs, so the others still list more than it does.
 func TestEntriesThatAreOnlyMissingHideNoLostCopy(t *testing.T) {
 	university(t, 4, 4, func(t *testing.T, s *storm) {

@@ -226,6 +226,9 @@ func (w watcher) presume(now peer.Time, p *partner) {
 	case inView && p.silent: // it is back, by the view or by its own call
 		p.Role, p.silent, p.absentFrom, p.heldFrom = k.Role, false, 0, 0
 		w.judge(now, p)
+	case inView && p.refused && k.Keeper: // it had no room to tell its role, and may not have been in view then
+		p.Role = k.Role
+		w.judge(now, p)
 	case !p.silent && (missing && held > budget.Call || !p.tried && held > leastGap):
 		w.missed(now, p)
 	}
