@@ -35,3 +35,30 @@ func TestALaptopThatIsItselfLateIsNotDrafted(t *testing.T) {
 		t.Error("it was not drafted after it")
 	}
 }
+
+// someLabs is the overlay of a laptop that knows of so many lab machines.
+type someLabs struct {
+	noKeepers
+	count int
+}
+
+func (o *someLabs) KeepersVersion() uint64 { return uint64(o.count) }
+
+func (o *someLabs) Keepers() peer.Keepers {
+	view := peer.Keepers{Arc: ring.Whole}
+	for i := range o.count {
+		view.List = append(view.List, peer.Info{Contact: peer.Contact{ID: ring.ID(1 + i)}, Role: peer.Role{Keeper: true, Stable: true}})
+	}
+	return view
+}
+
+func TestALaptopIsSpareWhileItWaitsForLabsToReturn(t *testing.T) {
+	labs := &someLabs{count: 40}
+	r := New(&env.Env{Overlay: labs, Peers: new(rpc.Peers)})
+	r.Review(time.Second, true)
+	labs.count = 2
+	r.Review(2*time.Second, true)
+	if r.Idle() || !r.Spare() {
+		t.Errorf("as it waits it is idle: %t, and spare: %t", r.Idle(), r.Spare())
+	}
+}
