@@ -1,0 +1,9 @@
+# A deputy that never heard enough
+
+**How it showed.** `TestTwoNeighboursInACrashLoopArePassedOver` failed once a change had dealt its seed anew. Before that change it failed on 6 of 36 seeds (simulated).
+
+**Cause.** At each reboot of a follower, a deputy drops its report and waits up to two seconds before it asks again. It decided nothing while a report was missing. With two followers in loops one always was, so a proposal stayed unopened for 100 s, while five members died.
+
+**Still open.** The mend is that `heardEnough` waits for no follower that may not be asked yet. It is part of f4b479ea, which is reverted, and was tried only on the seed that failed.
+
+**Wrong guesses.** That the third keeper had no history, and then that it had not met the heirs. Neither change helped, for it was standing in all along.
