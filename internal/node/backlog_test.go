@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
-	"driftwood/internal/core"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/fetch"
@@ -26,7 +25,7 @@ func TestAHolderBehindThousandsOfTakedownsPutsAndOffersAllButWhatIsDown(t *testi
 	for _, n := range f.nodes {
 		n.loop.enter(func(now peer.Time) {
 			for _, order := range all {
-				n.core.Orders.Restore(now, order)
+				n.orders.Restore(now, order)
 			}
 		})
 	}
@@ -36,7 +35,7 @@ func TestAHolderBehindThousandsOfTakedownsPutsAndOffersAllButWhatIsDown(t *testi
 	offers := func(data []byte) bool {
 		has := make(chan bool, 1)
 		holder.loop.enter(func(now peer.Time) {
-			holder.core.Storage.Blobs.Fetcher.Answer(now, peer.Identity{}, fetch.Question{Key: blob.KeyOf(data)}, func(_ peer.Time, a fetch.Answer) { has <- a.Has })
+			holder.storage.Blobs.Fetcher.Answer(now, peer.Identity{}, fetch.Question{Key: blob.KeyOf(data)}, func(_ peer.Time, a fetch.Answer) { has <- a.Has })
 		})
 		return <-has
 	}
@@ -45,7 +44,7 @@ func TestAHolderBehindThousandsOfTakedownsPutsAndOffersAllButWhatIsDown(t *testi
 	}
 	f.eventually(func() error {
 		if !offers(data) {
-			return core.ErrCatchingUp
+			return errCatchingUp
 		}
 		return nil
 	})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"driftwood/internal/core"
 	"driftwood/internal/sim/whole"
 )
 
@@ -274,7 +273,7 @@ func (s *strained) get(m *whole.Machine) {
 			return
 		}
 		phase.due++
-		if errors.Is(answer.Err, core.ErrOverloaded) {
+		if errors.Is(answer.Err, whole.ErrTurnedAway) {
 			phase.turnedAway++
 		} else if answer.Err == nil && answer.Wait < inTime {
 			phase.inTime++

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"driftwood/internal/member"
 	"driftwood/internal/storage/partition"
 )
 
@@ -22,18 +21,14 @@ func (p *Process) Vouch() {
 			o.cutShort = true
 		}
 	}
-	if len(o.vouched) == 0 { // the judge must still see where it has got to
-		p.give(o, member.Order{Kind: member.Vouch})
-	} else {
-		p.give(o, member.NamingRuns(member.Vouch, o.vouched)...)
-	}
+	p.give(o)
 }
 
 // giveWriteOffs does as the command does before any vouch.
 func (p *Process) giveWriteOffs() {
 	for _, o := range p.m.w.orders {
 		if len(o.gone) > 0 {
-			p.submit(o)
+			p.hand(o)
 		}
 	}
 }
@@ -43,39 +38,29 @@ func (p *Process) VouchStanding(on bool) {
 	p.m.w.Tell("the operator's standing vouch is %t from now, at %v", on, p.m)
 	if on {
 		p.giveWriteOffs()
-		p.give(&order{standing: true}, member.Order{Kind: member.StandingVouch})
-		return
 	}
-	held := p.m.orders()
+	o := &order{standing: on}
 	for _, earlier := range p.m.w.orders {
-		if earlier.standsDespite(held) {
-			name := earlier.issued.UnixMilli()
-			p.give(&order{withdrawn: name}, member.WithdrawalOf(name))
+		if earlier.standing && !on {
+			o.withdrawn = append(o.withdrawn, earlier.issued.UnixMilli())
 		}
 	}
+	p.give(o)
 }
 
 // stands reports whether some orders have a standing vouch, and not its withdrawal.
 func stands(orders []*order) bool {
-	return slices.ContainsFunc(orders, func(o *order) bool { return o.standsDespite(orders) })
+	return slices.ContainsFunc(orders, func(o *order) bool {
+		withdraws := func(later *order) bool { return slices.Contains(later.withdrawn, o.issued.UnixMilli()) }
+		return o.standing && !slices.ContainsFunc(orders, withdraws)
+	})
 }
 
-func (o *order) standsDespite(orders []*order) bool {
-	name := o.issued.UnixMilli()
-	return o.standing && !slices.ContainsFunc(orders, func(later *order) bool { return later.withdrawn == name })
-}
-
-// noteStandingVouch is told whether a process holds one, whenever that may have changed.
-func (p *Process) noteStandingVouch(holds bool) {
-	w := p.m.w
-	if p.standing {
-		w.standing--
-		w.stoodUntil = w.now
+// noteStandingVouch is called as a node obeys one, and then each time that orders spread.
+func (m *Machine) noteStandingVouch() {
+	if m.Process != nil && stands(m.disk.orders) {
+		m.w.stoodUntil = m.w.now + spreadEvery
 	}
-	if holds {
-		w.standing++
-	}
-	p.standing = holds
 }
 
 // covers reports whether an order is a vouch that speaks of a run, in reach or not.
@@ -96,9 +81,7 @@ func (w *World) vouchedFor(r *run, by time.Duration) bool {
 	return w.stoodFor(r) || vouchesFor(w.orders, r, by)
 }
 
-func (w *World) stoodFor(r *run) bool {
-	return w.standing > 0 || w.stoodUntil > 0 && w.stoodUntil >= r.began
-}
+func (w *World) stoodFor(r *run) bool { return w.stoodUntil > 0 && w.stoodUntil >= r.began }
 
 // vouchedUntruly reports whether a run began on an old disk, and a vouch has spoken of it.
 func (w *World) vouchedUntruly(r *run) bool {
@@ -115,7 +98,7 @@ func (w *World) AllVouchedFor() bool {
 		}
 	}
 	held := slices.DeleteFunc(slices.Clone(w.orders), func(o *order) bool {
-		return !slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Running() && m.hasOrder(o) })
+		return !slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Running() && slices.Contains(m.orders(), o) })
 	})
 	return stands(held) || slices.ContainsFunc(held, func(o *order) bool { return len(o.reached) > 0 && !o.cutShort && o.at > lastStart })
 }
