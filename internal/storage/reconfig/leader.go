@@ -81,9 +81,11 @@ func (l *leader) work(now peer.Time) {
 }
 
 // heardEnough reports whether every follower has reported or is silent. The last two are not waited for long,
-// since a pull goes on for as long as its source likes.
+// since a pull goes on for as long as its source likes. Nor is one that may not be asked yet: two in crash loops would take turns at that.
 func (l *leader) heardEnough(now peer.Time) bool {
-	awaited := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool { return f.silent || f.report != nil && !f.calling })
+	awaited := slices.DeleteFunc(slices.Clone(l.followers), func(f *follower) bool {
+		return f.silent || !f.calling && (f.report != nil || now < f.notUntil)
+	})
 	if len(awaited) > 2 || slices.ContainsFunc(awaited, func(f *follower) bool { return !f.calling || now-f.calledAt < budget.Settle }) {
 		return false
 	}
