@@ -45,6 +45,7 @@ quick: ## the tests that take seconds
 
 soak: ## the sweeps, and STORMS storms: for a change of protocol
 	go test -count=1 -timeout=8h -run '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
+	go test -count=1 -timeout=8h ./internal/sim/storm -run TwoNeighboursInACrashLoop/700 -seeds 36
 	go run ./cmd/driftwood-sim storm --seeds $(STORMS)
 
 lint: ## gofmt, go.mod, vet and staticcheck

@@ -14,7 +14,7 @@ It tells of its own day, and is not kept up to date: [the manual](../docs/README
 | [Placement](decisions/placement.md) | Why copies do not go to three successors. |
 | [The second design of storage](decisions/second-design.md) | Repair by the holders, and records that say where a blob is. |
 | [Not found](decisions/not-found.md) | When a node may say that a blob does not exist. |
-| [The margin](decisions/margin.md) | Why a campus that is cut off refuses puts. |
+| [Reboots](decisions/heirs-need-a-vouch.md) | Why a keeper that has rebooted has no vote until somebody vouches for it. |
 | [Overload](decisions/overload.md) | An overload that outlasted its cause. |
 | [On real machines](runs/scale.md) | What gave way at size. |
 

@@ -61,8 +61,9 @@ func (m members) serveAuthority(flags ...string) (addr string, stop func()) {
 	}
 	stop = sync.OnceFunc(func() { _, _ = server.Process.Kill(), server.Wait() })
 	m.Cleanup(stop)
-	line, _ := bufio.NewReader(log).ReadString('\n')
-	_, addr, _ = strings.Cut(strings.TrimSpace(line), "addr=")
+	for lines := bufio.NewScanner(log); addr == "" && lines.Scan(); { // its first contact with a node may be logged before that
+		_, addr, _ = strings.Cut(lines.Text(), " addr=")
+	}
 	return addr, stop
 }
 

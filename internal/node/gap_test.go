@@ -36,7 +36,8 @@ func (f *fleet) sign(o member.Order) member.Order { return f.issuer.Order(o, tim
 // vouch is for a fleet that fits one page of the roll.
 func (f *fleet) vouch(sign func(member.Order) member.Order) {
 	f.Helper()
-	roll, err := f.nodes[0].CallRoll(f.Context(), 0)
+	var roll client.Roll
+	err := f.retry(func() (err error) { roll, err = f.nodes[0].CallRoll(f.Context(), 0); return err }) // as the command does
 	for _, order := range member.NamingRuns(member.Vouch, slices.Concat(roll.Running, roll.Unvouched)) {
 		err = errors.Join(err, f.nodes[0].Submit(sign(order).Marshal()))
 	}

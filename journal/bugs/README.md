@@ -9,11 +9,14 @@
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
+- [A deputy beside two reboot loops never decided](a-deputy-that-never-decided.md)
+- [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
 - [A leader reports a doubt that has ended (open)](a-doubt-that-is-reported-too-long.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
+- [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)
 - [A large takedown hung on the node that took it](a-large-takedown-hung-on-one-node.md)
 - [A takedown of thousands of parts took minutes](a-large-takedown.md)
@@ -57,10 +60,12 @@
 - [A vouch that was given behind a cut left its gap, and did not say so](a-vouch-as-a-cut-heals.md)
 - [A vouch overtook the write-off of restored machines](a-vouch-overtook-a-write-off.md)
 - [A gap that was vouched for came back](a-vouched-gap-comes-back.md)
+- [A laptop that waited for labs did not say that it votes](a-waiting-laptop-was-not-voting.md)
 - [A witness without UDP came too late among many silent addresses](a-witness-by-tcp-came-too-late.md)
 - [An edition that was down hid a swap](an-edition-that-was-down-hid-a-swap.md)
 - [Another login answered at the API's port](an-impostor-at-the-apis-port.md)
 - [An order that was handed to a revoked node went nowhere, with exit code 0](an-order-given-to-a-shunned-node.md)
+- [An overloaded node kept a wrong successor](an-overloaded-node-kept-a-wrong-successor.md)
 - [Another login's unread listings stopped the owner's Git LFS](another-login-held-all-listings.md)
 - [Another login's slow downloads stopped the owner's gets](another-login-held-every-body.md)
 - [Another login could own `localhost`, or shut the node's user out](another-login-took-localhost.md)
@@ -131,6 +136,7 @@
 - [L8: copies that were counted on old hearsay](l8-copies-counted-on-hearsay.md)
 - [L8: last copies waited for other holders' third ones](l8-last-copies-waited.md)
 - [L9: three small ways to lose a copy](l9-store-mishaps.md)
+- [Labs were taken for laptops after a mass restart](labs-taken-for-laptops.md)
 - [Labs that returned together served what was taken down](labs-that-return-together.md)
 - [Git LFS behind a TLS proxy was sent to `http://`](lfs-behind-tls.md)
 - [A Git LFS object that took over six minutes to arrive could not be pulled](lfs-long-proofs.md)
@@ -216,5 +222,6 @@
 - [W9: `fetch` and `ls` said *not found* while in doubt](w9-commands-deny-a-path.md)
 - [W9: a paused node called a sound upload invalid](w9-paused-upload.md)
 - [W9: `where` and `doctor` were sure while in doubt](w9-where-and-doctor.md)
+- [Three faults where the fixes for names and for reboots met](where-the-fixes-met.md)
 - [Why the founder stopped](why-the-founder-stopped.md)
 - [Witnesses on a ring of their own came too late](witnesses-on-another-ring.md)

@@ -9,3 +9,5 @@ The `Spec` now stays as it was asked for, and each run takes a free port.
 An idle machine's holder starts near 200,000, so that was enough. A busy one's may never have measured a fast link.
 Load alone did not reproduce it: 12 runs of 12 passed on two crowded cores. With the holder capped at 5,000 a second the first run failed with that message (measured).
 The liar now claims 100 a second, and passes 3 runs of 3 under that cap, and 12 of 12 without. The test's limits are unchanged.
+
+Two more failed once the tests ran side by side. One read the authority's address from its first line of log, which its first contact with a node can now precede. The other called the roll once, where the command retries.

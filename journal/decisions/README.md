@@ -15,19 +15,23 @@
 - [Holders that were misjudged, and repair in batches](copies.md)
 - [What a get and a put cost](cost.md)
 - [Courses out of blobs](courses.md)
+- [Each attack, its defence and its test](defences.md)
 - [`driftwood dev`, and the web page](dev-and-page.md)
 - [The disk: copies, bodies in transit, and the journal](disk.md)
 - [Downloads by name that join no two editions](downloads-by-name.md)
 - [Names that tell the truth](editions.md)
 - [Fetch keeps receipts, outside the copy](fetch-keeps-receipts.md)
+- [A leader fetches the history that it lacks](fetching-a-history.md)
 - [A signed order is final, and one order names a list](final-orders-and-lists.md)
 - [Only the start of a change waits for the budget](finishing.md)
 - [Tests that failed by luck](flakes.md)
+- [Following a course](following-a-course.md)
 - [What a forged ledger may do](forged-ledgers.md)
 - [Dropping the names of arcs that a keeper has left](forgetting.md)
 - [Founding once, and naming the gone](founding.md)
 - [The front door: who may call the API](front-door.md)
 - [Keeping four copies when the holders are full](full-stores.md)
+- [A get turns to an ordered list of sources](get-sources.md)
 - [The ring by gossip alone](gossip-alone.md)
 - [Who is on the ring: dial-back, and no incarnation numbers](guests.md)
 - [An heir counts only once it is vouched for](heirs-need-a-vouch.md)
@@ -41,8 +45,10 @@
 - [The slowest 1% of lookups](lookup-tail.md)
 - [A margin for spread configurations](margin.md)
 - [What gossip spends in trouble, and on what](meetings.md)
+- [Moving a full index](moving-a-full-index.md)
 - [The shell around the pure layers](node-shell.md)
 - [When a node may say "not found"](not-found.md)
+- [The protocols are assembled once](one-core.md)
 - [Old data formats in one place](one-migration.md)
 - [Expelling a member and taking a blob down, with no server](orders.md)
 - [A simulator that can show overload](overload-simulator.md)

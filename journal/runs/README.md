@@ -2,7 +2,9 @@
 
 `tools/index-journal` writes this list.
 
+- [An independent check of the rule for reboots](an-independent-check-of-reboots.md)
 - [Benchmarks](benchmarks.md)
+- [Days and nights of 60,000 nodes and 400 TB](capacity.md)
 - [Verdicts of the check of the promises, seed 101](check-seed-101.md)
 - [Verdicts of the check of the promises, seed 102](check-seed-102.md)
 - [Verdicts of the check of the promises, seed 201](check-seed-201.md)
