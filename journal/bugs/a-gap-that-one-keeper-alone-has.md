@@ -1,6 +1,6 @@
 # A gap that one keeper alone has
 
-All simulated. In storm 5300 at edd8f7d, all four keepers were written off while they ran. One ended with a write-off's gap in two ranges,
+All simulated. In storm 5300 at df96d69, all four keepers were written off while they ran. One ended with a write-off's gap in two ranges,
 where the others had retired the list without one. They believed a gap only if their orders explained it in a list that they still had.
 So they refused that keeper's reports for ever, and it never got its votes back. One storm in 2,800 ended so.
 
@@ -21,4 +21,4 @@ Without a write-off of a quorum's worth, or without the reboot, it does not.
 
 Tests: `TestAKeeperThatAloneHasAWriteOffsGapGetsItsVotesBack`, `TestAForgedGapDoesNotSpreadWithItsForgersVotes`. Both fail without the fix.
 
-With the fix (90b9c98), none of 450 fresh storms failed: seeds 14,000 to 14,249 and 15,000 to 15,199. So few cannot show that a rate of one in thousands has fallen.
+With the fix (62890de), none of 450 fresh storms failed: seeds 14,000 to 14,249 and 15,000 to 15,199. So few cannot show that a rate of one in thousands has fallen.

@@ -1,6 +1,6 @@
 # A note that could not be erased passed a backup off as a restart
 
-**How it showed** (measured, on real processes under load, at 6f08587). Four labs were stopped and backed up. They ran with read-only run folders, were truly vouched for, and took puts.
+**How it showed** (measured, on real processes under load, at 600d999). Four labs were stopped and backed up. They ran with read-only run folders, were truly vouched for, and took puts.
 Then the folders became writable, and the backups were put back. All four said `start=restart`. There were 280 false 404s, and edition 1 was confirmed after edition 11.
 
 **Cause.** A process that lost the use of its note while it ran stopped voting. One that could not open it at all tried once to delete it, ignored the failure, and voted.

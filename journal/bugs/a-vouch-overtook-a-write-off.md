@@ -1,6 +1,6 @@
 # A vouch overtook the write-off of restored machines
 
-**How it showed** (measured, on real processes under load, at 6f08587). Five labs were restored. The operator wrote them off at one of them, which was cut off and then stopped, and vouched at another.
+**How it showed** (measured, on real processes under load, at 600d999). Five labs were restored. The operator wrote them off at one of them, which was cut off and then stopped, and vouched at another.
 Both commands exited 0, and both words were true. There were 123 false 404s, and three confirmed answers with a superseded edition.
 
 **Cause.** A vouch left out only the machines that its node knew to be written off. The storms' judge asked the same node, so it counted such a vouch as untrue, and excused what followed.

@@ -45,11 +45,11 @@ These designs were built. Three gauges, of which the simulated hosts are extreme
 | All repair yields to clients | | 322, 112 | 73%, 89% |
 | A fixed 32 at each holder, and 16 at each keeper | | 97, 33 | |
 | Credits at the keeper: each request that it serves earns a part of a copy | 142 left at 33 s | 179, 51 | 22%, 23% (with smaller floors) |
-| Credits at the holder (commit 70edf69a) | 2,159 left at 34 s, and 520 fifth copies | 101, 24 | 22%, 39% |
+| Credits at the holder (commit 43fb8a38) | 2,159 left at 34 s, and 520 fifth copies | 101, 24 | 22%, 39% |
 | Windows halve with each 250 ms of lag, and last copies' with each 500 | 39 left at 33 s | 41, 0 | 20%, 13% |
 | The same with 100 ms and 400 | | 7, 0 | 20%, 35% |
 | Third copies give way to an eighth, and no further | 1,071 left at 33 s | 24, 0 | 20%, 15% |
-| And the three fixes below (commit 6764c134) | none left at 23 s | | |
+| And the three fixes below (commit 2d2efdd1) | none left at 23 s | | |
 | **And credits as a second limit (kept)** | **373 left at 34 s** | **20, 0** | **24%, 50%** |
 
 We expected credits to win, since they are a true share. But they add work in proportion to a load that is already too much. The lag passed two seconds, live machines were taken for dead, and their blobs joined the line.

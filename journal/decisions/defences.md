@@ -1,6 +1,6 @@
 # Each attack, its defence and its test
 
-This is the full list as it stood at 92e88df. [The page on security](../../docs/design/security.md) has the model, and what is not defended.
+This is the full list as it stood at 19e5690. [The page on security](../../docs/design/security.md) has the model, and what is not defended.
 
 ## Against anybody
 

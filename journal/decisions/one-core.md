@@ -1,13 +1,13 @@
 # The protocols are assembled once
 
-**State: built, and not in the program.** It is commit b861da8e, with [the get's sources](get-sources.md) and [a fix to T-Man](../bugs/an-overloaded-node-kept-a-wrong-successor.md). 60fbf8ad reverts it, because its checks did not end before the protocols were frozen.
-`git revert 60fbf8ad` brings it back, with its documents. Then run `make test` and `make soak`, and delete the state at the top of these three entries.
+**State: built, and not in the program.** It is commit 7e125b99, with [the get's sources](get-sources.md) and [a fix to T-Man](../bugs/an-overloaded-node-kept-a-wrong-successor.md). 753816d8 reverts it, because its checks did not end before the protocols were frozen.
+`git revert 753816d8` brings it back, with its documents. Then run `make test` and `make soak`, and delete the state at the top of these three entries.
 
 | Check | Result |
 |---|---|
 | `TestEveryTrialKeepsItsPromisesInASmallFleet`; storms 1 to 100 | Passed on the final code. `busy-hosts` has nothing to spare. |
 | `make lint`; the tests of `core`, `overlay`, `storage`, `rules`, `sim/whole`, `sim/planted` and `sim/scenario` | Passed a few unrelated commits earlier. |
-| The tests of `node` | The same, but for `TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks`, which failed alike at 6f08587. |
+| The tests of `node` | The same, but for `TestAPowerCutAtAnyStepOfTheFirstStartLeavesANetworkThatWorks`, which failed alike at 600d999. |
 | The stories of `sim/storm` | Passed before the get's sources and the fix to T-Man. **Not run to their end since.** |
 | 300 storms | **Never passed whole.** The one whole run failed on seed 294, whose cause is fixed. Two later runs were stopped, with no failure so far. |
 | The other tests of `sim/trial`; the sweeps; the tests of the commands and gateways | Partly run, with no failure; not run to their end; not run. |

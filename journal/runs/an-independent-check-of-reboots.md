@@ -17,7 +17,7 @@ clones from before and after a vouch; restores after a withdrawn standing vouch;
 
 | Program | Seeds | Result |
 |---|---|---|
-| 6f08587 | 1 | Twelve parts held. Two gave false 404s and stale confirmed names: [the note](../bugs/a-note-that-could-not-be-erased.md) and [the write-off](../bugs/a-vouch-overtook-a-write-off.md) |
+| 600d999 | 1 | Twelve parts held. Two gave false 404s and stale confirmed names: [the note](../bugs/a-note-that-could-not-be-erased.md) and [the write-off](../bugs/a-vouch-overtook-a-write-off.md) |
 | With both fixes | 2 and 4; two parts on 3; the mixes on 5 and 6 | All 36 held |
 
 The flood was at first too weak to reach a compaction. On seed 3 it reached four. Not played were a prepared folder that starts after ten minutes, and repair behind full links.

@@ -7,9 +7,9 @@ All simulated, as the rule was being mended. A storm takes four to five core-sec
 | 1 to 150 | 658b150 | 3 | 28 | 2 |
 | 1,000 to 1,399 | A little later | 11 | 86 | 13 |
 | 2,000 to 2,599 | After the fixes for those | 0 | 123 | 16 |
-| 3,000 to 3,999 | 9adfe0f | 1 | 199 | 33 |
-| 4,000 to 4,599 | 7faef26 | 0 | 126 | 16 |
-| 5,000 to 5,599 | 6f08587 | 1 | 149 | 27 |
+| 3,000 to 3,999 | 4538c3d | 1 | 199 | 33 |
+| 4,000 to 4,599 | e2000e6 | 0 | 126 | 16 |
+| 5,000 to 5,599 | 600d999 | 1 | 149 | 27 |
 
 No storm had a false 404 or a lost blob without an excuse. [The judge's entry](../decisions/the-judge-of-reboots.md) has the causes of the first fourteen failures.
 
