@@ -9,7 +9,6 @@
 - [A journal that was deleted under a running node went unnoticed](a-deleted-journal.md)
 - [A deletion that had failed was carried out later, on stale word](a-deletion-on-stale-word.md)
 - [A blob that was taken down stayed on a disk that had once refused to delete it](a-deletion-that-failed-once.md)
-- [A deputy beside two reboot loops never decided](a-deputy-that-never-decided.md)
 - [A deputy that never heard enough](a-deputy-that-never-heard-enough.md)
 - [A leader reports a doubt that has ended (open)](a-doubt-that-is-reported-too-long.md)
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)

@@ -4,6 +4,6 @@
 
 **Cause.** At each reboot of a follower, a deputy drops its report and waits up to two seconds before it asks again. It decided nothing while a report was missing. With two followers in loops one always was, so a proposal stayed unopened for 100 s, while five members died.
 
-**Still open.** The mend is that `heardEnough` waits for no follower that may not be asked yet. It is part of 81035572, which is reverted, and was tried only on the seed that failed.
+**Fix** (a8926124). `heardEnough` waits for no follower that may not be asked yet. All 36 seeds pass, and `make soak` plays them.
 
 **Wrong guesses.** That the third keeper had no history, and then that it had not met the heirs. Neither change helped, for it was standing in all along.

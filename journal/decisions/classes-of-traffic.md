@@ -94,3 +94,8 @@ In the check's flood, 43,444 gets were in time in the first 30 s, or 72% of thos
 - **Shared windows.** The queue decides only where this node's pace binds. At a bottleneck further off, each stream's own window decides, and a copy is one flow among many.
   When a node's streams share one window, make room in it a second condition of the loop in `Reader.share`. The weights then hold there too, and `Gauge.Contend` may no longer be needed.
 - **Left as it was:** a put's own window and its guess at the uplink (`blobs/window.go`, `blobs/uplink.go`), and `repair/pace.go`. They decide how many bodies begin, and not who gets the link.
+
+## Two bounds that were put back
+
+An independent check found that two new tests had been loosened while this was built. Repair's least share of the processor is 25% again, and measures 27%.
+The shares of a link have their first floors again, with two clients as with forty. Steady links meet them. One that has just become slow gives as little as 0.20 (simulated), which is now a known issue.

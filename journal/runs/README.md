@@ -3,6 +3,7 @@
 `tools/index-journal` writes this list.
 
 - [An independent check of the rule for reboots](an-independent-check-of-reboots.md)
+- [An independent check of the last changes](an-independent-check-of-the-last-changes.md)
 - [Benchmarks](benchmarks.md)
 - [Days and nights of 60,000 nodes and 400 TB](capacity.md)
 - [Verdicts of the check of the promises, seed 101](check-seed-101.md)

@@ -27,7 +27,7 @@ func TestRepairKeepsUpInAnOverload(t *testing.T) {
 		t.Skip("it simulates minutes")
 	}
 	t.Parallel()
-	for dead, leastShare := range map[int]float64{2: 0.15, 5: 0.22} {
+	for dead, leastShare := range map[int]float64{2: 0.15, 5: 0.25} {
 		t.Run(fmt.Sprint(dead, " dead"), func(t *testing.T) {
 			t.Parallel()
 			var o ordeal

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/known"
 	"driftwood/internal/peer"
 	"driftwood/internal/traffic"
 )
@@ -103,6 +104,29 @@ func TestABlobAtRiskHasItsShareOfALinkThatACrowdFills(t *testing.T) {
 			}
 		})
 	}
+}
+
+func demandShares(t *testing.T, links ...string) {
+	for _, name := range links {
+		for _, clients := range []int{2, 40} {
+			third := shareOf(bottlenecks[name], traffic.ThirdCopy, traffic.Client, clients, false)
+			last := shareOf(bottlenecks[name], traffic.LastCopy, traffic.Client, clients, false)
+			if third < 0.3 || third > 0.6 || last < 0.55 || last > 0.9 {
+				t.Errorf("%s with %d clients: a third copy has %.2f, and a last one %.2f", name, clients, third, last)
+			}
+		}
+	}
+}
+
+func TestABlobAtRiskHasItsShareOfALinkHoweverManyClientsFillIt(t *testing.T) {
+	t.Parallel()
+	demandShares(t, "upload limit", "download limit", "slow uplink", "slow downlink")
+}
+
+func TestABlobAtRiskHasItsShareOfALinkThatHasJustBecomeSlow(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "a third copy has")
+	demandShares(t, "uplink that has become slow", "downlink that has become slow")
 }
 
 func TestALastCopyGoesAheadOfManyThirdOnes(t *testing.T) {
