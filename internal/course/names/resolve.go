@@ -45,7 +45,7 @@ func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Durati
 	}
 	g.Follower.Heard(found.newest.Edition)
 	answer := found.newest
-	if !found.confirmed && found.kept.exists() { // a newer record is in reach, perhaps, but its files need not be
+	if !found.confirmed && !found.final && found.kept.exists() { // a newer record is in reach, perhaps, but its files need not be
 		answer = found.kept
 	}
 	if answer, err = g.serve(ctx, asked, answer); err != nil {

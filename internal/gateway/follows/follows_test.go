@@ -161,6 +161,20 @@ func TestTheOldEditionStaysUntilTheNewIsWholeAndTheNameNeverGoesBack(t *testing.
 	})
 }
 
+func TestInAGapTheNameLeadsToTheNewestEditionThoughItIsNotWhole(t *testing.T) {
+	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, _ *vfs.Mem) {
+		l.publish(l.lecture("one ", "old"))
+		l.follow("algebra")
+		l.after(time.Second, client.FollowWhole, 1)
+		l.withhold("new")
+		l.publish(l.lecture("two ", "new"))
+		l.network.LeaveGap()
+		if got := l.call("GET", "/v1/courses/algebra").Body.String(); !strings.Contains(got, `"number":2`) || !strings.Contains(got, `"confirmed":false`) {
+			t.Errorf("got %s", got)
+		}
+	})
+}
+
 func TestRotIsNeverServedAndIsFetchedAgain(t *testing.T) {
 	onALaptop(t, 1<<20, func(t *testing.T, l *laptop, disk *vfs.Mem) {
 		l.publish(l.lecture("sound ", "bytes"))
