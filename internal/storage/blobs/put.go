@@ -128,6 +128,7 @@ func (p *put) start(now peer.Time) {
 // followLine gives a put that waits the time of those ahead of it, unless it is processors that they wait for.
 func (p *put) followLine(now peer.Time) {
 	switch {
+	case p.obstacle != env.NoObstacle: // it waits for a quorum, and not for them
 	case p.Peers.Lag(now) >= budget.Answer/4:
 	case p.isSmall():
 		p.moved = max(p.moved, p.window.movedAt)
