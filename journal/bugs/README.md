@@ -14,6 +14,7 @@
 - [A lecture broke off after the link was back](a-failed-read-ahead-ended-a-lecture.md)
 - [A drain forgot a few files that went while the node was down](a-few-files-were-forgotten.md)
 - [`doctor` did not see why a folder was refused, and a read-only one does not start](a-folder-that-will-not-start.md)
+- [A former keeper that knew the key was not asked (open)](a-former-keeper-was-not-asked.md)
 - [A fresh start undid every revocation and takedown](a-fresh-start-forgot-the-orders.md)
 - [A gap that one keeper alone has](a-gap-that-one-keeper-alone-has.md)
 - [A put was acknowledged with a holder whose disk had died](a-holder-whose-disk-died.md)

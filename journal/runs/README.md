@@ -16,6 +16,7 @@
 - [Verdicts of the check of the promises, seed 206](check-seed-206.md)
 - [Verdicts of the check of the promises, seed 207](check-seed-207.md)
 - [Verdicts of the check of the promises, seed 209](check-seed-209.md)
+- [The check of the fixes to cf50dd8's nineteen bugs](check-seed-5101.md)
 - [The fixes to publishing, fetching, orders, names and upgrades, checked independently](everyday-fixes-checked.md)
 - [The final check](final-check.md)
 - [The public port and S3, measured](public-and-s3.md)

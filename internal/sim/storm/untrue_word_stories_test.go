@@ -167,3 +167,12 @@ func TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffLosesNothing(t *testing.T
 		}
 	})
 }
+
+// This storm has not been scripted. It is bound to its seed, which a change of protocol deals anew.
+func TestAVouchForRestoredDisksDeniesNothingThatAFormerKeeperRemembers(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, "could have told it")
+	if broken := Run(51102035, 0, nil).Broken; broken != nil {
+		t.Error(broken)
+	}
+}
