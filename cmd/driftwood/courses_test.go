@@ -139,6 +139,13 @@ func TestACourseIsReadAndCorrectedWhileMostMachinesAreOff(t *testing.T) {
 	f := newFaculty(t, 9)
 	first := f.publish(coursetest.Tree{"exam": []byte("wrong")})
 	f.awaitEdition(first)
+	f.everywhere(f.labs, func(n *localnet.Node) error { // or the four that stay may be all of a young network's list
+		status, err := n.Client.Status(t.Context())
+		if err == nil && !status.Voting {
+			return errors.New("it has no vote yet")
+		}
+		return err
+	})
 	stay := slices.Clone(f.labs[:4])
 	for _, lab := range f.labs[4:] {
 		f.Kill(lab)

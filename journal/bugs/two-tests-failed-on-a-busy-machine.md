@@ -11,3 +11,5 @@ Load alone did not reproduce it: 12 runs of 12 passed on two crowded cores. With
 The liar now claims 100 a second, and passes 3 runs of 3 under that cap, and 12 of 12 without. The test's limits are unchanged.
 
 Two more failed once the tests ran side by side. One read the authority's address from its first line of log, which its first contact with a node can now precede. The other called the roll once, where the command retries.
+
+`TestACourseIsReadAndCorrectedWhileMostMachinesAreOff` once got the right edition, confirmed, with five labs of nine off ten seconds after the founding. Most likely those were on no list yet. It now waits for their votes first. That change has had no independent check.

@@ -12,7 +12,7 @@ All on one 32-core machine, side by side on separate cores, once each. The progr
 | Nine of its scenarios on starved cores, at 4a1a268a | P9 broke too, and `overload` ran its client out of file descriptors. |
 | [The independent check of reboots](an-independent-check-of-reboots.md), again at a8926124 and at 4089f070 | All held. |
 | 3,000 storms from seed 51,000,000 (simulated) | One failed: [a late put](../bugs/a-refusal-borrowed-time.md), mended in 4089f070. 803 calms waited for a vouch. |
-| Storms from 51,100,000, at 4089f070 | They found [a false 404](../bugs/a-former-keeper-was-not-asked.md) after an untrue vouch, which is open. |
+| Storms from 51,100,000, at 4089f070 | They found [a false 404](../bugs/a-former-keeper-was-not-asked.md) after an untrue vouch, which is open. The sweep was stopped before its 3,000th, after 300 core-minutes. |
 | The sweeps and the planted bugs | Pass. |
 
 `make quick` took 52 s. `make test` took five minutes, where the checks of cf50dd8 took 24.
