@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/fetch"
@@ -25,7 +26,7 @@ func TestAHolderBehindThousandsOfTakedownsPutsAndOffersAllButWhatIsDown(t *testi
 	for _, n := range f.nodes {
 		n.loop.enter(func(now peer.Time) {
 			for _, order := range all {
-				n.orders.Restore(now, order)
+				n.core.Orders.Restore(now, order)
 			}
 		})
 	}
@@ -35,7 +36,7 @@ func TestAHolderBehindThousandsOfTakedownsPutsAndOffersAllButWhatIsDown(t *testi
 	offers := func(data []byte) bool {
 		has := make(chan bool, 1)
 		holder.loop.enter(func(now peer.Time) {
-			holder.storage.Blobs.Fetcher.Answer(now, peer.Identity{}, fetch.Question{Key: blob.KeyOf(data)}, func(_ peer.Time, a fetch.Answer) { has <- a.Has })
+			holder.core.Storage.Blobs.Fetcher.Answer(now, peer.Identity{}, fetch.Question{Key: blob.KeyOf(data)}, func(_ peer.Time, a fetch.Answer) { has <- a.Has })
 		})
 		return <-has
 	}
@@ -44,7 +45,7 @@ func TestAHolderBehindThousandsOfTakedownsPutsAndOffersAllButWhatIsDown(t *testi
 	}
 	f.eventually(func() error {
 		if !offers(data) {
-			return errCatchingUp
+			return core.ErrCatchingUp
 		}
 		return nil
 	})

@@ -31,7 +31,7 @@ func TestADrainWaitsForFilesThatCannotBeReadJustNow(t *testing.T) {
 	}
 	leaver.Drain()
 	f.eventually(func() (err error) {
-		leaver.loop.enter(func(peer.Time) { err = demand(leaver.storage.Drained(), "it has not handed its keys over") })
+		leaver.loop.enter(func(peer.Time) { err = demand(leaver.core.Storage.Drained(), "it has not handed its keys over") })
 		return err
 	})
 	if status := leaver.Status(); status.Drained || !troubled(leaver, "unreadable") {
@@ -61,7 +61,9 @@ func TestADrainWaitsForFilesWhoseVolumeIsAway(t *testing.T) {
 			}
 			if restart {
 				f.eventually(func() (err error) {
-					leaver.loop.enter(func(peer.Time) { err = demand(len(leaver.storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
+					leaver.loop.enter(func(peer.Time) {
+						err = demand(len(leaver.core.Storage.Inventory.Others(key)) > 0, "its log lacks the copy")
+					})
 					return err
 				})
 				leaver.Close()
@@ -72,7 +74,7 @@ func TestADrainWaitsForFilesWhoseVolumeIsAway(t *testing.T) {
 			}
 			leaver.Drain()
 			f.eventually(func() (err error) {
-				leaver.loop.enter(func(peer.Time) { err = demand(leaver.storage.Drained(), "it has not handed its keys over") })
+				leaver.loop.enter(func(peer.Time) { err = demand(leaver.core.Storage.Drained(), "it has not handed its keys over") })
 				return err
 			})
 			if status := leaver.Status(); status.Drained || !troubled(leaver, "vanished") {
@@ -105,7 +107,7 @@ func TestADrainWaitsForOneFileOfSeveralThatWentTwoStartsAgo(t *testing.T) {
 		f.put(n, data)
 	}
 	f.eventually(func() (err error) {
-		n.loop.enter(func(peer.Time) { err = demand(len(n.storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
+		n.loop.enter(func(peer.Time) { err = demand(len(n.core.Storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
 		return err
 	})
 	n.journal.Journal.Sync()

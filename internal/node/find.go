@@ -7,6 +7,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/partition"
@@ -17,7 +18,7 @@ var errNoRoute = errors.New("the key's owner did not answer in time: retry in a 
 // Lookup implements api.Node.
 func (n *Node) Lookup(ctx context.Context, key blob.Key) (client.Route, error) {
 	return await(ctx, n, func(now peer.Time, answer func(client.Route, error)) {
-		n.overlay.Lookup(now, key.Position(), false, func(_ peer.Time, found peer.Found) {
+		n.core.Overlay.Lookup(now, key.Position(), false, func(_ peer.Time, found peer.Found) {
 			if found.OK {
 				answer(client.Route{Owner: n.describe(found.Owner), Hops: found.Hops}, nil)
 			} else {
@@ -29,12 +30,12 @@ func (n *Node) Lookup(ctx context.Context, key blob.Key) (client.Route, error) {
 
 // Where implements api.Node.
 func (n *Node) Where(ctx context.Context, key blob.Key) (client.Placement, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Placement, error)) {
 		// Holders do not tell their roles, but the window has those of all that are still keepers.
-		n.overlay.Lookup(now, partition.Of(key).Start(), true, func(now peer.Time, found peer.Found) {
-			n.storage.Blobs.Where(now, key, func(_ peer.Time, holders []blobs.Holder, err error) {
+		n.core.Overlay.Lookup(now, partition.Of(key).Start(), true, func(now peer.Time, found peer.Found) {
+			n.core.Storage.Blobs.Where(now, key, func(_ peer.Time, holders []blobs.Holder, err error) {
 				answer(describeHolders(key, holders, found.Window), explain(err))
 			})
 		})

@@ -59,13 +59,13 @@ func readFounding(fsys vfs.FS, credential member.Credential) (*member.Order, err
 // spendFounding runs inside loop.enter, once the layers have started. It alone waits for the disk in
 // there, for that is what keeps the node silent meanwhile.
 func (n *Node) spendFounding(now peer.Time, founding member.Order, founder bool) error {
-	if !founder && !n.founded {
+	if !founder && !n.core.Founded {
 		return fmt.Errorf("it has a founding record, but a node has used it before: empty it of all but the file %q", foundingFile)
 	}
 	if founder && n.journal.Size() == 0 {
 		return errors.New("storage has not recorded the founding")
 	}
-	n.orders.Submit(now, founding)
+	n.core.Orders.Submit(now, founding)
 	if err := n.orderFile.Sync(); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/admission"
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
@@ -22,18 +22,10 @@ import (
 	"driftwood/internal/storage/env"
 )
 
-const (
-	// maxSearches bounds the keys that are being looked for at once.
-	maxSearches = 1024
-	// answerLimit bounds a call of several steps, each with a limit of its own.
-	answerLimit = due.Limit
-)
+// answerLimit bounds a call of several steps, each with a limit of its own.
+const answerLimit = due.Limit
 
-var (
-	errNotABlob   = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: read it from /v1/note/")
-	errOverloaded = api.Errorf(client.ErrRetryLater, "the network or this machine is overloaded: retry in a moment")
-	errTooSlow    = errors.New("the search is taking too long: retry in a moment")
-)
+var errNotABlob = api.Errorf(client.ErrNotFound, "that is a note's key, and no blob's: read it from /v1/note/")
 
 // Get implements api.Node.
 func (n *Node) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
@@ -87,15 +79,6 @@ func (l loan) Close() error {
 	return l.body.Close()
 }
 
-// A search is one get from the network. As in singleflight, all who want its key meanwhile share it.
-type search struct {
-	done    chan struct{}
-	waiters int
-	body    *shelf.Handle // kept in hand until the last waiter has its own
-	how     api.Fetched
-	err     error
-}
-
 // obtain finds a blob or a note, on this node or else on the network.
 func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fetched, error) {
 	deadline := time.Now().Add(due.Step(ctx))
@@ -106,35 +89,40 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 		n.counts.localGets.Add(1)
 		return body, api.Fetched{}, nil
 	}
-	body, how, shared, err := n.singleflight(ctx, key, deadline)
-	// A search that began before this get may have missed a put that was acknowledged in between.
-	// Any that it shares from now on began later.
-	if shared && (errors.Is(err, env.ErrNotFound) || env.InGap(err)) {
-		body, how, _, err = n.singleflight(ctx, key, deadline)
-	}
-	return body, how, err
+	return n.search(ctx, key, deadline)
 }
 
-// singleflight waits for a search for the key, and reports whether that was under way already.
-func (n *Node) singleflight(ctx context.Context, key blob.Key, deadline time.Time) (body *shelf.Handle, how api.Fetched, shared bool, err error) {
-	var s *search
-	n.loop.enterForClient(func(now peer.Time) {
-		if s, shared = n.searches[key]; shared {
-			s.waiters++
-		} else if len(n.searches) < maxSearches && n.storage.Blobs.Door.Admit(now, classOf(ctx)) {
-			s = n.startSearch(now, key)
+// search waits for the network to bring a body.
+func (n *Node) search(ctx context.Context, key blob.Key, deadline time.Time) (*shelf.Handle, api.Fetched, error) {
+	var body *shelf.Handle
+	var how api.Fetched
+	var err error
+	answered := make(chan struct{})
+	reader := &core.Reader{Key: key, Class: classOf(ctx), Done: func(now peer.Time, got blobs.Got) {
+		defer close(answered)
+		err = got.Err
+		if err == nil {
+			body = n.shelf.Share(key, got.Body.(*shelf.Handle))
+			how = api.Fetched{Hops: got.Hops, Steps: steps(now, got, body)}
 		}
+	}}
+	n.loop.enterForClient(func(now peer.Time) {
+		reader.Deadline = now + time.Until(deadline)
+		n.core.Get(now, reader)
 	})
-	if s == nil {
-		return nil, how, false, cmp.Or(context.Cause(n.stopping), errOverloaded)
+	if gaveUp := n.wait(ctx, answered); gaveUp != nil {
+		n.loop.enterForClient(func(peer.Time) { reader.Leave() })
+		if body != nil { // it came just then
+			body.Close()
+		}
+		return nil, api.Fetched{}, gaveUp
 	}
-	defer n.leave(s)
-	if err = n.awaitSearch(ctx, key, s, deadline); err != nil {
-		return nil, how, shared, err
+	if err != nil {
+		return nil, api.Fetched{}, err
 	}
 	n.counts.networkGets.Add(1)
-	body, err = n.shelf.Open(key)
-	return body, s.how, shared, err
+	n.counts.addSteps(how.Steps)
+	return body, how, nil
 }
 
 func classOf(ctx context.Context) admission.Class {
@@ -144,61 +132,12 @@ func classOf(ctx context.Context) admission.Class {
 	return admission.Get
 }
 
-func (n *Node) startSearch(began peer.Time, key blob.Key) *search {
-	s := &search{done: make(chan struct{}), waiters: 1}
-	n.searches[key] = s
-	n.storage.Blobs.Get(began, key, func(now peer.Time, got blobs.Got) {
-		delete(n.searches, key)
-		if s.err = got.Err; s.err == nil && s.waiters > 0 {
-			s.body = n.shelf.InHand(key)
-			s.how = api.Fetched{Hops: got.Hops, Steps: steps(began, now, got, s.body)}
-			n.counts.addSteps(s.how.Steps)
-		}
-		close(s.done)
-	})
-	return s
-}
-
-// awaitSearch outstays the deadline only for as long as a body that is on the wire may need.
-func (n *Node) awaitSearch(ctx context.Context, key blob.Key, s *search, deadline time.Time) error {
-	const lookAgain = 500 * time.Millisecond
-	for wait := time.Until(deadline); ; {
-		select {
-		case <-s.done:
-			return s.err
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-n.stopping.Done():
-			return errStopping
-		case <-time.After(wait):
-		}
-		if wait = min(time.Until(deadline)+n.shelf.WireTime(key), lookAgain); wait <= 0 {
-			return errTooSlow
-		}
-	}
-}
-
-func (n *Node) leave(s *search) {
-	var last *shelf.Handle
-	n.loop.enterForClient(func(peer.Time) {
-		if s.waiters--; s.waiters == 0 {
-			last = s.body
-		}
-	})
-	if last != nil {
-		last.Close()
-	}
-}
-
 // stepNames are the stages of a get from the network: finding the window, hearing the first offer,
 // the first byte, and the last one.
 var stepNames = [...]string{"lookup", "ask", "request", "transfer"}
 
-func steps(from, now peer.Time, got blobs.Got, body *shelf.Handle) (steps []api.Step) {
-	firstByte := got.Offered
-	if body != nil {
-		firstByte += body.FirstByte
-	}
+func steps(now peer.Time, got blobs.Got, body *shelf.Handle) (steps []api.Step) {
+	from, firstByte := got.Began, got.Offered+body.FirstByte
 	for i, end := range [...]peer.Time{got.Located, got.Offered, firstByte, now} {
 		end = min(max(end, from), now)
 		steps, from = append(steps, api.Step{Name: stepNames[i], Took: end - from}), end
@@ -217,6 +156,8 @@ func explain(err error) error {
 		return api.Errorf(client.ErrGapAfterReboots, "%w", err)
 	case errors.Is(err, env.ErrGone):
 		return api.Errorf(client.ErrGone, "%w", err)
+	case errors.Is(err, core.ErrOverloaded):
+		return api.Errorf(client.ErrRetryLater, "%w", err)
 	case errors.Is(err, spool.ErrTooLarge):
 		return api.Errorf(client.ErrTooLarge, "%w", err)
 	case errors.Is(err, spool.ErrBusy):

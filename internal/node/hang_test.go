@@ -95,7 +95,7 @@ func TestAPutPassesOverACampusWhoseDisksAllHang(t *testing.T) {
 	f.grow(18).put(f.nodes[0], randomBlob(100))
 	f.eventually(func() (err error) {
 		publisher := f.nodes[0]
-		publisher.loop.enter(func(peer.Time) { err = demand(len(publisher.overlay.Keepers().List) == 18, "it lacks keepers") })
+		publisher.loop.enter(func(peer.Time) { err = demand(len(publisher.core.Overlay.Keepers().List) == 18, "it lacks keepers") })
 		return err
 	})
 	// Until then the list in force may be an early one, most of which is on that campus.

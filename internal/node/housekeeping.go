@@ -66,14 +66,14 @@ func (h *housekeeper) doChores() {
 		h.countUptime(now)
 		h.accountForVanished(now)
 		if alone || now >= h.nextSave {
-			h.memory.meet(h.overlay.Remember())
+			h.memory.meet(h.core.Overlay.Remember())
 		}
 		due = now >= h.nextSave || alone && len(h.memory.Members) > 0
-		troubles, ready = h.troubles(now), h.overlay.Ready()
-		if h.config.AlwaysOn && ready && !h.overlay.Guest() { // labs that all turned guest in an outage of UDP would forget each other
+		troubles, ready = h.troubles(now), h.core.Overlay.Ready()
+		if h.config.AlwaysOn && ready && !h.core.Overlay.Guest() { // labs that all turned guest in an outage of UDP would forget each other
 			h.sockets.main.KeepToUDP()
 		}
-		if link := h.link.Stats(); alone && !ready && link.Refusals >= refusalsToGiveUp && len(h.refused) == 0 {
+		if link := h.core.Link.Stats(); alone && !ready && link.Refusals >= refusalsToGiveUp && len(h.refused) == 0 {
 			h.refused <- link.Refusal
 		}
 	})
@@ -98,10 +98,10 @@ func (h *housekeeper) reclaim() {
 // mendJournals writes those anew whose files have gone, and tries again with orders that the disk did not take.
 func (h *housekeeper) mendJournals() {
 	if h.isGone(h.journal.Journal) {
-		h.loop.enter(h.storage.JournalGone)
+		h.loop.enter(h.core.Storage.JournalGone)
 	}
 	if h.isGone(h.orderFile.Journal) {
-		h.loop.enter(func(peer.Time) { h.orderFile.Rewrite(marshalled(h.orders.Orders())) })
+		h.loop.enter(func(peer.Time) { h.orderFile.Rewrite(marshalled(h.core.Orders.Orders())) })
 	}
 	h.orderFile.flush()
 }
@@ -120,7 +120,7 @@ func (h *housekeeper) mindManners() {
 	h.shelf.Rest(why != "")
 	h.loop.enter(func(peer.Time) {
 		changed, h.resting = h.resting != why, why
-		h.storage.Role.Resting = why != ""
+		h.core.Storage.Role.Resting = why != ""
 	})
 	if changed && why != "" {
 		h.log.Info("resting: not storing or serving for others", "why", why)
@@ -137,8 +137,8 @@ func (h *housekeeper) watchNetwork() {
 	if addresses, err := host.Addresses(); err == nil && !slices.Equal(addresses, h.addresses) {
 		h.addresses = addresses
 		h.loop.enter(func(now peer.Time) {
-			h.link.SetAddresses(h.ownAddresses(addresses))
-			h.overlay.NetworkChanged(now)
+			h.core.Link.SetAddresses(h.ownAddresses(addresses))
+			h.core.Overlay.NetworkChanged(now)
 		})
 	}
 }
@@ -147,7 +147,7 @@ func (h *housekeeper) countUptime(now peer.Time) {
 	gap := now - h.last
 	h.last = now
 	h.memory.Uptime.Pass(time.Now(), gap, gap < sleepGap && h.resting == "") // a machine that often rests is no steady keeper
-	h.storage.Role.Stable, h.storage.Role.Off = h.memory.Uptime.Stable, h.memory.Uptime.Off()
+	h.core.Storage.Role.Stable, h.core.Storage.Role.Off = h.memory.Uptime.Stable, h.memory.Uptime.Off()
 }
 
 func (h *housekeeper) save() {

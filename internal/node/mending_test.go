@@ -77,7 +77,7 @@ func TestAFileThatWentWhileTheNodeRanIsStillMissedAfterARewriteAndARestart(t *te
 	}
 	f.eventually(func() (err error) {
 		n.Local(t.Context(), key)
-		n.loop.enter(func(peer.Time) { err = demand(!n.storage.Inventory.Has(key), "the file is not missed") })
+		n.loop.enter(func(peer.Time) { err = demand(!n.core.Storage.Inventory.Has(key), "the file is not missed") })
 		return err
 	})
 	for range 2 {
@@ -95,7 +95,7 @@ func TestFilesThatWereMissingAtAStartAreStillMissedOnceTheStoreHasFilledAgain(t 
 	key, n := blob.KeyOf(data), f.nodes[0]
 	f.put(n, data)
 	f.eventually(func() (err error) {
-		n.loop.enter(func(peer.Time) { err = demand(len(n.storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
+		n.loop.enter(func(peer.Time) { err = demand(len(n.core.Storage.Inventory.Others(key)) > 0, "its log lacks the copy") })
 		return err
 	})
 	stop := func() Config { n.journal.Journal.Sync(); return f.cutPower(n) }
@@ -111,7 +111,7 @@ func TestFilesThatWereMissingAtAStartAreStillMissedOnceTheStoreHasFilledAgain(t 
 	}
 	n = f.restart(config)
 	n.loop.enter(func(peer.Time) {
-		if !slices.Contains(slices.Collect(n.storage.Inventory.Unfound()), key) {
+		if !slices.Contains(slices.Collect(n.core.Storage.Inventory.Unfound()), key) {
 			t.Error("the next rewrite of the log forgets it")
 		}
 	})

@@ -42,7 +42,7 @@ func (n *Node) WriteMetrics(w io.Writer) {
 }
 
 func (n *Node) ringMetrics(p *metricsPage, now peer.Time) {
-	ring := n.overlay.Status()
+	ring := n.core.Overlay.Status()
 	p.metric("ready", "Whether the node can route lookups.").flag(ring.Ready)
 	p.metric("guest", "Whether other nodes cannot dial this one.").flag(ring.Guest)
 	p.metric("keeper", "Whether the node holds durable copies.").flag(ring.Self.Keeper)
@@ -50,8 +50,8 @@ func (n *Node) ringMetrics(p *metricsPage, now peer.Time) {
 	p.metric("population", "The node's estimate of the number of members.").value(int64(ring.Population + 0.5))
 	p.metric("successors", "Successors in the node's view.").value(int64(len(ring.Successors)))
 	p.metric("rounds_total", "Gossip rounds.").value(int64(ring.Round))
-	p.metric("credential_expiry_timestamp_seconds", "When the credential ends, or 0 for never.").value(int64(n.link.Credential.Expires))
-	p.metric("orders", "Orders of the authority that the node has, one for each key that is taken down. All nodes should agree.").value(int64(n.orders.Subjects()))
+	p.metric("credential_expiry_timestamp_seconds", "When the credential ends, or 0 for never.").value(int64(n.core.Link.Credential.Expires))
+	p.metric("orders", "Orders of the authority that the node has, one for each key that is taken down. All nodes should agree.").value(int64(n.core.Orders.Subjects()))
 	p.metric("trouble", "Troubles that the node's status spells out.")
 	for _, t := range n.troubles(now) {
 		p.value(1, "code", t.code)
@@ -61,20 +61,20 @@ func (n *Node) ringMetrics(p *metricsPage, now peer.Time) {
 func (n *Node) trafficMetrics(p *metricsPage) {
 	p.metric("message_bytes_total", "IP bytes of the protocols' messages.")
 	for _, layer := range []mux.LayerID{mux.Overlay, mux.Storage, mux.Orders} {
-		p.value(int64(n.mux.Meter(layer).Sent), "layer", layer.String(), "direction", "sent")
-		p.value(int64(n.mux.Meter(layer).Received), "layer", layer.String(), "direction", "received")
+		p.value(int64(n.core.Mux.Meter(layer).Sent), "layer", layer.String(), "direction", "sent")
+		p.value(int64(n.core.Mux.Meter(layer).Received), "layer", layer.String(), "direction", "received")
 	}
-	ring, orders := n.overlay.Status().Traffic, n.mux.Meter(mux.Orders)
+	ring, orders := n.core.Overlay.Status().Traffic, n.core.Mux.Meter(mux.Orders)
 	p.metric("maintenance_bytes_total", "IP bytes sent and received, other than for clients' requests and repairs.")
 	p.value(int64(ring.Sampling), "part", "sampling")
 	p.value(int64(ring.Ring), "part", "ring")
 	p.value(int64(ring.Fingers), "part", "fingers")
 	p.value(int64(ring.Keepers), "part", "keepers")
 	p.value(int64(ring.Reach), "part", "reach")
-	p.value(n.storage.Stats().MaintenanceBytes, "part", "storage")
-	p.value(int64(orders.Sent+orders.Received)-n.orders.ClientBytes(), "part", "orders")
+	p.value(n.core.Storage.Stats().MaintenanceBytes, "part", "storage")
+	p.value(int64(orders.Sent+orders.Received)-n.core.Orders.ClientBytes(), "part", "orders")
 
-	bodies, link := n.sockets.bulk.Stats(), n.link.Stats()
+	bodies, link := n.sockets.bulk.Stats(), n.core.Link.Stats()
 	p.metric("body_bytes_total", "Bytes of blobs moved between nodes.")
 	p.value(bodies.Sent, "direction", "sent")
 	p.value(bodies.Received, "direction", "received")
@@ -87,10 +87,10 @@ func (n *Node) trafficMetrics(p *metricsPage) {
 }
 
 func (n *Node) storageMetrics(p *metricsPage) {
-	s := n.storage.Stats()
-	p.metric("stable_scarce", "Whether laptops have to store, for want of stable machines.").flag(n.storage.Role.Drafted())
-	p.metric("weight", "How much this keeper attracts new copies, on a log scale; 0 if it is nearly full.").value(int64(n.storage.Role.Current().Weight))
-	p.metric("key_records", "Keys that this node vouches for the existence of.").value(int64(n.storage.Index.Len()))
+	s := n.core.Storage.Stats()
+	p.metric("stable_scarce", "Whether laptops have to store, for want of stable machines.").flag(n.core.Storage.Role.Drafted())
+	p.metric("weight", "How much this keeper attracts new copies, on a log scale; 0 if it is nearly full.").value(int64(n.core.Storage.Role.Current().Weight))
+	p.metric("key_records", "Keys that this node vouches for the existence of.").value(int64(n.core.Storage.Index.Len()))
 	p.metric("journal_syncs_total", "Syncs of the journal.").value(n.journal.syncs)
 	p.metric("journal_sync_seconds_total", "The time that they took. At over a second each, puts are refused.").seconds(n.journal.waited)
 	p.metric("blobs_at_risk", "This node's blobs that have under three copies that are live and awake, or are on too few campuses.").value(int64(s.Repair.AtRisk))
@@ -102,7 +102,7 @@ func (n *Node) storageMetrics(p *metricsPage) {
 	p.metric("repaired_copies_total", "Copies fetched by repair.").value(s.RepairedCopies)
 	p.metric("repaired_bytes_total", "Bytes fetched by repair.").value(s.RepairedBytes)
 	p.metric("repair_message_bytes_total", "IP bytes of key records, and of the messages that arrange repairs.").value(s.RepairBytes)
-	p.metric("bad_copies_total", "Durable copies that were found corrupt.").value(n.storage.Inventory.Bad)
+	p.metric("bad_copies_total", "Durable copies that were found corrupt.").value(n.core.Storage.Inventory.Bad)
 	p.metric("deleted_copies_total", "Copies deleted to make room, or in a drain.").value(s.Repair.Deleted)
 	p.metric("configurations_opened_total", "Configurations that this node has opened.").value(s.Reconfig.Opened)
 	p.metric("configurations_refounded_total", "Those that it has started afresh, after a write-off.").value(s.Reconfig.Refounded)

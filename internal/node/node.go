@@ -1,5 +1,5 @@
-// Package node is the I/O shell of a Driftwood node. The protocols are pure layers (overlay, storage)
-// that only take messages and the time; this package joins them to sockets, a disk and a clock, and
+// Package node is the I/O shell of a Driftwood node. The protocols, which package core assembles,
+// only take messages and the time; this package joins them to sockets, a disk and a clock, and
 // turns their callbacks into the blocking calls of api.Node.
 //
 // One lock guards all the layers (see loop), and is never held across disk I/O or a transfer.
@@ -18,22 +18,19 @@ import (
 	"time"
 
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
 	"driftwood/internal/link"
 	"driftwood/internal/member"
 	"driftwood/internal/member/notary"
-	"driftwood/internal/mux"
 	"driftwood/internal/node/shelf"
-	"driftwood/internal/orders"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
-	"driftwood/internal/upkeep"
 )
 
 // Config is what a node starts from.
@@ -77,7 +74,6 @@ type Node struct {
 	shelf     *shelf.Shelf
 	journal   *syncer
 	orderFile *orderFile
-	writeOffs member.WriteOffCount
 	loop      *loop
 
 	stopping context.Context
@@ -88,20 +84,11 @@ type Node struct {
 	counts   counts
 
 	// The rest is only touched inside loop.enter.
-	link     *link.Link
-	ceiling  *upkeep.Ceiling
-	peers    *rpc.Peers
-	mux      *mux.Mux
-	overlay  *overlay.Overlay
-	storage  *storage.Node
-	orders   *orders.Gossip
-	searches map[blob.Key]*search
+	core     *core.Node
 	campuses campusNames
 	heard    peer.Time // when gossip last came, if ever
 	resting  string    // why
 	started  peer.Time
-	founded  bool // it has seen the order that founded the network
-	revoked  bool // it has seen the order that expels it
 }
 
 // Start opens the data folder and the sockets, and begins to join. It does not wait for that: see Ready.
@@ -111,7 +98,6 @@ func Start(config Config) (*Node, error) {
 		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		loop:     new(loop),
 		refused:  make(chan error, 1),
-		searches: map[blob.Key]*search{},
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus},
 	}
 	var err error
@@ -123,9 +109,9 @@ func Start(config Config) (*Node, error) {
 		Enter: n.loop.enter,
 		Changed: func(now peer.Time, key blob.Key, kept bool) {
 			if kept {
-				n.storage.Found(now, key)
+				n.core.Storage.Found(now, key)
 			} else {
-				n.storage.Inventory.Mislaid(key)
+				n.core.Storage.Inventory.Mislaid(key)
 			}
 		},
 	})
@@ -158,52 +144,47 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.Addr) error {
-	credential, listen := n.config.Credential, n.sockets.main.Addr()
-	self := peer.Identity{
-		Contact: peer.Contact{ID: credential.ID, Addr: cmp.Or(n.config.Advertise, listen)},
-		Campus:  peer.CampusOf(credential.Campus), CampusName: credential.Campus,
-		MayPublish: credential.MayPublish, MayStore: credential.MayStore,
+func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config {
+	credential := n.config.Credential
+	return core.Config{
+		Link: link.Config{
+			Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,
+			Wall: func(peer.Time) time.Time { return time.Now() }, Addresses: n.ownAddresses(addresses),
+		},
+		Overlay: overlay.Config{
+			Listen: n.sockets.main.Addr(), Advertise: n.config.Advertise, SendProbe: n.sockets.probe.Send,
+			Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
+		},
+		Storage: &storage.Config{
+			Env:     env.Env{Bodies: n.shelf, Notary: notary.Notary{Self: credential}, RunNote: n.run.note()},
+			Journal: n.journal, Private: n.config.Private,
+			Offence: func(id ring.ID, what string) {
+				n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
+			},
+			Excess: func(id ring.ID, what string) {
+				n.log.Warn("a member brings very much, perhaps through no fault of its own: see Rogues in docs/design/security.md", "member", id.String(), "what", what)
+			},
+		},
+		Authority: credential.Network, Host: orderHost{n},
+		Send: n.sockets.main.Send, NewRand: newRand, Incoming: n.overhear,
 	}
-	n.link = link.New(now, link.Config{
-		Credential: credential, Suite: link.Standard{}, Random: cryptorand.Reader,
-		Wall:      func(peer.Time) time.Time { return time.Now() },
-		Addresses: n.ownAddresses(addresses), Trusted: n.config.Join,
-	})
-	n.mux = mux.New(n.link, n.sockets.main.Send)
-	n.ceiling, n.peers = n.mux.Ceiling, new(rpc.Peers)
-	n.overlay = overlay.New(now, overlay.Config{
-		ID: self.ID, Campus: self.Campus, Listen: listen, Advertise: n.config.Advertise, Owns: n.link.Owns,
-		Join: n.config.Join, Sample: n.config.Sample, Remembered: remembered.members(),
-		Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers,
-		Sender: n.mux.Sender(mux.Overlay), Lookups: n.mux.Sender(mux.Lookups), SendProbe: n.sockets.probe.Send, SendTap: n.sockets.main.Send,
-	})
-	n.journal = newSyncer(n.loop, n.log)
-	n.storage = storage.New(storage.Config{
-		Env: env.Env{
-			Self: self, Overlay: n.overlay, Bodies: n.shelf, Notary: notary.Notary{Self: credential}, RunNote: n.run.note(),
-			Rand: newRand(), Ceiling: n.ceiling, Peers: n.peers, Wall: n.link.Wall,
-			InformedOf: func(now peer.Time, key blob.Key) bool { return n.orders.InformedOf(now, key) },
-			Briefed:    func(now peer.Time) bool { return n.orders != nil && n.orders.Briefed(now) },
-		},
-		Journal: n.journal, Sender: n.mux.Sender(mux.Storage), Private: n.config.Private,
-		Offence: func(id ring.ID, what string) {
-			n.log.Warn("a member misbehaves: consider `driftwood authority revoke`", "member", id.String(), "what", what)
-		},
-		Excess: func(id ring.ID, what string) {
-			n.log.Warn("a member brings very much, perhaps through no fault of its own: see Rogues in docs/design/security.md", "member", id.String(), "what", what)
-		},
-	})
+}
 
-	blank, damaged, err := n.journal.open(n.folder.fs, n.storage.Restore)
+func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.Addr) error {
+	credential := n.config.Credential
+	n.journal = newSyncer(n.loop, n.log)
+	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
+	n.core = core.New(now, n.coreConfig(remembered, addresses))
+
+	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {
 		return err
 	}
 	for key := range n.folder.store.All() {
-		n.storage.Inventory.Stored(key)
+		n.core.Storage.Inventory.Stored(key)
 		blank = false
 	}
-	for key := range n.storage.Inventory.Unfound() {
+	for key := range n.core.Storage.Inventory.Unfound() {
 		n.folder.store.SetVanished(key, true)
 	}
 	founding, err := readFounding(n.folder.fs, credential)
@@ -212,12 +193,9 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	}
 	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
-	n.storage.Role.Stable, n.storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
-	n.storage.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Note: n.run.left})
-	n.storage.Inventory.LogStored()
-	n.mux.Attach(mux.Overlay, overhearing{n.overlay, n.campuses, &n.heard})
-	n.mux.Attach(mux.Lookups, overhearing{n.overlay.Router(), n.campuses, &n.heard})
-	if err := n.startOrders(now, founder); err != nil {
+	n.core.Storage.Role.Stable, n.core.Storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
+	n.core.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Note: n.run.left})
+	if err := n.restoreOrders(now); err != nil {
 		return err
 	}
 	if founding != nil {
@@ -225,9 +203,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 			return err
 		}
 	}
-	n.mux.Attach(mux.Storage, n.orders.Guard(n.storage))
-	n.mux.Attach(mux.Orders, n.orders)
-	n.loop.layers, n.started = n.mux, now
+	n.loop.layers, n.started = n.core, now
 	return nil
 }
 
@@ -248,16 +224,8 @@ func (n *Node) ownAddresses(machine []netip.Addr) (own []netip.AddrPort) {
 
 func (n *Node) receive(from netip.AddrPort, waited time.Duration, datagram []byte) {
 	n.loop.enter(func(now peer.Time) {
-		if !link.IsHello(datagram) { // or a flood of them would have the node turn its clients away
-			n.peers.NoteLag(now, waited)
-		}
-		if overlay.IsProbe(datagram) {
-			n.overlay.ReceiveProbe(now, datagram)
-		} else if overlay.IsTap(datagram) {
-			n.overlay.ReceiveTap(now, from, datagram)
-		} else {
-			n.mux.Receive(now, from, datagram)
-		}
+		n.core.NoteWait(now, datagram, waited)
+		n.core.Receive(now, from, datagram)
 	})
 }
 
@@ -271,7 +239,7 @@ func (n *Node) Drain() error {
 	if !n.config.Credential.MayStore && !n.folder.store.Empty() {
 		return errMayNotDrain
 	}
-	n.loop.enter(func(peer.Time) { n.storage.Role.Draining = true })
+	n.loop.enter(func(peer.Time) { n.core.Storage.Role.Draining = true })
 	return nil
 }
 

@@ -140,7 +140,7 @@ func TestAPowerCutThatTearsTheJournalCostsNoHistory(t *testing.T) {
 	f, data := newFleet(t).grow(4), randomBlob(100)
 	f.put(f.nodes[0], data)
 	diskOf := func(n *Node) (disk uint32) {
-		n.loop.enter(func(peer.Time) { disk = n.storage.Index.Member.Disk })
+		n.loop.enter(func(peer.Time) { disk = n.core.Storage.Index.Member.Disk })
 		return disk
 	}
 	victim := f.nodes[0]

@@ -7,6 +7,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/member"
 	"driftwood/internal/peer"
@@ -27,14 +28,14 @@ func (n *Node) Notes(ctx context.Context, from blob.Key) (keys []blob.Key, compl
 
 // List implements api.Lister.
 func (n *Node) List(ctx context.Context, from blob.Key) (api.Page, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
 	defer cancel()
 	if err := n.catchUp(ctx); err != nil { // the caller will judge the notes by the orders
 		return api.Page{}, err
 	}
 	deadline, _ := ctx.Deadline()
 	page, err := await(ctx, n, func(now peer.Time, answer func(api.Page, error)) {
-		n.storage.Blobs.List(now, from, time.Until(deadline)-listSlack, func(_ peer.Time, page blobs.Page, err error) { answer(api.Page(page), err) })
+		n.core.Storage.Blobs.List(now, from, time.Until(deadline)-listSlack, func(_ peer.Time, page blobs.Page, err error) { answer(api.Page(page), err) })
 	})
 	page.Gap = explain(page.Gap)
 	return page, explain(err)
@@ -65,7 +66,7 @@ func (n *Node) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
 // RevokedAt is when the authority first expelled a member, or the zero time.
 func (n *Node) RevokedAt(id ring.ID) (at time.Time) {
 	n.loop.enter(func(peer.Time) {
-		for order := range n.orders.OfKind(member.Revoke) {
+		for order := range n.core.Orders.OfKind(member.Revoke) {
 			if order.Node() == id {
 				at = order.Time()
 				return
@@ -79,7 +80,7 @@ func (n *Node) RevokedAt(id ring.ID) (at time.Time) {
 func (n *Node) LastWriteOff() (at time.Time) {
 	n.loop.enter(func(peer.Time) {
 		for _, kind := range []member.OrderKind{member.LegacyWriteOff, member.WriteOff} {
-			for order := range n.orders.OfKind(kind) {
+			for order := range n.core.Orders.OfKind(kind) {
 				if order.Time().After(at) {
 					at = order.Time()
 				}
@@ -92,7 +93,7 @@ func (n *Node) LastWriteOff() (at time.Time) {
 // NetworkTime is the time by the clocks of most members that have called lately, or else by this node's.
 func (n *Node) NetworkTime() time.Time {
 	var ahead time.Duration
-	n.loop.enter(func(peer.Time) { ahead = n.link.Stats().ClockAhead })
+	n.loop.enter(func(peer.Time) { ahead = n.core.Link.Stats().ClockAhead })
 	if ahead.Abs() <= clockSlack {
 		return time.Now()
 	}

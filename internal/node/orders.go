@@ -11,12 +11,11 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/journal"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/member"
-	"driftwood/internal/mux"
-	"driftwood/internal/orders"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/partition"
@@ -26,30 +25,20 @@ import (
 const (
 	ordersFile = disk.OrdersFile
 
-	// A get waits this long at most for the node to catch up with the orders. That usually takes one
-	// round trip, and with no network the node gives up sooner than this.
-	catchUpPatience = 4 * time.Second
-	catchUpPoll     = 10 * time.Millisecond
+	// listPoll is how often AwaitList counts the nodes that have a list.
+	listPoll = 10 * time.Millisecond
 )
 
 var (
-	errCatchingUp  = errors.New("this node is still fetching the authority's orders: retry in a moment")
 	errFewHaveList = errors.New("under three nodes have the whole list so far")
 	errMayNotDrain = api.Errorf(client.ErrForbidden, "no node takes copies from one whose credential may not store: start it with one that may, and drain it then")
 	errNoRoll      = errors.New("no keeper answers this node: wait, or ask another")
 	errNotAnOrder  = api.Errorf(client.ErrForbidden, "that is no order of this node's authority: check that --api names a node of the same network")
 )
 
-// startOrders runs inside loop.enter, once the layers that obey are there.
-func (n *Node) startOrders(now peer.Time, founder bool) error {
+// restoreOrders runs inside loop.enter, once the layers have started.
+func (n *Node) restoreOrders(now peer.Time) error {
 	network := n.config.Credential.Network
-	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
-	n.orders = orders.New(now, orders.Config{
-		Network: network, Sender: n.mux.Sender(mux.Orders), Rand: newRand(), Ceiling: n.ceiling,
-		Partner: n.overlay.RandomMember, Founder: founder, Obey: n.obey,
-		Keep:      func(order member.Order) { n.orderFile.keep(order.Marshal()) },
-		KeepSheet: func(sheet member.Sheet) { n.orderFile.keep(sheet) },
-	})
 	var kept []member.Order
 	var sheets [][]byte
 	file, damaged, err := journal.Open(n.folder.fs, ordersFile, func(record []byte) {
@@ -65,10 +54,10 @@ func (n *Node) startOrders(now peer.Time, founder bool) error {
 	// They came newest first, and each would have to be put in front of all the others.
 	slices.SortFunc(kept, func(a, b member.Order) int { return cmp.Compare(a.Issued, b.Issued) })
 	for _, order := range kept {
-		n.orders.Restore(now, order)
+		n.core.Orders.Restore(now, order)
 	}
 	for _, sheet := range sheets {
-		n.orders.RestoreSheet(now, sheet)
+		n.core.Orders.RestoreSheet(now, sheet)
 	}
 	n.orderFile.Journal = file
 	return err
@@ -81,59 +70,33 @@ func marshalled(orders []member.Order) (records [][]byte) {
 	return records
 }
 
-func (n *Node) obey(now peer.Time, order member.Order) {
-	switch order.Kind {
-	case member.Revoke:
-		n.revoked = n.revoked || order.Node() == n.config.Credential.ID
-		n.link.Revoke(order.Node())
-		n.sockets.bulk.Withdraw(func(_ blob.Key, reader ring.ID) bool { return reader == order.Node() })
-		n.overlay.Forget(now, order.Node())
-		n.storage.Revoke(now, order.Node(), order.Time())
-	case member.Takedown:
-		banned := order.Keys()
-		for _, key := range banned {
-			n.shelf.Ban(key)
-		}
-		n.sockets.bulk.Withdraw(func(key blob.Key, _ ring.ID) bool { return slices.Contains(banned, key) })
-		for _, key := range banned {
-			n.storage.Inventory.Ban(key) // its record stays, so keepers agree whether or not they have the order yet
-		}
-	case member.WriteOff, member.LegacyWriteOff:
-		n.writeOffs.Add(order)
-		n.storage.Blobs.WriteOffs = n.writeOffs.Total()
-		for _, id := range order.Nodes() {
-			n.storage.WriteOff(now, id, order.Time())
-		}
-	case member.RollCall:
-		n.storage.RollCalled(now, order.Runs(), order.Time())
-	case member.Vouch:
-		n.storage.Vouch(order.Runs())
-	case member.StandingVouch:
-		n.storage.VouchAlways(order.Issued)
-	case member.Withdrawal:
-		n.storage.WithdrawVouch(order.Withdrawn())
-	case member.Found:
-		n.founded = true
+// orderHost is the node's core.Host.
+type orderHost struct{ *Node }
+
+func (h orderHost) KeepOrder(order member.Order) { h.orderFile.keep(order.Marshal()) }
+
+func (h orderHost) KeepSheet(sheet member.Sheet) { h.orderFile.keep(sheet) }
+
+func (h orderHost) Ban(keys []blob.Key) {
+	for _, key := range keys {
+		h.shelf.Ban(key)
 	}
+	h.sockets.bulk.Withdraw(func(key blob.Key, _ ring.ID) bool { return slices.Contains(keys, key) })
+}
+
+func (h orderHost) Expel(id ring.ID) {
+	h.sockets.bulk.Withdraw(func(_ blob.Key, reader ring.ID) bool { return reader == id })
 }
 
 // catchUp holds a client back while the node may be missing an order other than a takedown.
-func (n *Node) catchUp(ctx context.Context) error { return n.awaitOrders(ctx, n.orders.Briefed) }
+func (n *Node) catchUp(ctx context.Context) error {
+	_, err := await(ctx, n, n.core.CatchUp)
+	return err
+}
 
 // catchUpOn also waits while the node may be missing the takedown of one key.
 func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
-	return n.awaitOrders(ctx, func(now peer.Time) bool { return n.orders.InformedOf(now, key) })
-}
-
-func (n *Node) awaitOrders(ctx context.Context, knows func(peer.Time) bool) error {
-	mayServe, polls := false, 0
-	err := n.pollUntil(ctx, func(now peer.Time) bool {
-		mayServe, polls = knows(now) || n.orders.Offline(now), polls+1
-		return mayServe || polls > int(catchUpPatience/catchUpPoll)
-	})
-	if err == nil && !mayServe {
-		return errCatchingUp
-	}
+	_, err := await(ctx, n, func(now peer.Time, done func(peer.Time, error)) { n.core.CatchUpOn(now, key, done) })
 	return err
 }
 
@@ -146,7 +109,7 @@ func (n *Node) pollUntil(ctx context.Context, isMet func(peer.Time) bool) error 
 			return nil
 		}
 		select {
-		case <-time.After(catchUpPoll):
+		case <-time.After(listPoll):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-n.stopping.Done():
@@ -163,7 +126,7 @@ func (n *Node) Submit(signed []byte) error {
 	if taken {
 		n.loop.enter(func(now peer.Time) {
 			why, isShunned = n.shunned(now)
-			taken = n.orders.SubmitWrit(now, order)
+			taken = n.core.Orders.SubmitWrit(now, order)
 		})
 	}
 	if !taken {
@@ -177,14 +140,14 @@ func (n *Node) Submit(signed []byte) error {
 
 // CountOrders implements api.Operated.
 func (n *Node) CountOrders() (count int) {
-	n.loop.enter(func(peer.Time) { count = n.orders.Subjects() })
+	n.loop.enter(func(peer.Time) { count = n.core.Orders.Subjects() })
 	return count
 }
 
 // Orders implements api.Operated.
 func (n *Node) Orders() []client.Order {
 	var known []member.Order
-	n.loop.enter(func(peer.Time) { known = n.orders.Orders() })
+	n.loop.enter(func(peer.Time) { known = n.core.Orders.Orders() })
 	list := make([]client.Order, 0, len(known))
 	for _, order := range known {
 		var keys []blob.Key
@@ -208,7 +171,7 @@ func (n *Node) listed(order member.Order) (keys []blob.Key, whole bool) {
 	if order.Kind != member.TakedownList {
 		return nil, true
 	}
-	n.loop.enter(func(peer.Time) { keys, whole = n.orders.List(order.Key()) })
+	n.loop.enter(func(peer.Time) { keys, whole = n.core.Orders.List(order.Key()) })
 	return keys, whole
 }
 
@@ -226,7 +189,7 @@ func (n *Node) Lacking(asked client.OrderNames) (client.OrderNames, error) {
 	var isShunned bool
 	n.loop.enter(func(now peer.Time) {
 		why, isShunned = n.shunned(now)
-		known = n.orders.Orders()
+		known = n.core.Orders.Orders()
 	})
 	if isShunned {
 		return client.OrderNames{}, cannotSpread(why)
@@ -247,17 +210,17 @@ func (n *Node) AwaitList(ctx context.Context, list blob.Key) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errFewHaveList)
 	defer cancel()
 	return n.pollUntil(ctx, func(now peer.Time) bool {
-		_, whole := n.orders.List(list)
-		return whole && n.orders.Holders(now, list) >= 2
+		_, whole := n.core.Orders.List(list)
+		return whole && n.core.Orders.Holders(now, list) >= 2
 	})
 }
 
 // CallRoll implements api.Operated.
 func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, core.ErrTooSlow)
 	defer cancel()
 	return await(ctx, n, func(now peer.Time, answer func(client.Roll, error)) {
-		n.storage.CallRoll(now, partition.ID(from), func(_ peer.Time, page reconfig.RollPage) {
+		n.core.Storage.CallRoll(now, partition.ID(from), func(_ peer.Time, page reconfig.RollPage) {
 			if len(page.Running) == 0 && page.Next == 0 {
 				answer(client.Roll{}, errNoRoll)
 				return
@@ -278,14 +241,11 @@ func (n *Node) CallRoll(ctx context.Context, from uint16) (client.Roll, error) {
 }
 
 // Renew puts a newer certificate of the node's id and key to use.
-func (n *Node) Renew(c member.Certificate) { n.loop.enter(func(peer.Time) { n.link.Renew(c) }) }
+func (n *Node) Renew(c member.Certificate) { n.loop.enter(func(peer.Time) { n.core.Link.Renew(c) }) }
 
 // SetJoin replaces Config.Join, as a renewal may.
 func (n *Node) SetJoin(join []netip.AddrPort) {
-	n.loop.enter(func(peer.Time) {
-		n.link.Trusted = join
-		n.overlay.SetJoin(join)
-	})
+	n.loop.enter(func(peer.Time) { n.core.SetJoin(join) })
 }
 
 // orderFile keeps the orders across a restart, without making the layers wait for the disk.

@@ -142,7 +142,7 @@ func TestANewcomerGetsBlobsBeforeItHasThousandsOfTakedowns(t *testing.T) {
 	for _, n := range f.nodes {
 		n.loop.enter(func(now peer.Time) {
 			for _, order := range all {
-				n.orders.Restore(now, order)
+				n.core.Orders.Restore(now, order)
 			}
 		})
 	}

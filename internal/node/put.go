@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"driftwood/client"
-	"driftwood/internal/admission"
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/gateway/api"
@@ -62,11 +61,7 @@ func (n *Node) put(ctx context.Context, source io.Reader, size int64, keyFor fun
 	isNote := key != body.Sum()
 	// A client that hangs up does not end the put, so it must not take the body away either.
 	holders, err := await(context.WithoutCancel(ctx), n, func(now peer.Time, answer func([]ring.ID, error)) {
-		if !n.storage.Blobs.Door.Admit(now, admission.Put) {
-			answer(nil, errOverloaded)
-			return
-		}
-		n.storage.Blobs.Put(now, key, receipt.Size, isNote, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
+		n.core.Put(now, key, receipt.Size, isNote, func(_ peer.Time, holders []ring.ID, err error) { answer(holders, err) })
 	})
 	if err != nil {
 		n.counts.refusedPuts.Add(1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/mux"
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
 )
@@ -21,28 +22,28 @@ const (
 
 // Ready implements api.Node.
 func (n *Node) Ready() (ready bool) {
-	n.loop.enter(func(peer.Time) { ready = n.overlay.Ready() })
+	n.loop.enter(func(peer.Time) { ready = n.core.Overlay.Ready() })
 	return ready
 }
 
 // Status implements api.Node.
 func (n *Node) Status() (status client.Status) {
 	n.loop.enter(func(now peer.Time) {
-		ring, storage := n.overlay.Status(), n.storage.Stats()
+		ring, storage := n.core.Overlay.Status(), n.core.Storage.Stats()
 		status = client.Status{
-			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.storage.Voting(), Resting: n.resting, Draining: n.storage.Role.Draining,
-			Drained: n.storage.Drained() && n.folder.store.Empty(),
+			Peer: n.describe(ring.Self), Guest: ring.Guest, Ready: ring.Ready, Voting: n.core.Storage.Voting(), Resting: n.resting, Draining: n.core.Storage.Role.Draining,
+			Drained: n.core.Storage.Drained() && n.folder.store.Empty(),
 			Round:   ring.Round, RoundMS: ring.RoundLength.Milliseconds(),
 			Successors:      n.describeAll(ring.Successors),
 			Predecessors:    n.describeAll(ring.Predecessors),
 			Fingers:         n.describeAll(ring.Fingers),
 			Population:      int(math.Round(ring.Population)),
-			Margin:          n.storage.Margin(),
-			Start:           n.storage.Index.Start.String(),
-			StandingVouches: n.storage.StandingVouches(),
+			Margin:          n.core.Storage.Margin(),
+			Start:           n.core.Storage.Index.Start.String(),
+			StandingVouches: n.core.Storage.StandingVouches(),
 			Repaired:        client.Usage{Blobs: storage.RepairedCopies, Bytes: storage.RepairedBytes},
 		}
-		for _, id := range n.storage.Missing() {
+		for _, id := range n.core.Storage.Missing() {
 			status.Missing = append(status.Missing, id.String())
 		}
 		for _, t := range n.troubles(now) {
@@ -50,7 +51,7 @@ func (n *Node) Status() (status client.Status) {
 		}
 	})
 	status.LastWriteOff = n.LastWriteOff()
-	n.loop.enter(func(peer.Time) { status.WriteOffs = n.storage.Blobs.WriteOffs })
+	n.loop.enter(func(peer.Time) { status.WriteOffs = n.core.Storage.Blobs.WriteOffs })
 	copies, bytes := n.folder.store.Usage()
 	status.Store = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.config.StoreSize}
 	copies, bytes = n.folder.cache.Usage()
@@ -80,6 +81,13 @@ type overhearing struct {
 	heard *peer.Time
 }
 
+func (n *Node) overhear(id mux.LayerID, layer peer.Layer) peer.Layer {
+	if id == mux.Overlay || id == mux.Lookups {
+		return overhearing{layer, n.campuses, &n.heard}
+	}
+	return layer
+}
+
 func (o overhearing) Receive(now peer.Time, from peer.Identity, message []byte) {
 	o.names[from.Campus], *o.heard = from.CampusName, now
 	o.Layer.Receive(now, from, message)
@@ -92,15 +100,15 @@ type trouble struct {
 }
 
 func (n *Node) isLost(now peer.Time) bool {
-	return !n.overlay.Ready() || n.heard > 0 && now-n.heard > lostAfter
+	return !n.core.Overlay.Ready() || n.heard > 0 && now-n.heard > lostAfter
 }
 
 // shunned says why other nodes do not listen to this one, if that is so.
 func (n *Node) shunned(now peer.Time) (trouble, bool) {
-	if n.revoked {
+	if n.core.Revoked {
 		return trouble{"revoked", "the authority has revoked this node: ask the network's operator for a new credential"}, true
 	}
-	link := n.link.Stats()
+	link := n.core.Link.Stats()
 	return trouble{"refused", fmt.Sprint("other nodes refuse this one: ", link.Refusal)}, n.isLost(now) && link.Refusals > 0
 }
 
@@ -113,24 +121,24 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 		found = append(found, why)
 	} else if n.isLost(now) && now-n.started > joinPatience {
 		add("alone", "no member answers: check the network, the --join addresses, and that UDP may leave this machine")
-	} else if !n.founded && now-n.started > joinPatience {
+	} else if !n.core.Founded && now-n.started > joinPatience {
 		add("unfounded", "no node in reach knows that this network was founded, so nothing can be put: if it is new, stop one lab machine's node, "+
 			"empty its data folder, run `driftwood authority found DIR --data FOLDER` and start it; if not, give this node a --join")
 	}
-	if ahead := n.link.Stats().ClockAhead; ahead.Abs() > clockSlack {
+	if ahead := n.core.Link.Stats().ClockAhead; ahead.Abs() > clockSlack {
 		add("clock", "this machine's clock is %v off the others', which slows gets down: turn on network time", ahead.Abs())
 	}
-	stats := n.storage.Stats()
+	stats := n.core.Storage.Stats()
 	if stats.Repair.AtRisk > 0 {
 		add("at-risk", "%d of this node's blobs have too few live copies: repair is at work, and needs machines with room", stats.Repair.AtRisk)
 	}
-	if stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.storage.Missing()) > 0 && now-n.started > joinPatience {
+	if stats.Reconfig.InDoubt+stats.Reconfig.RefusingPuts > 0 && len(n.core.Storage.Missing()) > 0 && now-n.started > joinPatience {
 		add("doubt", "so many machines are missing that absent keys get 503, and puts may too: bring them back, or %s", env.WriteOffAdvice)
 	}
 	if stats.Reconfig.AwaitingVouch > 0 {
 		add("vouch", "so many keepers have rebooted at once that absent keys get 503, and puts may too: %s", env.VouchAdvice)
 	}
-	if err := n.run.failure(); err != nil && n.overlay.Self().Keeper {
+	if err := n.run.failure(); err != nil && n.core.Overlay.Self().Keeper {
 		add("run-folder", "this node cannot use its run folder, so its next start will count as a reboot: put that right, or choose another with --run-dir (%v)", err)
 	}
 	if n.folder.fs.Hangs() {
@@ -140,27 +148,27 @@ func (n *Node) troubles(now peer.Time) (found []trouble) {
 	} else if !n.shelf.Writable() {
 		add("disk", "the store refuses new files, so this node takes no copies: check the volume of the data folder for inodes, rights and errors")
 	}
-	if files := n.folder.store.Unreadable(); files > 0 && n.storage.Role.Draining {
+	if files := n.folder.store.Unreadable(); files > 0 && n.core.Storage.Role.Draining {
 		add("unreadable", "the drain waits for %d files of the store that cannot be read, and may be last copies: "+
 			"mend the disk, or delete those that the log names once `driftwood where` finds them elsewhere", files)
 	}
-	if files := n.folder.store.Unaccounted(); files > 0 && n.storage.Role.Draining {
+	if files := n.folder.store.Unaccounted(); files > 0 && n.core.Storage.Role.Draining {
 		add("vanished", "the drain waits for %d blobs whose files have gone from the store, until three other machines are found to have each: "+
 			"if that lasts, mount the store's volume or put the files back; if they are gone for good, the machine can go", files)
 	}
-	if used, limit := n.shelf.Space(); n.overlay.Self().Keeper && used >= limit-limit/20 {
+	if used, limit := n.shelf.Space(); n.core.Overlay.Self().Keeper && used >= limit-limit/20 {
 		add("full", "the store is nearly full, so copies go to other nodes: free some disk, or raise --store-size")
 	}
 	if n.config.AlwaysOn && !n.config.Credential.MayStore {
 		add("rights", "this always-on node may not store, so it keeps no copies: ask the network's operator for a credential that may (`authority invite --store`)")
 	}
 	const cure = "give each machine a credential of its own, and an empty data folder"
-	if clones := n.overlay.Clones(); n.overlay.SetAside() {
+	if clones := n.core.Overlay.Clones(); n.core.Overlay.SetAside() {
 		add("cloned", "this node's credential is in use on another machine, so this one keeps no copies: %s", cure)
 	} else if len(clones) > 0 {
 		add("cloned", "this node's credential is also in use at %v (%d in all): %s", clones[:min(len(clones), 3)], len(clones), cure)
 	}
-	if n.config.AlwaysOn && n.overlay.Guest() && !n.overlay.SetAside() {
+	if n.config.AlwaysOn && n.core.Overlay.Guest() && !n.core.Overlay.SetAside() {
 		add("unreachable", "others cannot dial this always-on node, so it keeps no copies: open its port in the firewall, or set --advertise")
 	}
 	return found

@@ -21,7 +21,7 @@ const accountingWidth, longestAccountingGap = 4, time.Minute
 
 func (h *housekeeper) accountForVanished(now peer.Time) {
 	a := &h.accounting
-	if !h.storage.Role.Draining || a.asking > 0 || now < a.nextAt {
+	if !h.core.Storage.Role.Draining || a.asking > 0 || now < a.nextAt {
 		return
 	}
 	if a.keys = h.folder.store.Vanished(); len(a.keys) > 0 {
@@ -39,10 +39,10 @@ func (h *housekeeper) askAfterNext(now peer.Time) {
 	}
 	key := a.keys[0]
 	a.keys, a.asking = a.keys[1:], a.asking+1
-	h.storage.Secured(now, key, func(now peer.Time, secured bool) {
+	h.core.Storage.Secured(now, key, func(now peer.Time, secured bool) {
 		if a.asking--; secured {
 			h.folder.store.SetVanished(key, false)
-			h.storage.Inventory.Forget(key)
+			h.core.Storage.Inventory.Forget(key)
 		}
 		a.nextAt = now + a.gap
 		h.askAfterNext(now)

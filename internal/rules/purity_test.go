@@ -13,7 +13,7 @@ import (
 // their randomness as arguments and touch nothing outside.
 var pure = []string{
 	"internal/blob", "internal/peer", "internal/ring", "internal/wire",
-	"internal/admission", "internal/link", "internal/mux", "internal/orders", "internal/overlay", "internal/storage",
+	"internal/admission", "internal/core", "internal/link", "internal/mux", "internal/orders", "internal/overlay", "internal/storage",
 	"internal/rpc", "internal/traffic", "internal/upkeep", "internal/transport/congestion", "internal/transport/pull",
 }
 
@@ -34,7 +34,8 @@ var partlyHarmless = map[string]*regexp.Regexp{
 	"sync":           oneOf(`Pool`), // spare buffers decide nothing
 	"time":           oneOf(`Duration|Time|Unix\w*|\w+second|Second|Minute|Hour`),
 	// The rest of member makes keys and ids, from the system's randomness.
-	module + "internal/member": oneOf(`Certificate|Credential|Expiry|Max\w+|Network|Order|OrderKind|PublicKey\w*|Read\w+|Sheet\w*|Signature|Takedown\w+|Terms|Writ`),
+	module + "internal/member": oneOf(`Certificate|Credential|Expiry|Max\w+|Network|Order|OrderKind|PublicKey\w*|Read\w+|Sheet\w*|Signature|Takedown\w*|Terms|Writ|` +
+		`Found|LegacyWriteOff|Revoke|RollCall|StandingVouch|Vouch|Withdrawal|WriteOff|WriteOffCount`),
 }
 
 func oneOf(names string) *regexp.Regexp { return regexp.MustCompile("^(" + names + ")$") }

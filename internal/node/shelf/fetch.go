@@ -26,7 +26,7 @@ const (
 	// maxCaching keeps a slow disk from tying up the memory that gets need: beyond it, bodies go uncached.
 	maxCaching = 8
 
-	// However the transport judges its sources, no fetch that somebody waits for takes longer than these allow.
+	// However the transport judges its sources, no fetch for a put takes longer than these allow. A get has its own deadline.
 	// A repair may have a small share of the link, and ends only if the transport finds that it has stalled.
 	fetchGrace  = 30 * time.Second
 	slowestRate = 16 << 10 // bytes a second
@@ -52,13 +52,13 @@ type fetch struct {
 	firstByte time.Duration // after the transfer began
 }
 
-// Fetch implements env.Bodies. A body for a client is in hand while done runs.
+// Fetch implements env.Bodies. The body for a client is a *Handle.
 func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
 	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, sources: make(chan bulk.Source, maxSources)}
-	if purpose.IsRepair() {
-		f.ctx, f.cancel = context.WithCancel(s.ctx)
-	} else {
+	if purpose == env.ForPut {
 		f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
+	} else {
+		f.ctx, f.cancel = context.WithCancel(s.ctx)
 	}
 	f.Add(first)
 	deleted := s.deletion(key)
@@ -99,11 +99,12 @@ func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 	} else {
 		handle, err = f.intoHand()
 	}
-	f.Enter(func(now peer.Time) { done(now, f.outcome(err)) })
 	if err != nil {
+		f.Enter(func(now peer.Time) { done(now, f.outcome(err)) })
 		return
 	}
 	defer handle.Close()
+	f.Enter(func(now peer.Time) { done(now, env.Fetched{Body: handle, Senders: f.senders}) })
 	f.cache(handle.Body)
 }
 
@@ -127,34 +128,9 @@ func (f *fetch) cache(body *spool.Body) {
 	}
 }
 
-// WireTime is the most that the bytes of a body on its way for a client may need, and zero if none is.
-func (s *Shelf) WireTime(key blob.Key) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return wireTime(s.arriving[key].size)
-}
-
 func wireTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowestRate }
 
-// arrival is the fetches of one key for clients.
-type arrival struct {
-	fetches int
-	size    int64
-}
-
-func (f *fetch) countArriving(change int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if a := f.arriving[f.key]; a.fetches+change > 0 {
-		f.arriving[f.key] = arrival{a.fetches + change, max(a.size, f.size)}
-	} else {
-		delete(f.arriving, f.key)
-	}
-}
-
 func (f *fetch) intoHand() (*Handle, error) {
-	f.countArriving(1)
-	defer f.countArriving(-1)
 	w, err := f.Spool.Create(f.size)
 	if err != nil {
 		return nil, f.blame(err)

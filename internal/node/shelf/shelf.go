@@ -65,7 +65,6 @@ type Shelf struct {
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
 	opening  map[blob.Key]*opening
-	arriving map[blob.Key]arrival
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	doomed   []deletion                 // in order; the first is under way
 	banned   map[blob.Key]bool
@@ -81,7 +80,6 @@ func New(config Config) *Shelf {
 		lingering: make(chan struct{}, maxLingering),
 		inHand:    map[blob.Key]*shared{},
 		opening:   map[blob.Key]*opening{},
-		arriving:  map[blob.Key]arrival{},
 		deleting:  map[blob.Key]chan struct{}{},
 		banned:    map[blob.Key]bool{},
 	}
@@ -149,6 +147,13 @@ func (s *Shelf) InHand(key blob.Key) *Handle {
 	return nil
 }
 
+// Share returns another handle on the body of one that is open.
+func (s *Shelf) Share(key blob.Key, h *Handle) *Handle {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.use(key, h.entry)
+}
+
 // Spoil has a body that cannot be read shared no more, so that another can take its place.
 func (s *Shelf) Spoil(key blob.Key, h *Handle) {
 	s.mu.Lock()
@@ -213,9 +218,7 @@ func (s *Shelf) linger(key blob.Key, first *Handle, took time.Duration) {
 	default:
 		return
 	}
-	s.mu.Lock()
-	handle := s.use(key, first.entry)
-	s.mu.Unlock()
+	handle := s.Share(key, first)
 	go func() {
 		select {
 		case <-time.After(leastLinger + took):
@@ -240,10 +243,7 @@ func (s *Shelf) share(key blob.Key, o *opening, first *Handle, err error) {
 	s.mu.Unlock()
 	defer close(o.handles)
 	for o.err = err; err == nil && o.users > 1; o.users-- {
-		s.mu.Lock()
-		handle := s.use(key, first.entry)
-		s.mu.Unlock()
-		o.handles <- handle
+		o.handles <- s.Share(key, first)
 	}
 }
 

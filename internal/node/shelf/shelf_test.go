@@ -205,17 +205,6 @@ func TestACrowdThatComesAtOnceCostsOneRead(t *testing.T) {
 	})
 }
 
-func TestAStalledSmallBodyEarnsNoMoreTime(t *testing.T) {
-	onBench(t, func(t *testing.T, b *bench) {
-		b.sends = nil
-		b.fetch(env.ForClient)
-		synctest.Wait()
-		if extra := b.WireTime(key); extra <= 0 || extra > time.Second {
-			t.Errorf("%d bytes may take %v", len(body), extra)
-		}
-	})
-}
-
 func (b *bench) audit() {
 	time.Sleep(leastAuditGap)
 	b.Audit()

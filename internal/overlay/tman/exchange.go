@@ -53,8 +53,11 @@ func (v *View) step(now peer.Time) {
 	if !hurries && now >= v.calmAt {
 		v.calmAt = now + time.Duration(float64(v.port.Round)/v.Calm)
 		// The watch on the successor waits for no other member, however many are in doubt.
-		if idle := v.ranking.idlePeer(now); partner == nil || partner.doubted && idle == &v.members[0] {
+		if idle := v.ranking.idlePeer(now); partner == nil {
 			partner = idle
+		} else if partner.doubted && idle == &v.members[0] {
+			partner = v.likelySuccessor()
+			partner.doubted = false // or it would be asked only for a sign of life, and never for a nearer peer
 		}
 	} else if !hurries {
 		partner = nil
@@ -70,6 +73,19 @@ func (v *View) step(now peer.Time) {
 	}
 	v.meetings.Spend(now, min(rank, 1))
 	v.ask(now, partner)
+}
+
+// likelySuccessor is the first member, unless the ring's view has been told of a nearer peer, and has yet to ask it.
+// An overloaded node may take only one step a round, and would spend each on a successor that it knows to be wrong.
+func (v *View) likelySuccessor() *Entry {
+	self, first := v.port.Self.ID, &v.members[0]
+	if v.Kind != gossip.Ring || len(v.hearsay) == 0 {
+		return first
+	}
+	if told := &v.hearsay[0]; told.tries == 0 && self.DistanceTo(told.ID) < self.DistanceTo(first.ID) {
+		return told
+	}
+	return first
 }
 
 func (v *View) ask(now peer.Time, e *Entry) {

@@ -361,3 +361,39 @@ func TestAFingerIsPassedOnOnceEachTimeThatItSaysItIsNotCrowded(t *testing.T) {
 		}
 	}
 }
+
+// Its turns are a round apart, so each is due to the watch on the successor, and the members stay in doubt.
+func TestAnOverloadedViewStillLooksForANearerSuccessor(t *testing.T) {
+	r := newRig(full...)
+	turn := func() {
+		r.now += 2 * r.port.Round
+		r.leave(upkeep.Ring, 0)
+		r.view.doubtAll(r.now)
+		r.view.step(r.now)
+	}
+	sizes := &sizer{Sender: r}
+	r.port.Sender = sizes
+	r.port.Send(r.now, info(1040).Contact, gossip.Ring, nil)
+	bare := sizes.last
+	turn()
+	if r.asked[1010] != 1 || sizes.last <= bare {
+		t.Errorf("the successor got %d requests, the last of %d bytes; a bare one has %d", r.asked[1010], sizes.last, bare)
+	}
+	r.hear(1010, gossip.RingReply)
+	r.hear(998, gossip.RingReply)
+	r.offer(1005, 1010, r.now)
+	turn()
+	if r.asked[1005] != 1 {
+		t.Errorf("it asked %v, and not the nearer peer", r.asked)
+	}
+}
+
+type sizer struct {
+	peer.Sender
+	last int
+}
+
+func (s *sizer) Send(now peer.Time, to peer.Contact, message []byte) int {
+	s.last = len(message)
+	return s.Sender.Send(now, to, message)
+}

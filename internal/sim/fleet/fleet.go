@@ -98,7 +98,7 @@ func (f *Fleet) Sleep(n *Node) {
 // Kill silences a running node, which loses its state.
 func (f *Fleet) Kill(n *Node) {
 	f.Sleep(n)
-	n.Overlay, n.mux = nil, nil
+	n.Overlay, n.core = nil, nil
 }
 
 // SetRole changes a running node's role.

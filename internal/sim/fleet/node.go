@@ -5,25 +5,24 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
-	"driftwood/internal/link"
+	"driftwood/internal/core"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/rpc"
 	"driftwood/internal/sim/engine"
 )
 
-// Node is a machine with a credential. It runs a real node's link, mux and overlay, with no storage.
+// Node is a machine with a credential. It runs a real node's core, with no storage.
 type Node struct {
 	ID      ring.ID
 	Role    peer.Role // what it starts with
 	Host    *engine.Host
 	Overlay *overlay.Overlay // nil unless it is running or asleep
 
-	mux   *mux.Mux
+	core  *core.Node
 	stint *stint // nil unless it is running
 }
 
@@ -54,7 +53,7 @@ func (n *Node) Info() peer.Info {
 }
 
 // Spend charges the node's ceiling, as its storage would.
-func (n *Node) Spend(now peer.Time, bytes int) { n.mux.Ceiling.Charge(now, bytes) }
+func (n *Node) Spend(now peer.Time, bytes int) { n.core.Mux.Ceiling.Charge(now, bytes) }
 
 func (n *Node) campus() string { return fmt.Sprint("campus-", n.Host.Campus) }
 
@@ -62,22 +61,23 @@ func (n *Node) boot(f *Fleet, config overlay.Config) {
 	now, seed := f.Now(), f.Rand.Uint64()
 	n.Host.Bytes = 0
 	linkConfig := fake.Config(n.ID, n.campus(), seed)
-	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{n.Host.Addr()}, config.Join
-	l := link.New(now, linkConfig)
-	config.Owns = l.Owns
-	n.mux = mux.New(l, func(to netip.AddrPort, datagram []byte) {
-		n.Host.Send(to, datagram)
-	})
-	config.ID, config.Campus, config.Role = n.ID, n.Info().Campus, n.Role
+	linkConfig.Addresses = []netip.AddrPort{n.Host.Addr()}
+	config.Role = n.Role
 	config.Listen = netip.AddrPortFrom(netip.IPv4Unspecified(), engine.Port) // so it must learn its address
-	config.Rand = rand.New(rand.NewPCG(seed, uint64(n.ID)))
-	config.Ceiling, config.Peers = n.mux.Ceiling, new(rpc.Peers)
-	config.Sender, config.Lookups = muffled{n.mux.Sender(mux.Overlay), f}, n.mux.Sender(mux.Lookups)
 	config.SendProbe = func(to netip.AddrPort, datagram []byte) { n.Host.SendFromSpare(to, datagram) }
-	config.SendTap = func(to netip.AddrPort, datagram []byte) { n.Host.Send(to, datagram) }
-	n.Overlay = overlay.New(now, config)
-	n.mux.Attach(mux.Overlay, n.Overlay)
-	n.mux.Attach(mux.Lookups, n.Overlay.Router())
+	n.core = core.New(now, core.Config{
+		Link: linkConfig, Overlay: config, Outgoing: f.muffle,
+		Send:    func(to netip.AddrPort, datagram []byte) { n.Host.Send(to, datagram) },
+		NewRand: func() *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(n.ID))) },
+	})
+	n.Overlay = n.core.Overlay
+}
+
+func (f *Fleet) muffle(id mux.LayerID, sender peer.Sender) peer.Sender {
+	if id == mux.Overlay {
+		return muffled{sender, f}
+	}
+	return sender
 }
 
 // muffled is a node's gossip, less what the fleet has muted.
@@ -97,22 +97,16 @@ func (m muffled) Send(now peer.Time, to peer.Contact, message []byte) int {
 type program Node
 
 func (p *program) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
-	if overlay.IsProbe(datagram) {
-		p.Overlay.ReceiveProbe(now, datagram)
-	} else if overlay.IsTap(datagram) {
-		p.Overlay.ReceiveTap(now, from, datagram)
-	} else {
-		p.mux.Receive(now, from, datagram)
-	}
+	p.core.Receive(now, from, datagram)
 	p.noteReady(now)
 }
 
 func (p *program) Tick(now peer.Time) {
-	p.mux.Tick(now)
+	p.core.Tick(now)
 	p.noteReady(now)
 }
 
-func (p *program) Deadline() peer.Time { return p.mux.Deadline() }
+func (p *program) Deadline() peer.Time { return p.core.Deadline() }
 
 func (p *program) noteReady(now peer.Time) {
 	if p.stint.ready == peer.Never && p.Overlay.Ready() {

@@ -57,6 +57,10 @@ var stormPlants = map[string]stormPlant{
 		[]bug{{"storage/keyindex/run.go", " && x.log.Appended() >= n.synced", ""}}, whole.SameRun, "data folders put back"},
 	"heed no standing vouch": {
 		[]bug{{"storage/quorum/orders.go", "(o.Standing || o.Vouched[run])", "o.Vouched[run]"}}, storm.PutsWork, "power cut of everybody"},
+	"serve from the cache after a takedown": {
+		[]bug{{"core/orders.go", "n.config.Host.Ban(banned)", ""}}, whole.TakedownsHold, ""},
+	"keep a copy after a takedown": {
+		[]bug{{"storage/inventory/inventory.go", "v.banned[key] = true; v.Has(key)", "v.banned[key] = true; false"}}, whole.TakedownsHold, ""},
 	"skip the hash": {
 		[]bug{{"blob/blob.go", "if sum == key {", "if true {"}}, whole.RightBytes, "foul weather"},
 	"never merge rings": {

@@ -40,6 +40,7 @@ func (s *storm) calm() {
 	s.readLost()
 	s.demand(GetsWork, s.Await(mendTime, s.checkGets()))
 	s.demand(SameRecords, s.Await(mendTime, s.checkRecords))
+	s.finishTakedowns()
 	if s.Chance(0.2) {
 		s.retireOne()
 	}
@@ -178,7 +179,7 @@ func (s *storm) awaitAnswers(waiting *int) {
 
 func (s *storm) surviving() (blobs []*whole.Blob) {
 	for _, b := range s.Blobs {
-		if b.Acked && b.Sound > 0 {
+		if b.Promised() && b.Sound > 0 {
 			blobs = append(blobs, b)
 		}
 	}

@@ -53,7 +53,14 @@ func TestADrainWaitsWhileAnOldListIsInDoubt(t *testing.T) {
 func TestADrainedMachineIsNotMissedWithoutItsLeader(t *testing.T) {
 	s := story(t, shape{Size: 32, Campuses: 4, AlwaysOn: 1})
 	s.Run(70 * time.Second)
+	// The copy that is planted below must not outrank that partition's true list, or the judge would take it for real.
+	epoch := func(m *whole.Machine) uint32 {
+		return m.Process.Storage.Index.Vote(partition.At(m.ID)).History.Current().Epoch
+	}
 	keepers := s.Keepers()
+	for epoch(keepers[1]) > epoch(keepers[2]) {
+		keepers = append(keepers[1:], keepers[0])
+	}
 	leader, going := keepers[1], keepers[24]
 	led, member := partition.At(leader.ID), going.Process.Storage.Index.Member
 	index, other := leader.Process.Storage.Index, partition.At(keepers[2].ID)

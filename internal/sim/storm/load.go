@@ -2,6 +2,7 @@ package storm
 
 import (
 	"errors"
+	"time"
 
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
@@ -42,16 +43,40 @@ func (s *storm) get() {
 func (s *storm) getAbsent() { s.read(s.NewBlob(smallBlob)) }
 
 func (s *storm) read(b *whole.Blob) {
-	m := s.Pick((*whole.Machine).Serving)
-	if m == nil {
+	if m := s.Pick((*whole.Machine).Serving); m != nil {
+		s.readAt(m, b)
+	}
+}
+
+// readDuringPut has one node ask for a blob twice while it is put, and at the instant of its
+// acknowledgement. Those gets share searches, and the last must not take a 404 from one that began before it.
+func (s *storm) readDuringPut() {
+	publisher, reader := s.Pick((*whole.Machine).Serving), s.Pick((*whole.Machine).Serving)
+	if publisher == nil {
 		return
 	}
+	b := s.NewBlob(smallBlob)
+	read := func() {
+		if reader.Serving() {
+			s.readAt(reader, b)
+		}
+	}
+	for range 2 {
+		s.After(s.Between(0, 200*time.Millisecond), read)
+	}
+	publisher.Put(b, func(whole.Answer) { read() })
+}
+
+func (s *storm) readAt(m *whole.Machine, b *whole.Blob) {
 	m.Get(b, func(a whole.Answer) {
 		switch {
 		case a.Err == nil:
 			s.counts["answer: get served"]++
+			s.counts["source: "+a.From.String()]++
 		case errors.Is(a.Err, env.ErrNotFound):
 			s.counts["answer: get not found"]++
+		case errors.Is(a.Err, env.ErrGone):
+			s.counts["answer: get taken down"]++
 		default:
 			s.counts["answer: get in doubt"]++
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"driftwood/internal/core"
 	"driftwood/internal/sim/whole"
 )
 
@@ -273,7 +274,7 @@ func (s *strained) get(m *whole.Machine) {
 			return
 		}
 		phase.due++
-		if errors.Is(answer.Err, whole.ErrTurnedAway) {
+		if errors.Is(answer.Err, core.ErrOverloaded) {
 			phase.turnedAway++
 		} else if answer.Err == nil && answer.Wait < inTime {
 			phase.inTime++

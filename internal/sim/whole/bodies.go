@@ -16,8 +16,13 @@ type bodies struct {
 	p       *Process
 	spooled []*Blob // being put from here
 	cache   []cached
-	fetched []byte // what the latest Fetch for a client brought
+	banned  []blob.Key
 }
+
+// A handle is an env.Body.
+type handle []byte
+
+func (h handle) Size() int64 { return int64(len(h)) }
 
 type cached struct {
 	key     blob.Key
@@ -41,6 +46,9 @@ func garble(content []byte) []byte {
 
 // read returns what the node has for a key, unchecked, or nil.
 func (s *bodies) read(key blob.Key) []byte {
+	if slices.Contains(s.banned, key) {
+		return nil
+	}
 	if i := slices.IndexFunc(s.spooled, func(b *Blob) bool { return b.Key == key }); i >= 0 {
 		return s.spooled[i].body
 	}
@@ -52,6 +60,8 @@ func (s *bodies) read(key blob.Key) []byte {
 	}
 	return nil
 }
+
+func (s *bodies) ban(keys []blob.Key) { s.banned = append(s.banned, keys...) }
 
 func (s *bodies) keepInCache(key blob.Key, content []byte) {
 	s.cache = append(s.cache, cached{key, content})
@@ -113,7 +123,7 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 		case !matches(key, content):
 			result.Err = env.ErrWrongBytes
 		case purpose == env.ForClient:
-			s.fetched = content
+			result.Body = handle(content)
 			s.keepInCache(key, content)
 		default:
 			s.commit(b, content, purpose, result, done)
@@ -129,7 +139,7 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 		t.senders = append(t.senders, m.ID)
 		t.end(own, nil)
 	default:
-		t.begin(first)
+		t.begin(first, purpose)
 	}
 	return t
 }

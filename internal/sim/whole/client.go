@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/admission"
 	"driftwood/internal/blob"
+	"driftwood/internal/core"
+	"driftwood/internal/due"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/blobs"
@@ -35,6 +38,7 @@ type Blob struct {
 	recorders []recorder
 	lists     []listing
 	acks      []ack
+	takedowns []*order
 }
 
 // NewBlob makes up a blob, which nobody has until it is put.
@@ -61,6 +65,7 @@ type Answer struct {
 	Err  error
 	Wait time.Duration
 	Hops int // of a get; zero if the node had the blob itself
+	From blobs.Source
 }
 
 // call times a client's call, which must be answered once, and in time unless the node is paused.
@@ -91,7 +96,7 @@ func (m *Machine) Put(b *Blob, done func(Answer)) {
 	p, answer, began := m.Process, m.call("put", b, done), m.w.now
 	p.bodies.spooled = append(p.bodies.spooled, b)
 	p.accept(func(now peer.Time) {
-		p.put(now, b, func(_ peer.Time, holders []ring.ID, err error) {
+		p.Put(now, b.Key, b.Size, false, func(_ peer.Time, holders []ring.ID, err error) {
 			i := slices.Index(p.bodies.spooled, b)
 			p.bodies.spooled = slices.Delete(p.bodies.spooled, i, i+1)
 			if err == nil {
@@ -108,23 +113,51 @@ func (m *Machine) Has(b *Blob) bool { return bytes.Equal(m.Process.bodies.read(b
 // Get has a running node get a blob, and judges its answer.
 func (m *Machine) Get(b *Blob, done func(Answer)) {
 	p, answer, acked := m.Process, m.call("get", b, done), b.Acked
-	if m.Has(b) {
-		answer(Answer{})
-		return
+	get, banned := p.inquire(b), m.HasTakedown(b)
+	judge := func(a Answer) {
+		get.end()
+		switch {
+		case errors.Is(a.Err, env.ErrNotFound) && acked:
+			m.w.judgeDenial(get)
+		case env.InGap(a.Err):
+			m.w.judgeGap(get, a.Err)
+		}
+		m.judgeTakedown(b, banned, a.Err)
+		answer(a)
 	}
-	get := p.inquire(b)
-	p.accept(func(now peer.Time) {
-		p.get(now, b, func(_ peer.Time, got blobs.Got) {
-			get.end()
-			switch {
-			case got.Err == nil && !bytes.Equal(p.bodies.fetched, b.body):
-				m.w.Break(RightBytes, "%v returned wrong bytes for %v", m, b)
-			case errors.Is(got.Err, env.ErrNotFound) && acked:
-				m.w.judgeDenial(get)
-			case env.InGap(got.Err):
-				m.w.judgeGap(get, got.Err)
+	p.Do(func(began peer.Time) {
+		p.CatchUpOn(began, b.Key, func(_ peer.Time, err error) {
+			if err != nil || m.Has(b) {
+				judge(Answer{Err: err})
+			} else {
+				p.search(b, began+due.Limit, judge)
 			}
-			answer(Answer{Err: got.Err, Hops: got.Hops})
 		})
+	})
+}
+
+// search has the network searched for a blob, and judges the bytes.
+func (p *Process) search(b *Blob, deadline peer.Time, done func(Answer)) {
+	reader := &core.Reader{Key: b.Key, Class: admission.Get, Deadline: deadline, Done: func(_ peer.Time, got blobs.Got) {
+		if got.Err == nil && !bytes.Equal(got.Body.(handle), b.body) {
+			p.m.w.Break(RightBytes, "%v returned wrong bytes for %v", p.m, b)
+		}
+		done(Answer{Err: got.Err, Hops: got.Hops, From: got.From})
+	}}
+	p.accept(func(now peer.Time) { p.Get(now, reader) })
+}
+
+// accept is Do for a client's call.
+func (p *Process) accept(call func(now peer.Time)) {
+	p.inTurn(label{Cause: Calls}, func() {
+		p.m.charge(callCost)
+		p.Do(call)
+	})
+}
+
+// InReach reports whether a machine can exchange datagrams with a running one that has a sound copy of b.
+func (m *Machine) InReach(b *Blob) bool {
+	return slices.ContainsFunc(b.holders, func(h *Machine) bool {
+		return h.Running() && h.hasSound(b) && !m.w.severed(m, h) && !m.w.severed(h, m)
 	})
 }

@@ -57,7 +57,7 @@ func TestTwoReadersCannotLearnAKey(t *testing.T) {
 	window[0].Contact = listener.Process.Overlay.Self().Contact
 	window = window[:1]
 	router.Window = func(ring.ID) []peer.Info { return window }
-	listener.Process.attach(mux.Storage, tap)
+	listener.Process.Mux.Attach(mux.Storage, listener.Process.incoming(mux.Storage, tap))
 	for _, m := range w.Machines[len(w.Machines)-laptops:] {
 		m.Get(exam, func(Answer) {})
 	}
@@ -90,7 +90,7 @@ func TestAKeeperCanListOnlyTheKeysNearItsPlace(t *testing.T) {
 	blobs := w.Stock(200, 1<<10)
 	w.Run(15 * time.Second)
 	tap := &wiretap{Layer: rogue.Process.Storage}
-	rogue.Process.attach(mux.Storage, tap)
+	rogue.Process.Mux.Attach(mux.Storage, rogue.Process.incoming(mux.Storage, tap))
 	learnt := func(from *Machine) (keys int) {
 		everything := wire.Writer{byte(rpc.List), 0, 0, 0, 0, 0, 1, 0} // a frame of one part, from no process
 		everything.Raw(make([]byte, 32))
@@ -98,7 +98,7 @@ func TestAKeeperCanListOnlyTheKeysNearItsPlace(t *testing.T) {
 		everything.Raw([]byte{0, 0}) // keys alone, and it has none
 		tap.heard = nil
 		rogue.Process.Do(func(now peer.Time) {
-			rogue.Process.mux.Sender(mux.Storage).Send(now, from.Process.Overlay.Self().Contact, everything)
+			rogue.Process.Mux.Sender(mux.Storage).Send(now, from.Process.Overlay.Self().Contact, everything)
 		})
 		w.Run(time.Second)
 		for _, b := range blobs {

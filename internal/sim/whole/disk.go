@@ -21,22 +21,24 @@ type disk struct {
 	store      map[blob.Key][]byte
 	used       int64
 	remembered []peer.Info
-	orders     []*order
-	signed     []member.Order // in place of those, on a machine with a Host
+	orders     []member.Order
 
 	// For the judge.
-	recorded  blobSet       // the blobs whose keys are in the journal
-	writtenAt time.Duration // when the journal last gained a record
-	old       bool          // it was restored or cloned, and has obeyed no write-off since
-	copiedAt  time.Duration // when that was
+	signatures map[member.Signature]bool // of the orders
+	recorded   blobSet                   // the blobs whose keys are in the journal
+	writtenAt  time.Duration             // when the journal last gained a record
+	old        bool                      // it was restored or cloned, and has obeyed no write-off since
+	copiedAt   time.Duration             // when that was
 }
 
-func newDisk() disk { return disk{store: map[blob.Key][]byte{}} }
+func newDisk() disk {
+	return disk{store: map[blob.Key][]byte{}, signatures: map[member.Signature]bool{}}
+}
 
 func (d *disk) clone() disk {
 	c := *d
 	c.records, c.store, c.orders = slices.Clone(d.records), maps.Clone(d.store), slices.Clone(d.orders)
-	c.recorded = slices.Clone(d.recorded)
+	c.recorded, c.signatures = slices.Clone(d.recorded), maps.Clone(d.signatures)
 	return c
 }
 

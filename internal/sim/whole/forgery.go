@@ -33,7 +33,7 @@ func (p *Process) saboteur() *saboteur {
 	if p.sabotage == nil {
 		s := &saboteur{Process: p}
 		s.calls = rpc.NewEndpoint(rpc.Config{
-			Self: peer.Identity{Contact: p.Overlay.Self().Contact}, Sender: p.mux.Sender(mux.Storage), Alarms: &s.alarms,
+			Self: peer.Identity{Contact: p.Overlay.Self().Contact}, Sender: p.Mux.Sender(mux.Storage), Alarms: &s.alarms,
 			Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling), First: p.m.w.Rand.Uint32(),
 		})
 		for _, kind := range []rpc.Kind{rpc.Read, rpc.Write} {

@@ -23,7 +23,7 @@ const (
 )
 
 // A Host is a processor that some machines share. Their processes take turns, and each does all that has
-// queued up for it. A machine that has a Host also runs the node's admission and orders: see shell.
+// queued up for it.
 type Host struct {
 	Cores   float64       // zero is as many as it takes
 	Work    time.Duration // so far, in the time of one core
@@ -129,9 +129,7 @@ func (p *Process) read(c chore) {
 	m := p.m
 	waited := m.w.now - c.since
 	m.charge(datagramCost)
-	if !link.IsHello(c.datagram) {
-		p.peers.NoteLag(p.clock(), waited)
-	}
+	p.NoteWait(p.clock(), c.datagram, waited)
 	if waited > admission.StaleAfter {
 		m.Host.Dropped++
 	} else {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"driftwood/internal/core"
 	"driftwood/internal/ring"
 )
 
@@ -30,14 +31,15 @@ func hosted(t *testing.T) (*World, *Host, *Blob) {
 	return w, host, b
 }
 
-// read makes 200 gets a second at machines that lack the blob, and counts those in time and those turned away.
-func read(w *World, b *Blob) (all, inTime, turnedAway int) {
+// read makes 200 gets a second at machines that lack their blobs, and counts those in time and those turned away.
+func read(w *World, blobs ...*Blob) (all, inTime, turnedAway int) {
 	stop := w.Poisson(200, func() {
+		b := blobs[all%len(blobs)]
 		all++
 		w.Pick(func(m *Machine) bool { return m.Running() && !m.Has(b) }).Get(b, func(a Answer) {
 			if a.Err == nil && a.Wait < 2*time.Second {
 				inTime++
-			} else if errors.Is(a.Err, ErrTurnedAway) {
+			} else if errors.Is(a.Err, core.ErrOverloaded) {
 				turnedAway++
 			}
 		})
@@ -49,14 +51,19 @@ func read(w *World, b *Blob) (all, inTime, turnedAway int) {
 }
 
 func TestAHostDoesNoMoreThanItCanAndItsNodesShedTheRest(t *testing.T) {
-	w, host, b := hosted(t)
+	w, host, _ := hosted(t)
+	for range 500 { // readers of one blob would share their searches
+		w.Machines[0].Put(w.NewBlob(1000), func(Answer) {})
+		w.Run(20 * time.Millisecond)
+	}
+	w.Run(30 * time.Second)
 	before := host.Work
-	if all, inTime, _ := read(w, b); inTime != all || host.Dropped > 0 {
+	if all, inTime, _ := read(w, w.Blobs...); inTime != all || host.Dropped > 0 {
 		t.Fatalf("with no limit %d of %d gets were in time, and %d datagrams dropped", inTime, all, host.Dropped)
 	}
 	needed := host.Work - before
 	host.Cores, before = needed.Seconds()/25/2, host.Work
-	if all, inTime, turnedAway := read(w, b); inTime > all/2 || turnedAway == 0 {
+	if all, inTime, turnedAway := read(w, w.Blobs...); inTime > all/2 || turnedAway == 0 {
 		t.Errorf("at twice its load %d of %d gets were in time, and %d turned away", inTime, all, turnedAway)
 	}
 	if done := host.Work - before; done > needed*6/10 {
@@ -64,7 +71,7 @@ func TestAHostDoesNoMoreThanItCanAndItsNodesShedTheRest(t *testing.T) {
 	}
 	// The doors keep the queue short enough for nothing to go stale, until refusing alone is more than the host can do.
 	host.Cores /= 2
-	if read(w, b); host.Dropped == 0 {
+	if read(w, w.Blobs...); host.Dropped == 0 {
 		t.Error("at four times its load no datagram was dropped")
 	}
 }
@@ -101,7 +108,7 @@ func TestAWriteOffSpreadsByTheOrdersOwnGossipAndOutlivesARestart(t *testing.T) {
 	w.Machines[0].Process.WriteOff([]ring.ID{gone.ID})
 	allKnow := func() error {
 		for _, m := range w.Select((*Machine).Running) {
-			if known := m.Process.orders.Len(); known != 2 { // the founding is the other
+			if known := m.Process.Orders.Len(); known != 2 { // the founding is the other
 				return fmt.Errorf("%v knows %d orders", m, known)
 			}
 		}

@@ -64,12 +64,12 @@ type tamperer struct {
 	m      *Machine
 }
 
-func (p *Process) sender(id mux.LayerID) peer.Sender {
-	return tamperer{sender: labelling{p.mux.Sender(id), id, p.m.w}, shares: p.mux, id: id, m: p.m}
+func (p *Process) outgoing(id mux.LayerID, sender peer.Sender) peer.Sender {
+	return tamperer{sender: labelling{sender, id, p.m.w}, shares: sender.(rpc.Shares), id: id, m: p.m}
 }
 
-func (p *Process) attach(id mux.LayerID, layer peer.Layer) {
-	p.mux.Attach(id, &tamperer{Layer: layer, id: id, m: p.m})
+func (p *Process) incoming(id mux.LayerID, layer peer.Layer) peer.Layer {
+	return &tamperer{Layer: layer, id: id, m: p.m}
 }
 
 // Drawn implements rpc.Shares.

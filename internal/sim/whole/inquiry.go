@@ -23,7 +23,7 @@ type inquiry struct {
 }
 
 func (p *Process) inquire(b *Blob) *inquiry {
-	get := &inquiry{asker: p, blob: b, began: p.m.w.now, orders: slices.Clip(p.m.disk.orders)}
+	get := &inquiry{asker: p, blob: b, began: p.m.w.now, orders: p.m.orders()}
 	p.inquiries = append(p.inquiries, get)
 	return get
 }

@@ -22,6 +22,7 @@ const (
 	NothingLost   Promise = "nothing lost"
 	FreeDrain     Promise = "a drained machine is not missed"
 	AnswerInTime  Promise = "one answer, in time"
+	TakedownsHold Promise = "takedowns hold"
 	// FewEvents is no promise of the product's: see World.MaxEvents.
 	FewEvents Promise = "few events"
 )
@@ -84,6 +85,10 @@ const longestVouch = 15 * time.Second
 // has destroyed since they may have vouched count too.
 func (w *World) judgeDeletion(by *Process, b *Blob) {
 	const promised, promisedByDrain = 4, 3
+	if by.m.HasTakedown(b) { // to those who lack the order, that is a fault like any other
+		b.destroyed = append(b.destroyed, w.now)
+		return
+	}
 	since := w.now - longestVouch
 	if by.resumedAt > since {
 		since = by.pausedAt - longestVouch
@@ -103,7 +108,8 @@ func (w *World) judgeDeletion(by *Process, b *Blob) {
 // three since it last had three. That repair had no chance between them is for judgeNeglect to say.
 func (w *World) noteDestruction(b *Blob) {
 	const promised = 3
-	if b.destroyed = append(b.destroyed, w.now); !b.Acked || b.Sound > 0 || b.lost {
+	b.destroyed = append(b.destroyed, w.now)
+	if !b.Promised() || b.Sound > 0 || b.lost {
 		return
 	}
 	w.Tell("%v is lost", b)

@@ -136,6 +136,7 @@ func (m *Machine) stop(how string, unsyncedKept float64) {
 		m.w.Tell("%v %s", m, how)
 		m.Process.journal.crash(unsyncedKept)
 		m.run.ended = m.w.now
+		m.Process.noteStandingVouch(false)
 		m.Process.dead, m.Process, m.stoppedAt = true, nil, m.w.now
 	}
 }

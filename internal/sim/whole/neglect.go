@@ -72,7 +72,7 @@ func (w *World) judgeNeglect() {
 		return
 	}
 	for _, b := range w.Blobs {
-		if !b.Acked || b.ackedAt > since || b.changedAt > since {
+		if !b.Promised() || b.ackedAt > since || b.changedAt > since {
 			continue
 		}
 		for _, holder := range b.holders {

@@ -1,29 +1,51 @@
 package whole
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/link/fake"
+	"driftwood/internal/member"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/storage/reconfig"
 )
 
-// An order is a write-off, with its roll call, a vouch or a revocation. Nodes keep it on their disks, and it spreads as package orders would spread it.
+// An order is one command of the operator's, as the judge knows it. Nodes have only what was signed.
 type order struct {
-	gone, revoked   []ring.ID
-	issued          time.Time
-	called, vouched []uint32 // runs
-	standing        bool
-	withdrawn       []int64 // standing vouches
+	signed []member.Order
+	issued time.Time
+	at     time.Duration
+	after  []*order // those that the operator had given before
 
-	// For the judge.
-	at       time.Duration
-	reached  []*run   // by a vouch's roll call
-	cutShort bool     // some running machine was out of its reach
-	after    []*order // those that the operator had given before
+	gone      []ring.ID // written off
+	vouched   []uint32  // runs
+	reached   []*run    // by a vouch's roll call
+	cutShort  bool      // some running machine was out of its reach
+	standing  bool
+	withdrawn int64 // a standing vouch's name
 }
+
+var authority = member.Issuer(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+
+// orderHost is a process's core.Host.
+type orderHost struct{ *Process }
+
+func (h orderHost) KeepOrder(o member.Order) {
+	h.m.disk.orders = append(h.m.disk.orders, o)
+	h.m.disk.signatures[o.Signature] = true
+	h.noteOrders()
+}
+
+// KeepSheet keeps nothing, as a node may: it would fetch the sheet again.
+func (orderHost) KeepSheet(member.Sheet) {}
+
+func (h orderHost) Ban(keys []blob.Key) { h.bodies.ban(keys) }
+
+// Expel has no tickets to end, since a modelled transfer needs none.
+func (orderHost) Expel(ring.ID) {}
 
 // Calendar is what a right calendar clock reads.
 func (w *World) Calendar() time.Time { return fake.Wall(w.now) }
@@ -51,21 +73,21 @@ func (p *Process) WriteOff(gone []ring.ID) {
 		return
 	}
 	w.Tell("the operator writes off %.4s at %v", gone, p.m)
-	o := &order{gone: gone}
-	if roll := p.callRoll(); roll.Lacking {
-		o.called = roll.Running
+	roll := p.callRoll()
+	p.give(&order{gone: gone}, member.WriteOffsOf(gone)...)
+	if roll.Lacking {
+		p.give(new(order), member.NamingRuns(member.RollCall, roll.Running)...)
 	}
-	p.give(o)
 }
 
-// Expel revokes a member, and ends it, since no link would hear it any more. It is for machines with no Host.
+// Expel revokes a member, and ends it.
 func (w *World) Expel(m *Machine) {
 	m.Destroy()
-	w.Pick((*Machine).Running).Process.give(&order{revoked: []ring.ID{m.ID}})
+	w.Pick((*Machine).Running).Process.Revoke(m)
 }
 
-// Revoke expels a member that lives on. The story must keep it from those who know of that, as their links would.
-func (p *Process) Revoke(m *Machine) { p.give(&order{revoked: []ring.ID{m.ID}}) }
+// Revoke hands a node the order that expels a member.
+func (p *Process) Revoke(m *Machine) { p.give(new(order), member.Revocation(m.ID)) }
 
 func (p *Process) reaches(m *Machine) bool {
 	return m.Running() && !m.w.severed(m, p.m) && !m.w.severed(p.m, m)
@@ -79,76 +101,41 @@ func (p *Process) callRoll() (roll reconfig.Roll) {
 	return roll
 }
 
-func (p *Process) give(o *order) {
+// give signs the parts of an order, and hands them to the node.
+func (p *Process) give(o *order, parts ...member.Order) {
 	w := p.m.w
 	o.issued, o.at, o.after = w.Calendar(), w.now, slices.Clip(w.orders)
+	for _, part := range parts {
+		o.signed = append(o.signed, authority.Order(part, o.issued))
+	}
 	w.orders = append(w.orders, o)
-	if len(w.orders) == 1 && p.m.Host == nil {
-		w.spreadOrders()
-	}
-	p.hand(o)
+	p.submit(o)
 }
 
-func (p *Process) hand(o *order) {
-	if p.m.Host != nil {
-		p.submit(o)
-	} else {
-		p.take([]*order{o})
+func (p *Process) submit(o *order) {
+	for _, signed := range o.signed {
+		p.Do(func(now peer.Time) { p.Orders.Submit(now, signed) })
 	}
 }
 
-const spreadEvery = 250 * time.Millisecond
-
-// spreadOrders has each node that lacks an order ask one other, again and again.
-func (w *World) spreadOrders() {
-	for _, m := range w.Machines {
-		m.noteStandingVouch()
-		if m.Running() && len(m.disk.orders) < len(w.orders) {
-			if other := w.Pick((*Machine).Running); !w.severed(m, other) && !w.severed(other, m) {
-				m.Process.take(other.disk.orders)
-			}
-		}
+// noteOrders tells the judge what a process has just obeyed.
+func (p *Process) noteOrders() {
+	m := p.m
+	held := m.orders()
+	if writesOff(held, m.ID, m.disk.copiedAt+1, m.w.now) {
+		m.disk.old = false
 	}
-	w.After(spreadEvery, w.spreadOrders)
+	p.noteStandingVouch(stands(held))
 }
 
-func (p *Process) take(orders []*order) {
-	for _, o := range orders {
-		if !slices.Contains(p.m.disk.orders, o) {
-			p.m.disk.orders = append(p.m.disk.orders, o)
-			p.Do(func(now peer.Time) { p.obey(now, o) })
-		}
-	}
+// hasOrder reports whether any part of an order is on the machine's disk.
+func (m *Machine) hasOrder(o *order) bool {
+	return slices.ContainsFunc(o.signed, func(part member.Order) bool { return m.disk.signatures[part.Signature] })
 }
 
-func (p *Process) obey(now peer.Time, o *order) {
-	for _, id := range o.gone {
-		p.Storage.WriteOff(now, id, o.issued)
-		if id == p.m.ID && o.issued.After(fake.Wall(p.m.disk.copiedAt)) {
-			p.m.disk.old = false
-		}
-	}
-	for _, id := range o.revoked {
-		p.Storage.Revoke(now, id, o.issued)
-	}
-	if o.standing {
-		p.m.noteStandingVouch()
-		p.Storage.VouchAlways(o.issued.UnixMilli())
-	}
-	for _, name := range o.withdrawn {
-		p.Storage.WithdrawVouch(name)
-	}
-	if p.Storage.RollCalled(now, o.called, o.issued); len(o.vouched) > 0 {
-		p.Storage.Vouch(o.vouched)
-	}
-}
-
-// orders are those that a machine has. One with a Host is taken to have them all.
+// orders are those that a machine has.
 func (m *Machine) orders() []*order {
-	if m.Host != nil {
-		return m.w.orders
-	}
-	return m.disk.orders
+	return slices.DeleteFunc(slices.Clone(m.w.orders), func(o *order) bool { return !m.hasOrder(o) })
 }
 
 // writesOff reports whether one of some orders, given in a stretch of time, names a node.
@@ -157,4 +144,8 @@ func writesOff(orders []*order, id ring.ID, from, until time.Duration) bool {
 }
 
 // Replay hands a node every order that was ever given, as a laptop that has long been in a drawer might.
-func (p *Process) Replay() { p.take(p.m.w.orders) }
+func (p *Process) Replay() {
+	for _, o := range p.m.w.orders {
+		p.submit(o)
+	}
+}

@@ -6,33 +6,28 @@ import (
 	"net/netip"
 	"time"
 
-	"driftwood/internal/link"
+	"driftwood/internal/core"
 	"driftwood/internal/link/fake"
 	"driftwood/internal/member"
-	"driftwood/internal/mux"
 	"driftwood/internal/overlay"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
-	"driftwood/internal/rpc"
 	"driftwood/internal/storage"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/upkeep"
 )
 
-// A Process is a running node, wired as package node wires it.
+// A Process is a running node: the core that ships, on this world's network and disk.
 type Process struct {
+	*core.Node
 	Ceiling *upkeep.Ceiling
-	Overlay *overlay.Overlay
-	Storage *storage.Node
 	// AfterSync, if set, is called once: when the next sync has reached the disk, and before the node hears of it.
 	AfterSync func()
 
-	m       *Machine
-	peers   *rpc.Peers
-	mux     *mux.Mux
-	journal *journal
-	bodies  *bodies
-	shell
+	m        *Machine
+	journal  *journal
+	bodies   *bodies
+	chores   []chore   // that wait for its Host
 	sabotage *saboteur // nil until it is hostile
 
 	epoch  peer.Time // what its steady clock adds to the world's
@@ -48,6 +43,7 @@ type Process struct {
 	heardAt     map[*Machine]time.Duration // when a storage message of each last came
 	confirmedAt map[*Machine]time.Duration // when each last replied to a write of its
 	inquiries   []*inquiry                 // under way
+	standing    bool                       // it has a standing vouch
 	drained     bool
 	drainedAt   time.Duration
 }
@@ -80,16 +76,20 @@ func (m *Machine) Start() {
 			p.Storage.Inventory.Stored(key)
 		}
 		p.Storage.Role.Stable = m.AlwaysOn
-		p.Storage.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged, Note: m.note})
+		p.Node.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged, Note: m.note})
 		p.judgeStart()
+		for _, o := range m.disk.orders {
+			p.Orders.Restore(now, o)
+		}
+		p.noteOrders()
 		if founder {
 			p.journal.flush(len(p.journal.pending)) // as the node does before it spends the founding
-		}
-		p.startShell(now, founder)
-		for _, o := range m.disk.orders {
-			p.obey(now, o)
+			p.Orders.Submit(now, authority.Order(member.Order{Kind: member.Found}, w.Calendar()))
 		}
 	})
+	if m.Host != nil {
+		p.idle()
+	}
 	p.remember(firstSave)
 }
 
@@ -104,7 +104,6 @@ func (n runNote) Write(note []byte) error {
 func (p *Process) build(now peer.Time) {
 	m, w := p.m, p.m.w
 	campus := fmt.Sprint("campus-", m.Campus)
-	self := peer.Identity{Contact: peer.Contact{ID: m.ID, Addr: m.addr}, Campus: peer.CampusOf(campus), CampusName: campus, MayPublish: !m.Reader, MayStore: !m.Reader}
 	send := func(to netip.AddrPort, datagram []byte) { w.transmit(m, to, datagram) }
 	random := func() *rand.Rand { return rand.New(rand.NewPCG(w.Rand.Uint64(), 0)) }
 	var join []netip.AddrPort
@@ -114,28 +113,24 @@ func (p *Process) build(now peer.Time) {
 	m.heardOf.SetBit(&m.heardOf, m.number, 1)
 
 	linkConfig := fake.Config(m.ID, campus, w.Rand.Uint64())
-	linkConfig.Credential = fake.Credential(m.ID, member.Terms{Campus: campus, MayPublish: self.MayPublish, MayStore: self.MayStore})
+	linkConfig.Credential = fake.Credential(m.ID, member.Terms{Campus: campus, MayPublish: !m.Reader, MayStore: !m.Reader})
 	linkConfig.Wall = func(peer.Time) time.Time { return fake.Wall(w.now + m.ClockError) }
-	linkConfig.Addresses, linkConfig.Trusted = []netip.AddrPort{m.addr}, join
+	linkConfig.Addresses = []netip.AddrPort{m.addr}
 	linkConfig.Suite = meteredSuite{linkConfig.Suite, m}
-	l := link.New(now, linkConfig)
-	p.mux = mux.New(l, send)
-	p.Ceiling, p.peers = p.mux.Ceiling, new(rpc.Peers)
-	p.Overlay = overlay.New(now, overlay.Config{
-		ID: m.ID, Campus: self.Campus, Listen: m.addr, Owns: l.Owns, Join: join, Remembered: m.disk.remembered,
-		Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Sender: p.sender(mux.Overlay), Lookups: p.sender(mux.Lookups), SendProbe: send, SendTap: send,
-	})
 	accuse := func(id ring.ID, what string) {
 		w.Accusations = append(w.Accusations, fmt.Sprintf("%v says of %.4s: %s", m, id, what))
 	}
-	p.Storage = storage.New(storage.Config{
-		Env:     env.Env{Self: self, Overlay: p.Overlay, Bodies: p.bodies, RunNote: runNote{m}, Rand: random(), Ceiling: p.Ceiling, Peers: p.peers, Wall: linkConfig.Wall, InformedOf: p.informedOf, Briefed: p.briefed},
-		Journal: p.journal, Sender: p.sender(mux.Storage), OutAfter: w.OutAfter, Waits: w.waits,
-		Offence: accuse, Excess: accuse,
+	p.Node = core.New(now, core.Config{
+		Link:    linkConfig,
+		Overlay: overlay.Config{Listen: m.addr, Join: join, Remembered: m.disk.remembered, SendProbe: send},
+		Storage: &storage.Config{
+			Env:     env.Env{Bodies: p.bodies, RunNote: runNote{m}},
+			Journal: p.journal, OutAfter: w.OutAfter, Waits: w.waits, Offence: accuse, Excess: accuse,
+		},
+		Authority: authority.Network(), Host: orderHost{p},
+		Send: send, NewRand: random, Outgoing: p.outgoing, Incoming: p.incoming,
 	})
-	p.attach(mux.Overlay, p.Overlay)
-	p.attach(mux.Lookups, p.Overlay.Router())
-	p.attach(mux.Storage, p.Storage)
+	p.Ceiling = p.Mux.Ceiling
 }
 
 func (p *Process) remember(after time.Duration) {
@@ -169,27 +164,21 @@ func (p *Process) later(delay time.Duration, call func(peer.Time)) {
 }
 
 func (p *Process) receive(from netip.AddrPort, datagram []byte) {
-	switch {
-	case p.paused:
+	if p.paused {
 		if len(p.backlog) < socketBuffer {
 			p.backlog = append(p.backlog, func(peer.Time) { p.receive(from, datagram) })
 		}
 		return
-	case overlay.IsProbe(datagram):
-		p.Overlay.ReceiveProbe(p.clock(), datagram)
-	case overlay.IsTap(datagram):
-		p.Overlay.ReceiveTap(p.clock(), from, datagram)
-	default:
-		p.m.w.sender = p.m.w.byAddr[from]
-		p.mux.Receive(p.clock(), from, datagram)
-		p.m.w.sender = nil
 	}
+	p.m.w.sender = p.m.w.byAddr[from]
+	p.Receive(p.clock(), from, datagram)
+	p.m.w.sender = nil
 	p.setAlarm()
 }
 
 func (p *Process) setAlarm() {
 	w := p.m.w
-	if at := max(p.mux.Deadline()-p.epoch, w.now); at < p.wakeAt {
+	if at := max(p.Deadline()-p.epoch, w.now); at < p.wakeAt {
 		p.wakeAt = at
 		w.agenda.push(at, p.wake)
 	}
@@ -201,7 +190,7 @@ func (p *Process) tick() {
 	}
 	p.inTurn(label{}, func() {
 		if p.wakeAt = peer.Never; !p.dead && !p.paused {
-			p.mux.Tick(p.clock())
+			p.Tick(p.clock())
 			p.setAlarm()
 		}
 	})
@@ -224,7 +213,7 @@ func (p *Process) Resume() {
 	w.Tell("%v resumes", p.m)
 	p.paused, p.resumedAt, p.backlog = false, w.now, nil
 	if w.Chance(0.5) {
-		p.Do(p.mux.Tick)
+		p.Do(p.Tick)
 	}
 	for _, call := range backlog {
 		p.Do(call)

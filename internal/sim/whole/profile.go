@@ -133,7 +133,7 @@ func (w *World) noteQuery(message []byte) {
 	r := wire.NewReader(message[min(len(message), queryTarget+targetAndFlags):])
 	r.Raw(8*r.Count(len(message)) + idAttemptAndHops)
 	w.Queries++
-	if m := w.byID[ring.ID(r.U64())]; m == nil || m.Process == nil || m.Process.Overlay == nil || !m.Process.Overlay.Self().Keeper {
+	if m := w.byID[ring.ID(r.U64())]; m == nil || m.Process == nil || m.Process.Node == nil || !m.Process.Overlay.Self().Keeper {
 		w.ClientQueries++
 	}
 }

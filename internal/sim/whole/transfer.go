@@ -40,7 +40,7 @@ const (
 	pieceSize           = 256 << 10
 	// stallTime is how long a source may send nothing before it is given up.
 	stallTime = time.Second
-	// As in the real node, no transfer but a repair lasts longer than these allow.
+	// As in the real node, no transfer for a put lasts longer than these allow.
 	transferGrace, slowestRate = 30 * time.Second, 16 << 10
 )
 
@@ -64,8 +64,8 @@ func newTransfer(p *Process, b *Blob, size int64, done func(peer.Time, []byte, e
 	return &transfer{p: p, blob: b, size: size, done: done, pieces: make([]piece, max(1, (size+pieceSize-1)/pieceSize))}
 }
 
-func (t *transfer) begin(first env.Source) {
-	if !t.cause.repairs {
+func (t *transfer) begin(first env.Source, purpose env.Purpose) {
+	if purpose == env.ForPut {
 		t.p.m.w.After(transferGrace+timeFor(t.size, slowestRate), t.Cancel)
 	}
 	t.Add(first)

@@ -103,12 +103,12 @@ func (w *World) WatchUpkeep(see func(*Minute)) {
 func (m *Machine) endSecond(second int, minute *Minute) {
 	g, p := m.meter, m.Process
 	claims := second%claimEvery == 0
-	if claims && p != nil && p.Storage != nil {
+	if claims && p != nil && p.Node != nil {
 		if p != g.claimer {
 			g.claimer, g.claim = p, 0
 		}
 		overlay, storage := p.Maintenance()
-		orders := p.mux.Meter(mux.Orders)
+		orders := p.Mux.Meter(mux.Orders)
 		claim := overlay + storage + int64(orders.Sent+orders.Received)
 		g.now.claimed, g.claim = claim-g.claim, claim
 	}

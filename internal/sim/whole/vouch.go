@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/member"
 	"driftwood/internal/storage/partition"
 )
 
@@ -21,14 +22,18 @@ func (p *Process) Vouch() {
 			o.cutShort = true
 		}
 	}
-	p.give(o)
+	if len(o.vouched) == 0 { // the judge must still see where it has got to
+		p.give(o, member.Order{Kind: member.Vouch})
+	} else {
+		p.give(o, member.NamingRuns(member.Vouch, o.vouched)...)
+	}
 }
 
 // giveWriteOffs does as the command does before any vouch.
 func (p *Process) giveWriteOffs() {
 	for _, o := range p.m.w.orders {
 		if len(o.gone) > 0 {
-			p.hand(o)
+			p.submit(o)
 		}
 	}
 }
@@ -38,29 +43,39 @@ func (p *Process) VouchStanding(on bool) {
 	p.m.w.Tell("the operator's standing vouch is %t from now, at %v", on, p.m)
 	if on {
 		p.giveWriteOffs()
+		p.give(&order{standing: true}, member.Order{Kind: member.StandingVouch})
+		return
 	}
-	o := &order{standing: on}
+	held := p.m.orders()
 	for _, earlier := range p.m.w.orders {
-		if earlier.standing && !on {
-			o.withdrawn = append(o.withdrawn, earlier.issued.UnixMilli())
+		if earlier.standsDespite(held) {
+			name := earlier.issued.UnixMilli()
+			p.give(&order{withdrawn: name}, member.WithdrawalOf(name))
 		}
 	}
-	p.give(o)
 }
 
 // stands reports whether some orders have a standing vouch, and not its withdrawal.
 func stands(orders []*order) bool {
-	return slices.ContainsFunc(orders, func(o *order) bool {
-		withdraws := func(later *order) bool { return slices.Contains(later.withdrawn, o.issued.UnixMilli()) }
-		return o.standing && !slices.ContainsFunc(orders, withdraws)
-	})
+	return slices.ContainsFunc(orders, func(o *order) bool { return o.standsDespite(orders) })
 }
 
-// noteStandingVouch is called as a node obeys one, and then each time that orders spread.
-func (m *Machine) noteStandingVouch() {
-	if m.Process != nil && stands(m.disk.orders) {
-		m.w.stoodUntil = m.w.now + spreadEvery
+func (o *order) standsDespite(orders []*order) bool {
+	name := o.issued.UnixMilli()
+	return o.standing && !slices.ContainsFunc(orders, func(later *order) bool { return later.withdrawn == name })
+}
+
+// noteStandingVouch is told whether a process holds one, whenever that may have changed.
+func (p *Process) noteStandingVouch(holds bool) {
+	w := p.m.w
+	if p.standing {
+		w.standing--
+		w.stoodUntil = w.now
 	}
+	if holds {
+		w.standing++
+	}
+	p.standing = holds
 }
 
 // covers reports whether an order is a vouch that speaks of a run, in reach or not.
@@ -81,7 +96,9 @@ func (w *World) vouchedFor(r *run, by time.Duration) bool {
 	return w.stoodFor(r) || vouchesFor(w.orders, r, by)
 }
 
-func (w *World) stoodFor(r *run) bool { return w.stoodUntil > 0 && w.stoodUntil >= r.began }
+func (w *World) stoodFor(r *run) bool {
+	return w.standing > 0 || w.stoodUntil > 0 && w.stoodUntil >= r.began
+}
 
 // vouchedUntruly reports whether a run began on an old disk, and a vouch has spoken of it.
 func (w *World) vouchedUntruly(r *run) bool {
@@ -98,7 +115,7 @@ func (w *World) AllVouchedFor() bool {
 		}
 	}
 	held := slices.DeleteFunc(slices.Clone(w.orders), func(o *order) bool {
-		return !slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Running() && slices.Contains(m.orders(), o) })
+		return !slices.ContainsFunc(w.Machines, func(m *Machine) bool { return m.Running() && m.hasOrder(o) })
 	})
 	return stands(held) || slices.ContainsFunc(held, func(o *order) bool { return len(o.reached) > 0 && !o.cutShort && o.at > lastStart })
 }

@@ -1,7 +1,7 @@
 // Package whole simulates fleets of whole nodes, on one thread and from one seed.
 //
-// The link (with checksums for cryptography), the overlay and the storage protocol are the code that
-// ships. What the I/O shell does is modelled: the network, transfers of bodies, and a disk that forgets
+// Each node is the core that ships, with checksums for the link's cryptography.
+// What the I/O shell does is modelled: the network, transfers of bodies, and a disk that forgets
 // what was not synced. The world knows the truth about every blob, and judges each answer against it.
 package whole
 
@@ -59,6 +59,7 @@ type World struct {
 	founded    bool
 	runs       map[ring.ID][]*run // oldest first
 	orders     []*order
+	standing   int           // processes that hold a standing vouch
 	stoodUntil time.Duration // when some node last held a standing vouch
 	rollbacks  []rollback
 	histories  []historyEntry

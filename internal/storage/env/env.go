@@ -73,7 +73,7 @@ type Bodies interface {
 	// Size is that of a copy in the store.
 	Size(key blob.Key) int64
 	// Fetch pulls a body and checks it with blob.Hasher.Matches. Unless it is ForClient, success means
-	// that it is synced in the store. A source may be this node itself.
+	// that it is synced in the store. A source may be this node itself. Storage cancels one ForClient that takes too long.
 	Fetch(key blob.Key, size int64, purpose Purpose, first Source, done func(peer.Time, Fetched)) Transfer
 	// Check hashes this node's copies of a blob again, and reports whether it found a sound one in the store.
 	// If that one is bad it is dropped, and the node is told so first. One that cannot be read just now stays.
@@ -163,9 +163,13 @@ type Transfer interface {
 	Received() int64
 }
 
+// Body is the host's handle on a body that it has checked. Storage only passes it on.
+type Body interface{ Size() int64 }
+
 // Fetched is how a Fetch ended.
 type Fetched struct {
 	Err     error
+	Body    Body      // if it was ForClient. It is valid only while done runs
 	Senders []ring.ID // the sources that sent any of the bytes
 }
 

@@ -31,6 +31,8 @@ type Fetch struct {
 	// FirstOffer is when the first source was found, or zero. Size is that of the body being fetched.
 	FirstOffer peer.Time
 	Size       int64
+	// Body is what a fetch ForClient has brought, for Done to take.
+	Body env.Body
 
 	n       *Fetcher
 	key     blob.Key
@@ -361,6 +363,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	f.received = f.Received()
 	f.transfer, f.sources = nil, nil
 	if result.Err == nil {
+		f.Body = result.Body
 		for _, id := range result.Senders {
 			delete(f.n.strikes, id)
 		}

@@ -1,0 +1,120 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"driftwood/internal/admission"
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/blobs"
+	"driftwood/internal/storage/env"
+)
+
+const (
+	// maxSearches bounds the keys that are being looked for at once.
+	maxSearches = 1024
+	// overtimeStep is how often a reader that is past its deadline checks that the body is still on the wire.
+	overtimeStep = 500 * time.Millisecond
+)
+
+var (
+	// ErrOverloaded is the answer to a call that the node did not begin.
+	ErrOverloaded = errors.New("the network or this machine is overloaded: retry in a moment")
+	// ErrTooSlow is the answer at a call's deadline.
+	ErrTooSlow = errors.New("the search is taking too long: retry in a moment")
+)
+
+// Put is blobs.Service.Put, unless the node is too busy to begin it.
+func (n *Node) Put(now peer.Time, key blob.Key, size int64, isNote bool, done func(peer.Time, []ring.ID, error)) {
+	if !n.Storage.Blobs.Door.Admit(now, admission.Put) {
+		done(now, nil, ErrOverloaded)
+		return
+	}
+	n.Storage.Blobs.Put(now, key, size, isNote, done)
+}
+
+// A Reader is one client that waits for a blob.
+type Reader struct {
+	Key   blob.Key
+	Class admission.Class
+	// Deadline is outstayed only for as long as a body that is on the wire may need.
+	Deadline peer.Time
+	// Done is called once, unless the reader leaves first.
+	Done func(peer.Time, blobs.Got)
+
+	search *search // the one that it waits for, or nil once it has its answer or has left
+	joined bool    // that search was under way before the reader came
+}
+
+// Leave ends the wait without an answer. The search goes on, and may serve a retry.
+func (r *Reader) Leave() { r.search = nil }
+
+func (r *Reader) gone() bool { return r.search == nil }
+
+func (r *Reader) answer(now peer.Time, got blobs.Got) {
+	r.Leave()
+	r.Done(now, got)
+}
+
+// A search is one get from the network. As in singleflight, all who want its key meanwhile share it.
+type search struct {
+	readers  []*Reader
+	wireTime func() time.Duration
+}
+
+// Get has the network searched for a blob. The host first calls CatchUpOn, and then looks on its own disk.
+func (n *Node) Get(now peer.Time, r *Reader) {
+	_, r.joined = n.searches[r.Key]
+	n.share(now, r)
+	n.limit(r, r.Deadline)
+}
+
+// share adds a reader to the search for its key, and begins that if need be.
+func (n *Node) share(now peer.Time, r *Reader) {
+	if s := n.searches[r.Key]; s != nil {
+		r.search, s.readers = s, append(s.readers, r)
+		return
+	}
+	if len(n.searches) >= maxSearches || !n.Storage.Blobs.Door.Admit(now, r.Class) {
+		r.answer(now, blobs.Got{Err: ErrOverloaded})
+		return
+	}
+	s := &search{readers: []*Reader{r}}
+	r.search, n.searches[r.Key] = s, s
+	s.wireTime = n.find(now, r.Key, func(now peer.Time, got blobs.Got) { n.end(now, r.Key, got) })
+}
+
+// end gives a search's result to its readers.
+func (n *Node) end(now peer.Time, key blob.Key, got blobs.Got) {
+	readers := n.searches[key].readers
+	delete(n.searches, key)
+	if n.Storage.Inventory.Banned(key) { // the order came during the search
+		got = blobs.Got{Err: env.ErrGone}
+	}
+	unknown := errors.Is(got.Err, env.ErrNotFound) || env.InGap(got.Err)
+	for _, r := range readers {
+		switch {
+		case r.gone():
+		case r.joined && unknown:
+			// A search that began before the reader came may have missed a put that was acknowledged in between.
+			// Any that it shares from now on began later.
+			r.joined = false
+			n.share(now, r)
+		default:
+			r.answer(now, got)
+		}
+	}
+}
+
+// limit ends a reader's wait at the given time, unless a body that is on the wire may need longer.
+func (n *Node) limit(r *Reader, at peer.Time) {
+	n.alarms.SetUnless(at, r.gone, func(now peer.Time) {
+		if end := r.Deadline + r.search.wireTime(); now < end {
+			n.limit(r, min(end, now+overtimeStep))
+		} else {
+			r.answer(now, blobs.Got{Err: ErrTooSlow})
+		}
+	})
+}

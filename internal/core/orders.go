@@ -1,0 +1,87 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/member"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// Host is what the authority's orders need of the disk and the transport. No method may block.
+type Host interface {
+	// KeepOrder and KeepSheet save what is to be given back to Node.Orders after a restart.
+	KeepOrder(member.Order)
+	KeepSheet(member.Sheet)
+	// Ban makes bodies unreadable at once, and ends their uploads. Storage then deletes the durable copies.
+	Ban([]blob.Key)
+	// Expel ends the uploads to a member.
+	Expel(ring.ID)
+}
+
+const (
+	// A call waits this long at most for the node to catch up with the orders. That usually takes one
+	// round trip, and with no network the node gives up sooner than this.
+	catchUpPatience = 4 * time.Second
+	catchUpPoll     = 10 * time.Millisecond
+)
+
+// ErrCatchingUp ends a call that has waited for the orders in vain.
+var ErrCatchingUp = errors.New("this node is still fetching the authority's orders: retry in a moment")
+
+func (n *Node) obey(now peer.Time, order member.Order) {
+	switch order.Kind {
+	case member.Revoke:
+		n.Revoked = n.Revoked || order.Node() == n.Link.Credential.ID
+		n.Link.Revoke(order.Node())
+		n.config.Host.Expel(order.Node())
+		n.Overlay.Forget(now, order.Node())
+		n.Storage.Revoke(now, order.Node(), order.Time())
+	case member.Takedown:
+		banned := order.Keys()
+		n.config.Host.Ban(banned)
+		for _, key := range banned {
+			n.Storage.Inventory.Ban(key) // its record stays, so keepers agree whether or not they have the order yet
+		}
+	case member.WriteOff, member.LegacyWriteOff:
+		n.writeOffs.Add(order)
+		n.Storage.Blobs.WriteOffs = n.writeOffs.Total()
+		for _, id := range order.Nodes() {
+			n.Storage.WriteOff(now, id, order.Time())
+		}
+	case member.RollCall:
+		n.Storage.RollCalled(now, order.Runs(), order.Time())
+	case member.Vouch:
+		n.Storage.Vouch(order.Runs())
+	case member.StandingVouch:
+		n.Storage.VouchAlways(order.Issued)
+	case member.Withdrawal:
+		n.Storage.WithdrawVouch(order.Withdrawn())
+	case member.Found:
+		n.Founded = true
+	}
+}
+
+// CatchUp holds a client back while the node may be missing an order other than a takedown. It calls done once.
+func (n *Node) CatchUp(now peer.Time, done func(peer.Time, error)) {
+	n.awaitOrders(now, catchUpPatience, n.Orders.Briefed, done)
+}
+
+// CatchUpOn also waits while the node may be missing the takedown of one key.
+func (n *Node) CatchUpOn(now peer.Time, key blob.Key, done func(peer.Time, error)) {
+	n.awaitOrders(now, catchUpPatience, func(now peer.Time) bool { return n.Orders.InformedOf(now, key) }, done)
+}
+
+// awaitOrders spends its patience by the poll and not by the clock, so that a sleep does not use it up.
+func (n *Node) awaitOrders(now peer.Time, patience time.Duration, knows func(peer.Time) bool, done func(peer.Time, error)) {
+	switch {
+	case knows(now) || n.Orders.Offline(now):
+		done(now, nil)
+	case patience <= 0:
+		done(now, ErrCatchingUp)
+	default:
+		n.alarms.Set(now+catchUpPoll, func(now peer.Time) { n.awaitOrders(now, patience-catchUpPoll, knows, done) })
+	}
+}

@@ -1,0 +1,81 @@
+package blobs
+
+import (
+	"errors"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/budget"
+)
+
+const (
+	// timeLimit leaves slack within the ten seconds in which every call must be answered.
+	timeLimit = 7 * time.Second
+	// A transfer may outstay it for as long as its bytes need on the wire, at between usualRate and slowestRate.
+	usualRate = 100e6 / 8
+	// From starvedLag on it is the processors that hold a body up, and not the wire. Less is usual on a busy machine.
+	starvedLag = 50 * time.Millisecond
+)
+
+var (
+	errStarved = errors.New("the network or this machine is too overloaded to bring the blob in time")
+	errStalled = errors.New("the blob was offered, but has not come in time")
+	errExpired = errors.New("the search for the blob took too long")
+)
+
+// A deadline is the one limit on a get: the search ends then, and a transfer that is under way gets its bytes' time besides.
+// The host sets no limit of its own.
+type deadline struct {
+	at      peer.Time
+	lookAt  peer.Time     // when watch is next due
+	starved time.Duration // for how long the processors have held the get up
+}
+
+func (g *get) setDeadline(now peer.Time) {
+	g.deadline = deadline{at: now + timeLimit, lookAt: now + budget.Call/2}
+	g.Alarms.SetUnless(g.deadline.at, g.fetch.Over, g.expire)
+	g.Alarms.SetUnless(g.deadline.lookAt, g.fetch.Over, g.watch)
+}
+
+func (g *get) timeAt(rate int64) time.Duration {
+	return time.Duration(g.fetch.Size * int64(time.Second) / rate)
+}
+
+func (g *get) wireTime() time.Duration {
+	if g.phase() != transferring {
+		return 0
+	}
+	return g.timeAt(slowestRate)
+}
+
+// expire ends the search, but lets a transfer run on.
+func (g *get) expire(now peer.Time) {
+	switch {
+	case g.phase() == transferring:
+		g.fetch.LastAttempt()
+	case g.fetch.FirstOffer != 0:
+		g.fetch.Finish(now, errNoHolder)
+	case g.proof != nil:
+		g.fetch.Finish(now, g.proof.soFar())
+	default:
+		g.fetch.Finish(now, errExpired)
+	}
+}
+
+// watch ends a get that is late through no need of its bytes. One overload in passing does not end a long transfer.
+func (g *get) watch(now peer.Time) {
+	d := &g.deadline
+	lag, took := max(g.Peers.LagOrSurge(now), now-d.lookAt), now-g.result.Began
+	if lag >= budget.Call/2 || lag >= starvedLag && (g.gets > 1 || g.Door.Overloaded(now)) { // alone, it holds up nobody
+		d.starved += now - d.lookAt + budget.Beat
+	}
+	switch {
+	case d.starved > took/4 && now+4*lag > d.at+g.timeAt(usualRate): // it waited before it began, and will wait ever longer
+		g.fetch.Abandon(now, errStarved)
+	case now > d.at+g.wireTime():
+		g.fetch.Abandon(now, errStalled)
+	default:
+		d.lookAt = now + budget.Beat
+		g.Alarms.SetUnless(d.lookAt, g.fetch.Over, g.watch)
+	}
+}

@@ -1,0 +1,215 @@
+package blobs
+
+import (
+	"errors"
+	"time"
+
+	"driftwood/internal/admission"
+	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/directory"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/partition"
+)
+
+// A Source is one way to find nodes that may have a blob. A get turns to them in this order, the cheapest first.
+// Only the last can lead to a 404, so one that is wrong or dead costs time, and never an answer.
+type Source uint8
+
+const (
+	NoSource Source = iota
+	// LikelyHolders are the keepers that rank first for the key, and the holders and readers that those name.
+	LikelyHolders
+	// SecondOpinions are the same, as other nodes see the ring. They are for when no keeper has answered.
+	SecondOpinions
+	// AllKeepers are asked if the recorded holders are silent, since one may have a copy, or a record that is newer.
+	AllKeepers
+	// QuorumRead polls the keepers, which finds the blob or may prove it absent.
+	QuorumRead
+)
+
+func (s Source) String() string {
+	return [...]string{"no source", "likely holders", "second opinions", "all keepers", "a quorum read"}[s]
+}
+
+// A need is why a get wants more nodes to ask.
+type need uint8
+
+const (
+	overdue   need = iota // all who have yet to answer are late
+	exhausted             // nobody is left to answer
+)
+
+const (
+	// A quorum read that decides nothing may be repeated, for views mend within a second or two.
+	maxReads = 3
+	// readCalls is what one costs the budget for extra work.
+	readCalls = peer.WindowSize
+)
+
+var (
+	errNoKeeper = errors.New("none of the machines that keep this key can be reached")
+	errNoProof  = errors.New("the blob was not found, but the network is too busy to make sure that it does not exist")
+)
+
+// try reports whether a source has taken the turn. It must then see to it that the fetch is advanced or finished.
+func (g *get) try(now peer.Time, source Source, why need) bool {
+	switch source {
+	case LikelyHolders:
+		return g.tryLikelyHolders(now)
+	case SecondOpinions:
+		return g.trySecondOpinions(now)
+	case AllKeepers:
+		return g.tryAllKeepers(now, why)
+	default:
+		g.tryQuorumRead(now, why)
+		return true
+	}
+}
+
+func (g *get) tryLikelyHolders(now peer.Time) bool {
+	if g.reached >= LikelyHolders {
+		return false
+	}
+	g.reached = LikelyHolders
+	if keepers := g.Directory.Guess(now, partition.Of(g.key)); keepers != nil {
+		g.guessed = true
+		g.askLikely(now, directory.Located{Keepers: keepers})
+		return true
+	}
+	g.Alarms.SetUnless(now+budget.Answer, func() bool { return g.searching != locating }, g.fetch.Slow)
+	g.locate(now)
+	return true
+}
+
+func (g *get) locate(now peer.Time) {
+	g.lookups++
+	g.Directory.Locate(now, partition.Of(g.key), func(now peer.Time, found directory.Located) {
+		g.lookups--
+		g.askLikely(now, found)
+	})
+}
+
+func (g *get) askLikely(now peer.Time, found directory.Located) {
+	if g.searching == locating {
+		g.searching, g.result.Located = asking, now
+	}
+	g.keepers, g.result.Hops = found.Keepers, max(g.result.Hops, found.Hops)
+	if record, known := g.Index.Get(g.key); known {
+		g.fetch.Follow(g.Fetcher.Holders(now, record))
+	}
+	if g.fetch.FirstOffer == 0 {
+		g.fetch.Guess(now, found.Keepers)
+	}
+	g.fetch.Advance(now)
+}
+
+func (g *get) trySecondOpinions(now peer.Time) bool {
+	answered := g.fetch.Recorded() || g.fetch.Denied()
+	if g.reached >= SecondOpinions || answered || g.Peers.Congested(now) {
+		return false
+	}
+	g.reached = SecondOpinions
+	opinions := g.Directory.SecondOpinions(now, partition.Of(g.key), func(now peer.Time, keepers []peer.Info) {
+		g.lookups--
+		g.askLikely(now, directory.Located{Keepers: keepers})
+	})
+	g.lookups += opinions
+	if opinions > 0 && g.guessed { // those are keepers, and may all be gone
+		g.locate(now)
+	}
+	return g.lookups > 0
+}
+
+// tryAllKeepers asks those that are not known to be silent. That costs about what a proof does, and is shed with those.
+func (g *get) tryAllKeepers(now peer.Time, why need) bool {
+	if g.reached >= AllKeepers || !g.holdersAreSilent() {
+		return false
+	}
+	if why == overdue && g.Peers.Congested(now) { // they are likely to be only late
+		return false
+	}
+	g.reached = AllKeepers
+	admitted := g.Door.Admit(now, admission.Proof)
+	for _, k := range g.keepers {
+		if admitted && !g.Peers.Silent(now, k.ID) {
+			g.fetch.Ask(now, fetch.Referral{Contact: k.Contact})
+		}
+	}
+	g.fetch.Advance(now)
+	return true
+}
+
+// holdersAreSilent reports whether the key's record names holders, and none of them has denied it.
+func (g *get) holdersAreSilent() bool { return g.fetch.Recorded() && !g.fetch.Denied() }
+
+// tryQuorumRead reads at once if the blob was denied. Any other read is extra work, and is done only if nobody is left
+// to answer and it can be afforded. As the last source, it ends a get that it cannot help.
+func (g *get) tryQuorumRead(now peer.Time, why need) {
+	if g.reached < QuorumRead && g.fetch.Denied() {
+		g.read(now)
+	}
+	if why == overdue {
+		return
+	}
+	switch g.searching {
+	case locating, asking, undecided:
+		g.readOrGiveUp(now)
+	}
+}
+
+func (g *get) readOrGiveUp(now peer.Time) {
+	switch {
+	case g.holdersAreSilent() && !g.fetch.Missing():
+		g.fetch.Finish(now, errNoHolder)
+	case g.searching != undecided && g.lookups > 0: // they may yet bring keepers
+	case g.reads < maxReads && !g.Peers.Congested(now) && g.Peers.Afford(now, readCalls):
+		g.reached, g.searching, g.proof = QuorumRead, pausing, nil
+		g.Alarms.SetUnless(now+time.Duration(min(g.reads, 1))*budget.Answer, g.fetch.Over, g.read)
+	case g.searching == undecided:
+		g.fetch.Finish(now, g.doubt)
+	case g.fetch.Recorded():
+		g.fetch.Finish(now, errNoHolder)
+	default:
+		g.fetch.Finish(now, errNoKeeper)
+	}
+}
+
+func (g *get) read(now peer.Time) {
+	g.reached, g.searching = QuorumRead, provingAbsent
+	g.reads++
+	admitted := g.fetch.Recorded() || g.Door.Admit(now, admission.Proof)
+	if !admitted {
+		g.reads = maxReads
+		g.conclude(now, errNoProof)
+		return
+	}
+	g.proof = &search{
+		Service: g.Service, question: g.fetch.Question(), keepers: g.keepers, done: g.conclude,
+		heard: func(now peer.Time, b ballot, reply rpc.Reply) {
+			g.result.Hops = max(g.result.Hops, g.proof.poll.hops)
+			g.fetch.Consider(now, b.answer, reply)
+			g.fetch.Advance(now)
+		},
+	}
+	g.keepers = nil // a repeat finds them afresh
+	g.proof.start(now)
+}
+
+// conclude takes the verdict of a quorum read.
+func (g *get) conclude(now peer.Time, verdict error) {
+	if g.searching == finished {
+		return
+	}
+	if errors.Is(verdict, env.ErrNotFound) || env.InGap(verdict) {
+		if g.fetch.FirstOffer == 0 && !g.fetch.Recorded() {
+			g.fetch.Finish(now, verdict)
+			return
+		}
+		verdict = errNoHolder // somebody has offered it, or has its record
+	}
+	g.searching, g.doubt = undecided, verdict
+	g.fetch.Advance(now)
+}
