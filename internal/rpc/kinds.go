@@ -38,6 +38,8 @@ const (
 	Borrow                // as Ask, with a pass, of a member that need be no keeper
 	Reports               // two of Report
 	Outlook               // can this key's partition record it?
+	Post                  // these partitions wait for me
+	Poster                // who has posted that of this partition?
 
 	kinds
 )
@@ -119,6 +121,8 @@ var rules = [kinds]rule{
 
 	Report:    {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
 	Reports:   {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
+	Post:      {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration},
+	Poster:    {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration},
 	Split:     {mayAsk: keeper, mayAnswer: keeper, class: Reconfiguration, work: brief},
 	Heartbeat: {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief, vital: true},
 	Check:     {mayAsk: keeper, mayAnswer: keeper, class: Maintenance, work: brief},

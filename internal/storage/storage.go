@@ -140,11 +140,14 @@ type Boot struct {
 func (n *Node) Start(now peer.Time, boot Boot) {
 	n.log.Damaged = n.log.Damaged || boot.Damaged
 	n.reconfig.StartedAt = now
+	isNew := n.log.Appended() == 0
 	n.Inventory.Open()
 	n.partners.Open(now)
 	n.Index.Open(boot.Note, boot.Founder)
 	if boot.Founder {
 		n.Role.Volunteer(now)
+	} else if isNew {
+		n.Role.Arrive()
 	}
 	if boot.Founder && boot.Late {
 		n.reconfig.DoubtFounding()

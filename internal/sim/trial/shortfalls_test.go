@@ -58,6 +58,8 @@ var shortfalls = map[string][]shortfall{
 	"crowd":           {upkeepOver(assembled)},
 	"boot":            {upkeepOver(bounds{"cold start": 6900})},
 	"rush":            {upkeepOver(bounds{"cold start": 7400})},
+	"first-day":       {upkeepOver(assembled)},
+	"roll-out":        {upkeepOver(assembled)},
 	"young":           {upkeepOver(bounds{"cold start": 7600})},
 	"busy-split":      {upkeepOver(bounds{"cold start": 16_000})},
 	"consortium":      {upkeepOver(assembled.and(bounds{"a split": 5300}))},

@@ -6,7 +6,6 @@ import (
 
 	"driftwood/internal/sim/whole"
 	"driftwood/internal/storage/env"
-	"driftwood/internal/storage/partition"
 )
 
 // upkeep checks promise T4.
@@ -96,37 +95,4 @@ func (f *fleet) consortium() {
 	phase("a split", 90*time.Second)
 	heal()
 	phase("healed", 100*time.Second)
-}
-
-// rush is how 60,000 real nodes started, without most of their laptops: so fast that whole windows are new
-// before they have heard of the ledger that the founder made.
-func (f *fleet) rush() {
-	const (
-		waves, laptopWaves, waveGap = 12, 2, 3 * time.Second
-		looks, lookGap              = 7, 10 * time.Second
-	)
-	for wave := range waves {
-		for range f.Nodes / waves {
-			f.newcomer(wave >= laptopWaves)
-		}
-		if wave < laptopWaves {
-			f.Run(waveGap / 10)
-		} else {
-			f.Run(waveGap)
-		}
-	}
-	lastStart, reached := f.Now(), false
-	for look := 0; look < looks && !reached; look++ {
-		f.Run(lookGap)
-		refusing, doubting := 0, 0
-		for _, m := range f.Members() {
-			stats := m.Process.Storage.Stats()
-			refusing, doubting = refusing+stats.Reconfig.RefusingPuts, doubting+stats.Reconfig.InDoubt
-		}
-		all := float64(partition.Everything.Len())
-		f.say("  %2.0f s after the last: %.1f%% of the slices refuse puts, and %.1f%% are in doubt",
-			(f.Now() - lastStart).Seconds(), 100*float64(refusing)/all, 100*float64(doubting)/all)
-		reached = refusing+doubting == 0
-	}
-	f.require(reached, "the ledger reaches every slice")
 }

@@ -68,7 +68,7 @@ func causeOf(layer mux.LayerID, message []byte) Cause {
 		return Puts
 	case rpc.Relay, rpc.Publish, rpc.Split, rpc.List:
 		return Records
-	case rpc.Report, rpc.Reports, rpc.Greet:
+	case rpc.Report, rpc.Reports, rpc.Post, rpc.Poster, rpc.Greet:
 		return Histories
 	}
 	return Holders

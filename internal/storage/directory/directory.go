@@ -23,6 +23,7 @@ type Directory struct {
 	whereabouts map[ring.ID]*whereabouts
 	queue       []ring.ID // searches that wait for one of the running to end
 	running     int
+	board       []notice // the latest last
 }
 
 // learnt is a preference list that a lookup brought.
@@ -34,6 +35,8 @@ type learnt struct {
 
 const (
 	maxLearnt = 32
+	// maxOwners is how many nodes in a row are asked for a list.
+	maxOwners = 3
 	// enoughToGuess is how much of a list will do for a get: any of its keepers can name the holders.
 	enoughToGuess = 8
 	// A list that spans over maxSpread times the node's own view is not remembered. Any member may have made it up,
@@ -47,6 +50,8 @@ const (
 func New(e *env.Env) *Directory {
 	d := &Directory{Env: e, whereabouts: map[ring.ID]*whereabouts{}}
 	rpc.Handle(e.Calls, rpc.Locate, d.serveLocate)
+	rpc.Handle(e.Calls, rpc.Post, d.servePost)
+	rpc.Handle(e.Calls, rpc.Poster, d.servePoster)
 	return d
 }
 
@@ -65,7 +70,16 @@ func (d *Directory) Locate(now peer.Time, p partition.ID, done func(peer.Time, L
 		done(now, Located{Keepers: list, FirstHand: true})
 		return
 	}
-	d.Overlay.Lookup(now, p.Start(), true, func(now peer.Time, found peer.Found) {
+	d.lookUp(now, p, p.Start(), maxOwners, done)
+}
+
+// lookUp passes over an owner that has just joined, and has yet to copy the list. The node after it has the same keepers.
+func (d *Directory) lookUp(now peer.Time, p partition.ID, target ring.ID, owners int, done func(peer.Time, Located)) {
+	d.Overlay.Lookup(now, target, true, func(now peer.Time, found peer.Found) {
+		if found.OK && len(found.Window) == 0 && owners > 1 {
+			d.lookUp(now, p, found.Owner.ID+1, owners-1, done)
+			return
+		}
 		d.learn(now, p, found.Window, found.Hearsay)
 		done(now, Located{Keepers: found.Window, Hops: found.Hops, hearsay: found.Hearsay})
 	})

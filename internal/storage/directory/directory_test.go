@@ -68,3 +68,18 @@ func TestCopiesAreNotSentOnAReadersWord(t *testing.T) {
 		t.Errorf("copies would go to %v", got)
 	}
 }
+
+func TestAnOwnerThatHasNoListYetIsPassedOver(t *testing.T) {
+	const asked partition.ID = 0x4000
+	d := &Directory{Env: &env.Env{Overlay: overlay{answer: func(target ring.ID) []peer.Info {
+		if target == asked.Start() {
+			return nil
+		}
+		return keepersFrom(asked.Start())
+	}}}}
+	var found Located
+	d.Locate(0, asked, func(_ peer.Time, located Located) { found = located })
+	if len(found.Keepers) != peer.WindowSize {
+		t.Errorf("it found %d keepers", len(found.Keepers))
+	}
+}

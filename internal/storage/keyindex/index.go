@@ -191,6 +191,11 @@ func (x *Index) Mistrust(key blob.Key) {
 // In returns this node's state on each run of a span.
 func (x *Index) In(span partition.Span) []partition.Run[State] { return x.states.In(span) }
 
+// Around is In for the run of a partition, and so many on each side of it.
+func (x *Index) Around(p partition.ID, each int) []partition.Run[State] {
+	return x.states.Around(p, each)
+}
+
 // Runs counts the runs of all partitions.
 func (x *Index) Runs() int { return x.states.Len() }
 

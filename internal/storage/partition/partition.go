@@ -94,6 +94,19 @@ func (m *Map[T]) In(span Span) []Run[T] {
 	return runs
 }
 
+// Around returns a copy of the run that has a partition, and of so many on each side of it round the ring.
+func (m *Map[T]) Around(partition ID, each int) []Run[T] {
+	at := m.find(partition)
+	if len(m.runs) <= 2*each {
+		return slices.Clone(m.runs)
+	}
+	runs := make([]Run[T], 2*each+1)
+	for i := range runs {
+		runs[i] = m.runs[(len(m.runs)+at-each+i)%len(m.runs)]
+	}
+	return runs
+}
+
 // Set gives every partition of span the value.
 func (m *Map[T]) Set(span Span, value T) {
 	first, last := m.find(span.First), m.find(span.Last)

@@ -68,6 +68,11 @@ func (x *exchanger) affords(now peer.Time, exchanges int) bool {
 	return x.Ceiling.Fits(now, upkeep.Absence, exchanges*exchangeBytes)
 }
 
+// lacksRoom reports whether so many exchanges must wait, as they do only in a large fleet.
+func (x *exchanger) lacksRoom(now peer.Time, exchanges int) bool {
+	return x.Calls.Paced && !x.affords(now, exchanges)
+}
+
 // knownTo guesses that a node knows the configurations that it is a member of. If not, its reply shows it.
 func (x *exchanger) knownTo(id ring.ID, span partition.Span) []quorum.History {
 	return configsWhere(x.Index.In(span), func(c quorum.Config) bool { return hasID(c.Members, id) })
@@ -94,7 +99,7 @@ func (m report) asQuestion() report {
 
 func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, request *report) (*report, bool) {
 	x.meet(x.Index.Member) // a report may name this run by its fingerprint
-	m, ok := readReport(body, from, &quorum.Known{Histories: historiesOf(x.Index.In(partition.Everything)), Others: maps.Values(x.met)}, request)
+	m, ok := readReport(body, from, x.knownNear, request)
 	if ok = ok && x.Believable(now, m.epoch()); ok {
 		changed := x.meet(m.member)
 		if changed {
@@ -103,6 +108,12 @@ func (x *exchanger) read(now peer.Time, from peer.Identity, body rpc.Raw, reques
 		x.writeOffs.noteDrain(now, from.ID, m.draining)
 	}
 	return &m, ok
+}
+
+// knownNear is what a report that begins at a partition may leave out. A member that thousands of leaders call has a run
+// for each of them, and cannot search them all for every call.
+func (x *exchanger) knownNear(p partition.ID) *quorum.Known {
+	return &quorum.Known{Histories: historiesOf(x.Index.Around(p, 2*maxRuns)), Others: maps.Values(x.met)}
 }
 
 // call sends a report, and calls done with the one that comes back, or with nil.

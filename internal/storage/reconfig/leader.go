@@ -30,6 +30,7 @@ type leader struct {
 	freshFrom  peer.Time // reports from before then must be given again
 	lostAt     peer.Time // since when some partition has had no history at all, or zero
 
+	fetching   wait // for a history
 	canvassing bool // its proposal is with the backers alone
 
 	refusedEpoch uint32 // its next proposal must be newer: see outbid
@@ -76,6 +77,7 @@ func (l *leader) work(now peer.Time) {
 		l.decide(now)
 	}
 	l.revision = l.Index.Revision
+	l.fetchHistory(now)
 	l.chooseBackers()
 	l.holdRound(now)
 }
@@ -176,16 +178,19 @@ func (l *leader) chooseBackers() {
 // that waits for room under the ceiling, unless puts do.
 func (l *leader) holdRound(now peer.Time) {
 	mine := l.Index.In(l.span)
-	atLeisure := l.Calls.Paced && l.refusing == 0 && !l.anyHistory(l.span, l.looksStuck)
+	atLeisure := l.Calls.Paced && l.refusing == 0 && !l.anyHistory(l.span, l.looksStuck) && !l.anyHistory(l.span, l.hasOutrunSome)
 	if atLeisure && !l.affords(now, len(l.followers)) { // whole, for no decision can rest on answers that trickle in
 		return
 	}
 	for _, f := range l.followers {
+		if f.silent && !f.listed && l.mayBeThronged(f) {
+			f.notUntil = min(f.notUntil, f.heardAt+budget.Call+budget.Beat<<f.tries)
+		}
 		switch wanted := (f.stale || f.heardAt < l.freshFrom) && !f.silent; {
 		case f.calling, f.spared && l.canvassing, !wanted && now-f.heardAt < budget.Refresh && l.agreesWith(f, mine):
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
-		case !f.listed && f.silent && l.Calls.Paced && !l.affords(now, 2*peer.WindowSize): // it reports by itself if it returns
+		case !f.listed && f.silent && l.pace().sparesSearch(now, f): // it reports by itself if it returns
 		case !f.listed && f.heardAt == 0 && atLeisure && l.hasLeftView(f.ID): // so does one that has only resigned
 			f.silent, f.heardAt, f.notUntil, l.reviewAt = true, now, now+budget.Refresh, 0
 		case !f.listed && f.heardAt == 0 && l.pace().wentWithOthers(now, f.ID):
@@ -210,6 +215,9 @@ func (l *leader) agreesWith(f *follower, histories []partition.Run[keyindex.Stat
 	}
 	if f.listed && !f.report.keeper || l.isAboutToResign(f) { // the view or the report is out of date
 		return false
+	}
+	if span := f.report.span; span.First < histories[0].First && span.Last < histories[len(histories)-1].Last {
+		return false // it was cut short when this node led more
 	}
 	for _, theirs := range f.report.runs {
 		for _, mine := range histories {

@@ -25,6 +25,9 @@ type member struct {
 	locating  bool
 	reporting int
 
+	advertiseAt peer.Time
+	posting     wait // for leaders that it has to be found by
+
 	leaving  bool                // it drains, and has resigned
 	kept     partition.Map[flag] // its preference list has had this node, since forgetAt was set
 	forgetAt peer.Time
@@ -66,6 +69,9 @@ func (m *member) spoke(now peer.Time, span partition.Span, called bool) {
 	if called && m.Role.Ranges().At(span.First) != nil {
 		gap = budget.Call
 	}
+	if called && m.posting.since != 0 && m.Role.Ranges().At(span.First) == nil {
+		m.posting.since = now
+	}
 	m.spoken.Set(span, spoken{now, gap, called})
 }
 
@@ -82,6 +88,7 @@ func (m *member) work(now peer.Time) {
 		m.takeLeave()
 	}
 	m.leaving = leaving
+	m.advertise(now)
 	m.report(now)
 }
 
@@ -116,7 +123,7 @@ func (m *member) report(now peer.Time) {
 		return // its own view is about to name the leaders, each of whom would now take a lookup
 	}
 	first, due := m.next(now)
-	if !due || m.mustWait(now, m.Index.Vote(first).History) {
+	if !due {
 		m.lookAt = now + budget.Call/2
 		return
 	}
@@ -153,17 +160,15 @@ func (m *member) mustWait(now peer.Time, h quorum.History) bool {
 	if needed || m.Role.Draining {
 		return false
 	}
-	return m.Calls.Paced && !m.affords(now, 2*peer.WindowSize) || m.Role.Current().Keeper && m.thrift.waitsForSlack(m.exchanger, now, h)
+	return m.lacksRoom(now, 2*peer.WindowSize) || m.Role.Current().Keeper && m.thrift.waitsForSlack(m.exchanger, now, h)
 }
 
-// awaited reports whether puts may be waiting for this node: it is an heir in the current configuration,
-// or one of a network's first few members, of whom the partition's keepers may have no other way to learn.
+// awaited reports whether puts may be waiting for this node: it is an heir in the current configuration.
 func (x *exchanger) awaited(h quorum.History) bool {
-	current, self := h.Current(), x.Index.Member
-	return slices.ContainsFunc(current.Members, self.HeirOf) || slices.Contains(current.Members, self) && len(current.Members) < smallestConfig/2
+	return slices.ContainsFunc(h.Current().Members, x.Index.Member.HeirOf)
 }
 
-// next finds the partition that has waited longest for a report from this node.
+// next finds the partition that has waited longest for a report from this node, of those that need not wait for room.
 func (m *member) next(now peer.Time) (first partition.ID, due bool) {
 	all := partition.Everything
 	starts := slices.Concat(partition.Edges(m.Index.In(all)), partition.Edges(m.spoken.In(all)), partition.Edges(m.untold.In(all)))
@@ -172,7 +177,9 @@ func (m *member) next(now peer.Time) (first partition.ID, due bool) {
 	}
 	earliest := now
 	for _, span := range partition.Pieces(all, starts) {
-		if at := m.reportTime(span.First); at <= earliest && (!due || at < earliest) {
+		at := m.reportTime(span.First)
+		sooner := at < earliest || at == earliest && !due
+		if sooner && !m.mustWait(now, m.Index.Vote(span.First).History) {
 			first, earliest, due = span.First, at, true
 		}
 	}
@@ -186,8 +193,6 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.readyAt + budget.Answer
 	case m.awaited(h) && last.gap == 0: // its view may not yet show that it is listed
 		return m.readyAt + budget.Settle
-	case m.awaited(h) && !listed && len(h.Current().Members) < quorum.MinMembers: // the founder: the leader that it told may have been overtaken
-		return last.at + 2*budget.Call
 	case m.awaited(h) && !last.called:
 		return last.at + min(last.gap, budget.Settle)
 	case !listed && !h.Empty() && last.at < m.orderedAt: // or a leader that has no history might start one afresh

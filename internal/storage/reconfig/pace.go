@@ -119,6 +119,11 @@ func (l pacer) wentWithOthers(now peer.Time, id ring.ID) bool {
 	return l.Directory.IsLost(id) && l.hasLeftView(id) && !l.Peers.Congested(now) && l.anyHistory(l.span, manyGone)
 }
 
+// sparesSearch reports whether the search for a silent member waits for room.
+func (l pacer) sparesSearch(now peer.Time, f *follower) bool {
+	return l.lacksRoom(now, 2*peer.WindowSize) && !l.mayBeThronged(f)
+}
+
 // maySearch reports whether the leader may look up a silent member now. A lab machine that returns shows in the view, or reports.
 func (l pacer) maySearch(now peer.Time, f *follower) bool {
 	if !l.Directory.IsLost(f.ID) || !l.hasLeftView(f.ID) || !l.Directory.NeedsLookup(now, f.ID) {

@@ -129,14 +129,19 @@ func TestWhenADeputyStandsIn(t *testing.T) {
 // On one campus, heirs can say 404 but cannot take a put. So a leader may refuse puts and yet have no doubt.
 func TestALeaderThatRefusesPutsDoesNotWaitForRoom(t *testing.T) {
 	all := members(6)
+	var listed []peer.Info
+	for _, m := range all {
+		listed = append(listed, peer.Info{Contact: peer.Contact{ID: m.ID}})
+	}
 	for _, c := range []struct {
 		paced  bool
 		leader leader
 		want   bool
 	}{
-		{false, leader{}, true},
-		{true, leader{refusing: 1}, true},
-		{true, leader{doubting: 1, openedAt: -time.Hour}, false},
+		{false, leader{list: listed}, true},
+		{true, leader{refusing: 1, list: listed}, true},
+		{true, leader{doubting: 1, openedAt: -time.Hour, list: listed}, false},
+		{true, leader{doubting: 1, openedAt: -time.Hour, list: listed[4:]}, true}, // it has outrun its configuration
 	} {
 		l, e := c.leader, &env.Env{Ceiling: new(upkeep.Ceiling), Calls: &rpc.Endpoint{Paced: c.paced}}
 		l.Reconfigurer = &Reconfigurer{exchanger: exchanger{Parts: Parts{Env: e, Index: new(keyindex.Index), Role: new(role.Role)}}}

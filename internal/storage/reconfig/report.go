@@ -78,7 +78,7 @@ func (m report) Write(w *wire.Writer) {
 }
 
 // readReport fills in the members that were left out, as far as they are known. For a reply it takes the request too.
-func readReport(body rpc.Raw, from peer.Identity, known *quorum.Known, request *report) (m report, ok bool) {
+func readReport(body rpc.Raw, from peer.Identity, knownNear func(partition.ID) *quorum.Known, request *report) (m report, ok bool) {
 	r := wire.NewReader(body)
 	m.member = quorum.Member{ID: from.ID, Campus: from.Campus, Disk: r.U32(), Incarnation: r.U32()}
 	m.serial, m.obeyed = r.U32(), int64(r.Uvarint())
@@ -95,7 +95,7 @@ func readReport(body rpc.Raw, from peer.Identity, known *quorum.Known, request *
 	if m.sameRuns {
 		m.span, m.runs = request.span, slices.Clone(request.runs)
 	} else {
-		m.readRuns(r, known)
+		m.readRuns(r, knownNear)
 	}
 	if request != nil {
 		if m.sought = request.sought; r.More() {
@@ -105,19 +105,20 @@ func readReport(body rpc.Raw, from peer.Identity, known *quorum.Known, request *
 	for request == nil && r.More() && len(m.sought) < maxSought {
 		m.sought = append(m.sought, ring.ID(r.U64()))
 	}
-	m.puzzled = known.Puzzled
 	return m, r.OK() && len(m.runs) > 0 && !m.puzzled
 }
 
-func (m *report) readRuns(r *wire.Reader, known *quorum.Known) {
+func (m *report) readRuns(r *wire.Reader, knownNear func(partition.ID) *quorum.Known) {
+	var known *quorum.Known
 	for i := range r.Count(maxRuns) {
-		run := partition.Run[keyindex.State]{Span: partition.ReadSpan(r), Value: keyindex.ReadState(r, known)}
+		span := partition.ReadSpan(r)
 		if i == 0 {
-			m.span = run.Span
-		} else if int(run.First) != int(m.span.Last)+1 {
+			m.span, known = span, knownNear(span.First)
+		} else if int(span.First) != int(m.span.Last)+1 {
 			r.Fail()
 		}
-		m.span.Last, m.runs = run.Last, append(m.runs, run)
+		m.span.Last, m.runs = span.Last, append(m.runs, run{Span: span, Value: keyindex.ReadState(r, known)})
+		m.puzzled = known.Puzzled
 	}
 }
 

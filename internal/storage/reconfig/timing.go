@@ -107,7 +107,7 @@ func (l *leader) outgrown(now peer.Time, c, next quorum.Config) bool {
 	switch since := now - l.openedAt; {
 	case l.Role.Stable && next.Margin() > c.Margin(): // it may be what lets the list bear a power cut
 		return true
-	case l.outgrownAt == 0 && l.refusing == 0 && l.Calls.Paced && !l.affords(now, roundsPerChange*len(l.followers)):
+	case l.outgrownAt == 0 && l.refusing == 0 && !l.hasOutrun(c) && l.lacksRoom(now, roundsPerChange*len(l.followers)):
 		return false // the changes that wait become one
 	case c.Epoch <= l.refusedEpoch && since >= l.Waits.Quiet: // no sooner, for a liar can bring that about
 		return true

@@ -34,6 +34,7 @@ type Role struct {
 type draft struct {
 	needed, judged bool
 	hadPlenty      bool
+	isNew          bool      // this is the node's first run, and it has yet to see a keeper
 	stable         int       // keepers in the view, when it was last judged
 	scarceFrom     peer.Time // since when the view has said so, or zero
 	stayUntil      peer.Time // it will not resign before
@@ -53,6 +54,9 @@ func New(e *env.Env) *Role { return &Role{env: e} }
 
 // Volunteer has the founder keep from the start, and until it has had time to hand over.
 func (r *Role) Volunteer(now peer.Time) { r.draft.needed, r.draft.stayUntil = true, now+budget.Settle }
+
+// Arrive says that the node has never run before, so that an empty view is no sign that keepers are scarce.
+func (r *Role) Arrive() { r.draft.isNew = true }
 
 // Current is what the node gossips.
 func (r *Role) Current() peer.Role { return r.current }
@@ -146,7 +150,7 @@ func (r *Role) weigh(now peer.Time) uint8 {
 
 func (r *Role) judgeScarcity(now peer.Time) {
 	overlay, d, first := r.env.Overlay, &r.draft, !r.draft.judged
-	d.judged = true
+	d.judged, d.isNew = true, d.isNew && len(overlay.Keepers().List) == 0
 	stable := len(slices.DeleteFunc(slices.Clone(overlay.Keepers().List), func(k peer.Info) bool { return !k.Stable }))
 	filling := stable > d.stable // as it is while machines that started together find each other
 	d.stable = stable
@@ -178,6 +182,8 @@ func (r *Role) patience() time.Duration {
 		least = mostPatience
 	} else if r.draft.hadPlenty && r.draft.stable >= placement.SafeCopies {
 		least = budget.Settle * 3 / 2
+	} else if r.draft.isNew { // among many that start together, the ring is not yet right enough to lead to one
+		least = 2 * budget.Settle
 	}
 	return min(max(time.Duration(r.env.Overlay.Population())*patiencePerNode, least), mostPatience)
 }

@@ -1,0 +1,122 @@
+package trial
+
+import (
+	"time"
+
+	"driftwood/internal/ring"
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+)
+
+// rush is a few laptops, and then labs so fast that whole preference lists are new before they have heard of a history.
+func (f *fleet) rush() {
+	const waves, laptopWaves, waveGap = 12, 2, 3 * time.Second
+	for wave := range waves {
+		for range f.Nodes / waves {
+			f.newcomer(wave >= laptopWaves)
+		}
+		switch {
+		case wave < laptopWaves:
+			f.Run(waveGap / 10)
+		case wave < waves-1:
+			f.Run(waveGap)
+		}
+	}
+	f.judgeGrowth()
+}
+
+// firstDay starts nodes as the lab started 60,000 real ones: each host one at a time, and all hosts their labs together.
+// Many laptops are drafted, and resign again.
+func (f *fleet) firstDay() {
+	const mostHosts, leastWaves, labEvery, waveGap = 200, 15, 10, 300 * time.Millisecond
+	hosts := make([][]*whole.Machine, min(mostHosts, f.Nodes/leastWaves))
+	for i := range f.Nodes {
+		wave, host := i/len(hosts), i%len(hosts)
+		join := f.Machines[:min(i, 1):min(i, 1)]
+		if wave > 0 {
+			door, own := f.Rand.IntN(len(hosts)), hosts[host]
+			join = []*whole.Machine{hosts[door][0], hosts[(door+1)%len(hosts)][0], own[f.Rand.IntN(len(own))]}
+		}
+		m := f.Add(whole.Spec{Campus: host * campuses / len(hosts), AlwaysOn: wave%labEvery == 0}, join...)
+		m.Start()
+		hosts[host] = append(hosts[host], m)
+		f.Run(waveGap / time.Duration(len(hosts)))
+	}
+	f.judgeGrowth()
+}
+
+// rollOut is a pilot that has blobs and has lost its founder, and to which all the other labs are added within seconds.
+func (f *fleet) rollOut() {
+	const pilot, within = 12, 10 * time.Second
+	for range pilot {
+		f.newcomer(true)
+		f.Run(time.Second)
+	}
+	f.Run(time.Minute)
+	f.blobSize = 1000
+	f.fill()
+	f.Machines[0].Destroy()
+	f.Run(2 * time.Minute)
+	for range f.Nodes - pilot {
+		f.Run(within / time.Duration(f.Nodes))
+		f.newcomer(true)
+	}
+	var gets tally
+	f.repeat(time.Minute, 5, f.get(new(tally), f.stored)) // none may get a 404
+	f.judgeGrowth()
+	f.load(5*time.Second, 20, f.get(&gets, f.stored))
+	f.judge(gets.percent(forEver) == 100, "the pilot's blobs are found: %v", &gets)
+}
+
+// judgeGrowth begins at the last start. It looks at every partition, and makes calls to some.
+func (f *fleet) judgeGrowth() {
+	const putsBy, absenceBy, lookGap, calling = 10 * time.Second, time.Minute, 5 * time.Second, 2 * time.Second
+	perSecond := float64(min(f.Nodes, 500)) / calling.Seconds()
+	var puts, absent tally
+	for after := lookGap; after <= absenceBy; after += lookGap {
+		f.Run(lookGap)
+		unborn, refusing, doubting := f.countPartitions()
+		f.say("  %2.0f s after the last start, of %d keepers' partitions: %d have no configuration, %d refuse puts, and %d are in doubt",
+			after.Seconds(), len(f.Keepers()), unborn, refusing, doubting)
+		switch after {
+		case putsBy:
+			f.judge(unborn+refusing == 0, "every partition takes puts after %v: %d have no configuration, and %d refuse", after, unborn, refusing)
+			f.repeat(calling, perSecond, f.put(&puts))
+		case absenceBy:
+			f.judge(unborn+refusing+doubting == 0, "no partition is in doubt after %v: %d are", after, max(unborn, refusing, doubting))
+			f.repeat(calling, perSecond, f.getAbsent(&absent))
+		}
+	}
+	f.Run(lastAnswer)
+	f.judge(puts.percent(forEver) == 100, "puts are taken after %v: %v", putsBy, &puts)
+	f.judge(absent.percent(forEver) == 100, "404s are given after %v: %v", absenceBy, &absent)
+}
+
+// countPartitions adds up what the leaders say. A first keeper may not know that it leads, so it also counts
+// the partitions of which neither that one nor the next knows a configuration that could record a key.
+func (f *fleet) countPartitions() (unborn, refusing, doubting int) {
+	keepers := f.Keepers()
+	for i, before := range keepers {
+		first, second := keepers[(i+1)%len(keepers)], keepers[(i+2)%len(keepers)]
+		for _, span := range partition.StartingOn(ring.Arc{First: before.ID + 1, Last: first.ID}) {
+			for _, lacking := range unbornAt(first, span) {
+				for _, both := range unbornAt(second, lacking) {
+					unborn += both.Len()
+				}
+			}
+		}
+		stats := first.Process.Storage.Stats().Reconfig
+		refusing, doubting = refusing+stats.RefusingPuts, doubting+stats.InDoubt
+	}
+	return unborn, refusing, doubting
+}
+
+func unbornAt(m *whole.Machine, span partition.Span) (spans []partition.Span) {
+	for _, run := range m.Process.Storage.Index.In(span) {
+		if len(run.Value.History.Current().Members) < quorum.MinMembers {
+			spans = append(spans, run.Span)
+		}
+	}
+	return spans
+}
