@@ -173,7 +173,7 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	switch {
 	// The peer has shown that it has the request: just now, or with a part of its reply.
 	case c.heard && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1:
-		e.transmit(now, c, frameWaiting, nil)
+		e.transmit(now, c, frameWaiting, c.reply.lacking())
 	case e.mayRepeat(now, c):
 		if c.reply.have > 0 || now-c.triedAt > rule.memory()/2 && !rule.vital {
 			e.renumber(c)

@@ -91,6 +91,18 @@ func TestLongBodiesSurviveLossAndAreHandledOnce(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLostPartOfAReplyIsSentAgain(t *testing.T) {
+	const parts = 10
+	body := bytes.Repeat([]byte("0123456789"), partSize)
+	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) { respond(now, body) })
+	sent := 0
+	p.lose = func() bool { sent++; return sent == 5 }
+	const others = 4 // the request, the note of what is lacking, that part, and the receipt
+	if reply, _ := p.call(t, calleeID, nil); !bytes.Equal(reply.Body, body) || sent != parts+others {
+		t.Errorf("got %d bytes in %d datagrams", len(reply.Body), sent)
+	}
+}
+
 func TestAHandshakeIsNoPartOfTheRoundTrip(t *testing.T) {
 	const trip = 30 * time.Millisecond
 	p, callee := newPair(nil), calleeID

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -44,6 +45,7 @@ const (
 
 	noteReceived = 0 // waiting: "no longer, so forget the reply"
 	noteAnnounce = 1 // waiting: "I have a large request for you", with its terms
+	noteLacking  = 2 // waiting: "send only these parts of the reply again", with a byte for each
 )
 
 func readFrame(message []byte) (f frame, ok bool) {
@@ -71,11 +73,19 @@ func IsForKeepers(message []byte) bool {
 
 // send cuts a body into frames, and returns the IP bytes that they cost.
 func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind, number uint32, body []byte) (cost int) {
+	return e.sendParts(now, to, typ, kind, number, body, nil)
+}
+
+// sendParts is send for only some of the frames, or with nil for all.
+func (e *Endpoint) sendParts(now peer.Time, to peer.Contact, typ frameType, kind Kind, number uint32, body, only []byte) (cost int) {
 	parts := max(1, (len(body)+partSize-1)/partSize)
 	if parts > maxParts {
 		return 0 // to the peer it is as if it were lost
 	}
 	for part := range parts {
+		if only != nil && !slices.Contains(only, uint8(part)) {
+			continue
+		}
 		piece := body[part*partSize : min(len(body), (part+1)*partSize)]
 		w := make(wire.Writer, 0, headerSize+len(piece))
 		w.U8(uint8(typ) | uint8(kind))
@@ -111,6 +121,20 @@ type part struct {
 type assembly struct {
 	parts [][]byte
 	have  int
+}
+
+// lacking is the note that asks for the rest, or nil if no part has come.
+func (a *assembly) lacking() []byte {
+	if a.have == 0 {
+		return nil
+	}
+	note := []byte{noteLacking}
+	for i, part := range a.parts {
+		if part == nil {
+			note = append(note, uint8(i))
+		}
+	}
+	return note
 }
 
 func (a *assembly) add(p part) (body []byte, whole bool) {

@@ -116,6 +116,8 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, f frame) {
 			e.forget(c)
 		}
 	case c.handled && f.index > 0: // one part of a repeat is enough to act on
+	case c.answered && waiting && len(f.bytes) > 0 && f.bytes[0] == noteLacking:
+		e.count(now, c.kind, e.sendParts(now, c.from, frameReply, c.kind, c.number, c.reply, f.bytes[1:]))
 	case c.answered:
 		e.answer(now, c, frameReply, c.reply)
 	case c.handled && c.progress != nil:

@@ -42,6 +42,7 @@ var All = []Trial{
 	{"roll-out", "the same where a pilot of twelve labs has blobs already, and its founder is gone", (*fleet).rollOut},
 	{"consortium", "maintenance traffic through churn, a crowd of newcomers, a lost site, a split and its heal", (*fleet).consortium},
 	{"full-stores", "maintenance traffic with --blobs already on the disks, as lab machines reboot and are replaced", (*fleet).fullStores},
+	{"full-index", "with the key records of --blobs blobs: a lab machine misses a night's, and another is replaced", (*fleet).fullIndex},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
 	{"busy-hosts", "with processors 70% busy in the calm: a crowd, a lost fifth, its return, a split and its heal", (*fleet).busyHosts},
 	{"floods", "with processors 70% busy in the calm: four times the gets, and then as many puts as gets", (*fleet).floods},

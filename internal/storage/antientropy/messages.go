@@ -2,9 +2,11 @@ package antientropy
 
 import (
 	"hash/crc32"
+	"slices"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
 	"driftwood/internal/storage/keyindex"
 	"driftwood/internal/storage/keyset"
 	"driftwood/internal/wire"
@@ -41,11 +43,27 @@ type parts struct {
 func (m parts) Write(w *wire.Writer) { w.U32(m.serial); m.digests.Write(w) }
 func (m *parts) Read(r *wire.Reader) { m.serial = r.U32(); m.digests.Read(r) }
 
+func (m parts) count() (records uint32) {
+	for _, d := range m.digests {
+		records += d.Count
+	}
+	return records
+}
+
 // listing asks for the records of an extent, but for those that the asker has.
 type listing struct {
 	extent
-	depth keyset.Depth
-	have  []uint32 // fingerprints
+	depth  keyset.Depth
+	have   []uint32       // fingerprints
+	sketch *keyset.Sketch // of its keys, in their place; or nil
+}
+
+// sketchBytes only find out what is missing, so no delivery pays for them.
+func (m listing) sketchBytes() int {
+	if m.sketch == nil {
+		return 0
+	}
+	return rpc.Size(m.sketch)
 }
 
 // maxFingerprints take up three datagrams.
@@ -65,6 +83,9 @@ func (m listing) Write(w *wire.Writer) {
 	for _, f := range m.have {
 		w.U32(f)
 	}
+	if m.sketch != nil {
+		m.sketch.Write(w)
+	}
 }
 
 func (m *listing) Read(r *wire.Reader) {
@@ -76,6 +97,10 @@ func (m *listing) Read(r *wire.Reader) {
 	for range r.Count(maxFingerprints) {
 		m.have = append(m.have, r.U32())
 	}
+	if r.More() {
+		m.sketch = new(keyset.Sketch)
+		m.sketch.Read(r)
+	}
 }
 
 // page answers a listing. If it is full, more may follow.
@@ -85,16 +110,32 @@ type page struct {
 	records  keyindex.Records
 	matched  keyset.Bits   // a bit for each fingerprint for which a record was left out
 	withheld keyset.Digest // of those records, so that the asker can prove that it has them
+	unknown  keyset.Tags   // those in a sketch for which the source has no key
 }
+
+// oftenMoved is the highest version that takes no room in keyindex.Records. A page has the rest of a higher one
+// at its end, in one byte and not four, or the records of an old index would cost more than recordBytes.
+const oftenMoved = 6
 
 func (m page) Write(w *wire.Writer) {
 	if m.refused {
 		return
 	}
 	w.U32(m.serial)
-	m.records.Write(w)
+	records, versions := slices.Clone(m.records), wire.Writer(nil)
+	for i, record := range records {
+		if record.Version >= oftenMoved {
+			records[i].Version = oftenMoved
+			versions.Uvarint(uint64(record.Version - oftenMoved))
+		}
+	}
+	records.Write(w)
 	m.matched.Write(w)
 	m.withheld.Write(w)
+	if len(m.unknown)+len(versions) > 0 {
+		m.unknown.Write(w)
+		w.Raw(versions)
+	}
 }
 
 func (m *page) Read(r *wire.Reader) {
@@ -105,6 +146,14 @@ func (m *page) Read(r *wire.Reader) {
 	m.records.Read(r)
 	m.matched.Read(r)
 	m.withheld.Read(r)
+	if r.More() {
+		m.unknown.Read(r)
+	}
+	for i, record := range m.records {
+		if record.Version == oftenMoved {
+			m.records[i].Version += uint32(r.Uvarint())
+		}
+	}
 }
 
 // withheldOnly reports whether all that was left out is among the records that the asker listed.

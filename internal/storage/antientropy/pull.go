@@ -34,8 +34,9 @@ type Source struct {
 // Puller runs one node's pulls, and serves those of others.
 type Puller struct {
 	*env.Env
-	index *keyindex.Index
-	pulls []*pull // the first in line first
+	index  *keyindex.Index
+	pulls  []*pull // the first in line first
+	window int     // see maxWindow
 
 	// HurryUntil is for how long no search for keys waits for the budget.
 	HurryUntil peer.Time
@@ -47,19 +48,25 @@ type pull struct {
 	Source
 	depth   keyset.Depth
 	done    func(now peer.Time, ok bool)
-	todo    []difference // the next last
-	calling bool
+	todo    []difference  // the next last
+	calls   int           // under way, each about differences that are not in todo meanwhile
+	failed  bool          // it ends with its last call
 	turn    time.Duration // spent in calls since it came to the front
 	wasted  int           // bytes that delivered nothing
+	unspent int           // see maxUnspent
 	flowing bool          // its last call wasted none
 	freshAt peer.Time     // when the source last described the whole span
 	seconds int           // how many of the preference list have been asked to second the source
+
+	yieldsUntil peer.Time // see yield; zero once it searches
 }
 
 type difference struct {
 	extent
-	theirs keyset.Digest // zero if unknown
-	whole  bool          // fingerprints have misled, so all of it is to be listed
+	theirs    keyset.Digest // zero if unknown
+	whole     bool          // fingerprints have misled, so all of it is to be listed
+	sketches  int           // that have failed
+	pageWidth uint64        // how much of the ring the page before it covered, if there was one
 }
 
 const (
@@ -69,10 +76,11 @@ const (
 	listBelow = 96
 	// freeWaste finds a few records, such as those of puts in flight, so that they never hold up a leader's round.
 	freeWaste = 6000
+	// longestTurn is for how long one source is asked about a span before another is. That one must first search
+	// for where to go on, so a pull that flows has several turns in a row.
+	longestTurn, flowingTurns = 2 * budget.Call, 8
 	// lowQuota is the records of a few pages of notes.
 	lowQuota = 16 * keyset.MaxKeys
-	// recordBytes is what the promise on maintenance allows for a key that is delivered: its bytes and a quarter.
-	recordBytes = 40
 )
 
 var accounts = [...]budget.Account{keyset.KeysAlone: budget.AntiEntropy, keyset.WithValues: budget.Locations}
@@ -94,6 +102,7 @@ func (p *Puller) Pull(now peer.Time, from Source, urgent bool, done func(now pee
 		done(now, true)
 		return
 	}
+	p.spare(now, next)
 	queued := p.count(func(other *pull) bool { return other.ID == from.ID && other.depth == keyset.KeysAlone })
 	switch {
 	case queued >= maxCalling || len(p.pulls) >= maxPulls:
@@ -139,10 +148,12 @@ func (p *Puller) count(test func(*pull) bool) int {
 // Advance lets each pull go on that may. One at a time asks about any partition, or a newcomer would fetch
 // each record from everybody.
 func (p *Puller) Advance(now peer.Time) {
-	calling := p.count(func(other *pull) bool { return other.calling })
+	calling := p.count(func(other *pull) bool { return other.calls > 0 })
 	for _, next := range slices.Clone(p.pulls) {
 		switch {
-		case p.has(func(other *pull) bool { return other.calling && other.Span.Overlaps(next.Span) }):
+		case next.calls > 0:
+			p.widen(now, next)
+		case p.has(func(other *pull) bool { return other.calls > 0 && other.Span.Overlaps(next.Span) }):
 		case next.depth == keyset.WithValues && !p.mayCall(now, next): // nobody waits for it, and to look is dear
 		case p.complete(next):
 			p.end(now, next, true)
@@ -158,10 +169,13 @@ func (p *Puller) Advance(now peer.Time) {
 
 func (p *Puller) mayCall(now peer.Time, next *pull) bool {
 	if next.depth == keyset.KeysAlone {
-		return next.Awaited || now < p.HurryUntil || next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
+		affordable := next.flowing || next.wasted < freeWaste || p.Budget.Allows(now, budget.AntiEntropy)
+		return p.hurries(now, next) || affordable && now >= next.yieldsUntil
 	}
 	return p.Budget.Allows(now, budget.Locations) && !p.has(func(other *pull) bool { return other.depth == keyset.KeysAlone })
 }
+
+func (p *Puller) hurries(now peer.Time, next *pull) bool { return next.Awaited || now < p.HurryUntil }
 
 // complete drops the differences that are gone by now, and reports whether none is left.
 func (p *Puller) complete(next *pull) bool {
@@ -187,13 +201,22 @@ func (p *Puller) isAhead(next *pull) bool {
 	return true
 }
 
-// step makes one call about the next difference.
-func (p *Puller) step(began peer.Time, next *pull) {
-	if p.seekSecond(began, next) || p.lookAgain(began, next) {
+// step makes a pull's next call.
+func (p *Puller) step(now peer.Time, next *pull) {
+	calling := p.yield(now, next) || p.seekSecond(now, next) || p.lookAgain(now, next)
+	if !calling {
+		p.ask(now, next)
+	}
+}
+
+// ask makes one call about the next difference, in the cheapest way: by a sketch, by a split, or by fingerprints.
+func (p *Puller) ask(began peer.Time, next *pull) {
+	next.calls++
+	if count, expected := p.scattered(next); count > 0 {
+		p.sendSketch(began, next, next.take(count), expected)
 		return
 	}
-	d := next.todo[len(next.todo)-1]
-	next.todo, next.calling = next.todo[:len(next.todo)-1], true
+	d := next.take(1)[0]
 	if arc := d.arc(); !d.whole && arc.First != arc.Last && !cheaperToList(p.index.Count(arc), d.theirs.Count) {
 		rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{keyset.Arc(arc), next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
 			p.stepped(now, next, now-began, reply.Cost, reply.OK && m.serial == next.Serial && next.takeDigests(d, m.digests))
@@ -202,24 +225,38 @@ func (p *Puller) step(began peer.Time, next *pull) {
 	}
 	l, have := listing{extent: d.extent, depth: next.depth}, keyindex.Records(nil)
 	for record := range p.index.From(d.first, d.last) {
-		if d.whole || len(have) == maxFingerprints {
+		if d.whole || len(have) == maxFingerprints || !d.mayReach(record.Key.Position()) {
 			break
 		}
 		have, l.have = append(have, record), append(l.have, fingerprint(record, next.depth))
 	}
+	p.list(began, next, l, func(m page, _ int) bool { return next.takePage(d, have, m) })
+}
+
+// take removes the next differences from those to do.
+func (next *pull) take(count int) []difference {
+	rest := len(next.todo) - count
+	taken := slices.Clone(next.todo[rest:])
+	next.todo = next.todo[:rest]
+	return taken
+}
+
+// list asks for a page, learns its records, and leaves to judge what is still to do, and whether the pull goes on.
+func (p *Puller) list(began peer.Time, next *pull, l listing, judge func(m page, news int) bool) {
 	rpc.Call(p.Calls, began, next.Contact, rpc.List, l, func(now peer.Time, m page, reply rpc.Reply) {
 		if m.refused && next.Refused != nil {
 			next.Refused()
 		}
 		// Another serial is another process, which may have another disk, or one that has forgotten the span.
-		ok := reply.OK && !m.refused && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !d.contains(r.Key) })
+		ok := reply.OK && !m.refused && m.serial == next.Serial && !slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !l.contains(r.Key) })
 		var news keyindex.Records
 		if ok {
 			news, ok = p.index.Learn(now, next.ID, budget.Hearsay, m.records...)
 		}
-		wasted := max(0, reply.Cost-worth(news))
+		wasted := next.settle(l, reply.Cost, news)
 		p.Calls.CountAsReconfiguration(now, wasted)
-		p.stepped(now, next, now-began, wasted, ok && next.takePage(d, have, m))
+		p.noteDelay(m, reply)
+		p.stepped(now, next, now-began, wasted, ok && judge(m, len(news)))
 	})
 }
 
@@ -230,7 +267,7 @@ func (p *Puller) lookAgain(began peer.Time, next *pull) (calling bool) {
 		return false
 	}
 	whole := keyset.Arc(next.Span.Arc())
-	next.calling, next.freshAt = true, began
+	next.calls, next.freshAt = next.calls+1, began
 	rpc.Call(p.Calls, began, next.Contact, rpc.Split, split{whole, next.depth}, func(now peer.Time, m parts, reply rpc.Reply) {
 		arcs := whole.Split()
 		ok := reply.OK && m.serial == next.Serial && len(m.digests) == len(arcs)
@@ -256,26 +293,15 @@ func (p *Puller) seekSecond(began peer.Time, next *pull) (calling bool) {
 		return false
 	}
 	arc := next.Span.Arc()
-	next.calling = true
+	next.calls++
 	rpc.Call(p.Calls, began, list[next.seconds].Contact, rpc.Split, split{keyset.Arc(arc), keyset.KeysAlone}, func(now peer.Time, m parts, reply rpc.Reply) {
-		lacking := -int(p.index.Count(arc))
-		for _, d := range m.digests {
-			lacking += int(d.Count)
-		}
+		lacking := int(m.count()) - int(p.index.Count(arc))
 		if p.Budget.Charge(now, next.ID, budget.Hearsay, -max(0, lacking)); lacking < lowQuota {
 			next.seconds++
 		}
 		p.stepped(now, next, now-began, reply.Cost, true)
 	})
 	return true
-}
-
-// worth is the bytes that count as repair when records are delivered. A note's proof is part of its key.
-func worth(records keyindex.Records) (bytes int) {
-	for _, record := range records {
-		bytes += recordBytes + len(record.Proof)*5/4
-	}
-	return bytes
 }
 
 func cheaperToList(mine, theirs uint32) bool {
@@ -303,20 +329,22 @@ func (next *pull) takePage(d difference, have keyindex.Records, m page) bool {
 		return !d.whole // else it withheld what nobody claimed to have
 	}
 	if m.records.Full() {
-		if after := keyset.After(m.records[len(m.records)-1].Key); d.contains(after) && after != d.first {
-			next.todo = append(next.todo, difference{extent: extent{after, d.last}, whole: d.whole})
-		}
+		next.goOn(d, m.records)
 	}
 	return true
 }
 
 func (p *Puller) stepped(now peer.Time, next *pull, took time.Duration, wasted int, ok bool) {
-	next.calling, next.turn, next.wasted = false, next.turn+took, next.wasted+wasted
-	next.flowing = wasted == 0
+	next.flowing, next.failed = wasted == 0, next.failed || !ok
+	if next.flowing {
+		took /= flowingTurns * time.Duration(next.calls)
+	}
+	next.calls, next.turn, next.wasted = next.calls-1, next.turn+took, next.wasted+wasted
 	p.Budget.Spend(now, accounts[next.depth], wasted)
-	if !ok {
+	overdrawn := !next.flowing && !p.Budget.Allows(now, budget.AntiEntropy)
+	if next.failed && next.calls == 0 {
 		p.end(now, next, false)
-	} else if next.turn > 2*budget.Call || !p.Budget.Allows(now, budget.AntiEntropy) { // no source may keep others from a span, or from the budget
+	} else if next.turn > longestTurn && next.calls == 0 || overdrawn { // no source may keep others from a span, or from the budget
 		next.turn = 0
 		p.pulls = append(slices.DeleteFunc(p.pulls, func(other *pull) bool { return other == next }), next)
 	}
@@ -340,11 +368,26 @@ func (p *Puller) serveSplit(now peer.Time, _ peer.Identity, s split, respond rpc
 }
 
 func (p *Puller) serveList(now peer.Time, from peer.Identity, l listing, respond rpc.Respond) {
+	var m page
+	if l.sketch != nil {
+		m = p.answerSketch(l)
+	} else {
+		m = p.answerFingerprints(l)
+	}
+	m.serial = p.index.Serial
+	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(from.ID, partition.Of(r.Key)) }) {
+		m = page{refused: true}
+	}
+	p.Calls.CountAsReconfiguration(now, max(l.sketchBytes(), rpc.Size(l)+rpc.Size(m)-worth(m.records)))
+	respond(now, m)
+}
+
+func (p *Puller) answerFingerprints(l listing) page {
 	unmatched := make(map[uint32]int, len(l.have))
 	for i, f := range l.have {
 		unmatched[f] = i
 	}
-	m := page{serial: p.index.Serial, matched: make([]byte, (len(l.have)+7)/8)}
+	m := page{matched: make([]byte, (len(l.have)+7)/8)}
 	var withheld keyset.Sum
 	for record := range p.index.From(l.first, l.last) {
 		f := fingerprint(record, l.depth)
@@ -357,9 +400,5 @@ func (p *Puller) serveList(now peer.Time, from peer.Identity, l listing, respond
 		}
 	}
 	m.withheld = withheld.Digest()
-	if p.MayList != nil && slices.ContainsFunc(m.records, func(r keyindex.Record) bool { return !p.MayList(from.ID, partition.Of(r.Key)) }) {
-		m = page{refused: true}
-	}
-	p.Calls.CountAsReconfiguration(now, max(0, rpc.Size(l)+rpc.Size(m)-worth(m.records)))
-	respond(now, m)
+	return m
 }

@@ -27,13 +27,15 @@ type pair struct {
 	alarms       rpc.Alarms
 	taker, giver *keeper
 	endedAt      peer.Time
+	keysAlone    bool // no pull of locations follows
 }
 
 type keeper struct {
 	*Puller
 	env.Journal // only Append is used
 	other       *keeper
-	bytes       int // that it has sent
+	bytes       int        // that it has sent
+	loss        *rand.Rand // if set, it draws the one datagram in a hundred that is lost
 }
 
 func newPair() *pair {
@@ -60,6 +62,9 @@ func (k *keeper) Send(now peer.Time, _ peer.Contact, frame []byte) int {
 	from, frame := k.Self, bytes.Clone(frame)
 	from.Cost = envelope + len(frame)
 	k.bytes += from.Cost
+	if k.loss != nil && k.loss.IntN(100) == 0 {
+		return from.Cost
+	}
 	k.Alarms.Set(now+10*time.Millisecond, func(now peer.Time) { k.other.Calls.Receive(now, from, frame) })
 	return from.Cost
 }
@@ -69,6 +74,9 @@ func (p *pair) pull(t *testing.T) (ok bool) {
 	ends, theirs := 0, p.giver.index
 	source := Source{Contact: p.giver.Self.Contact, Span: partition.Everything, Serial: theirs.Serial}
 	source.Keys, source.Located = theirs.Digest(ring.Whole, keyset.KeysAlone), theirs.Digest(ring.Whole, keyset.WithValues)
+	if p.keysAlone {
+		source.Located = keyset.Digest{}
+	}
 	p.taker.Pull(0, source, false, func(now peer.Time, success bool) { ok, ends, p.endedAt = success, ends+1, now })
 	for now := time.Duration(0); now < time.Hour && len(p.taker.pulls) > 0; now += 10 * time.Millisecond {
 		p.alarms.Ring(now)

@@ -102,6 +102,9 @@ func (x *Index) Digest(arc ring.Arc, depth keyset.Depth) keyset.Digest {
 	return x.records.Digest(arc, depth)
 }
 
+// Sum is what the Digest of the keys alone shortens.
+func (x *Index) Sum(arc ring.Arc) keyset.Sum { return x.records.Sum(arc, keyset.KeysAlone) }
+
 // Count is how many records there are on an arc.
 func (x *Index) Count(arc ring.Arc) uint32 { return x.records.Count(arc) }
 

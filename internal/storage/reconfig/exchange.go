@@ -157,7 +157,8 @@ func (x *exchanger) exchange(now peer.Time, to peer.Contact, mine report, done f
 			done(now, nil)
 			return
 		}
-		if theirs.catchingUp && !x.hasNews(theirs) { // comparing records in mid-pull would only find what it lacks
+		// Comparing records in mid-pull would only find what it lacks, unless it has far more.
+		if theirs.catchingUp && !x.hasNews(theirs) && !x.Puller.IsFarBehind(theirs.source(to)) {
 			x.noteUntold(theirs.runs...)
 			done(now, theirs)
 			return
