@@ -1,7 +1,5 @@
 # An overloaded node kept a wrong successor
 
-**State: open.** The fix and its test are part of 7e125b99, which 753816d8 reverts: see [the core](../decisions/one-core.md).
-
 **How it showed.** In the trial `busy-hosts` (70 nodes, simulated), two successors were still wrong 20 rounds after a lost site returned. That was seed 1 once [`core`](../decisions/one-core.md) had dealt the seeds anew, and 1 of seeds 2 to 7 before.
 
 **Cause.** The site's host was so far behind that each node took one step every 2.3 s. Its members were always in doubt, and the watch on the successor outranks those, so every step went to the successor.

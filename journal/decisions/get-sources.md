@@ -1,7 +1,5 @@
 # A get turns to an ordered list of sources
 
-**State: built, and not in the program.** It is part of 7e125b99, which 753816d8 reverts: see [the core](one-core.md).
-
 **The problem.** A get's state was implied by three flags and a placeholder search, and its order by two functions that called each other. Its result had no body, so the node fetched that from the shelf by key.
 The node, the search and the shelf each timed it. A campus cache had no place to go.
 

@@ -1,7 +1,6 @@
 # The protocols are assembled once
 
-**State: built, and not in the program.** It is commit 7e125b99, with [the get's sources](get-sources.md) and [a fix to T-Man](../bugs/an-overloaded-node-kept-a-wrong-successor.md). 753816d8 reverts it, because its checks did not end before the protocols were frozen.
-`git revert 753816d8` brings it back, with its documents. Then run `make test` and `make soak`, and delete the state at the top of these three entries.
+It first came as 7e125b99, with [the get's sources](get-sources.md) and [a fix to T-Man](../bugs/an-overloaded-node-kept-a-wrong-successor.md), and was taken out for a while because its checks had not ended. They then stood so:
 
 | Check | Result |
 |---|---|
