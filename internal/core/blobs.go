@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"driftwood/internal/admission"
@@ -48,20 +49,27 @@ type Reader struct {
 	joined bool    // that search was under way before the reader came
 }
 
-// Leave ends the wait without an answer. The search goes on, and may serve a retry.
-func (r *Reader) Leave() { r.search = nil }
+// Leave ends the wait without an answer. If no other reader is left it ends the search too,
+// whose body would only hold up what the client asks for next.
+func (r *Reader) Leave(now peer.Time) {
+	s := r.search
+	r.search = nil
+	if s != nil && !slices.ContainsFunc(s.readers, func(other *Reader) bool { return !other.gone() }) {
+		s.Cancel(now)
+	}
+}
 
 func (r *Reader) gone() bool { return r.search == nil }
 
 func (r *Reader) answer(now peer.Time, got blobs.Got) {
-	r.Leave()
+	r.search = nil
 	r.Done(now, got)
 }
 
 // A search is one get from the network. As in singleflight, all who want its key meanwhile share it.
 type search struct {
-	readers  []*Reader
-	wireTime func() time.Duration
+	blobs.Pending
+	readers []*Reader
 }
 
 // Get has the network searched for a blob. The host first calls CatchUpOn, and then looks on its own disk.
@@ -83,7 +91,7 @@ func (n *Node) share(now peer.Time, r *Reader) {
 	}
 	s := &search{readers: []*Reader{r}}
 	r.search, n.searches[r.Key] = s, s
-	s.wireTime = n.find(now, r.Key, func(now peer.Time, got blobs.Got) { n.end(now, r.Key, got) })
+	s.Pending = n.find(now, r.Key, func(now peer.Time, got blobs.Got) { n.end(now, r.Key, got) })
 }
 
 // end gives a search's result to its readers.
@@ -109,9 +117,10 @@ func (n *Node) end(now peer.Time, key blob.Key, got blobs.Got) {
 }
 
 // limit ends a reader's wait at the given time, unless a body that is on the wire may need longer.
+// The search goes on, and may serve a retry.
 func (n *Node) limit(r *Reader, at peer.Time) {
 	n.alarms.SetUnless(at, r.gone, func(now peer.Time) {
-		if end := r.Deadline + r.search.wireTime(); now < end {
+		if end := r.Deadline + r.search.WireTime(); now < end {
 			n.limit(r, min(end, now+overtimeStep))
 		} else {
 			r.answer(now, blobs.Got{Err: ErrTooSlow})

@@ -26,9 +26,10 @@ var (
 // A bench is a node whose searches end when the test says so.
 type bench struct {
 	*Node
-	t        *testing.T
-	ends     []func(peer.Time, blobs.Got) // one for each search that was begun
-	wireTime time.Duration
+	t         *testing.T
+	ends      []func(peer.Time, blobs.Got) // one for each search that was begun
+	wireTime  time.Duration
+	cancelled int
 }
 
 func newBench(t *testing.T) *bench {
@@ -36,9 +37,12 @@ func newBench(t *testing.T) *bench {
 		Link: fake.Config(1, "north", 1), Storage: new(storage.Config),
 		Send: func(netip.AddrPort, []byte) {}, NewRand: func() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) },
 	})}
-	b.find = func(_ peer.Time, _ blob.Key, done func(peer.Time, blobs.Got)) func() time.Duration {
+	b.find = func(_ peer.Time, _ blob.Key, done func(peer.Time, blobs.Got)) blobs.Pending {
 		b.ends = append(b.ends, done)
-		return func() time.Duration { return b.wireTime }
+		return blobs.Pending{
+			WireTime: func() time.Duration { return b.wireTime },
+			Cancel:   func(now peer.Time) { b.cancelled++; done(now, blobs.Got{Err: errors.New("cancelled")}) },
+		}
 	}
 	return b
 }
@@ -70,7 +74,7 @@ func (b *bench) expect(c *client, want error) {
 func TestReadersOfOneKeyShareOneSearch(t *testing.T) {
 	b := newBench(t)
 	first, second := b.get(key), b.get(key)
-	first.Leave()
+	first.Leave(0)
 	b.ends[0](0, blobs.Got{})
 	b.alarms.Ring(patience)
 	b.expect(first, errUnanswered)
@@ -78,6 +82,24 @@ func TestReadersOfOneKeyShareOneSearch(t *testing.T) {
 	if len(b.ends) != 1 {
 		t.Errorf("%d searches", len(b.ends))
 	}
+}
+
+func TestASearchEndsWithItsLastReader(t *testing.T) {
+	b := newBench(t)
+	first, second := b.get(key), b.get(key)
+	first.Leave(0)
+	if b.cancelled != 0 {
+		t.Fatal("it was cancelled while a reader waited")
+	}
+	second.Leave(0)
+	second.Leave(0)
+	if b.cancelled != 1 {
+		t.Fatalf("it was cancelled %d times", b.cancelled)
+	}
+	third := b.get(key)
+	b.ends[1](0, blobs.Got{})
+	b.expect(second, errUnanswered)
+	b.expect(third, nil)
 }
 
 func TestANotFoundFromBeforeThePutIsNotPassedOn(t *testing.T) {

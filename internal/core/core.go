@@ -58,7 +58,7 @@ type Node struct {
 	peers     *rpc.Peers
 	alarms    rpc.Alarms // of clients' calls
 	searches  map[blob.Key]*search
-	find      func(peer.Time, blob.Key, func(peer.Time, blobs.Got)) (wireTime func() time.Duration) // blobs.Service.Get
+	find      func(peer.Time, blob.Key, func(peer.Time, blobs.Got)) blobs.Pending // blobs.Service.Get
 	writeOffs member.WriteOffCount
 }
 

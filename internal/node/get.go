@@ -111,7 +111,7 @@ func (n *Node) search(ctx context.Context, key blob.Key, deadline time.Time) (*s
 		n.core.Get(now, reader)
 	})
 	if gaveUp := n.wait(ctx, answered); gaveUp != nil {
-		n.loop.enterForClient(func(peer.Time) { reader.Leave() })
+		n.loop.enterForClient(reader.Leave)
 		if body != nil { // it came just then
 			body.Close()
 		}

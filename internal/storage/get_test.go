@@ -54,7 +54,7 @@ func TestAStalledSmallBodyEarnsNoMoreTime(t *testing.T) {
 	b, reader, _ := grownBench(key)
 	reader.env.Bodies = endless{truthful{reader}, &cancelled}
 	var err error
-	wireTime := reader.Blobs.Get(b.now, key, func(_ peer.Time, got blobs.Got) { err = got.Err })
+	wireTime := reader.Blobs.Get(b.now, key, func(_ peer.Time, got blobs.Got) { err = got.Err }).WireTime
 	b.run(2 * time.Second)
 	if extra := wireTime(); extra <= 0 || extra > time.Second {
 		t.Errorf("one byte may take %v", extra)

@@ -59,9 +59,18 @@ type get struct {
 	isLarge   bool  // it has begun a large body
 }
 
+// Pending is a get that is under way.
+type Pending struct {
+	// WireTime tells the most that the body which is on its way may need, or zero if none is.
+	WireTime func() time.Duration
+	// Cancel stops its transfer, and ends it with an error at once.
+	Cancel func(peer.Time)
+}
+
+var errCancelled = errors.New("nobody waits for the blob any more")
+
 // Get finds a blob and has the host fetch it ForClient. It calls done once.
-// wireTime tells the most that the body which is on its way may need, or zero if none is.
-func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) (wireTime func() time.Duration) {
+func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pending {
 	g := &get{Service: s, key: key, fetch: s.Fetcher.New(key, env.ForClient), result: Got{Began: now}, done: done}
 	g.fetch.Slow = func(now peer.Time) { g.turn(now, overdue) }
 	g.fetch.Dry = func(now peer.Time) { g.turn(now, exhausted) }
@@ -73,7 +82,7 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) (w
 		g.setDeadline(now)
 		g.turn(now, exhausted)
 	}
-	return g.wireTime
+	return Pending{g.wireTime, func(now peer.Time) { g.fetch.Abandon(now, errCancelled) }}
 }
 
 func (g *get) phase() phase {
