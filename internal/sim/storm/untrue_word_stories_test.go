@@ -168,11 +168,40 @@ func TestAWriteOffOfDeadKeepersWhoseSuccessorsAreCutOffLosesNothing(t *testing.T
 	})
 }
 
-// This storm has not been scripted. It is bound to its seed, which a change of protocol deals anew.
-func TestAVouchForRestoredDisksDeniesNothingThatAFormerKeeperRemembers(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, "could have told it")
-	if broken := Run(51102035, 0, nil).Broken; broken != nil {
-		t.Error(broken)
+// restoreAllButAFormerKeeper has one more lab record some blobs and drain, but stay on. All the others then go back to
+// disks from before the puts, under a standing vouch. Those disks name the former keeper, or are from before it came.
+func (s *storm) restoreAllButAFormerKeeper(named bool) []*whole.Blob {
+	labs := slices.Clone(s.Machines)
+	labs[0].Process.VouchStanding(true)
+	s.Run(10 * time.Second)
+	rollBack := snapshot(labs)
+	former := s.enrol(1, whole.Spec{AlwaysOn: true})[0]
+	s.Run(90 * time.Second)
+	if named {
+		rollBack = snapshot(labs)
 	}
+	blobs := s.mustPut(labs, 10)
+	s.Run(90 * time.Second)
+	former.Process.Drain()
+	s.demand(DrainEnds, s.Await(repairTime, func() error {
+		if !former.Process.Drained() {
+			return fmt.Errorf("%v has not drained", former)
+		}
+		return nil
+	}))
+	each(labs, kill, rollBack, start)
+	return blobs
+}
+
+func TestAVouchForRestoredDisksDeniesNothingThatAFormerKeeperOnTheirListsRemembers(t *testing.T) {
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		s.keepAsking(s.Machines, s.restoreAllButAFormerKeeper(true), 2*time.Minute)
+	})
+}
+
+func TestAVouchForRestoredDisksDeniesNothingThatAKeeperUnknownToThemRemembers(t *testing.T) {
+	known.Issue(t, "could have told it")
+	university(t, 9, 3, func(t *testing.T, s *storm) {
+		s.keepAsking(s.Machines, s.restoreAllButAFormerKeeper(false), 2*time.Minute)
+	})
 }

@@ -218,7 +218,9 @@ func (w *World) startedAfresh(id quorum.ConfigID, p partition.ID) (first write, 
 	for _, e := range w.histories {
 		if c, known := e.Find(id); known && !c.Nameless && e.span.Contains(p) {
 			ordered := func(o *order) bool { return len(o.gone) > 0 && o.at <= e.at }
-			return e.write, c.Open && e.Floor == id.Epoch && len(c.Members) > 1 && slices.ContainsFunc(w.orders, ordered)
+			forged := slices.ContainsFunc(c.Members, func(m quorum.Member) bool { return len(w.runs[m.ID]) == 0 })
+			unproposed := c.Open && e.Floor == id.Epoch && len(c.Members) > 1
+			return e.write, unproposed && !forged && slices.ContainsFunc(w.orders, ordered)
 		}
 	}
 	return write{}, false
