@@ -56,7 +56,7 @@ func newMux() *Mux {
 func TestAReadersGossipCannotUseUpTheCeiling(t *testing.T) {
 	m := newMux()
 	crowd(t, m, Overlay, 10*time.Millisecond, func(now peer.Time, _ peer.Identity) {
-		if m.Ceiling.Charge(now, 300); !m.Ceiling.Fits(now, upkeep.AntiEntropy, 1000) {
+		if m.Ceiling.Charge(now, 300); !m.Ceiling.Fits(now, upkeep.Routine, 1000) {
 			t.Fatalf("after %v there is no room for the least urgent work", now)
 		}
 	})
@@ -146,7 +146,7 @@ func gossipOf(t *testing.T, readers int) {
 			contact.ID = modest
 		}
 		port{m}.Deliver(now, peer.Identity{Contact: contact, Cost: 60}, []byte{byte(Overlay), 0})
-		if !m.Ceiling.Fits(now, upkeep.AntiEntropy, 1000) {
+		if !m.Ceiling.Fits(now, upkeep.Routine, 1000) {
 			t.Fatalf("after %v there is no room for the least urgent work", now)
 		}
 		if s.heard[modest] != i/200+1 {

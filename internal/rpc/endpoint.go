@@ -91,7 +91,7 @@ func (e *Endpoint) count(now peer.Time, kind Kind, bytes int) {
 	if e.bytes[class] += int64(bytes); class == Maintenance {
 		e.Ceiling.Charge(now, bytes)
 	} else if class == Reconfiguration && e.Paced {
-		e.Ceiling.ChargeSparing(now, upkeep.AntiEntropy, bytes)
+		e.Ceiling.ChargeSparing(now, upkeep.Routine, bytes)
 	} else if class == Reconfiguration {
 		e.Ceiling.Count(now, bytes)
 	}

@@ -189,7 +189,7 @@ func TestUpkeepStaysUnderTheLimitAndEverybodyGetsATurn(t *testing.T) {
 		if len(served) != len(m.nodes) {
 			t.Errorf("%s: %d of %d were served", name, len(served), len(m.nodes))
 		}
-		if m.run(time.Minute); !m.nodes[0].Ceiling.Fits(m.now, upkeep.AntiEntropy, 2*upkeep.MaxExchange) {
+		if m.run(time.Minute); !m.nodes[0].Ceiling.Fits(m.now, upkeep.Routine, 2*upkeep.MaxExchange) {
 			t.Errorf("%s: room that was set aside has not been given back", name)
 		}
 	}
@@ -200,14 +200,14 @@ func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
 	m := newMesh(2, Heartbeat, atOnce)
 	caller, callee, to := m.nodes[0], m.nodes[1], member(2).Contact
 	m.run(time.Minute)
-	callee.Ceiling.Charge(m.now, callee.Ceiling.Room(m.now, upkeep.AntiEntropy)-3000)
+	callee.Ceiling.Charge(m.now, callee.Ceiling.Room(m.now, upkeep.Routine)-3000)
 	later := false
-	Maintain(caller, m.now, to, Heartbeat, upkeep.AntiEntropy, Raw{}, 0, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
+	Maintain(caller, m.now, to, Heartbeat, upkeep.Routine, Raw{}, 0, func(_ peer.Time, _ Raw, reply Reply) { later = reply.Later })
 	m.run(200 * time.Millisecond)
-	if !later || caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) || !caller.MayMaintain(m.now, to, upkeep.Holders, 0) {
+	if !later || caller.MayMaintain(m.now, to, upkeep.Routine, 0) || !caller.MayMaintain(m.now, to, upkeep.Holders, 0) {
 		t.Errorf("it was told later: %t, and must then hold back just its least urgent work", later)
 	}
-	if m.run(2 * time.Second); !caller.MayMaintain(m.now, to, upkeep.AntiEntropy, 0) {
+	if m.run(2 * time.Second); !caller.MayMaintain(m.now, to, upkeep.Routine, 0) {
 		t.Error("it still stays away")
 	}
 }
@@ -215,7 +215,7 @@ func TestALaterIsShortAndHoldsUpNothingMoreUrgent(t *testing.T) {
 func TestARepairInVainLeavesRoomToWatchTheCopies(t *testing.T) {
 	e := NewEndpoint(Config{Ceiling: new(upkeep.Ceiling)})
 	const vain, heartbeat = 1 << 20, 300
-	if e.InVain(0, vain); !e.Ceiling.FitsAnswer(0, upkeep.Holders, heartbeat) || e.Ceiling.Fits(0, upkeep.AntiEntropy, 1) || e.Bytes(Maintenance) != vain {
+	if e.InVain(0, vain); !e.Ceiling.FitsAnswer(0, upkeep.Holders, heartbeat) || e.Ceiling.Fits(0, upkeep.Routine, 1) || e.Bytes(Maintenance) != vain {
 		t.Errorf("it leaves %d bytes for heartbeats, and counts %d", e.Ceiling.Room(0, upkeep.Holders), e.Bytes(Maintenance))
 	}
 }

@@ -53,7 +53,7 @@ type served struct {
 	load     map[ring.ID]int
 	total    [pools]int
 	reserve  peer.Allowance
-	nextTurn [upkeep.AntiEntropy + 1]peer.Time
+	nextTurn [upkeep.Routine + 1]peer.Time
 }
 
 type callID struct {

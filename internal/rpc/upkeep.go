@@ -53,7 +53,7 @@ func (t terms) write(w *wire.Writer) {
 }
 
 func readTerms(r *wire.Reader) terms {
-	return terms{min(max(upkeep.Priority(r.U8()), upkeep.Holders), upkeep.AntiEntropy), int(r.U8()) * costUnit}
+	return terms{min(max(upkeep.Priority(r.U8()), upkeep.Holders), upkeep.Routine), int(r.U8()) * costUnit}
 }
 
 // onTheWire is about the IP bytes that a body takes.

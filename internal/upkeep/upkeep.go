@@ -38,14 +38,15 @@ const (
 type Priority uint8
 
 const (
-	Ring        Priority = iota // the gossip that keeps the ring and the keepers' views, and the authority's orders
-	Holders                     // finding out that a copy is gone
-	AntiEntropy                 // comparing what is thought to be the same already, and the fingers
-	Absence                     // configurations that only a 404 needs
+	Ring    Priority = iota // the gossip that keeps the ring and the keepers' views, and the authority's orders
+	Holders                 // finding out that a copy is gone
+	Puts                    // configurations for which puts wait
+	Routine                 // comparing what is thought to be the same already, and the fingers
+	Absence                 // configurations that only a 404 needs
 )
 
 // leaves is what each priority must leave for the more urgent ones.
-var leaves = [...]int{Ring: 0, Holders: 15_000, AntiEntropy: leaveForAntiEntropy, Absence: 50_000}
+var leaves = [...]int{Ring: 0, Holders: 15_000, Puts: 25_000, Routine: leaveForAntiEntropy, Absence: 50_000}
 
 // Ceiling is one node's. The zero Ceiling has had nothing charged.
 type Ceiling struct {

@@ -42,7 +42,7 @@ func TestNoMinutePassesTheLimitHoweverMuchIsWanted(t *testing.T) {
 
 func TestUrgentWorkHasRoomWhenTheRestHasTakenAllItMay(t *testing.T) {
 	var c Ceiling
-	for p := AntiEntropy; p > Ring; p-- {
+	for p := Routine; p > Ring; p-- {
 		c.Charge(0, c.Room(0, p))
 		if c.Fits(0, p, 1) || !c.Fits(0, p-1, 5000) {
 			t.Errorf("after priority %d has taken its room, it has %d and the next %d", p, c.Room(0, p), c.Room(0, p-1))

@@ -20,7 +20,7 @@ const side = 12
 // The fingers' pace takes a node round sixty of them before their sessions lapse.
 var (
 	ringShape   = tman.Shape{Kind: gossip.Ring, Calm: 2, Burst: 2, Meets: 2, Priority: upkeep.Holders, Tries: 8, HearsayTries: 2}
-	fingerShape = tman.Shape{Kind: gossip.Finger, Calm: 1.5, Burst: 2, Meets: 0.6, Priority: upkeep.AntiEntropy, Tries: 3, HearsayTries: 2}
+	fingerShape = tman.Shape{Kind: gossip.Finger, Calm: 1.5, Burst: 2, Meets: 0.6, Priority: upkeep.Routine, Tries: 3, HearsayTries: 2}
 )
 
 // Table is a node's routing table. A guest's ring view stays empty.

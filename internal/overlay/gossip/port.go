@@ -89,7 +89,7 @@ func (p *Port) Reply(now peer.Time, request *Message, body []byte) {
 func (p *Port) send(now peer.Time, to peer.Contact, header Header, body func(*wire.Writer)) int {
 	header.Standing, header.Role, header.Advertised = p.Standing, p.Self.Role, p.Advertise
 	header.SentTo = AddrHash(to.Addr, header.Stamp)
-	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.AntiEntropy)
+	header.Crowded = !p.Fingered.Allows(now) || p.short(now, upkeep.Routine)
 	header.Spent = p.short(now, upkeep.Ring)
 	if p.SetAside {
 		header.Standing = Clone

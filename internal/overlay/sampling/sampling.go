@@ -81,7 +81,7 @@ func (v *View) Round(now peer.Time, round uint64) {
 	if v.port.Standing == gossip.Guest || v.port.Self.Keeper {
 		pace = guestPace
 	}
-	if !v.port.Affords(now, upkeep.AntiEntropy) {
+	if !v.port.Affords(now, upkeep.Routine) {
 		pace *= 2
 	} else if len(v.samples) < ViewSize/2 && v.port.Standing == gossip.Member {
 		pace = 1

@@ -334,12 +334,12 @@ func slotPlace(i int) int { return 2000 + i<<(60-placeBits) }
 
 func TestNewPeersAreMetNoFasterThanTheShapeAllowsAndOnlyWithRoom(t *testing.T) {
 	for room, want := range map[int]int{100_000: 2 + 5, -1: 0} {
-		r, f := newFingers(Shape{Burst: 2, Meets: 1, Priority: upkeep.AntiEntropy})
+		r, f := newFingers(Shape{Burst: 2, Meets: 1, Priority: upkeep.Routine})
 		for i := 1; i <= 15; i++ {
 			r.live = append(r.live, slotPlace(i))
 			r.offer(slotPlace(i), i, 0)
 		}
-		r.exchanges(9*time.Second, func() { r.leave(upkeep.AntiEntropy, room) })
+		r.exchanges(9*time.Second, func() { r.leave(upkeep.Routine, room) })
 		if met := len(f.Members()); met > want || met < want-1 {
 			t.Errorf("with room for %d B, it met %d", room, met)
 		}

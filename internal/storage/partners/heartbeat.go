@@ -136,7 +136,7 @@ func (w watcher) call(now peer.Time, p *partner) bool {
 	if k, inView := w.Directory.InView(p.ID); inView {
 		at = k.Contact
 	} else if p.silent && p.beatAt != 0 && now-p.absentFrom > budget.Settle {
-		priority = upkeep.AntiEntropy
+		priority = upkeep.Routine
 	}
 	beyond := !w.Overlay.Keepers().Arc.Contains(p.ID)
 	if !p.sought && (!at.Addr.IsValid() || p.silent && p.beatAt != 0 && beyond) {

@@ -87,7 +87,7 @@ func (p *partner) checkWithoutDigest(now peer.Time, mine keyset.Digest) {
 
 func (b *books) priority() upkeep.Priority {
 	if b.yield == barren && !b.thorough {
-		return upkeep.AntiEntropy
+		return upkeep.Routine
 	}
 	return upkeep.Holders
 }

@@ -116,7 +116,7 @@ func (b *batch) locate(now peer.Time, p partition.ID) {
 		b.decide(now)
 	}
 	vain, lookedUp := b.retryGap > 0, false
-	if vain && !b.Ceiling.Fits(now, upkeep.AntiEntropy, budget.LookupBytes) {
+	if vain && !b.Ceiling.Fits(now, upkeep.Routine, budget.LookupBytes) {
 		list, _ := placement.PreferenceList(b.Overlay.Keepers(), p)
 		found(now, list)
 		return
