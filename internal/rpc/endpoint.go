@@ -171,6 +171,8 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 		c.replaced = overdue(now)
 	}
 	switch {
+	case c.reply.have > 0 && rule.isAskedAnew(len(c.reply.parts)) && now-c.triedAt <= rule.memory()/2:
+		e.sendRequest(now, c)
 	// The peer has shown that it has the request: just now, or with a part of its reply.
 	case c.heard && c.unanswered == 0 || c.reply.have > 0 && c.unanswered < patience-1:
 		e.transmit(now, c, frameWaiting, c.reply.lacking())

@@ -93,7 +93,7 @@ func TestLongBodiesSurviveLossAndAreHandledOnce(t *testing.T) {
 
 func TestOnlyTheLostPartOfAReplyIsSentAgain(t *testing.T) {
 	const parts = 10
-	body := bytes.Repeat([]byte("0123456789"), partSize)
+	body := bytes.Repeat([]byte("0123456789"), partSize)[sumSize:]
 	p := newPair(func(now peer.Time, _ peer.Identity, _ []byte, respond respond, _ *Progress) { respond(now, body) })
 	sent := 0
 	p.lose = func() bool { sent++; return sent == 5 }

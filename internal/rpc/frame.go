@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -32,8 +34,10 @@ const (
 	partSize   = peer.MaxMessage - headerSize
 	maxParts   = 96
 	lagUnit    = 2 * time.Millisecond
+	// A body of several parts ends with its checksum, so that parts of two answers to one request are never joined.
+	sumSize = crc32.Size
 	// MaxBody bounds a request or a reply.
-	MaxBody = maxParts * partSize
+	MaxBody = maxParts*partSize - sumSize
 )
 
 // A working or a waiting frame may say more, in its first byte.
@@ -78,9 +82,12 @@ func (e *Endpoint) send(now peer.Time, to peer.Contact, typ frameType, kind Kind
 
 // sendParts is send for only some of the frames, or with nil for all.
 func (e *Endpoint) sendParts(now peer.Time, to peer.Contact, typ frameType, kind Kind, number uint32, body, only []byte) (cost int) {
-	parts := max(1, (len(body)+partSize-1)/partSize)
+	parts := partsOf(body)
 	if parts > maxParts {
 		return 0 // to the peer it is as if it were lost
+	}
+	if parts > 1 {
+		body = binary.BigEndian.AppendUint32(slices.Clip(body), crc32.ChecksumIEEE(body))
 	}
 	for part := range parts {
 		if only != nil && !slices.Contains(only, uint8(part)) {
@@ -104,6 +111,13 @@ func (e *Endpoint) sendParts(now peer.Time, to peer.Contact, typ frameType, kind
 		}
 	}
 	return cost
+}
+
+func partsOf(body []byte) int {
+	if len(body) <= partSize {
+		return 1
+	}
+	return (len(body) + sumSize + partSize - 1) / partSize
 }
 
 func note(what uint8, number uint64) (w wire.Writer) {
@@ -145,11 +159,22 @@ func (a *assembly) add(p part) (body []byte, whole bool) {
 		*a = assembly{parts: make([][]byte, p.of)}
 	}
 	if a.parts[p.index] == nil {
-		a.parts[p.index] = append([]byte{}, p.bytes...)
 		a.have++
 	}
+	a.parts[p.index] = append([]byte{}, p.bytes...)
 	if a.have < p.of {
 		return nil, false
 	}
-	return bytes.Join(a.parts, nil), true
+	body = bytes.Join(a.parts, nil)
+	end := len(body) - sumSize
+	if end < 0 || binary.BigEndian.Uint32(body[end:]) != crc32.ChecksumIEEE(body[:end]) {
+		a.dropFrom((p.index + 1) % p.of) // parts come in order, so those behind this one are the older
+		return nil, false
+	}
+	return body[:end], true
+}
+
+func (a *assembly) dropFrom(index int) {
+	clear(a.parts[index:])
+	a.have = index
 }

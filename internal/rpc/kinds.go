@@ -87,6 +87,12 @@ const (
 // queues reports whether calls may wait in line at the callee for long, and by the hundred, as repairs do.
 func (r rule) queues() bool { return r.class == Repair && r.work == long }
 
+// isAskedAnew reports whether a caller that lacks some of a reply of so many parts repeats its request,
+// and not only the parts' numbers. The callee need then not remember the reply.
+func (r rule) isAskedAnew(parts int) bool {
+	return parts == 1 || r.class == Client && parts < longReply
+}
+
 // memory is how long a callee remembers a call after it last heard of it, at the least.
 func (r rule) memory() time.Duration {
 	if r.queues() {

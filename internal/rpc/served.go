@@ -10,7 +10,8 @@ import (
 	"driftwood/internal/wire"
 )
 
-// A request is remembered with its reply, so that a repeat is not handled twice and gets the same parts.
+// A request is remembered with its reply, so that a repeat costs no second handling. Nothing rests on that: a busy caller's
+// requests are forgotten as they are answered, so that only the work under way limits it, and not its rate.
 const (
 	// remembered is for how long after the caller was last heard, for most kinds. maxLife ends a request that it keeps alive for ever.
 	remembered, maxLife = 2 * time.Second, 30 * time.Minute
@@ -66,17 +67,18 @@ type handler func(now peer.Time, from peer.Identity, request []byte, respond fun
 
 type incoming struct {
 	callID
-	kind     Kind
-	pool     pool
-	request  assembly
-	handled  bool
-	answered bool
-	reply    []byte
-	progress Progress
-	load     int
-	invited  int
-	began    peer.Time
-	heard    peer.Time
+	kind      Kind
+	pool      pool
+	request   assembly
+	handled   bool
+	answered  bool
+	forgotten bool
+	reply     []byte
+	progress  Progress
+	load      int
+	invited   int
+	began     peer.Time
+	heard     peer.Time
 }
 
 // share is the load at which a caller must wait. It shrinks as the pool fills, as in Choudhury and Hahne's dynamic thresholds.
@@ -96,6 +98,7 @@ func (e *Endpoint) forget(c *incoming) {
 	e.served.charge(c, -c.load)
 	e.settle(&c.invited, c.invited)
 	delete(e.served.calls, c.callID)
+	c.forgotten, c.reply = true, nil
 }
 
 func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, f frame) {
@@ -104,6 +107,7 @@ func (e *Endpoint) receiveRequest(now peer.Time, from peer.Identity, f frame) {
 		if c = e.accept(now, from, f); c == nil {
 			return
 		}
+		defer e.forgetLater(now, c)
 	}
 	c.heard = now
 	e.Peers.noteHeard(now, from.ID)
@@ -161,7 +165,6 @@ func (e *Endpoint) accept(now peer.Time, from peer.Identity, f frame) *incoming 
 	}
 	s.calls[c.callID] = c
 	s.charge(c, 1)
-	e.forgetLater(now, c)
 	return c
 }
 
@@ -170,7 +173,7 @@ func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, reques
 	c.handled, c.request = true, assembly{}
 	later := false
 	e.handlers[c.kind](now, from, request, func(now peer.Time, reply []byte) {
-		if s.calls[c.callID] != c {
+		if c.forgotten {
 			return
 		}
 		c.answered, c.reply, c.progress = true, reply, nil
@@ -180,9 +183,7 @@ func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, reques
 			shares.Drawn(now, from, cost)
 		}
 		e.settle(&c.invited, c.invited)
-		// A repair makes thousands of calls a second, and must leave the keeper room for its clients'.
-		// A reply of one part cannot be mixed with another, so a repeat may as well be handled anew.
-		if from.MayStore && len(reply) <= partSize && s.load[from.ID] > s.share(keepers)/4 {
+		if rules[c.kind].isAskedAnew(partsOf(reply)) && s.load[from.ID] > s.share(c.pool)/4 {
 			e.forget(c)
 		}
 	}, &c.progress)
@@ -197,13 +198,14 @@ func (e *Endpoint) answer(now peer.Time, c *incoming, typ frameType, body []byte
 }
 
 func (e *Endpoint) forgetLater(now peer.Time, c *incoming) {
+	if c.forgotten {
+		return
+	}
 	const step = remembered / 4 // so that one wake-up forgets many
-	e.Alarms.Set((now + remembered + step).Truncate(step), func(now peer.Time) {
-		switch {
-		case e.served.calls[c.callID] != c:
-		case now-c.heard < rules[c.kind].memory() && now-c.began < maxLife:
+	e.Alarms.SetUnless((now + remembered + step).Truncate(step), func() bool { return c.forgotten }, func(now peer.Time) {
+		if now-c.heard < rules[c.kind].memory() && now-c.began < maxLife {
 			e.forgetLater(now, c)
-		default:
+		} else {
 			e.forget(c)
 		}
 	})
