@@ -39,8 +39,9 @@ const (
 	maxHelloOverhead = headSize + 8 + 8 + 1 + 4 + 4 + len(Share{}) + member.MaxCertificate +
 		1 + cookieSize + 2 + len(member.Signature{}) + memberTagSize
 
-	// MaxMessage is the most that Send carries. It leaves room for the largest hello.
+	// MaxMessage is the most that rides in a hello or a welcome, and MaxSealed the most that Send carries.
 	MaxMessage = peer.MaxDatagram - maxHelloOverhead
+	MaxSealed  = peer.MaxDatagram - Overhead
 )
 
 // IsHello picks out the datagrams that may cost a handshake.

@@ -101,11 +101,11 @@ func (l *Link) Stats() Stats {
 // Renew makes later handshakes show a newer certificate of the same id and key.
 func (l *Link) Renew(c member.Certificate) { l.Credential.Certificate = c }
 
-// Send transmits a message of 1 to MaxMessage bytes, which only the member to.ID will accept.
+// Send transmits a message of 1 to MaxSealed bytes, which only the member to.ID will accept.
 // It returns the IP bytes that it cost, or will once it has left. A link does not deliver to itself,
 // but does to a clone: another process with the same credential.
 func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) int {
-	if len(message) == 0 || len(message) > MaxMessage {
+	if len(message) == 0 || len(message) > MaxSealed {
 		panic("link: message size out of range")
 	}
 	l.sweep(now)
@@ -131,7 +131,7 @@ func (l *Link) Send(now peer.Time, to peer.Contact, message []byte, port Port) i
 		}
 	}
 	// A hello would carry the message past the limit that an unproved session has just set.
-	if met || !port.IsPublic(message) {
+	if met || len(message) > MaxMessage || !port.IsPublic(message) {
 		return l.sendAfterHandshake(now, to, message, port)
 	}
 	return l.sendInHello(now, to, message, port)

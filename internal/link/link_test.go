@@ -38,6 +38,20 @@ func TestFirstContactCostsNoExtraRoundTrip(t *testing.T) {
 	}
 }
 
+func TestTheLongestMessageGoesBesideTheHandshake(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.pair()
+	longest := strings.Repeat("x", link.MaxSealed)
+	a.say(b, longest)
+	a.say(b, strings.Repeat("y", link.MaxMessage)) // which pays for what follows
+	w.bring(w.take()...)
+	b.inbox = nil
+	b.say(a, longest)
+	w.settle()
+	a.expect(longest)
+	b.expect(longest)
+}
+
 func TestOnlyAPublicFirstMessageCanBeOverheard(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.pair()

@@ -139,8 +139,22 @@ func (l *Link) sweep(now peer.Time) {
 // sendSealed sends data. While the caller may still lack the key it sends a welcome instead, since
 // any one of them may be lost or overtaken. It sends nothing that an unproved address has not paid for.
 func (l *Link) sendSealed(now peer.Time, s *session, to netip.AddrPort, message []byte, port Port) (cost int, sent bool) {
+	greeting := l.greeting[s.id]
+	if now-s.greetedAt > burstLength {
+		greeting = nil
+	}
+	if greeting == nil || len(message) <= MaxMessage {
+		return l.seal(now, s, to, greeting, message, port)
+	}
+	bare, _ := l.seal(now, s, to, greeting, nil, port)
+	cost, sent = l.seal(now, s, to, nil, message, port)
+	return bare + cost, sent
+}
+
+// seal sends one datagram, which is a welcome if there is a greeting.
+func (l *Link) seal(now peer.Time, s *session, to netip.AddrPort, greeting *welcome, message []byte, port Port) (cost int, sent bool) {
 	w := l.begin(kindData, s.id)
-	if greeting := l.greeting[s.id]; greeting != nil && now-s.greetedAt <= burstLength {
+	if greeting != nil {
 		greeting.write(l.begin(kindWelcome, s.id))
 	}
 	w.U32(s.next)
@@ -210,7 +224,7 @@ func (l *Link) receiveBounce(in arrival, r *wire.Reader) bool {
 	}
 	l.stats.Bounces++
 	s.lost, s.burstFirst = true, counter+1
-	if len(l.opened) > 0 && len(l.opened) <= MaxMessage {
+	if len(l.opened) > 0 && len(l.opened) <= MaxSealed {
 		// Not to where the bounce came from: anybody on the path could have sent it.
 		l.Send(in.now, peer.Contact{ID: s.peer, Addr: s.addr.addrPort(in.from)}, l.opened, in.port)
 	}

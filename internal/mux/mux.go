@@ -28,8 +28,16 @@ func (id LayerID) String() string {
 	return [layerCount]string{"overlay", "storage", "orders", "lookups"}[id]
 }
 
+// longest is the size of a layer's largest message. Gossip must fit a hello.
+func (id LayerID) longest() int {
+	if id == Overlay || id == Orders {
+		return peer.MaxMessage
+	}
+	return peer.MaxSealed
+}
+
 // This fails to compile if a layer's largest message and its first byte do not fit a datagram.
-const _ = uint(link.MaxMessage - (1 + peer.MaxMessage))
+const _, _ = uint(link.MaxMessage - (1 + peer.MaxMessage)), uint(link.MaxSealed - (1 + peer.MaxSealed))
 
 // Meter counts IP bytes, headers and all.
 type Meter struct{ Sent, Received uint64 }
@@ -94,7 +102,7 @@ type sender struct {
 }
 
 func (s sender) Send(now peer.Time, to peer.Contact, message []byte) int {
-	if len(message) > peer.MaxMessage {
+	if len(message) > s.id.longest() {
 		panic(fmt.Sprintf("mux: the %v layer sent %d bytes at once", s.id, len(message)))
 	}
 	s.message = append(append(s.message[:0], byte(s.id)), message...)
@@ -123,7 +131,7 @@ func (p port) Deliver(now peer.Time, from peer.Identity, message []byte) {
 	if from.ID == p.link.Credential.ID && LayerID(message[0]) != Overlay {
 		return
 	}
-	if id := LayerID(message[0]); id < layerCount && p.layers[id] != nil && len(message) <= 1+peer.MaxMessage {
+	if id := LayerID(message[0]); id < layerCount && p.layers[id] != nil && len(message) <= 1+id.longest() {
 		p.meters[id].Received += uint64(from.Cost)
 		if from.MayStore {
 			p.layers[id].Receive(now, from, message[1:])

@@ -16,8 +16,10 @@ const Never Time = math.MaxInt64
 const (
 	// MaxDatagram keeps every UDP payload under 1,200 bytes, which any path carries whole.
 	MaxDatagram = 1199
-	// MaxMessage is what a layer may send at once. The rest is room for a first contact's certificate.
+	// MaxMessage is what a layer may send to a stranger without waiting for a handshake. The rest is room for a certificate.
 	MaxMessage = 900
+	// MaxSealed is what it may send at once.
+	MaxSealed = 1173
 	// Amplification is the most bytes that a node sends to an address that has not answered it, for each
 	// byte of whoever named that address. It is QUIC's limit (RFC 9000, section 8).
 	Amplification = 3

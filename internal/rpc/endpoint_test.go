@@ -23,7 +23,7 @@ type pair struct {
 var callerID, calleeID = peer.Identity{Contact: peer.Contact{ID: 1}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2}}
 
 func (p *pair) Send(now peer.Time, to peer.Contact, message []byte) int {
-	if len(message) > peer.MaxMessage {
+	if len(message) > peer.MaxSealed {
 		panic("message too long")
 	}
 	from, endpoint := callerID, p.callee

@@ -31,8 +31,8 @@ const (
 
 	kindMask   = 1<<6 - 1
 	headerSize = 7
-	partSize   = peer.MaxMessage - headerSize
-	maxParts   = 96
+	partSize   = peer.MaxSealed - headerSize
+	maxParts   = 74
 	lagUnit    = 2 * time.Millisecond
 	// A body of several parts ends with its checksum, so that parts of two answers to one request are never joined.
 	sumSize = crc32.Size
