@@ -32,6 +32,7 @@ type runCommand struct {
 	Load      float64  `default:"1" help:"Multiplies the rate of gets in every phase."`
 	NodeArg   []string `sep:"none" help:"An argument for every node, as --node-arg=--cache-size=8MiB."`
 	NodeEnv   []string `sep:"none" help:"A variable for every node, as GOMAXPROCS=2."`
+	Samples   int      `default:"1" help:"Save the counters and profiles of this many lab machines, and as many laptops."`
 	// Nice keeps an overloaded run from measuring the lab itself (journal/decisions/cost.md). Its gain was not measured apart from other changes.
 	// It is off because real nodes do not run so. Turn it on when the nodes will fill the machine.
 	Nice bool `help:"Run the nodes under nice, so that a busy machine still sends and times their load."`
@@ -53,7 +54,7 @@ func (c *runCommand) Run() error {
 }
 
 func (c *runCommand) config() (config drive.Config, err error) {
-	config = drive.Config{Start: time.Unix(c.Start, 0), Host: c.Host, Out: c.Out}
+	config = drive.Config{Start: time.Unix(c.Start, 0), Host: c.Host, Out: c.Out, Samples: c.Samples}
 	switch {
 	case c.Host < 0 || c.Host >= len(c.Hosts):
 		return config, fmt.Errorf("--host is from 0 to %d", len(c.Hosts)-1)

@@ -64,6 +64,7 @@ func New(node Node, token string) *Server {
 	s.Call("GET /v1/takedowns/{key}", withKey(s.takedown))
 	s.Call("GET /v1/status", s.status)
 	s.Call("GET /v1/waits", s.recentWaits)
+	s.Call("GET /v1/profile/{kind}", s.profile)
 	s.Call("GET /readyz", s.ready)
 	s.Call("GET /metrics", s.metrics)
 	return s

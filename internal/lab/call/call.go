@@ -4,7 +4,6 @@
 package call
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/sha256"
@@ -27,9 +26,6 @@ const (
 	patience = 30 * time.Second
 	// maxJSON bounds every answer but a blob or the metrics.
 	maxJSON = 1 << 20
-	// maintenanceMetric is summed over all its labels.
-	maintenanceMetric = "driftwood_maintenance_bytes_total"
-	repairedMetric    = "driftwood_repaired_copies_total"
 )
 
 // A Key names a blob.
@@ -217,39 +213,4 @@ func (c *Client) Status(ctx context.Context) Answer {
 // Ready says whether the node can route.
 func (c *Client) Ready(ctx context.Context) bool {
 	return c.do(ctx, http.MethodGet, "/readyz", nil, func(*http.Response) Answer { return Answer{} }).Outcome == record.OK
-}
-
-// Maintenance reads the node's meter. N is its bytes since the process started, and IDs[0] the copies
-// that repair has brought it.
-func (c *Client) Maintenance(ctx context.Context) Answer {
-	return c.do(ctx, http.MethodGet, "/metrics", nil, func(r *http.Response) Answer {
-		var page bytes.Buffer
-		total, found, err := sumMetric(io.TeeReader(r.Body, &page), maintenanceMetric)
-		repaired, _, _ := sumMetric(&page, repairedMetric)
-		switch {
-		case err != nil:
-			return silence(err)
-		case !found:
-			return malformed("no readable %s", maintenanceMetric)
-		}
-		return Answer{N: int64(total), IDs: [3]record.ID{record.ID(repaired)}}
-	})
-}
-
-// sumMetric adds up the series of one name in Prometheus's text format.
-func sumMetric(r io.Reader, name string) (total float64, found bool, err error) {
-	lines := bufio.NewScanner(r)
-	for lines.Scan() {
-		rest, ok := strings.CutPrefix(lines.Text(), name)
-		if !ok || !strings.HasPrefix(rest, "{") && !strings.HasPrefix(rest, " ") {
-			continue
-		}
-		number, _, _ := strings.Cut(strings.TrimSpace(rest[strings.LastIndexByte(rest, '}')+1:]), " ")
-		value, err := strconv.ParseFloat(number, 64)
-		if err != nil {
-			return 0, false, nil
-		}
-		total, found = total+value, true
-	}
-	return total, found, lines.Err()
 }

@@ -63,11 +63,13 @@ func TestAnswersAreSortedByWhatTheAPIAllows(t *testing.T) {
 	}
 }
 
-func FuzzSumMetric(f *testing.F) {
+func FuzzParseMetrics(f *testing.F) {
 	f.Add("m{a=\"b\"} 1\nm 2")
 	f.Fuzz(func(t *testing.T, text string) {
-		if total, found, _ := sumMetric(strings.NewReader(text), "m"); !found && total != 0 {
-			t.Errorf("a total of %v from nothing", total)
+		for series := range parseMetrics([]byte(text)) {
+			if series == "" || !strings.Contains("\n"+text, "\n"+series) {
+				t.Errorf("no line begins with %q", series)
+			}
 		}
 	})
 }

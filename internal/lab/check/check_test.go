@@ -171,6 +171,21 @@ func (y *story) overloads(served, refused int) {
 	}
 }
 
+// crosses has both hosts read a blob on one campus, which takes in so many times its size.
+func (y *story) crosses(times float64) {
+	y.header.Scenario.Phases[1].Expect.Crossings = 1.2
+	for host := range y.hosts {
+		y.add(host, record.Entry{Kind: record.Opened, At: 20 * s})
+	}
+	size, _ := y.header.Scenario.Size(0)
+	y.first(0, record.Upkeep).IDs[1] = record.ID(times * float64(size))
+}
+
+func (y *story) firstReadsTake(wait time.Duration) {
+	y.header.Scenario.Phases[1].Expect.FirstReadsP99 = 250
+	y.gets(record.Entry{At: 20 * s, Wait: wait, Flags: record.First})
+}
+
 // Each case spoils the story in one way, and names exactly what must be found broken.
 var cases = []struct {
 	name   string
@@ -285,6 +300,12 @@ var cases = []struct {
 	{"a ring that falls apart", func(y *story) { y.follows(1, 90*s, 0) }, OneRing + " (load)"},
 	{"a dead successor", func(y *story) { y.node(2, record.Entry{Kind: record.Killed, At: 40 * s}) }, OneRing + " (load)"},
 	{"a node that never joins", func(y *story) { y.node(4, record.Entry{Kind: record.Started, At: 40 * s}) }, OneRing + " (load)"},
+
+	{"a blob that crosses once, though two hosts of its campus read it", func(y *story) { y.crosses(1.1) }, ""},
+	{"a blob that crosses for each of them", func(y *story) { y.crosses(2) }, FewCrossings + " (load)"},
+	{"crossings that no node counts", func(y *story) { y.crosses(0) }, FewCrossings + " (load)"},
+	{"quick first reads", func(y *story) { y.firstReadsTake(200 * ms) }, ""},
+	{"slow first reads", func(y *story) { y.firstReadsTake(260 * ms) }, QuickFirstReads + " (load)"},
 
 	{"a fault that never came", func(y *story) { y.drop(0, record.Fault) }, WholeRun},
 	{"a host that never finished", func(y *story) { y.drop(1, record.Finished) }, WholeRun},

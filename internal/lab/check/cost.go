@@ -37,7 +37,11 @@ func (j *judge) measureUpkeep(h *host) {
 			f.Named.add(float64(bytes)/seconds, 1)
 			allowed = j.crowdAllowance(span{e.At - max(length, time.Minute), e.At})
 		}
-		f.Maintenance.add(max(0, float64(bytes)-allowed)/seconds, 1)
+		rate := max(0, float64(bytes)-allowed) / seconds
+		f.Maintenance.add(rate, 1)
+		for _, at := range []time.Duration{e.At - bucket, e.At} { // a reading covers two steps of the plot
+			j.step(at-time.Millisecond).Maintenance.add(rate, 1)
+		}
 	}
 }
 

@@ -93,25 +93,27 @@ func (m *Mean) add(x float64, n int64) {
 
 // Figures describe a phase, or one step of the plot.
 type Figures struct {
-	Name        string `json:"name"`
-	Nodes       int    `json:"nodes_at_end"`
-	Gets        Waits  `json:"gets"` // for acknowledged blobs
-	FirstReads  Waits  `json:"first_reads"`
-	LargeGets   Waits  `json:"large_gets"`
-	GetHops     Mean   `json:"get_hops"`          // of those in time that asked another node
-	OutOfReach  int64  `json:"gets_out_of_reach"` // misses for which no copy was in reach
-	Datagrams   Mean   `json:"datagrams_s"`       // of all hosts, over each 15 s, without repair's bodies
-	Excluded    int64  `json:"gets_excluded"`
-	Absent      Share  `json:"absent_not_found"`
-	Puts        Waits  `json:"puts"` // first tries
-	Lookups     Share  `json:"lookups_right"`
-	LookupHops  Mean   `json:"lookup_hops"`
-	UntilReady  Waits  `json:"until_ready"` // from a start or a waking
-	Maintenance Mean   `json:"maintenance_bytes_s"`
-	Named       Mean   `json:"named_in_join_bytes_s"` // the maintenance of the three through which crowds join
-	Unmetered   int64  `json:"nodes_unmetered"`
-	CPU         Mean   `json:"host_cpu_percent"`
-	Memory      Mean   `json:"host_memory_percent"`
+	Name         string `json:"name"`
+	Nodes        int    `json:"nodes_at_end"`
+	Gets         Waits  `json:"gets"` // for acknowledged blobs
+	FirstReads   Waits  `json:"first_reads"`
+	LargeGets    Waits  `json:"large_gets"`
+	GetHops      Mean   `json:"get_hops"`          // of those in time that asked another node
+	OutOfReach   int64  `json:"gets_out_of_reach"` // misses for which no copy was in reach
+	Datagrams    Mean   `json:"datagrams_s"`       // of all hosts, over each 15 s, without repair's bodies
+	CrossedBytes int64  `json:"crossed_bytes"`     // that nodes received from other campuses
+	OpenedBytes  int64  `json:"opened_bytes"`      // of the large blobs that a campus read for the first time
+	Excluded     int64  `json:"gets_excluded"`
+	Absent       Share  `json:"absent_not_found"`
+	Puts         Waits  `json:"puts"` // first tries
+	Lookups      Share  `json:"lookups_right"`
+	LookupHops   Mean   `json:"lookup_hops"`
+	UntilReady   Waits  `json:"until_ready"` // from a start or a waking
+	Maintenance  Mean   `json:"maintenance_bytes_s"`
+	Named        Mean   `json:"named_in_join_bytes_s"` // the maintenance of the three through which crowds join
+	Unmetered    int64  `json:"nodes_unmetered"`
+	CPU          Mean   `json:"host_cpu_percent"`
+	Memory       Mean   `json:"host_memory_percent"`
 	// A bound on the puts in flight held some back, and kept others from being made at all.
 	PutsHeldBack int64 `json:"puts_held_back"`
 	PutsForgone  int64 `json:"puts_forgone"`
@@ -154,6 +156,7 @@ func (j *judge) measure() {
 	}
 	j.locateCopies()
 	j.measureDatagrams()
+	j.measureCrossings()
 	for _, h := range j.hosts {
 		j.measureUpkeep(h)
 		for _, e := range h.entries {

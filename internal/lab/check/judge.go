@@ -29,6 +29,8 @@ const (
 	GetsInReach     = "gets in reach"
 	FewDatagrams    = "few datagrams"
 	Overloaded      = "work under overload"
+	QuickFirstReads = "quick first reads"
+	FewCrossings    = "few crossings"
 	AmpleHosts      = "ample hosts"
 )
 
@@ -148,5 +150,8 @@ func (j *judge) limits(phase int) {
 	atLeast(RightOwners, want.LookupsRight, f.Lookups)
 	atMost(FewHops, want.MeanHops, f.LookupHops.Mean, f.LookupHops, 0)
 	atMost(Maintenance, want.Maintenance, f.Maintenance.Max, f.Maintenance, f.Unmetered)
+	p99 := f.FirstReads.Quantile(0.99).Seconds() * 1000
+	hold(QuickFirstReads, want.FirstReadsP99, p99 > 0 && p99 <= want.FirstReadsP99, f.FirstReads.String()+" ms")
+	hold(FewCrossings, want.Crossings, f.Crossings() > 0 && f.Crossings() <= want.Crossings, fmt.Sprintf("%.3f, of %d MB", f.Crossings(), f.OpenedBytes/1e6))
 	atMost(AmpleHosts, want.HostCPU, f.CPU.Mean, f.CPU, 0)
 }

@@ -13,12 +13,13 @@ import (
 	"driftwood/internal/lab/record"
 )
 
-// The plot's layout, in pixels: waits above, shares that went wrong below, on one time axis.
+// The plot's layout, in pixels: waits, shares that went wrong, and upkeep, on one time axis.
 const (
-	plotWidth, plotHeight = 1100, 690
+	plotWidth, plotHeight = 1100, 870
 	plotLeft, plotRight   = 70, 1080
 	waitsTop, waitsBottom = 90, 400
 	wrongTop, wrongBottom = 450, 640
+	upkeepTop, plotBottom = 690, 820
 	faultRows             = 5 // labels take turns, so that neighbours do not collide
 )
 
@@ -68,6 +69,7 @@ func (r *Report) SVG() string {
 	p.faults()
 	p.waits()
 	p.wrongs()
+	p.upkeep()
 	p.WriteString("</svg>\n")
 	return p.String()
 }
@@ -75,11 +77,11 @@ func (r *Report) SVG() string {
 func (p *plot) phases() {
 	for i, phase := range p.Phases {
 		from, to := p.Span(i)
-		p.box(span{from, to}, waitsTop-20, wrongBottom, "black", 0.02+0.04*float64(i%2))
+		p.box(span{from, to}, waitsTop-20, plotBottom, "black", 0.02+0.04*float64(i%2))
 		p.text(p.x((from+to)/2), waitsTop-6, "middle", "black", phase.Name)
-		p.text(p.x(to), wrongBottom+18, "middle", "dimgray", fmt.Sprintf("%.0f", to.Seconds()))
+		p.text(p.x(to), plotBottom+18, "middle", "dimgray", fmt.Sprintf("%.0f", to.Seconds()))
 	}
-	p.text((plotLeft+plotRight)/2, wrongBottom+38, "middle", "dimgray", "seconds")
+	p.text((plotLeft+plotRight)/2, plotBottom+38, "middle", "dimgray", "seconds")
 }
 
 func (p *plot) faults() {
@@ -106,8 +108,8 @@ func (p *plot) faults() {
 	}
 	slices.SortFunc(all, func(a, b fault) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.label, b.label)) })
 	for i, f := range all {
-		p.box(f.span, waitsTop, wrongBottom, purple, 0.12)
-		p.box(span{f.from, f.from}, waitsTop, wrongBottom, purple, 1)
+		p.box(f.span, waitsTop, plotBottom, purple, 0.12)
+		p.box(span{f.from, f.from}, waitsTop, plotBottom, purple, 1)
 		p.text(p.x(f.from)+3, float64(waitsTop+16+13*(i%faultRows)), "start", "#8a3f6b", f.label)
 	}
 }
@@ -169,4 +171,13 @@ func (p *plot) wrongs() {
 		s := p.rings[min(max(0, int((at+bucket/2)/time.Second)), len(p.rings)-1)]
 		return bad(Share{int64(s.live - s.wrong), int64(s.live)})
 	})
+}
+
+func (p *plot) upkeep() {
+	in := panel{upkeepTop, plotBottom, 100, 30_000}
+	p.rule(in, in.least, "100 B/s", "gray")
+	p.rule(in, 1000, "1,000", "gray")
+	p.rule(in, 5000, "5,000", vermilion)
+	p.curve(in, 0, "upkeep, mean", blue, func(_ time.Duration, f *Figures) (float64, bool) { return f.Maintenance.Mean, f.Maintenance.Count > 0 })
+	p.curve(in, 1, "upkeep, busiest node", vermilion, func(_ time.Duration, f *Figures) (float64, bool) { return f.Maintenance.Max, f.Maintenance.Count > 0 })
 }

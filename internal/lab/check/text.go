@@ -18,10 +18,11 @@ const shownTroubles = 3
 // String lays the report out for a terminal. Its last line is the verdict.
 func (r *Report) String() string {
 	var b strings.Builder
-	r.table(&b, "phase\tnodes\tgets\tin 2 s\tp50/p99/p99.9 ms\tfirst reads\tlarge\tin 2 s\tp50/p99/p99.9 ms\thops\texcluded\tout of reach", func(f *Figures) []any {
+	r.table(&b, "phase\tnodes\tgets\tin 2 s\tp50/p99/p99.9 ms\tfirst reads\tlarge\tin 2 s\tp50/p99/p99.9 ms\thops\texcluded\tout of reach\tMB crossed\tcrossings", func(f *Figures) []any {
 		return []any{
 			f.Nodes, f.Gets.Succeeded().Of, f.Gets.Within(record.Deadline), f.Gets, f.FirstReads,
 			f.LargeGets.Succeeded().Of, f.LargeGets.Within(record.Deadline), f.LargeGets, f.GetHops.text(2), f.Excluded, f.OutOfReach,
+			f.CrossedBytes / 1e6, fmt.Sprintf("%.2f", f.Crossings()),
 		}
 	})
 	r.table(&b, "phase\tputs\ttaken\tp50/p99/p99.9 ms\tabsent: 404\towners right\thops\tms until ready\tupkeep B/s\tof --join nodes\tdatagrams/s\tcpu %\tmemory %", func(f *Figures) []any {

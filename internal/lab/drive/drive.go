@@ -27,6 +27,7 @@ type Config struct {
 	Hosts    []netip.AddrPort // every host's address and first port
 	Host     int              // which of them this is
 	Out      string           // the folder for the record
+	Samples  int              // how many lab machines, and as many laptops, have their counters and profiles saved there
 	Fleet    fleet.Config     // Run fills in Base, Now and Record
 
 	// Clock, if set, tells the time since Start. It may fall behind the real one, but not gain on it.
@@ -35,10 +36,12 @@ type Config struct {
 
 type driver struct {
 	scenario.Share
-	hosts []netip.AddrPort
-	fleet *fleet.Fleet
-	log   *record.Log
-	now   func() time.Duration
+	hosts   []netip.AddrPort
+	fleet   *fleet.Fleet
+	log     *record.Log
+	out     string
+	samples int
+	now     func() time.Duration
 	// begun is zero, or when the run was resumed. What was due before is left out.
 	begun time.Duration
 
@@ -47,6 +50,7 @@ type driver struct {
 	tasks sync.WaitGroup
 
 	clients   clients
+	progress  progress
 	ambushes  chan scenario.Timed // kill_holders events that wait for an acknowledgement
 	lastMeter sync.Map            // *call.Client → meterReading
 }
@@ -94,6 +98,8 @@ func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
 		Share:    scenario.Share{Scenario: c.Scenario, Host: c.Host, Hosts: len(c.Hosts)},
 		hosts:    c.Hosts,
 		log:      log,
+		out:      c.Out,
+		samples:  c.Samples,
 		now:      c.Clock,
 		clients:  clients{inFlight: make(chan struct{}, maxInFlight)},
 		ambushes: make(chan scenario.Timed, len(c.Scenario.Events())),
@@ -107,6 +113,8 @@ func newDriver(ctx context.Context, c Config, log *record.Log) *driver {
 func (d *driver) play() {
 	d.tasks.Go(d.survey)
 	d.tasks.Go(d.takeStock)
+	d.tasks.Go(d.logProgress)
+	d.try(d.sampleCounters)
 	for _, e := range d.Events() {
 		if e.Due >= d.begun {
 			d.try(func() error { return d.inject(e) })
@@ -121,7 +129,7 @@ func (d *driver) play() {
 			break
 		}
 		slog.Info("phase", "name", p.Name, "nodes", len(d.fleet.Awake()))
-		for _, task := range []func(phase int){d.gets, d.puts, d.lookups, d.churn, d.readBack, d.census, d.meter} {
+		for _, task := range []func(phase int){d.gets, d.puts, d.lookups, d.churn, d.readBack, d.census, d.meter, d.profile} {
 			d.tasks.Go(func() { task(i) })
 		}
 	}

@@ -31,6 +31,7 @@ type clients struct {
 	inFlight  chan struct{}
 	largeKeys sync.Map                  // scenario.Blob → call.Key; small ones are cheaper to hash again
 	touched   sync.Map                  // touch → nothing
+	opened    sync.Map                  // opening → nothing
 	forgone   atomic.Pointer[blobRange] // the puts that a bounded fill did not get round to
 }
 
@@ -39,6 +40,11 @@ type blobRange struct{ first, end scenario.Blob }
 type touch struct {
 	node int
 	blob scenario.Blob
+}
+
+type opening struct {
+	campus int
+	blob   scenario.Blob
 }
 
 func (d *driver) key(b scenario.Blob) call.Key {
@@ -78,6 +84,7 @@ func (d *driver) request(e record.Entry, t fleet.Target, do func() call.Answer) 
 	}
 	if d.ctx.Err() == nil {
 		d.log.Add(e)
+		d.progress.add(e)
 	}
 	return e
 }
@@ -88,28 +95,39 @@ func (d *driver) firstTouch(t fleet.Target, b scenario.Blob) bool {
 	return !before
 }
 
-// get reads b at the ready node that draw selects. A host with none has no clients.
-func (d *driver) get(kind record.Kind, due time.Duration, b scenario.Blob, draw uint32) record.Outcome {
-	key := d.key(b)
+// get reads at the ready node that draw selects. A host with none has no clients.
+func (d *driver) get(kind record.Kind, due time.Duration, wish scenario.Wish, draw uint32) record.Outcome {
 	t, ok := d.fleet.Pick(draw)
 	if !ok {
 		return record.Unsent
 	}
-	e := record.Entry{Kind: kind, At: due, Blob: b}
+	b := d.BlobFor(wish, t.Campus)
+	if kind == record.Get && d.likelyForgone(b) {
+		b %= max(1, d.clients.forgone.Load().first)
+	}
+	key, e := d.key(b), record.Entry{Kind: kind, At: due, Blob: b}
 	if !b.Absent() && d.firstTouch(t, b) {
 		e.Flags = record.First
 	}
-	return d.request(e, t, func() call.Answer { return t.Get(d.ctx, key) }).Outcome
+	e = d.request(e, t, func() call.Answer { return t.Get(d.ctx, key) })
+	if e.Outcome == record.OK && e.Flags.Has(record.Large) {
+		d.noteOpened(due, opening{t.Campus, b})
+	}
+	return e.Outcome
+}
+
+func (d *driver) noteOpened(at time.Duration, o opening) {
+	_, before := d.clients.opened.LoadOrStore(o, nil)
+	if !before {
+		d.log.Add(record.Entry{Kind: record.Opened, At: at, Blob: o.blob, N: int64(o.campus)})
+	}
 }
 
 func (d *driver) gets(phase int) {
 	r := d.Rand("gets", phase)
 	d.poisson(r, phase, d.Rate(d.Phases[phase].Load.Gets), func(due time.Duration) func() {
-		b, draw := d.Choose(r, due), r.Uint32()
-		if d.likelyForgone(b) {
-			b %= max(1, d.clients.forgone.Load().first)
-		}
-		return func() { d.get(record.Get, due, b, draw) }
+		wish, draw := d.Choose(r, due), r.Uint32()
+		return func() { d.get(record.Get, due, wish, draw) }
 	})
 }
 
@@ -219,7 +237,7 @@ func (d *driver) readUntil(end time.Duration, left []scenario.Blob) {
 			if d.now() >= end || d.ctx.Err() != nil {
 				return
 			}
-			if o := d.get(record.ReadBack, d.now(), b, draws.Add(1)); o != record.OK && o != record.NotFound {
+			if o := d.get(record.ReadBack, d.now(), scenario.Wish{Blob: b}, draws.Add(1)); o != record.OK && o != record.NotFound {
 				mu.Lock()
 				again = append(again, b)
 				mu.Unlock()

@@ -65,7 +65,7 @@ const (
 	Exited // by itself; Text: its last words
 
 	Status // its first successor changed. IDs[0]: to whom; N: round_ms
-	Upkeep // N: maintenance bytes in the Wait before At; IDs[0]: copies fetched by repair
+	Upkeep // N: maintenance bytes in the Wait before At; IDs[0]: copies fetched by repair; IDs[1]: bytes from other campuses
 	Copies // N: this host's nodes that have Blob on disk
 
 	Fault    // scenario event number Node hit N nodes
@@ -78,7 +78,8 @@ const (
 	Waits // N folded gets from At on, which each took up to Wait
 	Hops  // N folded gets from At on, which each took Node hops
 
-	Holds // Node has had a durable copy of Blob since At
+	Holds  // Node has had a durable copy of Blob since At
+	Opened // a node of campus N has read Blob, which is large, as the first on this host
 )
 
 // IsRequest says whether entries of this kind are calls with an Outcome.

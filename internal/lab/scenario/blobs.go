@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"time"
 )
 
@@ -77,19 +76,6 @@ func (s *Scenario) Due(t time.Duration) Blob {
 func (s *Scenario) PutTime(i int, b Blob) time.Duration {
 	from, _ := s.Span(i)
 	return from + Seconds(float64(b-s.Due(from))/s.putRate(i)).Duration()
-}
-
-// Choose draws the blob for a get that is due at t.
-func (s *Scenario) Choose(r *rand.Rand, t time.Duration) Blob {
-	load := s.Phases[s.PhaseAt(t)].Load
-	settled, all := s.Due(t-raceWindow), s.Due(t)
-	switch u := r.Float64(); {
-	case u < load.AbsentShare || settled == 0:
-		return -1 - Blob(r.Int32())
-	case u < load.AbsentShare+load.RecentShare && all > settled:
-		return settled + Blob(r.Int64N(int64(all-settled)))
-	}
-	return zipf(r.Float64(), load.Zipf, settled)
 }
 
 // zipf inverts the continuous power law on [1, n+1). The library's Zipf needs

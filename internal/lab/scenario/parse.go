@@ -84,8 +84,10 @@ func (p Phase) validate() error {
 		return errors.New("seconds must be positive")
 	case min(l.Gets, l.Puts, l.PutsInFlight, l.Lookups, l.Zipf, c.PercentPerMin) < 0:
 		return errors.New("a rate is negative")
-	case !shares(l.AbsentShare+l.RecentShare, c.SleepShare+c.RestartShare):
+	case !shares(l.ClassShare, l.AbsentShare+l.RecentShare+l.ClassShare, c.SleepShare+c.RestartShare):
 		return errors.New("shares add up to 1 at most")
+	case l.ClassShare > 0 && l.ClassSize < 1:
+		return errors.New("class_share needs a class_size")
 	}
 	for _, e := range p.Events {
 		switch {

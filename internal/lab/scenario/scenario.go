@@ -60,6 +60,8 @@ type Load struct {
 	Zipf        float64 `json:"zipf"`         // 0 is uniform; earlier blobs are more popular
 	AbsentShare float64 `json:"absent_share"` // gets for keys that nobody puts
 	RecentShare float64 `json:"recent_share"` // gets that race the latest puts
+	ClassShare  float64 `json:"class_share"`  // gets of classes, whose readers are on one campus and open the same blob
+	ClassSize   int     `json:"class_size"`   // reads in one Lesson, on average
 	// PutsInFlight makes Puts a ceiling, for a fill that takes what the machines can give. A put
 	// waits for its turn, and those that have had none when the phase ends are never made.
 	PutsInFlight float64 `json:"puts_in_flight_per_node"`
@@ -124,6 +126,9 @@ type Expect struct {
 	RingRounds     int     `json:"ring_within_rounds"`
 	Maintenance    float64 `json:"maintenance_bytes_s"` // of any node, in any minute that ends in the phase
 	HostCPU        float64 `json:"host_cpu_percent"`    // the hosts' mean, at most
+	FirstReadsP99  float64 `json:"first_reads_p99_ms"`
+	// Crossings bounds all bytes that enter campuses, as a multiple of the large blobs that are first read there.
+	Crossings float64 `json:"crossings"`
 	// GetsInReach is GetsInTime without the misses for which no copy was in reach.
 	GetsInReach float64 `json:"gets_in_reach_percent"`
 	// Datagrams bounds those of any 15 s, without repair's bodies, as a multiple of the phase named Calm's.

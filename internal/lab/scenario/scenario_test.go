@@ -57,7 +57,7 @@ func TestSizesAndPopularityFollowTheScenario(t *testing.T) {
 		if _, is := s.Size(i); is {
 			large++
 		}
-		switch b := s.Choose(r, at); {
+		switch b := s.Choose(r, at).Blob; {
 		case b >= s.Due(at):
 			t.Fatalf("blob %d is not due yet", b)
 		case b.Absent():

@@ -1,0 +1,78 @@
+package drive
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"driftwood/internal/lab/fleet"
+)
+
+// profileTime is shorter than a call's patience.
+const profileTime = 20 * time.Second
+
+// sampled returns the first lab machines that are awake, and as many laptops.
+func (d *driver) sampled() (nodes []fleet.Target) {
+	taken := map[bool]int{}
+	for _, t := range d.fleet.Awake() {
+		if taken[t.AlwaysOn] < d.samples {
+			taken[t.AlwaysOn]++
+			nodes = append(nodes, t)
+		}
+	}
+	return nodes
+}
+
+func kindOf(t fleet.Target) string {
+	if t.AlwaysOn {
+		return "lab"
+	}
+	return "laptop"
+}
+
+// sampleCounters appends the sampled nodes' metrics to a file, as lines of JSON. They are evidence for people, and are not judged.
+func (d *driver) sampleCounters() error {
+	if d.samples == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(d.out, fmt.Sprintf("host-%d.counters.jsonl", d.Host)), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for due := d.begun + meterGap/2; d.sleepUntil(due); due = max(due+meterGap, d.now()) {
+		for _, t := range d.sampled() {
+			counters, err := t.Counters(d.ctx)
+			if err != nil { // the meters' readings put that on the record
+				continue
+			}
+			line := map[string]any{"at_s": d.now().Round(time.Millisecond).Seconds(), "node": t.Index, "kind": kindOf(t), "counters": counters}
+			if err := json.NewEncoder(file).Encode(line); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// profile saves where the sampled nodes spend their processor time, soon after a phase's first events.
+func (d *driver) profile(phase int) {
+	from, to := d.Span(phase)
+	length := min(profileTime, (to-from)/2)
+	if d.samples == 0 || !d.sleepUntil(from+length/4) {
+		return
+	}
+	nodes := d.sampled()
+	inParallel(len(nodes), nodes, func(t fleet.Target) {
+		profile, err := t.Profile(d.ctx, length)
+		if err == nil {
+			err = os.WriteFile(filepath.Join(d.out, fmt.Sprintf("host-%d.phase-%d.%s-%d.pprof", d.Host, phase, kindOf(t), t.Index)), profile, 0o644)
+		}
+		if err != nil {
+			slog.Warn("no profile", "node", t.Index, "error", err)
+		}
+	})
+}
