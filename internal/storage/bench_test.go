@@ -143,10 +143,18 @@ func (h *host) Offer(blob.Key, peer.Identity) (env.Offer, bool) { return env.Off
 func (h *host) Size(blob.Key) int64                             { return 1 }
 func (h *host) Delete(key blob.Key)                             { delete(h.store, key) }
 func (h *host) Space() (used, limit int64)                      { return 0, 1 << 30 }
-func (h *host) Writable() bool                                  { return true }
-func (h *host) Received() int64                                 { return 0 }
-func (h *host) Add(env.Source)                                  {}
-func (h *host) Cancel()                                         {}
+func (h *host) Enclose(now peer.Time, _ blob.Key, _ peer.Identity, done func(peer.Time, env.Offer, bool)) {
+	done(now, env.Offer{Size: 1}, true)
+}
+func (h *host) Holds(key blob.Key) (env.Holding, bool) {
+	return env.Holding{Size: 1, Proven: 1}, h.store[key]
+}
+func (h *host) Discard(blob.Key)  {}
+func (h *host) UploadRate() int64 { return 100e6 / 8 }
+func (h *host) Writable() bool    { return true }
+func (h *host) Received() int64   { return 0 }
+func (h *host) Add(env.Source)    {}
+func (h *host) Cancel()           {}
 
 func (h *host) Check(key blob.Key, done func(peer.Time, bool)) {
 	if !h.readsHang {

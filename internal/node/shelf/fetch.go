@@ -13,7 +13,6 @@ import (
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
 )
@@ -48,7 +47,7 @@ type fetch struct {
 	cancel  context.CancelFunc
 
 	sink      watchedWriter
-	senders   []ring.ID
+	shares    []env.Share
 	firstByte time.Duration // after the transfer began
 }
 
@@ -95,7 +94,7 @@ func (f *fetch) Received() int64 { return f.sink.written.Load() }
 func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 	handle, err := f.Open(f.key)
 	if err == nil {
-		f.senders = []ring.ID{f.Self}
+		f.shares = []env.Share{{ID: f.Self, Bytes: f.size}}
 	} else {
 		handle, err = f.intoHand()
 	}
@@ -104,7 +103,7 @@ func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 		return
 	}
 	defer handle.Close()
-	f.Enter(func(now peer.Time) { done(now, env.Fetched{Body: handle, Senders: f.senders}) })
+	f.Enter(func(now peer.Time) { done(now, env.Fetched{Body: handle, Shares: f.shares}) })
 	f.cache(handle.Body)
 }
 
@@ -162,7 +161,7 @@ func (f *fetch) intoStore() error {
 	}
 	if local, err := f.Open(f.key); err == nil {
 		defer local.Close()
-		f.senders = []ring.ID{f.Self}
+		f.shares = []env.Share{{ID: f.Self, Bytes: f.size}}
 		return f.blame(f.Store.Put(f.key, local.Body))
 	}
 	w, err := f.Store.Create(f.key, f.size)
@@ -193,7 +192,7 @@ func (f *fetch) pull(w io.Writer) error {
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {
 		if share.Bytes > 0 {
-			f.senders = append(f.senders, share.ID)
+			f.shares = append(f.shares, env.Share{ID: share.ID, Bytes: share.Bytes})
 		}
 	}
 	return cmp.Or(f.blame(f.sink.err), err)
@@ -213,7 +212,12 @@ func (f *fetch) blame(err error) error {
 }
 
 func (f *fetch) outcome(err error) env.Fetched {
-	return env.Fetched{Err: err, Senders: f.senders}
+	if errors.Is(err, env.ErrWrongBytes) {
+		for i := range f.shares {
+			f.shares[i].Fault = env.Lied
+		}
+	}
+	return env.Fetched{Err: err, Shares: f.shares}
 }
 
 // watchedWriter tells the disk's failures from the transport's.

@@ -22,6 +22,24 @@ func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
 	return env.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}, true
 }
 
+// Enclose implements env.Bodies.
+func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, env.Offer, bool)) {
+	offer, ok := s.Offer(key, reader)
+	done(now, offer, ok)
+}
+
+// Holds implements env.Bodies.
+func (s *Shelf) Holds(key blob.Key) (env.Holding, bool) {
+	size, ok := s.sizeOf(key)
+	return env.Holding{Size: size, Proven: size}, ok
+}
+
+// Discard implements env.Bodies.
+func (s *Shelf) Discard(blob.Key) {}
+
+// UploadRate implements env.Bodies.
+func (s *Shelf) UploadRate() int64 { return 100e6 / 8 }
+
 func (s *Shelf) publishing(key blob.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

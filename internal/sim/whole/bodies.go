@@ -82,6 +82,22 @@ func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
 	return offer, true
 }
 
+func (s *bodies) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, env.Offer, bool)) {
+	offer, ok := s.Offer(key, reader)
+	done(now, offer, ok)
+}
+
+func (s *bodies) Holds(key blob.Key) (env.Holding, bool) {
+	if s.read(key) == nil {
+		return env.Holding{}, false
+	}
+	return env.Holding{Size: s.Size(key), Proven: s.Size(key)}, true
+}
+
+func (s *bodies) Discard(blob.Key) {}
+
+func (s *bodies) UploadRate() int64 { return s.p.m.uplink.rate }
+
 func (s *bodies) Size(key blob.Key) int64 { return s.p.m.w.byKey[key].Size }
 
 func (s *bodies) Touch(key blob.Key, done func(peer.Time, bool)) {
@@ -136,7 +152,7 @@ func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.
 	case purpose != env.ForClient && !s.accepts(b):
 		t.end(nil, env.ErrNoRoom)
 	case own != nil && matches(key, own):
-		t.senders = append(t.senders, m.ID)
+		t.share(m.ID).Bytes = size
 		t.end(own, nil)
 	default:
 		t.begin(first, purpose)
@@ -157,8 +173,8 @@ func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env
 		if s.accepts(b) {
 			m.w.Tell("%v stores %v", m, b)
 			var senders []*Machine
-			for _, id := range result.Senders {
-				senders = append(senders, m.w.byID[id])
+			for _, share := range result.Shares {
+				senders = append(senders, m.w.byID[share.ID])
 			}
 			if purpose.IsRepair() && !slices.Contains(senders, m) { // or nothing crossed the wire
 				m.noteRepair(b, senders)

@@ -24,8 +24,7 @@ type transfer struct {
 	pieces   []piece
 	received int64
 	sources  int // that are sending
-	senders  []ring.ID
-	garbled  bool
+	shares   []env.Share
 	over     bool
 }
 
@@ -77,6 +76,11 @@ func (t *transfer) Cancel() { t.end(nil, errCancelled) }
 
 func (t *transfer) Add(source env.Source) {
 	w := t.p.m.w
+	if len(source.Body) > 0 && bytes.Equal(source.Body, t.blob.body) {
+		t.share(source.ID).Bytes = t.size
+		t.end(t.blob.body, nil)
+		return
+	}
 	t.sources++
 	if from := w.byAddr[source.Addr]; from != nil && from.addr == source.Addr && from.ID == source.ID && from != t.p.m {
 		t.p.m.chargeFor(t.cause, bodyCost)
@@ -87,9 +91,22 @@ func (t *transfer) Add(source env.Source) {
 }
 
 func (t *transfer) dropSource() {
-	if t.sources--; t.sources == 0 {
+	t.sources--
+	switch {
+	case t.sources > 0:
+	case slices.ContainsFunc(t.shares, func(s env.Share) bool { return s.Fault == env.Lied }):
+		t.end(nil, env.ErrWrongBytes)
+	default:
 		t.end(nil, errStalled)
 	}
+}
+
+func (t *transfer) share(id ring.ID) *env.Share {
+	i := slices.IndexFunc(t.shares, func(s env.Share) bool { return s.ID == id })
+	if i < 0 {
+		i, t.shares = len(t.shares), append(t.shares, env.Share{ID: id})
+	}
+	return &t.shares[i]
 }
 
 func (t *transfer) connected(from *Machine) bool {
@@ -132,23 +149,22 @@ func (t *transfer) pull(from *Machine) {
 	}
 	w.After(arrival-w.now, func() {
 		if t.connected(from) && !next.arrived {
-			t.take(next, from, content)
+			if !bytes.Equal(content, t.blob.body) || t.size != t.blob.Size || w.Chance(w.Garbling) {
+				t.share(from.ID).Fault = env.Lied
+				t.dropSource()
+				return
+			}
+			t.take(next, from)
 		}
 		t.pull(from)
 	})
 }
 
-func (t *transfer) take(p *piece, from *Machine, content []byte) {
-	p.arrived, t.received = true, t.received+t.size/int64(len(t.pieces))
-	t.garbled = t.garbled || !bytes.Equal(content, t.blob.body) || t.size != t.blob.Size || from.w.Chance(from.w.Garbling)
-	if !slices.Contains(t.senders, from.ID) {
-		t.senders = append(t.senders, from.ID)
-	}
-	switch {
-	case slices.ContainsFunc(t.pieces, func(p piece) bool { return !p.arrived }):
-	case t.garbled:
-		t.end(garble(t.blob.body), nil)
-	default:
+func (t *transfer) take(p *piece, from *Machine) {
+	size := t.size / int64(len(t.pieces))
+	p.arrived, t.received = true, t.received+size
+	t.share(from.ID).Bytes += size
+	if !slices.ContainsFunc(t.pieces, func(p piece) bool { return !p.arrived }) {
 		t.end(t.blob.body, nil)
 	}
 }
@@ -156,7 +172,7 @@ func (t *transfer) take(p *piece, from *Machine, content []byte) {
 func (t *transfer) end(content []byte, err error) {
 	if !t.over {
 		t.over = true
-		result := env.Fetched{Err: err, Senders: slices.Clone(t.senders)}
+		result := env.Fetched{Err: err, Shares: slices.Clone(t.shares)}
 		t.p.later(0, func(now peer.Time) { t.done(now, content, result) })
 	}
 }

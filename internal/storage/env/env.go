@@ -11,7 +11,6 @@ import (
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/budget"
-	"driftwood/internal/traffic"
 	"driftwood/internal/upkeep"
 )
 
@@ -65,29 +64,6 @@ type Overlay interface {
 	Doubt(now peer.Time, id ring.ID)
 }
 
-// Bodies is the host's part in keeping and moving blobs: storage decides, and never sees a body.
-// No method may block. Each done is called once, later, and like any other call into the layer.
-type Bodies interface {
-	// Offer lets reader fetch a body that is in the store, in the cache, or being put from here.
-	Offer(key blob.Key, reader peer.Identity) (Offer, bool)
-	// Size is that of a copy in the store.
-	Size(key blob.Key) int64
-	// Fetch pulls a body and checks it with blob.Hasher.Matches. Unless it is ForClient, success means
-	// that it is synced in the store. A source may be this node itself. Storage cancels one ForClient that takes too long.
-	Fetch(key blob.Key, size int64, purpose Purpose, first Source, done func(peer.Time, Fetched)) Transfer
-	// Check hashes this node's copies of a blob again, and reports whether it found a sound one in the store.
-	// If that one is bad it is dropped, and the node is told so first. One that cannot be read just now stays.
-	Check(key blob.Key, done func(now peer.Time, sound bool))
-	// Touch is Check without the hash: it reports whether the copy's file can be read now.
-	Touch(key blob.Key, done func(now peer.Time, there bool))
-	// Delete removes a blob from the store, before any later Fetch or Check of it takes effect.
-	Delete(key blob.Key)
-	// Space is how many bytes the store holds, and how many it could, given its limit and the disk.
-	Space() (used, limit int64)
-	// Writable is false while the disk refuses new copies, whatever its space.
-	Writable() bool
-}
-
 // Notary signs the keys of notes. They are listed, so made-up ones could crowd out a course's true ones.
 type Notary interface {
 	// Sign returns this node's signature, as the author or as a witness.
@@ -115,69 +91,6 @@ type RunNote interface {
 	// Write replaces them, or else erases them, without waiting for a disk. It fails only if the old ones may still be there.
 	Write(note []byte) error
 }
-
-// Offer is a source's "I have it".
-type Offer struct {
-	Size   int64
-	Ticket []byte // admits the reader to the transfer
-	Busy   bool   // its uplink has a backlog: use it only if nobody else will do
-}
-
-// Source is a node that has made an Offer.
-type Source struct {
-	peer.Contact
-	Ticket []byte
-	RTT    time.Duration // zero if unknown
-	Near   bool          // on this node's campus
-}
-
-// Purpose says where a fetched body goes, and how urgent it is.
-type Purpose uint8
-
-const (
-	ForClient    Purpose = iota // to the clients that wait in Get, and to the cache
-	ForPut                      // to the store, while a publisher waits
-	ForSpareCopy                // to the store, as repair of each class of traffic
-	ForThirdCopy
-	ForLastCopy
-)
-
-// Class is the traffic that such a fetch belongs to.
-func (p Purpose) Class() traffic.Class {
-	return [...]traffic.Class{
-		ForClient: traffic.Client, ForPut: traffic.Client,
-		ForSpareCopy: traffic.Background, ForThirdCopy: traffic.ThirdCopy, ForLastCopy: traffic.LastCopy,
-	}[p]
-}
-
-// IsRepair reports whether no client waits for the fetch.
-func (p Purpose) IsRepair() bool { return p.Class() != traffic.Client }
-
-// Transfer is a Fetch under way.
-type Transfer interface {
-	// Add gives it one more source of the same size. After its end, that does nothing.
-	Add(Source)
-	// Cancel makes it end soon, with an error unless it had all the bytes.
-	Cancel()
-	// Received counts the bytes that have arrived.
-	Received() int64
-}
-
-// Body is the host's handle on a body that it has checked. Storage only passes it on.
-type Body interface{ Size() int64 }
-
-// Fetched is how a Fetch ended.
-type Fetched struct {
-	Err     error
-	Body    Body      // if it was ForClient. It is valid only while done runs
-	Senders []ring.ID // the sources that sent any of the bytes
-}
-
-// Errors of a Fetch that storage acts on. Any other blames the sources, and others are tried.
-var (
-	ErrWrongBytes = errors.New("the bytes received are not the key's")
-	ErrNoRoom     = errors.New("no room for the blob") // also a failing disk, or too many transfers
-)
 
 // Errors of Get, Put and Notes. Any other means "retry later", and says why.
 var (

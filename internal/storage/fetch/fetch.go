@@ -208,7 +208,7 @@ func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
 		return
 	}
 	f.FirstOffer = cmp.Or(f.FirstOffer, now)
-	source := env.Source{Contact: reply.From.Contact, Ticket: a.Offer.Ticket, RTT: reply.RTT, Near: reply.From.Campus == f.n.Self.Campus}
+	source := env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus}
 	f.offers = append(f.offers, candidate{source, a.Offer.Size, a.Offer.Busy, reply.From.MayStore})
 }
 
@@ -362,10 +362,12 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	sources := f.sources
 	f.received = f.Received()
 	f.transfer, f.sources = nil, nil
-	if result.Err == nil {
-		f.Body = result.Body
-		for _, id := range result.Senders {
-			delete(f.n.strikes, id)
+	f.Body = result.Body
+	for _, share := range result.Shares {
+		if share.Fault == env.Lied {
+			f.convict(now, sources, share.ID)
+		} else if result.Err == nil && share.Bytes > 0 {
+			delete(f.n.strikes, share.ID)
 		}
 	}
 	if result.Err == nil || errors.Is(result.Err, env.ErrNoRoom) || f.attempts >= maxAttempts {
@@ -374,8 +376,7 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	}
 	for _, source := range sources {
 		switch {
-		case errors.Is(result.Err, env.ErrWrongBytes):
-			f.blame(now, source, result.Senders)
+		case slices.Contains(f.liars, source.ID):
 		case f.yielding:
 			f.offers = append(f.offers, source)
 		default:
@@ -385,22 +386,16 @@ func (f *Fetch) transferred(now peer.Time, result env.Fetched) {
 	f.Advance(now)
 }
 
-// blame deals with one source of a body that came out wrong.
-func (f *Fetch) blame(now peer.Time, source candidate, senders []ring.ID) {
+// convict shuns a source that sent a wrong block, and has it check its copy.
+func (f *Fetch) convict(now peer.Time, sources []candidate, id ring.ID) {
 	const convicted = 10
-	sent := slices.Contains(senders, source.ID) || len(senders) == 0
-	if sent {
-		rpc.Call(f.n.Calls, now, source.Contact, rpc.Suspect, rpc.Key(f.key), func(peer.Time, rpc.Raw, rpc.Reply) {})
-		f.n.strike(now, source.ID, 1)
+	f.n.strike(now, id, convicted)
+	f.liars = append(f.liars, id)
+	for _, source := range sources {
+		if source.ID == id {
+			rpc.Call(f.n.Calls, now, source.Contact, rpc.Suspect, rpc.Key(f.key), func(peer.Time, rpc.Raw, rpc.Reply) {})
+		}
 	}
-	// A reader gets no benefit of the doubt, or it could spoil one chunk in order to be left sending alone, slowly.
-	if sent && (len(senders) <= 1 || f.purpose == env.ForClient && !source.keeper) {
-		f.n.strike(now, source.ID, convicted)
-		f.liars = append(f.liars, source.ID)
-		return
-	}
-	f.asks.Again(source.Contact) // for a new ticket
-	f.Ask(now, Referral{Contact: source.Contact, Pass: f.passes[source.ID]})
 }
 
 // Finish ends the fetch, unless it is over.

@@ -45,8 +45,9 @@ func TestAReaderThatSpoilsABodyIsNotLeftToSendItAlone(t *testing.T) {
 		f.Advance(now)
 	}
 	f := n.New(blob.Key{}, env.ForClient)
+	f.Dry = func(peer.Time) {}
 	offer(f, 1, holder, reader)
-	h.done(budget.Call, env.Fetched{Err: env.ErrWrongBytes, Senders: h.sources})
+	h.done(budget.Call, env.Fetched{Err: env.ErrWrongBytes, Shares: []env.Share{{ID: holder.ID}, {ID: reader.ID, Fault: env.Lied}}})
 	offer(f, budget.Call, reader)
 	if offer(f, budget.Call, holder); h.sources[0] != holder.ID {
 		t.Errorf("the second attempt is left to %v", h.sources)

@@ -156,16 +156,18 @@ type Answer struct {
 }
 
 func (m Answer) Write(w *wire.Writer) {
-	w.Flags(m.Has, m.Durable, m.Offer.Busy)
-	w.Uvarint(uint64(m.Offer.Size))
-	w.Bytes(m.Offer.Ticket)
+	w.Flags(m.Has, m.Durable)
+	if m.Has {
+		m.Offer.Write(w)
+	}
 	m.Others.Write(w)
 }
 
 func (m *Answer) Read(r *wire.Reader) {
-	const maxTicket = 128
-	r.Flags(&m.Has, &m.Durable, &m.Offer.Busy)
-	m.Offer.Size, m.Offer.Ticket = ReadSize(r), r.Raw(r.Count(maxTicket))
+	r.Flags(&m.Has, &m.Durable)
+	if m.Has {
+		m.Offer.Read(r)
+	}
 	m.Others.Read(r)
 	if m.Others = m.Others[:min(len(m.Others), maxNamed)]; m.Durable && !m.Has {
 		r.Fail()
