@@ -84,6 +84,7 @@ func (n *Node) addOverlay(now peer.Time, self peer.Identity, c overlay.Config) {
 	c.ID, c.Campus, c.Owns = self.ID, self.Campus, n.Link.Owns
 	c.Rand, c.Ceiling, c.Peers = n.config.NewRand(), n.Mux.Ceiling, n.peers
 	c.Sender, c.Lookups, c.SendTap = n.sender(mux.Overlay), n.sender(mux.Lookups), n.config.Send
+	c.Private = c.Private || n.config.Storage != nil && n.config.Storage.Private
 	n.Overlay = overlay.New(now, c)
 	n.attach(mux.Overlay, n.Overlay)
 	n.attach(mux.Lookups, n.Overlay.Router())

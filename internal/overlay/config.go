@@ -23,6 +23,8 @@ type Config struct {
 	ID     ring.ID
 	Campus peer.Campus
 	Role   peer.Role
+	// Private keeps the node from being one of its campus's homes.
+	Private bool
 
 	// Listen is the address of the node's socket. The node calls itself by it until a peer tells it better.
 	Listen netip.AddrPort

@@ -5,6 +5,7 @@
 //	chord      picks the next hop, as
 //	lookup     takes a key to its owner.
 //	keepers    is one more T-Man view, of the members that store blobs,
+//	roster     another, of the homes on the node's own campus,
 //	reach      decides whether the node has a place on the ring at all, and
 //	clones     whether another process with its credential has the better claim to that place.
 //
@@ -23,6 +24,7 @@ import (
 	"driftwood/internal/overlay/keepers"
 	"driftwood/internal/overlay/lookup"
 	"driftwood/internal/overlay/reach"
+	"driftwood/internal/overlay/roster"
 	"driftwood/internal/overlay/sampling"
 	"driftwood/internal/overlay/tman"
 	"driftwood/internal/peer"
@@ -45,6 +47,7 @@ type Overlay struct {
 	table     *chord.Table
 	router    *lookup.Router
 	keepers   *keepers.Keepers
+	roster    *roster.Roster
 	reach     *reach.Tester
 	clones    *clones.Watch
 
@@ -85,6 +88,7 @@ func New(now peer.Time, config Config) *Overlay {
 	o.samples = sampling.New(&o.port, wiring, &o.reservoir)
 	o.table = chord.New(now, &o.port, wiring)
 	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour, config.Remembered)
+	o.roster = roster.New(now, &o.port, config.Private)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
 	})
@@ -106,6 +110,10 @@ func (o *Overlay) Receive(now peer.Time, from peer.Identity, message []byte) {
 		return
 	}
 	o.noteTime(now)
+	if m.Kind.OfRoster() { // the other views do not hear of it, or homes would be everybody's fingers
+		o.roster.Receive(now, &m)
+		return
+	}
 	if m.Kind == gossip.ShuffleReply && !o.routable {
 		o.takeReferrals(now, &m)
 		o.settle(now)
@@ -161,6 +169,7 @@ func (o *Overlay) heard(now peer.Time, m *gossip.Message) {
 		o.seeds.caller = m.ReplyTo
 	}
 	o.keepers.Heard(now, m)
+	o.roster.Heard(now, m)
 	o.reach.Heard(now, m)
 }
 
@@ -208,6 +217,7 @@ func (o *Overlay) Tick(now peer.Time) {
 		o.table.Fingers.Tick(now)
 		o.keepers.Tick(now)
 	}
+	o.roster.Tick(now)
 	if now >= o.roundAt {
 		o.doRound(now)
 	}
@@ -290,6 +300,7 @@ func (o *Overlay) applyRole(now peer.Time) {
 	if role != o.port.Self.Role {
 		o.port.Self.Role = role
 		o.keepers.Refresh(now)
+		o.roster.Tick(now)
 	}
 }
 
@@ -298,6 +309,7 @@ func (o *Overlay) Doubt(now peer.Time, id ring.ID) {
 	o.noteTime(now)
 	o.table.Doubt(now, id)
 	o.keepers.Doubt(now, id)
+	o.roster.Doubt(now, id)
 	o.settle(now)
 }
 
@@ -309,6 +321,7 @@ func (o *Overlay) Forget(now peer.Time, id ring.ID) {
 	o.table.Ring.Drop(now, id)
 	o.table.Fingers.Drop(now, id)
 	o.keepers.Drop(now, id)
+	o.roster.Drop(now, id)
 	o.settle(now)
 }
 

@@ -174,6 +174,7 @@ func (o *Overlay) recall(now peer.Time, remembered []peer.Info) {
 			o.samples.Add(d)
 			o.reservoir.Add(info, o.port.Rand)
 			o.table.Ring.Offer(now, d, d.ID)
+			o.roster.Offer(now, info)
 		}
 	}
 }

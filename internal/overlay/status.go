@@ -31,6 +31,13 @@ func (o *Overlay) Keepers() peer.Keepers { return o.keepers.Current() }
 // KeepersVersion changes whenever Keepers does.
 func (o *Overlay) KeepersVersion() uint64 { return o.keepers.Version() }
 
+// Homes lists the homes of a position on this node's campus, the best first: up to eight labs, which are Stable,
+// and then up to three laptops. This node may be one. The whole campus has the same list, but for a moment after a change.
+func (o *Overlay) Homes(position ring.ID) []peer.Info { return o.roster.Homes(position) }
+
+// CountHomes is how many labs and laptops are homes on this node's campus.
+func (o *Overlay) CountHomes() (labs, laptops int) { return o.roster.Count() }
+
 // Population estimates the number of members, without guests.
 func (o *Overlay) Population() float64 { return o.table.Population() }
 
@@ -72,7 +79,7 @@ func (o *Overlay) Status() Status {
 }
 
 // Traffic counts the IP bytes of messages, sent plus received, since the start. All but Lookups is maintenance.
-type Traffic struct{ Sampling, Ring, Fingers, Keepers, Reach, Lookups uint64 }
+type Traffic struct{ Sampling, Ring, Fingers, Keepers, Roster, Reach, Lookups uint64 }
 
 // Traffic reads the meters.
 func (o *Overlay) Traffic() Traffic {
@@ -87,6 +94,7 @@ func (o *Overlay) Traffic() Traffic {
 		Ring:     sum(gossip.Ring, gossip.RingReply),
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
 		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply),
+		Roster:   sum(gossip.Roster, gossip.RosterReply, gossip.RosterNews, gossip.Hail, gossip.HailReply),
 		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
 		Lookups:  uint64(o.router.Bytes()),
 	}
@@ -95,5 +103,5 @@ func (o *Overlay) Traffic() Traffic {
 // MaintenanceBytes is all of Traffic but the lookups.
 func (o *Overlay) MaintenanceBytes() int64 {
 	t := o.Traffic()
-	return int64(t.Sampling + t.Ring + t.Fingers + t.Keepers + t.Reach)
+	return int64(t.Sampling + t.Ring + t.Fingers + t.Keepers + t.Roster + t.Reach)
 }

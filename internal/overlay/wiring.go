@@ -18,6 +18,7 @@ func (w *wiring) Offer(now peer.Time, d gossip.Descriptor, from ring.ID) {
 			w.table.Ring.Offer(now, d, from)
 		}
 		w.keepers.Offer(now, d, from)
+		w.roster.Offer(now, d.Info)
 	}
 }
 
@@ -26,6 +27,7 @@ func (w *wiring) Silent(now peer.Time, info peer.Info) {
 	w.samples.Drop(info.ID)
 	w.table.Doubt(now, info.ID)
 	w.keepers.Doubt(now, info.ID)
+	w.roster.Doubt(now, info.ID)
 }
 
 func (w *wiring) Known() []tman.Table {

@@ -30,11 +30,20 @@ const (
 	CloneHint
 	CloneAsk
 	CloneAnswer
+	RosterNews
+
+	Roster
+	RosterReply
+	Hail
+	HailReply
 
 	Kinds // how many there are
 )
 
-func (k Kind) isReply() bool { return k < DialAsk && k%2 == 1 }
+func (k Kind) isReply() bool { return (k < DialAsk || k >= Roster) && k%2 == 1 }
+
+// OfRoster picks out the messages of a campus's roster.
+func (k Kind) OfRoster() bool { return k >= RosterNews && k <= HailReply }
 
 // mayComeFrom keeps apart what clones say to each other and what other members may say. A shuffle is
 // for both, since a clone's one --join address may be its original's.

@@ -58,6 +58,7 @@ type Overlay interface {
 	SetRole(now peer.Time, role peer.Role)
 	Keepers() peer.Keepers
 	KeepersVersion() uint64
+	Homes(position ring.ID) []peer.Info
 	Population() float64
 	Lookup(now peer.Time, target ring.ID, withWindow bool, done func(peer.Time, peer.Found))
 	Search(now peer.Time, id ring.ID, done func(peer.Time, peer.Found))

@@ -1,0 +1,184 @@
+package roster
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+)
+
+// post is what a member is on the roster. Labs rank before stand-ins, and each kind ranks by id.
+type post uint8
+
+const (
+	lab post = iota
+	standIn
+	struck // it is gone, or has resigned
+
+	posts // how many there are
+)
+
+// most bounds each post's entries. The largest campus has 2,400 labs. Stand-ins are only so many in the middle of a copy.
+var most = [posts]int{lab: 4096, standIn: 4 * standIns, struck: 4096}
+
+// A word is what the roster says of one member. A struck one has no address.
+type word struct {
+	peer.Contact
+	post post
+}
+
+func strike(id ring.ID) word { return word{peer.Contact{ID: id}, struck} }
+
+func (w word) hash() uint16 {
+	if w.post == struck {
+		return 0
+	}
+	return uint16(gossip.Hash(&peer.Info{Contact: w.Contact}, uint16(w.post)))
+}
+
+// accord is how an entry stands with the node's parent.
+type accord uint8
+
+const (
+	agreed      accord = iota
+	owed               // the parent has yet to hear it, so the parent's word is the older
+	unconfirmed        // it is from before the node had this parent, who has yet to mention it
+)
+
+type entry struct {
+	peer.Contact
+	serial uint32 // of the change that made it
+	post   post
+	accord accord
+}
+
+func (e *entry) word() word { return word{e.Contact, e.post} }
+
+// list is one node's copy of the roster. It numbers its changes, so that a follower can ask for those that it lacks.
+type list struct {
+	byPost [posts][]entry // each in order of id
+	serial uint32
+	digest digest
+}
+
+// A digest has a fingerprint of the homes in each of its buckets, so that a new parent need only send the buckets that differ.
+type digest [32]uint16
+
+// buckets is a set of those.
+type buckets uint32
+
+func bucketOf(id ring.ID) int { return int(id % ring.ID(len(digest{}))) }
+
+func (b buckets) has(id ring.ID) bool { return b>>bucketOf(id)&1 == 1 }
+
+func (d *digest) matches(other *digest) (same buckets) {
+	for i := range d {
+		if other != nil && d[i] == other[i] {
+			same |= 1 << i
+		}
+	}
+	return same
+}
+
+func search(entries []entry, id ring.ID) (int, bool) {
+	return slices.BinarySearchFunc(entries, id, func(e entry, id ring.ID) int { return cmp.Compare(e.ID, id) })
+}
+
+// find returns a member's entry, which is good until the next change, or nil.
+func (l *list) find(id ring.ID) *entry {
+	for _, entries := range l.byPost {
+		if i, found := search(entries, id); found {
+			return &entries[i]
+		}
+	}
+	return nil
+}
+
+func (l *list) wordOn(id ring.ID) word {
+	if e := l.find(id); e != nil {
+		return e.word()
+	}
+	return strike(id)
+}
+
+func (l *list) has(id ring.ID) bool { return l.wordOn(id).post != struck }
+
+// len counts the homes, and at is the one of a rank.
+func (l *list) len() int { return len(l.byPost[lab]) + len(l.byPost[standIn]) }
+
+func (l *list) at(rank int) *entry {
+	if labs := l.byPost[lab]; rank >= len(labs) {
+		return &l.byPost[standIn][rank-len(labs)]
+	}
+	return &l.byPost[lab][rank]
+}
+
+// rank counts the homes before a member. All are before one that is no home.
+func (l *list) rank(id ring.ID) int {
+	if i, found := search(l.byPost[lab], id); found {
+		return i
+	}
+	if i, found := search(l.byPost[standIn], id); found {
+		return len(l.byPost[lab]) + i
+	}
+	return l.len()
+}
+
+func (l *list) all() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, entries := range l.byPost {
+			for i := range entries {
+				if !yield(&entries[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// set makes a word the latest change.
+func (l *list) set(w word, a accord) {
+	for p, entries := range l.byPost {
+		if i, found := search(entries, w.ID); found {
+			l.digest[bucketOf(w.ID)] ^= entries[i].word().hash()
+			l.byPost[p] = slices.Delete(entries, i, i+1)
+		}
+	}
+	l.serial++
+	if entries := l.byPost[w.post]; len(entries) < most[w.post] {
+		i, _ := search(entries, w.ID)
+		l.byPost[w.post] = slices.Insert(entries, i, entry{w.Contact, l.serial, w.post, a})
+		l.digest[bucketOf(w.ID)] ^= w.hash()
+	}
+}
+
+// since returns up to limit of the changes after a serial, the oldest first, and the serial up to which they are all.
+func (l *list) since(serial uint32, limit int, skip buckets) (words []word, upTo uint32) {
+	var changes []*entry
+	upTo = min(serial, l.serial)
+	for span := uint64(limit); len(changes) < limit && upTo < l.serial; span *= 4 {
+		from := upTo
+		upTo = uint32(min(uint64(from)+span, uint64(l.serial)))
+		for e := range l.all() {
+			if e.serial > from && e.serial <= upTo && !skip.has(e.ID) {
+				changes = append(changes, e)
+			}
+		}
+	}
+	slices.SortFunc(changes, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
+	if len(changes) > limit {
+		changes, upTo = changes[:limit], changes[limit-1].serial
+	}
+	for _, e := range changes {
+		words = append(words, e.word())
+	}
+	return words, upTo
+}
+
+// forgetStruck drops the entries of those who were struck up to a serial.
+func (l *list) forgetStruck(serial uint32) {
+	l.byPost[struck] = slices.Clone(slices.DeleteFunc(l.byPost[struck], func(e entry) bool { return e.serial <= serial }))
+}

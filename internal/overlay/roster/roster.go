@@ -1,0 +1,236 @@
+// Package roster keeps a node's view of its own campus's homes: all its lab machines, and a few laptops that stand in for them.
+//
+// It is a T-Man view whose ranking is the same for the whole campus, so every member ends with the same view, and can
+// name a key's home without asking anybody. The ranking also picks the partners. Each node follows a parent, which is
+// a home that ranks before it, so the campus forms a tree. News goes up to the root and down to all, and a calm costs
+// only a slow poll. A member overrules whatever is said of itself, and each home watches the next.
+//
+// The roster is a hint. A wrong one costs time, and never an answer.
+package roster
+
+import (
+	"time"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/upkeep"
+)
+
+const (
+	// standIns is how many laptops are homes: those with the lowest ids. At 4% churn that is five changes a minute.
+	// Beside enough labs they are only fewStandIns.
+	standIns, fewStandIns = 64, 12
+	// enoughLabs can be everybody's parents, and seldom all fail.
+	enoughLabs = 8
+	// A struck entry is kept for one to two memories, by when every node has polled several times.
+	// A node that has heard nothing for that long may have missed one, and starts afresh.
+	memory = 10 * time.Minute
+)
+
+// Roster is one node's view.
+type Roster struct {
+	port    *gossip.Port
+	private bool
+	list    list
+	epoch   uint32 // tells this process's serials from all others
+
+	calmShare peer.Allowance // in bytes
+	polls     pace
+	upstream  upstream
+	followers []follower
+	pushes    pace
+	pushAt    peer.Time
+	urgent    uint32 // the serial of the latest change that every reader needs at once
+
+	suspects  []suspect
+	strangers []peer.Info
+	greetings peer.Allowance // of strangers
+	watchAt   peer.Time
+
+	claims       peer.Allowance // of words on itself, since a clone or a liar may contradict each
+	heardAt      peer.Time      // when a member of the campus last spoke of the roster
+	forgetAt     peer.Time
+	forgetSerial uint32
+}
+
+// New makes the view of a node that knows nobody. A private node is never a home.
+func New(now peer.Time, port *gossip.Port, private bool) *Roster {
+	return &Roster{
+		port: port, private: private, epoch: max(1, port.Rand.Uint32()),
+		upstream: upstream{pollAt: now}, pushAt: peer.Never, watchAt: now, heardAt: now, forgetAt: now + memory,
+		calmShare: peer.Allowance{Burst: 6000, Rate: 150},
+		greetings: peer.Allowance{Burst: maxStrangers, Rate: 1.0 / 20},
+		claims:    peer.Allowance{Burst: 4, Rate: 1.0 / 10},
+	}
+}
+
+// Count is how many labs and stand-ins the node knows of.
+func (r *Roster) Count() (labs, standIns int) {
+	return len(r.list.byPost[lab]), len(r.list.byPost[standIn])
+}
+
+// Receive handles the roster's messages. Other campuses have no say, and learn nothing.
+func (r *Roster) Receive(now peer.Time, m *gossip.Message) {
+	if m.From.Campus != r.port.Self.Campus || r.port.Standing == gossip.Untested {
+		return
+	}
+	r.age(now)
+	r.heardAt = now
+	switch m.Kind {
+	case gossip.Roster:
+		r.servePoll(now, m)
+	case gossip.RosterReply, gossip.RosterNews:
+		r.takePage(now, m)
+	case gossip.Hail, gossip.HailReply:
+		r.takeHail(now, m)
+	}
+	r.Tick(now)
+}
+
+// Tick does what has fallen due.
+func (r *Roster) Tick(now peer.Time) {
+	if r.port.Standing == gossip.Untested {
+		return
+	}
+	r.age(now)
+	r.claimPost(now)
+	r.watch(now)
+	r.follow(now)
+	r.greet(now)
+	r.push(now)
+}
+
+func (r *Roster) age(now peer.Time) {
+	if now-r.heardAt > memory {
+		r.list, r.epoch, r.heardAt = list{}, max(1, r.port.Rand.Uint32()), now
+		r.upstream, r.followers, r.suspects, r.urgent, r.forgetSerial = upstream{pollAt: now}, nil, nil, 0, 0
+	}
+	if now >= r.forgetAt {
+		r.list.forgetStruck(r.forgetSerial)
+		r.forgetAt, r.forgetSerial = now+memory, r.list.serial
+	}
+}
+
+// takeTurn reports whether the node has room for an exchange of so many words. The roster's calm share is always there,
+// since without a roster every get crosses the uplink.
+func (r *Roster) takeTurn(now peer.Time, words int) bool {
+	const emptyExchange, perWord = 150, 16 // IP bytes
+	if r.port.Affords(now, upkeep.Routine) {
+		return true
+	}
+	if !r.calmShare.Allows(now) {
+		return false
+	}
+	r.calmShare.Spend(now, emptyExchange+perWord*words)
+	return true
+}
+
+// A pace has rare news passed on at once, and a stream of it in ever larger batches.
+type pace struct {
+	last peer.Time
+	gap  time.Duration
+}
+
+const leastGap, mostGap = 50 * time.Millisecond, 2 * time.Second
+
+func (p *pace) next(now peer.Time) peer.Time { return max(now+leastGap, p.last+p.gap) }
+
+func (p *pace) step(now peer.Time) {
+	if now-p.last > p.gap+mostGap {
+		p.gap = 0
+	}
+	p.last, p.gap = now, min(max(2*p.gap, leastGap), mostGap)
+}
+
+// Drop strikes a member that has been expelled.
+func (r *Roster) Drop(now peer.Time, id ring.ID) {
+	if r.list.has(id) {
+		r.report(now, strike(id))
+	}
+}
+
+// claimPost corrects what the roster says of this node.
+func (r *Roster) claimPost(now peer.Time) {
+	own, listed := r.ownWord(), r.list.wordOn(r.port.Self.ID)
+	knowsAddr := gossip.Dialable(r.port.Self.Addr)
+	switch {
+	case own == listed, own.post == listed.post && !knowsAddr:
+	case own.post == struck && listed.Addr != r.port.Self.Addr: // that may be a clone, and is its watcher's business
+	case r.claims.Allows(now):
+		r.claims.Spend(now, 1)
+		r.report(now, own)
+		r.trim(now)
+	}
+}
+
+func (r *Roster) ownWord() word {
+	self := r.port.Self
+	if r.private || r.port.Standing != gossip.Member {
+		return strike(self.ID)
+	}
+	// Until it has a copy, every laptop would find room among the stand-ins.
+	if p := r.postFor(self); p == lab || p == standIn && r.upstream.informed {
+		return word{self.Contact, p}
+	}
+	return strike(self.ID)
+}
+
+// postFor is the post that a willing member ought to have.
+func (r *Roster) postFor(member peer.Info) post {
+	listed, wanted := r.list.byPost[standIn], r.standInsWanted()
+	switch {
+	case member.Stable && member.Keeper:
+		return lab
+	case member.Stable: // it is about to close
+		return struck
+	case len(listed) < wanted/2 || member.ID <= listed[len(listed)-1].ID:
+		return standIn
+	}
+	// A vacancy is for the few whose ids are likely to come next, or the whole campus would apply.
+	likelyEnd := float64(listed[len(listed)-1].ID) * float64(wanted+1) / float64(len(listed))
+	if len(listed) < wanted && float64(member.ID) <= likelyEnd {
+		return standIn
+	}
+	return struck
+}
+
+// report takes news that the parent has yet to hear.
+func (r *Roster) report(now peer.Time, w word) {
+	if e := r.list.find(w.ID); e == nil || e.word() != w {
+		r.change(now, w, owed)
+		r.pollSoon(now)
+	}
+}
+
+func (r *Roster) change(now peer.Time, w word, a accord) {
+	ofLab := w.post == lab || r.list.wordOn(w.ID).post == lab
+	r.list.set(w, a)
+	if ofLab || !r.hasEnoughLabs() {
+		r.urgent = r.list.serial
+	}
+	r.acquit(w.ID)
+	if w.ID == r.upstream.parent.ID {
+		r.pollSoon(now)
+	}
+	if len(r.followers) > 0 {
+		r.pushAt = min(r.pushAt, r.pushes.next(now))
+		r.port.WakeAt(r.pushAt)
+	}
+}
+
+func (r *Roster) hasEnoughLabs() bool { return len(r.list.byPost[lab]) >= enoughLabs }
+
+func (r *Roster) standInsWanted() int {
+	if r.hasEnoughLabs() {
+		return fewStandIns
+	}
+	return standIns
+}
+
+// trim strikes the stand-ins that others have displaced.
+func (r *Roster) trim(now peer.Time) {
+	for len(r.list.byPost[standIn]) > r.standInsWanted() && !r.upstream.copying {
+		r.report(now, strike(r.list.at(r.list.len()-1).ID))
+	}
+}

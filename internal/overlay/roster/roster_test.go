@@ -1,0 +1,139 @@
+package roster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/upkeep"
+	"driftwood/internal/wire"
+)
+
+var someAddr = netip.MustParseAddrPort("[2001:db8::1]:7400")
+
+type sender struct{ testing.TB }
+
+func (s sender) Send(_ peer.Time, _ peer.Contact, message []byte) int {
+	if len(message) > peer.MaxMessage {
+		s.Fatalf("a message has %d bytes", len(message))
+	}
+	return len(message)
+}
+
+// withLabs is the roster of a lab that knows so many others.
+func withLabs(t testing.TB, labs int, dice *rand.Rand) *Roster {
+	port := &gossip.Port{
+		Self:     peer.Info{Contact: peer.Contact{ID: 1, Addr: someAddr}, Role: peer.Role{Keeper: true, Stable: true}},
+		Standing: gossip.Member, Round: time.Second, Rand: dice, Sender: sender{t}, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
+	}
+	r := New(0, port, false)
+	for range labs {
+		r.list.set(word{peer.Contact{ID: ring.ID(dice.Uint64()), Addr: someAddr}, lab}, agreed)
+	}
+	return r
+}
+
+func message(kind gossip.Kind, body []byte) *gossip.Message {
+	from := peer.Contact{ID: 2, Addr: someAddr}
+	return &gossip.Message{Header: gossip.Header{Kind: kind, Standing: gossip.Member}, From: peer.Info{Contact: from}, ReplyTo: from, Body: *wire.NewReader(body)}
+}
+
+func pollWith(words ...word) *gossip.Message {
+	var w wire.Writer
+	poll{words: words}.write(&w)
+	return message(gossip.Roster, w)
+}
+
+func TestNoHomeHasThreeTimesItsShareOfKeys(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, labs := range []int{1, 2, 11, 150, 2400} {
+		const each = 200
+		r, keys, most := withLabs(t, labs, dice), map[ring.ID]int{}, 0
+		for range labs * each {
+			home := r.Homes(ring.ID(dice.Uint64()))[0].ID
+			keys[home]++
+			most = max(most, keys[home])
+		}
+		if t.Logf("of %d labs, the busiest has %.2f times the mean", labs, float64(most)/each); most > 3*each {
+			t.Fail()
+		}
+	}
+}
+
+func TestStrikingAHomeKeepsTheOrderOfTheRest(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for labs := 1; labs < 200; labs++ {
+		r, key := withLabs(t, labs, dice), ring.ID(dice.Uint64())
+		before := r.Homes(key)
+		dead := dice.IntN(len(before))
+		r.Drop(0, before[dead].ID)
+		if want, after := slices.Delete(before, dead, dead+1), r.Homes(key); len(after) != min(labs-1, homesOf[lab]) || !slices.Equal(after[:len(want)], want) {
+			t.Fatalf("of %d labs, the homes are %v, and should begin with %v", labs, after, want)
+		}
+	}
+}
+
+func TestAPrivateNodeIsNoHome(t *testing.T) {
+	for _, private := range []bool{false, true} {
+		r := withLabs(t, 0, rand.New(rand.NewPCG(1, 2)))
+		r.private = private
+		r.Tick(0)
+		if isHome := len(r.Homes(0)) > 0; isHome == private {
+			t.Errorf("private: %v, a home: %v", private, isHome)
+		}
+	}
+}
+
+func TestOnlyStoringMembersOfTheCampusAreBelievedAboutLabs(t *testing.T) {
+	for _, from := range []struct {
+		campus             peer.Campus
+		mayStore, believed bool
+	}{{0, true, true}, {0, false, false}, {1, true, false}} {
+		r := withLabs(t, 10, rand.New(rand.NewPCG(1, 2)))
+		victim, invented := r.list.at(5).ID, word{peer.Contact{ID: 3, Addr: someAddr}, lab}
+		m := pollWith(strike(victim), invented)
+		m.From.Campus, m.MayStore = from.campus, from.mayStore
+		r.Receive(0, m)
+		if r.list.has(victim) == from.believed || r.list.has(invented.ID) != from.believed {
+			t.Errorf("on the word of %+v, the true lab is listed: %v, and the false one: %v", from, r.list.has(victim), r.list.has(invented.ID))
+		}
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	var pageBody, hail wire.Writer
+	page{bookmark: bookmark{1, 1}, words: []word{strike(1)}}.write(&pageBody)
+	writeWords(&hail, []word{{peer.Contact{ID: 2, Addr: someAddr}, standIn}})
+	f.Add(uint8(gossip.Roster), pollWith(strike(1)).Body.Rest())
+	f.Add(uint8(gossip.RosterReply), []byte(pageBody))
+	f.Add(uint8(gossip.Hail), []byte(hail))
+	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
+		r := withLabs(t, 2*pageSize, rand.New(rand.NewPCG(1, 2)))
+		m := message(gossip.Kind(kind), body)
+		r.upstream.parent, r.upstream.tries = m.ReplyTo, 1
+		r.Receive(0, m)
+		r.Tick(time.Second)
+		if !r.list.has(r.port.Self.ID) {
+			t.Error("the node has let itself be struck")
+		}
+	})
+}
+
+func BenchmarkHomes(b *testing.B) {
+	for _, labs := range []int{15, 2400} {
+		b.Run(fmt.Sprint(labs), func(b *testing.B) {
+			dice := rand.New(rand.NewPCG(1, 2))
+			r := withLabs(b, labs, dice)
+			for b.Loop() {
+				r.Homes(ring.ID(dice.Uint64()))
+			}
+		})
+	}
+}

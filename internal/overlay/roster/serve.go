@@ -1,0 +1,125 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/overlay/gossip"
+	"driftwood/internal/peer"
+	"driftwood/internal/wire"
+)
+
+// This file is a parent's dealings with its followers.
+
+const (
+	// calmPause is between a follower's polls. They only make up for lost news.
+	calmPause = 40 * time.Second
+	// maxFollowers are told of news at once. Any more must wait for their polls, which come after longPause.
+	maxFollowers, longPause = 64, 4 * time.Minute
+)
+
+type follower struct {
+	peer.Contact
+	serial uint32 // up to which it has been sent the changes
+	until  peer.Time
+	remind bool // it has been sent urgent news once, and a second page would show it if that was lost
+}
+
+func (r *Roster) servePoll(now peer.Time, m *gossip.Message) {
+	p, ok := readPoll(m)
+	if !ok {
+		return
+	}
+	answer := page{busy: true}
+	if r.takeTurn(now, r.lacks(p.bookmark)) {
+		r.takeReports(now, m, p)
+		answer = r.pageFor(now, m, p)
+	}
+	var w wire.Writer
+	answer.write(&w)
+	r.port.Reply(now, m, w)
+}
+
+// lacks is the most words that a follower's next page can have.
+func (r *Roster) lacks(b bookmark) int {
+	if b.epoch != r.epoch {
+		b.serial = 0
+	}
+	return int(min(r.list.serial-b.serial, pageSize))
+}
+
+// takeReports believes a follower, but checks what one that may only read says of labs.
+func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
+	if r.lonely() { // then somebody must begin
+		r.upstream.informed = true
+	}
+	for _, w := range p.words {
+		switch listed := r.list.wordOn(w.ID); {
+		case m.MayStore || w.post != lab && listed.post != lab:
+			r.report(now, w)
+		case w == listed:
+		case w.post == lab:
+			r.noteStranger(now, r.describe(w))
+		default:
+			r.suspect(now, w.ID)
+			r.list.set(listed, r.list.find(w.ID).accord) // so that the follower hears it again
+		}
+	}
+	for _, id := range p.suspects {
+		r.suspect(now, id)
+	}
+	r.trim(now)
+	r.claimPost(now)
+}
+
+func (r *Roster) pageFor(now peer.Time, m *gossip.Message, p poll) page {
+	from := p.serial
+	if p.epoch != r.epoch {
+		from = 0
+	}
+	answer := r.pageFrom(from, r.list.digest.matches(p.digest))
+	r.followers = slices.DeleteFunc(r.followers, func(f follower) bool { return f.ID == m.From.ID || now >= f.until })
+	answer.pause = longPause
+	if len(r.followers) < maxFollowers {
+		answer.pause = calmPause
+		if !answer.more && r.list.has(r.port.Self.ID) { // else it only gives a newcomer its first copy
+			r.followers = append(r.followers, follower{Contact: m.ReplyTo, serial: answer.serial, until: now + calmPause*5/4})
+		}
+	}
+	return answer
+}
+
+func (r *Roster) pageFrom(serial uint32, same buckets) page {
+	words, upTo := r.list.since(serial, pageSize, same)
+	return page{bookmark: bookmark{r.epoch, upTo}, from: serial, same: same, more: upTo < r.list.serial, words: words}
+}
+
+// push tells followers of changes. Those that are no homes can wait for their polls to hear of stand-ins, while there are labs enough.
+func (r *Roster) push(now peer.Time) {
+	if now < r.pushAt {
+		r.port.WakeAt(r.pushAt)
+		return
+	}
+	r.pushAt = peer.Never
+	r.pushes.step(now)
+	for i := range r.followers {
+		f := &r.followers[i]
+		needs := f.remind || f.serial < r.urgent || f.serial < r.list.serial && r.list.has(f.ID)
+		if !needs || now >= f.until {
+			continue
+		}
+		if !r.takeTurn(now, r.lacks(bookmark{r.epoch, f.serial})) {
+			r.pushAt = now + r.port.Round
+			r.port.WakeAt(r.pushAt)
+			r.followers = slices.Concat(r.followers[i:], r.followers[:i]) // the rest go first next time
+			return
+		}
+		r.port.Send(now, f.Contact, gossip.RosterNews, r.pageFrom(f.serial, 0).write)
+		f.remind = f.serial < r.urgent
+		f.serial = r.list.serial // it polls for whatever did not fit
+		if f.remind {
+			r.pushAt = r.pushes.next(now + r.port.Patience(r.port.Self.Campus))
+			r.port.WakeAt(r.pushAt)
+		}
+	}
+}
