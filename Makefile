@@ -8,7 +8,7 @@ TOOL := go tool -modfile=tools/go.mod
 FUZZTIME ?= 10s
 STORMS ?= 3000
 
-.PHONY: build test test-real test-simulated quick soak lint cross fuzz dist needs
+.PHONY: build test test-real test-simulated quick soak bench lint cross fuzz dist needs
 
 build: ## the program, as ./driftwood
 	CGO_ENABLED=0 go build -trimpath -o driftwood ./cmd/driftwood
@@ -47,6 +47,9 @@ soak: ## the sweeps, and STORMS storms: for a change of protocol
 	go test -count=1 -timeout=8h -run '$(SWEEPS)' $(TESTFLAGS) $$(go list ./... | grep -E '$(PURE)')
 	go test -count=1 -timeout=8h ./internal/sim/storm -run TwoNeighboursInACrashLoop/700 -seeds 36
 	go run ./cmd/driftwood-sim storm --seeds $(STORMS)
+
+bench: build ## what each call costs, on real processes; BENCHFLAGS may name another build to time in turn
+	go run ./cmd/driftwood-bench $(BENCHFLAGS) ./driftwood
 
 lint: ## gofmt, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }

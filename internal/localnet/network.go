@@ -41,6 +41,7 @@ type Spec struct {
 	Name     string // of its folder, and so unique
 	Campus   string
 	AlwaysOn bool
+	NoStore  bool     `json:",omitempty"`
 	API      string   `json:"-"` // empty for any free port
 	Flags    []string `json:"-"` // more for `driftwood node`
 	Env      []string `json:"-"` // likewise; unlike flags, other users cannot read it
@@ -109,7 +110,7 @@ func (n *Network) enrol(ctx context.Context, node *Node) error {
 			return err
 		}
 	}
-	return n.authority(ctx, "issue", n.AuthorityDir(), "--campus", node.Campus, "--out", node.CredentialFile())
+	return n.authority(ctx, "issue", n.AuthorityDir(), "--campus", node.Campus, "--out", node.CredentialFile(), fmt.Sprint("--no-store=", node.NoStore))
 }
 
 // Saved lists the nodes that have a folder, whether they run or not.
