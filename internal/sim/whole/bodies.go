@@ -13,10 +13,12 @@ import (
 // bodies is a process's env.Bodies. A body is a few real bytes, checked by the real hasher,
 // that take the time and the room of the blob's size.
 type bodies struct {
-	p       *Process
-	spooled []*Blob // being put from here
-	cache   []cached
-	banned  []blob.Key
+	p        *Process
+	spooled  []*Blob // being put from here
+	arrivals map[blob.Key]*arrival
+	cached   map[blob.Key]bool
+	cache    []blob.Key // the same, the oldest first
+	banned   []blob.Key
 }
 
 // A handle is an env.Body.
@@ -24,9 +26,8 @@ type handle []byte
 
 func (h handle) Size() int64 { return int64(len(h)) }
 
-type cached struct {
-	key     blob.Key
-	content []byte
+func newBodies(p *Process) *bodies {
+	return &bodies{p: p, arrivals: map[blob.Key]*arrival{}, cached: map[blob.Key]bool{}}
 }
 
 // busyAbove is the backlog on its uplink from which a source says that it is busy.
@@ -55,27 +56,37 @@ func (s *bodies) read(key blob.Key) []byte {
 	if content := s.p.m.disk.store[key]; content != nil {
 		return content
 	}
-	if i := slices.IndexFunc(s.cache, func(c cached) bool { return c.key == key }); i >= 0 {
-		return s.cache[i].content
+	if a := s.inHand(key); s.cached[key] || a != nil && a.whole() {
+		return s.p.m.w.byKey[key].body
 	}
 	return nil
 }
 
 func (s *bodies) ban(keys []blob.Key) { s.banned = append(s.banned, keys...) }
 
-func (s *bodies) keepInCache(key blob.Key, content []byte) {
-	s.cache = append(s.cache, cached{key, content})
-	s.cache = s.cache[max(0, len(s.cache)-s.p.m.CacheSize):]
+func (s *bodies) keepInCache(key blob.Key) {
+	if !s.cached[key] {
+		s.cached[key], s.cache = true, append(s.cache, key)
+	}
+	for ; len(s.cache) > s.p.m.CacheSize; s.cache = s.cache[1:] {
+		delete(s.cached, s.cache[0])
+	}
 }
 
 func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
+	const ticketSize = 32
 	m := s.p.m
-	b := m.w.byKey[key]
-	if b == nil || s.read(key) == nil && !m.Conduct.boasts() {
+	held, ok := s.Holds(key)
+	if b := m.w.byKey[key]; b != nil && m.Conduct.boasts() {
+		held, ok = env.Holding{Size: b.Size, Proven: b.Size}, true
+	}
+	if !ok {
 		return env.Offer{}, false
 	}
-	const ticketSize = 32
-	offer := env.Offer{Size: b.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove}
+	if a := s.inHand(key); a != nil && !a.discarded {
+		s.keep(key, a)
+	}
+	offer := env.Offer{Size: held.Size, Ticket: make([]byte, ticketSize), Busy: m.uplink.freeAt-m.w.now > busyAbove, Arriving: !held.Whole()}
 	if m.Conduct.boasts() && m.w.Chance(0.25) {
 		offer.Size = blob.MaxSize
 	}
@@ -84,17 +95,36 @@ func (s *bodies) Offer(key blob.Key, _ peer.Identity) (env.Offer, bool) {
 
 func (s *bodies) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, env.Offer, bool)) {
 	offer, ok := s.Offer(key, reader)
+	if ok && offer.Size <= env.MaxEnclosed && s.p.m.Conduct != Drips {
+		b := s.p.m.w.byKey[key]
+		if content := s.serve(b); content != nil {
+			offer.Ticket, offer.Body = nil, enclosed(b, content)
+		}
+	}
 	done(now, offer, ok)
 }
 
-func (s *bodies) Holds(key blob.Key) (env.Holding, bool) {
-	if s.read(key) == nil {
-		return env.Holding{}, false
-	}
-	return env.Holding{Size: s.Size(key), Proven: s.Size(key)}, true
+// enclosed pads a body to the room that it takes in a message.
+func enclosed(b *Blob, content []byte) []byte {
+	return append(bytes.Clone(content), make([]byte, max(0, min(int(b.Size), env.MaxEnclosed)-len(content)))...)
 }
 
-func (s *bodies) Discard(blob.Key) {}
+func (s *bodies) Holds(key blob.Key) (env.Holding, bool) {
+	if s.read(key) != nil {
+		return env.Holding{Size: s.Size(key), Proven: s.Size(key)}, true
+	}
+	if a := s.inHand(key); a != nil {
+		return a.holding(), true
+	}
+	return env.Holding{}, false
+}
+
+func (s *bodies) Discard(key blob.Key) {
+	if a := s.inHand(key); a != nil && !a.whole() {
+		a.keepUntil, a.discarded = 0, true
+		s.tidy(key)
+	}
+}
 
 func (s *bodies) UploadRate() int64 { return s.p.m.uplink.rate }
 
@@ -107,7 +137,6 @@ func (s *bodies) Touch(key blob.Key, done func(peer.Time, bool)) {
 func (s *bodies) Check(key blob.Key, done func(peer.Time, bool)) {
 	m := s.p.m
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
-		s.cache = slices.DeleteFunc(s.cache, func(c cached) bool { return c.key == key && !matches(key, c.content) })
 		content := m.disk.store[key]
 		sound := content != nil && matches(key, content)
 		if b := m.w.byKey[key]; sound {
@@ -132,32 +161,58 @@ func (s *bodies) Space() (used, limit int64) { return s.p.m.disk.used, s.p.m.sto
 func (s *bodies) Writable() bool { return !s.p.m.DiskFails && !s.p.m.StoreFails }
 
 func (s *bodies) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
-	m, b := s.p.m, s.p.m.w.byKey[key]
-	t := newTransfer(s.p, b, size, func(now peer.Time, content []byte, result env.Fetched) {
-		switch {
-		case result.Err != nil:
-		case !matches(key, content):
-			result.Err = env.ErrWrongBytes
-		case purpose == env.ForClient:
-			result.Body = handle(content)
-			s.keepInCache(key, content)
-		default:
-			s.commit(b, content, purpose, result, done)
-			return
-		}
-		done(now, result)
-	})
-	t.cause = label{Cause: Bodies, repairs: purpose.IsRepair()}
-	switch own := s.read(key); {
+	m, b, own := s.p.m, s.p.m.w.byKey[key], s.read(key)
+	t := &transfer{p: s.p, blob: b, cause: label{Cause: Bodies, repairs: purpose.IsRepair()}, done: done}
+	if purpose == env.ForClient {
+		s.deliverToClient(t, s.expect(key, size))
+	} else {
+		s.deliverToStore(t, newArrival(size), purpose)
+	}
+	switch {
 	case purpose != env.ForClient && !s.accepts(b):
-		t.end(nil, env.ErrNoRoom)
+		t.end(env.ErrNoRoom)
+	case t.body == nil:
+		t.end(errOtherSize)
 	case own != nil && matches(key, own):
-		t.share(m.ID).Bytes = size
-		t.end(own, nil)
+		t.takeAll(m.ID)
 	default:
-		t.begin(first, purpose)
+		t.Add(first)
 	}
 	return t
+}
+
+func (s *bodies) deliverToClient(t *transfer, a *arrival) {
+	if a == nil {
+		return
+	}
+	b, done := t.blob, t.done
+	t.body, a.fetches, a.discarded = a, a.fetches+1, false
+	t.done = func(now peer.Time, result env.Fetched) {
+		if result.Err == nil {
+			result.Body = handle(b.body)
+			s.keepInCache(b.Key)
+		} else if !a.discarded {
+			s.keep(b.Key, a)
+		}
+		done(now, result)
+		a.fetches--
+		s.tidy(b.Key)
+	}
+}
+
+func (s *bodies) deliverToStore(t *transfer, a *arrival, purpose env.Purpose) {
+	done := t.done
+	t.body = a
+	t.done = func(now peer.Time, result env.Fetched) {
+		if result.Err == nil {
+			s.commit(t.blob, purpose, result, done)
+		} else {
+			done(now, result)
+		}
+	}
+	if purpose == env.ForPut {
+		s.p.m.w.After(transferGrace+timeFor(a.size, slowestRate), t.Cancel)
+	}
 }
 
 func (s *bodies) accepts(b *Blob) bool {
@@ -166,7 +221,7 @@ func (s *bodies) accepts(b *Blob) bool {
 }
 
 // commit syncs a body. A crash before then leaves nothing of it.
-func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env.Fetched, done func(peer.Time, env.Fetched)) {
+func (s *bodies) commit(b *Blob, purpose env.Purpose, result env.Fetched, done func(peer.Time, env.Fetched)) {
 	m := s.p.m
 	m.chargeFor(label{Cause: Syncs, repairs: purpose.IsRepair()}, syncCost)
 	s.p.later(m.w.syncTime(), func(now peer.Time) {
@@ -174,12 +229,14 @@ func (s *bodies) commit(b *Blob, content []byte, purpose env.Purpose, result env
 			m.w.Tell("%v stores %v", m, b)
 			var senders []*Machine
 			for _, share := range result.Shares {
-				senders = append(senders, m.w.byID[share.ID])
+				if share.Bytes > 0 {
+					senders = append(senders, m.w.byID[share.ID])
+				}
 			}
 			if purpose.IsRepair() && !slices.Contains(senders, m) { // or nothing crossed the wire
 				m.noteRepair(b, senders)
 			}
-			m.write(b, content)
+			m.write(b, b.body)
 			b.noteSynced(m)
 		} else {
 			result.Err = env.ErrNoRoom

@@ -38,6 +38,8 @@ type Machine struct {
 	JournalHangs bool // no sync of it ends
 	// WireBytes counts the IP bytes of the datagrams that it has sent and received.
 	WireBytes int64
+	// BodyBytesNear counts the bytes of bodies that it has sent within its campus.
+	BodyBytesNear int64
 
 	w                *World
 	number           int

@@ -62,7 +62,7 @@ func (m *Machine) Start() {
 	}
 	w := m.w
 	p := &Process{m: m, startedAt: w.now, heardAt: map[*Machine]time.Duration{}, confirmedAt: map[*Machine]time.Duration{}, wakeAt: peer.Never, epoch: w.Between(0, time.Hour)*peer.Time(w.Rand.IntN(2)) - w.now}
-	p.journal, p.bodies, p.wake = &journal{p: p}, &bodies{p: p}, p.tick
+	p.journal, p.bodies, p.wake = &journal{p: p}, newBodies(p), p.tick
 	m.Process, m.lastProcess = p, p
 	founder := !w.founded
 	w.founded = true

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -11,39 +12,50 @@ import (
 	"driftwood/internal/storage/env"
 )
 
-// A transfer is the model of a transport: each source sends the next piece of the body as soon as it
+// A transfer is the model of a transport: each source sends the next piece that it has as soon as it
 // has sent its last, and at the end doubles a piece that another is slow with. Links are first come,
 // first served. There is no congestion control, and a lost datagram does not slow a body.
 type transfer struct {
 	p     *Process
 	blob  *Blob
-	size  int64 // as offered, which may be a lie
+	body  *arrival
 	cause label
-	done  func(now peer.Time, content []byte, result env.Fetched)
+	done  func(peer.Time, env.Fetched)
 
-	pieces   []piece
+	asked    [mostPieces]uint8 // how many sources are sending each piece
 	received int64
-	sources  int // that are sending
+	movedAt  time.Duration // when a piece last came, or a source was added
+	sources  int           // that have not been given up
 	shares   []env.Share
 	over     bool
 }
 
-type piece struct {
-	asked   int
-	arrived bool
+// A stream is one source's part in a transfer.
+type stream struct {
+	*transfer
+	from     *Machine
+	patience time.Duration
+	reads    *arrival // what it keeps in the source's hand
+	waitsAt  *arrival
+	turn     int // only the latest call of pullAfter counts
 }
 
 const (
 	laptopRate, labRate = 100e6 / 8, 1e9 / 8 // bytes a second, each way
 	dripRate            = 2 << 10
-	pieceSize           = 256 << 10
-	// stallTime is how long a source may send nothing before it is given up.
-	stallTime = time.Second
+	// garblingSize is the bytes that Weather.Garbling is the chance for.
+	garblingSize = 256 << 10
+	// usualPatience is how long a source may give no sign of life, and stallTime how long all may only wait.
+	usualPatience, stallTime = time.Second, 3 * time.Second
 	// As in the real node, no transfer for a put lasts longer than these allow.
 	transferGrace, slowestRate = 30 * time.Second, 16 << 10
 )
 
-var errStalled, errCancelled = errors.New("no source is sending"), errors.New("cancelled")
+var (
+	errStalled   = errors.New("no source is sending")
+	errCancelled = errors.New("cancelled")
+	errOtherSize = errors.New("the body has another size")
+)
 
 // pipe is one direction of a machine's link.
 type pipe struct {
@@ -59,45 +71,46 @@ func (p *pipe) carry(ready peer.Time, size int64) peer.Time {
 
 func timeFor(size, rate int64) time.Duration { return time.Duration(size * int64(time.Second) / rate) }
 
-func newTransfer(p *Process, b *Blob, size int64, done func(peer.Time, []byte, env.Fetched)) *transfer {
-	return &transfer{p: p, blob: b, size: size, done: done, pieces: make([]piece, max(1, (size+pieceSize-1)/pieceSize))}
-}
-
-func (t *transfer) begin(first env.Source, purpose env.Purpose) {
-	if purpose == env.ForPut {
-		t.p.m.w.After(transferGrace+timeFor(t.size, slowestRate), t.Cancel)
-	}
-	t.Add(first)
-}
-
 func (t *transfer) Received() int64 { return t.received }
 
-func (t *transfer) Cancel() { t.end(nil, errCancelled) }
+func (t *transfer) Cancel() { t.end(errCancelled) }
 
 func (t *transfer) Add(source env.Source) {
-	w := t.p.m.w
-	if len(source.Body) > 0 && bytes.Equal(source.Body, t.blob.body) {
-		t.share(source.ID).Bytes = t.size
-		t.end(t.blob.body, nil)
-		return
-	}
-	t.sources++
-	if from := w.byAddr[source.Addr]; from != nil && from.addr == source.Addr && from.ID == source.ID && from != t.p.m {
-		t.p.m.chargeFor(t.cause, bodyCost)
-		w.After(2*delay(from, t.p.m), func() { from.Process.inTurn(t.cause, func() { t.open(from) }) })
-	} else {
-		w.After(time.Millisecond, t.dropSource)
+	m, w := t.p.m, t.p.m.w
+	t.sources, t.movedAt = t.sources+1, w.now
+	from := w.byAddr[source.Addr]
+	switch {
+	case t.over:
+	case len(source.Body) > 0 && bytes.Equal(source.Body, enclosed(t.blob, t.blob.body)):
+		t.takeAll(source.ID)
+	case len(source.Body) > 0:
+		t.giveUp(source.ID, env.Lied)
+	case from == nil || from.addr != source.Addr || from.ID != source.ID || from == m:
+		w.After(time.Millisecond, func() { t.giveUp(source.ID, env.Refused) })
+	default:
+		s := &stream{transfer: t, from: from, patience: cmp.Or(source.Patience, usualPatience)}
+		m.chargeFor(t.cause, bodyCost)
+		w.After(2*delay(from, m), func() { from.Process.inTurn(t.cause, s.open) })
 	}
 }
 
-func (t *transfer) dropSource() {
+func (t *transfer) takeAll(from ring.ID) {
+	t.share(from).Bytes, t.received = t.blob.Size, t.blob.Size
+	t.body.size, t.body.pieces = t.blob.Size, newArrival(t.blob.Size).pieces
+	t.body.proven = 1<<t.body.pieces - 1
+	t.body.wake()
+	t.end(nil)
+}
+
+func (t *transfer) giveUp(source ring.ID, fault env.Fault) {
+	t.share(source).Fault = fault
 	t.sources--
 	switch {
 	case t.sources > 0:
 	case slices.ContainsFunc(t.shares, func(s env.Share) bool { return s.Fault == env.Lied }):
-		t.end(nil, env.ErrWrongBytes)
+		t.end(env.ErrWrongBytes)
 	default:
-		t.end(nil, errStalled)
+		t.end(errStalled)
 	}
 }
 
@@ -109,70 +122,137 @@ func (t *transfer) share(id ring.ID) *env.Share {
 	return &t.shares[i]
 }
 
-func (t *transfer) connected(from *Machine) bool {
-	to := t.p.m
-	return from.Running() && !from.w.severed(from, to) && !from.w.severed(to, from)
-}
-
-func (t *transfer) open(from *Machine) {
-	if !t.over {
-		from.charge(bodyCost)
-		t.pull(from)
-	}
-}
-
-// pull has a source send the piece that the fewest have been asked for.
-func (t *transfer) pull(from *Machine) {
-	w := from.w
-	if t.over || t.p.dead {
-		return
-	}
-	var content []byte
-	if t.connected(from) {
-		content = from.Process.bodies.serve(t.blob)
-	}
-	if content == nil {
-		w.After(stallTime, t.dropSource)
-		return
-	}
-	var next *piece
-	for i := range t.pieces {
-		if p := &t.pieces[i]; !p.arrived && (next == nil || p.asked < next.asked) {
-			next = p
-		}
-	}
-	next.asked++
-	size := t.size / int64(len(t.pieces))
-	arrival := w.now + timeFor(size, dripRate)
-	if from.Conduct != Drips {
-		arrival = max(from.uplink.carry(w.now, size), t.p.m.downlink.carry(w.now, size), w.haul(from, t.p.m, size, t.cause))
-	}
-	w.After(arrival-w.now, func() {
-		if t.connected(from) && !next.arrived {
-			if !bytes.Equal(content, t.blob.body) || t.size != t.blob.Size || w.Chance(w.Garbling) {
-				t.share(from.ID).Fault = env.Lied
-				t.dropSource()
-				return
-			}
-			t.take(next, from)
-		}
-		t.pull(from)
-	})
-}
-
-func (t *transfer) take(p *piece, from *Machine) {
-	size := t.size / int64(len(t.pieces))
-	p.arrived, t.received = true, t.received+size
-	t.share(from.ID).Bytes += size
-	if !slices.ContainsFunc(t.pieces, func(p piece) bool { return !p.arrived }) {
-		t.end(t.blob.body, nil)
-	}
-}
-
-func (t *transfer) end(content []byte, err error) {
+func (t *transfer) end(err error) {
 	if !t.over {
 		t.over = true
 		result := env.Fetched{Err: err, Shares: slices.Clone(t.shares)}
-		t.p.later(0, func(now peer.Time) { t.done(now, content, result) })
+		t.p.later(0, func(now peer.Time) { t.done(now, result) })
 	}
+}
+
+// nextPiece is the first of those that the fewest are sending.
+func (t *transfer) nextPiece() int {
+	next := t.body.gapless()
+	for i := next + 1; i < t.body.pieces && t.asked[next] > 0; i++ {
+		if !t.body.has(i) && t.asked[i] < t.asked[next] {
+			next = i
+		}
+	}
+	return next
+}
+
+func (s *stream) connected() bool {
+	w, to := s.from.w, s.p.m
+	return s.from.Running() && !w.severed(s.from, to) && !w.severed(to, s.from)
+}
+
+func (s *stream) open() {
+	if s.over {
+		return
+	}
+	s.from.charge(bodyCost)
+	if s.connected() {
+		s.reads = s.from.Process.bodies.inHand(s.blob.Key)
+	}
+	if s.reads != nil {
+		s.reads.readers++
+	}
+	s.pull()
+}
+
+func (s *stream) close() {
+	if s.reads != nil {
+		s.reads.readers--
+	}
+	s.stopWaiting()
+}
+
+func (s *stream) stopWaiting() {
+	if a := s.waitsAt; a != nil {
+		s.waitsAt, a.waiting = nil, slices.DeleteFunc(a.waiting, func(other *stream) bool { return other == s })
+	}
+}
+
+func (s *stream) fail(after time.Duration, fault env.Fault) {
+	s.close()
+	s.from.w.After(after, func() { s.giveUp(s.from.ID, fault) })
+}
+
+func (s *stream) pullAfter(d time.Duration) {
+	s.turn++
+	turn := s.turn
+	s.from.w.After(d, func() {
+		if s.turn == turn {
+			s.pull()
+		}
+	})
+}
+
+// pull has the source send the next piece, or wait for it.
+func (s *stream) pull() {
+	if s.body.whole() {
+		s.end(nil)
+	}
+	if s.over || s.p.dead {
+		s.close()
+		return
+	}
+	if !s.connected() {
+		s.fail(s.patience, env.Silent)
+		return
+	}
+	source, piece := s.from.Process.bodies, s.nextPiece()
+	content, arriving := source.serve(s.blob), source.inHand(s.blob.Key)
+	switch {
+	case content != nil:
+		s.send(piece, bytes.Equal(content, s.blob.body))
+	case arriving == nil || arriving.size != s.body.size || s.from.Conduct == Denies:
+		s.fail(0, env.Refused)
+	case piece < arriving.gapless():
+		s.send(piece, true)
+	case s.from.w.now-s.movedAt > stallTime && s.asked == [mostPieces]uint8{}:
+		s.close()
+		s.end(errStalled)
+	default:
+		s.waitFor(arriving)
+	}
+}
+
+// waitFor also looks now and then whether the source's signs of life still come.
+func (s *stream) waitFor(a *arrival) {
+	const noteGap = 25 * time.Millisecond
+	if s.waitsAt == nil {
+		s.waitsAt, a.waiting = a, append(a.waiting, s)
+	}
+	s.pullAfter(noteGap)
+}
+
+func (s *stream) send(piece int, sound bool) {
+	from, to, w, size := s.from, s.p.m, s.from.w, s.body.size/int64(s.body.pieces)
+	s.stopWaiting()
+	s.asked[piece]++
+	arrives := w.now + timeFor(size, dripRate)
+	if from.Conduct != Drips {
+		arrives = max(from.uplink.carry(w.now, size), to.downlink.carry(w.now, size), w.haul(from, to, size, s.cause))
+	}
+	w.After(arrives-w.now, func() {
+		s.asked[piece]--
+		switch {
+		case s.over || !s.connected() || s.body.has(piece):
+		case !sound || s.body.size != s.blob.Size || s.garbledOnTheWay():
+			s.fail(0, env.Lied)
+			return
+		default:
+			s.body.proven |= 1 << piece
+			s.received, s.movedAt = s.received+size, w.now
+			s.share(from.ID).Bytes += size
+			s.body.wake()
+		}
+		s.pull()
+	})
+}
+
+func (s *stream) garbledOnTheWay() bool {
+	w, lots := s.from.w, max(1, (s.body.size+garblingSize-1)/garblingSize)
+	return w.Chance(w.Garbling * min(1, float64(lots)/float64(s.body.pieces)))
 }

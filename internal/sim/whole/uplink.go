@@ -21,6 +21,9 @@ type Uplink struct {
 // Uplinks are a campus's two.
 type Uplinks struct{ Out, In Uplink }
 
+// BodyBytesInto counts the bytes of bodies that a campus has fetched from others, but for those that came enclosed in an offer.
+func (w *World) BodyBytesInto(campus int) int64 { return w.crossed[campus] }
+
 // between lists the uplinks that lie on the way.
 func (w *World) between(from, to *Machine) []*Uplink {
 	if from.Campus == to.Campus || max(from.Campus, to.Campus) >= len(w.Uplinks) {
@@ -51,6 +54,11 @@ func (w *World) queue(from, to *Machine, size int64) (wait time.Duration, passes
 func (w *World) haul(from, to *Machine, size int64, cause label) (passed time.Duration) {
 	from.chargeFor(cause, time.Duration(size))
 	to.chargeFor(cause, time.Duration(size))
+	if from.Campus == to.Campus {
+		from.BodyBytesNear += size
+	} else {
+		w.crossed[to.Campus] += size
+	}
 	for _, u := range w.between(from, to) {
 		if u.Bytes += size; u.Rate > 0 {
 			u.freeAt = max(u.freeAt, w.now) + timeFor(size, u.Rate)

@@ -48,6 +48,7 @@ type World struct {
 	cause      label    // of what is being done now
 	sender     *Machine // of the datagram that is being read
 	way        [2]*Uplink
+	crossed    map[int]int64 // by campus
 	agenda     agenda
 	byAddr     map[netip.AddrPort]*Machine
 	byID       map[ring.ID]*Machine // the first, of twins
@@ -76,6 +77,7 @@ func New(seed uint64) *World {
 	return &World{
 		Rand:     rand.New(rand.NewPCG(seed, 0)),
 		Verdict:  Verdict{Excused: map[Excuse]int{}},
+		crossed:  map[int]int64{},
 		byAddr:   map[netip.AddrPort]*Machine{},
 		byID:     map[ring.ID]*Machine{},
 		runs:     map[ring.ID][]*run{},
