@@ -58,6 +58,8 @@ type Status struct {
 	LastWriteOff time.Time `json:"last_write_off,omitzero"`
 	// WriteOffs is how many it knows to have been given.
 	WriteOffs int `json:"write_offs,omitzero"`
+	// Night is set on a lab machine that closes: "spared", since those that stay on suffice, "keeping", "handing-over" or "handed-over".
+	Night string `json:"night,omitempty"`
 	// Start is how its process began: "first", "restart", which keeps its votes, or "reboot".
 	Start string `json:"start"`
 	// StandingVouches has the dates, in Unix milliseconds, of those that are in force.

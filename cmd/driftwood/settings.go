@@ -23,9 +23,10 @@ type nodeSettings struct {
 	// AlwaysOn has a lab machine keep copies at once, before its uptime has shown what it is. Copies on such machines need little repair:
 	// 100 TB a day, against 6,150 on any three successors (modelled, journal/decisions/placement.md). The gain of the hint itself was not measured.
 	// It is off because most machines are laptops. Turn it on for a machine that stays on.
-	AlwaysOn  bool     `help:"This is a lab machine, so it should keep durable copies from the start."`
-	StoreSize byteSize `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
-	CacheSize byteSize `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
+	AlwaysOn  bool      `help:"This is a lab machine, so it should keep durable copies from the start."`
+	OpenHours openHours `placeholder:"HOURS" help:"When this lab machine is on, such as 'Mon-Fri 08:00-20:00, Sat 10:00-16:00 Europe/Berlin' (default: it learns them)."`
+	StoreSize byteSize  `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
+	CacheSize byteSize  `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
 	// The limits leave room on a slow or shared link. That gain was not measured. They are off because transfers already yield to other traffic
 	// (journal/decisions/transport.md), and a limit slows gets and repair. Set UploadLimit on an uplink under 40 Mbit/s, which a greedy reader can
 	// crowd (journal/decisions/hogs.md), and either one where a link has a quota.
@@ -50,9 +51,11 @@ func folderVars() kong.Vars {
 	return kong.Vars{"default_credential": f.Credential(), "default_data": f.Data, "default_config": f.Config(), "default_run_dir": cmp.Or(folders.Run(), "none")}
 }
 
+func (s nodeSettings) isLab() bool { return s.AlwaysOn || s.OpenHours.timetable.IsSet() }
+
 // manners is node.Config.MustRest. A lab machine needs none, nor a network that never leaves this machine.
 func (s nodeSettings) manners() func() string {
-	if s.AlwaysOn || netip.AddrPort(s.Listen).Addr().IsLoopback() {
+	if s.isLab() || netip.AddrPort(s.Listen).Addr().IsLoopback() {
 		return nil
 	}
 	var supply power.Watcher

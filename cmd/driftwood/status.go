@@ -59,6 +59,12 @@ func describeState(status client.Status) string {
 		return "ready, but " + status.Resting + ", so it neither stores nor serves for others"
 	case status.Guest:
 		return "ready, as a guest: others cannot dial it, so it keeps no durable copies"
+	case status.Night == "spared":
+		return "ready; it closes at night, so it leaves durable copies to the machines that stay on"
+	case status.Night == "handing-over":
+		return "ready, and handing its votes over before it closes"
+	case status.Night == "handed-over":
+		return "ready, and can be switched off: it has handed its votes over until it opens again"
 	case status.Keeper:
 		return "ready, and keeps durable copies"
 	}

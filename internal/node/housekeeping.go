@@ -147,7 +147,7 @@ func (h *housekeeper) countUptime(now peer.Time) {
 	gap := now - h.last
 	h.last = now
 	h.memory.Uptime.Pass(time.Now(), gap, gap < sleepGap && h.resting == "") // a machine that often rests is no steady keeper
-	h.core.Storage.Role.Stable, h.core.Storage.Role.Off = h.memory.Uptime.Stable, h.memory.Uptime.Off()
+	h.tellHours(&h.memory.Uptime, time.Now())
 }
 
 func (h *housekeeper) save() {

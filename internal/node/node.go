@@ -21,6 +21,7 @@ import (
 	"driftwood/internal/core"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
+	"driftwood/internal/host/timetable"
 	"driftwood/internal/link"
 	"driftwood/internal/member"
 	"driftwood/internal/member/notary"
@@ -48,6 +49,8 @@ type Config struct {
 	Sample []netip.AddrPort
 	// AlwaysOn is the operator's hint that this is a lab machine.
 	AlwaysOn bool
+	// OpenHours, if set, says that this is a lab machine, and when it is on.
+	OpenHours timetable.Timetable
 	// Private keeps the node from passing on what it has read, and from being named to other readers.
 	Private bool
 	// StoreSize and CacheSize are hard limits, in bytes.
@@ -193,7 +196,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	}
 	bindNetwork(n.folder.fs, credential.Network)
 	founder := founding != nil && blank && !damaged && len(remembered.Members) == 0
-	n.core.Storage.Role.Stable, n.core.Storage.Role.Off = remembered.Uptime.Stable, remembered.Uptime.Off()
+	n.tellHours(&remembered.Uptime, time.Now())
 	n.core.Start(now, storage.Boot{Founder: founder, Late: founder && time.Since(founding.Time()).Abs() > foundingHolds, Damaged: damaged, Note: n.run.left})
 	if err := n.restoreOrders(now); err != nil {
 		return err

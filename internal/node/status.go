@@ -38,6 +38,7 @@ func (n *Node) Status() (status client.Status) {
 			Predecessors:    n.describeAll(ring.Predecessors),
 			Fingers:         n.describeAll(ring.Fingers),
 			Population:      int(math.Round(ring.Population)),
+			Night:           n.describeNight(),
 			Margin:          n.core.Storage.Margin(),
 			Start:           n.core.Storage.Index.Start.String(),
 			StandingVouches: n.core.Storage.StandingVouches(),

@@ -158,6 +158,7 @@ func (n *Node) Start(now peer.Time, boot Boot) {
 // beat is the upkeep. It only compares what is with what should be, so that no lost message or odd order of
 // events can leave work undone.
 func (n *Node) beat(now peer.Time) {
+	n.Role.IndexFill = n.Index.Fill()
 	if n.Role.Review(now, n.log.Healthy()) {
 		n.directory.Follow(now)
 		n.reconfig.Follow(now)
@@ -277,8 +278,11 @@ func (n *Node) Margin() (least int) {
 
 // Drained reports whether switching the machine off would cost nothing: no copy, here or on its way, and no vote.
 func (n *Node) Drained() bool {
-	return n.Role.Draining && n.Inventory.Len() == 0 && n.intake.Idle() && !n.Role.KeptLately() && n.reconfig.Released()
+	return n.Role.Draining && n.Inventory.Len() == 0 && n.intake.Idle() && n.Released()
 }
+
+// Released reports whether no configuration needs this node, or is about to.
+func (n *Node) Released() bool { return !n.Role.KeptLately() && n.reconfig.Released() }
 
 // Secured reports whether a blob can do without this machine: three others have hashed their copies,
 // or it was taken down, or never acknowledged.

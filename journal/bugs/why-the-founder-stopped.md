@@ -30,4 +30,4 @@ My first fleet started its laptops first, and I took its cause for the real one,
 
 **Why `rush` missed it.** It starts 1,200 laptops at two instants and then only labs. It also adds up what leaders say of themselves, which counts a partition twice where views differ, and not at all where the first keeper does not yet know that it leads.
 
-**The bug is still open.** Its fix is in 81035572, which is reverted: [a leader fetches its history](../decisions/fetching-a-history.md). `first-day` with 1,200 nodes leaves 6,862 partitions without a configuration at cf50dd8, and is there `TestAFleetThatStartsWithinSecondsLeavesNoPartitionWithoutItsHistory`.
+**The fix:** [a leader fetches its history](../decisions/fetching-a-history.md). `first-day` with 1,200 nodes leaves 6,862 partitions without a configuration at cf50dd8, and is `TestAFleetThatStartsWithinSecondsLeavesNoPartitionWithoutItsHistory`.

@@ -1,9 +1,5 @@
 # A leader fetches the history that it lacks
 
-**This is not in the product.** It is commit 81035572, which the next commit reverts, because its last change came too late to be checked in full.
-With that change, the trials' tests pass (but for the medians of three seeds, which were not run), and 241 of the 269 tests of `sim/storm` had passed and none had failed when their run was stopped.
-Just before it, all of `sim/storm`, `sim/whole` and the changed storage packages passed, and so did 300 storms. To bring it back, revert the revert, and run those, the tests of `node`, and the lab.
-
 **The problem** is in [why the founder stopped](../bugs/why-the-founder-stopped.md): a few members owed a history to thousands of leaders, and a leader that had none did not ask.
 
 | Option | Verdict (reckoned, unless it has a figure) |

@@ -7,6 +7,7 @@ import (
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/ring"
 	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/placement"
 )
 
 type fault struct {
@@ -56,6 +57,7 @@ var faults = []fault{
 	{"crashes between a sync and its note", (*storm).crashAfterSyncs},
 	{"data folders put back", (*storm).putFoldersBack},
 	{"restore, write-off, power cut and vouch", (*storm).restoreByTheManual},
+	{"labs with hours", (*storm).closeLabs},
 }
 
 // maxFleet bounds what growth adds to the cost of a seed.
@@ -92,6 +94,23 @@ func (s *storm) destroy(m *whole.Machine) {
 		m.Wipe()
 	} else {
 		m.Destroy()
+	}
+}
+
+// closeLabs has some machines reach their closing time. They lose their power soon after, whether or not they have handed over.
+func (s *storm) closeLabs() {
+	grace, night := s.aWhile(), s.aWhile()
+	for _, m := range oneOf(s, s.campus, s.some)() {
+		m.SetHours(s.Calendar().Add(placement.HandOver), s.Calendar().Add(-time.Hour))
+		s.After(grace, func() {
+			if s.raging {
+				m.CutPower()
+			}
+		})
+		s.lasting(grace+night+time.Second, func() {
+			m.SetHours(s.Calendar().Add(6*time.Hour), s.Calendar().Add(-time.Hour))
+			m.Start()
+		})
 	}
 }
 

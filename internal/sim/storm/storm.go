@@ -110,6 +110,9 @@ func (s *storm) plan() {
 		s.mix = append(s.mix, oneOf(s, faults...))
 	}
 	s.operator = oneOf(s, absent, absent, absent, attentive, attentive, trusting)
+	if s.Chance(0.04) { // as in the consortium: more labs than a view holds, and a full margin in every list
+		s.Size, s.Campuses, s.AlwaysOn = 70+s.Rand.IntN(30), 12, oneOf(s, 0.8, 1)
+	}
 }
 
 func (s *storm) assemble() {

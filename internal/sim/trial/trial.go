@@ -43,6 +43,7 @@ var All = []Trial{
 	{"consortium", "maintenance traffic through churn, a crowd of newcomers, a lost site, a split and its heal", (*fleet).consortium},
 	{"full-stores", "maintenance traffic with --blobs already on the disks, as lab machines reboot and are replaced", (*fleet).fullStores},
 	{"full-index", "with the key records of --blobs blobs: a lab machine misses a night's, and another is replaced", (*fleet).fullIndex},
+	{"days", "with the key records of --blobs blobs: half of the labs close at one instant, open, and close again", (*fleet).days},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
 	{"busy-hosts", "with processors 70% busy in the calm: a crowd, a lost fifth, its return, a split and its heal", (*fleet).busyHosts},
 	{"floods", "with processors 70% busy in the calm: four times the gets, and then as many puts as gets", (*fleet).floods},
@@ -76,6 +77,7 @@ type fleet struct {
 	stored   []*whole.Blob
 	verdicts []verdict
 	phases   []*phase
+	prepare  func(*whole.Machine) // if set, is called before a newcomer starts
 }
 
 // Run plays the trial and prints its figures and its verdicts. It fails if one of those does.
@@ -192,7 +194,11 @@ func (f *fleet) isLab(i int) bool {
 
 func (f *fleet) newcomer(alwaysOn bool) {
 	spec := whole.Spec{Campus: f.Rand.IntN(min(campuses, max(3, f.Nodes/15))), AlwaysOn: alwaysOn}
-	f.Add(spec, f.anyThree()...).Start()
+	m := f.Add(spec, f.anyThree()...)
+	if f.prepare != nil {
+		f.prepare(m)
+	}
+	m.Start()
 }
 
 // anyThree is the addresses that enrolment gives a newcomer.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"driftwood/internal/host/timetable"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 )
@@ -30,6 +31,8 @@ type Machine struct {
 	Host      *Host      // if nil, its work takes no time. Set it before Start, on all machines or on none
 	Destroyed bool
 
+	// Hours are those that its operator has set. Nothing switches it off by them.
+	Hours timetable.Timetable
 	// ClockError is added to its calendar clock.
 	ClockError time.Duration
 	// DiskFails makes every write fail.

@@ -76,6 +76,7 @@ func (m *Machine) Start() {
 			p.Storage.Inventory.Stored(key)
 		}
 		p.Storage.Role.Stable = m.AlwaysOn
+		p.mindHours(now)
 		p.Node.Start(now, storage.Boot{Founder: founder, Damaged: m.disk.damaged, Note: m.note})
 		p.judgeStart()
 		for _, o := range m.disk.orders {

@@ -57,3 +57,6 @@ func (b brought) snapshot(emit func(wire.Writer)) {
 		}
 	}
 }
+
+// Fill is the share of the room for records that is in use.
+func (x *Index) Fill() float64 { return float64(x.size()) / maxRecords }

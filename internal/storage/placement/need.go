@@ -33,6 +33,8 @@ const (
 	OutAfter = 12 * time.Hour
 	// longestNight bounds a usual absence. A machine that has missed a day is not just asleep.
 	longestNight = 18 * time.Hour
+	// longestWeekend is how long labs that closed together at their usual hour are waited for.
+	longestWeekend = 66 * time.Hour
 	// closingTakes is how long the first machine to fall silent is believed asleep before the others must follow.
 	closingTakes = 20 * time.Second
 	// A campus that has closed leaves no more than one machine in so many on.
@@ -54,7 +56,7 @@ func StateOfSilent(role peer.Role, habit Habit, silent, outAfter time.Duration, 
 		return Out
 	case usual && (silent < closingTakes || habit.closed(fellows)):
 		return Asleep
-	case silent < outAfter:
+	case silent < outAfter, silent < longestWeekend && habit.Off.Around(now.Add(-silent)) && habit.closed(fellows):
 		return Down
 	}
 	return Out

@@ -198,12 +198,21 @@ func TestASilentHolderIsWaitedForByItsHabit(t *testing.T) {
 		{lab, nights, 8 * time.Hour, 20, Down}, // since noon
 		{lab, nights, 13 * time.Hour, 7, Asleep},
 		{lab, nights, time.Minute, 12, Down},
-		{lab, nights, 15 * time.Hour, 9, Out},
-		{lab, nights, 29 * time.Hour, 23, Out},
+		{lab, nights, 15 * time.Hour, 9, Down}, // a weekend
+		{lab, nights, 29 * time.Hour, 23, Down},
+		{lab, nights, 72 * time.Hour, 18, Out},
+		{lab, nights, 15 * time.Hour, 3, Out}, // since noon
 	} {
 		if got := StateOfSilent(c.role, Habit{Off: c.off}, c.silent, OutAfter, midnight.Add(c.hour*time.Hour), fellows(c.off, "SSSS")); got != c.want {
 			t.Errorf("%+v: state %d", c, got)
 		}
+	}
+}
+
+func TestALabThatDoesNotOpenWithTheOthersIsOut(t *testing.T) {
+	const nights Hours = 0xfc007f
+	if got := StateOfSilent(peer.Role{Stable: true}, Habit{Off: nights}, 15*time.Hour, OutAfter, midnight.Add(9*time.Hour), fellows(nights, "SAAA")); got != Out {
+		t.Errorf("state %d", got)
 	}
 }
 

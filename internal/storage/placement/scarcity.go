@@ -32,6 +32,26 @@ func StableScarce(known peer.Keepers, population float64, own peer.Campus, was b
 	return estimate < fewStable || estimate < fewStableShare*population
 }
 
+// StayersSuffice reports whether the labs that stay on can do without those that close at night. fill is that of the judge,
+// which is one of the latter, and was is its previous verdict.
+func StayersSuffice(known peer.Keepers, population float64, own peer.Campus, fill float64, was bool) bool {
+	stayers, full := known, 0
+	stayers.List = slices.Clone(known.List)
+	for i, k := range known.List {
+		stayers.List[i].Stable = StaysOn(k.Role)
+		full += count(StaysOn(k.Role) && k.Weight == 0)
+	}
+	labs, _ := stableAmong(known.List)
+	staying, _ := stableAmong(stayers.List)
+	switch {
+	case StableScarce(stayers, population, own, !was):
+		return false
+	case was:
+		return 4*full < staying
+	}
+	return full == 0 && fill*float64(labs) < Crowded*float64(staying)
+}
+
 // campusCount is distinct campuses, counted as far as Campuses.
 type campusCount []peer.Campus
 

@@ -16,13 +16,22 @@ const (
 	// offBelow is the share of the machine's best hour under which an hour is one of its usual absence.
 	// One night off does not make a habit, and two do.
 	offBelow = 0.6
+	// An absence between these is a closing. A longer one is that of a new machine, or too old to learn from.
+	shortestNight, longestBreak = 2 * time.Hour, 14 * 24 * time.Hour
+	// maxClosings is those of a fortnight.
+	maxClosings = 32
 )
+
+// HandOver is how long before it closes a lab gives up its votes. That takes a minute or two, unless links are busy.
+const HandOver = 15 * time.Minute
 
 // Uptime is how much of each hour of the day a machine has lately been running.
 type Uptime struct {
 	Hours  [24]float64 `json:"hours"` // UTC
 	Stable bool        `json:"stable"`
 	Hinted bool        `json:"hinted"` // the operator's --always-on has been taken into account
+	// Closings are when its latest long absences began.
+	Closings []time.Time `json:"closings,omitempty"`
 }
 
 // Hint believes the operator once. If the machine then proves to be a laptop, the averages win.
@@ -39,6 +48,9 @@ func (u *Uptime) Hint(alwaysOn bool) {
 // Pass accounts for the time d before end, in which the machine was running or was not.
 // No absence counts for more than a day, so a lab machine is still one after the holidays.
 func (u *Uptime) Pass(end time.Time, d time.Duration, running bool) {
+	if !running && d >= shortestNight && d < longestBreak {
+		u.Closings = append(slices.Clone(u.Closings[max(0, len(u.Closings)+1-maxClosings):]), end.Add(-d))
+	}
 	if !running {
 		d = min(d, 24*time.Hour)
 	}
@@ -64,6 +76,22 @@ func (u *Uptime) Off() (off Hours) {
 		}
 	}
 	return off
+}
+
+// Closing reports whether the machine may soon be switched off: it is usually off by then, or it has closed at about this time
+// on two days of the last week, or on this day of the last two weeks. Days are counted on the clocks of now's time zone.
+func (u *Uptime) Closing(now time.Time) bool {
+	const overtime = time.Hour
+	closedBefore := func(days int) bool {
+		then := now.AddDate(0, 0, -days)
+		return slices.ContainsFunc(u.Closings, func(at time.Time) bool { return then.After(at.Add(-HandOver)) && then.Before(at.Add(overtime)) })
+	}
+	off, times := u.Off(), count(closedBefore(14))
+	for days := 1; days <= 7; days++ {
+		times += count(closedBefore(days))
+	}
+	weekly := off != 0 && closedBefore(7) // as on an early Friday
+	return times >= 2 || weekly || off&(1<<now.Add(HandOver).UTC().Hour()) != 0
 }
 
 // Hours is some hours of the day, UTC, a bit for each.

@@ -55,6 +55,7 @@ type follower struct {
 	floor    uint32 // the leader's highest, when tries was last reset
 
 	overheardAt peer.Time // when it last called as a leader itself, and was as it had reported
+	announced   bool      // it has reported unasked, so it is there
 	stale       bool      // a proposal waits for it to report again
 	spared      bool      // others are enough to back a proposal, and to know of a retirement
 
@@ -191,9 +192,9 @@ func (l *leader) holdRound(now peer.Time) {
 		case now < f.notUntil && !wanted:
 			l.reviewAt = min(l.reviewAt, f.notUntil)
 		case !f.listed && f.silent && l.pace().sparesSearch(now, f): // it reports by itself if it returns
-		case !f.listed && f.heardAt == 0 && atLeisure && l.hasLeftView(f.ID): // so does one that has only resigned
+		case !f.listed && f.heardAt == 0 && !f.announced && atLeisure && l.hasLeftView(f.ID): // so does one that has only resigned
 			f.silent, f.heardAt, f.notUntil, l.reviewAt = true, now, now+budget.Refresh, 0
-		case !f.listed && f.heardAt == 0 && l.pace().wentWithOthers(now, f.ID):
+		case !f.listed && f.heardAt == 0 && !f.announced && l.pace().wentWithOthers(now, f.ID):
 			l.heard(now, f, nil)
 		case !f.listed && f.silent && !l.pace().maySearch(now, f):
 		default:
@@ -353,7 +354,7 @@ func (l *leader) heardUnasked(now peer.Time, from peer.Contact, theirs *report) 
 		if f.silent {
 			l.searchAfresh()
 		}
-		*f = follower{Contact: from, listed: f.listed}
+		*f = follower{Contact: from, listed: f.listed, announced: true}
 		l.reviewAt = 0
 	}
 }

@@ -83,7 +83,7 @@ func (m *member) work(now peer.Time) {
 	if now >= m.forgetAt {
 		m.forget(now)
 	}
-	leaving := m.Role.Draining && !m.Role.Current().Keeper
+	leaving := m.isAboutToGo() && !m.Role.Current().Keeper
 	if leaving && !m.leaving {
 		m.takeLeave()
 	}
@@ -91,6 +91,9 @@ func (m *member) work(now peer.Time) {
 	m.advertise(now)
 	m.report(now)
 }
+
+// isAboutToGo reports whether the machine will be switched off once nobody needs it, or sooner.
+func (m *member) isAboutToGo() bool { return m.Role.Draining || m.Role.HandedOver() }
 
 // takeLeave has it ask the leader of all that it kept, who may have put it into a configuration without its knowing.
 func (m *member) takeLeave() {
@@ -201,7 +204,7 @@ func (m *member) reportTime(p partition.ID) peer.Time {
 		return m.calledBy(h, m.movedAt)
 	case listed:
 		return last.at + neglect
-	case m.Role.Draining && (h.Includes(self) || bool(m.untold.At(p))):
+	case m.isAboutToGo() && (h.Includes(self) || bool(m.untold.At(p))):
 		return last.at + min(last.gap, budget.Settle)
 	case h.Awaits(self) && last.called && h.Unsettled() == 1 && m.Role.Current().Keeper && !m.awaited(h): // it is only pushed out, as its leader knows
 		return last.at + max(last.gap, m.Waits.Growth+budget.Settle)

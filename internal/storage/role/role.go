@@ -17,12 +17,16 @@ type Role struct {
 	// What the host says of the machine.
 	Stable   bool
 	Off      placement.Hours // its usual absence
+	Closing  bool            // it is about to be switched off, or usually is by now
 	Resting  bool            // it resigns for a while, as if it slept
 	Draining bool            // it resigns for good
+	// IndexFill is the share of its room for key records that is in use.
+	IndexFill float64
 
 	env                *env.Env
 	current            peer.Role
 	draft              draft
+	nights             nights
 	keptAt, reviewedAt peer.Time
 	weighAt            peer.Time // before which its weight only falls to zero, since each change goes to its whole view
 	healthyAt          peer.Time
@@ -89,12 +93,14 @@ func (r *Role) Review(now peer.Time, healthy bool) (changed bool) {
 	if healthy {
 		r.healthyAt = now
 	}
-	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest()
-	wanted := (!r.Resting || r.lastResort()) && (r.Stable || d.needed)
+	r.judgeSparing(now)
+	r.judgeClosing(now)
+	able := r.env.Self.MayStore && !r.Draining && !overlay.Guest() && !r.Spared()
+	wanted := (!r.Resting || r.lastResort()) && (r.Stable || d.needed) && !r.HandedOver()
 	next := peer.Role{Keeper: able && (healthy || !r.relieved(now)) && wanted, Stable: able && r.Stable}
 	if r.reviewedAt = now; next.Keeper {
 		r.keptAt, healthy = now, healthy && !r.Resting
-		if next.Nightly, next.Failing = r.Stable && r.Off != 0, !healthy; healthy && r.env.Bodies.Writable() {
+		if next.Nightly, next.Failing = r.Stable && (r.Off != 0 || r.Closing), !healthy; healthy && r.env.Bodies.Writable() {
 			next.Weight = r.weigh(now)
 		}
 	}
