@@ -143,7 +143,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 	courses := files.NewCourses(names.Config{
 		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions"), Follower: follower,
 	})
-	courses.Private = c.Private
+	courses.Private, courses.Scratch = c.Private, data
 	files.Register(server, courses)
 	follows.Register(server, follower)
 	webdav.Register(server, courses)

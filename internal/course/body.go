@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 
 	"driftwood/client"
@@ -37,8 +38,10 @@ func borrow(ctx context.Context, store Store, key blob.Key, limit int64) (Body, 
 	if blob.KeyOf(data) != key {
 		return Body{}, errors.New("the node sent other bytes")
 	}
-	return Body{inMemory{bytes.NewReader(data), data}, int64(len(data))}, nil
+	return bodyOf(data), nil
 }
+
+func bodyOf(data []byte) Body { return Body{inMemory{bytes.NewReader(data), data}, int64(len(data))} }
 
 type inMemory struct {
 	*bytes.Reader
@@ -69,10 +72,23 @@ func (b Body) readAt(p []byte, offset int64) (n int, err error) {
 	if _, err = b.Seek(offset, io.SeekStart); err == nil {
 		n, err = io.ReadFull(b, p[:min(int64(len(p)), b.Size-offset)])
 	}
-	if err != nil {
-		return n, fmt.Errorf("%w: the blob broke off: %v", client.ErrRetryLater, err)
+	return n, brokeOff(err)
+}
+
+// writeTo adds all the bytes to a sum.
+func (b Body) writeTo(sum hash.Hash) error {
+	_, err := b.Seek(0, io.SeekStart)
+	if err == nil {
+		_, err = io.Copy(sum, b.ReadSeekCloser)
 	}
-	return n, nil
+	return brokeOff(err)
+}
+
+func brokeOff(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: the blob broke off: %v", client.ErrRetryLater, err)
 }
 
 // parse passes a manifest's text on, with room for that and for what it is parsed into, for as long as that takes.

@@ -162,6 +162,8 @@ func (l *Library) Walk(ctx context.Context, root manifest.Entry, visit func(path
 
 // WalkAround is Walk, but tells gone of each folder beneath root that was taken down, and goes on.
 func (l *Library) WalkAround(ctx context.Context, root manifest.Entry, gone func(path string), visit func(path string, entry manifest.Entry) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var walk func(at string, entry manifest.Entry, depth, room int) error
 	walk = func(at string, entry manifest.Entry, depth, room int) error {
 		if !entry.IsFolder() {
@@ -178,7 +180,11 @@ func (l *Library) WalkAround(ctx context.Context, root manifest.Entry, gone func
 		if err == nil {
 			err = visit(at, entry)
 		}
+		ahead := lookAhead{library: l, ctx: ctx, unasked: folder.entries}
 		for _, child := range folder.entries {
+			if err == nil {
+				err = ahead.await(child)
+			}
 			if err != nil {
 				break
 			}

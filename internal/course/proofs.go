@@ -2,7 +2,6 @@ package course
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +43,17 @@ type provenFile struct {
 	likeManifest bool
 }
 
+// A verdict is what the reading of a whole file has shown of the sum that its manifest states.
+type verdict uint8
+
+const (
+	unread verdict = iota
+	truthful
+	lying
+)
+
 type proofs struct {
+	verdicts  *memo.Table[manifest.Entry, verdict]
 	proven    *memo.Table[blob.Key, provenFile]
 	lingering *semaphore.Weighted
 
@@ -69,15 +78,35 @@ type proof struct {
 
 func newProofs() *proofs {
 	return &proofs{
+		verdicts:  memo.New[manifest.Entry, verdict](rememberedProofs, proofLifetime),
 		proven:    memo.New[blob.Key, provenFile](rememberedProofs, proofLifetime),
 		lingering: semaphore.NewWeighted(maxLingering),
 		running:   map[job]*proof{},
 	}
 }
 
+func nameless(file manifest.Entry) manifest.Entry {
+	return manifest.Entry{Kind: manifest.KindFile, Key: file.Key, Sum: file.Sum, Size: file.Size}
+}
+
+func (ps *proofs) verdictOn(file manifest.Entry) verdict {
+	v, _ := ps.verdicts.Get(nameless(file))
+	return v
+}
+
+// judge takes the sum that a file's parts have made.
+func (ps *proofs) judge(file manifest.Entry, sum blob.Key) error {
+	if sum != file.Sum {
+		ps.verdicts.Put(nameless(file), lying, 1)
+		return ErrWrongSum
+	}
+	ps.verdicts.Put(nameless(file), truthful, 1)
+	return nil
+}
+
 // Prove returns nil if a file's parts make its sum. It gives up on a file that goes on and on with nothing new.
 func (l *Library) Prove(ctx context.Context, file manifest.Entry) error {
-	file = manifest.Entry{Kind: manifest.KindFile, Key: file.Key, Sum: file.Sum, Size: file.Size}
+	file = nameless(file)
 	_, err := l.search(ctx, file.Sum, time.Now().Add(l.patience), func(ctx context.Context) (provenFile, error) { return l.prove(ctx, 0, file) })
 	return err
 }
@@ -170,32 +199,42 @@ func (l *Library) remembered(ctx context.Context, sum blob.Key) (provenFile, boo
 
 // forget lets another cut of the same bytes take the place of a file that cannot be read.
 func (ps *proofs) forget(file manifest.Entry) {
+	if ps.verdictOn(file) == truthful {
+		ps.verdicts.Forget(nameless(file))
+	}
 	if proven, ok := ps.proven.Get(file.Sum); ok && proven.Key == file.Key {
 		ps.proven.Forget(file.Sum)
 	}
 }
 
+// hash reads a file to its end, unless some reader has.
 func (l *Library) hash(ctx context.Context, file manifest.Entry, p *proof) (provenFile, error) {
+	known := l.proofs.verdictOn(file)
+	if known == lying {
+		return provenFile{}, ErrWrongSum
+	}
 	reader := l.NewReader(ctx, file)
+	reader.Steady = true
 	defer reader.Close()
-	sum, seen, buffer := sha256.New(), map[blob.Key]bool{}, make([]byte, 32<<10)
-	n, err := io.ReadFull(reader, buffer[:min(file.Size, headSize)])
-	proven := provenFile{file, file.Size <= blob.MaxSize && manifest.Is(buffer[:n])}
-	for ; err == nil; n, err = reader.Read(buffer) {
-		sum.Write(buffer[:n])
-		if part := reader.span; part.Size >= headway && !seen[part.Key] {
+	head := make([]byte, min(file.Size, headSize))
+	_, err := io.ReadFull(reader, head)
+	if file.Size == 0 { // it has no part at which a reader could judge it
+		err = l.proofs.judge(file, blob.KeyOf(nil))
+	}
+	for seen := map[blob.Key]bool{}; err == nil && known == unread; {
+		var part Span
+		part, err = reader.skipPart()
+		if part.Size >= headway && !seen[part.Key] {
 			seen[part.Key] = true
 			l.proofs.mu.Lock()
 			p.busyUntil = time.Now().Add(time.Duration(part.Size) * time.Second / slowRate)
 			l.proofs.mu.Unlock()
 		}
 	}
-	if reader.Err() != nil {
-		return provenFile{}, reader.Err()
+	if err != nil && err != io.EOF {
+		return provenFile{}, err
 	}
-	if blob.Key(sum.Sum(nil)) != file.Sum {
-		return provenFile{}, ErrWrongSum
-	}
+	proven := provenFile{file, file.Size <= blob.MaxSize && manifest.Is(head)}
 	l.proofs.proven.Put(file.Sum, proven, 1)
 	return proven, nil
 }

@@ -2,40 +2,37 @@ package course
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
-	"iter"
 
 	"driftwood/client"
 	"driftwood/internal/course/manifest"
 )
 
-const (
-	// A reader that has read n bytes in a row is likely to want as many again, so it reads ahead
-	// by a multiple of n. A probe of a file's head or tail then costs one part, and a player
-	// reaches the full window within its first part.
-	readAheadFactor = 8
-	readAheadAfter  = 256 << 10
-	// readAheadBytes bounds what all of a Library's readers hold ahead, for paused players keep
-	// theirs. A reader that finds no room still gets the part that it needs.
-	readAheadBytes = 4 * windowBytes
-)
-
-// Reader reads a file at any offset. It hands out no byte before the whole part that holds it has
-// been verified. It is not safe for concurrent use.
+// Reader reads a file at any offset. It hands out no byte before the whole part that holds it has been verified.
+// Of a file that is read from its start, it hands out the last part only if they all make the file's sum.
+// It is not safe for concurrent use.
 type Reader struct {
+	// Until, if not zero, is where the caller has said that it will read to. Nothing beyond that is read ahead.
+	Until int64
+	// Steady says that the caller will not leave early, as a player does, so its parts may as well share the link.
+	Steady bool
+	// Local, if set, may have the file's bytes. A part that is sound there is not got.
+	Local io.ReaderAt
+
 	library *Library
 	ctx     context.Context
 	file    manifest.Entry
 
 	offset int64
-	span   Span // the part last read
-	body   Body // its bytes
-	run    *run // the parts that follow it
+	part   part // the one last read
+	run    *run // those that follow it
 	err    error
 }
 
-// NewReader returns a Reader of file, which the caller must close.
+// NewReader returns a Reader of file, which the caller must close. Set its fields before the first Read.
 func (l *Library) NewReader(ctx context.Context, file manifest.Entry) *Reader {
 	return &Reader{library: l, ctx: ctx, file: file}
 }
@@ -44,37 +41,60 @@ func (r *Reader) Read(p []byte) (int, error) {
 	if r.offset >= r.file.Size {
 		return 0, io.EOF
 	}
-	if r.err == nil && (r.offset < r.span.Offset || r.offset >= r.span.End()) {
+	if r.err == nil && (r.offset < r.part.Offset || r.offset >= r.part.End()) {
 		r.err = r.advance()
 	}
 	if r.err != nil {
 		return 0, r.err
 	}
 	var n int
-	if n, r.err = r.body.readAt(p, r.offset-r.span.Offset); r.err != nil {
+	if n, r.err = r.part.body.readAt(p, r.offset-r.part.Offset); r.err != nil {
 		return 0, r.err
 	}
 	r.offset += int64(n)
-	r.run.consumed(n)
+	r.run.consumed(int64(n))
 	return n, nil
 }
 
-func (r *Reader) advance() (err error) {
-	if r.run == nil || r.offset != r.span.End() {
-		r.Close()
-		r.run = r.library.newRun(r.ctx, r.file, r.offset)
+// skipPart reads on to the end of a part, but copies nothing.
+func (r *Reader) skipPart() (Span, error) {
+	if _, err := r.Read(nil); err != nil {
+		return Span{}, err
 	}
-	r.body.release()
-	wasAhead := len(r.run.ahead) > 0
-	r.span, r.body, err = r.run.take()
+	r.run.consumed(r.part.End() - r.offset)
+	r.offset = r.part.End()
+	return r.part.Span, nil
+}
+
+func (r *Reader) advance() error {
+	if r.run == nil || r.offset != r.part.End() {
+		r.restart(r.sumAt(r.offset))
+	}
+	r.part.body.release()
+	r.part.body = Body{}
+	next, wasAhead, err := r.run.take()
 	if wasAhead && errors.Is(err, client.ErrRetryLater) && r.ctx.Err() == nil {
-		r.Close() // it spent its tries before it was needed, and so may those behind it have
-		return r.advance()
+		r.restart(r.part.sum) // it spent its tries before it was needed, and so may those behind it have
+		next, _, err = r.run.take()
 	}
 	if err != nil && r.ctx.Err() == nil {
 		r.library.proofs.forget(r.file)
 	}
+	r.part = next
 	return err
+}
+
+// sumAt begins the file's sum, or returns nil if a run from there need not check it.
+func (r *Reader) sumAt(offset int64) hash.Cloner {
+	if offset > 0 || !r.file.IsCut() || r.library.proofs.verdictOn(r.file) == truthful {
+		return nil
+	}
+	return sha256.New().(hash.Cloner)
+}
+
+func (r *Reader) restart(sum hash.Cloner) {
+	r.Close()
+	r.run = newRun(r, sum)
 }
 
 // Seek moves the offset. It costs nothing until the next Read.
@@ -95,97 +115,11 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 // Err returns the failure that ended reading, for callers whose copying loop hides it.
 func (r *Reader) Err() error { return r.err }
 
-// Close gives up the parts that were being read ahead.
+// Close gives up the parts that were being read ahead, which ends their transfers.
 func (r *Reader) Close() {
 	if r.run != nil {
 		r.run.close()
 	}
-	r.body.release()
-	r.run, r.span, r.body = nil, Span{}, Body{}
-}
-
-// run is a stretch of reading without a seek.
-type run struct {
-	library *Library
-	ctx     context.Context
-	cancel  context.CancelFunc
-	next    func() (Span, error, bool)
-	stop    func()
-
-	read  int64
-	ahead []*transfer // each holds room for one part in library.readAhead
-}
-
-type transfer struct {
-	span Span
-	done chan struct{}
-	body Body
-	err  error
-}
-
-func (l *Library) newRun(ctx context.Context, file manifest.Entry, offset int64) *run {
-	r := &run{library: l}
-	r.ctx, r.cancel = context.WithCancel(ctx)
-	r.next, r.stop = iter.Pull2(l.Spans(r.ctx, file, offset))
-	return r
-}
-
-// take waits for the next part.
-func (r *run) take() (Span, Body, error) {
-	var t *transfer
-	if len(r.ahead) > 0 {
-		t, r.ahead[0], r.ahead = r.ahead[0], nil, r.ahead[1:]
-		defer r.library.readAhead.Release(averagePart)
-	} else if t = r.start(); t == nil {
-		return Span{}, Body{}, io.ErrUnexpectedEOF
-	}
-	<-t.done
-	return t.span, t.body, t.err
-}
-
-// averagePart is the room that a part read ahead is charged, before its size is known.
-const averagePart = manifest.MaxPartSize / 2
-
-// consumed notes that the caller took n more bytes, and reads further ahead.
-func (r *run) consumed(n int) {
-	if r.read += int64(n); r.read < readAheadAfter {
-		return
-	}
-	wanted := int(min(r.read*readAheadFactor, windowBytes) / averagePart)
-	for len(r.ahead) < wanted && r.library.readAhead.TryAcquire(averagePart) {
-		t := r.start()
-		if t == nil {
-			r.library.readAhead.Release(averagePart)
-			return
-		}
-		r.ahead = append(r.ahead, t)
-	}
-}
-
-// start begins to get the next part, or returns nil at the end of the file.
-func (r *run) start() *transfer {
-	span, err, more := r.next()
-	if !more {
-		return nil
-	}
-	t := &transfer{span: span, err: err, done: make(chan struct{})}
-	go func() {
-		defer close(t.done)
-		if t.err == nil {
-			t.body, t.err = r.library.openPart(r.ctx, span)
-		}
-	}()
-	return t
-}
-
-func (r *run) close() {
-	r.cancel()
-	r.stop()
-	for _, t := range r.ahead {
-		go func() { // a get that waits for a disk must not hold the reader up
-			<-t.done
-			t.body.release()
-		}()
-	}
-	r.library.readAhead.Release(int64(len(r.ahead)) * averagePart)
+	r.part.body.release()
+	r.run, r.part = nil, part{}
 }

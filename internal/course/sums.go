@@ -29,6 +29,8 @@ const (
 	maxHintReads = 1024
 	// hintsAfter is how long a key is sought as a blob alone, and then the pause between searches for its hints.
 	hintsAfter = time.Second
+	// A file of up to provedFirst is always hashed before it is used. The cache holds a hundred such for their second reading.
+	provedFirst = 16 << 20
 	// A search goes on without its caller for linger, and then while it makes headway. So a client that asks again finds its proof under way.
 	linger, maxLingering = time.Minute, 256
 )
@@ -67,6 +69,37 @@ func (l *Library) Open(ctx context.Context, key blob.Key) (manifest.Entry, error
 // OpenBytes returns the file whose sha256sum is sum, even if its bytes look like a manifest.
 func (l *Library) OpenBytes(ctx context.Context, sum blob.Key) (manifest.Entry, error) {
 	return l.blobOrProof(ctx, sum, l.plainFile, func(provenFile) bool { return true })
+}
+
+// OpenLikely is OpenBytes for one who will read the file from its start to its end, and can throw a broken answer away.
+// It spares a large file its proof if no blob has that sum and all its hints agree. A Reader of it
+// may then hand out other bytes, and fails with ErrWrongSum before their end.
+func (l *Library) OpenLikely(ctx context.Context, sum blob.Key) (manifest.Entry, error) {
+	orLikely := func(ctx context.Context, sum blob.Key) (manifest.Entry, error) {
+		file, err := l.plainFile(ctx, sum)
+		if !errors.Is(err, client.ErrNotFound) {
+			return file, err
+		}
+		if likely, ok := l.Undisputed(ctx, sum); ok {
+			return likely, nil
+		}
+		return file, err
+	}
+	return l.blobOrProof(ctx, sum, orLikely, func(provenFile) bool { return true })
+}
+
+// Undisputed returns the one file that all the hints of a sum name, if it is large and has yet to be read.
+func (l *Library) Undisputed(ctx context.Context, sum blob.Key) (manifest.Entry, bool) {
+	listing := ListAuthors(ctx, l.store, hintLabel(sum))
+	files, complete := l.readHints(ctx, sum, listing.Keys)
+	if !listing.Complete || !complete || len(files) != 1 {
+		return manifest.Entry{}, false
+	}
+	if files[0].Size <= provedFirst || l.proofs.verdictOn(files[0]) != unread {
+		return manifest.Entry{}, false
+	}
+	_, err := l.outerParts(ctx, files[0])
+	return files[0], err == nil
 }
 
 // blobOrProof seeks a key both as a blob and as a sum, since the blob's absence may never be proved.

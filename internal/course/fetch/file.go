@@ -19,8 +19,9 @@ type download struct {
 	entry         manifest.Entry
 	path, partial string
 	file          *os.File
-	resumable     int64 // the size that an earlier fetch left
-	private       bool  // the partial file has a name that no later fetch will look for
+	sum           *runningSum // nil for a file that is one part, whose key is its sum
+	resumable     int64       // the size that an earlier fetch left
+	private       bool        // the partial file has a name that no later fetch will look for
 
 	users  atomic.Int64 // the parts under way, and the loop that starts them
 	failed atomic.Bool
@@ -28,7 +29,16 @@ type download struct {
 }
 
 // file starts the transfers of a file, and returns without waiting for them.
+// One that is a single part takes one place in the window for all its work, of which the disk's is the most.
 func (j *job) file(path string, entry manifest.Entry) error {
+	if entry.IsCut() {
+		return j.update(path, entry)
+	}
+	return j.window.Go(entry.Size, func() error { return j.skipIfUnfit(path, j.update(path, entry)) })
+}
+
+// update downloads a file, unless it is in place.
+func (j *job) update(path string, entry manifest.Entry) error {
 	if info, err := j.root.Lstat(path); err == nil && j.isInPlace(path, info, entry) {
 		if found := (written{path, entry.Sum}); j.wasFetched(found, info) { // or else it is the user's own
 			j.ledger.note(found)
@@ -46,6 +56,10 @@ func (j *job) file(path string, entry manifest.Entry) error {
 	d := &download{job: j, entry: entry, path: path, partial: partialName(path)}
 	if err := d.open(); err != nil {
 		return err
+	}
+	// The parts are the manifest's, but that they make the stated sum is only the manifest's word.
+	if entry.IsCut() || entry.Size == 0 {
+		d.sum = newRunningSum(d.file)
 	}
 	d.users.Add(1)
 	return d.release(d.startParts())
@@ -68,6 +82,9 @@ func (d *download) startParts() error {
 		if err != nil || d.gone.Load() {
 			return err
 		}
+		if !d.entry.IsCut() { // it has its place in the window already
+			return d.part(span)
+		}
 		d.users.Add(1)
 		if err := d.window.Go(span.Size, func() error { return d.release(d.part(span)) }); err != nil {
 			return d.release(err)
@@ -77,6 +94,14 @@ func (d *download) startParts() error {
 }
 
 func (d *download) part(span course.Span) error {
+	if err := d.write(span); err != nil || d.sum == nil {
+		return err
+	}
+	beginWriteback(d.file, span)
+	return d.sum.add(span)
+}
+
+func (d *download) write(span course.Span) error {
 	if span.End() <= d.resumable && course.CheckSum(io.NewSectionReader(d.file, span.Offset, span.Size), span.Key) == nil {
 		d.progress.Advance(span.Size, true)
 		return nil
@@ -140,9 +165,8 @@ func (d *download) finish() error {
 	if d.resumable > d.entry.Size {
 		err = d.file.Truncate(d.entry.Size)
 	}
-	// The parts are the manifest's, but that they make the stated sum is only the manifest's word.
-	if err == nil && (d.entry.IsCut() || d.entry.Size == 0) {
-		err = course.CheckSum(io.NewSectionReader(d.file, 0, d.entry.Size), d.entry.Sum)
+	if err == nil && d.sum != nil {
+		err = d.sum.check(d.entry.Sum)
 	}
 	if err == nil {
 		err = d.takePlace()

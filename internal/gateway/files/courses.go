@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"driftwood/internal/course"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/disk/vfs"
 	"driftwood/internal/due"
 	"driftwood/internal/room"
 )
@@ -32,8 +34,9 @@ const roomPerEntry = 1 << 10
 type Courses struct {
 	Store      course.Store
 	Library    *course.Library
-	Private    bool // published pages run no scripts, whatever a reader allows
-	MayPublish bool // by the node's credential
+	Private    bool   // published pages run no scripts, whatever a reader allows
+	MayPublish bool   // by the node's credential
+	Scratch    vfs.FS // where a gateway may hold a large file for a moment, if anywhere
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted
@@ -56,6 +59,7 @@ func (c *Courses) Names() *names.Registry { return c.registry }
 type Found struct {
 	manifest.Entry
 	Edition *names.Resolved
+	Local   io.ReaderAt // as in course.Reader
 
 	asked names.Name
 	path  string

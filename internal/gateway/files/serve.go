@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"mime"
 	"net/http"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -15,6 +17,7 @@ import (
 	"golang.org/x/text/runes"
 	"golang.org/x/text/unicode/norm"
 
+	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
@@ -50,6 +53,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 	reader := c.Library.NewReader(api.WithStreaming(r.Context(), func() bool {
 		return held.sent.Load() || part != "" && !strings.HasPrefix(part, "bytes=0-")
 	}), file.Entry)
+	reader.Until, reader.Steady, reader.Local = endOf(part), part == "", file.Local
 	defer reader.Close()
 	contentType, err := typeOf(r, file.Entry, reader)
 	if err != nil {
@@ -78,9 +82,31 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		r = r.Clone(r.Context())
 		r.Header.Del("Range")
 	}
-	checked := &checkedReader{Reader: reader, file: file.Entry}
-	api.ServeContent(held, r, checked)
-	held.finish(cmp.Or(checked.err, reader.Err()))
+	api.ServeContent(held, r, reader)
+	held.finish(reader.Err())
+}
+
+var boundedRange = regexp.MustCompile(`^bytes=[0-9]+-([0-9]{1,18})$`)
+
+// endOf returns the offset after a Range that names its last byte, and otherwise zero.
+func endOf(part string) int64 {
+	match := boundedRange.FindStringSubmatch(part)
+	if match == nil {
+		return 0
+	}
+	last, _ := strconv.ParseInt(match[1], 10, 64) // so few digits always fit
+	return last + 1
+}
+
+// isManifestsText reports whether a file's own bytes are a manifest, so that its key also stands for another file.
+func isManifestsText(file manifest.Entry, r io.ReadSeeker) bool {
+	if file.IsCut() {
+		return false
+	}
+	head := make([]byte, min(file.Size, 64))
+	_, _ = r.Seek(0, io.SeekStart)
+	_, err := io.ReadFull(r, head)
+	return err != nil || manifest.Is(head)
 }
 
 // notPlain is what some client or other misreads in a quoted file name.

@@ -45,7 +45,7 @@ var errTooSlow = api.Errorf(client.ErrRetryLater, "the object is still being loo
 
 // Register adds /lfs/ to server.
 func Register(server *api.Server, courses *files.Courses) {
-	g := gateway{server: server, courses: courses, doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks)}
+	g := gateway{server: server, courses: courses, held: newHeld(courses.Scratch), doubts: memo.New[blob.Key, int](maxObjects, 5*time.Minute), checks: semaphore.NewWeighted(maxAllChecks)}
 	server.WordRefusals("/lfs/", writeRefusal)
 	server.Query("POST /lfs/objects/batch", g.batch) // a download begins with it too
 	server.Call("PUT /lfs/objects/{oid}", g.upload)
@@ -55,6 +55,7 @@ func Register(server *api.Server, courses *files.Courses) {
 type gateway struct {
 	server  *api.Server
 	courses *files.Courses
+	held    *held
 	doubts  *memo.Table[blob.Key, int] // how many batches an object has held up
 	checks  *semaphore.Weighted
 }
@@ -194,6 +195,7 @@ func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 	for i, o := range objects {
 		if oid, _ := blob.ParseKey(o.OID); o.isHearsay {
 			proofs.Go(func() error {
+				g.hold(ctx, oid, o.Size, &isHopeless)
 				if err := g.prove(ctx, oid, &isHopeless); err != nil {
 					objects[i].refuse(err)
 				}
@@ -202,6 +204,16 @@ func (g gateway) refuseFalse(ctx context.Context, objects []object) {
 		}
 	}
 	_ = proofs.Wait() // none fails
+}
+
+// hold spares most objects the rest of prove, and their second crossing. Whatever goes wrong here, prove finds out again.
+func (g gateway) hold(ctx context.Context, oid blob.Key, size int64, isHopeless *atomic.Bool) {
+	if isHopeless.Load() {
+		return
+	}
+	if file, ok := g.courses.Library.Undisputed(ctx, oid); ok && file.Size == size {
+		_ = g.held.add(ctx, g.courses.Library, file)
+	}
 }
 
 // prove tries again by itself, since it is too late to have git-lfs do so.
@@ -277,11 +289,23 @@ func (g gateway) download(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel = context.WithTimeoutCause(ctx, maxSilence, errTooSlow)
 		defer cancel()
 	}
-	file, err := g.courses.Library.OpenBytes(ctx, oid)
-	if err == nil {
-		g.courses.ServeFile(w, r, files.Found{Entry: file})
+	open := g.courses.Library.OpenBytes
+	if isPlainDownload(r) {
+		open = g.courses.Library.OpenLikely
 	}
-	return err
+	file, err := open(ctx, oid)
+	if err != nil {
+		return err
+	}
+	local, done := g.held.take(oid)
+	defer done()
+	g.courses.ServeFile(w, r, files.Found{Entry: file, Local: local})
+	return nil
+}
+
+// isPlainDownload reports whether the answer will be the whole object, whose end can wait for its sum.
+func isPlainDownload(r *http.Request) bool {
+	return r.Method == http.MethodGet && r.Header.Get("Range") == "" && r.Header.Get("If-None-Match") == ""
 }
 
 // writeRefusal words an error as git-lfs reads it, and as the API's other clients do.
