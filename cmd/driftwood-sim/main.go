@@ -23,6 +23,8 @@ type commands struct {
 	Plot  plotCommand  `cmd:"" help:"Draw recorded scenarios as SVG, on standard output."`
 	Storm stormCommand `cmd:"" help:"Run whole nodes through faults that a seed picks, and judge every answer."`
 	Trial trialCommand `cmd:"" help:"Measure whole nodes in one set situation."`
+
+	Rehearse rehearseCommand `cmd:"" help:"Play one of the lab's scenarios on whole nodes, and judge it as the lab does."`
 }
 
 type runCommand struct {
