@@ -88,7 +88,7 @@ func New(now peer.Time, config Config) *Overlay {
 	o.samples = sampling.New(&o.port, wiring, &o.reservoir)
 	o.table = chord.New(now, &o.port, wiring)
 	o.keepers = keepers.New(&o.port, wiring, wiring.neighbour, config.Remembered)
-	o.roster = roster.New(now, &o.port, config.Private)
+	o.roster = roster.New(now, &o.port, wiring.everybody, config.Private)
 	o.router = lookup.New(lookup.Config{
 		Self: o.Self, Routes: o.table, Window: o.keepers.Window, Sender: config.Lookups, Peers: config.Peers, Rand: config.Rand,
 	})

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"net/netip"
+	"slices"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/overlay/tman"
@@ -33,6 +34,15 @@ func (w *wiring) Silent(now peer.Time, info peer.Info) {
 func (w *wiring) Known() []tman.Table {
 	w.known = [...]tman.Table{w.table.Fingers.Members(), w.table.Ring.Members(), w.keepers.Members()}
 	return w.known[:]
+}
+
+// everybody lists all whom the node knows of, the likeliest to be alive first. Some come twice.
+func (w *wiring) everybody() []peer.Info {
+	known := slices.Concat(w.keepers.Current().List, w.table.Ring.Members().Infos(), w.table.Fingers.Members().Infos())
+	for i := range w.samples.Len() {
+		known = append(known, w.samples.At(i).Info)
+	}
+	return known
 }
 
 func (w *wiring) neighbour() (peer.Contact, bool) {

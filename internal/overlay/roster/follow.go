@@ -17,6 +17,8 @@ const (
 	silentParents, shunTime = 3, time.Minute
 	// guestPause keeps a firewall open for the parent's news.
 	guestPause = 25 * time.Second
+	// slowestPace is that of a node that has no room.
+	slowestPace = 3 * time.Second
 	// slowestRetry is the pace of a node that reaches nobody.
 	slowestRetry = 10 * time.Second
 )
@@ -29,11 +31,11 @@ type upstream struct {
 	copying    bool // the parent has more pages
 	informed   bool // the node has once had all of another's copy, or has found that nobody has one
 
-	pollAt    peer.Time
-	restUntil peer.Time // news brings no poll before
-	tries     int       // of the poll in flight
-	sent      []word    // in that poll
-	sentAt    uint32    // this node's serial when it left
+	polledAt, pollAt peer.Time
+	restUntil        peer.Time // news brings no poll before
+	tries            int       // of the poll in flight
+	sent             []word    // in that poll
+	sentAt           uint32    // this node's serial when it left
 
 	failures  int // parents in a row that were silent
 	shunUntil peer.Time
@@ -54,10 +56,11 @@ func (r *Roster) follow(now peer.Time) {
 	if now < u.pollAt {
 		return
 	}
-	if u.tries == parentTries {
+	if u.tries == parentTries || u.tries > 0 && r.lonely() && len(r.strangers) > 0 {
 		r.giveUpParent(now)
 	}
-	if !r.takeTurn(now, len(r.owedWords())) {
+	// Its followers may have used up its share, but it has nothing for them unless it polls.
+	if !r.takeTurn(now, len(r.owedWords())) && now-u.polledAt < slowestPace {
 		u.pollAt, u.restUntil = now+r.port.Round/2, now+r.port.Round/2
 		return
 	}
@@ -106,7 +109,7 @@ func (r *Roster) settle(serial uint32, in buckets) {
 // and seldom move. A node that knows no home takes its first copy from any member of the campus.
 func (r *Roster) chooseParent(now peer.Time) peer.Contact {
 	if r.lonely() {
-		return r.nextStranger(now)
+		return r.nextStranger(now, peer.Never)
 	}
 	labs, before := len(r.list.byPost[lab]), r.list.rank(r.port.Self.ID)
 	var parent peer.Contact
@@ -146,6 +149,7 @@ func (r *Roster) sendPoll(now peer.Time) {
 	}
 	u.tries, u.sent, u.sentAt = u.tries+1, p.words, r.list.serial
 	u.pollAt = now + min(r.port.Patience(r.port.Self.Campus)<<min(u.failures/silentParents, 8), slowestRetry)
+	u.polledAt = now
 	if len(p.words) > 0 {
 		r.polls.step(now)
 	}

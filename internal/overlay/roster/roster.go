@@ -31,6 +31,7 @@ const (
 // Roster is one node's view.
 type Roster struct {
 	port    *gossip.Port
+	known   func() []peer.Info // by the node's other views
 	private bool
 	list    list
 	epoch   uint32 // tells this process's serials from all others
@@ -44,7 +45,8 @@ type Roster struct {
 	urgent    uint32 // the serial of the latest change that every reader needs at once
 
 	suspects  []suspect
-	strangers []peer.Info
+	strangers []stranger
+	enquiries peer.Allowance // of other campuses
 	greetings peer.Allowance // of strangers
 	watchAt   peer.Time
 
@@ -55,11 +57,12 @@ type Roster struct {
 }
 
 // New makes the view of a node that knows nobody. A private node is never a home.
-func New(now peer.Time, port *gossip.Port, private bool) *Roster {
+func New(now peer.Time, port *gossip.Port, known func() []peer.Info, private bool) *Roster {
 	return &Roster{
-		port: port, private: private, epoch: max(1, port.Rand.Uint32()),
+		port: port, known: known, private: private, epoch: max(1, port.Rand.Uint32()),
 		upstream: upstream{pollAt: now}, pushAt: peer.Never, watchAt: now, heardAt: now, forgetAt: now + memory,
 		calmShare: peer.Allowance{Burst: 6000, Rate: 150},
+		enquiries: peer.Allowance{Burst: 8, Rate: 1.0 / 30},
 		greetings: peer.Allowance{Burst: maxStrangers, Rate: 1.0 / 20},
 		claims:    peer.Allowance{Burst: 4, Rate: 1.0 / 10},
 	}
@@ -70,11 +73,20 @@ func (r *Roster) Count() (labs, standIns int) {
 	return len(r.list.byPost[lab]), len(r.list.byPost[standIn])
 }
 
-// Receive handles the roster's messages. Other campuses have no say, and learn nothing.
+// Receive handles the roster's messages. Other campuses have no say in it, and learn nothing of it.
 func (r *Roster) Receive(now peer.Time, m *gossip.Message) {
-	if m.From.Campus != r.port.Self.Campus || r.port.Standing == gossip.Untested {
-		return
+	switch {
+	case r.port.Standing == gossip.Untested && !m.Answers():
+	case m.From.Campus == r.port.Self.Campus:
+		r.receiveFromCampus(now, m)
+	case m.Kind == gossip.Hail:
+		r.showTheWay(now, m)
+	case m.Kind == gossip.HailReply:
+		r.takeTheWay(now, m)
 	}
+}
+
+func (r *Roster) receiveFromCampus(now peer.Time, m *gossip.Message) {
 	r.age(now)
 	r.heardAt = now
 	switch m.Kind {
@@ -90,14 +102,13 @@ func (r *Roster) Receive(now peer.Time, m *gossip.Message) {
 
 // Tick does what has fallen due.
 func (r *Roster) Tick(now peer.Time) {
-	if r.port.Standing == gossip.Untested {
-		return
-	}
 	r.age(now)
-	r.claimPost(now)
-	r.watch(now)
-	r.follow(now)
+	if r.port.Standing != gossip.Untested {
+		r.claimPost(now)
+		r.watch(now)
+	}
 	r.greet(now)
+	r.follow(now)
 	r.push(now)
 }
 

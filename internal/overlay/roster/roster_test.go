@@ -33,7 +33,7 @@ func withLabs(t testing.TB, labs int, dice *rand.Rand) *Roster {
 		Self:     peer.Info{Contact: peer.Contact{ID: 1, Addr: someAddr}, Role: peer.Role{Keeper: true, Stable: true}},
 		Standing: gossip.Member, Round: time.Second, Rand: dice, Sender: sender{t}, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling),
 	}
-	r := New(0, port, false)
+	r := New(0, port, func() []peer.Info { return nil }, false)
 	for range labs {
 		r.list.set(word{peer.Contact{ID: ring.ID(dice.Uint64()), Addr: someAddr}, lab}, agreed)
 	}

@@ -59,7 +59,7 @@ func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 			r.report(now, w)
 		case w == listed:
 		case w.post == lab:
-			r.noteStranger(now, r.describe(w))
+			r.noteStranger(r.describe(w), now)
 		default:
 			r.suspect(now, w.ID)
 			r.list.set(listed, r.list.find(w.ID).accord) // so that the follower hears it again

@@ -10,8 +10,7 @@ import (
 	"driftwood/internal/wire"
 )
 
-// This file is how homes come to be struck, and how two trees on one campus find each other. Both take a hail,
-// whose request and reply are alike: the sender's word on itself, and then on the root of its tree.
+// This file is how homes come to be struck. A hail and its reply are alike: the sender's word on itself, and then on the root of its tree.
 
 const (
 	// watchPause is between a home's hails of the next. A home that readers use is missed sooner, by them.
@@ -21,7 +20,7 @@ const (
 	// suspicionTime ends a suspicion that could be neither proved nor dispelled.
 	suspicionTime = 30 * time.Second
 
-	hailSize, maxSuspects, maxStrangers = 2, 16, 8
+	hailSize, maxSuspects = 2, 16
 )
 
 // A suspect is a home that may be gone. A node that is a home hails it, and any other tells its parent.
@@ -166,77 +165,17 @@ func (r *Roster) takeHail(now peer.Time, m *gossip.Message) {
 		r.acquit(m.From.ID)
 	}
 	own := words[0]
-	believable := m.Standing != gossip.Clone && (own.post != lab || m.MayStore)
+	believable := (m.Standing == gossip.Member || m.Standing == gossip.Guest) && (own.post != lab || m.MayStore)
 	if believable && own != r.list.wordOn(own.ID) {
 		r.report(now, own)
 		r.trim(now)
 	}
 	for _, root := range words[1:] {
-		r.noteStranger(now, r.describe(root))
+		r.noteStranger(r.describe(root), now)
 	}
 	if m.Kind == gossip.Hail {
 		var w wire.Writer
 		r.writeHail(&w)
 		r.port.Reply(now, m, w)
-	}
-}
-
-// Heard is told of the sender of any gossip.
-func (r *Roster) Heard(now peer.Time, m *gossip.Message) {
-	if m.From.Campus == r.port.Self.Campus && m.Standing == gossip.Member {
-		r.noteStranger(now, m.From)
-	}
-}
-
-// Offer is told of a member that somebody has spoken of. It may be long dead, so only a node that knows nobody cares.
-func (r *Roster) Offer(now peer.Time, member peer.Info) {
-	if member.Campus == r.port.Self.Campus && r.lonely() {
-		r.noteStranger(now, member)
-	}
-}
-
-// isStranger reports whether a member may be of another tree, since it ought to be a home and this roster lacks it.
-func (r *Roster) isStranger(member peer.Info) bool {
-	if member.ID == r.port.Self.ID || r.list.has(member.ID) {
-		return false
-	}
-	p := r.postFor(member)
-	return r.lonely() || p == lab || p == standIn && !r.hasEnoughLabs()
-}
-
-func (r *Roster) noteStranger(now peer.Time, member peer.Info) {
-	if !r.isStranger(member) {
-		return
-	}
-	r.strangers = slices.DeleteFunc(r.strangers, func(s peer.Info) bool { return s.ID == member.ID })
-	r.strangers = append(r.strangers[max(0, len(r.strangers)+1-maxStrangers):], member)
-	r.port.WakeAt(now + r.greetings.Wait(now) + leastGap)
-}
-
-// nextStranger takes the latest, if there is one and the node has not greeted too many.
-func (r *Roster) nextStranger(now peer.Time) peer.Contact {
-	for len(r.strangers) > 0 && r.greetings.Allows(now) {
-		last := len(r.strangers) - 1
-		stranger := r.strangers[last]
-		r.strangers = r.strangers[:last]
-		if r.isStranger(stranger) {
-			r.greetings.Spend(now, 1)
-			return stranger.Contact
-		}
-	}
-	return peer.Contact{}
-}
-
-// greet hails a stranger. A lonely node polls it instead.
-func (r *Roster) greet(now peer.Time) {
-	u := &r.upstream
-	switch {
-	case len(r.strangers) == 0 || u.copying || u.tries > 0 || !r.greetings.Allows(now):
-	case r.lonely():
-		r.pollSoon(now)
-	case r.takeTurn(now, hailSize):
-		if stranger := r.nextStranger(now); stranger.ID != 0 {
-			r.port.Send(now, stranger, gossip.Hail, r.writeHail)
-		}
 	}
 }
