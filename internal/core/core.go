@@ -67,6 +67,7 @@ func New(now peer.Time, config Config) *Node {
 	config.Link.Trusted = config.Overlay.Join
 	n := &Node{config: config, Link: link.New(now, config.Link), peers: new(rpc.Peers)}
 	n.Mux = mux.New(n.Link, config.Send)
+	n.peers.Sessions = n.Link.Met
 	credential := config.Link.Credential
 	self := peer.Identity{
 		Contact: peer.Contact{ID: credential.ID, Addr: cmp.Or(config.Overlay.Advertise, config.Overlay.Listen)},

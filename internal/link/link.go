@@ -101,6 +101,16 @@ func (l *Link) Stats() Stats {
 // Renew makes later handshakes show a newer certificate of the same id and key.
 func (l *Link) Renew(c member.Certificate) { l.Credential.Certificate = c }
 
+// Met reports whether the link has a session with a peer, at that address.
+func (l *Link) Met(now peer.Time, with peer.Contact) bool {
+	for s := range l.sessions.with(with.ID) {
+		if s.addr == endpointOf(with.Addr) && now-s.heardAt <= idleLimit && s.proved && !s.lost {
+			return true
+		}
+	}
+	return false
+}
+
 // Send transmits a message of 1 to MaxSealed bytes, which only the member to.ID will accept.
 // It returns the IP bytes that it cost, or will once it has left. A link does not deliver to itself,
 // but does to a clone: another process with the same credential.

@@ -122,6 +122,7 @@ type outgoing struct {
 	heard          bool
 	doubted        bool
 	replaced       bool
+	hastened       bool
 	progress       uint64
 	movedAt        peer.Time // when the progress last grew
 	toldAt         peer.Time // when the peer last told of it
@@ -149,6 +150,9 @@ func (e *Endpoint) begin(now peer.Time, c *outgoing) {
 	c.began, c.triedAt, c.movedAt = now, now, now
 	e.renumber(c)
 	e.try(now, c)
+	if rules[c.kind].hasty && c.to.ID != e.Self.ID {
+		e.hasten(now, c)
+	}
 }
 
 // try looks at a call whose wait is over. It ends it, or sends it again if that is worth it, and waits once more.
@@ -311,7 +315,7 @@ func (e *Endpoint) receiveReply(now peer.Time, from peer.Identity, f frame) {
 		e.transmit(now, c, frameWaiting, []byte{noteReceived})
 	}
 	reply := Reply{OK: true, From: from, Body: body}
-	if c.tries == 1 {
+	if c.tries == 1 && !c.hastened {
 		reply.RTT = took
 	}
 	e.end(now, c, reply)
@@ -323,7 +327,7 @@ func (e *Endpoint) noteFirstWord(now peer.Time, c *outgoing, from peer.Identity,
 	if rule.class == Client {
 		e.Peers.earn()
 	}
-	if typ == frameReply && rule.work == 0 && c.sent == 1 {
+	if typ == frameReply && rule.work == 0 && c.sent == 1 && !c.hastened {
 		e.Peers.NoteRoundTrip(now, from, took)
 	} else if typ == frameReply && from.MayStore {
 		e.Peers.gauge.note(now, took)

@@ -72,6 +72,8 @@ type rule struct {
 	progresses bool
 	// A prompt call is a hop of a lookup. It waits for one round trip to the callee's campus, and no longer.
 	prompt bool
+	// A hasty call is one that a get waits for, and that is nearly always answered at once: see hasten.
+	hasty bool
 	// A public request holds no key, so it can ride in a handshake. It goes to strangers, so it is sent only twice.
 	public bool
 	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
@@ -106,10 +108,10 @@ var rules = [kinds]rule{
 	Answer:  {mayAsk: anybody, mayAnswer: anybody, prompt: true, public: true},
 	LookUp:  {mayAsk: anybody, mayAnswer: anybody, work: brief},
 	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
-	Ask:     {mayAsk: anybody, mayAnswer: keeper},
+	Ask:     {mayAsk: anybody, mayAnswer: keeper, hasty: true},
 	Borrow:  {mayAsk: anybody, mayAnswer: anybody},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
-	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief},
+	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true},
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Roll:    {mayAsk: anybody, mayAnswer: keeper},
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},

@@ -18,6 +18,8 @@ import (
 type Peers struct {
 	// Processor is told of this node's work, and decides its Share.
 	Processor traffic.Processor
+	// Sessions, if set, is link.Link.Met.
+	Sessions func(now peer.Time, with peer.Contact) bool
 
 	trouble  map[ring.ID]trouble
 	campuses []roundTrip
@@ -25,6 +27,7 @@ type Peers struct {
 	lag      lag
 	// Extra work for other nodes has a budget of its own, or a member could use up the one that this node's clients need.
 	own, forOthers extra
+	hastened       float64 // early repeats that answers have yet to pay for
 }
 
 // trouble is why a peer should be left alone for now. Most peers have none.
@@ -45,6 +48,11 @@ const (
 // Silent reports whether a peer has not answered its last call, and it is too soon to expect better.
 // That is a reason to ask others first. It is no proof that the peer is gone.
 func (p *Peers) Silent(now peer.Time, id ring.ID) bool { return now < p.trouble[id].silentUntil }
+
+// Met reports whether a call to a peer would need no handshake, which takes a round trip.
+func (p *Peers) Met(now peer.Time, with peer.Contact) bool {
+	return p.Sessions != nil && p.Sessions(now, with)
+}
 
 // Misses counts the calls in a row that a peer has left unanswered. Any word from it, even a request, ends the row.
 func (p *Peers) Misses(id ring.ID) int { return int(p.trouble[id].misses) }
@@ -132,6 +140,7 @@ func (e *extra) afford(now peer.Time, calls int) bool {
 func (p *Peers) Refund(calls int) { p.own.spent = max(0, p.own.spent-float64(calls)) }
 
 func (p *Peers) earn() {
+	p.hastened = max(0, p.hastened-hasteByAnswer)
 	p.own.spent, p.forOthers.spent = max(0, p.own.spent-earnedByAnswer), max(0, p.forOthers.spent-earnedByAnswer)
 }
 
