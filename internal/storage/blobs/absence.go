@@ -25,10 +25,11 @@ var errNoHolder = errors.New("no machine that holds the blob can be reached")
 // Anything less is "retry later", and so is a gap in either partition.
 type search struct {
 	*Service
-	question fetch.Question
-	keepers  []peer.Info // if they have just been found
-	heard    func(peer.Time, ballot, rpc.Reply)
-	done     func(now peer.Time, verdict error)
+	question  fetch.Question
+	keepers   []peer.Info // if they have just been found
+	mayRecall bool        // a remembered list will do to begin with
+	heard     func(peer.Time, ballot, rpc.Reply)
+	done      func(now peer.Time, verdict error)
 
 	poll     *poll      // under way, or the last
 	recorded bool       // somebody has the record
@@ -64,6 +65,9 @@ func (s *search) read(now peer.Time, name blob.Key, keepers []peer.Info, absent 
 	}
 	if s.poll != nil { // they were asked about both names
 		p.givenUp = s.poll.givenUp
+	}
+	if s.mayRecall {
+		p.locate = s.Directory.Find
 	}
 	s.poll = p
 	p.start(now, keepers)

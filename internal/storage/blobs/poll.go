@@ -25,6 +25,7 @@ type poll struct {
 	// heard is called with each ballot, and progress after every change, until the poll is closed.
 	heard    func(peer.Time, ballot, rpc.Reply)
 	progress func(peer.Time)
+	locate   func(peer.Time, partition.ID, func(peer.Time, directory.Located))
 
 	hops    int
 	reserve rpc.Contacts // asked only if the others are overdue, or do not suffice
@@ -39,7 +40,7 @@ type poll struct {
 const maxPolled, maxLost = 256, 12
 
 func (s *Service) newPoll(key blob.Key, kind rpc.Kind, request rpc.Message) *poll {
-	p := &poll{Service: s, key: key, heard: func(peer.Time, ballot, rpc.Reply) {}}
+	p := &poll{Service: s, key: key, locate: s.Directory.Locate, heard: func(peer.Time, ballot, rpc.Reply) {}}
 	p.tally.Orders = s.Index.Orders
 	p.calls = rpc.Canvass[ballot, *ballot]{
 		Endpoint: s.Calls, Kind: kind, Request: func(peer.Contact) rpc.Message { return request }, Heard: p.hear, Changed: p.step,
@@ -56,7 +57,7 @@ func (p *poll) start(now peer.Time, keepers []peer.Info) {
 		return
 	}
 	p.lookups++
-	p.Directory.Locate(now, partition.Of(p.key), func(now peer.Time, found directory.Located) {
+	p.locate(now, partition.Of(p.key), func(now peer.Time, found directory.Located) {
 		p.lookups--
 		p.hops = found.Hops
 		p.startWith(now, rpc.ContactsOf(found.Keepers), nil)

@@ -194,7 +194,7 @@ func (g *get) read(now peer.Time) {
 			g.fetch.Advance(now)
 		},
 	}
-	g.keepers = nil // a repeat finds them afresh
+	g.proof.mayRecall, g.keepers = g.reads == 1, nil // a repeat finds them afresh
 	g.proof.start(now)
 }
 

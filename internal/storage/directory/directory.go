@@ -3,12 +3,9 @@
 package directory
 
 import (
-	"slices"
-
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
 	"driftwood/internal/rpc"
-	"driftwood/internal/storage/budget"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/partition"
 	"driftwood/internal/storage/placement"
@@ -17,7 +14,8 @@ import (
 // Directory is one node's.
 type Directory struct {
 	*env.Env
-	learnt      []learnt    // the latest last
+	atlas       atlas
+	surveyAt    peer.Time   // before which it begins no survey
 	view        []peer.Info // as of the last Follow
 	lost        []lost      // the latest last
 	whereabouts map[ring.ID]*whereabouts
@@ -26,22 +24,9 @@ type Directory struct {
 	board       []notice // the latest last
 }
 
-// learnt is a preference list that a lookup brought.
-type learnt struct {
-	keepers peer.Keepers
-	at      peer.Time
-	hearsay bool
-}
-
 const (
-	maxLearnt = 32
 	// maxOwners is how many nodes in a row are asked for a list.
 	maxOwners = 3
-	// enoughToGuess is how much of a list will do for a get: any of its keepers can name the holders.
-	enoughToGuess = 8
-	// A list that spans over maxSpread times the node's own view is not remembered. Any member may have made it up,
-	// and it would stand for every partition on its arc.
-	maxSpread = 3
 	// Copies go beyond a preference list, to at most maxLists in all, if fewer of it than enoughRoom have room.
 	enoughRoom, maxLists = 6, 4
 )
@@ -80,7 +65,7 @@ func (d *Directory) lookUp(now peer.Time, p partition.ID, target ring.ID, owners
 			d.lookUp(now, p, found.Owner.ID+1, owners-1, done)
 			return
 		}
-		d.learn(now, p, found.Window, found.Hearsay)
+		d.learn(now, p.Start(), found.Window, found.Hearsay)
 		done(now, Located{Keepers: found.Window, Hops: found.Hops, hearsay: found.Hearsay})
 	})
 }
@@ -88,46 +73,18 @@ func (d *Directory) lookUp(now peer.Time, p partition.ID, target ring.ID, owners
 // Leader is Locate for one who needs only the first keeper. A list that has just been looked up names those of the partitions after it too.
 func (d *Directory) Leader(now peer.Time, p partition.ID, done func(peer.Time, Located)) {
 	_, own := placement.PreferenceList(d.Overlay.Keepers(), p)
-	if list := d.recall(now-budget.Call, p, 1, false); list != nil && !own {
+	if list := d.recall(now, p, 1); list != nil && !own {
 		done(now, Located{Keepers: list, Recalled: true})
 	} else {
 		d.Locate(now, p, done)
 	}
 }
 
-func (d *Directory) learn(now peer.Time, p partition.ID, list []peer.Info, hearsay bool) {
-	if len(list) < enoughToGuess {
-		return
-	}
-	keepers := peer.Keepers{Arc: ring.Arc{First: p.Start(), Last: list[len(list)-1].ID}, List: list}
-	if keepers.Arc.Share() <= maxSpread*d.Overlay.Keepers().Arc.Share() {
-		d.learnt = append(d.learnt[max(0, len(d.learnt)+1-maxLearnt):], learnt{keepers, now, hearsay})
-	}
-}
-
-// Guess returns much of a partition's preference list without asking anybody, or nothing.
-// A body proves itself, so a get may try an old list first.
-func (d *Directory) Guess(now peer.Time, p partition.ID) []peer.Info {
-	if list, complete := placement.PreferenceList(d.Overlay.Keepers(), p); complete || len(list) >= enoughToGuess {
-		return list
-	}
-	return d.recall(now-2*budget.Refresh, p, enoughToGuess, true)
-}
-
-func (d *Directory) recall(since peer.Time, p partition.ID, atLeast int, evenHearsay bool) []peer.Info {
-	for _, l := range slices.Backward(d.learnt) {
-		if list, _ := placement.PreferenceList(l.keepers, p); l.at > since && len(list) >= atLeast && (evenHearsay || !l.hearsay) {
-			return list
-		}
-	}
-	return nil
-}
-
 // Fresh finds a preference list to which copies and records can be sent: one that a keeper has just given.
 // On a reader's word alone, all of a blob's copies could be steered to one campus.
 func (d *Directory) Fresh(now peer.Time, p partition.ID, done func(peer.Time, []peer.Info)) {
 	if _, own := placement.PreferenceList(d.Overlay.Keepers(), p); !own {
-		if list := d.recall(now-budget.Call, p, peer.WindowSize, false); list != nil {
+		if list := d.recall(now, p, peer.WindowSize); list != nil {
 			done(now, list)
 			return
 		}

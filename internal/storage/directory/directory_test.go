@@ -38,7 +38,7 @@ func (o overlay) Lookup(now peer.Time, target ring.ID, _ bool, done func(peer.Ti
 func TestOneAnswerCannotSpeakForTheWholeRing(t *testing.T) {
 	const asked, far partition.ID = 0x4000, 0xc000
 	o := &overlay{answer: keepersFrom}
-	d := &Directory{Env: &env.Env{Overlay: o}}
+	d := &Directory{Env: &env.Env{Overlay: o, Peers: new(rpc.Peers)}}
 	if d.Locate(0, asked, func(peer.Time, Located) {}); d.Guess(0, asked+1) == nil {
 		t.Error("a true list was not remembered")
 	}

@@ -20,7 +20,7 @@ func (d *Directory) SecondOpinions(now peer.Time, p partition.ID, done func(peer
 	}
 	asked = min(len(view.List), opinions)
 	for _, i := range d.Rand.Perm(len(view.List))[:asked] {
-		rpc.Call(d.Calls, now, view.List[i].Contact, rpc.Locate, locate{p, true}, func(now peer.Time, list opinion, _ rpc.Reply) { done(now, list) })
+		rpc.Call(d.Calls, now, view.List[i].Contact, rpc.Locate, locate{p, byLookup}, func(now peer.Time, list opinion, _ rpc.Reply) { done(now, list) })
 	}
 	return asked
 }
@@ -28,7 +28,7 @@ func (d *Directory) SecondOpinions(now peer.Time, p partition.ID, done func(peer
 // confirm asks those whom a reader has named for the list as they themselves see it. It brings none if they are not on it.
 func (d *Directory) confirm(now peer.Time, p partition.ID, named []peer.Info, done func(peer.Time, []peer.Info)) {
 	c := &rpc.Canvass[opinion, *opinion]{
-		Endpoint: d.Calls, Kind: rpc.Locate, Request: func(peer.Contact) rpc.Message { return locate{p, false} },
+		Endpoint: d.Calls, Kind: rpc.Locate, Request: func(peer.Contact) rpc.Message { return locate{p, fromView} },
 		Width: func() int { return 1 },
 	}
 	var confirmed []peer.Info
@@ -36,7 +36,7 @@ func (d *Directory) confirm(now peer.Time, p partition.ID, named []peer.Info, do
 	c.Changed = func(now peer.Time) {
 		if confirmed != nil || len(c.Waiting()) == 0 {
 			c.Close()
-			d.learn(now, p, confirmed, false)
+			d.learn(now, p.Start(), confirmed, false)
 			done(now, confirmed)
 		}
 	}
@@ -53,11 +53,16 @@ func (d *Directory) confirm(now peer.Time, p partition.ID, named []peer.Info, do
 // a little before the partition, so that it ends at another node than the asker's did.
 func (d *Directory) serveLocate(now peer.Time, from peer.Identity, m locate, respond rpc.Respond) {
 	view := d.Overlay.Keepers()
-	if list, complete := placement.PreferenceList(view, m.partition); !view.Copied && (complete || !m.lookUp) {
+	if list, complete := placement.PreferenceList(view, m.partition); !view.Copied && (complete || m.how == fromView) {
 		respond(now, opinion(list))
 		return
 	}
-	if !m.lookUp || !d.Budget.Grant(now, from.ID, budget.Lookups, 1) {
+	if m.how == fromMemory && from.Campus == d.Self.Campus { // what it remembers shows what its campus reads
+		respond(now, opinion(d.lately(now, m.partition)))
+		d.survey(now, m.partition)
+		return
+	}
+	if m.how != byLookup || !d.Budget.Grant(now, from.ID, budget.Lookups, 1) {
 		respond(now, opinion{})
 		return
 	}
@@ -69,11 +74,20 @@ func (d *Directory) serveLocate(now peer.Time, from peer.Identity, m locate, res
 
 type locate struct {
 	partition partition.ID
-	lookUp    bool
+	how       means
 }
 
-func (m locate) Write(w *wire.Writer) { w.U16(uint16(m.partition)); w.Flags(m.lookUp) }
-func (m *locate) Read(r *wire.Reader) { m.partition = partition.ID(r.U16()); r.Flags(&m.lookUp) }
+// means is how a list may be found that is not all in the callee's view.
+type means uint8
+
+const (
+	fromView means = iota
+	byLookup
+	fromMemory
+)
+
+func (m locate) Write(w *wire.Writer) { w.U16(uint16(m.partition)); w.U8(uint8(m.how)) }
+func (m *locate) Read(r *wire.Reader) { m.partition = partition.ID(r.U16()); m.how = means(r.U8()) }
 
 type opinion []peer.Info
 
