@@ -2,10 +2,12 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"driftwood/client"
+	"driftwood/internal/course/names"
 )
 
 const (
@@ -75,12 +77,16 @@ func (c *followed) finish(err error) {
 
 // round looks for a new edition and for holes in the shelf, and fetches what is lacking.
 func (c *followed) round(ctx context.Context, work chore) error {
-	if err := c.lookUp(ctx); err != nil && !c.snapshot().Wanted.exists() { // with no network, what is whole stays so
-		return err
+	unfound := c.lookUp(ctx)
+	if unfound != nil && !c.snapshot().Wanted.exists() { // with no network, what is whole stays so
+		return unfound
 	}
 	dropped, err := c.inspect(ctx, work)
 	if err != nil {
 		return err
+	}
+	if errors.Is(unfound, names.ErrWithdrawn) {
+		return unfound
 	}
 	state := c.snapshot()
 	if work == glance && !dropped && state.Wanted.is(state.Whole) {

@@ -28,7 +28,7 @@ func (w world) refuse(g *Registry, key byte) (turnUp func()) {
 		w.Fatal("it was not refused")
 	}
 	number := g.list(w.Context(), numbersLabel("algebra"), g.Self.ID).Keys[0].Serial()
-	r := sign(g.Self, Edition{algebra, number, blob.Key{key}, time.Now().Add(time.Hour)})
+	r := sign(g.Self, Edition{algebra, number, blob.Key{key}, time.Now().Add(time.Hour), 0})
 	return func() { g.Store.PostNote(w.Context(), editionsLabel("algebra"), r.Number, r.note) }
 }
 

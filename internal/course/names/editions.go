@@ -1,10 +1,10 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/due"
 	"driftwood/internal/member"
 	"driftwood/internal/ring"
 )
@@ -25,6 +26,16 @@ const (
 
 // ErrNoSuchEdition says that a course is there, but no edition of it has some ID.
 var ErrNoSuchEdition = fmt.Errorf("%w among the editions of this course", client.ErrNotFound)
+
+// ErrWithdrawn is a client.ErrGone that a course's owner has caused, and not the authority.
+var ErrWithdrawn error = withdrawnError{}
+
+type withdrawnError struct{}
+
+func (withdrawnError) Error() string { return "was withdrawn by its publisher" }
+func (withdrawnError) Unwrap() error { return client.ErrGone }
+
+var errRecordGone = errors.New("was taken down")
 
 // History returns every edition that asked can have led to, given the one that it leads to now. See Editions.
 func (g *Registry) History(ctx context.Context, asked Name, newest Edition) ([]Edition, error) {
@@ -43,33 +54,63 @@ func (g *Registry) History(ctx context.Context, asked Name, newest Edition) ([]E
 	return editions, err
 }
 
-// Edition returns the edition of a full name that has this ID.
-func (g *Registry) Edition(ctx context.Context, name Name, id string) (Edition, error) {
+// Edition returns the edition that has this ID, of the course that has led to newest.
+func (g *Registry) Edition(ctx context.Context, newest Resolved, id string) (Edition, error) {
+	edition, err := g.editionBy(ctx, series{name: newest.Name}, id)
+	if errors.Is(err, ErrNoSuchEdition) && newest.Grant.Since > 0 && IsID(id) {
+		all, unread := g.History(ctx, newest.Name, newest.Edition)
+		if at := slices.IndexFunc(all, func(e Edition) bool { return e.ID() == id }); at >= 0 {
+			edition, err = all[at], nil
+		}
+		err = cmp.Or(unread, err)
+	}
+	if err == nil && (edition.IsWithdrawal() || newest.Withdraws(edition)) {
+		return Edition{}, fmt.Errorf("edition %d of %s %w", edition.Number, edition.Name, ErrWithdrawn)
+	}
+	return edition, err
+}
+
+func (g *Registry) editionBy(ctx context.Context, s series, id string) (Edition, error) {
 	errNone := fmt.Errorf("%.40q: %w", id, ErrNoSuchEdition)
 	number, ok := numberOf(id)
 	if !ok {
 		return Edition{}, errNone
 	}
-	if kept := g.kept(ctx, name); kept.ID() == id {
+	if kept := g.kept(ctx, s.name); kept.ID() == id {
 		return kept.Edition, nil
 	}
-	listing, err := g.Store.NotesBelow(ctx, editionsLabel(name.Title), name.Publisher, number)
+	listing, err := g.Store.NotesBelow(ctx, s.editions(), s.signer(), number)
 	if err != nil {
 		return Edition{}, err
 	}
-	for _, key := range listing.By(name.Publisher) {
+	for _, key := range listing.By(s.signer()) {
 		if key.Serial() != number {
 			break
 		}
-		r, err := readRecord(ctx, g.Store, g.Self.Network, name, key)
+		r, err := readRecord(ctx, g.Store, g.Self.Network, s.name, key)
 		if err != nil || r.ID() == id {
 			return r.Edition, err
 		}
 	}
 	if !listing.Complete {
-		return Edition{}, fmt.Errorf("edition %d of %s is not in reach: %w", number, name, listing.Err())
+		return Edition{}, fmt.Errorf("edition %d of %s is not in reach: %w", number, s.name, listing.Err())
 	}
 	return Edition{}, errNone
+}
+
+// Listed returns the editions of a course that are in reach and not withdrawn, newest first, and whether they are all.
+func (g *Registry) Listed(ctx context.Context, newest Resolved) (editions []Edition, complete bool) {
+	editions, doubts := g.inReach(ctx, newest.Name)
+	editions = slices.DeleteFunc(editions, func(e Edition) bool { return e.Number >= newest.Number || newest.Withdraws(e) })
+	return slices.Insert(editions, 0, newest.Edition), len(doubts) == 0 && newest.Confirmed
+}
+
+// inReach is editionsInReach within the time of one call. It returns only the doubts that may hide an edition which still stands.
+func (g *Registry) inReach(ctx context.Context, name Name) ([]Edition, []error) {
+	ctx, cancel := context.WithTimeout(ctx, due.Step(ctx))
+	defer cancel()
+	editions, doubts := editionsInReach(ctx, g.Store, g.Self.Network, name)
+	return editions, slices.DeleteFunc(doubts, func(err error) bool { return err == nil || errors.Is(err, errRecordGone) })
 }
 
 // Editions returns every edition that asked can ever have led to, newest first. It fails unless all can be read, and are this publisher's.
@@ -82,48 +123,75 @@ func Editions(ctx context.Context, store course.Store, network member.Network, a
 			return nil, fmt.Errorf("another publisher has claimed %s too", asked)
 		}
 	}
-	name := asked.by(publisher)
-	keys, err := recordKeys(ctx, store, name)
-	if err != nil {
+	editions, doubts := editionsInReach(ctx, store, network, asked.by(publisher))
+	if err := cmp.Or(doubts...); err != nil {
 		return nil, err
 	}
-	editions := make([]Edition, len(keys))
-	reads, ctx := errgroup.WithContext(ctx)
+	return editions, nil
+}
+
+// editionsInReach also returns the result of each listing and read, which is nil if it left nothing out.
+func editionsInReach(ctx context.Context, store course.Store, network member.Network, name Name) (editions []Edition, doubts []error) {
+	owners, doubts := readSeries(ctx, store, network, series{name: name})
+	all, read := slices.Clone(owners), map[ring.ID]bool{0: true}
+	for _, grantor := range owners {
+		if read[grantor.Grant.To] {
+			continue
+		}
+		read[grantor.Grant.To] = true
+		seconds, more := readSeries(ctx, store, network, series{name, grantor.Grant.To})
+		doubts = append(doubts, more...)
+		for _, r := range seconds {
+			before := slices.IndexFunc(owners, r.newerThan)
+			if before >= 0 && owners[before].admits(r) {
+				all = append(all, r)
+			}
+		}
+	}
+	for _, r := range all {
+		if !r.IsWithdrawal() {
+			editions = append(editions, r.Edition)
+		}
+	}
+	slices.SortStableFunc(editions, func(a, b Edition) int { return cmp.Compare(b.Number, a.Number) })
+	return editions, doubts
+}
+
+// readSeries returns the records of a series that can be read, newest first.
+func readSeries(ctx context.Context, store course.Store, network member.Network, s series) (records []record, doubts []error) {
+	keys, unlisted := recordKeys(ctx, store, s)
+	records, doubts = make([]record, len(keys)), make([]error, len(keys))
+	var reads errgroup.Group
 	reads.SetLimit(recordsAtOnce)
 	for i, key := range keys {
 		reads.Go(func() error {
-			r, err := readRecord(ctx, store, network, name, key)
-			if errors.Is(err, client.ErrGone) {
-				return fmt.Errorf("the record of edition %d was taken down", key.Serial())
+			records[i], doubts[i] = readRecord(ctx, store, network, s.name, key)
+			if errors.Is(doubts[i], client.ErrGone) {
+				doubts[i] = fmt.Errorf("the record of edition %d %w", key.Serial(), errRecordGone)
 			}
-			editions[i] = r.Edition
-			return err
+			return nil
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(editions, func(e Edition) bool { return e.Number == 0 }), nil
+	_ = reads.Wait() // each keeps its own error
+	return slices.DeleteFunc(records, func(r record) bool { return !r.exists() }), slices.Insert(doubts, 0, unlisted)
 }
 
-// recordKeys lists all the records of a full name. Pages overlap, since two records can have one number.
-func recordKeys(ctx context.Context, store course.Store, name Name) (keys []blob.Key, _ error) {
-	for from := uint32(math.MaxUint32); ; {
-		page, err := store.NotesBelow(ctx, editionsLabel(name.Title), name.Publisher, from)
-		if err != nil {
-			return nil, err
+// recordKeys lists the records of a series, and fails unless they are all. Pages overlap, since two records can have one number.
+func recordKeys(ctx context.Context, store course.Store, s series) (keys []blob.Key, doubt error) {
+	for from := s.lastNumber(); ; {
+		page, err := store.NotesBelow(ctx, s.editions(), s.signer(), from)
+		if err == nil && !page.Complete {
+			err = fmt.Errorf("not every edition of %s can be listed: %w", s.name, page.Err())
 		}
-		if !page.Complete {
-			return nil, fmt.Errorf("not every edition of %s can be listed: %w", name, page.Err())
-		}
-		keys = append(keys, page.By(name.Publisher)...)
-		if !page.EndsAmid(name.Publisher) {
-			slices.SortFunc(keys, blob.Key.Compare)
-			return slices.Compact(keys), nil
+		keys, doubt = append(keys, page.By(s.signer())...), cmp.Or(doubt, err)
+		slices.SortFunc(keys, blob.Key.Compare)
+		keys = slices.Compact(keys)
+		if !page.EndsAmid(s.signer()) {
+			return keys, doubt
 		}
 		last := keys[len(keys)-1].Serial()
 		if last == from {
-			return nil, fmt.Errorf("%s has more records of edition %d than can be listed", name, last)
+			return keys, fmt.Errorf("%s has more records of edition %d than can be listed", s.name, last)
 		}
 		from = last
 	}

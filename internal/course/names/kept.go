@@ -35,16 +35,23 @@ func (g *Registry) Peek(ctx context.Context, asked Name) (Resolved, []byte, erro
 	ctx, online, cancel := lookupLimits(ctx, due.Limit)
 	defer cancel()
 	found, err := g.look(ctx, online, asked)
-	if err == nil {
+	switch {
+	case err != nil:
+	case found.newest.disowns(found.served): // the name must stop leading there, also with no network
+		_, err = g.serve(ctx, asked, found.newest)
+	default:
 		err = g.rememberOwner(ctx, asked, found.newest)
 	}
-	return Resolved{Edition: found.newest.Edition, Confirmed: found.confirmed}, found.newest.note, err
+	if err == nil && found.newest.IsWithdrawal() {
+		err = found.withdrawn()
+	}
+	return found.newest.resolved(found.confirmed), found.newest.proof(), err
 }
 
 // kept returns the record of a course's whole edition, unless it has been taken down.
 func (g *Registry) kept(ctx context.Context, name Name) record {
-	r := parseRecord(g.Self.Network, g.Follower.Kept(name).Record)
-	if r.Name != name || g.isTakenDown(ctx, r.noteKey()) {
+	r := parseProof(g.Self.Network, g.Follower.Kept(name).Record)
+	if r.Name != name || g.stillStanding(ctx, r).Edition != r.Edition {
 		return record{}
 	}
 	return r

@@ -1,13 +1,16 @@
 package names
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -38,21 +41,48 @@ func (m memory) get(ctx context.Context, slot string) ([]byte, error) {
 	return m.use(ctx, 1, func() ([]byte, error) { return m.read(slot) })
 }
 
-// replace stores note if it supersedes what the slot holds, and returns what the slot then holds.
-// That is synced, unless the disk takes no writes.
-func (m memory) replace(ctx context.Context, slot string, note []byte, supersedes func(old []byte) bool) ([]byte, error) {
+// update stores what next makes of a slot's text, and returns that. It is synced, unless the disk takes no writes.
+func (m memory) update(ctx context.Context, slot string, next func(held []byte) []byte) ([]byte, error) {
 	held, err := m.get(ctx, slot)
-	if err != nil || !supersedes(held) && !m.isBehind.Load() {
+	if err != nil || bytes.Equal(next(held), held) && !m.isBehind.Load() {
 		return held, err
 	}
 	return m.use(ctx, readersAtOnce, func() ([]byte, error) {
 		held, err := m.read(slot)
-		if err == nil && supersedes(held) {
-			held, m.unsaved[slot] = note, note
+		if err != nil {
+			return nil, err
+		}
+		text := next(held)
+		if !bytes.Equal(text, held) {
+			m.unsaved[slot] = text
 		}
 		m.save()
-		return held, err
+		return text, nil
 	})
+}
+
+// all returns the text of every slot, and perhaps older ones too.
+func (m memory) all(ctx context.Context) ([][]byte, error) {
+	var texts [][]byte
+	_, err := m.use(ctx, 1, func() ([]byte, error) {
+		texts = slices.Collect(maps.Values(m.unsaved))
+		files, err := os.ReadDir(m.dir)
+		for _, file := range files {
+			text, err := os.ReadFile(filepath.Join(m.dir, file.Name()))
+			if err != nil {
+				return nil, err
+			}
+			texts = append(texts, text)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		return nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return texts, nil
 }
 
 // save writes what is unsaved, until the disk refuses.

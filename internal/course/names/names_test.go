@@ -59,6 +59,11 @@ func (w world) publish(g *Registry, name Name, key byte) Resolved {
 	return edition
 }
 
+func sign(self member.Credential, e Edition) record {
+	e.Name = e.Name.by(self.ID)
+	return newRecord(self, e, Terms{})
+}
+
 // notesOf returns the keys that an event adds to the network.
 func (w world) notesOf(event func()) []blob.Key {
 	before := w.Keys()
@@ -186,9 +191,9 @@ func TestForgeriesAndReplaysChangeNothing(t *testing.T) {
 		foreigner := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
 		impostor := mallory.Self
 		impostor.ID = alice.Self.ID
-		records := []record{sign(alice.Self, first.Edition), sign(alice.Self, Edition{Name{Title: "other"}, 9, blob.Key{66}, time.Now()})}
+		records := []record{sign(alice.Self, first.Edition), sign(alice.Self, Edition{Name{Title: "other"}, 9, blob.Key{66}, time.Now(), 0})}
 		for _, signer := range []member.Credential{foreigner, impostor, mallory.Self} {
-			records = append(records, sign(signer, Edition{algebra, 9, blob.Key{66}, time.Now()}))
+			records = append(records, sign(signer, Edition{algebra, 9, blob.Key{66}, time.Now(), 0}))
 		}
 		for _, r := range records {
 			alice.Store.PostNote(w.Context(), editionsLabel("algebra"), 9, r.note)
@@ -196,7 +201,7 @@ func TestForgeriesAndReplaysChangeNothing(t *testing.T) {
 		w.expect(algebra, 2)
 
 		reader := w.member(false)
-		reader.Store.PostNote(w.Context(), editionsLabel("algebra"), 1, sign(reader.Self, Edition{algebra, 1, blob.Key{66}, time.Now()}).note)
+		reader.Store.PostNote(w.Context(), editionsLabel("algebra"), 1, sign(reader.Self, Edition{algebra, 1, blob.Key{66}, time.Now(), 0}).note)
 		w.expectError(algebra.by(reader.Self.ID), client.ErrNotFound)
 	})
 }
@@ -207,7 +212,7 @@ func TestAnEditionSignedAfterARevocationDoesNotCount(t *testing.T) {
 		hers := w.publish(alice, algebra, 1).Name
 		time.Sleep(time.Minute)
 		w.Revoke(alice.Self.ID)
-		alice.Store.PostNote(w.Context(), editionsLabel("algebra"), 2, sign(alice.Self, Edition{algebra, 2, blob.Key{66}, time.Now()}).note)
+		alice.Store.PostNote(w.Context(), editionsLabel("algebra"), 2, sign(alice.Self, Edition{algebra, 2, blob.Key{66}, time.Now(), 0}).note)
 		w.expect(algebra, 1)
 		w.expect(hers, 1)
 	})
@@ -422,7 +427,7 @@ func FuzzParse(f *testing.F) {
 
 func FuzzParseRecord(f *testing.F) {
 	self := member.NewIssuer().Issue(member.Terms{Campus: "north", MayPublish: true})
-	signed := sign(self, Edition{algebra, 7, blob.Key{1}, time.Unix(5, 0)})
+	signed := sign(self, Edition{algebra, 7, blob.Key{1}, time.Unix(5, 0), 0})
 	f.Add(signed.note)
 	f.Fuzz(func(t *testing.T, note []byte) {
 		if r := parseRecord(self.Network, note); r.exists() && r.Edition != signed.Edition {

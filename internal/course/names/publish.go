@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +13,6 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
 	"driftwood/internal/due"
-	"driftwood/internal/ring"
 )
 
 const (
@@ -30,7 +27,7 @@ const (
 
 var errPublishLate = fmt.Errorf("%w: the edition could not be stored in time, though it may yet be seen: publish it again", client.ErrRetryLater)
 
-// Publish makes key the newest edition of this member's course. A bare name also claims the title,
+// Publish makes key the newest edition of a course that this member may publish. A bare name also claims the title,
 // unless a gap may hide another's claim: the edition then has its full name only.
 // The claim and the edition are put even if they are there already, so that each has three copies now.
 func (g *Registry) Publish(ctx context.Context, asked Name, key blob.Key) (Resolved, error) {
@@ -42,11 +39,26 @@ type Condition func(newest Edition) bool
 
 // PublishIf is Publish, but changes nothing unless the condition holds. A nil one always does.
 func (g *Registry) PublishIf(ctx context.Context, asked Name, key blob.Key, holds Condition) (Resolved, error) {
+	return g.Revise(ctx, asked, Revision{Key: &key, If: holds})
+}
+
+// A draft is what the next edition is to say. It begins as the newest.
+type draft struct {
+	key blob.Key
+	Terms
+}
+
+// A change makes the next edition of a course.
+type change struct {
+	edit    func(*draft) error
+	setsKey bool // so it can begin a course, and does without the newest edition if that is lost
+	holds   Condition
+}
+
+// apply signs and stores the edition that a change makes, within the time of one call.
+func (g *Registry) apply(ctx context.Context, asked Name, c change) (Resolved, error) {
 	if !g.Self.MayPublish {
 		return Resolved{}, fmt.Errorf("%w: this node's credential has no right to publish", client.ErrForbidden)
-	}
-	if asked.Qualified && asked.Publisher != g.Self.ID {
-		return Resolved{}, fmt.Errorf("%w: only its own publisher's node can sign for %s", client.ErrForbidden, asked)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, due.Step(ctx)+diskLimit, errPublishLate)
 	defer cancel()
@@ -59,7 +71,7 @@ func (g *Registry) PublishIf(ctx context.Context, asked Name, key blob.Key, hold
 	go func() { // a put cannot be called off, and the next edition waits for it
 		defer turn.Release(1)
 		var err error
-		edition, err = g.publish(ctx, asked, key, holds)
+		edition, err = g.publish(ctx, asked, c)
 		done <- err
 	}()
 	select {
@@ -72,127 +84,75 @@ func (g *Registry) PublishIf(ctx context.Context, asked Name, key blob.Key, hold
 
 // publish has the edition's number stored before the edition. One that is refused may still turn up,
 // and whoever signs the next, on any machine, then knows to count higher.
-func (g *Registry) publish(ctx context.Context, asked Name, key blob.Key, holds Condition) (Resolved, error) {
-	name := asked.by(g.Self.ID)
-	s, err := g.survey(ctx, asked)
-	if err == nil && holds != nil {
-		err = s.check(name, holds)
+func (g *Registry) publish(ctx context.Context, asked Name, c change) (Resolved, error) {
+	s, err := g.surveyToSign(ctx, asked)
+	if err != nil {
+		return Resolved{}, err
 	}
+	next, err := s.draft(c)
+	claims := !asked.Qualified && s.own.second == 0
 	fullNameOnly := false
-	if err == nil && !asked.Qualified {
-		err = g.ownTitle(ctx, name.Title, s.claims)
+	if err == nil && claims {
+		err = g.ownTitle(ctx, asked.Title, s.claims)
 		fullNameOnly = errors.Is(err, client.ErrGap)
 	}
 	if fullNameOnly {
-		asked, err = name, nil
+		asked, claims, err = s.own.name, false, nil
 	}
 	if err != nil {
 		return Resolved{}, err
 	}
-	r, err := g.nextRecord(name, key, s)
+	r, err := g.nextRecord(next, s)
 	if err != nil {
 		return Resolved{}, err
 	}
-	g.signed.Put(name.Title, r.Number, 1)
+	g.signed.Put(s.own.subject(), r.Number, 1)
 	var posts errgroup.Group
-	posts.Go(func() error { return g.post(ctx, numbersLabel(name.Title), r.Number, nil) })
-	if !asked.Qualified {
-		posts.Go(func() error { return g.post(ctx, claimsLabel(name.Title), 0, nil) })
+	posts.Go(func() error { return g.post(ctx, s.own.numbers(), r.Number, nil) })
+	if claims {
+		posts.Go(func() error { return g.post(ctx, claimsLabel(asked.Title), 0, nil) })
 	}
 	if err := posts.Wait(); err != nil {
 		return Resolved{}, err
 	}
-	if err := g.post(ctx, editionsLabel(name.Title), r.Number, r.note); err != nil {
+	if s.newest.Grant.To == 0 {
+		err = g.post(ctx, s.own.editions(), r.Number, r.note)
+	} else {
+		err = g.postShared(ctx, r, s)
+	}
+	if err != nil {
 		return Resolved{}, err
 	}
 	_, err = g.serve(ctx, asked, r)
-	return Resolved{r.Edition, s.editions.Complete && s.numbers.Complete, fullNameOnly}, err
+	edition := r.resolved(s.isComplete())
+	edition.FullNameOnly = fullNameOnly
+	return edition, err
 }
 
-// survey is what is known of a course before an edition is signed.
-type survey struct {
-	claims, editions, numbers course.Listing
-	newest                    record
-	signed                    uint32 // the last number that this process has signed, or 0
-	allRead                   bool   // no listed record that might be newer is out of reach
-}
-
-// survey fails unless a quorum has listed the course's numbers, or this process has signed the last. A disk's word would
-// not do for that, since it may be an old copy.
-func (g *Registry) survey(ctx context.Context, asked Name) (s survey, _ error) {
-	name := asked.by(g.Self.ID)
-	soon, cancel := context.WithTimeout(ctx, readLimit) // it may do without a quorum
-	defer cancel()
-	own := func(label string) course.Listing {
-		return patiently(soon, func() course.Listing { return g.list(soon, label, name.Publisher) })
-	}
-	var lists sync.WaitGroup
-	lists.Go(func() { s.editions = own(editionsLabel(name.Title)) })
-	lists.Go(func() { s.numbers = own(numbersLabel(name.Title)) })
-	if !asked.Qualified {
-		s.claims = g.listAuthors(soon, claimsLabel(name.Title))
-	}
-	lists.Wait()
-	s.signed, _ = g.signed.Get(name.Title)
-	for _, listing := range []course.Listing{s.editions, s.numbers} {
-		if !listing.Final() && s.signed == 0 {
-			return s, fmt.Errorf("the next edition of %s cannot be numbered while earlier ones may be out of reach: %w", name, listing.Err())
-		}
-	}
-	served, err := g.recall(ctx, servedSlot(name))
-	online, cancel := context.WithTimeout(ctx, readLimit)
-	defer cancel()
-	s.newest, s.allRead = g.newest(online, name, s.editions, served)
-	return s, err
-}
-
-func (s survey) check(name Name, holds Condition) error {
-	switch {
-	case !s.allRead:
-		return fmt.Errorf("%w: the newest edition of %s is out of reach, so the condition cannot be checked", client.ErrRetryLater, name)
-	case holds(s.newest.Edition):
-		return nil
-	case s.newest.exists():
-		return fmt.Errorf("%w: the newest edition of %s is %s", client.ErrPrecondition, name, s.newest.ID())
-	}
-	return fmt.Errorf("%w: %s has no edition", client.ErrPrecondition, name)
-}
-
-// highestNumber is at least that of every edition that can ever turn up, whichever machine signed it.
-func (s survey) highestNumber(publisher ring.ID, now time.Time) int64 {
-	highest := int64(max(s.newest.Number, s.signed))
-	for _, listing := range []course.Listing{s.editions, s.numbers} {
-		for _, key := range listing.By(publisher) { // those that are lost too
-			highest = max(highest, int64(key.Serial()))
-		}
-		switch {
-		case listing.Gap != nil && listing.WriteOffs > 0:
-			// What a write-off hides was numbered before it, and so in an earlier range.
-			highest = max(highest, firstRange+rangeSize*int64(listing.WriteOffs-1))
-		case !listing.Complete:
-			// The last resort against what nobody in reach can know of: a clone's editions, or those that restored keepers have lost.
-			highest = max(highest, min(now.Unix(), firstRange-rangeSize))
-		}
-	}
-	return highest
-}
-
-// nextRecord returns a record of key that outranks every other of the course. That may be the newest itself.
-func (g *Registry) nextRecord(name Name, key blob.Key, s survey) (record, error) {
-	now := g.Node.NetworkTime()
-	highest := s.highestNumber(name.Publisher, now)
+// nextRecord returns a record of a draft that outranks every other of the course. That may be the newest itself.
+func (g *Registry) nextRecord(next draft, s survey) (record, error) {
+	now, name := g.Node.NetworkTime(), s.own.name
+	highest := s.highestNumber(now)
 	isNewest := s.allRead && s.newest.exists() && int64(s.newest.Number) == highest
+	isOwn := s.newest.series() == s.own && s.newest.Number > s.othersHighest()
 	switch {
-	case isNewest && s.newest.Key == key:
+	case isNewest && isOwn && next == draft{s.newest.Key, s.newest.Terms}:
 		return s.newest, nil
 	case s.newest.saysMore:
 		return record{}, fmt.Errorf("%w: a later version of Driftwood signed the newest edition of %s: upgrade this node", client.ErrForbidden, name)
-	case highest >= math.MaxUint32:
+	case highest >= int64(s.own.lastNumber()):
 		return record{}, fmt.Errorf("%w: %s has run out of edition numbers: choose another name", client.ErrConflict, name)
+	}
+	number := uint32(highest + 1)
+	if next.Grant.To != s.newest.Grant.To {
+		next.Grant.Since = number
+	}
+	if s.newest.IsWithdrawal() { // the course begins afresh
+		next.first, next.withdrawn = s.newest.Number, ""
 	}
 	// Dates order nothing here. But clients that sync go by them, to the second.
 	date := slices.MaxFunc([]time.Time{now, s.newest.Time.Add(time.Second)}, time.Time.Compare)
-	return sign(g.Self, Edition{name, uint32(highest + 1), key, date}), nil
+	return join(s.newest, newRecord(g.Self, Edition{name, number, next.key, date, s.own.second}, next.Terms)), nil
 }
 
 func (g *Registry) post(ctx context.Context, label string, serial uint32, text []byte) error {

@@ -93,13 +93,13 @@ func TestEveryEditionIsFoundPastTheFirstPageAndHasALaterSecond(t *testing.T) {
 			w.Fatal(len(editions), err)
 		}
 		for i, edition := range editions[1:] {
-			found, err := alice.Edition(w.Context(), newest.Name, edition.ID())
+			found, err := alice.Edition(w.Context(), newest, edition.ID())
 			if found != edition || edition.Time.Unix() >= editions[i].Time.Unix() {
 				w.Fatalf("%+v comes before %+v, and is found as %+v, %v", edition, editions[i], found, err)
 			}
 		}
 		for _, id := range []string{"3-ffffffffffff", "99-000000000000", "3", "99999999999-000000000000"} {
-			if _, err := alice.Edition(w.Context(), newest.Name, id); !errors.Is(err, ErrNoSuchEdition) {
+			if _, err := alice.Edition(w.Context(), newest, id); !errors.Is(err, ErrNoSuchEdition) {
 				w.Errorf("%s: %v", id, err)
 			}
 		}

@@ -1,11 +1,12 @@
 // Package names points a course's name at its newest edition, with signed notes.
 //
-// "title@publisher" leads to the highest-numbered edition that this member has signed. A bare "title"
-// belongs to the one member that won the bidding for it. A node remembers what it has served, and never goes back
-// on that. docs/design/names.md has the argument.
+// "title@publisher" leads to the highest-numbered edition that this member, or the second publisher that it names, has signed.
+// A bare "title" belongs to the one member that won the bidding for it. A node remembers what it has served,
+// and never goes back on that. docs/design/names.md has the argument.
 package names
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -71,21 +72,51 @@ func ownerSlot(title string) string { return "owner " + title }          // any 
 
 // recall returns a slot's record, unless its note has been taken down since.
 func (g *Registry) recall(ctx context.Context, slot string) (record, error) {
-	note, err := g.memory.get(ctx, slot)
-	r := parseRecord(g.Self.Network, note)
-	if r.exists() && g.isTakenDown(ctx, r.noteKey()) {
-		return record{}, err
+	proof, err := g.memory.get(ctx, slot)
+	return g.stillStanding(ctx, parseProof(g.Self.Network, proof)), err
+}
+
+// stillStanding is what takedowns have left of a record and its grantor.
+func (g *Registry) stillStanding(ctx context.Context, r record) record {
+	switch {
+	case !r.exists() || g.isTakenDown(ctx, r.owners().noteKey()):
+		return record{}
+	case r.Second != 0 && g.isTakenDown(ctx, r.noteKey()):
+		return r.owners()
 	}
-	return r, err
+	return r
 }
 
 // advance remembers r unless the slot has a newer record, and returns the newer of the two.
 func (g *Registry) advance(ctx context.Context, slot string, r record) (record, error) {
-	note, err := g.memory.replace(ctx, slot, r.note, func(note []byte) bool {
-		old := parseRecord(g.Self.Network, note)
-		return r.newerThan(old) || old.newerThan(r) && g.isTakenDown(ctx, old.noteKey())
+	own := r.proof()
+	proof, err := g.memory.update(ctx, slot, func(held []byte) []byte {
+		if bytes.Equal(held, own) {
+			return held
+		}
+		return join(r, g.stillStanding(ctx, parseProof(g.Self.Network, held))).proof()
 	})
-	return parseRecord(g.Self.Network, note), err
+	if bytes.Equal(proof, own) {
+		return r, err
+	}
+	return parseProof(g.Self.Network, proof), err
+}
+
+// Own returns the newest edition that this node remembers of each course that its member may publish. It asks no other node.
+func (g *Registry) Own(ctx context.Context) ([]Resolved, error) {
+	proofs, err := g.memory.all(ctx)
+	newest := map[Name]record{}
+	for _, proof := range proofs {
+		r := parseProof(g.Self.Network, proof)
+		newest[r.Name] = join(newest[r.Name], r)
+	}
+	var own []Resolved
+	for name, r := range newest {
+		if name.Publisher == g.Self.ID || r.Grant.To == g.Self.ID {
+			own = append(own, r.resolved(false))
+		}
+	}
+	return own, err
 }
 
 // isTakenDown goes by the orders that this node has. In doubt, a note stands.

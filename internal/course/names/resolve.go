@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,9 @@ const (
 // Resolved is the newest edition in reach, and never older than one that this node has served.
 type Resolved struct {
 	Edition
-	Confirmed bool // no newer edition had been acknowledged when the lookup began
+	Terms
+	Record    blob.Key // the key of the edition's signed note
+	Confirmed bool     // no newer edition had been acknowledged when the lookup began
 	// FullNameOnly says that Publish could not claim the title.
 	FullNameOnly bool
 }
@@ -45,16 +48,20 @@ func (g *Registry) resolve(ctx context.Context, asked Name, patience time.Durati
 	}
 	g.Follower.Heard(found.newest.Edition)
 	answer := found.newest
-	if !found.confirmed && !found.final && found.kept.exists() { // a newer record is in reach, perhaps, but its files need not be
+	inDoubt := !found.confirmed && !found.final
+	if inDoubt && found.kept.exists() && !answer.disowns(found.kept) { // a newer record is in reach, perhaps, but its files need not be
 		answer = found.kept
 	}
-	if answer, err = g.serve(ctx, asked, answer); err != nil {
+	answer, err = g.serve(ctx, asked, answer)
+	switch {
+	case err != nil:
 		return Resolved{}, err
-	}
-	if !found.confirmed && !found.final {
+	case answer.IsWithdrawal():
+		return Resolved{}, found.withdrawn()
+	case inDoubt:
 		g.recent.Put(asked, answer.Name, 1)
 	}
-	return Resolved{Edition: answer.Edition, Confirmed: found.confirmed && !answer.saysMore}, nil
+	return answer.resolved(found.confirmed), nil
 }
 
 // lookupLimits returns the context of a whole lookup, and that of its calls to other nodes.
@@ -70,9 +77,19 @@ func lookupLimits(ctx context.Context, patience time.Duration) (whole, online co
 // A sighting is what a lookup has found, before anything is served.
 type sighting struct {
 	newest    record
+	served    record // the newest that this node had before
 	kept      record // the edition that is whole on this machine, unless a newer one has been served
 	confirmed bool
-	final     bool // no more answers could add to the listing
+	final     bool // no more answers could add to the listings
+	gap       error
+}
+
+// withdrawn is the answer for a course whose newest record in reach withdraws it.
+func (s sighting) withdrawn() error {
+	if s.confirmed {
+		return fmt.Errorf("%s %w", s.newest.Name, ErrWithdrawn)
+	}
+	return fmt.Errorf("%s was withdrawn, and nobody can say whether it has been published again: %w", s.newest.Name, cmp.Or(s.gap, client.ErrRetryLater))
 }
 
 func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, error) {
@@ -97,20 +114,25 @@ func (g *Registry) look(ctx, online context.Context, asked Name) (sighting, erro
 		return sighting{}, err
 	}
 	kept := g.kept(ctx, name)
-	if kept.newerThan(served) {
-		served = kept
-	} else if served.newerThan(kept) {
+	served = join(served, kept)
+	if served.Edition != kept.Edition {
 		kept = record{}
 	}
-	newest, allRead := g.newest(online, name, listing, served)
-	confirmed := ownerIsSure && listing.Complete && allRead
+	newest, allRead := g.newest(online, series{name: name}, listing, served.owners())
+	found := sighting{join(newest, served), served, kept, ownerIsSure && listing.Complete && allRead, listing.Final(), listing.Gap}
 	if !newest.exists() {
 		if len(listing.By(name.Publisher)) > 0 { // it is known, and may come into reach
-			listing.Gap = nil
+			found.gap = nil
 		}
-		return sighting{}, absent(name, confirmed, listing.Gap)
+		return sighting{}, absent(name, found.confirmed, found.gap)
 	}
-	return sighting{newest, kept, confirmed, listing.Final()}, nil
+	if seconds := (series{name, newest.Grant.To}); seconds.second != 0 && !newest.IsWithdrawal() {
+		listing = g.listOf(online, seconds, seconds.editions())
+		found.newest, allRead = g.newest(online, seconds, listing, found.newest)
+		found.confirmed = found.confirmed && listing.Complete && allRead
+		found.final = found.final && listing.Final()
+	}
+	return found, nil
 }
 
 // Recent is Resolve for bursts of calls, which share their lookups. Only one that began after a call can confirm it.
@@ -119,8 +141,9 @@ func (g *Registry) Recent(ctx context.Context, asked Name) (Resolved, error) {
 	if name, ok := g.recent.Get(asked); ok {
 		ctx, cancel := context.WithTimeout(ctx, diskLimit)
 		defer cancel()
-		if served, err := g.recall(ctx, servedSlot(name)); err != nil || served.exists() {
-			return Resolved{Edition: served.Edition}, err
+		served, err := g.recall(ctx, servedSlot(name))
+		if err != nil || served.exists() && !served.IsWithdrawal() {
+			return served.resolved(false), err
 		}
 	}
 	for waited := false; ; waited = true {
@@ -159,8 +182,12 @@ func (g *Registry) rememberOwner(ctx context.Context, asked Name, r record) erro
 	if asked.Qualified {
 		return nil
 	}
-	isOthers := func(old []byte) bool { return parseRecord(g.Self.Network, old).Name != r.Name }
-	_, err := g.memory.replace(ctx, ownerSlot(asked.Title), r.note, isOthers)
+	_, err := g.memory.update(ctx, ownerSlot(asked.Title), func(held []byte) []byte {
+		if parseRecord(g.Self.Network, held).Name == r.Name {
+			return held
+		}
+		return r.owners().note
+	})
 	return err
 }
 
@@ -170,11 +197,20 @@ func (g *Registry) list(ctx context.Context, label string, from ring.ID) course.
 	return listing
 }
 
+// listOf lists one of the labels of a series.
+func (g *Registry) listOf(ctx context.Context, s series, label string) course.Listing {
+	if s.second == 0 {
+		return g.list(ctx, label, s.signer())
+	}
+	listing, _ := g.Store.NotesBelow(ctx, label, s.second, s.lastNumber())
+	return listing
+}
+
 // newest returns the newest of known and the listed editions that can be read, and whether every listed record that
 // might be newer was read.
-func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing, known record) (newest record, allRead bool) {
+func (g *Registry) newest(ctx context.Context, s series, listing course.Listing, known record) (newest record, allRead bool) {
 	newest, allRead = known, true
-	for _, key := range listing.By(name.Publisher) { // highest number first
+	for _, key := range listing.By(s.signer()) { // highest number first
 		if key.Serial() < newest.Number {
 			return newest, allRead
 		}
@@ -182,13 +218,12 @@ func (g *Registry) newest(ctx context.Context, name Name, listing course.Listing
 			continue
 		}
 		patience, cancel := context.WithTimeout(ctx, readLimit)
-		r, err := readRecord(patience, g.Store, g.Self.Network, name, key)
+		r, err := readRecord(patience, g.Store, g.Self.Network, s.name, key)
 		cancel()
 		if err != nil && !errors.Is(err, client.ErrGone) {
 			allRead = false
-		} else if r.newerThan(newest) {
-			newest = r
 		}
+		newest = join(newest, r)
 	}
-	return newest, allRead && !listing.EndsAmid(name.Publisher)
+	return newest, allRead && !listing.EndsAmid(s.signer())
 }

@@ -75,7 +75,12 @@ func (g *Registry) servedOwner(ctx context.Context, title string, claims course.
 		return nil, err
 	}
 	if g.hasLostClaim(ctx, title, claims, r.Name.Publisher) { // which a listing may not show next time
-		_, _ = g.memory.replace(ctx, ownerSlot(title), nil, func(old []byte) bool { return slices.Equal(old, note) })
+		_, _ = g.memory.update(ctx, ownerSlot(title), func(held []byte) []byte {
+			if slices.Equal(held, note) {
+				return nil
+			}
+			return held
+		})
 		return nil, nil
 	}
 	return []ring.ID{r.Name.Publisher}, nil

@@ -120,11 +120,11 @@ func (c *Courses) Find(ctx context.Context, ref, path string) (Found, error) {
 func (c *Courses) InEdition(ctx context.Context, newest Found, id, path string) (Found, error) {
 	edition := *newest.Edition
 	if edition.ID() != id {
-		earlier, err := c.registry.Edition(ctx, edition.Name, id)
+		earlier, err := c.registry.Edition(ctx, edition, id)
 		if err != nil {
 			return Found{}, err
 		}
-		edition = names.Resolved{Edition: earlier}
+		edition = names.Resolved{Edition: earlier, Terms: edition.Terms}
 	}
 	entry, err := c.entryAt(ctx, edition.Key, path)
 	return Found{Entry: entry, Edition: &edition, held: true}, err

@@ -1,0 +1,75 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+)
+
+// A Revision says in what the next edition differs from the newest. What is nil stays as it is.
+type Revision struct {
+	Key                          *blob.Key
+	Title, Lecturer, Description *string
+	Unlisted                     *bool
+	If                           Condition
+}
+
+// Revise is Publish for any of a course's files, description and place in the catalogue.
+func (g *Registry) Revise(ctx context.Context, asked Name, to Revision) (Resolved, error) {
+	return g.apply(ctx, asked, change{setsKey: to.Key != nil, holds: to.If, edit: func(d *draft) (err error) {
+		if to.Key != nil {
+			d.key = *to.Key
+			d.restore(d.key)
+		}
+		d.Unlisted = *cmp.Or(to.Unlisted, &d.Unlisted)
+		d.About, err = About{*cmp.Or(to.Title, &d.Title), *cmp.Or(to.Lecturer, &d.Lecturer), *cmp.Or(to.Description, &d.Description)}.Tidy()
+		return err
+	}})
+}
+
+// Withdraw ends a course, and all its editions so far. The name stays its owner's, who can publish under it again.
+func (g *Registry) Withdraw(ctx context.Context, asked Name) (Resolved, error) {
+	return g.apply(ctx, asked, change{edit: func(d *draft) error {
+		d.key = NoFiles
+		return nil
+	}})
+}
+
+// WithdrawEdition withdraws an edition, and all others that have the same files. If those are the newest, the course
+// goes back to the last that had others.
+func (g *Registry) WithdrawEdition(ctx context.Context, asked Name, number uint32) (Resolved, error) {
+	newest, err := g.Resolve(ctx, asked)
+	if err != nil {
+		return Resolved{}, err
+	}
+	editions, doubts := g.inReach(ctx, newest.Name)
+	at := slices.IndexFunc(editions, func(e Edition) bool { return e.Number == number })
+	if len(doubts) > 0 && (at < 0 || editions[at].Key == newest.Key) {
+		return Resolved{}, fmt.Errorf("not every edition of %s is in reach, so publish the files that it should have first: %w", asked, doubts[0])
+	}
+	if at < 0 {
+		return Resolved{}, fmt.Errorf("%d: %w", number, ErrNoSuchEdition)
+	}
+	unwanted, next := editions[at].Key, newest.Key
+	if next == unwanted {
+		left := slices.DeleteFunc(editions, func(e Edition) bool { return e.Key == unwanted || newest.Withdraws(e) })
+		if len(left) == 0 {
+			return Resolved{}, fmt.Errorf("%w: %s has no other files to go back to: publish some first, or withdraw the whole course", client.ErrInvalid, asked)
+		}
+		next = left[0].Key
+	}
+	unchanged := func(e Edition) bool { return e.ID() == newest.ID() }
+	edition, err := g.apply(ctx, newest.Name, change{holds: unchanged, edit: func(d *draft) error {
+		d.key = next
+		return d.withdraw(unwanted)
+	}})
+	if errors.Is(err, client.ErrPrecondition) {
+		err = fmt.Errorf("%w: %s has just had a new edition: try again", client.ErrRetryLater, asked)
+	}
+	return edition, err
+}

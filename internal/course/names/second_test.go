@@ -1,0 +1,158 @@
+package names
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/coursetest"
+)
+
+// ok returns the result of a change that must succeed.
+func (w world) ok(edition Resolved, err error) Resolved {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+	return edition
+}
+
+func (w world) refused(want error) func(Resolved, error) {
+	return func(edition Resolved, err error) {
+		w.Helper()
+		if !errors.Is(err, want) {
+			w.Fatalf("got %+v, %v; want %v", edition, err, want)
+		}
+	}
+}
+
+func TestASecondMemberPublishesForAsLongAsTheOwnerLets(t *testing.T) {
+	inWorld(t, func(w world) {
+		ctx, alice, bob, student := w.Context(), w.member(true), w.member(true), w.member(false)
+		hers := w.publish(alice, algebra, 1).Name
+		his := w.publish(bob, algebra.by(bob.Self.ID), 9).Name
+		w.ok(alice.Revise(ctx, algebra, Revision{Title: new("Algebra")}))
+		w.ok(alice.Share(ctx, algebra, bob.Self.ID))
+
+		byBob := w.publish(bob, algebra, 2)
+		if byBob.Name != hers || byBob.Second != bob.Self.ID || byBob.Title != "Algebra" || w.publish(bob, hers, 2).Number != byBob.Number {
+			w.Fatalf("his edition is %+v", byBob)
+		}
+		w.expectAt(student, algebra, 2, true)
+		w.expect(his, 9)
+		w.Outage(w.Keys()...)
+		w.expectAt(New(student.Config), algebra, 2, false)
+		w.refused(client.ErrRetryLater)(alice.Publish(ctx, algebra, blob.Key{7}))
+		w.refused(client.ErrRetryLater)(bob.Publish(ctx, algebra, blob.Key{7}))
+		w.Return()
+
+		w.refused(client.ErrForbidden)(bob.Withdraw(ctx, algebra))
+		w.refused(client.ErrForbidden)(bob.Share(ctx, algebra, student.Self.ID))
+		w.refused(client.ErrForbidden)(bob.Revise(ctx, algebra, Revision{Key: &blob.Key{7}, Title: new("Mine")}))
+		w.publish(alice, algebra, 3)
+		w.expectAt(student, algebra, 3, true)
+		w.publish(bob, hers, 4)
+
+		last := w.ok(alice.Share(ctx, algebra, 0))
+		w.expect(algebra, 4)
+		w.refused(client.ErrForbidden)(bob.Publish(ctx, hers, blob.Key{5}))
+		w.refused(client.ErrConflict)(bob.Publish(ctx, algebra, blob.Key{5}))
+		if found, err := student.Edition(ctx, last, byBob.ID()); err != nil || found.Key != byBob.Key {
+			w.Errorf("his earlier edition is now %+v, %v", found, err)
+		}
+	})
+}
+
+func TestAnOwnerIsRidOfAHostileSecondPublisher(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, bob, student := w.member(true), w.member(true), w.member(false)
+		hers := w.publish(alice, algebra, 1).Name
+		forge := func(number uint32, terms Terms) {
+			r := newRecord(bob.Self, Edition{hers, number, blob.Key{66}, time.Now(), bob.Self.ID}, terms)
+			bob.Store.PostNote(w.Context(), r.series().editions(), number, r.note)
+			bob.Store.PostNote(w.Context(), editionsLabel(hers.Title), number, r.note)
+		}
+		forge(5, Terms{})
+		w.expect(algebra, 1)
+		shared := w.ok(alice.Share(w.Context(), algebra, bob.Self.ID))
+		w.expect(algebra, 1)
+		forge(math.MaxUint32, shared.Terms)
+		forge(3_999_999_000, shared.Terms)
+		w.expectAt(student, algebra, 66, true)
+
+		w.ok(alice.Share(w.Context(), algebra, 0))
+		w.publish(alice, algebra, 1)
+		forge(3_999_999_999, shared.Terms)
+		w.expectAt(student, algebra, 1, true)
+		w.expect(algebra, 1)
+	})
+}
+
+// Both publishers work at once while the owner ends the grant, calls take random times, and some fail.
+func TestNoEditionIsConfirmedOnceTheOtherPublishersHasSupersededIt(t *testing.T) {
+	for range 60 {
+		inWorld(t, func(w world) {
+			ctx, alice, bob, student := w.Context(), w.member(true), w.member(true), w.member(false)
+			hers := w.publish(alice, algebra, 1).Name
+			w.ok(alice.Share(ctx, algebra, bob.Self.ID))
+			w.Before(func(call coursetest.Call) error {
+				time.Sleep(rand.N(10 * time.Millisecond))
+				if call.Method == "PostNote" && rand.N(3) == 0 {
+					time.Sleep(rand.N(500 * time.Millisecond))
+				}
+				if rand.N(50) == 0 {
+					return client.ErrRetryLater
+				}
+				return nil
+			})
+			var mu sync.Mutex
+			var highest atomic.Uint32
+			keys := map[uint32]blob.Key{}
+			note := func(e Resolved, err error) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				if other, twice := keys[e.Number]; err == nil && twice && other != e.Key {
+					w.Errorf("two editions were acknowledged as number %d", e.Number)
+				}
+				keys[e.Number] = e.Key
+				highest.Store(max(highest.Load(), e.Number))
+				return err == nil
+			}
+			var ended atomic.Bool
+			var all sync.WaitGroup
+			all.Go(func() {
+				note(alice.Publish(ctx, hers, blob.Key{2}))
+				if !note(client.Retry(ctx, 10*time.Minute, func() (Resolved, error) { return alice.Share(ctx, hers, 0) })) {
+					w.Error("she cannot end the grant")
+				}
+				ended.Store(true)
+			})
+			all.Go(func() {
+				for key := range byte(12) {
+					tooLate := ended.Load()
+					if note(bob.Publish(ctx, hers, blob.Key{10 + key})) && tooLate {
+						w.Error("he published after his grant had ended")
+					}
+				}
+			})
+			read := func() {
+				acknowledged := highest.Load()
+				if e, _ := student.Resolve(ctx, hers); e.Confirmed && e.Number < acknowledged {
+					w.Errorf("edition %d is confirmed after %d was acknowledged", e.Number, acknowledged)
+				}
+			}
+			for ; !ended.Load(); time.Sleep(200 * time.Millisecond) {
+				read()
+			}
+			all.Wait()
+			read()
+			time.Sleep(time.Minute)
+		})
+	}
+}
