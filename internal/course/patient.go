@@ -63,6 +63,11 @@ func (p patient) Copies(ctx context.Context, key blob.Key) (int, error) {
 	return p.store.Copies(ctx, key)
 }
 
+// Verify is asked once, for the same reason.
+func (p patient) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error) {
+	return p.store.Verify(ctx, keys)
+}
+
 func (p patient) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
 	return client.Retry(ctx, due.Patience(ctx, p.patience), func() (bool, error) { return p.store.TakenDown(ctx, key) })
 }

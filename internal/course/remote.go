@@ -53,6 +53,14 @@ func (r remote) Copies(ctx context.Context, key blob.Key) (int, error) {
 	return len(placement.Holders), forgiving(err)
 }
 
+func (r remote) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error) {
+	safe, err := r.node.Verify(ctx, blob.Strings(keys))
+	if err != nil {
+		return nil, forgiving(err)
+	}
+	return blob.ParseKeys(safe)
+}
+
 func (r remote) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
 	gone, err := r.node.TakenDown(ctx, key.String())
 	return gone, forgiving(err)

@@ -21,6 +21,8 @@ type Store interface {
 	Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error)
 	// Copies counts the nodes that have a durable copy of a blob now.
 	Copies(ctx context.Context, key blob.Key) (int, error)
+	// Verify returns those of up to client.MaxVerified blobs that are shown to be as safe as if they had just been put.
+	Verify(ctx context.Context, keys []blob.Key) (safe []blob.Key, err error)
 	// TakenDown reports whether the authority has taken down a key, or a file's sha256sum.
 	TakenDown(ctx context.Context, key blob.Key) (bool, error)
 

@@ -50,11 +50,17 @@ func (w *Window) Go(size int64, transfer func() error) error {
 	}
 	w.running.Go(func() {
 		defer w.room.Release(weight)
-		if err := transfer(); err != nil {
-			w.stop(err)
-		}
+		_ = w.Heed(transfer()) // Wait returns it
 	})
 	return nil
+}
+
+// Heed stops the transfers if err is a failure, and returns it.
+func (w *Window) Heed(err error) error {
+	if err != nil {
+		w.stop(err)
+	}
+	return err
 }
 
 // Wait returns nil once every transfer so far has succeeded.
@@ -66,9 +72,7 @@ func (w *Window) Wait() error {
 // Close ends the window. With a nil error it lets the transfers finish; otherwise it stops them.
 // It returns the first failure, be that a transfer's or err.
 func (w *Window) Close(err error) error {
-	if err != nil {
-		w.stop(err)
-	}
+	_ = w.Heed(err)
 	defer w.stop(nil)
 	return w.Wait()
 }

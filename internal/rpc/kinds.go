@@ -40,6 +40,8 @@ const (
 	Outlook               // can this key's partition record it?
 	Post                  // these partitions wait for me
 	Poster                // who has posted that of this partition?
+	Survey                // your votes on those of these keys that you have recorded
+	Rehash                // hash your copies of these blobs
 
 	kinds
 )
@@ -117,6 +119,8 @@ var rules = [kinds]rule{
 	Attest:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Write:   {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Confirm: {mayAsk: publisher, mayAnswer: keeper, work: brief},
+	Survey:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
+	Rehash:  {mayAsk: publisher, mayAnswer: keeper, work: brief, progresses: true},
 	Outlook: {mayAsk: publisher, mayAnswer: keeper},
 	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},
 

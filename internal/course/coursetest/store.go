@@ -152,6 +152,22 @@ func (s *Store) Copies(ctx context.Context, key blob.Key) (copies int, err error
 	return copies, err
 }
 
+// Verify implements course.Store.
+func (s *Store) Verify(ctx context.Context, keys []blob.Key) (safe []blob.Key, err error) {
+	err = s.do(ctx, Call{Method: "Verify"}, func() error {
+		if len(keys) > client.MaxVerified {
+			return client.ErrTooLarge
+		}
+		for _, key := range keys {
+			if body, err := s.find(key); err == nil && s.copies[key] >= 3 && blob.KeyOf(body) == key {
+				safe = append(safe, key)
+			}
+		}
+		return nil
+	})
+	return safe, err
+}
+
 // TakenDown implements course.Store.
 func (s *Store) TakenDown(_ context.Context, key blob.Key) (bool, error) {
 	s.mu.Lock()

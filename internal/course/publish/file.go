@@ -2,12 +2,14 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
 
 	"github.com/restic/chunker"
+	"golang.org/x/sync/errgroup"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
@@ -54,26 +56,30 @@ func (p *publication) file(r io.Reader, isRoot bool) (manifest.Entry, error) {
 	return manifest.Entry{Kind: manifest.KindFile, Key: key, Sum: key, Size: int64(len(head))}, err
 }
 
+// cut finds the end of each part while the one before is hashed, both for its key and for the file's sum.
 func (p *publication) cut(r io.Reader) (manifest.Entry, error) {
 	source := &strictReader{r: r}
-	sum := sha256.New()
-	cutter := chunker.NewWithBoundaries(io.TeeReader(source, sum), polynomial, minPartSize, manifest.MaxPartSize)
-	parts := partsWriter{p: p, listLength: listLength}
+	cutter := chunker.NewWithBoundaries(source, polynomial, minPartSize, manifest.MaxPartSize)
+	parts, sum := partsWriter{p: p, listLength: listLength}, sha256.New()
 	buffer := make([]byte, manifest.MaxPartSize)
+	var hashing errgroup.Group
 	for {
 		chunk, err := cutter.Next(buffer)
-		if source.err != nil {
-			return manifest.Entry{}, source.err
+		if err := cmp.Or(hashing.Wait(), source.err); err != nil {
+			return manifest.Entry{}, err
 		}
 		if errors.Is(err, io.EOF) {
 			return parts.finish(blob.Key(sum.Sum(nil)))
 		}
-		if err == nil {
-			err = parts.add(bytes.Clone(chunk.Data))
-		}
 		if err != nil {
 			return manifest.Entry{}, err
 		}
+		body := bytes.Clone(chunk.Data)
+		hashing.Go(func() error { return parts.add(body) })
+		hashing.Go(func() error {
+			_, err := sum.Write(body)
+			return err
+		})
 	}
 }
 

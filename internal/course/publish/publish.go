@@ -1,5 +1,5 @@
 // Package publish turns files and folders into blobs and manifests. A publication succeeds only if
-// the network acknowledges every one of them anew, so publishing again mends a damaged tree.
+// every one of them is acknowledged, or is shown anew to be as safe. So publishing again mends a damaged tree.
 package publish
 
 import (
@@ -18,13 +18,6 @@ import (
 const (
 	// maxKnown bounds the keys remembered: a terabyte of parts, in about 40 MB. Beyond it parts count as new.
 	maxKnown = 1 << 19
-	// minCopies is what an acknowledged put leaves.
-	minCopies = 3
-	// earlierPatience is how long a manifest of an earlier tree is waited for. It may be what was lost.
-	earlierPatience = 5 * time.Second
-	// Blobs that have just lost a holder are repaired from the others within seconds, and machines go
-	// all the time. A publication waits that long, once, before it spends a laptop's uplink on them.
-	repairPatience, repairPoll = 15 * time.Second, time.Second
 )
 
 // Options tune a publication. The zero value will do.
@@ -54,6 +47,7 @@ type publication struct {
 	known map[blob.Key]standing
 	hints []manifest.Entry // the files that were cut
 	last  *upload          // held back, because the last blob is the root
+	batch batch            // that is being gathered
 	sent  atomic.Int64
 
 	repairsDue func() time.Time // repairPatience after its first call
@@ -111,39 +105,6 @@ func run(ctx context.Context, store course.Store, options Options, build func(*p
 	return Result{Root: root, Sent: p.sent.Load()}, nil
 }
 
-// learnEarlier notes the keys in the earlier trees. A tree that cannot be read is no failure: it may
-// have gone to another network, and its parts are then sent like any others.
-func (p *publication) learnEarlier() {
-	library := course.NewLibrary(hasty{p.store})
-	for _, key := range p.options.Earlier {
-		root, err := library.Root(p.ctx, key)
-		if err != nil || p.known[key] == earlier {
-			continue
-		}
-		_ = library.Walk(p.ctx, root, func(_ string, entry manifest.Entry) error {
-			if entry.IsCut() && p.known[entry.Key] == unknown {
-				for span, err := range library.Spans(p.ctx, entry, 0) {
-					if err != nil {
-						return err
-					}
-					p.learn(span.Key, earlier)
-				}
-			}
-			p.learn(entry.Key, earlier)
-			return nil
-		})
-	}
-}
-
-// hasty gives up on a get early.
-type hasty struct{ course.Store }
-
-func (h hasty) Get(ctx context.Context, key blob.Key, limit int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
-	defer cancel()
-	return h.Store.Get(ctx, key, limit)
-}
-
 func (p *publication) learn(key blob.Key, s standing) {
 	if len(p.known) < maxKnown || p.known[key] != unknown {
 		p.known[key] = s
@@ -157,35 +118,16 @@ func (p *publication) add(body []byte, content int64) (blob.Key, error) {
 	if previous == nil {
 		return p.last.key, nil
 	}
-	store := p.put
 	switch p.known[previous.key] {
 	case inHand:
 		p.options.Progress(previous.content, true)
 		return p.last.key, nil
 	case earlier:
-		store = p.mend
+		p.learn(previous.key, inHand)
+		return p.last.key, p.addToBatch(previous)
 	}
 	p.learn(previous.key, inHand)
-	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return store(previous) })
-}
-
-// mend puts a blob that was acknowledged before. Its copies may have rotted, and only a put has their holders hash them.
-// Those that are sound fetch nothing, so it first gives repair a moment to make the others.
-func (p *publication) mend(u *upload) error {
-	for {
-		copies, err := p.store.Copies(p.ctx, u.key)
-		if err == nil && copies >= minCopies {
-			return p.acknowledge(u, true)
-		}
-		if err != nil || copies == 0 || time.Now().After(p.repairsDue()) {
-			return p.put(u)
-		}
-		select {
-		case <-time.After(repairPoll):
-		case <-p.ctx.Done():
-			return context.Cause(p.ctx)
-		}
-	}
+	return p.last.key, p.window.Go(int64(len(previous.body)), func() error { return p.put(previous) })
 }
 
 func (p *publication) put(u *upload) error { return p.acknowledge(u, false) }
@@ -204,6 +146,9 @@ func (p *publication) acknowledge(u *upload, reused bool) error {
 // finish puts the root once all else is acknowledged, and then the hints. So neither a root nor a
 // hint ever leads a reader to a part that is missing.
 func (p *publication) finish() error {
+	if err := p.sendBatch(); err != nil {
+		return err
+	}
 	if err := p.window.Wait(); err != nil {
 		return err
 	}

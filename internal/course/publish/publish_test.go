@@ -228,6 +228,24 @@ func mendEachInTurn(t *testing.T) {
 	}
 }
 
+func TestPublishingAgainAsksInBatchesAndPutsOnlyWhatIsNew(t *testing.T) {
+	tree, store := coursetest.Tree{}, coursetest.NewStore()
+	for i := range 600 {
+		tree[fmt.Sprint(i/100, "/", i)] = fmt.Append(nil, i)
+	}
+	first, err := Path(t.Context(), store, tree.Write(t), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	calls := map[string]*atomic.Int32{"Put": {}, "Verify": {}, "Copies": {}, "Get": {}}
+	store.Before(func(call coursetest.Call) error { calls[call.Method].Add(1); return nil })
+	tree["0/0"] = []byte("changed")
+	_, err = Path(t.Context(), store, tree.Write(t), Options{Earlier: []blob.Key{first.Root.Key}})
+	if puts, batches, counts := calls["Put"].Load(), calls["Verify"].Load(), calls["Copies"].Load(); err != nil || puts != 3 || batches != 3 || counts != 0 {
+		t.Errorf("%d puts, %d batches and %d counts: %v", puts, batches, counts, err)
+	}
+}
+
 // The holders of a copy that has rotted go on saying that they have it.
 func TestPublishingAgainMendsCopiesThatHaveRotted(t *testing.T) {
 	store, data := coursetest.NewStore(), coursetest.Random(5, manifest.MaxPartSize+1)

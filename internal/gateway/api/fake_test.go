@@ -91,6 +91,10 @@ func (n *fakeNode) Lookup(context.Context, blob.Key) (client.Route, error) {
 	return client.Route{Owner: client.Peer{ID: "a", Addr: "192.0.2.1:1"}, Hops: 2}, n.failure
 }
 
+func (n *fakeNode) Verify(_ context.Context, keys []blob.Key) ([]blob.Key, error) {
+	return keys[:len(keys)/2], nil
+}
+
 func (n *fakeNode) Where(_ context.Context, key blob.Key) (client.Placement, error) {
 	return client.Placement{Key: key.String(), Holders: []client.Peer{{ID: "a", Campus: "reef"}}}, n.failure
 }

@@ -38,6 +38,8 @@ type Node interface {
 	Lookup(ctx context.Context, key blob.Key) (client.Route, error)
 	// Where finds the holders of key's durable copies.
 	Where(ctx context.Context, key blob.Key) (client.Placement, error)
+	// Verify returns those of up to client.MaxVerified blobs that are shown to be as safe as if they had just been put.
+	Verify(ctx context.Context, keys []blob.Key) (safe []blob.Key, err error)
 
 	// Status describes the node and its surroundings.
 	Status() client.Status

@@ -58,6 +58,7 @@ func New(node Node, token string) *Server {
 	s.Call("GET /v1/local/blobs/{key}", withKey(s.getLocal))
 	s.Call("GET /v1/lookup/{key}", withKey(s.lookup))
 	s.Call("GET /v1/where/{key}", withKey(s.where))
+	s.Call("POST /v1/verify", s.verify)
 	s.Call("GET /v1/notes/{label}", s.listNotes)
 	s.Call("POST /v1/notes/{label}", s.postNote)
 	s.Call("GET /v1/note/{key}", withKey(s.readNote))

@@ -61,6 +61,11 @@ func (s inProcess) Copies(ctx context.Context, key blob.Key) (int, error) {
 	return len(placement.Holders), withKind(err)
 }
 
+func (s inProcess) Verify(ctx context.Context, keys []blob.Key) ([]blob.Key, error) {
+	safe, err := s.node.Verify(ctx, keys)
+	return safe, withKind(err)
+}
+
 func (s inProcess) TakenDown(ctx context.Context, key blob.Key) (bool, error) {
 	gone, err := s.node.TakenDown(ctx, key)
 	return gone, withKind(err)

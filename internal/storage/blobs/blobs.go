@@ -51,6 +51,8 @@ type Service struct {
 	window window
 	wary   wariness
 
+	verifications int // under way
+
 	// WriteOffs is how many this node knows to have been given. Its host keeps that up to date.
 	WriteOffs int
 }
@@ -64,6 +66,8 @@ func New(parts Parts) *Service {
 	rpc.Handle(s.Calls, rpc.Attest, s.serveAttest)
 	rpc.Handle(s.Calls, rpc.Write, s.serveWrite)
 	rpc.Handle(s.Calls, rpc.Outlook, s.serveOutlook)
+	rpc.Handle(s.Calls, rpc.Survey, s.serveSurvey)
+	rpc.Handle(s.Calls, rpc.Rehash, s.serveRehash)
 	return s
 }
 

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+)
+
+var errManyKeys = Errorf(client.ErrTooLarge, "ask about %d keys at most", client.MaxVerified)
+
+func (s *Server) verify(w http.ResponseWriter, r *http.Request) error {
+	const maxRequest = 100 * client.MaxVerified
+	if r.ContentLength > maxRequest {
+		return errManyKeys
+	}
+	var request client.Keys
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxRequest)).Decode(&request); err != nil {
+		return Errorf(client.ErrInvalid, `send {"keys":[...]}: %w`, err)
+	}
+	if len(request.Keys) > client.MaxVerified {
+		return errManyKeys
+	}
+	keys, err := blob.ParseKeys(request.Keys)
+	if err != nil {
+		return Errorf(client.ErrInvalid, "%w", err)
+	}
+	safe, err := s.node.Verify(r.Context(), keys)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(w, http.StatusOK, client.Keys{Keys: blob.Strings(safe)})
+}

@@ -1,0 +1,247 @@
+package blobs
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"driftwood/internal/admission"
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+	"driftwood/internal/storage/quorum"
+)
+
+const (
+	// maxVerifications is four publishers' worth.
+	maxVerifications = 16
+	// stepsAtOnce bounds the lookups or calls of one. In a large network most of them begin with a handshake.
+	stepsAtOnce = 64
+)
+
+var errManyVerifications = errors.New("this node is too busy to have copies checked: retry in a moment")
+
+// A verification shows of many blobs what a put of each would, but moves no body and writes nothing:
+//
+//  1. A quorum has synced the key's record (rpc.Survey).
+//  2. Three holders have hashed their copies since it began (rpc.Rehash).
+//
+// It goes in rounds, and in each a keeper gets one call about all the keys that concern it.
+// It gives up on a blob easily, since a put does the rest.
+type verification struct {
+	*Service
+	blobs []*examined // in the order of their keys
+	over  bool
+	done  func(peer.Time)
+}
+
+// examined is what is known of one blob.
+type examined struct {
+	key      blob.Key
+	keepers  []peer.Info  // best first
+	surveyed int          // how many of them
+	tally    quorum.Tally // of those that have the record
+	recorded bool
+	location keyindex.Location
+	rehashed []ring.ID // the holders that have been asked
+	sound    int
+}
+
+// Verify tells which of up to keyset.MaxKeys blobs are as safe as if they had just been put. Of the others it says nothing.
+// It calls done once.
+func (s *Service) Verify(now peer.Time, keys []blob.Key, done func(now peer.Time, safe []blob.Key, err error)) {
+	if s.verifications == maxVerifications || !s.Door.Admit(now, admission.Put) {
+		done(now, nil, errManyVerifications)
+		return
+	}
+	v := &verification{Service: s}
+	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), blob.Key.Compare)) {
+		if !key.IsNote() {
+			v.blobs = append(v.blobs, &examined{key: key, tally: quorum.Tally{Orders: s.Index.Orders}})
+		}
+	}
+	v.done = func(now peer.Time) { done(now, v.safe(), nil) }
+	s.verifications++
+	s.Alarms.SetUnless(now+timeLimit, func() bool { return v.over }, v.finish)
+	v.inTurns(now, v.lookups(), v.survey)
+}
+
+func (v *verification) finish(now peer.Time) {
+	if !v.over {
+		v.over = true
+		v.verifications--
+		v.done(now)
+	}
+}
+
+func (v *verification) safe() (keys []blob.Key) {
+	for _, b := range v.blobs {
+		if b.recorded && b.sound >= placement.SafeCopies && !v.Inventory.Banned(b.key) {
+			keys = append(keys, b.key)
+		}
+	}
+	return keys
+}
+
+// A step calls ended once, perhaps before it returns.
+type step func(now peer.Time, ended func(peer.Time))
+
+// inTurns runs the steps of a round, and then the next round.
+func (v *verification) inTurns(now peer.Time, steps []step, then func(peer.Time)) {
+	left := len(steps)
+	var next func(peer.Time)
+	next = func(now peer.Time) {
+		if v.over || len(steps) == 0 {
+			return
+		}
+		begin := steps[0]
+		steps = steps[1:]
+		begin(now, func(now peer.Time) {
+			left--
+			if left == 0 {
+				then(now)
+			}
+			next(now)
+		})
+	}
+	if left == 0 {
+		then(now)
+	}
+	for range stepsAtOnce {
+		next(now)
+	}
+}
+
+func (v *verification) lookups() (steps []step) {
+	for _, b := range v.blobs {
+		steps = append(steps, func(now peer.Time, ended func(peer.Time)) {
+			v.Directory.Fresh(now, partition.Of(b.key), func(now peer.Time, list []peer.Info) {
+				b.keepers = v.Peers.SilentLast(now, placement.Rank(b.key, list, nil, len(list)))
+				ended(now)
+			})
+		})
+	}
+	return steps
+}
+
+// A round has, for each keeper, the blobs that it is to be asked about.
+type round map[ring.ID]*errand
+
+type errand struct {
+	to    peer.Contact
+	keys  keyset.Keys
+	blobs []*examined
+}
+
+func (r round) add(to peer.Contact, b *examined) {
+	if r[to.ID] == nil {
+		r[to.ID] = &errand{to: to}
+	}
+	e := r[to.ID]
+	e.keys, e.blobs = append(e.keys, b.key), append(e.blobs, b)
+}
+
+// callsOf makes a step of each errand, which hands its reply to heard.
+func callsOf[M any, P rpc.Readable[M]](v *verification, r round, kind rpc.Kind, heard func(peer.Time, *errand, M, peer.Identity)) (steps []step) {
+	for _, id := range slices.Sorted(maps.Keys(r)) {
+		steps = append(steps, func(now peer.Time, ended func(peer.Time)) {
+			rpc.Call[M, P](v.Calls, now, r[id].to, kind, r[id].keys, func(now peer.Time, m M, reply rpc.Reply) {
+				heard(now, r[id], m, reply.From)
+				ended(now)
+			})
+		})
+	}
+	return steps
+}
+
+// survey asks as many keepers as a put would, and then the rest about the keys that they know but are no quorum for.
+func (v *verification) survey(now peer.Time) {
+	asks := round{}
+	for _, b := range v.blobs {
+		b.recorded = b.recorded || b.tally.Recorded()
+		wanted := min(len(b.keepers), firstVoters)
+		if !b.recorded && b.tally.Len() > 0 {
+			wanted = len(b.keepers)
+		}
+		for ; b.surveyed < wanted; b.surveyed++ {
+			asks.add(b.keepers[b.surveyed].Contact, b)
+		}
+	}
+	if len(asks) == 0 {
+		v.rehash(now)
+		return
+	}
+	v.inTurns(now, callsOf(v, asks, rpc.Survey, v.countVotes), v.survey)
+}
+
+func (v *verification) countVotes(now peer.Time, e *errand, m ballots, from peer.Identity) {
+	for i, record := range m.records {
+		at, wasAsked := slices.BinarySearchFunc(e.keys, record.Key, blob.Key.Compare)
+		if !wasAsked || !v.Believable(now, m.states[i].History.Newest().Epoch) {
+			continue
+		}
+		b := e.blobs[at]
+		b.tally.Add(ballot{disk: m.disk, incarnation: m.incarnation, state: m.states[i]}.vote(from))
+		if record.Newer(b.location) {
+			b.location = record.Location
+		}
+	}
+}
+
+// rehash asks as many holders of each recorded blob as it still lacks sound copies.
+func (v *verification) rehash(now peer.Time) {
+	asks := round{}
+	for _, b := range v.blobs {
+		lacking := placement.SafeCopies - b.sound
+		if !b.recorded || lacking == 0 {
+			continue
+		}
+		holders := v.unaskedHolders(now, b)
+		if len(holders) < lacking {
+			continue
+		}
+		for _, holder := range holders[:lacking] {
+			asks.add(holder, b)
+			b.rehashed = append(b.rehashed, holder.ID)
+		}
+	}
+	if len(asks) == 0 {
+		v.finish(now)
+		return
+	}
+	v.inTurns(now, callsOf(v, asks, rpc.Rehash, countSound), v.rehash)
+}
+
+func countSound(_ peer.Time, e *errand, sound keyset.Bits, _ peer.Identity) {
+	for i, b := range e.blobs {
+		if sound.Has(i) {
+			b.sound++
+		}
+	}
+}
+
+// unaskedHolders lists those that the record names, and then those that rank first, since it may be too old to name them.
+func (v *verification) unaskedHolders(now peer.Time, b *examined) (holders []peer.Contact) {
+	ids := slices.Clone(b.location.Holders())
+	for _, k := range b.keepers[:min(len(b.keepers), placement.Copies)] {
+		ids = append(ids, k.ID)
+	}
+	for i, id := range ids {
+		if slices.Contains(ids[:i], id) || slices.Contains(b.rehashed, id) || v.Peers.Silent(now, id) {
+			continue
+		}
+		addr, _ := v.Directory.Address(now, id)
+		if at := slices.IndexFunc(b.keepers, func(k peer.Info) bool { return k.ID == id }); at >= 0 {
+			addr = b.keepers[at].Addr
+		}
+		if addr.IsValid() || id == v.Self.ID {
+			holders = append(holders, peer.Contact{ID: id, Addr: addr})
+		}
+	}
+	return holders
+}

@@ -1,0 +1,123 @@
+package blobs
+
+import (
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/keyindex"
+	"driftwood/internal/storage/keyset"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/quorum"
+	"driftwood/internal/wire"
+)
+
+const (
+	// maxConfigs keeps the histories of one reply well within a message. Keys beyond it get no vote.
+	maxConfigs = 64
+	// rehashTime is how long a holder works on one call. It leaves the caller time for a second round.
+	rehashTime = 3 * budget.Call / 2
+	// leastRehash is what it costs to open a file, in bytes hashed.
+	leastRehash = 16 << 10
+)
+
+// ballots is a keeper's reply to a Survey: the records that it has, each with its vote on that key's partition.
+type ballots struct {
+	disk, incarnation uint32
+	records           keyindex.Records
+	states            []keyindex.State
+}
+
+func (m ballots) Write(w *wire.Writer) {
+	w.U32(m.disk)
+	w.U32(m.incarnation)
+	m.records.Write(w)
+	for i, state := range m.states {
+		same := i > 0 && state.Equal(m.states[i-1])
+		w.Flags(same)
+		if !same {
+			state.Write(w, new(quorum.Known))
+		}
+	}
+}
+
+func (m *ballots) Read(r *wire.Reader) {
+	m.disk, m.incarnation = r.U32(), r.U32()
+	m.records.Read(r)
+	var state keyindex.State
+	for range m.records {
+		var same bool
+		r.Flags(&same)
+		if !same {
+			state = keyindex.ReadState(r, new(quorum.Known))
+		}
+		if !state.History.Complete() {
+			r.Fail()
+		}
+		m.states = append(m.states, state)
+	}
+}
+
+// serveSurvey is serveWrite for records that this node has already.
+func (s *Service) serveSurvey(now peer.Time, _ peer.Identity, keys keyset.Keys, respond rpc.Respond) {
+	var m ballots
+	configs := 0
+	for _, key := range keys {
+		record, known := s.Index.Get(key)
+		if !known || key.IsNote() {
+			continue
+		}
+		v := s.Index.Vote(partition.Of(key))
+		state := keyindex.State{History: v.History, MinEpoch: v.MinEpoch}
+		if len(m.states) == 0 || !state.Equal(m.states[len(m.states)-1]) {
+			configs += len(v.History.Active) + len(v.History.Retired)
+		}
+		if configs > maxConfigs {
+			break
+		}
+		m = ballots{v.Disk, v.Incarnation, append(m.records, record), append(m.states, state)}
+	}
+	s.Log.Durably(now, func(now peer.Time, synced bool) {
+		if !synced {
+			m = ballots{}
+		}
+		respond(now, m)
+	})
+}
+
+// serveRehash hashes copies one after another, at the pace of the caller's quota, for as long as it has time.
+func (s *Service) serveRehash(now peer.Time, from peer.Identity, keys keyset.Keys, respond rpc.Respond) {
+	sound, until, next := map[blob.Key]bool{}, now+rehashTime, 0
+	var hashNext func(peer.Time)
+	hashNext = func(now peer.Time) {
+		for next < len(keys) && !s.keeps(keys[next]) {
+			next++
+		}
+		if next == len(keys) || now >= until {
+			respond(now, keys.Where(func(key blob.Key) bool { return sound[key] && s.keeps(key) }))
+			return
+		}
+		key := keys[next]
+		next++
+		hash := func(now peer.Time) {
+			s.Inventory.CheckForPeer(now, key, func(now peer.Time, isSound bool) {
+				sound[key] = isSound
+				hashNext(now)
+			})
+		}
+		if wait := s.Budget.Reserve(now, from.ID, budget.Rehashes, int(max(s.Bodies.Size(key), leastRehash))); wait > 0 {
+			s.Alarms.Set(now+wait, hash)
+		} else {
+			hash(now)
+		}
+	}
+	respond(now, rpc.Progress(func() int64 { return int64(next) }))
+	hashNext(now)
+}
+
+// keeps reports whether this node has a copy that a put could count on.
+func (s *Service) keeps(key blob.Key) bool {
+	role := s.Intake.Role
+	isKeeper := role.Current().Keeper && !role.Resting && !role.Draining
+	return isKeeper && s.Inventory.Has(key) && !s.Inventory.Leaving(key) && !s.Inventory.Banned(key)
+}
