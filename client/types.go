@@ -72,6 +72,8 @@ type Status struct {
 	Store Usage `json:"store"` // durable copies
 	Cache Usage `json:"cache"` // disposable copies
 
+	Read Origins `json:"read_bytes"` // what its gets have brought since it started
+
 	Repaired Usage `json:"repaired"` // copies that it has fetched to replace lost ones
 
 	Warnings []string `json:"warnings,omitempty"` // troubles, each a sentence for a person
@@ -90,6 +92,13 @@ type Usage struct {
 	Blobs int64 `json:"blobs"`
 	Bytes int64 `json:"bytes"`
 	Limit int64 `json:"limit,omitempty"` // the most bytes allowed
+}
+
+// Origins divides bytes by where they came from.
+type Origins struct {
+	Machine   int64 `json:"machine"`
+	Campus    int64 `json:"campus"`
+	Elsewhere int64 `json:"elsewhere"` // they crossed into the campus for this node, even if through another
 }
 
 // Notes is one page of the keys that are filed under a label.

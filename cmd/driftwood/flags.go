@@ -18,6 +18,7 @@ import (
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/node"
 )
 
 // apiFlags are embedded by every command that talks to a node.
@@ -84,6 +85,17 @@ func (s *byteSize) UnmarshalText(raw []byte) error {
 }
 
 func (s byteSize) String() string { return humanize.IBytes(uint64(s)) }
+
+// cacheSize is a byteSize, or "auto".
+type cacheSize byteSize
+
+func (s *cacheSize) UnmarshalText(text []byte) error {
+	if strings.EqualFold(strings.TrimSpace(string(text)), "auto") {
+		*s = node.SpareDisk
+		return nil
+	}
+	return (*byteSize)(s).UnmarshalText(text)
+}
 
 // byteRate is a byteSize a second. Links are sold in bits, so it refuses a unit that may mean those.
 type byteRate byteSize

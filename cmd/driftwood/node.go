@@ -153,7 +153,7 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 	if c.DevControl != nil {
 		dev.Register(server, c.DevControl)
 	}
-	return server, courses, follows.Start(ctx, follower, data, files.InProcess(reader, running), courses.Names())
+	return server, courses, follows.Start(ctx, running, follower, data, files.InProcess(reader, running), courses.Names())
 }
 
 // serve answers clients until there is a reason to stop. Only being refused by the network is an error.

@@ -26,7 +26,7 @@ type nodeSettings struct {
 	AlwaysOn  bool      `help:"This is a lab machine, so it should keep durable copies from the start."`
 	OpenHours openHours `placeholder:"HOURS" help:"When this lab machine is on, such as 'Mon-Fri 08:00-20:00, Sat 10:00-16:00 Europe/Berlin' (default: it learns them)."`
 	StoreSize byteSize  `default:"100GiB" placeholder:"BYTES" help:"The most to keep in durable copies (default ${default})."`
-	CacheSize byteSize  `default:"2GiB" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default})."`
+	CacheSize cacheSize `default:"auto" placeholder:"BYTES" help:"The most to keep in disposable copies (default ${default}: 2GiB, or a lab machine's spare disk)."`
 	// The limits leave room on a slow or shared link. That gain was not measured. They are off because transfers already yield to other traffic
 	// (journal/decisions/transport.md), and a limit slows gets and repair. Set UploadLimit on an uplink under 40 Mbit/s, which a greedy reader can
 	// crowd (journal/decisions/hogs.md), and either one where a link has a quota.

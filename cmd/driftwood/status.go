@@ -43,6 +43,8 @@ func (c statusCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintf(table, "store\t%s\n", describeUsage(status.Store))
 	fmt.Fprintf(table, "cache\t%s\n", describeUsage(status.Cache))
+	read := status.Read
+	fmt.Fprintf(table, "read\t%v from this machine, %v from this campus, %v from elsewhere\n", byteSize(read.Machine), byteSize(read.Campus), byteSize(read.Elsewhere))
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(table, "warning\t%s\n", warning)
 	}

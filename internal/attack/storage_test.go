@@ -3,6 +3,7 @@ package attack
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/url"
 	"slices"
 	"sync"
@@ -259,69 +260,27 @@ func TestAReaderCannotProbeWhatAnotherHasRead(t *testing.T) {
 	}
 }
 
-func TestReferralsAreRationedAndSpareWhoeverOptsOut(t *testing.T) {
-	n := start(t, 3)
-	notes, attacker, holder := []byte("the notes that everybody reads"), n.addCaller(reader), n.keepers[0]
-	key, private := blob.KeyOf(notes), n.addLaptop("--private")
-	n.Put(holder, notes)
-	eventually(t, "the private laptop has read it", func() bool {
-		_, err := private.Client.Get(localtest.Context(t), key.String())
-		return err == nil
-	})
-	sharing := wire.Writer(slices.Clone(key[:]))
-	sharing.Raw([]byte{0, 1}) // no pass of the holder's, and one of its own
-	for _, campus := range []string{"north", "south", "east", "west"} {
-		terms := reader
-		terms.Campus = campus
-		n.addCaller(terms).insist(holder, rpc.Ask, rpc.Raw(sharing))
-	}
-	named := map[peer.Contact]bool{}
-	eventually(t, "the blob is hot", func() bool { return len(attacker.ask(holder, key).Others) == 2 })
-	const most = 1000
-	for i := 0; ; i++ {
-		others := attacker.ask(holder, key).Others
-		for _, other := range others {
-			named[other.Contact] = true
-		}
-		if named[contactOf(private)] || i == most {
-			t.Fatalf("%d answers have named %v", i, named)
-		}
-		if len(others) == 0 {
-			break
-		}
-	}
-}
-
-// Whoever is named as a recent reader is then asked for the blob, and so learns who else reads it.
+// Whoever is asked for a blob learns who reads it. Package campus tests whom a home names.
 func TestAPrivateNodeAsksNoOtherReader(t *testing.T) {
 	n := start(t, 3)
-	leaflet, witness := []byte("a counselling leaflet"), n.addCaller(reader)
-	key, private := blob.KeyOf(leaflet), n.addLaptop("--private")
+	leaflet := []byte("a counselling leaflet")
 	n.Put(n.keepers[0], leaflet)
-	sharing := wire.Writer(slices.Clone(key[:]))
-	sharing.Raw([]byte{0, 1}) // no pass of the holder's, and one of its own
-	var lurkers []*caller
-	var asked []*atomic.Int64
-	for _, campus := range []string{"north", "south", "east"} {
-		terms := reader
-		terms.Campus = campus
-		lurker := n.addCaller(terms)
-		lurkers, asked = append(lurkers, lurker), append(asked, lurker.vote(rpc.Borrow, quorum.History{}, nil))
-	}
-	for _, holder := range n.keepers {
-		for _, lurker := range lurkers {
-			lurker.insist(holder, rpc.Ask, rpc.Raw(sharing))
-		}
-		eventually(t, "the blob is hot", func() bool { return len(witness.ask(holder, key).Others) == 2 })
-	}
-	eventually(t, "the private laptop has read it", func() bool {
-		_, err := private.Client.Get(localtest.Context(t), key.String())
+	neighbour, private := n.addLaptop(), n.addLaptop("--private")
+	cached := func(node *localnet.Node) int64 { return must(node.Client.Status(localtest.Context(t))).Cache.Blobs }
+	read := func(node *localnet.Node, body []byte) bool {
+		_, err := node.Client.Get(localtest.Context(t), client.KeyOf(body))
 		return err == nil
+	}
+	later, round := n.addLaptop(), 0
+	eventually(t, "the campus shares what it reads", func() bool {
+		round++
+		notes := fmt.Append(nil, "notes ", round)
+		n.Put(n.keepers[0], notes)
+		return read(neighbour, notes) && read(later, notes) && must(later.Client.Status(localtest.Context(t))).Read.Campus > 0
 	})
-	for i, lurker := range lurkers {
-		lurker.ask(private, blob.KeyOf(nil)) // what it had to say has come by now
-		if asked[i].Load() > 0 {
-			t.Errorf("%v was asked for the blob", lurker.ID)
-		}
+	eventually(t, "both have cached all that", func() bool { return cached(neighbour) == int64(round) && cached(later) == int64(round) })
+	eventually(t, "the private laptop has read the leaflet", func() bool { return read(private, leaflet) && cached(private) == 1 })
+	if cached(neighbour)+cached(later) > 2*int64(round) {
+		t.Error("another reader has fetched it for the private laptop")
 	}
 }

@@ -47,6 +47,7 @@ type Reader struct {
 
 	search *search // the one that it waits for, or nil once it has its answer or has left
 	joined bool    // that search was under way before the reader came
+	campus bool    // it stands for other nodes, which have their answers from package campus
 }
 
 // Leave ends the wait without an answer. If no other reader is left it ends the search too,
@@ -79,6 +80,11 @@ func (n *Node) Get(now peer.Time, r *Reader) {
 	n.limit(r, r.Deadline)
 }
 
+// getForCampus has a key searched for as for a client, so that the search outlasts this node's own readers.
+func (n *Node) getForCampus(now peer.Time, key blob.Key) {
+	n.share(now, &Reader{Key: key, Class: admission.Get, Done: func(peer.Time, blobs.Got) {}, campus: true})
+}
+
 // share adds a reader to the search for its key, and begins that if need be.
 func (n *Node) share(now peer.Time, r *Reader) {
 	if s := n.searches[r.Key]; s != nil {
@@ -104,7 +110,10 @@ func (n *Node) end(now peer.Time, key blob.Key, got blobs.Got) {
 	unknown := errors.Is(got.Err, env.ErrNotFound) || env.InGap(got.Err)
 	for _, r := range readers {
 		switch {
-		case r.gone():
+		case r.gone(), r.campus:
+		case errors.Is(got.Err, blobs.ErrLeftToReader):
+			r.joined = false
+			n.share(now, r)
 		case r.joined && unknown:
 			// A search that began before the reader came may have missed a put that was acknowledged in between.
 			// Any that it shares from now on began later.

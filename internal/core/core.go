@@ -98,7 +98,7 @@ func (n *Node) addStorage(self peer.Identity, c storage.Config) {
 	c.InformedOf = func(now peer.Time, key blob.Key) bool { return n.Orders.InformedOf(now, key) }
 	c.Briefed = func(now peer.Time) bool { return n.Orders != nil && n.Orders.Briefed(now) }
 	n.Storage, n.searches = storage.New(c), map[blob.Key]*search{}
-	n.find = n.Storage.Blobs.Get
+	n.find, n.Storage.Campus.Get = n.Storage.Blobs.Get, n.getForCampus
 }
 
 // Start sets storage and the orders going. Storage hears nobody until the node has caught up with the orders.

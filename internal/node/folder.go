@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"io"
+	"math"
 
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/cache"
@@ -61,8 +62,16 @@ func (f *folder) openParts(config Config) (err error) {
 	if f.store, err = store.Open(f.fs, f.spool, disk.Limits{Size: config.StoreSize, Floor: storeFloor}); err != nil {
 		return err
 	}
-	f.cache, err = cache.Open(f.fs, f.spool, disk.Limits{Size: config.CacheSize, Floor: cacheFloor})
-	return err
+	limits := disk.Limits{Size: config.CacheSize, Floor: cacheFloor}
+	if config.CacheSize == SpareDisk { // until it is known what kind of machine this is
+		limits.Size = math.MaxInt64
+	}
+	if f.cache, err = cache.Open(f.fs, f.spool, limits); err != nil {
+		return err
+	}
+	f.store.Lodger = f.cache
+	_, cached := f.cache.Usage()
+	return f.cache.Resize(min(limits.Size, max(config.CacheSize, usualCache, cached)))
 }
 
 func (f *folder) close() error { return f.claim.Close() }

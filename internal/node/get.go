@@ -87,6 +87,7 @@ func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fet
 	}
 	if body, err := n.shelf.Open(key); err == nil {
 		n.counts.localGets.Add(1)
+		n.counts.origins.machine.Add(body.Size())
 		return body, api.Fetched{}, nil
 	}
 	return n.search(ctx, key, deadline)
@@ -103,6 +104,7 @@ func (n *Node) search(ctx context.Context, key blob.Key, deadline time.Time) (*s
 		err = got.Err
 		if err == nil {
 			body = n.shelf.Share(key, got.Body.(*shelf.Handle))
+			n.counts.origins.fetched(body.Size(), got.Afar)
 			how = api.Fetched{Hops: got.Hops, Steps: steps(now, got, body)}
 		}
 	}}

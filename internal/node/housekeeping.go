@@ -38,6 +38,7 @@ type housekeeper struct {
 func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod, addresses: addresses}
 	h.mindManners()
+	h.serveCampus()
 	ticker := time.NewTicker(chorePeriod)
 	defer ticker.Stop()
 	for {
@@ -55,6 +56,7 @@ func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 func (h *housekeeper) doChores() {
 	h.reclaim()
 	h.mendJournals()
+	h.serveCampus()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()
 	h.mindManners()

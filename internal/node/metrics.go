@@ -18,6 +18,7 @@ import (
 type counts struct {
 	localGets, networkGets        atomic.Int64
 	acknowledgedPuts, refusedPuts atomic.Int64
+	origins                       origins
 	putsUnderWay                  atomic.Int64
 	stepNanos                     [len(stepNames)]atomic.Int64
 }
@@ -124,7 +125,7 @@ func (n *Node) diskMetrics(p *metricsPage) {
 	p.value(n.journal.Size(), "in", "journal")
 	p.metric("disk_limit_bytes", "Disk that may be used.")
 	p.value(storeLimit, "in", "store")
-	p.value(n.config.CacheSize, "in", "cache")
+	p.value(n.folder.cache.Limit(), "in", "cache")
 	p.metric("spool_memory_bytes", "Memory that holds bodies in transit.").value(spoolInMemory)
 }
 
@@ -133,6 +134,11 @@ func (n *Node) requestMetrics(p *metricsPage) {
 	p.metric("gets_total", "Gets that found their blob.")
 	p.value(c.localGets.Load(), "from", "local")
 	p.value(c.networkGets.Load(), "from", "network")
+	read := c.origins.snapshot()
+	p.metric("read_bytes_total", "Bytes of gets, by where they came from. What a home brought in for this node counts as from elsewhere.")
+	p.value(read.Machine, "from", "machine")
+	p.value(read.Campus, "from", "campus")
+	p.value(read.Elsewhere, "from", "elsewhere")
 	p.metric("get_step_seconds_total", "Where the time of gets from the network went.")
 	for i, step := range stepNames {
 		p.seconds(time.Duration(c.stepNanos[i].Load()), "step", step)

@@ -15,10 +15,12 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/core"
+	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/host"
 	"driftwood/internal/host/timetable"
@@ -53,7 +55,7 @@ type Config struct {
 	OpenHours timetable.Timetable
 	// Private keeps the node from passing on what it has read, and from being named to other readers.
 	Private bool
-	// StoreSize and CacheSize are hard limits, in bytes.
+	// StoreSize and CacheSize are hard limits, in bytes. CacheSize may be SpareDisk.
 	StoreSize, CacheSize int64
 	// UploadLimit and DownloadLimit cap the traffic of blobs, in bytes a second. Zero is no cap.
 	UploadLimit, DownloadLimit int64
@@ -85,6 +87,7 @@ type Node struct {
 	close    func() error
 	refused  chan error
 	counts   counts
+	followed atomic.Pointer[pinned.Folder]
 
 	// The rest is only touched inside loop.enter.
 	core     *core.Node
@@ -178,6 +181,7 @@ func (n *Node) startLayers(now peer.Time, remembered memory, addresses []netip.A
 	n.journal = newSyncer(n.loop, n.log)
 	n.orderFile = &orderFile{log: n.log, wake: make(chan struct{}, 1)}
 	n.core = core.New(now, n.coreConfig(remembered, addresses))
+	n.core.Storage.Campus.Followed = n.shelf.Followed
 
 	blank, damaged, err := n.journal.open(n.folder.fs, n.core.Storage.Restore)
 	if err != nil {

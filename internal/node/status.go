@@ -56,7 +56,8 @@ func (n *Node) Status() (status client.Status) {
 	copies, bytes := n.folder.store.Usage()
 	status.Store = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.config.StoreSize}
 	copies, bytes = n.folder.cache.Usage()
-	status.Cache = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.config.CacheSize}
+	status.Cache = client.Usage{Blobs: int64(copies), Bytes: bytes, Limit: n.folder.cache.Limit()}
+	status.Read = n.counts.origins.snapshot()
 	return status
 }
 

@@ -59,10 +59,12 @@ func NewEndpoint(config Config) *Endpoint {
 type Reply struct {
 	OK    bool // else the peer was silent, had stalled, has no right to answer, or said Later
 	Later bool // the peer is there, but has no room for this upkeep now
-	From  peer.Identity
-	Body  []byte
-	RTT   time.Duration // without any handshake; zero if the request had to be repeated
-	Cost  int           // IP bytes, both ways
+	// Stalled says that the peer is there, but its work has shown no progress for too long.
+	Stalled bool
+	From    peer.Identity
+	Body    []byte
+	RTT     time.Duration // without any handshake; zero if the request had to be repeated
+	Cost    int           // IP bytes, both ways
 }
 
 // Receive takes a frame from a member.
@@ -110,6 +112,8 @@ type outgoing struct {
 	unwanted func() bool
 	// forOther is as in Canvass.
 	forOther bool
+	// near, if set, is the patience of CallNear.
+	near time.Duration
 
 	announce []byte // is sent in place of the request, until the callee has room for that
 	priority upkeep.Priority
@@ -164,10 +168,10 @@ func (e *Endpoint) try(now peer.Time, c *outgoing) {
 	unwanted := c.unwanted != nil && c.unwanted()
 	if c.unanswered == patience || c.heard && c.unanswered == 0 && now-c.movedAt > max(rule.work, stall) || unwanted {
 		silent := c.unanswered == patience || !c.heard && (c.overdue == nil || c.unanswered > 1) && !congested
-		if silent && !rule.public { // which goes to an id and an address that any member can have named
+		if silent && !rule.public && c.near == 0 { // which goes to an id and an address that any member can have named
 			e.Peers.noteSilence(now, c.to.ID)
 		}
-		e.end(now, c, Reply{})
+		e.end(now, c, Reply{Stalled: c.heard && c.unanswered == 0})
 		return
 	}
 	if overdue := c.overdue; overdue != nil && !congested && c.isOverdue(now) {
@@ -216,7 +220,7 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 		return true
 	case rule.prompt && c.replaced: // a query that was only late would be answered twice
 		return false
-	case c.sent == 1 || c.heard:
+	case c.sent == 1 || c.heard || c.near > 0:
 		return true
 	case rule.public, c.doubted, e.Peers.Silent(now, c.to.ID):
 		return false
@@ -227,6 +231,12 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 
 func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.Duration) {
 	switch {
+	case c.near > 0 && c.unanswered == 1 && c.heard: // it waits for another campus
+		return min(max(c.near/2, now-c.began), 2*firstWait)
+	case c.near > 0 && c.unanswered == patience:
+		return 2 * c.near / (patience + 1)
+	case c.near > 0:
+		return c.near / (patience + 1)
 	case rules[c.kind].prompt && c.unanswered == patience:
 		return max(0, c.began+leastPatience-now)
 	case rules[c.kind].prompt:

@@ -42,6 +42,9 @@ const (
 	Poster                // who has posted that of this partition?
 	Survey                // your votes on those of these keys that you have recorded
 	Rehash                // hash your copies of these blobs
+	Want                  // as this key's home on our campus, or a lender: where do I get its body?
+	Have                  // I can lend these bodies to our campus (no reply)
+	Hail                  // are you there? A reader waits
 
 	kinds
 )
@@ -112,6 +115,9 @@ var rules = [kinds]rule{
 	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
 	Ask:     {mayAsk: anybody, mayAnswer: keeper, hasty: true},
 	Borrow:  {mayAsk: anybody, mayAnswer: anybody},
+	Want:    {mayAsk: anybody, mayAnswer: anybody, work: brief},
+	Have:    {mayAsk: anybody, mayAnswer: anybody},
+	Hail:    {mayAsk: anybody, mayAnswer: anybody},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true},
 	Notes:   {mayAsk: anybody, mayAnswer: keeper, work: brief},

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"time"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/ring"
@@ -29,6 +31,16 @@ func (Progress) Write(*wire.Writer) {}
 // reply, after about a second of silence, or when the peer's work has stalled. A malformed reply counts as none.
 func Call[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kind Kind, request Message, done func(peer.Time, M, Reply)) {
 	e.begin(now, newCall[M, P](e, peer.Info{Contact: to}, kind, request, done))
+}
+
+// CallNear is Call to a machine of this campus, which is given up after a silence of only patience.
+// That is too short to count against it in Peers.
+func CallNear[M any, P Readable[M]](e *Endpoint, now peer.Time, to peer.Contact, kind Kind, patience time.Duration,
+	request Message, done func(peer.Time, M, Reply),
+) {
+	c := newCall[M, P](e, peer.Info{Contact: to}, kind, request, done)
+	c.near = patience
+	e.begin(now, c)
 }
 
 func newCall[M any, P Readable[M]](e *Endpoint, to peer.Info, kind Kind, request Message, done func(peer.Time, M, Reply)) *outgoing {

@@ -3,7 +3,7 @@
 // state and imports only those on the lines below it (internal/rules holds them to this table):
 //
 //	blobs        repair     reconfig  a get, a put, a 404; keeps the copies; keeps the configurations
-//	intake                            takes a copy
+//	campus       intake               shares a get with this campus; takes a copy
 //	antientropy  fetch      partners  spreads key records; moves a body; watches the other holders
 //	inventory    keyindex             this node's copies; its records and histories
 //	role         directory  wal       its place among the keepers; finding others; its log
@@ -24,6 +24,7 @@ import (
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/blobs"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/campus"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
@@ -63,6 +64,8 @@ type Config struct {
 type Node struct {
 	// Blobs takes clients' requests.
 	Blobs *blobs.Service
+	// Campus is to be given the way to get a blob for others.
+	Campus *campus.Campus
 	// Role is told by the host what kind of machine this is.
 	Role *role.Role
 	// Waits is for simulations to change.
@@ -101,14 +104,15 @@ func New(c Config) *Node {
 	n.partners = partners.New(partners.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Role: n.Role, Directory: dir, OutAfter: cmp.Or(c.OutAfter, placement.OutAfter),
 	})
-	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir, Private: c.Private})
+	fetcher := fetch.New(fetch.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Directory: dir})
 	n.intake = intake.New(intake.Parts{Env: e, Inventory: n.Inventory, Index: n.Index, Partners: n.partners, Fetcher: fetcher, Role: n.Role, MayRecord: n.reconfig.MayRecord})
 	n.repair = repair.New(repair.Parts{
 		Env: e, Log: n.log, Inventory: n.Inventory, Partners: n.partners, Intake: n.intake, Index: n.Index, Relay: n.relay, Role: n.Role, Directory: dir,
 	})
+	n.Campus = campus.New(campus.Parts{Env: e, Inventory: n.Inventory, Fetcher: fetcher, Directory: dir, Role: n.Role, Private: c.Private})
 	n.Blobs = blobs.New(blobs.Parts{
 		Env: e, Log: n.log, Index: n.Index, Relay: n.relay, Inventory: n.Inventory, Intake: n.intake, Fetcher: fetcher, Directory: dir,
-		Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
+		Campus: n.Campus, Settling: n.reconfig.Settling, Outlook: n.reconfig.Outlook,
 	})
 	rpc.Handle(e.Calls, rpc.Greet, func(now peer.Time, _ peer.Identity, _ rpc.Raw, respond rpc.Respond) { respond(now, rpc.Raw{}) })
 	process := max(1, c.Rand.Uint32())
@@ -174,6 +178,7 @@ func (n *Node) beat(now peer.Time) {
 	if !n.env.Overlay.Ready() {
 		return
 	}
+	n.Campus.Beat(now)
 	n.reconfig.HeedStanding(now)
 	if !n.env.Self.MayStore {
 		return

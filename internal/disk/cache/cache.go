@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path"
 	"sync"
+	"sync/atomic"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -16,13 +17,20 @@ import (
 	"driftwood/internal/disk/vfs"
 )
 
-const dir = "cache"
+const (
+	dir = "cache"
+	// maxCopies bounds the index, to about 80 MB. It is a terabyte of usual blobs.
+	maxCopies = 1 << 19
+	// maxTrimmed is how many copies one Resize drops, so that it does not look like a disk that hangs.
+	maxTrimmed = 512
+)
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	fs     vfs.FS
-	spool  *spool.Spool
-	limits disk.Limits
+	fs    vfs.FS
+	spool *spool.Spool
+	floor int64
+	limit atomic.Int64
 
 	changing sync.Mutex // held across the disk I/O of adding and removing; readers do not wait for it
 
@@ -41,7 +49,8 @@ func (e entry) fileName() string { return path.Join(dir, disk.CopyName(e.key, e.
 
 // Open keeps as much of an earlier process's cache as the limit allows.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
-	c := &Cache{fs: fsys, spool: spool, limits: limits, entries: map[blob.Key]*list.Element{}}
+	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}}
+	c.limit.Store(limits.Size)
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -121,15 +130,59 @@ func (c *Cache) Delete(key blob.Key) error {
 	return nil
 }
 
+// Limit is the most that the cache may hold.
+func (c *Cache) Limit() int64 { return c.limit.Load() }
+
+// Free is what is left of the cache's disk.
+func (c *Cache) Free() (int64, error) { return c.fs.Free(dir) }
+
+// Resize changes the limit. A cache that is far over it needs several calls to shrink.
+func (c *Cache) Resize(limit int64) error {
+	c.limit.Store(limit)
+	return c.trim(limit, maxTrimmed)
+}
+
+// Yieldable is how much the cache could give to a part whose disk has so many bytes free. That is nothing on another volume.
+func (c *Cache) Yieldable(free int64) int64 {
+	const meanwhile = 128 << 20 // may be written between the two measurements
+	own, err := c.Free()
+	if err != nil || max(own-free, free-own) > meanwhile {
+		return 0
+	}
+	_, used := c.Usage()
+	return used
+}
+
+// Yield frees so many bytes, or all that it has.
+func (c *Cache) Yield(bytes int64) error {
+	_, used := c.Usage()
+	return c.trim(max(0, used-bytes), maxCopies)
+}
+
+// trim drops the oldest copies, but no more than most, until the rest fit a size.
+func (c *Cache) trim(size int64, most int) error {
+	for range most {
+		oldest, ok := c.oldest()
+		if _, used := c.Usage(); used <= size || !ok {
+			break
+		}
+		if err := c.Delete(oldest.key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // makeRoom also shrinks the cache when something else has filled the disk.
 func (c *Cache) makeRoom(bytes int64) error {
-	if bytes > c.limits.Size {
+	limits := disk.Limits{Size: c.Limit(), Floor: c.floor}
+	if bytes > limits.Size {
 		return disk.ErrFull
 	}
 	for {
 		err := disk.ErrFull
-		if _, used := c.Usage(); used+bytes <= c.limits.Size {
-			err = c.limits.CheckFloor(c.fs, dir, bytes)
+		if copies, used := c.Usage(); used+bytes <= limits.Size && copies < maxCopies {
+			err = limits.CheckFloor(c.fs, dir, bytes)
 		}
 		oldest, ok := c.oldest()
 		if !errors.Is(err, disk.ErrFull) || !ok {

@@ -92,7 +92,7 @@ func TestAFaultAtEveryOperationCostsOnlyCopies(t *testing.T) {
 		add(c, "abc")
 		read(t, c, "abc")
 		for seed := range uint64(10) {
-			after := open(t, mem.Crash(rand.New(rand.NewPCG(seed, 0))), c.limits)
+			after := open(t, mem.Crash(rand.New(rand.NewPCG(seed, 0))), disk.Limits{Size: c.Limit()})
 			found := read(t, after, "abc")
 			if copies, _ := after.Usage(); copies != len(found) {
 				t.Fatalf("fault at %d: %d copies are listed after reading, but only %q are sound", at, copies, found)

@@ -6,8 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
+	"sync"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/vfs"
@@ -30,6 +33,9 @@ type Folder struct {
 	bulk   vfs.FS // waits: a queue of writes is no hang, and must not turn readers away
 	spool  *spool.Spool
 	limits disk.Limits
+
+	mu   sync.Mutex
+	sets []*Set // that have not been erased. The slice is replaced, and never changed
 }
 
 // Open returns the sets in a data folder, and erases what is left of others.
@@ -53,11 +59,60 @@ func Open(fsys vfs.FS) (f *Folder, sets []*Set, err error) {
 		_ = set.Recount() // it then seems empty, until its user recounts it and learns why
 		sets = append(sets, set)
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sets = slices.Clone(sets)
 	return f, sets, nil
 }
 
 // Create makes an empty set, which outlasts a restart once it has been saved. Its name must be fit for a file.
 func (f *Folder) Create(name string) (*Set, error) {
 	set := f.set(rand.Text()[:tagLength] + "-" + name)
-	return set, set.makeDir()
+	if err := set.makeDir(); err != nil {
+		return set, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sets = append(slices.Clip(f.sets), set)
+	return set, nil
+}
+
+func (f *Folder) forget(set *Set) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sets = slices.DeleteFunc(slices.Clone(f.sets), func(s *Set) bool { return s == set })
+}
+
+func (f *Folder) all() []*Set {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.sets
+}
+
+// Keys lists the blobs of all sets, in no order.
+func (f *Folder) Keys() (keys []blob.Key) {
+	for _, set := range f.all() {
+		keys = append(keys, set.Keys()...)
+	}
+	return keys
+}
+
+// Size reports whether any set has a blob, without touching the disk.
+func (f *Folder) Size(key blob.Key) (int64, bool) {
+	for _, set := range f.all() {
+		if size, ok := set.size(key); ok {
+			return size, true
+		}
+	}
+	return 0, false
+}
+
+// Load reads a checked blob of any set into the caller's spool.
+func (f *Folder) Load(key blob.Key, into *spool.Spool) (*spool.Body, error) {
+	for _, set := range f.all() {
+		if set.Has(key) {
+			return set.load(key, into)
+		}
+	}
+	return nil, fs.ErrNotExist
 }

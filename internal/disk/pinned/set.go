@@ -88,6 +88,14 @@ func (s *Set) Room() (int64, error) {
 
 // Open returns a blob that has been checked against its key. One that cannot be read, or has rotted, no longer counts as there.
 func (s *Set) Open(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error) {
+	body, err := s.load(key, s.folder.spool)
+	if err != nil {
+		return nil, err
+	}
+	return lend(ctx, body)
+}
+
+func (s *Set) load(key blob.Key, into *spool.Spool) (*spool.Body, error) {
 	size, ok := s.size(key)
 	if !ok {
 		return nil, fs.ErrNotExist
@@ -95,11 +103,11 @@ func (s *Set) Open(ctx context.Context, key blob.Key) (io.ReadSeekCloser, error)
 	var body *spool.Body
 	file, err := s.folder.fs.Open(s.fileName(key, size))
 	if err == nil {
-		body, err = s.folder.spool.Load(file, key, size)
+		body, err = into.Load(file, key, size)
 	}
 	switch {
 	case err == nil:
-		return lend(ctx, body)
+		return body, nil
 	case spool.Passes(err):
 		return nil, err
 	case errors.Is(err, spool.ErrCorrupt):
@@ -128,7 +136,7 @@ func lend(ctx context.Context, body *spool.Body) (io.ReadSeekCloser, error) {
 }
 
 type loan struct {
-	io.ReadSeeker
+	*io.SectionReader
 	end func() error
 }
 
@@ -210,6 +218,7 @@ func (s *Set) Abandon() error {
 
 // Erase frees the room of a set that was abandoned. What it cannot remove is tried again at the next Open.
 func (s *Set) Erase() {
+	s.folder.forget(s)
 	_ = s.folder.bulk.List(s.dir, func(name string) { _ = s.folder.bulk.Remove(path.Join(s.dir, name)) })
 	_ = s.folder.bulk.Remove(s.dir)
 }

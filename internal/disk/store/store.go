@@ -26,8 +26,17 @@ const dir, probeFile = "store", "probe"
 
 var errGone = fmt.Errorf("%w: its file is gone", spool.ErrCorrupt)
 
+// A Lodger takes room that the store does not need yet, as cache.Cache does.
+type Lodger interface {
+	Yieldable(free int64) int64
+	Yield(bytes int64) error
+}
+
 // Store is safe for concurrent use.
 type Store struct {
+	// Lodger may be nil. It is set before the store is used.
+	Lodger Lodger
+
 	fs     vfs.FS
 	spool  *spool.Spool
 	limits disk.Limits
@@ -121,7 +130,25 @@ func (s *Store) Capacity() int64 {
 	if err != nil {
 		return used
 	}
+	if s.Lodger != nil {
+		free += s.Lodger.Yieldable(free)
+	}
 	return min(s.limits.Size, used+max(0, free-s.limits.Floor))
+}
+
+// makeRoom returns disk.ErrFull unless the disk can spare so many bytes, if need be at the lodger's cost.
+func (s *Store) makeRoom(bytes int64) error {
+	full := s.limits.CheckFloor(s.fs, dir, bytes)
+	if s.Lodger == nil || !errors.Is(full, disk.ErrFull) {
+		return full
+	}
+	free, err := s.fs.Free(dir)
+	lacking := s.limits.Floor + bytes - free
+	if err != nil || s.Lodger.Yieldable(free) < lacking {
+		return full
+	}
+	_ = s.Lodger.Yield(lacking) // what it could not free shows next
+	return s.limits.CheckFloor(s.fs, dir, bytes)
 }
 
 // All yields each copy's key and size, in no order. The loop's body must not call the store.

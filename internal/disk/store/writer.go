@@ -32,7 +32,7 @@ func (s *Store) Create(key blob.Key, size int64) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = s.limits.CheckFloor(s.fs, dir, reserved); err == nil {
+	if err = s.makeRoom(reserved); err == nil {
 		w.file, err = s.fs.Create(w.temp)
 		s.noteWrite(err)
 	}

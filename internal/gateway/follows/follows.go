@@ -15,12 +15,22 @@ import (
 	"driftwood/internal/gateway/api"
 )
 
+// Host is the node.
+type Host interface {
+	api.Node
+	// Follows is told where the courses are, since a lab machine lends them to its campus.
+	Follows(*pinned.Folder)
+	// ReadFollowed counts a get that they have answered.
+	ReadFollowed(bytes int64)
+}
+
 // Start has follower keep its courses in fsys, until ctx ends.
-func Start(ctx context.Context, follower *follow.Follower, fsys vfs.FS, store course.Store, registry *names.Registry) error {
+func Start(ctx context.Context, node Host, follower *follow.Follower, fsys vfs.FS, store course.Store, registry *names.Registry) error {
 	folder, sets, err := pinned.Open(fsys)
 	if err != nil {
 		return fmt.Errorf("cannot open the followed courses: %w", err)
 	}
+	node.Follows(folder)
 	var shelves []follow.Shelf
 	for _, set := range sets {
 		shelves = append(shelves, set)
@@ -31,17 +41,20 @@ func Start(ctx context.Context, follower *follow.Follower, fsys vfs.FS, store co
 }
 
 // Before returns a node whose gets try the followed courses first. So every gateway and command works with no network.
-func Before(node api.Node, follower *follow.Follower) api.Node { return followingNode{node, follower} }
+func Before(node Host, follower *follow.Follower) api.Node { return followingNode{node, follower} }
 
 type followingNode struct {
-	api.Node
+	Host
 	follower *follow.Follower
 }
 
 func (n followingNode) Get(ctx context.Context, key blob.Key) (api.Fetched, error) {
 	body, err := n.follower.Open(ctx, key)
 	if body == nil && err == nil {
-		return n.Node.Get(ctx, key)
+		return n.Host.Get(ctx, key)
+	}
+	if sized, ok := body.(interface{ Size() int64 }); ok {
+		n.ReadFollowed(sized.Size())
 	}
 	return api.Fetched{Body: body}, err
 }

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/course/follow"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
+	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/vfs"
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
@@ -57,7 +58,7 @@ func (l *laptop) restart(disk vfs.FS) {
 	l.server = api.New(node, token)
 	files.Register(l.server, courses)
 	follows.Register(l.server, l.follower)
-	if err := follows.Start(ctx, l.follower, disk, store, courses.Names()); err != nil {
+	if err := follows.Start(ctx, memoryNode{}, l.follower, disk, store, courses.Names()); err != nil {
 		l.t.Fatal(err)
 	}
 }
@@ -153,3 +154,6 @@ func timeSteps(b *testing.B, count int) {
 	})
 	step("erase", l.stop)
 }
+
+func (memoryNode) Follows(*pinned.Folder) {}
+func (memoryNode) ReadFollowed(int64)     {}

@@ -56,7 +56,7 @@ func (s *Shelf) sizeOf(key blob.Key) (int64, bool) {
 	if size, ok := s.Store.Size(key); ok && !leaving {
 		return size, true
 	}
-	return s.Cache.Size(key)
+	return s.spareSize(key)
 }
 
 // Size implements env.Bodies.

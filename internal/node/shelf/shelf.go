@@ -17,6 +17,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/cache"
+	"driftwood/internal/disk/pinned"
 	"driftwood/internal/disk/spool"
 	"driftwood/internal/disk/store"
 	"driftwood/internal/disk/vfs"
@@ -58,6 +59,7 @@ type Shelf struct {
 	lingering chan struct{} // a token for each body that stays in hand unused
 	fetches   atomic.Int32
 	resting   atomic.Bool
+	followed  atomic.Pointer[pinned.Folder]
 	space     atomic.Int64
 	auditing  atomic.Bool
 	auditedAt time.Time // belongs to the audit that is running
@@ -249,8 +251,8 @@ func (s *Shelf) share(key blob.Key, o *opening, first *Handle, err error) {
 
 func (s *Shelf) load(key blob.Key) (*Handle, error) {
 	body, err := s.OpenDurable(key)
-	if _, cached := s.Cache.Size(key); cached && err != nil && !spool.Passes(err) {
-		body, err = s.read(key, s.Cache.Get)
+	if _, cached := s.spareSize(key); cached && err != nil && !spool.Passes(err) {
+		body, err = s.read(key, s.loadSpare)
 	}
 	if err != nil {
 		return nil, err

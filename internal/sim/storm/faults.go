@@ -58,6 +58,9 @@ var faults = []fault{
 	{"data folders put back", (*storm).putFoldersBack},
 	{"restore, write-off, power cut and vouch", (*storm).restoreByTheManual},
 	{"labs with hours", (*storm).closeLabs},
+	{"homes that die", (*storm).killHome},
+	{"homes that lie", (*storm).corruptHome},
+	{"homes that serve what was taken down", (*storm).defyTakedown},
 }
 
 // maxFleet bounds what growth adds to the cost of a seed.

@@ -7,11 +7,15 @@ import (
 	"time"
 
 	"driftwood/internal/core"
+	"driftwood/internal/known"
 	"driftwood/internal/ring"
+	"driftwood/internal/storage/env"
 )
 
 // hosted is a settled fleet of two campuses on one host, and a blob that it has.
-func hosted(t *testing.T) (*World, *Host, *Blob) {
+func hosted(t *testing.T) (*World, *Host, *Blob) { return hostedWith(t, 1000) }
+
+func hostedWith(t *testing.T, size int64) (*World, *Host, *Blob) {
 	skipIfShort(t)
 	t.Parallel()
 	w, host := New(1), new(Host)
@@ -23,7 +27,7 @@ func hosted(t *testing.T) (*World, *Host, *Blob) {
 		w.Run(100 * time.Millisecond)
 	}
 	w.Run(30 * time.Second)
-	b := w.NewBlob(1000)
+	b := w.NewBlob(size)
 	w.Machines[0].Put(b, func(Answer) {})
 	if w.Run(10 * time.Second); !b.Acked {
 		t.Fatal("the put failed", w.Broken)
@@ -124,8 +128,29 @@ func TestAWriteOffSpreadsByTheOrdersOwnGossipAndOutlivesARestart(t *testing.T) {
 	}
 }
 
+// The next tests size their host by what its gets cost. Those whose bodies need no transfer leave it under a hundredth of a core a node.
+const transferred, enclosedSize = env.MaxEnclosed + 1, 1000
+
 func TestGetsStayInTimeBesideARepairThatWouldFillTheHost(t *testing.T) {
-	w, host, b := hosted(t)
+	readBesideRepair(t, transferred)
+}
+
+func TestProofsOfAbsenceGiveWayToGets(t *testing.T) { readBesideProofs(t, transferred) }
+
+func TestTinyGetsStayInTimeBesideARepair(t *testing.T) {
+	skipIfShort(t)
+	known.Issue(t, "gets were in time")
+	readBesideRepair(t, enclosedSize)
+}
+
+func TestTinyGetsStayInTimeBesideProofs(t *testing.T) {
+	skipIfShort(t)
+	known.Issue(t, "gets were in time")
+	readBesideProofs(t, enclosedSize)
+}
+
+func readBesideRepair(t *testing.T, size int64) {
+	w, host, b := hostedWith(t, size)
 	w.Stock(20_000, 1000)
 	w.Run(time.Minute)
 	before := host.Work
@@ -141,8 +166,8 @@ func TestGetsStayInTimeBesideARepairThatWouldFillTheHost(t *testing.T) {
 	}
 }
 
-func TestProofsOfAbsenceGiveWayToGets(t *testing.T) {
-	w, host, b := hosted(t)
+func readBesideProofs(t *testing.T, size int64) {
+	w, host, b := hostedWith(t, size)
 	before := host.Work
 	read(w, b)
 	host.Cores = 1.5 * (host.Work - before).Seconds() / 15

@@ -84,6 +84,8 @@ func (t tamperer) is(message []byte, kind rpc.Kind) bool {
 func (t *tamperer) Receive(now peer.Time, from peer.Identity, message []byte) {
 	t.m.Process.overhear(t.id, from, message)
 	switch conduct := t.m.Conduct; {
+	case t.m.DeafToOrders && t.id == mux.Orders:
+		return
 	case conduct == Denies && t.id == mux.Storage && isQuestion(message[0]):
 		keyIn(message)[len(blob.Key{})-1]++ // it answers about another key of the same partition
 	case conduct == Sabotages && t.id == mux.Overlay:

@@ -17,6 +17,7 @@ type Spec struct {
 	AlwaysOn  bool
 	Guest     bool  // a firewall lets only replies in
 	Reader    bool  // it may neither publish nor store
+	Private   bool  // as by --private
 	StoreSize int64 // zero is ample
 	CacheSize int   // in blobs
 	Conduct   Conduct
@@ -39,6 +40,7 @@ type Machine struct {
 	DiskFails    bool
 	StoreFails   bool // only those of new copies do
 	JournalHangs bool // no sync of it ends
+	DeafToOrders bool // so it goes on serving what was taken down
 	// WireBytes counts the IP bytes of the datagrams that it has sent and received.
 	WireBytes int64
 	// BodyBytesNear counts the bytes of bodies that it has sent within its campus.

@@ -126,7 +126,7 @@ func (p *Process) build(now peer.Time) {
 		Overlay: overlay.Config{Listen: m.addr, Join: join, Remembered: m.disk.remembered, SendProbe: send},
 		Storage: &storage.Config{
 			Env:     env.Env{Bodies: p.bodies, RunNote: runNote{m}},
-			Journal: p.journal, OutAfter: w.OutAfter, Waits: w.waits, Offence: accuse, Excess: accuse,
+			Journal: p.journal, OutAfter: w.OutAfter, Waits: w.waits, Private: m.Private, Offence: accuse, Excess: accuse,
 		},
 		Authority: authority.Network(), Host: orderHost{p},
 		Send: send, NewRand: random, Outgoing: p.outgoing, Incoming: p.incoming,

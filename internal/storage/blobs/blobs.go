@@ -11,6 +11,7 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/antientropy"
 	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/campus"
 	"driftwood/internal/storage/directory"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
@@ -33,6 +34,7 @@ type Parts struct {
 	Inventory *inventory.Inventory
 	Intake    *intake.Intake
 	Fetcher   *fetch.Fetcher
+	Campus    *campus.Campus
 	Directory *directory.Directory
 	// Settling reports whether a young network is still relieving its first few keepers.
 	Settling func(peer.Time) bool

@@ -1,11 +1,13 @@
 package blobs
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
+	"driftwood/internal/storage/campus"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
 )
@@ -15,22 +17,24 @@ type Got struct {
 	Err  error
 	Body env.Body // unless there is an error. It is valid only while done runs
 	From Source   // the furthest down the list that the get had turned to when its last transfer began
+	Afar int64    // the bytes that crossed into this campus for it
 	Hops int
 
 	Began   peer.Time
 	Located peer.Time // when the first keepers were asked
-	Offered peer.Time // when the first offer came
+	Offered peer.Time // when the first transfer began
 }
 
 // A phase is how far a get has come.
 //
-//	locating → asking → [pausing →] provingAbsent → undecided → pausing → …
+//	visiting → locating → asking → [pausing →] provingAbsent → undecided → pausing → …
 //
 // An offer leads from any of these to transferring, and a transfer that fails leads back. Any may lead to finished.
 type phase uint8
 
 const (
-	locating      phase = iota // it is looking for the key's keepers
+	visiting      phase = iota // it is asking on its own campus
+	locating                   // it is looking for the key's keepers
 	asking                     // for offers, from one source after another
 	pausing                    // before a quorum read
 	provingAbsent              // a quorum read is under way
@@ -44,6 +48,7 @@ type get struct {
 	*Service
 	key      blob.Key
 	fetch    *fetch.Fetch // asks those whom the sources name, and runs the transfer
+	visit    *campus.Visit
 	deadline deadline
 	result   Got
 	done     func(peer.Time, Got)
@@ -75,6 +80,7 @@ func (s *Service) Get(now peer.Time, key blob.Key, done func(peer.Time, Got)) Pe
 	g.fetch.Slow = func(now peer.Time) { g.turn(now, overdue) }
 	g.fetch.Dry = func(now peer.Time) { g.turn(now, exhausted) }
 	g.fetch.Refusal, g.fetch.Done = g.admitTransfer, g.finish
+	g.visit = s.Campus.Begin(now, key, g.fetch, func(now peer.Time) { g.turn(now, exhausted) })
 	s.gets++
 	if s.Inventory.Banned(key) {
 		g.fetch.Finish(now, env.ErrGone)
@@ -109,7 +115,7 @@ func (g *get) turn(now peer.Time, why need) {
 // In an overload it begins only one, for the lag shows their price when it is too late to stop them.
 func (g *get) admitTransfer(now peer.Time, size int64) error {
 	const large, farBehind = 256 << 10, 500 * time.Millisecond
-	g.result.From = g.reached
+	g.result.From, g.result.Offered = g.reached, cmp.Or(g.result.Offered, now)
 	if size <= large {
 		return nil
 	}
@@ -138,7 +144,7 @@ func (g *get) finish(now peer.Time, err error) {
 	if g.proof != nil {
 		g.proof.close()
 	}
-	g.result.Err, g.result.Body, g.result.Offered = err, g.fetch.Body, g.fetch.FirstOffer
+	g.result.Err, g.result.Body, g.result.Afar = err, g.fetch.Body, g.fetch.Afar
 	g.result.Hops++ // from the lookup's end to the holder
-	g.done(now, g.result)
+	g.visit.End(now, err == nil, func() { g.done(now, g.result) })
 }

@@ -20,7 +20,9 @@ type Source uint8
 
 const (
 	NoSource Source = iota
-	// LikelyHolders are the keepers that rank first for the key, and the holders and readers that those name.
+	// OwnCampus is the key's home on this campus, and the lenders that it names.
+	OwnCampus
+	// LikelyHolders are the keepers that rank first for the key, and the holders that those name.
 	LikelyHolders
 	// SecondOpinions are the same, as other nodes see the ring. They are for when no keeper has answered.
 	SecondOpinions
@@ -31,7 +33,7 @@ const (
 )
 
 func (s Source) String() string {
-	return [...]string{"no source", "likely holders", "second opinions", "all keepers", "a quorum read"}[s]
+	return [...]string{"no source", "its own campus", "likely holders", "second opinions", "all keepers", "a quorum read"}[s]
 }
 
 // A need is why a get wants more nodes to ask.
@@ -50,6 +52,9 @@ const (
 )
 
 var (
+	// ErrLeftToReader ends a get for another node, when only a quorum read is left. A client that has joined it needs a get of its own.
+	ErrLeftToReader = errors.New("the search was left to the node that wants the blob")
+
 	errNoKeeper = errors.New("none of the machines that keep this key can be reached")
 	errNoProof  = errors.New("the blob was not found, but the network is too busy to make sure that it does not exist")
 )
@@ -57,6 +62,9 @@ var (
 // try reports whether a source has taken the turn. It must then see to it that the fetch is advanced or finished.
 func (g *get) try(now peer.Time, source Source, why need) bool {
 	switch source {
+	case OwnCampus:
+		g.reached = max(g.reached, OwnCampus)
+		return g.visit.Try(now)
 	case LikelyHolders:
 		return g.tryLikelyHolders(now)
 	case SecondOpinions:
@@ -73,8 +81,14 @@ func (g *get) tryLikelyHolders(now peer.Time) bool {
 	if g.reached >= LikelyHolders {
 		return false
 	}
-	g.reached = LikelyHolders
-	if keepers := g.Directory.Guess(now, partition.Of(g.key)); keepers != nil {
+	g.reached, g.searching = LikelyHolders, locating
+	keepers := g.Directory.Guess(now, partition.Of(g.key))
+	if g.visit.Denied() { // the home has just asked them
+		g.keepers = keepers
+		g.read(now)
+		return true
+	}
+	if keepers != nil {
 		g.guessed = true
 		g.askLikely(now, directory.Located{Keepers: keepers})
 		return true
@@ -178,6 +192,13 @@ func (g *get) readOrGiveUp(now peer.Time) {
 }
 
 func (g *get) read(now peer.Time) {
+	if !g.fetch.Recorded() && g.fetch.Denied() {
+		g.visit.Deny()
+	}
+	if g.visit.IsForOneOther() {
+		g.fetch.Abandon(now, ErrLeftToReader)
+		return
+	}
 	g.reached, g.searching = QuorumRead, provingAbsent
 	g.reads++
 	admitted := g.fetch.Recorded() || g.Door.Admit(now, admission.Proof)
@@ -187,7 +208,7 @@ func (g *get) read(now peer.Time) {
 		return
 	}
 	g.proof = &search{
-		Service: g.Service, question: g.fetch.Question(), keepers: g.keepers, done: g.conclude,
+		Service: g.Service, question: fetch.Question{Key: g.key}, keepers: g.keepers, done: g.conclude,
 		heard: func(now peer.Time, b ballot, reply rpc.Reply) {
 			g.result.Hops = max(g.result.Hops, g.proof.poll.hops)
 			g.fetch.Consider(now, b.answer, reply)
@@ -205,7 +226,7 @@ func (g *get) conclude(now peer.Time, verdict error) {
 	}
 	if errors.Is(verdict, env.ErrNotFound) || env.InGap(verdict) {
 		if g.fetch.FirstOffer == 0 && !g.fetch.Recorded() {
-			g.fetch.Finish(now, verdict)
+			g.fetch.Abandon(now, verdict)
 			return
 		}
 		verdict = errNoHolder // somebody has offered it, or has its record

@@ -28,8 +28,11 @@ const (
 	Rehashes
 	// Lookups is those made in a member's stead.
 	Lookups
-	// Referrals is the times that a member is told who else has read a blob.
+	// Referrals is the times that a home names a laptop to a member, as another reader of a blob.
 	Referrals
+	// Errands is the bytes that a home gets for a member, and Holdings the bodies that it notes the member to have.
+	Errands
+	Holdings
 	// Claims is the labels that are listed for a publisher, to see whether they are free.
 	Claims
 	// Complaints and Remarks are the times that a member is named in the log.
@@ -55,6 +58,8 @@ var quotaRules = [quotas]struct {
 	Rehashes:      {peer.Allowance{Rate: 64 << 20, Burst: 256 << 20}, ""},
 	Lookups:       {peer.Allowance{Rate: 10, Burst: 100}, ""},
 	Referrals:     {peer.Allowance{Rate: 2, Burst: 256}, ""},
+	Errands:       {peer.Allowance{Rate: 32 << 20, Burst: 1 << 30}, ""},
+	Holdings:      {peer.Allowance{Rate: 64, Burst: 8192}, ""},
 	Claims:        {peer.Allowance{Rate: 0.2, Burst: 64}, ""},
 	Complaints:    {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},
 	Remarks:       {peer.Allowance{Rate: 1.0 / 60, Burst: 4}, ""},

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,53 +32,56 @@ func (h *host) Add(s env.Source)                         { h.sources = append(h.
 func (h *host) Cancel()                                  {}
 func (h *host) Send(peer.Time, peer.Contact, []byte) int { return 0 }
 
-// A suspect sends alone, and may take minutes. A reader could earn that place by spoiling one chunk.
-func TestAReaderThatSpoilsABodyIsNotLeftToSendItAlone(t *testing.T) {
-	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New()}
-	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: new(rpc.Peers), Ceiling: new(upkeep.Ceiling)})
-	n := &Fetcher{Parts: Parts{Env: e, Private: true}, strikes: map[ring.ID]strike{}}
-	addr := netip.MustParseAddrPort("192.0.2.1:1")
-	holder, reader := peer.Identity{Contact: peer.Contact{ID: 1, Addr: addr}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2, Addr: addr}}
-	offer := func(f *Fetch, now peer.Time, from ...peer.Identity) {
-		for _, id := range from {
-			f.Consider(now, Answer{Has: true, Offer: env.Offer{Size: 1 << 20}}, rpc.Reply{OK: true, From: id})
+func (h *host) Received() int64 { return h.received }
+
+const here, far peer.Campus = 0, 1
+
+func newFetcher() (*Fetcher, *host) {
+	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers)}
+	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
+	return &Fetcher{Parts: Parts{Env: e}, strikes: map[ring.ID]strike{}}, h
+}
+
+func offer(f *Fetch, now peer.Time, id ring.ID, campus peer.Campus) {
+	from := peer.Identity{Contact: peer.Contact{ID: id, Addr: netip.MustParseAddrPort("192.0.2.1:1")}, Campus: campus, MayStore: true}
+	f.Consider(now, Answer{Has: true, Offer: env.Offer{Size: blob.MaxSize}}, rpc.Reply{OK: true, From: from})
+}
+
+func TestALiarIsNotTriedAgainAndComesLastInTheNextFetch(t *testing.T) {
+	const liar, honest = 1, 2
+	n, h := newFetcher()
+	for _, lied := range []bool{false, true} {
+		f := n.New(blob.Key{}, env.ForClient)
+		f.Dry = func(peer.Time) {}
+		if !lied {
+			offer(f, 1, liar, far)
+			f.Advance(1)
+			h.done(2, env.Fetched{Err: env.ErrWrongBytes, Shares: []env.Share{{ID: liar, Fault: env.Lied}}})
 		}
-		f.Advance(now)
-	}
-	f := n.New(blob.Key{}, env.ForClient)
-	f.Dry = func(peer.Time) {}
-	offer(f, 1, holder, reader)
-	h.done(budget.Call, env.Fetched{Err: env.ErrWrongBytes, Shares: []env.Share{{ID: holder.ID}, {ID: reader.ID, Fault: env.Lied}}})
-	offer(f, budget.Call, reader)
-	if offer(f, budget.Call, holder); h.sources[0] != holder.ID {
-		t.Errorf("the second attempt is left to %v", h.sources)
-	}
-	if offer(n.New(blob.Key{1}, env.ForClient), budget.Call, reader, holder); h.sources[0] != holder.ID {
-		t.Errorf("the next get is left to %v", h.sources)
+		offer(f, 3, liar, far)
+		offer(f, 3, honest, far)
+		if f.Advance(3); !slices.Equal(h.sources, []ring.ID{honest}) {
+			t.Errorf("the body is left to %v", h.sources)
+		}
 	}
 }
 
-func (h *host) Received() int64 { return h.received }
-
-func TestBusyHoldersHelpAReaderOnlyOnceItIsSlow(t *testing.T) {
-	h, e := new(host), &env.Env{Alarms: new(rpc.Alarms), Budget: budget.New(), Peers: new(rpc.Peers)}
-	e.Bodies, e.Calls = h, rpc.NewEndpoint(rpc.Config{Sender: h, Alarms: e.Alarms, Peers: e.Peers, Ceiling: new(upkeep.Ceiling)})
-	f := (&Fetcher{Parts: Parts{Env: e, Private: true}, strikes: map[ring.ID]strike{}}).New(blob.Key{}, env.ForClient)
-	holder, reader := peer.Identity{Contact: peer.Contact{ID: 1}, MayStore: true}, peer.Identity{Contact: peer.Contact{ID: 2}}
-	f.Consider(1, Answer{Has: true, Offer: env.Offer{Size: blob.MaxSize, Busy: true}}, rpc.Reply{OK: true, From: holder})
-	f.Consider(1, Answer{Has: true, Offer: env.Offer{Size: blob.MaxSize}}, rpc.Reply{OK: true, From: reader})
-	f.Advance(1)
-	now := peer.Time(1)
+func TestAHolderOnTheCampusIsHelpedFromAfarOnlyOnceItIsSlow(t *testing.T) {
+	n, h := newFetcher()
+	f, now := n.New(blob.Key{}, env.ForClient), peer.Time(1)
+	offer(f, now, 1, here)
+	offer(f, now, 2, far)
+	f.Advance(now)
 	sendFor := func(d time.Duration, rate int64) {
 		for end := now + d; now < end; {
 			now, h.received = now+time.Second/10, h.received+rate/10
-			e.Alarms.Ring(now)
+			n.Alarms.Ring(now)
 		}
 	}
-	if sendFor(3*time.Second, 5e6); len(h.sources) != 1 || h.sources[0] != reader.ID {
-		t.Fatalf("a quick reader shares the body with %v", h.sources)
+	if sendFor(3*time.Second, 5e6); !slices.Equal(h.sources, []ring.ID{1}) {
+		t.Fatalf("a quick holder shares the body with %v", h.sources)
 	}
 	if sendFor(time.Second, 20e3); len(h.sources) != 2 {
-		t.Errorf("a second after the reader slowed down, the body is left to %v", h.sources)
+		t.Errorf("a second after it slowed down, the body is left to %v", h.sources)
 	}
 }

@@ -24,8 +24,6 @@ type Parts struct {
 	Inventory *inventory.Inventory
 	Index     *keyindex.Index
 	Directory *directory.Directory
-	// Private keeps this node from offering what it has read to anybody, and from asking other readers.
-	Private bool
 }
 
 // Fetcher is one node's side of all fetches, its own and others'.
@@ -36,12 +34,11 @@ type Fetcher struct {
 
 	secret  []byte
 	strikes map[ring.ID]strike
-	readers readers
 }
 
 // New begins to serve.
 func New(parts Parts) *Fetcher {
-	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}, readers: readers{}}
+	n := &Fetcher{Parts: parts, strikes: map[ring.ID]strike{}}
 	n.secret = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Rand.Uint64()), n.Rand.Uint64())
 	for _, kind := range []rpc.Kind{rpc.Ask, rpc.Borrow} {
 		rpc.Handle(n.Calls, kind, func(now peer.Time, from peer.Identity, q Question, respond rpc.Respond) {
@@ -68,55 +65,63 @@ func (n *Fetcher) serveSuspect(now peer.Time, from peer.Identity, m rpc.Key, res
 // its publisher. Without one, nobody can probe what a node has read. Zero is none.
 type Pass uint64
 
-// PassFor makes this node's pass for a blob.
-func (n *Fetcher) PassFor(key blob.Key) Pass {
+// PassFor makes this node's pass for a blob that it puts.
+func (n *Fetcher) PassFor(key blob.Key) Pass { return n.pass(key, "put") }
+
+// CampusPass makes the one for a blob that it reads. It opens nothing to a member of another campus.
+func (n *Fetcher) CampusPass(key blob.Key) Pass { return n.pass(key, "campus") }
+
+func (n *Fetcher) pass(key blob.Key, use string) Pass {
 	mac := hmac.New(sha256.New, n.secret)
-	mac.Write(key[:])
+	mac.Write(append(key[:], use...))
 	return Pass(binary.BigEndian.Uint64(mac.Sum(nil)) | 1)
 }
 
-// Answer gives what this node has to say to one that wants a body: an offer, or else who holds it.
-// A node that may have missed the blob's takedown first tries to find out, and offers nothing if it cannot.
-func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question, done func(peer.Time, Answer)) {
+// Offer is env.Bodies.Enclose for a blob that is not taken down. A node that may have missed the order
+// first tries to find out, and offers nothing if it cannot.
+func (n *Fetcher) Offer(now peer.Time, key blob.Key, to peer.Identity, done func(peer.Time, env.Offer, bool)) {
 	const patience, poll = 2 * time.Second, 25 * time.Millisecond
-	offers := n.Inventory.Has(q.Key) || q.pass != 0 && q.pass == n.PassFor(q.Key)
-	if !offers || n.InformedOf == nil || n.InformedOf(now, q.Key) {
-		done(now, n.answer(now, from, q, offers))
-		return
-	}
 	limit := now + patience
 	var look func(peer.Time)
 	look = func(now peer.Time) {
-		if informed := n.InformedOf(now, q.Key); informed || now >= limit {
-			done(now, n.answer(now, from, q, informed))
-		} else {
+		informed := n.InformedOf == nil || n.InformedOf(now, key)
+		switch {
+		case n.Inventory.Banned(key), !informed && now >= limit:
+			done(now, env.Offer{}, false)
+		case informed:
+			n.Bodies.Enclose(now, key, to, done)
+		default:
 			n.Alarms.Set(now+poll, look)
 		}
 	}
 	look(now)
 }
 
-func (n *Fetcher) answer(now peer.Time, from peer.Identity, q Question, offers bool) (a Answer) {
-	if n.Inventory.Banned(q.Key) {
-		return a
+// Answer gives what this node has to say to one that wants a body: an offer, or else who holds it.
+func (n *Fetcher) Answer(now peer.Time, from peer.Identity, q Question, done func(peer.Time, Answer)) {
+	if !n.Inventory.Has(q.Key) && (q.pass == 0 || q.pass != n.PassFor(q.Key)) {
+		done(now, n.complete(now, q.Key, Answer{}))
+		return
 	}
-	if offers {
-		a.Offer, a.Has = n.Bodies.Offer(q.Key, from)
-	}
-	if a.Has && q.pass != 0 && n.Lent != nil {
-		n.Lent(now, q.Key, from.ID)
-	}
-	if a.Durable = a.Has && n.Inventory.Has(q.Key); !a.Durable {
-		if location, known := n.Index.Locate(q.Key); known {
-			a.Others = n.Holders(now, keyindex.Record{Location: location})
+	n.Offer(now, q.Key, from, func(now peer.Time, offer env.Offer, ok bool) {
+		if ok && q.pass != 0 && n.Lent != nil {
+			n.Lent(now, q.Key, from.ID)
 		}
+		done(now, n.complete(now, q.Key, Answer{Has: ok, Offer: offer}))
+	})
+}
+
+// complete names the holders, unless the answer offers a durable copy.
+func (n *Fetcher) complete(now peer.Time, key blob.Key, a Answer) Answer {
+	if n.Inventory.Banned(key) {
+		return Answer{}
+	}
+	a.Durable = a.Has && n.Inventory.Has(key)
+	if a.Durable {
 		return a
 	}
-	if others := n.readers.suggest(now, q.Key, from, n.PassFor(q.Key)); len(others) > 0 && n.Budget.Grant(now, from.ID, budget.Referrals, 1) {
-		a.Others = others
-	}
-	if q.share != 0 {
-		n.readers.note(now, q.Key, from, q.share)
+	if location, known := n.Index.Locate(key); known {
+		a.Others = n.Holders(now, keyindex.Record{Location: location})
 	}
 	return a
 }
@@ -132,27 +137,25 @@ func (n *Fetcher) Holders(now peer.Time, record keyindex.Record) (list []Referra
 
 // Question asks for a body.
 type Question struct {
-	Key   blob.Key
-	pass  Pass // the callee's
-	share Pass // the asker's, if it will cache the body and may be named to other readers
+	Key  blob.Key
+	pass Pass // the callee's
 }
 
 func (m Question) Write(w *wire.Writer) {
 	w.Raw(m.Key[:])
 	w.Uvarint(uint64(m.pass))
-	w.Uvarint(uint64(m.share))
 }
 
 func (m *Question) Read(r *wire.Reader) {
 	r.Fill(m.Key[:])
-	m.pass, m.share = Pass(r.Uvarint()), Pass(r.Uvarint())
+	m.pass = Pass(r.Uvarint())
 }
 
 // Answer is the reply to a Question.
 type Answer struct {
 	Has, Durable bool
 	Offer        env.Offer
-	Others       Referrals // who read it lately, or who holds it if this node does not
+	Others       Referrals // who holds it, if this node does not
 }
 
 func (m Answer) Write(w *wire.Writer) {

@@ -36,6 +36,7 @@ export function nodeFacts(node) {
     ['Role', node.gone ? 'gone, though a neighbour has not noticed yet' : `${node.always_on ? 'always on' : 'comes and goes'}; ${role}`],
     status && ['Knows', `${plural(status.successors.length, 'successor')}, ${plural(status.fingers?.length ?? 0, 'finger')}`],
     status && ['Holds', `${plural(status.store.blobs, 'copy', 'copies')} (${bytes(status.store.bytes)}), ${status.cache.blobs} cached`],
+    status && ['Has read', `${bytes(status.read_bytes.machine)} from this machine, ${bytes(status.read_bytes.campus)} from this campus, ${bytes(status.read_bytes.elsewhere)} from elsewhere`],
     ...(status?.warnings ?? []).map(warning => ['Warning', html('span', { class: 'problem' }, warning)]),
   ];
   return facts.filter(Boolean).map(([term, value]) => [html('dt', {}, term), html('dd', {}, value)]);

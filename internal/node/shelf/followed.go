@@ -1,0 +1,37 @@
+package shelf
+
+import (
+	"io/fs"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/disk/pinned"
+	"driftwood/internal/disk/spool"
+)
+
+// Lend has the bodies of followed courses offered like those in the cache. Nil ends that.
+func (s *Shelf) Lend(followed *pinned.Folder) { s.followed.Store(followed) }
+
+// Followed lists the keys that are lent so.
+func (s *Shelf) Followed() []blob.Key {
+	if folder := s.followed.Load(); folder != nil {
+		return folder.Keys()
+	}
+	return nil
+}
+
+// spareSize is that of a copy outside the store.
+func (s *Shelf) spareSize(key blob.Key) (int64, bool) {
+	size, ok := s.Cache.Size(key)
+	if folder := s.followed.Load(); !ok && folder != nil {
+		return folder.Size(key)
+	}
+	return size, ok
+}
+
+func (s *Shelf) loadSpare(key blob.Key) (*spool.Body, error) {
+	body, err := s.Cache.Get(key)
+	if folder := s.followed.Load(); err == fs.ErrNotExist && folder != nil {
+		return folder.Load(key, s.Spool)
+	}
+	return body, err
+}

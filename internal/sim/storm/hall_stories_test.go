@@ -1,0 +1,195 @@
+package storm
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/sim/whole"
+	"driftwood/internal/storage/env"
+)
+
+const lecture = 2 << 20
+
+// A lectureHall is a campus that joined after a lecture was put, and so has no copy of it.
+type lectureHall struct {
+	*storm
+	t              *testing.T
+	blob           *whole.Blob
+	labs, students []*whole.Machine
+}
+
+const hallCampus = 4
+
+func hallOf(t *testing.T, labs, students int, student whole.Spec) *lectureHall {
+	h := &lectureHall{storm: storyOf(t, 1, 0, shape{Size: 16, Campuses: hallCampus, AlwaysOn: 1}), t: t}
+	h.blob = h.NewBlob(lecture)
+	if err := h.answerOf(h.Machines[0].Put, h.blob); err != nil {
+		t.Fatal(err)
+	}
+	h.Run(10 * time.Second) // for the fourth copy
+	h.labs = h.enrol(labs, whole.Spec{AlwaysOn: true, CacheSize: 2})
+	student.Reader, student.CacheSize = true, 2
+	h.students = h.enrol(students, student)
+	return h
+}
+
+func (h *lectureHall) enrol(count int, spec whole.Spec) (machines []*whole.Machine) {
+	spec.Campus = hallCampus
+	for range count {
+		m := h.Add(spec, h.Machines[0], h.Pick(member))
+		m.Start()
+		machines = append(machines, m)
+		h.Run(50 * time.Millisecond)
+	}
+	h.Run(20 * time.Second)
+	return machines
+}
+
+// read has machines get the lecture in the same instant, and demands that all are served within two seconds.
+func (h *lectureHall) read(readers ...*whole.Machine) {
+	h.t.Helper()
+	var waits []time.Duration
+	for _, m := range readers {
+		m.Get(h.blob, func(a whole.Answer) {
+			if a.Err == nil {
+				waits = append(waits, a.Wait)
+			}
+		})
+	}
+	h.Run(2 * time.Second)
+	if len(waits) < len(readers) {
+		h.t.Fatalf("%d of %d readers were served in time", len(waits), len(readers))
+	}
+	h.t.Logf("waits from %v to %v, and %.2f crossings", waits[0], slices.Max(waits), h.crossings())
+}
+
+func (h *lectureHall) crossings() float64 { return float64(h.BodyBytesInto(hallCampus)) / lecture }
+
+func (h *lectureHall) demandCrossings(most float64) {
+	h.t.Helper()
+	if crossings := h.crossings(); crossings < 1 || crossings > most {
+		h.t.Errorf("the lecture crossed %.2f times, want 1 to %.2f", crossings, most)
+	}
+}
+
+func (h *lectureHall) home() *whole.Machine { return h.homeOf(h.students[0], h.blob) }
+
+func (h *lectureHall) studentsBut(m *whole.Machine) []*whole.Machine {
+	return slices.DeleteFunc(slices.Clone(h.students), func(other *whole.Machine) bool { return other == m })
+}
+
+const once = 1.15
+
+func TestAClassSharesOneFetch(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		labs    int
+		student whole.Spec
+	}{
+		"one lab": {labs: 1}, "many labs": {labs: 11}, "no lab": {},
+		"guests": {1, whole.Spec{Guest: true}}, "private nodes": {1, whole.Spec{Private: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := hallOf(t, c.labs, 30, c.student)
+			h.read(h.students[:25]...)
+			h.read(h.students[25:]...)
+			h.demandCrossings(once)
+		})
+	}
+}
+
+// Alone, the home would need five seconds.
+func TestAHallOutgrowsItsHomesLink(t *testing.T) {
+	h := hallOf(t, 1, 30, whole.Spec{})
+	h.labs[0].LimitUpload(100e6 / 8)
+	h.read(h.students...)
+	h.demandCrossings(once)
+}
+
+func TestOtherLabsHelpWithReadersThatCannotServeEachOther(t *testing.T) {
+	h := hallOf(t, 6, 30, whole.Spec{Private: true})
+	h.home().LimitUpload(200e6 / 8)
+	h.read(h.students...)
+	h.demandCrossings(once)
+}
+
+func TestReadersAgreeOnTheNextHome(t *testing.T) {
+	t.Parallel()
+	// A fresh start would make 1.5 crossings, or 2 with a liar, which finishes its own fetch.
+	mishaps := map[string]struct {
+		strike    func(*whole.Machine)
+		crossings float64
+	}{
+		"dies": {(*whole.Machine).CutPower, 1.4},
+		"lies": {func(m *whole.Machine) { m.Conduct = whole.Garbles }, 1.99},
+	}
+	for campus, labs := range map[string]int{"no lab": 0, "one lab": 1, "three labs": 3} {
+		for name, mishap := range mishaps {
+			t.Run(campus+", it "+name, func(t *testing.T) {
+				h := hallOf(t, labs, 30, whole.Spec{})
+				home := h.home()
+				home.LimitDownload(100e6 / 8)
+				var midway func()
+				midway = func() {
+					if h.crossings() < 0.5 {
+						h.After(time.Millisecond, midway)
+					} else {
+						mishap.strike(home)
+					}
+				}
+				midway()
+				h.read(h.studentsBut(home)...)
+				h.demandCrossings(mishap.crossings)
+			})
+		}
+	}
+}
+
+func TestACampusThatIsCutOffServesWhatItsLaptopsHave(t *testing.T) {
+	h := hallOf(t, 1, 6, whole.Spec{})
+	h.labs[0].CacheSize = 0
+	h.read(h.students[:3]...)
+	h.Sever(func(from, to *whole.Machine) bool { return (from.Campus == hallCampus) != (to.Campus == hallCampus) })
+	h.students[1].CutPower()
+	h.students[2].CutPower()
+	h.Run(time.Minute)
+	h.read(h.students[3])
+
+	h.labs[0].CutPower() // and with it, the list of who has the lecture
+	h.Run(time.Minute)
+	h.read(h.students[4:]...)
+}
+
+func TestAHomeLendsNothingThatItKnowsToBeTakenDown(t *testing.T) {
+	h := hallOf(t, 1, 3, whole.Spec{})
+	h.read(h.students[0])
+	late := h.students[1]
+	late.DeafToOrders = true
+	h.labs[0].Process.TakeDown(h.blob)
+	h.demand(whole.TakedownsHold, h.Await(whole.RingTime, func() error {
+		if h.Pick(func(m *whole.Machine) bool { return m != late && !m.HasTakedown(h.blob) }) != nil {
+			return errors.New("the order has not spread")
+		}
+		return nil
+	}))
+	if h.answerOf(late.Get, h.blob) == nil {
+		t.Error("a reader that lacks the order was served")
+	}
+}
+
+func TestAClassIsToldThatABlobDoesNotExist(t *testing.T) {
+	h := hallOf(t, 1, 5, whole.Spec{})
+	for _, readers := range [][]*whole.Machine{h.students[:1], slices.Concat(h.students, h.labs)} {
+		absent, waiting := h.NewBlob(lecture), len(readers)
+		for _, m := range readers {
+			m.Get(absent, func(a whole.Answer) {
+				if waiting--; !errors.Is(a.Err, env.ErrNotFound) {
+					t.Errorf("one of %d readers was told: %v", len(readers), a.Err)
+				}
+			})
+		}
+		h.awaitAnswers(&waiting)
+	}
+}

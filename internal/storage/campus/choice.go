@@ -1,0 +1,194 @@
+package campus
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/storage/budget"
+	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
+)
+
+// A choice is a home's, of one reader's source.
+type choice struct {
+	*Campus
+	now     peer.Time
+	hall    *hall
+	request request
+	reader  *seat
+}
+
+const (
+	// Costs are in the time that one node takes to pass a block on. A usual body takes bodyCost on a laptop's link.
+	bodyCost = 16
+	// wirelessCost is for the airtime that a laptop takes from its neighbours.
+	wirelessCost = 4
+	// A deputy is taken to have these slots until it says otherwise.
+	labSlots, laptopSlots = 16, 1
+	// A reader that is behindBy bytes behind the home has a bad source, and not only a distant one.
+	behindBy = 512 << 10
+)
+
+// source returns nil if the reader is to cross.
+func (c choice) source() *seat {
+	current := c.current()
+	if current != nil && !c.isBehind() {
+		return current
+	}
+	best := c.cheapest(current != nil)
+	if helper := c.recruit(best); helper != nil {
+		return helper
+	}
+	return cmp.Or(best, current)
+}
+
+// current is the source that a served reader was sent to, as far as that is still known.
+func (c choice) current() *seat {
+	if !c.request.served || c.reader.source == 0 || !c.usable(c.reader.source) {
+		return nil
+	}
+	return &seat{Referral: fetch.Referral{Contact: peer.Contact{ID: c.reader.source}}}
+}
+
+func (c choice) isBehind() bool {
+	own, _ := c.Bodies.Holds(c.request.key)
+	return c.request.crawling && (len(c.hall.having) > 0 || own.Proven > c.request.proven+behindBy)
+}
+
+// cheapest picks among those who have the body, or came earlier. A reader that is behind gets none that may be so too.
+func (c choice) cheapest(behind bool) (best *seat) {
+	least := 0
+	mayName := c.mayNameLaptops()
+	consider := func(s *seat) {
+		isSelf, isLaptopReader := s.ID == c.Self.ID, !s.wired && s.Pass != 0
+		if !s.named || s.spurned || !c.usable(s.ID) {
+			return
+		}
+		if !isSelf && (isLaptopReader && !mayName || behind && !s.whole) {
+			return
+		}
+		if cost := c.cost(s); best == nil || cost <= least {
+			best, least = s, cost
+		}
+	}
+	for _, s := range c.hall.reading[:c.hall.place(c.reader.ID)] {
+		consider(s)
+	}
+	for _, s := range c.hall.having {
+		consider(s)
+	}
+	if c.hasWhole(c.request.key) {
+		consider(c.own(true))
+	}
+	return best
+}
+
+func (c choice) own(whole bool) *seat {
+	return &seat{Referral: fetch.Referral{Contact: c.Self.Contact}, lender: c.describe(), named: true, whole: whole}
+}
+
+func (c choice) usable(id ring.ID) bool {
+	return id != c.reader.ID && !c.shuns(c.now, id) && !slices.Contains(c.request.bad, id)
+}
+
+// mayNameLaptops is false for a reader that asks none, and for one that may be listing who reads what.
+func (c choice) mayNameLaptops() bool {
+	return !c.request.private && c.Budget.Left(c.now, c.reader.ID, budget.Referrals) > 0
+}
+
+func (c choice) load(s *seat) int {
+	if s.ID == c.reader.source && !c.request.served {
+		return c.halls.load[s.ID] - 1
+	}
+	return c.halls.load[s.ID]
+}
+
+func (c choice) isFull(s *seat) bool { return c.load(s) >= s.slots }
+
+// cost is about how much later the reader will finish than with an idle lab machine, and what it will cost others.
+func (c choice) cost(s *seat) int {
+	cost := s.depth
+	if !s.whole {
+		cost++
+	}
+	if s.ID != c.Self.ID { // one more call
+		cost++
+	}
+	if !s.wired {
+		cost += wirelessCost
+	}
+	if c.isFull(s) {
+		cost += bodyCost * (c.load(s) + 1) / s.slots
+	}
+	if slices.Contains(c.request.late, s.ID) { // it is there, but this reader may not reach it
+		cost += 8 * bodyCost
+	}
+	return cost
+}
+
+// recruit seats a machine that has not asked for the body, if that is better than the best source so far, which may be nil.
+// A lab machine with room always is. A laptop is troubled only for readers that cannot serve each other.
+func (c choice) recruit(best *seat) *seat {
+	switch {
+	case best != nil && best.wired && c.cost(best) < bodyCost:
+		return nil
+	case best == nil && c.reader.named && c.request.proven > 0: // only the rest need cross
+		return nil
+	case c.reader.ID == c.Self.ID || c.request.helping: // or helpers would enlist each other for ever
+		return nil
+	case best == nil && !c.usable(c.Self.ID): // the home has tried, and another would do no better
+		return nil
+	}
+	needy := !c.reader.named && (best == nil || c.load(best) >= 2*best.slots)
+	for _, s := range c.helpers(best != nil || needy) {
+		if (s.wired || needy) && !c.isFull(s) && c.usable(s.ID) && !c.hall.knows(s.ID) {
+			return c.enlist(s)
+		}
+	}
+	if best == nil && needy && !c.hall.knows(c.Self.ID) {
+		return c.enlist(c.own(false))
+	}
+	return nil
+}
+
+// helpers lists the campus's own holders, this node, and perhaps the next homes.
+func (c choice) helpers(deputies bool) (list []*seat) {
+	add := func(machines []peer.Info) {
+		for _, m := range machines {
+			if m.ID == c.Self.ID || slices.Contains(c.request.late, m.ID) {
+				continue
+			}
+			s := &seat{Referral: fetch.Referral{Contact: m.Contact}, lender: lender{slots: laptopSlots}, named: true}
+			if m.Stable {
+				s.lender = lender{wired: true, slots: labSlots}
+			}
+			list = append(list, s)
+		}
+	}
+	if !c.request.triedHolder || c.Inventory.Has(c.request.key) {
+		add(c.holders(c.now, c.request.key))
+	}
+	list = append(list, c.own(false))
+	if deputies {
+		add(c.Overlay.Homes(c.request.key.Position()))
+	}
+	return list
+}
+
+// holders lists the other lab machines of this campus that are likely to have a durable copy, if that needs no lookup.
+func (c *Campus) holders(now peer.Time, key blob.Key) []peer.Info {
+	likely := placement.Rank(key, c.Directory.Guess(now, partition.Of(key)), nil, placement.Copies)
+	return slices.DeleteFunc(likely, func(k peer.Info) bool { return k.Campus != c.Self.Campus || k.ID == c.Self.ID || !k.Stable })
+}
+
+// enlist seats a helper right behind the first reader that can serve it, so that all others may be sent to it.
+func (c choice) enlist(helper *seat) *seat {
+	earlier := c.hall.reading[:c.hall.place(c.reader.ID)]
+	first := slices.IndexFunc(earlier, func(s *seat) bool { return s.named && !s.spurned && c.usable(s.ID) })
+	c.seat(c.now, c.request.key, c.hall, first+1, helper)
+	return helper
+}

@@ -1,0 +1,90 @@
+package campus
+
+import (
+	"maps"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+)
+
+const (
+	// A machine of this campus is late after usualPatience. One that may well have left, or that another has found late, gets half.
+	usualPatience = 200 * time.Millisecond
+	// fullPatience is for one that is known to be there, as when it is this node's own Wi-Fi that queues.
+	fullPatience = time.Second
+	// A silent machine is passed over until the roster will have struck it off, and a liar for much longer.
+	silentFor, liarFor = 3 * time.Second, 10 * time.Minute
+	// maxShunned is more than fail within those times on any campus.
+	maxShunned = 1024
+)
+
+// patience is how long a machine of this campus may say nothing: five round trips, if those are slow.
+func (c *Campus) patience(now peer.Time) time.Duration {
+	if c.Peers.Congested(now) {
+		return fullPatience
+	}
+	return min(max(usualPatience, 10*c.Peers.OneWay(c.Self.Campus)), fullPatience)
+}
+
+type shunning struct {
+	until peer.Time
+	liar  bool
+}
+
+func (c *Campus) shuns(now peer.Time, id ring.ID) bool { return now < c.shunned[id].until }
+
+func (c *Campus) knowsLiar(now peer.Time, id ring.ID) bool {
+	return c.shuns(now, id) && c.shunned[id].liar
+}
+
+func (c *Campus) shun(now peer.Time, id ring.ID, s shunning) {
+	if len(c.shunned) >= maxShunned {
+		maps.DeleteFunc(c.shunned, func(_ ring.ID, s shunning) bool { return now >= s.until })
+	}
+	if len(c.shunned) < maxShunned && s.until > c.shunned[id].until {
+		c.shunned[id] = s
+	}
+}
+
+func (c *Campus) noteSilent(now peer.Time, id ring.ID) {
+	c.shun(now, id, shunning{until: now + silentFor})
+}
+
+func (c *Campus) noteHeard(id ring.ID) {
+	if !c.shunned[id].liar {
+		delete(c.shunned, id)
+	}
+}
+
+// probe finds out which of some machines are silent, and then calls done.
+func (c *Campus) probe(now peer.Time, machines []peer.Contact, done func(peer.Time)) {
+	left := len(machines)
+	settle := func(now peer.Time) {
+		if left--; left == 0 {
+			done(now)
+		}
+	}
+	for _, to := range machines {
+		if c.probes[to.ID] == nil {
+			c.hail(now, to)
+		}
+		c.probes[to.ID] = append(c.probes[to.ID], settle)
+	}
+}
+
+func (c *Campus) hail(now peer.Time, to peer.Contact) {
+	rpc.CallNear(c.Calls, now, to, rpc.Hail, c.patience(now)/2, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+		if reply.OK {
+			c.noteHeard(to.ID)
+		} else {
+			c.noteSilent(now, to.ID)
+		}
+		waiting := c.probes[to.ID]
+		delete(c.probes, to.ID)
+		for _, settle := range waiting {
+			settle(now)
+		}
+	})
+}

@@ -1,0 +1,386 @@
+package campus
+
+import (
+	"slices"
+	"time"
+
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/fetch"
+)
+
+// A Visit is one get's dealings with its campus. It asks one machine at a time, and gives the offers to the get's fetch.
+type Visit struct {
+	*Campus
+	key     blob.Key
+	fetch   *fetch.Fetch
+	stage   stage
+	crossed func(peer.Time)
+
+	home        peer.Contact // the last one asked
+	seated      bool         // that one waits to hear of the end
+	trusted     bool         // and may store
+	crawls      int          // steps in a row
+	served      bool         // the source that it named has made an offer
+	calling     bool
+	calls       int // made so far. Only the answer to the last counts
+	triedHolder bool
+	setbacks    int
+	late, bad   []ring.ID // as in a want
+
+	errand    ring.ID // the member for whom it was begun, or zero
+	owed      bool    // it goes on for others, even if this node's clients leave
+	lent      bool
+	borrowers []request // that wait for the transfer to begin
+	miss      verdict   // what they are told if it never does
+}
+
+type stage uint8
+
+const (
+	unbegun stage = iota // the get has yet to be admitted
+	onCampus
+	onRing
+	ended
+)
+
+const (
+	// maxSetbacks is how often a get may be sent on or let down, before it turns to the ring.
+	maxSetbacks = 12
+	// A transfer that brings under leastStep bytes in a stepTime crawls. One that does not is reported every reportSteps.
+	leastStep, stepTime, reportSteps = 256 << 10, 400 * time.Millisecond, 3
+	// A reader cannot tell a full uplink from a home that drips on purpose. One that may only read is left after maxCrawls.
+	maxCrawls = 6
+)
+
+func (c *Campus) newVisit(key blob.Key) *Visit {
+	v := &Visit{Campus: c, key: key, miss: cross}
+	c.visits[key] = v
+	return v
+}
+
+// Begin returns the visit of a new get, which must End it. It calls crossed, once, if the get is to go on with its other sources.
+func (c *Campus) Begin(now peer.Time, key blob.Key, f *fetch.Fetch, crossed func(peer.Time)) *Visit {
+	v := c.visits[key]
+	if v == nil || v.stage != unbegun {
+		v = c.newVisit(key)
+	}
+	v.fetch, v.crossed, v.stage, v.miss = f, crossed, onCampus, missed
+	f.Began, f.Failed = v.began, v.failed
+	v.watch(now, 0, 1)
+	return v
+}
+
+// Try is for a get that has no offer. It reports whether the campus has taken the turn.
+func (v *Visit) Try(now peer.Time) bool {
+	if v.stage != onCampus {
+		return false
+	}
+	if !v.calling {
+		v.askHome(now, false)
+	}
+	return true
+}
+
+// Denied reports whether a home has found that the key's likely holders do not know it.
+func (v *Visit) Denied() bool { return v.miss == denied }
+
+// Deny notes that this node has found so, for those who wait for it.
+func (v *Visit) Deny() { v.miss = denied }
+
+// IsForOneOther reports whether the get should end short of a quorum read. A reader takes no word for a 404,
+// and can as well make that read itself. For a crowd it is worth making, since it may find the blob.
+func (v *Visit) IsForOneOther() bool { return v.errand != 0 && len(v.borrowers) <= 1 && !v.lent }
+
+// End tells the home, and those who wait for this node, how the get has ended. In between it calls done,
+// after which another get of the key may begin.
+func (v *Visit) End(now peer.Time, whole bool, done func()) {
+	v.stage = ended
+	if v.errand != 0 {
+		v.errands--
+	}
+	if whole {
+		v.wake(now)
+	} else if v.lent {
+		v.Bodies.Discard(v.key)
+	}
+	if v.visits[v.key] == v {
+		delete(v.visits, v.key)
+	}
+	v.halls.leave(v.key, v.Self.ID)
+	if v.seated && v.home.ID != v.Self.ID {
+		body := held{key: v.key}
+		if whole {
+			body.pass = v.passToShare(v.key)
+			v.notices.noteRead(read{v.key, v.home.ID})
+		}
+		v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), bodies: []held{body}})
+	}
+	done()
+	for _, r := range v.borrowers {
+		r.answer(now, answer{verdict: v.miss})
+	}
+}
+
+// began lends a body as it arrives. A small one is about to be whole, and then travels in the answer.
+func (v *Visit) began(now peer.Time) {
+	if v.fetch.Size > env.MaxEnclosed {
+		v.wake(now)
+	}
+}
+
+func (v *Visit) wake(now peer.Time) {
+	waiting := v.borrowers
+	v.borrowers = nil
+	for _, r := range waiting {
+		v.lend(now, r)
+	}
+}
+
+// failed is told of each source that a transfer has given up.
+func (v *Visit) failed(now peer.Time, id ring.ID, fault env.Fault) {
+	if fault == env.Lied {
+		v.shun(now, id, shunning{until: now + liarFor, liar: true})
+	}
+	switch {
+	case v.stage != onCampus:
+	case fault == env.Silent:
+		v.noteLate(now, id)
+	default:
+		v.noteBad(id)
+	}
+}
+
+// noteLate gives a machine one more chance, if a home finds that it is there.
+func (v *Visit) noteLate(now peer.Time, id ring.ID) {
+	v.noteSilent(now, id)
+	if slices.Contains(v.late, id) {
+		v.noteBad(id)
+		return
+	}
+	v.late = append(v.late, id)
+	v.setbacks++
+}
+
+func (v *Visit) noteBad(id ring.ID) {
+	v.bad = append(v.bad, id)
+	v.setbacks++
+}
+
+// adopt passes over the homes that a reader has found to be of no use, or this node would only ask them again for it.
+// A node that has become the key's home while it was reading takes a source from its own hall.
+func (v *Visit) adopt(now peer.Time, w want) {
+	for _, id := range w.bad {
+		if id != v.Self.ID && !slices.Contains(v.bad, id) && len(v.bad) < maxBlamed {
+			v.bad = append(v.bad, id)
+		}
+	}
+	if v.stage == onCampus && w.part.seats() && v.home.ID != v.Self.ID {
+		v.askHome(now, false)
+	}
+}
+
+// want describes the get as it stands.
+func (v *Visit) want(as part, pass fetch.Pass) want {
+	own, _ := v.Bodies.Holds(v.key)
+	return want{
+		key: v.key, part: as, pass: pass, lender: v.describe(), private: v.Private, helping: v.owed, triedHolder: v.triedHolder,
+		proven: own.Proven, served: v.served && v.fetch.Transferring(), late: v.late, bad: slices.Clip(v.bad),
+	}
+}
+
+// askHome asks the best home that is left, or before those a holder on the campus, which needs no home.
+func (v *Visit) askHome(now peer.Time, crawling bool) {
+	to, ok := v.holder(now)
+	v.triedHolder = v.triedHolder || ok
+	w := v.want(asHolder, v.passToShare(v.key))
+	if !ok {
+		to, ok = v.bestHome(now)
+		w = v.want(asHome, w.pass)
+	}
+	w.crawling = crawling
+	if ok {
+		v.call(now, to, w)
+	} else {
+		v.cross(now)
+	}
+}
+
+// holder is a lab machine of the campus that is likely to have a durable copy. Only one is tried.
+func (v *Visit) holder(now peer.Time) (peer.Contact, bool) {
+	if v.setbacks > 0 || v.errand != 0 {
+		return peer.Contact{}, false
+	}
+	for _, k := range v.holders(now, v.key) {
+		if !v.shuns(now, k.ID) && (v.calls == 0 || v.home == k.Contact) {
+			return k.Contact, true
+		}
+	}
+	return peer.Contact{}, false
+}
+
+// bestHome tries a laptop after two silent lab machines, since that probes all the rest at once.
+func (v *Visit) bestHome(now peer.Time) (peer.Contact, bool) {
+	var left []peer.Info
+	silentLabs := 0
+	for _, home := range v.Overlay.Homes(v.key.Position()) {
+		switch {
+		case slices.Contains(v.bad, home.ID), home.ID == v.Self.ID && !v.lends():
+		case v.knowsLiar(now, home.ID):
+			v.bad = append(v.bad, home.ID)
+		case !v.shuns(now, home.ID):
+			left = append(left, home)
+		case len(left) == 0:
+			if !slices.Contains(v.late, home.ID) {
+				v.late = append(v.late, home.ID)
+			}
+			if home.Stable {
+				silentLabs++
+			}
+		}
+	}
+	if len(left) == 0 {
+		return peer.Contact{}, false
+	}
+	best := left[0]
+	if laptop := slices.IndexFunc(left, func(home peer.Info) bool { return !home.Stable }); silentLabs >= 2 && laptop >= 0 {
+		best = left[laptop]
+	}
+	return best.Contact, true
+}
+
+func (v *Visit) call(now peer.Time, to peer.Contact, w want) {
+	if v.setbacks > maxSetbacks {
+		v.cross(now)
+		return
+	}
+	v.calls++
+	v.calling = true
+	number := v.calls
+	heard := func(now peer.Time, a answer, reply rpc.Reply) {
+		if v.stage == onCampus && v.calls == number {
+			v.calling = false
+			v.hear(now, to, w.part, a, reply)
+		}
+	}
+	if w.part.seats() {
+		v.home, v.seated = to, v.seated && v.home == to
+	}
+	if to.ID == v.Self.ID && w.part == asHome {
+		v.receive(now, request{w, v.Self, func(now peer.Time, a answer) { heard(now, a, rpc.Reply{OK: true, From: v.Self}) }})
+		return
+	}
+	if v.Private {
+		v.confide(now, to, w, heard)
+	} else {
+		rpc.CallNear(v.Calls, now, to, rpc.Want, v.patienceWith(now, to.ID), w, heard)
+	}
+}
+
+// confide tells a key only to a member whose certificate lets it store, and so might have been asked for the blob anyway.
+func (v *Visit) confide(now peer.Time, to peer.Contact, w want, heard func(peer.Time, answer, rpc.Reply)) {
+	patience := v.patienceWith(now, to.ID)
+	rpc.CallNear(v.Calls, now, to, rpc.Hail, patience, rpc.Raw{}, func(now peer.Time, _ rpc.Raw, reply rpc.Reply) {
+		if reply.OK && reply.From.MayStore {
+			rpc.CallNear(v.Calls, now, to, rpc.Want, patience, w, heard)
+		} else {
+			heard(now, answer{verdict: declined}, reply)
+		}
+	})
+}
+
+// patienceWith is full where the fault may be this node's own: the machine was late but is there, or many were.
+func (v *Visit) patienceWith(now peer.Time, id ring.ID) time.Duration {
+	if slices.Contains(v.late, id) || len(v.late) > 2 {
+		return fullPatience
+	}
+	return v.patience(now)
+}
+
+func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply rpc.Reply) {
+	switch {
+	case reply.Stalled: // it has looked for as long as a get should take
+		v.cross(now)
+		return
+	case !reply.OK:
+		v.noteLate(now, from.ID)
+		v.askHome(now, false)
+		return
+	case reply.From.Campus != v.Self.Campus:
+		a.verdict = declined
+	}
+	v.noteHeard(from.ID)
+	if as.seats() {
+		v.trusted = reply.From.MayStore || from.ID == v.Self.ID
+		v.seated = a.verdict != declined && a.verdict != denied && !isEnclosed(a.offer)
+	}
+	v.obey(now, from, a, reply.RTT)
+}
+
+func (v *Visit) obey(now peer.Time, from peer.Contact, a answer, took time.Duration) {
+	switch a.verdict {
+	case offered:
+		v.served = true
+		rtt := min(took, 2*v.Peers.OneWay(v.Self.Campus)) // the answer may have waited
+		v.fetch.Borrow(now, env.Source{Contact: from, Offer: a.offer, RTT: rtt, Campus: v.Self.Campus, Near: true, Patience: v.patienceWith(now, from.ID)}, a.afar)
+	case referred:
+		v.served = false
+		as := asLender
+		if a.next.Pass == 0 {
+			as = asDeputy
+		}
+		v.call(now, a.next.Contact, v.want(as, a.next.Pass))
+	case elsewhere:
+		v.setbacks++
+		v.call(now, a.next.Contact, v.want(asHome, v.passToShare(v.key)))
+	case stay:
+		if !v.fetch.Transferring() { // that source has failed meanwhile
+			v.setbacks++
+			v.askHome(now, false)
+		}
+	case declined:
+		v.noteBad(from.ID)
+		v.askHome(now, false)
+	case denied:
+		v.Deny()
+		v.cross(now)
+	default:
+		v.cross(now)
+	}
+}
+
+// cross leaves the get to its other sources, with the bytes that it has.
+func (v *Visit) cross(now peer.Time) {
+	v.stage = onRing
+	v.crossed(now)
+}
+
+// watch keeps the reader's seat, and has the home reconsider a source that crawls. It also finds a dead home.
+func (v *Visit) watch(now peer.Time, had int64, step int) {
+	v.Alarms.SetUnless(now+stepTime, func() bool { return v.stage == ended }, func(now peer.Time) {
+		has := v.fetch.Received()
+		v.watch(now, has, step+1)
+		crawling, due := has-had < leastStep, step%reportSteps == 0
+		v.noteStep(crawling)
+		switch {
+		case v.stage == onCampus && !v.calling && (crawling || due):
+			v.askHome(now, crawling)
+		case v.stage == onRing && due && v.seated && v.home.ID != v.Self.ID:
+			v.Calls.Tell(now, v.home, rpc.Have, have{lender: v.describe(), reading: true, bodies: []held{{key: v.key}}})
+		}
+	})
+}
+
+func (v *Visit) noteStep(crawling bool) {
+	v.crawls++
+	if !crawling || v.trusted {
+		v.crawls = 0
+	}
+	if v.crawls == maxCrawls {
+		v.crawls = 0
+		v.noteBad(v.home.ID)
+	}
+}

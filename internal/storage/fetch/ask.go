@@ -1,0 +1,182 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood/internal/peer"
+	"driftwood/internal/ring"
+	"driftwood/internal/rpc"
+	"driftwood/internal/storage/env"
+	"driftwood/internal/storage/placement"
+)
+
+// asking is a fetch's search for offers. To ask a stranger costs a handshake, so it asks one or two at first.
+// Others are asked if those bring no offer from an idle source, or if the body is slow to come.
+type asking struct {
+	asks      rpc.Canvass[Answer, *Answer]
+	ranked    []peer.Info // are asked a few at a time, until one answers
+	guesses   []Referral  // may hold it by their rank, even if its record is too old to say so
+	leads     []Referral  // hold it by another's word, and have yet to be asked
+	answered  []ring.ID
+	named     []ring.ID // as holders, by a key's record
+	referrals int       // all the leads that there have been
+	unplaced  []ring.ID // holders that were named without an address
+	searching bool
+	late      bool // it has had its usualTime
+	deserted  bool // and has had no answer in as long again
+	passes    map[ring.ID]Pass
+}
+
+const (
+	// maxReferrals is how many are asked on the word of a key's record.
+	maxReferrals = 16
+	// usualTime is enough to meet a holder across the country, and to take 2 MB from it over a laptop's link.
+	usualTime = 350 * time.Millisecond
+)
+
+func (f *Fetch) prepareAsks() {
+	f.passes = map[ring.ID]Pass{}
+	f.asks = rpc.Canvass[Answer, *Answer]{
+		Endpoint: f.n.Calls, Changed: f.advance,
+		KindFor: func(to peer.Contact) rpc.Kind {
+			if f.passes[to.ID] != 0 {
+				return rpc.Borrow
+			}
+			return rpc.Ask
+		},
+		Request: func(to peer.Contact) rpc.Message { return Question{Key: f.key, pass: f.passes[to.ID]} },
+		Heard:   func(now peer.Time, _ peer.Info, a Answer, reply rpc.Reply) { f.Consider(now, a, reply) },
+		Ranked:  func(peer.Time) []peer.Info { return f.ranked },
+		Width:   f.width,
+	}
+}
+
+// width is one for a lab machine, which is nearly always there, and else two. Once the likeliest keepers have all
+// been silent, most may be dead, and any one that is not names the holders.
+func (f *Fetch) width() int {
+	switch {
+	case f.deserted:
+		return 2 * placement.Copies
+	case len(f.ranked) > 0 && f.ranked[0].Stable && !f.late:
+		return 1
+	}
+	return 2
+}
+
+// Denied reports whether those who have answered contradict the key's record, or have none. The body may then be with
+// any of the key's keepers, or not exist. If not, its holders are known, and are only out of reach.
+func (f *Fetch) Denied() bool {
+	return len(f.answered) > 0 && len(f.named) == 0 || slices.ContainsFunc(f.named, func(id ring.ID) bool { return slices.Contains(f.answered, id) })
+}
+
+// Missing reports whether nobody knows an address of any holder that the record names. It may be old, or forged.
+func (f *Fetch) Missing() bool { return f.referrals == 0 }
+
+// Recorded reports whether anybody has named the key's holders.
+func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
+
+// Guess takes the key's keepers, of which those that rank first are likeliest to hold the body. The nearest of
+// those are asked first. The caller then calls Advance.
+func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
+	f.n.Alarms.SetUnless(now+usualTime, f.Over, func(now peer.Time) { f.late = true; f.Advance(now) })
+	f.n.Alarms.SetUnless(now+2*usualTime, f.Over, func(now peer.Time) {
+		if len(f.answered) == 0 && !f.n.Peers.Congested(now) {
+			f.deserted, f.ranked = true, slices.Concat(f.ranked, keepers)
+			f.Advance(now)
+		}
+	})
+	f.ranked = placement.Rank(f.key, keepers, nil, 2*placement.Copies)
+	likely := f.ranked[:min(len(f.ranked), placement.Copies)]
+	distance := func(k peer.Info) time.Duration {
+		if k.Campus == f.n.Self.Campus {
+			return 0
+		}
+		return f.n.Peers.Timeout(k.Campus)
+	}
+	slices.SortStableFunc(likely, func(a, b peer.Info) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, k := range likely {
+		f.guesses = append(f.guesses, Referral{Contact: k.Contact})
+	}
+}
+
+// Ask asks a node for an offer, unless it has been asked. The caller then calls Advance.
+func (f *Fetch) Ask(now peer.Time, to Referral) {
+	if !f.asks.Asked(to.Contact) {
+		f.passes[to.ID] = to.Pass
+		if f.asks.Ask(now, peer.Info{Contact: to.Contact}) && to.Gone {
+			f.asks.Doubt(to.Contact)
+		}
+	}
+}
+
+// Consider notes a node's answer. The caller then calls Advance.
+func (f *Fetch) Consider(now peer.Time, a Answer, reply rpc.Reply) {
+	if !reply.OK {
+		return
+	}
+	f.answered, f.ranked = append(f.answered, reply.From.ID), nil
+	if f.purpose == env.ForClient && reply.From.MayStore {
+		f.Follow(a.Others)
+	}
+	if a.Has {
+		f.take(now, env.Source{Contact: reply.From.Contact, Offer: a.Offer, RTT: reply.RTT, Campus: reply.From.Campus, Near: reply.From.Campus == f.n.Self.Campus})
+	}
+}
+
+// Follow notes the holders that a key's record names. The caller then calls Advance.
+func (f *Fetch) Follow(holders []Referral) {
+	for _, holder := range holders {
+		known := slices.Contains(f.named, holder.ID)
+		if !known && len(f.named) < maxReferrals {
+			f.named = append(f.named, holder.ID)
+		}
+		if holder.Addr.IsValid() {
+			f.unplaced = slices.DeleteFunc(f.unplaced, func(id ring.ID) bool { return id == holder.ID })
+			f.refer(holder)
+		} else if !known && len(f.unplaced) < maxReferrals {
+			f.unplaced = append(f.unplaced, holder.ID)
+		}
+	}
+}
+
+func (f *Fetch) refer(to Referral) {
+	known := f.asks.Asked(to.Contact) || slices.ContainsFunc(f.leads, func(lead Referral) bool { return lead.Contact == to.Contact })
+	if !known && f.referrals < maxReferrals {
+		f.referrals, f.leads = f.referrals+1, append(f.leads, to)
+	}
+}
+
+// widen asks the leads and the guesses, if those who were asked first will not do.
+func (f *Fetch) widen(now peer.Time) {
+	for _, k := range f.asks.Waiting() { // the budget for extra work is better spent on others than on repeats to the unlikely
+		if slices.IndexFunc(f.ranked, func(r peer.Info) bool { return r.ID == k.ID }) >= placement.Copies {
+			f.asks.Doubt(k.Contact)
+		}
+	}
+	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
+	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0
+	// Under congestion every body is slow, and more sources would only add to the work. A transfer that stalls still ends.
+	slow := f.late && (f.transfer == nil || !f.n.Peers.Congested(now))
+	if slow || !hopeful && !slices.ContainsFunc(f.offers, idle) && !slices.ContainsFunc(f.sources, idle) {
+		for _, to := range slices.Concat(f.leads, f.guesses) {
+			f.Ask(now, to)
+		}
+		f.leads, f.guesses = nil, nil
+	}
+}
+
+// search looks up one of the holders whose address nobody has given. It is the last resort, for it is dear.
+func (f *Fetch) search(now peer.Time) {
+	for !f.searching && len(f.unplaced) > 0 {
+		id := f.unplaced[0]
+		f.unplaced = f.unplaced[1:]
+		f.searching = !slices.Contains(f.answered, id) && f.n.Directory.SearchForClient(now, id, func(now peer.Time, at peer.Contact, found bool) {
+			if f.searching = false; found {
+				f.Ask(now, Referral{Contact: at})
+			}
+			f.Advance(now)
+		})
+	}
+}
