@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"hash"
 
 	"driftwood/internal/ring"
 )
@@ -42,13 +41,14 @@ func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
 
 // Hasher checks a body that is written to it piece by piece.
 type Hasher struct {
-	sum  hash.Hash
-	head []byte // as much of the start as a note's header takes
-	size int64
+	sum   sha
+	state [stateSize]byte // scratch
+	head  []byte          // as much of the start as a note's header takes
+	size  int64
 }
 
 // NewHasher returns a Hasher that has seen no bytes.
-func NewHasher() *Hasher { return &Hasher{sum: sha256.New()} }
+func NewHasher() *Hasher { return &Hasher{sum: sha256.New().(sha)} }
 
 func (h *Hasher) Write(p []byte) (int, error) {
 	h.head = append(h.head, p[:min(len(p), noteHeaderSize-len(h.head))]...)

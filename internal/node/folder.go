@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/cache"
 	"driftwood/internal/disk/spool"
@@ -20,7 +21,7 @@ const (
 	spoolFloor = 64 << 20
 
 	// spoolMemory holds 32 usual bodies at once, and spoolDisk 32 of the largest. Beyond that: 503.
-	spoolMemory = 64 << 20
+	spoolMemory = 32 * (2<<20/blob.BlockSize + 1) * blob.BlockSize
 	spoolDisk   = 2 << 30
 )
 

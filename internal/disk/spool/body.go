@@ -5,15 +5,18 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"driftwood/internal/blob"
 )
 
 // Body is a whole blob that has been hashed. Any number of goroutines may read it until Close.
 type Body struct {
-	spool *Spool
-	size  int64
-	sum   blob.Key
+	spool   *Spool
+	size    int64
+	sum     blob.Key
+	links   []blob.Link  // of its blocks
+	missing atomic.Int64 // how much of its start has yet to come: see Arrival
 
 	// A ReadAt may outlive its caller's use of the body: http.ServeContent leaves one behind.
 	closing sync.RWMutex
@@ -117,9 +120,9 @@ func (b *Body) Close() error {
 }
 
 // ReadAt returns ErrCorrupt in place of any byte that has changed since it was hashed.
-// A body in a file is read in blocks of 64 KiB, so smaller reads cost as much.
+// A body in a file is read in whole blocks, so smaller reads cost as much.
 func (b *Body) ReadAt(p []byte, offset int64) (n int, err error) {
-	if offset < 0 {
+	if offset < b.missing.Load() {
 		return 0, fs.ErrInvalid
 	}
 	b.closing.RLock()

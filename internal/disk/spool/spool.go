@@ -23,8 +23,8 @@ import (
 const (
 	dir = "spool"
 
-	// blockSize is the unit of pooled memory and of checksums: 1,024 of them for the largest blob.
-	blockSize = 64 << 10
+	// blockSize is the unit of pooled memory and of checksums.
+	blockSize = blob.BlockSize
 	// maxInMemory covers the chunks that large files are cut into, and keeps a few 64 MiB bodies
 	// from taking all the memory.
 	maxInMemory = 8 << 20

@@ -106,12 +106,7 @@ func (w *Writer) room() ([]byte, error) {
 		}
 	}
 	if w.block == nil {
-		// A small body gets a small block, with a spare byte in which an overrun shows.
-		if left := w.limit() - w.body.size; left < blockSize/4 {
-			w.block = make([]byte, 0, left+1)
-		} else {
-			w.block = blockPool.Get().(*[blockSize]byte)[:0]
-		}
+		w.block = newBlock(w.limit() - w.body.size)
 	}
 	return w.block[len(w.block):cap(w.block)], nil
 }
@@ -127,6 +122,7 @@ func (w *Writer) seal() error {
 			return err
 		}
 	}
+	b.links = append(b.links, w.hasher.Link())
 	w.hasher.Write(block)
 	b.size += int64(len(block))
 	if b.file == nil {
@@ -159,6 +155,14 @@ func (w *Writer) toFile(block []byte) (err error) {
 	}
 	b.checksums = append(b.checksums, crc32.Checksum(block, castagnoli))
 	return err
+}
+
+// newBlock is empty. If few bytes are left it is small, with a spare byte in which an overrun shows.
+func newBlock(left int64) []byte {
+	if left < blockSize/4 {
+		return make([]byte, 0, left+1)
+	}
+	return blockPool.Get().(*[blockSize]byte)[:0]
 }
 
 func recycle(block []byte) {

@@ -79,6 +79,10 @@ func (w *Writer) Commit() error {
 		w.Abort()
 		return spool.ErrCorrupt
 	}
+	return w.publish()
+}
+
+func (w *Writer) publish() error {
 	s, file, name := w.store, w.file, fileName(w.key, w.size)
 	w.file = nil
 	defer s.lockName(w.key)()

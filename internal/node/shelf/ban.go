@@ -13,6 +13,7 @@ func (s *Shelf) Ban(key blob.Key) {
 	s.mu.Lock()
 	s.banned[key] = true
 	s.mu.Unlock()
+	s.discard(key, always)
 	if _, cached := s.Cache.Size(key); cached {
 		s.work.Go(func() { s.uncache(key) })
 	}

@@ -15,6 +15,7 @@ import (
 	"driftwood/internal/peer"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/transport/bulk"
+	"driftwood/internal/transport/pull"
 )
 
 const (
@@ -42,6 +43,8 @@ type fetch struct {
 	key     blob.Key
 	size    int64
 	purpose env.Purpose
+	first   env.Source
+	arrival *arrival // if it is ForClient
 	sources chan bulk.Source
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -53,13 +56,16 @@ type fetch struct {
 
 // Fetch implements env.Bodies. The body for a client is a *Handle.
 func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
-	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, sources: make(chan bulk.Source, maxSources)}
+	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, first: first, sources: make(chan bulk.Source, maxSources)}
 	if purpose == env.ForPut {
 		f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
 	} else {
 		f.ctx, f.cancel = context.WithCancel(s.ctx)
 	}
 	f.Add(first)
+	if purpose == env.ForClient {
+		f.arrival = s.join(key, size)
+	}
 	deleted := s.deletion(key)
 	s.work.Go(func() {
 		defer f.cancel()
@@ -75,13 +81,13 @@ func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.S
 	return f
 }
 
-// Add leaves out this node itself, whose own copies every fetch tries first.
+// Add leaves out this node itself, whose own copies every fetch tries first. An enclosed body counts only from the first source.
 func (f *fetch) Add(source env.Source) {
-	if source.ID == f.Self {
+	if source.ID == f.Self || len(source.Body) > 0 {
 		return
 	}
 	select {
-	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, SameCampus: source.Near}:
+	case f.sources <- bulk.Source{Contact: source.Contact, Ticket: source.Ticket, RTT: source.RTT, Campus: source.Campus, Near: source.Near, Patience: source.Patience}:
 	default:
 	}
 }
@@ -92,12 +98,7 @@ func (f *fetch) Received() int64 { return f.sink.written.Load() }
 
 // forClient answers before it caches: the client waits for no disk.
 func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
-	handle, err := f.Open(f.key)
-	if err == nil {
-		f.shares = []env.Share{{ID: f.Self, Bytes: f.size}}
-	} else {
-		handle, err = f.intoHand()
-	}
+	handle, err := f.intoHand()
 	if err != nil {
 		f.Enter(func(now peer.Time) { done(now, f.outcome(err)) })
 		return
@@ -130,19 +131,39 @@ func (f *fetch) cache(body *spool.Body) {
 func wireTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowestRate }
 
 func (f *fetch) intoHand() (*Handle, error) {
-	w, err := f.Spool.Create(f.size)
-	if err != nil {
+	if f.arrival == nil {
+		return nil, errOtherSize
+	}
+	defer f.leave(f.arrival)
+	handle, err := f.Open(f.key)
+	if err == nil {
+		f.shares = []env.Share{{ID: f.Self, Bytes: handle.Size()}}
+	} else {
+		handle, err = f.fill(f.arrival)
+	}
+	if err == nil {
+		f.complete(f.arrival)
+	} else if errors.Is(err, env.ErrNoRoom) {
+		f.drop(f.arrival, always)
+	}
+	return handle, err
+}
+
+// fill fetches the rest of an arrival, and puts it in hand.
+func (f *fetch) fill(a *arrival) (*Handle, error) {
+	handle, had, err := f.makeRoom(a)
+	if errors.Is(err, errDropped) { // another fetch may just have finished it
+		return f.Open(f.key)
+	} else if err != nil {
 		return nil, f.blame(err)
 	}
-	defer w.Abort()
-	if err := f.pull(w); err != nil {
-		return nil, err
+	err = f.pull(&filler{f.Shelf, a, had}, had)
+	if !a.whole() {
+		handle.Close()
+		return nil, cmp.Or(err, env.ErrWrongBytes)
 	}
-	body, err := w.FinishAs(f.key)
-	if err != nil {
-		return nil, f.blame(err)
-	}
-	return f.take(f.key, shared{body: body, firstByte: f.firstByte}), nil
+	f.keepInHand(f.key, handle, f.firstByte)
+	return handle, nil
 }
 
 func (f *fetch) forStore(done func(peer.Time, env.Fetched)) {
@@ -164,19 +185,23 @@ func (f *fetch) intoStore() error {
 		f.shares = []env.Share{{ID: f.Self, Bytes: f.size}}
 		return f.blame(f.Store.Put(f.key, local.Body))
 	}
-	w, err := f.Store.Create(f.key, f.size)
+	w, err := f.Store.Receive(f.key, f.size)
 	if err != nil {
 		return f.blame(err)
 	}
 	defer w.Abort()
-	if err := f.pull(w); err != nil {
+	if err := f.pull(w, 0); err != nil {
 		return err
 	}
 	return f.blame(w.Commit())
 }
 
-// pull runs the transfer.
-func (f *fetch) pull(w io.Writer) error {
+// pull writes the chain's pieces to w, but for those that it had before.
+func (f *fetch) pull(w io.Writer, had int) error {
+	f.sink.Writer = w
+	if f.size == 0 || len(f.first.Body) > 0 {
+		return f.unwrap()
+	}
 	if len(f.sources) == 0 {
 		return errNoLocalCopy
 	}
@@ -186,16 +211,35 @@ func (f *fetch) pull(w io.Writer) error {
 		return f.blame(spool.ErrBusy)
 	}
 
-	f.sink.Writer = w
-	request := bulk.Request{Key: f.key, Size: f.size, Sources: f.sources, Class: f.purpose.Class()}
+	request := bulk.Request{Key: f.key, Size: blob.ChainSize(f.size), Had: had, Sources: f.sources, Class: f.purpose.Class()}
 	report, err := f.Transport.Fetch(f.ctx, request, &f.sink)
 	f.firstByte = report.FirstByte
 	for _, share := range report.Shares {
-		if share.Bytes > 0 {
-			f.shares = append(f.shares, env.Share{ID: share.ID, Bytes: share.Bytes})
+		f.shares = append(f.shares, env.Share{ID: share.ID, Bytes: blob.BodySize(share.Bytes), Fault: faults[share.Fault]})
+		if share.Fault == pull.Lied && errors.Is(err, bulk.ErrStalled) {
+			err = env.ErrWrongBytes
 		}
 	}
 	return cmp.Or(f.blame(f.sink.err), err)
+}
+
+var faults = [...]env.Fault{pull.NoFault: env.NoFault, pull.Silent: env.Silent, pull.Refused: env.Refused, pull.Lied: env.Lied}
+
+// unwrap takes the body that came in the first source's offer.
+func (f *fetch) unwrap() error {
+	body, h := f.first.Body, blob.NewHasher()
+	h.Write(body)
+	if int64(len(body)) != f.size || !h.Matches(f.key) {
+		f.shares = []env.Share{{ID: f.first.ID, Fault: env.Lied}}
+		return env.ErrWrongBytes
+	}
+	f.shares = []env.Share{{ID: f.first.ID, Bytes: f.size}}
+	for _, piece := range blob.Pieces(body) {
+		if _, err := f.sink.Write(piece); err != nil {
+			return f.blame(err)
+		}
+	}
+	return nil
 }
 
 // blame sorts an error of the disk's side into the sources' fault and this node's.
@@ -212,11 +256,6 @@ func (f *fetch) blame(err error) error {
 }
 
 func (f *fetch) outcome(err error) env.Fetched {
-	if errors.Is(err, env.ErrWrongBytes) {
-		for i := range f.shares {
-			f.shares[i].Fault = env.Lied
-		}
-	}
 	return env.Fetched{Err: err, Shares: f.shares}
 }
 
@@ -229,7 +268,10 @@ type watchedWriter struct {
 
 func (w *watchedWriter) Write(p []byte) (int, error) {
 	n, err := w.Writer.Write(p)
-	w.err = cmp.Or(w.err, err)
-	w.written.Add(int64(n))
+	if err == nil {
+		w.written.Add(blob.BodySize(int64(n)))
+	} else if !errors.Is(err, blob.ErrWrongPiece) {
+		w.err = err
+	}
 	return n, err
 }

@@ -5,59 +5,7 @@ import (
 
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
-	"driftwood/internal/storage/env"
 )
-
-// Rest stops offering bodies to others, with two exceptions. The user's own puts must still leave.
-// And a durable copy may be the last within reach, so it is offered to those whom nobody else can help.
-func (s *Shelf) Rest(resting bool) { s.resting.Store(resting) }
-
-// Offer implements env.Bodies.
-func (s *Shelf) Offer(key blob.Key, reader peer.Identity) (env.Offer, bool) {
-	size, ok := s.sizeOf(key)
-	reluctant := s.resting.Load() && !s.publishing(key)
-	if !ok || reluctant && !s.keeps(key) {
-		return env.Offer{}, false
-	}
-	return env.Offer{Size: size, Ticket: s.Transport.Grant(key, size, reader), Busy: reluctant || s.disk.Hangs() || s.Transport.Busy()}, true
-}
-
-// Enclose implements env.Bodies.
-func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done func(peer.Time, env.Offer, bool)) {
-	offer, ok := s.Offer(key, reader)
-	done(now, offer, ok)
-}
-
-// Holds implements env.Bodies.
-func (s *Shelf) Holds(key blob.Key) (env.Holding, bool) {
-	size, ok := s.sizeOf(key)
-	return env.Holding{Size: size, Proven: size}, ok
-}
-
-// Discard implements env.Bodies.
-func (s *Shelf) Discard(blob.Key) {}
-
-// UploadRate implements env.Bodies.
-func (s *Shelf) UploadRate() int64 { return 100e6 / 8 }
-
-func (s *Shelf) publishing(key blob.Key) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.inHand[key] != nil && s.inHand[key].publishing
-}
-
-func (s *Shelf) sizeOf(key blob.Key) (int64, bool) {
-	s.mu.Lock()
-	entry, leaving := s.inHand[key], s.deleting[key] != nil
-	s.mu.Unlock()
-	if entry != nil {
-		return entry.body.Size(), true
-	}
-	if size, ok := s.Store.Size(key); ok && !leaving {
-		return size, true
-	}
-	return s.spareSize(key)
-}
 
 // Size implements env.Bodies.
 func (s *Shelf) Size(key blob.Key) int64 {

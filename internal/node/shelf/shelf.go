@@ -1,7 +1,7 @@
 // Package shelf is where a node's blob bodies are, and how they move: it does for package storage, which
 // only decides, the work on the disk and on the wire.
 //
-// A body is in the store, in the cache, or in hand: checked, and in use by a put, a get or an upload.
+// A body is in the store, in the cache, arriving, or in hand: checked, and in use by a put, a get or an upload.
 // Whoever wants a body that is in hand shares it, so a crowd costs one read and one hash.
 package shelf
 
@@ -26,10 +26,13 @@ import (
 	"driftwood/internal/transport/bulk"
 )
 
-// Transport moves bodies between nodes.
+// Transport moves bodies between nodes, as chains.
 type Transport interface {
 	Grant(key blob.Key, size int64, reader peer.Identity) []byte
+	Relay(key blob.Key, size int64) bulk.Relay
+	Enclose(size int64) bool
 	Busy() bool
+	UploadRate() int64
 	Fetch(ctx context.Context, request bulk.Request, w io.Writer) (bulk.Report, error)
 }
 
@@ -58,6 +61,7 @@ type Shelf struct {
 	cacheTurn chan struct{} // has a token unless one of them is being written
 	lingering chan struct{} // a token for each body that stays in hand unused
 	fetches   atomic.Int32
+	enclosing atomic.Int32
 	resting   atomic.Bool
 	followed  atomic.Pointer[pinned.Folder]
 	space     atomic.Int64
@@ -66,6 +70,7 @@ type Shelf struct {
 
 	mu       sync.Mutex
 	inHand   map[blob.Key]*shared
+	arriving map[blob.Key]*arrival
 	opening  map[blob.Key]*opening
 	deleting map[blob.Key]chan struct{} // closed when the file is gone
 	doomed   []deletion                 // in order; the first is under way
@@ -81,6 +86,7 @@ func New(config Config) *Shelf {
 		caching:   make(chan struct{}, maxCaching),
 		lingering: make(chan struct{}, maxLingering),
 		inHand:    map[blob.Key]*shared{},
+		arriving:  map[blob.Key]*arrival{},
 		opening:   map[blob.Key]*opening{},
 		deleting:  map[blob.Key]chan struct{}{},
 		banned:    map[blob.Key]bool{},
@@ -137,6 +143,16 @@ func (s *Shelf) take(key blob.Key, fresh shared) *Handle {
 		fresh.body.Close()
 	}
 	return handle
+}
+
+// keepInHand lets others share a body that has arrived, unless they have another already.
+func (s *Shelf) keepInHand(key blob.Key, h *Handle, firstByte time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.FirstByte, h.entry.firstByte = firstByte, firstByte
+	if s.inHand[key] == nil {
+		s.inHand[key] = h.entry
+	}
 }
 
 // InHand shares a body without touching the disk, or returns nil.
@@ -289,13 +305,4 @@ func (s *Shelf) noteDamage(key blob.Key, err error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist) && !spool.Passes(err):
 		s.Log.Error("cannot read the store", "err", err)
 	}
-}
-
-// Upload is bulk.Config.Open.
-func (s *Shelf) Upload(key blob.Key) (bulk.Body, int64, error) {
-	handle, err := s.Open(key)
-	if err != nil {
-		return nil, 0, err
-	}
-	return handle, handle.Size(), nil
 }

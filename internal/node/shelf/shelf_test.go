@@ -22,6 +22,7 @@ import (
 	"driftwood/internal/storage/inventory"
 	"driftwood/internal/storage/wal"
 	"driftwood/internal/transport/bulk"
+	"driftwood/internal/transport/pull"
 )
 
 var (
@@ -70,9 +71,26 @@ func (b *bench) Fetch(ctx context.Context, _ bulk.Request, w io.Writer) (bulk.Re
 		<-ctx.Done()
 		return bulk.Report{}, ctx.Err()
 	}
-	_, err := w.Write(b.sends)
-	return bulk.Report{}, err
+	for _, piece := range blob.Pieces(b.sends) {
+		_, err := w.Write(piece)
+		if errors.Is(err, blob.ErrWrongPiece) {
+			return bulk.Report{Shares: []bulk.Share{{Share: pull.Share{Fault: pull.Lied}}}}, bulk.ErrStalled
+		} else if err != nil {
+			return bulk.Report{}, err
+		}
+	}
+	return bulk.Report{}, nil
 }
+
+func (b *bench) Enclose(int64) bool { return true }
+
+func (b *bench) Relay(blob.Key, int64) bulk.Relay { return unread{} }
+
+type unread struct{}
+
+func (unread) Grant(peer.Identity) []byte { return nil }
+func (unread) Grow(int)                   {}
+func (unread) Abandon()                   {}
 
 func (b *bench) letIn() {
 	synctest.Wait()
@@ -158,6 +176,7 @@ func TestFailuresAreBlamedOnTheRightSideAndLeaveNothing(t *testing.T) {
 			transfer, outcome := b.fetch(c.purpose)
 			synctest.Wait()
 			transfer.Cancel()
+			time.Sleep(env.Linger)
 			b.letIn()
 			memory, _ := b.Spool.InUse()
 			_, stored := b.Store.Usage()

@@ -1,6 +1,6 @@
 // Package bulk moves blobs' bodies between members, always by pull. A source grants a ticket, which
 // reaches the reader over the authenticated link; the ticket then authenticates both ends of the
-// transfer. Bodies are not checked here: whoever calls Fetch hashes what it delivers.
+// transfer. A body moves as a chain (see blob.Prover), and all sizes here are of chains. Whoever calls Fetch proves each piece.
 //
 // The protocol is package pull's. This package gives it a socket, a clock and files.
 package bulk
@@ -18,7 +18,7 @@ import (
 	"driftwood/internal/transport/pull"
 )
 
-// Body is an open blob.
+// Body is an open blob's chain.
 type Body interface {
 	io.ReaderAt
 	io.Closer
@@ -35,20 +35,26 @@ type Config struct {
 	Short, RunningOut func() bool
 	// UploadLimit and DownloadLimit cap all bodies together, in bytes a second. Zero is no cap.
 	UploadLimit, DownloadLimit int64
+	// Wired has the link taken for 1 Gbit/s, and not 100 Mbit/s, until it has been measured.
+	Wired bool
 }
 
 // Source is a member that has granted a ticket for a body.
 type Source struct {
 	peer.Contact
-	Ticket     []byte
-	RTT        time.Duration // zero if not known
-	SameCampus bool
+	Ticket   []byte
+	RTT      time.Duration // zero if not known
+	Campus   peer.Campus
+	Near     bool          // on this node's campus
+	Patience time.Duration // how long it may give no sign of life; zero is the usual
 }
 
 // Request says what to fetch.
 type Request struct {
 	Key  blob.Key
 	Size int64
+	// Had is how many pieces the caller has already.
+	Had int
 	// Sources may go on arriving while the fetch runs. The channel is not read after that, so buffer it.
 	Sources <-chan Source
 	// Class decides the fetch's share of the links, here and at its sources.
@@ -64,8 +70,7 @@ type Report struct {
 // Share is one source's part in a fetch.
 type Share struct {
 	peer.Contact
-	Bytes  int64 // how much of the body came from it
-	Failed bool  // it refused, or fell silent
+	pull.Share
 }
 
 // Stats describes the node's traffic in bodies.
@@ -88,10 +93,23 @@ func New(config Config) *Transport { return &Transport{newUploads(config), newDo
 
 // Receive takes the socket's bulk datagrams. Where one came from says nothing: its key does.
 func (t *Transport) Receive(_ netip.AddrPort, waited time.Duration, datagram []byte) {
-	if pull.IsPull(datagram) {
-		t.uploads.receive(waited, datagram)
-	} else {
-		t.downloads.receive(waited, datagram)
+	t.ReceiveBatch(waited, datagram, len(datagram))
+}
+
+// ReceiveBatch is Receive for datagrams that lie end to end, all but the last of one size.
+func (t *Transport) ReceiveBatch(waited time.Duration, datagrams []byte, size int) {
+	for len(datagrams) > 0 {
+		isPull, end := pull.IsPull(datagrams), size
+		for end < len(datagrams) && pull.IsPull(datagrams[end:]) == isPull {
+			end += size
+		}
+		end = min(end, len(datagrams))
+		if isPull {
+			t.uploads.receive(waited, datagrams[:end], size)
+		} else {
+			t.downloads.receive(waited, datagrams[:end], size)
+		}
+		datagrams = datagrams[end:]
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/transport/datagram"
+	"driftwood/internal/transport/pull"
 )
 
 type testNode struct {
@@ -94,7 +95,7 @@ func TestAnotherSourceTakesOver(t *testing.T) {
 	var total int64
 	for _, share := range report.Shares {
 		total += share.Bytes
-		if share.Contact == empty.contact && share.Bytes > 0 || share.Contact == sound.contact && share.Failed {
+		if share.Contact == empty.contact && share.Bytes > 0 || share.Contact == sound.contact && share.Fault != pull.NoFault {
 			t.Errorf("wrong share: %+v", share)
 		}
 	}

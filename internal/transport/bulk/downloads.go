@@ -3,8 +3,10 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"driftwood/internal/blob"
@@ -27,19 +29,27 @@ func newDownloads(config Config) *downloads {
 	return d
 }
 
-func (d *downloads) receive(waited time.Duration, datagram []byte) {
-	d.do(func(now peer.Time) { d.reader.Receive(now, waited, datagram) })
+func (d *downloads) receive(waited time.Duration, datagrams []byte, size int) {
+	d.do(func(now peer.Time) {
+		for datagram := range slices.Chunk(datagrams, size) {
+			d.reader.Receive(now, waited, datagram)
+		}
+	})
 }
 
-// Fetch writes the body to w, in order, from as many sources as it takes to fill the downlink.
+// Fetch writes a chain to w, a piece at a time and in order, from as many sources as it takes to fill the downlink.
+// If w answers blob.ErrWrongPiece, that piece's source is dropped and another is asked for it.
 // It returns ErrStalled after about a second in which none of them has sent anything new, or after a
 // few in which they only drip. A repair waits ten times as long.
 func (d *downloads) Fetch(ctx context.Context, request Request, w io.Writer) (Report, error) {
-	if request.Size < 0 || request.Size > blob.MaxSize {
+	if request.Size < 0 || request.Size > blob.MaxChainSize {
 		return Report{}, fmt.Errorf("no blob has %d bytes", request.Size)
 	}
 	c := &call{downloads: d, woken: make(chan struct{}, 1)}
-	d.do(func(now peer.Time) { c.fetch = d.reader.Start(now, request.Size, request.Class, c.wake) })
+	d.do(func(now peer.Time) {
+		c.fetch = d.reader.Resume(now, request.Size, request.Had, request.Class, c.wake)
+		c.over = c.fetch.Taken()
+	})
 	err := c.run(ctx, request, w)
 	return c.finish(), err
 }
@@ -50,7 +60,7 @@ type call struct {
 	fetch   *pull.Fetch
 	woken   chan struct{}
 	sources []peer.Contact
-	written int64
+	over    bool
 }
 
 func (c *call) wake() {
@@ -61,7 +71,7 @@ func (c *call) wake() {
 }
 
 func (c *call) run(ctx context.Context, request Request, w io.Writer) (err error) {
-	for sources := request.Sources; err == nil && c.written < request.Size; {
+	for sources := request.Sources; err == nil && !c.over; {
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -81,11 +91,12 @@ func (c *call) run(ctx context.Context, request Request, w io.Writer) (err error
 // add asks at once, unless another source is already waiting, which may be a better one.
 func (c *call) add(source Source, last bool) {
 	guess := distantRTT
-	if source.SameCampus {
+	if source.Near {
 		guess = campusRTT
 	}
+	from := pull.Source{Addr: source.Addr, Ticket: source.Ticket, RTT: cmp.Or(source.RTT, guess), Campus: source.Campus, Near: source.Near, Patience: source.Patience}
 	c.do(func(now peer.Time) {
-		if c.reader.AddSource(now, c.fetch, source.Addr, source.Ticket, cmp.Or(source.RTT, guess)) {
+		if c.reader.AddSource(now, c.fetch, from) {
 			c.sources = append(c.sources, source.Contact)
 		}
 		if last {
@@ -94,20 +105,24 @@ func (c *call) add(source Source, last bool) {
 	})
 }
 
-// write passes on one block, and comes back for the next through run, which sees to everything else.
+// write passes on one piece, and comes back for the next through run, which sees to everything else.
 func (c *call) write(w io.Writer) error {
-	var block *pull.Block
+	var piece *pull.Piece
 	var stalled bool
-	c.do(func(peer.Time) { block, stalled = c.fetch.Take(), c.fetch.Stalled() })
-	if stalled {
+	c.do(func(peer.Time) { piece, stalled, c.over = c.fetch.Take(), c.fetch.Stalled(), c.fetch.Taken() })
+	if piece == nil && stalled {
 		return ErrStalled
-	} else if block == nil {
+	} else if piece == nil {
 		return nil
 	}
-	defer block.Release()
 	c.wake()
-	n, err := w.Write(block.Bytes())
-	c.written += int64(n)
+	_, err := w.Write(piece.Bytes())
+	if errors.Is(err, blob.ErrWrongPiece) {
+		c.over = false
+		c.do(func(now peer.Time) { c.reader.Reject(now, c.fetch, piece) })
+		return nil
+	}
+	piece.Release()
 	return err
 }
 
@@ -116,7 +131,7 @@ func (c *call) finish() (report Report) {
 		c.reader.Stop(now, c.fetch)
 		report.FirstByte = c.fetch.FirstByte()
 		for i, share := range c.fetch.Shares() {
-			report.Shares = append(report.Shares, Share{Contact: c.sources[i], Bytes: share.Bytes, Failed: share.Failed})
+			report.Shares = append(report.Shares, Share{c.sources[i], share})
 		}
 	})
 	return report

@@ -98,7 +98,7 @@ func serveBothWays(t *testing.T, dir string) {
 	mux.Handle("/", http.FileServer(http.Dir(dir)))
 	mux.HandleFunc("/offer", func(w http.ResponseWriter, r *http.Request) { // in place of the link
 		source := node.offer(throughputSize, testNode{contact: peer.Contact{Addr: netip.MustParseAddrPort(r.FormValue("to"))}})
-		source.SameCampus = true
+		source.Near = true
 		must(json.NewEncoder(w).Encode(source))
 	})
 	web := httptest.NewTLSServer(mux)

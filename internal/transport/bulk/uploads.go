@@ -1,8 +1,11 @@
 package bulk
 
 import (
+	"cmp"
 	"crypto/rand"
+	"math"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +48,52 @@ func (u *uploads) Grant(key blob.Key, size int64, reader peer.Identity) (ticket 
 	return ticket
 }
 
+// Relay serves a chain while it arrives. Config.Open is asked for it only once it has grown.
+type Relay interface {
+	Grant(reader peer.Identity) (ticket []byte)
+	// Grow says how many of its pieces can be read.
+	Grow(pieces int)
+	// Abandon refuses its readers.
+	Abandon()
+}
+
+// Relay returns one that has no piece yet. It takes no lock.
+func (u *uploads) Relay(key blob.Key, size int64) Relay {
+	return &relay{u, pull.Relay{Key: key, Size: size}}
+}
+
+type relay struct {
+	uploads *uploads
+	state   pull.Relay
+}
+
+func (r *relay) Grant(reader peer.Identity) (ticket []byte) {
+	r.uploads.do(func(now peer.Time) { ticket = r.uploads.server.GrantRelay(now, &r.state, reader) })
+	return ticket
+}
+
+func (r *relay) Grow(pieces int) {
+	r.uploads.do(func(now peer.Time) { r.uploads.server.Grow(now, &r.state, pieces) })
+}
+
+func (r *relay) Abandon() { r.uploads.do(func(peer.Time) { r.uploads.server.Abandon(&r.state) }) }
+
+// Enclose charges the uplink for a small body that leaves in a message, or reports that it must wait its turn.
+func (u *uploads) Enclose(size int64) (ok bool) {
+	u.do(func(now peer.Time) { ok = u.server.Enclose(now, size) })
+	return ok
+}
+
+// UploadRate is the uplink's pace, in bytes a second.
+func (u *uploads) UploadRate() (rate int64) {
+	u.do(func(now peer.Time) { rate = u.server.Rate(now) })
+	guess := int64(100e6 / 8)
+	if u.config.Wired {
+		guess *= 10
+	}
+	return min(max(rate, guess), cmp.Or(u.config.UploadLimit, math.MaxInt64))
+}
+
 // Withdraw ends the tickets that pass a test, and their uploads.
 func (u *uploads) Withdraw(test func(key blob.Key, reader ring.ID) bool) {
 	u.do(func(peer.Time) { u.server.Withdraw(test) })
@@ -65,9 +114,12 @@ func (u *uploads) Close() {
 	u.workers.Wait()
 }
 
-func (u *uploads) receive(waited time.Duration, datagram []byte) {
+func (u *uploads) receive(waited time.Duration, datagrams []byte, size int) {
 	u.do(func(now peer.Time) {
-		if !u.closed {
+		if u.closed {
+			return
+		}
+		for datagram := range slices.Chunk(datagrams, size) {
 			u.server.Receive(now, waited, datagram)
 		}
 	})

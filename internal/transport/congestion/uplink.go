@@ -109,8 +109,9 @@ func (u *Uplink) noteShown(c claim) {
 // One whose own link is slow is not: it sees its queue grow, has a small part of the traffic, and never had more.
 func (u *Uplink) Overrun() bool {
 	w := u.latest[0]
-	if (tally{arrived: int(w.arrived), lost: int(w.lost)}).overflowed() {
-		return w.queue < gaugeQueue || 4*w.rate() > u.lastRate
+	overflowed := tally{arrived: int(w.arrived), lost: int(w.lost)}.overflowed()
+	if overflowed && (w.queue < gaugeQueue || 4*w.rate() > u.lastRate) {
+		return true
 	}
 	return w.queue > 4*gaugeQueue && 4*w.rate() < w.best
 }

@@ -69,6 +69,11 @@ func (w *Window) Admits(outstanding int) bool {
 	return room
 }
 
+// Room is how many may be asked for at once, if it Admits one. It goes a little over, so that batches stay whole.
+func (w *Window) Room(outstanding int) int {
+	return max(int(w.size)-outstanding, int(w.size/8), 1)
+}
+
 // Overflows reports whether a loss is likely to be a full buffer's, which no smaller window can prevent.
 func (w *Window) Overflows() bool {
 	return w.size < 2*leastWindow && w.RTT() > bloatedQueue && w.queue > allowedQueue

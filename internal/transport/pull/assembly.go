@@ -1,73 +1,208 @@
 package pull
 
-import "sync"
+import (
+	"math/bits"
+	"slices"
+	"sync"
 
-// blockChunks makes a block 75 KB: a good size to hash and write at once, and a bit of a word for each chunk.
-const blockChunks = 64
+	"driftwood/internal/blob"
+	"driftwood/internal/peer"
+)
 
-// Block is a stretch of a body whose chunks have all arrived.
-type Block struct {
-	size  int
-	bytes [blockChunks * ChunkSize]byte
+// pieceChunks is how many datagrams a piece takes. They fit one batch, and the bits of one word.
+const pieceChunks = (blob.PieceSize + ChunkSize - 1) / ChunkSize
+
+// A layout cuts a chain into pieces, of which the first may be short, and each piece into chunks, of which the last may be.
+// Chunks are numbered through the whole chain.
+type layout struct {
+	size           int64
+	pieces, chunks int
+	shortBy        int // the chunks that the first piece lacks
 }
 
-var blocks = sync.Pool{New: func() any { return new(Block) }}
+func newLayout(size int64) layout {
+	l := layout{size: size, pieces: int((size + blob.PieceSize - 1) / blob.PieceSize)}
+	if size > 0 {
+		l.shortBy = pieceChunks - (l.lengthOf(0)+ChunkSize-1)/ChunkSize
+		l.chunks = l.firstChunk(l.pieces)
+	}
+	return l
+}
+
+func (l layout) pieceOf(chunk int) int    { return (chunk + l.shortBy) / pieceChunks }
+func (l layout) firstChunk(piece int) int { return max(piece*pieceChunks-l.shortBy, 0) }
+func (l layout) chunksOf(piece int) int   { return l.firstChunk(piece+1) - l.firstChunk(piece) }
+func (l layout) offsetOf(piece int) int64 { return max(l.size-int64(l.pieces-piece)*blob.PieceSize, 0) }
+func (l layout) lengthOf(piece int) int   { return int(l.offsetOf(piece+1) - l.offsetOf(piece)) }
+
+// Piece is one whose chunks have all arrived, from one source.
+type Piece struct {
+	from  *stream
+	size  int
+	bytes [blob.PieceSize]byte
+}
+
+var piecePool = sync.Pool{New: func() any { return new(Piece) }}
 
 // Bytes is valid until Release.
-func (b *Block) Bytes() []byte { return b.bytes[:b.size] }
+func (p *Piece) Bytes() []byte { return p.bytes[:p.size] }
 
 // Release hands the memory back. It may run beside the reader's methods.
-func (b *Block) Release() { blocks.Put(b) }
+func (p *Piece) Release() {
+	p.from, p.size = nil, 0
+	piecePool.Put(p)
+}
 
-// An assembly puts chunks in order. It holds only blocks that are begun and not yet taken.
+// discard is Release for a piece that is of no use after all. It may be nil.
+func (p *Piece) discard() {
+	if p != nil {
+		p.from.bytes -= int64(p.size)
+		p.Release()
+	}
+}
+
+// A claim is a piece that one source is to send. Two sources' chunks are never mixed, so a wrong piece has one culprit.
+type claim struct {
+	stream           *stream
+	piece            int
+	unasked, missing uint64 // a bit for each chunk. Both are zero once the claim has ended
+	lost             uint64 // those that have been lost before
+	askedAt          peer.Time
+	arrived          *Piece // nil until a chunk has
+}
+
+// nextRun takes up to most of the chunks that are still to be asked for.
+func (c *claim) nextRun(most int) run {
+	first := bits.TrailingZeros64(c.unasked)
+	count := min(bits.TrailingZeros64(^(c.unasked >> first)), most)
+	c.unasked &^= (1<<count - 1) << first
+	return run{c.stream.fetch.firstChunk(c.piece) + first, count}
+}
+
+func (c *claim) bit(chunk int) uint64 { return 1 << (chunk - c.stream.fetch.firstChunk(c.piece)) }
+
+// A slot is where a piece is awaited, and then waits for the caller.
+type slot struct {
+	claims []*claim
+	whole  *Piece
+}
+
+// An assembly puts pieces in order. It holds only those that are begun and not yet taken.
 type assembly struct {
-	size            int64
-	chunks, missing int
-	present         []uint64 // a word for each block
-	blocks          []*Block
-	taken           int // blocks
+	layout
+	slots   []slot
+	taken   int   // by the caller
+	missing int   // pieces that are not whole
+	fresh   int   // the first that was never claimed
+	orphans []int // earlier ones that need a new claim, in order
 }
 
-func newAssembly(size int64) assembly {
-	chunks := chunksIn(size)
-	n := (chunks + blockChunks - 1) / blockChunks
-	return assembly{size: size, chunks: chunks, missing: chunks, present: make([]uint64, n), blocks: make([]*Block, n)}
+func newAssembly(size int64, had int) assembly {
+	l := newLayout(size)
+	return assembly{layout: l, slots: make([]slot, l.pieces), taken: had, fresh: had, missing: l.pieces - had}
 }
 
-func (a *assembly) has(chunk int) bool {
-	return a.present[chunk/blockChunks]&(1<<(chunk%blockChunks)) != 0
+// claim has a source undertake to send a piece.
+func (a *assembly) claim(s *stream, piece int) {
+	all := uint64(1)<<a.chunksOf(piece) - 1
+	c := &claim{stream: s, piece: piece, unasked: all, missing: all}
+	a.slots[piece].claims = append(a.slots[piece].claims, c)
+	s.claims, s.pending = append(s.claims, c), append(s.pending, c)
+	a.fresh, a.orphans = max(a.fresh, piece+1), without(a.orphans, piece)
 }
 
-// put reports whether the chunk was new and of the right length.
-func (a *assembly) put(chunk int, bytes []byte) bool {
-	if a.has(chunk) || int64(len(bytes)) != min(ChunkSize, a.size-int64(chunk)*ChunkSize) {
+func (a *assembly) claimOf(s *stream, piece int) *claim {
+	for _, c := range a.slots[piece].claims {
+		if c.stream == s {
+			return c
+		}
+	}
+	return nil
+}
+
+// release ends a claim.
+func (a *assembly) release(c *claim) {
+	c.arrived.discard()
+	c.arrived, c.unasked, c.missing = nil, 0, 0
+	c.stream.claims, c.stream.pending = without(c.stream.claims, c), without(c.stream.pending, c)
+	a.slots[c.piece].claims = without(a.slots[c.piece].claims, c)
+	a.noteIfOrphan(c.piece)
+}
+
+func (a *assembly) noteIfOrphan(piece int) {
+	if slot := a.slots[piece]; slot.whole == nil && len(slot.claims) == 0 {
+		at, _ := slices.BinarySearch(a.orphans, piece)
+		a.orphans = slices.Insert(a.orphans, at, piece)
+	}
+}
+
+// releaseAll ends a source's claims.
+func (a *assembly) releaseAll(s *stream) {
+	for len(s.claims) > 0 {
+		a.release(s.claims[0])
+	}
+}
+
+// distrust throws away the whole pieces from a source that the caller has yet to take.
+func (a *assembly) distrust(s *stream) {
+	for piece := a.taken; piece < a.fresh; piece++ {
+		if slot := &a.slots[piece]; slot.whole != nil && slot.whole.from == s {
+			slot.whole.discard()
+			slot.whole = nil
+			a.missing++
+			a.noteIfOrphan(piece)
+		}
+	}
+}
+
+// fits reports whether a chunk has the right length.
+func (a *assembly) fits(d data) bool {
+	piece := a.pieceOf(d.chunk)
+	return d.chunk < a.chunks && len(d.bytes) == min(ChunkSize, a.lengthOf(piece)-(d.chunk-a.firstChunk(piece))*ChunkSize)
+}
+
+// put takes a chunk that fits, and reports whether it was wanted of that source.
+func (a *assembly) put(s *stream, d data) bool {
+	c := a.claimOf(s, a.pieceOf(d.chunk))
+	if c == nil || c.missing&c.bit(d.chunk) == 0 {
 		return false
 	}
-	i := chunk / blockChunks
-	if a.blocks[i] == nil {
-		a.blocks[i] = blocks.Get().(*Block)
-		a.blocks[i].size = 0
+	if c.arrived == nil {
+		c.arrived = piecePool.Get().(*Piece)
+		c.arrived.from = s
 	}
-	a.blocks[i].size += copy(a.blocks[i].bytes[chunk%blockChunks*ChunkSize:], bytes)
-	a.present[i] |= 1 << (chunk % blockChunks)
-	a.missing--
+	c.arrived.size += copy(c.arrived.bytes[(d.chunk-a.firstChunk(c.piece))*ChunkSize:], d.bytes)
+	s.bytes += int64(len(d.bytes))
+	c.missing &^= c.bit(d.chunk)
+	c.unasked &= c.missing
+	if c.missing == 0 {
+		slot := &a.slots[c.piece]
+		slot.whole, c.arrived = c.arrived, nil
+		a.missing--
+		for len(slot.claims) > 0 {
+			a.release(slot.claims[0])
+		}
+	}
 	return true
 }
 
-// ready reports whether the next block is whole.
-func (a *assembly) ready() bool {
-	const full = blockChunks * ChunkSize
-	return a.taken < len(a.blocks) && a.blocks[a.taken] != nil &&
-		int64(a.blocks[a.taken].size) == min(full, a.size-int64(a.taken)*full)
-}
+// ready reports whether the next piece is whole.
+func (a *assembly) ready() bool { return a.taken < a.pieces && a.slots[a.taken].whole != nil }
 
-// Take returns the body's next block, or nil if that is not whole yet.
-func (a *assembly) Take() *Block {
+// Take returns the chain's next piece, or nil if that is not whole yet.
+func (a *assembly) Take() *Piece {
 	if !a.ready() {
 		return nil
 	}
-	block := a.blocks[a.taken]
-	a.blocks[a.taken] = nil
+	piece := a.slots[a.taken].whole
+	a.slots[a.taken].whole = nil
 	a.taken++
-	return block
+	return piece
+}
+
+func without[T comparable](list []T, item T) []T {
+	if i := slices.Index(list, item); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
 }

@@ -166,7 +166,7 @@ func TestABlobAtRiskFindsAPlaceAtASourceThatACrowdHasFilled(t *testing.T) {
 func TestARepairGivesUpOnSilenceThoughItsProcessKeepsPausing(t *testing.T) {
 	r := NewReader(func(netip.AddrPort, []byte) {}, 0)
 	f := r.Start(0, 1, traffic.ThirdCopy, func() {})
-	r.AddSource(0, f, netip.AddrPort{}, ticket{rate: 1000}.bytes(), ms)
+	r.AddSource(0, f, Source{Ticket: ticket{rate: 1000, pieces: 1}.bytes(), RTT: ms})
 	for now := peer.Time(0); now < 3*ofARepair.stall; now += tickEvery {
 		if now%time.Second < time.Second/2 {
 			r.Tick(now)

@@ -13,8 +13,6 @@ const (
 	MaxSources = 16
 	// refusedTime is how long it waits for another source when all have refused: a distant offer's way.
 	refusedTime = 100 * time.Millisecond
-	// stealMargin is how much sooner a second source must promise a chunk, to be worth its bytes.
-	stealMargin = 10 * time.Millisecond
 )
 
 // patience is what a fetch puts up with from its sources.
@@ -44,8 +42,6 @@ type Fetch struct {
 	wake     func()
 
 	streams   []*stream
-	fresh     int   // the first chunk that was never asked for
-	again     []int // chunks that were lost
 	began     peer.Time
 	due       peer.Time // when it would end with the link to itself
 	askedAt   peer.Time
@@ -57,9 +53,22 @@ type Fetch struct {
 
 // Share is one source's part in a fetch.
 type Share struct {
-	Bytes  int64
-	Failed bool
+	Bytes int64 // after Stop, only those that the caller has taken
+	Fault Fault
 }
+
+// Fault is why a source was given up.
+type Fault uint8
+
+const (
+	NoFault Fault = iota
+	Silent
+	Refused
+	Lied // the caller rejected a piece of its
+)
+
+// Taken reports whether the caller has had all the pieces.
+func (f *Fetch) Taken() bool { return f.taken == f.pieces }
 
 // Stalled reports that the fetch has failed: no source moves it forward.
 func (f *Fetch) Stalled() bool { return f.stalled }
@@ -71,8 +80,10 @@ func (f *Fetch) FirstByte() time.Duration { return f.firstByte }
 func (f *Fetch) Shares() []Share {
 	shares := make([]Share, len(f.streams))
 	for i, s := range f.streams {
-		// One probe may be a hiccup. Two mean that a probe went unanswered too.
-		shares[i] = Share{Bytes: s.bytes, Failed: s.refused || s.probes > 1}
+		shares[i] = Share{s.bytes, s.fault}
+		if s.fault == NoFault && s.probes > 1 { // one may be a hiccup
+			shares[i].Fault = Silent
+		}
 	}
 	return shares
 }
@@ -83,9 +94,13 @@ func (f *Fetch) active() bool { return f.missing > 0 && !f.stalled }
 func (f *Fetch) checkProgress(now peer.Time) {
 	var rtt time.Duration
 	var alive, owed bool
+	var grace time.Duration // for another source to come, which a caller who sets the patience would rather see to itself
 	for _, s := range f.streams {
-		if !s.refused {
+		if s.fault == NoFault {
 			alive, owed, rtt = true, owed || s.outstanding > 0, max(rtt, s.window.RTT())
+		}
+		if s.Patience == 0 {
+			grace = refusedTime
 		}
 	}
 	if alive && !owed {
@@ -93,88 +108,34 @@ func (f *Fetch) checkProgress(now peer.Time) {
 	}
 	limit := f.patience.stall + 2*rtt
 	if !alive && len(f.streams) > 0 {
-		limit = refusedTime
-	} else if f.missing == f.chunks {
+		limit = grace
+	} else if f.firstByte == 0 {
 		limit += time.Duration(f.chunks) * f.patience.open
 	}
-	if now-f.movedAt > limit || f.behind > f.patience.drip {
+	if now-f.movedAt >= limit || f.behind > f.patience.drip {
 		f.stalled = true
 		f.wake()
 	}
 }
 
-// chargeSources counts time in which the downlink had room to spare, if they owed anything.
+// chargeSources counts time in which the downlink had room to spare, if the fetch was waiting for them.
 func (f *Fetch) chargeSources(elapsed time.Duration) {
-	opening := f.class != traffic.Client && f.missing == f.chunks // which has a limit of its own
-	if !opening && slices.ContainsFunc(f.streams, func(s *stream) bool { return !s.refused && s.outstanding > 0 }) {
+	opening := f.class != traffic.Client && f.firstByte == 0 // which has a limit of its own
+	if !opening && slices.ContainsFunc(f.streams, (*stream).awaited) {
 		f.behind += elapsed
 	}
 }
 
-// askOne asks for one more chunk, at most lookahead beyond what the caller has taken, and reports
-// whether it could.
-func (f *Fetch) askOne(now peer.Time, lookahead int) bool {
-	s := f.soonest(now)
-	if s == nil {
-		return false
-	}
-	for len(f.again) > 0 && f.has(f.again[0]) {
-		f.again = f.again[1:]
-	}
-	switch {
-	case len(f.again) > 0:
-		s.ask(now, f.again[0])
-		if f.fresh == f.chunks { // a second loss would now cost a round trip of its own
-			s.asks[len(s.asks)-1].doubled = true
-			s.ask(now, f.again[0])
-		}
-		f.again = f.again[1:]
-	case f.fresh < min(f.chunks, f.taken*blockChunks+lookahead):
-		s.ask(now, f.fresh)
-		f.fresh++
-	default:
-		return f.steal(now, s)
-	}
-	return true
+// drop gives a source up for good.
+func (f *Fetch) drop(s *stream, why Fault) {
+	s.fault = why
+	f.releaseAll(s)
 }
 
-// soonest returns the usable stream that would answer first. So the nearest source does all the work
-// if it can, and the others get what it has no room for, unless it would be done before they answered.
-func (f *Fetch) soonest(now peer.Time) (best *stream) {
-	bound := peer.Never
-	left := f.chunks - f.fresh + len(f.again)
+// excuse leaves out a time in which this process was held up.
+func (f *Fetch) excuse(now peer.Time, pause time.Duration) {
+	f.movedAt = min(now, f.movedAt+pause)
 	for _, s := range f.streams {
-		if !s.refused && !s.silent() {
-			bound = min(bound, s.delay(s.outstanding+left))
-		}
+		s.aliveAt = min(now, s.aliveAt+pause)
 	}
-	for _, s := range f.streams {
-		if delay := s.delay(s.outstanding); delay <= bound && s.usable(now) {
-			best, bound = s, delay
-		}
-	}
-	return best
-}
-
-// steal asks thief for a chunk that another source owes and will be late with, the latest first.
-func (f *Fetch) steal(now peer.Time, thief *stream) bool {
-	promise := thief.delay(thief.outstanding) + stealMargin
-	for _, victim := range f.streams {
-		if victim == thief {
-			continue
-		}
-		for i := range slices.Backward(victim.asks) {
-			a := &victim.asks[i]
-			expected := max(a.at+victim.window.RTT()-now, time.Duration(i-victim.passed)*victim.gap)
-			if expected <= promise && !victim.silent() && !victim.refused {
-				break
-			}
-			if !a.settled && !a.doubled && !f.has(a.chunk) {
-				a.doubled = true
-				thief.ask(now, a.chunk)
-				return true
-			}
-		}
-	}
-	return false
 }

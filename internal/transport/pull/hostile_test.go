@@ -166,7 +166,7 @@ func TestOneMemberCannotPushOutAnothersTicket(t *testing.T) {
 		source.server.Grant(n.now, blob.Key{}, 1, greedy.contact())
 	}
 	tr := reader.get(1000)
-	reader.reader.AddSource(n.now, tr.Fetch, source.addr, ticket, 10*ms)
+	reader.reader.AddSource(n.now, tr.Fetch, Source{Addr: source.addr, Ticket: ticket, RTT: 10 * ms})
 	if !tr.wait().whole() {
 		t.Error("the ticket was no longer good")
 	}

@@ -260,7 +260,7 @@ func (h *node) start(size int, class traffic.Class, sources ...*node) *transfer 
 func (t *transfer) add(sources ...*node) {
 	h := t.at
 	for _, s := range sources {
-		h.reader.AddSource(h.now, t.Fetch, s.addr, s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), h.rtt+s.rtt+ms)
+		h.reader.AddSource(h.now, t.Fetch, Source{Addr: s.addr, Ticket: s.server.Grant(h.now, blob.Key{}, t.size, h.contact()), RTT: h.rtt + s.rtt + ms})
 	}
 	h.reader.Tick(h.now)
 	h.arm()

@@ -23,6 +23,7 @@ const (
 	kindPull    = 0x80 // reader to source
 	kindData    = 0x81
 	kindRefusal = 0x82
+	kindNote    = 0x83
 
 	headerSize = 1 + 4 + 4
 	dataFields = 2 + 2
@@ -35,10 +36,8 @@ const (
 	// delayUnit lets 16 bits hold three seconds.
 	delayUnit = 50 * time.Microsecond
 
-	_ = uint16(blob.MaxSize/ChunkSize + 1) // a chunk's index takes 16 bits
+	_ = uint16((blob.MaxSize/blob.BlockSize + 1) * pieceChunks) // a chunk's index takes 16 bits
 )
-
-func chunksIn(size int64) int { return int((size + ChunkSize - 1) / ChunkSize) }
 
 // A header starts every datagram, in the clear, and is its nonce. None is used twice under one key:
 // a reader never repeats a stream or a pull's number, and a server never answers an ask twice.
@@ -87,6 +86,7 @@ type ticket struct {
 	name   uint64 // sent in the clear, to say which grant is meant
 	secret [16]byte
 	rate   uint32 // the datagrams a second that the source could spare when it granted this
+	pieces int    // how many it had then
 }
 
 func (t ticket) bytes() []byte {
@@ -94,6 +94,7 @@ func (t ticket) bytes() []byte {
 	w.U64(t.name)
 	w.Raw(t.secret[:])
 	w.U32(t.rate)
+	w.U16(uint16(t.pieces))
 	return w
 }
 
@@ -101,7 +102,7 @@ func parseTicket(b []byte) (t ticket, ok bool) {
 	r := wire.NewReader(b)
 	t.name = r.U64()
 	r.Fill(t.secret[:])
-	t.rate = r.U32()
+	t.rate, t.pieces = r.U32(), int(r.U16())
 	return t, r.OK() && t.rate > 0
 }
 
@@ -169,6 +170,18 @@ func (d data) append(datagram []byte) []byte {
 func parseData(plain []byte) (data, bool) {
 	r := wire.NewReader(plain)
 	return data{int(r.U16()), unpackDelay(r.U16()), r.Rest()}, r.OK()
+}
+
+// A note says how many pieces a source has. It is the sign of life of one that has nothing else to send.
+type note struct{ pieces int }
+
+func (n note) append(datagram []byte) []byte {
+	return binary.BigEndian.AppendUint16(datagram, uint16(n.pieces))
+}
+
+func parseNote(plain []byte) (note, bool) {
+	r := wire.NewReader(plain)
+	return note{int(r.U16())}, r.OK()
 }
 
 func packDelay(d time.Duration) uint16   { return uint16(min(max(d/delayUnit, 0), math.MaxUint16)) }

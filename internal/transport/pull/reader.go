@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood/internal/blob"
 	"driftwood/internal/peer"
 	"driftwood/internal/traffic"
 	"driftwood/internal/transport/congestion"
@@ -20,10 +21,10 @@ const (
 	// tickArrivals brings the next tick forward on a faster link, or while a backlog is being read.
 	tickArrivals = MaxBatch
 	// sharedLookahead is the 32 MB that all fetches together may run ahead of their callers, though each
-	// may have leastLookahead.
-	sharedLookahead, leastLookahead = (32 << 20) / ChunkSize, 4 * blockChunks
+	// may have leastLookahead. Both count pieces.
+	sharedLookahead, leastLookahead = (32 << 20) / blob.PieceSize, 4
 	// pausedAfter without a tick, this process was held up, which is not its sources' fault.
-	pausedAfter = 250 * time.Millisecond
+	pausedAfter = 50 * time.Millisecond
 	// starvedAfter gives a fetch one tick ahead of the others of its class, so that none waits for ever.
 	starvedAfter = 200 * time.Millisecond
 	// trickle is the chunks that a repair gets then: 23 KB/s, which keeps it alive.
@@ -57,14 +58,19 @@ func (r *Reader) BytesReceived() int64 { return r.received }
 // Rate is the downlink's pace, in bytes a second.
 func (r *Reader) Rate(now peer.Time) int64 { return int64(r.downlink.Rate(now) * ChunkSize) }
 
-// Start begins a fetch of at most blob.MaxSize bytes, which Stop must end. The reader calls wake when
-// there is a block to take, or the fetch has stalled.
+// Start begins a fetch of at most blob.MaxChainSize bytes, which Stop must end. The reader calls wake when
+// there is a piece to take, or the fetch has stalled.
 //
 // A class's share of the link goes to its fetch that would end first if each had the link alone. A small blob thus
 // overtakes a large one that has far to go, but not one that is nearly done, whose reader has waited longest.
 func (r *Reader) Start(now peer.Time, size int64, class traffic.Class, wake func()) *Fetch {
-	f := &Fetch{assembly: newAssembly(size), class: class, patience: ofAClient, wake: wake, began: now, askedAt: now, movedAt: now}
-	f.due = now + time.Duration(float64(f.chunks)/r.downlink.Rate(now)*float64(time.Second))
+	return r.Resume(now, size, 0, class, wake)
+}
+
+// Resume is Start for a caller that had some pieces before.
+func (r *Reader) Resume(now peer.Time, size int64, had int, class traffic.Class, wake func()) *Fetch {
+	f := &Fetch{assembly: newAssembly(size, had), class: class, patience: ofAClient, wake: wake, began: now, askedAt: now, movedAt: now}
+	f.due = now + time.Duration(float64(f.chunks-f.firstChunk(had))/r.downlink.Rate(now)*float64(time.Second))
 	if class != traffic.Client {
 		f.patience = ofARepair
 	}
@@ -74,8 +80,8 @@ func (r *Reader) Start(now peer.Time, size int64, class traffic.Class, wake func
 }
 
 // AddSource reports false for a malformed ticket, one that the fetch has already, or one too many.
-func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket []byte, rtt time.Duration) bool {
-	t, ok := parseTicket(ticket)
+func (r *Reader) AddSource(now peer.Time, f *Fetch, source Source) bool {
+	t, ok := parseTicket(source.Ticket)
 	if !ok || len(f.streams) >= MaxSources || slices.ContainsFunc(f.streams, func(s *stream) bool { return s.name == t.name }) {
 		return false
 	}
@@ -86,8 +92,8 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket 
 		first = 0
 	}
 	s := &stream{
-		fetch: f, id: r.lastStream, addr: addr, name: t.name, sealer: newSealer(t.secret),
-		window: congestion.NewWindow(first, rtt, f.class == traffic.Background),
+		Source: source, fetch: f, id: r.lastStream, pieces: t.pieces, aliveAt: now, name: t.name, sealer: newSealer(t.secret),
+		window: congestion.NewWindow(first, source.RTT, f.class == traffic.Background),
 		gap:    time.Duration(float64(time.Second) / rate),
 	}
 	r.streams[s.id] = s
@@ -98,12 +104,25 @@ func (r *Reader) AddSource(now peer.Time, f *Fetch, addr netip.AddrPort, ticket 
 // Stop forgets a fetch, and tells its sources to.
 func (r *Reader) Stop(now peer.Time, f *Fetch) {
 	for _, s := range f.streams {
-		if s.pulls > 0 && !s.refused {
-			r.send(s.addr, s.pull(now, r.scratch[:], true))
+		if s.pulls > 0 && s.fault != Refused {
+			r.send(s.Addr, s.pull(now, r.scratch[:], true))
 		}
+		f.releaseAll(s)
+		f.distrust(s)
 		delete(r.streams, s.id)
 	}
 	r.fetches = slices.DeleteFunc(r.fetches, func(other *Fetch) bool { return other == f })
+}
+
+// Reject takes back the piece that was taken last, which has proved wrong, and gives its source up.
+func (r *Reader) Reject(now peer.Time, f *Fetch, p *Piece) {
+	liar := p.from
+	f.taken--
+	f.slots[f.taken].whole, f.movedAt = p, now
+	f.distrust(liar)
+	f.drop(liar, Lied)
+	r.send(liar.Addr, liar.pull(now, r.scratch[:], true))
+	r.Tick(now)
 }
 
 // Receive handles a source's datagram, which has waited so long since it reached this machine.
@@ -111,17 +130,25 @@ func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	fields := wire.NewReader(datagram)
 	h := readHeader(fields)
 	s := r.streams[h.stream]
-	if !fields.OK() || s == nil {
+	if !fields.OK() || s == nil || s.fault != NoFault {
 		return
 	}
 	plain, ok := s.sealer.open(r.scratch[:], datagram, headerSize)
 	if !ok {
 		return
 	}
-	if d, ok := parseData(plain); ok && h.kind == kindData && d.chunk < s.fetch.fresh {
-		r.accept(now, waited, s, h.number, d)
-	} else if h.kind == kindRefusal {
-		s.refused = true
+	s.aliveAt = now
+	switch h.kind {
+	case kindData:
+		if d, ok := parseData(plain); ok && s.fetch.fits(d) {
+			r.accept(now, waited, s, h.number, d)
+		}
+	case kindNote:
+		if n, ok := parseNote(plain); ok {
+			s.pieces = max(s.pieces, n.pieces)
+		}
+	case kindRefusal:
+		s.fetch.drop(s, Refused)
 	}
 	if r.arrivals++; r.arrivals >= tickArrivals {
 		r.Tick(now)
@@ -131,16 +158,16 @@ func (r *Reader) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 func (r *Reader) accept(now peer.Time, waited time.Duration, s *stream, number uint32, d data) {
 	f := s.fetch
 	r.received += int64(len(d.bytes))
-	if f.put(d.chunk, d.bytes) {
-		s.bytes += int64(len(d.bytes))
+	ready := f.ready()
+	if f.put(s, d) {
 		f.movedAt, f.firstByte = now, cmp.Or(f.firstByte, now-f.began)
 		f.behind = max(f.behind-f.patience.dripGap, 0)
-		if f.ready() {
+		if !ready && f.ready() {
 			f.wake()
 		}
 	}
 	// A source that answers with another chunk than it was asked for must not settle the ask.
-	if i := number - s.firstAsk; i < uint32(len(s.asks)) && f.has(s.asks[i].chunk) {
+	if i := number - s.firstAsk; i < uint32(len(s.asks)) && s.asks[i].chunk == d.chunk {
 		if queue, ok := s.answered(now-waited, number, d.held, waited, max(r.busy, 1)); ok {
 			r.downlink.Arrived(now-waited, 1, queue)
 		}
@@ -154,7 +181,7 @@ func (r *Reader) Tick(now peer.Time) {
 	r.tickedAt, r.arrivals, r.busy = now, 0, 0
 	for _, f := range r.fetches {
 		if paused {
-			f.movedAt = min(now, f.movedAt+elapsed)
+			f.excuse(now, elapsed)
 		}
 		if f.active() {
 			r.review(now, f)
@@ -164,10 +191,11 @@ func (r *Reader) Tick(now peer.Time) {
 		elapsed = 0
 	}
 	r.share(now, elapsed)
+	r.hedge(now)
 	for _, f := range r.fetches {
 		for _, s := range f.streams {
 			if f.active() && s.hasNews(now) {
-				r.send(s.addr, s.pull(now, r.scratch[:], false))
+				r.send(s.Addr, s.pull(now, r.scratch[:], false))
 			}
 		}
 	}
@@ -175,6 +203,11 @@ func (r *Reader) Tick(now peer.Time) {
 
 func (r *Reader) review(now peer.Time, f *Fetch) {
 	for _, s := range f.streams {
+		if !s.awaited() {
+			s.aliveAt = now
+		} else if now-s.aliveAt > s.patience() {
+			f.drop(s, Silent)
+		}
 		lost := s.findLosses(now)
 		r.downlink.Lost(lost)
 		if lost > 0 && f.class.AtRisk() {
@@ -209,7 +242,7 @@ func (r *Reader) lineUp(now peer.Time) (lines [traffic.Classes][]turn) {
 	return lines
 }
 
-// share deals out what the downlink has room for, a chunk at a time, to the class whose turn it is.
+// share deals out what the downlink has room for, a run at a time, to the class whose turn it is.
 // A fetch that leaves room unused has its sources charged with the time since the last tick.
 func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 	lines := r.lineUp(now)
@@ -224,9 +257,12 @@ func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 			return
 		}
 		t := &lines[class][0]
-		asked := t.left > 0 && r.ask(now, t.Fetch, lookahead)
-		if asked {
-			t.left--
+		var asked int
+		if t.left > 0 && r.mayAsk(now, t.Fetch) {
+			asked = r.ask(now, t.next(now, lookahead), t.left)
+		}
+		if asked > 0 {
+			t.left -= asked
 			continue
 		}
 		if !t.extra {
@@ -236,20 +272,35 @@ func (r *Reader) share(now peer.Time, elapsed time.Duration) {
 	}
 }
 
-// ask has a fetch ask for one more chunk, and reports whether it could.
-func (r *Reader) ask(now peer.Time, f *Fetch, lookahead int) bool {
-	spare := f.class == traffic.Background
-	if !f.active() || spare && !r.spare.Ready(now) {
-		return false
+// hedge spends what room is left on pieces that are late.
+func (r *Reader) hedge(now peer.Time) {
+	for _, f := range r.fetches {
+		for asked := 1; asked > 0 && r.downlink.Ready(now) && r.mayAsk(now, f); {
+			thief := f.next(now, 0)
+			if thief == nil {
+				thief = f.steal(now)
+			}
+			asked = r.ask(now, thief, math.MaxInt)
+		}
 	}
-	asked := f.askOne(now, lookahead)
-	if asked {
-		f.askedAt = now
-		r.downlink.Take(now, 1)
-		r.queue.Charge(f.class, 1)
+}
+
+func (r *Reader) mayAsk(now peer.Time, f *Fetch) bool {
+	return f.active() && (f.class != traffic.Background || r.spare.Ready(now))
+}
+
+// ask has a stream, which may be nil, ask for up to most chunks. It returns how many.
+func (r *Reader) ask(now peer.Time, s *stream, most int) int {
+	if s == nil {
+		return 0
 	}
-	if asked && spare {
-		r.spare.Spend(now, 1, r.downlink.Spare(now))
+	f := s.fetch
+	asked := s.askPending(now, min(most, int(math.Ceil(r.downlink.Rate(now)*batchTime.Seconds()))))
+	f.askedAt = now
+	r.downlink.Take(now, asked)
+	r.queue.Charge(f.class, asked)
+	if f.class == traffic.Background {
+		r.spare.Spend(now, asked, r.downlink.Spare(now))
 	}
 	return asked
 }

@@ -41,7 +41,7 @@ func TestBodiesSurviveAHostileNetwork(t *testing.T) {
 			}
 			return 1
 		}
-		sizes := []int{1, ChunkSize, ChunkSize + 1, blockChunks * ChunkSize, 1 + n.random.IntN(twoMB/2)}
+		sizes := []int{1, ChunkSize, ChunkSize + 1, blob.PieceSize, 1 + n.random.IntN(twoMB/2)}
 		classes := map[int]traffic.Class{int(seed % 8): traffic.Background}
 		var transfers []*transfer
 		for i, size := range sizes {
@@ -89,7 +89,7 @@ func TestAHopelessFetchFailsPromptly(t *testing.T) {
 		reader, source := n.add(laptop, 0), n.add(laptop, 40*ms)
 		n.after(100*ms, func() { c.spoil(source) })
 		tr := reader.get(twoMB, source)
-		if !tr.wait().Stalled() || tr.took > c.limit || !tr.Shares()[0].Failed {
+		if !tr.wait().Stalled() || tr.took > c.limit || tr.Shares()[0].Fault == NoFault {
 			t.Errorf("%s: stalled %v after %v, shares %v", name, tr.Stalled(), tr.took, tr.Shares())
 		}
 	}
@@ -125,7 +125,7 @@ func TestReplayedPullsSendNothing(t *testing.T) {
 	ticket := source.server.Grant(n.now, blob.Key{}, twoMB, reader.contact())
 	for range 2 { // a ticket may be used again
 		tr := reader.get(twoMB)
-		reader.reader.AddSource(n.now, tr.Fetch, source.addr, ticket, 10*ms)
+		reader.reader.AddSource(n.now, tr.Fetch, Source{Addr: source.addr, Ticket: ticket, RTT: 10 * ms})
 		endsWithin(t, tr, time.Second)
 		n.runFor(2 * uploadIdle)
 	}
@@ -145,7 +145,7 @@ func TestATicketServesOnlyItsReadersAddressAndOnlyForAWhile(t *testing.T) {
 	ticket := source.server.Grant(n.now, blob.Key{}, 1000, reader.contact())
 	for _, h := range []*node{thief, reader} {
 		tr := h.get(1000)
-		h.reader.AddSource(n.now, tr.Fetch, source.addr, ticket, 10*ms)
+		h.reader.AddSource(n.now, tr.Fetch, Source{Addr: source.addr, Ticket: ticket, RTT: 10 * ms})
 		if tr.wait().got > 0 {
 			t.Errorf("%v got the body at %v", h.addr, n.now)
 		}
@@ -229,10 +229,10 @@ func FuzzServer(f *testing.F) {
 func FuzzReader(f *testing.F) {
 	f.Add(uint8(kindData), uint32(1), data{chunk: 1, bytes: content[:ChunkSize]}.append(nil))
 	f.Fuzz(func(t *testing.T, kind uint8, number uint32, plain []byte) {
-		r, granted := NewReader(func(netip.AddrPort, []byte) {}, 0), ticket{rate: 1000}
+		r, granted := NewReader(func(netip.AddrPort, []byte) {}, 0), ticket{rate: 1000, pieces: 1}
 		fetch := r.Start(0, 2*ChunkSize+1, traffic.Client, func() {})
-		r.AddSource(0, fetch, netip.AddrPort{}, granted.bytes(), ms)
-		r.AddSource(0, fetch, netip.AddrPort{}, plain, ms)
+		r.AddSource(0, fetch, Source{Ticket: granted.bytes(), RTT: ms})
+		r.AddSource(0, fetch, Source{Ticket: plain, RTT: ms})
 		r.Tick(0)
 		r.Receive(ms, 0, plain)
 		r.Receive(ms, 0, new(newSealer(granted.secret)).seal(append(header{kind, 1, number}.append(nil), plain...), headerSize))
@@ -263,7 +263,7 @@ func TestADripDoesNotKeepAFetchAlive(t *testing.T) {
 		}
 		tr := reader.get(twoMB, source)
 		if n.runFor(6 * time.Second); !tr.Stalled() {
-			t.Errorf("at a datagram every %v, the fetch still runs with %d chunks missing", gap, tr.missing)
+			t.Errorf("at a datagram every %v, the fetch still runs with %d pieces missing", gap, tr.missing)
 		}
 	}
 }

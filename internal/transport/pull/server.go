@@ -30,8 +30,8 @@ const (
 	maxUploadsEach = maxUploads / 4
 	// uploadIdle ends an upload whose reader's last word was lost. Another pull would resume it.
 	uploadIdle = 2 * time.Second
-	// MaxBatch is as many datagrams as Linux takes in one call.
-	MaxBatch = 54
+	// MaxBatch is a piece's datagrams, which Linux takes in one call.
+	MaxBatch = pieceChunks
 	// batchTime is the longest that one upload keeps the link from the others.
 	batchTime = time.Millisecond
 	// busyRate is 20 Mbit/s, at which an ordinary blob takes half of its two seconds.
@@ -54,6 +54,7 @@ type grant struct {
 	ticket
 	key     blob.Key
 	size    int64
+	relay   *Relay // nil if the chain was whole
 	reader  peer.Contact
 	keeper  bool // it has the right to store, without which it makes no copies
 	account *account
@@ -61,6 +62,7 @@ type grant struct {
 	reused  bool // it has the place in byAge of an older one
 
 	stream, lastPull    uint32
+	notes               uint32
 	nextAsk             uint64
 	sent, arrived, lost uint32
 	closed              bool // the stream is over: done or refused
@@ -110,6 +112,10 @@ func newGauge(limit int64) *congestion.Gauge {
 // Grant makes a ticket. The body will go to reader's address and to no other, and only once the ticket has
 // been used. The link lets only somebody at that address read the ticket, so nobody can aim a body at a victim.
 func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Identity) []byte {
+	return s.grant(now, key, size, reader).bytes()
+}
+
+func (s *Server) grant(now peer.Time, key blob.Key, size int64, reader peer.Identity) *grant {
 	s.forgetOldGrants(now)
 	var random [24]byte
 	if _, err := io.ReadFull(s.random, random[:]); err != nil {
@@ -122,8 +128,18 @@ func (s *Server) Grant(now peer.Time, key blob.Key, size int64, reader peer.Iden
 	s.uplink.Meet(reader.ID)
 	g.name, g.secret = binary.BigEndian.Uint64(random[:]), [16]byte(random[8:])
 	g.rate = uint32(max(s.uplink.Rate(now)/float64(1+s.clients(now)), 1))
-	s.grants[g.name] = g
-	return g.bytes()
+	g.pieces, s.grants[g.name] = newLayout(size).pieces, g
+	return g
+}
+
+// Enclose charges the uplink for a body of one datagram that leaves in a message. It reports false if others wait for the uplink.
+func (s *Server) Enclose(now peer.Time, size int64) bool {
+	if !s.uplink.Ready(now) {
+		return false
+	}
+	s.uplink.Take(now, 1)
+	s.sent += size
+	return true
 }
 
 func (s *Server) forgetOldGrants(now peer.Time) {
@@ -177,11 +193,14 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 	case p.done:
 		g.closed = true
 		s.end(g.upload)
-	case g.closed || g.upload == nil && !s.makeRoom(g.account, p.class):
+	case g.closed, g.abandoned(), g.upload == nil && !s.makeRoom(g.account, p.class):
 		s.refuse(g)
 	default:
+		grown := false // since the ticket
 		if g.upload == nil {
 			g.upload = newUpload(g, p.class)
+			g.upload.toldAt = now
+			grown = g.available() > g.pieces
 			g.unseenQueue = s.uplink.Standing(now, g.reader.ID)
 			g.account.uploads++
 			s.uploads = append(s.uploads, g.upload)
@@ -189,6 +208,9 @@ func (s *Server) Receive(now peer.Time, waited time.Duration, datagram []byte) {
 		g.upload.enqueue(now-waited, p)
 		*g.upload.turn() = max(*g.upload.turn(), s.turns[g.upload.class]) // idleness earns no credit
 		s.Tick(now)
+		if g.upload != nil && (grown || now-g.upload.toldAt >= quietTime) {
+			s.sendNote(now, g)
+		}
 	}
 }
 
@@ -235,7 +257,7 @@ func (s *Server) observe(now peer.Time, g *grant, p pull) {
 
 // Sent says that an upload's batch has left.
 func (s *Server) Sent(now peer.Time, u *Upload) {
-	u.busy, u.sentAt = false, now
+	u.busy, u.sentAt, u.toldAt = false, now, now
 	s.forgetIfOver(u)
 	s.Tick(now)
 }

@@ -1,7 +1,10 @@
 package pull
 
 import (
+	"cmp"
+	"math/bits"
 	"net/netip"
+	"slices"
 	"time"
 
 	"driftwood/internal/peer"
@@ -17,6 +20,10 @@ const (
 	reportEvery = 4 * time.Millisecond
 	// probeSize is how many chunks a silent source is asked for. Either answer reveals what was lost.
 	probeSize = 2
+	// callsPerPatience is how often a source that says nothing is called on before it is given up.
+	callsPerPatience = 6
+	// goneAfter, beyond its time, a source is more than held up, and others take its pieces over.
+	goneAfter = 60 * time.Millisecond
 	// gapMemory is how many datagrams the mean gap between them looks back: more than a batch.
 	gapMemory = 64
 	// Even the least window overflows the buffer of a very slow link. A repair then pauses between its asks: half as long again
@@ -27,21 +34,37 @@ const (
 
 // An ask is a chunk that a source owes.
 type ask struct {
+	claim     *claim
 	chunk     int
 	at        peer.Time
 	overtaken peer.Time // when a later ask was first answered
 	settled   bool      // answered, or given up for lost
-	doubled   bool      // the chunk has been asked for again, here or elsewhere
+	doubled   bool      // the chunk has been asked for again
+}
+
+// Source is a node that has granted a ticket.
+type Source struct {
+	Addr   netip.AddrPort
+	Ticket []byte
+	RTT    time.Duration // as last seen, or guessed
+	Campus peer.Campus
+	Near   bool // on the reader's campus
+	// Patience is how long it may give no sign of life while the reader waits for it. Zero is as long as the fetch may stall.
+	Patience time.Duration
 }
 
 // A stream is one source's part in a fetch. Its asks are numbered, and the source answers in order.
 type stream struct {
+	Source
 	fetch  *Fetch
 	id     uint32
-	addr   netip.AddrPort
 	name   uint64
 	sealer sealer
 	window congestion.Window
+
+	pieces  int      // how many the source has
+	claims  []*claim // in the order in which they will come
+	pending []*claim // those that may have chunks to ask for
 
 	asks        []ask  // from the oldest that is not settled
 	firstAsk    uint32 // the number of asks[0]
@@ -55,37 +78,113 @@ type stream struct {
 
 	arrived, lost, reported uint32
 	queueSum                time.Duration // of the arrivals since the last report
-	heardAt                 peer.Time
+	heardAt                 peer.Time     // when it last answered an ask
+	aliveAt                 peer.Time     // when it last sent anything, or was not awaited
 	gap                     time.Duration // the mean time that the source takes for a chunk
 	probes                  int           // since it was last heard
-	probedAt                peer.Time
+	lateAt, probedAt        peer.Time
 	pause                   time.Duration // between two asks
 	askedAt, slowedAt       peer.Time
-	refused                 bool
+	fault                   Fault
 	bytes                   int64
 }
 
-// delay is how long the source would take to answer an ask with so many before it.
-func (s *stream) delay(before int) time.Duration {
-	return max(s.window.RTT(), time.Duration(before)*s.gap)
+func (s *stream) has(piece int) bool { return s.fault == NoFault && piece < s.pieces }
+
+// owed counts the chunks that the source has yet to send.
+func (s *stream) owed() int {
+	owed := s.outstanding
+	for _, c := range s.pending {
+		owed += bits.OnesCount64(c.unasked)
+	}
+	return owed
 }
+
+// delay is how long the source would take to send so many more chunks.
+func (s *stream) delay(chunks int) time.Duration {
+	delay := max(s.window.RTT(), time.Duration(s.owed())*s.gap) + time.Duration(chunks)*s.gap
+	if s.firstAsk == 0 && len(s.asks) == 0 {
+		delay += openingTime
+	}
+	return delay
+}
+
+// awaited reports whether the source owes chunks, or is a relay that has yet to get a piece which is wanted.
+func (s *stream) awaited() bool {
+	return s.fault == NoFault && (s.outstanding > 0 || s.pieces <= s.fetch.fresh && s.pieces < s.fetch.pieces)
+}
+
+func (s *stream) patience() time.Duration {
+	return cmp.Or(s.Patience, s.fetch.patience.stall+2*s.window.RTT())
+}
+
+// overdue is how long ago a silent source should have been heard.
+func (s *stream) overdue(now peer.Time) time.Duration {
+	if !s.silent() {
+		return 0
+	}
+	return now - s.lateAt
+}
+
+func (s *stream) gone(now peer.Time) bool { return s.probes > 1 && s.overdue(now) > goneAfter }
 
 // silent reports that the source has missed its time, and not been heard since.
 func (s *stream) silent() bool { return s.probes > 0 }
 
 // usable reports whether the stream can take another ask, or two for one chunk.
 func (s *stream) usable(now peer.Time) bool {
-	return now-s.askedAt >= s.pause && !s.refused && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding)
+	return now-s.askedAt >= s.pause && s.fault == NoFault && !s.silent() && s.repeated[0]+2 <= maxRuns/repeats && s.window.Admits(s.outstanding)
 }
 
-func (s *stream) ask(now peer.Time, chunk int) {
-	s.asks = append(s.asks, ask{chunk: chunk, at: now})
-	s.outstanding, s.askedAt = s.outstanding+1, now
-	if last := len(s.runs) - 1; s.repeated[0] > 0 && s.runs[last].chunk+s.runs[last].count == chunk {
-		s.runs[last].count++
+func (s *stream) hasPending() bool {
+	for len(s.pending) > 0 && s.pending[0].unasked == 0 {
+		s.pending = slices.Delete(s.pending, 0, 1)
+	}
+	return len(s.pending) > 0
+}
+
+// askPending asks for up to most chunks, and returns how many.
+func (s *stream) askPending(now peer.Time, most int) int {
+	if !s.hasPending() {
+		return 0
+	}
+	if s.pause > 0 {
+		most = 1
+	}
+	c := s.pending[0]
+	r := c.nextRun(min(most, s.window.Room(s.outstanding)))
+	c.askedAt = now
+	s.ask(now, c, r)
+	if c.lost&c.bit(r.chunk) != 0 && s.fetch.fresh == s.fetch.pieces { // a second loss would now cost a round trip of its own
+		for i := range r.count {
+			s.asks[len(s.asks)-1-i].doubled = true
+		}
+		s.ask(now, c, r)
+	}
+	return r.count
+}
+
+func (s *stream) ask(now peer.Time, c *claim, r run) {
+	for i := range r.count {
+		s.asks = append(s.asks, ask{claim: c, chunk: r.chunk + i, at: now})
+	}
+	s.outstanding, s.askedAt = s.outstanding+r.count, now
+	if last := len(s.runs) - 1; s.repeated[0] > 0 && s.runs[last].chunk+s.runs[last].count == r.chunk {
+		s.runs[last].count += r.count
 	} else {
-		s.runs = append(s.runs, run{chunk, 1})
+		s.runs = append(s.runs, r)
 		s.repeated[0]++
+	}
+}
+
+// askAgain puts a lost chunk before all that have yet to be asked for.
+func (s *stream) askAgain(a ask) {
+	c := a.claim
+	bit := c.bit(a.chunk) & c.missing
+	c.unasked, c.lost = c.unasked|bit, c.lost|bit
+	if bit != 0 && !slices.Contains(s.pending, c) {
+		s.pending = append(s.pending, c)
+		slices.SortFunc(s.pending, func(a, b *claim) int { return a.piece - b.piece })
 	}
 }
 
@@ -131,7 +230,7 @@ func (s *stream) findLosses(now peer.Time) (lost int) {
 		}
 		lost++
 		if !a.doubled {
-			s.fetch.again = append(s.fetch.again, a.chunk)
+			s.askAgain(a)
 		}
 	}
 	return lost
@@ -140,28 +239,39 @@ func (s *stream) findLosses(now peer.Time) (lost int) {
 // probeIfLate asks again for the oldest chunks of a source that has missed its time. That recovers a
 // lost tail; meanwhile the other sources take its work over.
 func (s *stream) probeIfLate(now peer.Time) {
-	if s.refused || s.passed == len(s.asks) {
+	if s.fault != NoFault || s.passed == len(s.asks) {
 		return
 	}
 	rtt, late := s.window.RTT(), s.fetch.patience.late
 	due := max(s.heardAt, s.asks[s.passed].at+rtt) + max(late, rtt/4, MaxBatch*s.gap/2)
 	if s.silent() {
-		due = s.probedAt + (rtt+late)<<min(s.probes-1, 3)
+		due = s.probedAt + max(rtt+late, min((rtt+late)<<min(s.probes-1, 3), s.fetch.patience.stall/8))
 	}
 	if now < due {
 		return
+	}
+	if !s.silent() {
+		s.lateAt = now
 	}
 	s.probes, s.probedAt = s.probes+1, now
 	for i := range probeSize {
 		oldest := &s.asks[min(s.passed+i, len(s.asks)-1)]
 		oldest.doubled = true
-		s.ask(now, oldest.chunk)
+		s.ask(now, oldest.claim, run{oldest.chunk, 1})
 	}
 }
 
-// hasNews reports whether a pull is due: at once for new asks, and soon for repeats and reports.
+// hasNews reports whether a pull is due: at once for new asks, soon for repeats and reports, and now and then for a sign of life.
 func (s *stream) hasNews(now peer.Time) bool {
-	return !s.refused && (s.repeated[0] > 0 || now-s.pulledAt >= reportEvery && (len(s.runs) > 0 || s.arrived != s.reported))
+	switch {
+	case s.fault != NoFault:
+		return false
+	case s.repeated[0] > 0:
+		return true
+	case len(s.runs) > 0 || s.arrived != s.reported:
+		return now-s.pulledAt >= reportEvery
+	}
+	return s.awaited() && (s.pulls == 0 || now-max(s.pulledAt, s.aliveAt) >= min(s.patience(), uploadIdle)/callsPerPatience)
 }
 
 // pull makes the next pull, in scratch.

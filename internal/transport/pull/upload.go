@@ -24,6 +24,8 @@ type Upload struct {
 	opener, sealer sealer // the server's and Seal's
 
 	grant            *grant
+	layout           layout
+	toldAt           peer.Time // when it last had a batch or a note
 	waiting          []Batch
 	chunksWaiting    int
 	class            traffic.Class
@@ -47,7 +49,7 @@ type Batch struct {
 
 func newUpload(g *grant, class traffic.Class) *Upload {
 	s := newSealer(g.secret)
-	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g, class: class}
+	return &Upload{Key: g.key, Size: g.size, Reader: g.reader.Addr, stream: g.stream, opener: s, sealer: s, grant: g, layout: newLayout(g.size), class: class}
 }
 
 func (u *Upload) ended() bool { return u.grant.upload != u }
@@ -65,7 +67,7 @@ func (u *Upload) enqueue(now peer.Time, p pull) {
 		fresh := int(min(uint64(r.count), end-u.grant.nextAsk))
 		r = run{r.chunk + r.count - fresh, fresh}
 		u.grant.nextAsk, u.askedAt = end, now
-		if fresh > 0 && r.chunk+fresh <= chunksIn(u.Size) &&
+		if fresh > 0 && r.chunk+fresh <= u.layout.firstChunk(u.grant.available()) &&
 			len(u.waiting) < maxWaitingRuns && u.chunksWaiting+fresh <= 2*congestion.MaxWindow {
 			u.waiting = append(u.waiting, Batch{run: r, firstAsk: uint32(end) - uint32(fresh), askedAt: now})
 			u.chunksWaiting += fresh
@@ -76,9 +78,10 @@ func (u *Upload) enqueue(now peer.Time, p pull) {
 func (u *Upload) dequeue(limit int) Batch {
 	head := &u.waiting[0]
 	batch := *head
-	batch.count = min(batch.count, limit)
-	batch.Offset = int64(batch.chunk) * ChunkSize
-	batch.Size = int(min(int64(batch.count)*ChunkSize, u.Size-batch.Offset))
+	piece := u.layout.pieceOf(batch.chunk) // whose last chunk is short, and so ends a batch
+	batch.count = min(batch.count, limit, u.layout.firstChunk(piece+1)-batch.chunk)
+	batch.Offset = u.layout.offsetOf(piece) + int64(batch.chunk-u.layout.firstChunk(piece))*ChunkSize
+	batch.Size = int(min(int64(batch.count)*ChunkSize, u.layout.offsetOf(piece+1)-batch.Offset))
 
 	if u.sent > 0 {
 		u.idle = max(0, u.idle+max(0, batch.askedAt-u.sentAt)-time.Duration(batch.count)*ofAClient.dripGap)
