@@ -14,6 +14,8 @@ import (
 const (
 	// chorePeriod is how soon a node notices a full disk, a trouble to log, or that it has slept.
 	chorePeriod = 2 * time.Second
+	// spareDiskPeriod is that for the disk of a node that keeps nothing, as most do, which spares its battery.
+	spareDiskPeriod = 20 * time.Second
 	// sleepGap is longer than any delay of a busy machine. A gap beyond it was sleep, and not uptime.
 	sleepGap = 15 * time.Second
 	// Memory is saved as soon as there is somebody to remember, and then ever more rarely, up to this.
@@ -33,32 +35,36 @@ type housekeeper struct {
 	addresses  []netip.Addr
 	wasReady   bool
 	accounting accounting
+
+	keepsNothing bool
+	lookedAt     peer.Time // at the disk
 }
 
 func (n *Node) keepHouse(remembered memory, addresses []netip.Addr) {
 	h := housekeeper{Node: n, memory: remembered, last: host.Steady(), savePeriod: chorePeriod, addresses: addresses}
 	h.mindManners()
 	h.serveCampus()
-	ticker := time.NewTicker(chorePeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			h.doChores()
-		case <-n.stopping.Done():
-			h.reclaim()
-			h.save()
-			return
-		}
+	for n.chores.Set(h.last + chorePeriod); n.chores.Wait(); n.chores.Set(h.last + chorePeriod) {
+		h.doChores()
 	}
+	h.reclaim()
+	h.save()
 }
 
-func (h *housekeeper) doChores() {
+// lookAtDisk is most of the chores' cost.
+func (h *housekeeper) lookAtDisk() {
+	h.lookedAt = h.last
 	h.reclaim()
 	h.mendJournals()
 	h.serveCampus()
 	h.shelf.MeasureSpace()
 	h.shelf.Audit()
+}
+
+func (h *housekeeper) doChores() {
+	if !h.keepsNothing || h.last-h.lookedAt >= spareDiskPeriod {
+		h.lookAtDisk()
+	}
 	h.mindManners()
 	h.watchNetwork()
 	alone := len(h.memory.Members) == 0
@@ -66,6 +72,7 @@ func (h *housekeeper) doChores() {
 	var troubles []trouble
 	h.loop.enter(func(now peer.Time) {
 		h.countUptime(now)
+		h.keepsNothing = h.core.Storage.Role.Idle() && h.folder.store.Empty()
 		h.accountForVanished(now)
 		if alone || now >= h.nextSave {
 			h.memory.meet(h.core.Overlay.Remember())

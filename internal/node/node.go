@@ -80,6 +80,7 @@ type Node struct {
 	journal   *syncer
 	orderFile *orderFile
 	loop      *loop
+	chores    *host.Timer
 
 	stopping context.Context
 	stop     context.CancelCauseFunc
@@ -98,7 +99,7 @@ type Node struct {
 }
 
 // Start opens the data folder and the sockets, and begins to join. It does not wait for that: see Ready.
-func Start(config Config) (*Node, error) {
+func Start(config Config) (_ *Node, err error) {
 	n := &Node{
 		config:   config,
 		log:      cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
@@ -106,7 +107,16 @@ func Start(config Config) (*Node, error) {
 		refused:  make(chan error, 1),
 		campuses: campusNames{peer.CampusOf(config.Credential.Campus): config.Credential.Campus},
 	}
-	var err error
+	for _, timer := range []**host.Timer{&n.loop.timer, &n.chores} {
+		if *timer, err = host.NewTimer(); err != nil {
+			return nil, err
+		}
+		defer func() {
+			if err != nil {
+				(*timer).Close()
+			}
+		}()
+	}
 	if n.folder, err = openFolder(config); err != nil {
 		return nil, fmt.Errorf("cannot use the data folder %s: %w (put that right, or choose another with --data)", config.DataDir, err)
 	}
@@ -128,7 +138,7 @@ func Start(config Config) (*Node, error) {
 	if config.Advertise.IsValid() { // or else others call the address that its datagrams come from
 		n.sockets.main.AnswerFromCalledAddress()
 	}
-	n.shelf.Transport = n.sockets.bulk
+	n.shelf.Transport, n.loop.outbox.Socket = n.sockets.bulk, n.sockets.main
 	if err := n.sockets.main.AddTunnels(); err != nil {
 		n.log.Info("nodes that have no UDP cannot reach this one", "error", err)
 	}
@@ -143,7 +153,8 @@ func Start(config Config) (*Node, error) {
 	}
 	n.stopping, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	n.workers.Go(func() { n.sockets.serve(n.receive) })
+	n.workers.Go(n.loop.keepTime)
+	n.workers.Go(func() { n.sockets.serve(n.receive, n.tryReceive) })
 	n.workers.Go(func() { n.journal.run(n.stopping) })
 	n.workers.Go(func() { n.orderFile.run(n.stopping) })
 	n.workers.Go(func() { n.keepHouse(remembered, addresses) })
@@ -172,7 +183,7 @@ func (n *Node) coreConfig(remembered memory, addresses []netip.Addr) core.Config
 			},
 		},
 		Authority: credential.Network, Host: orderHost{n},
-		Send: n.sockets.main.Send, NewRand: newRand, Incoming: n.overhear,
+		Send: n.loop.outbox.Add, NewRand: newRand, Incoming: n.overhear,
 	}
 }
 
@@ -230,10 +241,16 @@ func (n *Node) ownAddresses(machine []netip.Addr) (own []netip.AddrPort) {
 }
 
 func (n *Node) receive(from netip.AddrPort, waited time.Duration, datagram []byte) {
-	n.loop.enter(func(now peer.Time) {
-		n.core.NoteWait(now, datagram, waited)
-		n.core.Receive(now, from, datagram)
-	})
+	n.loop.enter(func(now peer.Time) { n.deliver(now, from, waited, datagram) })
+}
+
+func (n *Node) tryReceive(from netip.AddrPort, waited time.Duration, datagram []byte) bool {
+	return n.loop.tryEnter(func(now peer.Time) { n.deliver(now, from, waited, datagram) })
+}
+
+func (n *Node) deliver(now peer.Time, from netip.AddrPort, waited time.Duration, datagram []byte) {
+	n.core.NoteWait(now, datagram, waited)
+	n.core.Receive(now, from, datagram)
 }
 
 // Refused delivers the reason if the members in Config.Join turn away a node that has never been on
@@ -256,6 +273,7 @@ func (n *Node) Close() error { return n.close() }
 func (n *Node) shutDown() error {
 	n.loop.halt()
 	n.stop(errStopping)
+	n.chores.Close()
 	err := errors.Join(n.sockets.close(), n.run.close())
 	done := make(chan struct{})
 	var closing error

@@ -34,13 +34,20 @@ func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) 
 	return s, nil
 }
 
-// serve runs until close. Messages are handled on a goroutine of their own, so that bodies keep
-// flowing while the layers check a signature or wait for their lock.
-func (s *sockets) serve(receive receiver) {
+// unhurried is the longest that a datagram waits for a node that keeps up.
+const unhurried = time.Millisecond
+
+// serve runs until close. While the node keeps up, a message is handled where it is read, which wakes no other thread.
+// Otherwise another goroutine does that, so that bodies keep flowing while the layers check a signature or wait for their lock.
+func (s *sockets) serve(receive receiver, tryReceive func(netip.AddrPort, time.Duration, []byte) bool) {
 	inbox := newInbox()
 	go func() {
 		defer inbox.close()
 		s.main.Serve(func(from netip.AddrPort, waited time.Duration, datagram []byte) {
+			keepingUp := waited > 0 && waited < unhurried && inbox.unhandled.Load() == 0
+			if keepingUp && tryReceive(from, waited, datagram) {
+				return
+			}
 			if !inbox.put(&arrival{from, bytes.Clone(datagram), time.Now().Add(-waited)}) {
 				s.dropped.Add(1)
 			}
@@ -51,27 +58,32 @@ func (s *sockets) serve(receive receiver) {
 
 // An inbox queues hellos apart. One costs a hundred times what another datagram does, and a member can
 // make any number, so peers that have a session must not wait behind them.
-type inbox struct{ hellos, others chan *arrival }
-
-func newInbox() inbox {
-	return inbox{make(chan *arrival, admission.InboxSize), make(chan *arrival, admission.InboxSize)}
+type inbox struct {
+	hellos, others chan *arrival
+	unhandled      atomic.Int32
 }
 
-func (b inbox) put(a *arrival) bool {
+func newInbox() *inbox {
+	return &inbox{hellos: make(chan *arrival, admission.InboxSize), others: make(chan *arrival, admission.InboxSize)}
+}
+
+func (b *inbox) put(a *arrival) bool {
 	queue := b.others
 	if link.IsHello(a.datagram) {
 		queue = b.hellos
 	}
+	b.unhandled.Add(1)
 	select {
 	case queue <- a:
 		return true
 	default:
+		b.unhandled.Add(-1)
 		return false
 	}
 }
 
 // take picks either queue by lot if both have something. It returns nil once the inbox is closed.
-func (b inbox) take() (a *arrival) {
+func (b *inbox) take() (a *arrival) {
 	select {
 	case a = <-b.hellos:
 	case a = <-b.others:
@@ -79,7 +91,7 @@ func (b inbox) take() (a *arrival) {
 	return a
 }
 
-func (b inbox) close() { close(b.others) }
+func (b *inbox) close() { close(b.others) }
 
 type receiver func(from netip.AddrPort, waited time.Duration, datagram []byte)
 
@@ -90,13 +102,14 @@ type arrival struct {
 }
 
 // drain hands on what is still fresh, with the time that it has waited, until the inbox is closed.
-func (s *sockets) drain(inbox inbox, since func(time.Time) time.Duration, receive receiver) {
+func (s *sockets) drain(inbox *inbox, since func(time.Time) time.Duration, receive receiver) {
 	for a := inbox.take(); a != nil; a = inbox.take() {
 		if waited := since(a.at); waited > admission.StaleAfter {
 			s.dropped.Add(1)
 		} else {
 			receive(a.from, waited, a.datagram)
 		}
+		inbox.unhandled.Add(-1)
 	}
 }
 
