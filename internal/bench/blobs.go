@@ -130,6 +130,7 @@ func timeFirstCalls(ctx context.Context, r *rig) error {
 		for _, l := range []load{{name: "put", do: blobs.put}, {name: "get", do: blobs.getInTurn}} {
 			var first, usual time.Duration
 			for i := range nodes {
+				r.awaitCalm(ctx)
 				node, err := r.laptop(ctx)
 				if err != nil {
 					return err

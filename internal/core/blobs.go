@@ -33,7 +33,8 @@ func (n *Node) Put(now peer.Time, key blob.Key, size int64, isNote bool, done fu
 		done(now, nil, ErrOverloaded)
 		return
 	}
-	n.Storage.Blobs.Put(now, key, size, isNote, done)
+	// Until the node is briefed, storage would not hear the answers. If that takes long, the put's own retries cover it.
+	n.awaitOrders(now, putsPatience, n.Orders.Briefed, func(now peer.Time, _ error) { n.Storage.Blobs.Put(now, key, size, isNote, done) })
 }
 
 // A Reader is one client that waits for a blob.

@@ -26,6 +26,8 @@ const (
 	// round trip, and with no network the node gives up sooner than this.
 	catchUpPatience = 4 * time.Second
 	catchUpPoll     = 10 * time.Millisecond
+	// putsPatience is a few round trips, which a put's deadline can spare.
+	putsPatience = 200 * time.Millisecond
 )
 
 // ErrCatchingUp ends a call that has waited for the orders in vain.
@@ -82,6 +84,7 @@ func (n *Node) awaitOrders(now peer.Time, patience time.Duration, knows func(pee
 	case patience <= 0:
 		done(now, ErrCatchingUp)
 	default:
+		n.Orders.Hasten(now)
 		n.alarms.Set(now+catchUpPoll, func(now peer.Time) { n.awaitOrders(now, patience-catchUpPoll, knows, done) })
 	}
 }

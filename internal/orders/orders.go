@@ -37,6 +37,8 @@ const (
 	witnesses = 3
 	// witnessTime is how long a node looks for the others after the first, as there may be none.
 	witnessTime = 2 * eagerPeriod
+	// maxHastened is the asks of three eager rounds.
+	maxHastened = 3 * (witnesses + 1)
 	// settleTime is how long a node looks for an informed partner once it hears anybody at all.
 	// There is none after a power cut of everybody.
 	settleTime = 2 * time.Second
@@ -95,6 +97,7 @@ type Gossip struct {
 	nextAsk   peer.Time
 	askedAt   peer.Time
 	rumours   int // partners yet to be told
+	hastened  int // asks, since it last fell behind
 
 	alone      bool // a founder that has never had a partner
 	informed   bool
@@ -264,6 +267,7 @@ func (g *Gossip) heard(now peer.Time) {
 }
 
 func (g *Gossip) fallBehind(now peer.Time) {
+	g.hastened = 0
 	g.informed, g.witnessed, g.settleAt, g.nextAsk = false, nil, peer.Never, now
 	g.briefed, g.briefers, g.briefAt, g.inquiries, g.learntAt = false, tally{}, peer.Never, map[tag]*inquiry{}, now
 }
@@ -299,6 +303,21 @@ func (g *Gossip) Tick(now peer.Time) {
 		g.nextAsk = now + pulse
 	default:
 		g.nextAsk = now + calmPeriod
+	}
+}
+
+// Hasten is for a client that waits until the node is briefed. It asks for the witnesses that are missing, without
+// waiting for the next round: a newcomer knows nobody in its first, and in its second it only fetches what it lacks.
+func (g *Gossip) Hasten(now peer.Time) {
+	for range witnesses + 1 - len(g.witnessed) - len(g.asks) {
+		if g.Briefed(now) || g.downloading() || g.hastened == maxHastened || !g.mayHurry(now) {
+			return
+		}
+		partner, ok := g.partner(now)
+		if ok && !g.awaits(partner.ID) && !slices.Contains(g.witnessed, partner.ID) {
+			g.hastened++
+			g.ask(now, pendingAsk{to: partner})
+		}
 	}
 }
 

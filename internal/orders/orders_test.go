@@ -447,3 +447,16 @@ func TestAForgerOfOrdersIsSeldomAsked(t *testing.T) {
 		t.Errorf("in ten seconds it checked %d forgeries", forgeries)
 	}
 }
+
+func TestAWaitingClientHasANewcomerBriefedInRoundTrips(t *testing.T) {
+	f := newFleet(20)
+	f.nodes[0].Submit(f.now, issuer.Order(member.Order{Kind: member.Found}, time.UnixMilli(1)))
+	f.run(10 * time.Second)
+	newcomer, began := f.add(), f.now
+	for !newcomer.Briefed(f.now) {
+		newcomer.Hasten(f.now)
+		if f.step(); f.now-began > eagerPeriod {
+			t.Fatal("it waited for its next round")
+		}
+	}
+}

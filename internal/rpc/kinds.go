@@ -45,6 +45,7 @@ const (
 	Want                  // as this key's home on our campus, or a lender: where do I get its body?
 	Have                  // I can lend these bodies to our campus (no reply)
 	Hail                  // are you there? A reader waits
+	Settled               // has the network got over its founding?
 
 	kinds
 )
@@ -128,6 +129,7 @@ var rules = [kinds]rule{
 	Survey:  {mayAsk: publisher, mayAnswer: keeper, work: brief},
 	Rehash:  {mayAsk: publisher, mayAnswer: keeper, work: brief, progresses: true},
 	Outlook: {mayAsk: publisher, mayAnswer: keeper},
+	Settled: {mayAsk: publisher, mayAnswer: keeper},
 	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},
 
 	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},

@@ -143,7 +143,7 @@ type Boot struct {
 // Start ends the loading and begins the upkeep.
 func (n *Node) Start(now peer.Time, boot Boot) {
 	n.log.Damaged = n.log.Damaged || boot.Damaged
-	n.reconfig.StartedAt = now
+	n.reconfig.StartedAt, n.Blobs.StartedAt = now, now
 	isNew := n.log.Appended() == 0
 	n.Inventory.Open()
 	n.partners.Open(now)

@@ -142,6 +142,21 @@ func TestAPutThatBeganWhileTheFounderWasAloneWaitsForItsRelief(t *testing.T) {
 	}
 }
 
+func TestANewcomersFirstPutWaitsForNoRelief(t *testing.T) {
+	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
+	laptop := s.enrol(1, whole.Spec{})[0]
+	for !laptop.Serving() {
+		s.Run(10 * time.Millisecond)
+	}
+	waiting := 1
+	laptop.Put(s.NewBlob(smallBlob), func(a whole.Answer) {
+		if waiting = 0; a.Err != nil || a.Wait > 2*time.Second {
+			t.Errorf("after %v: %v", a.Wait, a.Err)
+		}
+	})
+	s.awaitAnswers(&waiting)
+}
+
 func TestAKeeperWhoseJournalFailsResignsUntilItWorks(t *testing.T) {
 	s := story(t, shape{Size: 6, Campuses: 3, AlwaysOn: 1})
 	m := s.Machines[3]

@@ -57,6 +57,8 @@ type Service struct {
 
 	// WriteOffs is how many this node knows to have been given. Its host keeps that up to date.
 	WriteOffs int
+	// StartedAt is when this process began to serve.
+	StartedAt peer.Time
 }
 
 // New begins to serve.
@@ -70,6 +72,7 @@ func New(parts Parts) *Service {
 	rpc.Handle(s.Calls, rpc.Outlook, s.serveOutlook)
 	rpc.Handle(s.Calls, rpc.Survey, s.serveSurvey)
 	rpc.Handle(s.Calls, rpc.Rehash, s.serveRehash)
+	rpc.Handle(s.Calls, rpc.Settled, s.serveSettled)
 	return s
 }
 

@@ -45,6 +45,7 @@ const (
 //
 // In that order, a put that is refused leaves no record that no get can satisfy.
 // After steps 1 and 3 it makes sure that its holders are still there (confirm.go).
+// In a network that is seconds old, it waits before step 2 (relief.go).
 // One that could not be recorded seldom gets as far as moving its body (refusal.go).
 type put struct {
 	*Service
@@ -350,25 +351,6 @@ func (p *put) storeRequest(peer.Contact) rpc.Message {
 		}
 	}
 	return request
-}
-
-// awaitRelief holds a young network's first puts back until its founder is no more needed than any other node.
-// This node may be the first to know that, so the others are then given time to hear.
-func (p *put) awaitRelief(now peer.Time) {
-	if !p.Settling(now) {
-		p.record(now)
-		return
-	}
-	p.Alarms.SetUnless(now+budget.Answer, p.isOver, func(now peer.Time) {
-		switch {
-		case !p.Settling(now):
-			p.Alarms.SetUnless(now+budget.Answer, p.isOver, p.record)
-		case now-p.began < timeLimit-3*budget.Answer: // one to look again, one for the others to hear, and one to record
-			p.awaitRelief(now)
-		default:
-			p.record(now)
-		}
-	})
 }
 
 // record asks the holders first, for the record also tells them of each other.
