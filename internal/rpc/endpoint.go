@@ -232,8 +232,8 @@ func (e *Endpoint) mayRepeat(now peer.Time, c *outgoing) bool {
 func (e *Endpoint) wait(now peer.Time, c *outgoing, congested bool) (wait time.Duration) {
 	switch {
 	case c.near > 0 && c.unanswered == 1 && c.heard: // it waits for another campus
-		return min(max(c.near/2, now-c.began), 2*firstWait)
-	case c.near > 0 && c.unanswered == patience:
+		return min(max(c.near/2, 2*(now-c.began)), 2*firstWait)
+	case c.near > 0 && c.unanswered == 2:
 		return 2 * c.near / (patience + 1)
 	case c.near > 0:
 		return c.near / (patience + 1)

@@ -82,6 +82,7 @@ func (g *get) tryLikelyHolders(now peer.Time) bool {
 		return false
 	}
 	g.reached, g.searching = LikelyHolders, locating
+	g.fetch.Hopeless = g.visit.Missed() // unless it was only the home that could not reach them
 	keepers := g.Directory.Guess(now, partition.Of(g.key))
 	if g.visit.Denied() { // the home has just asked them
 		g.keepers = keepers
@@ -122,7 +123,7 @@ func (g *get) askLikely(now peer.Time, found directory.Located) {
 
 func (g *get) trySecondOpinions(now peer.Time) bool {
 	answered := g.fetch.Recorded() || g.fetch.Denied()
-	if g.reached >= SecondOpinions || answered || g.Peers.Congested(now) {
+	if g.reached >= SecondOpinions || answered || g.visit.Missed() || g.Peers.Congested(now) {
 		return false
 	}
 	g.reached = SecondOpinions
@@ -139,7 +140,7 @@ func (g *get) trySecondOpinions(now peer.Time) bool {
 
 // tryAllKeepers asks those that are not known to be silent. That costs about what a proof does, and is shed with those.
 func (g *get) tryAllKeepers(now peer.Time, why need) bool {
-	if g.reached >= AllKeepers || !g.holdersAreSilent() {
+	if g.reached >= AllKeepers || !g.holdersAreSilent() || g.visit.Missed() {
 		return false
 	}
 	if why == overdue && g.Peers.Congested(now) { // they are likely to be only late

@@ -169,19 +169,20 @@ func (c choice) helpers(deputies bool) (list []*seat) {
 			list = append(list, s)
 		}
 	}
-	if !c.request.triedHolder || c.Inventory.Has(c.request.key) {
-		add(c.holders(c.now, c.request.key))
+	key := c.request.key
+	if c.wired() && (!c.request.triedHolder || c.Inventory.Has(key)) {
+		add(c.holders(key, c.Directory.Guess(c.now, partition.Of(key))))
 	}
 	list = append(list, c.own(false))
 	if deputies {
-		add(c.Overlay.Homes(c.request.key.Position()))
+		add(c.Overlay.Homes(key.Position()))
 	}
 	return list
 }
 
-// holders lists the other lab machines of this campus that are likely to have a durable copy, if that needs no lookup.
-func (c *Campus) holders(now peer.Time, key blob.Key) []peer.Info {
-	likely := placement.Rank(key, c.Directory.Guess(now, partition.Of(key)), nil, placement.Copies)
+// holders lists the other lab machines of this campus that are likely to have a durable copy, given the key's keepers.
+func (c *Campus) holders(key blob.Key, keepers []peer.Info) []peer.Info {
+	likely := placement.Rank(key, keepers, nil, placement.Copies)
 	return slices.DeleteFunc(likely, func(k peer.Info) bool { return k.Campus != c.Self.Campus || k.ID == c.Self.ID || !k.Stable })
 }
 

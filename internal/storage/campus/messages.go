@@ -112,7 +112,7 @@ const (
 	stay                     // with the source that you have
 	cross                    // get it from the ring yourself
 	denied                   // the same, but its likely holders do not know it
-	missed // the same, though this node has tried in vain
+	missed                   // the same, though this node has tried in vain
 
 	verdicts
 )
@@ -123,6 +123,11 @@ type answer struct {
 	offer   env.Offer
 	afar    bool           // the offered body comes from another campus, on the asker's account
 	next    fetch.Referral // whom to ask
+}
+
+// keepsSeat reports whether a home that has given this answer waits to hear how the get ends.
+func (m answer) keepsSeat() bool {
+	return m.verdict == offered && !isEnclosed(m.offer) || m.verdict == referred || m.verdict == stay || m.verdict == cross
 }
 
 func (m answer) Write(w *wire.Writer) {

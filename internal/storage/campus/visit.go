@@ -10,6 +10,8 @@ import (
 	"driftwood/internal/rpc"
 	"driftwood/internal/storage/env"
 	"driftwood/internal/storage/fetch"
+	"driftwood/internal/storage/partition"
+	"driftwood/internal/storage/placement"
 )
 
 // A Visit is one get's dealings with its campus. It asks one machine at a time, and gives the offers to the get's fetch.
@@ -28,6 +30,7 @@ type Visit struct {
 	calling     bool
 	calls       int // made so far. Only the answer to the last counts
 	triedHolder bool
+	missed      bool
 	setbacks    int
 	late, bad   []ring.ID // as in a want
 
@@ -87,6 +90,9 @@ func (v *Visit) Try(now peer.Time) bool {
 
 // Denied reports whether a home has found that the key's likely holders do not know it.
 func (v *Visit) Denied() bool { return v.miss == denied }
+
+// Missed reports whether a member that may store has just made the whole search for this node, in vain.
+func (v *Visit) Missed() bool { return v.missed }
 
 // Deny notes that this node has found so, for those who wait for it.
 func (v *Visit) Deny() { v.miss = denied }
@@ -211,10 +217,11 @@ func (v *Visit) askHome(now peer.Time, crawling bool) {
 
 // holder is a lab machine of the campus that is likely to have a durable copy. Only one is tried.
 func (v *Visit) holder(now peer.Time) (peer.Contact, bool) {
-	if v.setbacks > 0 || v.errand != 0 {
+	keepers, known := placement.PreferenceList(v.Overlay.Keepers(), partition.Of(v.key))
+	if !known || v.setbacks > 0 || v.errand != 0 {
 		return peer.Contact{}, false
 	}
-	for _, k := range v.holders(now, v.key) {
+	for _, k := range v.holders(v.key, keepers) {
 		if !v.shuns(now, k.ID) && (v.calls == 0 || v.home == k.Contact) {
 			return k.Contact, true
 		}
@@ -313,9 +320,10 @@ func (v *Visit) hear(now peer.Time, from peer.Contact, as part, a answer, reply 
 		a.verdict = declined
 	}
 	v.noteHeard(from.ID)
+	v.missed = a.verdict == missed && reply.From.MayStore
 	if as.seats() {
 		v.trusted = reply.From.MayStore || from.ID == v.Self.ID
-		v.seated = a.verdict != declined && a.verdict != denied && !isEnclosed(a.offer)
+		v.seated = a.keepsSeat()
 	}
 	v.obey(now, from, a, reply.RTT)
 }

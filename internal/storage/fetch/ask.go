@@ -82,7 +82,7 @@ func (f *Fetch) Recorded() bool { return len(f.named) > 0 }
 func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 	f.n.Alarms.SetUnless(now+usualTime, f.Over, func(now peer.Time) { f.late = true; f.Advance(now) })
 	f.n.Alarms.SetUnless(now+2*usualTime, f.Over, func(now peer.Time) {
-		if len(f.answered) == 0 && !f.n.Peers.Congested(now) {
+		if len(f.answered) == 0 && !f.Hopeless && !f.n.Peers.Congested(now) {
 			f.deserted, f.ranked = true, slices.Concat(f.ranked, keepers)
 			f.Advance(now)
 		}
@@ -93,7 +93,10 @@ func (f *Fetch) Guess(now peer.Time, keepers []peer.Info) {
 		if k.Campus == f.n.Self.Campus {
 			return 0
 		}
-		return f.n.Peers.Timeout(k.Campus)
+		if f.n.Peers.Met(now, k.Contact) { // the question and the first pull
+			return 2 * f.n.Peers.Timeout(k.Campus)
+		}
+		return 3 * f.n.Peers.Timeout(k.Campus)
 	}
 	slices.SortStableFunc(likely, func(a, b peer.Info) int { return cmp.Compare(distance(a), distance(b)) })
 	for _, k := range likely {
@@ -151,9 +154,12 @@ func (f *Fetch) refer(to Referral) {
 // widen asks the leads and the guesses, if those who were asked first will not do.
 func (f *Fetch) widen(now peer.Time) {
 	for _, k := range f.asks.Waiting() { // the budget for extra work is better spent on others than on repeats to the unlikely
-		if slices.IndexFunc(f.ranked, func(r peer.Info) bool { return r.ID == k.ID }) >= placement.Copies {
+		if f.Hopeless || slices.IndexFunc(f.ranked, func(r peer.Info) bool { return r.ID == k.ID }) >= placement.Copies {
 			f.asks.Doubt(k.Contact)
 		}
+	}
+	if f.Hopeless && len(f.leads) > 0 {
+		f.guesses = nil
 	}
 	idle := func(c candidate) bool { return f.rank(now, c) == 0 }
 	hopeful := len(f.asks.Expected()) > 0 && len(f.offers) == 0

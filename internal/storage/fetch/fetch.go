@@ -23,6 +23,8 @@ type Fetch struct {
 	Failed func(now peer.Time, id ring.ID, fault env.Fault)
 	// Done is called once.
 	Done func(peer.Time, error)
+	// Hopeless has each silent node asked only twice, and nobody on a guess once holders are named.
+	Hopeless bool
 
 	// FirstOffer is when the first node that the fetch asked made an offer, or zero. Size is that of the body being fetched.
 	FirstOffer peer.Time
