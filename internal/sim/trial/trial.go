@@ -45,6 +45,8 @@ var All = []Trial{
 	{"full-index", "with the key records of --blobs blobs: a lab machine misses a night's, and another is replaced", (*fleet).fullIndex},
 	{"days", "with the key records of --blobs blobs: half of the labs close at one instant, open, and close again", (*fleet).days},
 	{"crowd", "cold gets under churn, and then everybody wants one blob", (*fleet).crowd},
+	{"hall", "half of the nodes, on one campus, open one fresh blob within a second; its home is sound, is killed, or lies", (*fleet).hall},
+	{"first-reads", "first reads against their floor, half of them new to their campus; a class's crossings; the price of a small get", (*fleet).firstReads},
 	{"busy-hosts", "with processors 70% busy in the calm: a crowd, a lost fifth, its return, a split and its heal", (*fleet).busyHosts},
 	{"floods", "with processors 70% busy in the calm: four times the gets, and then as many puts as gets", (*fleet).floods},
 	{"busy-uplinks", "the same, with the campuses' uplinks 70% busy in their place", (*fleet).busyUplinks},
@@ -78,6 +80,8 @@ type fleet struct {
 	verdicts []verdict
 	phases   []*phase
 	prepare  func(*whole.Machine) // if set, is called before a newcomer starts
+
+	leastCampuses int
 }
 
 // Run plays the trial and prints its figures and its verdicts. It fails if one of those does.
@@ -87,7 +91,7 @@ func (t Trial) Run(config Config, out io.Writer) error {
 }
 
 func (t Trial) run(config Config, out io.Writer) ([]verdict, error) {
-	f := &fleet{World: whole.New(config.Seed), Config: config, out: out, blobSize: usualBlobSize}
+	f := &fleet{World: whole.New(config.Seed), Config: config, out: out, blobSize: usualBlobSize, leastCampuses: 3}
 	f.Weather = whole.Weather{Loss: 0.01, Jitter: 2 * time.Millisecond}
 	f.say("%s: %d nodes, %g%% always on, %d blobs, seed %d", t.Name, f.Nodes, 100*f.AlwaysOn, config.Blobs, f.Seed)
 	f.begin("cold start")
@@ -141,6 +145,7 @@ const (
 	lateAnswers     quantity = "late answers"
 	missedGets      quantity = "percent of gets not in time"
 	wrongSuccessors quantity = "wrong successors after 20 rounds"
+	timesTheFloor   quantity = "times the floor"
 	timesTheWork    quantity = "times the calm's work"
 )
 
@@ -192,8 +197,10 @@ func (f *fleet) isLab(i int) bool {
 	return math.Floor(float64(i+1)*f.AlwaysOn) > math.Floor(float64(i)*f.AlwaysOn)
 }
 
+func (f *fleet) campuses() int { return min(campuses, max(f.leastCampuses, f.Nodes/15)) }
+
 func (f *fleet) newcomer(alwaysOn bool) {
-	spec := whole.Spec{Campus: f.Rand.IntN(min(campuses, max(3, f.Nodes/15))), AlwaysOn: alwaysOn}
+	spec := whole.Spec{Campus: f.Rand.IntN(f.campuses()), AlwaysOn: alwaysOn}
 	m := f.Add(spec, f.anyThree()...)
 	if f.prepare != nil {
 		f.prepare(m)
@@ -244,6 +251,14 @@ func (t *tally) percent(limit time.Duration) float64 {
 	slices.Sort(t.waits)
 	within, _ := slices.BinarySearch(t.waits, limit)
 	return 100 * float64(within) / float64(max(1, len(t.waits)))
+}
+
+func (t *tally) percentile(p int) time.Duration {
+	if len(t.waits) == 0 {
+		return forEver
+	}
+	slices.Sort(t.waits)
+	return t.waits[len(t.waits)*p/100]
 }
 
 func (t *tally) String() string {

@@ -170,5 +170,7 @@ type meteredSecret struct {
 
 func (s meteredSecret) Agree(theirs link.Share, transcript []byte) (link.Key, bool) {
 	s.suite.spend(curveCost)
+	w := s.suite.m.w
+	w.Profile[w.cause.Cause].SessionEnds++
 	return s.Secret.Agree(theirs, transcript)
 }

@@ -85,12 +85,17 @@ func (w *World) newAddr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), port)
 }
 
-// delay is one way. It is scattered over the pairs of campuses with no draw, and so is the same in every seed.
-func delay(a, b *Machine) time.Duration {
-	if a.Campus == b.Campus {
+// RoundTrip is the least between two campuses.
+func RoundTrip(a, b int) time.Duration { return 2 * delayBetween(a, b) }
+
+func delay(a, b *Machine) time.Duration { return delayBetween(a.Campus, b.Campus) }
+
+// delayBetween is one way. It is scattered over the pairs of campuses with no draw, and so is the same in every seed.
+func delayBetween(a, b int) time.Duration {
+	if a == b {
 		return nearDelay
 	}
-	return leastDelay + time.Duration((a.Campus+1)*(b.Campus+1)*7%(delaySpreadMS+1))*time.Millisecond
+	return leastDelay + time.Duration((a+1)*(b+1)*7%(delaySpreadMS+1))*time.Millisecond
 }
 
 func (w *World) transmit(from *Machine, addr netip.AddrPort, datagram []byte) {

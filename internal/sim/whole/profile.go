@@ -43,6 +43,7 @@ func (c Cause) String() string {
 type Cost struct {
 	Work, Handshakes time.Duration // the second is the part that went on public keys
 	Datagrams, Bytes int64
+	SessionEnds      int64 // two for each handshake
 }
 
 func causeOf(layer mux.LayerID, message []byte) Cause {
