@@ -94,7 +94,7 @@ func (o *Overlay) Traffic() Traffic {
 		Ring:     sum(gossip.Ring, gossip.RingReply),
 		Fingers:  sum(gossip.Finger, gossip.FingerReply),
 		Keepers:  sum(gossip.Keeper, gossip.KeeperReply, gossip.Copy, gossip.CopyReply),
-		Roster:   sum(gossip.Roster, gossip.RosterReply, gossip.RosterNews, gossip.Hail, gossip.HailReply),
+		Roster:   sum(gossip.Roster, gossip.RosterReply, gossip.RosterNews, gossip.Compare, gossip.CompareReply, gossip.Hail, gossip.HailReply),
 		Reach:    sum(gossip.DialAsk, gossip.DialRelay, gossip.DialSent, gossip.DialDone, gossip.CloneHint, gossip.CloneAsk, gossip.CloneAnswer),
 		Lookups:  uint64(o.router.Bytes()),
 	}

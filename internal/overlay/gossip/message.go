@@ -34,6 +34,8 @@ const (
 
 	Roster
 	RosterReply
+	Compare
+	CompareReply
 	Hail
 	HailReply
 

@@ -1,11 +1,11 @@
 package roster
 
 import (
+	"slices"
 	"time"
 
 	"driftwood/internal/overlay/gossip"
 	"driftwood/internal/peer"
-	"driftwood/internal/ring"
 )
 
 // This file is a node's dealings with its parent.
@@ -19,59 +19,94 @@ const (
 	guestPause = 25 * time.Second
 	// slowestPace is that of a node that has no room.
 	slowestPace = 3 * time.Second
+	// A laptop whose parents have no room stays away ever longer, up to so many rounds.
+	longestRest = 16
 	// slowestRetry is the pace of a node that reaches nobody.
 	slowestRetry = 10 * time.Second
 )
 
 type upstream struct {
 	parent     peer.Contact
-	lot        uint64  // is drawn again when the parent has no room
-	copiedFrom ring.ID // whose the bookmark is
+	lot        uint64 // is drawn again when the parent has no room
 	bookmark   bookmark
-	copying    bool // the parent has more pages
+	behind     bool // it has yet to have the parent's latest page
 	informed   bool // the node has once had all of another's copy, or has found that nobody has one
+	comparison comparison
 
-	polledAt, pollAt peer.Time
-	restUntil        peer.Time // news brings no poll before
-	tries            int       // of the poll in flight
-	sent             []word    // in that poll
-	sentAt           uint32    // this node's serial when it left
+	dueAt           peer.Time // of the next poll in a calm
+	askedAt, nextAt peer.Time
+	restUntil       peer.Time // news brings no request before
 
-	failures  int // parents in a row that were silent
+	asking gossip.Kind // in the request in flight
+	tries  int
+	sent   []word
+	sentAt uint32 // this node's serial when it left
+
+	refusals  int // parents in a row that had no room
+	failures  int // and that were silent
 	shunUntil peer.Time
 }
 
 // pollSoon brings the next poll forward, unless one is in flight.
 func (r *Roster) pollSoon(now peer.Time) {
 	if u := &r.upstream; u.tries == 0 {
-		u.pollAt = min(u.pollAt, max(r.polls.next(now), u.restUntil))
-		r.port.WakeAt(u.pollAt)
+		u.nextAt = min(u.nextAt, max(r.polls.next(now), u.restUntil))
+		r.port.WakeAt(u.nextAt)
 	}
 }
 
-// follow polls, if it is time to.
+// follow asks the parent, if it is time to.
 func (r *Roster) follow(now peer.Time) {
 	u := &r.upstream
-	defer func() { r.port.WakeAt(u.pollAt) }()
-	if now < u.pollAt {
+	defer func() { r.port.WakeAt(u.nextAt) }()
+	if now < u.nextAt {
 		return
 	}
 	if u.tries == parentTries || u.tries > 0 && r.lonely() && len(r.strangers) > 0 {
 		r.giveUpParent(now)
 	}
 	// Its followers may have used up its share, but it has nothing for them unless it polls.
-	if !r.takeTurn(now, len(r.owedWords())) && now-u.polledAt < slowestPace {
-		u.pollAt, u.restUntil = now+r.port.Round/2, now+r.port.Round/2
+	if !r.takeTurn(now, len(r.unsettled())) && now-u.askedAt < slowestPace {
+		u.nextAt, u.restUntil = now+r.port.Round/2, now+r.port.Round/2
 		return
 	}
-	if u.tries == 0 && !u.copying {
-		u.parent = r.chooseParent(now)
+	if u.tries == 0 && (u.parent.ID == 0 || r.mayChangeParent(now)) {
+		r.adopt(r.chooseParent(now))
 	}
 	if u.parent.ID == 0 {
 		r.beRoot(now)
 		return
 	}
-	r.sendPoll(now)
+	u.tries, u.askedAt = u.tries+1, now
+	u.nextAt = now + min(r.port.Patience(r.port.Self.Campus)<<min(u.failures/silentParents, 8), slowestRetry)
+	if u.comparison.underWay && !u.behind && now < u.dueAt {
+		u.asking = gossip.Compare
+		r.sendExcerpt(now)
+	} else {
+		u.asking = gossip.Roster
+		r.sendPoll(now)
+	}
+}
+
+// mayChangeParent has a laptop stay with any member while labs are coming or going in numbers. They have no room for it then.
+func (r *Roster) mayChangeParent(now peer.Time) bool {
+	u := &r.upstream
+	isCalm := now-r.urgentAt > calmPause/4 || r.list.has(r.port.Self.ID)
+	return r.needsOtherParent() && !u.comparison.underWay || now >= u.dueAt && isCalm
+}
+
+// needsOtherParent keeps the homes in a tree.
+func (r *Roster) needsOtherParent() bool {
+	if r.lonely() {
+		return len(r.strangers) > 0
+	}
+	return r.list.has(r.port.Self.ID) && r.list.rank(r.upstream.parent.ID) > r.list.rank(r.port.Self.ID)
+}
+
+func (r *Roster) adopt(parent peer.Contact) {
+	if u := &r.upstream; parent != u.parent {
+		u.parent, u.bookmark, u.behind = parent, bookmark{}, true
+	}
 }
 
 func (r *Roster) giveUpParent(now peer.Time) {
@@ -79,7 +114,7 @@ func (r *Roster) giveUpParent(now peer.Time) {
 	if s := r.suspect(now, u.parent.ID); s != nil {
 		s.failedAsParent = true
 	}
-	u.tries, u.copying, u.failures = 0, false, u.failures+1
+	u.parent, u.tries, u.failures = peer.Contact{}, 0, u.failures+1
 	if u.failures%(2*silentParents) == silentParents {
 		u.shunUntil = now + shunTime
 	} else if u.failures%(2*silentParents) == 0 {
@@ -89,19 +124,12 @@ func (r *Roster) giveUpParent(now peer.Time) {
 
 // beRoot is the turn of a node that has no parent, and so owes nobody any news.
 func (r *Roster) beRoot(now peer.Time) {
-	r.settle(r.list.serial, ^buckets(0))
-	r.upstream.bookmark, r.upstream.copiedFrom, r.upstream.pollAt = bookmark{}, 0, now+calmPause
-	if r.list.rank(r.port.Self.ID) > 0 { // those before it are only suspected
-		r.upstream.pollAt = now + r.port.Round
-	}
-}
-
-// settle has some buckets' entries up to a serial count as agreed.
-func (r *Roster) settle(serial uint32, in buckets) {
 	for e := range r.list.all() {
-		if e.serial <= serial && in.has(e.ID) {
-			e.accord = agreed
-		}
+		e.accord = agreed
+	}
+	r.upstream.comparison, r.upstream.nextAt = comparison{}, now+calmPause
+	if r.list.rank(r.port.Self.ID) > 0 { // those before it are only suspected
+		r.upstream.nextAt = now + r.port.Round
 	}
 }
 
@@ -143,70 +171,86 @@ func (r *Roster) lonely() bool {
 
 func (r *Roster) sendPoll(now peer.Time) {
 	u := &r.upstream
-	p := poll{bookmark: u.bookmark, words: r.owedWords(), suspects: r.reportSuspects()}
-	if u.copying || u.parent.ID != u.copiedFrom {
-		p.digest = &r.list.digest
+	p := poll{bookmark: u.bookmark, suspects: r.reportSuspects()}
+	for _, e := range r.unsettled() {
+		if e.accord == owed {
+			p.words = append(p.words, e.word())
+		} else {
+			p.offers = append(p.offers, e.word())
+		}
 	}
-	u.tries, u.sent, u.sentAt = u.tries+1, p.words, r.list.serial
-	u.pollAt = now + min(r.port.Patience(r.port.Self.Campus)<<min(u.failures/silentParents, 8), slowestRetry)
-	u.polledAt = now
-	if len(p.words) > 0 {
+	u.sent, u.sentAt = slices.Concat(p.words, p.offers), r.list.serial
+	if len(u.sent) > 0 {
 		r.polls.step(now)
 	}
 	r.port.Send(now, u.parent, gossip.Roster, p.write)
 }
 
-func (r *Roster) owedWords() (words []word) {
+// unsettled lists the entries for the next poll.
+func (r *Roster) unsettled() (entries []*entry) {
 	for e := range r.list.all() {
-		if e.accord == owed && len(words) < pollSize {
-			words = append(words, e.word())
+		if e.accord != agreed && len(entries) < pollSize {
+			entries = append(entries, e)
 		}
 	}
-	return words
+	return entries
 }
 
 // takePage handles the parent's answer to a poll, or its news.
 func (r *Roster) takePage(now peer.Time, m *gossip.Message) {
 	u := &r.upstream
 	p, ok := readPage(m)
-	answers := m.Kind == gossip.RosterReply
-	if !ok || m.From.ID != u.parent.ID || answers && u.tries == 0 {
+	if !ok || m.From.ID != u.parent.ID {
 		return
 	}
-	if answers {
-		r.takeAnswer(now, p)
+	if m.Kind == gossip.RosterReply && u.tries > 0 && u.asking == gossip.Roster {
+		r.endRequest(now, p.busy)
+		r.endPoll(now, p)
 	}
 	switch {
 	case p.busy:
-		return
 	case p.epoch != u.bookmark.epoch || p.from > u.bookmark.serial: // news before this was lost
-		r.pollSoon(now)
-		return
+		u.behind = true
 	case p.serial >= u.bookmark.serial:
-		r.takeWords(now, p)
+		r.takeWords(now, p.words)
+		u.bookmark, u.behind = p.bookmark, p.more
+		r.trim(now)
+		if !p.more && len(r.unsettled()) == 0 {
+			r.heedDigest(now, p.digest)
+		}
 	}
-	switch owed := len(r.owedWords()); {
-	case u.tries > 0:
-	case u.copying || owed == pollSize:
-		u.pollAt = max(now, u.restUntil)
-	case owed > 0 || r.hasSuspectsToReport() || r.needsOtherParent():
-		r.pollSoon(now)
-	}
+	r.planRequest(now)
 }
 
-// takeAnswer ends the poll in flight.
-func (r *Roster) takeAnswer(now peer.Time, p page) {
+// endRequest follows the parent's answer to the request in flight.
+func (r *Roster) endRequest(now peer.Time, busy bool) {
 	u := &r.upstream
 	u.tries, u.failures = 0, 0
-	pause := max(p.pause, r.port.Round)
+	if !busy {
+		u.refusals = 0
+		return
+	}
+	rounds := 1
+	if !r.port.Self.Stable {
+		rounds = min(1<<min(u.refusals, longestRest), longestRest)
+	}
+	u.restUntil = now + r.jitter(time.Duration(rounds)*r.port.Round)
+	u.parent, u.lot, u.refusals = peer.Contact{}, u.lot+1, u.refusals+1
+}
+
+func (r *Roster) jitter(d time.Duration) time.Duration {
+	return d - time.Duration(r.port.Rand.Int64N(int64(d/8)))
+}
+
+func (r *Roster) endPoll(now peer.Time, p page) {
+	if p.busy {
+		return
+	}
+	u, pause := &r.upstream, max(p.pause, r.port.Round)
 	if pause == calmPause && r.port.Standing == gossip.Guest {
 		pause = guestPause
 	}
-	u.pollAt = now + pause - time.Duration(r.port.Rand.Int64N(int64(pause/8)))
-	if p.busy {
-		u.restUntil, u.copying, u.lot = u.pollAt, false, u.lot+1
-		return
-	}
+	u.dueAt = now + r.jitter(pause)
 	for _, w := range u.sent {
 		if e := r.list.find(w.ID); e != nil && e.serial <= u.sentAt {
 			e.accord = agreed
@@ -214,17 +258,12 @@ func (r *Roster) takeAnswer(now peer.Time, p page) {
 	}
 	r.noteReported()
 	if p.epoch != u.bookmark.epoch {
-		u.bookmark, u.copiedFrom = bookmark{epoch: p.epoch}, u.parent.ID
-		r.regard(agreed, unconfirmed)
-	}
-	if p.same != 0 {
-		r.settle(u.sentAt, p.same)
+		u.bookmark = bookmark{p.epoch, p.from}
 	}
 }
 
-func (r *Roster) takeWords(now peer.Time, p page) {
-	u := &r.upstream
-	for _, w := range p.words {
+func (r *Roster) takeWords(now peer.Time, words []word) {
+	for _, w := range words {
 		switch e := r.list.find(w.ID); {
 		case e != nil && e.word() == w:
 			e.accord = agreed
@@ -232,28 +271,18 @@ func (r *Roster) takeWords(now peer.Time, p page) {
 			r.change(now, w, agreed)
 		}
 	}
-	u.bookmark, u.copying = p.bookmark, p.more
-	if u.copying {
+}
+
+func (r *Roster) planRequest(now peer.Time) {
+	u := &r.upstream
+	if u.tries > 0 {
 		return
 	}
-	u.informed = true
-	r.regard(unconfirmed, owed) // the parent has never heard of these
-	r.trim(now)
-}
-
-// needsOtherParent reports whether the latest changes have shown that the node cannot stay with its parent until the next poll.
-func (r *Roster) needsOtherParent() bool {
-	if r.lonely() {
-		return len(r.strangers) > 0
-	}
-	return r.list.rank(r.upstream.parent.ID) >= r.list.rank(r.port.Self.ID)
-}
-
-// regard changes how the homes of one accord stand with the parent.
-func (r *Roster) regard(was, is accord) {
-	for rank := range r.list.len() {
-		if e := r.list.at(rank); e.accord == was {
-			e.accord = is
-		}
+	u.nextAt = u.dueAt
+	switch unsettled := len(r.unsettled()); {
+	case u.parent.ID == 0 || u.behind || u.comparison.underWay || unsettled == pollSize:
+		u.nextAt = max(now, u.restUntil)
+	case unsettled > 0 || r.hasSuspectsToReport() || r.needsOtherParent():
+		r.pollSoon(now)
 	}
 }

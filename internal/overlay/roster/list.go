@@ -32,20 +32,24 @@ type word struct {
 
 func strike(id ring.ID) word { return word{peer.Contact{ID: id}, struck} }
 
-func (w word) hash() uint16 {
+func (w word) hash() uint32 {
 	if w.post == struck {
 		return 0
 	}
-	return uint16(gossip.Hash(&peer.Info{Contact: w.Contact}, uint16(w.post)))
+	return uint32(gossip.Hash(&peer.Info{Contact: w.Contact}, uint16(w.post)))
+}
+
+func (w word) print(salt uint16) uint16 {
+	return uint16(gossip.Hash(&peer.Info{Contact: w.Contact}, salt))
 }
 
 // accord is how an entry stands with the node's parent.
 type accord uint8
 
 const (
-	agreed      accord = iota
-	owed               // the parent has yet to hear it, so the parent's word is the older
-	unconfirmed        // it is from before the node had this parent, who has yet to mention it
+	agreed  accord = iota
+	owed           // the parent has yet to hear it, so the parent's word is the older
+	offered        // the parent lacks it, but may know better
 )
 
 type entry struct {
@@ -61,26 +65,7 @@ func (e *entry) word() word { return word{e.Contact, e.post} }
 type list struct {
 	byPost [posts][]entry // each in order of id
 	serial uint32
-	digest digest
-}
-
-// A digest has a fingerprint of the homes in each of its buckets, so that a new parent need only send the buckets that differ.
-type digest [32]uint16
-
-// buckets is a set of those.
-type buckets uint32
-
-func bucketOf(id ring.ID) int { return int(id % ring.ID(len(digest{}))) }
-
-func (b buckets) has(id ring.ID) bool { return b>>bucketOf(id)&1 == 1 }
-
-func (d *digest) matches(other *digest) (same buckets) {
-	for i := range d {
-		if other != nil && d[i] == other[i] {
-			same |= 1 << i
-		}
-	}
-	return same
+	digest uint32 // of all who are not struck
 }
 
 func search(entries []entry, id ring.ID) (int, bool) {
@@ -127,6 +112,12 @@ func (l *list) rank(id ring.ID) int {
 	return l.len()
 }
 
+// from lists a post's entries from an id on.
+func (l *list) from(p post, id ring.ID) []entry {
+	i, _ := search(l.byPost[p], id)
+	return l.byPost[p][i:]
+}
+
 func (l *list) all() iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
 		for _, entries := range l.byPost {
@@ -143,7 +134,7 @@ func (l *list) all() iter.Seq[*entry] {
 func (l *list) set(w word, a accord) {
 	for p, entries := range l.byPost {
 		if i, found := search(entries, w.ID); found {
-			l.digest[bucketOf(w.ID)] ^= entries[i].word().hash()
+			l.digest ^= entries[i].word().hash()
 			l.byPost[p] = slices.Delete(entries, i, i+1)
 		}
 	}
@@ -151,21 +142,23 @@ func (l *list) set(w word, a accord) {
 	if entries := l.byPost[w.post]; len(entries) < most[w.post] {
 		i, _ := search(entries, w.ID)
 		l.byPost[w.post] = slices.Insert(entries, i, entry{w.Contact, l.serial, w.post, a})
-		l.digest[bucketOf(w.ID)] ^= w.hash()
+		l.digest ^= w.hash()
 	}
 }
 
+// repeat makes a member's entry the latest change, so that followers hear it again.
+func (l *list) repeat(id ring.ID) {
+	l.serial++
+	l.find(id).serial = l.serial
+}
+
 // since returns up to limit of the changes after a serial, the oldest first, and the serial up to which they are all.
-func (l *list) since(serial uint32, limit int, skip buckets) (words []word, upTo uint32) {
+func (l *list) since(serial uint32, limit int) (words []word, upTo uint32) {
 	var changes []*entry
-	upTo = min(serial, l.serial)
-	for span := uint64(limit); len(changes) < limit && upTo < l.serial; span *= 4 {
-		from := upTo
-		upTo = uint32(min(uint64(from)+span, uint64(l.serial)))
-		for e := range l.all() {
-			if e.serial > from && e.serial <= upTo && !skip.has(e.ID) {
-				changes = append(changes, e)
-			}
+	upTo = l.serial
+	for e := range l.all() {
+		if e.serial > serial {
+			changes = append(changes, e)
 		}
 	}
 	slices.SortFunc(changes, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })

@@ -43,6 +43,7 @@ type Roster struct {
 	pushes    pace
 	pushAt    peer.Time
 	urgent    uint32 // the serial of the latest change that every reader needs at once
+	urgentAt  peer.Time
 
 	suspects  []suspect
 	strangers []stranger
@@ -60,7 +61,7 @@ type Roster struct {
 func New(now peer.Time, port *gossip.Port, known func() []peer.Info, private bool) *Roster {
 	return &Roster{
 		port: port, known: known, private: private, epoch: max(1, port.Rand.Uint32()),
-		upstream: upstream{pollAt: now}, pushAt: peer.Never, watchAt: now, heardAt: now, forgetAt: now + memory,
+		upstream: upstream{nextAt: now}, pushAt: peer.Never, watchAt: now, heardAt: now, forgetAt: now + memory,
 		calmShare: peer.Allowance{Burst: 6000, Rate: 150},
 		enquiries: peer.Allowance{Burst: 8, Rate: 1.0 / 30},
 		greetings: peer.Allowance{Burst: maxStrangers, Rate: 1.0 / 20},
@@ -94,6 +95,10 @@ func (r *Roster) receiveFromCampus(now peer.Time, m *gossip.Message) {
 		r.servePoll(now, m)
 	case gossip.RosterReply, gossip.RosterNews:
 		r.takePage(now, m)
+	case gossip.Compare:
+		r.serveExcerpt(now, m)
+	case gossip.CompareReply:
+		r.takeDifference(now, m)
 	case gossip.Hail, gossip.HailReply:
 		r.takeHail(now, m)
 	}
@@ -115,7 +120,7 @@ func (r *Roster) Tick(now peer.Time) {
 func (r *Roster) age(now peer.Time) {
 	if now-r.heardAt > memory {
 		r.list, r.epoch, r.heardAt = list{}, max(1, r.port.Rand.Uint32()), now
-		r.upstream, r.followers, r.suspects, r.urgent, r.forgetSerial = upstream{pollAt: now}, nil, nil, 0, 0
+		r.upstream, r.followers, r.suspects, r.urgent, r.forgetSerial = upstream{nextAt: now}, nil, nil, 0, 0
 	}
 	if now >= r.forgetAt {
 		r.list.forgetStruck(r.forgetSerial)
@@ -135,6 +140,14 @@ func (r *Roster) takeTurn(now peer.Time, words int) bool {
 	}
 	r.calmShare.Spend(now, emptyExchange+perWord*words)
 	return true
+}
+
+// takeTurnFor is takeTurn for a follower. Half of the calm share is kept for labs, through which all the rest get their news.
+func (r *Roster) takeTurnFor(now peer.Time, isLab bool, words int) bool {
+	if !isLab && r.calmShare.Left(now) < int(r.calmShare.Burst)/2 {
+		return r.port.Affords(now, upkeep.Routine)
+	}
+	return isLab && r.port.Affords(now, upkeep.Holders) || r.takeTurn(now, words)
 }
 
 // A pace has rare news passed on at once, and a stream of it in ever larger batches.
@@ -218,10 +231,11 @@ func (r *Roster) change(now peer.Time, w word, a accord) {
 	ofLab := w.post == lab || r.list.wordOn(w.ID).post == lab
 	r.list.set(w, a)
 	if ofLab || !r.hasEnoughLabs() {
-		r.urgent = r.list.serial
+		r.urgent, r.urgentAt = r.list.serial, now
 	}
 	r.acquit(w.ID)
-	if w.ID == r.upstream.parent.ID {
+	if u := &r.upstream; w.ID == u.parent.ID && w.post == struck && a == owed { // it has found so itself
+		u.parent, u.tries = peer.Contact{}, 0
 		r.pollSoon(now)
 	}
 	if len(r.followers) > 0 {
@@ -241,7 +255,7 @@ func (r *Roster) standInsWanted() int {
 
 // trim strikes the stand-ins that others have displaced.
 func (r *Roster) trim(now peer.Time) {
-	for len(r.list.byPost[standIn]) > r.standInsWanted() && !r.upstream.copying {
+	for len(r.list.byPost[standIn]) > r.standInsWanted() && !r.upstream.comparison.underWay {
 		r.report(now, strike(r.list.at(r.list.len()-1).ID))
 	}
 }

@@ -114,10 +114,15 @@ func FuzzReceive(f *testing.F) {
 	f.Add(uint8(gossip.Roster), pollWith(strike(1)).Body.Rest())
 	f.Add(uint8(gossip.RosterReply), []byte(pageBody))
 	f.Add(uint8(gossip.Hail), []byte(hail))
+	var excerptBody, differenceBody wire.Writer
+	excerpt{to: 1 << 63, prints: []uint16{1, 2}}.write(&excerptBody)
+	difference{to: 1 << 63, words: []word{strike(1)}}.write(&differenceBody)
+	f.Add(uint8(gossip.Compare), []byte(excerptBody))
+	f.Add(uint8(gossip.CompareReply), []byte(differenceBody))
 	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
 		r := withLabs(t, 2*pageSize, rand.New(rand.NewPCG(1, 2)))
 		m := message(gossip.Kind(kind), body)
-		r.upstream.parent, r.upstream.tries = m.ReplyTo, 1
+		r.upstream = upstream{parent: m.ReplyTo, tries: 1, asking: m.Kind - 1, comparison: comparison{underWay: true}}
 		r.Receive(0, m)
 		r.Tick(time.Second)
 		if !r.list.has(r.port.Self.ID) {

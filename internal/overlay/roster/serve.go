@@ -22,6 +22,7 @@ type follower struct {
 	peer.Contact
 	serial uint32 // up to which it has been sent the changes
 	until  peer.Time
+	isLab  bool
 	remind bool // it has been sent urgent news once, and a second page would show it if that was lost
 }
 
@@ -30,8 +31,11 @@ func (r *Roster) servePoll(now peer.Time, m *gossip.Message) {
 	if !ok {
 		return
 	}
+	if p.epoch != r.epoch { // it is new, and will see from the digest whether it has all up to now
+		p.serial = r.list.serial
+	}
 	answer := page{busy: true}
-	if r.takeTurn(now, r.lacks(p.bookmark)) {
+	if r.takeTurnFor(now, m.From.Stable, r.lacks(p.serial)) {
 		r.takeReports(now, m, p)
 		answer = r.pageFor(now, m, p)
 	}
@@ -41,17 +45,19 @@ func (r *Roster) servePoll(now peer.Time, m *gossip.Message) {
 }
 
 // lacks is the most words that a follower's next page can have.
-func (r *Roster) lacks(b bookmark) int {
-	if b.epoch != r.epoch {
-		b.serial = 0
-	}
-	return int(min(r.list.serial-b.serial, pageSize))
-}
+func (r *Roster) lacks(serial uint32) int { return int(min(r.list.serial-serial, pageSize)) }
 
 // takeReports believes a follower, but checks what one that may only read says of labs.
 func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 	if r.lonely() { // then somebody must begin
 		r.upstream.informed = true
+	}
+	for _, w := range p.offers {
+		if e := r.list.find(w.ID); e == nil {
+			p.words = append(p.words, w)
+		} else if e.word() != w {
+			r.list.repeat(w.ID)
+		}
 	}
 	for _, w := range p.words {
 		switch listed := r.list.wordOn(w.ID); {
@@ -62,7 +68,7 @@ func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 			r.noteStranger(r.describe(w), now)
 		default:
 			r.suspect(now, w.ID)
-			r.list.set(listed, r.list.find(w.ID).accord) // so that the follower hears it again
+			r.list.repeat(w.ID)
 		}
 	}
 	for _, id := range p.suspects {
@@ -73,25 +79,19 @@ func (r *Roster) takeReports(now peer.Time, m *gossip.Message, p poll) {
 }
 
 func (r *Roster) pageFor(now peer.Time, m *gossip.Message, p poll) page {
-	from := p.serial
-	if p.epoch != r.epoch {
-		from = 0
-	}
-	answer := r.pageFrom(from, r.list.digest.matches(p.digest))
+	answer := r.pageFrom(p.serial)
 	r.followers = slices.DeleteFunc(r.followers, func(f follower) bool { return f.ID == m.From.ID || now >= f.until })
 	answer.pause = longPause
 	if len(r.followers) < maxFollowers {
 		answer.pause = calmPause
-		if !answer.more && r.list.has(r.port.Self.ID) { // else it only gives a newcomer its first copy
-			r.followers = append(r.followers, follower{Contact: m.ReplyTo, serial: answer.serial, until: now + calmPause*5/4})
-		}
+		r.followers = append(r.followers, follower{Contact: m.ReplyTo, serial: answer.serial, until: now + calmPause*5/4, isLab: m.From.Stable})
 	}
 	return answer
 }
 
-func (r *Roster) pageFrom(serial uint32, same buckets) page {
-	words, upTo := r.list.since(serial, pageSize, same)
-	return page{bookmark: bookmark{r.epoch, upTo}, from: serial, same: same, more: upTo < r.list.serial, words: words}
+func (r *Roster) pageFrom(serial uint32) page {
+	words, upTo := r.list.since(serial, pageSize)
+	return page{bookmark: bookmark{r.epoch, upTo}, from: serial, digest: r.list.digest, more: upTo < r.list.serial, words: words}
 }
 
 // push tells followers of changes. Those that are no homes can wait for their polls to hear of stand-ins, while there are labs enough.
@@ -108,18 +108,16 @@ func (r *Roster) push(now peer.Time) {
 		if !needs || now >= f.until {
 			continue
 		}
-		if !r.takeTurn(now, r.lacks(bookmark{r.epoch, f.serial})) {
-			r.pushAt = now + r.port.Round
-			r.port.WakeAt(r.pushAt)
-			r.followers = slices.Concat(r.followers[i:], r.followers[:i]) // the rest go first next time
-			return
+		if !r.takeTurnFor(now, f.isLab, r.lacks(f.serial)) {
+			r.pushAt = min(r.pushAt, now+r.port.Round)
+			continue
 		}
-		r.port.Send(now, f.Contact, gossip.RosterNews, r.pageFrom(f.serial, 0).write)
+		r.port.Send(now, f.Contact, gossip.RosterNews, r.pageFrom(f.serial).write)
 		f.remind = f.serial < r.urgent
 		f.serial = r.list.serial // it polls for whatever did not fit
 		if f.remind {
 			r.pushAt = r.pushes.next(now + r.port.Patience(r.port.Self.Campus))
-			r.port.WakeAt(r.pushAt)
 		}
 	}
+	r.port.WakeAt(r.pushAt)
 }

@@ -102,10 +102,10 @@ func (r *Roster) nextStranger(now, dueBy peer.Time) peer.Contact {
 func (r *Roster) greet(now peer.Time) {
 	u := &r.upstream
 	switch {
-	case len(r.strangers) == 0 || u.copying || u.tries > 0 || !r.greetings.Allows(now):
+	case len(r.strangers) == 0 || u.comparison.underWay || u.tries > 0 || !r.greetings.Allows(now):
 	case r.lonely():
-		u.pollAt = max(now, u.restUntil)
-		r.port.WakeAt(u.pollAt)
+		u.nextAt = max(now, u.restUntil)
+		r.port.WakeAt(u.nextAt)
 	case now >= u.restUntil: // else its parent is behind with the news
 		if to := r.nextStranger(now, now); to.ID != 0 && r.takeTurn(now, hailSize) {
 			r.port.Send(now, to, gossip.Hail, r.writeHail)
