@@ -52,6 +52,7 @@ type Mux struct {
 	layers   [layerCount]peer.Layer
 	meters   [layerCount]Meter
 	message  []byte // the one being sent
+	excused  int    // bytes of replies to the one being received
 
 	upkeep, replies debtors
 	crowd           debt // of all readers together
@@ -70,6 +71,7 @@ func (m *Mux) Attach(id LayerID, layer peer.Layer) { m.layers[id] = layer }
 
 // Receive handles a datagram from anybody, and does not keep it.
 func (m *Mux) Receive(now peer.Time, from netip.AddrPort, datagram []byte) {
+	m.excused = 0
 	m.link.Receive(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram, port{m})
 }
 

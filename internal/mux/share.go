@@ -87,7 +87,7 @@ func (m *Mux) deliverWithinShares(now peer.Time, id LayerID, from peer.Identity,
 	if m.layers[id].Receive(now, from, message); crowded {
 		m.Ceiling.Settle(everything)
 	}
-	m.Drawn(now, from, int(m.meters[id].Sent-sent))
+	m.Drawn(now, from, int(m.meters[id].Sent-sent)-m.excused)
 	m.upkeep.charge(now, from.ID, upkeepShare, int(m.Ceiling.Total()-spent))
 	if taken := room - m.Ceiling.Room(now, upkeep.Ring); taken > 0 && crowded {
 		m.Ceiling.Charge(now, -taken)
@@ -102,3 +102,6 @@ func (m *Mux) Drawn(now peer.Time, by peer.Identity, bytes int) {
 		m.replies.charge(now, by.ID, replyShare, bytes*max(replyShares, m.replies.standing)/replyShares)
 	}
 }
+
+// Excuse implements rpc.Shares.
+func (m *Mux) Excuse(bytes int) { m.excused += bytes }

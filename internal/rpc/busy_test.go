@@ -75,3 +75,16 @@ func TestMootAlarmsDoNotPileUpBehindALiveOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsThatGetNoReplyUseUpNoShare(t *testing.T) {
+	heard := 0
+	p := newPair(nil)
+	Handle(p.callee, Have, func(peer.Time, peer.Identity, Raw, Respond) { heard++ })
+	for range 2 * maxLoadPerPeer {
+		p.caller.Tell(0, calleeID.Contact, Have, Raw{})
+	}
+	p.alarms.Ring(remembered / 2)
+	if heard != 2*maxLoadPerPeer {
+		t.Errorf("only %d were heard", heard)
+	}
+}

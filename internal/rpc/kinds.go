@@ -85,6 +85,10 @@ type rule struct {
 	// A blob's third copy may hang on a vital call. Its request is taken though it has gone stale, and its reply,
 	// which has one part, though the caller has slept.
 	vital bool
+	// A told request gets no reply, so it is over once it has been handled.
+	told bool
+	// A reply that encloses a small body is the transport's to share out, as all bodies are.
+	encloses bool
 }
 
 const (
@@ -114,10 +118,10 @@ var rules = [kinds]rule{
 	Answer:  {mayAsk: anybody, mayAnswer: anybody, prompt: true, public: true},
 	LookUp:  {mayAsk: anybody, mayAnswer: anybody, work: brief},
 	Locate:  {mayAsk: anybody, mayAnswer: keeper, work: brief},
-	Ask:     {mayAsk: anybody, mayAnswer: keeper, hasty: true},
-	Borrow:  {mayAsk: anybody, mayAnswer: anybody},
-	Want:    {mayAsk: anybody, mayAnswer: anybody, work: brief},
-	Have:    {mayAsk: anybody, mayAnswer: anybody},
+	Ask:     {mayAsk: anybody, mayAnswer: keeper, encloses: true, hasty: true},
+	Borrow:  {mayAsk: anybody, mayAnswer: anybody, encloses: true},
+	Want:    {mayAsk: anybody, mayAnswer: anybody, encloses: true, work: brief},
+	Have:    {mayAsk: anybody, mayAnswer: anybody, told: true},
 	Hail:    {mayAsk: anybody, mayAnswer: anybody},
 	Suspect: {mayAsk: anybody, mayAnswer: anybody},
 	Read:    {mayAsk: anybody, mayAnswer: keeper, work: brief, hasty: true},
@@ -132,7 +136,7 @@ var rules = [kinds]rule{
 	Settled: {mayAsk: publisher, mayAnswer: keeper},
 	Store:   {mayAsk: publisher, mayAnswer: keeper, work: long, progresses: true},
 
-	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
+	Relay:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, told: true},
 	Publish: {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	List:    {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},
 	Share:   {mayAsk: keeper, mayAnswer: keeper, class: Repair, work: brief},

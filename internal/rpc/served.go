@@ -47,6 +47,8 @@ func poolOf(from peer.Identity) pool {
 type Shares interface {
 	// Drawn is told the IP bytes of a reply that had to wait.
 	Drawn(now peer.Time, by peer.Identity, bytes int)
+	// Excuse is told those of a reply that has just been sent, and does not count.
+	Excuse(bytes int)
 }
 
 type served struct {
@@ -179,16 +181,25 @@ func (e *Endpoint) handle(now peer.Time, from peer.Identity, c *incoming, reques
 		c.answered, c.reply, c.progress = true, reply, nil
 		s.charge(c, len(reply)/partSize)
 		cost := e.answer(now, c, frameReply, reply)
-		if shares, ok := e.Sender.(Shares); ok && later {
+		switch shares, ok := e.Sender.(Shares); {
+		case ok && rules[c.kind].encloses && partsOf(reply) == 1:
+			shares.Excuse(cost)
+		case ok && later:
 			shares.Drawn(now, from, cost)
 		}
 		e.settle(&c.invited, c.invited)
-		if rules[c.kind].isAskedAnew(partsOf(reply)) && s.load[from.ID] > s.share(c.pool)/4 {
+		if rules[c.kind].isAskedAnew(partsOf(reply)) && s.isBusy(c) {
 			e.forget(c)
 		}
 	}, &c.progress)
 	later = true
+	if rules[c.kind].told && s.isBusy(c) {
+		e.forget(c)
+	}
 }
+
+// isBusy reports whether a call's caller has used much of its share.
+func (s *served) isBusy(c *incoming) bool { return s.load[c.from.ID] > s.share(c.pool)/4 }
 
 func (e *Endpoint) answer(now peer.Time, c *incoming, typ frameType, body []byte) (cost int) {
 	cost = e.send(now, c.from, typ, c.kind, c.number, body)
