@@ -126,11 +126,17 @@ func TestAKeeperCannotFillTheKeyIndex(t *testing.T) {
 	victim, span := n.widest()
 	attacker.feed(func(after blob.Key) blob.Key { return keyset.FirstAt(after.Position() + 1) })
 	rest := span
-	eventually(t, "the victim has had enough", func() bool {
-		rest.First++ // one late reply ends a pull, and this attacker can go on only where it has fed nothing yet
-		attacker.call(victim, rpc.Report, histories(rest, 1<<30, quorum.History{}))
+	hasHadEnough := func() bool {
 		return accuses(victim, attacker.ID, "too many key records") || n.metric(victim, "key_records") > most
-	})
+	}
+	for !hasHadEnough() { // a step at a time, since a slow machine takes minutes for all
+		had := n.metric(victim, "key_records")
+		eventually(t, "the victim takes more, or has had enough", func() bool {
+			rest.First++ // one late reply ends a pull, and this attacker can go on only where it has fed nothing yet
+			attacker.call(victim, rpc.Report, histories(rest, 1<<30, quorum.History{}))
+			return hasHadEnough() || n.metric(victim, "key_records") > had+quota/20
+		})
+	}
 	if records := n.metric(victim, "key_records"); records < quota || records > most {
 		t.Fatalf("the victim has %d records", records)
 	}

@@ -37,17 +37,17 @@ import (
 )
 
 var (
-	blobCount   = flag.Int("blobs", 500_000, "for BenchmarkLargeCatalogue: the blobs")
-	blobSize    = flag.Int("size", 1000, "for BenchmarkLargeCatalogue: the bytes of each")
-	recordCount = flag.Int("records", 1_600_000, "for BenchmarkLargeCatalogue: the key records, of the blobs and of others that are never asked for")
-	keeperCount = flag.Int("keepers", 12, "for BenchmarkLargeCatalogue: the keepers at the start, at most 24")
-	campusCount = flag.Int("campuses", 4, "for BenchmarkLargeCatalogue: the campuses")
+	blobCount   = flag.Int("blobs", 500_000, "for the benchmarks of a large catalogue: the blobs")
+	blobSize    = flag.Int("size", 1000, "for the benchmarks of a large catalogue: the bytes of each")
+	recordCount = flag.Int("records", 1_600_000, "for the benchmarks of a large catalogue: the key records, of the blobs and of others that are never asked for")
+	keeperCount = flag.Int("keepers", 12, "for the benchmarks of a large catalogue: the keepers at the start, at most 24")
+	campusCount = flag.Int("campuses", 4, "for the benchmarks of a large catalogue: the campuses")
 )
 
 // What is promised.
 const (
 	repairWithin, repairRate = time.Minute, 25e6 // bytes a second on each keeper
-	keysWithin               = 10 * time.Minute
+	keysWithin               = 5 * time.Minute
 	getWithin, getsInTime    = 2 * time.Second, 0.999
 	maintenanceRate          = 5000 // bytes a second, in any minute, on any node
 )
@@ -58,6 +58,24 @@ const (
 //
 //	TMPDIR=/dev/shm go test -run - -bench LargeCatalogue -benchtime 1x -timeout 30m -v ./internal/node
 func BenchmarkLargeCatalogue(b *testing.B) {
+	withLargeCatalogue(b, func(l *lab) {
+		l.phase("two keepers die", time.Minute, l.killTwo)
+		l.phase("they are replaced", time.Minute, func() { l.replace(2) })
+		l.phase("the keepers quadruple", 90*time.Second, func() { l.add(3 * *keeperCount) })
+	})
+}
+
+// BenchmarkReplacement replaces one keeper as it dies, so that its records come while its copies are repaired.
+func BenchmarkReplacement(b *testing.B) {
+	withLargeCatalogue(b, func(l *lab) {
+		l.phase("one keeper is replaced", 90*time.Second, func() {
+			l.kill(l.Nodes()[0])
+			l.replace(1)
+		})
+	})
+}
+
+func withLargeCatalogue(b *testing.B, play func(*lab)) {
 	l := &lab{B: b, Network: localtest.Start(b, 0), readings: map[*localnet.Node][]reading{}}
 	l.add(1)
 	l.add(*keeperCount - 1)
@@ -69,9 +87,7 @@ func BenchmarkLargeCatalogue(b *testing.B) {
 	l.watchers.Go(func() { l.every(ctx, 2*time.Second, l.readMeters) })
 
 	l.phase("after a restart of all", time.Minute, func() {})
-	l.phase("two keepers die", time.Minute, l.killTwo)
-	l.phase("they are replaced", time.Minute, l.replaceTwo)
-	l.phase("the keepers quadruple", 90*time.Second, func() { l.add(3 * *keeperCount) })
+	play(l)
 	l.countCopies()
 }
 
@@ -331,9 +347,9 @@ func (l *lab) countCopies() {
 	l.judge(blobsWith[0]+blobsWith[1]+blobsWith[2] == 0, "blobs by their copies on the disks: %v", blobsWith)
 }
 
-func (l *lab) replaceTwo() {
+func (l *lab) replace(count int) {
 	began, all := time.Now(), max(*recordCount, *blobCount)
-	for _, node := range l.add(2) {
+	for _, node := range l.add(count) {
 		for int(l.read(node).samples["key_records"]) < all && time.Since(began) < keysWithin {
 			time.Sleep(200 * time.Millisecond)
 		}

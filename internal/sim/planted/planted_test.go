@@ -42,7 +42,7 @@ var stormPlants = map[string]stormPlant{
 	"drained with copies left": {
 		[]bug{{"storage/storage.go", "n.Role.Draining && n.Inventory.Len() == 0 && ", "n.Role.Draining && "}}, whole.FreeDrain, "drain"},
 	"drained with a vote left": {
-		[]bug{{"storage/storage.go", " && !n.Role.KeptLately() && n.reconfig.Released()", ""}}, whole.FreeDrain, "drain"},
+		[]bug{{"storage/storage.go", " && n.Released()", ""}}, whole.FreeDrain, "drain"},
 	"count an heir without a vouch": {
 		[]bug{{"storage/quorum/vote.go", "case o.vouchesFor(v.Incarnation, c, i):", "case true:"}}, whole.PutHasQuorum, "power cut of everybody"},
 	"leave no gap after reboots": {
