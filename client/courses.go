@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -15,7 +16,7 @@ const ConfirmedHeader = "Driftwood-Confirmed"
 // Edition is what a course's name stood for from some time on.
 type Edition struct {
 	Name      string    `json:"name"`
-	Publisher string    `json:"publisher"` // the id of the member that signed it
+	Publisher string    `json:"publisher"` // the id of the member that owns the course
 	Number    uint32    `json:"number"`    // it only ever rises, but may jump
 	Key       string    `json:"key"`
 	Time      time.Time `json:"time"` // as its publisher says
@@ -24,6 +25,42 @@ type Edition struct {
 	Confirmed bool `json:"confirmed"`
 	// FullNameOnly says that SetCourse could not claim the title, since it lies in a gap. The edition opens as Name@Publisher.
 	FullNameOnly bool `json:"full_name_only,omitempty"`
+
+	Title       string `json:"title,omitempty"`
+	Lecturer    string `json:"lecturer,omitempty"`
+	Description string `json:"description,omitempty"`
+	Unlisted    bool   `json:"unlisted,omitempty"`    // the course stays out of the catalogue
+	SharedWith  string `json:"shared_with,omitempty"` // the id of a second member that may publish it
+	SignedBy    string `json:"signed_by,omitempty"`   // the id of such a member, if the edition is its
+	Withdrawn   bool   `json:"withdrawn,omitempty"`   // the edition withdraws the course, and so has no key
+	// CataloguePending says that a change has succeeded, and that the node is still telling the catalogue.
+	CataloguePending bool `json:"catalogue_pending,omitempty"`
+}
+
+// FullName is NAME@PUBLISHER.
+func (e Edition) FullName() string { return e.Name + "@" + e.Publisher }
+
+// Revision says in what a course's next edition differs from the newest. What is nil stays as it is.
+type Revision struct {
+	Key         *string `json:"key,omitempty"`
+	Title       *string `json:"title,omitempty"`
+	Lecturer    *string `json:"lecturer,omitempty"`
+	Description *string `json:"description,omitempty"`
+	Unlisted    *bool   `json:"unlisted,omitempty"`
+}
+
+// Editions are those of one course that are not withdrawn, the newest first.
+type Editions struct {
+	Editions []Edition `json:"editions"`
+	Complete bool      `json:"complete"` // or else some may be out of reach
+}
+
+// Courses are the last known edition of each of some courses. None is confirmed: only Course asks a quorum.
+type Courses struct {
+	Courses  []Edition `json:"courses"`
+	Total    int       `json:"total"`              // about how many there are, with those beyond the limit
+	Complete bool      `json:"complete"`           // or else some may be missing, or out of date
+	Updating bool      `json:"updating,omitempty"` // the node is still fetching the catalogue, so asking again may find more
 }
 
 // Item describes a published file or folder.
@@ -42,11 +79,53 @@ type Item struct {
 
 // Course returns the newest edition of NAME or NAME@PUBLISHER.
 func (c *Client) Course(ctx context.Context, name string) (Edition, error) {
-	return call[Edition](ctx, c, http.MethodGet, "/v1/courses/"+url.PathEscape(name), nil)
+	return call[Edition](ctx, c, http.MethodGet, coursePath(name), nil)
 }
 
 // SetCourse has the node sign that key is the newest edition of a course.
 func (c *Client) SetCourse(ctx context.Context, name, key string) (Edition, error) {
-	body, _ := json.Marshal(map[string]string{"key": key}) // strings always encode
-	return call[Edition](ctx, c, http.MethodPut, "/v1/courses/"+url.PathEscape(name), bytes.NewReader(body))
+	return c.ReviseCourse(ctx, name, Revision{Key: &key})
 }
+
+// ReviseCourse is SetCourse for any of a course's files, its description and its place in the catalogue.
+func (c *Client) ReviseCourse(ctx context.Context, name string, to Revision) (Edition, error) {
+	body, _ := json.Marshal(to) // strings always encode
+	return call[Edition](ctx, c, http.MethodPut, coursePath(name), bytes.NewReader(body))
+}
+
+// Editions lists a course's editions.
+func (c *Client) Editions(ctx context.Context, name string) (Editions, error) {
+	return call[Editions](ctx, c, http.MethodGet, coursePath(name)+"/editions", nil)
+}
+
+// WithdrawCourse has nothing list or open a course by name any more.
+func (c *Client) WithdrawCourse(ctx context.Context, name string) (Edition, error) {
+	return call[Edition](ctx, c, http.MethodDelete, coursePath(name), nil)
+}
+
+// WithdrawEdition does so for one edition, and returns the newest that the course then has.
+func (c *Client) WithdrawEdition(ctx context.Context, name string, number uint32) (Edition, error) {
+	return call[Edition](ctx, c, http.MethodDelete, fmt.Sprint(coursePath(name), "/editions/", number), nil)
+}
+
+// ShareCourse lets the member with this id publish a course too, in the place of any other.
+func (c *Client) ShareCourse(ctx context.Context, name, id string) (Edition, error) {
+	return call[Edition](ctx, c, http.MethodPut, coursePath(name)+"/shared/"+url.PathEscape(id), nil)
+}
+
+// UnshareCourse leaves a course to its owner alone.
+func (c *Client) UnshareCourse(ctx context.Context, name string) (Edition, error) {
+	return call[Edition](ctx, c, http.MethodDelete, coursePath(name)+"/shared", nil)
+}
+
+// OwnCourses lists the courses that the node's member may publish.
+func (c *Client) OwnCourses(ctx context.Context) (Courses, error) {
+	return call[Courses](ctx, c, http.MethodGet, "/v1/courses", nil)
+}
+
+// Search finds up to limit courses by some words, a name or a link, the best first. With no text it lists the newest.
+func (c *Client) Search(ctx context.Context, text string, limit int) (Courses, error) {
+	return call[Courses](ctx, c, http.MethodGet, fmt.Sprintf("/v1/catalogue?q=%s&limit=%d", url.QueryEscape(text), limit), nil)
+}
+
+func coursePath(name string) string { return "/v1/courses/" + url.PathEscape(name) }

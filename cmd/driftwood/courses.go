@@ -44,6 +44,7 @@ func (s source) doubt(err error) error {
 
 func (f courseFlags) open(ctx context.Context, text string) (s source, err error) {
 	node := f.client()
+	text, _ = names.InLink(text)
 	ref, path, _ := strings.Cut(text, "/")
 	steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
 	if slices.Contains(steps, "..") {

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftwood/client"
+	"driftwood/internal/course/names"
 )
 
 // followPoll keeps a progress bar moving. The node answers from memory.
@@ -23,6 +24,9 @@ type followedRef struct {
 
 func (f followedRef) ref() (string, error) {
 	ref := strings.TrimRight(f.Ref, "/")
+	if linked, isLink := names.InLink(ref); isLink {
+		ref, _, _ = strings.Cut(linked, "/")
+	}
 	if strings.Trim(ref, ".") == "" || strings.Contains(ref, "/") {
 		return "", usageError{fmt.Errorf("%.90q: give a course's name or a key, with no path: `driftwood ls --json` has the key of each folder", f.Ref)}
 	}

@@ -19,9 +19,11 @@ import (
 // commands is the command line. A command's Run method may ask for a context.Context, which ends on
 // Ctrl-C, and its Help method gives the examples.
 type commands struct {
+	Search  searchCommand  `cmd:"" group:"courses" help:"Find courses by their titles, lecturers and descriptions."`
 	Publish publishCommand `cmd:"" group:"courses" help:"Store a file of any size or a folder, and print its key."`
 	Fetch   fetchCommand   `cmd:"" group:"courses" help:"Copy a file, a folder or a course to disk, verified."`
 	Ls      lsCommand      `cmd:"" group:"courses" help:"List a published folder or a course."`
+	Course  courseCommand  `cmd:"" group:"courses" aliases:"courses" help:"List your own courses, and describe, share, revert or withdraw them."`
 
 	Follow    followCommand    `cmd:"" group:"courses" help:"Keep a course whole on this machine, to open with no network."`
 	Following followingCommand `cmd:"" group:"courses" help:"List the courses that are followed."`

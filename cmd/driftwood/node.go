@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"driftwood/client"
+	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/follow"
 	"driftwood/internal/course/names"
 	"driftwood/internal/dev"
@@ -20,8 +21,10 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/follows"
+	"driftwood/internal/gateway/lecturer"
 	"driftwood/internal/gateway/lfs"
 	"driftwood/internal/gateway/s3"
+	"driftwood/internal/gateway/search"
 	"driftwood/internal/gateway/ui"
 	"driftwood/internal/gateway/webdav"
 	"driftwood/internal/host"
@@ -144,7 +147,10 @@ func (c nodeCommand) gateways(ctx context.Context, running *node.Node, self memb
 		Store: files.InProcess(server.Node(), running), Node: running, Self: self, Dir: filepath.Join(c.Data, "editions"), Follower: follower,
 	})
 	courses.Private, courses.Scratch = c.Private, data
+	courses.Catalogue = catalogue.Start(ctx, courses.Names())
 	files.Register(server, courses)
+	search.Register(server, courses)
+	lecturer.Register(server, courses)
 	follows.Register(server, follower)
 	webdav.Register(server, courses)
 	s3.Register(server, courses)

@@ -26,21 +26,22 @@ type publishCommand struct {
 	// AllowEmpty lets a course be emptied; there is no gain to measure. It is off because an empty folder is mostly a disk that is not mounted, and
 	// readers' copies would be emptied too. Turn it on to close a course (the same entry).
 	AllowEmpty bool `help:"Let an edition with nothing in it replace the course."`
+	aboutFlags
 	courseFlags
 }
 
 func (publishCommand) Help() string {
 	return `The key is the last line of standard output, and is printed only once every part is on three nodes. Publishing again has every copy checked, and so mends a damaged course. Only what the holders lack goes further than the node. A file can also be fetched by its own sha256sum.
 
-Nothing can be unpublished, so links and hidden files are left out, as is whatever a .driftwoodignore lists, in the syntax of .gitignore. A line such as !.htaccess there lets one hidden file in. If anything else changes meanwhile, the command fails.
+Whoever has a key can read it for ever, so links and hidden files are left out, as is whatever a .driftwoodignore lists, in the syntax of .gitignore. A line such as !.htaccess there lets one hidden file in. If anything else changes meanwhile, the command fails.
 
-A course's name belongs to the node that first published under it, so publish each edition through that node.
+A course's name belongs to the node that first published under it, so publish each edition through that node, or see "driftwood course share". Anybody can find the course with "driftwood search", unless it is --unlisted. Its title, lecturer and description last until you give others.
 
 Examples:
 
 	driftwood publish lecture-01.mp4
 	driftwood publish ~/teaching/algebra --dry-run
-	driftwood publish ~/teaching/algebra --name algebra-2027
+	driftwood publish ~/teaching/algebra --name algebra-2027 --title "Linear Algebra" --lecturer "Emmy Noether"
 	tar c dataset | driftwood publish -`
 }
 
@@ -48,7 +49,10 @@ func (c publishCommand) Validate() error {
 	if c.DryRun && c.Path == "-" {
 		return errors.New("--dry-run lists a file or a folder, and not standard input")
 	}
-	return nil
+	if c.Name == "" && c.revision() != (client.Revision{}) {
+		return errors.New("only a course has a title, a lecturer, a description and a place in the catalogue: add --name")
+	}
+	return c.checkAbout()
 }
 
 type publication struct {
@@ -91,7 +95,9 @@ func (c publishCommand) Run(ctx context.Context) error {
 	}
 	done := publication{Key: result.Root.Key.String(), Size: result.Root.Size, Sent: result.Sent, remarks: what.remarks}
 	if c.Name != "" {
-		edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.SetCourse(ctx, c.Name, done.Key) })
+		revision := c.revision()
+		revision.Key = &done.Key
+		edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return node.ReviseCourse(ctx, c.Name, revision) })
 		if err != nil {
 			return fmt.Errorf("it is stored as %s, but not named: %w", done.Key, err)
 		}
@@ -121,8 +127,8 @@ func (c publishCommand) ownEdition(ctx context.Context, node *client.Client, sel
 	switch {
 	case err != nil: // it may be new, or its record lost: the node will decide
 		return nil, nil
-	case edition.Publisher != self:
-		return nil, fmt.Errorf("%w by the node %s: publish through that node, choose another name, or use --name %s@%s",
+	case edition.Publisher != self && edition.SharedWith != self:
+		return nil, fmt.Errorf("%w by the node %s: publish through that node, have it share the course with this one, choose another name, or use --name %s@%s",
 			client.ErrConflict, edition.Publisher, edition.Name, self)
 	}
 	key, err := blob.ParseKey(edition.Key)
@@ -148,6 +154,7 @@ func (p publication) print() error {
 		if !e.Confirmed {
 			fmt.Fprintln(os.Stderr, "The name lies in a gap, so readers get this edition marked as unconfirmed.")
 		}
+		remarkOnCatalogue(*e)
 	}
 	if p.Link != "" {
 		fmt.Fprintln(os.Stderr, "It opens on any device at", p.Link)

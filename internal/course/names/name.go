@@ -2,6 +2,7 @@ package names
 
 import (
 	"fmt"
+	"net/url"
 	"regexp"
 	"strings"
 
@@ -41,3 +42,19 @@ func (n Name) String() string {
 }
 
 func (n Name) by(publisher ring.ID) Name { return Name{n.Title, publisher, true} }
+
+// linkPattern matches the addresses of a course at a node or a public site: in the page, and under each gateway.
+var linkPattern = regexp.MustCompile(`^(?:[^#\s]*#/course|<?(?i:https?://[^/]+|[^/]+:\d+)/(?:v1/)?(?:courses|files|dav|s3))/([^?#>]+)`)
+
+// InLink returns the KEY-OR-NAME[/PATH] that a pasted link leads to. Any other text is returned as it is.
+func InLink(text string) (ref string, isLink bool) {
+	match := linkPattern.FindStringSubmatch(strings.TrimSpace(text))
+	if match == nil {
+		return text, false
+	}
+	ref, err := url.PathUnescape(match[1])
+	if err != nil {
+		return match[1], true
+	}
+	return ref, true
+}

@@ -46,7 +46,8 @@ type Registry struct {
 	recent    *memo.Table[Name, Name]     // what lookups that were not confirmed have lately led to
 	signed    *memo.Table[string, uint32] // by title, the last number that this process has signed, even in vain
 	histories *memo.Table[string, []Edition]
-	signing   [256]*semaphore.Weighted // by title, so that two editions from this node get different numbers
+	checked   *memo.Table[string, record] // by proof, so that Own does not check every signature after each edition
+	signing   [256]*semaphore.Weighted    // by title, so that two editions from this node get different numbers
 }
 
 // New returns a Registry that remembers what any earlier one in config.Dir has served.
@@ -56,6 +57,7 @@ func New(config Config) *Registry {
 		recent:    memo.New[Name, Name](recentNames, recentLifetime),
 		signed:    memo.New[string, uint32](signedTitles, signedLifetime),
 		histories: memo.New[string, []Edition](historyRoom, historyLifetime),
+		checked:   memo.New[string, record](signedTitles, historyLifetime),
 	}
 	if g.Follower == nil {
 		g.Follower = noFollower{}
@@ -107,7 +109,11 @@ func (g *Registry) Own(ctx context.Context) ([]Resolved, error) {
 	proofs, err := g.memory.all(ctx)
 	newest := map[Name]record{}
 	for _, proof := range proofs {
-		r := parseProof(g.Self.Network, proof)
+		r, isChecked := g.checked.Get(string(proof))
+		if !isChecked {
+			r = parseProof(g.Self.Network, proof)
+			g.checked.Put(string(proof), r, 1)
+		}
 		newest[r.Name] = join(newest[r.Name], r)
 	}
 	var own []Resolved

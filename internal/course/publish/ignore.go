@@ -106,6 +106,10 @@ func readRules(dir *os.Root, folder string) (rules, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeRules(saved, folder)
+}
+
+func decodeRules(saved []byte, folder string) (rules, error) {
 	if len(saved) > maxIgnoreSize {
 		return nil, fmt.Errorf("it may have %d bytes at most", maxIgnoreSize)
 	}

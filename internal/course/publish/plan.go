@@ -89,8 +89,12 @@ func NewPlan(ctx context.Context, path string, selection Selection) (*Plan, erro
 	if err != nil {
 		return nil, err
 	}
+	return fill(ctx, plan, diskFolder{dir}, above)
+}
+
+func fill(ctx context.Context, plan *Plan, root listable, above rules) (_ *Plan, err error) {
 	p := planner{Plan: plan, ctx: ctx}
-	plan.root.items, err = p.list(dir, place{path: path, rules: above})
+	plan.root.items, err = p.list(root, place{path: plan.root.path, rules: above})
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +111,23 @@ type planner struct {
 	badNames []error
 }
 
+// listable is a folder to plan from.
+type listable interface {
+	entries() ([]fs.DirEntry, error) // in the order of their names
+	rules(fromRoot string) (rules, error)
+	enter(name string) (listable, error)
+	Close() error
+}
+
+type diskFolder struct{ *os.Root }
+
+func (d diskFolder) entries() ([]fs.DirEntry, error)      { return fs.ReadDir(d.FS(), ".") }
+func (d diskFolder) rules(fromRoot string) (rules, error) { return readRules(d.Root, fromRoot) }
+func (d diskFolder) enter(name string) (listable, error) {
+	inner, err := openFolder(d.Root, name)
+	return diskFolder{inner}, err
+}
+
 // place is a folder that is being listed.
 type place struct {
 	path     string // on the disk
@@ -114,15 +135,15 @@ type place struct {
 	rules    rules
 }
 
-func (p *planner) list(dir *os.Root, here place) (items []item, _ error) {
+func (p *planner) list(dir listable, here place) (items []item, _ error) {
 	if strings.Count(here.fromRoot, "/") >= manifest.MaxDepth {
 		return nil, fmt.Errorf("%q: folders may nest %d deep at most", here.path, manifest.MaxDepth)
 	}
-	entries, err := fs.ReadDir(dir.FS(), ".")
+	entries, err := dir.entries()
 	if err := cmp.Or(context.Cause(p.ctx), err); err != nil {
 		return nil, at(here.path, err)
 	}
-	own, err := readRules(dir, here.fromRoot)
+	own, err := dir.rules(here.fromRoot)
 	if err != nil {
 		return nil, at(filepath.Join(here.path, IgnoreFile), err)
 	}
@@ -155,8 +176,8 @@ func (p *planner) list(dir *os.Root, here place) (items []item, _ error) {
 	return items, nil
 }
 
-func (p *planner) listInner(parent *os.Root, inner place) ([]item, error) {
-	dir, err := openFolder(parent, filepath.Base(inner.path))
+func (p *planner) listInner(parent listable, inner place) ([]item, error) {
+	dir, err := parent.enter(filepath.Base(inner.path))
 	if err != nil {
 		return nil, at(inner.path, err)
 	}
@@ -185,7 +206,7 @@ func (p *planner) whyLeftOut(here place, info fs.FileInfo) string {
 		return "a Mac's icon for the folder"
 	case p.selection == HiddenToo || rule.asksForHidden():
 		return ""
-	case hiddenName.MatchString(name) || isMarkedHidden(info):
+	case hiddenName.MatchString(name) || info.Sys() != nil && isMarkedHidden(info):
 		return WhyHidden
 	}
 	return ""

@@ -23,7 +23,7 @@ func Register(server *api.Server, courses *Courses) {
 	server.Call("GET /v1/files/{ref}/{path...}", courses.describe)
 	server.Call("POST /v1/files", courses.publish)
 	server.Call("GET /v1/courses/{name}", courses.getCourse)
-	server.Call("PUT /v1/courses/{name}", courses.putCourse)
+	server.Call("PUT /v1/courses/{name}", courses.Change(courses.putCourse))
 }
 
 // Describe returns an entry as the API shows it.

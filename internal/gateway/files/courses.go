@@ -16,6 +16,7 @@ import (
 	"driftwood/client"
 	"driftwood/internal/blob"
 	"driftwood/internal/course"
+	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/manifest"
 	"driftwood/internal/course/names"
 	"driftwood/internal/disk/vfs"
@@ -34,9 +35,10 @@ const roomPerEntry = 1 << 10
 type Courses struct {
 	Store      course.Store
 	Library    *course.Library
-	Private    bool   // published pages run no scripts, whatever a reader allows
-	MayPublish bool   // by the node's credential
-	Scratch    vfs.FS // where a gateway may hold a large file for a moment, if anywhere
+	Private    bool                 // published pages run no scripts, whatever a reader allows
+	MayPublish bool                 // by the node's credential
+	Catalogue  *catalogue.Catalogue // or nil
+	Scratch    vfs.FS               // where a gateway may hold a large file for a moment, if anywhere
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted

@@ -2,25 +2,51 @@ package files
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"driftwood/client"
 	"driftwood/internal/blob"
+	"driftwood/internal/course/catalogue"
 	"driftwood/internal/course/names"
+	"driftwood/internal/due"
 	"driftwood/internal/gateway/api"
 )
 
-// maxRequest is ample for a JSON object with one key in it.
-const maxRequest = 1 << 10
+const (
+	// maxRequest is ample for a key and a course's description, however they are escaped.
+	maxRequest = 16 << 10
+	// announcePatience is how long a change waits for the catalogue, so that a laptop can be shut once it is answered.
+	announcePatience = 2 * time.Second
+)
 
-func describeEdition(e names.Resolved) *client.Edition {
-	return &client.Edition{
-		Name: e.Name.Title, Publisher: e.Name.Publisher.String(), Number: e.Number, Key: e.Key.String(), Time: e.Time.UTC(), Confirmed: e.Confirmed,
-		FullNameOnly: e.FullNameOnly,
+// DescribeCard returns an edition as the API shows it.
+func DescribeCard(c catalogue.Card) client.Edition {
+	e := client.Edition{
+		Name: c.Name.Title, Publisher: c.Name.Publisher.String(), Number: c.Number, Time: c.Time.UTC(),
+		Title: c.Title, Lecturer: c.Lecturer, Description: c.Description, Unlisted: c.Unlisted, Withdrawn: c.IsWithdrawal(),
 	}
+	if !e.Withdrawn {
+		e.Key = c.Key.String()
+	}
+	if c.SharedWith != 0 {
+		e.SharedWith = c.SharedWith.String()
+	}
+	if c.Second != 0 {
+		e.SignedBy = c.Second.String()
+	}
+	return e
+}
+
+func describeEdition(r names.Resolved) *client.Edition {
+	e := DescribeCard(catalogue.CardOf(r))
+	e.Confirmed, e.FullNameOnly = r.Confirmed, r.FullNameOnly
+	return &e
 }
 
 func tagOf(e names.Edition) string { return `"` + e.ID() + `"` }
@@ -47,36 +73,50 @@ func (c *Courses) getCourse(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (c *Courses) putCourse(w http.ResponseWriter, r *http.Request) error {
-	name, err := names.Parse(r.PathValue("name"))
-	if err != nil {
-		return err
+// Change answers a call that makes a new edition of the course in its path, and tells the catalogue.
+func (c *Courses) Change(change func(*http.Request, names.Name) (names.Resolved, error)) api.Func {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		name, err := names.Parse(r.PathValue("name"))
+		if err != nil {
+			return err
+		}
+		edition, err := change(r, name)
+		if err != nil {
+			return err
+		}
+		answer := describeEdition(edition)
+		if c.Catalogue != nil {
+			ctx, cancel := context.WithTimeout(r.Context(), due.Patience(r.Context(), announcePatience))
+			defer cancel()
+			answer.CataloguePending = c.Catalogue.Announce(ctx) != nil
+		}
+		w.Header().Set("ETag", tagOf(edition.Edition))
+		return api.WriteJSON(w, http.StatusOK, answer)
 	}
-	key, err := readKey(r.Body)
-	if err != nil {
-		return api.Errorf(client.ErrInvalid, `want {"key": "..."}: %w`, err)
-	}
-	// An edition cannot be withdrawn, so a mistyped key is caught first. A sha256sum becomes a manifest's key.
-	root, err := c.Library.Open(r.Context(), key)
-	if err != nil {
-		return err
-	}
-	edition, err := c.registry.PublishIf(r.Context(), name, root.Key, conditionOf(r))
-	if err != nil {
-		return err
-	}
-	w.Header().Set("ETag", tagOf(edition.Edition))
-	return api.WriteJSON(w, http.StatusOK, describeEdition(edition))
 }
 
-func readKey(body io.Reader) (blob.Key, error) {
-	var request struct {
-		Key string `json:"key"`
+func (c *Courses) putCourse(r *http.Request, name names.Name) (names.Resolved, error) {
+	var asked client.Revision
+	err := json.NewDecoder(io.LimitReader(r.Body, maxRequest)).Decode(&asked)
+	if err == nil && asked == (client.Revision{}) {
+		err = errors.New("it changes nothing")
 	}
-	if err := json.NewDecoder(io.LimitReader(body, maxRequest)).Decode(&request); err != nil {
-		return blob.Key{}, err
+	to := names.Revision{Title: asked.Title, Lecturer: asked.Lecturer, Description: asked.Description, Unlisted: asked.Unlisted, If: conditionOf(r)}
+	var key blob.Key
+	if err == nil && asked.Key != nil {
+		key, err = blob.ParseKey(*asked.Key)
 	}
-	return blob.ParseKey(request.Key)
+	if err != nil {
+		return names.Resolved{}, api.Errorf(client.ErrInvalid, `want {"key": "..."}, or any of "title", "lecturer", "description" and "unlisted": %w`, err)
+	}
+	if asked.Key != nil { // a mistyped one is caught here, and a sha256sum becomes a manifest's key
+		root, err := c.Library.Open(r.Context(), key)
+		if err != nil {
+			return names.Resolved{}, err
+		}
+		to.Key = &root.Key
+	}
+	return c.registry.Revise(r.Context(), name, to)
 }
 
 // conditionOf returns the preconditions of a PUT (RFC 9110, section 13), or nil if it has none.

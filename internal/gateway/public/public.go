@@ -10,6 +10,7 @@ import (
 	"driftwood/internal/gateway/api"
 	"driftwood/internal/gateway/files"
 	"driftwood/internal/gateway/s3"
+	"driftwood/internal/gateway/search"
 	"driftwood/internal/gateway/ui"
 	"driftwood/internal/gateway/webdav"
 )
@@ -27,6 +28,7 @@ func New(courses *files.Courses, config Config) *api.Server {
 		return front{next, config.Embedders, newVisitors(config)}
 	})
 	files.Register(server, courses)
+	search.Register(server, courses)
 	webdav.Register(server, courses)
 	s3.Register(server, courses)
 	ui.RegisterPublic(server)

@@ -1,0 +1,221 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"driftwood/client"
+	"driftwood/internal/course/names"
+)
+
+type courseCommand struct {
+	List     courseListCommand     `cmd:"" default:"withargs" help:"List the courses that this node may publish."`
+	Editions courseEditionsCommand `cmd:"" help:"List a course's editions."`
+	Describe courseDescribeCommand `cmd:"" help:"Change a course's title, lecturer or description, or its place in the catalogue."`
+	Revert   courseRevertCommand   `cmd:"" help:"Go back to the files of an earlier edition."`
+	Withdraw courseWithdrawCommand `cmd:"" help:"Have nothing list or open an edition, or a whole course, by name."`
+	Share    courseShareCommand    `cmd:"" help:"Let a second member publish a course."`
+	Unshare  courseUnshareCommand  `cmd:"" help:"Leave a course to its owner alone again."`
+}
+
+func (courseCommand) Help() string {
+	return `Each change makes a new edition, and sends no files.
+
+Examples:
+
+	driftwood course list
+	driftwood course editions algebra-2027
+	driftwood course describe algebra-2027 --title "Linear Algebra"
+	driftwood course revert algebra-2027 3
+	driftwood course withdraw algebra-2027 --edition 4
+	driftwood course share algebra-2027 5c1d09e2a7b4f630`
+}
+
+// aboutFlags describe a course. One that is not given stays as it was.
+type aboutFlags struct {
+	Title       *string `placeholder:"TEXT" help:"The course's title, in up to 100 characters."`
+	Lecturer    *string `placeholder:"TEXT" help:"Who teaches it, in up to 80."`
+	Description *string `placeholder:"TEXT" help:"What it is about, in up to 300."`
+	// Unlisted leaves a course to those who know its name; there is no gain to measure. It is off because students could not find the course.
+	// Turn it on for a draft (journal/decisions/catalogue.md).
+	Unlisted *bool `negatable:"listed" help:"Keep the course out of the catalogue, or put it back."`
+}
+
+func (f aboutFlags) revision() client.Revision {
+	return client.Revision{Title: f.Title, Lecturer: f.Lecturer, Description: f.Description, Unlisted: f.Unlisted}
+}
+
+func (f aboutFlags) checkAbout() error {
+	none := new("")
+	_, err := names.About{Title: *cmp.Or(f.Title, none), Lecturer: *cmp.Or(f.Lecturer, none), Description: *cmp.Or(f.Description, none)}.Tidy()
+	return err
+}
+
+func remarkOnCatalogue(e client.Edition) {
+	if e.CataloguePending {
+		fmt.Fprintln(os.Stderr, "Searches do not show this yet. The node goes on telling the catalogue, so leave it running for a minute.")
+	}
+}
+
+// namedCourse is embedded by the commands for one course.
+type namedCourse struct {
+	Name string `arg:"" type:"pasted" name:"course" help:"The course's name."`
+	apiFlags
+	retryFlag
+}
+
+// change makes an edition, and says what has come of it.
+func (c namedCourse) change(ctx context.Context, done string, call func(*client.Client) (client.Edition, error)) error {
+	node := c.client()
+	edition, err := client.Retry(ctx, c.Retry, func() (client.Edition, error) { return call(node) })
+	if err != nil {
+		return err
+	}
+	remarkOnCatalogue(edition)
+	if c.JSON {
+		return printJSON(edition)
+	}
+	if !edition.Withdrawn {
+		done += fmt.Sprintf(" %s is now at edition %d.", edition.FullName(), edition.Number)
+	}
+	_, err = fmt.Println(done)
+	return err
+}
+
+func (c namedCourse) editions(ctx context.Context) (client.Editions, error) {
+	return client.Retry(ctx, c.Retry, func() (client.Editions, error) { return c.client().Editions(ctx, c.Name) })
+}
+
+type courseListCommand struct{ apiFlags }
+
+func (c courseListCommand) Run(ctx context.Context) error {
+	own, err := c.client().OwnCourses(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !own.Complete:
+		fmt.Fprintln(os.Stderr, "driftwood: too few machines answer, so these are only the courses that this node remembers")
+	case len(own.Courses) == 0:
+		fmt.Fprintln(os.Stderr, "This node has published no course.")
+	}
+	if c.JSON {
+		return printJSON(own)
+	}
+	return printCourses(own.Courses, stateOf)
+}
+
+func stateOf(e client.Edition) string {
+	if e.Withdrawn {
+		return "withdrawn"
+	}
+	state := fmt.Sprint("edition ", e.Number)
+	if e.Unlisted {
+		state += ", unlisted"
+	}
+	if e.SharedWith != "" {
+		state += ", shared with " + e.SharedWith
+	}
+	return state
+}
+
+type courseEditionsCommand struct{ namedCourse }
+
+func (c courseEditionsCommand) Run(ctx context.Context) error {
+	list, err := c.editions(ctx)
+	if err != nil {
+		return err
+	}
+	if !list.Complete {
+		fmt.Fprintln(os.Stderr, "driftwood: too few machines answer, so there may be more editions")
+	}
+	if c.JSON {
+		return printJSON(list)
+	}
+	for _, e := range list.Editions {
+		fmt.Printf("%-4d  %s  %s  %s\n", e.Number, e.Time.Local().Format("2006-01-02 15:04"), cmp.Or(e.SignedBy, e.Publisher), e.Key)
+	}
+	return nil
+}
+
+type courseDescribeCommand struct {
+	namedCourse
+	aboutFlags
+}
+
+func (c courseDescribeCommand) Validate() error {
+	if c.revision() == (client.Revision{}) {
+		return errors.New("give --title, --lecturer, --description, --unlisted or --listed")
+	}
+	return c.checkAbout()
+}
+
+func (c courseDescribeCommand) Run(ctx context.Context) error {
+	return c.change(ctx, "Done.", func(node *client.Client) (client.Edition, error) { return node.ReviseCourse(ctx, c.Name, c.revision()) })
+}
+
+type courseRevertCommand struct {
+	namedCourse
+	Edition uint32 `arg:"" help:"Its number, from \"driftwood course editions\"."`
+}
+
+func (c courseRevertCommand) Run(ctx context.Context) error {
+	list, err := c.editions(ctx)
+	at := slices.IndexFunc(list.Editions, func(e client.Edition) bool { return e.Number == c.Edition })
+	switch {
+	case err != nil:
+		return err
+	case at < 0 && !list.Complete:
+		return fmt.Errorf("%w: no edition %d of %s is in reach", client.ErrRetryLater, c.Edition, c.Name)
+	case at < 0:
+		return fmt.Errorf("%w: %s has no edition %d, or has withdrawn it", client.ErrNotFound, c.Name, c.Edition)
+	}
+	earlier := list.Editions[at]
+	return c.change(ctx, fmt.Sprintf("It has the files of edition %d again.", c.Edition), func(node *client.Client) (client.Edition, error) {
+		return node.SetCourse(ctx, earlier.FullName(), earlier.Key)
+	})
+}
+
+type courseWithdrawCommand struct {
+	namedCourse
+	Edition uint32 `xor:"what" required:"" placeholder:"NUMBER" help:"Withdraw this edition, and any other with the same files."`
+	// All says that the course itself is meant; there is no gain to measure. It is off so that a forgotten --edition ends no course. No journal entry covers it.
+	All bool `xor:"what" required:"" help:"Withdraw the whole course."`
+}
+
+func (courseWithdrawCommand) Help() string {
+	return `If the newest edition is withdrawn, the course goes back to the one before. A withdrawn course's name stays yours, and you can publish under it again.
+
+Whoever has the files, or their keys, can still read them. Only the operator can erase a file.`
+}
+
+func (c courseWithdrawCommand) Run(ctx context.Context) error {
+	return c.change(ctx, "It is withdrawn, though whoever has its key can still read it.", func(node *client.Client) (client.Edition, error) {
+		if c.All {
+			return node.WithdrawCourse(ctx, c.Name)
+		}
+		return node.WithdrawEdition(ctx, c.Name, c.Edition)
+	})
+}
+
+type courseShareCommand struct {
+	namedCourse
+	ID string `arg:"" type:"filled" help:"The id that \"driftwood status\" shows on the other machine."`
+}
+
+func (courseShareCommand) Help() string {
+	return `That member needs the right to publish. It can then publish and revert the course, but not describe, share or withdraw it. It takes the place of any earlier one.`
+}
+
+func (c courseShareCommand) Run(ctx context.Context) error {
+	return c.change(ctx, c.ID+" may publish it too.", func(node *client.Client) (client.Edition, error) { return node.ShareCourse(ctx, c.Name, c.ID) })
+}
+
+type courseUnshareCommand struct{ namedCourse }
+
+func (c courseUnshareCommand) Run(ctx context.Context) error {
+	return c.change(ctx, "Only this node may publish it.", func(node *client.Client) (client.Edition, error) { return node.UnshareCourse(ctx, c.Name) })
+}

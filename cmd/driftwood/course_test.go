@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"driftwood/client"
+	"driftwood/internal/localnet"
+	"driftwood/internal/localnet/localtest"
+)
+
+func TestALecturerLooksAfterACourseAndAStudentFindsIt(t *testing.T) {
+	t.Parallel()
+	network := localtest.Start(t, 4)
+	program, nodes, folder := network.Program, network.Nodes(), t.TempDir()
+	lecturer, assistant, student := nodes[0], nodes[1], nodes[2]
+	at := func(node *localnet.Node, args ...string) string {
+		t.Helper()
+		return strings.TrimSpace(succeed(t, program, "", append(args, "--api", node.API, patient)...))
+	}
+	publish := func(node *localnet.Node, text string, flags ...string) (key string) {
+		t.Helper()
+		os.WriteFile(filepath.Join(folder, "notes.txt"), []byte(text), 0o666)
+		return at(node, append([]string{"publish", folder, "--name", "tides-101"}, flags...)...)
+	}
+	expectNotes := func(want string) {
+		t.Helper()
+		notes := filepath.Join(t.TempDir(), "notes")
+		at(student, "fetch", "http://courses.example.edu/#/course/tides-101/notes.txt", "-o", notes)
+		if got, _ := os.ReadFile(notes); string(got) != want {
+			t.Errorf("the student reads %q, want %q", got, want)
+		}
+	}
+	awaitFound := func(want string) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			found := program.Run(t, "", "search", "CURENTS", "muller", "--api", student.API)
+			if first, _, _ := strings.Cut(found.Stdout, " "); first != want || found.Code != 0 {
+				return fmt.Errorf("the search gives %+v", found)
+			}
+			return nil
+		})
+	}
+	fullName := "tides-101@" + lecturer.ID
+
+	publish(lecturer, "week 1", "--title", "Tides and Currents", "--lecturer", "Dr Müller")
+	awaitFound(fullName)
+	answers := publish(lecturer, "the answers")
+	fail(t, program, exitUsage, "--edition", "course", "withdraw", "tides-101", "--api", lecturer.API)
+	at(lecturer, "course", "withdraw", "tides-101", "--edition", "2")
+	expectNotes("week 1")
+	if listed := at(student, "course", "editions", "tides-101"); strings.Contains(listed, answers) || strings.Count(listed, "\n") != 1 {
+		t.Errorf("the editions are:\n%s", listed)
+	}
+	if _, err := student.Client.Do(t.Context(), "GET", "/files/tides-101/notes.txt?edition=2-"+answers[:12], nil); client.StatusOf(err) != 410 {
+		t.Errorf("the withdrawn edition gives %v", err)
+	}
+
+	fail(t, program, exitRefused, "share", "publish", folder, "--name", "tides-101", "--api", assistant.API)
+	at(lecturer, "course", "share", "tides-101", assistant.ID)
+	publish(assistant, "week 2")
+	expectNotes("week 2")
+	at(lecturer, "course", "unshare", "tides-101")
+	fail(t, program, exitRefused, "only its owner", "course", "revert", "tides-101", "1", "--api", assistant.API, patient)
+	at(lecturer, "course", "revert", "tides-101", "1")
+	expectNotes("week 1")
+
+	at(lecturer, "course", "describe", "tides-101", "--unlisted")
+	awaitFound("")
+	at(lecturer, "course", "describe", "tides-101", "--listed")
+	awaitFound(fullName)
+
+	at(student, "follow", "tides-101")
+	at(lecturer, "course", "withdraw", "tides-101", "--all")
+	fail(t, program, exitRefused, "withdrawn", "ls", "tides-101", "--api", student.API, patient)
+	awaitFound("")
+	localtest.Eventually(t, func() error {
+		if followed := succeed(t, program, "", "following", "--api", student.API); !strings.Contains(followed, "withdrawn") {
+			return fmt.Errorf("the student is told %q", followed)
+		}
+		return nil
+	})
+	if own := succeed(t, program, "", "courses", "--api", lecturer.API); !strings.HasPrefix(own, fullName) || !strings.Contains(own, "withdrawn") {
+		t.Errorf("her courses are %q", own)
+	}
+
+	unlawful := publish(lecturer, "another term")
+	awaitFound(fullName)
+	at(lecturer, "authority", "takedown", network.AuthorityDir(), unlawful)
+	awaitFound("")
+}

@@ -1,0 +1,102 @@
+package catalogue
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"driftwood/internal/ring"
+)
+
+const (
+	// sameName lifts the course whose very name was typed above all others.
+	sameName = 1000
+	// After each so many of its courses, a publisher's next count for less. So one that has very many leaves room for the others.
+	fairShare = 3
+	// lengthSteps is how finely a shorter title beats a longer one that matches as well.
+	lengthSteps = 16
+	// clockSlack is how far ahead a card's date may be. A later one would be first for ever, so it comes last.
+	clockSlack = time.Hour
+)
+
+var weights = [fields]uint8{inName: 4, inTitle: 4, inLecturer: 3, inDescription: 1}
+
+// A hit is a card that has all the words of a query.
+type hit struct {
+	author      ring.ID
+	score, time uint32
+	entry       int32
+}
+
+func bestFirst(a, b hit) int {
+	if order := cmp.Compare(uint64(b.score)<<32|uint64(b.time), uint64(a.score)<<32|uint64(a.time)); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.author, b.author), cmp.Compare(a.entry, b.entry))
+}
+
+// match returns the hits of a query, the best first. With no words it has every card, the newest first.
+func match(drawers map[ring.ID]*piece, query string, now time.Time) (hits []hit) {
+	terms, name := termsOf(query), strings.ToLower(query)
+	if len(terms) == 0 && query != "" {
+		return nil
+	}
+	latest := now.Add(clockSlack).Unix()
+	tables := map[*piece][]likenesses{}
+	for author, p := range drawers {
+		if tables[p] == nil {
+			tables[p] = p.vocabulary.likenesses(terms)
+		}
+		d, table, first := p.drawers[author], tables[p], len(hits)
+		for i, e := range d.entries {
+			h := hit{author, score(p.words[e.firstWord:e.lastWord], table, len(terms)), e.time, int32(i)}
+			if h.score == 0 || !e.isOwn {
+				continue
+			}
+			if d.isNamed(e, name) {
+				h.score += sameName * lengthSteps
+			}
+			if int64(h.time) > latest {
+				h.time = 0
+			}
+			hits = append(hits, h)
+		}
+		own := hits[first:]
+		slices.SortFunc(own, bestFirst)
+		for i := range own {
+			own[i].score /= uint32(1 + i/fairShare)
+		}
+	}
+	slices.SortFunc(hits, bestFirst)
+	return hits
+}
+
+// score is zero unless some word of a card answers each term.
+func score(words []uint32, table []likenesses, terms int) uint32 {
+	if terms == 0 {
+		return sameName
+	}
+	var best likenesses
+	headingWords := uint32(0)
+	for _, word := range words {
+		f, like := field(word)%fields, table[word/uint32(fields)]
+		if f <= inTitle {
+			headingWords++
+		}
+		if like == (likenesses{}) {
+			continue
+		}
+		for t := range terms {
+			best[t] = max(best[t], like[t]*weights[f])
+		}
+	}
+	sum := uint32(0)
+	for _, points := range best[:terms] {
+		if points == 0 {
+			return 0
+		}
+		sum += uint32(points)
+	}
+	return sum*lengthSteps - min(headingWords, lengthSteps-1)
+}

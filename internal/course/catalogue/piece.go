@@ -1,0 +1,88 @@
+package catalogue
+
+import (
+	"slices"
+
+	"driftwood/internal/course/names"
+	"driftwood/internal/ring"
+)
+
+// A field is where on a card a word stands.
+type field uint32
+
+const (
+	inName field = iota
+	inTitle
+	inLecturer
+	inDescription
+
+	fields
+)
+
+// A piece is a volume, made ready to search. It never changes.
+type piece struct {
+	drawers    map[ring.ID]indexed
+	vocabulary vocabulary
+	words      []uint32 // of all its cards in turn: a word's number, times fields, plus its field
+}
+
+// indexed is a drawer, and an entry for each of its cards that is shown.
+type indexed struct {
+	drawer
+	entries []entry
+}
+
+type entry struct {
+	textsAt, factsAt    uint32 // in its drawer
+	firstWord, lastWord uint32 // in the piece's words
+	time                uint32
+	isOwn               bool // its author owns the course
+}
+
+func newPiece(v volume) *piece {
+	p := &piece{drawers: make(map[ring.ID]indexed, len(v))}
+	numbers := map[string]uint32{}
+	var splitter splitter
+	for author, d := range v {
+		var entries []entry
+		d.each(author, func(c Card, from drawer) {
+			if !c.isShown() {
+				return
+			}
+			first := len(p.words)
+			for f, text := range [fields]string{inName: c.Name.Title, inTitle: c.Title, inLecturer: c.Lecturer, inDescription: c.Description} {
+				for word := range splitter.words(text) {
+					p.words = append(p.words, p.vocabulary.number(numbers, word)*uint32(fields)+uint32(f))
+				}
+			}
+			entries = append(entries, entry{
+				textsAt: uint32(len(d.texts) - len(from.texts)), factsAt: uint32(len(d.facts) - len(from.facts)),
+				firstWord: uint32(first), lastWord: uint32(len(p.words)), time: uint32(c.Time.Unix()), isOwn: c.Name.Publisher == author,
+			})
+		})
+		p.drawers[author] = indexed{d, slices.Clone(entries)}
+	}
+	p.words = slices.Clone(p.words) // without its spare room
+	return p
+}
+
+func (d indexed) card(author ring.ID, e entry) Card {
+	card, _, _ := drawer{d.texts[e.textsAt:], d.facts[e.factsAt:]}.cut(author)
+	return card.whole()
+}
+
+// isNamed spares a look at the whole card.
+func (d indexed) isNamed(e entry, title string) bool {
+	text := d.texts[e.textsAt:]
+	return int(text[0]) == len(title) && string(text[1:1+len(title)]) == title
+}
+
+// find returns the drawer's card of a course, or the zero one.
+func (d indexed) find(author ring.ID, name names.Name) Card {
+	for _, e := range d.entries {
+		if d.isNamed(e, name.Title) && d.card(author, e).Name == name {
+			return d.card(author, e)
+		}
+	}
+	return Card{}
+}

@@ -1,0 +1,156 @@
+package catalogue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"driftwood/client"
+	"driftwood/internal/blob"
+	"driftwood/internal/course/names"
+	"driftwood/internal/ring"
+)
+
+const (
+	// MaxResults bounds one answer, and maxQuery its question: a long link fits.
+	MaxResults, maxQuery = 1000, 2000
+	// glance is how long a search that has an answer waits for a better one, and longestWait one that has none.
+	glance, longestWait = 100 * time.Millisecond, 6 * time.Second
+	// ordersLimit is for a node that has just woken to fetch the takedowns.
+	ordersLimit = 2 * time.Second
+)
+
+// A Query asks for courses.
+type Query struct {
+	Text  string // words, a course's name or a link to one; or nothing, for the newest courses
+	Limit int
+	Hurry bool // answer at once, from what this node has
+}
+
+// Results are the best matches of a query.
+type Results struct {
+	Cards []Card
+	Total int // how many match. Of those beyond the limit, some may have been taken down.
+	Freshness
+}
+
+// Search finds the courses that have all of a query's words, or nearly. The words do not leave this node,
+// but for a single one that could be a course's name: that is also looked up, since not every course is listed.
+func (c *Catalogue) Search(ctx context.Context, q Query) (Results, error) {
+	if len(q.Text) > maxQuery || q.Limit < 1 || q.Limit > MaxResults {
+		return Results{}, fmt.Errorf("%w: a search takes up to %d bytes, and gives 1 to %d courses", client.ErrInvalid, maxQuery, MaxResults)
+	}
+	q.Text = strings.TrimSpace(q.Text)
+	ref, isLink := names.InLink(q.Text)
+	ref, _, _ = strings.Cut(ref, "/")
+	name, err := names.Parse(strings.ToLower(ref))
+	switch {
+	case err == nil && (isLink || name.Qualified):
+		return c.lookUp(ctx, name), nil
+	case err != nil || q.Hurry:
+		return c.search(ctx, q), nil
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	named, enough := make(chan Results, 1), time.After(glance)
+	go func() { named <- c.lookUp(ctx, name) }()
+	found := c.search(ctx, q)
+	if found.Total == 0 {
+		enough = nil
+	}
+	select {
+	case exact := <-named:
+		return found.after(exact, q.Limit), nil
+	case <-enough:
+	}
+	select {
+	case exact := <-named: // both had come
+		return found.after(exact, q.Limit), nil
+	default:
+		return found, nil
+	}
+}
+
+// after puts the course that a name leads to before the other results.
+func (r Results) after(exact Results, limit int) Results {
+	for _, card := range exact.Cards {
+		others := slices.DeleteFunc(slices.Clone(r.Cards), func(c Card) bool { return c.Name == card.Name })
+		r.Total += 1 + len(others) - len(r.Cards)
+		r.Cards = slices.Insert(others[:min(len(others), limit-1)], 0, card)
+	}
+	return r
+}
+
+func (c *Catalogue) lookUp(ctx context.Context, name names.Name) Results {
+	edition, _, err := c.names.Peek(ctx, name)
+	switch {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrGone):
+		return Results{}
+	case err != nil:
+		return Results{Freshness: Incomplete}
+	}
+	r := Results{Total: 1}
+	if !edition.Confirmed {
+		r.Freshness = Incomplete
+	}
+	c.addUnlessDown(ctx, &r, CardOf(edition))
+	return r
+}
+
+func (c *Catalogue) search(ctx context.Context, q Query) Results {
+	short, long := glance, longestWait
+	if q.Hurry {
+		short, long = 0, glance
+	}
+	r := Results{Freshness: c.reader.await(ctx, short, long)}
+	drawers, now := c.reader.copy.drawers(), c.names.Node.NetworkTime()
+	hits := match(drawers, q.Text, now)
+	if fewer := withoutShortWords(q.Text); len(hits) == 0 && fewer != "" && fewer != q.Text {
+		hits = match(drawers, fewer, now)
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, ordersLimit)
+	defer cancel()
+	r.Total = len(hits)
+	for _, h := range hits {
+		if len(r.Cards) == q.Limit {
+			break
+		}
+		if c.reader.isMember(h.author) {
+			c.addUnlessDown(ctx, &r, cardOf(drawers, h))
+		} else {
+			r.Total--
+		}
+	}
+	return r
+}
+
+// cardOf returns the owner's card, with its second publisher's edition if that is newer.
+func cardOf(drawers map[ring.ID]*piece, h hit) Card {
+	d := drawers[h.author].drawers[h.author]
+	card := d.card(h.author, d.entries[h.entry])
+	if p := drawers[card.SharedWith]; p != nil {
+		if seconds := p.drawers[card.SharedWith].find(card.SharedWith, card.Name); seconds.Number > card.Number {
+			card.Edition, card.Record = seconds.Edition, seconds.Record
+		}
+	}
+	return card
+}
+
+func (c *Catalogue) addUnlessDown(ctx context.Context, r *Results, card Card) {
+	for _, key := range []blob.Key{card.Key, card.Record} {
+		isDown, err := c.names.Store.TakenDown(ctx, key)
+		if err != nil {
+			r.Freshness = Incomplete
+		}
+		if isDown {
+			r.Total--
+			return
+		}
+	}
+	r.Cards = append(r.Cards, card)
+}

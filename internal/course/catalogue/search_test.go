@@ -1,0 +1,113 @@
+package catalogue
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"driftwood/internal/course/names"
+)
+
+func TestASearchForgivesHowPeopleType(t *testing.T) {
+	inWorld(t, func(w world) {
+		var tides string
+		for name, about := range map[string]names.About{
+			"tides-101": {Title: "Tides and Currents", Lecturer: "Søren Müller", Description: "An introduction to oceanography."},
+			"tides-102": {Title: "Advanced tides and storm surges"},
+			"coasts":    {Title: "Coasts", Description: "How tides shape them."},
+			"thermo":    {Title: "Verbrennungskraftmaschinen"},
+			"la":        {Title: "线性代数入门"},
+		} {
+			by := w.member()
+			to := names.Revision{Key: new(randomKey()), Title: &about.Title, Lecturer: &about.Lecturer, Description: &about.Description}
+			if edition := w.change(by)(by.names.Revise(w.Context(), names.Name{Title: name}, to)); name == "tides-101" {
+				tides = edition.Name.String()
+			}
+		}
+		student := w.member()
+		for _, text := range []string{"tides", "TIDES", "tid", "tdies", "tidez", "tiddes"} {
+			w.expect(student, text, "tides-101", "tides-102", "coasts")
+		}
+		for _, text := range []string{
+			"Tides-101", "tides101", " 101 tides ", "soren muller", "MU\u0308LLER", "oceanogrphay", "oceonogr", "curents", "the currents", tides,
+			"http://127.0.0.1:7470/#/course/tides-101/week%201", "https://courses.example.edu/files/tides-101/a.mp4?download",
+			"courses.example.edu/#/course/tides-101%40" + tides[len("tides-101@"):], "localhost:7470/dav/tides-101/",
+		} {
+			w.expect(student, text, "tides-101")
+		}
+		w.expect(student, "maschinen", "thermo")
+		w.expect(student, "代数", "la")
+		for _, text := range []string{"tides-103", "geology", "?!", "https://example.edu/#/course/nothing"} {
+			w.expect(student, text)
+		}
+	})
+}
+
+func TestWhatIsWithdrawnUnlistedOrTakenDownVanishes(t *testing.T) {
+	inWorld(t, func(w world) {
+		ctx, alice, bob, mallory, student := w.Context(), w.member(), w.member(), w.member(), w.member()
+		editions := map[string]names.Resolved{}
+		for _, name := range []string{"stays", "withdrawn", "unlisted", "folder", "folder", "record", "shared"} {
+			editions[name] = w.publish(alice, name, "A course")
+		}
+		w.publish(mallory, "revoked", "A course")
+		w.change(alice)(alice.names.Share(ctx, editions["shared"].Name, bob.names.Self.ID))
+		bobs := w.change(bob)(bob.names.Publish(ctx, editions["shared"].Name, randomKey()))
+		w.expectCount(student, 7)
+
+		w.change(alice)(alice.names.Withdraw(ctx, editions["withdrawn"].Name))
+		w.change(alice)(alice.names.Revise(ctx, editions["unlisted"].Name, names.Revision{Unlisted: new(true)}))
+		w.TakeDown(editions["folder"].Key, editions["record"].Record, bobs.Key)
+		w.Revoke(mallory.names.Self.ID)
+		for _, at := range []*Catalogue{student, w.member()} {
+			w.expect(at, "course", "stays")
+			w.expect(at, "withdrawn")
+			w.expect(at, "folder")
+			w.expect(at, "unlisted", "unlisted")
+		}
+	})
+}
+
+func TestOnePublisherCannotFloodIt(t *testing.T) {
+	inWorld(t, func(w world) {
+		alice, rogue := w.member(), w.as(1)
+		w.publish(alice, "algebra-1", "Algebra for beginners")
+		var cards []Card
+		for i := range 2 * maxCards {
+			cards = append(cards, madeUp(rogue.self, fmt.Sprint("spam", i), names.About{Title: "Algebra"}))
+			cards[i].Time = time.Now().Add(time.Minute)
+		}
+		forged := madeUp(alice.names.Self.ID, "forged", names.About{})
+		oversized := drawer{}.with(rogue.self, forged)
+		for _, card := range cards {
+			oversized = oversized.with(rogue.self, card)
+		}
+		text, _ := rogue.noteOf(w.Context(), oversized)
+		for serial := range uint32(100) {
+			for _, label := range []string{batchLabel(0), batchLabel(serial), placeOf(0, topLevel).label()} {
+				rogue.store.PostNote(w.Context(), label, serial, text)
+			}
+		}
+		for _, text := range []string{"algebra", ""} {
+			found := w.search(w.member(), text)
+			if slices.Index(namesOf(found), "algebra-1") != fairShare || found.Total != maxCards || found.Freshness != Complete {
+				w.Errorf("%q finds %v of %d", text, namesOf(found), found.Total)
+			}
+		}
+		w.expect(w.member(), "forged")
+	})
+}
+
+func FuzzVolume(f *testing.F) {
+	f.Add(volume{7: newDrawer(7, []Card{madeUp(7, "tides-101", names.About{Title: "Gezeiten für alle"})})}.encode(), "gezieten fur")
+	f.Fuzz(func(_ *testing.T, text []byte, query string) {
+		decodeCheckpoint(1, text)
+		v, _ := decodeVolume(text)
+		var c collection
+		c.add(randomKey(), rank{}, newPiece(v))
+		for _, h := range match(c.drawers(), query, time.Now()) {
+			cardOf(c.drawers(), h)
+		}
+	})
+}

@@ -1,0 +1,79 @@
+package lecturer
+
+import (
+	"encoding/json"
+	"io"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+	"path/filepath"
+
+	"driftwood/client"
+	"driftwood/internal/course/publish"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+)
+
+// maxOffers is about 130 bytes for each file of the largest upload.
+const maxOffers = 32 << 20
+
+// plan is a dry run of an upload: it says which of a folder's files to send.
+func (g gateway) plan(w http.ResponseWriter, r *http.Request) error {
+	var offers []publish.Offer
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOffers)).Decode(&offers); err != nil {
+		return api.Errorf(client.ErrInvalid, `want [{"path", "size"}], of %d bytes at most: %w`, maxOffers, err)
+	}
+	plan, err := publish.PlanUpload(r.Context(), offers)
+	if err != nil {
+		return api.Errorf(client.ErrInvalid, "%w", err)
+	}
+	paths := []string{}
+	for path := range plan.Paths() {
+		paths = append(paths, filepath.ToSlash(path))
+	}
+	return api.WriteJSON(w, http.StatusOK, struct {
+		Files      []string         `json:"files"`
+		Size       int64            `json:"size"`
+		LeftOut    []publish.Remark `json:"left_out,omitempty"`
+		Unportable []publish.Remark `json:"unportable,omitempty"`
+	}{paths, plan.Size, plan.LeftOut, plan.Unportable})
+}
+
+// upload publishes a form's files as a folder. Each field is named by its file's path, escaped as in a URL.
+func (g gateway) upload(w http.ResponseWriter, r *http.Request) error {
+	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // with no boundary, the first part fails
+	ctx, done, err := g.BeginUpload(r)
+	if err != nil {
+		return err
+	}
+	defer done()
+	form := multipart.NewReader(api.Upload(w, r), params["boundary"])
+	result, err := publish.Upload(ctx, g.Store, func() (string, io.Reader, error) {
+		part, err := form.NextRawPart()
+		if err != nil {
+			return "", nil, brokenForm(err)
+		}
+		path, err := url.PathUnescape(part.FormName())
+		return path, formFile{part}, brokenForm(err)
+	})
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusCreated, files.Describe(result.Root))
+}
+
+// formFile keeps a form that breaks off from passing for a short file.
+type formFile struct{ part io.Reader }
+
+func (f formFile) Read(p []byte) (int, error) {
+	n, err := f.part.Read(p)
+	return n, brokenForm(err)
+}
+
+func brokenForm(err error) error {
+	if err == nil || err == io.EOF {
+		return err
+	}
+	return api.Errorf(client.ErrInvalid, "want a whole multipart form, with each file under its path: %v", err)
+}

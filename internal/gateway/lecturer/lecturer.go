@@ -1,0 +1,76 @@
+// Package lecturer has the calls by which a node's own user looks after its courses, and uploads a folder.
+package lecturer
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"driftwood/client"
+	"driftwood/internal/course/names"
+	"driftwood/internal/gateway/api"
+	"driftwood/internal/gateway/files"
+	"driftwood/internal/gateway/search"
+	"driftwood/internal/ring"
+)
+
+// Register adds those calls to server.
+func Register(server *api.Server, courses *files.Courses) {
+	g := gateway{courses, server}
+	server.Call("GET /v1/courses", g.list)
+	server.Call("DELETE /v1/courses/{name}", g.Change(g.withdraw))
+	server.Call("DELETE /v1/courses/{name}/editions/{number}", g.Change(g.withdrawEdition))
+	server.Call("PUT /v1/courses/{name}/shared/{id}", g.Change(g.share))
+	server.Call("DELETE /v1/courses/{name}/shared", g.Change(g.unshare))
+	server.Call("POST /v1/folders/plan", g.plan)
+	server.Call("POST /v1/folders", g.upload)
+}
+
+type gateway struct {
+	*files.Courses
+	server *api.Server
+}
+
+var errReader = api.Errorf(client.ErrForbidden, "this node's credential may only read: ask the network's operator for a publisher's")
+
+// list names unlisted courses, so even reading it is for the node's own user.
+func (g gateway) list(w http.ResponseWriter, r *http.Request) error {
+	if err := g.server.AdmitChange(r); err != nil {
+		return err
+	}
+	if !g.MayPublish {
+		return errReader
+	}
+	if r.Method == http.MethodHead { // by which the page asks whether to offer publishing
+		return nil
+	}
+	cards, complete, err := g.Catalogue.Own(r.Context())
+	if err != nil {
+		return err
+	}
+	return api.WriteJSON(w, http.StatusOK, client.Courses{Courses: search.Describe(cards), Total: len(cards), Complete: complete})
+}
+
+func (g gateway) withdraw(r *http.Request, name names.Name) (names.Resolved, error) {
+	return g.Names().Withdraw(r.Context(), name)
+}
+
+func (g gateway) withdrawEdition(r *http.Request, name names.Name) (names.Resolved, error) {
+	number, err := strconv.ParseUint(r.PathValue("number"), 10, 32)
+	if err != nil {
+		return names.Resolved{}, api.Errorf(client.ErrInvalid, "%.40q is no edition's number", r.PathValue("number"))
+	}
+	return g.Names().WithdrawEdition(r.Context(), name, uint32(number))
+}
+
+func (g gateway) share(r *http.Request, name names.Name) (names.Resolved, error) {
+	id, err := ring.ParseID(strings.ToLower(strings.TrimSpace(r.PathValue("id"))))
+	if err != nil {
+		return names.Resolved{}, api.Errorf(client.ErrInvalid, "%.40q is no member's id: want the 16 digits and letters that `driftwood status` shows on its machine", r.PathValue("id"))
+	}
+	return g.Names().Share(r.Context(), name, id)
+}
+
+func (g gateway) unshare(r *http.Request, name names.Name) (names.Resolved, error) {
+	return g.Names().Share(r.Context(), name, 0)
+}
