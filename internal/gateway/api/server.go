@@ -37,13 +37,14 @@ type Server struct {
 	// PublicURL is where people who have no node can open courses, if that is known. Set it before Serve.
 	PublicURL string
 
-	node     *timedNode
-	token    string
-	mux      *http.ServeMux
-	pages    map[string]bool // patterns
-	wordings []wording
-	room     room.Room
-	crowd    crowd
+	node       *timedNode
+	token      string
+	mux        *http.ServeMux
+	subdomains *http.ServeMux  // or nil
+	pages      map[string]bool // patterns
+	wordings   []wording
+	room       room.Room
+	crowd      crowd
 
 	front           http.Handler // of a public server: what stands in for the guard
 	sharesLocalhost bool         // another program answers to that name too
@@ -122,6 +123,7 @@ func (s *Server) MountPages(path string, gateway http.Handler) {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w = ForPeople(w, r)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if !s.isPublic() {
 		s.answerChallenge(w, r)
@@ -138,8 +140,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body := dropTrailers(w, r)
 	r = r.WithContext(s.withUser(ctx, r))
 	r.Body = body
-	_, pattern := s.mux.Handler(r)
-	if err := s.admit(r, s.pages[pattern]); err != nil {
+	calls, pattern, err := s.route(r)
+	if err != nil {
 		s.turnAway(w, r, err)
 		return
 	}
@@ -153,7 +155,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if pattern == "" {
 		w = &jsonErrors{ResponseWriter: w, advice: fmt.Sprintf("the API has no call %s %.100s", r.Method, r.URL.Path)}
 	}
-	s.mux.ServeHTTP(w, r)
+	calls.ServeHTTP(w, r)
 }
 
 // LimitBodyTime keeps a body that does not come from holding its connection.

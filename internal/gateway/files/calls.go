@@ -3,6 +3,7 @@ package files
 import (
 	"bufio"
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -15,8 +16,9 @@ import (
 
 // Register adds /files/, /v1/files and /v1/courses/ to server.
 func Register(server *api.Server, courses *Courses) {
-	server.Call("GET /v1/consent/{ref}", consents{server}.serveStamp)
-	pages := withPasses(consents{server}, courses.serve)
+	pages := passes{rand.Text(), consents{newOrigins(server), courses.Private}, courses.serve}
+	server.Call("GET /v1/consent/{ref}", pages.serveStamp)
+	server.MountSubdomains(http.HandlerFunc(pages.serveOrigin))
 	server.MountPages("/files/{ref}", pages)
 	server.MountPages("/files/{ref}/{path...}", pages)
 	server.Call("GET /v1/files/{ref}", courses.describe)

@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
@@ -41,4 +43,14 @@ func charsetOf(contentType string, content io.Reader) string {
 		return "utf-8"
 	}
 	return ""
+}
+
+// toUTF8 reads text as browsers do a page that declares nothing: by its byte order mark, else as UTF-8 if it is that, else as Western.
+func toUTF8(text []byte) ([]byte, error) {
+	guess := unicode.UTF8
+	if !utf8.Valid(text) {
+		guess = charmap.Windows1252
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(guess.NewDecoder()), text)
+	return text, err
 }

@@ -42,6 +42,7 @@ type Courses struct {
 
 	registry *names.Registry
 	uploads  *semaphore.Weighted
+	renders  *semaphore.Weighted
 	window   course.SharedWindow
 }
 
@@ -50,7 +51,7 @@ func NewCourses(config names.Config) *Courses {
 	store := course.Patient(config.Store, patience)
 	return &Courses{
 		Store: store, Library: course.NewLibrary(store), MayPublish: config.Self.MayPublish, registry: names.New(config),
-		uploads: semaphore.NewWeighted(uploadRoom), window: course.NewSharedWindow(),
+		uploads: semaphore.NewWeighted(uploadRoom), renders: semaphore.NewWeighted(rendersAtOnce), window: course.NewSharedWindow(),
 	}
 }
 

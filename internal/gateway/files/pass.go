@@ -1,9 +1,7 @@
 package files
 
 import (
-	"context"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -12,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 
+	"driftwood/client"
 	"driftwood/internal/gateway/api"
 )
 
@@ -22,13 +21,9 @@ import (
 // inherit. A pass is good for one ref, until the node restarts, so a page that leaks it gives away only itself.
 // Each ref has a second pass, under which its scripts run. A browser is led to that only with its reader's consent.
 type passes struct {
-	secret   string
-	consents consents
-	serve    http.HandlerFunc
-}
-
-func withPasses(c consents, serve http.HandlerFunc) http.Handler {
-	return passes{rand.Text(), c, serve}
+	secret string
+	consents
+	serve http.HandlerFunc
 }
 
 func (p passes) passFor(ref string, withScripts bool) string {
@@ -41,26 +36,43 @@ func (p passes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ref, shown, _ := strings.Cut(r.PathValue("ref"), "~")
 	r.SetPathValue("ref", ref)
 	// A page's frames go by the pass that they inherit, since browsers send no cookie for them.
-	withScripts := hmac.Equal([]byte(shown), []byte(p.passFor(ref, true)))
+	allowed := noScripts
 	if api.IsLink(r) {
-		withScripts = p.consents.allow(r, ref)
+		allowed = p.given(r, ref)
+	} else if hmac.Equal([]byte(shown), []byte(p.passFor(ref, true))) {
+		allowed = sandboxed
 	}
-	pass := p.passFor(ref, withScripts)
+	pass := p.passFor(ref, allowed != noScripts)
+	hasPass := hmac.Equal([]byte(shown), []byte(pass))
 	switch {
-	case hmac.Equal([]byte(shown), []byte(pass)):
-		w.Header().Set("Access-Control-Allow-Origin", "null") // for its modules and fonts
-		p.serve(w, r.WithContext(context.WithValue(r.Context(), scriptsKey{}, withScripts)))
+	case hasPass && allowed == ownOrigin:
+		p.sendTo(w, r, p.hostFor(r, ref))
+	case hasPass:
+		w.Header().Set("Access-Control-Allow-Origin", "null") // for its modules, its fonts and what its scripts fetch
+		p.serve(w, withFreedom(r, allowed))
 	case api.IsLink(r) && api.IsFromAnotherSite(r):
 		forward(w, addressWith(r, ref, pass))
-	case api.IsLink(r) && !r.URL.Query().Has("download") && !isPassive(TypeByName(r.PathValue("path"))):
+	case api.IsLink(r) && !isDownload(r) && !isPassive(TypeByName(r.PathValue("path"))):
 		http.Redirect(w, r, addressWith(r, ref, pass), http.StatusFound) // it may be a page
 	default:
-		if err := api.RefuseEmbedding(w, r); err != nil {
-			api.WriteError(w, err)
-			return
-		}
-		p.serve(w, r)
+		p.serveToOwnPages(w, r)
 	}
+}
+
+func isDownload(r *http.Request) bool {
+	return r.URL.Query().Has("download") || r.URL.Query().Has("zip")
+}
+
+func (p passes) serveToOwnPages(w http.ResponseWriter, r *http.Request) {
+	err := api.RefuseEmbedding(w, r)
+	if r.Header.Get("Service-Worker") != "" {
+		err = api.Errorf(client.ErrForbidden, "a course may not install a service worker, which would outlast its reader's consent")
+	}
+	if err != nil {
+		api.WriteError(w, err)
+		return
+	}
+	p.serve(w, r)
 }
 
 // addressWith is the request's own address, with a pass.

@@ -61,6 +61,9 @@ func isPlayer(r *http.Request) bool {
 
 // serveByAddress is ServeFile for /files/, where a range from the first byte continues nothing.
 func (c *Courses) serveByAddress(w http.ResponseWriter, r *http.Request, file Found) {
+	if c.serveView(w, r, file) {
+		return
+	}
 	_, fromStart := prefixAsked(r)
 	switch {
 	case !fromStart:

@@ -1,43 +1,108 @@
 package files
 
 import (
+	"context"
 	"net/http"
+	"net/url"
+	"regexp"
 	"strings"
 
+	"driftwood/internal/blob"
+	"driftwood/internal/course/names"
 	"driftwood/internal/gateway/api"
 )
 
 // A page can list anybody's blobs as its own files. Its scripts could time those, and so learn what the node has read.
 // They therefore run only for the courses that the reader has allowed in the node's own page.
 
-// consentCookie has the stamps of those courses, as ui/static/scripts.js writes it.
+// freedom is what a published page may do.
+type freedom uint8
+
+const (
+	noScripts freedom = iota
+	sandboxed         // it runs scripts at the node's own address, but as a stranger with no origin
+	ownOrigin         // see origins.go
+)
+
+type freedomKey struct{}
+
+func withFreedom(r *http.Request, f freedom) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), freedomKey{}, f))
+}
+
+func freedomOf(r *http.Request) freedom {
+	f, _ := r.Context().Value(freedomKey{}).(freedom)
+	return f
+}
+
+// consentCookie is a query that ui/static/scripts.js writes. It has the stamp of each such course, with the value "origin"
+// if the browser can reach the course's own.
 const consentCookie = "driftwood-scripts"
 
-// scriptsKey is the key of a bool in a request's context: whether its pass lets scripts run.
-type scriptsKey struct{}
-
 // consents are stamped by the node, since a page at any other port of this machine can read and write its cookies.
-type consents struct{ server *api.Server }
+type consents struct {
+	origins
+	refused bool // by the node, whatever a reader allows
+}
+
+func (c consents) stamp(ref string) string { return c.server.Stamp(strings.ToLower(ref)) }
 
 // serveStamp is a call of the API, which no page but the node's own can make.
 func (c consents) serveStamp(w http.ResponseWriter, r *http.Request) error {
-	return api.WriteJSON(w, http.StatusOK, map[string]string{"stamp": c.server.Stamp(r.PathValue("ref"))})
+	ref := r.PathValue("ref")
+	if _, err := blob.ParseKey(ref); err != nil {
+		if _, err := names.Parse(ref); err != nil {
+			return err
+		}
+	}
+	answer := map[string]any{"stamp": c.stamp(ref), "refused": c.refused}
+	if host := c.hostFor(r, ref); host != "" {
+		answer["probe"] = "http://" + host + "/" + probePath
+	}
+	return api.WriteJSON(w, http.StatusOK, answer)
 }
 
-// allow reports whether ref is the name of a course that the reader has allowed, or the key of the edition that they last saw.
-func (c consents) allow(r *http.Request, ref string) bool {
+// given returns what the reader has allowed a course.
+func (c consents) given(r *http.Request, ref string) freedom {
 	cookie, err := r.Cookie(consentCookie)
-	if err != nil {
-		return false
+	if err != nil || c.refused {
+		return noScripts
 	}
-	return strings.Contains(cookie.Value, c.server.Stamp(ref))
+	courses, _ := url.ParseQuery(cookie.Value) // what cannot be read allows nothing
+	switch stamp := c.stamp(ref); {
+	case !courses.Has(stamp):
+		return noScripts
+	case courses.Get(stamp) == "origin" && c.hostFor(r, ref) != "":
+		return ownOrigin
+	}
+	return sandboxed
 }
 
 // confine sets the headers of a file that a browser may run as a page.
-func (c *Courses) confine(header http.Header, r *http.Request) {
-	withScripts, _ := r.Context().Value(scriptsKey{}).(bool)
-	header.Set("Content-Security-Policy", sandbox(r, withScripts && !c.Private))
+func confine(header http.Header, r *http.Request) {
+	const (
+		sandbox = "sandbox allow-downloads allow-popups allow-popups-to-escape-sandbox"
+		inline  = " data: blob: 'unsafe-inline'"
+	)
+	sources := ownFiles(r) + " https:"
+	running := "default-src " + sources + inline + " 'unsafe-eval'; form-action " + sources
+	header.Set("Content-Security-Policy", [...]string{
+		noScripts: sandbox + "; default-src " + ownFiles(r) + inline + "; script-src 'none'; connect-src 'none'; form-action 'none'",
+		sandboxed: sandbox + " allow-scripts allow-forms allow-modals allow-pointer-lock; " + running,
+		ownOrigin: running + "; frame-ancestors 'self'",
+	}[freedomOf(r)])
 	if api.IsLink(r) { // by the next visit, the consent or the pass may have ended
 		header.Set("Cache-Control", "private, no-cache")
 	}
+}
+
+// plainHost matches the hosts that a policy can name. An IPv6 address is not among them.
+var plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
+
+// ownFiles is where a page's policy lets it find its course's files. At the node's own address that leaves the API out.
+func ownFiles(r *http.Request) string {
+	if freedomOf(r) == ownOrigin || !plainHost.MatchString(r.Host) {
+		return "'self'"
+	}
+	return r.Host + "/files/"
 }

@@ -33,6 +33,8 @@ func (c *Courses) serve(w http.ResponseWriter, r *http.Request) {
 		api.WriteError(w, err)
 	case !found.IsFolder():
 		c.serveByAddress(w, r, found)
+	case r.URL.Query().Has("zip"):
+		c.serveZip(w, r, found)
 	case !strings.HasSuffix(r.URL.Path, "/"): // relative links need the slash
 		http.Redirect(w, r, (&url.URL{Path: r.URL.Path + "/", RawQuery: r.URL.RawQuery}).String(), http.StatusFound)
 	default:
@@ -72,7 +74,7 @@ func (c *Courses) ServeFile(w http.ResponseWriter, r *http.Request, file Found) 
 		header.Set("Last-Modified", file.Edition.Time.UTC().Format(http.TimeFormat))
 	}
 	if !isPassive(contentType) {
-		c.confine(header, r)
+		confine(header, r)
 	}
 	if r.URL.Query().Has("download") {
 		header.Set("Content-Disposition", attachment(cmp.Or(file.Name, file.Sum.String())))

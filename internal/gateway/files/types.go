@@ -5,7 +5,6 @@ import (
 	"mime"
 	"net/http"
 	"path"
-	"regexp"
 	"strings"
 
 	"driftwood/internal/course/manifest"
@@ -21,7 +20,7 @@ var lectureTypes = map[string]string{
 	".mp3": "audio/mpeg", ".m4a": "audio/mp4", ".ogg": "audio/ogg", ".opus": "audio/ogg",
 	".flac": "audio/flac", ".wav": "audio/wav",
 	".vtt": "text/vtt", ".csv": "text/csv", ".ipynb": "application/json",
-	".txt": plainText, ".md": plainText, ".srt": plainText, ".tex": plainText, ".py": plainText,
+	".txt": plainText, ".md": plainText, ".markdown": plainText, ".srt": plainText, ".tex": plainText, ".py": plainText,
 }
 
 // TypeByName returns the content type that a file's name suggests, if any. A name says nothing of the charset.
@@ -83,22 +82,4 @@ func isPassive(contentType string) bool {
 		return subtype == "pdf"
 	}
 	return false
-}
-
-// plainHost matches the hosts that a policy can name. An IPv6 address is not among them.
-var plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
-
-// sandbox returns the policy for published content, which shares its address with the API. If it may run
-// scripts, then as a stranger with no origin, whom the API refuses; and it may load only other published files.
-func sandbox(r *http.Request, withScripts bool) string {
-	scripts := ""
-	if withScripts {
-		scripts = "allow-scripts "
-	}
-	files := "'self'"
-	if plainHost.MatchString(r.Host) {
-		files = r.Host + "/files/"
-	}
-	return "sandbox " + scripts + "allow-downloads; default-src " + files + " data: blob: 'unsafe-inline' 'unsafe-eval'; " +
-		"connect-src 'none'; form-action 'none'"
 }

@@ -43,6 +43,7 @@ type front struct {
 }
 
 func (f front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w = api.ForPeople(w, r)
 	api.LimitBodyTime(w, r)
 	visitor, admitted := f.visitors.enter(r)
 	if !admitted {

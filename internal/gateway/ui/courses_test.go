@@ -77,6 +77,7 @@ func TestStudentPlaysALecture(t *testing.T) {
 	page.click(hostileName)
 	page.awaitText("harmless words")
 	page.await("fetch($('a[download]').href).then(r => r.text()).then(text => text == 'harmless words')")
+	page.await("$('.viewer summary').click(); true")
 	page.click("Where is it?")
 	page.await("$$('.node.holder').length >= 2 && $('.key') != null")
 	page.awaitText("a lookup reached")

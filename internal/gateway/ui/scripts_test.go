@@ -45,13 +45,14 @@ func TestAReaderAllowsACoursesScriptsAndTakesThatBack(t *testing.T) {
 	page.click("elsewhere")
 	page.awaitText("sent by []") // with the pass, that site could do the timing
 
-	byKey := toggle()
+	button := toggle()
 	page.look("consent")
 	visit(node.Client.URL("/files/quiz/"))
 	page.awaitText("running")
-	visit(byKey)
+	visit(button)
 	page.awaitText("running")
-	page.await("try { document.cookie = 'driftwood-scripts=other'; false } catch { true }")
+	page.await("document.cookie == ''")
+	page.await("document.cookie = 'driftwood-scripts=other; path=/'; true") // which is not the node's, or the next click would allow it anew
 	bookmark, _ := page.eval("location.href")
 
 	toggle()

@@ -17,7 +17,7 @@ var files embed.FS
 
 // policy has the browser enforce two rules: the page makes no outside request, and it runs no inline
 // code. No other page may frame it, since a click in it can publish.
-const policy = "default-src 'self'; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+const policy = "default-src 'self'; connect-src 'self' http://*.localhost:*; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Register adds the page to server, at "/".
 func Register(server *api.Server) { register(server, "index.html") }

@@ -62,7 +62,7 @@ function render(view, heading, { path, folder, file, edition }, signal) {
   show(view, html('div', { class: 'course stack' },
     html('header', { class: 'stack' }, html('h1', {}, edition?.name ?? heading), html('p', { class: 'soft' }, facts.filter(Boolean).join(' · '), !isPublic && publicLink()),
       !isPublic && followBar(source[0], edition, signal)),
-    html('div', { class: 'panes' }, folder && listing(path, folder, file), file && viewer(path[0], source, file))));
+    html('div', { class: 'panes' }, folder && listing(path, folder, file), file && viewer(path[0], source, file, folder?.entries))));
   (view.querySelector('.listing [aria-current]') ?? view).focus({ preventScroll: true });
   view.querySelector('.listing ul')?.scrollTo(0, scrollFor(view.querySelector('.listing [aria-current]')));
 }

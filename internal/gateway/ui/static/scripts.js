@@ -4,34 +4,43 @@ import { call, join } from './api.js';
 import { html } from './dom.js';
 
 const cookie = 'driftwood-scripts=';
-const maxLength = 2000; // some sixty courses; the oldest must then be allowed again
+const maxLength = 2000; // some eighty courses; the oldest must then be allowed again
 const lifeSeconds = 365 * 24 * 60 * 60;
+const probeMs = 5000;
 
-// allowed maps the node's stamp for each course to that for the edition that was last shown.
+// allowed maps the node's stamp for each course to where its pages run.
 function allowed() {
   return new URLSearchParams(document.cookie.split('; ').find(text => text.startsWith(cookie))?.slice(cookie.length));
 }
 
-function record([course, edition], isAllowed) {
+function record(stamp, place) {
   const courses = allowed();
-  courses.delete(course);
-  if (isAllowed) courses.append(course, edition);
+  courses.delete(stamp);
+  if (place) courses.append(stamp, place);
   while (String(courses).length > maxLength) courses.delete([...courses.keys()][0]);
   document.cookie = `${cookie}${courses}; path=/; max-age=${lifeSeconds}; samesite=lax`;
 }
 
+// placeFor tries the course's own origin, since some browsers do not know the names under localhost.
+async function placeFor(probe) {
+  const answer = probe && await fetch(probe, { mode: 'no-cors', signal: AbortSignal.timeout(probeMs) }).catch(() => null);
+  return answer ? 'origin' : 'sandbox';
+}
+
 // scriptsConsent is the box by which a reader allows a course's scripts, in this edition and in later ones.
-export function scriptsConsent(course, key) {
+export function scriptsConsent(course) {
   const box = html('input', { type: 'checkbox', disabled: true });
-  const stampOf = ref => call(`/v1/consent/${join([ref])}`).then(answer => answer.stamp);
-  Promise.all([course, key].map(stampOf)).then(stamps => {
+  const note = html('small', { class: 'soft' },
+    'Quizzes and simulations need them. They can contact other sites, and tell the publisher which other files this machine has read.');
+  call(`/v1/consent/${join([course])}`).then(async ({ stamp, probe, refused }) => {
+    if (refused) {
+      note.textContent = 'This machine is set to be private, so it runs no course’s scripts.';
+      return;
+    }
+    box.checked = allowed().has(stamp);
+    const place = await placeFor(probe);
     box.disabled = false;
-    box.checked = allowed().has(stamps[0]);
-    box.onchange = () => record(stamps, box.checked);
-    if (box.checked) record(stamps, true);
-  }, refusal => (box.title = refusal.message));
-  return html('label', { class: 'consent' },
-    box,
-    ' Let this course run scripts',
-    html('small', { class: 'soft' }, 'Quizzes and simulations need them. They can also tell its publisher which other files this machine has read.'));
+    box.onchange = () => record(stamp, box.checked && place);
+  }, refusal => (note.textContent = refusal.message));
+  return html('label', { class: 'consent' }, box, ' Let this course run scripts', note);
 }

@@ -1,12 +1,14 @@
-// Shows one file. Only media and plain text are shown in this page: anything that could run opens by
-// itself, where the gateway sandboxes it.
+// Shows one file. Only media, plain text and Markdown are shown in this page: anything that could run opens by
+// itself, where the gateway confines it.
 
 import { isPublic, join } from './api.js';
 import { html, icon } from './dom.js';
 import { bytes, shorten } from './format.js';
+import { player } from './player.js';
 import { scriptsConsent } from './scripts.js';
 
 const previewBytes = 100_000;
+const formattedBytes = 1 << 20; // the node sends longer Markdown as it is
 
 export function kindOf(entry) {
   if (entry.type === 'folder') return 'folder';
@@ -15,29 +17,64 @@ export function kindOf(entry) {
   return ['video', 'audio', 'image', 'text'].find(kind => type.startsWith(`${kind}/`)) ?? 'file';
 }
 
-// viewer takes the course as the reader named it, and the file's path from the key of its edition.
-export function viewer(course, path, file) {
-  const url = `/files/${join(path)}`;
-  const opensByItself = /^(text\/html|application\/pdf)/.test(file.content_type);
+// viewer takes the course as the reader named it, the file's path from the key of its edition, and the entries of its folder.
+export function viewer(course, path, file, entries = []) {
+  const mayRun = /^(text\/html|application\/xhtml|image\/svg)/.test(file.content_type);
   return html('section', { class: 'card stack viewer' },
-    opensByItself ? placeholder(html('a', { class: 'button', href: url, target: '_blank' }, 'Open in a new tab')) : preview(url, file),
-    /^(text\/html|application\/xhtml|image\/svg)/.test(file.content_type) && scriptsConsent(course, path[0]),
+    preview(course, path, file, entries),
+    mayRun && scriptsConsent(course),
     html('div', { class: 'row wrap' },
       html('h2', { class: 'grow' }, file.name || shorten(path[0])),
-      !isPublic && html('a', { class: 'button', href: `#/network/${file.key}` }, 'Where is it?'),
-      html('a', { class: 'button primary', href: `${url}?download`, download: file.name }, icon('download'), `Download ${bytes(file.size)}`)),
-    html('p', { class: 'soft' }, 'SHA-256 ', html('code', {}, file.sha256)));
+      html('a', { class: 'button primary', href: `${address(path)}?download`, download: file.name }, icon('download'), `Download ${bytes(file.size)}`)),
+    html('details', { class: 'soft' },
+      html('summary', {}, 'Technical details'),
+      html('p', {}, 'SHA-256 ', html('code', {}, file.sha256)),
+      !isPublic && html('p', {}, html('a', { href: `#/network/${file.key}` }, 'Where is it?'))));
 }
 
-function preview(url, file) {
-  const onerror = ({ target }) => target.replaceWith(placeholder('This could not be shown here. Try again, or download it.'));
-  switch (kindOf(file)) {
-    case 'video': return html('video', { src: url, controls: true, playsinline: true, preload: 'auto', onerror });
-    case 'audio': return html('audio', { src: url, controls: true, onerror });
+const address = path => `/files/${join(path)}`;
+
+function preview(course, path, file, entries) {
+  const url = address(path), kind = kindOf(file);
+  const onerror = ({ target }) => {
+    const onclick = () => failure.replaceWith(preview(course, path, file, entries));
+    const failure = placeholder(['This could not be shown here.', html('button', { onclick }, 'Try again')]);
+    target.replaceWith(failure);
+  };
+  // A page opens by its course's name, so that it finds in a new edition what it has saved in the last.
+  if (/^(text\/html|application\/xhtml)/.test(file.content_type)) return opener(address([course, ...path.slice(1)]));
+  if (file.content_type === 'application/pdf') return opener(url);
+  if (/\.(md|markdown)$/i.test(file.name) && file.size <= formattedBytes) return markdownPreview(course, path, file);
+  switch (kind) {
+    case 'video':
+    case 'audio': return player(kind, url, file, address(path.slice(0, -1)), entries);
     case 'image': return html('img', { src: url, alt: file.name, onerror });
     case 'text': return textPreview(url, file, onerror);
     default: return placeholder('This kind of file has no preview.');
   }
+}
+
+const opener = href => placeholder(html('a', { class: 'button', href, target: '_blank' }, 'Open in a new tab'));
+
+// The node formats it. The frame runs no script, grows to fit, and has its links to the course's other files open in this page.
+function markdownPreview(course, path, file) {
+  const frame = html('iframe', { src: `${address(path)}?view`, title: file.name, sandbox: 'allow-same-origin allow-popups allow-popups-to-escape-sandbox' });
+  const root = `${location.origin}${address([path[0]])}/`;
+  frame.onload = () => {
+    const page = frame.contentDocument;
+    if (!page) { // it has come as plain text
+      frame.style.height = '60vh';
+      return;
+    }
+    new ResizeObserver(() => (frame.style.height = `${page.documentElement.offsetHeight + 1}px`)).observe(page.documentElement);
+    page.addEventListener('click', event => {
+      const link = event.target.closest('a');
+      if (!link?.href.startsWith(root) || link.pathname === page.location.pathname) return;
+      event.preventDefault();
+      location.hash = `#/course/${join([course])}/${link.href.slice(root.length).replace(/\/?([?#].*)?$/, '')}`;
+    });
+  };
+  return frame;
 }
 
 function textPreview(url, file, onerror) {

@@ -1,0 +1,56 @@
+// Package markdown turns a stranger's Markdown into a page that runs nothing, within bounds on time and memory.
+package markdown
+
+import (
+	"bytes"
+	_ "embed"
+	"html/template"
+	"regexp"
+
+	"github.com/microcosm-cc/bluemonday"
+	"github.com/yuin/goldmark"
+	"github.com/yuin/goldmark/extension"
+	"github.com/yuin/goldmark/parser"
+	"github.com/yuin/goldmark/renderer/html"
+	"github.com/yuin/goldmark/util"
+)
+
+// dialect is GitHub's kind. It lets HTML through, since notes have <details> and <sub>, and harmless then sifts the whole.
+var dialect = goldmark.New(
+	goldmark.WithExtensions(
+		extension.NewTable(extension.WithTableCellAlignMethod(extension.TableCellAlignAttribute)),
+		extension.Strikethrough, extension.Linkify, extension.TaskList, extension.Footnote),
+	goldmark.WithParserOptions(
+		parser.WithAutoHeadingID(),
+		parser.WithInlineParsers(util.Prioritized(checkpoint{}, 0)),
+		parser.WithParagraphTransformers(util.Prioritized(cellCounter{}, 0))),
+	goldmark.WithRendererOptions(html.WithUnsafe()),
+)
+
+var harmless = func() *bluemonday.Policy {
+	policy := bluemonday.UGCPolicy()
+	policy.AllowAttrs("type").Matching(regexp.MustCompile(`^checkbox$`)).OnElements("input")
+	policy.AllowAttrs("checked", "disabled").OnElements("input")
+	policy.AllowElements("kbd")
+	policy.AllowDataURIImages()
+	return policy.AddTargetBlankToFullyQualifiedLinks(true)
+}()
+
+// frontMatter is the settings with which site generators begin a file.
+var frontMatter = regexp.MustCompile(`\A---\r?\n[\w-]+:(?s:.*?)\n(?:---|\.\.\.)\r?\n`)
+
+//go:embed page.html
+var frame string
+
+var pageTemplate = template.Must(template.New("").Parse(frame))
+
+// Render returns a whole page for a text in UTF-8.
+func Render(title string, text []byte) ([]byte, error) {
+	unsifted, err := convert(text[len(frontMatter.Find(text)):])
+	if err != nil {
+		return nil, err
+	}
+	var page bytes.Buffer
+	err = pageTemplate.Execute(&page, map[string]any{"Title": title, "Body": template.HTML(harmless.SanitizeBytes(unsifted))})
+	return page.Bytes(), err
+}
