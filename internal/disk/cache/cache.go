@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
 	"driftwood/internal/disk/spool"
@@ -25,6 +27,9 @@ const (
 	maxTrimmed = 512
 )
 
+// A full cache takes so many copies a second. Only small blobs come faster, and to swap the file of one costs more than to fetch it again.
+const turnoverRate, turnoverBurst = 1000, 4000
+
 // Cache is safe for concurrent use.
 type Cache struct {
 	fs    vfs.FS
@@ -32,6 +37,7 @@ type Cache struct {
 	floor int64
 	limit atomic.Int64
 
+	turnover *rate.Limiter
 	changing sync.Mutex // held across the disk I/O of adding and removing; readers do not wait for it
 
 	mu      sync.Mutex
@@ -51,6 +57,7 @@ func (e entry) fileName() string { return path.Join(dir, disk.CopyName(e.key, e.
 func Open(fsys vfs.FS, spool *spool.Spool, limits disk.Limits) (*Cache, error) {
 	c := &Cache{fs: fsys, spool: spool, floor: limits.Floor, entries: map[blob.Key]*list.Element{}}
 	c.limit.Store(limits.Size)
+	c.turnover = rate.NewLimiter(turnoverRate, turnoverBurst)
 	if err := fsys.Mkdir(dir); err != nil {
 		return nil, err
 	}
@@ -97,6 +104,14 @@ func (c *Cache) Get(key blob.Key) (body *spool.Body, err error) {
 	return body, err
 }
 
+// Peek is vfs.Watchdog.Peek for a copy. The bytes are not checked.
+func (c *Cache) Peek(key blob.Key) ([]byte, bool) {
+	if e, ok := c.touch(key); ok {
+		return vfs.Watch(c.fs).Peek(e.fileName(), e.size)
+	}
+	return nil, false
+}
+
 // Add keeps a copy of body at the cost of older ones, or returns disk.ErrFull if it cannot fit.
 func (c *Cache) Add(key blob.Key, body *spool.Body) error {
 	c.changing.Lock()
@@ -105,6 +120,9 @@ func (c *Cache) Add(key blob.Key, body *spool.Body) error {
 		return nil
 	}
 	e := entry{key, body.Size()}
+	if _, used := c.Usage(); used+disk.Footprint(e.size) > c.Limit() && !c.turnover.Allow() {
+		return disk.ErrFull
+	}
 	if err := c.makeRoom(disk.Footprint(e.size)); err != nil {
 		return err
 	}

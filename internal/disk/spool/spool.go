@@ -136,6 +136,16 @@ func (s *Spool) Load(source vfs.File, key blob.Key, size int64) (*Body, error) {
 	return w.FinishAs(key)
 }
 
+// Adopt makes a body of up to a block of bytes, and keeps them. It returns nil if they are not the key's, or there is no room.
+func (s *Spool) Adopt(key blob.Key, bytes []byte) *Body {
+	w := &Writer{body: &Body{spool: s}, hasher: blob.NewHasher(), expected: int64(len(bytes)), block: bytes}
+	if len(bytes) >= blockSize || !w.body.claimMemory(w.expected, maxInMemory) {
+		return nil
+	}
+	body, _ := w.FinishAs(key)
+	return body
+}
+
 // createFile gives b a file of its own, with room for size bytes.
 func (s *Spool) createFile(b *Body, size int64) error {
 	if !s.disk.take(size) {

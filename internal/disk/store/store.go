@@ -174,6 +174,14 @@ func (s *Store) Get(key blob.Key) (body *spool.Body, err error) {
 	return body, err
 }
 
+// Peek is vfs.Watchdog.Peek for a copy. The bytes are not checked.
+func (s *Store) Peek(key blob.Key) ([]byte, bool) {
+	if size, stored := s.Size(key); stored {
+		return vfs.Watch(s.fs).Peek(fileName(key, size), size)
+	}
+	return nil, false
+}
+
 // Check is Get without the body. It needs no room in the spool, so a busy node never doubts a sound copy.
 func (s *Store) Check(key blob.Key) error { return s.inspect(key, hashCheck(key)) }
 
@@ -334,4 +342,4 @@ func (s *Store) lockName(key blob.Key) (unlock func()) {
 	return lock.Unlock
 }
 
-func fileName(key blob.Key, size int64) string { return path.Join(dir, disk.CopyName(key, size)) }
+func fileName(key blob.Key, size int64) string { return dir + "/" + disk.CopyName(key, size) }

@@ -28,7 +28,7 @@ func OS(dir string) (FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFS{root}, nil
+	return osFS{root, newPeeker(root)}, nil
 }
 
 // mkdirDurably syncs the parent of each directory that it makes: else a power cut could take away
@@ -47,7 +47,24 @@ func mkdirDurably(dir string) error {
 	return syncDir(parent)
 }
 
-type osFS struct{ root *os.Root }
+type osFS struct {
+	root *os.Root
+	peeker
+}
+
+// maxPeek takes some tens of microseconds to read and hash, which is what handing the work to another thread costs.
+const maxPeek = 32 << 10
+
+// Peek returns the first size bytes of a file if they are few, and can be had without waiting for the disk.
+// So it needs no Await, and may be called under a lock. Its failure says nothing about the file.
+func (w *Watchdog) Peek(name string, size int64) ([]byte, bool) {
+	folder, isReal := w.FS.(osFS)
+	if !isReal || size > maxPeek {
+		return nil, false
+	}
+	bytes := make([]byte, size)
+	return bytes, folder.peek(name, bytes)
+}
 
 func (o osFS) Create(name string) (File, error) {
 	return o.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)

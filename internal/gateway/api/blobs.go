@@ -33,7 +33,8 @@ func (s *Server) getBlob(w http.ResponseWriter, r *http.Request, key blob.Key) e
 
 	w.Header().Set(client.HopsHeader, strconv.Itoa(fetched.Hops))
 	for _, step := range fetched.Steps {
-		w.Header().Add("Server-Timing", fmt.Sprintf("%s;dur=%.1f", step.Name, milliseconds(step.Took)))
+		tenths := int(step.Took.Round(time.Millisecond/10) / (time.Millisecond / 10)) // to format a float takes ten times as long
+		w.Header().Add("Server-Timing", step.Name+";dur="+strconv.Itoa(tenths/10)+"."+strconv.Itoa(tenths%10))
 	}
 	serveBlob(w, r, key, fetched.Body)
 	return nil

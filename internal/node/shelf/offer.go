@@ -81,6 +81,11 @@ func (s *Shelf) Enclose(now peer.Time, key blob.Key, reader peer.Identity, done 
 		byTicket(now)
 		return
 	}
+	if body, bytes := s.peek(key); body != nil {
+		defer body.Close()
+		done(now, env.Offer{Size: body.Size(), Body: bytes}, true)
+		return
+	}
 	s.enclosing.Add(1)
 	s.work.Go(func() {
 		defer s.enclosing.Add(-1)

@@ -266,6 +266,9 @@ func (s *Shelf) share(key blob.Key, o *opening, first *Handle, err error) {
 }
 
 func (s *Shelf) load(key blob.Key) (*Handle, error) {
+	if body, _ := s.peek(key); body != nil {
+		return s.take(key, shared{body: body}), nil
+	}
 	body, err := s.OpenDurable(key)
 	if _, cached := s.spareSize(key); cached && err != nil && !spool.Passes(err) {
 		body, err = s.read(key, s.loadSpare)

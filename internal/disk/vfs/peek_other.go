@@ -1,0 +1,12 @@
+//go:build !linux
+
+package vfs
+
+import "os"
+
+// A peeker never succeeds here, since the system cannot promise not to wait.
+type peeker struct{}
+
+func newPeeker(*os.Root) peeker { return peeker{} }
+
+func (peeker) peek(string, []byte) bool { return false }
