@@ -82,6 +82,9 @@ func (l loan) Close() error {
 // obtain finds a blob or a note, on this node or else on the network.
 func (n *Node) obtain(ctx context.Context, key blob.Key) (*shelf.Handle, api.Fetched, error) {
 	deadline := time.Now().Add(due.Step(ctx))
+	if _, here := n.shelf.Holds(key); !here {
+		return n.search(ctx, key, deadline)
+	}
 	if err := n.catchUpOn(ctx, key); err != nil {
 		return nil, api.Fetched{}, err
 	}
@@ -108,15 +111,23 @@ func (n *Node) search(ctx context.Context, key blob.Key, deadline time.Time) (*s
 			how = api.Fetched{Hops: got.Hops, Steps: steps(now, got, body)}
 		}
 	}}
-	n.loop.enterForClient(func(now peer.Time) {
+	n.loop.post(func(now peer.Time) {
 		reader.Deadline = now + time.Until(deadline)
-		n.core.Get(now, reader)
+		n.core.CatchUpOn(now, key, func(now peer.Time, err error) {
+			if err != nil {
+				reader.Done(now, blobs.Got{Err: err})
+			} else if ctx.Err() == nil { // else the reader may have left already
+				n.core.Get(now, reader)
+			}
+		})
 	})
 	if gaveUp := n.wait(ctx, answered); gaveUp != nil {
-		n.loop.enterForClient(reader.Leave)
-		if body != nil { // it came just then
-			body.Close()
-		}
+		n.loop.post(func(now peer.Time) {
+			reader.Leave(now)
+			if body != nil { // it came just then
+				go body.Close()
+			}
+		})
 		return nil, api.Fetched{}, gaveUp
 	}
 	if err != nil {

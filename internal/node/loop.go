@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,16 +24,17 @@ var errStopping = errors.New("this node is stopping: ask another")
 // loop lets one goroutine at a time into the pure layers, and ticks them when their deadline comes.
 // It is a lock, so a call costs no hand-over and an idle node no wake-ups but its layers' own.
 type loop struct {
-	mu        sync.Mutex
-	turnstile sync.Mutex // see enterForClient
-	outbox    datagram.Outbox
-	layers    interface {
+	mu     sync.Mutex
+	line   line
+	outbox datagram.Outbox
+	layers interface {
 		Tick(now peer.Time)
 		Deadline() peer.Time
 	}
-	timer  *host.Timer
-	due    peer.Time // the deadline that the timer is set for, or zero if it is not set
-	halted bool
+	timer   *host.Timer
+	due     peer.Time // the deadline that the timer is set for, or zero if it is not set
+	halted  bool
+	sequels []func(peer.Time)
 }
 
 // enter runs call among the layers, unless the loop has halted. It must not block, nor enter again.
@@ -52,14 +54,57 @@ func (l *loop) tryEnter(call func(now peer.Time)) bool {
 	return true
 }
 
-// enterForClient is enter, but one client at a time waits for the lock.
+// post is enter for a client, and may return before call has run. Clients stand in a line, and only the first waits for the lock.
 // Else each datagram and each tick would wait behind a whole crowd, and other nodes would take this one for dead.
-func (l *loop) enterForClient(call func(now peer.Time)) {
-	l.turnstile.Lock()
-	l.mu.Lock()
-	l.turnstile.Unlock()
-	l.callAndUnlock(call)
-	l.outbox.Flush()
+// It makes the others' calls too, which takes less time than to wake them for their turns.
+func (l *loop) post(call func(now peer.Time)) {
+	if first := l.line.join(call); first {
+		l.serveLine()
+	}
+}
+
+func (l *loop) serveLine() {
+	const turns, callsInTurn = 4, 8
+	defer l.outbox.Flush()
+	for range turns {
+		l.mu.Lock()
+		calls := l.line.front(callsInTurn)
+		l.callAndUnlock(func(now peer.Time) {
+			for _, call := range calls {
+				call(now)
+			}
+		})
+		if empty := l.line.leave(len(calls)); empty {
+			return
+		}
+	}
+	go l.serveLine() // or the first client would never get to its own answer
+}
+
+// A line is the calls that have been posted, until they have been made.
+type line struct {
+	mu    sync.Mutex
+	calls []func(peer.Time)
+}
+
+func (q *line) join(call func(peer.Time)) (first bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.calls = append(q.calls, call)
+	return len(q.calls) == 1
+}
+
+func (q *line) front(most int) []func(peer.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.calls[:min(most, len(q.calls))]
+}
+
+func (q *line) leave(count int) (empty bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.calls = slices.Delete(q.calls, 0, count)
+	return len(q.calls) == 0
 }
 
 func (l *loop) callAndUnlock(call func(now peer.Time)) {
@@ -69,10 +114,17 @@ func (l *loop) callAndUnlock(call func(now peer.Time)) {
 	}
 	now := host.Steady()
 	call(now)
+	for i := 0; i < len(l.sequels); i++ { // which may add more
+		l.sequels[i](now)
+	}
+	l.sequels = slices.Delete(l.sequels, 0, len(l.sequels))
 	if l.layers != nil {
 		l.wakeAt(now, l.layers.Deadline())
 	}
 }
+
+// follow is for one who is inside. It runs call as soon as the present one has returned.
+func (l *loop) follow(call func(now peer.Time)) { l.sequels = append(l.sequels, call) }
 
 func (l *loop) wakeAt(now, deadline peer.Time) {
 	switch {
@@ -112,7 +164,7 @@ func await[T any](ctx context.Context, n *Node, start func(now peer.Time, answer
 	var result T
 	var err error
 	answered := make(chan struct{})
-	n.loop.enterForClient(func(now peer.Time) {
+	n.loop.post(func(now peer.Time) {
 		start(now, func(r T, e error) {
 			result, err = r, e
 			close(answered)

@@ -27,18 +27,20 @@ func TestADatagramWaitsBehindNoCrowdOfClients(t *testing.T) {
 	var all sync.WaitGroup
 	var clients, ahead int
 	serve := func(peer.Time) {
+		defer all.Done()
 		clients++
 		time.Sleep(time.Millisecond) // from then on a mutex goes by turns, as it does in an overload
 	}
 	l.enter(func(peer.Time) {
 		for range crowd {
-			all.Go(func() { l.enterForClient(serve) })
+			all.Add(1)
+			go l.post(serve)
 		}
-		for waitingIn(t.Name()) < crowd {
+		for len(l.line.front(crowd)) < crowd || waitingIn(t.Name()) < 1 {
 			runtime.Gosched()
 		}
 		all.Go(func() { l.enter(func(peer.Time) { ahead = clients }) })
-		for waitingIn(t.Name()) <= crowd {
+		for waitingIn(t.Name()) < 2 {
 			runtime.Gosched()
 		}
 	})

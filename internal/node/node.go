@@ -122,7 +122,7 @@ func Start(config Config) (_ *Node, err error) {
 	}
 	n.shelf = shelf.New(shelf.Config{
 		Self: config.Credential.ID, Spool: n.folder.spool, Store: n.folder.store, Cache: n.folder.cache, Log: n.log,
-		Enter: n.loop.enter,
+		Enter: n.loop.enter, Follow: n.loop.follow,
 		Changed: func(now peer.Time, key blob.Key, kept bool) {
 			if kept {
 				n.core.Storage.Found(now, key)

@@ -103,10 +103,9 @@ func (n *Node) catchUpOn(ctx context.Context, key blob.Key) error {
 // pollUntil calls isMet inside the loop until it is true.
 func (n *Node) pollUntil(ctx context.Context, isMet func(peer.Time) bool) error {
 	for {
-		met := false
-		n.loop.enterForClient(func(now peer.Time) { met = isMet(now) })
-		if met {
-			return nil
+		met, err := await(ctx, n, func(now peer.Time, answer func(bool, error)) { answer(isMet(now), nil) })
+		if met || err != nil {
+			return err
 		}
 		select {
 		case <-time.After(listPoll):

@@ -21,8 +21,9 @@ type resumer struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu   sync.Mutex
-	body *shelf.Handle // nil once closed
+	mu    sync.Mutex
+	body  *shelf.Handle // nil once closed
+	asked int64         // bytes
 }
 
 func (n *Node) newResumer(ctx context.Context, key blob.Key, body *shelf.Handle) *resumer {
@@ -38,6 +39,7 @@ func (r *resumer) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, fs.ErrClosed
 	}
 	began := time.Now()
+	r.asked += int64(len(p))
 	count, err := r.body.ReadAt(p, offset)
 	if err == nil || err == io.EOF {
 		return count, err
@@ -77,6 +79,9 @@ func (r *resumer) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.body != nil {
+		if r.asked < r.body.Size() {
+			r.n.shelf.ReadInPart(r.key)
+		}
 		r.body.Close()
 		r.body = nil
 	}

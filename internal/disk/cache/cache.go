@@ -27,8 +27,8 @@ const (
 	maxTrimmed = 512
 )
 
-// A full cache takes so many copies a second. Only small blobs come faster, and to swap the file of one costs more than to fetch it again.
-const turnoverRate, turnoverBurst = 1000, 4000
+// A full cache takes only so many small copies a second. To swap the file of one costs more than to fetch it again.
+const smallCopy, turnoverRate, turnoverBurst = 16 << 10, 200, 2000
 
 // Cache is safe for concurrent use.
 type Cache struct {
@@ -112,6 +112,13 @@ func (c *Cache) Peek(key blob.Key) ([]byte, bool) {
 	return nil, false
 }
 
+// Welcomes reports whether a body of that size is worth adding now. It does not touch the disk.
+func (c *Cache) Welcomes(size int64) bool {
+	copies, used := c.Usage()
+	hasRoom := used+disk.Footprint(size) <= c.Limit() && copies < maxCopies
+	return size > smallCopy || hasRoom || c.turnover.Allow()
+}
+
 // Add keeps a copy of body at the cost of older ones, or returns disk.ErrFull if it cannot fit.
 func (c *Cache) Add(key blob.Key, body *spool.Body) error {
 	c.changing.Lock()
@@ -120,9 +127,6 @@ func (c *Cache) Add(key blob.Key, body *spool.Body) error {
 		return nil
 	}
 	e := entry{key, body.Size()}
-	if _, used := c.Usage(); used+disk.Footprint(e.size) > c.Limit() && !c.turnover.Allow() {
-		return disk.ErrFull
-	}
 	if err := c.makeRoom(disk.Footprint(e.size)); err != nil {
 		return err
 	}

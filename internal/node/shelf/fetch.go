@@ -56,6 +56,9 @@ type fetch struct {
 
 // Fetch implements env.Bodies. The body for a client is a *Handle.
 func (s *Shelf) Fetch(key blob.Key, size int64, purpose env.Purpose, first env.Source, done func(peer.Time, env.Fetched)) env.Transfer {
+	if purpose == env.ForClient && s.takeEnclosed(key, size, first, done) {
+		return arrived(size)
+	}
 	f := &fetch{Shelf: s, key: key, size: size, purpose: purpose, first: first, sources: make(chan bulk.Source, maxSources)}
 	if purpose == env.ForPut {
 		f.ctx, f.cancel = context.WithTimeout(s.ctx, fetchGrace+wireTime(size))
@@ -105,26 +108,28 @@ func (f *fetch) forClient(done func(peer.Time, env.Fetched)) {
 	}
 	defer handle.Close()
 	f.Enter(func(now peer.Time) { done(now, env.Fetched{Body: handle, Shares: f.shares}) })
-	f.cache(handle.Body)
+	if f.Cache.Welcomes(f.size) {
+		f.cache(f.key, handle.Body)
+	}
 }
 
 // cache lets go of a body rather than queue behind a disk that hangs.
-func (f *fetch) cache(body *spool.Body) {
+func (s *Shelf) cache(key blob.Key, body *spool.Body) {
 	select {
-	case f.caching <- struct{}{}:
-		defer func() { <-f.caching }()
+	case s.caching <- struct{}{}:
+		defer func() { <-s.caching }()
 	default:
 		return
 	}
-	if f.keeps(f.key) || f.disk.Hangs() || f.disk.Wait(f.cacheTurn) != nil {
+	if s.keeps(key) || s.disk.Hangs() || s.disk.Wait(s.cacheTurn) != nil {
 		return
 	}
-	defer func() { f.cacheTurn <- struct{}{} }()
-	if err := f.Cache.Add(f.key, body); err != nil && !errors.Is(err, disk.ErrFull) && !spool.Passes(err) {
-		f.Log.Warn("cannot write to the cache", "err", err)
+	defer func() { s.cacheTurn <- struct{}{} }()
+	if err := s.Cache.Add(key, body); err != nil && !errors.Is(err, disk.ErrFull) && !spool.Passes(err) {
+		s.Log.Warn("cannot write to the cache", "err", err)
 	}
-	if f.IsBanned(f.key) { // while it was on its way
-		f.uncache(f.key)
+	if s.IsBanned(key) { // while it was on its way
+		s.uncache(key)
 	}
 }
 

@@ -3,6 +3,8 @@ package shelf
 import (
 	"driftwood/internal/blob"
 	"driftwood/internal/disk/spool"
+	"driftwood/internal/peer"
+	"driftwood/internal/storage/env"
 )
 
 // peek returns a small sound body that the system has in memory, or nil. It does not block.
@@ -17,3 +19,38 @@ func (s *Shelf) peek(key blob.Key) (body *spool.Body, bytes []byte) {
 	}
 	return s.Spool.Adopt(key, bytes), bytes
 }
+
+// takeEnclosed ends a client's fetch with the body that came in its offer, and wakes no thread for it.
+// It reports false, and leaves the case to the usual fetch, if the body is missing or wrong, or another of the key is arriving.
+func (s *Shelf) takeEnclosed(key blob.Key, size int64, from env.Source, done func(peer.Time, env.Fetched)) bool {
+	s.mu.Lock()
+	arriving := s.arriving[key] != nil
+	s.mu.Unlock()
+	if s.Follow == nil || arriving || size == 0 || int64(len(from.Body)) != size {
+		return false
+	}
+	body := s.Spool.Adopt(key, from.Body)
+	if body == nil {
+		return false
+	}
+	handle := s.take(key, shared{body: body})
+	s.Follow(func(now peer.Time) {
+		done(now, env.Fetched{Body: handle, Shares: []env.Share{{ID: from.ID, Bytes: size}}})
+		if handle.Body == body && !s.Cache.Welcomes(size) { // a body in memory closes at once
+			handle.Close()
+			return
+		}
+		s.work.Go(func() {
+			defer handle.Close()
+			s.cache(key, handle.Body)
+		})
+	})
+	return true
+}
+
+// arrived is an env.Transfer that has all its bytes.
+type arrived int64
+
+func (arrived) Add(env.Source)    {}
+func (arrived) Cancel()           {}
+func (a arrived) Received() int64 { return int64(a) }

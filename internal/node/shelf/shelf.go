@@ -46,6 +46,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Enter runs a call into the protocol layers, which are never called concurrently.
 	Enter func(call func(now peer.Time))
+	// Follow, if set, is Enter for one who is inside already. The call runs once the present one has returned.
+	Follow func(call func(now peer.Time))
 	// Changed is called, inside Enter, for a durable copy that was found bad and dropped, or that can be read again.
 	Changed func(now peer.Time, key blob.Key, kept bool)
 }
@@ -108,6 +110,7 @@ type shared struct {
 	firstByte  time.Duration
 	publishing bool // this node's own user is putting it
 	users      int
+	lingered   atomic.Bool
 }
 
 // Handle is one use of a body in hand. Others can fetch the body from this node until it is closed.
@@ -220,7 +223,7 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 	began := time.Now()
 	handle, err := s.load(key)
 	if took := time.Since(began); err == nil && took > slowOpening && handle.Size() >= largeBody {
-		s.linger(key, handle, took)
+		s.linger(key, handle, leastLinger+took)
 	}
 	s.share(key, o, handle, err)
 	return handle, err
@@ -230,7 +233,7 @@ func (s *Shelf) Open(key blob.Key) (*Handle, error) {
 // for their next try, or a slow disk would never send it. No more than maxLingering do.
 const largeBody, slowOpening, leastLinger, maxLingering = 4 << 20, time.Second, time.Minute, 8
 
-func (s *Shelf) linger(key blob.Key, first *Handle, took time.Duration) {
+func (s *Shelf) linger(key blob.Key, first *Handle, span time.Duration) {
 	select {
 	case s.lingering <- struct{}{}:
 	default:
@@ -239,12 +242,26 @@ func (s *Shelf) linger(key blob.Key, first *Handle, took time.Duration) {
 	handle := s.Share(key, first)
 	go func() {
 		select {
-		case <-time.After(leastLinger + took):
+		case <-time.After(span):
 		case <-s.ctx.Done():
 		}
 		handle.Close()
 		<-s.lingering
 	}()
+}
+
+// ReadInPart keeps a body in hand for a moment, since its next range would otherwise have all of it read and hashed again.
+// That happens once for each reading from the disk, so rot is still found.
+func (s *Shelf) ReadInPart(key blob.Key) {
+	const least, span = 256 << 10, 2 * time.Second
+	handle := s.InHand(key)
+	if handle == nil {
+		return
+	}
+	defer handle.Close()
+	if handle.Size() >= least && len(s.lingering) < maxLingering/2 && !handle.entry.lingered.Swap(true) {
+		s.linger(key, handle, span)
+	}
 }
 
 // An opening is a read of the disk that all who ask meanwhile wait for.
