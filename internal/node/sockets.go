@@ -31,6 +31,7 @@ func listen(addr netip.AddrPort, transfers bulk.Config) (_ *sockets, err error) 
 	}
 	transfers.Socket = s.main
 	s.bulk = bulk.New(transfers)
+	s.main.Runs = s.bulk.ReceiveBatch
 	return s, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"driftwood/internal/blob"
 	"driftwood/internal/disk"
@@ -99,4 +100,25 @@ func TestAFaultAtEveryOperationCostsOnlyCopies(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyAFullCacheTurnsAFloodOfSmallCopiesAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := open(t, vfs.NewMem(1<<30), disk.Limits{Size: 2 * size})
+		welcomed := func(size int64) (count int) {
+			for range 2 * turnoverBurst {
+				if c.Welcomes(size) {
+					count++
+				}
+			}
+			return count
+		}
+		withRoom := welcomed(size)
+		if err := add(c, "ab"); err != nil {
+			t.Fatal(err)
+		}
+		if full, large := welcomed(size), welcomed(smallCopy+1); withRoom != 2*turnoverBurst || full != turnoverBurst || large != 2*turnoverBurst {
+			t.Errorf("it welcomed %d with room, %d when full, and then %d large ones", withRoom, full, large)
+		}
+	})
 }

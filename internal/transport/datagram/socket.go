@@ -26,6 +26,9 @@ const (
 // which tells a busy machine from a busy network.
 type Handler func(from netip.AddrPort, waited time.Duration, datagram []byte)
 
+// A BulkHandler is a Handler for datagrams that lie end to end, all but the last of one size.
+type BulkHandler func(waited time.Duration, datagrams []byte, size int)
+
 // A batch is what one read brings: datagrams from one sender, all but the last of one size.
 type batch struct {
 	bytes  []byte
@@ -34,11 +37,21 @@ type batch struct {
 	waited time.Duration
 }
 
+// leadingBulk is how many bytes at the start are full datagrams of bulk.
+func (b batch) leadingBulk() (n int) {
+	for b.size == peer.MaxDatagram && n+b.size <= len(b.bytes) && b.bytes[n] >= firstBulkKind {
+		n += b.size
+	}
+	return n
+}
+
 // Socket may be used from several goroutines.
 type Socket struct {
 	conn    *net.UDPConn
 	system  *system
 	tunnels *tunnels // nil without AddTunnels
+	// Runs, if it is set before Serve, takes runs of full bulk datagrams in one call.
+	Runs BulkHandler
 }
 
 // Listen binds addr. An unspecified address takes both IPv4 and IPv6, and port 0 takes any.
@@ -121,6 +134,13 @@ func (s *Socket) Serve(link, bulk Handler) {
 		// Windows reports here what became of an earlier datagram, which is no reason to stop.
 		if err != nil || b.size == 0 || b.size > peer.MaxDatagram || peer.StandIns.Contains(b.from.Addr()) {
 			continue
+		}
+		if n := b.leadingBulk(); n > b.size && s.Runs != nil {
+			if s.tunnels != nil {
+				s.tunnels.heard(unmap(b.from), b.bytes[:b.size])
+			}
+			s.Runs(b.waited, b.bytes[:n], b.size)
+			b.bytes = b.bytes[n:]
 		}
 		for datagram := range slices.Chunk(b.bytes, b.size) {
 			if s.tunnels == nil || !s.tunnels.heard(unmap(b.from), datagram) {
