@@ -110,7 +110,7 @@ type shared struct {
 	firstByte  time.Duration
 	publishing bool // this node's own user is putting it
 	users      int
-	lingered   atomic.Bool
+	readInPart bool
 }
 
 // Handle is one use of a body in hand. Others can fetch the body from this node until it is closed.
@@ -259,7 +259,14 @@ func (s *Shelf) ReadInPart(key blob.Key) {
 		return
 	}
 	defer handle.Close()
-	if handle.Size() >= least && len(s.lingering) < maxLingering/2 && !handle.entry.lingered.Swap(true) {
+	if handle.Size() < least || len(s.lingering) >= maxLingering/2 {
+		return
+	}
+	s.mu.Lock()
+	first := !handle.entry.readInPart
+	handle.entry.readInPart = true
+	s.mu.Unlock()
+	if first {
 		s.linger(key, handle, span)
 	}
 }
